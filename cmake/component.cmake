@@ -1,0 +1,21 @@
+# Builds the current directory's sources as the library stripecache_NAME, and its *_test.cc files
+# as the test program NAME_test. Files named *_main.cc or *_fuzzer.cc need their own target.
+function(stripecache_add_component name)
+  cmake_parse_arguments(PARSE_ARGV 1 argument "" "" "DEPENDENCIES;TEST_DEPENDENCIES")
+  file(GLOB sources CONFIGURE_DEPENDS *.cc)
+  set(test_sources ${sources})
+  list(FILTER sources EXCLUDE REGEX "_(test|main|fuzzer)\\.cc$")
+  list(FILTER test_sources INCLUDE REGEX "_test\\.cc$")
+
+  add_library(stripecache_${name} STATIC ${sources})
+  target_include_directories(stripecache_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src
+                                                        ${PROJECT_SOURCE_DIR}/include)
+  target_link_libraries(stripecache_${name} PUBLIC ${argument_DEPENDENCIES})
+
+  if(STRIPECACHE_BUILD_TESTS AND test_sources)
+    add_executable(${name}_test ${test_sources})
+    target_link_libraries(${name}_test PRIVATE stripecache_${name} GTest::gmock GTest::gtest_main
+                                               ${argument_TEST_DEPENDENCIES})
+    gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60)
+  endif()
+endfunction()

@@ -1,0 +1,1 @@
+stripecache_add_component(coding DEPENDENCIES stripecache_common isal)

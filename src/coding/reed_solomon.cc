@@ -1,0 +1,78 @@
+#include "coding/reed_solomon.h"
+
+#include <isa-l/erasure_code.h>
+
+#include <algorithm>
+#include <array>
+
+#include "common/status.h"
+
+namespace stripecache {
+namespace {
+
+using Matrix = std::array<unsigned char, size_t{kMaxChunkCount} * kMaxChunkCount>;
+
+constexpr size_t kTableBytesPerCoefficient = 32;
+
+// ISA-L takes non-const pointers for its inputs, but does not write through them.
+unsigned char* ToLibraryPointer(const void* pointer) {
+  return static_cast<unsigned char*>(const_cast<void*>(pointer));
+}
+
+}  // namespace
+
+ChunkReconstructor::ChunkReconstructor(std::vector<SourceChunk> sources,
+                                       std::vector<TargetChunk> targets)
+    : sources_(std::move(sources)), targets_(std::move(targets)) {
+  const size_t k = sources_.size();
+  Matrix generator{};
+  gf_gen_cauchy1_matrix(generator.data(), kMaxChunkCount, static_cast<int>(k));
+
+  Matrix source_rows{};
+  for (size_t row = 0; row < k; ++row) {
+    std::copy_n(&generator[sources_[row].index * k], k, &source_rows[row * k]);
+  }
+  Matrix inverse{};
+  CHECK(gf_invert_matrix(source_rows.data(), inverse.data(), static_cast<int>(k)) == 0,
+        "the {} source indexes are not distinct", k);
+
+  Matrix coefficients{};
+  for (size_t row = 0; row < targets_.size(); ++row) {
+    for (size_t column = 0; column < k; ++column) {
+      for (size_t term = 0; term < k; ++term) {
+        coefficients[row * k + column] ^=
+            gf_mul(generator[targets_[row].index * k + term], inverse[term * k + column]);
+      }
+    }
+  }
+  tables_.resize(kTableBytesPerCoefficient * k * targets_.size());
+  ec_init_tables(static_cast<int>(k), static_cast<int>(targets_.size()), coefficients.data(),
+                 tables_.data());
+}
+
+void ChunkReconstructor::ReconstructRange(uint64_t offset, uint64_t size) const {
+  if (targets_.empty()) return;
+  std::array<unsigned char*, kMaxChunkCount> inputs{};
+  std::array<unsigned char*, kMaxChunkCount> outputs{};
+  while (size > 0) {
+    // Each step ends at the nearest segment boundary of any chunk.
+    uint64_t step = size;
+    const auto collect_pointers = [&](const auto& chunks, auto& pointers) {
+      for (size_t index = 0; index < chunks.size(); ++index) {
+        const auto bytes = GetContiguousBytes(chunks[index].bytes, offset);
+        step = std::min<uint64_t>(step, bytes.size());
+        pointers[index] = ToLibraryPointer(bytes.data());
+      }
+    };
+    collect_pointers(sources_, inputs);
+    collect_pointers(targets_, outputs);
+    CHECK(step > 0, "offset {} is past the end of a chunk", offset);
+    ec_encode_data(static_cast<int>(step), static_cast<int>(sources_.size()),
+                   static_cast<int>(targets_.size()), ToLibraryPointer(tables_.data()),
+                   inputs.data(), outputs.data());
+    offset += step;
+    size -= step;
+  }
+}
+
+}  // namespace stripecache

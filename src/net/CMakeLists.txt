@@ -1,0 +1,1 @@
+stripecache_add_component(net DEPENDENCIES stripecache_common)

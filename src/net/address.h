@@ -1,0 +1,36 @@
+// The network address of a process.
+#pragma once
+
+#include <array>
+#include <compare>
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "common/serialization.h"
+
+namespace stripecache {
+
+struct Address {
+  std::array<uint8_t, 16> ip{};  // IPv6, or IPv4-mapped IPv6.
+  uint16_t port = 0;
+
+  STRIPECACHE_FIELDS(ip, port)
+  auto operator<=>(const Address&) const = default;
+  template <typename State>
+  friend State AbslHashValue(State state, const Address& address) {
+    return State::combine(std::move(state), address.ip, address.port);
+  }
+};
+
+// Returns "10.0.0.1:7400" or "[::1]:7400".
+std::string FormatAddress(const Address& address);
+
+// Resolves "host:port", which may block on DNS. Fails with kInvalidArgument.
+Result<Address> ResolveAddress(std::string_view text);
+
+// Resolves a comma-separated list. Fails if an entry is malformed or no entry resolves.
+Result<std::vector<Address>> ResolveAddressList(std::string_view text);
+
+}  // namespace stripecache

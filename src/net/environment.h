@@ -1,0 +1,156 @@
+// The only source of I/O, time and randomness for protocol state machines.
+//
+// EventLoop implements it with sockets, and the simulator with a seeded event queue. One thread at
+// a time uses an Environment. Callbacks run on that thread, and never inside the call that
+// registered them.
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <utility>
+
+#include "common/bytes.h"
+#include "common/status.h"
+#include "common/time.h"
+#include "net/address.h"
+
+namespace stripecache {
+
+// What a peer proved in the handshake. Each role includes the ones before it.
+enum class Role : uint8_t { kRead = 1, kWrite = 2, kAdmin = 3, kNode = 4 };
+
+// Bulk bytes that follow a message body in frames.
+struct Payload {
+  Segments segments;
+  // Keeps `segments` valid and unchanged. Released when the transport no longer reads them.
+  std::shared_ptr<const void> owner;
+  // If set, the transport may pass the pages to the kernel by reference. It increments the count
+  // first, and decrements it only when the peer confirms that it has consumed the bytes. While the
+  // count is positive the pages must not be overwritten, even after `owner` is released: unmap
+  // them or discard them with MADV_DONTNEED instead.
+  std::shared_ptr<std::atomic<uint32_t>> zero_copy_reference_count;
+};
+
+struct OutgoingMessage {
+  uint16_t type = 0;
+  std::string body;
+  Payload payload;
+  // Payload frames of a background message yield to those of other messages.
+  bool is_background = false;
+};
+
+// `body` is valid only during the callback that receives it.
+struct IncomingMessage {
+  uint16_t type = 0;
+  std::string_view body;
+  uint64_t payload_size = 0;
+};
+
+// The destination of an incoming payload. Its methods may run on a transfer thread, one at a time.
+class PayloadSink {
+ public:
+  virtual ~PayloadSink() = default;
+  // Returns a non-empty buffer for the next bytes of the payload.
+  virtual MutableByteSpan GetBuffer() = 0;
+  // Reports that the first `size` bytes of that buffer are filled.
+  virtual void CommitBytes(size_t size) = 0;
+};
+
+// What to do with the payload of an incoming message. Without `sink`, the payload is discarded, its
+// sender is told to stop, and neither callback runs.
+struct PayloadReceiver {
+  std::shared_ptr<PayloadSink> sink;
+  // Runs once: after the last byte (also if payload_size is 0), or when the transfer fails.
+  std::function<void(Status)> on_complete;
+  // Optional. Runs after more bytes have arrived; consecutive arrivals may share one call.
+  std::function<void()> on_progress;
+};
+
+// Receives the reply to a call, or a transport error: kUnavailable if the connection failed,
+// kUnauthenticated or kNotMember if the handshake did.
+using ReplyCallback = std::function<PayloadReceiver(Result<IncomingMessage>)>;
+
+// The server's end of one call. It may outlive its connection; the reply is then discarded.
+class ReplyChannel {
+ public:
+  virtual ~ReplyChannel() = default;
+  virtual Role GetPeerRole() const = 0;
+  // Call at most once.
+  virtual void SendReply(OutgoingMessage reply) = 0;
+};
+
+using RequestCallback =
+    std::function<PayloadReceiver(const IncomingMessage&, std::shared_ptr<ReplyChannel>)>;
+
+class Environment;
+
+// Owns a timer or a call, and must not outlive its Environment. Destruction or assignment cancels
+// it: afterwards no callback runs, and the transport accesses neither its sink nor its payload. A
+// cancelled request may still be delivered. A callback may destroy its own handle.
+class [[nodiscard]] Handle {
+ public:
+  Handle() = default;
+  Handle(Environment* environment, uint64_t id) : environment_(environment), id_(id) {}
+  Handle(Handle&& other) noexcept
+      : environment_(std::exchange(other.environment_, nullptr)), id_(other.id_) {}
+  Handle& operator=(Handle&& other) noexcept {
+    Handle previous(std::move(other));
+    std::swap(environment_, previous.environment_);
+    std::swap(id_, previous.id_);
+    return *this;
+  }
+  inline ~Handle();
+
+ private:
+  Environment* environment_ = nullptr;
+  uint64_t id_ = 0;
+};
+
+class Environment {
+ public:
+  virtual ~Environment() = default;
+
+  virtual TimePoint GetTime() = 0;
+  // May jump in either direction, so safety must not depend on it.
+  virtual WallTime GetWallTime() = 0;
+  virtual uint64_t GetRandom() = 0;
+
+  virtual Handle StartTimer(Duration delay, std::function<void()> callback) = 0;
+
+  // Sends `request`, connecting first if necessary. `callback` runs at most once. A call has no
+  // timeout of its own, and calls have no delivery order. A request without a payload is still
+  // sent after cancellation, within the limit of the connection's queue.
+  virtual Handle StartCall(const Address& address, OutgoingMessage request,
+                           ReplyCallback callback) = 0;
+
+  // Sends a request that has no payload and gets no reply. Delivery is best effort.
+  virtual void SendNotice(const Address& address, OutgoingMessage notice) = 0;
+
+  // Returns when bytes from `address` last arrived on an outgoing connection, replies to cancelled
+  // calls included, or TimePoint() if that is unknown.
+  virtual TimePoint GetLastReceiveTime(const Address& address) = 0;
+
+  // Runs task(0) to task(task_count - 1), on several threads if idle cores exist, and returns when
+  // all have finished. Tasks must not use the Environment.
+  virtual void RunParallel(size_t task_count, const std::function<void(size_t)>& task) = 0;
+
+  // Adds `amount` to a counter, for metrics and for the simulator's branch coverage. `name` is a
+  // string literal of the form "component.event".
+  virtual void AddToCounter(std::string_view name, uint64_t amount) = 0;
+  void CountEvent(std::string_view name) { AddToCounter(name, 1); }
+
+ private:
+  friend class Handle;
+  // Does nothing if the timer or call has finished. Ids are never reused.
+  virtual void CancelHandle(uint64_t id) = 0;
+};
+
+Handle::~Handle() {
+  if (environment_ != nullptr) environment_->CancelHandle(id_);
+}
+
+}  // namespace stripecache

@@ -1,0 +1,107 @@
+// The cluster map: the nodes, and the members of each placement group.
+#pragma once
+
+#include <compare>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/serialization.h"
+#include "net/address.h"
+
+namespace stripecache {
+
+// Both are random and not zero. Zero means unknown.
+enum class ClusterId : uint64_t {};
+enum class IncarnationId : uint64_t {};
+
+using GroupIndex = uint32_t;
+
+inline constexpr size_t kMaxSlotCount = 16;
+
+struct Epoch {
+  uint64_t configuration_number = 0;
+  uint64_t term = 0;
+  uint32_t attempt = 0;
+
+  STRIPECACHE_FIELDS(configuration_number, term, attempt)
+  auto operator<=>(const Epoch&) const = default;
+};
+
+// One run of a node process.
+struct Member {
+  IncarnationId incarnation{};
+  Address address;
+
+  STRIPECACHE_FIELDS(incarnation, address)
+  bool operator==(const Member&) const = default;
+};
+
+struct Slot {
+  Member member;
+  Epoch join_epoch;
+
+  STRIPECACHE_FIELDS(member, join_epoch)
+  bool operator==(const Slot&) const = default;
+};
+
+struct MemberSet {
+  std::vector<Slot> slots;  // N slots, at most kMaxSlotCount.
+  uint8_t quorum_size = 0;  // Q.
+
+  STRIPECACHE_FIELDS(slots, quorum_size)
+  bool operator==(const MemberSet&) const = default;
+};
+
+// Immutable: any change, also of chunk_sources, has a higher epoch.
+struct GroupConfiguration {
+  GroupIndex group = 0;
+  Epoch epoch;
+  // Raised by a reset. Writers use it as the generation of their versions.
+  uint32_t generation = 0;
+  MemberSet current;
+  // Present in a joint configuration, where an operation needs a quorum of both sets.
+  std::optional<MemberSet> next;
+  // Former members that may still hold chunks. They do not vote.
+  std::vector<Member> chunk_sources;
+
+  STRIPECACHE_FIELDS(group, epoch, generation, current, next, chunk_sources)
+  bool operator==(const GroupConfiguration&) const = default;
+};
+
+enum class NodeState : uint8_t { kUp, kJoining, kDraining, kUnreachable, kDead };
+
+struct NodeInfo {
+  std::string node_id;  // Chosen by the operator, and stable across restarts.
+  Member member;
+  std::string rack;
+  uint64_t memory_bytes = 0;
+  NodeState state = NodeState::kUp;
+
+  STRIPECACHE_FIELDS(node_id, member, rack, memory_bytes, state)
+  bool operator==(const NodeInfo&) const = default;
+};
+
+// Fixed when the cluster is created.
+struct ClusterParameters {
+  ClusterId cluster_id{};
+  uint32_t group_count = 1024;
+  uint8_t parity_chunk_count = 3;
+  // Divides the size thresholds that choose k.
+  uint32_t scale_divisor = 1;
+
+  STRIPECACHE_FIELDS(cluster_id, group_count, parity_chunk_count, scale_divisor)
+  bool operator==(const ClusterParameters&) const = default;
+};
+
+struct ClusterMap {
+  ClusterParameters parameters;
+  std::vector<Address> controllers;
+  std::vector<NodeInfo> nodes;
+  std::vector<GroupConfiguration> groups;  // group_count entries, indexed by group.
+
+  STRIPECACHE_FIELDS(parameters, controllers, nodes, groups)
+};
+
+}  // namespace stripecache

@@ -1,0 +1,1 @@
+stripecache_add_component(protocol DEPENDENCIES stripecache_placement stripecache_coding)

@@ -1,0 +1,43 @@
+// Receives a chunk into its final buffer, and verifies each block while it is in the CPU cache.
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <memory>
+#include <vector>
+
+#include "coding/checksum.h"
+#include "net/environment.h"
+
+namespace stripecache {
+
+// The const methods are safe while a transfer thread fills the sink.
+class ChunkSink final : public PayloadSink {
+ public:
+  // `buffer` and `block_checksums` cover the whole chunk. The payload starts at `offset`, a
+  // multiple of kBlockBytes, and the caller has checked that it fits. `owner` keeps `buffer` valid.
+  ChunkSink(ChunkId chunk, MutableSegments buffer, std::vector<uint64_t> block_checksums,
+            uint64_t offset = 0, std::shared_ptr<void> owner = nullptr);
+
+  MutableByteSpan GetBuffer() override { return GetContiguousBytes(buffer_, offset_); }
+  void CommitBytes(size_t size) override;
+
+  // Returns the end of the last verified block. It stops advancing at a corrupt block.
+  uint64_t GetVerifiedOffset() const { return verified_offset_; }
+  bool IsComplete() const { return verified_offset_ == chunk_size_; }
+  bool IsCorrupt() const { return is_corrupt_; }
+  const std::vector<uint64_t>& GetBlockChecksums() const { return block_checksums_; }
+
+ private:
+  const ChunkId chunk_;
+  const MutableSegments buffer_;
+  const uint64_t chunk_size_;
+  const std::vector<uint64_t> block_checksums_;
+  const std::shared_ptr<void> owner_;
+  uint64_t offset_;
+  uint64_t partial_checksum_ = 0;
+  std::atomic<uint64_t> verified_offset_;
+  std::atomic<bool> is_corrupt_ = false;
+};
+
+}  // namespace stripecache

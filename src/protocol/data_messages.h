@@ -1,0 +1,262 @@
+// The requests that read and write objects (message types 16 to 47).
+//
+// A request struct names its wire type, the role that it requires and its reply struct.
+#pragma once
+
+#include <bit>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "net/environment.h"
+#include "placement/cluster_map.h"
+#include "protocol/record.h"
+#include "protocol/rpc.h"
+
+namespace stripecache {
+
+// Addresses one incarnation in one epoch of one group. The receiver fails the request with
+// kNotMember if it is another incarnation, with kStaleEpoch if it knows a newer epoch, and with
+// kNotReady if it knows only an older epoch or has not received the group's state.
+struct GroupHeader {
+  ClusterId cluster_id{};
+  IncarnationId receiver{};
+  GroupIndex group = 0;
+  Epoch epoch;
+
+  STRIPECACHE_FIELDS(cluster_id, receiver, group, epoch)
+};
+
+// Served by every node and controller; kNotReady before the cluster has formed.
+struct GetMapRequest {
+  static constexpr uint16_t kType = 16;
+  static constexpr Role kRole = Role::kRead;
+  using Reply = ClusterMap;
+
+  STRIPECACHE_FIELDS()
+};
+
+// Tells the holders which of them attach their chunk to a ReadReply. The reader knows neither k
+// nor the size yet, so each holder evaluates IsChunkSelected.
+struct ChunkSelection {
+  // Bit i: the reader does not expect chunk i, so one more parity chunk replaces it.
+  uint16_t unavailable_index_mask = 0;
+  // Chunks beyond k to send, if the chunk size is at most extra_chunk_max_bytes.
+  uint8_t extra_chunk_count = 0;
+  uint32_t extra_chunk_max_bytes = 0;
+
+  STRIPECACHE_FIELDS(unavailable_index_mask, extra_chunk_count, extra_chunk_max_bytes)
+
+  bool IsChunkSelected(const Stripe& stripe, int index) const {
+    const int available_below = index - std::popcount(unavailable_index_mask & ((1U << index) - 1));
+    const int extra = stripe.GetChunkSize() <= extra_chunk_max_bytes ? extra_chunk_count : 0;
+    return available_below < stripe.data_chunk_count + extra;
+  }
+};
+
+struct ReadReply {
+  // Present if the member answered in a newer epoch than the request's.
+  std::optional<GroupConfiguration> newer_configuration;
+  // Absent if the node does not vote: a chunk source, or a new member without the group's state.
+  std::optional<Record> record;
+  // Every complete chunk that the node holds for the key, pending and superseded ones included.
+  std::vector<ChunkId> held_chunks;
+  // Present if the payload is the node's whole chunk of record->stripe.
+  std::optional<std::vector<uint64_t>> block_checksums;
+  // Present instead of the payload if the selected chunk is hot: read it from this replica.
+  std::optional<Address> replica;
+
+  STRIPECACHE_FIELDS(newer_configuration, record, held_chunks, block_checksums, replica)
+};
+
+// Unlike other requests, a read from an older epoch is answered in the receiver's epoch if the
+// receiver is still a member or chunk source, so a membership change costs readers no round trip.
+struct ReadRequest {
+  static constexpr uint16_t kType = 17;
+  static constexpr Role kRole = Role::kRead;
+  using Reply = ReadReply;
+
+  GroupHeader header;
+  std::string key;
+  // Absent: send no chunk, and do not count the read as an access for eviction.
+  std::optional<ChunkSelection> selection;
+
+  STRIPECACHE_FIELDS(header, key, selection)
+};
+
+// The payload is the requested range.
+struct ReadChunkReply {
+  std::vector<uint64_t> block_checksums;  // Of the whole chunk, whatever the range.
+
+  STRIPECACHE_FIELDS(block_checksums)
+};
+
+// Chunks are immutable, so this request needs no epoch. Fails with kNotFound.
+struct ReadChunkRequest {
+  static constexpr uint16_t kType = 18;
+  static constexpr Role kRole = Role::kRead;
+  using Reply = ReadChunkReply;
+
+  GroupIndex group = 0;
+  std::string key;
+  ChunkId chunk;
+  uint64_t offset = 0;         // A multiple of kBlockBytes.
+  uint64_t size = UINT64_MAX;  // Truncated at the end of the chunk.
+  bool is_background = false;
+
+  STRIPECACHE_FIELDS(group, key, chunk, offset, size, is_background)
+};
+
+// Reads a whole hot chunk from a replica, which first copies it from `holder` if necessary.
+struct ReadReplicaRequest {
+  static constexpr uint16_t kType = 19;
+  static constexpr Role kRole = Role::kRead;
+  using Reply = ReadChunkReply;
+
+  GroupIndex group = 0;
+  std::string key;
+  ChunkId chunk;
+  IncarnationId holder{};
+
+  STRIPECACHE_FIELDS(group, key, chunk, holder)
+};
+
+struct ReserveReply {
+  Version previous_clock;
+  // Whether the request's lease_id is held here, with no other write to the key since its grant.
+  bool is_lease_valid = false;
+
+  STRIPECACHE_FIELDS(previous_clock, is_lease_valid)
+};
+
+// Raises the member's clock to at least `version`.
+struct ReserveRequest {
+  static constexpr uint16_t kType = 20;
+  static constexpr Role kRole = Role::kWrite;
+  using Reply = ReserveReply;
+
+  GroupHeader header;
+  std::string key;
+  Version version;
+  uint64_t lease_id = 0;  // Not zero if the write stores the result of a leased computation.
+
+  STRIPECACHE_FIELDS(header, key, version, lease_id)
+};
+
+// Stores the payload as a pending chunk. Repeating it succeeds. Fails with kFenced, kOverloaded,
+// kCorrupt, or kConflict if the node has another index of the stripe.
+struct UploadRequest {
+  static constexpr uint16_t kType = 21;
+  static constexpr Role kRole = Role::kWrite;
+  using Reply = EmptyReply;
+
+  GroupHeader header;
+  std::string key;
+  Version version;
+  ChunkId chunk;
+  std::vector<uint64_t> block_checksums;
+
+  STRIPECACHE_FIELDS(header, key, version, chunk, block_checksums)
+};
+
+// Stores a writer's record. Succeeds if the member then has this version or a higher one. Fails
+// with kFenced.
+struct CommitRequest {
+  static constexpr uint16_t kType = 22;
+  static constexpr Role kRole = Role::kWrite;
+  using Reply = EmptyReply;
+
+  GroupHeader header;
+  std::string key;
+  Record record;
+
+  STRIPECACHE_FIELDS(header, key, record)
+};
+
+// Like CommitRequest, but for a record that a reader saw, and subject only to the floor. A member
+// does not trust a peer with Role::kRead: it stores what another member of the group reports.
+struct WriteBackRequest {
+  static constexpr uint16_t kType = 23;
+  static constexpr Role kRole = Role::kRead;
+  using Reply = EmptyReply;
+
+  GroupHeader header;
+  std::string key;
+  Record record;
+
+  STRIPECACHE_FIELDS(header, key, record)
+};
+
+// `version` is on a quorum, so chunks of lower versions of the key may be freed.
+struct SavedNotice {
+  static constexpr uint16_t kType = 24;
+  static constexpr Role kRole = Role::kWrite;
+  using Reply = EmptyReply;
+
+  GroupIndex group = 0;
+  std::string key;
+  Version version;
+
+  STRIPECACHE_FIELDS(group, key, version)
+};
+
+// The writer has sent no commit for the stripe and never will, so its chunks may be freed.
+struct AbandonNotice {
+  static constexpr uint16_t kType = 25;
+  static constexpr Role kRole = Role::kWrite;
+  using Reply = EmptyReply;
+
+  GroupIndex group = 0;
+  std::string key;
+  StripeId stripe_id{};
+
+  STRIPECACHE_FIELDS(group, key, stripe_id)
+};
+
+// A reader received the chunk with a wrong checksum. The holder verifies its copy, and discards it
+// for repair to rebuild if it is corrupt.
+struct CorruptChunkNotice {
+  static constexpr uint16_t kType = 26;
+  static constexpr Role kRole = Role::kRead;
+  using Reply = EmptyReply;
+
+  GroupIndex group = 0;
+  std::string key;
+  ChunkId chunk;
+
+  STRIPECACHE_FIELDS(group, key, chunk)
+};
+
+struct ListedKey {
+  std::string key;
+  Version version;
+  bool is_value = false;
+
+  STRIPECACHE_FIELDS(key, version, is_value)
+};
+
+struct ListReply {
+  Version floor;
+  std::vector<ListedKey> keys;  // Sorted, tombstones included, at most kMaxListedKeyCount.
+  bool has_more = false;
+
+  STRIPECACHE_FIELDS(floor, keys, has_more)
+};
+
+inline constexpr size_t kMaxListedKeyCount = 512;
+
+// Lists the member's records whose keys start with `prefix` and are greater than `start_after`.
+struct ListRequest {
+  static constexpr uint16_t kType = 27;
+  static constexpr Role kRole = Role::kRead;
+  using Reply = ListReply;
+
+  GroupHeader header;
+  std::string prefix;
+  std::string start_after;
+
+  STRIPECACHE_FIELDS(header, prefix, start_after)
+};
+
+}  // namespace stripecache

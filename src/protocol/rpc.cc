@@ -1,0 +1,62 @@
+#include "protocol/rpc.h"
+
+namespace stripecache {
+namespace {
+
+std::string_view DescribeCredential(Role role) {
+  switch (role) {
+    case Role::kRead:
+      return "a read token";
+    case Role::kWrite:
+      return "a write token";
+    case Role::kAdmin:
+      return "an admin token";
+    case Role::kNode:
+      break;
+  }
+  return "the node secret";
+}
+
+}  // namespace
+
+ResponseBase rpc_internal::ParseResponseBase(const Result<IncomingMessage>& message) {
+  if (!message.IsOk()) return {message.GetStatus()};
+  if (message->type == kSuccessReplyType) return {.payload_size = message->payload_size};
+  Result<ErrorReply> error = Deserialize<ErrorReply>(message->body);
+  if (message->type != kErrorReplyType || !error.IsOk() || error->code == StatusCode::kOk) {
+    return {MakeError(StatusCode::kCorrupt, "reply of type {} is malformed", message->type)};
+  }
+  return {Status(error->code, std::move(error->message)), std::move(error->newer_configuration)};
+}
+
+void SendErrorReply(ReplyChannel& channel, const Status& status,
+                    std::optional<GroupConfiguration> newer_configuration) {
+  channel.SendReply({kErrorReplyType, Serialize(ErrorReply{status.GetCode(), status.GetMessage(),
+                                                           std::move(newer_configuration)})});
+}
+
+void Dispatcher::AddRoute(uint16_t type, Role role, RequestCallback callback) {
+  const bool is_new = routes_.emplace(type, Route{role, std::move(callback)}).second;
+  CHECK(is_new, "message type {} has two handlers", type);
+}
+
+PayloadReceiver Dispatcher::HandleRequest(const IncomingMessage& message,
+                                          std::shared_ptr<ReplyChannel> channel) const {
+  const auto route = routes_.find(message.type);
+  if (route == routes_.end()) {
+    SendErrorReply(*channel,
+                   MakeError(StatusCode::kInvalidArgument,
+                             "this process does not serve message type {}", message.type));
+    return {};
+  }
+  if (channel->GetPeerRole() < route->second.role) {
+    SendErrorReply(*channel, MakeError(StatusCode::kUnauthenticated,
+                                       "the request requires {}, but the client presented {}",
+                                       DescribeCredential(route->second.role),
+                                       DescribeCredential(channel->GetPeerRole())));
+    return {};
+  }
+  return route->second.callback(message, std::move(channel));
+}
+
+}  // namespace stripecache
