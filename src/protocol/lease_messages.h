@@ -1,0 +1,66 @@
+// The requests that elect one client to compute a missing value (message types 144 to 159).
+//
+// A lease has two jobs. Mutual exclusion depends on timeouts, and its failure costs a duplicate
+// computation. Detection of other writes does not: a *witness* is a member whose grant reached the
+// holder before the computation began, and the holder's set needs a quorum of witnesses that have
+// seen no other write to the key. docs/leases.md has the argument.
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "protocol/data_messages.h"
+
+namespace stripecache {
+
+inline constexpr Duration kMaxLeaseDuration = 60s;
+
+enum class LeaseMode : uint8_t {
+  kQuery,      // Changes nothing.
+  kCandidate,  // Granted unless another client has an unexpired grant.
+  kHolder,     // The client had a quorum as a candidate. Also replaces another candidate's grant.
+};
+
+struct LeaseReply {
+  // Not zero if the request's lease_id has the member's grant. An incarnation never reuses a value,
+  // so a grant that was lost and made again is distinguishable.
+  uint64_t grant_id = 0;
+  // Whether another client has an unexpired grant in mode kHolder.
+  bool is_held_by_other = false;
+  // Whether the last commit to the key since the grant was of a value.
+  bool is_value_committed = false;
+
+  STRIPECACHE_FIELDS(grant_id, is_held_by_other, is_value_committed)
+};
+
+// Requests or renews the member's grant. Fails with kOverloaded if its lease table is full.
+struct LeaseRequest {
+  static constexpr uint16_t kType = 144;
+  static constexpr Role kRole = Role::kWrite;
+  using Reply = LeaseReply;
+
+  GroupHeader header;
+  std::string key;
+  LeaseMode mode = LeaseMode::kQuery;
+  uint64_t lease_id = 0;  // Random and not zero.
+  Duration duration{0};   // At most kMaxLeaseDuration.
+  // The grant_id that this member returned before the computation began, or zero. If it names the
+  // current grant, the member becomes a witness.
+  uint64_t witness_grant_id = 0;
+
+  STRIPECACHE_FIELDS(header, key, mode, lease_id, duration, witness_grant_id)
+};
+
+// Ends the grant of `lease_id`, if it has one.
+struct ReleaseLeaseNotice {
+  static constexpr uint16_t kType = 145;
+  static constexpr Role kRole = Role::kWrite;
+  using Reply = EmptyReply;
+
+  std::string key;
+  uint64_t lease_id = 0;
+
+  STRIPECACHE_FIELDS(key, lease_id)
+};
+
+}  // namespace stripecache
