@@ -1,0 +1,34 @@
+// The identity of a node, and its intervals and limits.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "common/bytes.h"
+#include "common/time.h"
+#include "net/address.h"
+
+namespace stripecache {
+
+struct StorageOptions {
+  // How long a superseded chunk stays readable, unless memory is short.
+  Duration superseded_chunk_grace = 500ms;
+  // Returns the resident size of the process; a daemon passes ReadResidentBytes. If empty, as in
+  // the simulator, NodeOptions::memory_bytes limits only chunks and records.
+  std::function<uint64_t()> read_resident_bytes;
+};
+
+struct NodeOptions {
+  std::string node_id;
+  Address advertised_address;
+  std::string rack;
+  // Limit on the resident size of the process.
+  uint64_t memory_bytes = kGiB;
+  std::vector<Address> controllers;
+
+  StorageOptions storage;
+};
+
+}  // namespace stripecache

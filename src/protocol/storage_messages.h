@@ -1,0 +1,89 @@
+// The statistics of a node (message types 48 to 63), and their sum over a cluster.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "net/environment.h"
+#include "placement/cluster_map.h"
+#include "protocol/record.h"
+
+namespace stripecache {
+
+// Totals over records. Every member has every record of its group, so one member's are complete.
+struct ObjectTotals {
+  uint64_t object_count = 0;
+  uint64_t logical_bytes = 0;
+  uint64_t coded_bytes = 0;
+  uint64_t evicted_object_count = 0;  // Since the member joined the group.
+
+  STRIPECACHE_FIELDS(object_count, logical_bytes, coded_bytes, evicted_object_count)
+};
+
+// The redundancy of a group's stripes, as the member that repairs the group last saw it.
+struct RedundancyStatistics {
+  uint64_t degraded_object_count = 0;
+  // The lowest count of reachable chunks beyond k. Absent if there is no object.
+  std::optional<int32_t> min_redundancy;
+  uint64_t repair_backlog_bytes = 0;  // Of chunks to rebuild.
+  uint64_t move_backlog_bytes = 0;    // Of chunks to move to another node.
+
+  STRIPECACHE_FIELDS(degraded_object_count, min_redundancy, repair_backlog_bytes,
+                     move_backlog_bytes)
+};
+
+struct GroupStatistics {
+  GroupIndex group = 0;
+  Epoch epoch;
+  ObjectTotals objects;
+  std::optional<RedundancyStatistics> redundancy;  // Only from the member that repairs the group.
+
+  STRIPECACHE_FIELDS(group, epoch, objects, redundancy)
+};
+
+struct NodeStatistics {
+  IncarnationId incarnation{};
+  uint64_t memory_bytes = 0;    // The limit.
+  uint64_t resident_bytes = 0;  // Of the whole process.
+  uint64_t used_bytes = 0;      // Allocated to chunks, records, uploads and hot replicas.
+  uint64_t chunk_bytes = 0;     // The sizes of the stored chunks, pending and superseded included.
+  uint64_t chunk_count = 0;
+  uint64_t unreferenced_chunk_bytes = 0;  // Of pending and superseded chunks.
+  uint64_t record_count = 0;              // Tombstones included.
+  uint64_t sent_bytes = 0;                // Chunk bytes in replies, since the start.
+  uint64_t eviction_count = 0;            // Objects that this node chose to evict.
+  Duration eviction_age{0};  // Moving average of their time since the last read or write.
+  // Gets whose permutation starts at this node, indexed by the RecordKind of its reply: hits at
+  // kValue, misses by reason elsewhere. The sum over the nodes counts each get once.
+  std::array<uint64_t, static_cast<size_t>(RecordKind::kNoRecord) + 1> read_counts{};
+  std::vector<GroupStatistics> groups;  // Those in which the node votes.
+
+  STRIPECACHE_FIELDS(incarnation, memory_bytes, resident_bytes, used_bytes, chunk_bytes,
+                     chunk_count, unreferenced_chunk_bytes, record_count, sent_bytes,
+                     eviction_count, eviction_age, read_counts, groups)
+};
+
+struct GetStatisticsRequest {
+  static constexpr uint16_t kType = 48;
+  static constexpr Role kRole = Role::kRead;
+  using Reply = NodeStatistics;
+
+  STRIPECACHE_FIELDS()
+};
+
+struct ClusterTotals {
+  ObjectTotals objects;
+  RedundancyStatistics redundancy;
+  // The groups that `objects` covers, and those that `redundancy` covers. The second count is lower
+  // while a group's repairing member is unreachable and no other has taken over.
+  uint32_t counted_group_count = 0;
+  uint32_t inspected_group_count = 0;
+};
+
+// Counts each group once, so the totals are complete if one member of each group is in `nodes`.
+ClusterTotals ComputeClusterTotals(std::span<const NodeStatistics> nodes);
+
+}  // namespace stripecache
