@@ -1,2 +1,2 @@
 stripecache_add_component(common DEPENDENCIES fmt::fmt absl::flat_hash_map absl::inlined_vector
-                                              Threads::Threads)
+                                              absl::strings Threads::Threads)

@@ -1,0 +1,17 @@
+// The subcommands of the stripecache program. Each function is in its own *_command.cc file.
+#pragma once
+
+#include "cli/command.h"
+
+namespace stripecache {
+
+void AddObjectCommands(Command& program);
+void AddStatusCommand(Command& program);
+void AddMembershipCommands(Command& program);
+void AddClusterCommand(Command& program);
+void AddNodeCommand(Command& program);
+void AddControllerCommand(Command& program);
+void AddGatewayCommand(Command& program);
+void AddBenchCommand(Command& program);
+
+}  // namespace stripecache

@@ -1,0 +1,78 @@
+#include "common/text.h"
+
+#include <fmt/core.h>
+
+#include <array>
+#include <bit>
+#include <cstdint>
+
+namespace stripecache {
+namespace {
+
+struct Character {
+  size_t size_bytes = 0;  // 0 if the input does not start with valid UTF-8.
+  uint32_t code_point = 0;
+};
+
+Character DecodeFirstCharacter(std::string_view text) {
+  const auto first_byte = static_cast<uint8_t>(text[0]);
+  const auto size = static_cast<size_t>(std::countl_one(first_byte));
+  if (size == 0) return {1, first_byte};
+  if (size == 1 || size > 4 || size > text.size()) return {};
+  uint32_t code_point = first_byte & (0x7fU >> size);
+  for (const char byte : text.substr(1, size - 1)) {
+    if (std::countl_one(static_cast<uint8_t>(byte)) != 1) return {};
+    code_point = code_point << 6 | (static_cast<uint8_t>(byte) & 0x3fU);
+  }
+  static constexpr std::array<uint32_t, 5> kMinCodePointBySize = {0, 0, 0x80, 0x800, 0x10000};
+  const bool is_surrogate = code_point >= 0xd800 && code_point <= 0xdfff;
+  if (code_point < kMinCodePointBySize[size] || code_point > 0x10ffff || is_surrogate) return {};
+  return {size, code_point};
+}
+
+bool IsControlCharacter(uint32_t code_point) {
+  const bool is_line_separator = code_point == 0x2028 || code_point == 0x2029;
+  return code_point < 0x20 || (code_point >= 0x7f && code_point < 0xa0) || is_line_separator;
+}
+
+}  // namespace
+
+std::string_view TrimWhitespace(std::string_view text) {
+  constexpr std::string_view kWhitespace = " \t\r\n\f\v";
+  const size_t begin = text.find_first_not_of(kWhitespace);
+  if (begin == std::string_view::npos) return {};
+  return text.substr(begin, text.find_last_not_of(kWhitespace) + 1 - begin);
+}
+
+bool IsValidUtf8(std::string_view text) {
+  while (!text.empty()) {
+    const size_t size = DecodeFirstCharacter(text).size_bytes;
+    if (size == 0) return false;
+    text.remove_prefix(size);
+  }
+  return true;
+}
+
+std::string EscapeText(std::string_view text) {
+  std::string escaped;
+  while (!text.empty()) {
+    const Character character = DecodeFirstCharacter(text);
+    if (character.size_bytes == 0 || IsControlCharacter(character.code_point)) {
+      escaped += fmt::format("\\x{:02x}", static_cast<uint8_t>(text[0]));
+      text.remove_prefix(1);
+    } else {
+      if (text[0] == '\\') escaped += '\\';
+      escaped += text.substr(0, character.size_bytes);
+      text.remove_prefix(character.size_bytes);
+    }
+  }
+  return escaped;
+}
+
+std::string QuoteText(std::string_view text) {
+  constexpr size_t kMaxQuotedBytes = 200;
+  return fmt::format("'{}'{}", EscapeText(text.substr(0, kMaxQuotedBytes)),
+                     text.size() > kMaxQuotedBytes ? "..." : "");
+}
+
+}  // namespace stripecache

@@ -1,0 +1,21 @@
+// Trimming and escaping of text that users supply, such as keys, node ids and paths.
+#pragma once
+
+#include <string>
+#include <string_view>
+
+namespace stripecache {
+
+// Removes leading and trailing ASCII whitespace.
+std::string_view TrimWhitespace(std::string_view text);
+
+bool IsValidUtf8(std::string_view text);
+
+// Returns one line of valid UTF-8 that is safe for a terminal or a log. A backslash becomes \\, and
+// each byte of a control character or of invalid UTF-8 becomes \xNN. Distinct inputs stay distinct.
+std::string EscapeText(std::string_view text);
+
+// Returns `text` escaped and in single quotes, for a message. Truncates it after 200 bytes.
+std::string QuoteText(std::string_view text);
+
+}  // namespace stripecache

@@ -1,0 +1,41 @@
+// Starts and signals background processes.
+#pragma once
+
+#include <sys/types.h>
+
+#include <filesystem>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "common/status.h"
+#include "common/time.h"
+
+namespace stripecache {
+
+// Identifies one process, even after the kernel has reused its PID. Does not own the process.
+struct ProcessId {
+  pid_t pid = 0;
+  // The boot id and the start time of the process.
+  std::string start_stamp;
+};
+
+// Starts `arguments[0]`, searched on PATH, in a new session. The process appends its standard
+// output and standard error to `log_path`, inherits no other descriptor and no signal disposition,
+// and outlives the caller.
+Result<ProcessId> StartProcess(const std::vector<std::string>& arguments,
+                               const std::filesystem::path& log_path);
+
+// A paused process counts as running.
+bool IsProcessRunning(const ProcessId& process);
+
+// Fails with kUnavailable if the process has exited.
+Status SendSignal(const ProcessId& process, int signal_number);
+
+// Returns whether the process exited within `timeout`. Reaps it if it is a child of the caller.
+bool WaitForExit(const ProcessId& process, Duration timeout);
+
+// Sends SIGKILL to those of `processes` that are running, and waits until all have exited.
+Status KillProcesses(std::span<const ProcessId> processes);
+
+}  // namespace stripecache
