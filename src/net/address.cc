@@ -1,17 +1,141 @@
 #include "net/address.h"
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
 #include <arpa/inet.h>
+#include <netdb.h>
+
+#include <algorithm>
+#include <charconv>
+#include <cstring>
+#include <memory>
 
 namespace stripecache {
+namespace {
+
+constexpr std::array<uint8_t, 12> kIpv4Prefix = {0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0xff, 0xff};
+constexpr size_t kIpv4Offset = kIpv4Prefix.size();
+
+bool IsIpv4(const Address& address) {
+  return std::equal(kIpv4Prefix.begin(), kIpv4Prefix.end(), address.ip.begin());
+}
+
+struct HostAndPort {
+  std::string host;
+  uint16_t port = 0;
+};
+
+Result<HostAndPort> ParseHostAndPort(std::string_view text) {
+  const size_t colon = text.rfind(':');
+  std::string_view host = text.substr(0, colon);
+  const bool has_brackets = host.starts_with('[') && host.ends_with(']');
+  if (has_brackets) host = host.substr(1, host.size() - 2);
+  if (colon == std::string_view::npos || host.empty() ||
+      host.find('\0') != std::string_view::npos ||
+      (!has_brackets && host.find(':') != std::string_view::npos)) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "address \"{}\" must have the form host:port or [IPv6]:port", text);
+  }
+  HostAndPort result{std::string(host)};
+  const char* end = text.data() + text.size();
+  const auto parsed = std::from_chars(text.data() + colon + 1, end, result.port);
+  if (parsed.ec != std::errc() || parsed.ptr != end) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "the port of address \"{}\" must be a number from 0 to 65535", text);
+  }
+  return result;
+}
+
+Result<Address> ResolveHost(const HostAndPort& name) {
+  const addrinfo hints{.ai_socktype = SOCK_STREAM};
+  addrinfo* entries = nullptr;
+  if (const int error = getaddrinfo(name.host.c_str(), nullptr, &hints, &entries); error != 0) {
+    return MakeError(StatusCode::kInvalidArgument, "cannot resolve host \"{}\": {}", name.host,
+                     gai_strerror(error));
+  }
+  const std::unique_ptr<addrinfo, decltype(&freeaddrinfo)> owner(entries, freeaddrinfo);
+  const addrinfo* selected = entries;
+  while (selected != nullptr && selected->ai_family != AF_INET) selected = selected->ai_next;
+  if (selected == nullptr) selected = owner.get();
+  sockaddr_storage storage{};
+  std::memcpy(&storage, selected->ai_addr, selected->ai_addrlen);
+  return Address{FromSocketAddress(storage).ip, name.port};
+}
+
+}  // namespace
 
 std::string FormatAddress(const Address& address) {
-  const auto ip = std::bit_cast<in6_addr>(address.ip);
   std::array<char, INET6_ADDRSTRLEN> text{};
-  if (IN6_IS_ADDR_V4MAPPED(&ip)) {
-    return fmt::format("{}:{}", inet_ntop(AF_INET, &address.ip[12], text.data(), text.size()),
-                       address.port);
+  if (IsIpv4(address)) {
+    inet_ntop(AF_INET, &address.ip[kIpv4Offset], text.data(), text.size());
+    return fmt::format("{}:{}", text.data(), address.port);
   }
-  return fmt::format("[{}]:{}", inet_ntop(AF_INET6, &ip, text.data(), text.size()), address.port);
+  inet_ntop(AF_INET6, address.ip.data(), text.data(), text.size());
+  return fmt::format("[{}]:{}", text.data(), address.port);
+}
+
+bool IsLoopbackAddress(const Address& address) {
+  if (IsIpv4(address)) return address.ip[kIpv4Offset] == IN_LOOPBACKNET;
+  return address.ip == std::bit_cast<decltype(address.ip)>(in6addr_loopback);
+}
+
+bool IsWildcardAddress(const Address& address) {
+  return std::all_of(address.ip.begin() + (IsIpv4(address) ? kIpv4Offset : 0), address.ip.end(),
+                     [](uint8_t byte) { return byte == 0; });
+}
+
+Address FromSocketAddress(const sockaddr_storage& storage) {
+  Address address;
+  if (storage.ss_family == AF_INET) {
+    sockaddr_in ipv4{};
+    std::memcpy(&ipv4, &storage, sizeof ipv4);
+    std::copy(kIpv4Prefix.begin(), kIpv4Prefix.end(), address.ip.begin());
+    std::memcpy(&address.ip[kIpv4Offset], &ipv4.sin_addr, sizeof ipv4.sin_addr);
+    address.port = ntohs(ipv4.sin_port);
+  } else {
+    sockaddr_in6 ipv6{};
+    std::memcpy(&ipv6, &storage, sizeof ipv6);
+    std::memcpy(address.ip.data(), &ipv6.sin6_addr, sizeof ipv6.sin6_addr);
+    address.port = ntohs(ipv6.sin6_port);
+  }
+  return address;
+}
+
+sockaddr_storage ToSocketAddress(const Address& address) {
+  sockaddr_storage storage{};
+  if (IsIpv4(address)) {
+    sockaddr_in ipv4{.sin_family = AF_INET, .sin_port = htons(address.port)};
+    std::memcpy(&ipv4.sin_addr, &address.ip[kIpv4Offset], sizeof ipv4.sin_addr);
+    std::memcpy(&storage, &ipv4, sizeof ipv4);
+  } else {
+    sockaddr_in6 ipv6{.sin6_family = AF_INET6, .sin6_port = htons(address.port)};
+    std::memcpy(&ipv6.sin6_addr, address.ip.data(), sizeof ipv6.sin6_addr);
+    std::memcpy(&storage, &ipv6, sizeof ipv6);
+  }
+  return storage;
+}
+
+Result<Address> ResolveAddress(std::string_view text) {
+  ASSIGN_OR_RETURN(const HostAndPort name, ParseHostAndPort(text));
+  return ResolveHost(name);
+}
+
+Result<std::vector<Address>> ResolveAddressList(std::string_view text) {
+  std::vector<Address> addresses;
+  Status last_error(StatusCode::kInvalidArgument,
+                    "the address list is empty; expected comma-separated host:port entries");
+  std::vector<std::string> entries = absl::StrSplit(std::string(text), ',', absl::SkipWhitespace());
+  for (std::string& entry : entries) {
+    absl::StripAsciiWhitespace(&entry);
+    ASSIGN_OR_RETURN(const HostAndPort name, ParseHostAndPort(entry));
+    if (const Result<Address> address = ResolveHost(name); address.IsOk()) {
+      addresses.push_back(*address);
+    } else {
+      last_error = address.GetStatus();
+    }
+  }
+  if (addresses.empty()) return last_error;
+  return addresses;
 }
 
 }  // namespace stripecache

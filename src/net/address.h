@@ -1,6 +1,8 @@
 // The network address of a process.
 #pragma once
 
+#include <sys/socket.h>
+
 #include <array>
 #include <compare>
 #include <cstdint>
@@ -27,7 +29,15 @@ struct Address {
 // Returns "10.0.0.1:7400" or "[::1]:7400".
 std::string FormatAddress(const Address& address);
 
-// Resolves "host:port", which may block on DNS. Fails with kInvalidArgument.
+bool IsLoopbackAddress(const Address& address);
+// Returns true for 0.0.0.0 and ::, on which a process can listen but cannot be reached.
+bool IsWildcardAddress(const Address& address);
+
+// Convert from and to an AF_INET or AF_INET6 address.
+Address FromSocketAddress(const sockaddr_storage& storage);
+sockaddr_storage ToSocketAddress(const Address& address);
+
+// Resolves "host:port", which may block on DNS, and prefers IPv4. Fails with kInvalidArgument.
 Result<Address> ResolveAddress(std::string_view text);
 
 // Resolves a comma-separated list. Fails if an entry is malformed or no entry resolves.

@@ -123,7 +123,8 @@ class Environment {
 
   // Sends `request`, connecting first if necessary. `callback` runs at most once. A call has no
   // timeout of its own, and calls have no delivery order. A request without a payload is still
-  // sent after cancellation, within the limit of the connection's queue.
+  // sent after cancellation, within the limit of the connection's queue. If a reused connection
+  // turns out to be closed, the request is sent again on a new one, so it may be delivered twice.
   virtual Handle StartCall(const Address& address, OutgoingMessage request,
                            ReplyCallback callback) = 0;
 

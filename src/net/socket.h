@@ -1,0 +1,30 @@
+// TCP socket helpers. Every descriptor is non-blocking and close-on-exec.
+#pragma once
+
+#include "common/file_descriptor.h"
+#include "common/status.h"
+#include "net/address.h"
+
+namespace stripecache {
+
+struct Listener {
+  FileDescriptor socket;
+  Address address;  // Has the bound port.
+};
+
+// Port 0 selects a free port. The error names the address and the cause, such as a port in use.
+// Accepted sockets inherit TCP_NODELAY and keepalive probes.
+Result<Listener> OpenListener(const Address& address);
+
+// Returns an invalid descriptor if no connection is waiting. Fails if the process is out of
+// descriptors or memory; the listener then stays readable, so wait before the next attempt.
+Result<FileDescriptor> AcceptConnection(int listener);
+
+// Starts to connect. The socket becomes writable when the attempt ends. Fails with kSystemError if
+// no socket can be created, and otherwise with kUnavailable.
+Result<FileDescriptor> StartConnection(const Address& address);
+
+// Makes close() discard unsent bytes and reset the connection.
+void ResetOnClose(int socket);
+
+}  // namespace stripecache
