@@ -360,7 +360,7 @@ void SimulatedNetwork::DeliverPiece(const TransferPointer& transfer) {
 // The remaining bytes are either lost, or were already in the kernel's buffers and still arrive.
 void SimulatedNetwork::DetachSender(const TransferPointer& transfer) {
   if (transfer->is_ended || std::exchange(transfer->is_detached, true)) return;
-  const Payload original = std::exchange(transfer->message.payload, {});
+  const Payload original = std::move(transfer->message.payload);
   const MessageFault& fault = transfer->fault;
   if (fault.is_dropped || fault.is_reset) return EndTransfer(transfer);
   if (transfer->size == 0) return;
@@ -368,7 +368,8 @@ void SimulatedNetwork::DetachSender(const TransferPointer& transfer) {
   if (!is_stalled && DrawBoolean(0.5)) {
     auto copy = std::make_shared<std::string>();
     for (const ByteSpan segment : original.segments) copy->append(AsText(segment));
-    transfer->message.payload = {Segments(1, AsBytes(*copy)), copy};
+    transfer->message.payload.segments = {AsBytes(*copy)};
+    transfer->message.payload.owner = copy;
     return;
   }
   transfer->is_truncated = true;
@@ -379,7 +380,7 @@ void SimulatedNetwork::DetachSender(const TransferPointer& transfer) {
 void SimulatedNetwork::EndTransfer(const TransferPointer& transfer, std::optional<Status> status) {
   if (std::exchange(transfer->is_ended, true)) return;
   transfers_.erase(transfer->id);
-  transfer->message.payload = {};
+  transfer->message.payload.owner = nullptr;
   const PayloadReceiver destination = std::exchange(transfer->destination, {});
   if (status) destination.on_complete(*std::move(status));
 }
