@@ -21,6 +21,14 @@ struct SimulatedNetwork::Transfer {
   bool is_ended = false;
 
   IncomingMessage GetIncomingMessage() const { return {message.type, message.body, size}; }
+
+  // Releases the sender's memory.
+  void CopyPayload() {
+    auto copy = std::make_shared<std::string>();
+    for (const ByteSpan segment : message.payload.segments) copy->append(AsText(segment));
+    message.payload.segments = {AsBytes(*copy)};
+    message.payload.owner = copy;
+  }
 };
 
 class SimulatedNetwork::Channel final : public ReplyChannel {
@@ -220,7 +228,17 @@ uint64_t SimulatedNetwork::SendRequest(SimulatedProcess& caller, const Address& 
   }
   ScheduleMessage(transfer->fault,
                   {&caller, nullptr, [=, this] { RouteRequest(call_id, address, transfer); }});
+  if (call_id != 0 && transfer->fault.duplicate_delay) SendDuplicate(address, *transfer);
   return call_id;
+}
+
+void SimulatedNetwork::SendDuplicate(const Address& address, const Transfer& original) {
+  auto duplicate = std::make_shared<Transfer>(original);
+  duplicate->id = next_id_++;
+  duplicate->is_detached = true;
+  duplicate->CopyPayload();
+  ScheduleEvent(DrawMessageDelay() + *original.fault.duplicate_delay,
+                {original.sender, nullptr, [=, this] { RouteRequest(0, address, duplicate); }});
 }
 
 // The address is resolved on arrival, so a delayed request can reach a later incarnation.
@@ -360,18 +378,12 @@ void SimulatedNetwork::DeliverPiece(const TransferPointer& transfer) {
 // The remaining bytes are either lost, or were already in the kernel's buffers and still arrive.
 void SimulatedNetwork::DetachSender(const TransferPointer& transfer) {
   if (transfer->is_ended || std::exchange(transfer->is_detached, true)) return;
-  const Payload original = std::move(transfer->message.payload);
   const MessageFault& fault = transfer->fault;
   if (fault.is_dropped || fault.is_reset) return EndTransfer(transfer);
-  if (transfer->size == 0) return;
   const bool is_stalled = fault.stall_offset || fault.is_held || transfer->sender->is_paused_;
-  if (!is_stalled && DrawBoolean(0.5)) {
-    auto copy = std::make_shared<std::string>();
-    for (const ByteSpan segment : original.segments) copy->append(AsText(segment));
-    transfer->message.payload.segments = {AsBytes(*copy)};
-    transfer->message.payload.owner = copy;
-    return;
-  }
+  if (transfer->size > 0 && !is_stalled && DrawBoolean(0.5)) return transfer->CopyPayload();
+  transfer->message.payload.owner = nullptr;
+  if (transfer->size == 0) return;
   transfer->is_truncated = true;
   if (transfer->receiver != nullptr) SchedulePiece(transfer);
 }

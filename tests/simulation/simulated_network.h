@@ -67,6 +67,8 @@ struct MessageFault {
   bool is_reset = false;    // Dropped, and the call fails with kUnavailable.
   bool is_held = false;     // Until ReleaseHeldMessages.
   Duration extra_delay{0};
+  // A call's request is also delivered with this extra delay, and that copy's reply is discarded.
+  std::optional<Duration> duplicate_delay;
   // The payload stops at this offset until ReleaseHeldMessages.
   std::optional<uint64_t> stall_offset;
   // Replace the values in NetworkOptions, to make a payload trickle.

@@ -1,0 +1,20 @@
+// Values that identify their set, so that a reader detects corrupt, truncated and mixed bytes.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "common/bytes.h"
+
+namespace stripecache {
+
+inline constexpr size_t kMinTestValueBytes = 16;
+
+// Every 8 bytes depend on `value_id`, their offset and the size, which is at least
+// kMinTestValueBytes.
+void FillTestValue(uint64_t value_id, MutableByteSpan value);
+
+// Returns the value_id if `value` is exactly what FillTestValue wrote.
+std::optional<uint64_t> IdentifyTestValue(ByteSpan value);
+
+}  // namespace stripecache

@@ -1,0 +1,32 @@
+#include "history/test_value.h"
+
+#include <gtest/gtest.h>
+
+#include <vector>
+
+namespace stripecache {
+namespace {
+
+TEST(TestValueTest, DetectsEveryChangedByteAndTruncation) {
+  std::vector<std::byte> value(101);
+  FillTestValue(7, value);
+  ASSERT_EQ(IdentifyTestValue(value), 7);
+  for (size_t offset = 0; offset < value.size(); ++offset) {
+    EXPECT_FALSE(IdentifyTestValue(ByteSpan(value).first(offset))) << offset;
+    value[offset] ^= std::byte{1};
+    EXPECT_FALSE(IdentifyTestValue(value)) << offset;
+    value[offset] ^= std::byte{1};
+  }
+}
+
+TEST(TestValueTest, DetectsMixedValues) {
+  std::vector<std::byte> first(128);
+  std::vector<std::byte> second(128);
+  FillTestValue(1, first);
+  FillTestValue(2, second);
+  std::copy_n(first.begin(), 64, second.begin());
+  EXPECT_FALSE(IdentifyTestValue(second));
+}
+
+}  // namespace
+}  // namespace stripecache
