@@ -1,0 +1,61 @@
+// The identity of a controller, and its intervals and limits.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "common/time.h"
+#include "placement/cluster_map.h"
+
+namespace stripecache {
+
+struct FormationOptions {
+  // The cluster forms when this many nodes have registered.
+  uint32_t node_count = 0;
+  // The controller chooses cluster_id.
+  ClusterParameters parameters;
+};
+
+struct FailureDetectionOptions {
+  // A node that has been silent for this long is probed. The timeouts below start here, and run
+  // slower or not at all while many nodes are silent.
+  Duration probe_delay = 1500ms;
+  // Until the node is kUnreachable and gets no new slots, or kDead if it refuses connections.
+  Duration unreachable_timeout = 500ms;
+  // Until its slots go to other nodes. It stays a chunk source.
+  Duration replacement_timeout = 7s;
+  // Until it is kDead, after which the stripes that need its chunks are declared lost.
+  Duration dead_timeout = 45s;
+  // Until a dead node that no group names is removed from the map.
+  Duration removal_timeout = 1h;
+};
+
+struct ControllerOptions {
+  // The advertised addresses of all controllers, this one included. Published in the map.
+  std::vector<Address> controllers;
+  // If set, the controller starts a new cluster when neither its store nor any node knows one.
+  std::optional<FormationOptions> formation;
+  // N of a cluster that has enough nodes. Simulations lower it.
+  uint32_t max_slot_count = kMaxSlotCount;
+
+  FailureDetectionOptions failure_detection;
+  // How often the controller checks for failures, plans changes and repeats failed calls.
+  Duration tick_interval = 100ms;
+  Duration call_timeout = 3s;
+  // How often it renews the leadership and saves a changed state.
+  Duration store_interval = 500ms;
+  // After a new term starts, the time for the nodes to report before the controller changes a
+  // group. It is also the minimum time between two terms of one controller.
+  Duration recovery_delay = 2s;
+  // Rebalancing starts when no node has joined for this long.
+  Duration rebalance_delay = 2s;
+  // A node receives the chunks of at most this fraction of its slots at a time.
+  double rebalance_slot_fraction = 0.125;
+  uint32_t max_concurrent_change_count = 64;
+};
+
+// Fails with kInvalidArgument if `formation` is impossible, as with fewer than 2m+1 nodes.
+Status ValidateControllerOptions(const ControllerOptions& options);
+
+}  // namespace stripecache

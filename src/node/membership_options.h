@@ -1,0 +1,26 @@
+// The intervals and limits of a node's MembershipService.
+#pragma once
+
+#include <cstdint>
+
+#include "common/time.h"
+
+namespace stripecache {
+
+struct MembershipOptions {
+  // Must be well below FailureDetectionOptions::probe_delay of the controller.
+  Duration heartbeat_interval = 1s;
+  // The heartbeat interval while the node has no controller, has no map or is draining, and the
+  // interval between attempts to fetch a configuration from peers.
+  Duration retry_interval = 200ms;
+  // A heartbeat that gets no reply within this time goes to the next controller.
+  Duration heartbeat_timeout = 3s;
+  // After a request from a newer epoch, how long the node waits for the controller's message before
+  // it asks its peers for the configuration.
+  Duration configuration_fetch_delay = 20ms;
+  // A state transfer adds one more member to its sources whenever it takes this much longer.
+  Duration transfer_hedge_delay = 50ms;
+  uint32_t transfer_page_key_count = 512;
+};
+
+}  // namespace stripecache

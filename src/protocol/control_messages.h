@@ -1,0 +1,78 @@
+// The requests that operators send to the controller (message types 64 to 79).
+//
+// A controller that is not the leader fails them with kNotReady: try the other addresses in
+// ClusterMap::controllers.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "placement/cluster_map.h"
+#include "protocol/rpc.h"
+
+namespace stripecache {
+
+struct NodeStatus {
+  NodeInfo node;
+  uint32_t slot_count = 0;          // Groups in which the node is a member.
+  uint32_t chunk_source_count = 0;  // Groups whose chunks it is handing over.
+
+  STRIPECACHE_FIELDS(node, slot_count, chunk_source_count)
+  // Whether the node can stop without any object losing a chunk.
+  bool IsDrained() const { return slot_count == 0 && chunk_source_count == 0; }
+};
+
+struct ClusterStatus {
+  // Until the cluster has formed, only `nodes` is meaningful.
+  bool is_formed = false;
+  std::vector<NodeStatus> nodes;  // The latest incarnation of each node, sorted by node_id.
+  // Groups in which the controller has not confirmed a quorum of reachable members.
+  uint32_t unavailable_group_count = 0;
+  // Groups that have a change pending or in progress, or a chunk source.
+  uint32_t changing_group_count = 0;
+  // An estimate of the slots that have yet to move to balance the nodes.
+  uint32_t pending_move_count = 0;
+  // The most slots that one rack has in a group. Above m, losing that rack loses objects.
+  uint8_t max_slots_per_rack = 0;
+
+  STRIPECACHE_FIELDS(is_formed, nodes, unavailable_group_count, changing_group_count,
+                     pending_move_count, max_slots_per_rack)
+  bool IsServing() const { return is_formed && unavailable_group_count == 0; }
+  bool IsRebalancing() const { return changing_group_count > 0 || pending_move_count > 0; }
+};
+
+struct GetClusterStatusRequest {
+  static constexpr uint16_t kType = 64;
+  static constexpr Role kRole = Role::kRead;
+  using Reply = ClusterStatus;
+
+  STRIPECACHE_FIELDS()
+};
+
+// Starts or cancels the drain of all of `node_ids`, or of none. Fails with kInvalidArgument for an
+// unknown id, and with kRefused if too few nodes would remain.
+struct DrainRequest {
+  static constexpr uint16_t kType = 65;
+  static constexpr Role kRole = Role::kAdmin;
+  using Reply = EmptyReply;
+
+  std::vector<std::string> node_ids;
+  bool is_cancellation = false;
+
+  STRIPECACHE_FIELDS(node_ids, is_cancellation)
+};
+
+// Asserts that the processes of `node_ids` are gone for good, which allows a group reset. Fails
+// with kInvalidArgument for an unknown id, and with kRefused if one of them is reachable.
+struct DeclareDeadRequest {
+  static constexpr uint16_t kType = 66;
+  static constexpr Role kRole = Role::kAdmin;
+  using Reply = EmptyReply;
+
+  std::vector<std::string> node_ids;
+
+  STRIPECACHE_FIELDS(node_ids)
+};
+
+}  // namespace stripecache
