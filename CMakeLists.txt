@@ -14,7 +14,9 @@ endif()
 option(STRIPECACHE_BUILD_TESTS "Build the tests" ON)
 set(STRIPECACHE_SANITIZERS "" CACHE STRING "Value of -fsanitize, such as address,undefined")
 
-add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -fno-semantic-interposition)
+# g++ 12 reports a false -Wrestrict when a std::string is assigned a short literal.
+add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -fno-semantic-interposition
+                    $<$<CXX_COMPILER_ID:GNU>:-Wno-restrict>)
 if(STRIPECACHE_SANITIZERS)
   add_compile_options(-fsanitize=${STRIPECACHE_SANITIZERS} -fno-sanitize-recover=all -g1)
   add_link_options(-fsanitize=${STRIPECACHE_SANITIZERS})

@@ -85,6 +85,9 @@ class Command {
   Action* selected_action_;
 };
 
+// Fails with kInvalidArgument if neither --address nor its environment variable was given.
+Status RequireAddress(const ClientOptions& options);
+
 // Parses the arguments, runs the selected action, and returns the exit code.
 int RunProgram(int argument_count, const char* const* arguments,
                const std::function<void(Command& program)>& add_commands);

@@ -14,6 +14,9 @@
 
 namespace stripecache {
 
+// Returns kInvalidArgument with a message that names `path` and describes errno.
+Status MakeReadError(const std::filesystem::path& path);
+
 // Fails with kInvalidArgument if `path` cannot be read or has more than `max_size_bytes`.
 Result<std::string> ReadFile(const std::filesystem::path& path, uint64_t max_size_bytes = kGiB);
 
@@ -28,9 +31,14 @@ Result<std::vector<TextLine>> ReadTextLines(const std::filesystem::path& path,
                                             uint64_t max_size_bytes = kGiB);
 
 // Replaces `path`, and syncs the file and its directory. After a crash, `path` has either its old
-// contents or `contents`. The umask applies to `mode`. Fails with kSystemError.
+// contents or `contents`. A file keeps its permissions, and a new one gets `mode` less the umask.
+// Fails with kSystemError.
 Status WriteFileAtomically(const std::filesystem::path& path, std::string_view contents,
                            mode_t mode = 0666);
+
+// Like WriteFileAtomically without the syncs: other processes see the old or the new contents, but
+// a crash of the machine may lose both.
+Status ReplaceFile(const std::filesystem::path& path, std::string_view contents, mode_t mode);
 
 // Writes all of `bytes` to the blocking `descriptor`. `name` is for the error message.
 Status WriteAllBytes(int descriptor, std::string_view bytes, std::string_view name);

@@ -1,0 +1,201 @@
+// The subcommands that read and write objects: set, get, delete, list and inspect.
+
+#include <absl/strings/escaping.h>
+#include <fmt/chrono.h>
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+#include "cli/subcommands.h"
+#include "cli/value_io.h"
+#include "common/text.h"
+#include "common/units.h"
+
+namespace stripecache {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+struct ObjectArguments {
+  ClientOptions client_options;
+  std::string key;
+  std::string prefix;
+  std::string path{kStandardStreamPath};
+  SetOptions set_options;
+  bool is_json = false;
+};
+
+using ObjectAction = std::function<Status(const Client&, const ObjectArguments&)>;
+
+void SetObjectAction(Command& command, const std::shared_ptr<ObjectArguments>& arguments,
+                     ObjectAction action) {
+  command.AddClientOptions(&arguments->client_options);
+  command.SetAction([arguments, action = std::move(action)]() -> Status {
+    RETURN_IF_ERROR(RequireAddress(arguments->client_options));
+    ASSIGN_OR_RETURN(const Client client, Client::Create(arguments->client_options));
+    return action(client, *arguments);
+  });
+}
+
+Status MakeMissError(std::string_view key, std::string_view reason) {
+  return MakeError(StatusCode::kMiss, "miss for key {}: {}", QuoteText(key), reason);
+}
+
+Status SetObject(const Client& client, const ObjectArguments& arguments) {
+  ASSIGN_OR_RETURN(const InputValue value, ReadInputValue(arguments.path));
+  return client.Set(arguments.key, value.bytes, arguments.set_options);
+}
+
+Status GetObject(const Client& client, const ObjectArguments& arguments) {
+  const Result<Value> value = client.Get(arguments.key);
+  if (value.GetCode() == StatusCode::kMiss) {
+    return MakeMissError(arguments.key, value.GetStatus().GetMessage());
+  }
+  RETURN_IF_ERROR(value.GetStatus());
+  return WriteOutputValue(arguments.path, value->bytes);
+}
+
+Status DeleteObjectsWithPrefix(const Client& client, const std::string& prefix) {
+  // An unset shell variable must not empty the cache.
+  if (prefix.empty()) return MakeError(StatusCode::kInvalidArgument, "--prefix must not be empty");
+  ASSIGN_OR_RETURN(const uint64_t key_count, client.DeletePrefix(prefix));
+  return WriteStandardOutput(
+      fmt::format("deleted {} key{}\n", key_count, key_count == 1 ? "" : "s"));
+}
+
+Status ListObjects(const Client& client, const ObjectArguments& arguments) {
+  ASSIGN_OR_RETURN(const std::vector<std::string> keys, client.ListKeys(arguments.prefix));
+  if (!arguments.is_json) {
+    std::string text;
+    for (const std::string& key : keys) text += EscapeText(key) + "\n";
+    return WriteStandardOutput(text);
+  }
+  Json json = Json::array();
+  for (const std::string& key : keys) {
+    json.push_back(IsValidUtf8(key) ? Json(key) : Json{{"base64", absl::Base64Escape(key)}});
+  }
+  return WriteStandardOutput(json.dump(2) + "\n");
+}
+
+std::string FormatWallTime(WallTime time) {
+  return fmt::format("{:%Y-%m-%dT%H:%M:%SZ}",
+                     fmt::gmtime(std::chrono::system_clock::to_time_t(time)));
+}
+
+std::string FormatInspectionAsJson(const Inspection& inspection) {
+  Json json = {{"miss_reason", inspection.miss_reason}};
+  if (const auto& info = inspection.info) {
+    json = {{"size", info->size_bytes},
+            {"version", info->version},
+            {"k", info->data_chunk_count},
+            {"m", info->parity_chunk_count},
+            {"content_type", EscapeText(info->content_type)},
+            {"creation_time", FormatWallTime(info->creation_time)},
+            {"ttl_seconds", info->time_to_live ? Json(ToSeconds(*info->time_to_live)) : Json()},
+            {"recompute_cost_seconds", ToSeconds(info->recompute_cost)}};
+  }
+  json["group"] = inspection.group;
+  json["members"] = inspection.member_node_ids;
+  json["chunks"] = Json::array();
+  for (const ChunkLocation& chunk : inspection.chunks) {
+    json["chunks"].push_back({{"index", chunk.index}, {"node_id", chunk.node_id}});
+  }
+  return json.dump(2, ' ', false, Json::error_handler_t::replace) + "\n";
+}
+
+std::string FormatInspectionAsText(const Inspection& inspection) {
+  std::string text;
+  const auto add_row = [&text](std::string_view name, std::string_view value) {
+    text += fmt::format("{:<16}{}\n", name, EscapeText(value));
+  };
+  if (const auto& info = inspection.info) {
+    add_row("size", fmt::format("{} ({} bytes)", FormatSize(info->size_bytes), info->size_bytes));
+    add_row("version", info->version);
+    add_row("coding", fmt::format("k={} m={}", info->data_chunk_count, info->parity_chunk_count));
+    add_row("created", FormatWallTime(info->creation_time));
+    if (!info->content_type.empty()) add_row("content type", info->content_type);
+    if (info->time_to_live) add_row("expires in", FormatDuration(*info->time_to_live));
+    if (info->recompute_cost > 0s) add_row("recompute cost", FormatDuration(info->recompute_cost));
+  } else {
+    add_row("miss reason", inspection.miss_reason);
+  }
+  add_row("group", std::to_string(inspection.group));
+  add_row("members", fmt::format("{}", fmt::join(inspection.member_node_ids, " ")));
+  for (const ChunkLocation& chunk : inspection.chunks) {
+    add_row(fmt::format("chunk {}", chunk.index), chunk.node_id);
+  }
+  return text;
+}
+
+Status InspectObject(const Client& client, const ObjectArguments& arguments) {
+  ASSIGN_OR_RETURN(const Inspection inspection, client.Inspect(arguments.key));
+  RETURN_IF_ERROR(WriteStandardOutput(arguments.is_json ? FormatInspectionAsJson(inspection)
+                                                        : FormatInspectionAsText(inspection)));
+  return inspection.info ? Status() : MakeMissError(arguments.key, inspection.miss_reason);
+}
+
+Option AddKeyArgument(Command& command, ObjectArguments& arguments) {
+  return command.AddOption("KEY", &arguments.key, "1 to 1,024 bytes");
+}
+
+void AddSetCommand(Command& program) {
+  Command command = program.AddSubcommand("set", "Store a value");
+  auto arguments = std::make_shared<ObjectArguments>();
+  AddKeyArgument(command, *arguments).SetRequired();
+  command.AddOption("FILE", &arguments->path, "The value, at most 1 GiB; - is standard input");
+  command.AddOption("--ttl", &arguments->set_options.time_to_live, "Time until the object expires");
+  command.AddOption("--recompute-cost", &arguments->set_options.recompute_cost,
+                    "Time needed to recompute the value, which eviction weighs");
+  SetObjectAction(command, arguments, SetObject);
+}
+
+void AddGetCommand(Command& program) {
+  Command command = program.AddSubcommand("get", "Read a value");
+  auto arguments = std::make_shared<ObjectArguments>();
+  AddKeyArgument(command, *arguments).SetRequired();
+  command.AddOption("-o,--output", &arguments->path, "Replaced on a hit; - is standard output")
+      .SetValueName("FILE");
+  SetObjectAction(command, arguments, GetObject);
+}
+
+void AddDeleteCommand(Command& program) {
+  Command command = program.AddSubcommand("delete", "Delete a key, or all keys with a prefix");
+  auto arguments = std::make_shared<ObjectArguments>();
+  const Option key = AddKeyArgument(command, *arguments);
+  const Option prefix = command.AddOption("--prefix", &arguments->prefix, "Must not be empty")
+                            .SetValueName("PREFIX")
+                            .ExcludeOption(key);
+  SetObjectAction(command, arguments, [=](const Client& client, const ObjectArguments& parsed) {
+    if (key.IsPresent()) return client.Delete(parsed.key);
+    if (prefix.IsPresent()) return DeleteObjectsWithPrefix(client, parsed.prefix);
+    return MakeError(StatusCode::kInvalidArgument, "KEY or --prefix is required");
+  });
+}
+
+void AddListCommand(Command& program) {
+  Command command = program.AddSubcommand("list", "Print keys in sorted order");
+  auto arguments = std::make_shared<ObjectArguments>();
+  command.AddOption("PREFIX", &arguments->prefix, "Print only the keys that start with this");
+  command.AddFlag("--json", &arguments->is_json, "Print a JSON array");
+  SetObjectAction(command, arguments, ListObjects);
+}
+
+void AddInspectCommand(Command& program) {
+  Command command = program.AddSubcommand("inspect", "Show where the chunks of an object are");
+  auto arguments = std::make_shared<ObjectArguments>();
+  AddKeyArgument(command, *arguments).SetRequired();
+  command.AddFlag("--json", &arguments->is_json, "Print a JSON object");
+  SetObjectAction(command, arguments, InspectObject);
+}
+
+}  // namespace
+
+void AddObjectCommands(Command& program) {
+  AddSetCommand(program);
+  AddGetCommand(program);
+  AddDeleteCommand(program);
+  AddListCommand(program);
+  AddInspectCommand(program);
+}
+
+}  // namespace stripecache

@@ -1,0 +1,125 @@
+#include "cli/value_io.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <fcntl.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <filesystem>
+
+#include "common/file.h"
+#include "common/file_descriptor.h"
+#include "common/text.h"
+#include "stripecache/client.h"
+
+namespace stripecache {
+namespace {
+
+// Smaller files are read, because those in /proc and /sys report a size that is not their length.
+constexpr uint64_t kMinMappedFileBytes = kMiB;
+
+// A larger buffer saves context switches. The call fails harmlessly unless `descriptor` is a pipe.
+void EnlargePipeBuffer(int descriptor) { fcntl(descriptor, F_SETPIPE_SZ, static_cast<int>(kMiB)); }
+
+Result<std::shared_ptr<void>> MapMemory(size_t size, int protection, int flags, int descriptor) {
+  void* address = mmap(nullptr, size, protection, MAP_PRIVATE | flags, descriptor, 0);
+  if (address == MAP_FAILED) return MakeSystemError(fmt::format("cannot map {} bytes", size));
+  return std::shared_ptr<void>(address, [size](void* mapping) { munmap(mapping, size); });
+}
+
+// A set reads its value only before it commits, so the key keeps its old value.
+void ExitOnTruncatedInput(int /*signal_number*/) {
+  constexpr std::string_view kMessage = "stripecache: the input file shrank during the set\n";
+  std::ignore = write(STDERR_FILENO, kMessage.data(), kMessage.size());
+  _exit(2);
+}
+
+Result<InputValue> MapFile(int descriptor, size_t size) {
+  ASSIGN_OR_RETURN(auto mapping, MapMemory(size, PROT_READ, MAP_POPULATE, descriptor));
+  std::signal(SIGBUS, ExitOnTruncatedInput);
+  return InputValue{{static_cast<const std::byte*>(mapping.get()), size}, mapping};
+}
+
+Result<InputValue> ReadStream(int descriptor, const std::string& path) {
+  // Pages are committed as they fill, so the buffer never grows or moves.
+  constexpr size_t kCapacity = kMaxValueBytes + 1;
+  ASSIGN_OR_RETURN(auto mapping,
+                   MapMemory(kCapacity, PROT_READ | PROT_WRITE, MAP_ANONYMOUS | MAP_NORESERVE, -1));
+  auto* buffer = static_cast<std::byte*>(mapping.get());
+  madvise(buffer, kCapacity, MADV_HUGEPAGE);
+  EnlargePipeBuffer(descriptor);
+  for (size_t size = 0; size < kCapacity;) {
+    const ssize_t read_size = read(descriptor, buffer + size, kCapacity - size);
+    if (read_size == 0) return InputValue{{buffer, size}, mapping};
+    if (read_size < 0) return MakeReadError(path);
+    size += static_cast<size_t>(read_size);
+  }
+  return MakeError(StatusCode::kInvalidArgument, "the value exceeds the limit of {} bytes (1 GiB)",
+                   kMaxValueBytes);
+}
+
+// Returns the file that `path` names after following symbolic links, whether or not it exists.
+// Stops at a link in /proc, such as the target of /dev/stdout, which names an open descriptor.
+std::filesystem::path FollowLinks(std::filesystem::path path) {
+  constexpr int kMaxLinkCount = 40;
+  std::error_code error;
+  for (int count = 0; count < kMaxLinkCount && std::filesystem::is_symlink(path, error); ++count) {
+    const auto directory = std::filesystem::canonical(path.parent_path() / ".", error);
+    if (directory.native().starts_with("/proc/")) break;
+    path = directory / std::filesystem::read_symlink(path, error);
+  }
+  return path;
+}
+
+Status WriteOutputFile(const std::filesystem::path& path, std::string_view bytes) {
+  const std::string name = QuoteText(path.native());
+  struct stat attributes {};
+  if (lstat(path.c_str(), &attributes) == 0) {
+    // Opening also rejects a directory and a read-only file.
+    const FileDescriptor file(open(path.c_str(), O_WRONLY | O_APPEND | O_CLOEXEC));
+    if (!file.IsValid()) return MakeSystemError("cannot write " + name);
+    if (!S_ISREG(attributes.st_mode)) return WriteAllBytes(file.Get(), bytes, name);
+  }
+  // A signal such as SIGINT takes effect after the temporary file has been renamed or removed.
+  sigset_t all_signals;
+  sigset_t previous_mask;
+  sigfillset(&all_signals);
+  pthread_sigmask(SIG_BLOCK, &all_signals, &previous_mask);
+  const absl::Cleanup restore_mask = [&] { pthread_sigmask(SIG_SETMASK, &previous_mask, nullptr); };
+  return ReplaceFile(path, bytes, 0666);
+}
+
+}  // namespace
+
+Result<InputValue> ReadInputValue(const std::string& path) {
+  const FileDescriptor file(path == kStandardStreamPath ? dup(STDIN_FILENO)
+                                                        : open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  struct stat attributes {};
+  if (!file.IsValid() || fstat(file.Get(), &attributes) != 0) return MakeReadError(path);
+  const auto size = static_cast<uint64_t>(attributes.st_size);
+  const bool is_whole_file = S_ISREG(attributes.st_mode) && lseek(file.Get(), 0, SEEK_CUR) == 0;
+  if (!is_whole_file || size < kMinMappedFileBytes) return ReadStream(file.Get(), path);
+  if (size > kMaxValueBytes) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "the value has {} bytes, which exceeds the limit of {} bytes (1 GiB)", size,
+                     kMaxValueBytes);
+  }
+  return MapFile(file.Get(), size);
+}
+
+Status WriteOutputValue(const std::string& path, ByteSpan bytes) {
+  if (path == kStandardStreamPath) {
+    EnlargePipeBuffer(STDOUT_FILENO);
+    return WriteStandardOutput(AsText(bytes));
+  }
+  const Status status = WriteOutputFile(FollowLinks(path), AsText(bytes));
+  return status.IsOk() ? status : Status(StatusCode::kInvalidArgument, status.GetMessage());
+}
+
+Status WriteStandardOutput(std::string_view text) {
+  return WriteAllBytes(STDOUT_FILENO, text, "standard output");
+}
+
+}  // namespace stripecache

@@ -1,0 +1,31 @@
+// The input of `set` and the output of every command.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "common/bytes.h"
+#include "common/status.h"
+
+namespace stripecache {
+
+// The path that selects standard input or standard output.
+inline constexpr std::string_view kStandardStreamPath = "-";
+
+struct InputValue {
+  ByteSpan bytes;
+  std::shared_ptr<void> owner;
+};
+
+// Maps a large regular file, and reads anything else. Fails with kInvalidArgument, also if the
+// input exceeds kMaxValueBytes. If a mapped file shrinks while in use, the process exits with
+// code 2.
+Result<InputValue> ReadInputValue(const std::string& path);
+
+// Replaces a regular file only once all of `bytes` are written. Follows symbolic links.
+Status WriteOutputValue(const std::string& path, ByteSpan bytes);
+
+Status WriteStandardOutput(std::string_view text);
+
+}  // namespace stripecache

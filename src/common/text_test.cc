@@ -1,0 +1,32 @@
+#include "common/text.h"
+
+#include <gtest/gtest.h>
+
+namespace stripecache {
+namespace {
+
+TEST(TextTest, KeepsPrintableUnicode) {
+  EXPECT_EQ(EscapeText("données/表 😀"), "données/表 😀");
+  EXPECT_TRUE(IsValidUtf8("données/表 😀"));
+}
+
+TEST(TextTest, EscapesControlCharactersAndBackslashes) {
+  EXPECT_EQ(EscapeText("a\nb\x1b[2J"), R"(a\x0ab\x1b[2J)");
+  EXPECT_EQ(EscapeText(R"(a\x0a)"), R"(a\\x0a)");
+  EXPECT_EQ(EscapeText("\xc2\x9b"), R"(\xc2\x9b)");
+}
+
+TEST(TextTest, RejectsTruncatedOverlongSurrogateAndOutOfRangeSequences) {
+  for (const char* text :
+       {"\xff", "\x80", "\xe8\xa1", "\xc0\xaf", "\xed\xa0\x80", "\xf4\x90\x80\x80"}) {
+    EXPECT_FALSE(IsValidUtf8(text)) << EscapeText(text);
+    EXPECT_TRUE(IsValidUtf8(EscapeText(text)));
+  }
+}
+
+TEST(TextTest, TruncatesLongQuotedText) {
+  EXPECT_EQ(QuoteText(std::string(5000, 'k')), "'" + std::string(200, 'k') + "'...");
+}
+
+}  // namespace
+}  // namespace stripecache

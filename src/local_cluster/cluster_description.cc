@@ -1,0 +1,102 @@
+#include "local_cluster/cluster_description.h"
+
+#include <nlohmann/json.hpp>
+
+#include "common/file.h"
+#include "common/text.h"
+
+namespace stripecache {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+Json EncodeDaemon(const LocalDaemon& daemon) {
+  return {{"id", daemon.id},
+          {"address", daemon.address},
+          {"pid", daemon.process.pid},
+          {"start_stamp", daemon.process.start_stamp}};
+}
+
+LocalDaemon DecodeDaemon(const Json& json) {
+  return {json.at("id"), json.at("address"), {json.at("pid"), json.at("start_stamp")}};
+}
+
+Json EncodeOptions(const LocalClusterOptions& options) {
+  return {{"executable_path", options.executable_path},
+          {"node_count", options.node_count},
+          {"memory_bytes", options.memory_bytes},
+          {"parity_chunk_count", options.parity_chunk_count.value()},
+          {"rack_count", options.rack_count},
+          {"group_count", options.group_count},
+          {"scale_divisor", options.scale_divisor},
+          {"network_delay_ns", options.network_delay.count()},
+          {"node_arguments", options.node_arguments},
+          {"controller_arguments", options.controller_arguments}};
+}
+
+ClusterDescription DecodeDescription(const Json& json) {
+  const Json& options = json.at("options");
+  ClusterDescription description{
+      .options = {.executable_path = options.at("executable_path"),
+                  .node_count = options.at("node_count"),
+                  .memory_bytes = options.at("memory_bytes"),
+                  .parity_chunk_count = options.at("parity_chunk_count").get<int>(),
+                  .rack_count = options.at("rack_count"),
+                  .group_count = options.at("group_count"),
+                  .scale_divisor = options.at("scale_divisor"),
+                  .network_delay = Duration(options.at("network_delay_ns").get<int64_t>()),
+                  .has_gateway = !json.at("gateway").is_null(),
+                  .controller_count = static_cast<int>(json.at("controllers").size()),
+                  .node_arguments = options.at("node_arguments"),
+                  .controller_arguments = options.at("controller_arguments")},
+      .address = json.at("address")};
+  for (const Json& controller : json.at("controllers")) {
+    description.controllers.push_back(DecodeDaemon(controller));
+  }
+  for (const Json& node : json.at("nodes")) {
+    description.nodes.push_back(
+        {DecodeDaemon(node), node.at("index"), node.at("rack"), node.at("memory_bytes")});
+  }
+  if (description.options.has_gateway) description.gateway = DecodeDaemon(json.at("gateway"));
+  return description;
+}
+
+}  // namespace
+
+Result<ClusterDescription> ReadClusterDescription(const std::filesystem::path& path) {
+  ASSIGN_OR_RETURN(const std::string contents, ReadFile(path));
+  try {
+    return DecodeDescription(Json::parse(contents));
+  } catch (const Json::exception& error) {
+    return MakeError(StatusCode::kInvalidArgument, "{} does not describe a local cluster: {}",
+                     QuoteText(path.native()), EscapeText(error.what()));
+  }
+}
+
+Status WriteClusterDescription(const std::filesystem::path& path,
+                               const ClusterDescription& description) {
+  const auto& gateway = description.gateway;
+  Json json = {{"address", description.address},
+               {"gateway_address", gateway ? Json(gateway->address) : Json()},
+               {"options", EncodeOptions(description.options)},
+               {"gateway", gateway ? EncodeDaemon(*gateway) : Json()},
+               {"controllers", Json::array()},
+               {"nodes", Json::array()}};
+  for (const LocalDaemon& controller : description.controllers) {
+    json["controllers"].push_back(EncodeDaemon(controller));
+  }
+  for (const LocalNode& node : description.nodes) {
+    Json entry = EncodeDaemon(node);
+    entry.update({{"index", node.index}, {"rack", node.rack}, {"memory_bytes", node.memory_bytes}});
+    json["nodes"].push_back(std::move(entry));
+  }
+  try {
+    return WriteFileAtomically(path, json.dump(2) + "\n");
+  } catch (const Json::type_error& error) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "the executable path and the daemon arguments must be UTF-8: {}",
+                     error.what());
+  }
+}
+
+}  // namespace stripecache

@@ -1,0 +1,66 @@
+"""Fixtures that start real processes. STRIPECACHE_BUILD_DIRECTORY selects the build to test."""
+
+import contextlib
+import itertools
+import os
+import socket
+import sys
+
+import pytest
+
+from harness import BUILD_DIRECTORY, IS_SANITIZED, Cluster, Daemon
+
+# Tests must never reach a cluster that the developer's shell is configured for.
+os.environ.pop("STRIPECACHE_ADDRESS", None)
+os.environ.pop("STRIPECACHE_TOKEN_FILE", None)
+
+os.environ["PYTHONPATH"] = str(BUILD_DIRECTORY / "python")
+sys.path.insert(0, os.environ["PYTHONPATH"])
+
+
+def pytest_runtest_setup(item):
+    if IS_SANITIZED and item.get_closest_marker("release_only"):
+        pytest.skip("requires a build without sanitizers")
+
+
+@pytest.fixture(scope="module")
+def shared_cluster(tmp_path_factory):
+    """A 16-node cluster for the tests of one module that inject no fault."""
+    with Cluster(tmp_path_factory.mktemp("shared") / "cluster") as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def exit_stack():
+    with contextlib.ExitStack() as stack:
+        yield stack
+
+
+@pytest.fixture
+def start_cluster(tmp_path, exit_stack):
+    """A function that starts a Cluster for this test: start_cluster(nodes=7, memory="64MB")."""
+    directories = (tmp_path / f"cluster-{index}" for index in itertools.count())
+    return lambda *arguments, **options: exit_stack.enter_context(
+        Cluster(next(directories), *arguments, **options)
+    )
+
+
+@pytest.fixture
+def start_daemon(tmp_path, exit_stack):
+    """A function that starts a Daemon for this test: start_daemon("node", "--listen", address)."""
+    log_paths = (tmp_path / f"daemon-{index}.log" for index in itertools.count())
+    return lambda *arguments: exit_stack.enter_context(Daemon(next(log_paths), *arguments))
+
+
+@pytest.fixture
+def reserve_address(exit_stack):
+    """A function that returns a free "127.0.0.1:PORT" for a server that sets SO_REUSEADDR."""
+
+    def reserve():
+        # While this socket is bound, the kernel does not select its port for another one.
+        reservation = exit_stack.enter_context(socket.socket())
+        reservation.bind(("127.0.0.1", 0))
+        reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        return f"127.0.0.1:{reservation.getsockname()[1]}"
+
+    return reserve
