@@ -140,7 +140,7 @@ Status DescribeViolation(std::span<const RecordedCall> calls, const RecordedCall
     const bool is_source =
         IsWrite(*call) && call->value_id != 0 && call->value_id == violation.value_id;
     if (++(IsWrite(*call) ? write_count : get_count) <= kReportedCallCount / 2 || is_source) {
-      context.insert(0, "\n  " + FormatCall(*call));
+      context = fmt::format("\n  {}{}", FormatCall(*call), context);
     }
   }
   return MakeError(StatusCode::kCorrupt, "no order explains {}. Recent calls:{}",

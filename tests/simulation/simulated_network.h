@@ -169,6 +169,7 @@ class SimulatedNetwork {
   // `callback` is empty for a notice.
   uint64_t SendRequest(SimulatedProcess& caller, const Address& address, OutgoingMessage request,
                        ReplyCallback callback);
+  void SendDuplicate(const Address& address, const Transfer& original);
   void RouteRequest(uint64_t call_id, const Address& address, const TransferPointer& transfer);
   void SendReply(const ReplyRoute& route, OutgoingMessage reply);
   void DeliverReply(uint64_t call_id);
