@@ -1,20 +1,22 @@
 // The leases that this node has granted. They are volatile and never transferred to other nodes.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <cstdint>
+#include <map>
 #include <string>
-#include <string_view>
+#include <utility>
 
+#include "node/node_context.h"
 #include "protocol/lease_messages.h"
 
 namespace stripecache {
 
-struct NodeContext;
-
 class LeaseTable {
  public:
+  static constexpr uint64_t kMaxSizeBytes = 2 * kMiB;
+  // A holder that was paused can renew an expired grant for this long, unless it was replaced.
+  static constexpr Duration kExpiredGrantRetention = 10min;
+
   // Registers the handlers of lease_messages.h.
   explicit LeaseTable(NodeContext& context);
 
@@ -34,10 +36,30 @@ class LeaseTable {
     // Another write reached this member, or may have completed without it.
     bool is_invalidated = false;
     bool is_value_committed = false;
+
+    // The membership when the grant was made.
+    Epoch join_epoch;
+    uint32_t generation = 0;
+    // The latest member set, and the most members that a quorum could omit since the grant.
+    uint64_t member_set_number = 0;
+    size_t max_omitted_member_count = 0;
   };
+  using GrantMap = std::map<std::pair<GroupIndex, std::string>, Grant>;
+
+  Result<LeaseReply> HandleLease(const LeaseRequest& request);
+  Grant* FindGrant(GroupIndex group, const std::string& key);
+  Result<Grant*> CreateGrant(const LeaseRequest& request);
+  // Invalidates `grant` unless a quorum of witnesses still intersects every earlier quorum.
+  void ApplyConfiguration(GroupIndex group, Grant& grant);
+  GrantMap::iterator EraseGrant(GrantMap::iterator entry);
+  void EraseGrantsExpiredBefore(TimePoint time);
+  void ScheduleSweep();
 
   NodeContext& context_;
-  absl::flat_hash_map<std::string, Grant> grants_;
+  GrantMap grants_;
+  uint64_t size_bytes_ = 0;
+  uint64_t last_grant_id_ = 0;
+  Handle sweep_timer_;
 };
 
 }  // namespace stripecache

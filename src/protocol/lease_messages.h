@@ -57,10 +57,11 @@ struct ReleaseLeaseNotice {
   static constexpr Role kRole = Role::kWrite;
   using Reply = EmptyReply;
 
+  GroupIndex group = 0;
   std::string key;
   uint64_t lease_id = 0;
 
-  STRIPECACHE_FIELDS(key, lease_id)
+  STRIPECACHE_FIELDS(group, key, lease_id)
 };
 
 }  // namespace stripecache
