@@ -1,0 +1,216 @@
+// The requests of checkpoints and repair (message types 112 to 143). See docs/repair.md.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "placement/key_placement.h"
+#include "protocol/data_messages.h"
+
+namespace stripecache {
+
+// The keys in (start_after, last_key]. An empty last_key means the end of the group.
+struct KeyRange {
+  std::string start_after;
+  std::string last_key;
+
+  STRIPECACHE_FIELDS(start_after, last_key)
+  bool IsPastEnd(std::string_view key) const { return !last_key.empty() && key > last_key; }
+  // Ends the range at `other_last_key` if that is earlier.
+  void TruncateAt(const std::string& other_last_key) {
+    if (!other_last_key.empty() && !IsPastEnd(other_last_key)) last_key = other_last_key;
+  }
+};
+
+struct ProbeReply {
+  bool is_voter = false;  // Whether the node votes in the request's epoch.
+  Version clock;
+  std::optional<Version> oldest_upload;  // Of the uploads whose payload is still arriving.
+  bool has_garbage = false;              // Tombstones, or chunks that no record names.
+  uint64_t record_digest = 0;
+  uint64_t modification_count = 0;
+
+  STRIPECACHE_FIELDS(is_voter, clock, oldest_upload, has_garbage, record_digest, modification_count)
+};
+
+// Starts a maintenance round. The addressed incarnation answers in any epoch.
+struct ProbeRequest {
+  static constexpr uint16_t kType = 112;
+  static constexpr Role kRole = Role::kNode;
+  using Reply = ProbeReply;
+
+  GroupHeader header;
+  // Members that follow `coordinator` in GetCoordinatorOrder postpone their own rounds.
+  IncarnationId coordinator{};
+  Duration next_round_interval{0};
+
+  STRIPECACHE_FIELDS(header, coordinator, next_round_interval)
+};
+
+struct CollectReply {
+  // Absent if the selected records of the whole range match the request's digest.
+  std::optional<std::vector<KeyedRecord>> records;
+  std::string last_key;  // Earlier than the request's if the range exceeds one page.
+
+  STRIPECACHE_FIELDS(records, last_key)
+};
+
+// Checkpoint phase 1: raises the clock and the fence to `fence`, then selects the tombstones and
+// the records above `base`. Every member already has the values up to `base`, which is a floor.
+struct CollectRequest {
+  static constexpr uint16_t kType = 113;
+  static constexpr Role kRole = Role::kNode;
+  using Reply = CollectReply;
+
+  GroupHeader header;
+  Version fence;
+  Version base;
+  KeyRange range;
+  uint64_t digest = 0;
+
+  STRIPECACHE_FIELDS(header, fence, base, range, digest)
+};
+
+// Checkpoint phase 2: merges `records`, subject only to the floor.
+struct InstallRecordsRequest {
+  static constexpr uint16_t kType = 114;
+  static constexpr Role kRole = Role::kNode;
+  using Reply = EmptyReply;
+
+  GroupHeader header;
+  std::vector<KeyedRecord> records;
+
+  STRIPECACHE_FIELDS(header, records)
+};
+
+struct KeyVersion {
+  std::string key;
+  Version version;
+
+  STRIPECACHE_FIELDS(key, version)
+};
+
+// Checkpoint phase 3: raises the floor, and frees the garbage in `range` that is at or below it.
+struct DropRequest {
+  static constexpr uint16_t kType = 115;
+  static constexpr Role kRole = Role::kNode;
+  using Reply = EmptyReply;
+
+  GroupHeader header;
+  Version floor;
+  KeyRange range;
+  // The merged set without its values up to `floor`, which the receiver reads from its own store.
+  std::vector<KeyVersion> merged;
+
+  STRIPECACHE_FIELDS(header, floor, range, merged)
+};
+
+struct InventoryReply {
+  bool is_voter = false;  // Whether the node votes in the request's epoch.
+  std::vector<ChunkId> chunks;
+  std::string last_key;  // Earlier than the request's if the range exceeds one page.
+
+  STRIPECACHE_FIELDS(is_voter, chunks, last_key)
+};
+
+// Lists the stored chunks of the keys in `range`. The addressed incarnation answers in any epoch.
+struct InventoryRequest {
+  static constexpr uint16_t kType = 116;
+  static constexpr Role kRole = Role::kNode;
+  using Reply = InventoryReply;
+
+  GroupHeader header;
+  KeyRange range;
+
+  STRIPECACHE_FIELDS(header, range)
+};
+
+struct ChunkHolder {
+  Address address;
+  uint8_t index = 0;
+
+  STRIPECACHE_FIELDS(address, index)
+};
+
+// Obtain chunk `index`: copy it if one of `holders` has it, and otherwise decode it from k of them.
+struct RestoreTask {
+  std::string key;
+  Record record;
+  uint8_t index = 0;
+  int8_t redundancy = 0;             // Reachable chunks beyond k. Lower values run first.
+  std::vector<ChunkHolder> holders;  // In ascending order of distinct indexes.
+
+  STRIPECACHE_FIELDS(key, record, index, redundancy, holders)
+};
+
+struct KeyedChunk {
+  std::string key;
+  ChunkId chunk;
+
+  STRIPECACHE_FIELDS(key, chunk)
+};
+
+// Replaces the member's queued tasks for the group.
+struct RepairNotice {
+  static constexpr uint16_t kType = 117;
+  static constexpr Role kRole = Role::kNode;
+  using Reply = EmptyReply;
+
+  GroupHeader header;
+  std::vector<RestoreTask> tasks;
+  // Chunks to free: a preferred holder has confirmed its copy in this epoch.
+  std::vector<KeyedChunk> duplicates;
+
+  STRIPECACHE_FIELDS(header, tasks, duplicates)
+};
+
+struct RedundancySummary {
+  // Objects with fewer than k+m distinct chunks on reachable nodes.
+  uint64_t degraded_object_count = 0;
+  // The lowest count of reachable chunks beyond k. Absent if there is no object.
+  std::optional<int32_t> min_redundancy;
+  uint64_t repair_backlog_bytes = 0;  // Of chunks that are on no reachable node.
+  uint64_t move_backlog_bytes = 0;    // Of chunks that wait to be copied to another node.
+  // Groups whose survey did not finish in time. All their objects count as degraded.
+  uint32_t unsurveyed_group_count = 0;
+
+  STRIPECACHE_FIELDS(degraded_object_count, min_redundancy, repair_backlog_bytes,
+                     move_backlog_bytes, unsurveyed_group_count)
+  void Add(const RedundancySummary& other);
+};
+
+struct GroupReachability {
+  GroupIndex group = 0;
+  Epoch epoch;
+  std::vector<IncarnationId> unreachable;  // Members and chunk sources.
+
+  STRIPECACHE_FIELDS(group, epoch, unreachable)
+};
+
+// Sums over `groups`. The node first surveys each group that it does not know to be healthy.
+struct GetRedundancyRequest {
+  static constexpr uint16_t kType = 118;
+  static constexpr Role kRole = Role::kRead;
+  using Reply = RedundancySummary;
+
+  std::vector<GroupReachability> groups;
+
+  STRIPECACHE_FIELDS(groups)
+};
+
+// Returns the members of `current` in the order in which they take over the group's maintenance.
+MemberList GetCoordinatorOrder(const GroupConfiguration& configuration);
+
+// Returns every node that may hold chunks of the group: GetVoters, then the chunk sources.
+MemberList GetChunkHolders(const GroupConfiguration& configuration);
+
+// Returns the requests whose replies add up to the redundancy of the cluster, given the nodes that
+// are `reachable`. A group without a reachable member is in none of them.
+std::vector<std::pair<Address, GetRedundancyRequest>> PlanRedundancyRequests(
+    const ClusterMap& map, std::span<const IncarnationId> reachable);
+
+}  // namespace stripecache
