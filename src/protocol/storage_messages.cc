@@ -29,31 +29,6 @@ void AddObjectTotals(Reports reports, ObjectTotals& totals) {
   totals.evicted_object_count += evicted_object_count;
 }
 
-// Two members report while one takes over from the other; the more pessimistic one counts.
-const RedundancyStatistics* FindRedundancy(const Reports& reports) {
-  const RedundancyStatistics* selected = nullptr;
-  Epoch selected_epoch;
-  for (const GroupStatistics* report : reports) {
-    if (report->redundancy &&
-        (selected == nullptr || std::tie(report->epoch, report->redundancy->degraded_object_count) >
-                                    std::tie(selected_epoch, selected->degraded_object_count))) {
-      selected = &*report->redundancy;
-      selected_epoch = report->epoch;
-    }
-  }
-  return selected;
-}
-
-void AddRedundancy(const RedundancyStatistics& group, RedundancyStatistics& totals) {
-  totals.degraded_object_count += group.degraded_object_count;
-  totals.repair_backlog_bytes += group.repair_backlog_bytes;
-  totals.move_backlog_bytes += group.move_backlog_bytes;
-  if (group.min_redundancy) {
-    totals.min_redundancy =
-        std::min(*group.min_redundancy, totals.min_redundancy.value_or(INT32_MAX));
-  }
-}
-
 }  // namespace
 
 ClusterTotals ComputeClusterTotals(std::span<const NodeStatistics> nodes) {
@@ -67,10 +42,6 @@ ClusterTotals ComputeClusterTotals(std::span<const NodeStatistics> nodes) {
   for (const auto& [group, reports] : reports_by_group) {
     AddObjectTotals(reports, totals.objects);
     ++totals.counted_group_count;
-    if (const RedundancyStatistics* redundancy = FindRedundancy(reports)) {
-      AddRedundancy(*redundancy, totals.redundancy);
-      ++totals.inspected_group_count;
-    }
   }
   return totals;
 }

@@ -3,7 +3,6 @@
 
 #include <array>
 #include <cstdint>
-#include <optional>
 #include <span>
 #include <vector>
 
@@ -23,26 +22,15 @@ struct ObjectTotals {
   STRIPECACHE_FIELDS(object_count, logical_bytes, coded_bytes, evicted_object_count)
 };
 
-// The redundancy of a group's stripes, as the member that repairs the group last saw it.
-struct RedundancyStatistics {
-  uint64_t degraded_object_count = 0;
-  // The lowest count of reachable chunks beyond k. Absent if there is no object.
-  std::optional<int32_t> min_redundancy;
-  uint64_t repair_backlog_bytes = 0;  // Of chunks to rebuild.
-  uint64_t move_backlog_bytes = 0;    // Of chunks to move to another node.
-
-  STRIPECACHE_FIELDS(degraded_object_count, min_redundancy, repair_backlog_bytes,
-                     move_backlog_bytes)
-};
-
 struct GroupStatistics {
   GroupIndex group = 0;
   Epoch epoch;
   ObjectTotals objects;
-  std::optional<RedundancyStatistics> redundancy;  // Only from the member that repairs the group.
 
-  STRIPECACHE_FIELDS(group, epoch, objects, redundancy)
+  STRIPECACHE_FIELDS(group, epoch, objects)
 };
+
+using ReadCounts = std::array<uint64_t, static_cast<size_t>(RecordKind::kNoRecord) + 1>;
 
 struct NodeStatistics {
   IncarnationId incarnation{};
@@ -58,7 +46,7 @@ struct NodeStatistics {
   Duration eviction_age{0};  // Moving average of their time since the last read or write.
   // Gets whose permutation starts at this node, indexed by the RecordKind of its reply: hits at
   // kValue, misses by reason elsewhere. The sum over the nodes counts each get once.
-  std::array<uint64_t, static_cast<size_t>(RecordKind::kNoRecord) + 1> read_counts{};
+  ReadCounts read_counts{};
   std::vector<GroupStatistics> groups;  // Those in which the node votes.
 
   STRIPECACHE_FIELDS(incarnation, memory_bytes, resident_bytes, used_bytes, chunk_bytes,
@@ -76,11 +64,7 @@ struct GetStatisticsRequest {
 
 struct ClusterTotals {
   ObjectTotals objects;
-  RedundancyStatistics redundancy;
-  // The groups that `objects` covers, and those that `redundancy` covers. The second count is lower
-  // while a group's repairing member is unreachable and no other has taken over.
   uint32_t counted_group_count = 0;
-  uint32_t inspected_group_count = 0;
 };
 
 // Counts each group once, so the totals are complete if one member of each group is in `nodes`.

@@ -1,0 +1,161 @@
+// The records and chunks that a node stores for one group.
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/functional/function_ref.h>
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "protocol/record.h"
+#include "protocol/storage_messages.h"
+#include "storage/eviction_policy.h"
+#include "storage/memory_pool.h"
+#include "storage/row_table.h"
+
+namespace stripecache {
+
+// Maintained incrementally, so reading it is free.
+struct GroupSummary {
+  ObjectTotals objects;
+  uint64_t tombstone_count = 0;
+  uint64_t chunk_count = 0;
+  uint64_t chunk_bytes = 0;
+  // Pending and superseded chunks: those that this node's record of their key does not name.
+  uint64_t unreferenced_chunk_count = 0;
+  // Equal on two members if they store the same keys at the same versions.
+  uint64_t record_digest = 0;
+  // Changes whenever a record or the set of chunks does.
+  uint64_t modification_count = 0;
+};
+
+// A stored record without its extension, and what this node alone knows about the object.
+struct EntryHeader {
+  Version version;
+  RecordKind kind = RecordKind::kNoRecord;
+  Stripe stripe;
+  std::optional<Duration> expiry;      // Since the epoch of TimePoint.
+  std::optional<uint8_t> chunk_index;  // Of the chunk of `stripe` that this node holds.
+  // Whether every get of the key reaches this node, so that `history` is complete.
+  bool observes_reads = false;
+  AccessHistory history;
+  uint32_t access_time_seconds = 0;  // Since the epoch of TimePoint.
+
+  STRIPECACHE_FIELDS(version, kind, stripe, expiry, chunk_index, observes_reads, history,
+                     access_time_seconds)
+};
+
+// The value of a row. The header comes first, so that scans decode it without allocating.
+struct Entry {
+  EntryHeader header;
+  std::string extension;
+  ChunkAllocation chunk;  // Empty without header.chunk_index.
+
+  STRIPECACHE_FIELDS(header, extension, chunk)
+};
+
+struct ChunkView {
+  Version version;
+  ChunkId id;
+  uint64_t size_bytes = 0;
+};
+
+using ChunkViewList = absl::InlinedVector<ChunkView, 4>;
+
+struct EntryView {
+  std::string_view key;
+  RecordKind kind = RecordKind::kNoRecord;  // kNoRecord if the key has only pending chunks.
+  Version version;
+  Stripe stripe;
+  std::span<const ChunkView> chunks;
+};
+
+inline void AdjustCount(uint64_t& count, uint64_t amount, bool is_added) {
+  count = is_added ? count + amount : count - amount;
+}
+
+// What the groups of a node share.
+struct SharedStorage {
+  std::shared_ptr<MemoryPool> pool;
+  // Called with is_added = false before an entry is replaced or removed, and with true afterwards.
+  std::function<void(std::string_view key, const EntryHeader&, bool is_added)> on_entry_change;
+  uint64_t unreferenced_chunk_bytes = 0;
+  uint64_t superseded_chunk_bytes = 0;  // Those of them that MarkSuperseded has returned.
+  uint64_t modification_count = 0;
+};
+
+// A record and the chunk that it names share one row. Other chunks are transient, and are listed on
+// the heap. This class applies no rule of the protocol.
+class GroupStore {
+ public:
+  explicit GroupStore(SharedStorage& shared) : shared_(shared), rows_(*shared.pool) {}
+
+  const GroupSummary& GetSummary() const { return summary_; }
+
+  std::optional<Entry> FindEntry(std::string_view key) const;
+  // Replaces `previous`, the result of FindEntry. Its chunk becomes unreferenced, and a pending
+  // chunk of header.stripe referenced. Returns false, without effect, if memory is exhausted.
+  [[nodiscard]] bool ReplaceEntry(std::string_view key, std::optional<Entry> previous,
+                                  const EntryHeader& header, std::string extension);
+  // Updates `entry`, the result of FindEntry.
+  void UpdateHistory(std::string_view key, Entry& entry, bool observes_reads, AccessHistory history,
+                     uint32_t access_time_seconds);
+  // The entry's chunk becomes unreferenced.
+  void EraseEntry(std::string_view key, Entry entry);
+
+  ChunkViewList GetChunks(std::string_view key) const;
+  // Requires that no chunk of the stripe is stored. Returns false if memory is exhausted.
+  [[nodiscard]] bool AddChunk(std::string_view key, const Version& version, ChunkId id,
+                              const ChunkBuffer& buffer);
+  std::shared_ptr<const ChunkBuffer> PinChunk(std::string_view key, ChunkId id) const;
+  void FreeChunk(std::string_view key, ChunkId id);
+  // Returns the chunks below `version` that no earlier call returned.
+  std::vector<ChunkId> MarkSuperseded(std::string_view key, const Version& version);
+  // Frees the key's oldest superseded chunks while it has more than `max_count` unreferenced ones.
+  void LimitSupersededChunks(std::string_view key, size_t max_count);
+
+  // Both visit the keys above `start_after` in order while `visit` returns true. The first omits
+  // keys without a record. `visit` must not change the group.
+  void VisitHeaders(std::string_view start_after,
+                    absl::FunctionRef<bool(std::string_view, const EntryHeader&)> visit) const;
+  void VisitEntries(std::string_view start_after,
+                    absl::FunctionRef<bool(const EntryView&)> visit) const;
+
+  // Erases every entry. The chunks become unreferenced, or are all freed.
+  void EraseEntries(bool keep_chunks);
+
+  // Does a bounded step of a compaction. Returns the next `start_after`, or nothing at the end.
+  std::optional<std::string> RelocateEntries(const std::string& start_after);
+
+ private:
+  struct UnreferencedChunk {
+    ChunkView view;
+    ChunkAllocation allocation;
+    bool is_superseded = false;
+  };
+
+  [[nodiscard]] bool WriteEntry(std::string_view key, const EntryHeader* previous,
+                                const Entry& entry);
+  void CountEntry(std::string_view key, const EntryHeader& header, bool is_added);
+  void CountUnreferencedChunk(const UnreferencedChunk& chunk, bool is_added);
+  // Both make the chunk of `entry` unreferenced: the first while its row exists, the second after.
+  void RemoveChunkFromRow(std::string_view key, Entry entry);
+  void DetachChunk(std::string_view key, Entry entry);
+  void AddUnreferencedChunk(std::string_view key, UnreferencedChunk chunk);
+  const UnreferencedChunk* FindUnreferencedChunk(std::string_view key, StripeId stripe_id) const;
+  // Removes the chunk from the list, without freeing its memory.
+  void RemoveUnreferencedChunk(std::string_view key, const UnreferencedChunk& chunk);
+  void FreeUnreferencedChunks();
+
+  SharedStorage& shared_;
+  GroupSummary summary_;
+  RowTable rows_;
+  absl::btree_map<std::string, std::vector<UnreferencedChunk>, std::less<>> unreferenced_chunks_;
+};
+
+}  // namespace stripecache

@@ -1,0 +1,44 @@
+// Derives from the limit on the process how much memory chunks may use, and how much to evict.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+
+#include "node/group_store.h"
+
+namespace stripecache {
+
+struct NodeOptions;
+
+class MemoryBudget {
+ public:
+  MemoryBudget(const NodeOptions& options, SharedStorage& storage);
+
+  // The limit on the process, less what the process uses outside the pool and a safety margin.
+  uint64_t GetLimit() const { return limit_bytes_; }
+  uint64_t GetResidentBytes() const;
+  // Measures the process, unless it was measured in the last few milliseconds.
+  void UpdateLimit(TimePoint now);
+
+  // Fails with kInvalidArgument if evicting everything would not make room for the chunk.
+  Status ValidateChunkSize(uint64_t size_bytes) const;
+  void RecordAllocation(uint64_t size_bytes);
+  void RecordRejection(uint64_t size_bytes);
+  // Call once a second.
+  void DecayDemand();
+
+  // Returns the bytes to evict so that the next uploads find free memory.
+  uint64_t GetDeficit() const;
+
+ private:
+  const NodeOptions& options_;
+  SharedStorage& storage_;
+  TimePoint next_measurement_time_;
+  uint64_t limit_bytes_ = 0;
+  uint64_t highest_limit_bytes_ = 0;
+  uint64_t expected_chunk_bytes_ = 0;  // Room for one more of the largest recent chunks.
+  uint64_t rejected_chunk_bytes_ = 0;
+  uint64_t unusable_bytes_ = 0;  // Were free at a rejection, but in holes that did not fit.
+};
+
+}  // namespace stripecache

@@ -1,0 +1,68 @@
+#include "node/node.h"
+
+#include <algorithm>
+
+#include "node/data_service.h"
+#include "node/eviction_service.h"
+#include "node/group_table.h"
+#include "node/lease_table.h"
+#include "node/object_store.h"
+#include "node/write_back_service.h"
+
+namespace stripecache {
+
+struct Node::Components {
+  Components(Environment& environment, NodeOptions node_options)
+      : options(std::move(node_options)),
+        self{IncarnationId{std::max<uint64_t>(environment.GetRandom(), 1)},
+             options.advertised_address},
+        store(environment, options),
+        context{environment, options, self, dispatcher, groups, store} {}
+
+  const NodeOptions options;
+  const Member self;
+  Dispatcher dispatcher;
+  GroupTable groups{self};
+  ObjectStore store;
+  NodeContext context;
+
+  LeaseTable leases{context};
+  EvictionService eviction{context};
+  WriteBackService write_backs{context};
+  DataService data{context, leases};
+};
+
+Node::Node(Environment& environment, NodeOptions options)
+    : components_(std::make_unique<Components>(environment, std::move(options))) {
+  components_->dispatcher.RegisterHandler<GetStatisticsRequest>(
+      [this](GetStatisticsRequest, const Responder<GetStatisticsRequest>& responder) {
+        responder.SendReply(GetStatistics());
+      });
+}
+
+Node::~Node() = default;
+
+PayloadReceiver Node::HandleRequest(const IncomingMessage& message,
+                                    std::shared_ptr<ReplyChannel> channel) {
+  return components_->dispatcher.HandleRequest(message, std::move(channel));
+}
+
+NodeContext& Node::GetContext() { return components_->context; }
+
+NodeStatistics Node::GetStatistics() const {
+  const GroupTable& groups = components_->groups;
+  const ObjectStore& store = components_->store;
+  NodeStatistics statistics = store.GetStatistics();
+  statistics.incarnation = components_->self.incarnation;
+  statistics.eviction_count = components_->eviction.GetEvictionCount();
+  statistics.eviction_age = components_->eviction.GetEvictionAge();
+  statistics.read_counts = components_->data.GetReadCounts();
+  for (const GroupIndex group : groups.GetHeldGroups()) {
+    if (groups.IsVoter(group)) {
+      statistics.groups.push_back({group, groups.GetEpoch(group), store.GetSummary(group).objects});
+    }
+  }
+  return statistics;
+}
+
+}  // namespace stripecache

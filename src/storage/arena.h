@@ -1,0 +1,120 @@
+// An allocator of extents without size classes, which commits and releases memory by region.
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "common/bytes.h"
+#include "common/serialization.h"
+
+namespace stripecache {
+
+inline constexpr uint64_t kHugePageBytes = 2 * kMiB;
+
+inline uint64_t SubtractSaturating(uint64_t left, uint64_t right) {
+  return left > right ? left - right : 0;
+}
+
+// A byte range inside one region of an arena. Extents order by offset.
+class Extent {
+ public:
+  static constexpr int kSizeBitCount = 22;
+  static constexpr uint64_t kMaxOffset = UINT64_MAX >> kSizeBitCount;
+
+  Extent() = default;
+  Extent(uint64_t offset, uint64_t size) : bits_(offset << kSizeBitCount | size) {}
+
+  uint64_t GetOffset() const { return bits_ >> kSizeBitCount; }
+  uint64_t GetSize() const { return bits_ & ((uint64_t{1} << kSizeBitCount) - 1); }
+  uint64_t GetEnd() const { return GetOffset() + GetSize(); }
+
+  STRIPECACHE_FIELDS(bits_)
+  auto operator<=>(const Extent&) const = default;
+
+ private:
+  uint64_t bits_ = 0;
+};
+
+using ExtentList = std::vector<Extent>;
+
+// An allocation fills the holes that earlier frees left, in several extents if necessary. To return
+// holes to the operating system, the owner evacuates the emptiest regions: it moves their extents
+// elsewhere, and each is released when it becomes empty. Not thread-safe.
+class Arena {
+ public:
+  // Reserves address space for `capacity_bytes`. `region_bytes` is a multiple of the page size and
+  // of `alignment`, and at most kHugePageBytes; regions of exactly that size use huge pages.
+  Arena(uint64_t capacity_bytes, uint64_t region_bytes, uint64_t alignment);
+  Arena(const Arena&) = delete;
+  Arena& operator=(const Arena&) = delete;
+  ~Arena();
+
+  // Returns extents whose sizes sum to `size`. All but the last have at least `min_extent_bytes`,
+  // which is at most the region size. Fails if GetCommittedBytes() would have to grow beyond
+  // `max_committed_bytes`, or if the operating system has no memory.
+  std::optional<ExtentList> Allocate(uint64_t size, uint64_t min_extent_bytes,
+                                     uint64_t max_committed_bytes);
+  void Free(Extent extent);
+  // Frees all but the first `size` bytes, and returns the rest.
+  Extent Shrink(Extent extent, uint64_t size);
+  // Maps new pages at a page-aligned extent. References that the kernel holds keep the old ones.
+  void ReplacePages(Extent extent);
+
+  MutableByteSpan GetBytes(Extent extent) const {
+    return {base_ + extent.GetOffset(), extent.GetSize()};
+  }
+  Extent GetExtent(ByteSpan bytes) const { return Extent(bytes.data() - base_, bytes.size()); }
+
+  // Releases empty regions while more than `max_free_bytes` are free.
+  void ReleaseEmptyRegions(uint64_t max_free_bytes);
+  // Stops allocating from the emptiest regions, as many as leave `min_free_bytes` free once they
+  // are released. Returns whether there are any.
+  bool StartEvacuation(uint64_t min_free_bytes);
+  bool IsEvacuating(Extent extent) const { return GetRegion(extent).is_evacuating; }
+  // Makes the regions that are still not empty available again.
+  void FinishEvacuation();
+
+  uint64_t GetRegionBytes() const { return region_bytes_; }
+  uint64_t GetCommittedBytes() const { return committed_bytes_; }
+  uint64_t GetAllocatedBytes() const { return allocated_bytes_; }  // With alignment padding.
+  uint64_t GetFreeBytes() const { return committed_bytes_ - allocated_bytes_; }
+
+ private:
+  struct Region {
+    uint32_t allocated_bytes = 0;
+    bool is_evacuating = false;
+  };
+  struct OrderBySize {
+    bool operator()(Extent left, Extent right) const {
+      return std::pair(left.GetSize(), left) < std::pair(right.GetSize(), right);
+    }
+  };
+
+  const Region& GetRegion(Extent extent) const {
+    return regions_[extent.GetOffset() / region_bytes_];
+  }
+  Region& GetRegion(Extent extent) { return regions_[extent.GetOffset() / region_bytes_]; }
+  // Returns the smallest hole of at least `size`, else the largest of at least `min_extent_bytes`.
+  std::optional<Extent> FindHole(uint64_t size, uint64_t min_extent_bytes) const;
+  void AddHole(Extent hole);
+  void RemoveHole(Extent hole);
+  bool CommitRegion();
+  void ReleaseRegion(Extent region);
+
+  const uint64_t region_bytes_;
+  const uint64_t alignment_;
+  const uint64_t capacity_bytes_;
+  void* mapping_;
+  std::byte* base_;
+  uint64_t committed_bytes_ = 0;
+  uint64_t allocated_bytes_ = 0;
+  std::vector<Region> regions_;
+  std::vector<Extent> released_regions_;
+  absl::btree_set<Extent> holes_;
+  absl::btree_set<Extent, OrderBySize> usable_holes_;  // Those outside evacuating regions.
+};
+
+}  // namespace stripecache

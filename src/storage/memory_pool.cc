@@ -1,0 +1,305 @@
+#include "storage/memory_pool.h"
+
+#include <unistd.h>
+
+#include <algorithm>
+#include <bit>
+#include <cstring>
+
+namespace stripecache {
+namespace {
+
+// journal/allocator.md has the measurements behind these values.
+constexpr uint64_t kMaxSmallRegionBytes = 256 * kKiB;
+constexpr uint64_t kSmallAlignment = 8;
+constexpr uint64_t kMinSmallExtentBytes = 512;
+constexpr uint64_t kMinLargeExtentBytes = 64 * kKiB;
+// Keeps the row of the largest chunk smaller than a region.
+constexpr uint64_t kMaxExtentCount = 4096;
+
+uint64_t GetPageBytes() { return getpagesize(); }
+
+// Returns `preferred_bytes` unless the pool is too small for 16 such regions.
+uint64_t ChooseRegionBytes(uint64_t capacity_bytes, uint64_t preferred_bytes) {
+  return std::clamp(std::bit_floor(capacity_bytes / 16), GetPageBytes(), preferred_bytes);
+}
+
+bool IsReferencedByKernel(const std::shared_ptr<std::atomic<uint32_t>>& zero_copy_count) {
+  return zero_copy_count != nullptr && *zero_copy_count > 0;
+}
+
+void FreeExtents(Arena& arena, const ExtentList& extents, bool is_referenced_by_kernel) {
+  for (const Extent extent : extents) {
+    if (is_referenced_by_kernel) arena.ReplacePages(extent);
+    arena.Free(extent);
+  }
+}
+
+}  // namespace
+
+uint64_t ChunkAllocation::GetSize() const {
+  uint64_t size = 0;
+  for (const Extent extent : extents) size += extent.GetSize();
+  return size;
+}
+
+MemoryPool::MemoryPool(uint64_t capacity_bytes)
+    : limit_bytes_(capacity_bytes),
+      small_{{capacity_bytes + kReserveBytes,
+              ChooseRegionBytes(capacity_bytes, kMaxSmallRegionBytes), kSmallAlignment},
+             kMinSmallExtentBytes},
+      large_{{capacity_bytes, ChooseRegionBytes(capacity_bytes, kHugePageBytes), GetPageBytes()},
+             ChooseRegionBytes(capacity_bytes, kMinLargeExtentBytes)} {}
+
+MemoryUsage MemoryPool::GetUsage() const {
+  const std::lock_guard lock(mutex_);
+  return {.committed_bytes = small_.arena.GetCommittedBytes() + large_.arena.GetCommittedBytes(),
+          .allocated_bytes = small_.arena.GetAllocatedBytes() + large_.arena.GetAllocatedBytes(),
+          .buffer_bytes = buffer_bytes_,
+          .relocated_bytes = relocated_bytes_};
+}
+
+std::shared_ptr<ChunkBuffer> MemoryPool::AllocateBuffer(uint64_t size_bytes) {
+  if (size_bytes == 0) return std::make_shared<ChunkBuffer>();
+  const bool has_room = GetUsage().allocated_bytes + size_bytes <= limit_bytes_;
+  if (!has_room) return nullptr;
+  const std::lock_guard lock(mutex_);
+  Tier& tier = GetTier(size_bytes);
+  std::optional<ExtentList> extents =
+      AllocateExtents(tier, size_bytes,
+                      std::max(tier.min_extent_bytes, size_bytes / kMaxExtentCount), limit_bytes_);
+  is_fragmented_ = !extents;
+  if (!extents) return nullptr;
+  const ChunkAllocation chunk{*std::move(extents)};
+  references_[GetAddress(chunk)].is_stored = false;
+  buffer_bytes_ += size_bytes;
+  tier.recently_allocated_bytes += size_bytes;
+  return CreateBuffer(chunk);
+}
+
+ChunkAllocation MemoryPool::RetainBuffer(const ChunkBuffer& buffer) {
+  if (buffer.segments.empty()) return {};
+  const std::lock_guard lock(mutex_);
+  ChunkAllocation chunk = GetAllocation(buffer);
+  chunk.block_checksums = buffer.block_checksums;
+  const bool was_stored = std::exchange(references_[GetAddress(chunk)].is_stored, true);
+  CHECK(!was_stored);
+  buffer_bytes_ -= chunk.GetSize();
+  return chunk;
+}
+
+std::shared_ptr<const ChunkBuffer> MemoryPool::PinChunk(const ChunkAllocation& chunk) {
+  if (chunk.extents.empty()) return std::make_shared<ChunkBuffer>();
+  const std::lock_guard lock(mutex_);
+  return CreateBuffer(chunk);
+}
+
+void MemoryPool::FreeChunk(const ChunkAllocation& chunk) {
+  if (chunk.extents.empty()) return;
+  const std::lock_guard lock(mutex_);
+  references_[GetAddress(chunk)].is_stored = false;
+  buffer_bytes_ += chunk.GetSize();
+  FreeIfUnreferenced(chunk);
+}
+
+std::optional<MutableByteSpan> MemoryPool::ResizeRow(MutableByteSpan row, uint64_t size) {
+  if (size == row.size()) return row;
+  const std::lock_guard lock(mutex_);
+  Arena& arena = small_.arena;
+  CHECK(size <= arena.GetRegionBytes(), "row of {} bytes", size);
+  if (size < row.size()) return arena.GetBytes(arena.Shrink(arena.GetExtent(row), size));
+  const auto extents = AllocateExtents(small_, size, size, limit_bytes_ + kReserveBytes);
+  if (!extents) return {};
+  if (!row.empty()) arena.Free(arena.GetExtent(row));
+  return arena.GetBytes(extents->front());
+}
+
+void MemoryPool::DecayAllocationRate() {
+  const std::lock_guard lock(mutex_);
+  for (Tier* tier : {&small_, &large_}) tier->recently_allocated_bytes /= 2;
+}
+
+bool MemoryPool::ReleaseEmptyRegions() {
+  constexpr uint64_t kMaxRegionCount = 8;
+  const std::lock_guard lock(mutex_);
+  bool has_released = false;
+  for (Tier* tier : {&small_, &large_}) {
+    Arena& arena = tier->arena;
+    const uint64_t free_bytes = arena.GetFreeBytes();
+    const uint64_t step_bytes = std::min(free_bytes, kMaxRegionCount * arena.GetRegionBytes());
+    arena.ReleaseEmptyRegions(std::max(GetRetainedFreeBytes(*tier), free_bytes - step_bytes));
+    has_released |= arena.GetFreeBytes() < free_bytes;
+  }
+  return has_released;
+}
+
+bool MemoryPool::StartCompaction() {
+  const std::lock_guard lock(mutex_);
+  bool has_started = false;
+  for (Tier* tier : {&small_, &large_}) {
+    // The hysteresis makes each scan of the index release a useful amount.
+    const uint64_t retained_bytes = GetRetainedFreeBytes(*tier);
+    if (tier->arena.GetFreeBytes() > retained_bytes + retained_bytes / 4) {
+      has_started |= tier->arena.StartEvacuation(retained_bytes);
+    }
+  }
+  is_fragmented_ = false;
+  return has_started;
+}
+
+bool MemoryPool::NeedsRelocation(const ChunkAllocation& chunk) {
+  const std::lock_guard lock(mutex_);
+  const Arena& arena = GetTier(chunk.GetSize()).arena;
+  if (std::none_of(chunk.extents.begin(), chunk.extents.end(),
+                   [&](Extent extent) { return arena.IsEvacuating(extent); })) {
+    return false;
+  }
+  const auto references = references_.find(GetAddress(chunk));
+  return references == references_.end() || references->second.buffer_count == 0;
+}
+
+bool MemoryPool::RelocateChunk(const ChunkAllocation& source,
+                               absl::FunctionRef<bool(const ChunkAllocation&)> store_location) {
+  if (!NeedsRelocation(source)) return false;
+  std::unique_lock lock(mutex_);
+  Tier& tier = GetTier(source.GetSize());
+  Arena& arena = tier.arena;
+  const bool may_split = source.extents.size() < 2 * kMaxExtentCount;
+  ChunkAllocation target{.block_checksums = source.block_checksums};
+  ChunkAllocation originals;
+  ExtentList copies;
+  for (const Extent original : source.extents) {
+    std::optional<ExtentList> pieces;
+    if (arena.IsEvacuating(original) && originals.GetSize() < kMiB) {
+      pieces = AllocateExtents(tier, original.GetSize(),
+                               may_split ? tier.min_extent_bytes : original.GetSize(),
+                               limit_bytes_ + kReserveBytes);
+    }
+    if (!pieces) {
+      target.extents.push_back(original);
+      continue;
+    }
+    originals.extents.push_back(original);
+    const std::byte* bytes = arena.GetBytes(original).data();
+    for (const Extent piece : *pieces) {
+      std::memcpy(arena.GetBytes(piece).data(), bytes, piece.GetSize());
+      bytes += piece.GetSize();
+      target.extents.push_back(piece);
+      copies.push_back(piece);
+    }
+  }
+  if (copies.empty()) return false;
+
+  lock.unlock();
+  const bool is_stored = store_location(target);
+  lock.lock();
+  if (!is_stored) {
+    for (const Extent copy : copies) arena.Free(copy);
+    return false;
+  }
+  auto references = references_.extract(GetAddress(source));
+  const bool is_referenced_by_kernel =
+      !references.empty() && IsReferencedByKernel(references.mapped().zero_copy_count);
+  // The kernel may also refer to the extents that stay.
+  if (is_referenced_by_kernel) references_[GetAddress(target)] = references.mapped();
+  FreeExtents(arena, originals.extents, is_referenced_by_kernel);
+  relocated_bytes_ += originals.GetSize();
+  return true;
+}
+
+MutableByteSpan MemoryPool::RelocateRow(MutableByteSpan row) {
+  const std::lock_guard lock(mutex_);
+  Arena& arena = small_.arena;
+  if (!arena.IsEvacuating(arena.GetExtent(row))) return row;
+  const auto extents =
+      AllocateExtents(small_, row.size(), row.size(), limit_bytes_ + kReserveBytes);
+  if (!extents) return row;
+  const MutableByteSpan target = arena.GetBytes(extents->front());
+  std::memcpy(target.data(), row.data(), row.size());
+  arena.Free(arena.GetExtent(row));
+  relocated_bytes_ += row.size();
+  return target;
+}
+
+void MemoryPool::FinishCompaction() {
+  const std::lock_guard lock(mutex_);
+  for (Tier* tier : {&small_, &large_}) tier->arena.FinishEvacuation();
+}
+
+const std::byte* MemoryPool::GetAddress(const ChunkAllocation& chunk) {
+  return GetTier(chunk.GetSize()).arena.GetBytes(chunk.extents.front()).data();
+}
+
+ChunkAllocation MemoryPool::GetAllocation(const ChunkBuffer& buffer) {
+  const Arena& arena = GetTier(GetTotalSize(buffer.segments)).arena;
+  ChunkAllocation chunk;
+  chunk.extents.reserve(buffer.segments.size());
+  for (const ByteSpan segment : buffer.segments) chunk.extents.push_back(arena.GetExtent(segment));
+  return chunk;
+}
+
+// Holes that uploads will soon fill are not worth a compaction: 0.5% stay, and up to 2% more under
+// writes. Fewer stay if the other tier or the rest of the process needs the memory.
+uint64_t MemoryPool::GetRetainedFreeBytes(const Tier& tier) const {
+  const uint64_t allocated_bytes = tier.arena.GetAllocatedBytes();
+  if (is_fragmented_ || small_.arena.GetCommittedBytes() + large_.arena.GetCommittedBytes() >
+                            limit_bytes_ + kReserveBytes) {
+    return allocated_bytes / 1000;
+  }
+  return allocated_bytes / 200 + std::min(tier.recently_allocated_bytes, allocated_bytes / 50);
+}
+
+std::optional<ExtentList> MemoryPool::AllocateExtents(Tier& tier, uint64_t size,
+                                                      uint64_t min_extent_bytes,
+                                                      uint64_t limit_bytes) {
+  Arena& other = &tier == &small_ ? large_.arena : small_.arena;
+  const auto allocate = [&] {
+    return tier.arena.Allocate(size, min_extent_bytes,
+                               SubtractSaturating(limit_bytes, other.GetCommittedBytes()));
+  };
+  if (std::optional<ExtentList> extents = allocate()) return extents;
+  other.ReleaseEmptyRegions(0);
+  return allocate();
+}
+
+std::shared_ptr<ChunkBuffer> MemoryPool::CreateBuffer(const ChunkAllocation& chunk) {
+  struct PinningBuffer : ChunkBuffer {
+    std::shared_ptr<MemoryPool> pool;
+    ~PinningBuffer() { pool->ReleaseBuffer(*this); }
+  };
+  const Tier& tier = GetTier(chunk.GetSize());
+  References& references = references_[GetAddress(chunk)];
+  ++references.buffer_count;
+  if (&tier == &large_ && !references.zero_copy_count) {
+    references.zero_copy_count = std::make_shared<std::atomic<uint32_t>>(0);
+  }
+  auto buffer = std::make_shared<PinningBuffer>();
+  buffer->pool = shared_from_this();
+  buffer->segments.reserve(chunk.extents.size());
+  for (const Extent extent : chunk.extents) buffer->segments.push_back(tier.arena.GetBytes(extent));
+  buffer->block_checksums = chunk.block_checksums;
+  buffer->zero_copy_reference_count = references.zero_copy_count;
+  return buffer;
+}
+
+void MemoryPool::ReleaseBuffer(const ChunkBuffer& buffer) {
+  const std::lock_guard lock(mutex_);
+  const ChunkAllocation chunk = GetAllocation(buffer);
+  --references_[GetAddress(chunk)].buffer_count;
+  FreeIfUnreferenced(chunk);
+}
+
+void MemoryPool::FreeIfUnreferenced(const ChunkAllocation& chunk) {
+  const auto position = references_.find(GetAddress(chunk));
+  const References& references = position->second;
+  if (references.buffer_count > 0) return;
+  const bool is_referenced_by_kernel = IsReferencedByKernel(references.zero_copy_count);
+  if (references.is_stored && is_referenced_by_kernel) return;
+  if (!references.is_stored) {
+    FreeExtents(GetTier(chunk.GetSize()).arena, chunk.extents, is_referenced_by_kernel);
+    buffer_bytes_ -= chunk.GetSize();
+  }
+  references_.erase(position);
+}
+
+}  // namespace stripecache

@@ -1,0 +1,115 @@
+// The memory of a node's chunks and rows, under one limit.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
+
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <vector>
+
+#include "storage/arena.h"
+#include "storage/chunk_buffer.h"
+
+namespace stripecache {
+
+// Chunks of at least this size have pages of their own, so they can be sent without a copy.
+inline constexpr uint64_t kMinLargeChunkBytes = 128 * kKiB;
+
+// The location and checksums of a stored chunk. Its holder must pass it to FreeChunk once.
+struct ChunkAllocation {
+  ExtentList extents;
+  std::vector<uint64_t> block_checksums;
+
+  STRIPECACHE_FIELDS(extents, block_checksums)
+  uint64_t GetSize() const;
+};
+
+struct MemoryUsage {
+  uint64_t committed_bytes = 0;
+  uint64_t allocated_bytes = 0;
+  // Of buffers that are not stored chunks: uploads, hot replicas, and freed chunks still pinned.
+  uint64_t buffer_bytes = 0;
+  uint64_t relocated_bytes = 0;  // Copied by compaction since the start.
+};
+
+// Keeps large chunks in an arena of huge pages, and packs small chunks and rows into a second one.
+// Must be owned by a std::shared_ptr, which each buffer shares. Only the release of a buffer may
+// happen on another thread.
+class MemoryPool : public std::enable_shared_from_this<MemoryPool> {
+ public:
+  explicit MemoryPool(uint64_t capacity_bytes);
+
+  // Chunks may commit memory up to `limit_bytes`. Rows and compaction may exceed it by
+  // kReserveBytes, so that a full node can still record evictions.
+  void SetLimit(uint64_t limit_bytes) { limit_bytes_ = limit_bytes; }
+  static constexpr uint64_t kReserveBytes = 512 * kKiB;
+  MemoryUsage GetUsage() const;
+
+  // Returns null at the limit.
+  std::shared_ptr<ChunkBuffer> AllocateBuffer(uint64_t size_bytes);
+  // Makes the memory of a buffer from AllocateBuffer outlive that buffer.
+  ChunkAllocation RetainBuffer(const ChunkBuffer& buffer);
+  std::shared_ptr<const ChunkBuffer> PinChunk(const ChunkAllocation& chunk);
+  // The memory is reused once no buffer pins it.
+  void FreeChunk(const ChunkAllocation& chunk);
+
+  // Returns `size` contiguous bytes that replace `row`, which may be empty.
+  // The contents are not preserved. Growing fails at the limit, and then `row` stays valid.
+  std::optional<MutableByteSpan> ResizeRow(MutableByteSpan row, uint64_t size);
+
+  // Free memory is kept for reuse in proportion to recent allocations. Each call halves that share.
+  void DecayAllocationRate();
+  // Returns a bounded amount of surplus empty regions to the operating system, and whether any.
+  bool ReleaseEmptyRegions();
+  // Returns whether holes waste enough memory to need a compaction. If so, the caller passes every
+  // chunk and row to RelocateChunk and RelocateRow, at any pace, and then calls FinishCompaction.
+  bool StartCompaction();
+  // A pinned chunk does not need relocation, because it cannot move.
+  bool NeedsRelocation(const ChunkAllocation& chunk);
+  // Copies at most a few MiB of `source`, and passes the new location to `store_location`, which
+  // may resize rows. Returns whether the chunk moved; it does not if the callback returns false.
+  bool RelocateChunk(const ChunkAllocation& source,
+                     absl::FunctionRef<bool(const ChunkAllocation&)> store_location);
+  MutableByteSpan RelocateRow(MutableByteSpan row);
+  void FinishCompaction();
+
+ private:
+  struct Tier {
+    Arena arena;
+    uint64_t min_extent_bytes;
+    uint64_t recently_allocated_bytes = 0;
+  };
+  // Exists while a buffer refers to the chunk, or while the kernel may.
+  struct References {
+    uint32_t buffer_count = 0;
+    bool is_stored = true;
+    std::shared_ptr<std::atomic<uint32_t>> zero_copy_count;
+  };
+
+  // All require `mutex_`, except ReleaseBuffer.
+  Tier& GetTier(uint64_t chunk_size_bytes) {
+    return chunk_size_bytes >= kMinLargeChunkBytes ? large_ : small_;
+  }
+  const std::byte* GetAddress(const ChunkAllocation& chunk);
+  ChunkAllocation GetAllocation(const ChunkBuffer& buffer);
+  uint64_t GetRetainedFreeBytes(const Tier& tier) const;
+  std::optional<ExtentList> AllocateExtents(Tier& tier, uint64_t size, uint64_t min_extent_bytes,
+                                            uint64_t limit_bytes);
+  std::shared_ptr<ChunkBuffer> CreateBuffer(const ChunkAllocation& chunk);
+  void ReleaseBuffer(const ChunkBuffer& buffer);
+  void FreeIfUnreferenced(const ChunkAllocation& chunk);
+
+  uint64_t limit_bytes_;
+  mutable std::mutex mutex_;  // Guards the members below.
+  Tier small_;
+  Tier large_;
+  absl::flat_hash_map<const std::byte*, References> references_;  // By the chunk's first byte.
+  uint64_t buffer_bytes_ = 0;
+  uint64_t relocated_bytes_ = 0;
+  // An allocation failed although the limit had room for it.
+  bool is_fragmented_ = false;
+};
+
+}  // namespace stripecache

@@ -1,0 +1,84 @@
+#include "storage/row_table.h"
+
+#include <algorithm>
+#include <cstring>
+
+namespace stripecache {
+namespace {
+
+struct [[gnu::packed]] RowHeader {
+  uint32_t value_size;
+  uint16_t key_size;
+};
+
+RowHeader ReadHeader(const std::byte* data) {
+  RowHeader header{};
+  std::memcpy(&header, data, sizeof header);
+  return header;
+}
+
+}  // namespace
+
+MutableByteSpan RowTable::Row::GetBytes() const {
+  const RowHeader header = ReadHeader(data);
+  return {data, sizeof header + header.key_size + header.value_size};
+}
+
+std::string_view RowTable::Row::GetKey() const {
+  return AsText(GetBytes().subspan(sizeof(RowHeader), ReadHeader(data).key_size));
+}
+
+std::string_view RowTable::Row::GetValue() const {
+  return AsText(GetBytes().last(ReadHeader(data).value_size));
+}
+
+RowTable::~RowTable() {
+  for (const Row& row : rows_) pool_.ResizeRow(row.GetBytes(), 0);
+}
+
+std::optional<std::string_view> RowTable::FindValue(std::string_view key) const {
+  const auto row = rows_.find(key);
+  if (row == rows_.end()) return {};
+  return row->GetValue();
+}
+
+bool RowTable::PutRow(std::string_view key, std::string_view value) {
+  const auto position = rows_.lower_bound(key);
+  const bool exists = position != rows_.end() && position->GetKey() == key;
+  const RowHeader header{static_cast<uint32_t>(value.size()), static_cast<uint16_t>(key.size())};
+  const std::optional<MutableByteSpan> bytes = pool_.ResizeRow(
+      exists ? position->GetBytes() : MutableByteSpan(), sizeof header + key.size() + value.size());
+  if (!bytes) return false;
+  std::memcpy(bytes->data(), &header, sizeof header);
+  char* text = reinterpret_cast<char*>(bytes->data() + sizeof header);
+  std::copy(value.begin(), value.end(), std::copy(key.begin(), key.end(), text));
+  if (exists) {
+    position->data = bytes->data();
+  } else {
+    rows_.insert(position, Row{bytes->data()});
+  }
+  return true;
+}
+
+void RowTable::EraseRow(std::string_view key) {
+  const auto row = rows_.find(key);
+  if (row == rows_.end()) return;
+  const MutableByteSpan bytes = row->GetBytes();
+  rows_.erase(row);
+  pool_.ResizeRow(bytes, 0);
+}
+
+void RowTable::VisitRows(std::string_view start_after,
+                         absl::FunctionRef<bool(std::string_view, std::string_view)> visit) const {
+  auto row = rows_.upper_bound(start_after);
+  while (row != rows_.end() && visit(row->GetKey(), row->GetValue())) ++row;
+}
+
+void RowTable::RelocateRows(std::string_view start_after, std::string_view last_key) {
+  const auto end = rows_.upper_bound(last_key);
+  for (auto row = rows_.upper_bound(start_after); row != end; ++row) {
+    row->data = pool_.RelocateRow(row->GetBytes()).data();
+  }
+}
+
+}  // namespace stripecache

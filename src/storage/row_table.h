@@ -1,0 +1,59 @@
+// An ordered map from keys to byte strings, stored in a MemoryPool so that it can be compacted.
+#pragma once
+
+#include <absl/container/btree_set.h>
+#include <absl/functional/function_ref.h>
+
+#include <optional>
+#include <string_view>
+
+#include "storage/memory_pool.h"
+
+namespace stripecache {
+
+// A row costs its key and value, a 6-byte header and about 10 bytes of index. Keys have at most
+// 65,535 bytes. A returned view is valid until its row is changed or relocated.
+class RowTable {
+ public:
+  // `pool` must outlive the table.
+  explicit RowTable(MemoryPool& pool) : pool_(pool) {}
+  RowTable(const RowTable&) = delete;
+  RowTable& operator=(const RowTable&) = delete;
+  ~RowTable();
+
+  size_t size() const { return rows_.size(); }
+  std::optional<std::string_view> FindValue(std::string_view key) const;
+  // Inserts or replaces a row; neither argument may point into it. Returns false, without effect,
+  // if the row is new or longer and the pool is at its limit.
+  [[nodiscard]] bool PutRow(std::string_view key, std::string_view value);
+  void EraseRow(std::string_view key);
+  // Calls visit(key, value) for the keys above `start_after`, in order, while it returns true.
+  // `visit` must not change the table.
+  void VisitRows(std::string_view start_after,
+                 absl::FunctionRef<bool(std::string_view, std::string_view)> visit) const;
+  // Applies MemoryPool::RelocateRow to the keys above `start_after`, up to `last_key`.
+  void RelocateRows(std::string_view start_after, std::string_view last_key);
+
+ private:
+  // Points to a header, the key and the value.
+  struct Row {
+    mutable std::byte* data;
+
+    MutableByteSpan GetBytes() const;
+    std::string_view GetKey() const;
+    std::string_view GetValue() const;
+  };
+  struct OrderByKey {
+    using is_transparent = void;  // NOLINT(readability-identifier-naming)
+    static std::string_view GetKey(std::string_view key) { return key; }
+    static std::string_view GetKey(const Row& row) { return row.GetKey(); }
+    bool operator()(const auto& left, const auto& right) const {
+      return GetKey(left) < GetKey(right);
+    }
+  };
+
+  MemoryPool& pool_;
+  absl::btree_set<Row, OrderByKey> rows_;
+};
+
+}  // namespace stripecache
