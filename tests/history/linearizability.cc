@@ -149,11 +149,15 @@ Status DescribeViolation(std::span<const RecordedCall> calls, const RecordedCall
 
 }  // namespace
 
+std::string_view GetCallTypeName(CallType type) {
+  constexpr std::array kNames = {"get", "set", "delete"};
+  return kNames.at(static_cast<size_t>(type));
+}
+
 std::string FormatCall(const RecordedCall& call) {
-  constexpr std::array kTypeNames = {"get", "set", "delete"};
   std::string text =
       fmt::format("[{:.6f}, {:.6f}] {} {}", ToSeconds(call.start_time), ToSeconds(call.end_time),
-                  kTypeNames.at(static_cast<size_t>(call.type)), GetStatusCodeName(call.code));
+                  GetCallTypeName(call.type), GetStatusCodeName(call.code));
   if (call.value_id != 0) text += fmt::format(" value {}", call.value_id);
   if (call.earliest_loss_time != Duration::max()) {
     text += fmt::format(" (may be lost from {:.6f})", ToSeconds(call.earliest_loss_time));

@@ -27,6 +27,7 @@ struct RecordedCall {
   Duration earliest_loss_time = Duration::max();
 };
 
+std::string_view GetCallTypeName(CallType type);
 std::string FormatCall(const RecordedCall& call);
 
 // Succeeds if the calls have a sequential order, consistent with their times, on a register that
