@@ -210,7 +210,7 @@ int RunProgram(int argument_count, const char* const* arguments,
   } catch (const CLI::Success& request) {
     return app.exit(request);
   } catch (const CLI::ParseError& error) {
-    fmt::print(stderr, "stripecache: {}\nRun with --help for the usage.\n", error.what());
+    fmt::print(stderr, "stripecache: {} (see --help)\n", error.what());
     return kUsageExitCode;
   }
   if (!action) {

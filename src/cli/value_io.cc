@@ -1,6 +1,5 @@
 #include "cli/value_io.h"
 
-#include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
@@ -11,6 +10,7 @@
 
 #include "common/file.h"
 #include "common/file_descriptor.h"
+#include "common/signal_blocker.h"
 #include "common/text.h"
 #include "stripecache/client.h"
 
@@ -83,11 +83,7 @@ Status WriteOutputFile(const std::filesystem::path& path, std::string_view bytes
     if (!S_ISREG(attributes.st_mode)) return WriteAllBytes(file.Get(), bytes, name);
   }
   // A signal such as SIGINT takes effect after the temporary file has been renamed or removed.
-  sigset_t all_signals;
-  sigset_t previous_mask;
-  sigfillset(&all_signals);
-  pthread_sigmask(SIG_BLOCK, &all_signals, &previous_mask);
-  const absl::Cleanup restore_mask = [&] { pthread_sigmask(SIG_SETMASK, &previous_mask, nullptr); };
+  const SignalBlocker signal_blocker;
   return ReplaceFile(path, bytes, 0666);
 }
 

@@ -49,7 +49,8 @@ ClusterDescription DecodeDescription(const Json& json) {
                   .controller_count = static_cast<int>(json.at("controllers").size()),
                   .node_arguments = options.at("node_arguments"),
                   .controller_arguments = options.at("controller_arguments")},
-      .address = json.at("address")};
+      .address = json.at("address"),
+      .created_directory_count = json.at("created_directory_count")};
   for (const Json& controller : json.at("controllers")) {
     description.controllers.push_back(DecodeDaemon(controller));
   }
@@ -62,6 +63,30 @@ ClusterDescription DecodeDescription(const Json& json) {
 }
 
 }  // namespace
+
+std::vector<LocalDaemon> ListDaemons(const ClusterDescription& description) {
+  std::vector<LocalDaemon> daemons = description.controllers;
+  daemons.insert(daemons.end(), description.nodes.begin(), description.nodes.end());
+  if (description.gateway) daemons.push_back(*description.gateway);
+  return daemons;
+}
+
+std::string JoinControllerAddresses(const ClusterDescription& description) {
+  std::string addresses;
+  for (const LocalDaemon& controller : description.controllers) {
+    addresses += (addresses.empty() ? "" : ",") + controller.address;
+  }
+  return addresses;
+}
+
+std::optional<std::string> FindOptionValue(const std::vector<std::string>& arguments,
+                                           const std::string& name) {
+  for (size_t index = 0; index < arguments.size(); ++index) {
+    if (arguments[index].starts_with(name + "=")) return arguments[index].substr(name.size() + 1);
+    if (arguments[index] == name && index + 1 < arguments.size()) return arguments[index + 1];
+  }
+  return std::nullopt;
+}
 
 Result<ClusterDescription> ReadClusterDescription(const std::filesystem::path& path) {
   ASSIGN_OR_RETURN(const std::string contents, ReadFile(path));
@@ -78,6 +103,7 @@ Status WriteClusterDescription(const std::filesystem::path& path,
   const auto& gateway = description.gateway;
   Json json = {{"address", description.address},
                {"gateway_address", gateway ? Json(gateway->address) : Json()},
+               {"created_directory_count", description.created_directory_count},
                {"options", EncodeOptions(description.options)},
                {"gateway", gateway ? EncodeDaemon(*gateway) : Json()},
                {"controllers", Json::array()},

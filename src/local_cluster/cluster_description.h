@@ -51,7 +51,18 @@ struct ClusterDescription {
   std::vector<LocalDaemon> controllers;
   std::vector<LocalNode> nodes;  // Indexed by node index. Includes dead nodes.
   std::optional<LocalDaemon> gateway;
+  // The innermost levels of the directory's path that the cluster created, and so removes.
+  int created_directory_count = 0;
 };
+
+std::vector<LocalDaemon> ListDaemons(const ClusterDescription& description);
+
+// Returns a comma-separated list.
+std::string JoinControllerAddresses(const ClusterDescription& description);
+
+// Returns the value of the option `name`, written as "NAME=VALUE" or as two arguments.
+std::optional<std::string> FindOptionValue(const std::vector<std::string>& arguments,
+                                           const std::string& name);
 
 Result<ClusterDescription> ReadClusterDescription(const std::filesystem::path& path);
 Status WriteClusterDescription(const std::filesystem::path& path,

@@ -2,12 +2,14 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <memory>
 #include <mutex>
 #include <string_view>
 
 #include "common/status.h"
 #include "local_cluster/cluster_description.h"
+#include "local_cluster/cluster_directory.h"
 
 namespace stripecache {
 
@@ -27,11 +29,11 @@ Result<Fault> ParseFault(std::string_view name);
 // the calling process: only Stop ends them.
 class LocalCluster {
  public:
-  // Starts the daemons, and returns when every node is up and sets succeed. Creates `directory` if
-  // necessary. After a failure, no process or file remains.
-  static Result<std::unique_ptr<LocalCluster>> Start(const std::filesystem::path& directory,
+  // Starts the daemons, and returns when every node is up and sets succeed. Creates the directory
+  // `path` if necessary. After a failure, no process or file remains.
+  static Result<std::unique_ptr<LocalCluster>> Start(const std::filesystem::path& path,
                                                      LocalClusterOptions options);
-  static Result<std::unique_ptr<LocalCluster>> Open(const std::filesystem::path& directory);
+  static Result<std::unique_ptr<LocalCluster>> Open(const std::filesystem::path& path);
 
   // Returns the state as of this object's last Start, Open, AddNodes or restart.
   ClusterDescription GetDescription() const;
@@ -49,9 +51,13 @@ class LocalCluster {
   Status Stop();
 
  private:
-  LocalCluster(std::filesystem::path directory, ClusterDescription description);
+  LocalCluster(ClusterDirectory directory, ClusterDescription description);
 
-  const std::filesystem::path directory_;
+  Status InjectFault(Fault fault, bool is_node, int index);
+  // Applies `update` to the current cluster.json. After a failure, kills the processes it started.
+  Status UpdateDescription(const std::function<Status(ClusterDescription&)>& update);
+
+  const ClusterDirectory directory_;
   mutable std::mutex mutex_;
   ClusterDescription description_;  // Guarded by mutex_.
 };

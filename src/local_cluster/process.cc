@@ -97,18 +97,22 @@ Status SendSignal(const ProcessId& process, int signal_number) {
 }
 
 bool WaitForExit(const ProcessId& process, Duration timeout) {
+  return WaitForExitCode(process, timeout).has_value();
+}
+
+std::optional<int> WaitForExitCode(const ProcessId& process, Duration timeout) {
   const FileDescriptor descriptor = OpenProcess(process);
-  if (!descriptor.IsValid()) return true;
+  if (!descriptor.IsValid()) return -1;
   const TimePoint deadline = std::chrono::steady_clock::now() + timeout;
   pollfd exit_event{descriptor.Get(), POLLIN};
   while (poll(&exit_event, 1, std::chrono::ceil<std::chrono::milliseconds>(timeout).count()) != 1) {
     timeout = deadline - std::chrono::steady_clock::now();
-    if (timeout <= 0s) return false;
+    if (timeout <= 0s) return std::nullopt;
   }
   // Fails with ECHILD if the parent is another process, which then does the reaping.
-  siginfo_t exit_information;
+  siginfo_t exit_information{};
   waitid(P_PIDFD, descriptor.Get(), &exit_information, WEXITED | WNOHANG);
-  return true;
+  return exit_information.si_code == CLD_EXITED ? exit_information.si_status : -1;
 }
 
 Status KillProcesses(std::span<const ProcessId> processes) {

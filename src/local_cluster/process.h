@@ -4,6 +4,7 @@
 #include <sys/types.h>
 
 #include <filesystem>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -18,6 +19,8 @@ struct ProcessId {
   pid_t pid = 0;
   // The boot id and the start time of the process.
   std::string start_stamp;
+
+  auto operator<=>(const ProcessId&) const = default;
 };
 
 // Starts `arguments[0]`, searched on PATH, in a new session. The process appends its standard
@@ -34,6 +37,9 @@ Status SendSignal(const ProcessId& process, int signal_number);
 
 // Returns whether the process exited within `timeout`. Reaps it if it is a child of the caller.
 bool WaitForExit(const ProcessId& process, Duration timeout);
+
+// Like WaitForExit. The exit code is -1 unless this call reaped a process that exited normally.
+std::optional<int> WaitForExitCode(const ProcessId& process, Duration timeout);
 
 // Sends SIGKILL to those of `processes` that are running, and waits until all have exited.
 Status KillProcesses(std::span<const ProcessId> processes);

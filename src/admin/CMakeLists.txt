@@ -1,0 +1,2 @@
+find_package(nlohmann_json REQUIRED)
+stripecache_add_component(admin DEPENDENCIES stripecache_protocol nlohmann_json::nlohmann_json)

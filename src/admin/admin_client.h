@@ -1,0 +1,48 @@
+// An operator's connection to a cluster: finds the map and the leading controller.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "net/event_loop.h"
+#include "protocol/control_messages.h"
+#include "stripecache/client.h"
+
+namespace stripecache {
+
+// Returns whether a request that failed with `code` may succeed if it is repeated.
+inline bool IsTransientError(StatusCode code) {
+  return code == StatusCode::kUnavailable || code == StatusCode::kNotReady;
+}
+
+// Not thread-safe.
+class AdminClient {
+ public:
+  // Uses the address, token_file and timeout of `options`.
+  static Result<AdminClient> Create(const ClientOptions& options);
+
+  // Asks all seeds at once, and returns the first map that arrives.
+  Result<ClusterMap> FetchMap();
+
+  // Asks the seeds themselves, which works only if one is the leading controller, but also before
+  // the cluster has formed.
+  Result<ClusterStatus> FetchStatusFromSeeds();
+
+  // Sends `request`, one of control_messages.h, to the leading controller. Retries until the
+  // timeout while there is none, and then fails with kUnavailable.
+  template <typename Request>
+  Result<typename Request::Reply> CallLeader(const Request& request);
+
+  EventLoop& GetLoop() { return *loop_; }
+
+ private:
+  AdminClient(std::unique_ptr<EventLoop> loop, std::vector<Address> seeds, Duration timeout)
+      : loop_(std::move(loop)), seeds_(std::move(seeds)), timeout_(timeout) {}
+
+  std::unique_ptr<EventLoop> loop_;
+  std::vector<Address> seeds_;
+  std::vector<Address> controllers_;
+  Duration timeout_;
+};
+
+}  // namespace stripecache

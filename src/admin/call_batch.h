@@ -1,0 +1,49 @@
+// Concurrent calls that the caller waits for together.
+#pragma once
+
+#include <vector>
+
+#include "net/event_loop.h"
+#include "protocol/rpc.h"
+
+namespace stripecache {
+
+// Destruction cancels the calls that have no response yet.
+class CallBatch {
+ public:
+  // The batch ends when `timeout` passes without any response.
+  CallBatch(EventLoop& loop, Duration timeout) : loop_(loop), timeout_(timeout) {}
+
+  // `callback` takes a Response<Request>. It may start further calls or finish the batch.
+  template <typename Request, typename Callback>
+  void AddCall(const Address& address, const Request& request, Callback callback) {
+    ++pending_call_count_;
+    calls_.push_back(
+        StartCall(loop_, address, request, [this, callback](Response<Request> response) {
+          --pending_call_count_;
+          RestartTimer();
+          callback(std::move(response));
+        }));
+  }
+
+  void WaitForResponses() {
+    RestartTimer();
+    loop_.RunUntil([this] { return is_finished_ || pending_call_count_ == 0; });
+  }
+
+  void FinishEarly() { is_finished_ = true; }
+
+ private:
+  void RestartTimer() {
+    timer_ = loop_.StartTimer(timeout_, [this] { is_finished_ = true; });
+  }
+
+  EventLoop& loop_;
+  Duration timeout_;
+  size_t pending_call_count_ = 0;
+  bool is_finished_ = false;
+  Handle timer_;
+  std::vector<Handle> calls_;
+};
+
+}  // namespace stripecache

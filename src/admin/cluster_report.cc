@@ -1,0 +1,212 @@
+#include "admin/cluster_report.h"
+
+#include <algorithm>
+#include <cstring>
+#include <map>
+#include <set>
+
+#include "admin/call_batch.h"
+#include "placement/key_placement.h"
+#include "protocol/data_messages.h"
+
+namespace stripecache {
+namespace {
+
+// Each round ends this long after its latest reply. A node surveys a group within 0.7 s.
+constexpr Duration kStatisticsTimeout = 700ms;
+constexpr Duration kRedundancyTimeout = 900ms;
+
+// Asks the controllers and the nodes in one round. The leader's map replaces the seed's, whose node
+// list may be older.
+void CollectStatistics(EventLoop& loop, ClusterObservation& observation) {
+  CallBatch batch(loop, kStatisticsTimeout);
+  std::set<Address> called_addresses;
+  const auto call_node = [&](const NodeInfo& node) {
+    if (node.state == NodeState::kDead || !called_addresses.insert(node.member.address).second)
+      return;
+    batch.AddCall(node.member.address, GetStatisticsRequest(), [&](auto response) {
+      if (response.status.IsOk()) observation.statistics.push_back(std::move(response.reply));
+    });
+  };
+  const auto handle_map = [&](Response<GetMapRequest> response) {
+    if (response.status.IsOk()) observation.map = std::move(response.reply);
+  };
+  for (const Address& controller : observation.map.controllers) {
+    batch.AddCall(controller, GetClusterStatusRequest(), [&, controller](auto response) {
+      if (!response.status.IsOk() || !response.reply.is_formed) return;
+      for (const NodeStatus& entry : response.reply.nodes) call_node(entry.node);
+      observation.leader_address = controller;
+      observation.leader_status = std::move(response.reply);
+      batch.AddCall(controller, GetMapRequest(), handle_map);
+    });
+  }
+  for (const NodeInfo& node : observation.map.nodes) call_node(node);
+  batch.WaitForResponses();
+}
+
+void CollectRedundancy(EventLoop& loop, ClusterObservation& observation) {
+  std::vector<IncarnationId> reachable(observation.statistics.size());
+  std::transform(observation.statistics.begin(), observation.statistics.end(), reachable.begin(),
+                 [](const NodeStatistics& statistics) { return statistics.incarnation; });
+  size_t unanswered_group_count = observation.map.groups.size();
+  CallBatch batch(loop, kRedundancyTimeout);
+  for (const auto& [address, request] : PlanRedundancyRequests(observation.map, reachable)) {
+    batch.AddCall(address, request, [&, group_count = request.groups.size()](auto response) {
+      if (!response.status.IsOk()) return;
+      observation.redundancy.Add(response.reply);
+      unanswered_group_count -= group_count;
+    });
+  }
+  batch.WaitForResponses();
+  observation.redundancy.unsurveyed_group_count += unanswered_group_count;
+}
+
+std::vector<NodeReport> ListNodes(const ClusterObservation& observation) {
+  std::vector<NodeReport> nodes;
+  if (observation.leader_status) {
+    for (const NodeStatus& entry : observation.leader_status->nodes)
+      nodes.push_back({{entry.node}});
+  } else {
+    for (const NodeInfo& node : observation.map.nodes) nodes.push_back({{node}});
+  }
+  std::map<IncarnationId, const NodeStatistics*> statistics_by_incarnation;
+  for (const NodeStatistics& statistics : observation.statistics) {
+    statistics_by_incarnation[statistics.incarnation] = &statistics;
+  }
+  for (NodeReport& entry : nodes) {
+    if (const auto* statistics = statistics_by_incarnation[entry.node.member.incarnation]) {
+      entry.statistics = *statistics;
+    } else if (entry.node.state != NodeState::kDead) {
+      entry.node.state = NodeState::kUnreachable;
+    }
+  }
+  // A map may list a restarted node twice. The incarnation that answered sorts first and is kept.
+  std::sort(nodes.begin(), nodes.end(), [](const NodeReport& left, const NodeReport& right) {
+    const int order = strverscmp(left.node.node_id.c_str(), right.node.node_id.c_str());
+    return order != 0 ? order < 0 : left.node.state < right.node.state;
+  });
+  const auto has_same_id = [](const NodeReport& left, const NodeReport& right) {
+    return left.node.node_id == right.node.node_id;
+  };
+  nodes.erase(std::unique(nodes.begin(), nodes.end(), has_same_id), nodes.end());
+  return nodes;
+}
+
+// Counts the slots of each node and the groups that are changing or unavailable, and decides which
+// nodes are safe to stop.
+void AnalyzeGroups(const ClusterObservation& observation, ClusterReport& report) {
+  std::set<IncarnationId> reachable;
+  for (const NodeStatistics& statistics : observation.statistics)
+    reachable.insert(statistics.incarnation);
+  std::map<IncarnationId, NodeStatus> counts;
+  std::set<IncarnationId> needed_for_quorum;
+  for (const GroupConfiguration& group : observation.map.groups) {
+    const auto has_quorum_without = [&](IncarnationId excluded) {
+      return HasQuorum(group,
+                       [&](IncarnationId id) { return id != excluded && reachable.contains(id); });
+    };
+    if (!has_quorum_without({})) ++report.unavailable_group_count;
+    if (group.next || !group.chunk_sources.empty()) ++report.changing_group_count;
+    for (const Member& voter : GetVoters(group)) {
+      ++counts[voter.incarnation].slot_count;
+      if (!has_quorum_without(voter.incarnation)) needed_for_quorum.insert(voter.incarnation);
+    }
+    for (const Member& source : group.chunk_sources)
+      ++counts[source.incarnation].chunk_source_count;
+  }
+  const bool can_lose_any_chunk = report.redundancy.unsurveyed_group_count == 0 &&
+                                  report.redundancy.min_redundancy.value_or(1) >= 1;
+  for (NodeReport& entry : report.nodes) {
+    const IncarnationId incarnation = entry.node.member.incarnation;
+    entry.slot_count = counts[incarnation].slot_count;
+    entry.chunk_source_count = counts[incarnation].chunk_source_count;
+    entry.is_safe_to_stop =
+        entry.IsDrained() || (can_lose_any_chunk && !needed_for_quorum.contains(incarnation));
+  }
+}
+
+std::vector<std::string> ListWarnings(const ClusterObservation& observation,
+                                      const ClusterReport& report) {
+  std::vector<std::string> warnings;
+  if (report.unavailable_group_count > 0) {
+    warnings.push_back(fmt::format("{} of {} groups have no quorum, so their keys are unavailable",
+                                   report.unavailable_group_count, report.parameters.group_count));
+  }
+  if (report.redundancy.unsurveyed_group_count > 0) {
+    warnings.push_back(fmt::format(
+        "the redundancy of {} groups is unknown, because their members did not report in time",
+        report.redundancy.unsurveyed_group_count));
+  }
+  if (!observation.leader_status) {
+    warnings.emplace_back(
+        "no leading controller answered: gets and sets continue, but failed nodes are not "
+        "replaced");
+    return warnings;
+  }
+  const size_t parity_count = report.parameters.parity_chunk_count;
+  if (parity_count > 0 && observation.leader_status->max_slots_per_rack > parity_count) {
+    const size_t slot_count = observation.map.groups.front().current.slots.size();
+    warnings.push_back(fmt::format(
+        "losing one rack can lose objects: a rack has up to {} members of a group, but m is {}; "
+        "spread the nodes evenly over at least {} racks",
+        observation.leader_status->max_slots_per_rack, parity_count,
+        (slot_count + parity_count - 1) / parity_count));
+  }
+  return warnings;
+}
+
+}  // namespace
+
+std::string_view GetNodeStateName(NodeState state) {
+  static constexpr auto kNames =
+      std::to_array<std::string_view>({"up", "joining", "draining", "unreachable", "dead"});
+  static_assert(kNames.size() == kNodeStates.size());
+  const auto index = static_cast<size_t>(state);
+  return index < kNames.size() ? kNames[index] : "unknown";
+}
+
+bool ClusterReport::IsHealthy() const {
+  const auto is_stable = [](const NodeReport& entry) {
+    return entry.node.state == NodeState::kUp ||
+           (entry.node.state != NodeState::kJoining && entry.IsDrained());
+  };
+  return leader_address && unavailable_group_count == 0 && !IsRebalancing() &&
+         redundancy.degraded_object_count == 0 && redundancy.unsurveyed_group_count == 0 &&
+         std::all_of(nodes.begin(), nodes.end(), is_stable);
+}
+
+Result<ClusterObservation> ObserveCluster(AdminClient& client) {
+  Result<ClusterMap> map = client.FetchMap();
+  if (map.GetCode() == StatusCode::kNotReady) {
+    const Result<ClusterStatus> status = client.FetchStatusFromSeeds();
+    if (status.IsOk() && !status->is_formed) {
+      return MakeError(StatusCode::kUnavailable,
+                       "the cluster has not formed: {} nodes have registered, and the controller "
+                       "waits for the number in its --initial-nodes",
+                       status->nodes.size());
+    }
+  }
+  RETURN_IF_ERROR(map.GetStatus());
+  ClusterObservation observation{*std::move(map)};
+  CollectStatistics(client.GetLoop(), observation);
+  CollectRedundancy(client.GetLoop(), observation);
+  return observation;
+}
+
+ClusterReport BuildClusterReport(const ClusterObservation& observation) {
+  ClusterReport report{.parameters = observation.map.parameters,
+                       .leader_address = observation.leader_address,
+                       .nodes = ListNodes(observation),
+                       .objects = ComputeClusterTotals(observation.statistics).objects,
+                       .redundancy = observation.redundancy};
+  AnalyzeGroups(observation, report);
+  if (const auto& status = observation.leader_status) {
+    report.changing_group_count =
+        std::max(report.changing_group_count, status->changing_group_count);
+    report.pending_move_count = status->pending_move_count;
+  }
+  report.warnings = ListWarnings(observation, report);
+  return report;
+}
+
+}  // namespace stripecache

@@ -1,0 +1,58 @@
+// The health of a cluster, gathered from its controller and its nodes.
+#pragma once
+
+#include <array>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "admin/admin_client.h"
+#include "protocol/maintenance_messages.h"
+#include "protocol/storage_messages.h"
+
+namespace stripecache {
+
+inline constexpr std::array kNodeStates = {NodeState::kUp, NodeState::kJoining,
+                                           NodeState::kDraining, NodeState::kUnreachable,
+                                           NodeState::kDead};
+
+std::string_view GetNodeStateName(NodeState state);
+
+// The replies from which a report is computed.
+struct ClusterObservation {
+  ClusterMap map;
+  std::optional<Address> leader_address;
+  std::optional<ClusterStatus> leader_status;
+  std::vector<NodeStatistics> statistics;  // Of the nodes that answered.
+  RedundancySummary redundancy;
+};
+
+struct NodeReport : NodeStatus {
+  std::optional<NodeStatistics> statistics;  // Absent if the node did not answer.
+  // Whether killing this one node now would lose no object and leave each of its groups a quorum.
+  bool is_safe_to_stop = false;
+};
+
+struct ClusterReport {
+  ClusterParameters parameters;
+  std::optional<Address> leader_address;  // Absent if no leading controller answered.
+  std::vector<NodeReport> nodes;          // Sorted by id, with numbers in numeric order.
+  ObjectTotals objects;
+  RedundancySummary redundancy;
+  uint32_t unavailable_group_count = 0;  // Without a quorum among the nodes that answered.
+  uint32_t changing_group_count = 0;
+  uint32_t pending_move_count = 0;
+  std::vector<std::string> warnings;
+
+  bool IsRebalancing() const { return changing_group_count > 0 || pending_move_count > 0; }
+  // Whether a controller leads, every object has all its chunks, and no change is in progress.
+  bool IsHealthy() const;
+};
+
+// Needs one reachable seed. Silent nodes and controllers delay it by less than 2 s in total.
+Result<ClusterObservation> ObserveCluster(AdminClient& client);
+
+ClusterReport BuildClusterReport(const ClusterObservation& observation);
+
+}  // namespace stripecache

@@ -1,0 +1,161 @@
+#include "admin/report_format.h"
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "common/text.h"
+#include "common/units.h"
+
+namespace stripecache {
+namespace {
+
+using Json = nlohmann::ordered_json;
+using Table = std::vector<std::vector<std::string>>;
+
+std::string FormatTable(const Table& rows) {
+  std::vector<size_t> widths(rows.front().size());
+  for (const auto& row : rows) {
+    for (size_t column = 0; column < row.size(); ++column) {
+      widths[column] = std::max(widths[column], row[column].size());
+    }
+  }
+  std::string text;
+  for (const auto& row : rows) {
+    for (size_t column = 0; column + 1 < row.size(); ++column) {
+      text += fmt::format("{:<{}}  ", row[column], widths[column]);
+    }
+    text += row.back() + "\n";
+  }
+  return text;
+}
+
+std::string FormatClusterId(const ClusterReport& report) {
+  return fmt::format("{:016x}", static_cast<uint64_t>(report.parameters.cluster_id));
+}
+
+uint64_t SumStatistic(const ClusterReport& report, uint64_t NodeStatistics::*field) {
+  uint64_t sum = 0;
+  for (const NodeReport& entry : report.nodes)
+    sum += entry.statistics ? *entry.statistics.*field : 0;
+  return sum;
+}
+
+std::string FormatNodeTable(const ClusterReport& report) {
+  Table rows = {
+      {"NODE", "STATE", "RACK", "ADDRESS", "USED", "LIMIT", "SENT", "SLOTS", "SAFE TO STOP"}};
+  for (const NodeReport& entry : report.nodes) {
+    const NodeInfo& node = entry.node;
+    const char* stop_advice = entry.is_safe_to_stop ? "yes" : "NO";
+    rows.push_back({EscapeText(node.node_id), std::string(GetNodeStateName(node.state)),
+                    EscapeText(node.rack), FormatAddress(node.member.address),
+                    entry.statistics ? FormatSize(entry.statistics->used_bytes) : "-",
+                    FormatSize(node.memory_bytes),
+                    entry.statistics ? FormatSize(entry.statistics->sent_bytes) : "-",
+                    std::to_string(entry.slot_count),
+                    entry.IsDrained() ? "yes, holds no data" : stop_advice});
+  }
+  return FormatTable(rows);
+}
+
+std::string DescribeHealth(const ClusterReport& report) {
+  if (report.IsHealthy()) return "healthy";
+  if (report.unavailable_group_count > 0) return "UNAVAILABLE for some keys";
+  const bool is_only_rebalancing = report.IsRebalancing() && report.leader_address &&
+                                   report.redundancy.degraded_object_count == 0;
+  return is_only_rebalancing ? "serving, rebalancing" : "serving, degraded";
+}
+
+std::string DescribeNodeStates(const ClusterReport& report) {
+  std::string text;
+  for (const NodeState state : kNodeStates) {
+    const auto count =
+        std::count_if(report.nodes.begin(), report.nodes.end(),
+                      [state](const NodeReport& entry) { return entry.node.state == state; });
+    if (count > 0)
+      text += fmt::format("{}{} {}", text.empty() ? "" : ", ", count, GetNodeStateName(state));
+  }
+  return text;
+}
+
+std::string DescribeRedundancy(const RedundancySummary& redundancy) {
+  std::string text = fmt::format("{} degraded", redundancy.degraded_object_count);
+  if (redundancy.repair_backlog_bytes > 0) {
+    text += fmt::format(", {} to rebuild", FormatSize(redundancy.repair_backlog_bytes));
+  }
+  if (!redundancy.min_redundancy) return text;
+  if (*redundancy.min_redundancy < 0) return text + "; some objects have too few reachable chunks";
+  return text +
+         fmt::format("; every object can lose {} more of its chunks", *redundancy.min_redundancy);
+}
+
+std::string DescribeRebalancing(const ClusterReport& report) {
+  if (!report.IsRebalancing()) return "no";
+  return fmt::format("{} groups changing with {} to move; {} more slots queued",
+                     report.changing_group_count, FormatSize(report.redundancy.move_backlog_bytes),
+                     report.pending_move_count);
+}
+
+}  // namespace
+
+std::string FormatReportAsJson(const ClusterReport& report) {
+  const RedundancySummary& redundancy = report.redundancy;
+  Json json = {
+      {"cluster_id", FormatClusterId(report)},
+      {"healthy", report.IsHealthy()},
+      {"warnings", report.warnings},
+      {"controller", report.leader_address ? Json(FormatAddress(*report.leader_address)) : Json()},
+      {"m", report.parameters.parity_chunk_count},
+      {"group_count", report.parameters.group_count},
+      {"unavailable_group_count", report.unavailable_group_count},
+      {"object_count", report.objects.object_count},
+      {"logical_bytes", report.objects.logical_bytes},
+      {"coded_bytes", report.objects.coded_bytes},
+      {"evicted_object_count", report.objects.evicted_object_count},
+      {"degraded_object_count", redundancy.degraded_object_count},
+      {"min_redundancy", redundancy.min_redundancy ? Json(*redundancy.min_redundancy) : Json()},
+      {"repair_backlog_bytes", redundancy.repair_backlog_bytes},
+      {"rebalancing", report.IsRebalancing()},
+      {"changing_group_count", report.changing_group_count},
+      {"pending_move_count", report.pending_move_count},
+      {"move_backlog_bytes", redundancy.move_backlog_bytes},
+      {"nodes", Json::array()}};
+  for (const NodeReport& entry : report.nodes) {
+    const NodeStatistics statistics = entry.statistics.value_or(NodeStatistics());
+    json["nodes"].push_back({{"id", entry.node.node_id},
+                             {"state", GetNodeStateName(entry.node.state)},
+                             {"address", FormatAddress(entry.node.member.address)},
+                             {"rack", entry.node.rack},
+                             {"memory_bytes", entry.node.memory_bytes},
+                             {"resident_bytes", statistics.resident_bytes},
+                             {"used_bytes", statistics.used_bytes},
+                             {"sent_bytes", statistics.sent_bytes},
+                             {"chunk_count", statistics.chunk_count},
+                             {"slot_count", entry.slot_count},
+                             {"drained", entry.IsDrained()},
+                             {"safe_to_stop", entry.is_safe_to_stop}});
+  }
+  return json.dump(2, ' ', false, Json::error_handler_t::replace) + "\n";
+}
+
+std::string FormatReportAsText(const ClusterReport& report) {
+  const ObjectTotals& objects = report.objects;
+  const Table summary = {
+      {"cluster", fmt::format("{}, m={}, {} groups", FormatClusterId(report),
+                              report.parameters.parity_chunk_count, report.parameters.group_count)},
+      {"health", DescribeHealth(report)},
+      {"controller", report.leader_address ? FormatAddress(*report.leader_address) : "unreachable"},
+      {"nodes", DescribeNodeStates(report)},
+      {"objects", fmt::format("{}: {} logical, {} coded; {} evicted", objects.object_count,
+                              FormatSize(objects.logical_bytes), FormatSize(objects.coded_bytes),
+                              objects.evicted_object_count)},
+      {"memory",
+       fmt::format("{} used of {}", FormatSize(SumStatistic(report, &NodeStatistics::used_bytes)),
+                   FormatSize(SumStatistic(report, &NodeStatistics::memory_bytes)))},
+      {"redundancy", DescribeRedundancy(report.redundancy)},
+      {"rebalancing", DescribeRebalancing(report)}};
+  std::string text = FormatNodeTable(report) + "\n" + FormatTable(summary);
+  for (const std::string& warning : report.warnings) text += fmt::format("warning: {}\n", warning);
+  return text;
+}
+
+}  // namespace stripecache

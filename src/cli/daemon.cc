@@ -1,0 +1,159 @@
+#include "cli/daemon.h"
+
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <future>
+
+namespace stripecache {
+namespace {
+
+// A loop that does not answer within this time is reported as not ready.
+constexpr Duration kCollectionTimeout = 5s;
+
+Result<Address> ResolveOption(std::string_view name, const std::string& text) {
+  Result<Address> address = ResolveAddress(text);
+  if (address.IsOk()) return address;
+  return MakeError(address.GetCode(), "{}: {}", name, address.GetStatus().GetMessage());
+}
+
+// A port in use, or an address of another machine, is an error in the options.
+Status MakeListenError(const Status& cause) {
+  return {StatusCode::kInvalidArgument, cause.GetMessage()};
+}
+
+}  // namespace
+
+void AddDaemonOptions(Command& command, DaemonOptions* options) {
+  command.AddConfigFileOption();
+  command.AddOption("--listen", &options->listen_address, "An address off loopback requires tokens")
+      .SetValueName("HOST:PORT");
+  CredentialFiles& files = options->credential_files;
+  command.AddOption("--read-token-file", &files.read_token_file, "Tokens that may read")
+      .SetValueName("FILE");
+  command.AddOption("--write-token-file", &files.write_token_file, "Tokens that may also write")
+      .SetValueName("FILE");
+  command
+      .AddOption("--admin-token-file", &files.admin_token_file, "Tokens that may also remove nodes")
+      .SetValueName("FILE");
+  command
+      .AddOption("--metrics-listen", &options->metrics_address,
+                 "Serve /metrics and /ready over HTTP")
+      .SetValueName("HOST:PORT");
+  command.AddOption("--log-level", &options->log_level, "Lowest level that is logged")
+      .SetChoices({"debug", "info", "warning", "error"});
+}
+
+void InitializeDaemonProcess(const DaemonOptions& options) {
+  spdlog::set_default_logger(spdlog::stderr_logger_mt("stripecache"));
+  spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%eZ %l %v", spdlog::pattern_time_type::utc);
+  spdlog::set_level(spdlog::level::from_str(options.log_level));
+  std::signal(SIGPIPE, SIG_IGN);
+}
+
+Result<std::unique_ptr<MetricsServer>> StartMetricsServer(const DaemonOptions& options,
+                                                          const Credentials& credentials,
+                                                          MetricsServer::Collector collector) {
+  if (options.metrics_address.empty()) return std::unique_ptr<MetricsServer>();
+  ASSIGN_OR_RETURN(const Address address,
+                   ResolveOption("--metrics-listen", options.metrics_address));
+  RETURN_IF_ERROR(credentials.ValidateListenAddress(address));
+  auto server = MetricsServer::Start(address, std::move(collector));
+  if (!server.IsOk()) return MakeListenError(server.GetStatus());
+  return server;
+}
+
+void AddClusterDaemonOptions(Command& command, ClusterDaemonOptions* options) {
+  AddDaemonOptions(command, options);
+  command
+      .AddOption("--node-secret-file", &options->credential_files.node_secret_file,
+                 "The secret that nodes and controllers share")
+      .SetValueName("FILE");
+  command
+      .AddOption("--advertise", &options->advertised_address,
+                 "The address that others connect to; default --listen")
+      .SetValueName("HOST:PORT");
+  command
+      .AddOption("--controllers", &options->controller_addresses, "All controllers of the cluster")
+      .SetValueName("HOST:PORT,...");
+  command.AddOption("--network-delay", &options->network_delay, "For tests: delay of every reply");
+  command
+      .AddOption("--isolation-file", &options->isolation_file,
+                 "For tests: SIGUSR1 stops all traffic if this file exists, and else resumes it")
+      .SetValueName("FILE");
+}
+
+Result<std::unique_ptr<ClusterDaemon>> ClusterDaemon::Start(const ClusterDaemonOptions& options,
+                                                            EventLoopOptions loop_options) {
+  InitializeDaemonProcess(options);
+  auto daemon = std::make_unique<ClusterDaemon>();
+  daemon->options_ = options;
+  ASSIGN_OR_RETURN(daemon->credentials_, Credentials::LoadForServer(options.credential_files));
+  if (daemon->credentials_.IsAuthenticationRequired() &&
+      options.credential_files.node_secret_file.empty()) {
+    return MakeError(StatusCode::kInvalidArgument, "a token file requires --node-secret-file");
+  }
+  ASSIGN_OR_RETURN(const Address listen_address, ResolveOption("--listen", options.listen_address));
+  RETURN_IF_ERROR(daemon->credentials_.ValidateListenAddress(listen_address));
+  Address& advertised_address = daemon->advertised_address_ = listen_address;
+  if (!options.advertised_address.empty()) {
+    ASSIGN_OR_RETURN(advertised_address, ResolveOption("--advertise", options.advertised_address));
+  }
+  if (IsWildcardAddress(advertised_address)) {
+    return MakeError(
+        StatusCode::kInvalidArgument,
+        "other machines cannot connect to {}: set --advertise to this machine's address",
+        FormatAddress(advertised_address));
+  }
+
+  loop_options.credentials = daemon->credentials_;
+  loop_options.added_round_trip = options.network_delay;
+  ASSIGN_OR_RETURN(daemon->loop_, EventLoop::Create(std::move(loop_options)));
+  EventLoop& loop = *daemon->loop_;
+  if (!options.isolation_file.empty()) {
+    loop.HandleSignal(SIGUSR1, [&loop, path = options.isolation_file] {
+      const bool is_isolated = access(path.c_str(), F_OK) == 0;
+      loop.SetIsolated(is_isolated);
+      spdlog::warn("fault injection: isolation {}", is_isolated ? "started" : "ended");
+    });
+  }
+  const Result<Address> bound_address = loop.Listen(
+      listen_address, [self = daemon.get()](const IncomingMessage& message, auto channel) {
+        return self->request_callback_(message, std::move(channel));
+      });
+  if (!bound_address.IsOk()) return MakeListenError(bound_address.GetStatus());
+  if (advertised_address.port == 0) advertised_address.port = bound_address->port;
+  spdlog::info("stripecache " STRIPECACHE_VERSION " is listening on {}, advertised as {}",
+               FormatAddress(*bound_address), FormatAddress(advertised_address));
+  return daemon;
+}
+
+Status ClusterDaemon::ServeRequests(RequestCallback request_callback,
+                                    std::function<MetricsSnapshot()> collect_metrics,
+                                    const std::function<bool()>& is_done) {
+  request_callback_ = std::move(request_callback);
+  const auto collect_on_loop = [this, collect_metrics = std::move(collect_metrics)] {
+    MetricsSnapshot snapshot = collect_metrics();
+    snapshot.AddGauge("connections", "Open connections", loop_->GetConnectionCount());
+    snapshot.AddCounter("network_sent_bytes_total", "Bytes written to sockets",
+                        loop_->GetSentBytes());
+    snapshot.AddEventCounters(loop_->GetCounters());
+    return snapshot;
+  };
+  const auto collect_from_thread = [this, collect_on_loop]() -> Result<MetricsSnapshot> {
+    const auto task = std::make_shared<std::packaged_task<MetricsSnapshot()>>(collect_on_loop);
+    std::future<MetricsSnapshot> snapshot = task->get_future();
+    loop_->Post([task] { (*task)(); });
+    if (snapshot.wait_for(kCollectionTimeout) == std::future_status::ready) return snapshot.get();
+    return MakeError(StatusCode::kUnavailable, "the event loop does not respond");
+  };
+  ASSIGN_OR_RETURN(const auto metrics_server,
+                   StartMetricsServer(options_, credentials_, collect_from_thread));
+  loop_->RunUntil(is_done);
+  spdlog::info("stopping");
+  return {};
+}
+
+}  // namespace stripecache

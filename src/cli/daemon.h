@@ -1,0 +1,69 @@
+// What the daemons share: options, logging, credentials, the event loop and the listener.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "cli/command.h"
+#include "metrics/metrics_server.h"
+#include "net/event_loop.h"
+
+namespace stripecache {
+
+inline constexpr std::string_view kDefaultControllerAddress = "127.0.0.1:7400";
+
+// The options of every daemon.
+struct DaemonOptions {
+  std::string listen_address;
+  CredentialFiles credential_files;
+  // Serves metrics and readiness. Off by default, because it needs a port and five threads in each
+  // process. See journal/metrics-endpoint.md.
+  std::string metrics_address;
+  std::string log_level = "info";
+};
+
+// Adds --config, --listen, the three client token files, --metrics-listen and --log-level.
+void AddDaemonOptions(Command& command, DaemonOptions* options);
+
+// Sends the log to standard error, and ignores SIGPIPE.
+void InitializeDaemonProcess(const DaemonOptions& options);
+
+// Returns null if options.metrics_address is empty.
+Result<std::unique_ptr<MetricsServer>> StartMetricsServer(const DaemonOptions& options,
+                                                          const Credentials& credentials,
+                                                          MetricsServer::Collector collector);
+
+// The options of a node or a controller.
+struct ClusterDaemonOptions : DaemonOptions {
+  std::string advertised_address;
+  std::string controller_addresses;
+  Duration network_delay{0};
+  std::string isolation_file;
+};
+
+void AddClusterDaemonOptions(Command& command, ClusterDaemonOptions* options);
+
+// The process of a node or a controller. It listens once Start has returned.
+class ClusterDaemon {
+ public:
+  static Result<std::unique_ptr<ClusterDaemon>> Start(const ClusterDaemonOptions& options,
+                                                      EventLoopOptions loop_options);
+
+  EventLoop& GetLoop() { return *loop_; }
+  const Address& GetAdvertisedAddress() const { return advertised_address_; }
+
+  // Runs the loop until `is_done`. All three callbacks run on the calling thread.
+  Status ServeRequests(RequestCallback request_callback,
+                       std::function<MetricsSnapshot()> collect_metrics,
+                       const std::function<bool()>& is_done);
+
+ private:
+  ClusterDaemonOptions options_;
+  Credentials credentials_;
+  Address advertised_address_;
+  RequestCallback request_callback_;
+  std::unique_ptr<EventLoop> loop_;
+};
+
+}  // namespace stripecache

@@ -1,0 +1,95 @@
+// The subcommands that remove nodes: drain and declare-dead.
+
+#include <algorithm>
+#include <thread>
+
+#include "admin/admin_client.h"
+#include "cli/subcommands.h"
+#include "cli/value_io.h"
+#include "common/text.h"
+
+namespace stripecache {
+namespace {
+
+constexpr Duration kPollInterval = 200ms;
+constexpr Duration kProgressInterval = 2s;
+
+struct MembershipArguments {
+  ClientOptions client_options;
+  std::vector<std::string> node_ids;
+  bool should_wait = false;
+  bool is_cancellation = false;
+};
+
+// Returns the number of groups that still use the nodes, counted once for each node.
+Result<uint64_t> CountUndrainedGroups(const ClusterStatus& status,
+                                      const std::vector<std::string>& node_ids) {
+  uint64_t group_count = 0;
+  for (const NodeStatus& entry : status.nodes) {
+    if (std::find(node_ids.begin(), node_ids.end(), entry.node.node_id) == node_ids.end()) continue;
+    if (entry.node.state == NodeState::kUp || entry.node.state == NodeState::kJoining) {
+      return MakeError(StatusCode::kRefused,
+                       "node {} is no longer draining: it restarted, or the drain was cancelled",
+                       QuoteText(entry.node.node_id));
+    }
+    group_count += entry.slot_count + entry.chunk_source_count;
+  }
+  return group_count;
+}
+
+Status WaitUntilDrained(AdminClient& client, const std::vector<std::string>& node_ids) {
+  for (TimePoint next_progress_time;; std::this_thread::sleep_for(kPollInterval)) {
+    ASSIGN_OR_RETURN(const ClusterStatus status, client.CallLeader(GetClusterStatusRequest()));
+    ASSIGN_OR_RETURN(const uint64_t group_count, CountUndrainedGroups(status, node_ids));
+    if (group_count == 0) return WriteStandardOutput("Drained: the nodes hold no data.\n");
+    if (const TimePoint now = std::chrono::steady_clock::now(); now >= next_progress_time) {
+      fmt::print(stderr, "draining: {} slots remain\n", group_count);
+      next_progress_time = now + kProgressInterval;
+    }
+  }
+}
+
+Status DrainNodes(const MembershipArguments& arguments) {
+  RETURN_IF_ERROR(RequireAddress(arguments.client_options));
+  ASSIGN_OR_RETURN(AdminClient client, AdminClient::Create(arguments.client_options));
+  const DrainRequest request{arguments.node_ids, arguments.is_cancellation};
+  RETURN_IF_ERROR(client.CallLeader(request).GetStatus());
+  if (arguments.should_wait) return WaitUntilDrained(client, arguments.node_ids);
+  return WriteStandardOutput(
+      arguments.is_cancellation
+          ? "The drain is cancelled.\n"
+          : "The drain has started; `stripecache status` shows its progress.\n");
+}
+
+Status DeclareNodesDead(const MembershipArguments& arguments) {
+  RETURN_IF_ERROR(RequireAddress(arguments.client_options));
+  ASSIGN_OR_RETURN(AdminClient client, AdminClient::Create(arguments.client_options));
+  return client.CallLeader(DeclareDeadRequest{arguments.node_ids}).GetStatus();
+}
+
+Command AddNodeListCommand(Command& program, const std::string& name,
+                           const std::string& description, MembershipArguments& arguments) {
+  Command command = program.AddSubcommand(name, description);
+  command.AddOption("NODE_ID", &arguments.node_ids, "As shown by `status`").SetRequired();
+  command.AddClientOptions(&arguments.client_options);
+  return command;
+}
+
+}  // namespace
+
+void AddMembershipCommands(Command& program) {
+  const auto arguments = std::make_shared<MembershipArguments>();
+
+  Command drain = AddNodeListCommand(program, "drain", "Move all data off nodes", *arguments);
+  drain.AddFlag("--wait", &arguments->should_wait, "Return when the nodes hold no data")
+      .ExcludeOption(
+          drain.AddFlag("--cancel", &arguments->is_cancellation, "Return the nodes to service"));
+  drain.SetAction([arguments] { return DrainNodes(*arguments); });
+
+  Command declare_dead =
+      AddNodeListCommand(program, "declare-dead",
+                         "Assert that the processes of nodes have ended permanently", *arguments);
+  declare_dead.SetAction([arguments] { return DeclareNodesDead(*arguments); });
+}
+
+}  // namespace stripecache

@@ -1,0 +1,129 @@
+// The node daemon.
+
+#include <spdlog/spdlog.h>
+
+#include <csignal>
+
+#include "cli/daemon.h"
+#include "cli/subcommands.h"
+#include "common/text.h"
+#include "common/units.h"
+#include "metrics/node_metrics.h"
+#include "node/membership_service.h"
+#include "node/node.h"
+#include "storage/process_memory.h"
+
+namespace stripecache {
+namespace {
+
+constexpr uint64_t kMinMemoryBytes = 32'000'000;
+constexpr size_t kMaxNameBytes = 128;
+// The transport's buffers may use this fraction of the memory limit.
+constexpr uint64_t kTransportMemoryDivisor = 8;
+
+struct NodeArguments {
+  ClusterDaemonOptions daemon;
+  NodeOptions node;
+  Duration drain_timeout = 15min;
+};
+
+Status ValidateName(std::string_view option, const std::string& name) {
+  if (name.size() <= kMaxNameBytes && EscapeText(name) == name && !name.starts_with('-') &&
+      name.find(' ') == std::string::npos) {
+    return {};
+  }
+  return MakeError(StatusCode::kInvalidArgument,
+                   "{} is {}, but must be at most {} bytes of printable UTF-8 without a space, a "
+                   "backslash or a leading dash",
+                   option, QuoteText(name), kMaxNameBytes);
+}
+
+// Drains the node after the first SIGTERM. A second one, or SIGINT, stops it at once.
+class ShutdownHandler {
+ public:
+  ShutdownHandler(EventLoop& loop, Node& node, Duration drain_timeout) {
+    loop.HandleSignal(SIGINT, [this] { is_done_ = true; });
+    loop.HandleSignal(SIGTERM, [this, &loop, &node, drain_timeout] {
+      if (std::exchange(is_draining_, true) || drain_timeout == 0s) {
+        is_done_ = true;
+        return;
+      }
+      spdlog::info("draining for at most {}", FormatDuration(drain_timeout));
+      timer_ = loop.StartTimer(drain_timeout, [this] {
+        FinishDrain(MakeError(StatusCode::kUnavailable, "--drain-timeout has passed"));
+      });
+      node.GetMembership().StartDrain([this](const Status& status) { FinishDrain(status); });
+    });
+  }
+
+  bool IsDone() const { return is_done_; }
+
+ private:
+  void FinishDrain(const Status& status) {
+    if (status.IsOk()) {
+      spdlog::info("the drain is complete");
+    } else {
+      spdlog::warn("the drain is incomplete, so repair must rebuild this node's chunks: {}",
+                   status.GetMessage());
+    }
+    is_done_ = true;
+  }
+
+  bool is_draining_ = false;
+  bool is_done_ = false;
+  Handle timer_;
+};
+
+Status RunNode(const NodeArguments& arguments) {
+  NodeOptions options = arguments.node;
+  RETURN_IF_ERROR(ValidateName("--id", options.node_id));
+  RETURN_IF_ERROR(ValidateName("--rack", options.rack));
+  if (options.memory_bytes < kMinMemoryBytes) {
+    return MakeError(StatusCode::kInvalidArgument, "--memory is {}, but must be at least {}",
+                     FormatSize(options.memory_bytes), FormatSize(kMinMemoryBytes));
+  }
+  ASSIGN_OR_RETURN(options.controllers, ResolveAddressList(arguments.daemon.controller_addresses));
+  EventLoopOptions loop_options;
+  loop_options.max_buffered_bytes =
+      std::min(loop_options.max_buffered_bytes, options.memory_bytes / kTransportMemoryDivisor);
+  ASSIGN_OR_RETURN(const auto daemon, ClusterDaemon::Start(arguments.daemon, loop_options));
+
+  options.advertised_address = daemon->GetAdvertisedAddress();
+  const std::string address_text = FormatAddress(options.advertised_address);
+  if (options.node_id.empty()) options.node_id = address_text;
+  if (options.rack.empty()) options.rack = address_text.substr(0, address_text.rfind(':'));
+  options.storage.read_resident_bytes = ReadResidentBytes;
+  spdlog::info("node {} in rack {} has a memory limit of {}", options.node_id, options.rack,
+               FormatSize(options.memory_bytes));
+  Node node(daemon->GetLoop(), std::move(options));
+
+  RequestCallback handle_request = std::bind_front(&Node::HandleRequest, &node);
+  NodeMetrics metrics(node);
+  if (!arguments.daemon.metrics_address.empty()) {
+    handle_request = std::bind_front(&NodeMetrics::HandleTimedRequest, &metrics);
+  }
+  ShutdownHandler shutdown(daemon->GetLoop(), node, arguments.drain_timeout);
+  return daemon->ServeRequests(
+      std::move(handle_request), [&metrics] { return metrics.CollectSnapshot(); },
+      [&shutdown] { return shutdown.IsDone(); });
+}
+
+}  // namespace
+
+void AddNodeCommand(Command& program) {
+  Command command = program.AddSubcommand("node", "Run a storage node in the foreground");
+  const auto arguments = std::make_shared<NodeArguments>();
+  arguments->daemon.listen_address = "127.0.0.1:7401";
+  arguments->daemon.controller_addresses = kDefaultControllerAddress;
+  AddClusterDaemonOptions(command, &arguments->daemon);
+  NodeOptions& node = arguments->node;
+  command.AddOption("--id", &node.node_id,
+                    "Unique and stable across restarts; default the address");
+  command.AddOption("--rack", &node.rack, "The failure domain; default the IP address");
+  command.AddSizeOption("--memory", &node.memory_bytes, "Limit on the memory of the whole process");
+  command.AddOption("--drain-timeout", &arguments->drain_timeout,
+                    "Limit on the drain after SIGTERM; 0 stops without a drain");
+  command.SetAction([arguments] { return RunNode(*arguments); });
+}
+
+}  // namespace stripecache

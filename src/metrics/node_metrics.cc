@@ -1,0 +1,101 @@
+#include "metrics/node_metrics.h"
+
+#include "node/group_table.h"
+#include "node/membership_service.h"
+#include "protocol/data_messages.h"
+
+namespace stripecache {
+namespace {
+
+struct TimedRequest {
+  uint16_t type;
+  const char* name;
+};
+
+constexpr auto kTimedRequests =
+    std::to_array<TimedRequest>({{ReadRequest::kType, "read"},
+                                 {ReadChunkRequest::kType, "read_chunk"},
+                                 {ReadReplicaRequest::kType, "read_replica"},
+                                 {ReserveRequest::kType, "reserve"},
+                                 {UploadRequest::kType, "upload"},
+                                 {CommitRequest::kType, "commit"}});
+
+class TimedReplyChannel : public ReplyChannel {
+ public:
+  TimedReplyChannel(std::shared_ptr<ReplyChannel> channel,
+                    std::shared_ptr<prometheus::Histogram> histogram)
+      : channel_(std::move(channel)), histogram_(std::move(histogram)) {}
+
+  Role GetPeerRole() const override { return channel_->GetPeerRole(); }
+  void SendReply(OutgoingMessage reply) override {
+    histogram_->Observe(ToSeconds(std::chrono::steady_clock::now() - start_time_));
+    channel_->SendReply(std::move(reply));
+  }
+
+ private:
+  std::shared_ptr<ReplyChannel> channel_;
+  std::shared_ptr<prometheus::Histogram> histogram_;
+  TimePoint start_time_ = std::chrono::steady_clock::now();
+};
+
+void AddStorageMetrics(const NodeStatistics& statistics, MetricsSnapshot& snapshot) {
+  snapshot.AddGauge("memory_limit_bytes", "The value of --memory", statistics.memory_bytes);
+  snapshot.AddGauge("memory_resident_bytes", "Resident size of the process",
+                    statistics.resident_bytes);
+  snapshot.AddGauge("memory_used_bytes", "Allocated to chunks, records, uploads and hot replicas",
+                    statistics.used_bytes);
+  snapshot.AddGauge("chunk_bytes", "Sum of the sizes of the stored chunks", statistics.chunk_bytes);
+  snapshot.AddGauge("unreferenced_chunk_bytes", "Pending and superseded chunks",
+                    statistics.unreferenced_chunk_bytes);
+  snapshot.AddGauge("chunks", "Stored chunks", statistics.chunk_count);
+  snapshot.AddGauge("records", "Stored records, tombstones included", statistics.record_count);
+  snapshot.AddCounter("chunk_sent_bytes_total", "Chunk bytes in replies", statistics.sent_bytes);
+  snapshot.AddCounter("evictions_total", "Objects that this node evicted",
+                      statistics.eviction_count);
+  if (statistics.eviction_count > 0) {
+    snapshot.AddGauge("eviction_age_seconds", "Moving average of the idle time of evicted objects",
+                      ToSeconds(statistics.eviction_age));
+  }
+  snapshot.AddCounter("hits_total", "Gets that found a value; one node counts each get",
+                      statistics.read_counts[static_cast<size_t>(RecordKind::kValue)]);
+  for (size_t index = 0; index < statistics.read_counts.size(); ++index) {
+    const auto kind = static_cast<RecordKind>(index);
+    if (kind == RecordKind::kValue) continue;
+    snapshot.AddCounter("misses_total", "Gets that found no value; one node counts each get",
+                        statistics.read_counts[index],
+                        {{"reason", std::string(GetRecordKindName(kind))}});
+  }
+}
+
+}  // namespace
+
+NodeMetrics::NodeMetrics(Node& node) : node_(node) {
+  const prometheus::Histogram::BucketBoundaries bounds_seconds = {1e-5, 1e-4, 1e-3, 3e-3, 0.01,
+                                                                  0.03, 0.1,  0.3,  1,    10};
+  while (latency_histograms_.size() < kTimedRequests.size()) {
+    latency_histograms_.push_back(std::make_shared<prometheus::Histogram>(bounds_seconds));
+  }
+}
+
+PayloadReceiver NodeMetrics::HandleTimedRequest(const IncomingMessage& message,
+                                                std::shared_ptr<ReplyChannel> channel) {
+  for (size_t index = 0; index < kTimedRequests.size(); ++index) {
+    if (kTimedRequests[index].type == message.type) {
+      channel = std::make_shared<TimedReplyChannel>(std::move(channel), latency_histograms_[index]);
+    }
+  }
+  return node_.HandleRequest(message, std::move(channel));
+}
+
+MetricsSnapshot NodeMetrics::CollectSnapshot() const {
+  MetricsSnapshot snapshot(node_.GetMembership().IsReady());
+  AddStorageMetrics(node_.GetStatistics(), snapshot);
+  for (size_t index = 0; index < kTimedRequests.size(); ++index) {
+    snapshot.AddHistogram(
+        "request_duration_seconds", "From the arrival of a request until its reply is queued",
+        latency_histograms_[index]->Collect().histogram, {{"request", kTimedRequests[index].name}});
+  }
+  return snapshot;
+}
+
+}  // namespace stripecache
