@@ -1,7 +1,7 @@
 // The tokens that a process presents and accepts.
 //
-// A token file has one token on each line. A byte order mark, surrounding whitespace and blank
-// lines are ignored. Several tokens are valid at once during a rotation.
+// A token file has one token on each line. A byte order mark, surrounding whitespace, blank lines
+// and lines that start with # are ignored. Several tokens are valid at once during a rotation.
 #pragma once
 
 #include <optional>

@@ -1,0 +1,225 @@
+// The receive path of a Connection.
+#include <sys/epoll.h>
+#include <sys/socket.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <cstring>
+
+#include "common/text.h"
+#include "net/connection.h"
+
+namespace stripecache {
+namespace {
+
+// Bounds the time for which one connection's reads keep the loop from the others.
+constexpr uint64_t kMaxBytesPerReceive = kMiB;
+
+}  // namespace
+
+bool Connection::IsReceiving() const {
+  return !unparsed_input_.empty() || parser_.GetRemainingData().body_size > 0 ||
+         !incoming_payloads_.empty();
+}
+
+void Connection::Receive(uint32_t events) {
+  if (!AcquireSocket()) return;
+  ScheduleFlush();
+  if (is_input_paused_ && (events & (EPOLLHUP | EPOLLERR)) != 0) {
+    Fail({StatusCode::kUnavailable, "reset by the peer"});
+  }
+  const uint64_t start_offset = received_bytes_;
+  while (!HasFailed() && !is_input_paused_ &&
+         received_bytes_ - start_offset < kMaxBytesPerReceive) {
+    const Result<bool> may_have_more =
+        parser_.GetRemainingData().body_size > 0 ? ReadIntoSink() : ReadFrames();
+    if (!may_have_more.IsOk()) Fail(may_have_more.GetStatus());
+    if (HasFailed() || !*may_have_more) break;
+  }
+  ReportPayloadProgress();
+}
+
+Result<size_t> Connection::CheckReadResult(ssize_t result) {
+  if (result > 0) {
+    received_bytes_ += result;
+    last_receive_time_ = std::chrono::steady_clock::now();
+    return static_cast<size_t>(result);
+  }
+  if (result < 0 && errno == EAGAIN) return size_t{0};
+  if (!send_error_.IsOk()) return send_error_;
+  if (result < 0) return MakeSystemError("receive");
+  if (!IsReceiving()) return Status(StatusCode::kUnavailable, "closed by the peer");
+  return MakeError(StatusCode::kCorrupt, "truncated frame or payload: the input ends at offset {}",
+                   received_bytes_);
+}
+
+Result<bool> Connection::ReadFrames() {
+  auto& buffer = context_.receive_buffer;
+  ASSIGN_OR_RETURN(const size_t size,
+                   CheckReadResult(recv(socket_->Get(), buffer.data(), buffer.size(), 0)));
+  ParseInput({buffer.data(), size});
+  return size == buffer.size();
+}
+
+Result<bool> Connection::ReadIntoSink() {
+  const FrameHeader& frame = parser_.GetRemainingData();
+  IncomingPayload* payload = FindIncomingPayload(frame.id);
+  if (payload == nullptr) return ReadFrames();
+  MutableByteSpan buffer = payload->receiver.sink->GetBuffer();
+  buffer = buffer.first(std::min<size_t>(buffer.size(), frame.body_size));
+  ASSIGN_OR_RETURN(const size_t size,
+                   CheckReadResult(recv(socket_->Get(), buffer.data(), buffer.size(), 0)));
+  parser_.SkipDataBytes(size);
+  payload->CommitBytes(size);
+  return size == buffer.size();
+}
+
+void Connection::IncomingPayload::CommitBytes(size_t size) {
+  if (size == 0) return;
+  receiver.sink->CommitBytes(size);
+  remaining_bytes -= size;
+  has_unreported_bytes = true;
+}
+
+void Connection::ParseInput(std::string_view new_bytes) {
+  const bool is_buffered = !unparsed_input_.empty();
+  std::string_view input = is_buffered ? unparsed_input_.append(new_bytes) : new_bytes;
+  while (!input.empty() && !HasFailed() && !IsBackedUp()) {
+    const Result<std::optional<Frame>> frame = parser_.ParseFrame(input, GetMaxMessageBodyBytes());
+    if (frame.IsOk() && !frame->has_value()) break;
+    Status status = frame.IsOk() ? HandleFrame(**frame) : frame.GetStatus();
+    if (!status.IsOk()) Fail(std::move(status));
+  }
+  is_input_paused_ = IsBackedUp();
+  if (is_input_paused_) context_.environment->CountEvent("net.input_paused");
+  if (!is_buffered || input.size() < unparsed_input_.size()) {
+    std::string(input).swap(unparsed_input_);
+  }
+}
+
+size_t Connection::GetMaxMessageBodyBytes() const {
+  if (!IsEstablished()) return kMaxControlBodyBytes;
+  return IsOutgoing() || GetPeerRole() == Role::kNode ? kMaxMessageBodyBytes
+                                                      : kMaxClientRequestBodyBytes;
+}
+
+Status Connection::HandleFrame(const Frame& frame) {
+  if (frame.header.kind == FrameKind::kError && IsOutgoing()) {
+    ASSIGN_OR_RETURN(const ErrorFrameBody error, Deserialize<ErrorFrameBody>(frame.body));
+    return {error.code == StatusCode::kOk ? StatusCode::kCorrupt : error.code,
+            EscapeText(error.message)};
+  }
+  if (!IsEstablished()) return HandleHandshakeFrame(frame);
+  switch (frame.header.kind) {
+    case FrameKind::kMessage:
+      return HandleMessageFrame(frame);
+    case FrameKind::kData:
+      return HandleDataFrame(frame);
+    case FrameKind::kCancel:
+      HandleCancelFrame(frame.header.id);
+      return {};
+    case FrameKind::kAcknowledge:
+      return {};
+    default:
+      return MakeError(StatusCode::kCorrupt, "malformed frame: kind {} after the handshake",
+                       static_cast<int>(frame.header.kind));
+  }
+}
+
+Status Connection::HandleHandshakeFrame(const Frame& frame) {
+  ASSIGN_OR_RETURN(const std::string response,
+                   handshake_->HandleFrame(frame, context_.credentials, context_.cluster_id));
+  send_queue_.EnqueueHandshakeFrame(response);
+  if (handshake_->IsComplete()) {
+    peer_token_ = handshake_->GetPeerToken();
+    handshake_.reset();
+    send_queue_.SetSuspended(false);
+  }
+  return {};
+}
+
+Status Connection::HandleMessageFrame(const Frame& frame) {
+  const uint64_t call_id = frame.header.id;
+  IncomingMessage message{frame.header.message_type, frame.body.substr(sizeof(uint64_t))};
+  std::memcpy(&message.payload_size, frame.body.data(), sizeof(uint64_t));
+  if (message.payload_size > 0) {
+    if (call_id == kNoticeId || FindIncomingPayload(call_id) != nullptr) {
+      return MakeError(StatusCode::kCorrupt,
+                       "malformed frame: a payload has call id {}, which is zero or in use",
+                       call_id);
+    }
+    if (incoming_payloads_.size() == kMaxPayloadCount) ReportPayloadProgress();
+    if (incoming_payloads_.size() == kMaxPayloadCount) {
+      return MakeError(StatusCode::kCorrupt, "more than {} unfinished payloads", kMaxPayloadCount);
+    }
+  }
+  PayloadReceiver receiver = context_.on_message(*this, call_id, message);
+  if (receiver.sink == nullptr) {
+    if (message.payload_size > 0) SendCancel(call_id);
+  } else if (message.payload_size > 0) {
+    incoming_payloads_.push_back({call_id, message.payload_size, std::move(receiver)});
+  } else if (receiver.on_complete) {
+    receiver.on_complete({});
+  }
+  return {};
+}
+
+Status Connection::HandleDataFrame(const Frame& frame) {
+  IncomingPayload* payload = FindIncomingPayload(frame.header.id);
+  if (payload == nullptr) return {};  // Cancelled.
+  if (frame.header.body_size > payload->remaining_bytes) {
+    return MakeError(StatusCode::kCorrupt,
+                     "malformed frame: {} data bytes exceed the remaining payload size {}",
+                     frame.header.body_size, payload->remaining_bytes);
+  }
+  for (std::string_view bytes = frame.body; !bytes.empty();) {
+    const MutableByteSpan buffer = payload->receiver.sink->GetBuffer();
+    if (buffer.empty()) return {StatusCode::kCorrupt, "the payload is larger than its buffer"};
+    const size_t size = std::min(buffer.size(), bytes.size());
+    std::memcpy(buffer.data(), bytes.data(), size);
+    payload->CommitBytes(size);
+    bytes.remove_prefix(size);
+  }
+  return {};
+}
+
+void Connection::HandleCancelFrame(uint64_t call_id) {
+  send_queue_.CancelPayload(call_id, /*must_release=*/false);
+  IncomingPayload* payload = FindIncomingPayload(call_id);
+  // From a server, the frame only rejects the request's payload. The reply is unaffected.
+  if (IsOutgoing() || payload == nullptr || payload->remaining_bytes == 0) return;
+  const PayloadReceiver receiver = RemoveIncomingPayload(*payload);
+  if (receiver.on_complete) {
+    receiver.on_complete({StatusCode::kUnavailable, "the client cancelled the call"});
+  }
+}
+
+Connection::IncomingPayload* Connection::FindIncomingPayload(uint64_t call_id) {
+  const auto payload = std::ranges::find(incoming_payloads_, call_id, &IncomingPayload::call_id);
+  return payload == incoming_payloads_.end() ? nullptr : &*payload;
+}
+
+PayloadReceiver Connection::RemoveIncomingPayload(IncomingPayload& payload) {
+  PayloadReceiver receiver = std::move(payload.receiver);
+  incoming_payloads_.erase(incoming_payloads_.begin() + (&payload - incoming_payloads_.data()));
+  if (incoming_payloads_.empty()) incoming_payloads_.shrink_to_fit();
+  return receiver;
+}
+
+void Connection::ReportPayloadProgress() {
+  // A callback may cancel any call, its own included, so each iteration searches again.
+  while (true) {
+    const auto payload =
+        std::ranges::find(incoming_payloads_, true, &IncomingPayload::has_unreported_bytes);
+    if (payload == incoming_payloads_.end()) return;
+    payload->has_unreported_bytes = false;
+    if (payload->remaining_bytes == 0) {
+      const PayloadReceiver receiver = RemoveIncomingPayload(*payload);
+      if (receiver.on_complete) receiver.on_complete({});
+    } else if (const std::function<void()> on_progress = payload->receiver.on_progress) {
+      on_progress();
+    }
+  }
+}
+
+}  // namespace stripecache

@@ -1,0 +1,66 @@
+// Orders the outgoing frames of one connection and writes them to its socket.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "net/environment.h"
+
+namespace stripecache {
+
+// Between two data frames, all other queued frames are sent first. Payloads take turns frame by
+// frame, and background payloads wait while there is a foreground one.
+class SendQueue {
+ public:
+  // Fails with kInvalidArgument if the body is too large, or with kOverloaded if the queue is full.
+  Status EnqueueMessage(uint64_t call_id, const OutgoingMessage& message);
+  void EnqueueFrame(std::string_view frame) { queued_frames_.append(frame); }
+  // Handshake frames precede all others, and are sent even while the queue is suspended.
+  void EnqueueHandshakeFrame(std::string_view frame) { batch_.append(frame); }
+  void SetSuspended(bool is_suspended) { is_suspended_ = is_suspended; }
+
+  // Ends the payload of `call_id` after its current frame. With `must_release`, the rest of that
+  // frame is copied, so that the payload is not read again. Returns false if it was already sent.
+  bool CancelPayload(uint64_t call_id, bool must_release);
+
+  // Writes until the queue is empty, the socket is full, or at least `max_bytes` are written.
+  Status WriteToSocket(int socket, uint64_t max_bytes);
+
+  bool HasSendableBytes() const;
+  // Returns true if the peer should not be allowed to cause more replies.
+  bool IsBackedUp() const;
+  uint64_t GetSentBytes() const { return sent_bytes_; }
+  uint64_t GetAllocatedBytes() const;
+
+ private:
+  struct OutgoingPayload {
+    uint64_t call_id = 0;
+    Payload payload;
+    uint64_t offset = 0;  // Of the next byte to send.
+    uint64_t end_offset = 0;
+    bool is_background = false;
+  };
+
+  size_t GetQueuedFrameBytes() const { return batch_.size() + queued_frames_.size(); }
+  void StartBatch();
+  // Returns the unsent bytes of the current data frame.
+  Segments GetFrameSegments() const;
+  // Returns false if the socket took only a part.
+  Result<bool> SendBatch(int socket);
+  void ConsumeSentBytes(size_t size);
+
+  // The bytes whose order is fixed: whole frames, then possibly the header of a data frame, whose
+  // body is the next remaining_data_bytes_ of payloads_.back().
+  std::string batch_;
+  size_t batch_offset_ = 0;
+  uint64_t remaining_data_bytes_ = 0;
+
+  std::string queued_frames_;
+  std::vector<OutgoingPayload> payloads_;
+  uint64_t sent_bytes_ = 0;
+  bool is_suspended_ = false;
+};
+
+}  // namespace stripecache
