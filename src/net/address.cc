@@ -1,6 +1,5 @@
 #include "net/address.h"
 
-#include <absl/strings/ascii.h>
 #include <absl/strings/str_split.h>
 #include <arpa/inet.h>
 #include <netdb.h>
@@ -9,6 +8,8 @@
 #include <charconv>
 #include <cstring>
 #include <memory>
+
+#include "common/text.h"
 
 namespace stripecache {
 namespace {
@@ -34,14 +35,14 @@ Result<HostAndPort> ParseHostAndPort(std::string_view text) {
       host.find('\0') != std::string_view::npos ||
       (!has_brackets && host.find(':') != std::string_view::npos)) {
     return MakeError(StatusCode::kInvalidArgument,
-                     "address \"{}\" must have the form host:port or [IPv6]:port", text);
+                     "address {} must have the form host:port or [IPv6]:port", QuoteText(text));
   }
   HostAndPort result{std::string(host)};
   const char* end = text.data() + text.size();
   const auto parsed = std::from_chars(text.data() + colon + 1, end, result.port);
   if (parsed.ec != std::errc() || parsed.ptr != end) {
     return MakeError(StatusCode::kInvalidArgument,
-                     "the port of address \"{}\" must be a number from 0 to 65535", text);
+                     "the port of address {} must be a number from 0 to 65535", QuoteText(text));
   }
   return result;
 }
@@ -50,8 +51,8 @@ Result<Address> ResolveHost(const HostAndPort& name) {
   const addrinfo hints{.ai_socktype = SOCK_STREAM};
   addrinfo* entries = nullptr;
   if (const int error = getaddrinfo(name.host.c_str(), nullptr, &hints, &entries); error != 0) {
-    return MakeError(StatusCode::kInvalidArgument, "cannot resolve host \"{}\": {}", name.host,
-                     gai_strerror(error));
+    return MakeError(StatusCode::kInvalidArgument, "cannot resolve host {}: {}",
+                     QuoteText(name.host), gai_strerror(error));
   }
   const std::unique_ptr<addrinfo, decltype(&freeaddrinfo)> owner(entries, freeaddrinfo);
   const addrinfo* selected = entries;
@@ -125,9 +126,8 @@ Result<std::vector<Address>> ResolveAddressList(std::string_view text) {
   Status last_error(StatusCode::kInvalidArgument,
                     "the address list is empty; expected comma-separated host:port entries");
   std::vector<std::string> entries = absl::StrSplit(std::string(text), ',', absl::SkipWhitespace());
-  for (std::string& entry : entries) {
-    absl::StripAsciiWhitespace(&entry);
-    ASSIGN_OR_RETURN(const HostAndPort name, ParseHostAndPort(entry));
+  for (const std::string& entry : entries) {
+    ASSIGN_OR_RETURN(const HostAndPort name, ParseHostAndPort(TrimWhitespace(entry)));
     if (const Result<Address> address = ResolveHost(name); address.IsOk()) {
       addresses.push_back(*address);
     } else {

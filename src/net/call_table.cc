@@ -66,7 +66,7 @@ CallTable::Call* CallTable::FindUnansweredCall(uint64_t id) {
 PayloadReceiver CallTable::RunCallback(Call& call, Result<IncomingMessage> result) {
   if (call.connection != nullptr) call.connection->AddExpectedReplies(-1);
   const ReplyCallback callback = std::exchange(call.callback, nullptr);
-  std::exchange(call.request, {});
+  call.request.payload.owner.reset();
   return callback(std::move(result));
 }
 
