@@ -23,7 +23,7 @@ uint64_t GetMemberSetNumber(const GroupConfiguration& configuration) {
 }
 
 Status ValidateLeaseRequest(const LeaseRequest& request) {
-  if (request.mode > LeaseMode::kHolder || request.lease_id == 0 || request.duration < 0s ||
+  if (request.mode > LeaseMode::kRelease || request.lease_id == 0 || request.duration < 0s ||
       request.duration > kMaxLeaseDuration) {
     return MakeError(StatusCode::kInvalidArgument,
                      "mode {}, lease_id {} or duration {} s of the lease request is out of range",
@@ -41,12 +41,6 @@ LeaseTable::LeaseTable(NodeContext& context) : context_(context) {
         const Result<LeaseReply> reply = HandleLease(request);
         if (!reply.IsOk()) return responder.SendError(reply.GetStatus());
         responder.SendReply(*reply);
-      });
-  context_.dispatcher.RegisterHandler<ReleaseLeaseNotice>(
-      [this](const ReleaseLeaseNotice& notice, const Responder<ReleaseLeaseNotice>& responder) {
-        const auto entry = grants_.find({notice.group, notice.key});
-        if (entry != grants_.end() && entry->second.lease_id == notice.lease_id) EraseGrant(entry);
-        responder.SendReply({});
       });
   context_.groups.AddListener([this](GroupIndex group) {
     for (auto entry = grants_.lower_bound({group, ""});
@@ -70,18 +64,30 @@ void LeaseTable::HandleCommit(const CommitRequest& request) {
   }
 }
 
+void LeaseTable::InvalidatePrefix(GroupIndex group, const std::string& prefix) {
+  for (auto entry = grants_.lower_bound({group, prefix}); entry != grants_.end(); ++entry) {
+    if (entry->first.first != group || !entry->first.second.starts_with(prefix)) break;
+    entry->second.is_invalidated = true;
+  }
+}
+
 Result<LeaseReply> LeaseTable::HandleLease(const LeaseRequest& request) {
   RETURN_IF_ERROR(ValidateLeaseRequest(request));
   const TimePoint now = context_.environment.GetTime();
   const bool is_holder = request.mode == LeaseMode::kHolder;
   Grant* grant = FindGrant(request.header.group, request.key);
-  const bool is_renewal = grant != nullptr && grant->lease_id == request.lease_id;
-  if (grant != nullptr && !is_renewal && now < grant->expiry && (grant->is_holder || !is_holder)) {
+  const bool is_own_grant = grant != nullptr && grant->lease_id == request.lease_id;
+  if (request.mode == LeaseMode::kRelease) {
+    if (is_own_grant) EraseGrant(grants_.find({request.header.group, request.key}));
+    return LeaseReply{};
+  }
+  if (grant != nullptr && !is_own_grant && now < grant->expiry &&
+      (grant->is_holder || (!is_holder && grant->lease_id < request.lease_id))) {
     return LeaseReply{0, grant->is_holder, grant->is_value_committed};
   }
   if (request.mode == LeaseMode::kQuery) return LeaseReply{};
 
-  if (!is_renewal) {
+  if (!is_own_grant) {
     ASSIGN_OR_RETURN(grant, CreateGrant(request));
   }
   grant->expiry = std::max(grant->expiry, now + request.duration);

@@ -26,6 +26,10 @@ class LeaseTable {
   // Call for every admitted CommitRequest.
   void HandleCommit(const CommitRequest& request);
 
+  // Call before listing keys for a prefix delete. A key that is being computed has no value to
+  // list, but its result must not appear after the delete.
+  void InvalidatePrefix(GroupIndex group, const std::string& prefix);
+
  private:
   struct Grant {
     uint64_t lease_id = 0;

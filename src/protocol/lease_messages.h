@@ -1,4 +1,4 @@
-// The requests that elect one client to compute a missing value (message types 144 to 159).
+// The request that elects one client to compute a missing value (message types 144 to 159).
 //
 // A lease has two jobs. Mutual exclusion depends on timeouts, and its failure costs a duplicate
 // computation. Detection of other writes does not: a *witness* is a member whose grant reached the
@@ -16,9 +16,15 @@ namespace stripecache {
 inline constexpr Duration kMaxLeaseDuration = 60s;
 
 enum class LeaseMode : uint8_t {
-  kQuery,      // Changes nothing.
-  kCandidate,  // Granted unless another client has an unexpired grant.
-  kHolder,     // The client had a quorum as a candidate. Also replaces another candidate's grant.
+  // Changes nothing.
+  kQuery,
+  // Replaces an expired grant, or that of a candidate with a higher lease_id. The order keeps
+  // thousands of simultaneous candidates from splitting the votes indefinitely.
+  kCandidate,
+  // The client had a quorum as a candidate. Replaces an expired grant, or any candidate's.
+  kHolder,
+  // Ends the grant of lease_id, if it has one.
+  kRelease,
 };
 
 struct LeaseReply {
@@ -33,7 +39,7 @@ struct LeaseReply {
   STRIPECACHE_FIELDS(grant_id, is_held_by_other, is_value_committed)
 };
 
-// Requests or renews the member's grant. Fails with kOverloaded if its lease table is full.
+// Fails with kOverloaded if the member's lease table is full.
 struct LeaseRequest {
   static constexpr uint16_t kType = 144;
   static constexpr Role kRole = Role::kWrite;
@@ -49,19 +55,6 @@ struct LeaseRequest {
   uint64_t witness_grant_id = 0;
 
   STRIPECACHE_FIELDS(header, key, mode, lease_id, duration, witness_grant_id)
-};
-
-// Ends the grant of `lease_id`, if it has one.
-struct ReleaseLeaseNotice {
-  static constexpr uint16_t kType = 145;
-  static constexpr Role kRole = Role::kWrite;
-  using Reply = EmptyReply;
-
-  GroupIndex group = 0;
-  std::string key;
-  uint64_t lease_id = 0;
-
-  STRIPECACHE_FIELDS(group, key, lease_id)
 };
 
 }  // namespace stripecache
