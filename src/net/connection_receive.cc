@@ -36,6 +36,7 @@ void Connection::Receive(uint32_t events) {
     if (!may_have_more.IsOk()) Fail(may_have_more.GetStatus());
     if (HasFailed() || !*may_have_more) break;
   }
+  context_.environment->AddToCounter("net.received_bytes", received_bytes_ - start_offset);
   ReportPayloadProgress();
 }
 

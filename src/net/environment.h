@@ -33,6 +33,8 @@ struct Payload {
   // count is positive the pages must not be overwritten, even after `owner` is released: unmap
   // them or discard them with MADV_DONTNEED instead.
   std::shared_ptr<std::atomic<uint32_t>> zero_copy_reference_count;
+  // If set, the transport adds the payload bytes that it has passed to the network.
+  std::shared_ptr<std::atomic<uint64_t>> sent_byte_count;
 };
 
 struct OutgoingMessage {

@@ -137,8 +137,10 @@ void SendQueue::ConsumeSentBytes(size_t size) {
   }
   if (size == batch_bytes) return;
   OutgoingPayload& current = payloads_.back();
-  current.offset += size - batch_bytes;
-  remaining_data_bytes_ -= size - batch_bytes;
+  const size_t data_bytes = size - batch_bytes;
+  current.offset += data_bytes;
+  remaining_data_bytes_ -= data_bytes;
+  if (current.payload.sent_byte_count) *current.payload.sent_byte_count += data_bytes;
   if (current.offset < current.end_offset) return;
   const Payload released = std::move(current.payload);  // Its owner may enqueue a message.
   payloads_.pop_back();
