@@ -1,0 +1,1 @@
+stripecache_add_component(client DEPENDENCIES stripecache_protocol absl::strings)

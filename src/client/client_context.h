@@ -1,0 +1,36 @@
+// What the operations of one client share.
+#pragma once
+
+#include <utility>
+#include <vector>
+
+#include "client/buffer_pool.h"
+#include "client/cluster_view.h"
+#include "client/hedge_policy.h"
+#include "client/node_health.h"
+#include "client/tuning.h"
+#include "net/environment.h"
+
+namespace stripecache {
+
+// Thread-safe: operations on different Environments use one instance.
+struct ClientState {
+  ClientState(std::vector<Address> seeds, Duration timeout, const ClientTuning& tuning = {})
+      : seeds(std::move(seeds)), timeout(timeout), tuning(tuning), hedge_policy(tuning) {}
+
+  const std::vector<Address> seeds;  // Not empty.
+  const Duration timeout;
+  const ClientTuning tuning;
+  ClusterView view;
+  NodeHealth health;
+  HedgePolicy hedge_policy;
+  BufferPool buffers;
+};
+
+// Both referents must outlive the operations that use the context.
+struct ClientContext {
+  Environment& environment;
+  ClientState& state;
+};
+
+}  // namespace stripecache

@@ -1,0 +1,41 @@
+// A client's copy of the cluster map.
+#pragma once
+
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "placement/cluster_map.h"
+
+namespace stripecache {
+
+using ConfigurationPointer = std::shared_ptr<const GroupConfiguration>;
+
+// Thread-safe. The epoch of each group only increases.
+class ClusterView {
+ public:
+  // Returns nothing until the first MergeMap.
+  std::optional<ClusterParameters> GetParameters() const;
+  // Requires a map.
+  ConfigurationPointer GetConfiguration(GroupIndex group) const;
+  // Returns the address of `member` if the map does not list its incarnation.
+  std::string GetNodeId(const Member& member) const;
+  // Returns a controller and a node that `random` selects, or nothing without a map.
+  std::vector<Address> SampleMapSources(uint64_t random) const;
+
+  // Fails if `map` is malformed or belongs to another cluster than the first map.
+  Status MergeMap(ClusterMap map);
+  // Returns a shared copy of `configuration`, or null if it is malformed.
+  ConfigurationPointer MergeConfiguration(GroupConfiguration configuration);
+
+ private:
+  mutable std::mutex mutex_;  // Guards all members.
+  std::optional<ClusterParameters> parameters_;
+  std::vector<Address> controllers_;
+  std::vector<NodeInfo> nodes_;
+  std::vector<ConfigurationPointer> groups_;
+};
+
+}  // namespace stripecache

@@ -1,0 +1,54 @@
+// Decides how many extra chunks a get reads, and when a request counts as late.
+#pragma once
+
+#include <cstdint>
+#include <mutex>
+
+#include "client/tuning.h"
+#include "protocol/data_messages.h"
+
+namespace stripecache {
+
+// The state of one chunk transfer, as the policy sees it.
+struct TransferProgress {
+  Duration elapsed_time;
+  Duration idle_time;  // Since its last bytes.
+  double completed_fraction = 0;
+};
+
+// Thread-safe. Learns the reply time from the operations of one client.
+class HedgePolicy {
+ public:
+  explicit HedgePolicy(const ClientTuning& tuning) : tuning_(tuning) {}
+
+  ChunkSelection GetChunkSelection() const;
+  // Returns how many members beyond a quorum a get asks at first.
+  int GetExtraMemberCount() const;
+
+  // Returns the time after which a small reply is late. It grows with the measured reply time, and
+  // again when the hedge budget is spent, so that hedging cannot sustain an overload.
+  Duration GetHedgeDelay() const;
+
+  // Returns whether to replace `transfer`. `typical_time` is the median of the measured or
+  // projected durations of the stripe's transfers.
+  bool IsStraggler(const TransferProgress& transfer, Duration typical_time,
+                   Duration hedge_delay) const;
+
+  // Records a finished get: the times to its first and last replies, and the bytes that it needed.
+  void RecordRead(Duration first_reply_time, Duration last_reply_time, uint64_t value_bytes);
+  void RecordReplyTime(Duration reply_time);
+  // Charges the bytes of a hedge to the budget.
+  void RecordHedge(uint64_t size_bytes);
+
+ private:
+  static constexpr double kMaxBudgetBytes = 32 * kMiB;
+
+  const ClientTuning tuning_;
+  mutable std::mutex mutex_;  // Guards the members below.
+  Duration round_trip_time_{0};
+  Duration mean_reply_time_{0};  // 0 before the first sample.
+  Duration reply_time_deviation_{0};
+  double budget_bytes_ = kMaxBudgetBytes;
+};
+
+}  // namespace stripecache

@@ -1,0 +1,106 @@
+#include "client/operation.h"
+
+namespace stripecache {
+namespace {
+
+constexpr Duration kProgressCheckInterval = 50ms;
+constexpr size_t kMaxMapCallCount = 16;
+
+}  // namespace
+
+void OperationBase::StartWithMap() {
+  RecordProgress();
+  last_check_time_ = last_progress_time_;
+  progress_timer_ = environment_.StartTimer(std::min(kProgressCheckInterval, state_.timeout),
+                                            [this] { CheckProgress(); });
+  if (const auto parameters = state_.view.GetParameters()) {
+    parameters_ = *parameters;
+    has_started_requests_ = true;
+    StartRequests();
+  } else {
+    FetchMap();
+  }
+}
+
+void OperationBase::MarkDone() {
+  is_done_ = true;
+  progress_timer_ = {};
+  map_calls_.clear();
+}
+
+void OperationBase::RecordFailure(const Address& address, ResponseBase& response) {
+  const std::string address_text = FormatAddress(address);
+  last_failure_ = response.status.GetMessage();
+  if (last_failure_.find(address_text) == std::string::npos) {
+    last_failure_ = fmt::format("{}: {}", address_text, last_failure_);
+  }
+  if (response.newer_configuration) {
+    state_.view.MergeConfiguration(*std::exchange(response.newer_configuration, std::nullopt));
+  }
+  if (response.status.GetCode() == StatusCode::kUnavailable) {
+    state_.health.SuspectNode(address, environment_.GetTime());
+  }
+}
+
+void OperationBase::CheckProgress() {
+  if (const uint64_t bytes = GetTransferredBytes(); bytes != transferred_bytes_) {
+    transferred_bytes_ = bytes;
+    RecordProgress();
+  }
+  // Time during which this process did not run says nothing about the cluster.
+  const TimePoint now = environment_.GetTime();
+  const Duration suspended_time =
+      now - std::exchange(last_check_time_, now) - 2 * kProgressCheckInterval;
+  if (suspended_time > 0s)
+    last_progress_time_ = std::min(last_progress_time_ + suspended_time, now);
+  const Duration idle_time = now - last_progress_time_;
+  if (idle_time >= state_.timeout) {
+    environment_.CountEvent("client.timeout");
+    return Abort(MakeError(
+        StatusCode::kUnavailable, "{} within the timeout of {:g} s{}{}",
+        has_started_requests_ ? "too few nodes answered" : "no seed address sent the cluster map",
+        ToSeconds(state_.timeout), last_failure_.empty() ? "" : "; last error: ", last_failure_));
+  }
+  // Every known member may have left the group, so that none can report its new configuration.
+  const Duration refresh_interval = std::min(idle_time / 2, kResendInterval);
+  if ((!has_started_requests_ || idle_time >= 4 * kProgressCheckInterval) &&
+      now - last_map_request_time_ >= refresh_interval) {
+    FetchMap();
+  }
+  progress_timer_ = environment_.StartTimer(
+      std::min(kProgressCheckInterval, state_.timeout - idle_time), [this] { CheckProgress(); });
+}
+
+void OperationBase::FetchMap() {
+  environment_.CountEvent("client.map_fetch");
+  if (map_request_count_ == 0) first_seed_index_ = environment_.GetRandom() % state_.seeds.size();
+  last_map_request_time_ = environment_.GetTime();
+  std::vector<Address> sources = state_.view.SampleMapSources(environment_.GetRandom());
+  sources.push_back(state_.seeds[(first_seed_index_ + map_request_count_++) % state_.seeds.size()]);
+  const Address address = sources[environment_.GetRandom() % sources.size()];
+  if (map_calls_.size() == kMaxMapCallCount) map_calls_.erase(map_calls_.begin());
+  map_calls_.push_back(StartCall(environment_, address, GetMapRequest(),
+                                 [this, address](Response<GetMapRequest> response) {
+                                   HandleMap(address, std::move(response));
+                                 }));
+}
+
+void OperationBase::HandleMap(const Address& address, Response<GetMapRequest> response) {
+  if (response.status.IsOk()) response.status = state_.view.MergeMap(std::move(response.reply));
+  if (!response.status.IsOk()) RecordFailure(address, response);
+  if (has_started_requests_) return;
+  if (response.status.IsOk()) return StartWithMap();
+
+  // A wrong address or token fails at once. A seed that is still starting gets the whole timeout.
+  const StatusCode code = response.status.GetCode();
+  if (code == StatusCode::kNotReady || code == StatusCode::kOverloaded) return;
+  if (code == StatusCode::kUnauthenticated) authentication_failure_ = {code, last_failure_};
+  ++failed_seed_count_;
+  if (map_request_count_ < state_.seeds.size()) return FetchMap();
+  if (failed_seed_count_ < map_request_count_) return;
+  Abort(authentication_failure_.IsOk()
+            ? MakeError(StatusCode::kUnavailable, "no seed address is reachable: {}", last_failure_)
+            : authentication_failure_);
+}
+
+}  // namespace stripecache

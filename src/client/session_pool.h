@@ -1,0 +1,66 @@
+// Runs the client's state machines on the calling thread, over pooled connections.
+#pragma once
+
+#include <atomic>
+#include <map>
+#include <memory>
+#include <string>
+#include <utility>
+
+#include "client/operation.h"
+#include "net/event_loop.h"
+#include "stripecache/client.h"
+
+namespace stripecache {
+
+// A session is an event loop with its connections. Each call borrows one and drives it, so a get
+// involves no handoff between threads. Thread-safe. A forked child starts with new sessions.
+class SessionPool {
+ public:
+  static Result<std::shared_ptr<SessionPool>> Create(ClientOptions options);
+  SessionPool(const SessionPool&) = delete;
+  SessionPool& operator=(const SessionPool&) = delete;
+  ~SessionPool();
+
+  // Constructs OperationType(ClientContext, arguments...), runs it and returns its outcome.
+  template <typename OperationType, typename... Arguments>
+  auto RunOperation(Arguments&&... arguments)
+      -> decltype(std::declval<OperationType>().TakeOutcome()) {
+    ASSIGN_OR_RETURN(const Session session, BorrowSession());
+    OperationType operation(GetContext(session), std::forward<Arguments>(arguments)...);
+    operation.Start();
+    WaitUntilDone(*session, operation);
+    return operation.TakeOutcome();
+  }
+
+  const ClientOptions& GetOptions() const { return options_; }
+  ClientState& GetState();
+  // Omits the counts of sessions that are running a call.
+  std::map<std::string, uint64_t> GetCounters();
+
+ private:
+  struct ProcessState;
+  struct SessionReturner {
+    ProcessState* process;
+    void operator()(EventLoop* loop) const;
+  };
+  using Session = std::unique_ptr<EventLoop, SessionReturner>;
+
+  SessionPool(ClientOptions options, std::vector<Address> seeds, ClientTuning tuning,
+              Credentials credentials);
+
+  ProcessState& GetProcessState();
+  Result<Session> BorrowSession();
+  static ClientContext GetContext(const Session& session);
+  Status CheckInterruption() const;
+  void WaitUntilDone(EventLoop& loop, OperationBase& operation) const;
+
+  const ClientOptions options_;
+  const std::vector<Address> seeds_;
+  const ClientTuning tuning_;
+  const Credentials credentials_;
+  // Owned. A forked child leaks its parent's, whose locks other threads may have held.
+  std::atomic<ProcessState*> process_ = nullptr;
+};
+
+}  // namespace stripecache
