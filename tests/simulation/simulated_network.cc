@@ -355,6 +355,7 @@ void SimulatedNetwork::DeliverPiece(const TransferPointer& transfer) {
     offset += size;
     transfer->destination.sink->CommitBytes(size);
   }
+  if (const auto& count = transfer->message.payload.sent_byte_count) *count += end - start;
   if (SimulatedProcess& receiver = *transfer->receiver; transfer->is_reply) {
     receiver.last_receive_times_[transfer->sender->address_] = receiver.GetTime();
   }
