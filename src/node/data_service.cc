@@ -64,7 +64,7 @@ void DataService::HandleRead(const ReadRequest& request, const Responder<ReadReq
   if (reply.record && request.selection) {
     const KeyPosition position = GetKeyPosition(context_, group, request.key);
     if (position.is_first) ++read_counts_[static_cast<size_t>(reply.record->kind)];
-    context_.store.RecordRead(group, request.key, position.observes_reads);
+    if (position.observes_reads) context_.store.RecordRead(group, request.key);
     if (reply.record->IsValue()) payload = SelectChunk(request, reply);
   }
   responder.SendReply(reply, std::move(payload));

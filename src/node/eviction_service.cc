@@ -132,7 +132,10 @@ std::optional<double> EvictionService::ComputeRetentionValue(GroupIndex group,
                        static_cast<double>(coded_bytes);
   // The last resort: an object whose popularity this node does not know, or that frees only a row.
   constexpr double kLastResortFactor = 1e30;
-  return header.chunk_index && header.observes_reads ? value : value * kLastResortFactor;
+  // The permutation changes with N, so the stored position may be out of date.
+  const bool observes_reads =
+      header.observes_reads && GetKeyPosition(context_, group, key).observes_reads;
+  return header.chunk_index && observes_reads ? value : value * kLastResortFactor;
 }
 
 void EvictionService::RemoveExpiredObjects() {

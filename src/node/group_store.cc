@@ -58,15 +58,13 @@ bool GroupStore::ReplaceEntry(std::string_view key, std::optional<Entry> previou
   return true;
 }
 
-void GroupStore::UpdateHistory(std::string_view key, Entry& entry, bool observes_reads,
-                               AccessHistory history, uint32_t access_time_seconds) {
-  shared_.on_entry_change(key, entry.header, false);
-  entry.header.observes_reads = observes_reads;
+void GroupStore::UpdateHistory(std::string_view key, Entry& entry, AccessHistory history,
+                               uint32_t access_time_seconds) {
+  entry.header.observes_reads = true;
   entry.header.history = history;
   entry.header.access_time_seconds = access_time_seconds;
   const bool is_written = rows_.PutRow(key, Serialize(entry));
   CHECK(is_written);  // The size of the row is unchanged.
-  shared_.on_entry_change(key, entry.header, true);
 }
 
 void GroupStore::EraseEntry(std::string_view key, Entry entry) {

@@ -103,7 +103,7 @@ class GroupStore {
   [[nodiscard]] bool ReplaceEntry(std::string_view key, std::optional<Entry> previous,
                                   const EntryHeader& header, std::string extension);
   // Updates `entry`, the result of FindEntry.
-  void UpdateHistory(std::string_view key, Entry& entry, bool observes_reads, AccessHistory history,
+  void UpdateHistory(std::string_view key, Entry& entry, AccessHistory history,
                      uint32_t access_time_seconds);
   // The entry's chunk becomes unreferenced.
   void EraseEntry(std::string_view key, Entry entry);

@@ -117,7 +117,7 @@ Status ObjectStore::MergeRecord(GroupIndex group, std::string_view key, const Re
       header.expiry = environment_.GetTime().time_since_epoch() + *record.time_to_live;
     }
     header.observes_reads = hooks_.observes_reads && hooks_.observes_reads(group, key);
-    header.history = policy_.RecordWrite(header.history);
+    header.history = policy_.RecordWrite(key, header.history);
     header.access_time_seconds = GetTimeSeconds();
   }
   const bool is_stored = state.ReplaceEntry(key, std::move(previous), header, record.extension);
@@ -165,8 +165,10 @@ Status ObjectStore::InsertChunk(GroupIndex group, std::string_view key, const Ve
   if (!GetOrCreateGroup(group).AddChunk(key, version, id, *buffer)) {
     return MakeError(StatusCode::kOverloaded, "the node has no free memory to index a chunk");
   }
-  policy_.AdvanceClock(static_cast<double>(GetTotalSize(buffer->segments) + sizeof(Entry)) /
-                       static_cast<double>(options_.memory_bytes));
+  if (policy_.AdvanceClock(static_cast<double>(GetTotalSize(buffer->segments) + sizeof(Entry)) /
+                           static_cast<double>(options_.memory_bytes))) {
+    UpdatePolicy();
+  }
   return {};
 }
 
@@ -265,11 +267,11 @@ Status ObjectStore::AdmitWrite(GroupIndex group, std::string_view key) const {
                    group, tombstone_count);
 }
 
-void ObjectStore::RecordRead(GroupIndex group, std::string_view key, bool observes_reads) {
+void ObjectStore::RecordRead(GroupIndex group, std::string_view key) {
   std::optional<Entry> entry = FindEntry(group, key);
-  if (!entry || entry->header.kind != RecordKind::kValue) return;
-  FindGroup(group)->UpdateHistory(key, *entry, observes_reads,
-                                  policy_.RecordRead(entry->header.history), GetTimeSeconds());
+  if (!entry || entry->header.kind != RecordKind::kValue) return policy_.RecordMiss(key);
+  FindGroup(group)->UpdateHistory(key, *entry, policy_.RecordHit(key, entry->header.history),
+                                  GetTimeSeconds());
 }
 
 bool ObjectStore::IsExpired(const EntryHeader& header) const {
@@ -336,12 +338,17 @@ void ObjectStore::CountEntry(std::string_view key, const EntryHeader& header, bo
   }
   AdjustCount(record_counts_by_chunk_count_[header.stripe.GetChunkCount()], 1, is_added);
   if (header.expiry) AdjustCount(expiring_record_count_, 1, is_added);
-  if (!header.observes_reads) return;
-  if (is_added) {
-    policy_.AddObject(header.history);
-  } else {
-    policy_.RemoveObject(header.history);
-  }
+}
+
+void ObjectStore::UpdatePolicy() {
+  std::vector<AccessHistory> samples;
+  size_t scanned_count = 0;
+  ScanRecords(policy_cursor_, [&](GroupIndex, std::string_view, const EntryHeader& header) {
+    if (header.observes_reads) samples.push_back(header.history);
+    return ++scanned_count < 2 * EvictionPolicy::kSampleCount;
+  });
+  policy_.UpdateModel(samples, static_cast<double>(record_count_ * samples.size()) /
+                                   static_cast<double>(std::max<size_t>(scanned_count, 1)));
 }
 
 void ObjectStore::FreeChunksAfterGrace() {

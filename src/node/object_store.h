@@ -146,8 +146,8 @@ class ObjectStore {
 
   // The remaining methods serve eviction.
   void SetEvictionHooks(EvictionHooks hooks) { hooks_ = std::move(hooks); }
-  // Reports a get of the key. See EntryHeader::observes_reads.
-  void RecordRead(GroupIndex group, std::string_view key, bool observes_reads);
+  // Reports a get of a key whose gets all reach this node.
+  void RecordRead(GroupIndex group, std::string_view key);
   uint64_t GetDeficit() const { return budget_.GetDeficit(); }
   bool HasExpiringRecords() const { return expiring_record_count_ > 0; }
   bool IsExpired(const EntryHeader& header) const;
@@ -178,6 +178,7 @@ class ObjectStore {
   Record ConvertToRecord(Entry entry) const;
   uint32_t GetTimeSeconds() const;
   void CountEntry(std::string_view key, const EntryHeader& header, bool is_added);
+  void UpdatePolicy();
   void FreeChunksAfterGrace();
   void FreeOldestSupersededChunk();
   void ReportDeficit() const;
@@ -190,6 +191,7 @@ class ObjectStore {
   SharedStorage storage_;
   MemoryBudget budget_;
   EvictionPolicy policy_;
+  ScanCursor policy_cursor_;
   EvictionHooks hooks_;
   std::map<GroupIndex, Group> groups_;
   std::deque<SupersededChunk> superseded_chunks_;

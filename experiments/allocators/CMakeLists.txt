@@ -1,0 +1,5 @@
+add_executable(allocator_waste allocator_waste_main.cc allocators.cc)
+target_link_libraries(allocator_waste PRIVATE stripecache_storage)
+
+add_executable(scatter_cost scatter_cost_main.cc)
+target_link_libraries(scatter_cost PRIVATE stripecache_storage)

@@ -1,0 +1,119 @@
+#include "traces.h"
+
+#include <algorithm>
+#include <cmath>
+#include <map>
+#include <random>
+
+namespace stripecache {
+namespace {
+
+// Counts and delays are in units of the capacity.
+struct TraceShape {
+  const char* name = "";
+  double step_count = 60;
+  // Each step gets one of this many objects, with Zipf 0.9 popularity.
+  double popular_count = 0;
+  // The probability in each step that a random rank passes to a new object.
+  double replacement_probability = 0;
+  // Every 10 capacities of steps, this many new objects are used once.
+  double scan_length = 0;
+  bool scans_get = false;
+  bool has_varied_costs = false;
+  // The probability in each step of a new object, which 1 to max_reader_count readers get later.
+  double write_probability = 0;
+  int max_reader_count = 1;
+  double min_read_delay = 0;
+  double max_read_delay = 0;
+};
+
+Trace GenerateTrace(const TraceShape& shape, uint32_t capacity, uint64_t seed) {
+  Trace trace{shape.name};
+  std::mt19937_64 random(seed);
+  const auto draw_fraction = [&] { return std::uniform_real_distribution<>()(random); };
+  const auto create_object = [&] {
+    trace.objects.push_back({std::pow(64, draw_fraction()),
+                             shape.has_varied_costs ? std::pow(100, draw_fraction()) : 1});
+    return static_cast<uint32_t>(trace.objects.size() - 1);
+  };
+  std::vector<uint32_t> objects_by_rank;
+  std::vector<double> weights;
+  for (int rank = 1; rank <= shape.popular_count * capacity; ++rank) {
+    objects_by_rank.push_back(create_object());
+    weights.push_back(std::pow(rank, -0.9));
+  }
+  std::discrete_distribution<uint32_t> rank_distribution(weights.begin(), weights.end());
+  std::multimap<double, uint32_t> reads_by_step;
+
+  for (uint32_t step = 1; step <= shape.step_count * capacity; ++step) {
+    if (!objects_by_rank.empty()) {
+      trace.requests.push_back({objects_by_rank[rank_distribution(random)], true});
+      if (draw_fraction() < shape.replacement_probability) {
+        objects_by_rank[random() % objects_by_rank.size()] = create_object();
+      }
+    }
+    if (step % (10 * capacity) == 5 * capacity) {
+      for (int index = 0; index < shape.scan_length * capacity; ++index) {
+        trace.requests.push_back({create_object(), shape.scans_get});
+      }
+    }
+    if (draw_fraction() < shape.write_probability) {
+      const uint32_t object_index = create_object();
+      trace.requests.push_back({object_index, false});
+      for (uint64_t count = 1 + random() % shape.max_reader_count; count > 0; --count) {
+        const double delay = std::lerp(shape.min_read_delay, shape.max_read_delay, draw_fraction());
+        reads_by_step.emplace(step + delay * capacity, object_index);
+      }
+    }
+    while (!reads_by_step.empty() && reads_by_step.begin()->first <= step) {
+      trace.requests.push_back({reads_by_step.begin()->second, true});
+      reads_by_step.erase(reads_by_step.begin());
+    }
+  }
+  return trace;
+}
+
+}  // namespace
+
+std::vector<Trace> GenerateTraces(uint32_t capacity, uint64_t seed) {
+  const std::vector<TraceShape> shapes = {
+      {.name = "zipf, 4x capacity", .popular_count = 4},
+      {.name = "zipf 4x, write scans", .popular_count = 4, .scan_length = 1},
+      {.name = "zipf 4x, read scans", .popular_count = 4, .scan_length = 1, .scans_get = true},
+      {.name = "zipf 2x, write scans", .popular_count = 2, .scan_length = 1},
+      {.name = "zipf 16x, write scans", .popular_count = 16, .scan_length = 1},
+      {.name = "zipf 4x, changing", .popular_count = 4, .replacement_probability = 0.2},
+      {.name = "zipf 4x, costs 1-100", .popular_count = 4, .has_varied_costs = true},
+      {.name = "1 read at 0-0.5", .step_count = 10, .write_probability = 1, .max_read_delay = 0.5},
+      {.name = "1 read at 0.4",
+       .step_count = 10,
+       .write_probability = 1,
+       .min_read_delay = 0.4,
+       .max_read_delay = 0.4},
+      {.name = "1-4 reads at 0-0.3",
+       .step_count = 10,
+       .write_probability = 1,
+       .max_reader_count = 4,
+       .max_read_delay = 0.3},
+      {.name = "1-15 reads at 0-0.7",
+       .step_count = 10,
+       .write_probability = 1,
+       .max_reader_count = 15,
+       .max_read_delay = 0.7},
+      {.name = "1-4 reads at 0-2",
+       .step_count = 10,
+       .write_probability = 1,
+       .max_reader_count = 4,
+       .max_read_delay = 2},
+      {.name = "zipf 4x, 1 read at 0-1",
+       .popular_count = 4,
+       .write_probability = 0.25,
+       .max_read_delay = 1},
+  };
+  std::vector<Trace> traces;
+  traces.reserve(shapes.size());
+  for (const TraceShape& shape : shapes) traces.push_back(GenerateTrace(shape, capacity, seed));
+  return traces;
+}
+
+}  // namespace stripecache
