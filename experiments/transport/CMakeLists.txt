@@ -1,0 +1,4 @@
+find_package(CLI11 REQUIRED)
+
+add_executable(transport_benchmark transport_benchmark_main.cc)
+target_link_libraries(transport_benchmark PRIVATE stripecache_net stripecache_coding CLI11::CLI11)
