@@ -1,0 +1,130 @@
+#include "node/eviction_service.h"
+
+#include "node/single_group_test_fixture.h"
+
+namespace stripecache {
+namespace {
+
+constexpr uint64_t kChunkBytes = 8 * kKiB;
+
+class EvictionServiceTest : public SingleGroupTest {
+ protected:
+  static constexpr uint64_t kCapacity = kMemoryBytes / kChunkBytes;
+
+  void SaveNewObjects(uint64_t count) {
+    for (; count > 0; --count) {
+      const Record record = MakeValue(kChunkBytes);
+      const Status status = SaveObject(std::to_string(counter), record);
+      ASSERT_TRUE(status.IsOk()) << status.GetMessage();
+    }
+  }
+  ObjectTotals GetTotals() { return GetStore(0).GetSummary(0).objects; }
+  bool IsCached(std::string_view key) { return GetStore(0).GetRecord(0, key).IsValue(); }
+  void ExpectOnlyWholeStripes() {
+    network.RunFor(2s);
+    for (const auto& node : nodes)
+      EXPECT_EQ(node->GetStatistics().chunk_count, GetTotals().object_count);
+  }
+};
+
+TEST_F(EvictionServiceTest, EvictsWholeObjectsAheadOfDemand) {
+  SaveNewObjects(3 * kCapacity);
+  ExpectOnlyWholeStripes();
+  EXPECT_GE(nodes[0]->GetStatistics().used_bytes, 0.95 * kMemoryBytes);
+  EXPECT_EQ(GetTotals().object_count + GetTotals().evicted_object_count, 3 * kCapacity);
+}
+
+TEST_F(EvictionServiceTest, KeepsPopularAndExpensiveObjectsThroughScan) {
+  Record expensive = MakeValue(kChunkBytes);
+  expensive.extension = Serialize(RecordExtension{.recompute_cost = 100h});
+  ASSERT_TRUE(SaveObject("expensive", expensive).IsOk());
+  ASSERT_TRUE(SaveObject("popular", MakeValue(8 * kChunkBytes)).IsOk());
+  ASSERT_TRUE(SaveObject("unread", MakeValue(2 * kChunkBytes)).IsOk());
+  const MemberList members = GetPermutedMembers("popular", configuration.current);
+  for (int round = 0; round < 24; ++round) {
+    SaveNewObjects(kCapacity / 8);
+    // The other holders never learn that the object is popular.
+    for (const Member& member : std::span(members).first(configuration.current.quorum_size)) {
+      ReadRequest read{MakeHeader(0), "popular", ChunkSelection()};
+      read.header.receiver = member.incarnation;
+      ASSERT_TRUE(writer.CallAndWait(member.address, read).reply.record->IsValue());
+    }
+  }
+  EXPECT_TRUE(IsCached("expensive"));
+  EXPECT_FALSE(IsCached("unread"));
+}
+
+TEST_F(EvictionServiceTest, FreesExpiredObjectsWithoutReads) {
+  for (int index = 0; index < 200; ++index) {
+    Record record = MakeValue();
+    record.time_to_live = index == 0 ? 1h : 2s;
+    ASSERT_TRUE(SaveObject(std::to_string(index), record).IsOk());
+  }
+  network.RunFor(3s);
+  ExpectOnlyWholeStripes();
+  EXPECT_EQ(GetTotals().object_count, 1);
+  EXPECT_EQ(GetTotals().evicted_object_count, 0);
+}
+
+TEST_F(EvictionServiceTest, ChunkThatCanNeverFitEvictsNothing) {
+  SaveNewObjects(kCapacity / 2);
+  EXPECT_EQ(UploadChunk(0, "key", MakeValue(kMemoryBytes), 0).GetCode(),
+            StatusCode::kInvalidArgument);
+  network.RunFor(2s);
+  EXPECT_EQ(GetTotals().evicted_object_count, 0);
+}
+
+TEST_F(EvictionServiceTest, RejectedLargeChunkFitsOnRetry) {
+  SaveNewObjects(kCapacity);
+  const Record record = MakeValue(kMemoryBytes / 4);
+  int attempt_count = 1;
+  for (; !UploadChunk(0, "key", record, 0).IsOk(); ++attempt_count) {
+    ASSERT_LT(attempt_count, 10);
+    network.RunFor(50ms);
+  }
+  EXPECT_GT(attempt_count, 1);
+  network.RunFor(2s);
+  EXPECT_GE(GetTotals().object_count, 0.6 * kCapacity);
+}
+
+TEST_F(EvictionServiceTest, UncommittedUploadsCannotFlushCache) {
+  SaveNewObjects(kCapacity);
+  for (uint64_t index = 0; index < kCapacity * kNodeCount; ++index) {
+    const Status status = UploadChunk(index % kNodeCount, "pending", MakeValue(kChunkBytes), 0);
+    ASSERT_TRUE(index < kCapacity * kNodeCount / 2 || status.GetCode() == StatusCode::kOverloaded);
+  }
+  EXPECT_GE(GetTotals().object_count, 0.8 * kCapacity);
+}
+
+TEST_F(EvictionServiceTest, PinsOfStalledReadersCannotFlushCache) {
+  SaveNewObjects(kCapacity);
+  std::vector<std::shared_ptr<const ChunkBuffer>> pins;
+  for (const ChunkInfo& chunk : GetStore(0).ReadPage(0, "", kCapacity).chunks) {
+    pins.push_back(GetStore(0).PinChunk(0, chunk.key, chunk.id));
+  }
+  for (uint64_t index = 0; index < kCapacity; ++index) {
+    const Status status = SaveObject(fmt::format("new-{}", index), MakeValue(kChunkBytes));
+    ASSERT_TRUE(status.IsOk() || status.GetCode() == StatusCode::kOverloaded);
+  }
+  EXPECT_GE(GetTotals().object_count, 0.8 * kCapacity);
+  pins.clear();
+  SaveNewObjects(1);
+}
+
+TEST_F(EvictionServiceTest, FreesVictimsOnlyOnceQuorumHasTombstones) {
+  SaveNewObjects(kCapacity);
+  network.RunFor(2s);
+  const uint64_t chunk_count = nodes[0]->GetStatistics().chunk_count;
+  network.IsolateAddress(processes[0]->GetAddress());
+  EXPECT_EQ(GetStore(0).AllocateChunk(15 * kChunkBytes).GetCode(), StatusCode::kOverloaded);
+  network.RunFor(2s);
+  EXPECT_LT(GetTotals().object_count, chunk_count);
+  EXPECT_EQ(nodes[0]->GetStatistics().chunk_count, chunk_count);
+  AdvanceEpoch();
+  network.HealAllLinks();
+  ExpectOnlyWholeStripes();
+  EXPECT_GT(network.GetCounter("eviction.retry"), 0);
+}
+
+}  // namespace
+}  // namespace stripecache
