@@ -1,1 +1,2 @@
-stripecache_add_component(client DEPENDENCIES stripecache_protocol absl::strings)
+stripecache_add_component(client DEPENDENCIES stripecache_protocol absl::strings
+                          TEST_DEPENDENCIES stripecache_node stripecache_simulated_network)

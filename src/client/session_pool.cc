@@ -87,14 +87,14 @@ Status SessionPool::CheckInterruption() const {
   return {};
 }
 
-Result<SessionPool::Session> SessionPool::BorrowSession() {
+Result<SessionPool::Session> SessionPool::BorrowSession(bool is_interruptible) {
   ProcessState& process = GetProcessState();
   std::unique_lock lock(process.mutex);
   while (!process.session_returned.wait_for(lock, kInterruptionPollInterval, [&process] {
     return process.borrowed_count < process.max_session_count;
   })) {
     lock.unlock();
-    RETURN_IF_ERROR(CheckInterruption());
+    if (is_interruptible) RETURN_IF_ERROR(CheckInterruption());
     lock.lock();
   }
   if (process.idle_loops.empty()) {
@@ -120,13 +120,14 @@ void SessionPool::SessionReturner::operator()(EventLoop* loop) const {
   process->session_returned.notify_one();
 }
 
-void SessionPool::WaitUntilDone(EventLoop& loop, OperationBase& operation) const {
+void SessionPool::WaitUntilDone(EventLoop& loop, OperationBase& operation,
+                                bool is_interruptible) const {
   Handle timer;
   const std::function<void()> poll_interruption = [&] {
     if (const Status status = CheckInterruption(); !status.IsOk()) return operation.Abort(status);
     timer = loop.StartTimer(kInterruptionPollInterval, poll_interruption);
   };
-  if (options_.is_interrupted)
+  if (is_interruptible && options_.is_interrupted)
     timer = loop.StartTimer(kInterruptionPollInterval, poll_interruption);
   loop.RunUntil([&operation] { return operation.IsDone(); });
 }

@@ -22,18 +22,22 @@ class SessionPool {
   SessionPool& operator=(const SessionPool&) = delete;
   ~SessionPool();
 
-  // Constructs OperationType(ClientContext, arguments...), runs it and returns its outcome.
-  template <typename OperationType, typename... Arguments>
+  // Constructs OperationType(ClientContext, arguments...), runs it and returns its outcome. A
+  // background thread clears kIsInterruptible, because is_interrupted runs only on callers'
+  // threads.
+  template <typename OperationType, bool kIsInterruptible = true, typename... Arguments>
   auto RunOperation(Arguments&&... arguments)
       -> decltype(std::declval<OperationType>().TakeOutcome()) {
-    ASSIGN_OR_RETURN(const Session session, BorrowSession());
+    ASSIGN_OR_RETURN(const Session session, BorrowSession(kIsInterruptible));
     OperationType operation(GetContext(session), std::forward<Arguments>(arguments)...);
     operation.Start();
-    WaitUntilDone(*session, operation);
+    WaitUntilDone(*session, operation, kIsInterruptible);
     return operation.TakeOutcome();
   }
 
   const ClientOptions& GetOptions() const { return options_; }
+  // Fails with kInterrupted if ClientOptions::is_interrupted returns true.
+  Status CheckInterruption() const;
   ClientState& GetState();
   // Omits the counts of sessions that are running a call.
   std::map<std::string, uint64_t> GetCounters();
@@ -50,10 +54,9 @@ class SessionPool {
               Credentials credentials);
 
   ProcessState& GetProcessState();
-  Result<Session> BorrowSession();
+  Result<Session> BorrowSession(bool is_interruptible);
   static ClientContext GetContext(const Session& session);
-  Status CheckInterruption() const;
-  void WaitUntilDone(EventLoop& loop, OperationBase& operation) const;
+  void WaitUntilDone(EventLoop& loop, OperationBase& operation, bool is_interruptible) const;
 
   const ClientOptions options_;
   const std::vector<Address> seeds_;

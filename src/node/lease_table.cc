@@ -53,8 +53,9 @@ LeaseTable::LeaseTable(NodeContext& context) : context_(context) {
 bool LeaseTable::HandleReserve(const ReserveRequest& request) {
   Grant* const grant = FindGrant(request.header.group, request.key);
   if (grant == nullptr) return false;
-  if (grant->lease_id != request.lease_id) grant->is_invalidated = true;
-  return grant->is_witness && !grant->is_invalidated;
+  // The write of a replaced holder is refused, so it must not cost its successor the result.
+  if (request.lease_id == 0) grant->is_invalidated = true;
+  return grant->lease_id == request.lease_id && grant->is_witness && !grant->is_invalidated;
 }
 
 void LeaseTable::HandleCommit(const CommitRequest& request) {
