@@ -1,0 +1,18 @@
+# The default is the system's interpreter, which the tests use. pip passes its own.
+set(Python_EXECUTABLE /usr/bin/python3 CACHE FILEPATH "Interpreter that the package is built for")
+find_package(Python REQUIRED COMPONENTS Interpreter Development.Module)
+find_package(pybind11 REQUIRED)
+
+set(package_directory ${CMAKE_CURRENT_BINARY_DIR}/stripecache)
+
+pybind11_add_module(python_package NO_EXTRAS native/buffers.cc native/gil.cc native/module.cc)
+target_link_libraries(python_package PRIVATE stripecache_client absl::cleanup)
+target_link_options(python_package PRIVATE LINKER:--exclude-libs,ALL LINKER:--as-needed)
+set_target_properties(python_package PROPERTIES OUTPUT_NAME _native
+                                                    LIBRARY_OUTPUT_DIRECTORY ${package_directory})
+
+file(GLOB package_files CONFIGURE_DEPENDS stripecache/*.py stripecache/*.pyi stripecache/py.typed)
+file(MAKE_DIRECTORY ${package_directory})
+foreach(package_file ${package_files})
+  configure_file(${package_file} ${package_directory} COPYONLY)
+endforeach()

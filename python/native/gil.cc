@@ -1,0 +1,29 @@
+#include "gil.h"
+
+#include <Python.h>
+#include <unistd.h>
+
+namespace stripecache {
+namespace {
+
+thread_local PyThreadState* released_thread_state = nullptr;
+
+}  // namespace
+
+void ReleaseGil() { released_thread_state = PyEval_SaveThread(); }
+
+void AcquireGil() {
+  try {
+    PyEval_RestoreThread(released_thread_state);
+  } catch (...) {
+    // During shutdown, Python before 3.14 ends daemon threads here with pthread_exit. Unwinding
+    // further would abort the process in the first destructor.
+    for (;;) pause();
+  }
+}
+
+bool RunSignalHandlers() {
+  return gettid() == getpid() && RunWithGil([] { return PyErr_CheckSignals() != 0; });
+}
+
+}  // namespace stripecache

@@ -1,0 +1,69 @@
+"""NumPy arrays in the NPY 2.0 file format. numpy.save and numpy.load would copy the elements."""
+
+import ast
+import struct
+from typing import Any
+
+import numpy as np
+from numpy.lib.format import descr_to_dtype
+from numpy.typing import NDArray
+
+from stripecache._parts import get_padding_size
+
+MAGIC = b"\x93NUMPY\x02\x00"
+PREFIX = struct.Struct("<8sI")  # MAGIC and the header size.
+
+
+def describe_dtype(dtype: np.dtype[Any]) -> object:
+    """Returns a literal for parse_dtype, or raises TypeError."""
+    if dtype.hasobject:
+        raise TypeError(f"dtype {dtype} holds pointers to Python objects")
+    try:
+        description = dtype.str if dtype.names is None else dtype.descr
+        if parse_dtype(description) == dtype:
+            return description
+    except ValueError as error:
+        raise TypeError(f"dtype {dtype} has no NPY representation: {error}") from None
+    raise TypeError(f"dtype {dtype} has no NPY representation")
+
+
+def parse_dtype(description: Any) -> np.dtype[Any]:
+    dtype: np.dtype[Any] = descr_to_dtype(description)
+    if dtype.hasobject:
+        raise ValueError(f"the stored dtype {dtype} holds pointers")
+    return dtype
+
+
+def get_element_bytes(array: NDArray[Any]) -> memoryview:
+    """Returns the elements in C order. Copies them only if `array` is not C-contiguous."""
+    if array.nbytes == 0:
+        return memoryview(b"")
+    return np.ascontiguousarray(array).reshape(-1).view(np.uint8).data
+
+
+def encode_value(array: NDArray[Any]) -> list[bytes | memoryview]:
+    is_fortran_order = array.flags.f_contiguous and not array.flags.c_contiguous
+    fields = {
+        "descr": describe_dtype(array.dtype),
+        "fortran_order": is_fortran_order,
+        "shape": array.shape,
+    }
+    header = ascii(fields).encode()
+    header += b" " * get_padding_size(PREFIX.size + len(header) + 1) + b"\n"
+    elements = get_element_bytes(array.T if is_fortran_order else array)
+    return [PREFIX.pack(MAGIC, len(header)) + header, elements]
+
+
+def decode_value(data: memoryview) -> NDArray[Any]:
+    stored_magic, header_size = PREFIX.unpack_from(data)
+    if stored_magic != MAGIC:
+        raise ValueError(f"the value starts with {stored_magic!r}, so it is not in NPY 2.0 format")
+    offset = PREFIX.size + header_size
+    fields = ast.literal_eval(str(data[PREFIX.size : offset], "latin-1"))
+    return np.ndarray(
+        fields["shape"],
+        parse_dtype(fields["descr"]),
+        buffer=data,
+        offset=offset,
+        order="F" if fields["fortran_order"] else "C",
+    )

@@ -1,0 +1,201 @@
+"""pandas frames and series as a description followed by the raw buffers of their columns.
+
+The value is the size of the description (8 bytes), the description in tagged JSON, padding, and
+the aligned regions that the description refers to. A round trip through Arrow would copy the
+columns or return read-only ones, and would change labels, frequencies and object columns.
+"""
+
+import struct
+from typing import Any
+
+import numpy as np
+import pandas as pd
+
+from stripecache._numpy_codec import describe_dtype, get_element_bytes, parse_dtype
+from stripecache._parts import AlignedParts, get_padding_size
+from stripecache._tagged_json import decode_json, encode_json
+
+DESCRIPTION_SIZE = struct.Struct("<Q")
+MASKED_ARRAY_TYPES = (pd.arrays.IntegerArray, pd.arrays.FloatingArray, pd.arrays.BooleanArray)
+
+
+def get_dtype_name(dtype: Any) -> str:
+    """Returns the name from which pandas constructs an equal dtype, or raises TypeError."""
+    if pd.api.types.pandas_dtype(str(dtype)) != dtype:
+        raise TypeError(f"dtype {dtype!r} cannot be restored from its name")
+    return str(dtype)
+
+
+def get_frequency_name(index: pd.Index) -> str | None:
+    if not isinstance(index, (pd.DatetimeIndex, pd.TimedeltaIndex)) or index.freq is None:
+        return None
+    # Comparing a frequency with a string parses the string.
+    if index.freq != index.freqstr:
+        raise TypeError(f"index frequency {index.freq!r} cannot be restored from its name")
+    return str(index.freqstr)
+
+
+class FrameEncoder:
+    """Collects regions. Each encode method returns a description for FrameDecoder."""
+
+    def __init__(self) -> None:
+        self.regions = AlignedParts()
+
+    def add_region(self, *buffers: bytes | memoryview) -> list[int]:
+        return [self.regions.append_region(*buffers), sum(map(len, buffers))]
+
+    def encode_numpy_array(self, array: Any) -> list[object]:
+        if array.dtype == object:
+            return ["objects", self.add_region(encode_json(array.tolist()))]
+        return ["raw", describe_dtype(array.dtype), self.add_region(get_element_bytes(array))]
+
+    def add_arrow_region(self, array: Any) -> list[int]:
+        import pyarrow as pa
+
+        from stripecache import _pyarrow_codec
+
+        return self.add_region(*_pyarrow_codec.encode_value(pa.table({"": pa.array(array)})))
+
+    def encode_column(self, column: pd.Series | pd.Index) -> list[object]:
+        dtype = column.dtype
+        if isinstance(dtype, np.dtype):
+            return self.encode_numpy_array(column.to_numpy())
+        array = column.array
+        if isinstance(dtype, pd.CategoricalDtype):
+            codes = self.encode_numpy_array(array.codes)
+            return ["categorical", codes, self.encode_index(dtype.categories), dtype.ordered]
+        if isinstance(array, MASKED_ARRAY_TYPES):
+            values = array.to_numpy(dtype.numpy_dtype, na_value=dtype.type(0))
+            mask = self.encode_numpy_array(array.isna())
+            return ["masked", get_dtype_name(dtype), self.encode_numpy_array(values), mask]
+        if isinstance(dtype, pd.DatetimeTZDtype):
+            return ["datetime_tz", get_dtype_name(dtype), self.encode_numpy_array(array.view("i8"))]
+        if isinstance(dtype, pd.PeriodDtype):
+            return ["period", get_dtype_name(dtype), self.encode_numpy_array(array.view("i8"))]
+        if isinstance(dtype, pd.IntervalDtype):
+            left, right = self.encode_column(array.left), self.encode_column(array.right)
+            return ["interval", left, right, array.closed]
+        if isinstance(dtype, pd.StringDtype):
+            # Older pandas has no na_value parameter, and always uses NA.
+            arguments = [dtype.storage] + ([] if dtype.na_value is pd.NA else [dtype.na_value])
+            if dtype.storage == "python":
+                return ["python_string", arguments, self.encode_numpy_array(np.asarray(array))]
+            return ["arrow_string", arguments, self.add_arrow_region(array)]
+        if isinstance(dtype, pd.ArrowDtype):
+            return ["arrow", self.add_arrow_region(array)]
+        raise TypeError(f"dtype {dtype} is not supported")
+
+    def encode_index(self, index: pd.Index) -> list[object]:
+        if isinstance(index, pd.RangeIndex):
+            return ["range", index.name, index.start, index.stop, index.step]
+        if isinstance(index, pd.MultiIndex):
+            levels = [self.encode_index(level) for level in index.levels]
+            codes = [self.encode_numpy_array(level_codes) for level_codes in index.codes]
+            return ["multi", list(index.names), levels, codes]
+        return ["flat", index.name, self.encode_column(index), get_frequency_name(index)]
+
+
+class FrameDecoder:
+    """Builds arrays that share memory with `regions`."""
+
+    def __init__(self, regions: memoryview) -> None:
+        self.regions = regions
+
+    def get_region(self, location: list[int]) -> memoryview:
+        offset, size = location
+        return self.regions[offset : offset + size]
+
+    def decode_arrow_region(self, location: list[int]) -> Any:
+        from stripecache import _pyarrow_codec
+
+        return _pyarrow_codec.decode_value(self.get_region(location)).column(0)
+
+    def decode_column(self, description: Any) -> Any:
+        match description:
+            case ["raw", dtype, location]:
+                return np.frombuffer(self.get_region(location), parse_dtype(dtype))
+            case ["objects", location]:
+                objects = decode_json(self.get_region(location))
+                return np.fromiter(objects, object, len(objects))
+            case ["categorical", codes, categories, is_ordered]:
+                dtype = pd.CategoricalDtype(self.decode_index(categories), is_ordered)
+                return pd.Categorical.from_codes(self.decode_column(codes), dtype=dtype)
+            case ["masked", name, values, mask]:
+                array_type = pd.api.types.pandas_dtype(name).construct_array_type()
+                return array_type(self.decode_column(values), self.decode_column(mask))
+            case ["datetime_tz", name, ticks]:
+                return pd.DatetimeIndex(self.decode_column(ticks), dtype=name, copy=False).array
+            case ["period", name, ordinals]:
+                dtype = pd.api.types.pandas_dtype(name)
+                return pd.arrays.PeriodArray(self.decode_column(ordinals), dtype=dtype)
+            case ["interval", left, right, closed]:
+                bounds = self.decode_column(left), self.decode_column(right)
+                return pd.arrays.IntervalArray.from_arrays(*bounds, closed=closed)
+            case ["python_string", arguments, objects]:
+                return pd.array(self.decode_column(objects), pd.StringDtype(*arguments), copy=False)
+            case ["arrow_string", arguments, location]:
+                return pd.StringDtype(*arguments).__from_arrow__(self.decode_arrow_region(location))
+            case ["arrow", location]:
+                return pd.arrays.ArrowExtensionArray(self.decode_arrow_region(location))
+        raise ValueError(f"the stored column description {description!r} is not supported")
+
+    def decode_index(self, description: Any) -> pd.Index:
+        match description:
+            case ["range", name, start, stop, step]:
+                return pd.RangeIndex(start, stop, step, name=name)
+            case ["multi", names, levels, codes]:
+                levels = [self.decode_index(level) for level in levels]
+                codes = [self.decode_column(level_codes) for level_codes in codes]
+                return pd.MultiIndex(levels, codes, names=names)
+            case ["flat", name, column, frequency]:
+                array = self.decode_column(column)
+                index = pd.Index(array, array.dtype, copy=False, name=name, tupleize_cols=False)
+                return index if frequency is None else type(index)(index, freq=frequency)
+        raise ValueError(f"the stored index description {description!r} is not supported")
+
+    def decode_series(self, description: Any) -> pd.Series:
+        array = self.decode_column(description)
+        # Without the dtype, pandas would infer strings or datetimes from an object column.
+        return pd.Series(array, dtype=array.dtype, copy=False)
+
+
+def encode_value(value: pd.DataFrame | pd.Series) -> list[memoryview]:
+    encoder = FrameEncoder()
+    is_series = isinstance(value, pd.Series)
+    columns = []
+    for label, column in [(value.name, value)] if is_series else value.items():
+        try:
+            columns.append(encoder.encode_column(column))
+        except TypeError as error:
+            raise TypeError(f"column {label!r}: {error}") from None
+    description = encode_json(
+        {
+            "is_series": is_series,
+            "labels": value.name if is_series else encoder.encode_index(value.columns),
+            "index": encoder.encode_index(value.index),
+            "columns": columns,
+            "attrs": value.attrs,
+            "allows_duplicate_labels": value.flags.allows_duplicate_labels,
+        }
+    )
+    header = AlignedParts()
+    header.append_region(DESCRIPTION_SIZE.pack(len(description)) + description)
+    return header.parts + encoder.regions.parts
+
+
+def decode_value(data: memoryview) -> pd.DataFrame | pd.Series:
+    description_end = DESCRIPTION_SIZE.size + DESCRIPTION_SIZE.unpack_from(data)[0]
+    description = decode_json(data[DESCRIPTION_SIZE.size : description_end])
+    decoder = FrameDecoder(data[description_end + get_padding_size(description_end) :])
+    index = decoder.decode_index(description["index"])
+    columns = [decoder.decode_series(column) for column in description["columns"]]
+    if description["is_series"]:
+        (value,) = columns
+        value.name = description["labels"]
+    else:
+        value = pd.DataFrame(dict(enumerate(columns)), pd.RangeIndex(len(index)), copy=False)
+        value.columns = decoder.decode_index(description["labels"])
+    value.index = index
+    value.attrs = description["attrs"]
+    value.flags.allows_duplicate_labels = description["allows_duplicate_labels"]
+    return value
