@@ -1,0 +1,94 @@
+// The `gateway` daemon.
+
+#include <spdlog/spdlog.h>
+
+#include <atomic>
+#include <csignal>
+
+#include "cli/daemon.h"
+#include "cli/subcommands.h"
+#include "gateway/gateway_server.h"
+#include "net/socket.h"
+
+namespace stripecache {
+namespace {
+
+constexpr Duration kReadinessTimeout = 2s;
+
+std::atomic<bool> is_stop_requested = false;
+
+struct GatewayCommandOptions {
+  DaemonOptions daemon{.listen_address = "127.0.0.1:6379"};
+  ClientOptions client;
+  GatewayOptions gateway;
+};
+
+// The gateway is ready while the cluster answers a read.
+MetricsSnapshot CollectGatewayMetrics(const GatewayContext& gateway, const Client& probe_client) {
+  const StatusCode probe_code = probe_client.Stat("gateway-readiness-probe").GetCode();
+  MetricsSnapshot snapshot(probe_code == StatusCode::kMiss || probe_code == StatusCode::kOk);
+  const GatewayCounters& counters = gateway.counters;
+  snapshot.AddGauge("gateway_connections", "Open connections", counters.open_connection_count);
+  snapshot.AddGauge("gateway_buffered_bytes", "Bytes that count toward --memory",
+                    gateway.budget.GetUsedBytes());
+  snapshot.AddCounter("gateway_rejected_connections_total", "Connections beyond --max-connections",
+                      counters.rejected_connection_count);
+  snapshot.AddCounter("gateway_authentication_failures_total", "Wrong tokens",
+                      counters.authentication_failure_count);
+  snapshot.AddCounter("gateway_commands_total", "Commands received", counters.command_count);
+  snapshot.AddCounter("gateway_failed_commands_total", "Commands that failed",
+                      counters.failed_command_count);
+  snapshot.AddCounter("gateway_hits_total", "Values returned by GET and MGET", counters.hit_count);
+  snapshot.AddCounter("gateway_misses_total", "Misses of GET and MGET", counters.miss_count);
+  snapshot.AddEventCounters(gateway.client.GetCounters());
+  return snapshot;
+}
+
+Status RunGateway(const GatewayCommandOptions& options) {
+  InitializeDaemonProcess(options.daemon);
+  ASSIGN_OR_RETURN(const Credentials credentials,
+                   Credentials::LoadForServer(options.daemon.credential_files));
+  ASSIGN_OR_RETURN(const Address address, ResolveAddress(options.daemon.listen_address));
+  RETURN_IF_ERROR(credentials.ValidateListenAddress(address));
+  if (!options.client.token_file.empty() && !credentials.IsAuthenticationRequired()) {
+    return {StatusCode::kInvalidArgument,
+            "--token-file requires --read-token-file or --write-token-file; otherwise any local "
+            "user could access the cluster without a token"};
+  }
+  ASSIGN_OR_RETURN(const Client client, Client::Create(options.client));
+  ClientOptions probe_options = options.client;
+  probe_options.timeout = kReadinessTimeout;
+  ASSIGN_OR_RETURN(const Client probe_client, Client::Create(probe_options));
+  GatewayContext gateway{options.gateway, client, SharedCredentials(credentials)};
+
+  for (const int number : {SIGINT, SIGTERM}) {
+    std::signal(number, [](int) { is_stop_requested = true; });
+  }
+  const Result<Listener> listener = OpenListener(address);
+  if (!listener.IsOk()) return {StatusCode::kInvalidArgument, listener.GetStatus().GetMessage()};
+  const auto collect_metrics = [&] { return CollectGatewayMetrics(gateway, probe_client); };
+  ASSIGN_OR_RETURN(const auto metrics_server,
+                   StartMetricsServer(options.daemon, credentials, collect_metrics));
+  spdlog::info("the gateway is listening on {}", FormatAddress(listener->address));
+  RunGatewayServer(gateway, listener->socket.Get(), [] { return is_stop_requested.load(); });
+  spdlog::info("stopping");
+  return {};
+}
+
+}  // namespace
+
+void AddGatewayCommand(Command& program) {
+  Command command = program.AddSubcommand("gateway", "Serve a cluster to Redis clients");
+  auto options = std::make_shared<GatewayCommandOptions>();
+  AddDaemonOptions(command, &options->daemon);
+  command.AddClientOptions(&options->client);
+  command.AddSizeOption("--memory", &options->gateway.memory_bytes,
+                        "Limit on the values in transit; further commands wait");
+  command
+      .AddOption("--max-connections", &options->gateway.max_connection_count,
+                 "Limit on Redis connections")
+      .SetRange(1, 100000);
+  command.SetAction([options] { return RunGateway(*options); });
+}
+
+}  // namespace stripecache

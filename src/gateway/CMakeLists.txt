@@ -1,0 +1,1 @@
+stripecache_add_component(gateway DEPENDENCIES stripecache_client spdlog::spdlog)

@@ -1,0 +1,35 @@
+// Limits the memory that the requests and replies of all connections hold together.
+#pragma once
+
+#include <condition_variable>
+#include <cstdint>
+#include <mutex>
+
+#include "client/buffer_pool.h"
+#include "common/time.h"
+
+namespace stripecache {
+
+// Thread-safe. Must outlive its buffers.
+class BufferBudget {
+ public:
+  explicit BufferBudget(uint64_t limit_bytes) : limit_bytes_(limit_bytes) {}
+
+  // Waits until other buffers are released. Fails with kOverloaded after `timeout`, and at once if
+  // `size_bytes` exceeds the limit.
+  Result<Buffer> AllocateBuffer(uint64_t size_bytes, Duration timeout);
+
+  uint64_t GetLimitBytes() const { return limit_bytes_; }
+  uint64_t GetUsedBytes() const;
+
+ private:
+  void ReleaseBytes(uint64_t size_bytes);
+
+  const uint64_t limit_bytes_;
+  BufferPool pool_;
+  std::condition_variable bytes_released_;
+  mutable std::mutex mutex_;  // Guards used_bytes_.
+  uint64_t used_bytes_ = 0;
+};
+
+}  // namespace stripecache

@@ -1,0 +1,83 @@
+#include "gateway/command_loop.h"
+
+#include "common/text.h"
+#include "gateway/commands.h"
+
+namespace stripecache {
+namespace {
+
+const RedisCommand* FindCommand(std::string_view name) {
+  for (const auto& commands : {GetKeyCommands(), GetSessionCommands()}) {
+    for (const RedisCommand& command : commands) {
+      if (IsKeyword(name, command.name)) return &command;
+    }
+  }
+  return nullptr;
+}
+
+Status RunRequest(RedisSession& session, const RespRequest& request) {
+  RETURN_IF_ERROR(request.allocation_status);
+  if (request.arguments.empty()) return {};
+  ++session.gateway.counters.command_count;
+  const std::string_view name = request.arguments[0];
+  const RedisArguments arguments = request.arguments.subspan(1);
+  // A web page can make a browser send a request to loopback, and its body would run as commands.
+  if (IsKeyword(name, "POST") || IsKeyword(name, "HOST:")) {
+    session.is_closing = true;
+    return {StatusCode::kInvalidArgument, "this port serves the Redis protocol, not HTTP"};
+  }
+  if (session.is_in_rejected_transaction && !IsKeyword(name, "EXEC") &&
+      !IsKeyword(name, "DISCARD") && !IsKeyword(name, "QUIT")) {
+    return {StatusCode::kInvalidArgument,
+            "the command was not executed, because MULTI is not supported; send DISCARD"};
+  }
+  const RedisCommand* command = FindCommand(name);
+  if (command == nullptr) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "unknown command {}: it is not supported by the stripecache gateway",
+                     QuoteText(name));
+  }
+  const std::optional<Role> role = session.gateway.credentials.FindRole(session.token);
+  if (role < command->required_role) {
+    if (role)
+      return MakeError(StatusCode::kUnauthenticated, "{} requires a write token", command->name);
+    session.reply.WriteError("NOAUTH Authentication required.");
+    return {};
+  }
+  if (arguments.size() < command->min_argument_count ||
+      arguments.size() > command->max_argument_count) {
+    return MakeError(StatusCode::kInvalidArgument, "wrong number of arguments for '{}' command",
+                     absl::AsciiStrToLower(std::string(name)));
+  }
+  return command->run(session, arguments);
+}
+
+}  // namespace
+
+void ServeConnection(GatewayContext& gateway, int socket, uint64_t connection_id,
+                     std::atomic<bool>& is_authenticated) {
+  const GatewayOptions& options = gateway.options;
+  SocketStream stream(socket, gateway.budget, options.stall_timeout);
+  stream.SetDeadline(std::chrono::steady_clock::now() + options.authentication_timeout);
+  RedisSession session{gateway, ReplyWriter(stream), connection_id};
+  while (!session.is_closing) {
+    if (is_authenticated || gateway.credentials.FindRole(session.token)) {
+      is_authenticated = true;
+      stream.SetDeadline(TimePoint::max());
+    }
+    if (!stream.WaitForRequest().IsOk()) break;
+    const Result<RespRequest> request =
+        ParseRequest(stream, is_authenticated ? &gateway.budget : nullptr, options.stall_timeout);
+    if (request.GetCode() == StatusCode::kCorrupt) {
+      session.reply.WriteError("ERR Protocol error: " + request.GetStatus().GetMessage());
+    }
+    if (!request.IsOk()) break;
+    if (const Status status = RunRequest(session, *request); !status.IsOk()) {
+      ++gateway.counters.failed_command_count;
+      session.reply.WriteError(status);
+    }
+  }
+  stream.FinishOutput();
+}
+
+}  // namespace stripecache

@@ -1,0 +1,51 @@
+// The Redis commands that the gateway implements, and the connection state that they change.
+#pragma once
+
+#include <absl/strings/ascii.h>
+
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "gateway/gateway_context.h"
+#include "gateway/reply_writer.h"
+
+namespace stripecache {
+
+struct RedisSession {
+  GatewayContext& gateway;
+  ReplyWriter reply;
+  const uint64_t id;
+  // Checked for every command, so that removing a token from its file also ends its sessions.
+  std::string token;
+  std::string client_name;
+  // Clients send MULTI, the commands and EXEC together, so those commands must be rejected too.
+  bool is_in_rejected_transaction = false;
+  bool is_closing = false;
+};
+
+// Without the command name.
+using RedisArguments = std::span<const std::string_view>;
+
+struct RedisCommand {
+  std::string_view name;
+  size_t min_argument_count;
+  size_t max_argument_count;
+  // Absent if the command is allowed before authentication.
+  std::optional<Role> required_role;
+  // Either writes one reply, or returns an error and writes nothing.
+  Status (*run)(RedisSession& session, RedisArguments arguments);
+};
+
+// The commands that access the cluster.
+std::span<const RedisCommand> GetKeyCommands();
+// The commands that concern only the connection or the gateway.
+std::span<const RedisCommand> GetSessionCommands();
+
+// `keyword` is in upper case, and `argument` in any case.
+inline bool IsKeyword(std::string_view argument, std::string_view keyword) {
+  return std::ranges::equal(argument, keyword, {}, absl::ascii_toupper);
+}
+
+}  // namespace stripecache

@@ -1,0 +1,47 @@
+// Parses RESP requests: arrays of bulk strings, and inline commands.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "gateway/buffer_budget.h"
+
+namespace stripecache {
+
+// Each connection may use this much for a request without drawing on the BufferBudget. It is also
+// the limit for an inline command, and for any request before authentication.
+inline constexpr size_t kSmallRequestBytes = 16 * kKiB;
+inline constexpr size_t kMaxArgumentCount = 1024 * 1024;
+
+// A blocking stream of bytes. Reads fail once it has ended.
+class ByteSource {
+ public:
+  virtual ~ByteSource() = default;
+  // Returns at least one byte without consuming it. The view is valid until the next call.
+  virtual Result<std::string_view> PeekBytes() = 0;
+  // Requires that PeekBytes has just returned at least `size` bytes.
+  virtual void ConsumeBytes(size_t size) = 0;
+  // Fills `destination`.
+  virtual Status ReadBytes(MutableByteSpan destination) = 0;
+};
+
+struct RespRequest {
+  // The command name and its arguments. Empty for a blank line, which gets no reply.
+  std::span<const std::string_view> arguments;
+  // Not OK if the request was consumed, but discarded for lack of memory.
+  Status allocation_status;
+  // Owns the memory of `arguments`.
+  std::vector<std::shared_ptr<void>> owners;
+};
+
+// Fails with kCorrupt if the input is malformed or exceeds a limit; the stream is then unusable.
+// Without a `budget`, the limit is kSmallRequestBytes. Waits at most `memory_timeout` for memory.
+Result<RespRequest> ParseRequest(ByteSource& source, BufferBudget* budget, Duration memory_timeout);
+
+// Accepts only an optional minus sign and decimal digits.
+std::optional<int64_t> ParseRespInteger(std::string_view text);
+
+}  // namespace stripecache
