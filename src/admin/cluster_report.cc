@@ -157,14 +157,6 @@ std::vector<std::string> ListWarnings(const ClusterObservation& observation,
 
 }  // namespace
 
-std::string_view GetNodeStateName(NodeState state) {
-  static constexpr auto kNames =
-      std::to_array<std::string_view>({"up", "joining", "draining", "unreachable", "dead"});
-  static_assert(kNames.size() == kNodeStates.size());
-  const auto index = static_cast<size_t>(state);
-  return index < kNames.size() ? kNames[index] : "unknown";
-}
-
 bool ClusterReport::IsHealthy() const {
   const auto is_stable = [](const NodeReport& entry) {
     return entry.node.state == NodeState::kUp ||

@@ -17,8 +17,6 @@ inline constexpr std::array kNodeStates = {NodeState::kUp, NodeState::kJoining,
                                            NodeState::kDraining, NodeState::kUnreachable,
                                            NodeState::kDead};
 
-std::string_view GetNodeStateName(NodeState state);
-
 // The replies from which a report is computed.
 struct ClusterObservation {
   ClusterMap map;

@@ -43,16 +43,19 @@ struct ControllerOptions {
   // How often the controller checks for failures, plans changes and repeats failed calls.
   Duration tick_interval = 100ms;
   Duration call_timeout = 3s;
-  // How often it renews the leadership and saves a changed state.
+  // How often it renews the leadership, and saves the state if the list of nodes has changed.
   Duration store_interval = 500ms;
-  // After a new term starts, the time for the nodes to report before the controller changes a
-  // group. It is also the minimum time between two terms of one controller.
-  Duration recovery_delay = 2s;
+  // How often it saves changed groups, which it can also recover from the nodes.
+  Duration map_store_interval = 10s;
+  // After a term starts, the time for the nodes to report before the controller changes a group.
+  Duration recovery_delay = 1s;
+  // A controller that is preempted repeatedly starts its next term after 1 to 2 times this delay.
+  Duration preemption_backoff = 10s;
   // Rebalancing starts when no node has joined for this long.
   Duration rebalance_delay = 2s;
   // A node receives the chunks of at most this fraction of its slots at a time.
   double rebalance_slot_fraction = 0.125;
-  uint32_t max_concurrent_change_count = 64;
+  uint32_t max_changes_per_tick = 32;
 };
 
 // Fails with kInvalidArgument if `formation` is impossible, as with fewer than 2m+1 nodes.

@@ -22,6 +22,6 @@ struct EtcdOptions {
 
 // Connects lazily. Fails with kInvalidArgument for a malformed endpoint. `loop` must outlive the
 // store.
-Result<std::unique_ptr<StateStore>> OpenEtcdStateStore(EventLoop& loop, EtcdOptions options);
+Result<std::unique_ptr<StateStore>> OpenEtcdStateStore(EventLoop& loop, const EtcdOptions& options);
 
 }  // namespace stripecache

@@ -7,22 +7,27 @@
 namespace stripecache {
 
 GroupRole GroupTable::GetRole(GroupIndex group) const {
-  return group < groups_.size() ? groups_[group].role : GroupRole::kNone;
+  return HasGroup(group) ? groups_[group].role : GroupRole::kNone;
 }
 
 const GroupConfiguration* GroupTable::GetConfiguration(GroupIndex group) const {
   return GetRole(group) == GroupRole::kNone ? nullptr : &groups_[group].configuration;
 }
 
-Status GroupTable::AdmitRequest(const GroupHeader& header, GroupRole required_role) const {
-  if (header.receiver != self_.incarnation) {
+Status GroupTable::ValidateReceiver(ClusterId cluster_id, IncarnationId receiver) const {
+  if (receiver != self_.incarnation) {
     return {StatusCode::kNotMember, "the request is for another incarnation of this node"};
   }
   if (!HasMap()) return {StatusCode::kNotReady, "the node has not received the cluster map"};
-  if (header.cluster_id != parameters_.cluster_id) {
+  if (cluster_id != parameters_.cluster_id) {
     return {StatusCode::kNotMember, "the request is for another cluster"};
   }
-  if (header.group >= groups_.size()) {
+  return {};
+}
+
+Status GroupTable::AdmitRequest(const GroupHeader& header, GroupRole required_role) const {
+  RETURN_IF_ERROR(ValidateReceiver(header.cluster_id, header.receiver));
+  if (!HasGroup(header.group)) {
     return MakeError(StatusCode::kInvalidArgument, "group {} is out of range for group_count {}",
                      header.group, groups_.size());
   }
@@ -57,6 +62,16 @@ void GroupTable::SetParameters(const ClusterParameters& parameters) {
   CHECK(!HasMap());
   parameters_ = parameters;
   groups_.resize(parameters.group_count);
+}
+
+void GroupTable::UpdateNode(NodeInfo node) {
+  const auto position = absl::c_partition_point(
+      nodes_, [&](const NodeInfo& entry) { return entry.node_id < node.node_id; });
+  if (position != nodes_.end() && position->node_id == node.node_id) {
+    *position = std::move(node);
+  } else {
+    nodes_.insert(position, std::move(node));
+  }
 }
 
 void GroupTable::InstallConfiguration(GroupConfiguration configuration, bool has_state) {

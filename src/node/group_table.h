@@ -19,8 +19,8 @@ enum class GroupRole : uint8_t {
   kVoter,
 };
 
-// MembershipService writes the table, and the other services read it. Pointers and references that
-// it returns are valid until the current callback of the Environment ends.
+// ConfigurationService writes the table, and the other services read it. Pointers and references
+// that it returns are valid until the current callback of the Environment ends.
 class GroupTable {
  public:
   explicit GroupTable(const Member& self) : self_(self) {}
@@ -34,9 +34,13 @@ class GroupTable {
   const absl::btree_set<GroupIndex>& GetHeldGroups() const { return held_groups_; }
 
   // These accept any `group`. The configuration is null if the role is kNone.
+  bool HasGroup(GroupIndex group) const { return group < groups_.size(); }
   GroupRole GetRole(GroupIndex group) const;
   bool IsVoter(GroupIndex group) const { return GetRole(group) == GroupRole::kVoter; }
   const GroupConfiguration* GetConfiguration(GroupIndex group) const;
+
+  // Fails with kNotMember for another cluster or incarnation, and with kNotReady without a map.
+  Status ValidateReceiver(ClusterId cluster_id, IncarnationId receiver) const;
 
   // Succeeds if `header` names this incarnation and the current epoch, and the role is at least
   // `required_role`. Fails as GroupHeader describes, or with kInvalidArgument for an unknown group.
@@ -68,11 +72,13 @@ class GroupTable {
   // object store is then already consistent with the new role. It must not change the table.
   void AddListener(std::function<void(GroupIndex)> listener);
 
-  // The remaining methods are for MembershipService, and for tests that run without it.
+  // The remaining methods are for ConfigurationService, and for tests that run without it.
 
   // Call once, before InstallConfiguration.
   void SetParameters(const ClusterParameters& parameters);
   void SetNodes(std::vector<NodeInfo> nodes) { nodes_ = std::move(nodes); }
+  // Adds `node`, or replaces the entry that has its node_id.
+  void UpdateNode(NodeInfo node);
   // Replaces the group's configuration. A member is kVoter if `has_state`, and else kJoining.
   void InstallConfiguration(GroupConfiguration configuration, bool has_state = true);
   // These require group < group_count, and also cover groups that the node does not hold.

@@ -1,25 +1,52 @@
-// The node's side of membership: heartbeats, terms, configurations and state transfer.
+// A node's link to the controller: heartbeats, map updates and the drain before an exit.
 #pragma once
 
 #include <functional>
+#include <string>
 #include <vector>
 
+#include "node/configuration_service.h"
 #include "node/node_context.h"
+#include "protocol/membership_messages.h"
 
 namespace stripecache {
 
-// Keeps the GroupTable current, and discards the records and chunks of groups that the node leaves.
+// Sends no heartbeats if NodeOptions::controllers is empty.
 class MembershipService {
  public:
   explicit MembershipService(NodeContext& context);
 
-  // Whether the node has the map, has the state of all its groups, and is not draining.
+  // Whether the node has the map, has the state of all its groups, and is not about to exit.
   bool IsReady() const;
 
+  // Asks the controller to move the node's slots and chunks to other nodes, because the process is
+  // about to exit. `on_finished` gets OK when no group needs the node, or kRefused if too few nodes
+  // would remain. It does not run while no controller is reachable, so the caller needs a timeout.
   void StartDrain(std::function<void(Status)> on_finished);
 
+  // Tells the controller that `group` does not need the chunks of `sources` in `epoch`. Delivery is
+  // best effort: repeat the call until the epoch changes.
   void ReportReleasableSources(GroupIndex group, const Epoch& epoch,
                                std::vector<IncarnationId> sources);
+
+ private:
+  SelfReport BuildReport() const;
+  const Address& GetControllerAddress() const;
+  void ScheduleHeartbeat(Duration delay);
+  void SendHeartbeat();
+  Status ApplyHeartbeatReply(HeartbeatReply reply);
+  void FinishHeartbeat(const Status& status);
+  void FinishDrain(Status status);
+
+  NodeContext& context_;
+  ConfigurationService configurations_;
+  MapVersion map_version_;
+  size_t controller_index_ = 0;
+  TimePoint next_warning_time_;
+  bool is_stopping_ = false;
+  std::function<void(Status)> on_drain_finished_;
+  Handle heartbeat_call_;
+  Handle heartbeat_timer_;  // The next heartbeat, or the timeout of the one in flight.
 };
 
 }  // namespace stripecache

@@ -6,6 +6,7 @@
 #include "node/eviction_service.h"
 #include "node/group_table.h"
 #include "node/lease_table.h"
+#include "node/membership_service.h"
 #include "node/object_store.h"
 #include "node/write_back_service.h"
 
@@ -26,6 +27,7 @@ struct Node::Components {
   ObjectStore store;
   NodeContext context;
 
+  MembershipService membership{context};
   LeaseTable leases{context};
   EvictionService eviction{context};
   WriteBackService write_backs{context};
@@ -48,6 +50,8 @@ PayloadReceiver Node::HandleRequest(const IncomingMessage& message,
 }
 
 NodeContext& Node::GetContext() { return components_->context; }
+
+MembershipService& Node::GetMembership() { return components_->membership; }
 
 NodeStatistics Node::GetStatistics() const {
   const GroupTable& groups = components_->groups;

@@ -9,6 +9,7 @@
 #include "common/bytes.h"
 #include "common/time.h"
 #include "net/address.h"
+#include "node/membership_options.h"
 
 namespace stripecache {
 
@@ -29,6 +30,7 @@ struct NodeOptions {
   std::vector<Address> controllers;
 
   StorageOptions storage;
+  MembershipOptions membership;
 };
 
 }  // namespace stripecache

@@ -19,7 +19,11 @@ enum class IncarnationId : uint64_t {};
 using GroupIndex = uint32_t;
 
 inline constexpr size_t kMaxSlotCount = 16;
+inline constexpr uint32_t kMaxGroupCount = 16384;
 
+// A configuration that introduces a `current` member set has an even configuration_number and
+// attempt 0. Its amendments, which add `next` or remove chunk sources, have the following odd
+// number, so they are higher whichever controllers published the member set.
 struct Epoch {
   uint64_t configuration_number = 0;
   uint64_t term = 0;
@@ -72,6 +76,9 @@ struct GroupConfiguration {
 
 enum class NodeState : uint8_t { kUp, kJoining, kDraining, kUnreachable, kDead };
 
+// Returns a lower-case name, such as "unreachable".
+std::string_view GetNodeStateName(NodeState state);
+
 struct NodeInfo {
   std::string node_id;  // Chosen by the operator, and stable across restarts.
   Member member;
@@ -95,13 +102,28 @@ struct ClusterParameters {
   bool operator==(const ClusterParameters&) const = default;
 };
 
+// Configurations in a compact encoding: tables of the distinct members and epochs, then indexes.
+struct ConfigurationList {
+  std::vector<GroupConfiguration> configurations;
+
+  void WriteTo(ByteWriter& writer) const;
+  // Fails unless each configuration satisfies IsValidConfiguration.
+  bool ReadFrom(ByteReader& reader);
+};
+
 struct ClusterMap {
   ClusterParameters parameters;
   std::vector<Address> controllers;
   std::vector<NodeInfo> nodes;
   std::vector<GroupConfiguration> groups;  // group_count entries, indexed by group.
 
-  STRIPECACHE_FIELDS(parameters, controllers, nodes, groups)
+  // The encoding is one string, the result of EncodeClusterMap, which a server can cache.
+  void WriteTo(ByteWriter& writer) const;
+  // Fails unless the parameters and all groups are valid.
+  bool ReadFrom(ByteReader& reader);
 };
+
+// Returns the fields of `map` in order, with `groups` as a ConfigurationList.
+std::string EncodeClusterMap(const ClusterMap& map);
 
 }  // namespace stripecache

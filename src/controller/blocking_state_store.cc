@@ -1,0 +1,45 @@
+#include "controller/blocking_state_store.h"
+
+#include <future>
+
+namespace stripecache {
+namespace {
+
+class AsynchronousStore final : public StateStore {
+ public:
+  AsynchronousStore(EventLoop& loop, std::unique_ptr<BlockingStateStore> store)
+      : loop_(loop), store_(std::move(store)) {}
+
+  void AcquireLeadership(std::function<void(Result<bool>)> callback) override {
+    StartOperation([this] { return store_->AcquireLeadership(); }, std::move(callback));
+  }
+  void LoadState(std::function<void(Result<std::string>)> callback) override {
+    StartOperation([this] { return store_->LoadState(); }, std::move(callback));
+  }
+  void SaveState(std::string state, std::function<void(Status)> callback) override {
+    StartOperation([this, state = std::move(state)] { return store_->SaveState(state); },
+                   std::move(callback));
+  }
+
+ private:
+  template <typename Operation, typename Callback>
+  void StartOperation(Operation operation, Callback callback) {
+    operation_ = std::async(std::launch::async, [this, operation = std::move(operation),
+                                                 callback = std::move(callback)] {
+      loop_.Post(std::bind_front(callback, operation()));
+    });
+  }
+
+  EventLoop& loop_;
+  const std::unique_ptr<BlockingStateStore> store_;
+  std::future<void> operation_;  // Its destructor joins the thread, so it is declared last.
+};
+
+}  // namespace
+
+std::unique_ptr<StateStore> MakeAsynchronousStore(EventLoop& loop,
+                                                  std::unique_ptr<BlockingStateStore> store) {
+  return std::make_unique<AsynchronousStore>(loop, std::move(store));
+}
+
+}  // namespace stripecache

@@ -1,0 +1,195 @@
+#include "controller/change_scheduler.h"
+
+#include <absl/algorithm/container.h>
+
+#include <cmath>
+
+#include "placement/configuration.h"
+
+namespace stripecache {
+namespace {
+
+// Each tick starts a tenth of the changes that are ready, but at least this many. That spreads the
+// state transfers after one failure over a second or two, and still handles a mass failure quickly.
+constexpr size_t kMinProposalsPerTick = 4;
+constexpr size_t kBacklogDivisor = 10;
+
+}  // namespace
+
+ChangeScheduler::ChangeScheduler(Environment& environment, const ControllerOptions& options,
+                                 const ClusterParameters& parameters, const NodeRegistry& registry,
+                                 const std::vector<GroupDriver>& drivers)
+    : environment_(environment),
+      options_(options),
+      parameters_(parameters),
+      registry_(registry),
+      drivers_(drivers),
+      plan_(parameters.group_count) {}
+
+bool ChangeScheduler::IsReachable(const Member& member) const {
+  return registry_.GetNode(member.incarnation).IsReachable();
+}
+
+Status ChangeScheduler::ValidateDrain(const std::vector<std::string>& node_ids) const {
+  size_t remaining_count = 0;
+  size_t stripe_chunk_count = 0;
+  for (const RegisteredNode& node : registry_.GetNodes()) {
+    if (registry_.HasFailed(node.GetIncarnation())) continue;
+    stripe_chunk_count = std::max<size_t>(stripe_chunk_count, node.max_stripe_chunk_count);
+    remaining_count += !node.IsLeaving() && !absl::c_linear_search(node_ids, node.info.node_id);
+  }
+  if (remaining_count < GetMinSlotCount(parameters_)) {
+    return MakeError(StatusCode::kRefused,
+                     "the drain would leave {} nodes, but parity m = {} needs at least {}",
+                     remaining_count, parameters_.parity_chunk_count, GetMinSlotCount(parameters_));
+  }
+  if (remaining_count < stripe_chunk_count) {
+    return MakeError(StatusCode::kRefused,
+                     "the drain would leave {} nodes, but stored stripes have {} chunks",
+                     remaining_count, stripe_chunk_count);
+  }
+  return {};
+}
+
+PlannerInput ChangeScheduler::BuildPlannerInput() const {
+  // Failures can make an accepted drain impossible. It then waits until nodes are added.
+  const bool can_drain = ValidateDrain().IsOk();
+  PlannerInput input{.rack_slot_limit = parameters_.parity_chunk_count};
+  for (const RegisteredNode& node : registry_.GetNodes()) {
+    NodeDisposition disposition = NodeDisposition::kStaying;
+    if (registry_.HasFailed(node.GetIncarnation())) {
+      disposition = NodeDisposition::kFailed;
+      // A small cluster keeps N for a while, in case the node is only restarting.
+      input.slot_count +=
+          !node.is_superseded && node.suspicion < options_.failure_detection.replacement_timeout;
+    } else if (node.IsLeaving() && can_drain) {
+      disposition = NodeDisposition::kDraining;
+    } else {
+      ++input.slot_count;
+    }
+    input.nodes.push_back({node.info.member, node.info.rack, node.info.memory_bytes, disposition});
+  }
+  input.slot_count = std::max(std::min<size_t>(input.slot_count, options_.max_slot_count),
+                              GetMinSlotCount(parameters_));
+  return input;
+}
+
+void ChangeScheduler::UpdatePlan() {
+  PlannerInput input = BuildPlannerInput();
+  if (input == planned_input_) return;
+  std::vector<std::vector<Member>> groups;
+  groups.reserve(drivers_.size());
+  for (const GroupDriver& driver : drivers_)
+    groups.push_back(ListMembers(driver.GetTargetMembers()));
+  plan_ = PlanSlotChanges(input, groups, environment_.GetRandom());
+  planned_input_ = std::move(input);
+  pending_slot_counts_.clear();
+  for (const std::vector<SlotChange>& changes : plan_) {
+    for (const SlotChange& change : changes) {
+      if (change.added) ++pending_slot_counts_[change.added->incarnation];
+    }
+  }
+}
+
+size_t ChangeScheduler::GetPendingSlotCount(IncarnationId incarnation) const {
+  const auto count = pending_slot_counts_.find(incarnation);
+  return count == pending_slot_counts_.end() ? 0 : count->second;
+}
+
+ChangeScheduler::NodeCounts ChangeScheduler::ComputeRebalanceQuotas() const {
+  if (pending_slot_counts_.empty() ||
+      environment_.GetTime() < registry_.GetLastJoinTime() + options_.rebalance_delay) {
+    return {};
+  }
+  NodeCounts final_slot_counts = pending_slot_counts_;
+  NodeCounts quotas;
+  for (const GroupDriver& driver : drivers_) {
+    const std::vector<Slot>& slots = driver.GetTargetMembers().slots;
+    for (const Slot& slot : slots) ++final_slot_counts[slot.member.incarnation];
+    if (driver.GetConfiguration().next || !driver.GetConfiguration().chunk_sources.empty()) {
+      const auto receiver = absl::c_max_element(slots, [](const Slot& left, const Slot& right) {
+        return left.join_epoch < right.join_epoch;
+      });
+      --quotas[receiver->member.incarnation];
+    }
+  }
+  for (const auto& [incarnation, slot_count] : final_slot_counts) {
+    quotas[incarnation] +=
+        static_cast<int>(std::ceil(slot_count * options_.rebalance_slot_fraction));
+  }
+  return quotas;
+}
+
+std::optional<Proposal> ChangeScheduler::BuildProposal(GroupIndex group, NodeCounts& quotas) const {
+  const GroupDriver& driver = drivers_[group];
+  const GroupConfiguration& configuration = driver.GetConfiguration();
+  const bool is_idle = !configuration.next && configuration.chunk_sources.empty();
+  Proposal proposal{group, ListMembers(driver.GetTargetMembers())};
+  const auto admit_change = [&](const SlotChange& change) {
+    if (driver.IsBound() || (change.added && !IsReachable(*change.added))) return false;
+    if (change.reason == ChangeReason::kFailure) return true;
+    // With at most m new members, the old ones are a quorum during the state transfer.
+    if (change.reason == ChangeReason::kGrowth) {
+      return !driver.IsChanging() && proposal.change_count < parameters_.parity_chunk_count;
+    }
+    // Other changes move chunks, which a group does for one slot at a time.
+    return is_idle && proposal.change_count == 0 &&
+           (change.reason == ChangeReason::kDrain || quotas[change.added->incarnation]-- > 0);
+  };
+  for (const SlotChange& change : plan_[group]) {
+    if (!admit_change(change)) break;
+    ApplySlotChange(change, proposal.members);
+    ++proposal.change_count;
+    proposal.failure_count += change.reason == ChangeReason::kFailure;
+  }
+  if (proposal.change_count == 0 && !driver.HasInheritedChange()) return std::nullopt;
+
+  const auto count_reachable = [&](const std::vector<Member>& members) -> size_t {
+    return absl::c_count_if(members, std::bind_front(&ChangeScheduler::IsReachable, this));
+  };
+  const MemberSet& current = configuration.current;
+  const bool can_complete =
+      count_reachable(ListMembers(current)) >= GetIntersectionSize(current) &&
+      count_reachable(proposal.members) >= ChooseQuorumSize(proposal.members.size(), parameters_);
+  return can_complete ? std::optional(std::move(proposal)) : std::nullopt;
+}
+
+std::vector<Proposal> ChangeScheduler::TakeProposals() {
+  NodeCounts quotas = ComputeRebalanceQuotas();
+  std::vector<Proposal> proposals;
+  for (GroupIndex group = 0; group < drivers_.size(); ++group) {
+    const GroupDriver& driver = drivers_[group];
+    if (!driver.CanPropose() || (plan_[group].empty() && !driver.HasInheritedChange())) continue;
+    if (std::optional<Proposal> proposal = BuildProposal(group, quotas)) {
+      proposals.push_back(*std::move(proposal));
+    }
+  }
+  absl::c_stable_sort(proposals, [](const Proposal& left, const Proposal& right) {
+    return left.failure_count > right.failure_count;
+  });
+  const size_t limit = std::max(kMinProposalsPerTick, proposals.size() / kBacklogDivisor);
+  proposals.resize(std::min({proposals.size(), limit, size_t{options_.max_changes_per_tick}}));
+
+  for (const Proposal& proposal : proposals) {
+    std::vector<SlotChange>& changes = plan_[proposal.group];
+    for (const SlotChange& change : std::span(changes).first(proposal.change_count)) {
+      if (change.added && --pending_slot_counts_[change.added->incarnation] == 0) {
+        pending_slot_counts_.erase(change.added->incarnation);
+      }
+    }
+    changes.erase(changes.begin(), changes.begin() + proposal.change_count);
+  }
+  // A second plan corrects any imbalance that the completed one left.
+  if (!proposals.empty() && pending_slot_counts_.empty()) InvalidatePlan();
+  return proposals;
+}
+
+std::vector<Member> ChangeScheduler::ChooseMembersForReset(GroupIndex group) const {
+  std::vector<Member> members = ListMembers(drivers_[group].GetTargetMembers());
+  for (const SlotChange& change : plan_[group]) ApplySlotChange(change, members);
+  std::erase_if(members,
+                [&](const Member& member) { return registry_.HasFailed(member.incarnation); });
+  return members;
+}
+
+}  // namespace stripecache

@@ -1,0 +1,65 @@
+// Decides which of the planned slot changes start now.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <optional>
+#include <vector>
+
+#include "controller/group_driver.h"
+#include "controller/node_registry.h"
+#include "placement/slot_planner.h"
+
+namespace stripecache {
+
+struct Proposal {
+  GroupIndex group = 0;
+  std::vector<Member> members;
+  size_t change_count = 0;   // How many of the group's planned changes it applies.
+  size_t failure_count = 0;  // How many of those remove a failed member.
+};
+
+class ChangeScheduler {
+ public:
+  // The arguments must outlive the scheduler.
+  ChangeScheduler(Environment& environment, const ControllerOptions& options,
+                  const ClusterParameters& parameters, const NodeRegistry& registry,
+                  const std::vector<GroupDriver>& drivers);
+
+  // Fails with kRefused if too few nodes remain without the leaving nodes and `node_ids`.
+  Status ValidateDrain(const std::vector<std::string>& node_ids = {}) const;
+
+  // Call when a group's target members changed other than by a Proposal.
+  void InvalidatePlan() { planned_input_.reset(); }
+  // Plans again if the plan is invalid or the nodes have changed.
+  void UpdatePlan();
+
+  // These two require UpdatePlan first. The caller must propose everything that it takes.
+  std::vector<Proposal> TakeProposals();
+  // The result has no failed node, and may be too small for a group.
+  std::vector<Member> ChooseMembersForReset(GroupIndex group) const;
+
+  const SlotPlan& GetPlan() const { return plan_; }
+  // The slots that the plan has yet to give to `incarnation`.
+  size_t GetPendingSlotCount(IncarnationId incarnation) const;
+
+ private:
+  using NodeCounts = absl::flat_hash_map<IncarnationId, int>;
+
+  PlannerInput BuildPlannerInput() const;
+  // Returns how many more slots each node may start to receive for rebalancing.
+  NodeCounts ComputeRebalanceQuotas() const;
+  std::optional<Proposal> BuildProposal(GroupIndex group, NodeCounts& quotas) const;
+  bool IsReachable(const Member& member) const;
+
+  Environment& environment_;
+  const ControllerOptions& options_;
+  const ClusterParameters& parameters_;
+  const NodeRegistry& registry_;
+  const std::vector<GroupDriver>& drivers_;
+  std::optional<PlannerInput> planned_input_;
+  SlotPlan plan_;
+  NodeCounts pending_slot_counts_;
+};
+
+}  // namespace stripecache

@@ -1,0 +1,291 @@
+#include "controller/cluster_driver.h"
+
+#include <absl/algorithm/container.h>
+#include <spdlog/spdlog.h>
+
+#include "placement/configuration.h"
+#include "placement/key_placement.h"
+#include "protocol/maintenance_messages.h"
+
+namespace stripecache {
+namespace {
+
+// Bounds the time for which one request occupies a node's event loop.
+constexpr size_t kMaxGroupsPerRequest = 128;
+
+}  // namespace
+
+ClusterDriver::ClusterDriver(Environment& environment, const ControllerOptions& options, Term& term,
+                             NodeRegistry& registry, ClusterMap map)
+    : environment_(environment),
+      options_(options),
+      term_(term),
+      registry_(registry),
+      parameters_(map.parameters),
+      publisher_(std::move(map), term.GetNumber()),
+      is_group_confirmed_(parameters_.group_count),
+      scheduler_(environment, options, parameters_, registry, drivers_) {
+  for (const GroupConfiguration& configuration : publisher_.GetMap().groups) {
+    term_.ObserveTerm(configuration.epoch.term);
+    RegisterHolders(configuration);
+    drivers_.emplace_back(configuration, term.GetNumber());
+  }
+}
+
+bool ClusterDriver::IsReachable(IncarnationId incarnation) const {
+  return registry_.GetNode(incarnation).IsReachable();
+}
+
+bool ClusterDriver::NeedsReset(GroupIndex group) const {
+  return drivers_[group].NeedsReset(
+      [&](IncarnationId member) { return registry_.GetNode(member).is_proven_dead; });
+}
+
+void ClusterDriver::RegisterHolders(const GroupConfiguration& configuration) {
+  for (const Member& holder : GetChunkHolders(configuration)) {
+    if (holders_.insert(holder.incarnation).second) registry_.AddMember(holder);
+  }
+}
+
+ClusterStatus ClusterDriver::GetStatus() {
+  scheduler_.UpdatePlan();
+  ClusterStatus status{.is_formed = true};
+  absl::flat_hash_map<IncarnationId, NodeStatus> node_statuses;
+  absl::flat_hash_map<std::string_view, uint8_t> rack_slot_counts;
+  for (const GroupDriver& driver : drivers_) {
+    const GroupConfiguration& configuration = driver.GetConfiguration();
+    const size_t planned_count = scheduler_.GetPlan()[configuration.group].size();
+    status.pending_move_count += planned_count;
+    status.changing_group_count +=
+        planned_count > 0 || configuration.next || !configuration.chunk_sources.empty();
+    status.unavailable_group_count +=
+        !is_group_confirmed_[configuration.group] ||
+        !HasQuorum(configuration, std::bind_front(&ClusterDriver::IsReachable, this));
+    for (const Member& voter : GetVoters(configuration))
+      ++node_statuses[voter.incarnation].slot_count;
+    for (const Member& source : configuration.chunk_sources) {
+      ++node_statuses[source.incarnation].chunk_source_count;
+    }
+    rack_slot_counts.clear();
+    for (const Slot& slot : configuration.current.slots) {
+      const uint8_t count =
+          ++rack_slot_counts[registry_.GetNode(slot.member.incarnation).info.rack];
+      status.max_slots_per_rack = std::max(status.max_slots_per_rack, count);
+    }
+  }
+  for (NodeInfo& node : registry_.ListCurrentNodes()) {
+    status.nodes.push_back(node_statuses[node.member.incarnation]);
+    status.nodes.back().node = std::move(node);
+  }
+  return status;
+}
+
+void ClusterDriver::AdoptConfigurations(std::vector<GroupConfiguration> configurations) {
+  for (GroupConfiguration& configuration : configurations) {
+    const GroupIndex group = configuration.group;
+    if (group >= drivers_.size() ||
+        configuration.epoch <= drivers_[group].GetConfiguration().epoch) {
+      continue;
+    }
+    environment_.CountEvent("controller.configuration_adopted");
+    term_.ObserveTerm(configuration.epoch.term);
+    RegisterHolders(configuration);
+    publisher_.PublishConfiguration(configuration);
+    drivers_[group] = GroupDriver(std::move(configuration), term_.GetNumber());
+    is_group_confirmed_[group] = false;
+    scheduler_.InvalidatePlan();
+  }
+}
+
+void ClusterDriver::ReleaseChunkSources(const ReleaseSourcesNotice& notice) {
+  const GroupIndex group = notice.group.group;
+  if (group < drivers_.size() && drivers_[group].GetConfiguration().epoch == notice.group.epoch &&
+      drivers_[group].RemoveChunkSources(
+          [&](IncarnationId source) { return absl::c_linear_search(notice.sources, source); })) {
+    environment_.CountEvent("controller.source_released");
+    QueueRequests(group);
+    SendQueuedRequests();
+  }
+}
+
+void ClusterDriver::AdvanceGroups(bool may_start_changes) {
+  ExpireCalls();
+  if (may_start_changes) {
+    ResetLostGroups();
+    StartChanges();
+  }
+  for (GroupIndex group = 0; group < drivers_.size(); ++group) {
+    AdvanceGroup(group);
+    QueueRequests(group);
+  }
+  SendQueuedRequests();
+  publisher_.PublishNodes(registry_.ListCurrentNodes());
+
+  if (std::exchange(holders_revision_, publisher_.GetGroupRevision()) !=
+      publisher_.GetGroupRevision()) {
+    holders_.clear();
+    for (const GroupConfiguration& published : publisher_.GetMap().groups) {
+      RegisterHolders(published);
+      const GroupConfiguration& latest = drivers_[published.group].GetConfiguration();
+      if (latest.epoch != published.epoch) RegisterHolders(latest);
+    }
+  }
+}
+
+void ClusterDriver::StartChanges() {
+  const auto is_dead = std::bind_front(&ClusterDriver::IsDead, this);
+  scheduler_.UpdatePlan();
+  for (const Proposal& proposal : scheduler_.TakeProposals()) {
+    GroupDriver& driver = drivers_[proposal.group];
+    environment_.CountEvent("controller.change_proposed");
+    if (driver.IsChanging()) environment_.CountEvent("controller.change_superseded");
+    if (driver.HasInheritedChange()) environment_.CountEvent("controller.change_inherited");
+    if (driver.IsBound()) environment_.CountEvent("controller.accepted_change_inherited");
+    driver.ProposeMembers(proposal.members, ChooseQuorumSize(proposal.members.size(), parameters_),
+                          is_dead);
+    RegisterHolders(driver.GetConfiguration());
+  }
+  for (GroupDriver& driver : drivers_) {
+    if (driver.RemoveChunkSources(is_dead))
+      environment_.CountEvent("controller.dead_source_removed");
+  }
+  scheduler_.UpdatePlan();
+  for (const RegisteredNode& node : registry_.GetNodes()) {
+    if (node.is_joining && scheduler_.GetPendingSlotCount(node.GetIncarnation()) == 0) {
+      registry_.FinishJoin(node.GetIncarnation());
+    }
+  }
+}
+
+void ClusterDriver::ResetLostGroups() {
+  std::vector<Member> polled_nodes;
+  bool has_proven_dead_holder = false;
+  for (const RegisteredNode& node : registry_.GetNodes()) {
+    const bool is_holder = IsInGroup(node.GetIncarnation());
+    has_proven_dead_holder |= node.is_proven_dead && is_holder;
+    if (node.is_proven_dead || (node.IsDead() && !is_holder)) continue;
+    if (!node.IsReachable()) return reset_poll_.reset();
+    polled_nodes.push_back(node.info.member);
+  }
+  if (!has_proven_dead_holder || polled_nodes.size() < GetMinSlotCount(parameters_)) {
+    return reset_poll_.reset();
+  }
+  if (!reset_poll_) {
+    SealRequest request{{.cluster_id = parameters_.cluster_id, .term = term_.GetNumber()}};
+    for (GroupIndex group = 0; group < drivers_.size(); ++group) {
+      if (NeedsReset(group))
+        request.groups.push_back({group, drivers_[group].GetConfiguration().epoch});
+    }
+    if (request.groups.empty()) return;
+    reset_poll_.emplace(environment_, std::move(request), options_.call_timeout,
+                        [this](SealReply reply) {
+                          term_.ObserveTerm(reply.promised_term);
+                          AdoptConfigurations(std::move(reply.newer.configurations));
+                        });
+  }
+  if (!reset_poll_->PollNodes(polled_nodes)) return;
+
+  scheduler_.UpdatePlan();
+  size_t reset_count = 0;
+  for (const auto& [group, epoch] : reset_poll_->GetGroups()) {
+    GroupDriver& driver = drivers_[group];
+    if (driver.GetConfiguration().epoch != epoch || !NeedsReset(group)) continue;
+    const std::vector<Member> members = scheduler_.ChooseMembersForReset(group);
+    if (members.size() < GetMinSlotCount(parameters_)) continue;
+    driver.ResetGroup(members, ChooseQuorumSize(members.size(), parameters_),
+                      environment_.GetWallTime());
+    RegisterHolders(driver.GetConfiguration());
+    is_group_confirmed_[group] = false;
+    ++reset_count;
+  }
+  reset_poll_.reset();
+  if (reset_count == 0) return;
+  scheduler_.InvalidatePlan();
+  environment_.AddToCounter("controller.group_reset", reset_count);
+  spdlog::warn("reset {} groups to empty, because too many of their members are dead", reset_count);
+}
+
+void ClusterDriver::AdvanceGroup(GroupIndex group) {
+  GroupDriver& driver = drivers_[group];
+  while (driver.AdvanceChange(std::bind_front(&NodeRegistry::HasFailed, &registry_),
+                              std::bind_front(&ClusterDriver::IsDead, this))) {
+    if (driver.IsPublishable()) {
+      publisher_.PublishConfiguration(driver.GetConfiguration());
+    } else {
+      environment_.CountEvent("controller.change_chosen");
+    }
+    QueueRequests(group);
+  }
+}
+
+void ClusterDriver::QueueRequests(GroupIndex group) {
+  bool have_all_reported = true;
+  for (const Member& holder : GetChunkHolders(drivers_[group].GetConfiguration())) {
+    if (!drivers_[group].NeedsRequest(holder.incarnation) || IsDead(holder.incarnation)) continue;
+    if (IsReachable(holder.incarnation)) have_all_reported = false;
+    absl::btree_set<GroupIndex>& queue = channels_[holder.incarnation].queued_groups;
+    if (queue.empty()) channels_to_send_.push_back(holder.incarnation);
+    queue.insert(group);
+  }
+  if (have_all_reported) is_group_confirmed_[group] = true;
+}
+
+void ClusterDriver::SendQueuedRequests() {
+  for (const IncarnationId incarnation : std::exchange(channels_to_send_, {})) {
+    Channel& channel = channels_[incarnation];
+    if (channel.call_age) continue;
+    ConfigureRequest request{{parameters_.cluster_id, incarnation, term_.GetNumber()}};
+    std::vector<GroupConfiguration>& configurations = request.groups.configurations;
+    while (!channel.queued_groups.empty() && configurations.size() < kMaxGroupsPerRequest) {
+      const GroupIndex group = channel.queued_groups.extract(channel.queued_groups.begin()).value();
+      if (!drivers_[group].NeedsRequest(incarnation)) continue;
+      configurations.push_back(drivers_[group].GetConfiguration());
+      if (drivers_[group].NeedsAcceptance(incarnation)) request.groups_to_accept.push_back(group);
+    }
+    const RegisteredNode* node = registry_.FindNode(incarnation);
+    if (configurations.empty() || node == nullptr) {
+      channels_.erase(incarnation);
+      continue;
+    }
+    channel.call_age = 0s;
+    channel.call =
+        StartCall(environment_, node->info.member.address, request,
+                  std::bind_front(&ClusterDriver::HandleConfigureResponse, this, incarnation));
+  }
+}
+
+void ClusterDriver::ExpireCalls() {
+  for (auto channel = channels_.begin(); channel != channels_.end();) {
+    std::optional<Duration>& age = channel->second.call_age;
+    if (age && (*age += options_.tick_interval) >= options_.call_timeout) {
+      registry_.RecordCallFailure(channel->first);
+      channel = channels_.erase(channel);
+    } else {
+      ++channel;
+    }
+  }
+}
+
+void ClusterDriver::HandleConfigureResponse(IncarnationId incarnation,
+                                            Response<ConfigureRequest> response) {
+  if (!response.status.IsOk()) {
+    // The next tick queues the groups again.
+    if (response.status.GetCode() != StatusCode::kNotReady)
+      registry_.RecordCallFailure(incarnation);
+    channels_.erase(incarnation);
+    return;
+  }
+  term_.ObserveTerm(response.reply.promised_term);
+  AdoptConfigurations(std::move(response.reply.newer.configurations));
+  if (term_.IsPreempted()) return;
+  channels_[incarnation].call_age.reset();
+  channels_to_send_.push_back(incarnation);
+  for (const GroupReport& report : response.reply.reports) {
+    if (report.group >= drivers_.size()) continue;
+    drivers_[report.group].RecordReport(incarnation, report);
+    AdvanceGroup(report.group);
+  }
+  SendQueuedRequests();
+}
+
+}  // namespace stripecache

@@ -1,0 +1,84 @@
+// Runs the GroupDrivers of a formed cluster: it batches their requests, and starts their changes.
+#pragma once
+
+#include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_set.h>
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "controller/change_scheduler.h"
+#include "controller/group_driver.h"
+#include "controller/map_publisher.h"
+#include "controller/node_registry.h"
+#include "controller/reset_poll.h"
+#include "controller/term.h"
+#include "protocol/control_messages.h"
+
+namespace stripecache {
+
+// Every voter and chunk source of every group is in the NodeRegistry.
+class ClusterDriver {
+ public:
+  // The references must outlive the driver.
+  ClusterDriver(Environment& environment, const ControllerOptions& options, Term& term,
+                NodeRegistry& registry, ClusterMap map);
+
+  MapPublisher& GetPublisher() { return publisher_; }
+  const MapPublisher& GetPublisher() const { return publisher_; }
+  const ChangeScheduler& GetScheduler() const { return scheduler_; }
+  ClusterId GetClusterId() const { return parameters_.cluster_id; }
+  // Whether a group names `incarnation`, in its latest or its published configuration.
+  bool IsInGroup(IncarnationId incarnation) const { return holders_.contains(incarnation); }
+  ClusterStatus GetStatus();
+
+  // Adopts those of `configurations` that are newer.
+  void AdoptConfigurations(std::vector<GroupConfiguration> configurations);
+  void ReleaseChunkSources(const ReleaseSourcesNotice& notice);
+
+  // Call once per tick_interval. Starts no change unless `may_start_changes`.
+  void AdvanceGroups(bool may_start_changes);
+
+ private:
+  // The ConfigureRequests to one node. One is in flight at a time.
+  struct Channel {
+    absl::btree_set<GroupIndex> queued_groups;
+    std::optional<Duration> call_age;  // Present while a call is in flight.
+    Handle call;
+  };
+
+  bool IsDead(IncarnationId incarnation) const { return registry_.GetNode(incarnation).IsDead(); }
+  bool IsReachable(IncarnationId incarnation) const;
+  bool NeedsReset(GroupIndex group) const;
+  void RegisterHolders(const GroupConfiguration& configuration);
+
+  void StartChanges();
+  void ResetLostGroups();
+  // Takes the steps that the group's reports allow, and queues the requests that follow from them.
+  void AdvanceGroup(GroupIndex group);
+
+  void QueueRequests(GroupIndex group);
+  void SendQueuedRequests();
+  void ExpireCalls();
+  void HandleConfigureResponse(IncarnationId incarnation, Response<ConfigureRequest> response);
+
+  Environment& environment_;
+  const ControllerOptions& options_;
+  Term& term_;
+  NodeRegistry& registry_;
+  const ClusterParameters parameters_;
+  MapPublisher publisher_;
+  std::vector<GroupDriver> drivers_;
+  // Whether every reachable member has reported in this term since the last adoption or reset.
+  std::vector<bool> is_group_confirmed_;
+  ChangeScheduler scheduler_;
+  std::map<IncarnationId, Channel> channels_;
+  std::vector<IncarnationId> channels_to_send_;
+  std::optional<ResetPoll> reset_poll_;
+  // The incarnations that satisfy IsInGroup. Rebuilt by the tick after a change.
+  absl::flat_hash_set<IncarnationId> holders_;
+  uint64_t holders_revision_ = 0;
+};
+
+}  // namespace stripecache

@@ -1,0 +1,195 @@
+#include "controller/controller.h"
+
+#include <spdlog/spdlog.h>
+
+#include "controller/leader.h"
+#include "placement/configuration.h"
+
+namespace stripecache {
+namespace {
+
+constexpr size_t kMaxDeferredRequestCount = 1024;
+
+}  // namespace
+
+Status ValidateControllerOptions(const ControllerOptions& options) {
+  if (options.max_slot_count > kMaxSlotCount) {
+    return MakeError(StatusCode::kInvalidArgument, "max_slot_count {} exceeds the limit of {}",
+                     options.max_slot_count, kMaxSlotCount);
+  }
+  if (!options.formation) return {};
+  const ClusterParameters& parameters = options.formation->parameters;
+  RETURN_IF_ERROR(ValidateClusterParameters(parameters));
+  const uint32_t slot_count = std::min(options.formation->node_count, options.max_slot_count);
+  if (slot_count < GetMinSlotCount(parameters)) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "parity m = {} needs at least 2m+1 = {} nodes, but a group would have {}",
+                     parameters.parity_chunk_count, GetMinSlotCount(parameters), slot_count);
+  }
+  return {};
+}
+
+Controller::Controller(Environment& environment, StateStore& store, ControllerOptions options)
+    : environment_(environment), store_(store), options_(std::move(options)) {
+  RegisterHandlers();
+  StartStoreCycle();
+}
+
+Controller::~Controller() = default;
+
+PayloadReceiver Controller::HandleRequest(const IncomingMessage& message,
+                                          std::shared_ptr<ReplyChannel> channel) {
+  return dispatcher_.HandleRequest(message, std::move(channel));
+}
+
+bool Controller::IsLeader() const { return leader_ && !leader_->IsPreempted(); }
+
+ClusterStatus Controller::GetStatus() const {
+  return IsLeader() ? leader_->GetStatus() : ClusterStatus();
+}
+
+template <typename Request>
+bool Controller::AdmitOrReject(const Responder<Request>& responder) const {
+  if (IsLeader()) return true;
+  responder.SendError({StatusCode::kNotReady, "this controller is not the leader"});
+  return false;
+}
+
+template <typename Request>
+void Controller::RegisterOperatorHandler(Status (Leader::*execute)(const Request&)) {
+  dispatcher_.RegisterHandler<Request>(
+      [this, execute](const Request& request, const Responder<Request>& responder) {
+        if (!AdmitOrReject(responder)) return;
+        const auto answer = [this, execute, request, responder] {
+          if (!AdmitOrReject(responder)) return;
+          const Status status = (*leader_.*execute)(request);
+          return status.IsOk() ? responder.SendReply({}) : responder.SendError(status);
+        };
+        if (!leader_->NeedsFreshHeartbeats(request)) return answer();
+        if (deferred_requests_.size() == kMaxDeferredRequestCount) {
+          return responder.SendError(
+              {StatusCode::kOverloaded, "too many operator requests are queued"});
+        }
+        const FailureDetectionOptions& timeouts = options_.failure_detection;
+        const auto timer = deferred_requests_.emplace(deferred_requests_.end());
+        *timer = environment_.StartTimer(
+            timeouts.probe_delay + timeouts.unreachable_timeout + 3 * options_.tick_interval,
+            [this, timer, answer] {
+              answer();
+              deferred_requests_.erase(timer);
+            });
+      });
+}
+
+void Controller::RegisterHandlers() {
+  RegisterOperatorHandler(&Leader::DrainNodes);
+  RegisterOperatorHandler(&Leader::DeclareNodesDead);
+  dispatcher_.RegisterHandler<GetClusterStatusRequest>([this](auto, const auto& responder) {
+    if (AdmitOrReject(responder)) responder.SendReply(leader_->GetStatus());
+  });
+  dispatcher_.RegisterHandler<HeartbeatRequest>([this](const auto& request, const auto& responder) {
+    if (!AdmitOrReject(responder)) return;
+    const Result<HeartbeatReply> reply = leader_->HandleHeartbeat(request.report);
+    return reply.IsOk() ? responder.SendReply(*reply) : responder.SendError(reply.GetStatus());
+  });
+  dispatcher_.RegisterHandler<ReleaseSourcesNotice>([this](const auto& notice, const auto&) {
+    if (IsLeader()) leader_->ReleaseChunkSources(notice);
+  });
+  dispatcher_.RegisterHandler<GetEncodedMapRequest>([this](auto, const auto& responder) {
+    const std::string* map = leader_ ? leader_->GetEncodedMap() : &standby_map_;
+    if (map != nullptr && !map->empty()) return responder.SendReply(*map);
+    responder.SendError({StatusCode::kNotReady, "the cluster has not formed"});
+  });
+}
+
+void Controller::StartStoreCycle() {
+  if (leader_ && leader_->IsPreempted()) EndPreemptedTerm();
+  store_.AcquireLeadership(std::bind_front(&Controller::HandleLeadership, this));
+}
+
+void Controller::HandleLeadership(const Result<bool>& is_elected) {
+  // A leader continues while the store is down. If the store elects another, the nodes preempt it.
+  if (!is_elected.IsOk()) return FinishStoreCycle(is_elected.GetStatus());
+  const TimePoint now = environment_.GetTime();
+  if (!*is_elected) {
+    if (leader_) {
+      spdlog::info("another controller has been elected");
+      next_map_store_time_ = now;
+    }
+    leader_.reset();
+    preempted_state_.reset();
+    if (now >= next_map_store_time_) return LoadState(false);
+  } else if (leader_) {
+    return SaveChangedState();
+  } else if (!preempted_state_) {
+    return LoadState(true);
+  } else if (now >= next_term_time_) {
+    StartTerm(*std::exchange(preempted_state_, std::nullopt));
+  }
+  FinishStoreCycle({});
+}
+
+void Controller::LoadState(bool is_elected) {
+  store_.LoadState([this, is_elected](const Result<std::string>& contents) {
+    if (!contents.IsOk()) return FinishStoreCycle(contents.GetStatus());
+    Result<StoredState> state = DecodeStoredState(*contents);
+    if (!state.IsOk()) return FinishStoreCycle(state.GetStatus());
+    if (state->map) {
+      standby_map_ = EncodeClusterMap(*state->map);
+      next_map_store_time_ = environment_.GetTime() + options_.map_store_interval;
+    }
+    if (is_elected) StartTerm(*std::move(state));
+    FinishStoreCycle({});
+  });
+}
+
+void Controller::SaveChangedState() {
+  const uint64_t node_revision = leader_->GetNodeRevision();
+  const uint64_t group_revision = leader_->GetGroupRevision();
+  const bool are_groups_due =
+      group_revision != saved_group_revision_ && environment_.GetTime() >= next_map_store_time_;
+  if (node_revision == saved_node_revision_ && !are_groups_due) return FinishStoreCycle({});
+  store_.SaveState(EncodeStoredState(leader_->ExportState()),
+                   [this, node_revision, group_revision](const Status& status) {
+                     if (status.IsOk()) {
+                       saved_node_revision_ = node_revision;
+                       saved_group_revision_ = group_revision;
+                       next_map_store_time_ = environment_.GetTime() + options_.map_store_interval;
+                     }
+                     FinishStoreCycle(status);
+                   });
+}
+
+void Controller::FinishStoreCycle(const Status& status) {
+  if (!status.IsOk()) {
+    environment_.CountEvent("controller.store_error");
+    if (!has_store_failed_) spdlog::error("the state store failed: {}", status.GetMessage());
+  } else if (has_store_failed_) {
+    spdlog::info("the state store works again");
+  }
+  has_store_failed_ = !status.IsOk();
+  store_timer_ = environment_.StartTimer(options_.store_interval, [this] { StartStoreCycle(); });
+}
+
+void Controller::StartTerm(StoredState state) {
+  leader_ = std::make_unique<Leader>(environment_, options_, std::move(state));
+  saved_node_revision_.reset();
+}
+
+void Controller::EndPreemptedTerm() {
+  environment_.CountEvent("controller.preempted");
+  preempted_state_ = leader_->ExportState();
+  leader_.reset();
+  // One preemption is normal after a start from an old store. A second means that another
+  // controller is active, which needs time to make progress.
+  const TimePoint now = environment_.GetTime();
+  const Duration backoff = options_.preemption_backoff;
+  if (last_preemption_time_ && now < *last_preemption_time_ + 8 * backoff) {
+    spdlog::warn("another controller is active; replicated controllers must share one etcd");
+    next_term_time_ =
+        now + backoff + backoff * static_cast<int>(environment_.GetRandom() % 100) / 100;
+  }
+  last_preemption_time_ = now;
+}
+
+}  // namespace stripecache

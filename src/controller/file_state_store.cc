@@ -1,0 +1,46 @@
+#include "controller/file_state_store.h"
+
+#include "common/file.h"
+#include "common/text.h"
+#include "controller/blocking_state_store.h"
+#include "controller/stored_state.h"
+
+namespace stripecache {
+namespace {
+
+class FileStateStore final : public BlockingStateStore {
+ public:
+  explicit FileStateStore(std::filesystem::path path) : path_(std::move(path)) {}
+
+  Result<bool> AcquireLeadership() override { return true; }
+
+  Result<std::string> LoadState() override {
+    std::error_code error;
+    if (!std::filesystem::exists(path_, error) && !error) return std::string();
+    return ReadFile(path_);
+  }
+
+  Status SaveState(const std::string& state) override { return WriteFileAtomically(path_, state); }
+
+ private:
+  const std::filesystem::path path_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<StateStore>> OpenFileStateStore(EventLoop& loop,
+                                                       const std::filesystem::path& path) {
+  auto store = std::make_unique<FileStateStore>(path);
+  ASSIGN_OR_RETURN(const std::string contents, store->LoadState());
+  const Result<StoredState> state = DecodeStoredState(contents);
+  if (!state.IsOk()) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "cannot use state file {}: {}; move the file away, and the controller "
+                     "recovers the map from the running nodes",
+                     QuoteText(path.string()), state.GetStatus().GetMessage());
+  }
+  RETURN_IF_ERROR(store->SaveState(EncodeStoredState(*state)));
+  return MakeAsynchronousStore(loop, std::move(store));
+}
+
+}  // namespace stripecache

@@ -1,0 +1,170 @@
+#include "controller/group_driver.h"
+
+#include <absl/algorithm/container.h>
+
+#include "placement/configuration.h"
+#include "protocol/maintenance_messages.h"
+
+namespace stripecache {
+
+GroupDriver::GroupDriver(GroupConfiguration configuration, uint64_t term)
+    : configuration_(std::move(configuration)), term_(term) {}
+
+const MemberSet& GroupDriver::GetTargetMembers() const {
+  return configuration_.next ? *configuration_.next : configuration_.current;
+}
+
+bool GroupDriver::HasMerged(IncarnationId incarnation) const {
+  const auto report = reports_.find(incarnation);
+  return report != reports_.end() && report->second.has_merged;
+}
+
+bool GroupDriver::HasAccepted(IncarnationId incarnation) const {
+  const auto report = reports_.find(incarnation);
+  return report != reports_.end() && report->second.has_accepted;
+}
+
+bool GroupDriver::NeedsReset(IncarnationPredicate is_proven_dead) const {
+  const auto has_lost_quorum = [&](const MemberSet& members) {
+    return CountMembers(members, is_proven_dead) >= GetIntersectionSize(members);
+  };
+  // If `next` was chosen, its dead members may have saved sets of which no survivor knows.
+  if (is_bound_ && !is_accepting_ && has_lost_quorum(*configuration_.next)) return true;
+  const MemberSet& current = configuration_.current;
+  return is_promised_ ? CountMembers(current, is_proven_dead) >= current.quorum_size
+                      : has_lost_quorum(current);
+}
+
+bool GroupDriver::NeedsAcceptance(IncarnationId incarnation) const {
+  return is_accepting_ && FindSlot(configuration_.current, incarnation) != nullptr &&
+         !HasAccepted(incarnation);
+}
+
+bool GroupDriver::NeedsRequest(IncarnationId incarnation) const {
+  if (HasMerged(incarnation)) return NeedsAcceptance(incarnation);
+  if (!is_publishable_) return FindSlot(configuration_.current, incarnation) != nullptr;
+  return !HasReport(incarnation) || FindSlot(configuration_, incarnation) != nullptr;
+}
+
+void GroupDriver::RecordReport(IncarnationId incarnation, const GroupReport& report) {
+  if (report.epoch != configuration_.epoch) return;
+  reports_[incarnation] = report;
+  if (is_promised_) return;
+  const MemberSet& current = configuration_.current;
+  const size_t promise_count =
+      CountMembers(current, std::bind_front(&GroupDriver::HasReport, this));
+  if (promise_count < current.quorum_size) return;
+  is_promised_ = true;
+  is_bound_ = configuration_.next &&
+              CountMembers(current, std::bind_front(&GroupDriver::HasAccepted, this)) > 0;
+}
+
+bool GroupDriver::AdvanceChange(IncarnationPredicate has_failed, IncarnationPredicate is_dead) {
+  const MemberSet& current = configuration_.current;
+  const size_t intersection_size = GetIntersectionSize(current);
+  if (!is_publishable_) {
+    is_publishable_ =
+        CountMembers(current, std::bind_front(&GroupDriver::HasReport, this)) >= intersection_size;
+    return is_publishable_;
+  }
+  if (!IsChanging()) return false;
+  const MemberSet& next = *configuration_.next;
+  if (!is_accepting_) {
+    // Waiting for every new member keeps the change open to superseding if one of them fails.
+    const size_t awaited_count = CountMembers(next, [&](IncarnationId member) {
+      return !HasMerged(member) && FindSlot(current, member) == nullptr && !has_failed(member);
+    });
+    const size_t merged_count = CountMembers(next, std::bind_front(&GroupDriver::HasMerged, this));
+    is_accepting_ = awaited_count == 0 && merged_count >= next.quorum_size;
+    return is_accepting_;
+  }
+  const size_t accept_count =
+      CountMembers(current, std::bind_front(&GroupDriver::HasAccepted, this));
+  if (accept_count < intersection_size) return false;
+
+  GroupConfiguration successor{configuration_.group, GetDecisionEpoch(), configuration_.generation,
+                               next};
+  CarryOverChunkSources(successor, is_dead);
+  // A quorum of `next` has promised this term. If the proposal is this term's own, no lower term
+  // has known it as chosen, so those promises already cover the next change.
+  is_promised_ = !is_bound_;
+  is_bound_ = false;
+  StartEpoch(std::move(successor));
+  return true;
+}
+
+Epoch GroupDriver::GetAmendmentEpoch() const {
+  const Epoch& epoch = configuration_.epoch;
+  return {epoch.configuration_number | 1, term_, epoch.attempt + 1};
+}
+
+Epoch GroupDriver::GetDecisionEpoch() const {
+  return {(configuration_.epoch.configuration_number | 1) + 1, term_, 0};
+}
+
+void GroupDriver::ProposeMembers(const std::vector<Member>& members, uint8_t quorum_size,
+                                 IncarnationPredicate is_dead) {
+  CHECK(CanPropose() && (!is_bound_ || members == ListMembers(*configuration_.next)), "group {}",
+        configuration_.group);
+  GroupConfiguration successor{configuration_.group, GetAmendmentEpoch(), configuration_.generation,
+                               configuration_.current, MemberSet{.quorum_size = quorum_size}};
+  for (const Member& member : members) {
+    // A new join epoch also makes the members of a superseded proposal repeat their transfer.
+    const Slot* retained = FindSlot(configuration_.current, member.incarnation);
+    successor.next->slots.push_back(retained != nullptr ? *retained
+                                                        : Slot{member, successor.epoch});
+  }
+  CarryOverChunkSources(successor, is_dead);
+  StartEpoch(std::move(successor));
+}
+
+bool GroupDriver::RemoveChunkSources(IncarnationPredicate is_removed) {
+  const auto matches = [&](const Member& source) { return is_removed(source.incarnation); };
+  if (!is_promised_ || configuration_.next ||
+      absl::c_none_of(configuration_.chunk_sources, matches)) {
+    return false;
+  }
+  GroupConfiguration successor = configuration_;
+  successor.epoch = GetAmendmentEpoch();
+  std::erase_if(successor.chunk_sources, matches);
+  StartEpoch(std::move(successor));
+  return true;
+}
+
+void GroupDriver::ResetGroup(const std::vector<Member>& members, uint8_t quorum_size,
+                             WallTime now) {
+  // After a restart of the whole cluster on an old store, only clients remember the latest epoch
+  // and generation. Starting from the wall clock almost always exceeds both.
+  const auto seconds = static_cast<uint32_t>(std::clamp<int64_t>(
+      std::chrono::duration_cast<std::chrono::seconds>(now.time_since_epoch()).count(), 0,
+      UINT32_MAX - UINT16_MAX));
+  GroupConfiguration successor{configuration_.group, GetDecisionEpoch(),
+                               std::max(configuration_.generation + 1, seconds),
+                               MemberSet{.quorum_size = quorum_size}};
+  successor.epoch.configuration_number =
+      std::max(successor.epoch.configuration_number, uint64_t{seconds} * 1000);
+  for (const Member& member : members) successor.current.slots.push_back({member, successor.epoch});
+  is_promised_ = false;
+  is_bound_ = false;
+  StartEpoch(std::move(successor));
+}
+
+void GroupDriver::CarryOverChunkSources(GroupConfiguration& successor,
+                                        IncarnationPredicate is_dead) const {
+  for (const Member& holder : GetChunkHolders(configuration_)) {
+    if (FindSlot(successor, holder.incarnation) == nullptr && !is_dead(holder.incarnation)) {
+      successor.chunk_sources.push_back(holder);
+    }
+  }
+}
+
+void GroupDriver::StartEpoch(GroupConfiguration successor) {
+  CHECK(successor.epoch > configuration_.epoch && IsValidConfiguration(successor), "group {}",
+        successor.group);
+  configuration_ = std::move(successor);
+  reports_.clear();
+  is_publishable_ = false;
+  is_accepting_ = false;
+}
+
+}  // namespace stripecache

@@ -1,0 +1,75 @@
+// The reconfiguration protocol for one group, in one term of a controller.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
+
+#include <vector>
+
+#include "protocol/membership_messages.h"
+
+namespace stripecache {
+
+using IncarnationPredicate = absl::FunctionRef<bool(IncarnationId)>;
+
+// The members of `current` choose their successors by single-decree Paxos: Q of them promise the
+// term, and S accept the proposal. Performs no I/O: the caller sends the configuration to each node
+// for which NeedsRequest holds, and passes on the reports.
+class GroupDriver {
+ public:
+  GroupDriver(GroupConfiguration configuration, uint64_t term);
+
+  const GroupConfiguration& GetConfiguration() const { return configuration_; }
+  // Returns `next`, or `current` if the configuration is not joint.
+  const MemberSet& GetTargetMembers() const;
+
+  // Whether a change that this term proposed is in progress.
+  bool IsChanging() const { return configuration_.next && configuration_.epoch.term == term_; }
+  // Whether an earlier term left a change incomplete, which this term must propose again.
+  bool HasInheritedChange() const { return configuration_.next && !IsChanging(); }
+  // Whether an earlier term may have chosen `next`, so that no other members may be proposed.
+  bool IsBound() const { return is_bound_; }
+  bool CanPropose() const { return is_promised_ && !is_accepting_ && !(is_bound_ && IsChanging()); }
+  // False from a change of the epoch until S members have it. Nobody else learns the epoch earlier,
+  // so whoever knows it can make the other members fetch it from their peers.
+  bool IsPublishable() const { return is_publishable_; }
+  // Whether the group can neither form a quorum nor be reconfigured.
+  bool NeedsReset(IncarnationPredicate is_proven_dead) const;
+
+  // Whether the controller is waiting for a report from this voter or chunk source.
+  bool NeedsRequest(IncarnationId incarnation) const;
+  bool NeedsAcceptance(IncarnationId incarnation) const;
+  // `report` is from a node that has promised the term. Ignored unless it has the current epoch.
+  void RecordReport(IncarnationId incarnation, const GroupReport& report);
+  // Takes the next step that the reports allow, and returns whether there was one.
+  bool AdvanceChange(IncarnationPredicate has_failed, IncarnationPredicate is_dead);
+
+  // Publishes a joint configuration, superseding any earlier one. Requires CanPropose, and the
+  // members of `next` if IsBound.
+  void ProposeMembers(const std::vector<Member>& members, uint8_t quorum_size,
+                      IncarnationPredicate is_dead);
+  // Returns whether it started an epoch without the chunk sources that satisfy `is_removed`.
+  bool RemoveChunkSources(IncarnationPredicate is_removed);
+  // Starts an empty generation on `members`.
+  void ResetGroup(const std::vector<Member>& members, uint8_t quorum_size, WallTime now);
+
+ private:
+  bool HasReport(IncarnationId incarnation) const { return reports_.contains(incarnation); }
+  bool HasMerged(IncarnationId incarnation) const;
+  bool HasAccepted(IncarnationId incarnation) const;
+  Epoch GetAmendmentEpoch() const;
+  Epoch GetDecisionEpoch() const;
+  // Lists the present voters and chunk sources that have no slot in `successor` as its sources.
+  void CarryOverChunkSources(GroupConfiguration& successor, IncarnationPredicate is_dead) const;
+  void StartEpoch(GroupConfiguration successor);
+
+  GroupConfiguration configuration_;
+  uint64_t term_;
+  absl::flat_hash_map<IncarnationId, GroupReport> reports_;
+  bool is_publishable_ = true;
+  bool is_promised_ = false;
+  bool is_bound_ = false;
+  bool is_accepting_ = false;
+};
+
+}  // namespace stripecache

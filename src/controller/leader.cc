@@ -1,0 +1,182 @@
+#include "controller/leader.h"
+
+#include <absl/algorithm/container.h>
+#include <spdlog/spdlog.h>
+
+#include "placement/configuration.h"
+
+namespace stripecache {
+
+Leader::Leader(Environment& environment, const ControllerOptions& options, StoredState state)
+    : environment_(environment),
+      options_(options),
+      term_(state.term, environment.GetRandom()),
+      registry_(environment, options, std::bind_front(&Leader::ObserveReport, this)) {
+  environment.CountEvent("controller.term_started");
+  spdlog::info("leading in term {:x}", term_.GetNumber());
+  for (const StoredNode& node : state.nodes) registry_.AddStoredNode(node);
+  if (state.map) {
+    MergeMap(*std::move(state.map));
+  } else if (!options.formation) {
+    spdlog::warn("the store has no cluster map; waiting for a running node to supply it");
+  }
+  RunTick();
+}
+
+StoredState Leader::ExportState() const {
+  if (!cluster_) return {term_.GetHighestKnown()};
+  return {term_.GetHighestKnown(),
+          {registry_.GetNodes().begin(), registry_.GetNodes().end()},
+          cluster_->GetPublisher().GetMap()};
+}
+
+uint64_t Leader::GetGroupRevision() const {
+  return cluster_ ? cluster_->GetPublisher().GetGroupRevision() : 0;
+}
+
+ClusterStatus Leader::GetStatus() {
+  if (cluster_) return cluster_->GetStatus();
+  ClusterStatus status;
+  for (NodeInfo& node : registry_.ListCurrentNodes()) status.nodes.push_back({std::move(node)});
+  return status;
+}
+
+const std::string* Leader::GetEncodedMap() {
+  return cluster_ ? &cluster_->GetPublisher().GetEncodedMap() : nullptr;
+}
+
+Status Leader::ObserveReport(const SelfReport& report) {
+  const bool has_cluster = report.cluster_id != ClusterId{};
+  if (has_cluster && cluster_ && report.cluster_id != cluster_->GetClusterId()) {
+    return {StatusCode::kNotMember,
+            "the node is in another cluster than the controller; restart the node to move it"};
+  }
+  term_.ObserveTerm(report.promised_term);
+  has_seen_cluster_ |= has_cluster;
+
+  const TimePoint now = environment_.GetTime();
+  const MapVersion version = report.map_version;
+  if (version.term < term_.GetNumber() && version > merged_map_version_ &&
+      now >= next_map_fetch_time_) {
+    next_map_fetch_time_ = now + options_.call_timeout;
+    map_call_ = StartCall(environment_, report.node.member.address, GetMapRequest{},
+                          [this, version](Response<GetMapRequest> response) {
+                            next_map_fetch_time_ = {};
+                            if (!response.status.IsOk()) return;
+                            merged_map_version_ = version;
+                            MergeMap(std::move(response.reply));
+                          });
+  }
+  return {};
+}
+
+void Leader::MergeMap(ClusterMap map) {
+  if (cluster_ && map.parameters.cluster_id != cluster_->GetClusterId()) return;
+  for (const NodeInfo& node : map.nodes) {
+    registry_.AddStoredNode({node, node.state == NodeState::kDraining});
+  }
+  if (cluster_) return cluster_->AdoptConfigurations(std::move(map.groups));
+  if (has_seen_cluster_) {
+    environment_.CountEvent("controller.map_recovered");
+    spdlog::info("recovered the cluster map from a node");
+  }
+  map.controllers = options_.controllers;
+  cluster_.emplace(environment_, options_, term_, registry_, std::move(map));
+}
+
+Result<HeartbeatReply> Leader::HandleHeartbeat(const SelfReport& report) {
+  RETURN_IF_ERROR(ObserveReport(report));
+  if (IsPreempted()) return Status(StatusCode::kNotReady, "another controller has a higher term");
+  RETURN_IF_ERROR(registry_.RecordHeartbeat(report));
+  // The registry's flag is the one that keeps new slots away from the node.
+  const IncarnationId incarnation = report.node.member.incarnation;
+  const bool is_stopping = registry_.GetNode(incarnation).is_stopping;
+  if (!cluster_) {
+    return HeartbeatReply{.map_version = {term_.GetNumber()}, .is_drained = is_stopping};
+  }
+  const MapPublisher& publisher = cluster_->GetPublisher();
+  HeartbeatReply reply{publisher.GetVersion(), publisher.BuildUpdate(report.map_version)};
+  if (is_stopping && age_ >= options_.recovery_delay) {
+    reply.is_drained = !cluster_->IsInGroup(incarnation);
+    const Status status = cluster_->GetScheduler().ValidateDrain();
+    if (!reply.is_drained && !status.IsOk()) reply.drain_refusal = status.GetMessage();
+  }
+  return reply;
+}
+
+void Leader::ReleaseChunkSources(const ReleaseSourcesNotice& notice) {
+  if (cluster_) cluster_->ReleaseChunkSources(notice);
+}
+
+bool Leader::NeedsFreshHeartbeats(const DrainRequest& request) const {
+  // The widest stored stripe matters only if fewer nodes remain than a stripe can have chunks.
+  const auto remaining_count = absl::c_count_if(registry_.GetNodes(), [&](const auto& node) {
+    return node.IsReachable() && !node.IsLeaving() &&
+           !absl::c_linear_search(request.node_ids, node.info.node_id);
+  });
+  return !request.is_cancellation && remaining_count < kMaxChunkCount &&
+         registry_.ValidateNodeIds(request.node_ids).IsOk();
+}
+
+bool Leader::NeedsFreshHeartbeats(const DeclareDeadRequest& request) const {
+  // A node that was killed a moment ago still counts as reachable.
+  return absl::c_any_of(registry_.GetNodes(), [&](const RegisteredNode& node) {
+    return node.IsReachable() && absl::c_linear_search(request.node_ids, node.info.node_id);
+  });
+}
+
+Status Leader::DrainNodes(const DrainRequest& request) {
+  if (!cluster_) return {StatusCode::kNotReady, "the cluster has not formed"};
+  RETURN_IF_ERROR(registry_.ValidateNodeIds(request.node_ids));
+  if (!request.is_cancellation) {
+    RETURN_IF_ERROR(cluster_->GetScheduler().ValidateDrain(request.node_ids));
+  }
+  registry_.SetDraining(request.node_ids, !request.is_cancellation);
+  return {};
+}
+
+Status Leader::DeclareNodesDead(const DeclareDeadRequest& request) {
+  RETURN_IF_ERROR(registry_.ValidateNodeIds(request.node_ids));
+  return registry_.DeclareDead(request.node_ids);
+}
+
+void Leader::FormCluster() {
+  ClusterMap map{options_.formation->parameters};
+  PlannerInput input{.rack_slot_limit = map.parameters.parity_chunk_count};
+  for (const RegisteredNode& node : registry_.GetNodes()) {
+    if (node.IsReachable() && !node.IsLeaving()) {
+      input.nodes.push_back({node.info.member, node.info.rack, node.info.memory_bytes});
+    }
+  }
+  if (input.nodes.size() < options_.formation->node_count) return;
+  input.slot_count = std::min<size_t>(input.nodes.size(), options_.max_slot_count);
+
+  map.parameters.cluster_id = ClusterId{environment_.GetRandom() | 1};
+  const Epoch epoch{.configuration_number = 2, .term = term_.GetNumber()};
+  const uint8_t quorum_size = ChooseQuorumSize(input.slot_count, map.parameters);
+  for (const std::vector<Member>& members :
+       PlanNewGroups(input, map.parameters.group_count, environment_.GetRandom())) {
+    MemberSet current{.quorum_size = quorum_size};
+    for (const Member& member : members) current.slots.push_back({member, epoch});
+    map.groups.push_back(
+        {static_cast<GroupIndex>(map.groups.size()), epoch, 0, std::move(current)});
+  }
+  for (const PlannerNode& node : input.nodes) registry_.FinishJoin(node.member.incarnation);
+  map.nodes = registry_.ListCurrentNodes();
+  spdlog::info("formed a cluster of {} nodes with N = {}, Q = {} and m = {}", input.nodes.size(),
+               input.slot_count, quorum_size, map.parameters.parity_chunk_count);
+  MergeMap(std::move(map));
+}
+
+void Leader::RunTick() {
+  if (IsPreempted()) return;
+  registry_.DetectFailures(
+      [&](IncarnationId incarnation) { return cluster_ && cluster_->IsInGroup(incarnation); });
+  const bool has_recovered = age_ >= options_.recovery_delay;
+  if (!cluster_ && options_.formation && has_recovered && !has_seen_cluster_) FormCluster();
+  if (cluster_) cluster_->AdvanceGroups(has_recovered);
+  age_ += options_.tick_interval;
+  tick_timer_ = environment_.StartTimer(options_.tick_interval, [this] { RunTick(); });
+}
+
+}  // namespace stripecache

@@ -1,0 +1,58 @@
+// A controller during one term: it forms or recovers the cluster, and answers nodes and operators.
+#pragma once
+
+#include <optional>
+
+#include "controller/cluster_driver.h"
+#include "controller/node_registry.h"
+#include "controller/stored_state.h"
+#include "controller/term.h"
+
+namespace stripecache {
+
+// Stops acting once it is preempted. Its owner must then pass it no more requests.
+class Leader {
+ public:
+  // Starts a term above state.term. `environment` and `options` must outlive the leader.
+  Leader(Environment& environment, const ControllerOptions& options, StoredState state);
+
+  bool IsPreempted() const { return term_.IsPreempted(); }
+  StoredState ExportState() const;
+  // Each rises when the nodes or the groups of the exported state change.
+  uint64_t GetNodeRevision() const { return registry_.GetRevision() + cluster_.has_value(); }
+  uint64_t GetGroupRevision() const;
+
+  ClusterStatus GetStatus();
+  // Returns null until the cluster has formed.
+  const std::string* GetEncodedMap();
+
+  Result<HeartbeatReply> HandleHeartbeat(const SelfReport& report);
+  void ReleaseChunkSources(const ReleaseSourcesNotice& notice);
+  Status DrainNodes(const DrainRequest& request);
+  Status DeclareNodesDead(const DeclareDeadRequest& request);
+
+  // Whether the outcome of the request may depend on what happened since the last heartbeats.
+  bool NeedsFreshHeartbeats(const DrainRequest& request) const;
+  bool NeedsFreshHeartbeats(const DeclareDeadRequest& request) const;
+
+ private:
+  // Fails if the node is in another cluster. Otherwise learns its term and fetches a newer map.
+  Status ObserveReport(const SelfReport& report);
+  void MergeMap(ClusterMap map);
+  void FormCluster();
+  void RunTick();
+
+  Environment& environment_;
+  const ControllerOptions& options_;
+  Term term_;
+  NodeRegistry registry_;
+  std::optional<ClusterDriver> cluster_;  // Present once there is a map.
+  Duration age_{0};                       // Counted in ticks.
+  bool has_seen_cluster_ = false;         // A node has reported a cluster id.
+  MapVersion merged_map_version_;
+  TimePoint next_map_fetch_time_;
+  Handle map_call_;
+  Handle tick_timer_;
+};
+
+}  // namespace stripecache

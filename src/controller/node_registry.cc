@@ -1,0 +1,317 @@
+#include "controller/node_registry.h"
+
+#include <absl/algorithm/container.h>
+#include <spdlog/spdlog.h>
+
+#include "common/text.h"
+
+namespace stripecache {
+namespace {
+
+// A single failure may be an old connection that was closed.
+constexpr int kDeadRefusalCount = 3;
+constexpr size_t kMaxNameBytes = 255;
+
+}  // namespace
+
+NodeRegistry::NodeRegistry(Environment& environment, const ControllerOptions& options,
+                           std::function<Status(const SelfReport&)> validate_report)
+    : environment_(environment),
+      options_(options),
+      timeouts_(options.failure_detection),
+      validate_report_(std::move(validate_report)),
+      last_join_time_(environment.GetTime()) {}
+
+const RegisteredNode* NodeRegistry::FindNode(IncarnationId incarnation) const {
+  const auto index = indexes_.find(incarnation);
+  return index == indexes_.end() ? nullptr : &nodes_[index->second];
+}
+
+RegisteredNode* NodeRegistry::FindMutableNode(IncarnationId incarnation) {
+  return const_cast<RegisteredNode*>(FindNode(incarnation));
+}
+
+const RegisteredNode& NodeRegistry::GetNode(IncarnationId incarnation) const {
+  const RegisteredNode* node = FindNode(incarnation);
+  CHECK(node != nullptr, "incarnation {:x}", static_cast<uint64_t>(incarnation));
+  return *node;
+}
+
+bool NodeRegistry::HasFailed(IncarnationId incarnation) const {
+  const RegisteredNode& node = GetNode(incarnation);
+  return node.IsDead() || node.suspicion >= timeouts_.replacement_timeout;
+}
+
+std::vector<NodeInfo> NodeRegistry::ListCurrentNodes() const {
+  std::vector<NodeInfo> list;
+  for (const RegisteredNode& node : nodes_) {
+    if (!node.is_superseded) list.push_back(node.info);
+  }
+  absl::c_sort(list,
+               [](const auto& left, const auto& right) { return left.node_id < right.node_id; });
+  return list;
+}
+
+void NodeRegistry::AddStoredNode(const StoredNode& stored) {
+  if (!indexes_.try_emplace(stored.info.member.incarnation, nodes_.size()).second) return;
+  RegisteredNode& node = nodes_.emplace_back(RegisteredNode{stored});
+  node.is_joining = node.info.state == NodeState::kJoining;
+  if (!node.IsReachable()) node.silence = timeouts_.probe_delay + timeouts_.unreachable_timeout;
+  if (node.IsDead()) node.suspicion = timeouts_.dead_timeout;
+  node.info.state = ComputeState(node);
+  ++revision_;
+}
+
+void NodeRegistry::AddMember(const Member& member) {
+  // The address stands in for the id, so that an operator can declare the member dead.
+  if (!indexes_.contains(member.incarnation)) {
+    AddStoredNode({{.node_id = FormatAddress(member.address), .member = member}});
+  }
+}
+
+Status NodeRegistry::ValidateNewNode(const NodeInfo& info) const {
+  if (info.node_id.empty() || info.node_id.size() > kMaxNameBytes ||
+      info.rack.size() > kMaxNameBytes || info.memory_bytes == 0) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "a node needs an id of 1 to {0} bytes, a rack of at most {0} bytes and a "
+                     "positive memory size",
+                     kMaxNameBytes);
+  }
+  for (const RegisteredNode& node : nodes_) {
+    if (node.info.node_id == info.node_id && node.info.member.address != info.member.address &&
+        node.IsReachable()) {
+      return MakeError(StatusCode::kConflict, "node id {} is in use by the node at {}",
+                       QuoteText(info.node_id), FormatAddress(node.info.member.address));
+    }
+  }
+  return {};
+}
+
+Status NodeRegistry::RecordHeartbeat(const SelfReport& report) {
+  const Member& member = report.node.member;
+  RegisteredNode* node = FindMutableNode(member.incarnation);
+  if (node == nullptr) {
+    RETURN_IF_ERROR(ValidateNewNode(report.node));
+    StartProbe(member.address);
+    return MakeError(StatusCode::kNotReady,
+                     "the controller has not yet reached this node at its advertised address {}",
+                     FormatAddress(member.address));
+  }
+  if (node->needs_probe || node->IsDead()) {
+    StartProbe(member.address);
+  } else {
+    RecordSignOfLife(*node, report);
+  }
+  return {};
+}
+
+void NodeRegistry::RecordSignOfLife(RegisteredNode& node, const SelfReport& report) {
+  const NodeState state = node.info.state;
+  node.info = report.node;
+  node.info.state = state;
+  node.silence = node.suspicion = 0s;
+  node.refusal_count = 0;
+  node.needs_probe = false;
+  node.is_stopping |= report.is_stopping;
+  node.max_stripe_chunk_count = report.max_stripe_chunk_count;
+  UpdateState(node);
+}
+
+void NodeRegistry::RecordCallFailure(IncarnationId incarnation) {
+  if (RegisteredNode* node = FindMutableNode(incarnation)) node->needs_probe = true;
+}
+
+void NodeRegistry::FinishJoin(IncarnationId incarnation) {
+  RegisteredNode& node = *FindMutableNode(incarnation);
+  node.is_joining = false;
+  UpdateState(node);
+}
+
+void NodeRegistry::MarkProvenDead(RegisteredNode& node) {
+  revision_ += !std::exchange(node.is_proven_dead, true);
+  UpdateState(node);
+}
+
+Status NodeRegistry::ValidateNodeIds(const std::vector<std::string>& node_ids) const {
+  if (node_ids.empty()) return {StatusCode::kInvalidArgument, "the list of node ids is empty"};
+  for (const std::string& node_id : node_ids) {
+    if (absl::c_none_of(nodes_, [&](const auto& node) { return node.info.node_id == node_id; })) {
+      return MakeError(StatusCode::kInvalidArgument, "no node has the id {}", QuoteText(node_id));
+    }
+  }
+  return {};
+}
+
+void NodeRegistry::SetDraining(const std::vector<std::string>& node_ids, bool is_draining) {
+  for (RegisteredNode& node : nodes_) {
+    if (!absl::c_linear_search(node_ids, node.info.node_id)) continue;
+    node.is_draining = is_draining;
+    UpdateState(node);
+  }
+  ++revision_;
+}
+
+Status NodeRegistry::DeclareDead(const std::vector<std::string>& node_ids) {
+  for (const std::string& node_id : node_ids) {
+    // If the id has moved to a new address, the declaration is about its earlier incarnation.
+    bool is_running = false;
+    bool has_unproven_incarnation = false;
+    for (const RegisteredNode& node : nodes_) {
+      if (node.info.node_id != node_id) continue;
+      is_running |= node.IsReachable();
+      has_unproven_incarnation |= !node.IsReachable() && !node.is_proven_dead;
+    }
+    if (is_running && !has_unproven_incarnation) {
+      return MakeError(StatusCode::kRefused,
+                       "node {} is running and reachable; drain or stop it first",
+                       QuoteText(node_id));
+    }
+  }
+  for (RegisteredNode& node : nodes_) {
+    if (!node.IsReachable() && absl::c_linear_search(node_ids, node.info.node_id)) {
+      environment_.CountEvent("controller.node_declared_dead");
+      MarkProvenDead(node);
+    }
+  }
+  return {};
+}
+
+void NodeRegistry::StartProbe(const Address& address) {
+  const auto [entry, is_new] = probes_.try_emplace(address);
+  if (!is_new && !entry->second.is_refused) return;
+  Probe& probe = entry->second = {};
+  for (const RegisteredNode& node : nodes_) {
+    if (node.info.member.address == address) {
+      probe.earlier_incarnations.push_back(node.GetIncarnation());
+    }
+  }
+  probe.call = StartCall(environment_, address, IdentifyRequest{},
+                         std::bind_front(&NodeRegistry::HandleProbeResponse, this, address));
+}
+
+void NodeRegistry::HandleProbeResponse(const Address& address,
+                                       const Response<IdentifyRequest>& response) {
+  const auto probe = probes_.find(address);
+  const SelfReport& report = response.reply;
+  const Member& member = report.node.member;
+  for (const IncarnationId incarnation : probe->second.earlier_incarnations) {
+    RegisteredNode* node = FindMutableNode(incarnation);
+    if (node == nullptr || node->is_proven_dead) continue;
+    if (response.status.GetCode() == StatusCode::kUnavailable) {
+      node->refusal_count = std::min(node->refusal_count + 1, kDeadRefusalCount);
+      // The entry stays until it expires, which slows down the probes of this address.
+      probe->second.is_refused = node->refusal_count == kDeadRefusalCount;
+    } else if (response.status.IsOk() && incarnation != member.incarnation) {
+      environment_.CountEvent("controller.incarnation_superseded");
+      MarkProvenDead(*node);
+    }
+  }
+  const bool has_valid_reply = response.status.IsOk() && member.address == address;
+  if (!probe->second.is_refused) probes_.erase(probe);
+  if (!has_valid_reply || !validate_report_(report).IsOk()) return;
+
+  if (FindNode(member.incarnation) == nullptr) {
+    if (!ValidateNewNode(report.node).IsOk()) return;
+    StoredNode stored{report.node};
+    stored.info.state = NodeState::kJoining;
+    AddStoredNode(stored);
+    last_join_time_ = environment_.GetTime();
+    spdlog::info("node {} registered at {}", QuoteText(report.node.node_id),
+                 FormatAddress(member.address));
+  }
+  RegisteredNode& node = *FindMutableNode(member.incarnation);
+  if (std::exchange(node.is_proven_dead, false)) {
+    spdlog::warn("node {} was declared dead, but is running", QuoteText(node.info.node_id));
+    ++revision_;
+  }
+  RecordSignOfLife(node, report);
+}
+
+void NodeRegistry::ExpireProbes() {
+  for (auto& [address, probe] : probes_) {
+    probe.age += options_.tick_interval;
+    if (probe.age < options_.call_timeout || probe.is_refused) continue;
+    for (const IncarnationId incarnation : probe.earlier_incarnations) {
+      RegisteredNode* node = FindMutableNode(incarnation);
+      if (node != nullptr && !node->IsDead()) node->refusal_count = 0;
+    }
+  }
+  std::erase_if(probes_,
+                [&](const auto& entry) { return entry.second.age >= options_.call_timeout; });
+}
+
+// The more nodes are silent, the likelier it is that the controller is the one that is cut off.
+Duration NodeRegistry::ComputeSuspicionIncrement() const {
+  size_t live_count = 0;
+  size_t silent_count = 0;
+  for (const RegisteredNode& node : nodes_) {
+    if (node.IsDead()) continue;
+    ++live_count;
+    silent_count += node.silence >= timeouts_.probe_delay;
+  }
+  if (4 * silent_count > 3 * live_count) return 0s;
+  const bool are_many_silent = silent_count > 1 && 4 * silent_count > live_count;
+  return are_many_silent ? options_.tick_interval / 4 : options_.tick_interval;
+}
+
+NodeState NodeRegistry::ComputeState(const RegisteredNode& node) const {
+  const Duration dead_timeout = node.refusal_count == kDeadRefusalCount
+                                    ? timeouts_.unreachable_timeout
+                                    : timeouts_.dead_timeout;
+  if (node.is_proven_dead || node.suspicion >= dead_timeout) return NodeState::kDead;
+  if (node.silence >= timeouts_.probe_delay + timeouts_.unreachable_timeout) {
+    return NodeState::kUnreachable;
+  }
+  if (node.IsLeaving()) return NodeState::kDraining;
+  return node.is_joining ? NodeState::kJoining : NodeState::kUp;
+}
+
+void NodeRegistry::UpdateState(RegisteredNode& node) {
+  const NodeState state = ComputeState(node);
+  if (std::exchange(node.info.state, state) != state) {
+    spdlog::info("node {} at {} is {}", QuoteText(node.info.node_id),
+                 FormatAddress(node.info.member.address), GetNodeStateName(state));
+  }
+}
+
+void NodeRegistry::MarkSupersededNodes() {
+  const auto get_rank = [](const RegisteredNode& node) {
+    return std::tuple(node.IsReachable(), !node.IsDead(), !node.is_proven_dead);
+  };
+  absl::flat_hash_map<std::string_view, RegisteredNode*> current_nodes;
+  for (RegisteredNode& node : nodes_) {
+    node.is_superseded = true;
+    // A member that was known only by its address is of no interest once it is proven dead.
+    if (node.is_proven_dead && node.info.memory_bytes == 0) continue;
+    RegisteredNode*& current = current_nodes[node.info.node_id];
+    if (current == nullptr || get_rank(node) >= get_rank(*current)) current = &node;
+  }
+  for (const auto& [node_id, node] : current_nodes) node->is_superseded = false;
+}
+
+void NodeRegistry::DetectFailures(absl::FunctionRef<bool(IncarnationId)> is_in_group) {
+  ExpireProbes();
+  const Duration suspicion_increment = ComputeSuspicionIncrement();
+  for (RegisteredNode& node : nodes_) {
+    if (node.silence >= timeouts_.probe_delay) {
+      node.suspicion += suspicion_increment;
+      const Address& address = node.info.member.address;
+      if (!node.is_proven_dead && !probes_.contains(address)) StartProbe(address);
+    }
+    node.silence += options_.tick_interval;
+    UpdateState(node);
+  }
+  MarkSupersededNodes();
+
+  const size_t removed_count = std::erase_if(nodes_, [&](const RegisteredNode& node) {
+    return node.IsDead() && (node.is_superseded || node.silence >= timeouts_.removal_timeout) &&
+           !is_in_group(node.GetIncarnation());
+  });
+  if (removed_count == 0) return;
+  ++revision_;
+  indexes_.clear();
+  for (const RegisteredNode& node : nodes_)
+    indexes_.emplace(node.GetIncarnation(), indexes_.size());
+}
+
+}  // namespace stripecache

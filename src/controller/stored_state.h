@@ -1,0 +1,36 @@
+// What a controller saves in its StateStore, and the format of it.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "placement/cluster_map.h"
+
+namespace stripecache {
+
+struct StoredNode {
+  NodeInfo info;
+  bool is_draining = false;  // By an operator's request.
+  bool is_proven_dead = false;
+
+  STRIPECACHE_FIELDS(info, is_draining, is_proven_dead)
+  bool operator==(const StoredNode&) const = default;
+};
+
+struct StoredState {
+  uint64_t term = 0;              // The highest that the controller has used or seen.
+  std::vector<StoredNode> nodes;  // Every known incarnation, in the order of registration.
+  std::optional<ClusterMap> map;  // Absent until the cluster has formed.
+
+  STRIPECACHE_FIELDS(term, nodes, map)
+};
+
+// Adds a signature, the format version and a checksum. docs/membership.md specifies the format.
+std::string EncodeStoredState(const StoredState& state);
+
+// Empty `bytes` are the empty state. Fails with kCorrupt, or kInvalidArgument for a later format.
+Result<StoredState> DecodeStoredState(std::string_view bytes);
+
+}  // namespace stripecache

@@ -1,0 +1,171 @@
+#include "placement/cluster_map.h"
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/hash/hash.h>
+
+#include "placement/configuration.h"
+
+namespace stripecache {
+namespace {
+
+// An unsigned LEB128 integer of at most four bytes.
+struct Varint {
+  size_t value = 0;
+
+  void WriteTo(ByteWriter& writer) const {
+    size_t remainder = value;
+    for (; remainder >= 0x80; remainder >>= 7) {
+      writer.WriteFields(static_cast<uint8_t>(remainder | 0x80));
+    }
+    writer.WriteFields(static_cast<uint8_t>(remainder));
+  }
+
+  bool ReadFrom(ByteReader& reader) {
+    uint8_t byte = 0;
+    for (int shift = 0; shift < 28 && reader.ReadFields(byte); shift += 7) {
+      value |= static_cast<size_t>(byte & 0x7f) << shift;
+      if (byte < 0x80) return true;
+    }
+    return false;
+  }
+};
+
+struct TableHash {
+  size_t operator()(const Member& member) const { return absl::HashOf(member.incarnation); }
+  size_t operator()(const Epoch& epoch) const {
+    return absl::HashOf(epoch.configuration_number, epoch.term, epoch.attempt);
+  }
+};
+
+// Numbers the distinct values in the order of their first use.
+template <typename T>
+struct TableBuilder {
+  std::vector<T> values;
+  absl::flat_hash_map<T, size_t, TableHash> indexes;
+
+  Varint InternValue(const T& value) {
+    const auto [entry, is_new] = indexes.try_emplace(value, values.size());
+    if (is_new) values.push_back(value);
+    return {entry->second};
+  }
+};
+
+void WriteConfigurations(const std::vector<GroupConfiguration>& configurations,
+                         ByteWriter& writer) {
+  TableBuilder<Member> members;
+  TableBuilder<Epoch> epochs;
+  ByteWriter body;
+  const auto write_member_set = [&](const MemberSet& set) {
+    body.WriteFields(static_cast<uint8_t>(set.slots.size()), set.quorum_size);
+    for (const Slot& slot : set.slots) {
+      body.WriteFields(members.InternValue(slot.member), epochs.InternValue(slot.join_epoch));
+    }
+  };
+  for (const GroupConfiguration& configuration : configurations) {
+    body.WriteFields(Varint{configuration.group}, epochs.InternValue(configuration.epoch),
+                     configuration.generation, configuration.next.has_value(),
+                     Varint{configuration.chunk_sources.size()});
+    write_member_set(configuration.current);
+    if (configuration.next) write_member_set(*configuration.next);
+    for (const Member& source : configuration.chunk_sources) {
+      body.WriteFields(members.InternValue(source));
+    }
+  }
+  writer.WriteFields(members.values, epochs.values, body.TakeBytes());
+}
+
+template <typename T>
+bool ReadTableEntry(ByteReader& reader, const std::vector<T>& table, T& value) {
+  Varint index;
+  if (!reader.ReadFields(index) || index.value >= table.size()) return false;
+  value = table[index.value];
+  return true;
+}
+
+struct ConfigurationDecoder {
+  std::vector<Member> members;
+  std::vector<Epoch> epochs;
+
+  bool ReadMemberSet(ByteReader& reader, MemberSet& set) const {
+    uint8_t slot_count = 0;
+    if (!reader.ReadFields(slot_count, set.quorum_size) || slot_count > kMaxSlotCount) return false;
+    set.slots.resize(slot_count);
+    for (Slot& slot : set.slots) {
+      if (!ReadTableEntry(reader, members, slot.member) ||
+          !ReadTableEntry(reader, epochs, slot.join_epoch)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  bool ReadConfiguration(ByteReader& reader, GroupConfiguration& configuration) const {
+    Varint group;
+    bool is_joint = false;
+    Varint source_count;
+    if (!reader.ReadFields(group) || !ReadTableEntry(reader, epochs, configuration.epoch) ||
+        !reader.ReadFields(configuration.generation, is_joint, source_count) ||
+        source_count.value > members.size() || !ReadMemberSet(reader, configuration.current) ||
+        (is_joint && !ReadMemberSet(reader, configuration.next.emplace()))) {
+      return false;
+    }
+    configuration.group = group.value;
+    configuration.chunk_sources.resize(source_count.value);
+    for (Member& source : configuration.chunk_sources) {
+      if (!ReadTableEntry(reader, members, source)) return false;
+    }
+    return IsValidConfiguration(configuration);
+  }
+};
+
+}  // namespace
+
+std::string_view GetNodeStateName(NodeState state) {
+  static constexpr auto kNames =
+      std::to_array<std::string_view>({"up", "joining", "draining", "unreachable", "dead"});
+  const auto index = static_cast<size_t>(state);
+  return index < kNames.size() ? kNames[index] : "unknown";
+}
+
+void ConfigurationList::WriteTo(ByteWriter& writer) const {
+  WriteConfigurations(configurations, writer);
+}
+
+bool ConfigurationList::ReadFrom(ByteReader& reader) {
+  ConfigurationDecoder decoder;
+  std::string body;
+  if (!reader.ReadFields(decoder.members, decoder.epochs, body)) return false;
+  configurations.clear();
+  for (ByteReader body_reader(body); body_reader.GetRemainingSize() > 0;) {
+    if (configurations.size() == kMaxGroupCount ||
+        !decoder.ReadConfiguration(body_reader, configurations.emplace_back())) {
+      return false;
+    }
+  }
+  return true;
+}
+
+std::string EncodeClusterMap(const ClusterMap& map) {
+  ByteWriter writer;
+  writer.WriteFields(map.parameters, map.controllers, map.nodes);
+  WriteConfigurations(map.groups, writer);
+  return writer.TakeBytes();
+}
+
+void ClusterMap::WriteTo(ByteWriter& writer) const { writer.WriteFields(EncodeClusterMap(*this)); }
+
+bool ClusterMap::ReadFrom(ByteReader& reader) {
+  std::string encoded;
+  ConfigurationList list;
+  if (!reader.ReadFields(encoded) ||
+      !ByteReader(encoded).ReadFields(parameters, controllers, nodes, list)) {
+    return false;
+  }
+  groups = std::move(list.configurations);
+  for (GroupIndex group = 0; group < groups.size(); ++group) {
+    if (groups[group].group != group) return false;
+  }
+  return ValidateClusterParameters(parameters).IsOk() && groups.size() == parameters.group_count;
+}
+
+}  // namespace stripecache

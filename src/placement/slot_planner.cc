@@ -1,0 +1,300 @@
+#include "placement/slot_planner.h"
+
+#include <absl/algorithm/container.h>
+#include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
+
+#include <random>
+#include <tuple>
+
+namespace stripecache {
+namespace {
+
+// A node inherits at most this multiple of its proportional share of the failed nodes' slots.
+// Without a limit an empty node would get them all, and would rebuild every chunk by itself.
+constexpr double kMaxRebuildShareFactor = 4;
+
+using NodeIndex = size_t;
+
+class Planner {
+ public:
+  Planner(const PlannerInput& input, const std::vector<std::vector<Member>>& groups, uint64_t seed)
+      : input_(input), random_(seed), groups_(groups.size()), plan_(groups.size()) {
+    absl::flat_hash_map<std::string_view, size_t> rack_indexes;
+    absl::flat_hash_map<IncarnationId, NodeIndex> node_indexes;
+    for (const PlannerNode& node : input.nodes) {
+      node_indexes[node.member.incarnation] = nodes_.size();
+      if (node.IsEligible()) {
+        eligible_nodes_.push_back(nodes_.size());
+        total_weight_ += static_cast<double>(node.memory_bytes);
+      }
+      nodes_.push_back({rack_indexes.try_emplace(node.rack, rack_indexes.size()).first->second,
+                        static_cast<double>(std::max<uint64_t>(node.memory_bytes, 1))});
+    }
+    rack_count_ = rack_indexes.size();
+    rack_slot_limit_ = FindFeasibleRackLimit();
+    for (GroupIndex group = 0; group < groups.size(); ++group) {
+      for (const Member& member : groups[group]) {
+        const NodeIndex node = node_indexes.at(member.incarnation);
+        groups_[group].members.push_back(node);
+        nodes_[node].movable_groups.push_back(group);
+        ++nodes_[node].slot_count;
+        failed_slot_count_ += HasFailed(node);
+      }
+    }
+  }
+
+  SlotPlan ComputePlan() && {
+    for (GroupIndex group = 0; group < groups_.size(); ++group) {
+      RemoveMembers(group, NodeDisposition::kFailed, ChangeReason::kFailure);
+    }
+    for (GroupIndex group = 0; group < groups_.size(); ++group) {
+      GrowGroup(group);
+      RemoveMembers(group, NodeDisposition::kDraining, ChangeReason::kDrain);
+      RestoreRackLimit(group);
+    }
+    for (const NodeIndex node : eligible_nodes_) IndexLoad(node);
+    std::vector<bool> is_rack_exhausted(rack_count_);
+    while (MoveOneSlot(is_rack_exhausted)) {
+    }
+    return std::move(plan_);
+  }
+
+ private:
+  struct Node {
+    size_t rack = 0;
+    double weight = 0;
+    size_t slot_count = 0;
+    size_t rebuild_count = 0;                // Slots inherited from failed nodes in this plan.
+    std::vector<GroupIndex> movable_groups;  // Those that it had before this plan, and still has.
+  };
+
+  struct Group {
+    std::vector<NodeIndex> members;
+    std::vector<NodeIndex> removed_members;
+  };
+
+  bool HasFailed(NodeIndex node) const {
+    return input_.nodes[node].disposition == NodeDisposition::kFailed;
+  }
+
+  // The Sainte-Lague quotients. A move improves the balance if the receiver's load is below the
+  // donor's.
+  double GetReceiverLoad(NodeIndex node) const {
+    return (static_cast<double>(nodes_[node].slot_count) + 0.5) / nodes_[node].weight;
+  }
+  double GetDonorLoad(NodeIndex node) const {
+    return (static_cast<double>(nodes_[node].slot_count) - 0.5) / nodes_[node].weight;
+  }
+
+  size_t FindFeasibleRackLimit() const {
+    std::vector<size_t> rack_sizes(rack_count_);
+    for (const NodeIndex node : eligible_nodes_) ++rack_sizes[nodes_[node].rack];
+    for (size_t limit = input_.rack_slot_limit;; ++limit) {
+      size_t capacity = 0;
+      for (const size_t size : rack_sizes) capacity += std::min(size, limit);
+      if (capacity >= std::min(input_.slot_count, eligible_nodes_.size())) return limit;
+    }
+  }
+
+  size_t CountRackSlots(GroupIndex group, size_t rack) const {
+    return absl::c_count_if(groups_[group].members, [&](NodeIndex node) {
+      return nodes_[node].rack == rack && !HasFailed(node);
+    });
+  }
+
+  bool CanJoinGroup(NodeIndex node, GroupIndex group) const {
+    return !absl::c_linear_search(groups_[group].members, node) &&
+           !absl::c_linear_search(groups_[group].removed_members, node);
+  }
+
+  // Returns the slots that the rack of `added` has in the group after it replaces `removed`.
+  size_t PredictRackSlots(GroupIndex group, std::optional<NodeIndex> removed,
+                          NodeIndex added) const {
+    const size_t rack = nodes_[added].rack;
+    const bool frees_rack_slot = removed && !HasFailed(*removed) && nodes_[*removed].rack == rack;
+    return CountRackSlots(group, rack) + (frees_rack_slot ? 0 : 1);
+  }
+
+  std::optional<NodeIndex> ChooseReceiver(GroupIndex group, std::optional<NodeIndex> removed) {
+    const bool is_rebuild = removed && HasFailed(*removed);
+    const double rebuild_limit_per_byte =
+        kMaxRebuildShareFactor * static_cast<double>(failed_slot_count_) / total_weight_;
+    std::optional<NodeIndex> best;
+    std::tuple<size_t, bool, double, size_t, uint64_t> best_cost;
+    for (const NodeIndex node : eligible_nodes_) {
+      const bool is_saturated = is_rebuild && static_cast<double>(nodes_[node].rebuild_count) >=
+                                                  rebuild_limit_per_byte * nodes_[node].weight;
+      const double load = GetReceiverLoad(node);
+      // Most nodes lose even with the most favorable rack, which saves counting its slots.
+      if (best && decltype(best_cost)(rack_slot_limit_, is_saturated, load, 0, 0) > best_cost) {
+        continue;
+      }
+      const size_t rack_slots = PredictRackSlots(group, removed, node);
+      const decltype(best_cost) cost(std::max(rack_slots, rack_slot_limit_), is_saturated, load,
+                                     rack_slots, random_());
+      if ((!best || cost < best_cost) && CanJoinGroup(node, group)) {
+        best = node;
+        best_cost = cost;
+      }
+    }
+    return best;
+  }
+
+  void AddChange(GroupIndex group, ChangeReason reason, std::optional<NodeIndex> removed,
+                 std::optional<NodeIndex> added) {
+    SlotChange& change = plan_[group].emplace_back(SlotChange{reason});
+    if (removed) {
+      change.removed = input_.nodes[*removed].member;
+      std::erase(groups_[group].members, *removed);
+      groups_[group].removed_members.push_back(*removed);
+      std::erase(nodes_[*removed].movable_groups, group);
+      --nodes_[*removed].slot_count;
+    }
+    if (added) {
+      change.added = input_.nodes[*added].member;
+      groups_[group].members.push_back(*added);
+      ++nodes_[*added].slot_count;
+      nodes_[*added].rebuild_count += reason == ChangeReason::kFailure;
+    }
+  }
+
+  void RemoveMembers(GroupIndex group, NodeDisposition disposition, ChangeReason reason) {
+    for (const NodeIndex node : std::vector(groups_[group].members)) {
+      if (input_.nodes[node].disposition != disposition) continue;
+      const std::optional<NodeIndex> receiver = ChooseReceiver(group, node);
+      if (receiver || groups_[group].members.size() > input_.slot_count) {
+        AddChange(group, reason, node, receiver);
+      }
+    }
+  }
+
+  void GrowGroup(GroupIndex group) {
+    while (groups_[group].members.size() < input_.slot_count) {
+      const std::optional<NodeIndex> receiver = ChooseReceiver(group, std::nullopt);
+      if (!receiver) return;
+      AddChange(group, ChangeReason::kGrowth, std::nullopt, receiver);
+    }
+  }
+
+  void RestoreRackLimit(GroupIndex group) {
+    const auto exceeds_limit = [&](NodeIndex node) {
+      return CountRackSlots(group, nodes_[node].rack) > rack_slot_limit_;
+    };
+    if (absl::c_none_of(groups_[group].members, exceeds_limit)) return;
+    std::vector<NodeIndex> donors = groups_[group].members;
+    absl::c_stable_sort(donors, [&](NodeIndex left, NodeIndex right) {
+      return GetDonorLoad(left) > GetDonorLoad(right);
+    });
+    for (const NodeIndex donor : donors) {
+      if (!exceeds_limit(donor) || !input_.nodes[donor].IsEligible() ||
+          !absl::c_linear_search(nodes_[donor].movable_groups, group)) {
+        continue;
+      }
+      const std::optional<NodeIndex> receiver = ChooseReceiver(group, donor);
+      if (receiver && PredictRackSlots(group, donor, *receiver) <= rack_slot_limit_) {
+        AddChange(group, ChangeReason::kRebalance, donor, receiver);
+      }
+    }
+  }
+
+  void IndexLoad(NodeIndex node) {
+    receivers_.emplace(GetReceiverLoad(node), node);
+    donors_.emplace(GetDonorLoad(node), node);
+  }
+
+  void MoveSlot(GroupIndex group, NodeIndex donor, NodeIndex receiver) {
+    for (const NodeIndex node : {donor, receiver}) {
+      receivers_.erase({GetReceiverLoad(node), node});
+      donors_.erase({GetDonorLoad(node), node});
+    }
+    AddChange(group, ChangeReason::kRebalance, donor, receiver);
+    for (const NodeIndex node : {donor, receiver}) IndexLoad(node);
+  }
+
+  // Returns the group with the fewest changes in which `receiver` can replace `donor`, because the
+  // changes of one group run in sequence. Sets `rack_has_room` if the rack limit allows any group.
+  std::optional<GroupIndex> ChooseGroup(NodeIndex donor, NodeIndex receiver, bool& rack_has_room) {
+    std::optional<GroupIndex> best;
+    std::tuple<size_t, size_t, uint64_t> best_cost;
+    for (const GroupIndex group : nodes_[donor].movable_groups) {
+      const size_t rack_slots = PredictRackSlots(group, donor, receiver);
+      if (rack_slots > rack_slot_limit_) continue;
+      rack_has_room = true;
+      const decltype(best_cost) cost(plan_[group].size(), rack_slots, random_());
+      if ((!best || cost < best_cost) && CanJoinGroup(receiver, group)) {
+        best = group;
+        best_cost = cost;
+      }
+    }
+    return best;
+  }
+
+  // Moves a slot from the most loaded node possible to the least loaded one possible. A rack is
+  // exhausted once its limit alone prevents a move, which then holds for all of its nodes.
+  bool MoveOneSlot(std::vector<bool>& is_rack_exhausted) {
+    for (const auto& [receiver_load, receiver] : receivers_) {
+      if (is_rack_exhausted[nodes_[receiver].rack]) continue;
+      bool rack_has_room = false;
+      for (const auto& [donor_load, donor] : donors_) {
+        if (donor_load <= receiver_load) break;
+        if (const std::optional<GroupIndex> group = ChooseGroup(donor, receiver, rack_has_room)) {
+          MoveSlot(*group, donor, receiver);
+          return true;
+        }
+      }
+      if (!rack_has_room) is_rack_exhausted[nodes_[receiver].rack] = true;
+    }
+    return false;
+  }
+
+  const PlannerInput& input_;
+  std::minstd_rand random_;
+  std::vector<Node> nodes_;  // Parallel to input_.nodes.
+  std::vector<NodeIndex> eligible_nodes_;
+  std::vector<Group> groups_;
+  SlotPlan plan_;
+  size_t rack_count_ = 0;
+  size_t rack_slot_limit_ = 0;
+  size_t failed_slot_count_ = 0;
+  double total_weight_ = 0;
+  absl::btree_set<std::pair<double, NodeIndex>> receivers_;
+  absl::btree_set<std::pair<double, NodeIndex>, std::greater<>> donors_;
+};
+
+}  // namespace
+
+SlotPlan PlanSlotChanges(const PlannerInput& input, const std::vector<std::vector<Member>>& groups,
+                         uint64_t seed) {
+  return Planner(input, groups, seed).ComputePlan();
+}
+
+void ApplySlotChange(const SlotChange& change, std::vector<Member>& members) {
+  if (!change.removed) {
+    members.push_back(*change.added);
+    return;
+  }
+  const auto slot = absl::c_find(members, *change.removed);
+  CHECK(slot != members.end(), "{} is not a member", FormatAddress(change.removed->address));
+  if (change.added) {
+    *slot = *change.added;
+  } else {
+    *slot = members.back();
+    members.pop_back();
+  }
+}
+
+std::vector<std::vector<Member>> PlanNewGroups(const PlannerInput& input, size_t group_count,
+                                               uint64_t seed) {
+  std::vector<std::vector<Member>> groups(group_count);
+  // The first pass fills the slots, and the second corrects the balance.
+  for (int pass = 0; pass < 2; ++pass) {
+    const SlotPlan plan = PlanSlotChanges(input, groups, seed);
+    for (GroupIndex group = 0; group < group_count; ++group) {
+      for (const SlotChange& change : plan[group]) ApplySlotChange(change, groups[group]);
+    }
+  }
+  return groups;
+}
+
+}  // namespace stripecache

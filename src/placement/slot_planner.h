@@ -1,0 +1,61 @@
+// Computes which nodes should fill the slots of each group.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "placement/cluster_map.h"
+
+namespace stripecache {
+
+enum class NodeDisposition : uint8_t { kStaying, kDraining, kFailed };
+
+struct PlannerNode {
+  Member member;
+  std::string rack;
+  uint64_t memory_bytes = 0;  // 0 if unknown: the node keeps its slots and gets no others.
+  NodeDisposition disposition = NodeDisposition::kStaying;
+
+  bool operator==(const PlannerNode&) const = default;
+  bool IsEligible() const { return disposition == NodeDisposition::kStaying && memory_bytes > 0; }
+};
+
+struct PlannerInput {
+  std::vector<PlannerNode> nodes;  // Includes every member of every group.
+  size_t slot_count = 0;           // The intended N.
+  // The most slots of a group in one rack. Raised if the racks cannot fill slot_count otherwise.
+  size_t rack_slot_limit = 0;
+
+  bool operator==(const PlannerInput&) const = default;
+};
+
+// In order of urgency.
+enum class ChangeReason : uint8_t { kFailure, kGrowth, kDrain, kRebalance };
+
+// A replacement, or with one of the members absent, a change of N.
+struct SlotChange {
+  ChangeReason reason = ChangeReason::kFailure;
+  std::optional<Member> removed;
+  std::optional<Member> added;
+};
+
+// For each group, its changes in order of urgency.
+using SlotPlan = std::vector<std::vector<SlotChange>>;
+
+// Returns the changes that take failed and draining nodes out of `groups`, give each group
+// slot_count members as far as nodes exist, restore the rack limit, and make the nodes' slot counts
+// proportional to their memory. A plan changes a slot at most once, so a second plan may improve
+// the balance by a few moves. `seed` breaks ties.
+SlotPlan PlanSlotChanges(const PlannerInput& input, const std::vector<std::vector<Member>>& groups,
+                         uint64_t seed);
+
+// A replacement inherits the position of the removed member, which must be in `members`.
+void ApplySlotChange(const SlotChange& change, std::vector<Member>& members);
+
+// Returns the members of each group of a new cluster.
+std::vector<std::vector<Member>> PlanNewGroups(const PlannerInput& input, size_t group_count,
+                                               uint64_t seed);
+
+}  // namespace stripecache

@@ -1,0 +1,204 @@
+// The requests by which nodes and controllers agree on membership (message types 80 to 111).
+#pragma once
+
+#include <compare>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "placement/cluster_map.h"
+#include "protocol/data_messages.h"
+
+namespace stripecache {
+
+// GetMapRequest as a server handles it: the reply is a cached result of EncodeClusterMap.
+struct GetEncodedMapRequest : GetMapRequest {
+  using Reply = std::string;
+};
+
+// A controller numbers the changes to its map within each term.
+struct MapVersion {
+  uint64_t term = 0;
+  uint64_t revision = 0;
+
+  STRIPECACHE_FIELDS(term, revision)
+  auto operator<=>(const MapVersion&) const = default;
+};
+
+// The entries of the map that changed after the version that a node has.
+struct MapUpdate {
+  ClusterParameters parameters;
+  std::vector<Address> controllers;
+  // If false, each of `nodes` replaces the entry that has its node_id, or is added.
+  bool has_all_nodes = false;
+  std::vector<NodeInfo> nodes;
+  ConfigurationList groups;
+
+  STRIPECACHE_FIELDS(parameters, controllers, has_all_nodes, nodes, groups)
+};
+
+struct SelfReport {
+  NodeInfo node;  // The state is not used.
+  ClusterId cluster_id{};
+  uint64_t promised_term = 0;
+  MapVersion map_version;
+  // The process is about to exit, and asks to be drained.
+  bool is_stopping = false;
+  uint8_t max_stripe_chunk_count = 0;  // The largest k+m in its records.
+
+  STRIPECACHE_FIELDS(node, cluster_id, promised_term, map_version, is_stopping,
+                     max_stripe_chunk_count)
+};
+
+struct HeartbeatReply {
+  MapVersion map_version;
+  std::optional<MapUpdate> map_update;
+  // For a stopping node: no group names it any more, or the reason why it cannot be drained.
+  bool is_drained = false;
+  std::optional<std::string> drain_refusal;
+
+  STRIPECACHE_FIELDS(map_version, map_update, is_drained, drain_refusal)
+};
+
+// Node to controller. Fails with kNotReady if the controller is not the leader, with kNotMember if
+// it leads another cluster, and with kConflict if a running node has the same node_id.
+struct HeartbeatRequest {
+  static constexpr uint16_t kType = 80;
+  static constexpr Role kRole = Role::kNode;
+  using Reply = HeartbeatReply;
+
+  SelfReport report;
+
+  STRIPECACHE_FIELDS(report)
+};
+
+// Controller to node: asks which incarnation is at an address now. Unlike a heartbeat, the reply
+// cannot be older than the call, so the call's id serves as the nonce of a proof of death.
+struct IdentifyRequest {
+  static constexpr uint16_t kType = 81;
+  static constexpr Role kRole = Role::kNode;
+  using Reply = SelfReport;
+
+  STRIPECACHE_FIELDS()
+};
+
+// The receiver promises `term` for all its groups. If it has promised a higher term, it does
+// nothing else and replies with that term.
+struct TermHeader {
+  ClusterId cluster_id{};
+  IncarnationId receiver{};
+  uint64_t term = 0;
+
+  STRIPECACHE_FIELDS(cluster_id, receiver, term)
+};
+
+// A member's state in one epoch of a group.
+struct GroupReport {
+  GroupIndex group = 0;
+  Epoch epoch;
+  // It votes, and has completed any state transfer that the epoch requires of it.
+  bool has_merged = false;
+  // It has accepted the members of `next` as the successors of `current`, in some term.
+  bool has_accepted = false;
+
+  STRIPECACHE_FIELDS(group, epoch, has_merged, has_accepted)
+};
+
+struct ConfigureReply {
+  uint64_t promised_term = 0;
+  // Each configuration of the request is answered in one of these.
+  std::vector<GroupReport> reports;
+  ConfigurationList newer;
+
+  STRIPECACHE_FIELDS(promised_term, reports, newer)
+};
+
+// Controller to node: installs configurations, and collects the promise and the member's state.
+struct ConfigureRequest {
+  static constexpr uint16_t kType = 82;
+  static constexpr Role kRole = Role::kNode;
+  using Reply = ConfigureReply;
+
+  TermHeader header;
+  ConfigurationList groups;
+  // The groups whose `next` the member must accept. Sorted.
+  std::vector<GroupIndex> groups_to_accept;
+
+  STRIPECACHE_FIELDS(header, groups, groups_to_accept)
+};
+
+struct SealReply {
+  uint64_t promised_term = 0;
+  ConfigurationList newer;
+
+  STRIPECACHE_FIELDS(promised_term, newer)
+};
+
+struct GroupEpoch {
+  GroupIndex group = 0;
+  Epoch epoch;
+
+  STRIPECACHE_FIELDS(group, epoch)
+};
+
+// Controller to every node, before a reset: asks for configurations newer than `groups`. From then
+// on the node takes no configuration of a lower term from a peer.
+struct SealRequest {
+  static constexpr uint16_t kType = 83;
+  static constexpr Role kRole = Role::kNode;
+  using Reply = SealReply;
+
+  TermHeader header;
+  std::vector<GroupEpoch> groups;
+
+  STRIPECACHE_FIELDS(header, groups)
+};
+
+// Node to node. The reply is present if the receiver has a newer epoch than `known`.
+struct GetConfigurationRequest {
+  static constexpr uint16_t kType = 84;
+  static constexpr Role kRole = Role::kNode;
+  using Reply = std::optional<GroupConfiguration>;
+
+  ClusterId cluster_id{};
+  GroupEpoch known;
+
+  STRIPECACHE_FIELDS(cluster_id, known)
+};
+
+struct ReadStateReply {
+  Version clock;
+  Version fence;
+  Version floor;
+  std::vector<KeyedRecord> records;
+  std::string last_key;  // The `start_after` of the next page. Empty in the last page.
+
+  STRIPECACHE_FIELDS(clock, fence, floor, records, last_key)
+};
+
+// Node to voter: reads one page of a group's state.
+struct ReadStateRequest {
+  static constexpr uint16_t kType = 85;
+  static constexpr Role kRole = Role::kNode;
+  using Reply = ReadStateReply;
+
+  GroupHeader header;
+  std::string start_after;
+
+  STRIPECACHE_FIELDS(header, start_after)
+};
+
+// Node to controller: in this epoch, the group no longer needs the chunks of `sources`.
+struct ReleaseSourcesNotice {
+  static constexpr uint16_t kType = 86;
+  static constexpr Role kRole = Role::kNode;
+  using Reply = EmptyReply;
+
+  GroupEpoch group;
+  std::vector<IncarnationId> sources;
+
+  STRIPECACHE_FIELDS(group, sources)
+};
+
+}  // namespace stripecache
