@@ -25,8 +25,8 @@ uint64_t MemoryBudget::GetResidentBytes() const {
                                               : storage_.pool->GetUsage().committed_bytes;
 }
 
-void MemoryBudget::UpdateLimit(TimePoint now) {
-  if (now < next_measurement_time_) return;
+bool MemoryBudget::UpdateLimit(TimePoint now) {
+  if (now < next_measurement_time_) return false;
   next_measurement_time_ = now + kMeasurementInterval;
   limit_bytes_ = options_.memory_bytes;
   if (options_.storage.read_resident_bytes) {
@@ -37,6 +37,7 @@ void MemoryBudget::UpdateLimit(TimePoint now) {
   }
   highest_limit_bytes_ = std::max(highest_limit_bytes_, limit_bytes_);
   storage_.pool->SetLimit(limit_bytes_);
+  return true;
 }
 
 Status MemoryBudget::ValidateChunkSize(uint64_t size_bytes) const {

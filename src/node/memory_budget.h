@@ -17,8 +17,8 @@ class MemoryBudget {
   // The limit on the process, less what the process uses outside the pool and a safety margin.
   uint64_t GetLimit() const { return limit_bytes_; }
   uint64_t GetResidentBytes() const;
-  // Measures the process, unless it was measured in the last few milliseconds.
-  void UpdateLimit(TimePoint now);
+  // Measures the process. Returns false instead if it did so in the last few milliseconds.
+  bool UpdateLimit(TimePoint now);
 
   // Fails with kInvalidArgument if evicting everything would not make room for the chunk.
   Status ValidateChunkSize(uint64_t size_bytes) const;

@@ -46,6 +46,7 @@ Node::~Node() = default;
 
 PayloadReceiver Node::HandleRequest(const IncomingMessage& message,
                                     std::shared_ptr<ReplyChannel> channel) {
+  components_->store.MeasureProcess();
   return components_->dispatcher.HandleRequest(message, std::move(channel));
 }
 

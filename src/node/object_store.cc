@@ -137,7 +137,7 @@ void ObjectStore::DropTombstone(GroupIndex group, std::string_view key, const Ve
 }
 
 Result<std::shared_ptr<ChunkBuffer>> ObjectStore::AllocateChunk(uint64_t size_bytes) {
-  budget_.UpdateLimit(environment_.GetTime());
+  MeasureProcess();
   RETURN_IF_ERROR(budget_.ValidateChunkSize(size_bytes));
   std::shared_ptr<ChunkBuffer> buffer = storage_.pool->AllocateBuffer(size_bytes);
   while (!buffer && !superseded_chunks_.empty()) {
@@ -215,6 +215,14 @@ void ObjectStore::FreeSupersededChunks(GroupIndex group, std::string_view key,
   }
   state->LimitSupersededChunks(key, kMaxChunkCountInGrace);
   FreeChunksAfterGrace();
+}
+
+void ObjectStore::MeasureProcess() {
+  if (!budget_.UpdateLimit(environment_.GetTime()) || !storage_.pool->IsOverLimit()) return;
+  environment_.CountEvent("store.over_limit");
+  while (!superseded_chunks_.empty()) FreeOldestSupersededChunk();
+  ReportDeficit();
+  ScheduleCompaction();
 }
 
 NodeStatistics ObjectStore::GetStatistics() const {
@@ -375,7 +383,7 @@ void ObjectStore::ReportDeficit() const {
 void ObjectStore::HandleTick() {
   tick_timer_ = environment_.StartTimer(kTickInterval, [this] { HandleTick(); });
   FreeChunksAfterGrace();
-  budget_.UpdateLimit(environment_.GetTime());
+  MeasureProcess();
   budget_.DecayDemand();
   storage_.pool->DecayAllocationRate();
   ReportDeficit();

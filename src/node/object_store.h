@@ -131,6 +131,8 @@ class ObjectStore {
   // `version` is on a quorum: frees the key's chunks of lower versions after the grace period.
   void FreeSupersededChunks(GroupIndex group, std::string_view key, const Version& version);
 
+  // Yields memory if the rest of the process has grown. Cheap enough to call for each request.
+  void MeasureProcess();
   // Adds to NodeStatistics::sent_bytes. Call it for each reply that carries chunk bytes.
   void CountSentBytes(uint64_t size_bytes) { sent_bytes_ += size_bytes; }
   // Returns the fields of NodeStatistics that describe memory, chunks and records.

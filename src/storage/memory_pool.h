@@ -46,6 +46,8 @@ class MemoryPool : public std::enable_shared_from_this<MemoryPool> {
   void SetLimit(uint64_t limit_bytes) { limit_bytes_ = limit_bytes; }
   static constexpr uint64_t kReserveBytes = 512 * kKiB;
   MemoryUsage GetUsage() const;
+  // Whether the limit has fallen so far that the reserve is exhausted.
+  bool IsOverLimit() const { return GetUsage().committed_bytes > limit_bytes_ + kReserveBytes; }
 
   // Returns null at the limit.
   std::shared_ptr<ChunkBuffer> AllocateBuffer(uint64_t size_bytes);
