@@ -1,0 +1,249 @@
+#include "bench/bench.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <csignal>
+#include <nlohmann/json.hpp>
+
+#include "bench/fault_injector.h"
+#include "bench/load_generator.h"
+#include "bench/profile.h"
+#include "bench/progress.h"
+#include "bench/report.h"
+#include "bench/staleness_check.h"
+#include "bench/trace.h"
+#include "common/units.h"
+#include "local_cluster/local_cluster.h"
+
+namespace stripecache {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+constexpr Duration kPollInterval = 10ms;
+constexpr Duration kProgressInterval = 2s;
+constexpr Duration kPreloadStallTimeout = 60s;
+// Asking every node for its load would disturb the first measured calls.
+constexpr Duration kNodeLoadLeadTime = 300ms;
+// Lets every thread wake up before the first operation is due.
+constexpr Duration kStartDelay = 100ms;
+constexpr std::array kTerminationSignals = {SIGINT, SIGTERM, SIGHUP, SIGPIPE};
+
+// Defers the termination signals until its destruction, in this process and in forked children.
+class SignalDeferral {
+ public:
+  SignalDeferral() {
+    sigset_t signals;
+    sigemptyset(&signals);
+    for (const int number : kTerminationSignals) {
+      // A blocked signal becomes pending even if it is ignored, as SIGHUP is under nohup.
+      struct sigaction action {};
+      sigaction(number, nullptr, &action);
+      if (action.sa_handler != SIG_IGN || number == SIGINT) sigaddset(&signals, number);
+    }
+    pthread_sigmask(SIG_BLOCK, &signals, &previous_mask_);
+  }
+  SignalDeferral(const SignalDeferral&) = delete;
+  SignalDeferral& operator=(const SignalDeferral&) = delete;
+  ~SignalDeferral() { pthread_sigmask(SIG_SETMASK, &previous_mask_, nullptr); }
+
+ private:
+  sigset_t previous_mask_{};
+};
+
+// Prints the result of `describe_progress` periodically. Fails if a deferred signal is pending.
+Status WaitUntil(const std::function<Result<bool>()>& condition,
+                 const std::function<std::string()>& describe_progress) {
+  for (TimePoint progress_time = Clock::now() + kProgressInterval;;) {
+    sigset_t pending;
+    sigpending(&pending);
+    for (const int number : kTerminationSignals) {
+      if (sigismember(&pending, number) == 1) {
+        return MakeError(StatusCode::kInterrupted, "interrupted by signal {}", number);
+      }
+    }
+    ASSIGN_OR_RETURN(const bool is_satisfied, condition());
+    if (is_satisfied) return {};
+    if (Clock::now() >= progress_time) {
+      PrintProgress("{}", describe_progress());
+      progress_time = Clock::now() + kProgressInterval;
+    }
+    std::this_thread::sleep_for(kPollInterval);
+  }
+}
+
+class BenchmarkRun {
+ public:
+  BenchmarkRun(const BenchOptions& options, const Workload& workload, Backend& backend)
+      : options_(options),
+        workload_(workload),
+        backend_(backend),
+        load_(options, workload, backend) {}
+
+  // The samples of the result are valid as long as this instance.
+  Result<Measurement> MeasureWorkload(int core_count) {
+    RETURN_IF_ERROR(load_.StartProcesses(core_count));
+    RETURN_IF_ERROR(WaitForPreload());
+
+    const TimePoint start_time = Clock::now() + kStartDelay + options_.warm_up;
+    measurement_.start_time = start_time;
+    load_.StartOperations(start_time);
+    FaultInjector faults(backend_, options_.node_count, workload_.faults, start_time);
+    RETURN_IF_ERROR(WaitForWarmUp(start_time - kNodeLoadLeadTime));
+    initial_loads_ = backend_.FetchNodeLoads();
+    RETURN_IF_ERROR(WaitForWarmUp(start_time));
+    RecordCpuUsage();
+    RETURN_IF_ERROR(WaitForOperations(faults));
+    RecordCpuUsage();
+    measurement_.fault_counts = faults.StopInjection();
+    RecordMemoryAndLoads();
+
+    MarkStaleReads(load_.GetSamples());
+    measurement_.samples = load_.GetSamples();
+    measurement_.client_counters = load_.GetCounters();
+    measurement_.client_process_count = load_.GetPids().size();
+    measurement_.scheduled_duration = workload_.duration;
+    measurement_.backend_description = backend_.GetDescription();
+    return measurement_;
+  }
+
+ private:
+  Status WaitForPreload() {
+    const LoadState& state = load_.GetState();
+    const TimePoint start_time = Clock::now();
+    TimePoint last_progress_time = start_time;
+    uint64_t last_count = 0;
+    RETURN_IF_ERROR(WaitUntil(
+        [&]() -> Result<bool> {
+          RETURN_IF_ERROR(load_.PollProcesses().GetStatus());
+          const uint64_t count = state.preloaded_count + state.prepared_thread_count;
+          if (std::exchange(last_count, count) != count) last_progress_time = Clock::now();
+          if (Clock::now() - last_progress_time < kPreloadStallTimeout) return load_.IsPrepared();
+          return MakeError(StatusCode::kUnavailable, "the preload made no progress for {}",
+                           FormatDuration(kPreloadStallTimeout));
+        },
+        [&] {
+          return fmt::format("preloaded {} of {} objects, {}", state.preloaded_count.load(),
+                             workload_.preload.size(), FormatSize(state.transferred_bytes));
+        }));
+    measurement_.preload_duration = Clock::now() - start_time;
+    measurement_.preload_failure_count = workload_.preload.size() - state.preloaded_count;
+    return {};
+  }
+
+  static Status WaitForWarmUp(TimePoint end_time) {
+    return WaitUntil([&] { return Clock::now() >= end_time; }, [] { return "warming up"; });
+  }
+
+  Status WaitForOperations(const FaultInjector& faults) {
+    const LoadState& state = load_.GetState();
+    const uint64_t initial_count = state.sample_count;
+    const uint64_t initial_bytes = state.transferred_bytes;
+    return WaitUntil(
+        [&]() -> Result<bool> {
+          ASSIGN_OR_RETURN(const bool is_finished, load_.PollProcesses());
+          return is_finished && faults.IsFinished();
+        },
+        [&] {
+          return fmt::format("{:.0f} of {:.0f} s, {} calls, {}, {} failures",
+                             ToSeconds(Clock::now() - measurement_.start_time),
+                             ToSeconds(workload_.duration), state.sample_count - initial_count,
+                             FormatSize(state.transferred_bytes - initial_bytes),
+                             state.failure_count.load());
+        });
+  }
+
+  // Records the CPU time since the previous call.
+  void RecordCpuUsage() {
+    const auto sum_increases = [&](const std::vector<pid_t>& pids) {
+      Duration sum{0};
+      for (const pid_t pid : pids) {
+        if (const auto time = ReadCpuTime(pid))
+          sum += *time - std::exchange(cpu_times_[pid], *time);
+      }
+      return sum;
+    };
+    measurement_.client_cpu_time = sum_increases(load_.GetPids());
+    measurement_.node_cpu_time = sum_increases(backend_.GetNodePids());
+    measurement_.controller_cpu_time = sum_increases(backend_.GetControllerPids());
+  }
+
+  // The clients are still connected, so the servers' memory includes their connections.
+  void RecordMemoryAndLoads() {
+    for (auto [node_id, load] : backend_.FetchNodeLoads()) {
+      // The counter of a restarted node starts again at 0.
+      const uint64_t initial_bytes = initial_loads_[node_id].sent_bytes;
+      if (initial_bytes <= load.sent_bytes) load.sent_bytes -= initial_bytes;
+      measurement_.node_loads.push_back(load);
+    }
+    for (const pid_t pid : backend_.GetNodePids()) {
+      measurement_.node_pss_bytes += ReadPssBytes(pid);
+      measurement_.max_node_peak_resident_bytes =
+          std::max(measurement_.max_node_peak_resident_bytes, ReadPeakResidentBytes(pid));
+    }
+    for (const pid_t pid : load_.GetPids()) measurement_.client_pss_bytes += ReadPssBytes(pid);
+  }
+
+  const BenchOptions& options_;
+  const Workload& workload_;
+  Backend& backend_;
+  LoadGenerator load_;
+  Measurement measurement_;
+  std::map<pid_t, Duration> cpu_times_;
+  std::map<std::string, NodeLoad> initial_loads_;
+};
+
+Status ReadClusterSize(BenchOptions& options) {
+  ASSIGN_OR_RETURN(const auto cluster, LocalCluster::Open(options.cluster_directory));
+  const ClusterDescription description = cluster->GetDescription();
+  options.node_count = static_cast<int>(description.nodes.size());
+  options.node_memory_bytes = description.options.memory_bytes;
+  options.network_delay = description.options.network_delay;
+  return {};
+}
+
+Result<std::filesystem::path> CreateTemporaryDirectory() {
+  const char* parent = std::getenv("TMPDIR");
+  std::string path =
+      fmt::format("{}/stripecache-bench-XXXXXX", parent != nullptr ? parent : "/tmp");
+  if (mkdtemp(path.data()) == nullptr) return MakeSystemError("cannot create " + path);
+  return std::filesystem::path(path);
+}
+
+}  // namespace
+
+Result<nlohmann::ordered_json> RunBenchmark(BenchOptions options) {
+  const bool is_trace = !options.trace_directory.empty();
+  const bool is_peer = options.backend != "stripecache";
+  if (is_trace) options.warm_up = 0s;
+  if (!options.cluster_directory.empty()) RETURN_IF_ERROR(ReadClusterSize(options));
+  const MachineSize machine = ReadMachineSize();
+  ASSIGN_OR_RETURN(std::vector<std::string> notes, ApplyProfile(machine, options));
+  if (is_peer && *options.network_delay > 0s) {
+    notes.push_back(fmt::format("{} runs without the injected network delay of {}", options.backend,
+                                FormatDuration(*options.network_delay)));
+  }
+  ASSIGN_OR_RETURN(const Workload workload,
+                   is_trace ? ReadTrace(options.trace_directory, options.node_count)
+                            : GenerateWorkload(options));
+  for (const std::string& note : notes) PrintProgress("{}", note);
+
+  const SignalDeferral signal_deferral;
+  ASSIGN_OR_RETURN(const std::filesystem::path directory, CreateTemporaryDirectory());
+  const absl::Cleanup remove_directory = [&] {
+    std::error_code ignored;
+    std::filesystem::remove_all(directory, ignored);
+  };
+  if (is_peer || options.cluster_directory.empty()) {
+    PrintProgress("starting {} {} nodes in {}", options.node_count, options.backend,
+                  directory.native());
+  }
+  ASSIGN_OR_RETURN(const std::unique_ptr<Backend> backend,
+                   (is_peer ? CreatePeerBackend : CreateStripecacheBackend)(options, directory));
+  BenchmarkRun run(options, workload, *backend);
+  ASSIGN_OR_RETURN(Measurement measurement, run.MeasureWorkload(machine.core_count));
+  measurement.notes = notes;
+  return BuildBenchReport(options, measurement);
+}
+
+}  // namespace stripecache

@@ -1,0 +1,172 @@
+#include "bench/profile.h"
+
+#include <algorithm>
+#include <array>
+#include <cmath>
+
+#include "common/bytes.h"
+#include "common/text.h"
+#include "common/units.h"
+#include "stripecache/client.h"
+
+namespace stripecache {
+namespace {
+
+struct Profile {
+  std::string_view name;
+  int node_count;
+  uint64_t node_memory_bytes;
+  uint64_t logical_bytes;
+  uint32_t scale_divisor;  // Object sizes are 1 to 64 MiB divided by this.
+  Duration network_delay;
+  double rate;  // 0 saturates.
+  // With fewer cores, the node count and the rate shrink in proportion.
+  int required_core_count;
+};
+
+constexpr uint64_t kMB = 1'000'000;
+constexpr std::array<Profile, 3> kProfiles = {{
+    {"scaled", 200, 375 * kMB, 47'000 * kMB, 256, 500us, 2'500, 8},
+    {"full-size", 32, 2'000 * kMB, 16'000 * kMB, 1, 0us, 0, 4},
+    {"large", 1'000, 64 * kMB, 20'000 * kMB, 256, 500us, 12'500, 24},
+}};
+
+// A placement group has 16 members, so a smaller cluster stores different stripes.
+constexpr int kMinNodeCount = 16;
+constexpr double kUsableMemoryFraction = 0.7;
+
+template <typename T>
+void SetDefault(T& value, T default_value) {
+  if (value == T{}) value = default_value;
+}
+
+void SizeCluster(const Profile& profile, const MachineSize& machine, BenchOptions& options,
+                 std::vector<std::string>& notes) {
+  const auto usable_bytes = static_cast<uint64_t>(
+      kUsableMemoryFraction * static_cast<double>(machine.available_memory_bytes));
+  bool is_shrunk = false;
+  if (options.node_count == 0) {
+    const uint64_t node_bytes =
+        options.node_memory_bytes != 0 ? options.node_memory_bytes : profile.node_memory_bytes;
+    const auto fitting_count = static_cast<int>(
+        std::min<uint64_t>(usable_bytes / node_bytes,
+                           profile.node_count * machine.core_count / profile.required_core_count));
+    options.node_count = std::clamp(fitting_count, kMinNodeCount, profile.node_count);
+    is_shrunk = options.node_count < profile.node_count;
+  }
+  if (options.node_memory_bytes == 0) {
+    options.node_memory_bytes =
+        std::min(profile.node_memory_bytes, usable_bytes / options.node_count);
+    is_shrunk |= options.node_memory_bytes < profile.node_memory_bytes;
+  }
+  if (is_shrunk) {
+    notes.push_back(fmt::format(
+        "profile {} shrunk from {} nodes of {} to {} nodes of {} to fit {} cores and {} of "
+        "available memory",
+        profile.name, profile.node_count, FormatSize(profile.node_memory_bytes), options.node_count,
+        FormatSize(options.node_memory_bytes), machine.core_count,
+        FormatSize(machine.available_memory_bytes)));
+  }
+}
+
+void SizeLoad(const Profile& profile, const MachineSize& machine, BenchOptions& options,
+              std::vector<std::string>& notes) {
+  if (options.logical_bytes == 0) {
+    const double capacity_ratio =
+        static_cast<double>(options.node_memory_bytes) * options.node_count /
+        static_cast<double>(profile.node_memory_bytes * profile.node_count);
+    // Coding, or a peer's allocator, needs up to 1.5 bytes for each byte of each copy.
+    const double fitting_bytes = kUsableMemoryFraction *
+                                 static_cast<double>(machine.available_memory_bytes) /
+                                 (1.5 * options.copy_count);
+    options.logical_bytes = static_cast<uint64_t>(std::min(
+        fitting_bytes, std::min(1.0, capacity_ratio) * static_cast<double>(profile.logical_bytes)));
+    if (options.logical_bytes < profile.logical_bytes) {
+      notes.push_back(fmt::format("logical bytes shrunk from {} to {}",
+                                  FormatSize(profile.logical_bytes),
+                                  FormatSize(options.logical_bytes)));
+    }
+  }
+  if (options.rate == 0 && !options.saturate) {
+    const double node_ratio = static_cast<double>(options.node_count) / profile.node_count;
+    const double core_ratio = static_cast<double>(machine.core_count) / profile.required_core_count;
+    options.rate = std::ceil(profile.rate * std::min({1.0, node_ratio, core_ratio}));
+    options.saturate = profile.rate == 0;
+    if (options.rate < profile.rate) {
+      notes.push_back(fmt::format("rate shrunk from {} to {} gets/s", profile.rate, options.rate));
+    }
+  }
+}
+
+int ChooseThreadCount(const MachineSize& machine, const BenchOptions& options) {
+  if (options.independent_client_count > 0) return options.independent_client_count;
+  if (options.saturate) return machine.core_count * (*options.network_delay > 0s ? 4 : 1);
+  // An open loop needs a thread for each call in progress, including calls that a paused server
+  // blocks. Each thread can open a connection to each node.
+  return options.node_count <= 64 ? 256 : 64;
+}
+
+Status ValidateOptions(const BenchOptions& options) {
+  constexpr StatusCode kInvalid = StatusCode::kInvalidArgument;
+  if (options.min_size_bytes > options.max_size_bytes || options.max_size_bytes > kMaxValueBytes) {
+    return MakeError(kInvalid, "expected --min-size <= --max-size <= {}, got {} and {}",
+                     kMaxValueBytes, options.min_size_bytes, options.max_size_bytes);
+  }
+  if (options.duration < 1ms || options.timeout < 1ms || options.pause_duration < 1ms) {
+    return MakeError(kInvalid, "--duration, --timeout and --pause-duration must be at least 1ms");
+  }
+  if (*options.event_time >= options.duration) {
+    return MakeError(kInvalid, "--event-time {} must be less than --duration {}",
+                     FormatDuration(*options.event_time), FormatDuration(options.duration));
+  }
+  const double faulty_count = std::ceil(options.paused_fraction * options.node_count) +
+                              options.killed_node_count + options.drained_node_count;
+  if (faulty_count >= options.node_count) {
+    return MakeError(kInvalid, "--paused-fraction, --kill and --drain select {} of {} nodes",
+                     faulty_count, options.node_count);
+  }
+  if (options.reconnect && options.independent_client_count == 0) {
+    return MakeError(kInvalid, "--reconnect requires --clients");
+  }
+  if (options.hot_burst_factor != 1 && (options.hot_object_count == 0 || options.saturate)) {
+    return MakeError(kInvalid, "--hot-burst requires --hot-objects and an open-loop --rate");
+  }
+  if (options.use_valkey_cluster && (options.backend != "valkey" || options.hedge_delay)) {
+    return MakeError(kInvalid, "--valkey-cluster requires --backend valkey and no --hedge-delay");
+  }
+  if (options.backend == "stripecache" && (options.copy_count != 1 || options.hedge_delay)) {
+    return MakeError(kInvalid, "--copies and --hedge-delay require --backend valkey or memcached");
+  }
+  if (options.copy_count > options.node_count) {
+    return MakeError(kInvalid, "--copies {} exceeds --nodes {}", options.copy_count,
+                     options.node_count);
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<std::vector<std::string>> ApplyProfile(const MachineSize& machine, BenchOptions& options) {
+  const auto* profile = std::ranges::find(kProfiles, options.profile, &Profile::name);
+  if (profile == kProfiles.end()) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "unknown profile {}; expected scaled, full-size or large",
+                     QuoteText(options.profile));
+  }
+  SetDefault(options.scale_divisor, profile->scale_divisor);
+  SetDefault(options.network_delay, {profile->network_delay});
+  SetDefault(options.event_time, {options.duration / 2});
+  SetDefault(options.max_size_bytes,
+             std::max(options.min_size_bytes, 64 * kMiB / profile->scale_divisor));
+  SetDefault(options.min_size_bytes,
+             std::min(options.max_size_bytes, kMiB / profile->scale_divisor));
+
+  std::vector<std::string> notes;
+  SizeCluster(*profile, machine, options, notes);
+  if (options.trace_directory.empty()) SizeLoad(*profile, machine, options, notes);
+  SetDefault(options.thread_count, ChooseThreadCount(machine, options));
+  RETURN_IF_ERROR(ValidateOptions(options));
+  return notes;
+}
+
+}  // namespace stripecache

@@ -1,0 +1,18 @@
+// Completes BenchOptions from the named profile, the cluster and the size of the machine.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "bench/bench_options.h"
+#include "bench/resource_usage.h"
+#include "common/status.h"
+
+namespace stripecache {
+
+// Sets every member of `options` that defers to the profile, and validates the combination. Never
+// changes a value that the user chose. Returns a sentence for each value that is lower than the
+// profile's because of `machine` or the size of the cluster.
+Result<std::vector<std::string>> ApplyProfile(const MachineSize& machine, BenchOptions& options);
+
+}  // namespace stripecache

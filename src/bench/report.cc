@@ -1,0 +1,344 @@
+#include "bench/report.h"
+
+#include <algorithm>
+#include <bit>
+#include <cmath>
+#include <limits>
+#include <nlohmann/json.hpp>
+
+#include "common/units.h"
+
+namespace stripecache {
+namespace {
+
+using Json = nlohmann::ordered_json;
+using SampleList = std::vector<const Sample*>;
+
+// JSON has no infinity, and null would compare as 0 in some languages.
+constexpr double kInfiniteLatency = std::numeric_limits<double>::max();
+
+double DivideOrZero(double numerator, double denominator) {
+  return denominator > 0 ? numerator / denominator : 0;
+}
+
+double ToMilliseconds(Duration duration) { return std::round(ToSeconds(duration) * 1e6) / 1e3; }
+
+size_t CountOutcome(const SampleList& samples, SampleOutcome outcome) {
+  return std::ranges::count(samples, outcome, &Sample::outcome);
+}
+
+uint64_t SumTransferredBytes(const SampleList& samples, TimePoint end_time = TimePoint::max()) {
+  uint64_t size_bytes = 0;
+  for (const Sample* sample : samples) {
+    if (sample->outcome == SampleOutcome::kOk && sample->verified_time <= end_time) {
+      size_bytes += sample->size_bytes;
+    }
+  }
+  return size_bytes;
+}
+
+// The times between two instants of each sample. A call without an answer has infinite latency.
+class LatencyDistribution {
+ public:
+  explicit LatencyDistribution(const SampleList& samples,
+                               TimePoint Sample::*from = &Sample::scheduled_time,
+                               TimePoint Sample::*to = &Sample::verified_time) {
+    for (const Sample* sample : samples) {
+      const bool is_answered = sample->outcome < SampleOutcome::kRefused;
+      latencies_ms_.push_back(is_answered ? ToMilliseconds(sample->*to - sample->*from)
+                                          : kInfiniteLatency);
+    }
+    std::ranges::sort(latencies_ms_);
+  }
+
+  // Uses the nearest-rank method. Returns 0 if there are no samples.
+  double GetQuantileMs(double quantile) const {
+    if (latencies_ms_.empty()) return 0;
+    const double rank = std::ceil(quantile * static_cast<double>(latencies_ms_.size()) - 1e-9);
+    return latencies_ms_[static_cast<size_t>(std::max(rank, 1.0)) - 1];
+  }
+
+  Json GetSummary() const {
+    return {{"count", latencies_ms_.size()},
+            {"p50_ms", GetQuantileMs(0.5)},
+            {"p99_ms", GetQuantileMs(0.99)},
+            {"p999_ms", GetQuantileMs(0.999)},
+            {"max_ms", GetQuantileMs(1)}};
+  }
+
+  // Returns five points for each power of ten of the tail probability.
+  Json GetCurve() const {
+    Json curve = Json::array();
+    for (int i = 0; std::pow(10, i / 5.0) <= static_cast<double>(latencies_ms_.size()); ++i) {
+      const double quantile = 1 - std::pow(10, -i / 5.0);
+      curve.push_back({{"quantile", quantile}, {"latency_ms", GetQuantileMs(quantile)}});
+    }
+    return curve;
+  }
+
+ private:
+  std::vector<double> latencies_ms_;
+};
+
+class ReportBuilder {
+ public:
+  ReportBuilder(const BenchOptions& options, const Measurement& measurement)
+      : options_(options),
+        measurement_(measurement),
+        end_time_(measurement.start_time + measurement.scheduled_duration) {
+    for (const Sample& sample : measurement.samples) {
+      if (sample.type == OperationType::kGet) gets_of_all_phases_.push_back(&sample);
+      if (sample.phase == SamplePhase::kReconnection) reconnections_.push_back(&sample);
+      if (sample.phase != SamplePhase::kMeasurement) continue;
+      SampleList& writes = sample.type == OperationType::kSet ? sets_ : deletes_;
+      (sample.type == OperationType::kGet ? gets_ : writes).push_back(&sample);
+      // An open loop lasts until its backlog is empty.
+      if (!options.saturate) end_time_ = std::max(end_time_, sample.verified_time);
+    }
+  }
+
+  Json BuildJson() const {
+    Json report = {{"backend", measurement_.backend_description},
+                   {"notes", measurement_.notes},
+                   {"parameters", DescribeParameters()},
+                   {"elapsed_seconds", GetElapsedSeconds()},
+                   {"preload",
+                    {{"seconds", ToSeconds(measurement_.preload_duration)},
+                     {"errors", measurement_.preload_failure_count}}},
+                   {"get", DescribeGets()},
+                   {"set", DescribeWrites(sets_)},
+                   {"delete", DescribeWrites(deletes_)},
+                   {"faults", measurement_.fault_counts},
+                   {"cpu", DescribeCpuUsage()},
+                   {"memory",
+                    {{"node_pss_bytes", measurement_.node_pss_bytes},
+                     {"max_node_peak_resident_bytes", measurement_.max_node_peak_resident_bytes},
+                     {"client_pss_bytes", measurement_.client_pss_bytes}}},
+                   {"counters", measurement_.client_counters}};
+    if (!measurement_.node_loads.empty()) {
+      report["balance"] = {{"sent_max_over_mean", GetMaxOverMean(&NodeLoad::sent_bytes)},
+                           {"used_max_over_mean", GetMaxOverMean(&NodeLoad::used_bytes)}};
+    }
+    if (options_.reconnect) report["reconnect"] = DescribeCalls(reconnections_);
+    return report;
+  }
+
+ private:
+  double GetElapsedSeconds() const { return ToSeconds(end_time_ - measurement_.start_time); }
+
+  Json DescribeParameters() const {
+    Json parameters = {{"nodes", options_.node_count},
+                       {"memory_bytes", options_.node_memory_bytes},
+                       {"threads", options_.thread_count},
+                       {"client_processes", measurement_.client_process_count},
+                       {"duration_seconds", ToSeconds(measurement_.scheduled_duration)}};
+    if (options_.trace_directory.empty()) {
+      parameters.update({{"profile", options_.profile},
+                         {"logical_bytes", options_.logical_bytes},
+                         {"min_size_bytes", options_.min_size_bytes},
+                         {"max_size_bytes", options_.max_size_bytes},
+                         {"rate", options_.saturate ? Json() : Json(options_.rate)},
+                         {"ratio", options_.ratio},
+                         {"seed", options_.seed}});
+    }
+    return parameters;
+  }
+
+  Json DescribeCalls(const SampleList& samples) const {
+    Json calls = LatencyDistribution(samples).GetSummary();
+    calls["errors"] = CountOutcome(samples, SampleOutcome::kError) +
+                      CountOutcome(samples, SampleOutcome::kNotStarted);
+    calls["bytes_per_second"] =
+        DivideOrZero(SumTransferredBytes(samples, end_time_), GetElapsedSeconds());
+    return calls;
+  }
+
+  Json DescribeGets() const {
+    Json gets = DescribeCalls(gets_);
+    const size_t unexpected_miss_count = CountOutcome(gets_, SampleOutcome::kUnexpectedMiss);
+    const size_t stale_count = CountOutcome(gets_of_all_phases_, SampleOutcome::kStale);
+    gets["hits"] = CountOutcome(gets_, SampleOutcome::kOk);
+    gets["misses"] = CountOutcome(gets_, SampleOutcome::kMiss) + unexpected_miss_count;
+    gets["unexpected_misses"] = unexpected_miss_count;
+    gets["wrong"] = CountOutcome(gets_of_all_phases_, SampleOutcome::kCorrupt) + stale_count;
+    gets["stale"] = stale_count;
+    const auto received = measurement_.client_counters.find("net.received_bytes");
+    if (received != measurement_.client_counters.end()) {
+      gets["received_over_value_bytes"] =
+          DivideOrZero(received->second, SumTransferredBytes(gets_));
+    }
+    gets.update(DescribeLatencies(gets_));
+    return gets;
+  }
+
+  Json DescribeWrites(const SampleList& samples) const {
+    Json writes = DescribeCalls(samples);
+    writes["refused"] = CountOutcome(samples, SampleOutcome::kRefused);
+    writes.update(DescribeLatencies(samples));
+    return writes;
+  }
+
+  Json DescribeLatencies(const SampleList& samples) const {
+    const auto summarize = [&](TimePoint Sample::*from, TimePoint Sample::*to) {
+      return LatencyDistribution(samples, from, to).GetSummary();
+    };
+    const Json windows = DescribeWindows(samples);
+    double worst_p99_ms = 0;
+    for (const Json& window : windows)
+      worst_p99_ms = std::max<double>(worst_p99_ms, window["p99_ms"]);
+
+    Json latencies = {{"worst_window_p99_ms", worst_p99_ms},
+                      {"start_delay", summarize(&Sample::scheduled_time, &Sample::call_time)},
+                      {"call", summarize(&Sample::call_time, &Sample::return_time)},
+                      {"check", summarize(&Sample::return_time, &Sample::verified_time)},
+                      {"size_classes", DescribeSizeClasses(samples)},
+                      {"windows", windows},
+                      {"curve", LatencyDistribution(samples).GetCurve()}};
+    if (options_.trace_directory.empty()) latencies.update(DescribeEvent(samples));
+    return latencies;
+  }
+
+  // A final fraction of a second joins the previous window, so that its p99 has enough samples.
+  Json DescribeWindows(const SampleList& samples) const {
+    const int64_t last_second =
+        std::max<int64_t>((measurement_.scheduled_duration + 100ms) / 1s, 1) - 1;
+    std::map<int64_t, SampleList> samples_by_second;
+    for (const Sample* sample : samples) {
+      const int64_t second = (sample->scheduled_time - measurement_.start_time) / 1s;
+      samples_by_second[std::min(second, last_second)].push_back(sample);
+    }
+    return DescribeGroups(samples_by_second, "second");
+  }
+
+  // The upper bounds are the powers of 4.
+  static Json DescribeSizeClasses(const SampleList& samples) {
+    std::map<int64_t, SampleList> samples_by_bound;
+    for (const Sample* sample : samples) {
+      const auto bit_count = std::bit_width(std::max(sample->size_bytes, 1U) - 1);
+      samples_by_bound[int64_t{1} << (bit_count + bit_count % 2)].push_back(sample);
+    }
+    return DescribeGroups(samples_by_bound, "max_size_bytes");
+  }
+
+  static Json DescribeGroups(const std::map<int64_t, SampleList>& groups, const char* key_name) {
+    Json descriptions = Json::array();
+    for (const auto& [key, samples] : groups) {
+      descriptions.push_back({{key_name, key}, {"bytes", SumTransferredBytes(samples)}});
+      descriptions.back().update(LatencyDistribution(samples).GetSummary());
+    }
+    return descriptions;
+  }
+
+  Json DescribeEvent(const SampleList& samples) const {
+    SampleList before;
+    SampleList after;
+    for (const Sample* sample : samples) {
+      if (sample->key_index < static_cast<uint32_t>(options_.hot_object_count)) continue;
+      const bool is_before =
+          sample->scheduled_time < measurement_.start_time + *options_.event_time;
+      (is_before ? before : after).push_back(sample);
+    }
+    return {{"before_event", LatencyDistribution(before).GetSummary()},
+            {"after_event", LatencyDistribution(after).GetSummary()}};
+  }
+
+  Json DescribeCpuUsage() const {
+    const double total_seconds =
+        ToSeconds(measurement_.client_cpu_time + measurement_.node_cpu_time +
+                  measurement_.controller_cpu_time);
+    const size_t operation_count = gets_.size() + sets_.size() + deletes_.size();
+    const uint64_t size_bytes = SumTransferredBytes(gets_) + SumTransferredBytes(sets_);
+    return {{"client_seconds", ToSeconds(measurement_.client_cpu_time)},
+            {"node_seconds", ToSeconds(measurement_.node_cpu_time)},
+            {"controller_seconds", ToSeconds(measurement_.controller_cpu_time)},
+            {"us_per_operation", DivideOrZero(total_seconds * 1e6, operation_count)},
+            {"seconds_per_gb", DivideOrZero(total_seconds * 1e9, size_bytes)}};
+  }
+
+  double GetMaxOverMean(uint64_t NodeLoad::*field) const {
+    uint64_t maximum = 0;
+    uint64_t sum = 0;
+    for (const NodeLoad& load : measurement_.node_loads) {
+      maximum = std::max(maximum, load.*field);
+      sum += load.*field;
+    }
+    return DivideOrZero(maximum * measurement_.node_loads.size(), sum);
+  }
+
+  const BenchOptions& options_;
+  const Measurement& measurement_;
+  TimePoint end_time_;
+  SampleList gets_of_all_phases_;
+  SampleList reconnections_;
+  SampleList gets_;
+  SampleList sets_;
+  SampleList deletes_;
+};
+
+std::string FormatLatencyRow(const std::string& label, const Json& calls) {
+  std::string row = fmt::format("{:<14}{:>10}", label, calls["count"].get<uint64_t>());
+  for (const char* field : {"p50_ms", "p99_ms", "p999_ms", "max_ms", "worst_window_p99_ms"}) {
+    if (!calls.contains(field)) return row + "\n";
+    const double latency_ms = calls[field];
+    row += fmt::format("{:>11.3f}", latency_ms == kInfiniteLatency ? INFINITY : latency_ms);
+  }
+  return row + fmt::format("{:>12}/s\n", FormatSize(calls["bytes_per_second"]));
+}
+
+// Returns text such as "hits 12, misses 0".
+std::string FormatFields(const Json& object, std::initializer_list<const char*> names) {
+  std::string text;
+  for (const char* name : names) {
+    if (!object.contains(name)) continue;
+    const Json& value = object[name];
+    text += fmt::format(
+        "{}{} {}", text.empty() ? "" : ", ", name,
+        value.is_number_float() ? fmt::format("{:.3f}", value.get<double>()) : value.dump());
+  }
+  return text;
+}
+
+}  // namespace
+
+Json BuildBenchReport(const BenchOptions& options, const Measurement& measurement) {
+  return ReportBuilder(options, measurement).BuildJson();
+}
+
+std::string FormatBenchReport(const Json& report) {
+  std::string text;
+  const auto append_line = [&](std::string_view label, const std::string& fields) {
+    if (!fields.empty()) text += fmt::format("{:<9}{}\n", label, fields);
+  };
+  append_line("backend", report["backend"]);
+  append_line("run", FormatFields(report["parameters"],
+                                  {"profile", "nodes", "threads", "duration_seconds"}));
+  for (const Json& note : report["notes"]) append_line("note", note);
+
+  text += fmt::format("\n{:<14}{:>10}{:>11}{:>11}{:>11}{:>11}{:>11}{:>14}\n", "latency (ms)",
+                      "count", "p50", "p99", "p99.9", "max", "worst p99", "throughput");
+  for (const char* name : {"get", "set", "delete", "reconnect"}) {
+    if (!report.contains(name) || report[name]["count"] == 0) continue;
+    text += FormatLatencyRow(name, report[name]);
+    for (const Json& size_class : report[name].value("size_classes", Json::array())) {
+      text += FormatLatencyRow("  <= " + FormatSize(size_class["max_size_bytes"]), size_class);
+    }
+  }
+  text += "\n";
+  append_line("get", FormatFields(report["get"], {"hits", "misses", "unexpected_misses", "wrong",
+                                                  "errors", "received_over_value_bytes"}));
+  append_line("set", FormatFields(report["set"], {"refused", "errors"}));
+  append_line("preload", FormatFields(report["preload"], {"seconds", "errors"}));
+  append_line("faults", FormatFields(report["faults"], {"pause", "isolate", "kill", "kill_holders",
+                                                        "restart", "add", "drain", "failed"}));
+  append_line("cpu",
+              FormatFields(report["cpu"], {"us_per_operation", "seconds_per_gb", "client_seconds",
+                                           "node_seconds", "controller_seconds"}));
+  append_line("memory", fmt::format("node Pss {}, client Pss {}",
+                                    FormatSize(report["memory"]["node_pss_bytes"]),
+                                    FormatSize(report["memory"]["client_pss_bytes"])));
+  append_line("balance", FormatFields(report.value("balance", Json()),
+                                      {"sent_max_over_mean", "used_max_over_mean"}));
+  return text;
+}
+
+}  // namespace stripecache

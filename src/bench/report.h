@@ -1,0 +1,42 @@
+// Computes the statistics of a run. docs/bench.md describes the fields.
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "bench/backend.h"
+#include "bench/sample.h"
+
+namespace stripecache {
+
+struct Measurement {
+  std::string backend_description;
+  std::vector<std::string> notes;
+  TimePoint start_time;
+  Duration scheduled_duration{0};
+  Duration preload_duration{0};
+  uint64_t preload_failure_count = 0;
+  std::span<const Sample> samples;  // Of all phases, after MarkStaleReads.
+  CounterMap client_counters;
+  CounterMap fault_counts;
+  size_t client_process_count = 0;
+
+  Duration client_cpu_time{0};
+  Duration node_cpu_time{0};
+  Duration controller_cpu_time{0};
+  uint64_t node_pss_bytes = 0;
+  uint64_t max_node_peak_resident_bytes = 0;
+  uint64_t client_pss_bytes = 0;
+  // Of the nodes that are up at the end. `sent_bytes` covers only the measurement.
+  std::vector<NodeLoad> node_loads;
+};
+
+nlohmann::ordered_json BuildBenchReport(const BenchOptions& options,
+                                        const Measurement& measurement);
+
+// Returns a table for a terminal.
+std::string FormatBenchReport(const nlohmann::ordered_json& report);
+
+}  // namespace stripecache

@@ -1,0 +1,58 @@
+#include "bench/resource_usage.h"
+
+#include <fmt/core.h>
+#include <sched.h>
+
+#include <algorithm>
+#include <ctime>
+#include <fstream>
+#include <string>
+
+#include "common/bytes.h"
+
+namespace stripecache {
+namespace {
+
+// Returns the bytes of a line such as "Pss:  123 kB".
+uint64_t ReadSizeField(const std::string& path, std::string_view label) {
+  std::ifstream file(path);
+  uint64_t size_kib = 0;
+  for (std::string word; file >> word;) {
+    if (word == label && file >> size_kib) break;
+  }
+  return size_kib * kKiB;
+}
+
+}  // namespace
+
+MachineSize ReadMachineSize() {
+  MachineSize machine{.available_memory_bytes = ReadSizeField("/proc/meminfo", "MemAvailable:")};
+  cpu_set_t cores;
+  if (sched_getaffinity(0, sizeof cores, &cores) == 0) machine.core_count = CPU_COUNT(&cores);
+
+  // Without a limit, these files are absent or start with "max".
+  if (uint64_t limit_bytes = 0; std::ifstream("/sys/fs/cgroup/memory.max") >> limit_bytes) {
+    machine.available_memory_bytes = std::min(machine.available_memory_bytes, limit_bytes);
+  }
+  if (int quota = 0, period = 0; std::ifstream("/sys/fs/cgroup/cpu.max") >> quota >> period) {
+    machine.core_count = std::clamp(quota / period, 1, machine.core_count);
+  }
+  return machine;
+}
+
+std::optional<Duration> ReadCpuTime(pid_t pid) {
+  clockid_t clock = 0;
+  timespec time{};
+  if (clock_getcpuclockid(pid, &clock) != 0 || clock_gettime(clock, &time) != 0) return {};
+  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+}
+
+uint64_t ReadPssBytes(pid_t pid) {
+  return ReadSizeField(fmt::format("/proc/{}/smaps_rollup", pid), "Pss:");
+}
+
+uint64_t ReadPeakResidentBytes(pid_t pid) {
+  return ReadSizeField(fmt::format("/proc/{}/status", pid), "VmHWM:");
+}
+
+}  // namespace stripecache

@@ -1,0 +1,169 @@
+// Measures a local stripecache cluster through the public client.
+#include <algorithm>
+#include <atomic>
+
+#include "admin/cluster_report.h"
+#include "bench/backend.h"
+#include "bench/progress.h"
+#include "local_cluster/local_cluster.h"
+#include "stripecache/client.h"
+
+namespace stripecache {
+namespace {
+
+class StripecacheClient : public BackendClient {
+ public:
+  StripecacheClient(Client client, int node_count)
+      : client_(std::move(client)), node_count_(node_count) {}
+
+  // Each call asks a group of 16 nodes, so a node is left out with probability e^-8.
+  Status OpenConnections() override {
+    for (int i = 0; i <= node_count_ / 2; ++i) {
+      const Result<ObjectInfo> info = client_.Stat(fmt::format("bench/connect/{}", i));
+      // After the first answer, an error means only that some groups are unavailable.
+      if (!info.IsOk() && info.GetCode() != StatusCode::kMiss) {
+        return i == 0 ? info.GetStatus() : Status();
+      }
+    }
+    return {};
+  }
+
+  Result<uint64_t> GetValue(std::string_view key, MutableByteSpan buffer) override {
+    ASSIGN_OR_RETURN(const ObjectInfo info, client_.GetInto(key, buffer));
+    return info.size_bytes;
+  }
+
+  Status SetValue(std::string_view key, std::span<const ByteSpan> parts) override {
+    return client_.SetParts(key, parts);
+  }
+
+  Status DeleteValue(std::string_view key) override { return client_.Delete(key); }
+
+  CounterMap GetCounters() const override { return client_.GetCounters(); }
+
+ private:
+  const Client client_;
+  const int node_count_;
+};
+
+class StripecacheBackend : public Backend {
+ public:
+  StripecacheBackend(const BenchOptions& options, std::unique_ptr<LocalCluster> cluster)
+      : options_(options),
+        cluster_(std::move(cluster)),
+        client_options_{.address = cluster_->GetDescription().address,
+                        .timeout = options.timeout,
+                        .tuning = options.tuning} {}
+
+  ~StripecacheBackend() override {
+    Status status;
+    if (options_.cluster_directory.empty()) {
+      status = cluster_->Stop();
+    } else if (are_controllers_paused_) {
+      status = InjectControllerFaults(Fault::kResume);
+    }
+    if (!status.IsOk()) PrintProgress("cleanup failed: {}", status.GetMessage());
+  }
+
+  std::string GetDescription() const override { return "stripecache"; }
+
+  Result<std::unique_ptr<BackendClient>> CreateClient() const override {
+    ASSIGN_OR_RETURN(Client client, Client::Create(client_options_));
+    return {std::make_unique<StripecacheClient>(std::move(client), options_.node_count)};
+  }
+
+  Status InjectFault(const ScheduledFault& fault) override {
+    if (fault.action == FaultAction::kAdd) return cluster_->AddNodes(fault.operand);
+    if (fault.action == FaultAction::kDrain) return DrainNodes(fault.operand);
+    if (fault.action == FaultAction::kKillHolders) return KillHolders(fault.operand);
+    ASSIGN_OR_RETURN(const Fault node_fault, ParseFault(GetFaultActionName(fault.action)));
+    return cluster_->InjectNodeFault(node_fault, fault.operand);
+  }
+
+  std::vector<pid_t> GetNodePids() const override {
+    return GetRunningPids(cluster_->GetDescription().nodes);
+  }
+
+  std::vector<pid_t> GetControllerPids() const override {
+    return GetRunningPids(cluster_->GetDescription().controllers);
+  }
+
+  std::map<std::string, NodeLoad> FetchNodeLoads() const override {
+    Result<AdminClient> client = AdminClient::Create(client_options_);
+    if (!client.IsOk()) return {};
+    const Result<ClusterObservation> observation = ObserveCluster(*client);
+    if (!observation.IsOk()) return {};
+    std::map<std::string, NodeLoad> loads;
+    for (const NodeReport& report : BuildClusterReport(*observation).nodes) {
+      if (!report.statistics || report.node.state != NodeState::kUp) continue;
+      loads[report.node.node_id] = {report.statistics->sent_bytes, report.statistics->used_bytes};
+    }
+    return loads;
+  }
+
+ private:
+  template <typename Daemon>
+  static std::vector<pid_t> GetRunningPids(const std::vector<Daemon>& daemons) {
+    std::vector<pid_t> pids;
+    for (const Daemon& daemon : daemons) {
+      if (IsProcessRunning(daemon.process)) pids.push_back(daemon.process.pid);
+    }
+    return pids;
+  }
+
+  Status InjectControllerFaults(Fault fault) {
+    const size_t controller_count = cluster_->GetDescription().controllers.size();
+    for (size_t index = 0; index < controller_count; ++index) {
+      RETURN_IF_ERROR(cluster_->InjectControllerFault(fault, static_cast<int>(index)));
+    }
+    return {};
+  }
+
+  Status DrainNodes(int count) {
+    const std::vector<LocalNode> nodes = cluster_->GetDescription().nodes;
+    DrainRequest request;
+    for (int i = 1; i <= count; ++i) request.node_ids.push_back(nodes[options_.node_count - i].id);
+    ASSIGN_OR_RETURN(AdminClient client, AdminClient::Create(client_options_));
+    return client.CallLeader(request).GetStatus();
+  }
+
+  // A paused controller replaces no member, so the object stays degraded.
+  Status KillHolders(int count) {
+    ASSIGN_OR_RETURN(const Client client, Client::Create(client_options_));
+    ASSIGN_OR_RETURN(const Inspection inspection, client.Inspect(GetFirstKey(options_)));
+    are_controllers_paused_ = true;
+    RETURN_IF_ERROR(InjectControllerFaults(Fault::kPause));
+    for (const LocalNode& node : cluster_->GetDescription().nodes) {
+      if (std::ranges::any_of(inspection.chunks, [&](const ChunkLocation& chunk) {
+            return chunk.node_id == node.id && chunk.index < count;
+          })) {
+        RETURN_IF_ERROR(cluster_->InjectNodeFault(Fault::kKill, node.index));
+      }
+    }
+    return {};
+  }
+
+  const BenchOptions options_;
+  const std::unique_ptr<LocalCluster> cluster_;
+  const ClientOptions client_options_;
+  std::atomic<bool> are_controllers_paused_ = false;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Backend>> CreateStripecacheBackend(const BenchOptions& options,
+                                                          const std::filesystem::path& directory) {
+  // Rejects an invalid --tuning before any process starts. Client::Create opens no connection.
+  RETURN_IF_ERROR(Client::Create({.address = "127.0.0.1:1", .tuning = options.tuning}).GetStatus());
+  const LocalClusterOptions cluster_options{.node_count = options.node_count,
+                                            .memory_bytes = options.node_memory_bytes,
+                                            .scale_divisor = options.scale_divisor,
+                                            .network_delay = *options.network_delay,
+                                            .node_arguments = options.server_arguments};
+  ASSIGN_OR_RETURN(auto cluster, options.cluster_directory.empty()
+                                     ? LocalCluster::Start(directory, cluster_options)
+                                     : LocalCluster::Open(options.cluster_directory));
+  return {std::make_unique<StripecacheBackend>(options, std::move(cluster))};
+}
+
+}  // namespace stripecache

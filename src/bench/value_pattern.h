@@ -1,0 +1,49 @@
+// Generates values without writing them, and checks them in one pass.
+//
+// A value is a body and a 16-byte trailer. The trailer holds the value id, which is unique for each
+// set, and a hash of the key, the size and that id. The body is a window into one shared, periodic,
+// random byte sequence, at a phase that the hash selects. A value under 16 bytes is a prefix of the
+// trailer. journal/benchmark-values.md compares the alternatives.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <string_view>
+
+#include "bench/mapped_buffer.h"
+#include "common/bytes.h"
+
+namespace stripecache {
+
+struct GeneratedValue {
+  ByteSpan body;  // Valid as long as the ValuePattern.
+  std::array<uint64_t, 2> trailer{};
+  size_t trailer_size_bytes = 0;
+
+  // The id that CheckValue returns. A value under 8 bytes keeps only the low bytes of the id.
+  uint64_t GetValueId() const { return trailer[0]; }
+  std::array<ByteSpan, 2> GetParts() const {
+    return {body, std::as_bytes(std::span(trailer)).first(trailer_size_bytes)};
+  }
+};
+
+// Immutable, and so thread-safe. All instances generate the same values.
+class ValuePattern {
+ public:
+  explicit ValuePattern(uint64_t max_size_bytes);
+
+  // Requires size_bytes <= max_size_bytes.
+  GeneratedValue GenerateValue(std::string_view key, uint64_t size_bytes, uint64_t value_id) const;
+
+  // Compares every byte. Returns the value id, or nothing if `value` is not a value of `key`.
+  std::optional<uint64_t> CheckValue(std::string_view key, ByteSpan value) const;
+
+ private:
+  // Returns the sequence from the phase that the trailer of `value` selects.
+  ByteSpan GetWindow(const GeneratedValue& value) const;
+
+  MappedBuffer sequence_;
+};
+
+}  // namespace stripecache

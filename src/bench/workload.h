@@ -1,0 +1,66 @@
+// The operations and faults of one run, and their generation from a profile.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "bench/bench_options.h"
+#include "common/status.h"
+#include "common/time.h"
+
+namespace stripecache {
+
+enum class OperationType : uint8_t { kGet, kSet, kDelete };
+
+std::string_view GetOperationName(OperationType type);
+
+// Times count from the start of the measurement. The warm-up has negative times.
+struct ScheduledOperation {
+  Duration time{0};
+  OperationType type = OperationType::kGet;
+  uint32_t key_index = 0;
+  uint32_t size_bytes = 0;  // For a get, the size of the set that follows a miss.
+};
+
+enum class FaultAction : uint8_t {
+  // The operand is a node index.
+  kPause,
+  kResume,
+  kKill,
+  kRestart,
+  kIsolate,
+  kHeal,
+  // The operand is a node count.
+  kAdd,
+  kDrain,        // The nodes with the highest indexes.
+  kKillHolders,  // Holders of the first key's data chunks. Repair is disabled until the run ends.
+};
+
+std::string_view GetFaultActionName(FaultAction action);
+
+struct ScheduledFault {
+  Duration time{0};
+  FaultAction action = FaultAction::kPause;
+  int operand = 0;
+
+  bool operator==(const ScheduledFault&) const = default;
+};
+
+struct Workload {
+  std::vector<std::string> keys;  // Hot objects come first.
+  std::vector<ScheduledOperation> preload;
+  // Sorted by time. Saturation mode ignores the times and repeats the list.
+  std::vector<ScheduledOperation> operations;
+  std::vector<ScheduledFault> faults;  // Sorted by time.
+  Duration duration{0};
+};
+
+// The first key of every generated workload.
+std::string GetFirstKey(const BenchOptions& options);
+
+// Requires options that ApplyProfile has completed. Keys and their sizes do not depend on the seed.
+Result<Workload> GenerateWorkload(const BenchOptions& options);
+
+}  // namespace stripecache
