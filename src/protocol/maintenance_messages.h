@@ -139,12 +139,12 @@ struct ChunkHolder {
 // Obtain chunk `index`: copy it if one of `holders` has it, and otherwise decode it from k of them.
 struct RestoreTask {
   std::string key;
-  Record record;
+  Stripe stripe;
   uint8_t index = 0;
   int8_t redundancy = 0;             // Reachable chunks beyond k. Lower values run first.
-  std::vector<ChunkHolder> holders;  // In ascending order of distinct indexes.
+  std::vector<ChunkHolder> holders;
 
-  STRIPECACHE_FIELDS(key, record, index, redundancy, holders)
+  STRIPECACHE_FIELDS(key, stripe, index, redundancy, holders)
 };
 
 struct KeyedChunk {

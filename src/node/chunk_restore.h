@@ -1,0 +1,65 @@
+// Copies or decodes one chunk from other nodes, a window at a time, and stores it.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "node/node_context.h"
+#include "protocol/maintenance_messages.h"
+#include "storage/chunk_buffer.h"
+
+namespace stripecache {
+
+class ChunkRestore {
+ public:
+  // Bytes of each source chunk that are in memory at once.
+  static constexpr uint64_t kWindowBytes = 2 * kBlockBytes;
+
+  struct Callbacks {
+    // Returns how long to wait before starting `read_count` chunks and reading `size_bytes`.
+    std::function<Duration(size_t read_count, uint64_t size_bytes)> reserve_reads;
+    // Runs once, after the constructor, with the holders that timed out or were unreachable. It may
+    // destroy this object.
+    std::function<void(const std::vector<Address>& failed_holders)> on_done;
+  };
+
+  // Requires: task.stripe is valid, and task.holders is either one holder of task.index, or
+  // k holders of distinct other indexes.
+  ChunkRestore(NodeContext& context, GroupIndex group, RestoreTask task, Callbacks callbacks);
+
+ private:
+  // A chunk that is read or computed.
+  struct Column {
+    ChunkId id;
+    std::vector<uint64_t> block_checksums;
+    MutableSegments window;
+    std::vector<std::byte> scratch;  // Backs `window`, unless this is the restored chunk.
+    Handle call;
+    bool is_pending = false;
+  };
+
+  void ScheduleWindow();
+  void ReadWindow();
+  PayloadReceiver HandleReadReply(size_t source_index, Response<ReadChunkRequest> response);
+  void HandleWindowReceived(size_t source_index, const Status& status);
+  void DecodeWindow();
+  void StoreChunk();
+  bool MatchesObjectChecksum() const;
+  std::vector<uint64_t> ComputeWindowChecksums(const Column& column) const;
+  uint64_t GetWindowSize() const;
+  void FinishRestore(std::string_view event, const std::vector<Address>& failed_holders = {});
+
+  NodeContext& context_;
+  const GroupIndex group_;
+  const RestoreTask task_;
+  Callbacks callbacks_;
+  std::shared_ptr<ChunkBuffer> buffer_;
+  std::vector<Column> sources_;  // Follows task_.holders.
+  // The restored chunk, and the absent data chunks that the object checksum covers. None in a copy.
+  std::vector<Column> decoded_;
+  uint64_t offset_ = 0;
+  Handle timer_;
+};
+
+}  // namespace stripecache

@@ -1,0 +1,47 @@
+// Decides, from what each node holds of one stripe, which chunks to restore and which to free.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <bitset>
+#include <cstddef>
+#include <cstdint>
+#include <span>
+
+#include "protocol/record.h"
+
+namespace stripecache {
+
+inline constexpr int kNoChunk = -1;
+
+enum class HolderState : uint8_t {
+  kVoter,        // A member that answered in the current epoch. Only these receive work.
+  kUnavailable,  // A member that is expected to answer again.
+  kGone,         // A chunk source, or a member that has been silent for long.
+};
+
+struct Holding {
+  HolderState state = HolderState::kVoter;
+  int index = kNoChunk;  // The chunk that the node reported.
+};
+
+struct StripePlan {
+  struct Restore {
+    size_t position = 0;
+    int index = 0;
+
+    bool operator==(const Restore&) const = default;
+  };
+
+  std::bitset<kMaxChunkCount> reachable_indexes;
+  std::bitset<kMaxChunkCount> indexes_on_voters;
+  // At distinct positions that hold no chunk. Empty if fewer than k indexes are reachable.
+  absl::InlinedVector<Restore, 4> restores;
+  absl::InlinedVector<size_t, 4> duplicate_positions;
+};
+
+// `holdings` has the members in the order of the key's permutation, then the chunk sources.
+// Requires: each index is below stripe.GetChunkCount().
+StripePlan PlanStripe(const Stripe& stripe, std::span<const Holding> holdings);
+
+}  // namespace stripecache
