@@ -195,7 +195,8 @@ void Checkpoint::InstallPage() {
   // A member that lacks no merged record has acknowledged them all with its CollectReply.
   for (size_t index = 0; index < members_.size(); ++index) {
     if (requests[index].records.empty()) continue;
-    context_.environment.AddToCounter("checkpoint.installed_record", requests[index].records.size());
+    context_.environment.AddToCounter("checkpoint.installed_record",
+                                      requests[index].records.size());
     calls_.AddCall(members_[index], std::move(requests[index]), [](EmptyReply) {});
   }
   ContinueAfterReplies([this] {

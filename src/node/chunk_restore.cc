@@ -43,8 +43,8 @@ ChunkRestore::ChunkRestore(NodeContext& context, GroupIndex group, RestoreTask t
 }
 
 void ChunkRestore::ScheduleWindow() {
-  const Duration delay =
-      callbacks_.reserve_reads(offset_ == 0 ? sources_.size() : 0, sources_.size() * GetWindowSize());
+  const Duration delay = callbacks_.reserve_reads(offset_ == 0 ? sources_.size() : 0,
+                                                  sources_.size() * GetWindowSize());
   timer_ = context_.environment.StartTimer(delay, [this] { ReadWindow(); });
 }
 
@@ -142,13 +142,13 @@ void ChunkRestore::StoreChunk() {
   const bool is_copy = decoded_.empty();
   if (!is_copy && !MatchesObjectChecksum()) return FinishRestore("repair.wrong_object_checksum");
   for (Column& column : is_copy ? sources_ : decoded_) {
-    if (column.id.index == task_.index) buffer_->block_checksums = std::move(column.block_checksums);
+    if (column.id.index == task_.index)
+      buffer_->block_checksums = std::move(column.block_checksums);
   }
 
   // A chunk that no record names would be garbage, and a node that left the group would keep it.
   const Record record = context_.store.GetRecord(group_, task_.key);
-  if (!context_.groups.IsVoter(group_) || !record.IsValue() ||
-      record.stripe != task_.stripe) {
+  if (!context_.groups.IsVoter(group_) || !record.IsValue() || record.stripe != task_.stripe) {
     return FinishRestore("repair.superseded");
   }
   const Status status = context_.store.InsertChunk(group_, task_.key, record.version,

@@ -78,6 +78,8 @@ Payload DataService::SelectChunk(const ReadRequest& request, ReadReply& reply) {
       !request.selection->IsChunkSelected(stripe, chunk->index)) {
     return {};
   }
+  reply.replica = replica_router_.SelectReplica(request, stripe, chunk->index);
+  if (reply.replica) return {};
   auto buffer = context_.store.PinChunk(request.header.group, request.key, *chunk);
   reply.block_checksums = buffer->block_checksums;
   context_.store.CountSentBytes(stripe.GetChunkSize());

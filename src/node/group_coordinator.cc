@@ -96,12 +96,13 @@ void GroupCoordinator::StartCheckpoint() {
   }
   if (!do_records_differ && !(fence && (has_garbage || has_sources))) return StartSurvey();
 
-  state_->checkpoint = std::make_unique<Checkpoint>(
-      context_, group_, std::move(voters), fence, [this, fence](bool is_complete) {
-        state_->checkpoint = nullptr;
-        if (is_complete && fence) HandleCompletedCheckpoint(*fence);
-        StartSurvey();
-      });
+  state_->checkpoint = std::make_unique<Checkpoint>(context_, group_, std::move(voters), fence,
+                                                    [this, fence](bool is_complete) {
+                                                      state_->checkpoint = nullptr;
+                                                      if (is_complete && fence)
+                                                        HandleCompletedCheckpoint(*fence);
+                                                      StartSurvey();
+                                                    });
 }
 
 Version GroupCoordinator::ChooseFence(const Version& clock) {

@@ -125,9 +125,7 @@ void GroupSurvey::EvaluateStripe(const EntryView& entry, size_t row) {
     if (is_copy) result_.summary.move_backlog_bytes += stripe.GetChunkSize();
     if (options_.max_task_count == 0) continue;
     if (!is_copy && options_.is_decoding_postponed && redundancy > 0) continue;
-    RestoreTask task{std::string(entry.key),
-                     stripe,
-                     static_cast<uint8_t>(restore.index),
+    RestoreTask task{std::string(entry.key), stripe, static_cast<uint8_t>(restore.index),
                      static_cast<int8_t>(redundancy)};
     task.holders.reserve(is_copy ? 1 : reachable_count);
     for (size_t position = 0; position < holdings.size(); ++position) {

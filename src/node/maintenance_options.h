@@ -23,7 +23,8 @@ struct MaintenanceOptions {
   Duration fence_delay = 3s;
   // How long decoding waits for a silent chunk source, from which a copy costs k times less.
   Duration silent_source_timeout = 3s;
-  // The chunks of a member that is silent for this long, and was not replaced, are rebuilt on spares.
+  // The chunks of a member that is silent for this long, and was not replaced, are rebuilt on
+  // spares.
   Duration silent_member_timeout = 60s;
 
   // Keys that the coordinator covers with one request.

@@ -6,8 +6,10 @@
 #include "node/eviction_service.h"
 #include "node/group_table.h"
 #include "node/lease_table.h"
+#include "node/maintenance_service.h"
 #include "node/membership_service.h"
 #include "node/object_store.h"
+#include "node/replica_cache.h"
 #include "node/write_back_service.h"
 
 namespace stripecache {
@@ -32,6 +34,9 @@ struct Node::Components {
   EvictionService eviction{context};
   WriteBackService write_backs{context};
   DataService data{context, leases};
+  ReplicaCache replicas{context};
+  MaintenanceService maintenance{
+      context, std::bind_front(&MembershipService::ReportReleasableSources, &membership)};
 };
 
 Node::Node(Environment& environment, NodeOptions options)
@@ -53,6 +58,8 @@ PayloadReceiver Node::HandleRequest(const IncomingMessage& message,
 NodeContext& Node::GetContext() { return components_->context; }
 
 MembershipService& Node::GetMembership() { return components_->membership; }
+
+MaintenanceService& Node::GetMaintenance() { return components_->maintenance; }
 
 NodeStatistics Node::GetStatistics() const {
   const GroupTable& groups = components_->groups;

@@ -10,6 +10,7 @@
 
 namespace stripecache {
 
+class MaintenanceService;
 class MembershipService;
 
 // Each instance is a new incarnation. Only the thread that runs `environment` may use it.
@@ -24,6 +25,7 @@ class Node {
                                 std::shared_ptr<ReplyChannel> channel);
 
   NodeContext& GetContext();
+  MaintenanceService& GetMaintenance();
   MembershipService& GetMembership();
   NodeStatistics GetStatistics() const;
 

@@ -9,6 +9,8 @@
 #include "common/bytes.h"
 #include "common/time.h"
 #include "net/address.h"
+#include "node/hot_replica_options.h"
+#include "node/maintenance_options.h"
 #include "node/membership_options.h"
 
 namespace stripecache {
@@ -29,6 +31,8 @@ struct NodeOptions {
   uint64_t memory_bytes = kGiB;
   std::vector<Address> controllers;
 
+  MaintenanceOptions maintenance;
+  HotReplicaOptions hot_replicas;
   StorageOptions storage;
   MembershipOptions membership;
 };

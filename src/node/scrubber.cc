@@ -43,7 +43,8 @@ bool Scrubber::ListNextChunks() {
   }
   group_ = *group;
   const KeyRange range = ScanNextPage(context_, group_, start_after_, [&](const EntryView& entry) {
-    for (const ChunkView& chunk : entry.chunks) chunks_.push_back({std::string(entry.key), chunk.id});
+    for (const ChunkView& chunk : entry.chunks)
+      chunks_.push_back({std::string(entry.key), chunk.id});
   });
   start_after_ = range.last_key;
   next_group_ = start_after_.empty() ? group_ + 1 : group_;

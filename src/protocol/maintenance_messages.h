@@ -141,7 +141,7 @@ struct RestoreTask {
   std::string key;
   Stripe stripe;
   uint8_t index = 0;
-  int8_t redundancy = 0;             // Reachable chunks beyond k. Lower values run first.
+  int8_t redundancy = 0;  // Reachable chunks beyond k. Lower values run first.
   std::vector<ChunkHolder> holders;
 
   STRIPECACHE_FIELDS(key, stripe, index, redundancy, holders)

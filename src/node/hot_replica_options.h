@@ -1,0 +1,29 @@
+// When a chunk counts as hot, and the limits on its replicas. See docs/hot-objects.md.
+#pragma once
+
+#include "common/time.h"
+
+namespace stripecache {
+
+// Byte rates refer to full-size objects: chunk sizes are multiplied by the cluster's scale_divisor.
+struct HotReplicaOptions {
+  // Read rates are updated at this interval, and averaged over about two intervals.
+  Duration window = 500ms;
+  // A chunk below either rate is never hot.
+  double min_reads_per_second = 20;
+  double min_bytes_per_second = 50e6;
+  // A chunk is hot if its byte rate exceeds the node's other reads by this factor. Clusters below
+  // 128 nodes lower it in proportion, because their other reads spread over fewer nodes.
+  double imbalance_factor = 8;
+  // A chunk above this rate, a quarter of a 25 Gbit/s link, is hot whatever the other reads.
+  double overload_bytes_per_second = 780e6;
+
+  // Limit on a node's replicas, as a fraction of its memory. 0 disables redirection.
+  double memory_fraction = 0.03;
+  // A replica is dropped one to two of these after its last read.
+  Duration idle_timeout = 2s;
+  // Limit on the time without progress while a replica fills.
+  Duration fill_timeout = 1s;
+};
+
+}  // namespace stripecache
