@@ -11,12 +11,15 @@ if(NOT CMAKE_BUILD_TYPE)
   set(CMAKE_BUILD_TYPE Release CACHE STRING "Build type" FORCE)
 endif()
 
-option(STRIPECACHE_BUILD_TESTS "Build the tests" ON)
+include(CMakeDependentOption)
+option(STRIPECACHE_CLIENT_ONLY "Build only the Python package, without the daemons' libraries" OFF)
+cmake_dependent_option(STRIPECACHE_BUILD_TESTS "Build the tests and the experiments" ON
+                       "NOT STRIPECACHE_CLIENT_ONLY" OFF)
 set(STRIPECACHE_SANITIZERS "" CACHE STRING "Value of -fsanitize, such as address,undefined")
 
-# g++ 12 reports a false -Wrestrict when a std::string is assigned a short literal.
+# g++ 12 reports false -Wrestrict and -Wmaybe-uninitialized in std::string and absl::InlinedVector.
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -fno-semantic-interposition
-                    $<$<CXX_COMPILER_ID:GNU>:-Wno-restrict>)
+                    "$<$<CXX_COMPILER_ID:GNU>:-Wno-restrict;-Wno-maybe-uninitialized>")
 if(STRIPECACHE_SANITIZERS)
   add_compile_options(-fsanitize=${STRIPECACHE_SANITIZERS} -fno-sanitize-recover=all -g1)
   add_link_options(-fsanitize=${STRIPECACHE_SANITIZERS})
@@ -34,9 +37,21 @@ endif()
 
 include(cmake/component.cmake)
 
-file(GLOB component_lists CONFIGURE_DEPENDS
-     src/*/CMakeLists.txt python/CMakeLists.txt tests/*/CMakeLists.txt experiments/*/CMakeLists.txt)
+set(component_patterns src/* python)
+if(STRIPECACHE_CLIENT_ONLY)
+  set(component_patterns src/client src/coding src/common src/net src/placement src/protocol python)
+elseif(STRIPECACHE_BUILD_TESTS)
+  list(APPEND component_patterns tests/* experiments/* benchmarks)
+endif()
+list(TRANSFORM component_patterns APPEND /CMakeLists.txt)
+file(GLOB component_lists CONFIGURE_DEPENDS ${component_patterns})
 foreach(component_list ${component_lists})
   cmake_path(GET component_list PARENT_PATH component_directory)
   add_subdirectory(${component_directory})
 endforeach()
+
+if(NOT STRIPECACHE_CLIENT_ONLY)
+  include(cmake/packaging.cmake)
+  add_custom_target(product)
+  add_dependencies(product python_package stripecache stripecache_shared)
+endif()

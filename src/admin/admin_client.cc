@@ -10,8 +10,9 @@ namespace stripecache {
 namespace {
 
 constexpr Duration kRetryInterval = 100ms;
-// Limits how long a paused former leader delays the next attempt.
-constexpr Duration kLeaderAttemptTimeout = 3s;
+// Limits how long a paused former leader delays the next attempt. A leader may wait 2.3 s for
+// heartbeats before it replies.
+constexpr Duration kLeaderAttemptTimeout = 5s;
 
 // Returns the first successful reply, or else the most specific error.
 template <typename Request>

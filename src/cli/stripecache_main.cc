@@ -25,5 +25,6 @@ int main(int argument_count, char** arguments) {
     AddClusterCommand(program);
     AddNodeCommand(program);
     AddControllerCommand(program);
+    AddGatewayCommand(program);
   });
 }

@@ -17,6 +17,9 @@ os.environ.pop("STRIPECACHE_TOKEN_FILE", None)
 os.environ["PYTHONPATH"] = str(BUILD_DIRECTORY / "python")
 sys.path.insert(0, os.environ["PYTHONPATH"])
 
+# An interpreter without the sanitizer runtime cannot import a sanitized extension module.
+collect_ignore_glob = ["test_python*"] if IS_SANITIZED else []
+
 
 def pytest_runtest_setup(item):
     if IS_SANITIZED and item.get_closest_marker("release_only"):

@@ -1,0 +1,92 @@
+# Each target installs the Debian 12 packages that it needs, and starts no system service.
+
+BUILD_DIRECTORY ?= build
+# A value of -fsanitize, such as address,undefined. Use it with a separate BUILD_DIRECTORY.
+SANITIZERS ?=
+# Debian's interpreter, which has the python3-* packages below.
+PYTHON ?= /usr/bin/python3
+# One job for each core, but at most one for each 1.5 GB of available memory.
+JOBS ?= $(shell awk -v cores=$$(nproc) \
+	'/^MemAvailable/ { jobs = int($$2 / 1500000) + 1; print (jobs < cores ? jobs : cores) }' \
+	/proc/meminfo)
+# Each integration test runs a whole cluster.
+PYTEST_JOBS ?= $(shell echo $$(( ($(JOBS) + 7) / 4 )))
+
+BUILD_PACKAGES = g++ cmake ninja-build pkg-config libabsl-dev libcli11-dev libcpp-httplib-dev \
+	libfmt-dev libhiredis-dev libisal-dev libspdlog-dev libssl-dev libxxhash-dev \
+	nlohmann-json3-dev libcivetweb-dev prometheus-cpp-dev pybind11-dev python3-dev zlib1g-dev libbrotli-dev \
+	libbenchmark-dev libgmock-dev libgtest-dev libjemalloc-dev librapidcheck-dev liburing-dev
+TEST_PACKAGES = dpkg-dev file git iproute2 libevent-2.1-7 libsasl2-2 python3-build python3-hiredis \
+	python3-numpy python3-pandas python3-pip python3-pytest python3-pytest-xdist python3-redis \
+	python3-setuptools python3-venv python3-wheel redis-tools ruby ruby-redis spin
+LINT_PACKAGES = clang-format clang-tidy git shellcheck
+
+SERVER_DIRECTORY = $(CURDIR)/build-tools/servers
+CONDA_DIRECTORY ?= $(CURDIR)/build-tools/conda
+# Debian 12 lacks these, or has a much older release.
+CONDA_PACKAGES = python=3.11 ruff=0.16 mypy=2.3 pytest numpy=2 pandas=3 pyarrow polars redis-py \
+	hiredis valkey-server
+
+TEST_ENVIRONMENT = PATH="$$PATH:$(SERVER_DIRECTORY)/usr/bin:$(CONDA_DIRECTORY)/bin" \
+	STRIPECACHE_BUILD_DIRECTORY="$(abspath $(BUILD_DIRECTORY))"
+list_files = git ls-files -z --cached --others --exclude-standard
+
+.PHONY: build build-all clean conda-tools configure deb demo lint lint-cpp lint-scripts \
+	lint-tools test test-conda test-tools
+
+build: configure
+	cmake --build $(BUILD_DIRECTORY) --parallel $(JOBS) --target product
+
+# Also builds the tests, microbenchmarks and experiments.
+build-all: configure
+	cmake --build $(BUILD_DIRECTORY) --parallel $(JOBS)
+
+configure:
+	@scripts/install-packages.sh $(BUILD_PACKAGES)
+	cmake -S . -B $(BUILD_DIRECTORY) -G Ninja --log-level=WARNING \
+		-DSTRIPECACHE_SANITIZERS=$(SANITIZERS) -DPython_EXECUTABLE=$(PYTHON)
+
+demo: build
+	@$(PYTHON) scripts/demo.py $(BUILD_DIRECTORY)/bin/stripecache
+
+test: test-tools build-all
+	$(TEST_ENVIRONMENT) ctest --test-dir $(BUILD_DIRECTORY) --parallel $(JOBS) --timeout 900 \
+		--output-on-failure --no-tests=error --progress
+	$(TEST_ENVIRONMENT) $(PYTHON) -m pytest --numprocesses $(PYTEST_JOBS) --dist loadfile
+
+test-tools:
+	@scripts/install-packages.sh $(BUILD_PACKAGES) $(TEST_PACKAGES)
+	@scripts/unpack-servers.sh "$(SERVER_DIRECTORY)"
+
+deb: build
+	@scripts/install-packages.sh dpkg-dev file
+	cd $(BUILD_DIRECTORY) && cpack
+
+lint: lint-scripts lint-cpp
+
+lint-cpp: configure
+	@scripts/install-packages.sh $(LINT_PACKAGES)
+	$(list_files) '*.cc' '*.h' | xargs -0 clang-format --dry-run --Werror
+	$(list_files) '*.cc' | xargs -0 -n 1 -P $(JOBS) clang-tidy -p $(BUILD_DIRECTORY) --quiet \
+		--extra-arg=-fno-caret-diagnostics
+
+# The remaining targets require micromamba.
+conda-tools:
+	test -x "$(CONDA_DIRECTORY)/bin/ruff" || micromamba create --yes --quiet \
+		--prefix "$(CONDA_DIRECTORY)" --override-channels --channel conda-forge $(CONDA_PACKAGES)
+
+lint-tools: conda-tools
+	@scripts/install-packages.sh $(LINT_PACKAGES)
+
+lint-scripts: lint-tools
+	"$(CONDA_DIRECTORY)/bin/ruff" check
+	"$(CONDA_DIRECTORY)/bin/ruff" format --check
+	$(list_files) '*.py' '*.pyi' ':!:tests/*' ':!:*/tests/*' | xargs -0 "$(CONDA_DIRECTORY)/bin/mypy"
+	$(list_files) '*.sh' .ci/run packaging/debian | xargs -0 shellcheck
+
+# Runs the Python and gateway tests with pyarrow, Polars and the current pandas and redis-py.
+test-conda: conda-tools test-tools build
+	$(TEST_ENVIRONMENT) "$(CONDA_DIRECTORY)/bin/python" -m pytest -k 'test_python or test_gateway'
+
+clean:
+	rm -rf $(BUILD_DIRECTORY)

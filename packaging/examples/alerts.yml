@@ -1,0 +1,76 @@
+# Prometheus alert rules for one cluster. docs/operations.md says how to respond to each.
+groups:
+  - name: stripecache
+    rules:
+      - alert: StripecacheGroupsUnavailable
+        expr: max(stripecache_unavailable_groups) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} groups have no quorum, so their keys are unavailable."
+
+      - alert: StripecacheRedundancyExhausted
+        expr: min(stripecache_min_redundancy) < 1
+        labels: {severity: critical}
+        annotations:
+          summary: "One more node failure loses objects. Do not stop any node."
+
+      - alert: StripecacheObjectsLost
+        expr: sum(increase(stripecache_misses_total{reason="lost"}[10m])) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "Gets are missing because more than m holders of an object failed."
+
+      - alert: StripecacheNoController
+        expr: absent(stripecache_controller_leader == 1)
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "No controller leads, so failed nodes are not replaced."
+
+      - alert: StripecacheRepairStalled
+        expr: sum(stripecache_repair_backlog_bytes) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value | humanize }}B of chunks still wait to be rebuilt."
+
+      - alert: StripecacheNodesDown
+        expr: sum(max by (state) (stripecache_nodes{state=~"unreachable|dead"})) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} nodes are unreachable or dead."
+
+      - alert: StripecacheTooFewRacks
+        expr: max(stripecache_max_slots_per_rack) > max(stripecache_parity_chunks)
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "One rack has {{ $value }} members of a group, so losing it loses objects."
+
+      - alert: StripecacheEvictingRecentObjects
+        expr: >-
+          avg(stripecache_eviction_age_seconds and rate(stripecache_evictions_total[10m]) > 0) < 600
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "Objects are evicted {{ $value | humanizeDuration }} after their last use."
+
+      - alert: StripecacheMemoryOverheadHigh
+        expr: >-
+          sum(stripecache_memory_resident_bytes) / sum(stripecache_chunk_bytes) > 1.1
+          and sum(stripecache_memory_resident_bytes) > 0.5 * sum(stripecache_memory_limit_bytes)
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "The nodes use {{ $value | humanizePercentage }} of the size of their chunks."
+
+      - alert: StripecacheFrequentHedges
+        expr: >-
+          sum(rate(stripecache_request_duration_seconds_count{request="read_chunk"}[5m]))
+          > sum(rate(stripecache_hits_total[5m])) > 10
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "Gets ask for chunks again more than once each, so some nodes or links are slow."

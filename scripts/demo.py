@@ -1,0 +1,109 @@
+"""Stores a 64 MB file in a local cluster, kills three of its holders, and reads it back."""
+
+import hashlib
+import json
+import shlex
+import subprocess
+import sys
+import tarfile
+import tempfile
+import time
+from pathlib import Path
+from typing import Any
+
+FILE_SIZE_BYTES = 64_000_000
+REPAIR_TIMEOUT_SECONDS = 120
+
+
+class Demo:
+    def __init__(self, executable: Path, directory: Path) -> None:
+        self.executable = executable
+        self.directory = directory
+        self.environment: dict[str, str] = {}
+
+    def run_command(self, *arguments: str) -> None:
+        """Shows the command, its output and its duration."""
+        print(f"$ stripecache {shlex.join(arguments)}", flush=True)
+        start_time = time.monotonic()
+        command = [str(self.executable), *arguments]
+        subprocess.run(command, cwd=self.directory, env=self.environment, check=True)
+        print(f"  ({(time.monotonic() - start_time) * 1000:.0f} ms)", flush=True)
+
+    def query_json(self, *arguments: str) -> Any:
+        command = [str(self.executable), *arguments, "--json"]
+        return json.loads(subprocess.check_output(command, env=self.environment))
+
+    def run_steps(self) -> None:
+        description = json.loads((self.directory / "cluster" / "cluster.json").read_text())
+        self.environment["STRIPECACHE_ADDRESS"] = description["address"]
+        nodes = {node["id"]: node for node in description["nodes"]}
+        pids = [node["pid"] for node in nodes.values()]
+        idle_bytes = measure_memory(pids)
+
+        print("\n2. Store a 64 MB file: the start of a tar archive of /usr/bin.")
+        write_sample_file(self.directory / "original.tar")
+        self.run_command("set", "demo/archive", "original.tar")
+        stripe = self.query_json("inspect", "demo/archive")
+        added_bytes = measure_memory(pids) - idle_bytes
+        print(f"It has {stripe['k']} data chunks and {stripe['m']} parity chunks.")
+        print(
+            f"The nodes grew by {added_bytes / 1e6:.1f} MB (Pss), which is"
+            f" {added_bytes / FILE_SIZE_BYTES:.2f}x the file; three copies would be 3x."
+            f" Empty, they used {idle_bytes / 1e6:.1f} MB."
+        )
+
+        print("\n3. Kill the holders of three data chunks.")
+        for chunk in sorted(stripe["chunks"], key=lambda chunk: chunk["index"])[:3]:
+            index = str(nodes[chunk["node_id"]]["index"])
+            self.run_command("cluster", "fault", "kill", "--directory", "cluster", "--node", index)
+
+        print("\n4. Read the file back.")
+        self.run_command("get", "demo/archive", "--output", "copy.tar")
+        digests = set()
+        for name in ("original.tar", "copy.tar"):
+            digest = hashlib.sha256((self.directory / name).read_bytes()).hexdigest()
+            digests.add(digest)
+            print(f"{digest}  {name}")
+        if len(digests) != 1:
+            sys.exit("The copy differs from the original.")
+        print("The copy is identical to the original.")
+
+        print("\n5. Wait until the cluster has rebuilt the lost chunks.", flush=True)
+        deadline = time.monotonic() + REPAIR_TIMEOUT_SECONDS
+        while len(self.query_json("inspect", "demo/archive")["chunks"]) < len(stripe["chunks"]):
+            if time.monotonic() > deadline:
+                sys.exit(f"The repair did not finish within {REPAIR_TIMEOUT_SECONDS} s.")
+            time.sleep(0.2)
+        self.run_command("status")
+
+
+def write_sample_file(path: Path) -> None:
+    with path.open("wb") as file:
+        with tarfile.open(fileobj=file, mode="w", dereference=True) as archive:
+            for program in sorted(Path("/usr/bin").iterdir()):
+                is_readable = program.is_file() and program.stat().st_mode & 0o004
+                if is_readable and file.tell() < FILE_SIZE_BYTES:
+                    archive.add(program)
+        file.truncate(FILE_SIZE_BYTES)
+
+
+def measure_memory(pids: list[int]) -> int:
+    """Returns the sum of the proportional set sizes of the processes, in bytes."""
+    fields = [Path(f"/proc/{pid}/smaps_rollup").read_text().split() for pid in pids]
+    return sum(int(words[words.index("Pss:") + 1]) * 1024 for words in fields)
+
+
+def main() -> None:
+    with tempfile.TemporaryDirectory(prefix="stripecache-demo-") as directory:
+        demo = Demo(Path(sys.argv[1]).resolve(), Path(directory))
+        print("\n1. Start a cluster of 20 node processes.")
+        demo.run_command("cluster", "up", "--directory", "cluster", "--nodes", "20")
+        try:
+            demo.run_steps()
+            print("\n6. Stop the cluster.")
+        finally:
+            demo.run_command("cluster", "down", "--directory", "cluster")
+
+
+if __name__ == "__main__":
+    main()

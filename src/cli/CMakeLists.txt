@@ -1,0 +1,14 @@
+find_package(CLI11 REQUIRED)
+stripecache_add_component(
+  cli
+  DEPENDENCIES
+    CLI11::CLI11
+    stripecache_client
+    stripecache_gateway
+    stripecache_local_cluster
+    stripecache_metrics
+)
+target_compile_definitions(stripecache_cli PRIVATE STRIPECACHE_VERSION="${PROJECT_VERSION}")
+
+add_executable(stripecache stripecache_main.cc)
+target_link_libraries(stripecache PRIVATE stripecache_cli)
