@@ -208,6 +208,7 @@ Result<EmptyReply> DataService::HandleAbandon(const AbandonNotice& notice) {
 }
 
 Result<EmptyReply> DataService::HandleCorruptChunk(const CorruptChunkNotice& notice) {
+  replica_cache_.DiscardReplica(notice.chunk);
   const TimePoint now = context_.environment.GetTime();
   const auto buffer = context_.store.PinChunk(notice.group, notice.key, notice.chunk);
   if (!buffer || now < next_verification_time_) return EmptyReply();

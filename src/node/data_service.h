@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "node/node_context.h"
+#include "node/replica_cache.h"
 #include "node/replica_router.h"
 #include "protocol/data_messages.h"
 #include "protocol/storage_messages.h"
@@ -46,6 +47,7 @@ class DataService {
   NodeContext& context_;
   LeaseTable& leases_;
   ReplicaRouter replica_router_{context_};
+  ReplicaCache replica_cache_{context_};
   ReadCounts read_counts_{};
   TimePoint next_verification_time_;
 };

@@ -35,6 +35,7 @@ size_t HeatTracker::RecordRead(TimePoint now, uint64_t key_hash, uint64_t size_b
 }
 
 void HeatTracker::FinishWindow(Duration elapsed, size_t node_count) {
+  if (elapsed > 4 * options_.window) heats_.clear();  // The counted reads precede an idle period.
   const double weight = std::min(1.0, ToSeconds(elapsed) / ToSeconds(2 * options_.window));
   const auto update_rate = [&](double& rate, uint64_t& amount) {
     rate = std::lerp(rate, static_cast<double>(amount) / ToSeconds(elapsed), weight);

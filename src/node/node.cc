@@ -9,7 +9,6 @@
 #include "node/maintenance_service.h"
 #include "node/membership_service.h"
 #include "node/object_store.h"
-#include "node/replica_cache.h"
 #include "node/write_back_service.h"
 
 namespace stripecache {
@@ -34,7 +33,6 @@ struct Node::Components {
   EvictionService eviction{context};
   WriteBackService write_backs{context};
   DataService data{context, leases};
-  ReplicaCache replicas{context};
   MaintenanceService maintenance{
       context, std::bind_front(&MembershipService::ReportReleasableSources, &membership)};
 };

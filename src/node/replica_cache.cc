@@ -20,6 +20,12 @@ ReplicaCache::ReplicaCache(NodeContext& context) : context_(context) {
       std::bind_front(&ReplicaCache::HandleRead, this));
 }
 
+void ReplicaCache::DiscardReplica(ChunkId chunk) {
+  if (const auto position = replicas_.find(chunk); position != replicas_.end()) {
+    FinishFill(position->second, {StatusCode::kCorrupt, "a reader found the replica corrupt"});
+  }
+}
+
 void ReplicaCache::HandleRead(const ReadReplicaRequest& request,
                               const ReplicaResponder& responder) {
   if (!replicas_.contains(request.chunk)) {

@@ -25,6 +25,10 @@ class ReplicaCache {
   // Registers the handler of ReadReplicaRequest.
   explicit ReplicaCache(NodeContext& context);
 
+  // A reader reports that `chunk` is corrupt. Its replica, if any, fills again after the next
+  // sweep.
+  void DiscardReplica(ChunkId chunk);
+
  private:
   using ReplicaResponder = Responder<ReadReplicaRequest>;
 

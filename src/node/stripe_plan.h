@@ -29,8 +29,6 @@ struct StripePlan {
   struct Restore {
     size_t position = 0;
     int index = 0;
-
-    bool operator==(const Restore&) const = default;
   };
 
   std::bitset<kMaxChunkCount> reachable_indexes;
