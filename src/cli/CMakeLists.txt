@@ -3,6 +3,7 @@ stripecache_add_component(
   cli
   DEPENDENCIES
     CLI11::CLI11
+    stripecache_bench
     stripecache_client
     stripecache_gateway
     stripecache_local_cluster

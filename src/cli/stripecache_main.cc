@@ -23,6 +23,7 @@ int main(int argument_count, char** arguments) {
     AddStatusCommand(program);
     AddMembershipCommands(program);
     AddClusterCommand(program);
+    AddBenchCommand(program);
     AddNodeCommand(program);
     AddControllerCommand(program);
     AddGatewayCommand(program);

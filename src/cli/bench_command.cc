@@ -1,0 +1,141 @@
+// The `bench` subcommand.
+#include <unistd.h>
+
+#include <nlohmann/json.hpp>
+
+#include "bench/bench.h"
+#include "bench/report.h"
+#include "cli/subcommands.h"
+#include "common/file.h"
+
+namespace stripecache {
+namespace {
+
+constexpr int kMaxNodeCount = 4096;
+constexpr int kMaxThreadCount = 20'000;
+
+struct BenchCommandOptions : BenchOptions {
+  bool print_json = false;
+};
+
+Status RunBenchCommand(BenchCommandOptions options) {
+  // A trace has real object sizes, so its temporary cluster is that of the full-size profile.
+  if (!options.trace_directory.empty()) options.profile = "full-size";
+  ASSIGN_OR_RETURN(const nlohmann::ordered_json report, RunBenchmark(options));
+  RETURN_IF_ERROR(WriteAllBytes(
+      STDOUT_FILENO, options.print_json ? report.dump() + "\n" : FormatBenchReport(report),
+      "standard output"));
+  if (const uint64_t wrong_count = report["get"]["wrong"]; wrong_count > 0) {
+    return MakeError(StatusCode::kCorrupt, "{} gets returned a wrong value", wrong_count);
+  }
+  return {};
+}
+
+void AddServerOptions(Command& command, BenchOptions& options) {
+  command.AddOption("--backend", &options.backend, "Cache to measure")
+      .SetChoices({"stripecache", "valkey", "memcached"});
+  const Option directory =
+      command
+          .AddOption("--directory", &options.cluster_directory,
+                     "Use this local cluster instead of starting a temporary one")
+          .SetValueName("DIR");
+  for (Option option : {
+           command.AddOption("--nodes", &options.node_count, "Number of nodes")
+               .SetRange(1, kMaxNodeCount),
+           command.AddSizeOption("--memory", &options.node_memory_bytes, "Memory of each node"),
+           command.AddOption("--scale-divisor", &options.scale_divisor, "As in 'cluster up'"),
+           command.AddOption("--network-delay", &options.network_delay, "As in 'cluster up'"),
+           command.AddOption("--server-argument", &options.server_arguments,
+                             "Argument to append to the command line of each server"),
+       }) {
+    option.ExcludeOption(directory);
+  }
+  command.AddOption("--copies", &options.copy_count, "Copies of each value in Valkey or memcached")
+      .SetRange(1, 5);
+  command.AddOption("--hedge-delay", &options.hedge_delay,
+                    "Also read the next copy after this time without progress");
+  command.AddFlag("--valkey-cluster", &options.use_valkey_cluster,
+                  "Run Valkey Cluster, with --copies minus 1 replicas of each primary");
+}
+
+// Returns the options that a trace replaces.
+std::vector<Option> AddProfileOptions(Command& command, BenchOptions& options) {
+  const Option rate = command.AddOption("--rate", &options.rate, "Gets per second, in an open loop")
+                          .SetRange(0.001, 1e7);
+  return {
+      command.AddOption("--profile", &options.profile, "Cluster and workload to start from")
+          .SetChoices({"scaled", "full-size", "large"}),
+      rate,
+      command.AddFlag("--saturate", &options.saturate, "Issue calls as fast as they return")
+          .ExcludeOption(rate),
+      command.AddOption("--ratio", &options.ratio, "Ratio of gets to sets")
+          .SetValueName("GETS:SETS"),
+      command.AddOption("--duration", &options.duration, "Length of the measurement"),
+      command.AddOption("--warm-up", &options.warm_up, "Untimed load before the measurement"),
+      command.AddSizeOption("--logical-bytes", &options.logical_bytes, "Total size of the objects"),
+      command.AddSizeOption("--min-size", &options.min_size_bytes, "Smallest object"),
+      command.AddSizeOption("--max-size", &options.max_size_bytes, "Largest object"),
+      command.AddFlag("--skip-preload", &options.skip_preload,
+                      "Use the objects that an earlier run stored in --directory"),
+      command.AddOption("--seed", &options.seed, "Seed of the operations and faults"),
+      command
+          .AddOption("--hot-objects", &options.hot_object_count,
+                     "Send half of the gets to this many objects of the largest size")
+          .SetRange(0, 1000),
+      command
+          .AddOption("--paused-fraction", &options.paused_fraction,
+                     "Mean fraction of the nodes that is paused, such as 0.01")
+          .SetRange(0, 0.5),
+      command.AddOption("--pause-duration", &options.pause_duration, "Length of each pause"),
+      command.AddOption("--event-time", &options.event_time,
+                        "Time of the events below (default: half of --duration)"),
+      command.AddOption("--kill", &options.killed_node_count, "Event: kill this many nodes")
+          .SetRange(0, kMaxNodeCount),
+      command
+          .AddOption("--kill-holders", &options.killed_holder_count,
+                     "Event: kill this many holders of the first key, and prevent repair")
+          .SetRange(0, 16),
+      command.AddOption("--add", &options.added_node_count, "Event: add this many nodes")
+          .SetRange(0, kMaxNodeCount),
+      command.AddOption("--drain", &options.drained_node_count, "Event: drain this many nodes")
+          .SetRange(0, kMaxNodeCount),
+      command
+          .AddOption("--hot-burst", &options.hot_burst_factor,
+                     "Event: multiply the get rate of the hot objects by this factor")
+          .SetRange(1, 100),
+      command.AddFlag("--reconnect", &options.reconnect,
+                      "Event: replace all --clients with new ones, which each get a key at once"),
+  };
+}
+
+void AddLoadOptions(Command& command, BenchOptions& options) {
+  const Option threads =
+      command.AddOption("--threads", &options.thread_count, "Limit on concurrent calls")
+          .SetRange(1, kMaxThreadCount);
+  command
+      .AddOption("--clients", &options.independent_client_count,
+                 "Number of clients, each with one thread and its own connections")
+      .SetRange(1, kMaxThreadCount)
+      .ExcludeOption(threads);
+  command.AddOption("--timeout", &options.timeout, "Limit on a call's time without progress");
+  command.AddOption("--tuning", &options.tuning, "Client overrides, such as read_policy=all");
+}
+
+}  // namespace
+
+void AddBenchCommand(Command& program) {
+  Command command =
+      program.AddSubcommand("bench", "Measure latency and throughput, and check every answer");
+  auto options = std::make_shared<BenchCommandOptions>();
+  const Option trace =
+      command
+          .AddOption("--trace", &options->trace_directory, "Replay the CSV files in this directory")
+          .SetValueName("DIR");
+  for (Option option : AddProfileOptions(command, *options)) option.ExcludeOption(trace);
+  AddServerOptions(command, *options);
+  AddLoadOptions(command, *options);
+  command.AddFlag("--json", &options->print_json, "Print the full report as JSON");
+  command.SetAction([options] { return RunBenchCommand(*options); });
+}
+
+}  // namespace stripecache
