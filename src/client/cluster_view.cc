@@ -2,26 +2,9 @@
 
 #include <utility>
 
+#include "placement/configuration.h"
+
 namespace stripecache {
-namespace {
-
-bool IsValid(const MemberSet& members) {
-  return members.slots.size() <= kMaxSlotCount && members.quorum_size > members.slots.size() / 2 &&
-         members.quorum_size <= members.slots.size();
-}
-
-bool IsValid(const GroupConfiguration& configuration) {
-  return IsValid(configuration.current) && (!configuration.next || IsValid(*configuration.next));
-}
-
-bool IsValid(const ClusterMap& map) {
-  for (size_t group = 0; group < map.groups.size(); ++group) {
-    if (map.groups[group].group != group || !IsValid(map.groups[group])) return false;
-  }
-  return !map.groups.empty() && map.groups.size() == map.parameters.group_count;
-}
-
-}  // namespace
 
 std::optional<ClusterParameters> ClusterView::GetParameters() const {
   const std::lock_guard lock(mutex_);
@@ -50,7 +33,6 @@ std::vector<Address> ClusterView::SampleMapSources(uint64_t random) const {
 }
 
 Status ClusterView::MergeMap(ClusterMap map) {
-  if (!IsValid(map)) return {StatusCode::kCorrupt, "the cluster map is malformed"};
   const std::lock_guard lock(mutex_);
   if (parameters_ && *parameters_ != map.parameters) {
     return {StatusCode::kNotMember,
@@ -71,7 +53,7 @@ Status ClusterView::MergeMap(ClusterMap map) {
 
 ConfigurationPointer ClusterView::MergeConfiguration(GroupConfiguration configuration) {
   const std::lock_guard lock(mutex_);
-  if (!IsValid(configuration) || configuration.group >= groups_.size()) return nullptr;
+  if (!IsValidConfiguration(configuration) || configuration.group >= groups_.size()) return nullptr;
   ConfigurationPointer& known = groups_[configuration.group];
   if (known->epoch == configuration.epoch) return known;
   auto shared = std::make_shared<GroupConfiguration>(std::move(configuration));

@@ -25,7 +25,7 @@ class ClusterView {
   // Returns a controller and a node that `random` selects, or nothing without a map.
   std::vector<Address> SampleMapSources(uint64_t random) const;
 
-  // Fails if `map` is malformed or belongs to another cluster than the first map.
+  // Fails if `map` belongs to another cluster than the first map.
   Status MergeMap(ClusterMap map);
   // Returns a shared copy of `configuration`, or null if it is malformed.
   ConfigurationPointer MergeConfiguration(GroupConfiguration configuration);

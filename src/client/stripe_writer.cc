@@ -34,6 +34,7 @@ StripeWriter::StripeWriter(OperationBase& owner, Upload upload, std::function<vo
 void StripeWriter::UpdateTargets() {
   ConfigurationPointer latest = state_.view.GetConfiguration(upload_.group);
   if (latest == configuration_) return;
+  has_changed_members_ = configuration_ != nullptr;
   configuration_ = std::move(latest);
   MemberList members = GetPermutedMembers(upload_.key, configuration_->current);
   for (Target& target : targets_) {
@@ -105,6 +106,7 @@ void StripeWriter::HandleResponse(Target& target, ResponseBase& response) {
   if (response.status.IsOk()) {
     target.state = Target::State::kAcknowledged;
     acknowledged_mask_ |= 1U << *target.chunk_index;
+    ReleaseSpares(target);
     const int acknowledged_count = std::popcount(acknowledged_mask_);
     if (!median_upload_time_ && 2 * acknowledged_count >= chunk_count_) {
       median_upload_time_ = now - start_time_;
@@ -134,6 +136,24 @@ void StripeWriter::HandleResponse(Target& target, ResponseBase& response) {
   // After an error reply the member holds no chunk, so it can take any index.
   if (code != StatusCode::kUnavailable) target.chunk_index.reset();
   AssignChunks();
+}
+
+// Only a copy later in the permutation is abandoned. Nodes delete a duplicate when an earlier
+// holder confirms its copy, so abandoning an earlier copy could remove both.
+void StripeWriter::ReleaseSpares(const Target& holder) {
+  for (Target& target : targets_) {
+    if (&target > &holder && target.chunk_index == holder.chunk_index && !has_changed_members_) {
+      AbandonChunk(target);
+    }
+  }
+}
+
+void StripeWriter::AbandonChunk(Target& target) {
+  target.call = {};
+  target.state = Target::State::kRejected;
+  if (!std::exchange(target.chunk_index, std::nullopt)) return;
+  SendNotice(environment_, target.member.address,
+             AbandonNotice{upload_.group, upload_.key, upload_.stripe_id});
 }
 
 void StripeWriter::CheckTargets() {
@@ -219,13 +239,7 @@ void StripeWriter::Finish(Status status) {
 
 void StripeWriter::AbandonStripe() {
   timer_ = {};
-  for (Target& target : targets_) {
-    target.call = {};
-    if (target.chunk_index) {
-      SendNotice(environment_, target.member.address,
-                 AbandonNotice{upload_.group, upload_.key, upload_.stripe_id});
-    }
-  }
+  for (Target& target : targets_) AbandonChunk(target);
 }
 
 }  // namespace stripecache
