@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "node/group_table.h"
+#include "placement/configuration.h"
 
 namespace stripecache {
 namespace {
@@ -10,11 +11,7 @@ namespace {
 constexpr uint64_t kGrantOverheadBytes = 192;
 
 const Slot* FindCurrentSlot(const GroupConfiguration* configuration, const Member& member) {
-  if (configuration == nullptr) return nullptr;
-  for (const Slot& slot : configuration->current.slots) {
-    if (slot.member.incarnation == member.incarnation) return &slot;
-  }
-  return nullptr;
+  return configuration ? FindSlot(configuration->current, member.incarnation) : nullptr;
 }
 
 // Configurations 2n and 2n+1 have the same `current`.

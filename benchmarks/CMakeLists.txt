@@ -1,0 +1,2 @@
+add_executable(time_client time_client_main.cc)
+target_link_libraries(time_client PRIVATE stripecache_client)

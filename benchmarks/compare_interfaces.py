@@ -1,0 +1,181 @@
+"""Times one get and one set through every interface, and the same Redis clients against Valkey.
+
+Run it after `make build-all`, with NumPy, pandas, PyArrow and redis-py installed:
+
+    PYTHONPATH=build/python python3 benchmarks/compare_interfaces.py --server valkey-server
+
+The interfaces alternate within each round. A cell of the table is the median over the rounds of
+each round's median time, followed by the worst round.
+"""
+
+import argparse
+import contextlib
+import csv
+import json
+import os
+import socket
+import statistics
+import subprocess
+import sys
+import tempfile
+import time
+from collections import defaultdict
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import pandas as pd
+import pyarrow as pa
+import redis
+
+import stripecache
+
+EXECUTABLE = Path(__file__).resolve().parents[1] / "build" / "bin" / "stripecache"
+# The size in bytes, and the number of calls in one round.
+SIZES = {"1 KiB": (2**10, 300), "1 MiB": (2**20, 100), "64 MiB": (2**26, 11)}
+MAX_CLI_CALL_COUNT = 20
+
+# The name of an interface, and the median times of its set and its get in milliseconds.
+Timing = tuple[str, float, float]
+
+
+@dataclass
+class Servers:
+    directory: Path
+    address: str
+    redis_ports: dict[str, int]
+
+
+def run_program(*command: object) -> bytes:
+    return subprocess.check_output([str(argument) for argument in command])
+
+
+@contextlib.contextmanager
+def start_servers(redis_server: str) -> Iterator[Servers]:
+    with contextlib.ExitStack() as stack:
+        # The files of the command line are in memory, so that no disk is timed.
+        directory = Path(stack.enter_context(tempfile.TemporaryDirectory(dir="/dev/shm")))
+        with socket.create_server(("127.0.0.1", 0)) as probe:
+            port = probe.getsockname()[1]
+        command = [redis_server, "--bind", "127.0.0.1", "--port", str(port), "--save", ""]
+        server = subprocess.Popen(command, cwd=directory, stdout=subprocess.DEVNULL)
+        stack.enter_context(server)
+        stack.callback(server.terminate)
+
+        options = ["--directory", directory / "cluster"]
+        run_program(
+            EXECUTABLE, "cluster", "up", *options, "--nodes=16", "--memory=1GB", "--gateway"
+        )
+        stack.callback(run_program, EXECUTABLE, "cluster", "down", *options)
+        cluster = json.loads((directory / "cluster" / "cluster.json").read_text())
+        gateway_port = int(cluster["gateway_address"].split(":")[1])
+        yield Servers(directory, cluster["address"], {"gateway": gateway_port, "Valkey": port})
+
+
+def time_calls(
+    call: Callable[[], Any], count: int, is_correct: Callable[[Any], bool] | None = None
+) -> float:
+    """Returns the median in milliseconds. Checking and freeing a result are not timed."""
+    durations = []
+    for _ in range(count):
+        start_time = time.perf_counter()
+        result = call()
+        durations.append(time.perf_counter() - start_time)
+        if is_correct is not None and not is_correct(result):
+            raise AssertionError("a get returned a wrong value")
+        del result
+    return 1000 * statistics.median(durations)
+
+
+def time_cpp_client(servers: Servers, value: bytes, count: int) -> Timing:
+    command = [str(EXECUTABLE.with_name("time_client")), servers.address, str(count)]
+    set_time, get_time = map(float, subprocess.check_output(command, input=value).split())
+    return "C++", set_time, get_time
+
+
+def time_python_client(cache: stripecache.Client, value: bytes, count: int) -> Iterator[Timing]:
+    def time_object(name: str, expected: Any, is_equal: Callable[[Any], bool]) -> Timing:
+        set_time = time_calls(lambda: cache.set_object("key", expected), count)
+        get_time = time_calls(lambda: cache.get_object("key"), count, is_equal)
+        return f"Python, {name}", set_time, get_time
+
+    set_time = time_calls(lambda: cache.set("key", value), count)
+    yield "Python, bytes", set_time, time_calls(lambda: cache.get("key"), count, value.__eq__)
+    buffer = bytearray(len(value))
+    get_time = time_calls(lambda: cache.get_into("key", buffer), count, lambda _: buffer == value)
+    yield "Python, get_into", set_time, get_time
+
+    array = np.frombuffer(value, np.int64).reshape(8, -1)
+    columns = {str(index): column for index, column in enumerate(array)}
+    table, frame = pa.table(columns), pd.DataFrame(columns)
+    yield time_object("NumPy array", array, lambda actual: np.array_equal(actual, array))
+    yield time_object("Arrow table", table, table.equals)
+    yield time_object("pandas frame", frame, frame.equals)
+
+
+def time_command_line(servers: Servers, value: bytes, count: int) -> Timing:
+    def run_command(*arguments: object) -> bytes:
+        return run_program(EXECUTABLE, *arguments, "--address", servers.address)
+
+    def check_output(_: object) -> bool:
+        is_correct = path.read_bytes() == value
+        path.unlink()
+        return is_correct
+
+    path = servers.directory / "value"
+    path.write_bytes(value)
+    set_time = time_calls(lambda: run_command("set", "key", path), count)
+    path.unlink()
+    get_time = time_calls(lambda: run_command("get", "key", "--output", path), count, check_output)
+    return "Command line", set_time, get_time
+
+
+def time_redis_clients(name: str, port: int, value: bytes, count: int) -> Iterator[Timing]:
+    with redis.Redis("127.0.0.1", port) as client:
+        set_time = time_calls(lambda: client.set("key", value), count)
+        get_time = time_calls(lambda: client.get("key"), count, value.__eq__)
+    yield f"redis-py, {name}", set_time, get_time
+
+    arguments = ["-p", port, "-t", "set,get", "-c", 1, "-n", count, "-d", len(value), "--csv"]
+    report = run_program("redis-benchmark", "-h", "127.0.0.1", *arguments).decode()
+    set_time, get_time = (float(row["p50_latency_ms"]) for row in csv.DictReader(report.split()))
+    yield f"redis-benchmark, {name}", set_time, get_time
+
+
+def time_interfaces(servers: Servers, size: int, count: int) -> Iterator[Timing]:
+    value = os.urandom(size)
+    yield time_cpp_client(servers, value, count)
+    with stripecache.Client(servers.address) as cache:
+        yield from time_python_client(cache, value, count)
+    yield time_command_line(servers, value, min(count, MAX_CLI_CALL_COUNT))
+    for name, port in servers.redis_ports.items():
+        yield from time_redis_clients(name, port, value, count)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description="Time every interface at three value sizes.")
+    parser.add_argument("--server", default="valkey-server", help="the Valkey executable")
+    parser.add_argument("--rounds", type=int, default=3)
+    arguments = parser.parse_args()
+
+    times: dict[str, dict[str, list[float]]] = defaultdict(lambda: defaultdict(list))
+    with start_servers(arguments.server) as servers:
+        for round_index in range(arguments.rounds):
+            print(f"round {round_index + 1}, load {os.getloadavg()[0]:.1f}", file=sys.stderr)
+            for size_name, (size, count) in SIZES.items():
+                for name, set_time, get_time in time_interfaces(servers, size, count):
+                    times[name][f"set {size_name}"].append(set_time)
+                    times[name][f"get {size_name}"].append(get_time)
+
+    columns = [f"{operation} {size_name}" for operation in ("get", "set") for size_name in SIZES]
+    print("| ms: median (worst) |", " | ".join(columns), "|")
+    print("| --- " * (len(columns) + 1) + "|")
+    for name, row in times.items():
+        cells = (f"{statistics.median(row[key]):.3g} ({max(row[key]):.3g})" for key in columns)
+        print(f"| {name} |", " | ".join(cells), "|")
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,152 @@
+"""get_or_compute with real processes."""
+
+import concurrent.futures
+import ctypes
+import multiprocessing
+import os
+import signal
+import time
+
+import numpy as np
+import pytest
+
+import stripecache
+
+FORK = multiprocessing.get_context("fork")
+LEASE_DURATION_SECONDS = 10
+
+
+@pytest.fixture
+def cache(shared_cluster):
+    with stripecache.Client(shared_cluster.address, timeout=60) as client:
+        yield client
+
+
+@pytest.fixture
+def start_process(exit_stack):
+    def start(function):
+        process = FORK.Process(target=function)
+        process.start()
+        exit_stack.callback(process.join)
+        exit_stack.callback(process.kill)
+        return process
+
+    return start
+
+
+def run_in_thread(function, *arguments, **options):
+    with concurrent.futures.ThreadPoolExecutor() as pool:
+        return pool.submit(function, *arguments, **options).result()
+
+
+def test_100_processes_compute_once_and_one_takes_over_after_a_kill(cache, start_process):
+    barrier, results = FORK.Barrier(100), FORK.Queue()
+    computation_count = FORK.Value("i")
+
+    def compute():
+        with computation_count.get_lock():
+            computation_count.value += 1
+            is_first = computation_count.value == 1
+        if is_first:
+            os.kill(os.getpid(), signal.SIGKILL)
+        return b"%d" % os.getpid()
+
+    def request_value():
+        barrier.wait()
+        results.put(cache.get_or_compute("stampede", compute))
+
+    for _ in range(100):
+        start_process(request_value)
+    assert {results.get(timeout=120) for _ in range(99)} == {cache.get("stampede")}
+    assert computation_count.value == 2
+
+
+def test_lease_is_renewed_while_the_computation_holds_the_gil(cache, start_process):
+    results = FORK.Queue()
+
+    def compute():
+        start_process(lambda: results.put(cache.get_or_compute("slow", lambda: b"waiter")))
+        ctypes.PyDLL(None).sleep(LEASE_DURATION_SECONDS + 2)
+        return b"holder"
+
+    assert cache.get_or_compute("slow", compute, ttl=3600) == b"holder"
+    assert results.get(timeout=120) == b"holder"
+    info = cache.stat("slow")
+    assert info.recompute_cost >= LEASE_DURATION_SECONDS + 2
+    assert 3000 < info.ttl <= 3600
+
+
+def test_hit_returns_the_stored_type_without_computing(cache):
+    cache.get_or_compute("array", lambda: np.arange(3))
+    assert cache.get_or_compute("array", pytest.fail).tolist() == [0, 1, 2]
+
+
+@pytest.mark.parametrize(
+    ("write", "expected"),
+    [
+        (lambda cache: cache.delete("raced/key"), None),
+        (lambda cache: cache.set("raced/key", b"newer"), b"newer"),
+    ],
+)
+def test_result_never_replaces_a_write_during_the_computation(cache, caplog, write, expected):
+    def compute():
+        write(cache)
+        return b"computed"
+
+    cache.delete("raced/key")
+    assert cache.get_or_compute("raced/key", compute) == b"computed"
+    assert cache.get("raced/key") == expected
+    assert "was not saved" in caplog.text
+
+
+def test_waiter_returns_a_value_that_is_set_during_the_computation(cache, start_process):
+    results = FORK.Queue()
+
+    def compute():
+        start_process(lambda: results.put(cache.get_or_compute("supplied", pytest.fail)))
+        time.sleep(0.3)  # The result is the same if the waiter starts after the set.
+        cache.set("supplied", b"set")
+        return results.get(timeout=120)
+
+    assert cache.get_or_compute("supplied", compute) == b"set"
+
+
+def test_exception_releases_the_lease(cache):
+    with pytest.raises(ZeroDivisionError):
+        cache.get_or_compute("raises", lambda: 1 / 0)
+    timeout = LEASE_DURATION_SECONDS / 2
+    assert cache.get_or_compute("raises", lambda: b"second", wait_timeout=timeout) == b"second"
+    assert cache.get("raises") == b"second"
+
+
+def test_wait_ends_at_wait_timeout_or_a_signal(cache, start_process):
+    def wait_until_interrupted():
+        signal.signal(signal.SIGALRM, signal.default_int_handler)
+        with pytest.raises(KeyboardInterrupt):
+            signal.setitimer(signal.ITIMER_REAL, 0.3)
+            cache.get_or_compute("waited", pytest.fail)
+
+    def compute():
+        with pytest.raises(stripecache.WaitTimeoutError, match="wait_timeout of 0.2 s"):
+            run_in_thread(cache.get_or_compute, "waited", pytest.fail, wait_timeout=0.2)
+        waiter = start_process(wait_until_interrupted)
+        waiter.join(120)
+        return b"%d" % waiter.exitcode
+
+    assert cache.get_or_compute("waited", compute) == b"0"
+
+
+def test_result_that_cannot_be_stored_is_returned(cache, caplog):
+    assert cache.get_or_compute("dictionary", lambda: {"a": 1}) == {"a": 1}
+    assert "allow_pickle" in caplog.text
+    assert cache.get_or_compute("dictionary", lambda: {"b": 2}, allow_pickle=True) == {"b": 2}
+    assert cache.get_object("dictionary", allow_pickle=True) == {"b": 2}
+
+
+def test_invalid_call_fails_before_computing(cache):
+    with pytest.raises(ValueError, match="ttl"):
+        cache.get_or_compute("invalid", pytest.fail, ttl=-1)
+    with pytest.raises(TypeError, match="callable"):
+        cache.get_or_compute("invalid", b"value")
+    with pytest.raises(ValueError, match="its own result"):
+        cache.get_or_compute("invalid", lambda: cache.get_or_compute("invalid", pytest.fail))
