@@ -2,12 +2,18 @@ if(NOT STRIPECACHE_BUILD_TESTS)
   return()
 endif()
 
+# Separate from the rest, because the unit tests of lower layers use it.
 add_library(stripecache_simulated_network STATIC simulated_network.cc)
 target_include_directories(stripecache_simulated_network PUBLIC ${PROJECT_SOURCE_DIR}/tests)
-target_link_libraries(stripecache_simulated_network PUBLIC stripecache_protocol absl::btree)
+target_link_libraries(stripecache_simulated_network PUBLIC stripecache_protocol absl::btree
+                                                           spdlog::spdlog)
 
-file(GLOB test_sources CONFIGURE_DEPENDS *_test.cc)
-add_executable(simulation_test ${test_sources})
-target_link_libraries(simulation_test PRIVATE stripecache_simulated_network GTest::gmock
-                                              GTest::gtest_main)
-gtest_discover_tests(simulation_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60)
+stripecache_add_component(
+  simulation DEPENDENCIES stripecache_client stripecache_controller stripecache_history
+                          stripecache_node stripecache_simulated_network)
+get_target_property(sources stripecache_simulation SOURCES)
+list(FILTER sources EXCLUDE REGEX "simulated_network\\.cc$")
+set_target_properties(stripecache_simulation PROPERTIES SOURCES "${sources}")
+
+add_executable(simulate simulate_main.cc)
+target_link_libraries(simulate PRIVATE stripecache_cli stripecache_simulation)

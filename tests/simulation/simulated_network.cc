@@ -1,5 +1,7 @@
 #include "simulation/simulated_network.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <cstring>
 
@@ -205,6 +207,16 @@ SimulatedNetwork::TransferPointer SimulatedNetwork::CreateTransfer(SimulatedProc
   description.source = sender.address_;
   description.body = transfer->message.body;
   description.payload_size = transfer->size;
+  if (spdlog::should_log(spdlog::level::trace)) {
+    const Status status =
+        description.is_reply
+            ? rpc_internal::ParseResponseBase(transfer->GetIncomingMessage()).status
+            : Status();
+    spdlog::trace("{:.6f} {} -> {} {} {} payload {} {}", ToSeconds(GetElapsedTime()),
+                  description.source.ip.back(), description.destination.ip.back(),
+                  description.is_reply ? "reply" : "request", description.request_type,
+                  transfer->size, status.GetMessage());
+  }
   if (filter_) transfer->fault = filter_(description);
   if (transfer->size > 0 || transfer->message.payload.owner) transfers_[transfer->id] = transfer;
   return transfer;
@@ -439,6 +451,12 @@ void SimulatedProcess::ResetConnections() {
 uint64_t SimulatedProcess::GetCounter(std::string_view name) const {
   const auto counter = counters_.find(name);
   return counter == counters_.end() ? 0 : counter->second;
+}
+
+void SimulatedProcess::AddToCounter(std::string_view name, uint64_t amount) {
+  spdlog::trace("{:.6f} {} counts {}", ToSeconds(network_.GetElapsedTime()), address_.ip.back(),
+                name);
+  counters_[name] += amount;
 }
 
 WallTime SimulatedProcess::GetWallTime() {

@@ -99,12 +99,17 @@ class SimulatedNetwork {
   bool RunUntil(absl::FunctionRef<bool()> condition, Duration timeout = 60s);
 
   TimePoint GetTime() const { return now_; }
+  Duration GetElapsedTime() const { return now_ - kStartTime; }
   uint64_t GetEventCount() const { return next_id_; }
   NetworkOptions& GetOptions() { return options_; }
 
   uint64_t DrawInteger(uint64_t minimum, uint64_t maximum);  // Both bounds are inclusive.
   Duration DrawDuration(Duration minimum, Duration maximum);
   bool DrawBoolean(double probability);
+  template <typename Container>
+  auto& DrawElement(Container& elements) {
+    return elements[DrawInteger(0, elements.size() - 1)];
+  }
 
   // A blocked link delivers nothing, connection failures included, until it is healed. As with
   // TCP, its messages then arrive late. Links belong to addresses, so they outlast restarts.
@@ -124,6 +129,7 @@ class SimulatedNetwork {
 
  private:
   friend class SimulatedProcess;
+  static constexpr TimePoint kStartTime = TimePoint() + 1000h;
   class Channel;
   struct Transfer;
   using TransferPointer = std::shared_ptr<Transfer>;
@@ -186,7 +192,7 @@ class SimulatedNetwork {
 
   NetworkOptions options_;
   std::mt19937_64 random_;
-  TimePoint now_ = TimePoint() + 1000h;
+  TimePoint now_ = kStartTime;
   uint64_t next_id_ = 1;
   std::vector<std::unique_ptr<SimulatedProcess>> processes_;
   absl::flat_hash_map<Address, SimulatedProcess*> process_by_address_;
@@ -265,7 +271,7 @@ class SimulatedProcess final : public Environment {
   void SendNotice(const Address& address, OutgoingMessage notice) override;
   TimePoint GetLastReceiveTime(const Address& address) override;
   void RunParallel(size_t task_count, const std::function<void(size_t)>& task) override;
-  void AddToCounter(std::string_view name, uint64_t amount) override { counters_[name] += amount; }
+  void AddToCounter(std::string_view name, uint64_t amount) override;
 
  private:
   friend class SimulatedNetwork;

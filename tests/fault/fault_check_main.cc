@@ -1,0 +1,140 @@
+// Records client calls on real processes under faults, and checks them against promises P1 to P4.
+#include <spdlog/cfg/env.h>
+
+#include <cstring>
+#include <map>
+
+#include "cli/command.h"
+#include "common/file.h"
+#include "fault/fault_injector.h"
+#include "fault/workload.h"
+
+namespace stripecache {
+namespace {
+
+constexpr int kDefaultParityChunkCount = 3;
+constexpr Duration kRedundancyTimeout = 180s;
+
+struct Options {
+  WorkloadOptions workload;
+  std::string cluster_directory;
+  Duration repair_time = 30s;
+  uint64_t seed = 1;
+  std::string output_path;
+  std::vector<std::string> history_paths;
+  Duration max_clock_error{0};
+  bool allows_errors = false;
+};
+
+Status CheckHistory(const std::vector<KeyedCall>& calls, const Options& options) {
+  std::map<uint64_t, std::vector<RecordedCall>> calls_by_key;
+  std::map<std::pair<CallType, StatusCode>, uint64_t> counts;
+  uint64_t error_count = 0;
+  for (auto [key_index, call] : calls) {
+    ++counts[{call.type, call.code}];
+    if (call.code != StatusCode::kOk && call.code != StatusCode::kMiss) ++error_count;
+    call.start_time -= options.max_clock_error;
+    call.end_time += options.max_clock_error;
+    if (call.earliest_loss_time != Duration::max()) {
+      call.earliest_loss_time -= options.max_clock_error;
+    }
+    calls_by_key[key_index].push_back(call);
+  }
+  fmt::print("calls: {}\n", calls.size());
+  for (const auto& [outcome, count] : counts) {
+    fmt::print("{} {}: {}\n", GetCallTypeName(outcome.first), GetStatusCodeName(outcome.second),
+               count);
+  }
+  uint64_t violation_count = 0;
+  for (const auto& [key_index, key_calls] : calls_by_key) {
+    const Status status = CheckLinearizability(key_calls);
+    if (!status.IsOk() && ++violation_count <= 3) {
+      fmt::print("key {}: {}\n", key_index, status.GetMessage());
+    }
+  }
+  if (violation_count > 0 || (error_count > 0 && !options.allows_errors)) {
+    return MakeError(StatusCode::kCorrupt, "{} keys are not linearizable and {} calls failed",
+                     violation_count, error_count);
+  }
+  fmt::print("linearizable keys: {}\n", calls_by_key.size());
+  return {};
+}
+
+Status RunLocalCheck(Options options) {
+  ASSIGN_OR_RETURN(const auto cluster, LocalCluster::Open(options.cluster_directory));
+  const ClusterDescription description = cluster->GetDescription();
+  options.workload.client.address = description.address;
+  FaultInjector injector(*cluster,
+                         description.options.parity_chunk_count.value_or(kDefaultParityChunkCount),
+                         options.repair_time, options.seed);
+  ASSIGN_OR_RETURN(const auto calls, RunWorkload(options.workload));
+  ASSIGN_OR_RETURN(const auto fault_counts, injector.StopFaults());
+  for (const auto& [name, count] : fault_counts) fmt::print("{}: {}\n", name, count);
+  RETURN_IF_ERROR(CheckHistory(calls, options));
+  return WaitForFullRedundancy(options.workload, kRedundancyTimeout);
+}
+
+// A history file is an array of KeyedCall, valid only for the build that wrote it.
+Status RecordHistory(const Options& options) {
+  ASSIGN_OR_RETURN(const auto calls, RunWorkload(options.workload));
+  return WriteFileAtomically(options.output_path, AsText(std::as_bytes(std::span(calls))));
+}
+
+Status CheckHistoryFiles(const Options& options) {
+  std::vector<KeyedCall> calls;
+  for (const std::string& path : options.history_paths) {
+    ASSIGN_OR_RETURN(const std::string bytes, ReadFile(path));
+    if (bytes.empty() || bytes.size() % sizeof(KeyedCall) != 0) {
+      return MakeError(StatusCode::kInvalidArgument, "{} is not a complete history file", path);
+    }
+    const size_t offset = calls.size();
+    calls.resize(offset + bytes.size() / sizeof(KeyedCall));
+    std::memcpy(&calls[offset], bytes.data(), bytes.size());
+  }
+  return CheckHistory(calls, options);
+}
+
+void AddWorkloadOptions(Command& command, WorkloadOptions& options) {
+  command.AddOption("--keys", &options.key_count, "Number of keys").SetRange(1, 1e7);
+  command.AddSizeOption("--min-size", &options.min_value_bytes, "Smallest value");
+  command.AddSizeOption("--max-size", &options.max_value_bytes, "Largest value");
+  command.AddOption("--threads", &options.thread_count, "Concurrent clients").SetRange(1, 256);
+  command.AddOption("--calls", &options.call_count, "Minimum number of calls");
+  command.AddOption("--duration", &options.duration, "Minimum duration");
+}
+
+void AddCommands(Command& program, Options& options) {
+  Command local = program.AddSubcommand("local", "Check a local cluster under continuous faults");
+  local.AddOption("--directory", &options.cluster_directory, "Directory of the running cluster")
+      .SetRequired();
+  local.AddOption("--repair-time", &options.repair_time, "Time that repair may take");
+  local.AddOption("--seed", &options.seed, "Seed of the fault sequence");
+  local.AddOption("--timeout", &options.workload.client.timeout, "Client timeout");
+  AddWorkloadOptions(local, options.workload);
+  local.SetAction([&] { return RunLocalCheck(options); });
+
+  Command record = program.AddSubcommand("record", "Record calls on any cluster, without faults");
+  record.AddClientOptions(&options.workload.client);
+  record.AddOption("--output", &options.output_path, "History file").SetRequired();
+  record.AddOption("--key-prefix", &options.workload.key_prefix, "Prefix that has no objects yet");
+  AddWorkloadOptions(record, options.workload);
+  record.SetAction([&] { return RecordHistory(options); });
+
+  Command check = program.AddSubcommand("check", "Check all history files of one key prefix");
+  check.AddOption("files", &options.history_paths, "History files").SetRequired();
+  check.AddOption("--max-clock-error", &options.max_clock_error,
+                  "Bound on the error of each recording machine's clock");
+  check.AddFlag("--allow-errors", &options.allows_errors, "Accept failed calls");
+  check.SetAction([&] { return CheckHistoryFiles(options); });
+}
+
+}  // namespace
+}  // namespace stripecache
+
+int main(int argument_count, char** arguments) {
+  spdlog::cfg::load_env_levels();
+  stripecache::Options options;
+  return stripecache::RunProgram(argument_count, arguments, [&](stripecache::Command& program) {
+    stripecache::AddCommands(program, options);
+  });
+}

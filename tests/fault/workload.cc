@@ -1,0 +1,179 @@
+#include "fault/workload.h"
+
+#include <spdlog/spdlog.h>
+
+#include <atomic>
+#include <cmath>
+#include <random>
+#include <set>
+#include <thread>
+
+#include "history/test_value.h"
+
+namespace stripecache {
+namespace {
+
+using std::chrono::steady_clock;
+
+constexpr double kZipfExponent = 0.9;
+constexpr double kSetProbability = 0.11;
+constexpr double kDeleteProbability = 0.01;
+constexpr double kTimeToLiveProbability = 0.03;
+constexpr Duration kTimeToLive = 2s;
+constexpr uint64_t kProgressInterval = 1'000'000;
+
+std::string GetKey(const WorkloadOptions& options, uint64_t key_index) {
+  return options.key_prefix + std::to_string(key_index);
+}
+
+// The calls of one thread.
+class Worker {
+ public:
+  Worker(const WorkloadOptions& options, Client client, TimePoint time_origin)
+      : options_(options), client_(std::move(client)), time_origin_(time_origin) {}
+
+  void RunRandomCall(std::discrete_distribution<uint64_t>& key_distribution) {
+    const uint64_t key_index = key_distribution(random_);
+    if (DrawFraction() < kDeleteProbability) return RunDelete(key_index);
+    if (DrawFraction() < kSetProbability || RunGet(key_index) == StatusCode::kMiss) {
+      RunSet(key_index);
+    }
+  }
+
+  StatusCode RunGet(uint64_t key_index) {
+    RecordedCall call{.type = CallType::kGet, .start_time = GetTime()};
+    const Result<Value> value = client_.Get(GetKey(options_, key_index));
+    if (value.IsOk()) call.value_id = IdentifyTestValue(value->bytes).value_or(0);
+    RecordCall(key_index, call, value.GetStatus());
+    return value.GetCode();
+  }
+
+  void RunSet(uint64_t key_index) {
+    const auto min_bytes = static_cast<double>(options_.min_value_bytes);
+    const auto max_bytes = static_cast<double>(options_.max_value_bytes);
+    value_.resize(static_cast<size_t>(min_bytes * std::pow(max_bytes / min_bytes, DrawFraction())));
+    RecordedCall call{.type = CallType::kSet, .value_id = random_() | 1};
+    FillTestValue(call.value_id, value_);
+    call.start_time = GetTime();
+    SetOptions set_options;
+    if (DrawFraction() < kTimeToLiveProbability) {
+      set_options.time_to_live = kTimeToLive;
+      call.earliest_loss_time = call.start_time + kTimeToLive;
+    }
+    RecordCall(key_index, call, client_.Set(GetKey(options_, key_index), value_, set_options));
+  }
+
+  const std::vector<KeyedCall>& GetCalls() const { return calls_; }
+
+ private:
+  void RunDelete(uint64_t key_index) {
+    const RecordedCall call{.type = CallType::kDelete, .start_time = GetTime()};
+    RecordCall(key_index, call, client_.Delete(GetKey(options_, key_index)));
+  }
+
+  void RecordCall(uint64_t key_index, RecordedCall call, const Status& status) {
+    call.end_time = GetTime();
+    call.code = status.GetCode();
+    if (!status.IsOk() && (call.code != StatusCode::kMiss || status.GetMessage() == "lost")) {
+      spdlog::warn("key {}: {}: {}", key_index, FormatCall(call), status.GetMessage());
+    }
+    calls_.push_back({key_index, call});
+  }
+
+  Duration GetTime() const { return steady_clock::now() - time_origin_; }
+  double DrawFraction() { return std::uniform_real_distribution<>()(random_); }
+
+  const WorkloadOptions& options_;
+  const Client client_;
+  const TimePoint time_origin_;
+  std::mt19937_64 random_{uint64_t{std::random_device()()} << 32 | std::random_device()()};
+  std::vector<std::byte> value_;
+  std::vector<KeyedCall> calls_;
+};
+
+bool HasFullRedundancy(const Inspection& inspection) {
+  if (!inspection.info) return true;
+  std::set<int> indexes;
+  std::set<std::string> node_ids;
+  for (const ChunkLocation& chunk : inspection.chunks) {
+    indexes.insert(chunk.index);
+    node_ids.insert(chunk.node_id);
+  }
+  return std::ssize(indexes) ==
+             inspection.info->data_chunk_count + inspection.info->parity_chunk_count &&
+         node_ids.size() == inspection.chunks.size();
+}
+
+}  // namespace
+
+Result<std::vector<KeyedCall>> RunWorkload(const WorkloadOptions& options) {
+  if (options.min_value_bytes < kMinTestValueBytes ||
+      options.max_value_bytes < options.min_value_bytes) {
+    return MakeError(StatusCode::kInvalidArgument, "value sizes must satisfy {} <= {} <= {}",
+                     kMinTestValueBytes, options.min_value_bytes, options.max_value_bytes);
+  }
+  const TimePoint time_origin =
+      steady_clock::now() - std::chrono::system_clock::now().time_since_epoch();
+  std::vector<Worker> workers;
+  for (int index = 0; index < options.thread_count; ++index) {
+    ASSIGN_OR_RETURN(Client client, Client::Create(options.client));
+    workers.emplace_back(options, std::move(client), time_origin);
+  }
+
+  // Runs `task` once on each worker's thread. The tasks share a counter that starts at 0.
+  const auto run_phase = [&](const auto& task) {
+    std::atomic<uint64_t> counter = 0;
+    std::vector<std::jthread> threads;
+    threads.reserve(workers.size());
+    for (Worker& worker : workers) threads.emplace_back([&] { task(worker, counter); });
+  };
+  run_phase([&](Worker& worker, std::atomic<uint64_t>& counter) {
+    for (uint64_t index = counter++; index < options.key_count; index = counter++) {
+      worker.RunSet(index);
+    }
+  });
+  std::vector<double> weights(options.key_count);
+  for (size_t index = 0; index < weights.size(); ++index) {
+    weights[index] = std::pow(index + 1, -kZipfExponent);
+  }
+  const TimePoint end_time = steady_clock::now() + options.duration;
+  run_phase([&](Worker& worker, std::atomic<uint64_t>& counter) {
+    std::discrete_distribution<uint64_t> key_distribution(weights.begin(), weights.end());
+    while (counter < options.call_count || steady_clock::now() < end_time) {
+      worker.RunRandomCall(key_distribution);
+      if (const uint64_t count = ++counter; count % kProgressInterval == 0) {
+        spdlog::info("{} calls", count);
+      }
+    }
+  });
+  run_phase([&](Worker& worker, std::atomic<uint64_t>& counter) {
+    for (uint64_t index = counter++; index < options.key_count; index = counter++) {
+      worker.RunGet(index);
+    }
+  });
+
+  std::vector<KeyedCall> calls;
+  for (const Worker& worker : workers) {
+    calls.insert(calls.end(), worker.GetCalls().begin(), worker.GetCalls().end());
+  }
+  return calls;
+}
+
+Status WaitForFullRedundancy(const WorkloadOptions& options, Duration timeout) {
+  ASSIGN_OR_RETURN(const Client client, Client::Create(options.client));
+  const TimePoint deadline = steady_clock::now() + timeout;
+  for (uint64_t key_index = 0; key_index < options.key_count;) {
+    const Result<Inspection> inspection = client.Inspect(GetKey(options, key_index));
+    if (inspection.IsOk() && HasFullRedundancy(*inspection)) {
+      ++key_index;
+    } else if (steady_clock::now() < deadline) {
+      std::this_thread::sleep_for(100ms);
+    } else {
+      return MakeError(StatusCode::kUnavailable, "key {} lacks chunks {} s after the last fault",
+                       key_index, ToSeconds(timeout));
+    }
+  }
+  return {};
+}
+
+}  // namespace stripecache

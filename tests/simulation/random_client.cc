@@ -1,0 +1,154 @@
+#include "simulation/random_client.h"
+
+#include "history/test_value.h"
+
+namespace stripecache {
+
+RandomClient::RandomClient(const Scenario& scenario, SimulatedCluster& cluster,
+                           PromiseChecker& checker, SimulatedClient& client, bool is_read_only)
+    : scenario_(scenario),
+      cluster_(cluster),
+      network_(cluster.GetNetwork()),
+      checker_(checker),
+      client_(client),
+      is_read_only_(is_read_only) {}
+
+void RandomClient::StartCalls() {
+  is_stopped_ = false;
+  EndCall();
+}
+
+void RandomClient::VerifyGet(int key_index) {
+  BeginCall(key_index, /*must_succeed=*/true);
+  StartRead(/*transfers_value=*/true);
+}
+
+void RandomClient::VerifySet(int key_index) {
+  if (is_read_only_) return;
+  BeginCall(key_index, !scenario_.has_memory_pressure && !scenario_.has_early_fences);
+  StartWrite(CallType::kSet);
+}
+
+void RandomClient::BeginCall(int key_index, bool must_succeed) {
+  is_idle_ = false;
+  key_ = fmt::format("key-{}", key_index);
+  call_ = {.start_time = cluster_.GetElapsedTime()};
+  must_succeed_ = must_succeed;
+}
+
+void RandomClient::EndCall() {
+  is_idle_ = true;
+  // Calls come in bursts.
+  const Duration max_interval = network_.DrawBoolean(0.5) ? 1us : scenario_.max_call_interval;
+  timer_ = client_.process.StartTimer(network_.DrawDuration(1us, max_interval), [this] {
+    if (!is_stopped_) StartRandomCall();
+  });
+}
+
+void RandomClient::StartRandomCall() {
+  // Low indexes are hot.
+  const auto key_index = network_.DrawInteger(0, network_.DrawInteger(0, scenario_.key_count - 1));
+  BeginCall(static_cast<int>(key_index), !scenario_.has_unlimited_faults);
+  const bool is_delete = network_.DrawBoolean(scenario_.delete_probability);
+  if (is_read_only_ || !(is_delete || network_.DrawBoolean(scenario_.set_probability))) {
+    return StartRead(/*transfers_value=*/network_.DrawBoolean(0.9));
+  }
+  must_succeed_ &= !scenario_.has_memory_pressure && !scenario_.has_early_fences;
+  if (!is_delete && network_.DrawBoolean(scenario_.lease_probability)) return StartComputation();
+  StartWrite(is_delete ? CallType::kDelete : CallType::kSet);
+  if (network_.DrawBoolean(scenario_.abandon_probability)) {
+    const Duration delay = network_.DrawDuration(0s, 6 * network_.GetOptions().max_delay);
+    timer_ = client_.process.StartTimer(delay, [this] { AbandonWrite(); });
+  }
+}
+
+void RandomClient::StartRead(bool transfers_value) {
+  value_.clear();
+  read_.emplace(client_.GetContext(), key_,
+                transfers_value ? MakeGetOptions(value_) : ReadOptions());
+  read_->Start([=, this](const auto& outcome) { FinishRead(outcome, transfers_value); });
+}
+
+void RandomClient::FinishRead(const Result<ReadOutcome>& outcome, bool transfers_value) {
+  read_.reset();
+  call_.end_time = cluster_.GetElapsedTime();
+  if (outcome.IsOk()) {
+    call_.code = outcome->record.IsValue() ? StatusCode::kOk : StatusCode::kMiss;
+    if (outcome->record.IsValue() && transfers_value) {
+      call_.value_id = IdentifyTestValue(AsBytes(value_)).value_or(0);
+      if (call_.value_id == 0) checker_.ReportViolation("a get returned wrong bytes of " + key_);
+    }
+    client_.process.CountEvent("simulation.read");
+    checker_.RecordRead(key_, call_, outcome->record);
+  } else if (must_succeed_ || outcome.GetCode() != StatusCode::kUnavailable) {
+    checker_.ReportViolation(fmt::format("a get of {} by {} failed: {}", key_,
+                                         FormatAddress(client_.process.GetAddress()),
+                                         outcome.GetStatus().GetMessage()));
+  }
+  EndCall();
+}
+
+void RandomClient::StartWrite(CallType type, uint64_t lease_id) {
+  call_ = {.type = type, .start_time = cluster_.GetElapsedTime()};
+  Write write{.key = key_, .lease_id = lease_id};
+  if (type == CallType::kSet) {
+    call_.value_id = checker_.CreateValueId();
+    const uint64_t max_bytes = network_.DrawInteger(kMinTestValueBytes, scenario_.max_value_bytes);
+    value_.resize(network_.DrawInteger(kMinTestValueBytes, max_bytes));
+    FillTestValue(call_.value_id, std::as_writable_bytes(std::span(value_)));
+    write.value.emplace(1, AsBytes(value_));
+    if (network_.DrawBoolean(scenario_.time_to_live_probability)) {
+      write.options.time_to_live = network_.DrawDuration(1ms, 4 * scenario_.max_call_interval);
+      call_.earliest_loss_time = call_.start_time + *write.options.time_to_live;
+    }
+  }
+  write_.emplace(client_.GetContext(), std::move(write));
+  write_->Start([this](const Result<Version>& outcome) { FinishWrite(outcome.GetStatus()); });
+}
+
+void RandomClient::AbandonWrite() {
+  if (!write_) return;
+  client_.process.CountEvent("simulation.abandoned_write");
+  must_succeed_ = false;
+  const bool has_committed = write_->GetCommittedRecord() != nullptr;
+  FinishWrite({has_committed ? StatusCode::kOutcomeUnknown : StatusCode::kRefused, ""});
+}
+
+void RandomClient::FinishWrite(const Status& status) {
+  call_.end_time = cluster_.GetElapsedTime();
+  call_.code = status.GetCode();
+  client_.process.CountEvent("simulation.write");
+  if (must_succeed_ && !status.IsOk()) {
+    checker_.ReportViolation(fmt::format("a write of {} by {} failed: {}", key_,
+                                         FormatAddress(client_.process.GetAddress()),
+                                         status.GetMessage()));
+  }
+  checker_.RecordWrite(key_, call_, write_->GetCommittedRecord(),
+                       lease_ ? std::optional(computation_start_time_) : std::nullopt);
+  write_.reset();
+  if (!lease_) return EndCall();
+  lease_release_.emplace(client_.GetContext(), *std::exchange(lease_, std::nullopt));
+  lease_release_->Start([this](const Status&) { EndCall(); });
+}
+
+void RandomClient::StartComputation() {
+  must_succeed_ = false;
+  lease_acquisition_.emplace(client_.GetContext(), key_);
+  lease_acquisition_->Start([this](const Result<LeaseGrant>& grant) {
+    if (!grant.IsOk()) return EndCall();
+    computation_start_time_ = cluster_.GetElapsedTime();
+    lease_ = *grant;
+    ContinueComputation();
+  });
+}
+
+void RandomClient::ContinueComputation() {
+  const Duration duration = network_.DrawDuration(1us, 4 * scenario_.max_call_interval);
+  timer_ = client_.process.StartTimer(duration, [this] {
+    if (network_.DrawBoolean(0.6)) return StartWrite(CallType::kSet, lease_->lease_id);
+    lease_renewal_.emplace(client_.GetContext(), *lease_);
+    lease_renewal_->Start([this](const Status&) { ContinueComputation(); });
+  });
+}
+
+}  // namespace stripecache

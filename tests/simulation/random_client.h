@@ -1,0 +1,64 @@
+// A simulated client that makes one random call at a time and reports each to the checker.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "client/lease_operations.h"
+#include "simulation/promise_checker.h"
+#include "simulation/scenario.h"
+
+namespace stripecache {
+
+class RandomClient {
+ public:
+  // Several instances can share `client`, like the threads of a process.
+  RandomClient(const Scenario& scenario, SimulatedCluster& cluster, PromiseChecker& checker,
+               SimulatedClient& client, bool is_read_only);
+
+  void StartCalls();
+  void StopCalls() { is_stopped_ = true; }
+  bool IsIdle() const { return is_idle_; }
+  // Records a write in progress as if its client had crashed.
+  void AbandonWrite();
+
+  // Each starts one call, which must succeed. Requires IsIdle() and a cluster without faults.
+  void VerifyGet(int key_index);
+  void VerifySet(int key_index);
+
+ private:
+  void BeginCall(int key_index, bool must_succeed);
+  void EndCall();
+  void StartRandomCall();
+  void StartRead(bool transfers_value);
+  void FinishRead(const Result<ReadOutcome>& outcome, bool transfers_value);
+  void StartWrite(CallType type, uint64_t lease_id = 0);
+  void FinishWrite(const Status& status);
+  void StartComputation();
+  void ContinueComputation();
+
+  const Scenario& scenario_;
+  SimulatedCluster& cluster_;
+  SimulatedNetwork& network_;
+  PromiseChecker& checker_;
+  SimulatedClient& client_;
+  const bool is_read_only_;
+  bool is_stopped_ = true;
+  bool is_idle_ = true;
+
+  // The call in progress.
+  std::string key_;
+  RecordedCall call_;
+  bool must_succeed_ = false;
+  std::string value_;
+  std::optional<LeaseGrant> lease_;
+  Duration computation_start_time_{0};
+  std::optional<ReadOperation> read_;
+  std::optional<WriteOperation> write_;
+  std::optional<AcquireLeaseOperation> lease_acquisition_;
+  std::optional<RenewLeaseOperation> lease_renewal_;
+  std::optional<ReleaseLeaseOperation> lease_release_;
+  Handle timer_;
+};
+
+}  // namespace stripecache

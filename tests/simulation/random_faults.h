@@ -1,0 +1,82 @@
+// Seeded faults of nodes, controllers, clients, clocks and messages, and membership changes.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <set>
+#include <vector>
+
+#include "simulation/promise_checker.h"
+#include "simulation/scenario.h"
+
+namespace stripecache {
+
+// Each round enables a random subset of the kinds of faults, which reaches more states than
+// enabling all of them.
+class RandomFaults {
+ public:
+  RandomFaults(const Scenario& scenario, SimulatedCluster& cluster, PromiseChecker& checker);
+
+  // Runs the cluster for one round. Afterwards every process runs, or is dead for good.
+  void RunRound();
+  // Does what an operator must: declares the nodes that never return dead, and cancels drains.
+  void RunOperatorCommands();
+
+ private:
+  using FaultFunction = void (RandomFaults::*)();
+
+  MessageFault FilterMessage(const SentMessage& message);
+  MessageFault DrawUnreliableMessageFault(const SentMessage& message);
+
+  // Returns a node that may fail in this round, after reporting it to the checker.
+  SimulatedNode& SelectFailingNode();
+  SimulatedController& SelectController();
+  // `undo` runs after a random delay, or at the end of the round.
+  void ScheduleUndo(std::string_view name, const Address& address, std::function<void()> undo);
+  void ScheduleNodeUndo(std::string_view name, SimulatedNode& node, std::function<void()> undo);
+  std::vector<Address> ListAddresses();
+  // Cuts `side` off from random peers, in one or both directions. Returns the undo action.
+  std::function<void()> BlockLinks(const std::set<Address>& side, double peer_probability);
+  size_t CountNodesWithMap();
+  bool MayCrashNode();
+  void PauseProcess(SimulatedProcess& process);
+  void AddNode();
+  template <typename Request>
+  void SendToControllers(const Request& request);
+
+  void CrashNode();
+  void DestroyNode();
+  void PauseNode();
+  void IsolateNode();
+  void BlockNodeLinks();
+  void MakeNodeUnreliable();
+  void CorruptChunk();
+  void GrowCluster();
+  void DrainNode();
+  void CrashController();
+  void PauseController();
+  void IsolateController();
+  void ChangeLeadership();
+  void PauseClient();
+  void JumpWallClock();
+  void DelayMessageType();
+  void PartitionNetwork();
+  void CrashManyNodes();
+
+  const Scenario& scenario_;
+  SimulatedCluster& cluster_;
+  SimulatedNetwork& network_;
+  PromiseChecker& checker_;
+  SimulatedProcess& operator_process_;
+  std::vector<SimulatedNode*> failing_nodes_;  // Empty if any node may fail.
+  std::multimap<TimePoint, std::function<void()>> undo_actions_;
+  std::set<Address> cut_off_addresses_;  // Those with a network fault in this round.
+  std::multiset<Address> unreliable_addresses_;
+  std::multiset<uint16_t> delayed_types_;
+  std::set<std::string> destroyed_node_ids_;
+  std::set<std::string> drained_node_ids_;
+  bool has_emptied_store_ = false;
+  std::vector<std::string> old_stored_states_{""};
+};
+
+}  // namespace stripecache

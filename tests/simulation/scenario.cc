@@ -1,0 +1,138 @@
+#include "simulation/scenario.h"
+
+namespace stripecache {
+namespace {
+
+class Chooser {
+ public:
+  explicit Chooser(uint64_t seed) : random_(~seed) {}
+
+  template <typename T>
+  T ChooseValue(std::initializer_list<T> values) {
+    return values.begin()[random_() % values.size()];
+  }
+  bool ChooseOneIn(uint64_t count) { return random_() % count == 0; }
+
+ private:
+  std::mt19937_64 random_;
+};
+
+// Small groups reach rare quorum states sooner, so most seeds use them.
+void DrawTopology(Chooser& chooser, SimulatedClusterOptions& cluster) {
+  const auto slot_count = chooser.ChooseValue<uint32_t>({3, 3, 3, 3, 4, 4, 5, 5, 5, 6, 7, 8, 16});
+  const uint32_t max_parity = std::min(3U, (slot_count - 1) / 2);
+  cluster.controller.max_slot_count = slot_count;
+  cluster.parameters.parity_chunk_count = chooser.ChooseValue({1U, max_parity, max_parity});
+  cluster.parameters.group_count = chooser.ChooseValue({1, 1, 1, 2, 4});
+  cluster.parameters.scale_divisor = chooser.ChooseValue({1, 4096});
+  cluster.node_count = std::max(2U * cluster.parameters.parity_chunk_count + 1,
+                                slot_count + chooser.ChooseValue({-2, 0, 1, 2, 3, 4}));
+  cluster.rack_count = chooser.ChooseValue({1, 3, 1000, 1000});
+  cluster.controller_count = chooser.ChooseValue({1, 2, 2});
+}
+
+void DrawNetwork(Chooser& chooser, NetworkOptions& network) {
+  network.max_delay = chooser.ChooseValue<Duration>({1ms, 5ms, 20ms, 20ms});
+  network.outlier_probability = chooser.ChooseValue({0.0, 0.01, 0.1});
+  network.max_outlier_delay = 50ms;
+  network.max_clock_offset = 1000h;
+}
+
+// The intervals are a fifth to a twentieth of the defaults, so that a round has several changes.
+void DrawMembership(Chooser& chooser, ControllerOptions& controller, MembershipOptions& node) {
+  controller.failure_detection = {
+      .probe_delay = 350ms,
+      .unreachable_timeout = 200ms,
+      .replacement_timeout = chooser.ChooseValue<Duration>({200ms, 200ms, 1s}),
+      .dead_timeout = chooser.ChooseValue<Duration>({1s, 4s})};
+  controller.tick_interval = 50ms;
+  controller.call_timeout = 500ms;
+  controller.store_interval = 100ms;
+  controller.map_store_interval = chooser.ChooseValue<Duration>({0s, 2s});
+  controller.recovery_delay = chooser.ChooseValue<Duration>({0s, 300ms});
+  controller.preemption_backoff = chooser.ChooseValue<Duration>({100ms, 1s});
+  controller.rebalance_delay = chooser.ChooseValue<Duration>({0s, 300ms});
+  node.heartbeat_interval = 200ms;
+  node.retry_interval = 100ms;
+  node.heartbeat_timeout = 400ms;
+  node.transfer_page_key_count = chooser.ChooseValue({1, 512});
+}
+
+void DrawMaintenance(Chooser& chooser, bool has_early_fences, NodeOptions& node) {
+  MaintenanceOptions& maintenance = node.maintenance;
+  maintenance.busy_round_interval = chooser.ChooseValue<Duration>({30ms, 200ms});
+  maintenance.idle_round_interval = 1s;
+  maintenance.takeover_delay = chooser.ChooseValue<Duration>({20ms, 400ms});
+  maintenance.call_timeout = chooser.ChooseValue<Duration>({300ms, 1s});
+  maintenance.fence_delay = has_early_fences ? chooser.ChooseValue<Duration>({1ms, 200ms}) : 3s;
+  maintenance.silent_source_timeout = chooser.ChooseValue<Duration>({1ms, 1s});
+  maintenance.silent_member_timeout = chooser.ChooseValue<Duration>({300ms, 6s});
+  maintenance.page_key_count = chooser.ChooseValue({1, 2, 1024});
+  maintenance.max_assigned_task_count = chooser.ChooseValue({1, 256});
+  maintenance.max_queued_task_count = chooser.ChooseValue({2, 2048});
+  node.storage.superseded_chunk_grace = chooser.ChooseValue<Duration>({0s, 500ms, 500ms});
+  if (chooser.ChooseOneIn(3)) {
+    node.hot_replicas = {.window = 100ms,
+                         .min_reads_per_second = 2,
+                         .min_bytes_per_second = 1,
+                         .overload_bytes_per_second = 100,
+                         .idle_timeout = 300ms};
+  }
+}
+
+void DrawWorkload(Chooser& chooser, Scenario& scenario) {
+  scenario.client_count = chooser.ChooseValue({2, 3, 4});
+  scenario.key_count = chooser.ChooseValue({1, 2, 4, 12});
+  scenario.max_value_bytes = chooser.ChooseValue({100, 4000});
+  scenario.max_call_interval = chooser.ChooseValue<Duration>({200ms, 500ms, 2s});
+  scenario.client_timeout = scenario.has_unlimited_faults && chooser.ChooseOneIn(2) ? 1s : 10s;
+  scenario.set_probability = chooser.ChooseValue({0.05, 0.2, 0.5});
+  scenario.delete_probability = chooser.ChooseValue({0.0, 0.03, 0.15});
+  scenario.lease_probability = chooser.ChooseValue({0.0, 0.0, 0.4});
+  scenario.time_to_live_probability = chooser.ChooseValue({0.0, 0.0, 0.4});
+  scenario.abandon_probability = chooser.ChooseValue({0.0, 0.1, 0.6});
+  if (chooser.ChooseOneIn(20)) {
+    // Chunks of several checksum blocks.
+    scenario.max_value_bytes = 16 * kBlockBytes;
+    scenario.max_call_interval = 2s;
+  } else if (chooser.ChooseOneIn(8)) {
+    scenario.has_memory_pressure = true;
+    scenario.cluster.node.memory_bytes = 128 * kKiB;
+    scenario.key_count = 40;
+    scenario.max_value_bytes = 24 * kKiB;
+    scenario.set_probability = 0.5;
+  }
+  scenario.cluster.network.max_piece_bytes = scenario.max_value_bytes / chooser.ChooseValue({1, 8});
+}
+
+}  // namespace
+
+Scenario DrawScenario(uint64_t seed) {
+  Chooser chooser(seed);
+  Scenario scenario{.cluster = {.seed = seed}};
+  scenario.round_count = chooser.ChooseValue({1, 2});
+  scenario.round_duration = chooser.ChooseValue<Duration>({3s, 6s});
+  scenario.has_unlimited_faults = !chooser.ChooseOneIn(3);
+  scenario.has_early_fences = scenario.has_unlimited_faults || chooser.ChooseOneIn(2);
+  scenario.max_fault_interval = chooser.ChooseValue<Duration>({200ms, 600ms, 2s});
+  DrawTopology(chooser, scenario.cluster);
+  DrawNetwork(chooser, scenario.cluster.network);
+  DrawMembership(chooser, scenario.cluster.controller, scenario.cluster.node.membership);
+  DrawMaintenance(chooser, scenario.has_early_fences, scenario.cluster.node);
+  DrawWorkload(chooser, scenario);
+  return scenario;
+}
+
+std::string FormatScenario(const Scenario& scenario) {
+  const SimulatedClusterOptions& cluster = scenario.cluster;
+  return fmt::format(
+      "{} controllers, {} nodes, N = {}, m = {}, {} groups, {} keys, unlimited faults: {}, "
+      "memory pressure: {}, max delay {} s, fence delay {} s, timeout {} s",
+      cluster.controller_count, cluster.node_count, cluster.controller.max_slot_count,
+      cluster.parameters.parity_chunk_count, cluster.parameters.group_count, scenario.key_count,
+      scenario.has_unlimited_faults, scenario.has_memory_pressure,
+      ToSeconds(cluster.network.max_delay), ToSeconds(cluster.node.maintenance.fence_delay),
+      ToSeconds(scenario.client_timeout));
+}
+
+}  // namespace stripecache

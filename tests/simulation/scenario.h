@@ -1,0 +1,39 @@
+// The cluster, the workload and the kinds of faults that one seed selects.
+#pragma once
+
+#include <string>
+
+#include "simulation/simulated_cluster.h"
+
+namespace stripecache {
+
+struct Scenario {
+  SimulatedClusterOptions cluster;
+  bool has_memory_pressure = false;
+
+  // Each round runs calls and faults, ends the faults, and waits for convergence.
+  int round_count = 1;
+  Duration round_duration{0};
+  // If false, at most m nodes fail in a round, and every call must succeed.
+  bool has_unlimited_faults = false;
+  Duration max_fault_interval{0};
+
+  int client_count = 0;
+  int key_count = 0;
+  uint64_t max_value_bytes = 0;
+  Duration max_call_interval{0};
+  Duration client_timeout{0};
+  double set_probability = 0;
+  double delete_probability = 0;
+  double lease_probability = 0;
+  double time_to_live_probability = 0;
+  // Of a write being cancelled, as by the crash of its client.
+  double abandon_probability = 0;
+  // Whether a checkpoint can fence a write that is not delayed by a fault.
+  bool has_early_fences = false;
+};
+
+Scenario DrawScenario(uint64_t seed);
+std::string FormatScenario(const Scenario& scenario);
+
+}  // namespace stripecache

@@ -1,0 +1,117 @@
+#include "simulation/simulated_cluster.h"
+
+#include "placement/configuration.h"
+
+namespace stripecache {
+
+void SimulatedNode::Crash() {
+  process->Crash();
+  node.reset();
+}
+
+void SimulatedController::Crash() {
+  process->Crash();
+  controller.reset();
+}
+
+std::string FormatConfiguration(const GroupConfiguration& configuration) {
+  const auto format_members = [](const std::vector<Member>& members) {
+    std::string text;
+    for (const Member& member : members) text += fmt::format(" {}", member.address.ip.back());
+    return text;
+  };
+  const Epoch& epoch = configuration.epoch;
+  return fmt::format("group {} generation {} epoch {}.{:x}.{} current{} next{} sources{}",
+                     configuration.group, configuration.generation, epoch.configuration_number,
+                     epoch.term, epoch.attempt, format_members(ListMembers(configuration.current)),
+                     format_members(ListMembers(configuration.next.value_or(MemberSet()))),
+                     format_members(configuration.chunk_sources));
+}
+
+ReadOptions MakeGetOptions(std::string& buffer) {
+  return {[&buffer](const Record& record) {
+    buffer.resize(record.stripe.size_bytes);
+    return std::as_writable_bytes(std::span(buffer));
+  }};
+}
+
+SimulatedCluster::SimulatedCluster(SimulatedClusterOptions options)
+    : options_(std::move(options)),
+      network_(options_.seed, options_.network),
+      controllers_(options_.controller_count) {
+  for (SimulatedController& controller : controllers_) {
+    controller.process = &network_.AddProcess();
+    options_.controller.controllers.push_back(controller.process->GetAddress());
+  }
+  options_.node.controllers = options_.controller.controllers;
+  options_.controller.formation = {options_.node_count, options_.parameters};
+  for (SimulatedController& controller : controllers_) {
+    StartController(controller, /*is_elected=*/&controller == &controllers_.front());
+    options_.controller.formation.reset();
+  }
+  while (nodes_.size() < options_.node_count) AddNode();
+}
+
+SimulatedNode& SimulatedCluster::AddNode() {
+  const size_t index = nodes_.size();
+  nodes_.push_back({fmt::format("node-{}", index),
+                    fmt::format("rack-{}", index % options_.rack_count), &network_.AddProcess()});
+  StartNode(nodes_.back());
+  return nodes_.back();
+}
+
+void SimulatedCluster::RestartNode(SimulatedNode& node) {
+  node.Crash();
+  node.process = &network_.RestartProcess(*node.process);
+  StartNode(node);
+}
+
+void SimulatedCluster::StartNode(SimulatedNode& node) {
+  NodeOptions options = options_.node;
+  options.node_id = node.id;
+  options.rack = node.rack;
+  options.advertised_address = node.process->GetAddress();
+  node.node = std::make_unique<Node>(*node.process, std::move(options));
+  node.member = node.node->GetContext().self;
+  node.process->ServeRequests(*node.node);
+}
+
+SimulatedNode* SimulatedCluster::FindNode(IncarnationId incarnation) {
+  for (SimulatedNode& node : nodes_) {
+    if (node.node && node.member.incarnation == incarnation) return &node;
+  }
+  return nullptr;
+}
+
+void SimulatedCluster::RestartController(SimulatedController& controller, bool is_elected) {
+  controller.Crash();
+  controller.process = &network_.RestartProcess(*controller.process);
+  StartController(controller, is_elected);
+}
+
+void SimulatedCluster::StartController(SimulatedController& controller, bool is_elected) {
+  controller.store = std::make_unique<MemoryStateStore>(*controller.process, stored_state_);
+  controller.store->SetLeadership(is_elected);
+  controller.controller =
+      std::make_unique<Controller>(*controller.process, *controller.store, options_.controller);
+  controller.process->ServeRequests(*controller.controller);
+}
+
+SimulatedClient& SimulatedCluster::AddClient(Duration timeout, const ClientTuning& tuning,
+                                             Role role) {
+  std::vector<Address> seeds = options_.controller.controllers;
+  for (const SimulatedNode& node : nodes_) seeds.push_back(node.member.address);
+  return clients_.emplace_back(network_.AddProcess(role), std::move(seeds), timeout, tuning);
+}
+
+GroupConfiguration SimulatedCluster::GetLatestConfiguration(GroupIndex group) const {
+  GroupConfiguration latest;
+  for (const SimulatedNode& node : nodes_) {
+    if (node.node && node.GetGroups().HasMap() && node.GetGroups().GetEpoch(group) > latest.epoch) {
+      latest = node.GetGroups().CopyConfiguration(group);
+    }
+  }
+  return latest;
+}
+
+}  // namespace stripecache

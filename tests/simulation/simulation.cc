@@ -1,0 +1,91 @@
+#include "simulation/simulation.h"
+
+#include "simulation/convergence.h"
+#include "simulation/random_client.h"
+#include "simulation/random_faults.h"
+
+namespace stripecache {
+namespace {
+
+constexpr Duration kOperatorInterval = 5s;
+constexpr Duration kConvergenceTimeout = 90s;
+
+class Simulation {
+ public:
+  explicit Simulation(uint64_t seed)
+      : scenario_(DrawScenario(seed)),
+        cluster_(scenario_.cluster),
+        network_(cluster_.GetNetwork()),
+        checker_(cluster_, scenario_.has_memory_pressure),
+        faults_(scenario_, cluster_, checker_) {
+    cluster_.LogEvent("{}", FormatScenario(scenario_));
+    for (int index = 0; index < scenario_.client_count; ++index) AddClient(index > 1);
+  }
+  ~Simulation() { network_.CrashAllProcesses(); }
+
+  SimulationResult RunRounds() {
+    VerifyRecovery();
+    for (int round = 0; round < scenario_.round_count && !checker_.HasViolation(); ++round) {
+      for (RandomClient& client : clients_) client.StartCalls();
+      faults_.RunRound();
+      for (RandomClient& client : clients_) client.StopCalls();
+      WaitForClients();
+      VerifyRecovery();
+    }
+    for (RandomClient& client : clients_) client.AbandonWrite();
+    return {checker_.FinishCheck(), network_.GetCounters(), network_.GetEventCount()};
+  }
+
+ private:
+  void AddClient(bool may_be_read_only) {
+    ClientTuning tuning;
+    if (network_.DrawBoolean(0.3)) tuning.read_policy = ReadPolicy::kReplyHedge;
+    if (network_.DrawBoolean(0.3)) tuning.extra_member_count = 0;
+    if (network_.DrawBoolean(0.4)) tuning.data_chunk_count = network_.DrawInteger(1, 3);
+    const bool is_read_only = may_be_read_only && network_.DrawBoolean(0.3);
+    SimulatedClient& client = cluster_.AddClient(scenario_.client_timeout, tuning,
+                                                 is_read_only ? Role::kRead : Role::kWrite);
+    for (uint64_t count = network_.DrawInteger(1, 2); count > 0; --count) {
+      clients_.emplace_back(scenario_, cluster_, checker_, client, is_read_only);
+    }
+  }
+
+  void WaitForClients() {
+    const auto are_idle = [&] { return std::ranges::all_of(clients_, &RandomClient::IsIdle); };
+    if (!network_.RunUntil(are_idle, kConvergenceTimeout)) {
+      checker_.ReportViolation("a call does not return although the faults have ended");
+    }
+  }
+
+  void VerifyRecovery() {
+    if (checker_.HasViolation()) return;
+    const TimePoint deadline = network_.GetTime() + kConvergenceTimeout;
+    Status status;
+    do {
+      faults_.RunOperatorCommands();
+      status = WaitForConvergence(cluster_, kOperatorInterval);
+    } while (!status.IsOk() && network_.GetTime() < deadline);
+    if (!status.IsOk()) return checker_.ReportViolation(status.GetMessage());
+    cluster_.LogEvent("the cluster has converged");
+    checker_.ClearFailures();
+    for (int key_index = 0; key_index < scenario_.key_count; ++key_index) {
+      network_.DrawElement(clients_).VerifyGet(key_index);
+      WaitForClients();
+      network_.DrawElement(clients_).VerifySet(key_index);
+      WaitForClients();
+    }
+  }
+
+  const Scenario scenario_;
+  SimulatedCluster cluster_;
+  SimulatedNetwork& network_;
+  PromiseChecker checker_;
+  RandomFaults faults_;
+  std::deque<RandomClient> clients_;
+};
+
+}  // namespace
+
+SimulationResult RunSimulation(uint64_t seed) { return Simulation(seed).RunRounds(); }
+
+}  // namespace stripecache
