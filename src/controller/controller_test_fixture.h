@@ -14,6 +14,7 @@
 #include "node/membership_service.h"
 #include "node/node.h"
 #include "placement/configuration.h"
+#include "protocol/maintenance_messages.h"
 #include "simulation/simulated_network.h"
 
 namespace stripecache {
@@ -113,6 +114,13 @@ class ControllerTestFixture : public ::testing::Test {
   template <typename Request>
   Status CallController(const Request& request) {
     return client.CallAndWait(leader->process.GetAddress(), request).status;
+  }
+
+  template <typename Request>
+  void DropRequests() {
+    network.SetMessageFilter([](const SentMessage& message) {
+      return MessageFault{.is_dropped = message.IsRequest<Request>()};
+    });
   }
 
   ClusterStatus GetStatus() const { return leader->controller.GetStatus(); }

@@ -135,11 +135,8 @@ void ConfigurationService::HandleGetMap(const GetEncodedMapRequest& /*request*/,
     return responder.SendError({StatusCode::kNotReady, "the node has not joined a cluster"});
   }
   if (encoded_map_.empty()) {
-    ClusterMap map{table_.GetParameters(), controllers_, table_.GetNodes()};
-    map.groups.reserve(map.parameters.group_count);
-    for (GroupIndex group = 0; group < map.parameters.group_count; ++group) {
-      map.groups.push_back(table_.CopyConfiguration(group));
-    }
+    ClusterMap map = table_.CopyMap();
+    map.controllers = controllers_;
     encoded_map_ = EncodeClusterMap(map);
   }
   responder.SendReply(encoded_map_);

@@ -6,6 +6,15 @@
 
 namespace stripecache {
 
+ClusterMap GroupTable::CopyMap() const {
+  ClusterMap map{.parameters = parameters_, .nodes = nodes_};
+  map.groups.reserve(groups_.size());
+  for (GroupIndex group = 0; group < groups_.size(); ++group) {
+    map.groups.push_back(CopyConfiguration(group));
+  }
+  return map;
+}
+
 GroupRole GroupTable::GetRole(GroupIndex group) const {
   return HasGroup(group) ? groups_[group].role : GroupRole::kNone;
 }

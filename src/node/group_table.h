@@ -32,6 +32,8 @@ class GroupTable {
   const std::vector<NodeInfo>& GetNodes() const { return nodes_; }
   // The groups in which the role is not kNone.
   const absl::btree_set<GroupIndex>& GetHeldGroups() const { return held_groups_; }
+  // Requires HasMap. The result has no controllers.
+  ClusterMap CopyMap() const;
 
   // These accept any `group`. The configuration is null if the role is kNone.
   bool HasGroup(GroupIndex group) const { return group < groups_.size(); }

@@ -27,15 +27,13 @@ MembershipService::MembershipService(NodeContext& context)
 
 bool MembershipService::IsReady() const {
   const GroupTable& table = context_.groups;
-  return table.HasMap() && !is_stopping_ &&
-         absl::c_none_of(table.GetHeldGroups(), [&](GroupIndex group) {
+  return table.HasMap() && !drain_ && absl::c_none_of(table.GetHeldGroups(), [&](GroupIndex group) {
            return table.GetRole(group) == GroupRole::kJoining;
          });
 }
 
 void MembershipService::StartDrain(std::function<void(Status)> on_finished) {
-  is_stopping_ = true;
-  on_drain_finished_ = std::move(on_finished);
+  drain_.emplace(context_, std::move(on_finished));
   if (!context_.options.controllers.empty()) SendHeartbeat();
 }
 
@@ -52,7 +50,7 @@ SelfReport MembershipService::BuildReport() const {
           .cluster_id = context_.groups.GetParameters().cluster_id,
           .promised_term = configurations_.GetPromisedTerm(),
           .map_version = map_version_,
-          .is_stopping = is_stopping_,
+          .is_stopping = drain_.has_value(),
           .max_stripe_chunk_count = static_cast<uint8_t>(context_.store.GetMaxStripeChunkCount())};
 }
 
@@ -85,8 +83,7 @@ Status MembershipService::ApplyHeartbeatReply(HeartbeatReply reply) {
     RETURN_IF_ERROR(configurations_.ApplyMapUpdate(*std::move(reply.map_update)));
     map_version_ = reply.map_version;
   }
-  if (reply.is_drained) FinishDrain({});
-  if (reply.drain_refusal) FinishDrain({StatusCode::kRefused, *std::move(reply.drain_refusal)});
+  if (drain_) drain_->HandleHeartbeatReply(reply);
   return {};
 }
 
@@ -104,15 +101,12 @@ void MembershipService::FinishHeartbeat(const Status& status) {
     }
     controller_index_ = (controller_index_ + 1) % context_.options.controllers.size();
   }
-  const bool is_waiting = !status.IsOk() || !context_.groups.HasMap() || on_drain_finished_;
+  const bool is_waiting =
+      !status.IsOk() || !context_.groups.HasMap() || (drain_ && !drain_->IsFinished());
   const Duration interval = is_waiting ? options.retry_interval : options.heartbeat_interval;
   // Up to 10% of jitter spreads out the heartbeats of nodes that started together.
   ScheduleHeartbeat(interval -
                     interval * static_cast<int>(context_.environment.GetRandom() % 100) / 1000);
-}
-
-void MembershipService::FinishDrain(Status status) {
-  if (on_drain_finished_) std::exchange(on_drain_finished_, nullptr)(std::move(status));
 }
 
 }  // namespace stripecache

@@ -2,10 +2,11 @@
 #pragma once
 
 #include <functional>
-#include <string>
+#include <optional>
 #include <vector>
 
 #include "node/configuration_service.h"
+#include "node/exit_drain.h"
 #include "node/node_context.h"
 #include "protocol/membership_messages.h"
 
@@ -20,8 +21,9 @@ class MembershipService {
   bool IsReady() const;
 
   // Asks the controller to move the node's slots and chunks to other nodes, because the process is
-  // about to exit. `on_finished` gets OK when no group needs the node, or kRefused if too few nodes
-  // would remain. It does not run while no controller is reachable, so the caller needs a timeout.
+  // about to exit. `on_finished` gets OK when no group needs the node, which may be inside this
+  // call. It gets kRefused if too few nodes would remain, once repair has finished or stalled, and
+  // kUnavailable if no controller answers for drain_stall_timeout.
   void StartDrain(std::function<void(Status)> on_finished);
 
   // Tells the controller that `group` does not need the chunks of `sources` in `epoch`. Delivery is
@@ -36,15 +38,13 @@ class MembershipService {
   void SendHeartbeat();
   Status ApplyHeartbeatReply(HeartbeatReply reply);
   void FinishHeartbeat(const Status& status);
-  void FinishDrain(Status status);
 
   NodeContext& context_;
   ConfigurationService configurations_;
   MapVersion map_version_;
   size_t controller_index_ = 0;
   TimePoint next_warning_time_;
-  bool is_stopping_ = false;
-  std::function<void(Status)> on_drain_finished_;
+  std::optional<ExitDrain> drain_;
   Handle heartbeat_call_;
   Handle heartbeat_timer_;  // The next heartbeat, or the timeout of the one in flight.
 };

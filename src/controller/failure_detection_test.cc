@@ -1,0 +1,125 @@
+#include "controller/controller_test_fixture.h"
+
+namespace stripecache {
+namespace {
+
+class FailureDetectionTest : public ControllerTestFixture {
+ protected:
+  void SetUp() override { FormCluster(24); }
+  NodeState GetState(const TestNode& node) const { return GetNodeStatus(node).node.state; }
+  uint64_t GetChangeCount() const { return network.GetCounter("controller.change_proposed"); }
+};
+
+TEST_F(FailureDetectionTest, IgnoresRepeatedPausesOfSevenSeconds) {
+  for (int pause = 0; pause < 10; ++pause) {
+    nodes[0].process->Pause();
+    network.RunFor(7s);
+    EXPECT_EQ(GetState(nodes[0]), NodeState::kUnreachable);
+    nodes[0].process->Resume();
+    network.RunFor(100ms * (pause + 1));
+    EXPECT_EQ(GetState(nodes[0]), NodeState::kUp);
+  }
+  EXPECT_EQ(GetChangeCount(), 0);
+}
+
+TEST_F(FailureDetectionTest, ReplacesKilledNodeWithinThreeSeconds) {
+  nodes[0].process->Crash();
+  network.RunFor(3s);
+  EXPECT_EQ(GetState(nodes[0]), NodeState::kDead);
+  EXPECT_TRUE(GetNodeStatus(nodes[0]).IsDrained());
+}
+
+TEST_F(FailureDetectionTest, ReplacesRestartedNodeWithinOneSecond) {
+  const IncarnationId previous = nodes[0].GetMember().incarnation;
+  RestartNode(nodes[0]);
+  network.RunFor(1s);
+  for (const GroupConfiguration& configuration : FetchMap().groups) {
+    EXPECT_EQ(FindSlot(configuration, previous), nullptr);
+  }
+  EXPECT_EQ(GetStatus().nodes.size(), 24);
+}
+
+TEST_F(FailureDetectionTest, SilentNodeIsAChunkSourceUntilItIsDead) {
+  DropRequests<ReleaseSourcesNotice>();
+  const uint32_t slot_count = GetNodeStatus(nodes[0]).slot_count;
+  network.IsolateAddress(nodes[0].GetMember().address);
+  network.RunFor(10s);
+  EXPECT_EQ(GetNodeStatus(nodes[0]).slot_count, 0);
+  EXPECT_EQ(GetNodeStatus(nodes[0]).chunk_source_count, slot_count);
+  network.RunFor(40s);
+  EXPECT_EQ(GetState(nodes[0]), NodeState::kDead);
+  EXPECT_TRUE(GetNodeStatus(nodes[0]).IsDrained());
+
+  network.SetMessageFilter(nullptr);
+  network.HealAddress(nodes[0].GetMember().address);
+  ASSERT_TRUE(WaitUntilStable());
+  EXPECT_EQ(GetState(nodes[0]), NodeState::kUp);
+  EXPECT_GE(GetNodeStatus(nodes[0]).slot_count, 5);
+}
+
+TEST_F(FailureDetectionTest, PausedControllerReplacesNoNode) {
+  leader->process.Pause();
+  network.RunFor(120s);
+  leader->process.Resume();
+  ASSERT_TRUE(WaitUntilStable());
+  EXPECT_EQ(GetChangeCount(), 0);
+}
+
+TEST_F(FailureDetectionTest, CutOffControllerReplacesNoNodeWhileLinksReturnOneByOne) {
+  const Address controller = leader->process.GetAddress();
+  for (size_t index = 3; index < nodes.size(); ++index) {
+    network.BlockLink(nodes[index].GetMember().address, controller);
+  }
+  network.RunFor(120s);
+  for (const TestNode& node : nodes) {
+    network.HealLink(node.GetMember().address, controller);
+    network.RunFor(300ms);
+  }
+  ASSERT_TRUE(WaitUntilStable());
+  EXPECT_EQ(GetChangeCount(), 0);
+}
+
+TEST_F(FailureDetectionTest, ControllerWhoseConnectionsAllFailReplacesNoNode) {
+  network.SetMessageFilter([&](const SentMessage& message) {
+    const Address controller = leader->process.GetAddress();
+    return MessageFault{.is_reset =
+                            message.source == controller || message.destination == controller};
+  });
+  network.RunFor(120s);
+  network.SetMessageFilter(nullptr);
+  ASSERT_TRUE(WaitUntilStable());
+  EXPECT_EQ(GetChangeCount(), 0);
+}
+
+TEST_F(FailureDetectionTest, DelayedHeartbeatOfAnEarlierIncarnationProvesNothing) {
+  SelfReport report{GetNodeStatus(nodes[0]).node};
+  report.node.member.incarnation = IncarnationId{1};
+  EXPECT_EQ(CallController(HeartbeatRequest{report}).GetCode(), StatusCode::kNotReady);
+  ASSERT_TRUE(WaitUntilStable());
+  EXPECT_EQ(GetNodeStatus(nodes[0]).node.member, nodes[0].GetMember());
+  EXPECT_EQ(GetChangeCount(), 0);
+}
+
+TEST_F(FailureDetectionTest, NodeThatSendsHeartbeatsButGetsNoRequestsIsReplaced) {
+  network.SetMessageFilter([&](const SentMessage& message) {
+    return MessageFault{.is_dropped = !message.is_reply &&
+                                      message.destination == nodes[0].GetMember().address};
+  });
+  StartController(stored_state);
+  EXPECT_TRUE(
+      WaitUntil([&] { return GetChangeCount() > 0 && GetNodeStatus(nodes[0]).IsDrained(); }));
+}
+
+TEST_F(FailureDetectionTest, DeadNodeLeavesEveryMapAfterTheRemovalTimeout) {
+  options.failure_detection.removal_timeout = 20s;
+  StartController(stored_state);
+  nodes[0].process->Crash();
+  network.RunFor(15s);
+  EXPECT_EQ(nodes[1].GetTable().GetNodes()[0].state, NodeState::kDead);
+  network.RunFor(10s);
+  EXPECT_EQ(nodes[1].GetTable().GetNodes().size(), 23);
+  EXPECT_EQ(nodes[1].GetTable().GetNodes(), FetchMap().nodes);
+}
+
+}  // namespace
+}  // namespace stripecache

@@ -1,0 +1,134 @@
+#include "controller/controller_test_fixture.h"
+
+namespace stripecache {
+namespace {
+
+class RecoveryTest : public ControllerTestFixture {
+ protected:
+  uint64_t GetResetCount() const { return network.GetCounter("controller.group_reset"); }
+
+  void RestartEveryNodeInTurn() {
+    for (TestNode& node : nodes) {
+      RestartNode(node);
+      ASSERT_TRUE(WaitUntilStable());
+    }
+  }
+};
+
+TEST_F(RecoveryTest, EmptyStoreRecoversTheMapFromTheNodes) {
+  FormCluster(20);
+  const ClusterMap expected = FetchMap();
+  StartController(other_stored_state);
+  ASSERT_TRUE(WaitUntilStable());
+  EXPECT_EQ(FetchMap().groups, expected.groups);
+  EXPECT_EQ(FetchMap().nodes, expected.nodes);
+  EXPECT_EQ(DecodeStoredState(other_stored_state)->map->groups, expected.groups);
+}
+
+TEST_F(RecoveryTest, OldStoreWhoseMembersAreAllDeadResetsNothing) {
+  FormCluster(8, 2);
+  SaveRecords();
+  other_stored_state = stored_state;
+  RestartEveryNodeInTurn();
+  const ClusterMap expected = FetchMap();
+  // Without the nodes' maps, only the poll before a reset can find the newer configurations.
+  network.SetMessageFilter([&](const SentMessage& message) {
+    return MessageFault{.is_dropped = message.IsRequest<GetMapRequest>() &&
+                                      message.source != client.GetAddress()};
+  });
+  StartController(other_stored_state);
+  ASSERT_TRUE(WaitUntilStable());
+  EXPECT_EQ(FetchMap().groups, expected.groups);
+  ExpectRecordsSaved();
+}
+
+TEST_F(RecoveryTest, WholeClusterRestartOnAnOldStoreStartsAHigherGenerationAndEpoch) {
+  FormCluster(20, 10);
+  other_stored_state = stored_state;
+  for (int restart = 0; restart < 2; ++restart) {
+    const ClusterMap before = FetchMap();
+    leader->process.Crash();
+    for (TestNode& node : nodes) node.process->Crash();
+    stored_state = other_stored_state;
+    StartController(stored_state);
+    for (TestNode& node : nodes) {
+      network.RunFor(2s);
+      RestartNode(node);
+    }
+    ASSERT_TRUE(WaitUntilStable(5s));
+    for (const GroupConfiguration& configuration : FetchMap().groups) {
+      EXPECT_GT(configuration.epoch, before.groups[configuration.group].epoch);
+      EXPECT_GT(configuration.generation, before.groups[configuration.group].generation);
+    }
+    for (const TestNode& node : nodes) EXPECT_EQ(GetNodeStatus(node).slot_count, 8);
+  }
+}
+
+TEST_F(RecoveryTest, TenDeadMembersAreResetOnlyAfterTheirDeclaration) {
+  FormCluster(40, 1);
+  SaveRecords();
+  const std::vector<TestNode*> members = FindMembers();
+  DeclareDeadRequest request;
+  for (const TestNode* node : std::span(members).last(10)) {
+    node->process->Crash();
+    request.node_ids.push_back(node->GetId());
+  }
+  network.RunFor(120s);
+  EXPECT_EQ(GetStatus().unavailable_group_count, 1);
+
+  const std::string last_id = request.node_ids.back();
+  request.node_ids.pop_back();
+  ASSERT_TRUE(CallController(request).IsOk());
+  network.RunFor(30s);
+  EXPECT_EQ(GetResetCount(), 0);
+
+  // Any other node might know a newer configuration, so the reset also waits for this one.
+  members[0]->process->Pause();
+  ASSERT_TRUE(CallController(DeclareDeadRequest{{last_id}}).IsOk());
+  network.RunFor(30s);
+  EXPECT_EQ(GetResetCount(), 0);
+  members[0]->process->Resume();
+
+  ASSERT_TRUE(WaitUntilStable());
+  EXPECT_EQ(GetResetCount(), 1);
+  for (const TestNode* node : FindMembers()) {
+    EXPECT_EQ(node->GetStore().GetSummary(0).tombstone_count, 0);
+    const Record delayed{{.counter = UINT64_MAX}, RecordKind::kDeleted};
+    EXPECT_EQ(node->GetStore().MergeRecord(0, "a", delayed).GetCode(), StatusCode::kFenced);
+  }
+}
+
+TEST_F(RecoveryTest, DeclareDeadRefusesRunningAndUnknownNodes) {
+  FormCluster(8);
+  EXPECT_EQ(CallController(DeclareDeadRequest{{"node-0"}}).GetCode(), StatusCode::kRefused);
+  EXPECT_EQ(CallController(DeclareDeadRequest{{"other"}}).GetCode(), StatusCode::kInvalidArgument);
+  nodes[0].process->Pause();
+  EXPECT_TRUE(CallController(DeclareDeadRequest{{"node-0"}}).IsOk());
+  EXPECT_EQ(GetNodeStatus(nodes[0]).node.state, NodeState::kDead);
+}
+
+TEST_F(RecoveryTest, StandbyServesTheMapAndTakesOverWithTheDrains) {
+  FormCluster(20);
+  TestController& first = *leader;
+  ASSERT_TRUE(CallController(DrainRequest{{"node-0"}}).IsOk());
+  StartController(stored_state, 1).store.SetLeadership(false);
+  network.RunFor(1s);
+  EXPECT_EQ(FetchMap().groups.size(), 8);
+  EXPECT_EQ(CallController(GetClusterStatusRequest{}).GetCode(), StatusCode::kNotReady);
+
+  first.process.Crash();
+  leader->store.SetLeadership(true);
+  ASSERT_TRUE(WaitUntilStable());
+  EXPECT_TRUE(GetNodeStatus(nodes[0]).IsDrained());
+}
+
+TEST_F(RecoveryTest, LeaderReplacesNodesWhileItsStoreIsDown) {
+  FormCluster(20);
+  leader->store.SetLeadership(Status(StatusCode::kUnavailable, "connection refused"));
+  nodes[0].process->Crash();
+  ASSERT_TRUE(WaitUntilStable());
+  EXPECT_TRUE(GetNodeStatus(nodes[0]).IsDrained());
+}
+
+}  // namespace
+}  // namespace stripecache
