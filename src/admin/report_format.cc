@@ -129,7 +129,9 @@ std::string FormatReportAsJson(const ClusterReport& report) {
                              {"resident_bytes", statistics.resident_bytes},
                              {"used_bytes", statistics.used_bytes},
                              {"sent_bytes", statistics.sent_bytes},
+                             {"chunk_bytes", statistics.chunk_bytes},
                              {"chunk_count", statistics.chunk_count},
+                             {"record_count", statistics.record_count},
                              {"slot_count", entry.slot_count},
                              {"drained", entry.IsDrained()},
                              {"safe_to_stop", entry.is_safe_to_stop}});

@@ -191,6 +191,10 @@ void Command::SetAction(Action action) {
       [selected = selected_action_, action = std::move(action)] { *selected = action; });
 }
 
+Status MakeOptionError(std::string_view name, const Status& cause) {
+  return MakeError(StatusCode::kInvalidArgument, "{}: {}", name, cause.GetMessage());
+}
+
 Status RequireAddress(const ClientOptions& options) {
   if (!options.address.empty()) return {};
   return MakeError(StatusCode::kInvalidArgument,

@@ -85,6 +85,9 @@ class Command {
   Action* selected_action_;
 };
 
+// Returns kInvalidArgument with the option's `name` and the message of `cause`.
+Status MakeOptionError(std::string_view name, const Status& cause);
+
 // Fails with kInvalidArgument if neither --address nor its environment variable was given.
 Status RequireAddress(const ClientOptions& options);
 

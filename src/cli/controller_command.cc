@@ -27,7 +27,11 @@ struct ControllerArguments {
 
 Result<std::unique_ptr<StateStore>> OpenStateStore(EventLoop& loop,
                                                    const ControllerArguments& arguments) {
-  if (arguments.etcd_endpoints.empty()) return OpenFileStateStore(loop, arguments.state_file);
+  if (arguments.etcd_endpoints.empty()) {
+    auto store = OpenFileStateStore(loop, arguments.state_file);
+    if (!store.IsOk()) return MakeOptionError("--state-file", store.GetStatus());
+    return store;
+  }
   EtcdOptions options = arguments.etcd;
   options.endpoints =
       absl::StrSplit(arguments.etcd_endpoints, absl::ByAnyChar(", "), absl::SkipEmpty());

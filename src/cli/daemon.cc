@@ -16,12 +16,7 @@ constexpr Duration kCollectionTimeout = 5s;
 Result<Address> ResolveOption(std::string_view name, const std::string& text) {
   Result<Address> address = ResolveAddress(text);
   if (address.IsOk()) return address;
-  return MakeError(address.GetCode(), "{}: {}", name, address.GetStatus().GetMessage());
-}
-
-// A port in use, or an address of another machine, is an error in the options.
-Status MakeListenError(const Status& cause) {
-  return {StatusCode::kInvalidArgument, cause.GetMessage()};
+  return MakeOptionError(name, address.GetStatus());
 }
 
 }  // namespace
@@ -61,7 +56,7 @@ Result<std::unique_ptr<MetricsServer>> StartMetricsServer(const DaemonOptions& o
                    ResolveOption("--metrics-listen", options.metrics_address));
   RETURN_IF_ERROR(credentials.ValidateListenAddress(address));
   auto server = MetricsServer::Start(address, std::move(collector));
-  if (!server.IsOk()) return MakeListenError(server.GetStatus());
+  if (!server.IsOk()) return MakeOptionError("--metrics-listen", server.GetStatus());
   return server;
 }
 
@@ -123,7 +118,7 @@ Result<std::unique_ptr<ClusterDaemon>> ClusterDaemon::Start(const ClusterDaemonO
       listen_address, [self = daemon.get()](const IncomingMessage& message, auto channel) {
         return self->request_callback_(message, std::move(channel));
       });
-  if (!bound_address.IsOk()) return MakeListenError(bound_address.GetStatus());
+  if (!bound_address.IsOk()) return MakeOptionError("--listen", bound_address.GetStatus());
   if (advertised_address.port == 0) advertised_address.port = bound_address->port;
   spdlog::info("stripecache " STRIPECACHE_VERSION " is listening on {}, advertised as {}",
                FormatAddress(*bound_address), FormatAddress(advertised_address));

@@ -19,12 +19,12 @@ namespace {
 constexpr uint64_t kMinMemoryBytes = 32'000'000;
 constexpr size_t kMaxNameBytes = 128;
 // The transport's buffers may use this fraction of the memory limit.
-constexpr uint64_t kTransportMemoryDivisor = 8;
+constexpr uint64_t kTransportMemoryDivisor = 32;
 
 struct NodeArguments {
   ClusterDaemonOptions daemon;
   NodeOptions node;
-  Duration drain_timeout = 15min;
+  Duration drain_timeout = 5min;
 };
 
 Status ValidateName(std::string_view option, const std::string& name) {
@@ -123,6 +123,9 @@ void AddNodeCommand(Command& program) {
   command.AddSizeOption("--memory", &node.memory_bytes, "Limit on the memory of the whole process");
   command.AddOption("--drain-timeout", &arguments->drain_timeout,
                     "Limit on the drain after SIGTERM; 0 stops without a drain");
+  command.AddSizeOption(
+      "--repair-rate", &node.maintenance.repair_bytes_per_second,
+      "Bytes per second that repair may read; default 1/256 of --memory, at least 64MB");
   command.SetAction([arguments] { return RunNode(*arguments); });
 }
 

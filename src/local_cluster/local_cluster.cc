@@ -65,10 +65,11 @@ Result<int> CreateDirectories(const std::filesystem::path& path) {
                    QuoteText(path.native()), error.message());
 }
 
-// Removes the files of a cluster whose processes have all exited, as after a reboot.
-Status RemoveStoppedCluster(const ClusterDirectory& directory) {
+// Removes the files of a cluster whose processes have all exited, as after a reboot. The
+// directories that it created pass to `successor`.
+Status RemoveStoppedCluster(const ClusterDirectory& directory, ClusterDescription& successor) {
   if (!directory.HasDescription()) return {};
-  ASSIGN_OR_RETURN(const auto description, ReadClusterDescription(directory.GetDescriptionPath()));
+  ASSIGN_OR_RETURN(auto description, ReadClusterDescription(directory.GetDescriptionPath()));
   for (const LocalDaemon& daemon : ListDaemons(description)) {
     if (IsProcessRunning(daemon.process)) {
       return MakeError(StatusCode::kInvalidArgument,
@@ -76,6 +77,7 @@ Status RemoveStoppedCluster(const ClusterDirectory& directory) {
                        QuoteText(directory.GetPath().native()));
     }
   }
+  successor.created_directory_count = std::exchange(description.created_directory_count, 0);
   return directory.RemoveContents(description);
 }
 
@@ -226,7 +228,7 @@ Result<std::unique_ptr<LocalCluster>> LocalCluster::Start(const std::filesystem:
   ASSIGN_OR_RETURN(description.created_directory_count, CreateDirectories(directory.GetPath()));
   ASSIGN_OR_RETURN(const FileDescriptor lock, directory.AcquireLock());
   const SignalBlocker signal_blocker;
-  RETURN_IF_ERROR(RemoveStoppedCluster(directory));
+  RETURN_IF_ERROR(RemoveStoppedCluster(directory, description));
   RETURN_IF_ERROR(directory.CreateSubdirectories());
   if (const Status status = StartDaemons(directory, description); !status.IsOk()) {
     RETURN_IF_ERROR(KillDaemons(ListDaemons(description)));
@@ -329,6 +331,8 @@ Status LocalCluster::UpdateDescription(const std::function<Status(ClusterDescrip
   for (const LocalDaemon& daemon : ListDaemons(description))
     recorded_processes.insert(daemon.process);
 
+  const size_t recorded_node_count = description.nodes.size();
+
   Status status = update(description);
   if (status.IsOk()) status = WriteClusterDescription(directory_.GetDescriptionPath(), description);
   if (!status.IsOk()) {
@@ -337,6 +341,9 @@ Status LocalCluster::UpdateDescription(const std::function<Status(ClusterDescrip
       return recorded_processes.contains(daemon.process);
     });
     RETURN_IF_ERROR(KillDaemons(unrecorded_daemons));
+    for (const LocalNode& node : std::span(description.nodes).subspan(recorded_node_count)) {
+      unlink(directory_.GetLogPath(node).c_str());
+    }
     return status;
   }
   const std::lock_guard lock(mutex_);

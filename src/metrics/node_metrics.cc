@@ -1,6 +1,7 @@
 #include "metrics/node_metrics.h"
 
 #include "node/group_table.h"
+#include "node/maintenance_service.h"
 #include "node/membership_service.h"
 #include "protocol/data_messages.h"
 
@@ -67,6 +68,20 @@ void AddStorageMetrics(const NodeStatistics& statistics, MetricsSnapshot& snapsh
   }
 }
 
+// Each group has one coordinator, so the sum over the nodes counts each object once.
+void AddRedundancyMetrics(const RedundancySummary& redundancy, MetricsSnapshot& snapshot) {
+  snapshot.AddGauge("degraded_objects", "Objects with fewer than k+m reachable chunks",
+                    redundancy.degraded_object_count);
+  if (redundancy.min_redundancy) {
+    snapshot.AddGauge("min_redundancy", "The lowest count of reachable chunks beyond k",
+                      *redundancy.min_redundancy);
+  }
+  snapshot.AddGauge("repair_backlog_bytes", "Chunks that wait to be rebuilt",
+                    redundancy.repair_backlog_bytes);
+  snapshot.AddGauge("move_backlog_bytes", "Chunks that wait to be copied to another node",
+                    redundancy.move_backlog_bytes);
+}
+
 }  // namespace
 
 NodeMetrics::NodeMetrics(Node& node) : node_(node) {
@@ -90,6 +105,11 @@ PayloadReceiver NodeMetrics::HandleTimedRequest(const IncomingMessage& message,
 MetricsSnapshot NodeMetrics::CollectSnapshot() const {
   MetricsSnapshot snapshot(node_.GetMembership().IsReady());
   AddStorageMetrics(node_.GetStatistics(), snapshot);
+  AddRedundancyMetrics(node_.GetMaintenance().GetRedundancy(), snapshot);
+  if (const GroupTable& groups = node_.GetContext().groups; groups.HasMap()) {
+    snapshot.AddGauge("parity_chunks", "Parity chunks for each object (m)",
+                      groups.GetParameters().parity_chunk_count);
+  }
   for (size_t index = 0; index < kTimedRequests.size(); ++index) {
     snapshot.AddHistogram(
         "request_duration_seconds", "From the arrival of a request until its reply is queued",

@@ -1,5 +1,7 @@
 """Runs the stripecache program and controls local clusters, for tests."""
 
+import contextlib
+import http.client
 import json
 import os
 import re
@@ -61,6 +63,14 @@ def is_listening(address):
     host, port = address.rsplit(":", 1)
     with socket.socket() as connection:
         return connection.connect_ex((host, int(port))) == 0
+
+
+def fetch_http(address, path):
+    """Returns the status code and the body."""
+    with contextlib.closing(http.client.HTTPConnection(address, timeout=120)) as connection:
+        connection.request("GET", path)
+        response = connection.getresponse()
+        return response.status, response.read().decode()
 
 
 class Cluster:

@@ -1,0 +1,70 @@
+#include "admin/cluster_report.h"
+
+#include <gmock/gmock.h>
+
+namespace stripecache {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+
+// Twelve nodes. The first seven are the members of the only group, whose quorum is four.
+ClusterObservation MakeHealthyObservation() {
+  ClusterObservation observation{.leader_address = Address(), .leader_status = ClusterStatus()};
+  observation.map.parameters.group_count = 1;
+  observation.redundancy.min_redundancy = 3;
+  MemberSet& members = observation.map.groups.emplace_back().current;
+  members.quorum_size = 4;
+  for (uint64_t index = 0; index < 12; ++index) {
+    const Member member{IncarnationId{index + 1}};
+    observation.leader_status->nodes.push_back({{fmt::format("node-{}", index), member}});
+    observation.statistics.push_back({member.incarnation});
+    if (index < 7) members.slots.push_back({member});
+  }
+  return observation;
+}
+
+void SilenceFirstNodes(ClusterObservation& observation, int node_count) {
+  observation.statistics.erase(observation.statistics.begin(),
+                               observation.statistics.begin() + node_count);
+}
+
+TEST(ClusterReportTest, HealthyClusterListsNodesInNumericOrder) {
+  const ClusterReport report = BuildClusterReport(MakeHealthyObservation());
+  EXPECT_TRUE(report.IsHealthy());
+  EXPECT_THAT(report.warnings, ElementsAre());
+  EXPECT_EQ(report.nodes[2].node.node_id, "node-2");
+  EXPECT_TRUE(report.nodes[2].is_safe_to_stop);
+}
+
+TEST(ClusterReportTest, SilentMemberIsUnreachableBeforeTheControllerNotices) {
+  ClusterObservation observation = MakeHealthyObservation();
+  SilenceFirstNodes(observation, 1);
+  const ClusterReport report = BuildClusterReport(observation);
+  EXPECT_EQ(report.nodes[0].node.state, NodeState::kUnreachable);
+  EXPECT_FALSE(report.IsHealthy());
+}
+
+TEST(ClusterReportTest, MemberOfAMinimalQuorumIsNotSafeToStop) {
+  ClusterObservation observation = MakeHealthyObservation();
+  SilenceFirstNodes(observation, 3);
+  const ClusterReport report = BuildClusterReport(observation);
+  EXPECT_EQ(report.unavailable_group_count, 0);
+  EXPECT_FALSE(report.nodes[6].is_safe_to_stop);
+  EXPECT_TRUE(report.nodes[7].is_safe_to_stop);
+}
+
+TEST(ClusterReportTest, MemberIsNotSafeToStopWhileRedundancyIsUnknown) {
+  ClusterObservation observation = MakeHealthyObservation();
+  observation.redundancy.unsurveyed_group_count = 1;
+  EXPECT_FALSE(BuildClusterReport(observation).nodes[0].is_safe_to_stop);
+}
+
+TEST(ClusterReportTest, WarnsAboutAGroupWithoutQuorum) {
+  ClusterObservation observation = MakeHealthyObservation();
+  SilenceFirstNodes(observation, 4);
+  EXPECT_THAT(BuildClusterReport(observation).warnings, ElementsAre(HasSubstr("no quorum")));
+}
+
+}  // namespace
+}  // namespace stripecache

@@ -1,0 +1,44 @@
+# Input of `promtool test rules`: no alert fires on a healthy cluster, and all on a failing one.
+rule_files: [../../packaging/examples/alerts.yml]
+tests:
+  - interval: 1m
+    input_series:
+      - {series: stripecache_controller_leader, values: 1+0x70}
+      - {series: stripecache_unavailable_groups, values: 0+0x70}
+      - {series: stripecache_min_redundancy, values: 3+0x70}
+      - {series: 'stripecache_misses_total{reason="evicted"}', values: 0+100x70}
+      - {series: stripecache_repair_backlog_bytes, values: 0+0x70}
+      - {series: 'stripecache_nodes{state="up"}', values: 200+0x70}
+      - {series: stripecache_max_slots_per_rack, values: 3+0x70}
+      - {series: stripecache_parity_chunks, values: 3+0x70}
+      - {series: stripecache_eviction_age_seconds, values: 60+0x70}
+      - {series: stripecache_evictions_total, values: 5+0x70}
+      - {series: stripecache_memory_limit_bytes, values: 100+0x70}
+      - {series: stripecache_memory_resident_bytes, values: 98+0x70}
+      - {series: stripecache_chunk_bytes, values: 96+0x70}
+      - {series: stripecache_hits_total, values: 0+6000x70}
+      - {series: 'stripecache_request_duration_seconds_count{request="read_chunk"}', values: 0+600x70}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 65m, exp_samples: []}
+
+  - interval: 1m
+    input_series:
+      - {series: stripecache_controller_leader, values: 0+0x70}
+      - {series: stripecache_unavailable_groups, values: 2+0x70}
+      - {series: stripecache_min_redundancy, values: 0+0x70}
+      - {series: 'stripecache_misses_total{reason="lost"}', values: 0+1x70}
+      - {series: stripecache_repair_backlog_bytes, values: 9+0x70}
+      - {series: 'stripecache_nodes{state="dead"}', values: 4+0x70}
+      - {series: stripecache_max_slots_per_rack, values: 4+0x70}
+      - {series: stripecache_parity_chunks, values: 3+0x70}
+      - {series: stripecache_eviction_age_seconds, values: 60+0x70}
+      - {series: stripecache_evictions_total, values: 0+5x70}
+      - {series: stripecache_memory_limit_bytes, values: 100+0x70}
+      - {series: stripecache_memory_resident_bytes, values: 98+0x70}
+      - {series: stripecache_chunk_bytes, values: 70+0x70}
+      - {series: stripecache_hits_total, values: 0+6000x70}
+      - {series: 'stripecache_request_duration_seconds_count{request="read_chunk"}', values: 0+9000x70}
+    promql_expr_test:
+      - expr: count(ALERTS{alertstate="firing"})
+        eval_time: 65m
+        exp_samples: [{labels: "{}", value: 10}]

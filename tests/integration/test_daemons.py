@@ -1,0 +1,190 @@
+"""The node and controller daemons: options, configuration files, signals and metrics."""
+
+import json
+import re
+import shutil
+import signal
+import socket
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from harness import SOURCE_DIRECTORY, fetch_http, is_listening, run_stripecache, wait_until
+
+ALERTS_PATH = SOURCE_DIRECTORY / "packaging" / "examples" / "alerts.yml"
+requires_promtool = pytest.mark.skipif(not shutil.which("promtool"), reason="requires promtool")
+
+
+class ManualCluster:
+    """A controller and three nodes that were started one by one, each with a metrics endpoint."""
+
+    def __init__(self, start_daemon, reserve_address, directory):
+        self.address = reserve_address()
+        self.metrics_addresses = [reserve_address() for _ in range(4)]
+        (directory / "controller.conf").write_text(
+            f"listen = {self.address}\nmetrics-listen = {self.metrics_addresses[0]}\n"
+            f"state-file = {directory}/state\ninitial-nodes = 3\nparity = 1\ngroups = 16\n"
+        )
+        self.controller = start_daemon("controller", "--config", directory / "controller.conf")
+        self.start_daemon = start_daemon
+        self.nodes = []
+
+    def start_node(self, *arguments):
+        metrics_address = self.metrics_addresses[len(self.nodes) + 1]
+        self.nodes.append(
+            self.start_daemon(
+                "node",
+                "--listen=127.0.0.1:0",
+                f"--controllers={self.address}",
+                f"--metrics-listen={metrics_address}",
+                *arguments,
+            )
+        )
+        wait_until(lambda: is_listening(metrics_address), "the node serves metrics")
+
+    def complete_formation(self):
+        while len(self.nodes) < 3:
+            self.start_node()
+        self.run_command("status", "--wait")
+
+    def run_command(self, *arguments, **options):
+        return run_stripecache(*arguments, "--address", self.address, **options)
+
+    def fetch_metrics(self):
+        return [fetch_http(address, "/metrics")[1] for address in self.metrics_addresses]
+
+    def sum_metric(self, name):
+        samples = [
+            line.rsplit(" ", 1) for text in self.fetch_metrics() for line in text.splitlines()
+        ]
+        return sum(float(value) for key, value in samples if key == f"stripecache_{name}")
+
+
+@pytest.fixture
+def manual_cluster(start_daemon, reserve_address, tmp_path):
+    return ManualCluster(start_daemon, reserve_address, tmp_path)
+
+
+def test_daemons_become_ready_when_the_cluster_forms(manual_cluster):
+    manual_cluster.start_node()
+    wait_until(
+        lambda: (
+            "1 nodes have registered"
+            in manual_cluster.run_command("status", expected_exit_code=3).stderr
+        ),
+        "status reports the registered node",
+    )
+    addresses = manual_cluster.metrics_addresses
+    assert [fetch_http(address, "/ready")[0] for address in addresses[:2]] == [503, 503]
+    assert fetch_http(addresses[0], "/other")[0] == 404
+    manual_cluster.complete_formation()
+    wait_until(
+        lambda: all(fetch_http(address, "/ready")[0] == 200 for address in addresses),
+        "every daemon is ready",
+    )
+
+
+def test_metrics_count_hits_misses_and_requests(manual_cluster):
+    manual_cluster.complete_formation()
+    manual_cluster.run_command("set", "key", input=b"value")
+    assert manual_cluster.sum_metric('request_duration_seconds_count{request="upload"}') >= 2
+    assert manual_cluster.sum_metric('nodes{state="up"}') == 3
+
+    # A client that exits after a quorum has replied may not have reached the node that counts.
+    def read_keys():
+        manual_cluster.run_command("get", "key")
+        manual_cluster.run_command("get", "absent", expected_exit_code=1)
+        names = ("hits_total", 'misses_total{reason="no_record"}', "min_redundancy")
+        return all(manual_cluster.sum_metric(name) >= 1 for name in names)
+
+    wait_until(read_keys, "the metrics show a hit, a miss and the redundancy")
+    assert manual_cluster.sum_metric('misses_total{reason="lost"}') == 0
+
+
+@requires_promtool
+def test_metrics_are_valid_and_include_those_that_alerts_use(manual_cluster):
+    manual_cluster.complete_formation()
+    texts = manual_cluster.fetch_metrics()
+    for text in texts:
+        subprocess.run(["promtool", "check", "metrics"], input=text, text=True, check=True)
+    name_pattern = re.compile(r"stripecache_\w+")
+    absent_names = set(name_pattern.findall(ALERTS_PATH.read_text())) - set(
+        name_pattern.findall("".join(texts))
+    )
+    # These appear once there is an object and an eviction.
+    assert absent_names == {"stripecache_min_redundancy", "stripecache_eviction_age_seconds"}
+
+
+@requires_promtool
+def test_alert_rules_are_valid_and_fire():
+    subprocess.run(["promtool", "check", "rules", ALERTS_PATH], check=True)
+    subprocess.run(
+        ["promtool", "test", "rules", Path(__file__).with_name("alerts_test.yml")], check=True
+    )
+
+
+@pytest.mark.parametrize("encoding", ["utf-8-sig", "utf-16"])
+def test_config_file_sets_options_and_flags_override_it(manual_cluster, tmp_path, encoding):
+    text = 'id = "from-file"\r\n\r\n# A comment.\r\n rack=from-file\r\nmemory = 64 MB # Limit.'
+    (tmp_path / "node.conf").write_bytes(text.encode(encoding))
+    manual_cluster.start_node("--rack", "from-flag", "--config", tmp_path / "node.conf")
+    manual_cluster.complete_formation()
+    status = json.loads(manual_cluster.run_command("status", "--json").stdout)
+    nodes = {node["id"]: (node["rack"], node["memory_bytes"]) for node in status["nodes"]}
+    assert nodes["from-file"] == ("from-flag", 64_000_000)
+
+
+def test_signals_stop_the_daemons_with_exit_code_zero(manual_cluster):
+    manual_cluster.complete_formation()
+    manual_cluster.run_command("set", "key", input=bytes(3_000_000))
+    first_node, second_node, _ = manual_cluster.nodes
+    for daemon, signal_number in [
+        (first_node, signal.SIGTERM),
+        (second_node, signal.SIGINT),
+        (manual_cluster.controller, signal.SIGTERM),
+    ]:
+        daemon.send_signal(signal_number)
+        assert daemon.wait(timeout=120) == 0
+    assert "the drain is incomplete" in first_node.read_log()
+
+
+@pytest.mark.parametrize(
+    ("arguments", "expected_message"),
+    [
+        (["node", "--listen", "0.0.0.0:0"], "loopback"),
+        (["controller", "--listen", "0.0.0.0:0"], "loopback"),
+        (["node", "--metrics-listen", "0.0.0.0:0"], "loopback"),
+        (["node", "--listen", "127.0.0.1:70000"], "--listen"),
+        (["node", "--listen", "{busy}"], "Address already in use"),
+        (["controller", "--listen", "{busy}"], "Address already in use"),
+        (["node", "--metrics-listen", "{busy}"], "Address already in use"),
+        (["node", "--advertise", "0.0.0.0:1"], "--advertise"),
+        (["node", "--id", "two\nlines"], r"two\x0alines"),
+        (["node", "--read-token-file", "token"], "--node-secret-file"),
+        (["node", "--config", "missing"], "No such file"),
+        (["node", "--config", "unknown.conf"], "unknown.conf:2"),
+        (["node", "--config", "repeated.conf"], "rack is set twice"),
+        (["node", "--config", "invalid.conf"], "'lots' is not a size"),
+        (["node", "--config", "token"], "token:1"),
+        (["controller", "--initial-nodes", "6"], "7"),
+        (["controller", "--controllers", "{busy}"], "must include"),
+        (["controller", "--state-file", "missing/state"], "missing"),
+    ],
+)
+def test_invalid_option_names_the_cause(tmp_path, arguments, expected_message):
+    token = "a-token-that-must-not-be-printed"
+    (tmp_path / "token").write_text(token + "==")
+    (tmp_path / "unknown.conf").write_text("\nmemroy = 1GB\n")
+    (tmp_path / "repeated.conf").write_text("rack = a\nrack = b\n")
+    (tmp_path / "invalid.conf").write_text("memory = lots\n")
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        busy_address = f"127.0.0.1:{listener.getsockname()[1]}"
+        arguments = [argument.format(busy=busy_address) for argument in arguments]
+        if "--listen" not in arguments:
+            arguments += ["--listen", "127.0.0.1:0"]
+        if arguments[0] == "node":
+            arguments += ["--controllers", busy_address]
+        result = run_stripecache(*arguments, cwd=tmp_path, expected_exit_code=2)
+    assert expected_message in result.stderr.splitlines()[-1]
+    assert token not in result.stderr

@@ -1,0 +1,43 @@
+"""The installed tree and the Debian package, used from outside the build directory."""
+
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from harness import BUILD_DIRECTORY
+
+pytestmark = pytest.mark.release_only
+
+
+def run_tool(*arguments):
+    return subprocess.run(arguments, check=True, stdout=subprocess.PIPE, text=True).stdout
+
+
+def test_outside_project_uses_the_installed_client(shared_cluster, tmp_path):
+    prefix, build_directory = tmp_path / "prefix", tmp_path / "build"
+    run_tool("cmake", "--install", BUILD_DIRECTORY, "--prefix", prefix)
+    source_directory = Path(__file__).with_name("consumer")
+    run_tool(
+        "cmake", "-S", source_directory, "-B", build_directory, f"-DCMAKE_PREFIX_PATH={prefix}"
+    )
+    run_tool("cmake", "--build", build_directory)
+
+    shared_cluster.set_value("source", b"value")
+    run_tool(build_directory / "consumer", shared_cluster.address)
+    program = prefix / "bin" / "stripecache"
+    assert run_tool(program, "get", "destination", "--address", shared_cluster.address) == "value"
+
+
+def test_debian_package_has_the_program_its_dependencies_and_the_units(tmp_path):
+    run_tool("cpack", "--config", BUILD_DIRECTORY / "CPackConfig.cmake", "-B", tmp_path)
+    (package,) = tmp_path.glob("stripecache_*.deb")
+    assert "libisal2" in run_tool("dpkg-deb", "--field", package, "Depends")
+
+    root = tmp_path / "root"
+    run_tool("dpkg-deb", "--extract", package, root)
+    version = run_tool("dpkg-deb", "--field", package, "Version")
+    assert run_tool(root / "usr/bin/stripecache", "--version") == f"stripecache {version}"
+    for role in ("controller", "gateway", "node"):
+        assert (root / f"usr/lib/systemd/system/stripecache-{role}.service").is_file()
+        assert (root / f"usr/share/stripecache/{role}.conf").is_file()
