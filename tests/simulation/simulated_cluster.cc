@@ -52,6 +52,27 @@ SimulatedCluster::SimulatedCluster(SimulatedClusterOptions options)
   while (nodes_.size() < options_.node_count) AddNode();
 }
 
+void SimulatedCluster::LogStores() const {
+  for (const SimulatedNode& node : nodes_) {
+    if (!node.node) continue;
+    const std::string address = FormatAddress(node.member.address);
+    for (const GroupIndex group : node.GetGroups().GetHeldGroups()) {
+      const GroupVersions versions = node.GetStore().GetVersions(group);
+      LogEvent("{} group {} clock {} floor {}", address, group, FormatVersion(versions.clock),
+               FormatVersion(versions.floor));
+      const GroupPage page = node.ReadGroup(group);
+      for (const auto& [key, record] : page.records) {
+        LogEvent("{} {} {} {}", address, key, FormatVersion(record.version),
+                 GetRecordKindName(record.kind));
+      }
+      for (const ChunkInfo& chunk : page.chunks) {
+        LogEvent("{} {} {} chunk {}", address, chunk.key, FormatVersion(chunk.version),
+                 chunk.id.index);
+      }
+    }
+  }
+}
+
 SimulatedNode& SimulatedCluster::AddNode() {
   const size_t index = nodes_.size();
   nodes_.push_back({fmt::format("node-{}", index),

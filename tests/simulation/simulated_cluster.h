@@ -92,6 +92,9 @@ class SimulatedCluster {
                   fmt::format(format, std::forward<Arguments>(arguments)...));
   }
 
+  // Logs the records and chunks of every node.
+  void LogStores() const;
+
   SimulatedNode& AddNode();
   void RestartNode(SimulatedNode& node);
   // Returns null unless the incarnation is running or paused.

@@ -179,7 +179,9 @@ void SimulatedNetwork::HealAllLinks() {
   RescheduleEvents(blocked_events_);
 }
 
-void SimulatedNetwork::ReleaseHeldMessages() { RescheduleEvents(held_events_); }
+void SimulatedNetwork::ReleaseHeldMessages() {
+ for (const auto& [id, transfer] : transfers_) transfer->fault.stall_offset.reset();
+ RescheduleEvents(held_events_); }
 
 uint64_t SimulatedNetwork::GetCounter(std::string_view name) const {
   uint64_t sum = 0;

@@ -8,7 +8,8 @@ namespace stripecache {
 namespace {
 
 constexpr Duration kOperatorInterval = 5s;
-constexpr Duration kConvergenceTimeout = 90s;
+// With pages of one key and one task per round, repairing 40 keys takes 40 rounds of about 8 s.
+constexpr Duration kConvergenceTimeout = 400s;
 
 class Simulation {
  public:
@@ -33,6 +34,7 @@ class Simulation {
       VerifyRecovery();
     }
     for (RandomClient& client : clients_) client.AbandonWrite();
+    cluster_.LogStores();
     return {checker_.FinishCheck(), network_.GetCounters(), network_.GetEventCount()};
   }
 
