@@ -39,6 +39,12 @@ Status RunWrite(SessionPool& pool, Write write) {
   return pool.RunOperation<WriteOperation>(std::move(write)).GetStatus();
 }
 
+Result<std::vector<std::string>> RunList(SessionPool& pool, std::string_view prefix,
+                                         bool invalidates_leases) {
+  if (!prefix.empty()) RETURN_IF_ERROR(ValidateKey(prefix));
+  return pool.RunOperation<ListOperation>(std::string(prefix), 0, UINT32_MAX, invalidates_leases);
+}
+
 }  // namespace
 
 Result<Client> Client::Create(ClientOptions options) {
@@ -100,12 +106,11 @@ Result<Inspection> Client::Inspect(std::string_view key) const {
 }
 
 Result<std::vector<std::string>> Client::ListKeys(std::string_view prefix) const {
-  if (!prefix.empty()) RETURN_IF_ERROR(ValidateKey(prefix));
-  return pool_->RunOperation<ListOperation>(std::string(prefix));
+  return RunList(*pool_, prefix, /*invalidates_leases=*/false);
 }
 
 Result<uint64_t> Client::DeletePrefix(std::string_view prefix) const {
-  ASSIGN_OR_RETURN(std::vector<std::string> keys, ListKeys(prefix));
+  ASSIGN_OR_RETURN(auto keys, RunList(*pool_, prefix, /*invalidates_leases=*/true));
   return pool_->RunOperation<BulkDeleteOperation>(std::move(keys));
 }
 

@@ -21,7 +21,7 @@ void ListOperation::ListNextGroup(PageCall& call) {
 }
 
 void ListOperation::RequestPage(PageCall& call, GroupIndex group, std::string start_after) {
-  call.emplace(*this, group, ListRequest{{}, prefix_, std::move(start_after)},
+  call.emplace(*this, group, ListRequest{{}, prefix_, std::move(start_after), invalidates_leases_},
                [this, &call, group](const auto& replies) {
                  if (!replies.IsOk()) return Abort(replies.GetStatus());
                  RecordProgress();

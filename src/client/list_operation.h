@@ -16,11 +16,12 @@ class ListOperation final : public Operation<Result<std::vector<std::string>>> {
  public:
   // Lists the groups from first_group to end_group - 1, as far as they exist.
   ListOperation(ClientContext context, std::string prefix, GroupIndex first_group = 0,
-                GroupIndex end_group = UINT32_MAX)
+                GroupIndex end_group = UINT32_MAX, bool invalidates_leases = false)
       : Operation(context),
         prefix_(std::move(prefix)),
         next_group_(first_group),
-        end_group_(end_group) {}
+        end_group_(end_group),
+        invalidates_leases_(invalidates_leases) {}
 
  private:
   using PageCall = std::optional<QuorumCall<ListRequest>>;
@@ -34,6 +35,7 @@ class ListOperation final : public Operation<Result<std::vector<std::string>>> {
   const std::string prefix_;
   GroupIndex next_group_;
   const GroupIndex end_group_;
+  const bool invalidates_leases_;
   size_t idle_call_count_ = 0;
   std::vector<std::string> keys_;
   std::array<PageCall, 32> calls_;  // One for each group in progress.

@@ -39,6 +39,12 @@ void DataService::RegisterHandler(
         if constexpr (requires { request.header; }) {
           if (!context_.groups.AdmitOrReject(request.header, responder)) return;
         }
+        if constexpr (std::is_same_v<Request, ListRequest>) {
+          if (request.invalidates_leases && responder.GetPeerRole() < Role::kWrite) {
+            return responder.SendError(
+                {StatusCode::kUnauthenticated, "a prefix delete requires a write token"});
+          }
+        }
         const auto reply = (this->*handler)(request);
         reply.IsOk() ? responder.SendReply(*reply) : responder.SendError(reply.GetStatus());
       });
@@ -223,6 +229,7 @@ Result<EmptyReply> DataService::HandleCorruptChunk(const CorruptChunkNotice& not
 
 Result<ListReply> DataService::HandleList(const ListRequest& request) {
   const GroupIndex group = request.header.group;
+  if (request.invalidates_leases) leases_.InvalidatePrefix(group, request.prefix);
   ListReply reply{.floor = context_.store.GetVersions(group).floor};
   const auto add_key = [&](std::string_view key) {
     if (!key.starts_with(request.prefix)) return false;

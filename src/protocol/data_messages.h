@@ -255,8 +255,10 @@ struct ListRequest {
   GroupHeader header;
   std::string prefix;
   std::string start_after;
+  // Set by a prefix delete, to refuse the results of computations in progress. Needs Role::kWrite.
+  bool invalidates_leases = false;
 
-  STRIPECACHE_FIELDS(header, prefix, start_after)
+  STRIPECACHE_FIELDS(header, prefix, start_after, invalidates_leases)
 };
 
 }  // namespace stripecache

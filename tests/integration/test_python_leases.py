@@ -85,6 +85,7 @@ def test_hit_returns_the_stored_type_without_computing(cache):
     ("write", "expected"),
     [
         (lambda cache: cache.delete("raced/key"), None),
+        (lambda cache: cache.delete_prefix("raced/"), None),
         (lambda cache: cache.set("raced/key", b"newer"), b"newer"),
     ],
 )
