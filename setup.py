@@ -9,11 +9,7 @@ from setuptools.command.build_ext import build_ext
 
 class CMakeBuild(build_ext):
     def build_extension(self, extension: Extension) -> None:
-        options = [
-            f"-DPython_EXECUTABLE={sys.executable}",
-            "-DSTRIPECACHE_BUILD_TESTS=OFF",
-            "-DSTRIPECACHE_CLIENT_ONLY=ON",
-        ]
+        options = [f"-DPython_EXECUTABLE={sys.executable}", "-DSTRIPECACHE_CLIENT_ONLY=ON"]
         self.spawn(["cmake", "-S", ".", "-B", self.build_temp, "-G", "Ninja", *options])
         self.spawn(["cmake", "--build", self.build_temp, "--target", "python_package"])
         module = Path(self.build_temp, "python", self.get_ext_filename(extension.name))

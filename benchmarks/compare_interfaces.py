@@ -140,7 +140,8 @@ def time_redis_clients(name: str, port: int, value: bytes, count: int) -> Iterat
 
     arguments = ["-p", port, "-t", "set,get", "-c", 1, "-n", count, "-d", len(value), "--csv"]
     report = run_program("redis-benchmark", "-h", "127.0.0.1", *arguments).decode()
-    set_time, get_time = (float(row["p50_latency_ms"]) for row in csv.DictReader(report.split()))
+    # Its latency columns end at the first byte of a reply, so use the mean time of a call instead.
+    set_time, get_time = (1000 / float(row["rps"]) for row in csv.DictReader(report.split()))
     yield f"redis-benchmark, {name}", set_time, get_time
 
 
