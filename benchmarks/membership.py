@@ -1,0 +1,232 @@
+#!/usr/bin/python3
+"""Measures failure recovery, rebalancing and the controller's load. See docs/membership.md."""
+
+import argparse
+import hashlib
+import json
+import os
+import random
+import signal
+import statistics
+import subprocess
+import tempfile
+import time
+from collections.abc import Callable, Iterable
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any, TypeVar
+
+import stripecache
+
+EXECUTABLE = Path(stripecache.__file__).parents[2] / "bin" / "stripecache"
+
+Figures = dict[str, Any]
+T = TypeVar("T")
+
+
+def run_stripecache(*arguments: object) -> bytes:
+    return subprocess.check_output([EXECUTABLE, *map(str, arguments)])
+
+
+def map_keys(function: Callable[[str], T], keys: Iterable[str]) -> list[T]:
+    with ThreadPoolExecutor(16) as pool:
+        return list(pool.map(function, keys))
+
+
+def generate_value(key: str) -> bytes:
+    """Returns 4 to 256 KiB, log-uniform over the keys."""
+    digest = hashlib.sha256(key.encode()).digest()
+    return digest * int(128 * 64 ** (int.from_bytes(digest[:2]) / 65536))
+
+
+def wait_until(condition: Callable[[], object]) -> float:
+    """Returns the elapsed seconds."""
+    start = time.monotonic()
+    while not condition():
+        time.sleep(0.25)
+    return time.monotonic() - start
+
+
+class MeasuredCluster:
+    def __init__(self, directory: Path, object_count: int) -> None:
+        self.directory = directory
+        self.address = self.read_description()["address"]
+        self.cache = stripecache.Client(self.address, timeout=60)
+        self.keys = [f"features/{index:09}" for index in range(object_count)]
+        map_keys(self.set_key, self.keys)
+
+    def read_description(self) -> Any:
+        return json.loads((self.directory / "cluster.json").read_text())
+
+    def run_query(self, *arguments: str) -> Any:
+        return json.loads(run_stripecache(*arguments, "--json", "--address", self.address))
+
+    def set_key(self, key: str) -> None:
+        self.cache.set(key, generate_value(key))
+
+    def is_hit(self, key: str) -> bool:
+        value = self.cache.get(key)
+        if value not in (None, generate_value(key)):
+            raise RuntimeError(f"key {key} has a wrong value")
+        return value is not None
+
+    def choose_nodes(self, fraction: float) -> list[Any]:
+        nodes = self.read_description()["nodes"]
+        return random.sample(nodes, round(fraction * len(nodes)))
+
+    def read_node_statistic(self, name: str) -> dict[str, int]:
+        return {node["id"]: node[name] for node in self.run_query("status")["nodes"]}
+
+    def measure_controller_cores(self, action: Callable[[], object]) -> float:
+        path = Path(f"/proc/{self.read_description()['controllers'][0]['pid']}/stat")
+
+        def read_cpu_seconds() -> float:
+            return sum(map(int, path.read_text().split()[13:15])) / os.sysconf("SC_CLK_TCK")
+
+        start, start_cpu_seconds = time.monotonic(), read_cpu_seconds()
+        action()
+        return (read_cpu_seconds() - start_cpu_seconds) / (time.monotonic() - start)
+
+    def wait_until_healthy(self) -> float:
+        return wait_until(lambda: self.run_query("status")["healthy"])
+
+
+def kill_processes(processes: Iterable[Any]) -> None:
+    for process in processes:
+        os.kill(process["pid"], signal.SIGKILL)
+
+
+def measure_mass_failure(cluster: MeasuredCluster) -> Figures:
+    """Kills 15% of the nodes. Sets keys of every group, and reads keys with known holders."""
+    victims = cluster.choose_nodes(0.15)
+    victim_ids = {node["id"] for node in victims}
+    read_keys, written_keys = cluster.keys[:3000], cluster.keys[3000:13000]
+
+    def has_too_many_dead_holders(key: str) -> bool:
+        stripe = cluster.run_query("inspect", key)
+        live = {chunk["index"] for chunk in stripe["chunks"] if chunk["node_id"] not in victim_ids}
+        return len(live) < int(stripe["k"])
+
+    losses = map_keys(has_too_many_dead_holders, read_keys)
+    start = time.monotonic()
+    kill_processes(victims)
+    map_keys(cluster.set_key, written_keys)
+    set_seconds = time.monotonic() - start
+    hits = map_keys(cluster.is_hit, read_keys)
+    cluster.wait_until_healthy()
+    return {
+        "seconds_until_all_sets_saved": set_seconds,
+        "seconds_until_healthy": time.monotonic() - start,
+        "read_key_count": len(read_keys),
+        "expected_miss_count": sum(losses),
+        "unexpected_miss_count": sum(not any(pair) for pair in zip(hits, losses, strict=True)),
+    }
+
+
+def measure_outage(cluster: MeasuredCluster) -> Figures:
+    """Uses a new client for each set and get during 5 minutes without the controller."""
+    description = cluster.read_description()
+    kill_processes(description["controllers"])
+    deadline = time.monotonic() + 300
+    client_count = 0
+    while time.monotonic() < deadline:
+        key, value = random.choice(cluster.keys), os.urandom(100_000)
+        with stripecache.Client(cluster.address) as cache:
+            cache.set(key, value)
+            if cache.get(key) != value or cluster.cache.get(key) != value:
+                raise RuntimeError(f"key {key} does not have the value that was set")
+        client_count += 1
+        time.sleep(0.1)
+
+    kill_processes(description["nodes"])
+    restart = ("cluster", "fault", "restart", "--directory", cluster.directory)
+    run_stripecache(*restart, "--controller", 0)
+    for node in description["nodes"]:
+        run_stripecache(*restart, "--node", node["index"])
+    start = time.monotonic()
+    map_keys(cluster.set_key, cluster.keys[:10000])
+    return {
+        "client_count": client_count,
+        "seconds_from_full_restart_until_all_sets_saved": time.monotonic() - start,
+    }
+
+
+def measure_movement(cluster: MeasuredCluster, *command: object) -> Figures:
+    """Without readers, every byte that a node sends is moved."""
+    stored_before = cluster.read_node_statistic("chunk_bytes")
+    sent_before = sum(cluster.read_node_statistic("sent_bytes").values())
+    run_stripecache(*command)
+    seconds = cluster.wait_until_healthy()
+    nodes = cluster.run_query("status")["nodes"]
+    members = [node for node in nodes if node["slot_count"] > 0]
+    counts = (len(stored_before), len(members))
+    minimum_bytes = sum(stored_before.values()) * (1 - min(counts) / max(counts))
+    sent_bytes = sum(node["sent_bytes"] for node in nodes) - sent_before
+    figures = {"seconds": seconds, "moved_over_minimum": sent_bytes / minimum_bytes}
+    for name in ("used_bytes", "resident_bytes"):
+        values = [node[name] for node in members]
+        figures[f"{name}_max_over_mean"] = max(values) / statistics.mean(values)
+    return figures | {"miss_count": map_keys(cluster.is_hit, cluster.keys[:20000]).count(False)}
+
+
+def measure_growth(cluster: MeasuredCluster) -> Figures:
+    """Adds 10% more nodes, and then drains as many of the old ones."""
+    node_ids = [node["id"] for node in cluster.choose_nodes(0.1)]
+    add = ("cluster", "add", "--directory", cluster.directory, "--nodes", len(node_ids))
+    return {
+        "add": measure_movement(cluster, *add),
+        "drain": measure_movement(cluster, "drain", "--address", cluster.address, *node_ids),
+    }
+
+
+def measure_controller(cluster: MeasuredCluster) -> Figures:
+    """Measures the controller's cores when idle, after a kill and after its own restart."""
+    figures = {"idle_cores": cluster.measure_controller_cores(lambda: time.sleep(10))}
+    kill_processes(cluster.read_description()["nodes"][-1:])
+    figures["cores_in_5_s_after_kill"] = cluster.measure_controller_cores(lambda: time.sleep(5))
+    kill_processes(cluster.read_description()["controllers"])
+    run_stripecache(
+        "cluster", "fault", "restart", "--directory", cluster.directory, "--controller=0"
+    )
+    figures["cores_in_5_s_after_restart"] = cluster.measure_controller_cores(lambda: time.sleep(5))
+
+    def connect_client(key: str) -> None:
+        with stripecache.Client(cluster.address) as cache:
+            cache.stat(key)
+
+    start = time.monotonic()
+    map_keys(connect_client, cluster.keys[:3000])
+    return figures | {"seconds_for_3000_new_clients": time.monotonic() - start}
+
+
+SCENARIOS = {
+    "mass-failure": measure_mass_failure,
+    "outage": measure_outage,
+    "growth": measure_growth,
+    "controller": measure_controller,
+}
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("scenario", choices=SCENARIOS)
+    parser.add_argument("--nodes", type=int, default=200)
+    parser.add_argument("--objects", type=int, default=750_000, help="of 62 KB on average")
+    arguments = parser.parse_args()
+    options = ("--memory=375MB", "--scale-divisor=256", "--network-delay=500us", "--racks=10")
+    with tempfile.TemporaryDirectory() as parent:
+        directory = Path(parent) / "cluster"
+        start = time.monotonic()
+        run_stripecache(
+            "cluster", "up", "--directory", directory, "--nodes", arguments.nodes, *options
+        )
+        try:
+            figures = {"start_seconds": time.monotonic() - start}
+            figures |= SCENARIOS[arguments.scenario](MeasuredCluster(directory, arguments.objects))
+            print(json.dumps(figures, indent=2))
+        finally:
+            run_stripecache("cluster", "down", "--directory", directory)
+
+
+if __name__ == "__main__":
+    main()
