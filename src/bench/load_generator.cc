@@ -120,6 +120,7 @@ Status LoadGenerator::StartProcess(int first_thread_index, int end_thread_index)
   if (pid < 0) return MakeSystemError("cannot start a client process");
   if (pid == 0) {
     prctl(PR_SET_PDEATHSIG, SIGKILL);
+    setsid();  // The kernel shares CPU time between sessions, and each server has its own.
     std::mutex first_result_mutex;
     RunClientThreads(context_, first_thread_index, end_thread_index, [&](const auto& result) {
       const std::lock_guard lock(first_result_mutex);
