@@ -8,11 +8,12 @@ import sys
 import tarfile
 import tempfile
 import time
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
 FILE_SIZE_BYTES = 64_000_000
-REPAIR_TIMEOUT_SECONDS = 120
+WAIT_TIMEOUT_SECONDS = 120
 
 
 class Demo:
@@ -33,6 +34,11 @@ class Demo:
         command = [str(self.executable), *arguments, "--json"]
         return json.loads(subprocess.check_output(command, env=self.environment))
 
+    def has_each_chunk_once(self) -> bool:
+        stripe = self.query_json("inspect", "demo/archive")
+        indexes = sorted(chunk["index"] for chunk in stripe["chunks"])
+        return indexes == list(range(stripe["k"] + stripe["m"]))
+
     def run_steps(self) -> None:
         description = json.loads((self.directory / "cluster" / "cluster.json").read_text())
         self.environment["STRIPECACHE_ADDRESS"] = description["address"]
@@ -43,13 +49,14 @@ class Demo:
         print("\n2. Store a 64 MB file: the start of a tar archive of /usr/bin.")
         write_sample_file(self.directory / "original.tar")
         self.run_command("set", "demo/archive", "original.tar")
+        wait_until(self.has_each_chunk_once, "copies on spare nodes are freed")
         stripe = self.query_json("inspect", "demo/archive")
-        added_bytes = measure_memory(pids) - idle_bytes
-        print(f"It has {stripe['k']} data chunks and {stripe['m']} parity chunks.")
+        used_bytes = sum(node["used_bytes"] for node in self.query_json("status")["nodes"])
         print(
-            f"The nodes grew by {added_bytes / 1e6:.1f} MB (Pss), which is"
-            f" {added_bytes / FILE_SIZE_BYTES:.2f}x the file; three copies would be 3x."
-            f" Empty, they used {idle_bytes / 1e6:.1f} MB."
+            f"Its {stripe['k']} data and {stripe['m']} parity chunks use {used_bytes / 1e6:.1f} MB:"
+            f" {used_bytes / FILE_SIZE_BYTES:.2f}x the file, where three copies would use 3x.\n"
+            f"The Pss of the 20 processes grew from {idle_bytes / 1e6:.1f} MB"
+            f" to {measure_memory(pids) / 1e6:.1f} MB."
         )
 
         print("\n3. Kill the holders of three data chunks.")
@@ -69,12 +76,16 @@ class Demo:
         print("The copy is identical to the original.")
 
         print("\n5. Wait until the cluster has rebuilt the lost chunks.", flush=True)
-        deadline = time.monotonic() + REPAIR_TIMEOUT_SECONDS
-        while len(self.query_json("inspect", "demo/archive")["chunks"]) < len(stripe["chunks"]):
-            if time.monotonic() > deadline:
-                sys.exit(f"The repair did not finish within {REPAIR_TIMEOUT_SECONDS} s.")
-            time.sleep(0.2)
+        wait_until(self.has_each_chunk_once, "the repair has finished")
         self.run_command("status")
+
+
+def wait_until(condition: Callable[[], bool], description: str) -> None:
+    deadline = time.monotonic() + WAIT_TIMEOUT_SECONDS
+    while not condition():
+        if time.monotonic() > deadline:
+            sys.exit(f"Timeout of {WAIT_TIMEOUT_SECONDS} s waiting until {description}.")
+        time.sleep(0.2)
 
 
 def write_sample_file(path: Path) -> None:

@@ -23,6 +23,7 @@ constexpr int kMaxControllerCount = 9;
 // Enough that a new client finds the map while the controllers and several racks are down.
 constexpr int kMaxSeedNodeCount = 7;
 constexpr Duration kStartTimeout = 180s;
+constexpr Duration kReapTimeout = 3s;
 constexpr Duration kPollInterval = 5ms;
 
 using Condition = std::function<Result<bool>()>;
@@ -92,6 +93,16 @@ Status KillDaemons(const std::vector<LocalDaemon>& daemons) {
   std::transform(daemons.begin(), daemons.end(), processes.begin(),
                  [](const LocalDaemon& daemon) { return daemon.process; });
   return KillProcesses(processes);
+}
+
+// The wait is short, because the init process of some containers never reaps.
+void WaitUntilReaped(const std::vector<LocalDaemon>& daemons) {
+  const TimePoint deadline = std::chrono::steady_clock::now() + kReapTimeout;
+  for (const LocalDaemon& daemon : daemons) {
+    while (!IsProcessReaped(daemon.process) && std::chrono::steady_clock::now() < deadline) {
+      std::this_thread::sleep_for(kPollInterval);
+    }
+  }
 }
 
 // Also ends if a SignalBlocker is delaying a termination signal.
@@ -291,6 +302,7 @@ Status LocalCluster::Stop() {
   ASSIGN_OR_RETURN(const FileDescriptor lock, directory_.AcquireLock());
   ASSIGN_OR_RETURN(const auto description, ReadClusterDescription(directory_.GetDescriptionPath()));
   RETURN_IF_ERROR(KillDaemons(ListDaemons(description)));
+  WaitUntilReaped(ListDaemons(description));
   return directory_.RemoveContents(description);
 }
 

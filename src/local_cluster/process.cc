@@ -40,7 +40,7 @@ std::string ReadStartStamp(pid_t pid) {
 // the descriptor is open, so the descriptor cannot refer to a later owner of the PID.
 FileDescriptor OpenProcess(const ProcessId& process) {
   FileDescriptor descriptor(static_cast<int>(syscall(SYS_pidfd_open, process.pid, 0)));
-  if (process.start_stamp.empty() || ReadStartStamp(process.pid) != process.start_stamp) return {};
+  if (IsProcessReaped(process)) return {};
   return descriptor;
 }
 
@@ -113,6 +113,10 @@ std::optional<int> WaitForExitCode(const ProcessId& process, Duration timeout) {
   siginfo_t exit_information{};
   waitid(P_PIDFD, descriptor.Get(), &exit_information, WEXITED | WNOHANG);
   return exit_information.si_code == CLD_EXITED ? exit_information.si_status : -1;
+}
+
+bool IsProcessReaped(const ProcessId& process) {
+  return process.start_stamp.empty() || ReadStartStamp(process.pid) != process.start_stamp;
 }
 
 Status KillProcesses(std::span<const ProcessId> processes) {

@@ -41,6 +41,10 @@ bool WaitForExit(const ProcessId& process, Duration timeout);
 // Like WaitForExit. The exit code is -1 unless this call reaped a process that exited normally.
 std::optional<int> WaitForExitCode(const ProcessId& process, Duration timeout);
 
+// Returns whether the process has exited and its parent has reaped it, so that ps no longer lists
+// it.
+bool IsProcessReaped(const ProcessId& process);
+
 // Sends SIGKILL to those of `processes` that are running, and waits until all have exited.
 Status KillProcesses(std::span<const ProcessId> processes);
 
