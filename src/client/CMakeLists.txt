@@ -1,2 +1,2 @@
 stripecache_add_component(client DEPENDENCIES stripecache_protocol absl::strings
-                          TEST_DEPENDENCIES stripecache_node stripecache_simulated_network)
+                          TEST_DEPENDENCIES stripecache_simulation)

@@ -1,10 +1,22 @@
 #include "client/cluster_view.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "placement/configuration.h"
+#include "placement/key_placement.h"
 
 namespace stripecache {
+namespace {
+
+bool HasListedMember(const GroupConfiguration& configuration, const std::vector<NodeInfo>& nodes) {
+  const MemberList voters = GetVoters(configuration);
+  return std::any_of(nodes.begin(), nodes.end(), [&](const NodeInfo& node) {
+    return std::find(voters.begin(), voters.end(), node.member) != voters.end();
+  });
+}
+
+}  // namespace
 
 std::optional<ClusterParameters> ClusterView::GetParameters() const {
   const std::lock_guard lock(mutex_);
@@ -44,7 +56,10 @@ Status ClusterView::MergeMap(ClusterMap map) {
   groups_.resize(map.groups.size());
   for (GroupConfiguration& configuration : map.groups) {
     ConfigurationPointer& known = groups_[configuration.group];
-    if (!known || known->epoch < configuration.epoch) {
+    // After a restart of the whole cluster on an old controller store, a reset can have a lower
+    // epoch than the one known here.
+    if (!known || known->epoch < configuration.epoch ||
+        (known->generation != configuration.generation && !HasListedMember(*known, nodes_))) {
       known = std::make_shared<GroupConfiguration>(std::move(configuration));
     }
   }

@@ -13,7 +13,7 @@ namespace stripecache {
 
 using ConfigurationPointer = std::shared_ptr<const GroupConfiguration>;
 
-// Thread-safe. The epoch of each group only increases.
+// Thread-safe. An outdated view is safe, because members reject or correct an old epoch.
 class ClusterView {
  public:
   // Returns nothing until the first MergeMap.

@@ -62,8 +62,8 @@ void OperationBase::CheckProgress() {
         ToSeconds(state_.timeout), last_failure_.empty() ? "" : "; last error: ", last_failure_));
   }
   // Every known member may have left the group, so that none can report its new configuration.
-  const Duration refresh_interval = std::min(idle_time / 2, kResendInterval);
-  if ((!has_started_requests_ || idle_time >= 4 * kProgressCheckInterval) &&
+  const Duration refresh_interval = std::min(idle_time / 2, 4 * kRefreshInterval);
+  if ((!has_started_requests_ || idle_time >= kRefreshInterval) &&
       now - last_map_request_time_ >= refresh_interval) {
     FetchMap();
   }

@@ -13,8 +13,9 @@
 
 namespace stripecache {
 
-// A request that has had no reply for this long is sent again.
-inline constexpr Duration kResendInterval = 1s;
+// How often an operation that makes no progress looks for a newer configuration. A pending call is
+// never repeated: that would discard a slow reply, and the transport reports a lost one.
+inline constexpr Duration kRefreshInterval = 250ms;
 
 // Delays that double from 1 ms to 128 ms.
 class Backoff {

@@ -55,14 +55,17 @@ class QuorumCall {
 
   // `on_done` receives the accepted replies, or the status of the deciding rejection (kConflict if
   // that was a success reply). It may destroy the call, and does not run once `owner` is done.
+  // With `fixed_configuration`, the call stays in that epoch, and a newer one is kStaleEpoch.
   QuorumCall(OperationBase& owner, GroupIndex group, Request request,
-             std::function<void(Result<Replies>)> on_done, VoteFunction get_vote = GetDefaultVote)
+             std::function<void(Result<Replies>)> on_done, VoteFunction get_vote = GetDefaultVote,
+             ConfigurationPointer fixed_configuration = nullptr)
       : owner_(owner),
         context_(owner.GetContext()),
         group_(group),
         request_(std::move(request)),
         on_done_(std::move(on_done)),
-        get_vote_(std::move(get_vote)) {
+        get_vote_(std::move(get_vote)),
+        fixed_configuration_(std::move(fixed_configuration)) {
     SendRequests();
   }
   QuorumCall(const QuorumCall&) = delete;
@@ -72,33 +75,35 @@ class QuorumCall {
   struct Voter {
     Member member;
     std::optional<Vote> vote = Vote::kRetry;  // Absent while a request is pending.
-    TimePoint request_time;
     Handle call;
   };
 
   void SendRequests() {
     if (owner_.IsDone()) return;
-    if (auto latest = context_.state.view.GetConfiguration(group_); latest != configuration_) {
+    ConfigurationPointer latest = context_.state.view.GetConfiguration(group_);
+    if (fixed_configuration_) {
+      if (configuration_ && latest->epoch != configuration_->epoch) {
+        return Finish(Status(StatusCode::kStaleEpoch, "the group has a newer epoch"));
+      }
+      latest = fixed_configuration_;
+    }
+    if (latest != configuration_) {
       if (configuration_) context_.environment.CountEvent("quorum.epoch_restart");
       configuration_ = std::move(latest);
       replies_.clear();
       voters_.clear();
       for (const Member& member : GetVoters(*configuration_)) voters_.push_back({member});
     }
-    const TimePoint now = context_.environment.GetTime();
     for (Voter& voter : voters_) {
-      if (voter.vote ? voter.vote != Vote::kRetry : now - voter.request_time < kResendInterval) {
-        continue;
-      }
+      if (voter.vote != Vote::kRetry) continue;
       voter.vote.reset();
-      voter.request_time = now;
       request_.header = owner_.MakeHeader(*configuration_, voter.member);
       voter.call = StartCall(
           context_.environment, voter.member.address, request_,
           [this, &voter](Response<Request> response) { HandleResponse(voter, response); });
     }
     is_retry_scheduled_ = false;
-    timer_ = context_.environment.StartTimer(kResendInterval / 4, [this] { SendRequests(); });
+    timer_ = context_.environment.StartTimer(kRefreshInterval, [this] { SendRequests(); });
   }
 
   void HandleResponse(Voter& voter, Response<Request>& response) {
@@ -138,6 +143,7 @@ class QuorumCall {
   Request request_;
   std::function<void(Result<Replies>)> on_done_;
   const VoteFunction get_vote_;
+  const ConfigurationPointer fixed_configuration_;
   ConfigurationPointer configuration_;
   std::vector<Voter> voters_;
   Replies replies_;

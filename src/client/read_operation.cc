@@ -125,7 +125,7 @@ void ReadOperation::MarkLatePeers() {
   // A peer is late relative to the others. If most are silent, the cause is probably common to all.
   const TimePoint now = environment_.GetTime();
   if (count_peers(Peer::State::kPending) > count_peers(Peer::State::kAnswered) &&
-      now - start_time_ < std::min(kResendInterval, state_.timeout) / 8) {
+      now - start_time_ < std::min(kRefreshInterval / 2, state_.timeout / 8)) {
     return StartHedgeTimer();
   }
   for (Peer& peer : peers_) {
@@ -268,11 +268,16 @@ void ReadOperation::CertifyRecord() {
                   HasQuorumAmong(peers_, *record_configuration_, has_record);
   if (is_certified_ || write_back_) return;
 
+  // The write-back stays in the epoch of the read: a later epoch may have omitted the record from
+  // its state transfer, and then dropped its chunks.
   environment_.CountEvent("get.write_back");
   write_back_.emplace(
       *this, group_, WriteBackRequest{{}, key_, *record_},
       [this](const auto& replies) {
-        if (replies.GetCode() == StatusCode::kFenced) return RestartQuorum();
+        if (replies.GetCode() == StatusCode::kFenced ||
+            replies.GetCode() == StatusCode::kStaleEpoch) {
+          return RestartQuorum();
+        }
         if (!replies.IsOk()) return Abort(replies.GetStatus());
         is_certified_ = true;
         AdvanceState();
@@ -280,7 +285,8 @@ void ReadOperation::CertifyRecord() {
       [](const ResponseBase& response) {
         return response.status.GetCode() == StatusCode::kFenced ? Vote::kAbort
                                                                 : GetDefaultVote(response);
-      });
+      },
+      record_configuration_);
 }
 
 void ReadOperation::RestartQuorum() {
@@ -349,9 +355,8 @@ void ReadOperation::RetryPeers() {
     const bool is_new_survey = lacks_chunks && IsSurveyComplete();
     for (size_t index = 0; index < peers_.size(); ++index) {
       Peer& peer = peers_[index];
-      if (peer.IsWaiting() ? now - peer.request_time >= kResendInterval
-                           : is_new_survey || !peer.HasVoteIn(*configuration_) ||
-                                 now - peer.request_time >= kResendInterval / 4) {
+      if (!peer.IsWaiting() && (is_new_survey || !peer.HasVoteIn(*configuration_) ||
+                                now - peer.request_time >= kRefreshInterval)) {
         AskPeer(index, std::nullopt);
         peer.state = Peer::State::kLate;
       }
