@@ -20,22 +20,27 @@ constexpr double kMinReplicaReadsPerSecond = 4;
 
 }  // namespace
 
-size_t HeatTracker::RecordRead(TimePoint now, uint64_t key_hash, uint64_t size_bytes,
-                               size_t node_count) {
+Heat HeatTracker::RecordRead(TimePoint now, uint64_t key_hash, uint64_t size_bytes,
+                             size_t node_count) {
   if (now - window_start_ >= options_.window) {
+    if (IsIdle(now)) heats_.clear();
     FinishWindow(now - window_start_, node_count);
     window_start_ = now;
   }
   window_bytes_ += size_bytes;
-  if (heats_.size() >= kMaxTrackedKeyCount && !heats_.contains(key_hash)) return 1;
+  if (heats_.size() >= kMaxTrackedKeyCount && !heats_.contains(key_hash)) return {};
   Heat& heat = heats_[key_hash];
   heat.size_bytes = size_bytes;
   ++heat.read_count;
-  return heat.share_count;
+  return heat;
+}
+
+double HeatTracker::GetColdBytesPerSecond(TimePoint now) const {
+  const double rate = total_bytes_per_second_ - static_cast<double>(hot_bytes_per_second_);
+  return IsIdle(now) ? 0 : std::max(0.0, rate);
 }
 
 void HeatTracker::FinishWindow(Duration elapsed, size_t node_count) {
-  if (elapsed > 4 * options_.window) heats_.clear();  // The counted reads precede an idle period.
   const double weight = std::min(1.0, ToSeconds(elapsed) / ToSeconds(2 * options_.window));
   const auto update_rate = [&](double& rate, uint64_t& amount) {
     rate = std::lerp(rate, static_cast<double>(amount) / ToSeconds(elapsed), weight);
@@ -58,8 +63,11 @@ void HeatTracker::FinishWindow(Duration elapsed, size_t node_count) {
   rates.resize(kExcludedChunkCount);
   const double other_bytes_per_second =
       std::max(1.0, total_bytes_per_second_ - std::accumulate(rates.begin(), rates.end(), 0.0));
+  hot_bytes_per_second_ = 0;
   for (auto& [key_hash, heat] : heats_) {
     heat.share_count = ChooseShareCount(heat, other_bytes_per_second, node_count);
+    // An integer sum does not depend on the order of iteration.
+    if (heat.share_count > 1) hot_bytes_per_second_ += std::llround(heat.GetBytesPerSecond());
   }
 }
 

@@ -22,10 +22,11 @@ class HeatTrackerTest : public ::testing::Test {
       now += std::chrono::duration_cast<Duration>(
           1s * std::exponential_distribution(total_rate)(random));
       if (std::bernoulli_distribution(other_rate / total_rate)(random)) {
-        EXPECT_EQ(tracker.RecordRead(now, random(), 1'900'000, 200), 1);
+        EXPECT_EQ(tracker.RecordRead(now, random(), 1'900'000, 200).share_count, 1);
       } else {
         ++read_count;
-        share_count = tracker.RecordRead(now, random() % key_count, kLargestChunkBytes, 200);
+        share_count =
+            tracker.RecordRead(now, random() % key_count, kLargestChunkBytes, 200).share_count;
         hot_count += share_count > 1 ? 1 : 0;
       }
     }

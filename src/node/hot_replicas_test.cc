@@ -2,6 +2,7 @@
 #include <set>
 
 #include "node/maintenance_test_fixture.h"
+#include "node/replica_router.h"
 
 namespace stripecache {
 namespace {
@@ -56,6 +57,35 @@ TEST_F(HotReplicasTest, SpreadsHotObjectEvenlyOverNodesOutsideItsGroup) {
   indexes_by_replica.clear();
   read_object();
   EXPECT_TRUE(indexes_by_replica.empty());
+}
+
+TEST_F(HotReplicasTest, StopsRedirectingToPausedReplica) {
+  parameters.scale_divisor = 256;
+  StartNodes(32);
+  const size_t holder = FindNode(SaveObject("key", 40'000), 0);
+  const auto collect_replicas = [&](Duration duration) {
+    std::set<Address> replicas;
+    const ReadRequest request{MakeHeader(holder), "key", ChunkSelection()};
+    for (const TimePoint end = network.GetTime() + duration; network.GetTime() < end;) {
+      const auto response = client.CallAndWait(GetMember(holder).address, request);
+      if (response.reply.replica) replicas.insert(*response.reply.replica);
+    }
+    return replicas;
+  };
+  std::set<Address> replicas = collect_replicas(2s);
+  ASSERT_EQ(replicas.size(), 4);
+  size_t paused = 0;
+  while (replicas.erase(GetMember(paused).address) == 0) ++paused;
+  processes[paused]->Pause();
+  collect_replicas(1100ms);
+  EXPECT_EQ(collect_replicas(2s), replicas);
+  processes[paused]->Resume();
+  EXPECT_EQ(collect_replicas(1100ms).size(), 4);
+}
+
+TEST(ComputeSharesTest, GivesLessToNodesThatAreBusyWithTheirOwnChunks) {
+  const std::vector<SendRates> nodes = {{10, 50}, {10, 50}, {40, 80}, {100, 100}};
+  EXPECT_EQ(ComputeShares(nodes, 40), (std::vector{0.4, 0.4, 0.2, 0.0}));
 }
 
 TEST_F(HotReplicasTest, FillsOnceForSimultaneousReaders) {

@@ -3,37 +3,120 @@
 #include <xxhash.h>
 
 #include <algorithm>
+#include <cmath>
+#include <numeric>
 
 #include "node/group_table.h"
 #include "node/node_options.h"
+#include "node/object_store.h"
 #include "node/replica_cache.h"
 #include "placement/key_placement.h"
 
 namespace stripecache {
 
+std::vector<double> ComputeShares(std::span<const SendRates> nodes, double chunk_bytes_per_second) {
+  double cold_sum = 0;
+  double total_sum = 0;
+  for (const SendRates& node : nodes) {
+    cold_sum += static_cast<double>(node.cold);
+    total_sum += static_cast<double>(node.total);
+  }
+  // The totals include this chunk only after its first window. A share depends on the node's cold
+  // rate and not on its total, so there is no feedback that could oscillate.
+  const double mean_total =
+      std::max(total_sum, cold_sum + chunk_bytes_per_second) / static_cast<double>(nodes.size());
+  std::vector<double> shares;
+  for (const SendRates& node : nodes) {
+    shares.push_back(std::max(0.0, mean_total - static_cast<double>(node.cold)));
+  }
+  const double share_sum = std::accumulate(shares.begin(), shares.end(), 0.0);
+  for (double& share : shares) share /= share_sum;
+  return shares;
+}
+
 ReplicaRouter::ReplicaRouter(NodeContext& context)
-    : context_(context), heat_(context.options.hot_replicas) {}
+    : context_(context), heat_(context.options.hot_replicas) {
+  context.dispatcher.RegisterHandler<GetSendRatesRequest>(
+      [this](GetSendRatesRequest, const Responder<GetSendRatesRequest>& responder) {
+        responder.SendReply(MeasureSendRates());
+      });
+}
 
 std::optional<Address> ReplicaRouter::SelectReplica(const ReadRequest& request,
                                                     const Stripe& stripe, int index) {
   const TimePoint now = context_.environment.GetTime();
-  const size_t share_count =
+  const Heat heat =
       heat_.RecordRead(now, XXH3_64bits(request.key.data(), request.key.size()),
                        stripe.GetChunkSize() * context_.groups.GetParameters().scale_divisor,
                        context_.groups.GetNodes().size());
-  if (share_count <= 1) return std::nullopt;
+  if (heat.share_count <= 1) return std::nullopt;
 
   if (now >= routes_expiry_) {
+    const Duration window = context_.options.hot_replicas.window;
     routes_.clear();
-    routes_expiry_ = now + context_.options.hot_replicas.window;
+    routes_expiry_ = now + window;
+    std::erase_if(loads_,
+                  [&](const auto& entry) { return now - entry.second.request_time > 4 * window; });
   }
-  const auto [position, is_new] = routes_.try_emplace(stripe.id);
-  Route& route = position->second;
-  if (is_new) route = {ListReplicas(request, stripe, index), context_.environment.GetRandom()};
-  const size_t share = route.read_count++ % std::min(share_count, route.replicas.size() + 1);
-  if (share == 0) return std::nullopt;
-  context_.environment.CountEvent("hot.redirect");
-  return route.replicas[share - 1];
+  const auto [entry, is_new] = routes_.try_emplace(stripe.id);
+  Route& route = entry->second;
+  if (is_new) route = CreateRoute(ListReplicas(request, stripe, index), heat);
+
+  // Steps of the golden ratio cover [0, 1) more evenly than random draws do.
+  route.position += 0x9e3779b9;
+  double fraction = std::ldexp(route.position, -32);
+  for (size_t replica = 0; replica < route.replicas.size(); ++replica) {
+    fraction -= route.shares[replica];
+    if (fraction < 0) {
+      context_.environment.CountEvent("hot.redirect");
+      return route.replicas[replica];
+    }
+  }
+  return std::nullopt;
+}
+
+ReplicaRouter::Route ReplicaRouter::CreateRoute(std::vector<Address> replicas, const Heat& heat) {
+  replicas.resize(std::min(replicas.size(), heat.share_count - 1));
+  Route route{.position = static_cast<uint32_t>(context_.environment.GetRandom())};
+  std::vector<SendRates> rates;
+  for (const Address& address : replicas) {
+    const ReplicaLoad& load = PollReplica(address);
+    if (load.is_silent) continue;
+    route.replicas.push_back(address);
+    rates.push_back(load.rates);
+  }
+  rates.push_back(MeasureSendRates());
+  route.shares = ComputeShares(rates, heat.GetBytesPerSecond());
+  return route;
+}
+
+const ReplicaRouter::ReplicaLoad& ReplicaRouter::PollReplica(const Address& address) {
+  const TimePoint now = context_.environment.GetTime();
+  ReplicaLoad& load = loads_[address];
+  if (now - load.request_time < context_.options.hot_replicas.window) return load;
+  load.request_time = now;
+  load.is_silent = std::exchange(load.is_pending, true);
+  load.call = StartCall(context_.environment, address, GetSendRatesRequest(),
+                        [&load](const Response<GetSendRatesRequest>& response) {
+                          if (!response.status.IsOk()) return;
+                          load.rates = response.reply;
+                          load.is_pending = false;
+                        });
+  return load;
+}
+
+SendRates ReplicaRouter::MeasureSendRates() {
+  const TimePoint now = context_.environment.GetTime();
+  if (now - sample_time_ >= context_.options.hot_replicas.window) {
+    const uint64_t sent_bytes = context_.store.GetSentBytes();
+    sent_bytes_per_second_ =
+        static_cast<double>(sent_bytes - sampled_sent_bytes_) / ToSeconds(now - sample_time_);
+    sampled_sent_bytes_ = sent_bytes;
+    sample_time_ = now;
+  }
+  const uint32_t scale_divisor = context_.groups.GetParameters().scale_divisor;
+  return {static_cast<uint64_t>(heat_.GetColdBytesPerSecond(now)),
+          static_cast<uint64_t>(sent_bytes_per_second_ * scale_divisor)};
 }
 
 std::vector<Address> ReplicaRouter::ListReplicas(const ReadRequest& request, const Stripe& stripe,

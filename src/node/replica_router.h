@@ -1,16 +1,22 @@
-// The holder's side of hot objects: sends the readers of a hot chunk to replicas in turn.
+// The holder's side of hot objects: sends the readers of a hot chunk to replicas.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
 
+#include <map>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "node/heat_tracker.h"
 #include "node/node_context.h"
-#include "protocol/data_messages.h"
+#include "protocol/maintenance_messages.h"
 
 namespace stripecache {
+
+// Returns the fractions of a hot chunk's reads that even out the total rates of `nodes`, if the
+// holders of the other hot chunks on those nodes do the same. Requires: chunk_bytes_per_second > 0.
+std::vector<double> ComputeShares(std::span<const SendRates> nodes, double chunk_bytes_per_second);
 
 class ReplicaRouter {
  public:
@@ -23,16 +29,33 @@ class ReplicaRouter {
  private:
   struct Route {
     std::vector<Address> replicas;
-    uint64_t read_count = 0;
+    std::vector<double> shares;  // Of the replicas, then of this node.
+    uint32_t position = 0;
+  };
+  struct ReplicaLoad {
+    SendRates rates;
+    TimePoint request_time;
+    bool is_pending = false;
+    bool is_silent = false;  // The previous request had no answer within a window.
+    Handle call;
   };
 
+  Route CreateRoute(std::vector<Address> replicas, const Heat& heat);
   std::vector<Address> ListReplicas(const ReadRequest& request, const Stripe& stripe,
                                     int index) const;
+  // Returns what is known of the replica, and asks it again at most once in a window.
+  const ReplicaLoad& PollReplica(const Address& address);
+  SendRates MeasureSendRates();
 
   NodeContext& context_;
   HeatTracker heat_;
   absl::flat_hash_map<StripeId, Route> routes_;
   TimePoint routes_expiry_;
+  std::map<Address, ReplicaLoad> loads_;
+
+  TimePoint sample_time_;
+  uint64_t sampled_sent_bytes_ = 0;
+  double sent_bytes_per_second_ = 0;
 };
 
 }  // namespace stripecache

@@ -1,4 +1,4 @@
-// The requests of checkpoints and repair (message types 112 to 143). See docs/repair.md.
+// The requests of checkpoints, repair and hot replicas (message types 112 to 143).
 #pragma once
 
 #include <cstdint>
@@ -200,6 +200,23 @@ struct GetRedundancyRequest {
   std::vector<GroupReachability> groups;
 
   STRIPECACHE_FIELDS(groups)
+};
+
+// Recent rates in bytes per second, multiplied by the cluster's scale_divisor.
+struct SendRates {
+  uint64_t cold = 0;   // Of the node's own chunks that are not hot.
+  uint64_t total = 0;  // Of all chunks, replicas and repair reads included.
+
+  STRIPECACHE_FIELDS(cold, total)
+};
+
+// The holder of a hot chunk asks its replicas, to send more readers to the less busy ones.
+struct GetSendRatesRequest {
+  static constexpr uint16_t kType = 119;
+  static constexpr Role kRole = Role::kNode;
+  using Reply = SendRates;
+
+  STRIPECACHE_FIELDS()
 };
 
 // Returns the members of `current` in the order in which they take over the group's maintenance.

@@ -1,0 +1,2 @@
+add_executable(hot_objects_experiment hot_objects_main.cc)
+target_link_libraries(hot_objects_experiment PRIVATE stripecache_node)
