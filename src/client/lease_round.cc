@@ -7,7 +7,7 @@
 namespace stripecache {
 namespace {
 
-constexpr Duration kCandidateDuration = 2 * kResendInterval;
+constexpr Duration kCandidateDuration = 2 * kLeaseRoundTimeout;
 // How long a round continues after a quorum has answered.
 constexpr Duration kStragglerTimeout = 100ms;
 
@@ -42,7 +42,7 @@ LeaseRound::LeaseRound(OperationBase& owner, const LeaseGrant& grant, LeaseMode 
         environment, voter.member.address, request,
         [this, &voter](Response<LeaseRequest> response) { HandleResponse(voter, response); }));
   }
-  handles_.push_back(environment.StartTimer(kResendInterval, [this] { Finish(); }));
+  handles_.push_back(environment.StartTimer(kLeaseRoundTimeout, [this] { Finish(); }));
 }
 
 bool LeaseRound::HasQuorumWhere(absl::FunctionRef<bool(const Voter&)> is_counted) const {

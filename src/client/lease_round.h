@@ -14,6 +14,8 @@
 
 namespace stripecache {
 
+inline constexpr Duration kLeaseRoundTimeout = 1s;
+
 inline constexpr Duration kLeaseDuration = 10s;
 inline constexpr Duration kLeaseRenewalInterval = 2s;
 
@@ -36,7 +38,7 @@ class LeaseRound {
     std::optional<LeaseReply> reply;  // Absent after a failure or a timeout.
   };
 
-  // `on_done` runs within kResendInterval, unless `owner` is done. It may destroy the round.
+  // `on_done` runs within kLeaseRoundTimeout, unless `owner` is done. It may destroy the round.
   LeaseRound(OperationBase& owner, const LeaseGrant& grant, LeaseMode mode,
              std::function<void()> on_done);
   LeaseRound(const LeaseRound&) = delete;
