@@ -14,6 +14,8 @@ from typing import Any
 
 FILE_SIZE_BYTES = 64_000_000
 WAIT_TIMEOUT_SECONDS = 120
+# A node keeps freed pages for reuse for about this long.
+PAGE_RELEASE_SECONDS = 2
 
 
 class Demo:
@@ -35,33 +37,24 @@ class Demo:
         return json.loads(subprocess.check_output(command, env=self.environment))
 
     def has_each_chunk_once(self) -> bool:
-        stripe = self.query_json("inspect", "demo/archive")
-        indexes = sorted(chunk["index"] for chunk in stripe["chunks"])
-        return indexes == list(range(stripe["k"] + stripe["m"]))
+        status = self.query_json("status")
+        return bool(sum(node["chunk_bytes"] for node in status["nodes"]) == status["coded_bytes"])
 
     def run_steps(self) -> None:
         description = json.loads((self.directory / "cluster" / "cluster.json").read_text())
         self.environment["STRIPECACHE_ADDRESS"] = description["address"]
         nodes = {node["id"]: node for node in description["nodes"]}
-        pids = [node["pid"] for node in nodes.values()]
-        idle_bytes = measure_memory(pids)
 
         print("\n2. Store a 64 MB file: the start of a tar archive of /usr/bin.")
         write_sample_file(self.directory / "original.tar")
         self.run_command("set", "demo/archive", "original.tar")
-        wait_until(self.has_each_chunk_once, "copies on spare nodes are freed")
         stripe = self.query_json("inspect", "demo/archive")
-        used_bytes = sum(node["used_bytes"] for node in self.query_json("status")["nodes"])
-        print(
-            f"Its {stripe['k']} data and {stripe['m']} parity chunks use {used_bytes / 1e6:.1f} MB:"
-            f" {used_bytes / FILE_SIZE_BYTES:.2f}x the file, where three copies would use 3x.\n"
-            f"The Pss of the 20 processes grew from {idle_bytes / 1e6:.1f} MB"
-            f" to {measure_memory(pids) / 1e6:.1f} MB."
-        )
+        print(f"It has {stripe['k']} data and {stripe['m']} parity chunks, on different nodes.")
 
         print("\n3. Kill the holders of three data chunks.")
-        for chunk in sorted(stripe["chunks"], key=lambda chunk: chunk["index"])[:3]:
-            index = str(nodes[chunk["node_id"]]["index"])
+        holder_ids = {chunk["index"]: chunk["node_id"] for chunk in stripe["chunks"]}
+        for chunk_index in range(3):
+            index = str(nodes.pop(holder_ids[chunk_index])["index"])
             self.run_command("cluster", "fault", "kill", "--directory", "cluster", "--node", index)
 
         print("\n4. Read the file back.")
@@ -77,7 +70,22 @@ class Demo:
 
         print("\n5. Wait until the cluster has rebuilt the lost chunks.", flush=True)
         wait_until(self.has_each_chunk_once, "the repair has finished")
-        self.run_command("status")
+        self.run_command("inspect", "demo/archive")
+
+        print("\n6. Store the file under 15 more keys, and measure the memory.", flush=True)
+        for key_index in range(15):
+            command = [str(self.executable), "set", f"demo/{key_index}", "original.tar"]
+            subprocess.run(command, cwd=self.directory, env=self.environment, check=True)
+        wait_until(self.has_each_chunk_once, "spare copies are freed")
+        self.run_command("status", "--wait")
+        time.sleep(PAGE_RELEASE_SECONDS)
+        logical_bytes = self.query_json("status")["logical_bytes"]
+        memory_bytes = measure_memory([node["pid"] for node in nodes.values()])
+        print(
+            f"The node processes use {memory_bytes / 1e6:.0f} MB (sum of Pss) for"
+            f" {logical_bytes / 1e6:.0f} MB of values: {memory_bytes / logical_bytes:.2f}x,"
+            " where three copies use 3x."
+        )
 
 
 def wait_until(condition: Callable[[], bool], description: str) -> None:
@@ -111,7 +119,7 @@ def main() -> None:
         demo.run_command("cluster", "up", "--directory", "cluster", "--nodes", "20")
         try:
             demo.run_steps()
-            print("\n6. Stop the cluster.")
+            print("\n7. Stop the cluster.")
         finally:
             demo.run_command("cluster", "down", "--directory", "cluster")
 
