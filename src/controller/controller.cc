@@ -103,11 +103,13 @@ void Controller::RegisterHandlers() {
 }
 
 void Controller::StartStoreCycle() {
-  if (leader_ && leader_->IsPreempted()) EndPreemptedTerm();
   store_.AcquireLeadership(std::bind_front(&Controller::HandleLeadership, this));
 }
 
 void Controller::HandleLeadership(const Result<bool>& is_elected) {
+  // A process that has known a cluster must not form another one if its store is emptied later.
+  if (!standby_map_.empty() || (leader_ && leader_->HasMap())) options_.formation.reset();
+  if (leader_ && leader_->IsPreempted()) EndPreemptedTerm();
   // A leader continues while the store is down. If the store elects another, the nodes preempt it.
   if (!is_elected.IsOk()) return FinishStoreCycle(is_elected.GetStatus());
   const TimePoint now = environment_.GetTime();

@@ -52,7 +52,7 @@ class Controller {
 
   Environment& environment_;
   StateStore& store_;
-  const ControllerOptions options_;
+  ControllerOptions options_;
   Dispatcher dispatcher_;
   std::unique_ptr<Leader> leader_;
   std::optional<StoredState> preempted_state_;  // From which the next term continues.
