@@ -5,17 +5,24 @@ the aligned regions that the description refers to. A round trip through Arrow w
 columns or return read-only ones, and would change labels, frequencies and object columns.
 """
 
+import datetime
+import importlib
 import struct
 from typing import Any
+from zoneinfo import ZoneInfo
 
 import numpy as np
 import pandas as pd
 
+from stripecache import _numpy_codec
 from stripecache._numpy_codec import describe_dtype, get_element_bytes, parse_dtype
 from stripecache._parts import AlignedParts, get_padding_size
 from stripecache._tagged_json import decode_json, encode_json
 
 DESCRIPTION_SIZE = struct.Struct("<Q")
+# pandas is slow, and warns, with more separate blocks than this. A wider frame with one dtype is
+# therefore stored as one matrix.
+MAX_BLOCK_COUNT = 100
 MASKED_ARRAY_TYPES = (pd.arrays.IntegerArray, pd.arrays.FloatingArray, pd.arrays.BooleanArray)
 
 
@@ -24,6 +31,31 @@ def get_dtype_name(dtype: Any) -> str:
     if pd.api.types.pandas_dtype(str(dtype)) != dtype:
         raise TypeError(f"dtype {dtype!r} cannot be restored from its name")
     return str(dtype)
+
+
+def describe_time_zone(zone: datetime.tzinfo) -> list[object]:
+    if isinstance(zone, ZoneInfo) and zone.key:
+        return ["zoneinfo", zone.key]
+    if name := getattr(zone, "zone", None):
+        return ["pytz", name]
+    if (offset := zone.utcoffset(None)) is not None:
+        return ["pytz_offset" if type(zone).__module__ == "pytz" else "offset", offset]
+    raise TypeError(f"time zone {zone!r} has neither a name nor a fixed offset")
+
+
+def parse_time_zone(kind: str, argument: Any) -> object:
+    if kind == "pytz":
+        return importlib.import_module("pytz").timezone(argument)
+    if kind == "pytz_offset":
+        return importlib.import_module("pytz").FixedOffset(int(argument.total_seconds()) // 60)
+    return ZoneInfo(argument) if kind == "zoneinfo" else datetime.timezone(argument)
+
+
+def is_wide_matrix(frame: pd.DataFrame) -> bool:
+    if len(frame.columns) < MAX_BLOCK_COUNT:
+        return False
+    dtype, *other_dtypes = set(frame.dtypes)
+    return not other_dtypes and isinstance(dtype, np.dtype) and dtype.kind in "biufc"
 
 
 def get_frequency_name(index: pd.Index) -> str | None:
@@ -69,7 +101,8 @@ class FrameEncoder:
             mask = self.encode_numpy_array(array.isna())
             return ["masked", get_dtype_name(dtype), self.encode_numpy_array(values), mask]
         if isinstance(dtype, pd.DatetimeTZDtype):
-            return ["datetime_tz", get_dtype_name(dtype), self.encode_numpy_array(array.view("i8"))]
+            ticks = self.encode_numpy_array(array.view("i8"))
+            return ["datetime_tz", dtype.unit, describe_time_zone(dtype.tz), ticks]
         if isinstance(dtype, pd.PeriodDtype):
             return ["period", get_dtype_name(dtype), self.encode_numpy_array(array.view("i8"))]
         if isinstance(dtype, pd.IntervalDtype):
@@ -84,6 +117,17 @@ class FrameEncoder:
         if isinstance(dtype, pd.ArrowDtype):
             return ["arrow", self.add_arrow_region(array)]
         raise TypeError(f"dtype {dtype} is not supported")
+
+    def encode_columns(self, frame: pd.DataFrame) -> list[object]:
+        if is_wide_matrix(frame):
+            return ["matrix", self.add_region(*_numpy_codec.encode_value(frame.to_numpy()))]
+        columns = []
+        for label, column in frame.items():
+            try:
+                columns.append(self.encode_column(column))
+            except TypeError as error:
+                raise TypeError(f"column {label!r}: {error}") from None
+        return ["separate", len(frame), columns]
 
     def encode_index(self, index: pd.Index) -> list[object]:
         if isinstance(index, pd.RangeIndex):
@@ -123,8 +167,9 @@ class FrameDecoder:
             case ["masked", name, values, mask]:
                 array_type = pd.api.types.pandas_dtype(name).construct_array_type()
                 return array_type(self.decode_column(values), self.decode_column(mask))
-            case ["datetime_tz", name, ticks]:
-                return pd.DatetimeIndex(self.decode_column(ticks), dtype=name, copy=False).array
+            case ["datetime_tz", unit, zone, ticks]:
+                dtype = pd.DatetimeTZDtype(unit, parse_time_zone(*zone))
+                return pd.DatetimeIndex(self.decode_column(ticks), dtype=dtype, copy=False).array
             case ["period", name, ordinals]:
                 dtype = pd.api.types.pandas_dtype(name)
                 return pd.arrays.PeriodArray(self.decode_column(ordinals), dtype=dtype)
@@ -158,22 +203,26 @@ class FrameDecoder:
         # Without the dtype, pandas would infer strings or datetimes from an object column.
         return pd.Series(array, dtype=array.dtype, copy=False)
 
+    def decode_columns(self, description: Any) -> pd.DataFrame:
+        match description:
+            case ["matrix", location]:
+                matrix = _numpy_codec.decode_value(self.get_region(location))
+                return pd.DataFrame(matrix, copy=False)
+            case ["separate", row_count, columns]:
+                series = dict(enumerate(map(self.decode_series, columns)))
+                return pd.DataFrame(series, pd.RangeIndex(row_count), copy=False)
+        raise ValueError(f"the stored frame description {description!r} is not supported")
+
 
 def encode_value(value: pd.DataFrame | pd.Series) -> list[memoryview]:
     encoder = FrameEncoder()
     is_series = isinstance(value, pd.Series)
-    columns = []
-    for label, column in [(value.name, value)] if is_series else value.items():
-        try:
-            columns.append(encoder.encode_column(column))
-        except TypeError as error:
-            raise TypeError(f"column {label!r}: {error}") from None
     description = encode_json(
         {
             "is_series": is_series,
             "labels": value.name if is_series else encoder.encode_index(value.columns),
             "index": encoder.encode_index(value.index),
-            "columns": columns,
+            "data": encoder.encode_column(value) if is_series else encoder.encode_columns(value),
             "attrs": value.attrs,
             "allows_duplicate_labels": value.flags.allows_duplicate_labels,
         }
@@ -187,15 +236,13 @@ def decode_value(data: memoryview) -> pd.DataFrame | pd.Series:
     description_end = DESCRIPTION_SIZE.size + DESCRIPTION_SIZE.unpack_from(data)[0]
     description = decode_json(data[DESCRIPTION_SIZE.size : description_end])
     decoder = FrameDecoder(data[description_end + get_padding_size(description_end) :])
-    index = decoder.decode_index(description["index"])
-    columns = [decoder.decode_series(column) for column in description["columns"]]
     if description["is_series"]:
-        (value,) = columns
+        value = decoder.decode_series(description["data"])
         value.name = description["labels"]
     else:
-        value = pd.DataFrame(dict(enumerate(columns)), pd.RangeIndex(len(index)), copy=False)
+        value = decoder.decode_columns(description["data"])
         value.columns = decoder.decode_index(description["labels"])
-    value.index = index
+    value.index = decoder.decode_index(description["index"])
     value.attrs = description["attrs"]
     value.flags.allows_duplicate_labels = description["allows_duplicate_labels"]
     return value

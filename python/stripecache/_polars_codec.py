@@ -1,5 +1,7 @@
 """Polars frames as Arrow tables. Polars' own IPC reader and writer would copy the columns."""
 
+from typing import cast
+
 import polars as pl
 import pyarrow as pa
 
@@ -17,5 +19,10 @@ def encode_value(frame: pl.DataFrame) -> list[memoryview]:
     return _pyarrow_codec.encode_value(table)
 
 
-def decode_value(data: memoryview) -> object:
-    return pl.from_arrow(_pyarrow_codec.decode_value(data), rechunk=False)
+def decode_value(data: memoryview) -> pl.DataFrame:
+    table = _pyarrow_codec.decode_value(data)
+    # from_arrow would rename a column whose name is empty.
+    numbered_table = table.rename_columns([str(index) for index in range(table.num_columns)])
+    frame = cast(pl.DataFrame, pl.from_arrow(numbered_table, rechunk=False))
+    frame.columns = table.column_names
+    return frame

@@ -50,8 +50,14 @@ CONVERSIONS = {
     "time": Conversion(datetime.time, format_naive_time, datetime.time.fromisoformat),
     "datetime": Conversion(datetime.datetime, format_naive_time, datetime.datetime.fromisoformat),
     "timestamp": Conversion(pd.Timestamp, format_naive_time, pd.Timestamp),
+    "timedelta": Conversion(
+        datetime.timedelta,
+        lambda value: [value.days, value.seconds, value.microseconds],
+        lambda fields: datetime.timedelta(*fields),
+    ),
     "na": Conversion(type(pd.NA), lambda _: None, lambda _: pd.NA),
     "nat": Conversion(type(pd.NaT), lambda _: None, lambda _: pd.NaT),
+    "numpy_string": Conversion(np.str_, "".join, np.str_),
     "ndarray": Conversion(np.ndarray, encode_array, decode_array),
     "numpy_scalar": Conversion(np.generic, encode_array, lambda data: decode_array(data)[()]),
 }
@@ -64,7 +70,7 @@ def add_tags(value: Any) -> object:
     if type(value) is list:
         has_only_scalars = JSON_SCALAR_TYPES.issuperset(map(type, value))
         return value if has_only_scalars else [add_tags(element) for element in value]
-    tag = TAGS[np.generic] if isinstance(value, np.generic) else TAGS.get(type(value))
+    tag = TAGS.get(type(value), TAGS[np.generic] if isinstance(value, np.generic) else None)
     if tag is None:
         raise TypeError(f"objects of type {type(value).__qualname__} are not supported")
     return {tag: add_tags(CONVERSIONS[tag].encode_payload(value))}

@@ -4,6 +4,7 @@ import datetime
 import decimal
 import io
 import uuid
+import zoneinfo
 
 import numpy as np
 import pandas as pd
@@ -131,6 +132,8 @@ COLUMNS = {
     "bins": pd.cut(pd.Series([1, 5, 9]), 2),
     "datetime": pd.Series(pd.to_datetime(["2027-01-07", None, "1969-01-01"])),
     "time_zone": pd.Series(DAYS).shift(),
+    "zoneinfo": pd.Series(DAYS.tz_convert(zoneinfo.ZoneInfo("Asia/Tokyo"))),
+    "fixed_offset": pd.Series(pd.to_datetime(["2027-01-07T00:00-02:30"] * 3)),
     "utc": pd.Series(DAYS.tz_convert("UTC")),
     "timedelta": pd.Series(pd.to_timedelta([1, None, 3], unit="s")),
     "period": pd.Series(pd.period_range("2027-01", periods=3, freq="M")).shift(),
@@ -148,6 +151,7 @@ FRAMES = {
     "nothing": pd.DataFrame(),
     "reversed": FRAME.iloc[::-2],
     "matrix": pd.DataFrame(MATRIX[0]),
+    "wide": pd.DataFrame(np.arange(600).reshape(3, 200), DAYS).add_prefix("x"),
     "frequency": pd.DataFrame({"a": [1, 2, 3]}, DAYS),
     "multi_index": FRAME.set_index(["text", "integer", "categorical"]),
     "multi_index_labels": FRAME.groupby("boolean").agg({"float": ["min", "max"]}),
@@ -190,6 +194,14 @@ def test_frame_is_not_copied_and_can_be_edited_in_place():
     assert actual.attrs == frame.attrs
     actual.loc[1, "b"] = -1
     assert actual["b"].tolist() == [0, -1, 2, 3, 4]
+
+
+@pytest.mark.filterwarnings("error")
+def test_wide_frame_is_not_fragmented():
+    frame = run_round_trip(FRAMES["wide"])
+    frame.iloc[0, 0] = -1
+    frame["new"] = frame["x0"]
+    assert frame["new"].tolist() == [-1, 200, 400]
 
 
 def test_arrow_backed_frame_round_trips():
@@ -256,7 +268,7 @@ def test_polars_frame_round_trips(row_count):
         pl.Series([{"x": [1]}, None]),
         pl.Series([None, None]),
     ]
-    frame = pl.DataFrame(columns).head(row_count)
+    frame = pl.DataFrame(columns).rename({"column_1": ""}).head(row_count)
     testing.assert_frame_equal(run_round_trip(frame), frame, check_exact=True)
 
 
