@@ -1,0 +1,154 @@
+"""Tokens on a cluster of real nodes and a controller."""
+
+import contextlib
+import json
+import secrets
+
+import pytest
+import wire_client as wire
+
+from harness import run_stripecache, wait_until
+
+ROLE_OPTIONS = {
+    "read": "--read-token-file",
+    "write": "--write-token-file",
+    "admin": "--admin-token-file",
+    "node": "--node-secret-file",
+}
+UNAUTHENTICATED = 6
+DRAIN, DECLARE_DEAD, HEARTBEAT, CONFIGURE, DROP = 65, 66, 80, 82, 115
+
+
+class SecuredCluster:
+    def __init__(self, directory, start_daemon, reserve_address):
+        self.directory = directory
+        self.start_daemon = start_daemon
+        self.reserve_address = reserve_address
+        self.tokens = {name: secrets.token_hex(16).encode() for name in [*ROLE_OPTIONS, "wrong"]}
+        for name, token in self.tokens.items():
+            self.write_tokens(name, token)
+        self.token_options = [f"{flag}={directory / role}" for role, flag in ROLE_OPTIONS.items()]
+        self.address = reserve_address()
+        controller = start_daemon(
+            "controller",
+            f"--listen={self.address}",
+            f"--state-file={directory / 'state'}",
+            *("--initial-nodes=3", "--parity=1", "--groups=4", *self.token_options),
+        )
+        self.daemons = {self.address: controller}
+        self.node_addresses = [self.start_node(*self.token_options) for _ in range(3)]
+        wait_until(lambda: self.set_value("write", b"old").returncode == 0, "a set succeeds")
+
+    def write_tokens(self, name, *tokens):
+        """Saves the file as a Windows editor would."""
+        (self.directory / "partial").write_bytes(b"\xef\xbb\xbf" + b"\r\n\r\n".join([*tokens, b""]))
+        (self.directory / "partial").replace(self.directory / name)
+
+    def start_node(self, *options):
+        address = self.reserve_address()
+        self.daemons[address] = self.start_daemon(
+            "node", f"--listen={address}", f"--controllers={self.address}", *options
+        )
+        return address
+
+    def run_command(self, token_name, *arguments, **options):
+        environment = {"STRIPECACHE_ADDRESS": self.address}
+        if token_name:
+            environment["STRIPECACHE_TOKEN_FILE"] = str(self.directory / token_name)
+        return run_stripecache(
+            *arguments, environment=environment, expected_exit_code=None, **options
+        )
+
+    def set_value(self, token_name, value):
+        return self.run_command(token_name, "set", "key", input=value)
+
+    def count_accepting_daemons(self, token):
+        count = 0
+        for address in self.daemons:
+            with contextlib.suppress(wire.WireError):
+                wire.call_server(address, wire.GET_MAP, token=token)
+                count += 1
+        return count
+
+
+@pytest.fixture
+def cluster(tmp_path, start_daemon, reserve_address):
+    cluster = SecuredCluster(tmp_path, start_daemon, reserve_address)
+    yield cluster
+    logs = "".join(daemon.read_log() for daemon in cluster.daemons.values())
+    assert not [name for name, token in cluster.tokens.items() if token.decode() in logs]
+
+
+def test_node_and_controller_reject_missing_wrong_and_insufficient_tokens(cluster):
+    node, controller = cluster.node_addresses[0], cluster.address
+    for address, token_name, message_type, expected_error in [
+        (node, None, wire.GET_MAP, "presented none"),
+        (node, "wrong", wire.GET_MAP, "does not accept"),
+        (node, "read", wire.RESERVE, "requires a write token"),
+        (node, "read", wire.UPLOAD, "requires a write token"),
+        (node, "read", wire.COMMIT, "requires a write token"),
+        (node, "admin", CONFIGURE, "requires the node secret"),
+        (node, "admin", DROP, "requires the node secret"),
+        (controller, None, wire.GET_MAP, "presented none"),
+        (controller, "wrong", wire.GET_MAP, "does not accept"),
+        (controller, "write", DRAIN, "requires an admin token"),
+        (controller, "write", DECLARE_DEAD, "requires an admin token"),
+        (controller, "admin", HEARTBEAT, "requires the node secret"),
+    ]:
+        with pytest.raises(wire.WireError, match=expected_error) as error:
+            wire.call_server(address, message_type, token=cluster.tokens.get(token_name))
+        assert error.value.code == UNAUTHENTICATED
+
+
+def test_commands_name_the_missing_permission_and_change_nothing(cluster):
+    for token_name, arguments, expected_error in [
+        (None, ["get", "key"], "presented none"),
+        (None, ["status"], "presented none"),
+        ("wrong", ["get", "key"], "does not accept"),
+        ("read", ["set", "key"], "requires a write token"),
+        ("read", ["delete", "key"], "requires a write token"),
+        ("write", ["drain", cluster.node_addresses[0]], "requires an admin token"),
+    ]:
+        result = cluster.run_command(token_name, *arguments, input=b"new")
+        assert result.returncode not in (0, 1)
+        assert expected_error in result.stderr
+        assert result.stdout == b""
+    assert cluster.run_command("read", "get", "key").stdout == b"old"
+    assert cluster.run_command("read", "status").returncode == 0
+    result = cluster.run_command("admin", "drain", "--cancel", cluster.node_addresses[0])
+    assert result.returncode == 0
+
+
+def test_node_without_the_node_secret_cannot_join(cluster):
+    for options, expected_error in [
+        ([], "presented none"),
+        ([f"--node-secret-file={cluster.directory / 'wrong'}"], "does not accept"),
+        ([f"--node-secret-file={cluster.directory / 'admin'}"], "requires the node secret"),
+    ]:
+        node = cluster.daemons[cluster.start_node(*options)]
+        wait_until(lambda n=node, e=expected_error: e in n.read_log(), "the node logs the cause")
+    assert len(json.loads(cluster.run_command("read", "status", "--json").stdout)["nodes"]) == 3
+
+
+def test_rotation_of_all_tokens_fails_no_call(cluster):
+    def set_and_count_accepting_daemons(token):
+        result = cluster.set_value("client", b"rotated")
+        assert result.returncode == 0, result.stderr
+        return cluster.count_accepting_daemons(token)
+
+    new_tokens = {role: secrets.token_hex(16).encode() for role in ROLE_OPTIONS}
+    cluster.write_tokens("client", cluster.tokens["write"])
+    for role, token in new_tokens.items():
+        cluster.write_tokens(role, cluster.tokens[role], token)
+    wait_until(lambda: set_and_count_accepting_daemons(new_tokens["node"]) == 4, "tokens load")
+    cluster.write_tokens("client", new_tokens["write"])
+    for role, token in new_tokens.items():
+        cluster.write_tokens(role, token)
+    wait_until(lambda: set_and_count_accepting_daemons(cluster.tokens["node"]) == 0, "tokens end")
+
+    cluster.start_node(*cluster.token_options)
+    wait_until(
+        lambda: cluster.run_command("read", "status", "--json").stdout.count(b'"up"') == 4,
+        "all nodes are up with the new secret",
+    )
+    assert cluster.run_command("read", "get", "key").stdout == b"rotated"
