@@ -48,11 +48,11 @@ def wait_until(condition: Callable[[], object]) -> float:
 
 
 class MeasuredCluster:
-    def __init__(self, directory: Path, object_count: int) -> None:
+    def __init__(self, directory: Path) -> None:
         self.directory = directory
         self.address = self.read_description()["address"]
         self.cache = stripecache.Client(self.address, timeout=60)
-        self.keys = [f"features/{index:09}" for index in range(object_count)]
+        self.keys = [f"features/{index:09}" for index in range(13000)]
         map_keys(self.set_key, self.keys)
 
     def read_description(self) -> Any:
@@ -100,7 +100,7 @@ def measure_mass_failure(cluster: MeasuredCluster) -> Figures:
     """Kills 15% of the nodes. Sets keys of every group, and reads keys with known holders."""
     victims = cluster.choose_nodes(0.15)
     victim_ids = {node["id"] for node in victims}
-    read_keys, written_keys = cluster.keys[:3000], cluster.keys[3000:13000]
+    read_keys, written_keys = cluster.keys[:3000], cluster.keys[3000:]
 
     def has_too_many_dead_holders(key: str) -> bool:
         stripe = cluster.run_query("inspect", key)
@@ -144,9 +144,11 @@ def measure_outage(cluster: MeasuredCluster) -> Figures:
     for node in description["nodes"]:
         run_stripecache(*restart, "--node", node["index"])
     start = time.monotonic()
+    healthy_seconds = cluster.wait_until_healthy()
     map_keys(cluster.set_key, cluster.keys[:10000])
     return {
         "client_count": client_count,
+        "seconds_from_full_restart_until_healthy": healthy_seconds,
         "seconds_from_full_restart_until_all_sets_saved": time.monotonic() - start,
     }
 
@@ -166,7 +168,7 @@ def measure_movement(cluster: MeasuredCluster, *command: object) -> Figures:
     for name in ("used_bytes", "resident_bytes"):
         values = [node[name] for node in members]
         figures[f"{name}_max_over_mean"] = max(values) / statistics.mean(values)
-    return figures | {"miss_count": map_keys(cluster.is_hit, cluster.keys[:20000]).count(False)}
+    return figures | {"miss_count": map_keys(cluster.is_hit, cluster.keys).count(False)}
 
 
 def measure_growth(cluster: MeasuredCluster) -> Figures:
@@ -211,7 +213,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("scenario", choices=SCENARIOS)
     parser.add_argument("--nodes", type=int, default=200)
-    parser.add_argument("--objects", type=int, default=750_000, help="of 62 KB on average")
+    parser.add_argument("--logical-bytes", default="46GB", help="besides 0.8 GB of checked keys")
     arguments = parser.parse_args()
     options = ("--memory=375MB", "--scale-divisor=256", "--network-delay=500us", "--racks=10")
     with tempfile.TemporaryDirectory() as parent:
@@ -222,7 +224,9 @@ def main() -> None:
         )
         try:
             figures = {"start_seconds": time.monotonic() - start}
-            figures |= SCENARIOS[arguments.scenario](MeasuredCluster(directory, arguments.objects))
+            preload = ("--logical-bytes", arguments.logical_bytes, "--duration=1s", "--rate=10")
+            run_stripecache("bench", "--directory", directory, *preload)
+            figures |= SCENARIOS[arguments.scenario](MeasuredCluster(directory))
             print(json.dumps(figures, indent=2))
         finally:
             run_stripecache("cluster", "down", "--directory", directory)

@@ -43,6 +43,19 @@ TEST_F(FormationTest, FormationOptionAdoptsAnExistingCluster) {
   EXPECT_EQ(FetchMap().groups, expected.groups);
 }
 
+TEST_F(FormationTest, ReelectionOnAnEmptiedStoreFormsNoSecondCluster) {
+  FormCluster(7);
+  leader->store.SetLeadership(false);
+  network.RunFor(2s);
+  stored_state.clear();
+  for (const TestNode& node : nodes) network.IsolateAddress(node.GetMember().address);
+  while (nodes.size() < 14) AddNode();
+  leader->store.SetLeadership(true);
+  network.RunFor(30s);
+  EXPECT_EQ(GetStatus().nodes.size(), 7);
+  EXPECT_FALSE(GetStatus().is_formed);
+}
+
 TEST_F(FormationTest, SmallClusterUsesEveryNodeInEveryGroup) {
   FormCluster(7);
   for (const GroupConfiguration& configuration : FetchMap().groups) {

@@ -159,8 +159,7 @@ void GroupDriver::CarryOverChunkSources(GroupConfiguration& successor,
 }
 
 void GroupDriver::StartEpoch(GroupConfiguration successor) {
-  CHECK(successor.epoch > configuration_.epoch && IsValidConfiguration(successor), "group {}",
-        successor.group);
+  CHECK(successor.epoch > configuration_.epoch, "group {}", successor.group);
   configuration_ = std::move(successor);
   reports_.clear();
   is_publishable_ = false;

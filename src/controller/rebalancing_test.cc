@@ -114,5 +114,12 @@ TEST_F(RebalancingTest, StoppingNodeOfAMinimalClusterGetsARefusal) {
   EXPECT_EQ(network.GetCounter("controller.change_proposed"), 0);
 }
 
+TEST_F(RebalancingTest, StoppingNodeGivesUpWithoutAController) {
+  FormCluster(8);
+  leader->process.Crash();
+  EXPECT_EQ(DrainBeforeExit(nodes[0]).GetCode(), StatusCode::kUnavailable);
+  EXPECT_TRUE(DrainBeforeExit(AddNode()).IsOk());
+}
+
 }  // namespace
 }  // namespace stripecache

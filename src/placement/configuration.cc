@@ -32,7 +32,8 @@ Status ValidateClusterParameters(const ClusterParameters& parameters) {
 }
 
 bool IsValidConfiguration(const GroupConfiguration& configuration) {
-  return IsValidMemberSet(configuration.current) &&
+  return configuration.epoch.configuration_number <= INT64_MAX &&
+         configuration.epoch.attempt <= INT32_MAX && IsValidMemberSet(configuration.current) &&
          (!configuration.next || IsValidMemberSet(*configuration.next));
 }
 

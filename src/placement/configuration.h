@@ -10,7 +10,8 @@ namespace stripecache {
 // Fails with kInvalidArgument and names the parameter that is out of range.
 Status ValidateClusterParameters(const ClusterParameters& parameters);
 
-// Returns whether each member set has at most kMaxSlotCount distinct members and N/2 < Q <= N.
+// Returns whether each member set has at most kMaxSlotCount distinct members and N/2 < Q <= N,
+// and the epoch can be incremented without overflow.
 bool IsValidConfiguration(const GroupConfiguration& configuration);
 
 // Returns the lowest N, 2m+1.

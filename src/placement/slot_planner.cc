@@ -274,7 +274,9 @@ void ApplySlotChange(const SlotChange& change, std::vector<Member>& members) {
     members.push_back(*change.added);
     return;
   }
-  const auto slot = absl::c_find(members, *change.removed);
+  const auto slot = absl::c_find_if(members, [&](const Member& member) {
+    return member.incarnation == change.removed->incarnation;
+  });
   CHECK(slot != members.end(), "{} is not a member", FormatAddress(change.removed->address));
   if (change.added) {
     *slot = *change.added;
