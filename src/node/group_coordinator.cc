@@ -4,17 +4,26 @@
 #include <array>
 
 #include "node/node_options.h"
+#include "node/repair_queue.h"
 
 namespace stripecache {
 
 ProbeReply DescribeGroup(const NodeContext& context, const GroupHeader& header) {
   const GroupSummary summary = context.store.GetSummary(header.group);
-  return {.is_voter = context.groups.AdmitRequest(header).IsOk(),
-          .clock = context.store.GetVersions(header.group).clock,
-          .oldest_upload = context.store.GetOldestUploadVersion(header.group),
-          .has_garbage = summary.tombstone_count + summary.unreferenced_chunk_count > 0,
-          .record_digest = summary.record_digest,
-          .modification_count = summary.modification_count};
+  ProbeReply reply{.is_voter = context.groups.AdmitRequest(header).IsOk(),
+                   .clock = context.store.GetVersions(header.group).clock,
+                   .oldest_upload = context.store.GetOldestUploadVersion(header.group),
+                   .has_garbage = summary.tombstone_count + summary.unreferenced_chunk_count > 0,
+                   .record_digest = summary.record_digest,
+                   .modification_count = summary.modification_count};
+  const auto is_source = [&](GroupIndex group) {
+    return context.groups.GetRole(group) == GroupRole::kChunkSource;
+  };
+  if (is_source(header.group)) {
+    const auto& groups = context.groups.GetHeldGroups();
+    reply.source_group_count = std::count_if(groups.begin(), groups.end(), is_source);
+  }
+  return reply;
 }
 
 GroupCoordinator::GroupCoordinator(NodeContext& context, GroupIndex group,
@@ -66,11 +75,12 @@ void GroupCoordinator::StartRound() {
                             peer.silent_since.reset();
                           });
   }
-  state_->calls.WaitForReplies([this](bool) { StartCheckpoint(); });
+  state_->calls.WaitForReplies([this](bool) { HandleProbeReplies(); });
 }
 
-void GroupCoordinator::StartCheckpoint() {
-  MemberList voters;
+void GroupCoordinator::HandleProbeReplies() {
+  MemberList& voters = state_->voters;
+  voters.clear();
   Version clock;
   bool has_garbage = false;
   bool do_records_differ = false;
@@ -85,24 +95,37 @@ void GroupCoordinator::StartCheckpoint() {
   }
   if (voters.empty()) return FinishRound(/*has_work=*/true);
 
-  std::optional<Version> fence = ChooseFence(clock);
-  const bool has_sources = state_->peers.size() > state_->member_count;
+  state_->fence = ChooseFence(clock);
+  const auto start_survey = [this](bool) { StartSurvey(); };
   if (voters.size() < state_->member_count) {
     // Nothing can be dropped, but a merge lets the survey cover the records that this node missed.
-    fence.reset();
-  } else if (!state_->source_version_bound) {
-    // A higher version is reserved after this probe, so its writer uploads only to members.
-    state_->source_version_bound = clock;
+    state_->fence.reset();
+    return do_records_differ ? StartCheckpoint(start_survey) : StartSurvey();
   }
-  if (!do_records_differ && !(fence && (has_garbage || has_sources))) return StartSurvey();
 
-  state_->checkpoint = std::make_unique<Checkpoint>(context_, group_, std::move(voters), fence,
-                                                    [this, fence](bool is_complete) {
-                                                      state_->checkpoint = nullptr;
-                                                      if (is_complete && fence)
-                                                        HandleCompletedCheckpoint(*fence);
-                                                      StartSurvey();
-                                                    });
+  // A higher version is reserved after this probe, so its writer uploads only to members.
+  if (!state_->source_version_bound) state_->source_version_bound = clock;
+  const bool fences_sources = state_->peers.size() > state_->member_count &&
+                              !state_->are_sources_fenced &&
+                              state_->fence >= state_->source_version_bound;
+  const TimePoint now = context_.environment.GetTime();
+  if (!do_records_differ && !fences_sources && !(has_garbage && now >= state_->next_drop_time)) {
+    return StartSurvey();
+  }
+  state_->next_drop_time = now + context_.options.maintenance.idle_round_interval / 2;
+  StartCheckpoint([this, fences_sources](bool is_complete) {
+    state_->are_sources_fenced |= fences_sources && is_complete;
+    StartSurvey();
+  });
+}
+
+void GroupCoordinator::StartCheckpoint(std::function<void(bool)> on_done) {
+  state_->checkpoint =
+      std::make_unique<Checkpoint>(context_, group_, state_->voters, state_->fence,
+                                   [this, on_done = std::move(on_done)](bool is_complete) {
+                                     state_->checkpoint = nullptr;
+                                     on_done(is_complete);
+                                   });
 }
 
 Version GroupCoordinator::ChooseFence(const Version& clock) {
@@ -122,16 +145,6 @@ Version GroupCoordinator::ChooseFence(const Version& clock) {
     context_.environment.CountEvent("checkpoint.fence_below_upload");
   }
   return std::max(fence, context_.store.GetVersions(group_).floor);
-}
-
-void GroupCoordinator::HandleCompletedCheckpoint(const Version& fence) {
-  state_->are_sources_fenced |= fence >= *state_->source_version_bound;
-  // The survey that found these sources unneeded ignored superseded stripes. Only this later
-  // checkpoint proves that the records which supersede them are on a quorum.
-  if (!state_->unneeded_sources.empty()) {
-    context_.environment.CountEvent("repair.reported_sources");
-    release_sources_(group_, context_.groups.GetEpoch(group_), state_->unneeded_sources);
-  }
 }
 
 void GroupCoordinator::StartSurvey() {
@@ -158,7 +171,7 @@ void GroupCoordinator::StartSurvey() {
 void GroupCoordinator::HandleSurvey(SurveyResult result) {
   state_->survey = nullptr;
   state_->summary = result.summary;
-  state_->unneeded_sources.clear();
+  std::vector<IncarnationId> unneeded_sources;
   bool has_work = false;
   bool is_answered_by_all = true;
   for (size_t index = 0; index < result.nodes.size(); ++index) {
@@ -168,7 +181,7 @@ void GroupCoordinator::HandleSurvey(SurveyResult result) {
       has_work = true;
       is_answered_by_all &= node.is_reachable;
       if (state_->are_sources_fenced && !node.is_needed) {
-        state_->unneeded_sources.push_back(node.member.incarnation);
+        unneeded_sources.push_back(node.member.incarnation);
       }
     } else if (node.state != HolderState::kVoter) {
       is_answered_by_all = false;
@@ -186,7 +199,17 @@ void GroupCoordinator::HandleSurvey(SurveyResult result) {
   state_->unreadable_stripes = std::move(result.unreadable_stripes);
 
   state_->settled_signature = has_work ? std::nullopt : std::optional(ComputeSignature());
-  FinishRound(has_work);
+  if (unneeded_sources.empty() || !state_->fence) return FinishRound(has_work);
+
+  // The survey ignored superseded stripes. Only a later checkpoint proves that the records which
+  // supersede them are on a quorum.
+  StartCheckpoint([this, unneeded_sources](bool is_complete) {
+    if (is_complete) {
+      context_.environment.CountEvent("repair.reported_sources");
+      release_sources_(group_, context_.groups.GetEpoch(group_), unneeded_sources);
+    }
+    FinishRound(/*has_work=*/true);
+  });
 }
 
 void GroupCoordinator::TombstoneLostStripes(

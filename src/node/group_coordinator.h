@@ -50,7 +50,10 @@ class GroupCoordinator {
     std::unique_ptr<Checkpoint> checkpoint;
     std::unique_ptr<GroupSurvey> survey;
 
-    Version aged_clock;  // Sampled at least fence_delay ago.
+    MemberList voters;             // The members that answered this round's probe in this epoch.
+    std::optional<Version> fence;  // Of this round. Absent unless `voters` has every member.
+    TimePoint next_drop_time;      // Garbage alone causes no checkpoint before this time.
+    Version aged_clock;            // Sampled at least fence_delay ago.
     Version sampled_clock;
     std::optional<TimePoint> sample_time;
 
@@ -63,14 +66,13 @@ class GroupCoordinator {
     // No source holds an acknowledged chunk above this version.
     std::optional<Version> source_version_bound;
     bool are_sources_fenced = false;
-    std::vector<IncarnationId> unneeded_sources;
   };
 
   void ScheduleRound(Duration delay);
   void StartRound();
-  void StartCheckpoint();
+  void HandleProbeReplies();
+  void StartCheckpoint(std::function<void(bool)> on_done);
   Version ChooseFence(const Version& clock);
-  void HandleCompletedCheckpoint(const Version& fence);
   void StartSurvey();
   void HandleSurvey(SurveyResult result);
   void TombstoneLostStripes(const std::vector<UnreadableStripe>& unreadable_stripes);

@@ -4,6 +4,7 @@
 
 #include "node/node_options.h"
 #include "node/page_scan.h"
+#include "node/repair_queue.h"
 
 namespace stripecache {
 
@@ -125,6 +126,10 @@ void GroupSurvey::EvaluateStripe(const EntryView& entry, size_t row) {
     if (is_copy) result_.summary.move_backlog_bytes += stripe.GetChunkSize();
     if (options_.max_task_count == 0) continue;
     if (!is_copy && options_.is_decoding_postponed && redundancy > 0) continue;
+    if (missing_count == 0) {
+      if (move_cost_ > options_.move_budget) continue;
+      move_cost_ += GetRepairCost(context_.options, 1, stripe.GetChunkSize());
+    }
     RestoreTask task{std::string(entry.key), stripe, static_cast<uint8_t>(restore.index),
                      static_cast<int8_t>(redundancy)};
     task.holders.reserve(is_copy ? 1 : reachable_count);

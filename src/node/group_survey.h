@@ -51,6 +51,8 @@ class GroupSurvey {
     size_t max_task_count = 0;  // For each node. Also limits its duplicates.
     // Plans no decoding for a stripe that would survive the loss of another chunk.
     bool is_decoding_postponed = false;
+    // Plans no further copy for a healthy stripe once the GetRepairCost of those exceeds this.
+    Duration move_budget{0};
   };
 
   // `nodes` follows GetChunkHolders of the group's configuration. `on_done` may destroy this
@@ -76,6 +78,7 @@ class GroupSurvey {
   std::function<void(SurveyResult)> on_done_;
   GroupCalls calls_;
   SurveyResult result_;
+  Duration move_cost_{0};
 
   // The current page: one row for each stripe that was committed before the inventories were
   // requested, with one column for each node.

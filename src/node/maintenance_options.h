@@ -11,7 +11,7 @@ namespace stripecache {
 struct MaintenanceOptions {
   // Time between the rounds of a group that has work. It doubles after each round without work, up
   // to idle_round_interval.
-  Duration busy_round_interval = 1s;
+  Duration busy_round_interval = 2s;
   Duration idle_round_interval = 10s;
   // A member waits this much longer for a silent coordinator than the member before it.
   Duration takeover_delay = 2s;
@@ -20,7 +20,7 @@ struct MaintenanceOptions {
   Duration status_timeout = 700ms;
   // Minimum age of the clock value that becomes a fence. A writer that stalls for less between its
   // reservation and its commit is never fenced.
-  Duration fence_delay = 3s;
+  Duration fence_delay = 2500ms;
   // How long decoding waits for a silent chunk source, from which a copy costs k times less.
   Duration silent_source_timeout = 3s;
   // The chunks of a member that is silent for this long, and was not replaced, are rebuilt on
@@ -30,12 +30,12 @@ struct MaintenanceOptions {
   // Keys that the coordinator covers with one request.
   size_t page_key_count = 1024;
   // Tasks that one round assigns to one member.
-  size_t max_assigned_task_count = 256;
+  size_t max_assigned_task_count = 512;
   // Tasks that a node queues for all its groups. Beyond this it drops the least urgent ones.
   size_t max_queued_task_count = 2048;
   size_t max_running_task_count = 2;
-  // Limits on what a node reads for repair and chunk movement. 0 bytes selects 1/256 of the node's
-  // memory per second, and at least 64 MB/s.
+  // Limits on what a node reads for repair and chunk movement, and on what a chunk source sends. 0
+  // bytes selects 1/256 of the node's memory per second, and at least 64 MB/s.
   uint64_t repair_bytes_per_second = 0;
   uint64_t repair_chunk_reads_per_second = 1000;
 

@@ -9,11 +9,6 @@
 namespace stripecache {
 namespace {
 
-uint64_t GetRepairRate(const NodeOptions& options) {
-  const uint64_t configured = options.maintenance.repair_bytes_per_second;
-  return configured > 0 ? configured : std::max<uint64_t>(options.memory_bytes / 256, 64'000'000);
-}
-
 bool IsTaskValid(const RestoreTask& task) {
   const int chunk_count = task.stripe.GetChunkCount();
   return ValidateStripe(task.stripe).IsOk() && task.index < chunk_count &&
@@ -23,8 +18,17 @@ bool IsTaskValid(const RestoreTask& task) {
 
 }  // namespace
 
-RepairQueue::RepairQueue(NodeContext& context)
-    : context_(context), bytes_per_second_(GetRepairRate(context.options)) {
+Duration GetRepairCost(const NodeOptions& options, size_t read_count, uint64_t size_bytes) {
+  uint64_t bytes_per_second = options.maintenance.repair_bytes_per_second;
+  if (bytes_per_second == 0) {
+    bytes_per_second = std::max<uint64_t>(options.memory_bytes / 256, 64'000'000);
+  }
+  constexpr uint64_t kSecond = Duration(1s).count();
+  return Duration(std::max(kSecond * read_count / options.maintenance.repair_chunk_reads_per_second,
+                           kSecond * size_bytes / bytes_per_second));
+}
+
+RepairQueue::RepairQueue(NodeContext& context) : context_(context) {
   context.dispatcher.RegisterHandler<RepairNotice>(
       [this](RepairNotice notice, const Responder<RepairNotice>& responder) {
         // A duplicate's surviving copy is protected only within the epoch of the survey.
@@ -113,11 +117,7 @@ Duration RepairQueue::ReserveReads(size_t read_count, uint64_t size_bytes) {
   constexpr Duration kMaxCredit = 2ms;
   const TimePoint now = context_.environment.GetTime();
   const TimePoint start = std::max(next_read_time_, now - kMaxCredit);
-  constexpr uint64_t kSecond = Duration(1s).count();
-  const Duration cost(
-      std::max(kSecond * read_count / context_.options.maintenance.repair_chunk_reads_per_second,
-               kSecond * size_bytes / bytes_per_second_));
-  next_read_time_ = start + cost;
+  next_read_time_ = start + GetRepairCost(context_.options, read_count, size_bytes);
   return std::max<Duration>(start - now, 0s);
 }
 

@@ -9,6 +9,9 @@
 
 namespace stripecache {
 
+// Returns how long `read_count` chunk reads of `size_bytes` in total take at the rate limits.
+Duration GetRepairCost(const NodeOptions& options, size_t read_count, uint64_t size_bytes);
+
 // A task that fails or does not fit is forgotten, because the group's next round assigns it again.
 class RepairQueue {
  public:
@@ -29,7 +32,6 @@ class RepairQueue {
   Duration ReserveReads(size_t read_count, uint64_t size_bytes);
 
   NodeContext& context_;
-  const uint64_t bytes_per_second_;
   std::multimap<int8_t, QueuedTask> queue_;  // By redundancy, then by arrival.
   std::map<StripeId, ChunkRestore> running_;
   // Holders that failed a read, and when they may be tried again.

@@ -180,7 +180,7 @@ TEST_F(RepairTest, KeepsSourceUntilItsPendingChunkIsCommittedOrFenced) {
   const TestObject object = UploadObject("key");
   ReplaceMember(std::max(FindNode(object, 0), FindNode(object, 1)), 16, /*is_source=*/true);
   ObserveSourceReleases();
-  network.RunFor(2900ms);
+  network.RunFor(2500ms);
   EXPECT_TRUE(released.empty());
   const CommitRequest commit{MakeHeader(0), "key", object.record};
   ASSERT_TRUE(client.CallAndWait(GetMember(0).address, commit).status.IsOk());

@@ -33,8 +33,11 @@ struct ProbeReply {
   bool has_garbage = false;              // Tombstones, or chunks that no record names.
   uint64_t record_digest = 0;
   uint64_t modification_count = 0;
+  // From a chunk source: the number of groups that copy from it, and so share its rate limit.
+  uint32_t source_group_count = 0;
 
-  STRIPECACHE_FIELDS(is_voter, clock, oldest_upload, has_garbage, record_digest, modification_count)
+  STRIPECACHE_FIELDS(is_voter, clock, oldest_upload, has_garbage, record_digest, modification_count,
+                     source_group_count)
 };
 
 // Starts a maintenance round. The addressed incarnation answers in any epoch.
