@@ -114,7 +114,8 @@ TEST_F(RepairTest, HolderThatPausesDuringRepairCostsOneTimeout) {
   KillAndReplaceMember(5, 16);
   ASSERT_TRUE(network.RunUntil([&] { return network.GetCounter("repair.decoded_chunk") > 0; }));
   processes[7]->Pause();
-  EXPECT_TRUE(WaitUntilInPosition(objects, 2s));
+  EXPECT_TRUE(WaitUntilInPosition(
+      objects, options.maintenance.busy_round_interval + options.maintenance.call_timeout));
   EXPECT_GT(network.GetCounter("repair.read_timeout"), 0);
 }
 
@@ -173,6 +174,19 @@ TEST_F(RepairTest, CopiesEachChunkOfSourceOnceAndThenReleasesIt) {
   EXPECT_TRUE(WaitUntilInPosition(objects, -1s));
   EXPECT_EQ(released, std::set{GetMember(5).incarnation});
   EXPECT_EQ(network.GetCounter("repair.read_bytes"), GetStore(5).GetSummary(0).chunk_bytes);
+}
+
+TEST_F(RepairTest, GroupsOfOneSourceShareItsRateLimit) {
+  options.maintenance.repair_chunk_reads_per_second = 20;
+  parameters.group_count = 10;
+  StartNodes();
+  SaveObjects(200);
+  ReplaceMember(5, 16, /*is_source=*/true);
+  for (GroupConfiguration other = configuration; ++other.group < parameters.group_count;) {
+    nodes[5]->GetContext().groups.InstallConfiguration(other);
+  }
+  network.RunFor(20s);
+  EXPECT_NEAR(network.GetCounter("repair.copied_chunk"), 50, 15);
 }
 
 TEST_F(RepairTest, KeepsSourceUntilItsPendingChunkIsCommittedOrFenced) {
