@@ -205,7 +205,9 @@ Result<EmptyReply> DataService::HandleSaved(const SavedNotice& notice) {
 
 Result<EmptyReply> DataService::HandleAbandon(const AbandonNotice& notice) {
   for (const ChunkInfo& chunk : context_.store.GetChunks(notice.group, notice.key)) {
-    if (chunk.id.stripe_id == notice.stripe_id) {
+    // Repair may rely on a fenced chunk, so a late notice leaves that to the checkpoint.
+    if (chunk.id.stripe_id == notice.stripe_id &&
+        chunk.version > context_.store.GetVersions(notice.group).fence) {
       context_.environment.CountEvent("data.chunk_abandoned");
       context_.store.FreeChunk(notice.group, notice.key, chunk.id);
     }

@@ -106,12 +106,14 @@ TEST_F(DataServiceTest, UploadFailsIfFenceOrEpochAdvancesDuringTransfer) {
   EXPECT_FALSE(GetStore(0).GetOldestUploadVersion(0));
 }
 
-TEST_F(DataServiceTest, AbandonFreesOnlyNamedStripe) {
+TEST_F(DataServiceTest, AbandonFreesOnlyNamedStripeAboveFence) {
   const Record saved = MakeValue();
   const Record abandoned = MakeValue();
   ASSERT_TRUE(SaveObject("key", saved).IsOk());
   ASSERT_TRUE(UploadChunk(0, "key", abandoned, 0).IsOk());
   CallNode(0, AbandonNotice{0, "key", abandoned.stripe.id});
+  GetStore(0).RaiseVersions(0, {.fence = saved.version});
+  CallNode(0, AbandonNotice{0, "key", saved.stripe.id});
   EXPECT_THAT(CallNode(0, ReadRequest{MakeHeader(0), "key"}).reply.held_chunks,
               ElementsAre(ChunkId{saved.stripe.id, 0}));
 }

@@ -225,7 +225,6 @@ void EvictionService::HandleAcknowledgement(RemovalIterator removal, Incarnation
   }
   context_.store.FreeSupersededChunks(notice.group, notice.key, notice.version);
   removals_.erase(removal);
-  if (context_.store.GetDeficit() > 0) ScheduleEviction(0s);
 }
 
 void EvictionService::RetryRemovals() {

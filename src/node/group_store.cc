@@ -195,24 +195,22 @@ void GroupStore::EraseEntries(bool keep_chunks) {
   if (!keep_chunks) FreeUnreferencedChunks();
 }
 
-std::optional<std::string> GroupStore::RelocateEntries(const std::string& start_after) {
-  constexpr size_t kMaxRowCount = 512;
-  constexpr uint64_t kMaxChunkBytes = kMiB;
+std::optional<std::string> GroupStore::RelocateEntries(const std::string& start_after,
+                                                       uint64_t& budget_bytes) {
+  constexpr uint64_t kRowCostBytes = 2 * kKiB;  // Decoding a row takes as long as this copy.
   MemoryPool& pool = *shared_.pool;
   std::vector<std::string> keys;  // Those whose chunks must move.
-  std::string last_key;
-  size_t row_count = 0;
-  uint64_t chunk_bytes = 0;
+  std::string last_key = start_after;
   rows_.VisitRows(start_after, [&](std::string_view key, std::string_view value) {
+    uint64_t cost_bytes = kRowCostBytes;
     if (const auto entry = DecodeRow<Entry>(value); pool.NeedsRelocation(entry.chunk)) {
       keys.emplace_back(key);
-      chunk_bytes += entry.chunk.GetSize();
+      cost_bytes += entry.chunk.GetSize();
     }
     last_key = key;
-    return ++row_count < kMaxRowCount && chunk_bytes < kMaxChunkBytes;
+    budget_bytes = SubtractSaturating(budget_bytes, cost_bytes);
+    return budget_bytes > 0;
   });
-  if (row_count == 0) return {};
-  const bool is_at_end = row_count < kMaxRowCount && chunk_bytes < kMaxChunkBytes;
 
   for (const std::string& key : keys) {
     Entry entry = *FindEntry(key);
@@ -224,7 +222,7 @@ std::optional<std::string> GroupStore::RelocateEntries(const std::string& start_
     if (has_moved && pool.NeedsRelocation(entry.chunk)) return start_after;
   }
   rows_.RelocateRows(start_after, last_key);
-  return is_at_end ? std::nullopt : std::optional(last_key);
+  return budget_bytes > 0 ? std::nullopt : std::optional(last_key);
 }
 
 bool GroupStore::WriteEntry(std::string_view key, const EntryHeader* previous, const Entry& entry) {

@@ -129,8 +129,10 @@ class GroupStore {
   // Erases every entry. The chunks become unreferenced, or are all freed.
   void EraseEntries(bool keep_chunks);
 
-  // Does a bounded step of a compaction. Returns the next `start_after`, or nothing at the end.
-  std::optional<std::string> RelocateEntries(const std::string& start_after);
+  // Does a step of a compaction, and subtracts its cost from `budget_bytes`. Returns the next
+  // `start_after`, or nothing at the end.
+  std::optional<std::string> RelocateEntries(const std::string& start_after,
+                                             uint64_t& budget_bytes);
 
  private:
   struct UnreferencedChunk {

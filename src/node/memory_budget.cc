@@ -1,15 +1,30 @@
 #include "node/memory_budget.h"
 
+#include <malloc.h>
+
 #include <algorithm>
 
 #include "node/node_options.h"
+#include "storage/process_memory.h"
 
 namespace stripecache {
 namespace {
 
 constexpr Duration kMeasurementInterval = 10ms;
+constexpr Duration kHeapTrimInterval = 5s;
 // Absorbs what the rest of the process allocates until eviction and compaction have made room.
-constexpr uint64_t kMinMarginBytes = 4 * kMiB;
+constexpr uint64_t kMinMarginBytes = 3 * kMiB;
+
+// The shadow memory of a sanitizer would exceed any limit.
+#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
+constexpr bool kHasShadowMemory = true;
+#else
+constexpr bool kHasShadowMemory = false;
+#endif
+
+bool LimitsProcess(const NodeOptions& options) {
+  return options.storage.read_resident_bytes && !kHasShadowMemory;
+}
 
 uint64_t GetMaxChunkBytes(uint64_t limit_bytes) { return limit_bytes - limit_bytes / 8; }
 
@@ -17,6 +32,7 @@ uint64_t GetMaxChunkBytes(uint64_t limit_bytes) { return limit_bytes - limit_byt
 
 MemoryBudget::MemoryBudget(const NodeOptions& options, SharedStorage& storage)
     : options_(options), storage_(storage) {
+  if (LimitsProcess(options_)) ReleaseCodePages();
   UpdateLimit(TimePoint());
 }
 
@@ -29,10 +45,14 @@ bool MemoryBudget::UpdateLimit(TimePoint now) {
   if (now < next_measurement_time_) return false;
   next_measurement_time_ = now + kMeasurementInterval;
   limit_bytes_ = options_.memory_bytes;
-  if (options_.storage.read_resident_bytes) {
+  if (LimitsProcess(options_)) {
+    if (now >= next_heap_trim_time_) {
+      next_heap_trim_time_ = now + kHeapTrimInterval;
+      malloc_trim(0);
+    }
     const uint64_t other_bytes =
         SubtractSaturating(GetResidentBytes(), storage_.pool->GetUsage().committed_bytes);
-    const uint64_t margin_bytes = std::max(kMinMarginBytes, limit_bytes_ / 256);
+    const uint64_t margin_bytes = kMinMarginBytes + limit_bytes_ / 512;
     limit_bytes_ = SubtractSaturating(limit_bytes_, other_bytes + margin_bytes);
   }
   highest_limit_bytes_ = std::max(highest_limit_bytes_, limit_bytes_);
@@ -48,28 +68,15 @@ Status MemoryBudget::ValidateChunkSize(uint64_t size_bytes) const {
                    size_bytes, options_.memory_bytes, GetMaxChunkBytes(highest_limit_bytes_));
 }
 
-void MemoryBudget::RecordAllocation(uint64_t size_bytes) {
-  // Large chunks cannot use the last fraction of a huge page below the limit.
-  const uint64_t rounding_bytes = size_bytes >= kMinLargeChunkBytes ? kHugePageBytes : 0;
-  expected_chunk_bytes_ =
-      std::max(expected_chunk_bytes_, std::min(size_bytes + rounding_bytes, limit_bytes_ / 8));
-  if (size_bytes >= rejected_chunk_bytes_) rejected_chunk_bytes_ = 0;
-}
-
 void MemoryBudget::RecordRejection(uint64_t size_bytes) {
-  if (size_bytes > GetMaxChunkBytes(limit_bytes_)) return;
-  rejected_chunk_bytes_ = std::max(rejected_chunk_bytes_, size_bytes);
-  const uint64_t free_bytes =
-      SubtractSaturating(limit_bytes_, storage_.pool->GetUsage().allocated_bytes);
-  if (free_bytes >= size_bytes) {
-    unusable_bytes_ = std::min(free_bytes - size_bytes, limit_bytes_ / 8);
-  }
+  const uint64_t needed_bytes = storage_.pool->GetUsage().allocated_bytes + size_bytes;
+  unusable_bytes_ = std::max(
+      unusable_bytes_, std::min(SubtractSaturating(limit_bytes_, needed_bytes), limit_bytes_ / 32));
 }
 
 void MemoryBudget::DecayDemand() {
-  expected_chunk_bytes_ -= expected_chunk_bytes_ / 16;
+  highest_limit_bytes_ -= (highest_limit_bytes_ - limit_bytes_) / 8;
   unusable_bytes_ -= unusable_bytes_ / 4;
-  rejected_chunk_bytes_ /= 2;
 }
 
 uint64_t MemoryBudget::GetDeficit() const {
@@ -81,7 +88,7 @@ uint64_t MemoryBudget::GetDeficit() const {
   const uint64_t transient_bytes =
       std::min(unevictable_bytes - storage_.superseded_chunk_bytes, limit_bytes_ / 8);
   const uint64_t headroom_bytes =
-      limit_bytes_ / 128 + unusable_bytes_ + std::max(expected_chunk_bytes_, rejected_chunk_bytes_);
+      limit_bytes_ / 128 + unusable_bytes_ + storage_.pool->GetRequiredFreeBytes();
   return SubtractSaturating(object_bytes + transient_bytes + headroom_bytes, limit_bytes_);
 }
 

@@ -22,7 +22,6 @@ class MemoryBudget {
 
   // Fails with kInvalidArgument if evicting everything would not make room for the chunk.
   Status ValidateChunkSize(uint64_t size_bytes) const;
-  void RecordAllocation(uint64_t size_bytes);
   void RecordRejection(uint64_t size_bytes);
   // Call once a second.
   void DecayDemand();
@@ -34,11 +33,10 @@ class MemoryBudget {
   const NodeOptions& options_;
   SharedStorage& storage_;
   TimePoint next_measurement_time_;
+  TimePoint next_heap_trim_time_;
   uint64_t limit_bytes_ = 0;
-  uint64_t highest_limit_bytes_ = 0;
-  uint64_t expected_chunk_bytes_ = 0;  // Room for one more of the largest recent chunks.
-  uint64_t rejected_chunk_bytes_ = 0;
-  uint64_t unusable_bytes_ = 0;  // Were free at a rejection, but in holes that did not fit.
+  uint64_t highest_limit_bytes_ = 0;  // Of the last seconds.
+  uint64_t unusable_bytes_ = 0;       // Were free at a rejection, but in holes that did not fit.
 };
 
 }  // namespace stripecache

@@ -10,6 +10,8 @@ namespace {
 constexpr Duration kTickInterval = 1s;
 // Leaves most of the time to requests during a compaction.
 constexpr Duration kCompactionStepInterval = 500us;
+constexpr uint64_t kCompactionStepBytes = kMiB;
+constexpr Duration kMinCompactionInterval = 10ms;
 // Bounds ReadReply::held_chunks for a key that is overwritten continuously.
 constexpr size_t kMaxChunkCountInGrace = 64;
 // A tombstone's row and index entry, without its key.
@@ -121,7 +123,7 @@ Status ObjectStore::MergeRecord(GroupIndex group, std::string_view key, const Re
     header.access_time_seconds = GetTimeSeconds();
   }
   const bool is_stored = state.ReplaceEntry(key, std::move(previous), header, record.extension);
-  ReportDeficit();
+  ReclaimMemory();
   if (is_stored) return {};
   environment_.CountEvent("store.record_rejected");
   return MakeError(StatusCode::kOverloaded, "the node has no free memory for a record");
@@ -144,15 +146,10 @@ Result<std::shared_ptr<ChunkBuffer>> ObjectStore::AllocateChunk(uint64_t size_by
     FreeOldestSupersededChunk();
     buffer = storage_.pool->AllocateBuffer(size_bytes);
   }
-  if (buffer) {
-    budget_.RecordAllocation(size_bytes);
-    ReportDeficit();
-    return buffer;
-  }
+  if (!buffer) budget_.RecordRejection(size_bytes);
+  ReclaimMemory();
+  if (buffer) return buffer;
   environment_.CountEvent("store.chunk_rejected");
-  budget_.RecordRejection(size_bytes);
-  ReportDeficit();
-  ScheduleCompaction();
   return MakeError(StatusCode::kOverloaded, "the node has no free memory for a chunk of {} bytes",
                    size_bytes);
 }
@@ -215,14 +212,11 @@ void ObjectStore::FreeSupersededChunks(GroupIndex group, std::string_view key,
   }
   state->LimitSupersededChunks(key, kMaxChunkCountInGrace);
   FreeChunksAfterGrace();
+  ReclaimMemory();
 }
 
 void ObjectStore::MeasureProcess() {
-  if (!budget_.UpdateLimit(environment_.GetTime()) || !storage_.pool->IsOverLimit()) return;
-  environment_.CountEvent("store.over_limit");
-  while (!superseded_chunks_.empty()) FreeOldestSupersededChunk();
-  ReportDeficit();
-  ScheduleCompaction();
+  if (budget_.UpdateLimit(environment_.GetTime())) ReclaimMemory();
 }
 
 NodeStatistics ObjectStore::GetStatistics() const {
@@ -376,8 +370,14 @@ void ObjectStore::FreeOldestSupersededChunk() {
   superseded_chunks_.pop_front();
 }
 
-void ObjectStore::ReportDeficit() const {
+void ObjectStore::ReclaimMemory() {
+  MemoryPool& pool = *storage_.pool;
+  while (!superseded_chunks_.empty() &&
+         pool.GetUsage().allocated_bytes + pool.GetRequiredFreeBytes() > budget_.GetLimit()) {
+    FreeOldestSupersededChunk();
+  }
   if (hooks_.on_deficit && GetDeficit() > 0) hooks_.on_deficit();
+  if (pool.IsCompactionUrgent()) ScheduleCompaction();
 }
 
 void ObjectStore::HandleTick() {
@@ -386,7 +386,7 @@ void ObjectStore::HandleTick() {
   MeasureProcess();
   budget_.DecayDemand();
   storage_.pool->DecayAllocationRate();
-  ReportDeficit();
+  ReclaimMemory();
   if (!compaction_timer_) ContinueCompaction();
 }
 
@@ -400,26 +400,29 @@ void ObjectStore::ContinueCompaction() {
   compaction_timer_.reset();
   MemoryPool& pool = *storage_.pool;
   if (!compaction_cursor_) {
-    if (!pool.ReleaseEmptyRegions()) {
-      if (!pool.StartCompaction()) return;
-      environment_.CountEvent("store.compaction");
-      compaction_cursor_.emplace();
-    }
-  } else if (const auto position = groups_.lower_bound(compaction_cursor_->group);
-             position != groups_.end()) {
-    const GroupIndex group = position->first;
-    const uint64_t relocated_bytes = pool.GetUsage().relocated_bytes;
-    const std::optional<std::string> last_key =
-        position->second.RelocateEntries(compaction_cursor_->start_after);
-    compaction_cursor_ = last_key ? ScanCursor{group, *last_key} : ScanCursor{group + 1};
-    environment_.AddToCounter("store.relocated_bytes",
-                              pool.GetUsage().relocated_bytes - relocated_bytes);
-  } else {
-    pool.FinishCompaction();
-    compaction_cursor_.reset();
-    return;
+    if (pool.ReleaseEmptyRegions()) return ScheduleCompaction();
+    if (!pool.StartCompaction()) return;
+    environment_.CountEvent("store.compaction");
+    compaction_cursor_.emplace();
   }
-  ScheduleCompaction();
+  const uint64_t relocated_bytes = pool.GetUsage().relocated_bytes;
+  uint64_t budget_bytes = kCompactionStepBytes;
+  auto position = groups_.lower_bound(compaction_cursor_->group);
+  while (position != groups_.end() && budget_bytes > 0) {
+    const GroupIndex group = position->first;
+    const std::optional<std::string> last_key =
+        position->second.RelocateEntries(compaction_cursor_->start_after, budget_bytes);
+    compaction_cursor_ = last_key ? ScanCursor{group, *last_key} : ScanCursor{group + 1};
+    if (!last_key) ++position;
+  }
+  environment_.AddToCounter("store.relocated_bytes",
+                            pool.GetUsage().relocated_bytes - relocated_bytes);
+  if (position != groups_.end()) return ScheduleCompaction();
+  pool.FinishCompaction();
+  compaction_cursor_.reset();
+  // Pinned chunks may have defeated this compaction, and would defeat an immediate repetition.
+  compaction_timer_ =
+      environment_.StartTimer(kMinCompactionInterval, [this] { compaction_timer_.reset(); });
 }
 
 }  // namespace stripecache

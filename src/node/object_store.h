@@ -184,7 +184,8 @@ class ObjectStore {
   void UpdatePolicy();
   void FreeChunksAfterGrace();
   void FreeOldestSupersededChunk();
-  void ReportDeficit() const;
+  // If memory is short, ends grace periods and starts eviction and compaction.
+  void ReclaimMemory();
   void HandleTick();
   void ScheduleCompaction();
   void ContinueCompaction();

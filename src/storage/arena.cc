@@ -7,10 +7,6 @@
 namespace stripecache {
 namespace {
 
-uint64_t RoundUp(uint64_t value, uint64_t multiple) {
-  return (value + multiple - 1) / multiple * multiple;
-}
-
 bool AdviseKernel(MutableByteSpan bytes, int advice) {
   return madvise(bytes.data(), bytes.size(), advice) == 0;
 }

@@ -14,6 +14,10 @@ namespace stripecache {
 
 inline constexpr uint64_t kHugePageBytes = 2 * kMiB;
 
+inline uint64_t RoundUp(uint64_t value, uint64_t multiple) {
+  return (value + multiple - 1) / multiple * multiple;
+}
+
 inline uint64_t SubtractSaturating(uint64_t left, uint64_t right) {
   return left > right ? left - right : 0;
 }

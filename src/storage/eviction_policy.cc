@@ -13,8 +13,10 @@ namespace {
 constexpr double kTicksPerTurnover = 64;
 // Observations lose half their weight in this many turnovers.
 constexpr double kHalfLife = 4;
-// The prior estimate of each age bin weighs as much as this many hits.
+// The prior estimate of each age bin weighs as much as this many hits, and less beyond the age of
+// the class's oldest hit, so that small finished objects do not outrank large active ones.
 constexpr double kPriorHitCount = 2;
+constexpr double kTailPriorHitCount = 0.2;
 // Whatever the model says, an unread value outranks all others for about a tenth of a turnover.
 constexpr uint32_t kProtectedTickCount = 6;
 constexpr double kProtectedHitRate = 1e15;
@@ -103,13 +105,18 @@ void EvictionPolicy::ComputeHitRates(size_t class_index) {
   auto& bins = classes_[class_index];
   // The prior of a bin continues the previous bin, so that an unobserved age looks no better.
   double prior_rate = std::exp2(static_cast<int>(class_index / 2) - 1);
+  double remaining_hit_count = 0;
+  for (const AgeBin& bin : bins) remaining_hit_count += bin.hit_count;
   // For an object that enters a bin: the probability of a hit there, and its expected time there.
   std::array<double, kAgeBinCount> hit_probabilities{};
   std::array<double, kAgeBinCount> durations{};
   for (size_t index = 0; index < kAgeBinCount; ++index) {
     const double width = GetAgeBinStart(index + 1) - GetAgeBinStart(index);
-    const double rate = (bins[index].hit_count + kPriorHitCount) /
-                        (bins[index].exposure + kPriorHitCount / prior_rate);
+    const double prior_hit_count =
+        remaining_hit_count > kTailPriorHitCount ? kPriorHitCount : kTailPriorHitCount;
+    remaining_hit_count -= bins[index].hit_count;
+    const double rate = (bins[index].hit_count + prior_hit_count) /
+                        (bins[index].exposure + prior_hit_count / prior_rate);
     hit_probabilities[index] = -std::expm1(-rate * width);
     durations[index] = hit_probabilities[index] / rate;
     prior_rate = rate;

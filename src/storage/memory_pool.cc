@@ -13,15 +13,15 @@ namespace {
 constexpr uint64_t kMaxSmallRegionBytes = 256 * kKiB;
 constexpr uint64_t kSmallAlignment = 8;
 constexpr uint64_t kMinSmallExtentBytes = 512;
-constexpr uint64_t kMinLargeExtentBytes = 64 * kKiB;
+constexpr uint64_t kMinLargeExtentBytes = 16 * kKiB;
 // Keeps the row of the largest chunk smaller than a region.
 constexpr uint64_t kMaxExtentCount = 4096;
 
 uint64_t GetPageBytes() { return getpagesize(); }
 
-// Returns `preferred_bytes` unless the pool is too small for 16 such regions.
-uint64_t ChooseRegionBytes(uint64_t capacity_bytes, uint64_t preferred_bytes) {
-  return std::clamp(std::bit_floor(capacity_bytes / 16), GetPageBytes(), preferred_bytes);
+// Returns `preferred_bytes` unless that exceeds `max_bytes`, as it does only in a very small pool.
+uint64_t ChooseRegionBytes(uint64_t max_bytes, uint64_t preferred_bytes) {
+  return std::max(GetPageBytes(), std::min(std::bit_floor(max_bytes), preferred_bytes));
 }
 
 bool IsReferencedByKernel(const std::shared_ptr<std::atomic<uint32_t>>& zero_copy_count) {
@@ -46,10 +46,11 @@ uint64_t ChunkAllocation::GetSize() const {
 MemoryPool::MemoryPool(uint64_t capacity_bytes)
     : limit_bytes_(capacity_bytes),
       small_{{capacity_bytes + kReserveBytes,
-              ChooseRegionBytes(capacity_bytes, kMaxSmallRegionBytes), kSmallAlignment},
+              ChooseRegionBytes(capacity_bytes / 128, kMaxSmallRegionBytes), kSmallAlignment},
              kMinSmallExtentBytes},
-      large_{{capacity_bytes, ChooseRegionBytes(capacity_bytes, kHugePageBytes), GetPageBytes()},
-             ChooseRegionBytes(capacity_bytes, kMinLargeExtentBytes)} {}
+      large_{
+          {capacity_bytes, ChooseRegionBytes(capacity_bytes / 16, kHugePageBytes), GetPageBytes()},
+          ChooseRegionBytes(capacity_bytes / 16, kMinLargeExtentBytes)} {}
 
 MemoryUsage MemoryPool::GetUsage() const {
   const std::lock_guard lock(mutex_);
@@ -59,21 +60,41 @@ MemoryUsage MemoryPool::GetUsage() const {
           .relocated_bytes = relocated_bytes_};
 }
 
+uint64_t MemoryPool::GetRequiredFreeBytes() const {
+  const std::lock_guard lock(mutex_);
+  uint64_t size = 0;
+  for (const Tier* tier : {&small_, &large_}) {
+    // A tier cannot use the last fraction of a region below the limit.
+    if (tier->largest_recent_bytes > 0)
+      size += tier->largest_recent_bytes + tier->arena.GetRegionBytes();
+  }
+  return size;
+}
+
+bool MemoryPool::IsCompactionUrgent() const {
+  const std::lock_guard lock(mutex_);
+  return GetExcessBytes(small_) > 0 || GetExcessBytes(large_) > 0;
+}
+
 std::shared_ptr<ChunkBuffer> MemoryPool::AllocateBuffer(uint64_t size_bytes) {
   if (size_bytes == 0) return std::make_shared<ChunkBuffer>();
-  const bool has_room = GetUsage().allocated_bytes + size_bytes <= limit_bytes_;
-  if (!has_room) return nullptr;
   const std::lock_guard lock(mutex_);
   Tier& tier = GetTier(size_bytes);
+  tier.largest_recent_bytes = std::max(tier.largest_recent_bytes, size_bytes);
+  if (small_.arena.GetAllocatedBytes() + large_.arena.GetAllocatedBytes() + size_bytes >
+      limit_bytes_)
+    return nullptr;
   std::optional<ExtentList> extents =
       AllocateExtents(tier, size_bytes,
                       std::max(tier.min_extent_bytes, size_bytes / kMaxExtentCount), limit_bytes_);
-  is_fragmented_ = !extents;
   if (!extents) return nullptr;
   const ChunkAllocation chunk{*std::move(extents)};
   references_[GetAddress(chunk)].is_stored = false;
   buffer_bytes_ += size_bytes;
   tier.recently_allocated_bytes += size_bytes;
+  // Room for a very large chunk is kept only while it waits to be retried.
+  if (size_bytes == tier.largest_recent_bytes)
+    tier.largest_recent_bytes = std::min(size_bytes, limit_bytes_ / 8);
   return CreateBuffer(chunk);
 }
 
@@ -106,8 +127,9 @@ std::optional<MutableByteSpan> MemoryPool::ResizeRow(MutableByteSpan row, uint64
   if (size == row.size()) return row;
   const std::lock_guard lock(mutex_);
   Arena& arena = small_.arena;
-  CHECK(size <= arena.GetRegionBytes(), "row of {} bytes", size);
+  if (size > arena.GetRegionBytes()) return {};
   if (size < row.size()) return arena.GetBytes(arena.Shrink(arena.GetExtent(row), size));
+  small_.largest_recent_bytes = std::max(small_.largest_recent_bytes, size);
   const auto extents = AllocateExtents(small_, size, size, limit_bytes_ + kReserveBytes);
   if (!extents) return {};
   if (!row.empty()) arena.Free(arena.GetExtent(row));
@@ -116,7 +138,11 @@ std::optional<MutableByteSpan> MemoryPool::ResizeRow(MutableByteSpan row, uint64
 
 void MemoryPool::DecayAllocationRate() {
   const std::lock_guard lock(mutex_);
-  for (Tier* tier : {&small_, &large_}) tier->recently_allocated_bytes /= 2;
+  for (Tier* tier : {&small_, &large_}) {
+    tier->recently_allocated_bytes /= 2;
+    uint64_t& largest_bytes = tier->largest_recent_bytes;
+    largest_bytes = largest_bytes > limit_bytes_ / 8 ? largest_bytes / 2 : largest_bytes * 7 / 8;
+  }
 }
 
 bool MemoryPool::ReleaseEmptyRegions() {
@@ -139,11 +165,11 @@ bool MemoryPool::StartCompaction() {
   for (Tier* tier : {&small_, &large_}) {
     // The hysteresis makes each scan of the index release a useful amount.
     const uint64_t retained_bytes = GetRetainedFreeBytes(*tier);
-    if (tier->arena.GetFreeBytes() > retained_bytes + retained_bytes / 4) {
+    if (GetExcessBytes(*tier) > 0 ||
+        tier->arena.GetFreeBytes() > retained_bytes + retained_bytes / 4) {
       has_started |= tier->arena.StartEvacuation(retained_bytes);
     }
   }
-  is_fragmented_ = false;
   return has_started;
 }
 
@@ -238,24 +264,41 @@ ChunkAllocation MemoryPool::GetAllocation(const ChunkBuffer& buffer) {
   return chunk;
 }
 
-// Holes that uploads will soon fill are not worth a compaction: 0.5% stay, and up to 2% more under
-// writes. Fewer stay if the other tier or the rest of the process needs the memory.
+uint64_t MemoryPool::GetClaimedBytes(const Tier& tier) const {
+  const Arena& arena = tier.arena;
+  const uint64_t free_bytes =
+      tier.largest_recent_bytes > 0 ? tier.largest_recent_bytes + limit_bytes_ / 512 : 0;
+  return RoundUp(arena.GetAllocatedBytes() + free_bytes, arena.GetRegionBytes());
+}
+
+uint64_t MemoryPool::GetExcessBytes(const Tier& tier) const {
+  const Tier& other = &tier == &small_ ? large_ : small_;
+  const uint64_t other_bytes = std::max(GetClaimedBytes(other), other.arena.GetCommittedBytes());
+  const uint64_t allowed_bytes =
+      std::max(GetClaimedBytes(tier), SubtractSaturating(limit_bytes_, other_bytes));
+  return RoundUp(SubtractSaturating(tier.arena.GetCommittedBytes(), allowed_bytes),
+                 tier.arena.GetRegionBytes());
+}
+
+// Holes that uploads will soon fill are not worth a compaction: 0.25% stay, and up to 2% more under
+// writes.
 uint64_t MemoryPool::GetRetainedFreeBytes(const Tier& tier) const {
   const uint64_t allocated_bytes = tier.arena.GetAllocatedBytes();
-  if (is_fragmented_ || small_.arena.GetCommittedBytes() + large_.arena.GetCommittedBytes() >
-                            limit_bytes_ + kReserveBytes) {
-    return allocated_bytes / 1000;
-  }
-  return allocated_bytes / 200 + std::min(tier.recently_allocated_bytes, allocated_bytes / 50);
+  return std::min(
+      allocated_bytes / 400 + std::min(tier.recently_allocated_bytes, allocated_bytes / 50),
+      tier.arena.GetFreeBytes() - GetExcessBytes(tier));
 }
 
 std::optional<ExtentList> MemoryPool::AllocateExtents(Tier& tier, uint64_t size,
                                                       uint64_t min_extent_bytes,
                                                       uint64_t limit_bytes) {
   Arena& other = &tier == &small_ ? large_.arena : small_.arena;
+  // Large chunks leave room for the rows that will name them.
+  const uint64_t claimed_bytes = &tier == &large_ ? GetClaimedBytes(small_) : 0;
   const auto allocate = [&] {
-    return tier.arena.Allocate(size, min_extent_bytes,
-                               SubtractSaturating(limit_bytes, other.GetCommittedBytes()));
+    return tier.arena.Allocate(
+        size, min_extent_bytes,
+        SubtractSaturating(limit_bytes, std::max(claimed_bytes, other.GetCommittedBytes())));
   };
   if (std::optional<ExtentList> extents = allocate()) return extents;
   other.ReleaseEmptyRegions(0);

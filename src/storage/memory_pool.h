@@ -46,8 +46,10 @@ class MemoryPool : public std::enable_shared_from_this<MemoryPool> {
   void SetLimit(uint64_t limit_bytes) { limit_bytes_ = limit_bytes; }
   static constexpr uint64_t kReserveBytes = 512 * kKiB;
   MemoryUsage GetUsage() const;
-  // Whether the limit has fallen so far that the reserve is exhausted.
-  bool IsOverLimit() const { return GetUsage().committed_bytes > limit_bytes_ + kReserveBytes; }
+  // Returns how much free memory the next allocations need, in view of the recent ones.
+  uint64_t GetRequiredFreeBytes() const;
+  // Whether one tier holds free memory that the other tier or the rest of the process needs.
+  bool IsCompactionUrgent() const;
 
   // Returns null at the limit.
   std::shared_ptr<ChunkBuffer> AllocateBuffer(uint64_t size_bytes);
@@ -82,6 +84,7 @@ class MemoryPool : public std::enable_shared_from_this<MemoryPool> {
     Arena arena;
     uint64_t min_extent_bytes;
     uint64_t recently_allocated_bytes = 0;
+    uint64_t largest_recent_bytes = 0;
   };
   // Exists while a buffer refers to the chunk, or while the kernel may.
   struct References {
@@ -96,6 +99,10 @@ class MemoryPool : public std::enable_shared_from_this<MemoryPool> {
   }
   const std::byte* GetAddress(const ChunkAllocation& chunk);
   ChunkAllocation GetAllocation(const ChunkBuffer& buffer);
+  // The committed size that `tier` needs for its contents and its next allocations.
+  uint64_t GetClaimedBytes(const Tier& tier) const;
+  // What `tier` can and must release to satisfy the limit and the other tier's claim.
+  uint64_t GetExcessBytes(const Tier& tier) const;
   uint64_t GetRetainedFreeBytes(const Tier& tier) const;
   std::optional<ExtentList> AllocateExtents(Tier& tier, uint64_t size, uint64_t min_extent_bytes,
                                             uint64_t limit_bytes);
@@ -110,8 +117,6 @@ class MemoryPool : public std::enable_shared_from_this<MemoryPool> {
   absl::flat_hash_map<const std::byte*, References> references_;  // By the chunk's first byte.
   uint64_t buffer_bytes_ = 0;
   uint64_t relocated_bytes_ = 0;
-  // An allocation failed although the limit had room for it.
-  bool is_fragmented_ = false;
 };
 
 }  // namespace stripecache

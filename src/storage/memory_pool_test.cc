@@ -59,6 +59,17 @@ TEST_F(MemoryPoolTest, LimitCoversBothTiers) {
   EXPECT_LE(pool->GetUsage().committed_bytes, 4 * kMiB);
 }
 
+TEST_F(MemoryPoolTest, LargeChunksLeaveRoomForSmallOnesAndYieldTheirHoles) {
+  StoreChunk(100 * kKiB, 'a');
+  std::vector<std::shared_ptr<ChunkBuffer>> large;
+  while (auto buffer = pool->AllocateBuffer(kMiB)) large.push_back(buffer);
+  for (size_t index = 0; index < 8; index += 2) large[index].reset();
+  EXPECT_FALSE(pool->IsCompactionUrgent());
+  for (int count = 0; count < 19; ++count) StoreChunk(100 * kKiB, 'a');
+  EXPECT_TRUE(pool->IsCompactionUrgent());
+  EXPECT_TRUE(pool->StartCompaction());
+}
+
 TEST_F(MemoryPoolTest, RowsMayUseReserveOfFullPool) {
   OverwriteFreeMemory();
   uint64_t row_bytes = 0;

@@ -1,11 +1,14 @@
 #include "storage/process_memory.h"
 
 #include <fcntl.h>
+#include <link.h>
+#include <sys/mman.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <array>
 #include <charconv>
+#include <span>
 
 #include "common/status.h"
 
@@ -21,6 +24,21 @@ uint64_t ReadResidentBytes() {
   uint64_t page_count = 0;
   std::from_chars(std::find(text.data(), end, ' ') + 1, end, page_count);
   return page_count * getpagesize();
+}
+
+void ReleaseCodePages() {
+  const auto release_object = [](dl_phdr_info* object, size_t, void*) {
+    for (const auto& segment : std::span(object->dlpi_phdr, object->dlpi_phnum)) {
+      if (segment.p_type == PT_LOAD && (segment.p_flags & PF_W) == 0) {
+        const uintptr_t start = object->dlpi_addr + segment.p_vaddr;
+        const uintptr_t page_offset = start % getpagesize();
+        madvise(reinterpret_cast<void*>(start - page_offset), page_offset + segment.p_filesz,
+                MADV_DONTNEED);
+      }
+    }
+    return 0;
+  };
+  dl_iterate_phdr(release_object, nullptr);
 }
 
 }  // namespace stripecache

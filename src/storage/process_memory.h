@@ -8,4 +8,9 @@ namespace stripecache {
 // Returns the resident set size, shared libraries included.
 uint64_t ReadResidentBytes();
 
+// Unmaps the pages of code and constants, which fault in again from the page cache if they are
+// used. Call it after startup: the pages that only initialization needed then stop counting as
+// resident.
+void ReleaseCodePages();
+
 }  // namespace stripecache

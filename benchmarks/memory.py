@@ -1,0 +1,329 @@
+#!/usr/bin/python3
+"""Measures the memory of local clusters as the operating system counts it. See docs/memory.md."""
+
+import argparse
+import contextlib
+import heapq
+import itertools
+import json
+import mmap
+import multiprocessing
+import os
+import random
+import re
+import signal
+import subprocess
+import tempfile
+import threading
+import time
+from collections import OrderedDict
+from collections.abc import Callable, Iterable, Iterator
+from pathlib import Path
+from typing import Any
+
+import stripecache
+
+EXECUTABLE = Path(stripecache.__file__).parents[2] / "bin" / "stripecache"
+MIB = 2**20
+WORKER_COUNT = min(16, 2 * len(os.sched_getaffinity(0)))
+
+# An operation ("set", "get" or "delete"), a key and a size.
+Request = tuple[str, str, int]
+Figures = dict[str, Any]
+
+
+def read_process_bytes(pid: int, file_name: str, field: str) -> int:
+    text = Path(f"/proc/{pid}/{file_name}").read_text()
+    return 1024 * int(re.findall(rf"^{field}:\s*(\d+)", text, re.MULTILINE)[0])
+
+
+def apply_requests(address: str, requests: list[Request]) -> tuple[int, int]:
+    """Returns the counts of failed sets and of misses. A miss is followed by a set."""
+    data = memoryview(os.urandom(max((size for _, _, size in requests), default=0)))
+    buffer = bytearray(len(data))
+    failure_count = miss_count = 0
+    with stripecache.Client(address) as cache:
+        for operation, key, size in requests:
+            if operation == "delete":
+                cache.delete(key)
+            elif operation == "set" or cache.get_into(key, buffer) is None:
+                miss_count += operation == "get"
+                try:
+                    cache.set(key, data[:size])
+                except stripecache.Error:
+                    failure_count += 1
+    return failure_count, miss_count
+
+
+class MeasuredCluster:
+    """A running local cluster, and a generator of objects for it."""
+
+    def __init__(self, directory: Path, scale_divisor: int = 1) -> None:
+        description = json.loads((directory / "cluster.json").read_text())
+        self.address: str = description["address"]
+        self.pids: list[int] = [node["pid"] for node in description["nodes"]]
+        self.memory_bytes: int = self.get_status()["nodes"][0]["memory_bytes"]
+        # In logical bytes, at the coding overhead of the widest stripe with m = 3.
+        width = min(len(self.pids), 13)
+        self.capacity = self.memory_bytes * len(self.pids) * (width - 3) / width
+        self.min_size = MIB / scale_divisor
+        self.random = random.Random(1)
+        self.keys = (f"features/{index:09}" for index in itertools.count())
+
+    def get_status(self) -> Any:
+        command = [str(EXECUTABLE), "status", "--json", "--address", self.address]
+        return json.loads(subprocess.check_output(command))
+
+    def generate_sets(self, total: float, low: float = 1, high: float = 64) -> list[Request]:
+        """Returns sets of `total` bytes, log-uniform from `low` to `high` times the minimum."""
+        requests = []
+        while total > 0:
+            size = int(self.min_size * low * (high / low) ** self.random.random())
+            requests.append(("set", next(self.keys), size))
+            total -= size
+        return requests
+
+    def apply_requests(self, requests: list[Request]) -> tuple[int, int]:
+        """Runs `requests` on several processes. Those of one key stay in order."""
+        shares: list[list[Request]] = [[] for _ in range(WORKER_COUNT)]
+        for request in requests:
+            shares[hash(request[1]) % WORKER_COUNT].append(request)
+        with multiprocessing.Pool(WORKER_COUNT) as pool:
+            counts = pool.starmap(apply_requests, [(self.address, share) for share in shares])
+        return sum(count[0] for count in counts), sum(count[1] for count in counts)
+
+    def measure_memory(self) -> Figures:
+        status = self.get_status()
+        pss = sum(read_process_bytes(pid, "smaps_rollup", "Pss") for pid in self.pids)
+        resident = sum(read_process_bytes(pid, "status", "VmRSS") for pid in self.pids)
+        peak = max(read_process_bytes(pid, "status", "VmHWM") for pid in self.pids)
+        names = ["object_count", "logical_bytes", "coded_bytes", "evicted_object_count"]
+        return {name: status[name] for name in names} | {
+            "pss_bytes": pss,
+            "pss_per_coded_byte": pss / max(status["coded_bytes"], 1),
+            "pss_share_of_limit": pss / self.memory_bytes / len(self.pids),
+            "resident_share_of_limit": resident / self.memory_bytes / len(self.pids),
+            "highest_peak_share_of_limit": peak / self.memory_bytes,
+            # Zero if every stripe is whole and no chunk is left over.
+            "surplus_chunk_bytes": sum(node["chunk_bytes"] for node in status["nodes"])
+            - status["coded_bytes"],
+        }
+
+    def measure_settled_memory(self, timeout: float = 120) -> Figures:
+        """Waits until no chunk is left over and Pss has stopped falling."""
+        start = time.monotonic()
+        previous = self.measure_memory()
+        while True:
+            time.sleep(3)
+            figures = self.measure_memory() | {"settling_seconds": time.monotonic() - start}
+            is_falling = figures["pss_bytes"] < 0.999 * previous["pss_bytes"]
+            is_settled = figures["surplus_chunk_bytes"] == 0 and not is_falling
+            if is_settled or figures["settling_seconds"] > timeout:
+                return figures
+            previous = figures
+
+
+def measure_fill(cluster: MeasuredCluster) -> Figures:
+    """Stores 47 logical bytes for each 75 bytes of memory, as the scaled profile does."""
+    sets = cluster.generate_sets(47 / 75 * cluster.memory_bytes * len(cluster.pids))
+    return {"failed_sets": cluster.apply_requests(sets)[0]} | cluster.measure_settled_memory()
+
+
+def measure_churn(cluster: MeasuredCluster) -> Figures:
+    """Writes five times the capacity with a shifting size mix, and then deletes half."""
+    sets = []
+    for low, high in [(1, 64), (32, 64), (1, 16), (8.01, 8.02), (1, 64)]:
+        sets += cluster.generate_sets(cluster.capacity, low, high)
+    figures: Figures = {"sets": len(sets), "failed_sets": cluster.apply_requests(sets)[0]}
+    figures["at_last_write"] = cluster.measure_memory()
+    figures["after_churn"] = cluster.measure_settled_memory()
+    with stripecache.Client(cluster.address) as cache:
+        cluster.apply_requests([("delete", key, 0) for key in cache.list_keys()[::2]])
+    return figures | {"after_deleting_half": cluster.measure_settled_memory()}
+
+
+def measure_small_values(cluster: MeasuredCluster) -> Figures:
+    """Returns the growth of Pss per logical byte, by value size."""
+    figures = {}
+    previous = cluster.measure_settled_memory()
+    for size in [1_000_000, 100_000, 10_000, 1000, 100]:
+        count = min(100_000, int(cluster.capacity / 10 / size))
+        cluster.apply_requests([("set", next(cluster.keys), size) for _ in range(count)])
+        current = cluster.measure_settled_memory()
+        figures[str(size)] = {
+            name: (current[name] - previous[name]) / (count * size)
+            for name in ["coded_bytes", "pss_bytes"]
+        }
+        previous = current
+    return figures
+
+
+def signal_processes(pids: Iterable[int], signal_number: int) -> None:
+    for pid in pids:
+        os.kill(pid, signal_number)
+
+
+@contextlib.contextmanager
+def start_threads(
+    function: Callable[[int], object], process_count: int, thread_count: int
+) -> Iterator[list[int]]:
+    """Runs function(index) on threads of new processes. Yields their pids, and then kills them."""
+
+    def run_process(first_index: int) -> None:
+        for index in range(first_index, first_index + thread_count):
+            threading.Thread(target=function, args=(index,)).start()
+        signal.pause()
+
+    processes = [
+        multiprocessing.Process(target=run_process, args=(index * thread_count,))
+        for index in range(process_count)
+    ]
+    with contextlib.ExitStack() as stack:
+        for process in processes:
+            process.start()
+            stack.callback(process.join)
+            stack.callback(process.kill)
+        yield [process.pid for process in processes if process.pid]
+
+
+def measure_pressure(
+    cluster: MeasuredCluster, upload_count: int = 200, reader_count: int = 1000
+) -> Figures:
+    """Stalls readers of a full cache, starts uploads at once, and kills a fifth of those."""
+    size = int(64 * cluster.min_size)
+    cluster.apply_requests(cluster.generate_sets(1.1 * cluster.capacity, 64, 64))
+    figures: Figures = {"before": cluster.measure_settled_memory()}
+    cache = stripecache.Client(cluster.address, timeout=60)
+    keys = cache.list_keys()
+    data = os.urandom(size)
+    readers_ready = multiprocessing.Barrier(reader_count + 1)
+    uploads_ready = multiprocessing.Barrier(upload_count + 1)
+    outcomes = multiprocessing.RawArray("b", upload_count)
+
+    def read_object(index: int) -> None:
+        reader = stripecache.Client(cluster.address, timeout=60)
+        reader.stat(keys[index % len(keys)])  # Opens the connections.
+        readers_ready.wait()
+        readers_ready.wait()
+        reader.get_into(keys[index % len(keys)], mmap.mmap(-1, size))
+
+    def upload_object(index: int) -> None:
+        uploads_ready.wait()
+        try:
+            cache.set(f"upload/{index}", data)
+            outcomes[index] = 1
+        except stripecache.Error:
+            outcomes[index] = -1
+
+    with (
+        start_threads(read_object, reader_count // 20, 20) as readers,
+        start_threads(upload_object, 10, upload_count // 10) as writers,
+    ):
+        # The nodes are paused while the requests arrive, so that no reader receives a byte.
+        readers_ready.wait()
+        signal_processes(cluster.pids, signal.SIGSTOP)
+        readers_ready.wait()
+        time.sleep(0.5)
+        signal_processes(readers, signal.SIGSTOP)
+        signal_processes(cluster.pids, signal.SIGCONT)
+
+        uploads_ready.wait()
+        start = time.monotonic()
+        while not any(outcomes):
+            time.sleep(0.001)
+        signal_processes(writers[:2], signal.SIGKILL)
+        killed_count = upload_count // 5
+        while not all(outcomes[killed_count:]):
+            time.sleep(0.1)
+        figures |= {
+            "upload_seconds": time.monotonic() - start,
+            "killed_sets": outcomes[:killed_count].count(0),
+            "failed_sets": outcomes[killed_count:].count(-1),
+            "bytes_offered_to_readers": sum(
+                node["sent_bytes"] for node in cluster.get_status()["nodes"]
+            ),
+            "after": cluster.measure_settled_memory(),
+        }
+    return figures
+
+
+def count_lru_misses(requests: list[Request], capacity: float) -> int:
+    sizes: OrderedDict[str, int] = OrderedDict()
+    used = miss_count = 0
+    for operation, key, size in requests:
+        if key not in sizes:
+            miss_count += operation == "get"
+            sizes[key] = size
+            used += size
+        sizes.move_to_end(key)
+        while used > capacity:
+            used -= sizes.popitem(last=False)[1]
+    return miss_count
+
+
+def compare_with_lru(cluster: MeasuredCluster, requests: list[Request]) -> Figures:
+    """The simulated LRU has the cluster's memory and no overhead but that of coding."""
+    return {
+        "gets": sum(operation == "get" for operation, _, _ in requests),
+        "misses": apply_requests(cluster.address, requests)[1],
+        "lru_misses": count_lru_misses(requests, cluster.capacity),
+    }
+
+
+def measure_zipf_with_scans(cluster: MeasuredCluster, round_count: int = 6) -> Figures:
+    """Gets four times the capacity with Zipf 0.9 popularity, between scans of one capacity."""
+    gets = [("get", key, size) for _, key, size in cluster.generate_sets(4 * cluster.capacity)]
+    weights = [rank**-0.9 for rank in range(1, len(gets) + 1)]
+    requests = []
+    for _ in range(round_count):
+        requests += cluster.generate_sets(cluster.capacity)
+        requests += cluster.random.choices(gets, weights, k=5 * len(gets) // 2)
+    return compare_with_lru(cluster, requests)
+
+
+def measure_read_after_write(cluster: MeasuredCluster) -> Figures:
+    """Gets each new object 1 to 4 times, while half a capacity of later ones is written."""
+    sets = cluster.generate_sets(5 * cluster.capacity)
+    gets = sorted(
+        (index + cluster.random.uniform(0, len(sets) / 10), ("get", key, size))
+        for index, (_, key, size) in enumerate(sets)
+        for _ in range(cluster.random.randint(1, 4))
+    )
+    timed_sets = [(float(index), request) for index, request in enumerate(sets)]
+    return compare_with_lru(cluster, [request for _, request in heapq.merge(timed_sets, gets)])
+
+
+SCENARIOS: dict[str, Callable[[MeasuredCluster], Figures]] = {
+    "fill": measure_fill,
+    "churn": measure_churn,
+    "small-values": measure_small_values,
+    "pressure": measure_pressure,
+    "zipf-with-scans": measure_zipf_with_scans,
+    "read-after-write": measure_read_after_write,
+}
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("scenario", choices=SCENARIOS)
+    parser.add_argument("--nodes", type=int, default=32)
+    parser.add_argument("--memory", default="375MB")
+    parser.add_argument("--scale-divisor", type=int, default=1)
+    arguments = parser.parse_args()
+    options = [
+        f"--nodes={arguments.nodes}",
+        f"--memory={arguments.memory}",
+        f"--scale-divisor={arguments.scale_divisor}",
+    ]
+    with tempfile.TemporaryDirectory() as directory:
+        command = [str(EXECUTABLE), "cluster"]
+        subprocess.check_output([*command, "up", "--directory", directory, *options])
+        try:
+            cluster = MeasuredCluster(Path(directory), arguments.scale_divisor)
+            print(json.dumps(SCENARIOS[arguments.scenario](cluster), indent=2))
+        finally:
+            subprocess.check_output([*command, "down", "--directory", directory])
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,87 @@
+"""Small runs of the scenarios of benchmarks/memory.py."""
+
+import importlib
+
+import pytest
+
+from harness import SOURCE_DIRECTORY, wait_until
+
+pytestmark = pytest.mark.release_only
+
+
+@pytest.fixture
+def memory(monkeypatch):
+    monkeypatch.syspath_prepend(SOURCE_DIRECTORY / "benchmarks")
+    return importlib.import_module("memory")
+
+
+@pytest.fixture
+def start_measured_cluster(start_cluster, memory):
+    def start(memory_limit, scale_divisor):
+        cluster = start_cluster(nodes=7, memory=memory_limit, scale_divisor=scale_divisor)
+        return memory.MeasuredCluster(cluster.directory, scale_divisor)
+
+    return start
+
+
+@pytest.mark.parametrize(("memory_limit", "scale_divisor"), [("256MB", 8), ("64MB", 64)])
+def test_churn_stays_under_limit_and_deletion_returns_memory(
+    memory, start_measured_cluster, memory_limit, scale_divisor
+):
+    cluster = start_measured_cluster(memory_limit, scale_divisor)
+    # At these sizes the process and one partly used huge page are a large share of a node.
+    fixed_bytes = cluster.measure_memory()["pss_bytes"] + len(cluster.pids) * 4 * memory.MIB
+    figures = memory.measure_churn(cluster)
+    assert figures["failed_sets"] == 0
+    assert figures["after_churn"]["resident_share_of_limit"] > 0.75
+    for phase in [figures["after_churn"], figures["after_deleting_half"]]:
+        assert phase["highest_peak_share_of_limit"] <= 1
+        assert phase["surplus_chunk_bytes"] == 0
+        assert phase["pss_bytes"] <= 1.03 * phase["coded_bytes"] + fixed_bytes
+
+
+def test_killed_uploads_and_stalled_readers_stay_under_limit(memory, start_measured_cluster):
+    cluster = start_measured_cluster("128MB", 4)
+    figures = memory.measure_pressure(cluster, upload_count=40, reader_count=100)
+    assert figures["failed_sets"] == 0
+    assert figures["after"]["highest_peak_share_of_limit"] <= 1
+    assert figures["after"]["surplus_chunk_bytes"] == 0
+    assert figures["after"]["object_count"] >= 0.7 * figures["before"]["object_count"]
+
+
+@pytest.fixture
+def trace_cluster(start_measured_cluster):
+    cluster = start_measured_cluster("64MB", 16)
+    # LRU gets the memory that the process and the safety margin leave to objects.
+    cluster.capacity *= 0.75
+    return cluster
+
+
+def test_zipf_with_scans_has_fewer_misses_than_lru(memory, trace_cluster):
+    figures = memory.measure_zipf_with_scans(trace_cluster, round_count=4)
+    assert figures["misses"] <= 0.7 * figures["lru_misses"]
+
+
+def test_new_objects_survive_until_their_readers(memory, trace_cluster):
+    figures = memory.measure_read_after_write(trace_cluster)
+    assert figures["misses"] <= 0.01 * figures["gets"]
+
+
+def test_expired_object_is_freed_without_read(memory, start_cluster):
+    cluster = start_cluster(nodes=7, memory="64MB")
+    measured = memory.MeasuredCluster(cluster.directory)
+    initial_bytes = measured.measure_memory()["pss_bytes"]
+    cluster.set_value("key", bytes(64 * memory.MIB), "--ttl=1s")
+    wait_until(
+        lambda: measured.measure_memory()["pss_bytes"] < initial_bytes + 16 * memory.MIB,
+        "the memory is returned",
+    )
+    assert cluster.get_status()["object_count"] == 0
+
+
+def test_value_that_can_never_fit_is_rejected_and_evicts_nothing(start_cluster):
+    cluster = start_cluster(nodes=7, memory="32MB")
+    cluster.set_value("key", b"old")
+    result = cluster.run_command("set", "key", input=bytes(128_000_000), expected_exit_code=2)
+    assert "too large for this cluster" in result.stderr
+    assert cluster.get_value("key") == b"old"
