@@ -8,24 +8,19 @@ import os
 import random
 import signal
 import statistics
-import subprocess
-import tempfile
 import time
 from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 from typing import Any, TypeVar
 
-import stripecache
+from runner import Cluster, start_cluster, wait_until
 
-EXECUTABLE = Path(stripecache.__file__).parents[2] / "bin" / "stripecache"
+import stripecache
 
 Figures = dict[str, Any]
 T = TypeVar("T")
-
-
-def run_stripecache(*arguments: object) -> bytes:
-    return subprocess.check_output([EXECUTABLE, *map(str, arguments)])
 
 
 def map_keys(function: Callable[[str], T], keys: Iterable[str]) -> list[T]:
@@ -39,27 +34,12 @@ def generate_value(key: str) -> bytes:
     return digest * int(128 * 64 ** (int.from_bytes(digest[:2]) / 65536))
 
 
-def wait_until(condition: Callable[[], object]) -> float:
-    """Returns the elapsed seconds."""
-    start = time.monotonic()
-    while not condition():
-        time.sleep(0.25)
-    return time.monotonic() - start
-
-
-class MeasuredCluster:
+class MeasuredCluster(Cluster):
     def __init__(self, directory: Path) -> None:
-        self.directory = directory
-        self.address = self.read_description()["address"]
+        super().__init__(directory)
         self.cache = stripecache.Client(self.address, timeout=60)
         self.keys = [f"features/{index:09}" for index in range(13000)]
         map_keys(self.set_key, self.keys)
-
-    def read_description(self) -> Any:
-        return json.loads((self.directory / "cluster.json").read_text())
-
-    def run_query(self, *arguments: str) -> Any:
-        return json.loads(run_stripecache(*arguments, "--json", "--address", self.address))
 
     def set_key(self, key: str) -> None:
         self.cache.set(key, generate_value(key))
@@ -75,7 +55,7 @@ class MeasuredCluster:
         return random.sample(nodes, round(fraction * len(nodes)))
 
     def read_node_statistic(self, name: str) -> dict[str, int]:
-        return {node["id"]: node[name] for node in self.run_query("status")["nodes"]}
+        return {node["id"]: node[name] for node in self.get_status()["nodes"]}
 
     def measure_controller_cores(self, action: Callable[[], object]) -> float:
         path = Path(f"/proc/{self.read_description()['controllers'][0]['pid']}/stat")
@@ -88,7 +68,7 @@ class MeasuredCluster:
         return (read_cpu_seconds() - start_cpu_seconds) / (time.monotonic() - start)
 
     def wait_until_healthy(self) -> float:
-        return wait_until(lambda: self.run_query("status")["healthy"])
+        return wait_until(lambda: self.get_status()["healthy"])
 
 
 def kill_processes(processes: Iterable[Any]) -> None:
@@ -103,7 +83,7 @@ def measure_mass_failure(cluster: MeasuredCluster) -> Figures:
     read_keys, written_keys = cluster.keys[:3000], cluster.keys[3000:]
 
     def has_too_many_dead_holders(key: str) -> bool:
-        stripe = cluster.run_query("inspect", key)
+        stripe = json.loads(cluster.run_client_command("inspect", key, "--json"))
         live = {chunk["index"] for chunk in stripe["chunks"] if chunk["node_id"] not in victim_ids}
         return len(live) < int(stripe["k"])
 
@@ -139,10 +119,9 @@ def measure_outage(cluster: MeasuredCluster) -> Figures:
         time.sleep(0.1)
 
     kill_processes(description["nodes"])
-    restart = ("cluster", "fault", "restart", "--directory", cluster.directory)
-    run_stripecache(*restart, "--controller", 0)
+    cluster.run_cluster_command("fault", "restart", "--controller=0")
     for node in description["nodes"]:
-        run_stripecache(*restart, "--node", node["index"])
+        cluster.run_cluster_command("fault", "restart", "--node", node["index"])
     start = time.monotonic()
     healthy_seconds = cluster.wait_until_healthy()
     map_keys(cluster.set_key, cluster.keys[:10000])
@@ -153,13 +132,13 @@ def measure_outage(cluster: MeasuredCluster) -> Figures:
     }
 
 
-def measure_movement(cluster: MeasuredCluster, *command: object) -> Figures:
+def measure_movement(cluster: MeasuredCluster, start_change: Callable[[], object]) -> Figures:
     """Without readers, every byte that a node sends is moved."""
     stored_before = cluster.read_node_statistic("chunk_bytes")
     sent_before = sum(cluster.read_node_statistic("sent_bytes").values())
-    run_stripecache(*command)
+    start_change()
     seconds = cluster.wait_until_healthy()
-    nodes = cluster.run_query("status")["nodes"]
+    nodes = cluster.get_status()["nodes"]
     members = [node for node in nodes if node["slot_count"] > 0]
     counts = (len(stored_before), len(members))
     minimum_bytes = sum(stored_before.values()) * (1 - min(counts) / max(counts))
@@ -174,10 +153,11 @@ def measure_movement(cluster: MeasuredCluster, *command: object) -> Figures:
 def measure_growth(cluster: MeasuredCluster) -> Figures:
     """Adds 10% more nodes, and then drains as many of the old ones."""
     node_ids = [node["id"] for node in cluster.choose_nodes(0.1)]
-    add = ("cluster", "add", "--directory", cluster.directory, "--nodes", len(node_ids))
+    add_nodes = partial(cluster.run_cluster_command, "add", "--nodes", len(node_ids))
+    drain_nodes = partial(cluster.run_client_command, "drain", *node_ids)
     return {
-        "add": measure_movement(cluster, *add),
-        "drain": measure_movement(cluster, "drain", "--address", cluster.address, *node_ids),
+        "add": measure_movement(cluster, add_nodes),
+        "drain": measure_movement(cluster, drain_nodes),
     }
 
 
@@ -187,9 +167,7 @@ def measure_controller(cluster: MeasuredCluster) -> Figures:
     kill_processes(cluster.read_description()["nodes"][-1:])
     figures["cores_in_5_s_after_kill"] = cluster.measure_controller_cores(lambda: time.sleep(5))
     kill_processes(cluster.read_description()["controllers"])
-    run_stripecache(
-        "cluster", "fault", "restart", "--directory", cluster.directory, "--controller=0"
-    )
+    cluster.run_cluster_command("fault", "restart", "--controller=0")
     figures["cores_in_5_s_after_restart"] = cluster.measure_controller_cores(lambda: time.sleep(5))
 
     def connect_client(key: str) -> None:
@@ -216,20 +194,12 @@ def main() -> None:
     parser.add_argument("--logical-bytes", default="46GB", help="besides 0.8 GB of checked keys")
     arguments = parser.parse_args()
     options = ("--memory=375MB", "--scale-divisor=256", "--network-delay=500us", "--racks=10")
-    with tempfile.TemporaryDirectory() as parent:
-        directory = Path(parent) / "cluster"
-        start = time.monotonic()
-        run_stripecache(
-            "cluster", "up", "--directory", directory, "--nodes", arguments.nodes, *options
-        )
-        try:
-            figures = {"start_seconds": time.monotonic() - start}
-            preload = ("--logical-bytes", arguments.logical_bytes, "--duration=1s", "--rate=10")
-            run_stripecache("bench", "--directory", directory, *preload)
-            figures |= SCENARIOS[arguments.scenario](MeasuredCluster(directory))
-            print(json.dumps(figures, indent=2))
-        finally:
-            run_stripecache("cluster", "down", "--directory", directory)
+    start = time.monotonic()
+    with start_cluster("--nodes", arguments.nodes, *options) as cluster:
+        figures = {"start_seconds": time.monotonic() - start}
+        cluster.run_bench("--logical-bytes", arguments.logical_bytes, "--duration=1s", "--rate=10")
+        figures |= SCENARIOS[arguments.scenario](MeasuredCluster(cluster.directory))
+        print(json.dumps(figures, indent=2))
 
 
 if __name__ == "__main__":

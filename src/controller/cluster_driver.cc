@@ -115,6 +115,7 @@ void ClusterDriver::AdvanceGroups(bool may_start_changes) {
     StartChanges();
   }
   for (GroupIndex group = 0; group < drivers_.size(); ++group) {
+    if (is_group_confirmed_[group] && drivers_[group].IsIdle()) continue;
     AdvanceGroup(group);
     QueueRequests(group);
   }
@@ -164,7 +165,7 @@ void ClusterDriver::ResetLostGroups() {
     const bool is_holder = IsInGroup(node.GetIncarnation());
     has_proven_dead_holder |= node.is_proven_dead && is_holder;
     if (node.is_proven_dead || (node.IsDead() && !is_holder)) continue;
-    if (!node.IsReachable()) return reset_poll_.reset();
+    if (node.IsDead()) return reset_poll_.reset();
     polled_nodes.push_back(node.info.member);
   }
   if (!has_proven_dead_holder || polled_nodes.size() < GetMinSlotCount(parameters_)) {

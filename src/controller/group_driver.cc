@@ -49,8 +49,11 @@ bool GroupDriver::NeedsRequest(IncarnationId incarnation) const {
 void GroupDriver::RecordReport(IncarnationId incarnation, const GroupReport& report) {
   if (report.epoch != configuration_.epoch) return;
   reports_[incarnation] = report;
-  if (is_promised_) return;
   const MemberSet& current = configuration_.current;
+  is_idle_ =
+      !configuration_.next && configuration_.chunk_sources.empty() &&
+      CountMembers(current, std::bind_front(&GroupDriver::HasMerged, this)) == current.slots.size();
+  if (is_promised_) return;
   const size_t promise_count =
       CountMembers(current, std::bind_front(&GroupDriver::HasReport, this));
   if (promise_count < current.quorum_size) return;
@@ -162,6 +165,7 @@ void GroupDriver::StartEpoch(GroupConfiguration successor) {
   CHECK(successor.epoch > configuration_.epoch, "group {}", successor.group);
   configuration_ = std::move(successor);
   reports_.clear();
+  is_idle_ = false;
   is_publishable_ = false;
   is_accepting_ = false;
 }

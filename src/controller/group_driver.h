@@ -23,6 +23,8 @@ class GroupDriver {
   // Returns `next`, or `current` if the configuration is not joint.
   const MemberSet& GetTargetMembers() const;
 
+  // Whether every member votes in this epoch, which is not joint and has no chunk source.
+  bool IsIdle() const { return is_idle_; }
   // Whether a change that this term proposed is in progress.
   bool IsChanging() const { return configuration_.next && configuration_.epoch.term == term_; }
   // Whether an earlier term left a change incomplete, which this term must propose again.
@@ -66,6 +68,7 @@ class GroupDriver {
   GroupConfiguration configuration_;
   uint64_t term_;
   absl::flat_hash_map<IncarnationId, GroupReport> reports_;
+  bool is_idle_ = false;
   bool is_publishable_ = true;
   bool is_promised_ = false;
   bool is_bound_ = false;

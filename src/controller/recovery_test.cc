@@ -98,6 +98,20 @@ TEST_F(RecoveryTest, TenDeadMembersAreResetOnlyAfterTheirDeclaration) {
   }
 }
 
+TEST_F(RecoveryTest, ResetCompletesWhileSomeNodeIsAlwaysPaused) {
+  FormCluster(40, 1);
+  const std::vector<TestNode*> members = FindMembers();
+  members[0]->process->Pause();
+  network.RunFor(3s);
+  for (TestNode* node : std::span(members).last(10)) RestartNode(*node);
+  for (size_t index = 0; index < 5; ++index) {
+    members[index + 1]->process->Pause();
+    network.RunFor(3s);
+    members[index]->process->Resume();
+  }
+  EXPECT_EQ(GetResetCount(), 1);
+}
+
 TEST_F(RecoveryTest, DeclareDeadRefusesRunningAndUnknownNodes) {
   FormCluster(8);
   EXPECT_EQ(CallController(DeclareDeadRequest{{"node-0"}}).GetCode(), StatusCode::kRefused);

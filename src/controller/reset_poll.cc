@@ -22,7 +22,8 @@ bool ResetPoll::PollNodes(const std::vector<Member>& nodes) {
     call.handle = StartCall(environment_, node.address, request_,
                             [this, &call](Response<SealRequest> response) {
                               call.is_answered = response.status.IsOk();
-                              call.retry_time = {};
+                              if (response.status.GetCode() == StatusCode::kNotReady)
+                                call.retry_time = {};
                               if (call.is_answered) on_reply_(std::move(response.reply));
                             });
   }
