@@ -7,14 +7,14 @@ docs/repair.md and docs/hot-objects.md.
 
 import argparse
 import json
+import os
 import random
-import subprocess
-import tempfile
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 from typing import Any
+
+from runner import Cluster, start_cluster, wait_until
 
 Figures = dict[str, Any]
 
@@ -22,36 +22,20 @@ Figures = dict[str, Any]
 class Scenarios:
     """Each measure_NAME method is a scenario."""
 
-    def __init__(self, options: argparse.Namespace, directory: Path) -> None:
-        self.options = options
-        self.directory = directory
+    def __init__(self, cluster: Cluster, logical_bytes: str) -> None:
+        self.cluster = cluster
+        self.size_argument = f"--logical-bytes={logical_bytes}"
         self.random = random.Random(1)
-
-    def run_program(self, *arguments: object) -> bytes:
-        return subprocess.check_output([self.options.executable, *map(str, arguments)])
-
-    def control_cluster(self, *arguments: object) -> None:
-        self.run_program("cluster", *arguments, "--directory", self.directory)
-
-    def read_description(self) -> Any:
-        return json.loads((self.directory / "cluster.json").read_text())
-
-    def run_client(self, *arguments: object) -> bytes:
-        return self.run_program(*arguments, "--address", self.read_description()["address"])
-
-    def get_status(self) -> Any:
-        return json.loads(self.run_client("status", "--json"))
+        cluster.run_bench(self.size_argument, "--duration=1s")
 
     def get_up_nodes(self) -> list[Any]:
-        return [node for node in self.get_status()["nodes"] if node["state"] == "up"]
-
-    def run_bench(self, *arguments: object) -> Any:
-        common = ("--directory", self.directory, "--logical-bytes", self.options.logical_bytes)
-        return json.loads(self.run_program("bench", "--json", *common, *arguments))
+        return [node for node in self.cluster.get_status()["nodes"] if node["state"] == "up"]
 
     def run_load(self, seconds: int, *arguments: object) -> Figures:
         seed = f"--seed={self.random.getrandbits(32)}"
-        report = self.run_bench("--skip-preload", f"--duration={seconds}s", seed, *arguments)
+        report = self.cluster.run_bench(
+            self.size_argument, "--skip-preload", f"--duration={seconds}s", seed, *arguments
+        )
         gets = report["get"]
         figures = {name: gets[name] for name in ("count", "misses", "wrong", "errors", "p99_ms")}
         for period in ("before_event", "after_event"):
@@ -63,18 +47,20 @@ class Scenarios:
 
     def wait_until_zero(self, *fields: str) -> float:
         """Returns the seconds until `fields` of the status are all zero or false."""
-        start = time.monotonic()
-        while any(map(self.get_status().get, fields)):
-            if time.monotonic() - start > 600:
-                raise TimeoutError(f"{fields} are not zero after 600 s")
-            time.sleep(1)
-        return round(time.monotonic() - start, 1)
+
+        def is_settled() -> bool:
+            time.sleep(0.75)  # Each status call surveys the degraded groups.
+            return not any(map(self.cluster.get_status().get, fields))
+
+        return round(wait_until(is_settled), 1)
 
     def kill_and_repair(self, victims: list[Any]) -> float:
-        indexes = {node["id"]: node["index"] for node in self.read_description()["nodes"]}
+        indexes = {node["id"]: node["index"] for node in self.cluster.read_description()["nodes"]}
         with ThreadPoolExecutor(len(victims)) as pool:
             kills = [
-                pool.submit(self.control_cluster, "fault", "kill", "--node", indexes[node["id"]])
+                pool.submit(
+                    self.cluster.run_cluster_command, "fault", "kill", "--node", indexes[node["id"]]
+                )
                 for node in victims
             ]
         for kill in kills:
@@ -83,7 +69,7 @@ class Scenarios:
 
     def kill_under_load(self, batches: list[list[Any]], seconds: int) -> Figures:
         """Kills each batch after the repair of the previous one. Repeats a load of `seconds`."""
-        object_count = self.get_status()["object_count"]
+        object_count = self.cluster.get_status()["object_count"]
 
         def kill_batches() -> list[float]:
             time.sleep(4)
@@ -94,7 +80,7 @@ class Scenarios:
             repairs = pool.submit(kill_batches)
             while not repairs.done():
                 loads.append(self.run_load(seconds))
-        status = self.get_status()
+        status = self.cluster.get_status()
         return {
             "repair_seconds": repairs.result(),
             "missing_objects": object_count - status["object_count"],
@@ -104,11 +90,11 @@ class Scenarios:
 
     def compare_moved_bytes(self, change: Callable[[list[Any]], object]) -> Figures:
         """Without load, the nodes send only the chunks that `change` moves."""
-        before = self.get_status()
+        before = self.cluster.get_status()
         nodes = self.get_up_nodes()
         change(nodes)
         seconds = self.wait_until_zero("rebalancing", "move_backlog_bytes")
-        moved_bytes = sum(node["sent_bytes"] for node in self.get_status()["nodes"]) - sum(
+        moved_bytes = sum(node["sent_bytes"] for node in self.cluster.get_status()["nodes"]) - sum(
             node["sent_bytes"] for node in before["nodes"]
         )
         used_bytes = [node["used_bytes"] for node in self.get_up_nodes()]
@@ -137,11 +123,15 @@ class Scenarios:
         return self.kill_under_load([[node] for node in victims], 30)
 
     def measure_add(self) -> Figures:
-        return self.compare_moved_bytes(lambda _: self.control_cluster("add", "--nodes=20"))
+        return self.compare_moved_bytes(
+            lambda _: self.cluster.run_cluster_command("add", "--nodes=20")
+        )
 
     def measure_drain(self) -> Figures:
         def drain_nodes(nodes: list[Any]) -> None:
-            self.run_client("drain", *(node["id"] for node in self.random.sample(nodes, 20)))
+            self.cluster.run_client_command(
+                "drain", *(node["id"] for node in self.random.sample(nodes, 20))
+            )
 
         return self.compare_moved_bytes(drain_nodes)
 
@@ -166,19 +156,16 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("scenarios", nargs="+", choices=names)
     parser.add_argument("--logical-bytes", default="47GB")
-    parser.add_argument("--executable", default=Path(__file__).parents[1] / "build/bin/stripecache")
     options = parser.parse_args()
-    with tempfile.TemporaryDirectory() as directory:
-        scenarios = Scenarios(options, Path(directory) / "cluster")
-        shape = "--nodes=200 --racks=10 --memory=375MB --scale-divisor=256 --network-delay=500us"
-        scenarios.control_cluster("up", *shape.split())
-        try:
-            scenarios.run_bench("--duration=1s")
-            for name in options.scenarios:
-                figures = getattr(scenarios, f"measure_{name}")()
-                print(json.dumps({"scenario": name} | figures), flush=True)
-        finally:
-            scenarios.control_cluster("down")
+    shape = "--nodes=200 --racks=10 --memory=375MB --scale-divisor=256 --network-delay=500us"
+    with start_cluster(*shape.split()) as cluster:
+        scenarios = Scenarios(cluster, options.logical_bytes)
+        for name in options.scenarios:
+            figures = getattr(scenarios, f"measure_{name}")()
+            print(
+                json.dumps({"scenario": name, "load_average": os.getloadavg()[0]} | figures),
+                flush=True,
+            )
 
 
 if __name__ == "__main__":

@@ -152,6 +152,7 @@ void GroupCoordinator::StartSurvey() {
 
   const MaintenanceOptions& options = context_.options.maintenance;
   GroupSurvey::Options survey_options{options.call_timeout, options.max_assigned_task_count};
+  uint32_t source_group_count = 1;
   std::vector<SurveyedNode> nodes;
   for (const Peer& peer : state_->peers) {
     SurveyedNode node{peer.member, peer.reply.has_value()};
@@ -161,8 +162,11 @@ void GroupCoordinator::StartSurvey() {
     }
     survey_options.is_decoding_postponed |=
         is_source && !peer.reply && !IsSilentFor(peer, options.silent_source_timeout);
+    if (peer.reply)
+      source_group_count = std::max(source_group_count, peer.reply->source_group_count);
     nodes.push_back(std::move(node));
   }
+  survey_options.move_budget = options.busy_round_interval / source_group_count;
   state_->survey = std::make_unique<GroupSurvey>(
       context_, group_, std::move(nodes), survey_options,
       [this](SurveyResult result) { HandleSurvey(std::move(result)); });

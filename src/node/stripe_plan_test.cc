@@ -31,6 +31,10 @@ TEST(StripePlanTest, RandomLayoutsConvergeWithoutLosingAnIndex) {
     }
     for (int round = 0; !plan.restores.empty() || !plan.duplicate_positions.empty(); ++round) {
       ASSERT_LT(round, 2 * kMaxChunkCount);
+      // One round frees the duplicates, and the next fills the members that held them.
+      if (round >= 2) {
+        ASSERT_EQ(plan.indexes_on_voters.count(), std::min(stripe.GetChunkCount(), member_count));
+      }
       for (const auto& [position, index] : plan.restores) {
         ASSERT_LT(position, member_count);
         ASSERT_EQ(std::exchange(holdings[position].index, index), kNoChunk);
