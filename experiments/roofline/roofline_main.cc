@@ -68,6 +68,7 @@ void ServeChunks(int socket, MutableByteSpan arena) {
   prctl(PR_SET_PDEATHSIG, SIGKILL);
   const MappedBuffer arena(kArenaBytes, MappedBuffer::kPrivate);
   std::ranges::fill(arena.GetBytes(), kFillByte);
+  raise(SIGSTOP);  // Tells the parent that the arena is ready.
   while (true)
     std::thread(ServeChunks, accept(listener, nullptr, nullptr), arena.GetBytes()).detach();
 }
@@ -134,6 +135,10 @@ void RunProbe(const ProbeOptions& options) {
     addresses.push_back(listener.address);
     CHECK(server_pids.emplace_back(fork()) >= 0);
     if (server_pids.back() == 0) RunServer(listener.socket.Get());
+  }
+  for (const pid_t pid : server_pids) {
+    waitpid(pid, nullptr, WUNTRACED);
+    kill(pid, SIGCONT);
   }
   const TimePoint start_time = Clock::now() + kWarmUp;
   std::atomic<uint64_t> total_bytes = 0;

@@ -5,6 +5,7 @@
 #include <csignal>
 #include <nlohmann/json.hpp>
 
+#include "bench/cleanup_process.h"
 #include "bench/fault_injector.h"
 #include "bench/load_generator.h"
 #include "bench/profile.h"
@@ -230,7 +231,7 @@ Result<nlohmann::ordered_json> RunBenchmark(BenchOptions options) {
 
   const SignalDeferral signal_deferral;
   ASSIGN_OR_RETURN(const std::filesystem::path directory, CreateTemporaryDirectory());
-  const absl::Cleanup remove_directory = [&] {
+  absl::Cleanup remove_directory = [&] {
     std::error_code ignored;
     std::filesystem::remove_all(directory, ignored);
   };
@@ -238,8 +239,15 @@ Result<nlohmann::ordered_json> RunBenchmark(BenchOptions options) {
     PrintProgress("starting {} {} nodes in {}", options.node_count, options.backend,
                   directory.native());
   }
-  ASSIGN_OR_RETURN(const std::unique_ptr<Backend> backend,
+  ASSIGN_OR_RETURN(std::unique_ptr<Backend> backend,
                    (is_peer ? CreatePeerBackend : CreateStripecacheBackend)(options, directory));
+  const CleanupProcess cleanup_process([&] {
+    for (const ScheduledFault& fault : workload.faults) {
+      if (!fault.IsDisruption()) std::ignore = backend->InjectFault(fault);
+    }
+    backend.reset();
+    std::move(remove_directory).Invoke();
+  });
   BenchmarkRun run(options, workload, *backend);
   ASSIGN_OR_RETURN(Measurement measurement, run.MeasureWorkload(machine.core_count));
   measurement.notes = notes;

@@ -100,7 +100,11 @@ class ClientThread {
       RETURN_IF_ERROR(client_->OpenConnections());
     }
     ApplyPreload();
+    const bool is_finished = std::cmp_greater_equal(thread_index_, options_.thread_count);
+    if (is_finished && options_.independent_client_count > 0) clients_.DestroyClient(client_);
     ++state_.prepared_thread_count;
+    if (is_finished) return {};
+
     state_.start_permits.lock();
     start_time_ = state_.start_time;
     if (!options_.saturate) return RunOpenLoop();
@@ -112,7 +116,7 @@ class ClientThread {
   // One thread applies all operations of a key, which preserves their order.
   void ApplyPreload() {
     for (const ScheduledOperation& operation : context_.workload.preload) {
-      if (operation.key_index % options_.thread_count != thread_index_) continue;
+      if (operation.key_index % GetPreloadThreadCount(options_) != thread_index_) continue;
       const std::lock_guard permit(state_.preparation_permits);
       for (int attempt = 0; attempt < kPreloadAttemptCount; ++attempt) {
         if (!IsFailure(ExecuteOperation(operation, Clock::now(), SamplePhase::kPreload))) {

@@ -5,19 +5,12 @@
 #include "bench/progress.h"
 
 namespace stripecache {
-namespace {
-
-bool IsDisruption(const ScheduledFault& fault) {
-  return fault.action != FaultAction::kResume && fault.action != FaultAction::kHeal;
-}
-
-}  // namespace
 
 FaultInjector::FaultInjector(Backend& backend, int node_count,
                              const std::vector<ScheduledFault>& faults, TimePoint start_time)
     : backend_(backend),
       initial_node_count_(node_count),
-      pending_fault_count_(std::ranges::count_if(faults, IsDisruption)),
+      pending_fault_count_(std::ranges::count_if(faults, &ScheduledFault::IsDisruption)),
       thread_([this, faults, start_time](const std::stop_token& stop_token) {
         RunSchedule(stop_token, faults, start_time);
       }) {}
@@ -39,7 +32,7 @@ void FaultInjector::RunSchedule(const std::stop_token& stop_token,
     }
     if (stop_token.stop_requested()) break;
     StartFault(fault);
-    if (IsDisruption(fault)) --pending_fault_count_;
+    if (fault.IsDisruption()) --pending_fault_count_;
   }
   // The destructor of a future from std::async waits for its task.
   last_node_faults_.clear();
@@ -63,7 +56,7 @@ void FaultInjector::StartFault(const ScheduledFault& fault) {
 void FaultInjector::InjectFault(const ScheduledFault& fault) {
   const Status status = backend_.InjectFault(fault);
   const std::lock_guard lock(mutex_);
-  if (!IsDisruption(fault)) {
+  if (!fault.IsDisruption()) {
     // This fails only if the node has died, which also ends its pause or isolation.
     recoveries_.erase({fault.action, fault.operand});
   } else if (status.IsOk()) {

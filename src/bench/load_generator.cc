@@ -48,10 +48,11 @@ int ChooseProcessCount(const BenchOptions& options) {
   const int server_count =
       options.node_count * (options.use_valkey_cluster ? options.copy_count : 1);
   const int descriptors_per_thread = server_count + options.added_node_count + 8;
+  const int thread_count = GetPreloadThreadCount(options);
   // Client uses at most three quarters of the limit.
   const rlim_t threads_per_process =
-      std::clamp<rlim_t>(limit.rlim_cur / 4 * 3 / descriptors_per_thread, 1, options.thread_count);
-  return static_cast<int>((options.thread_count + threads_per_process - 1) / threads_per_process);
+      std::clamp<rlim_t>(limit.rlim_cur / 4 * 3 / descriptors_per_thread, 1, thread_count);
+  return static_cast<int>((thread_count + threads_per_process - 1) / threads_per_process);
 }
 
 // The pipe carries one JSON value: an object of counters, or an error message.
@@ -104,9 +105,10 @@ Status LoadGenerator::StartProcesses(int core_count) {
   for (uint64_t i = 0; i < permit_count; ++i) context_.state.preparation_permits.unlock();
 
   const int process_count = ChooseProcessCount(options);
+  const int thread_count = GetPreloadThreadCount(options);
   for (int i = 0; i < process_count; ++i) {
-    RETURN_IF_ERROR(StartProcess(options.thread_count * i / process_count,
-                                 options.thread_count * (i + 1) / process_count));
+    RETURN_IF_ERROR(
+        StartProcess(thread_count * i / process_count, thread_count * (i + 1) / process_count));
   }
   return {};
 }
@@ -133,7 +135,7 @@ Status LoadGenerator::StartProcess(int first_thread_index, int end_thread_index)
 }
 
 bool LoadGenerator::IsPrepared() const {
-  return context_.state.prepared_thread_count == context_.options.thread_count;
+  return context_.state.prepared_thread_count == GetPreloadThreadCount(context_.options);
 }
 
 void LoadGenerator::StartOperations(TimePoint start_time) {

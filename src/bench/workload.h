@@ -45,6 +45,9 @@ struct ScheduledFault {
   FaultAction action = FaultAction::kPause;
   int operand = 0;
 
+  bool IsDisruption() const {
+    return action != FaultAction::kResume && action != FaultAction::kHeal;
+  }
   bool operator==(const ScheduledFault&) const = default;
 };
 
