@@ -95,6 +95,11 @@ void PromiseChecker::RecordNodeFailure(const SimulatedNode& node) {
   }
 }
 
+// It counts as the failure of a separate holder, because its node can later lose another chunk.
+void PromiseChecker::RecordChunkCorruption(ChunkId chunk) {
+  failed_holders_[chunk.stripe_id].insert(IncarnationId{chunk.index});
+}
+
 void PromiseChecker::ClearFailures() {
   failed_nodes_.clear();
   // A stripe that is wider than its shrunken group cannot regain all its chunks.

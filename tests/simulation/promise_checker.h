@@ -24,6 +24,7 @@ class PromiseChecker {
   // The incarnation counts as a failed holder of all its chunks until ClearFailures. Call it at the
   // start and at the end of a fault.
   void RecordNodeFailure(const SimulatedNode& node);
+  void RecordChunkCorruption(ChunkId chunk);
   // Call it when repair has finished.
   void ClearFailures();
 

@@ -129,9 +129,13 @@ MessageFault RandomFaults::DrawUnreliableMessageFault(const SentMessage& message
   }
 }
 
+SimulatedNode& RandomFaults::DrawFailingNode() {
+  return failing_nodes_.empty() ? network_.DrawElement(cluster_.GetNodes())
+                                : *network_.DrawElement(failing_nodes_);
+}
+
 SimulatedNode& RandomFaults::SelectFailingNode() {
-  SimulatedNode& node = failing_nodes_.empty() ? network_.DrawElement(cluster_.GetNodes())
-                                               : *network_.DrawElement(failing_nodes_);
+  SimulatedNode& node = DrawFailingNode();
   checker_.RecordNodeFailure(node);
   return node;
 }
@@ -275,13 +279,14 @@ void RandomFaults::MakeNodeUnreliable() {
 }
 
 void RandomFaults::CorruptChunk() {
-  const SimulatedNode& node = SelectFailingNode();
+  const SimulatedNode& node = DrawFailingNode();
   if (!node.node) return;
   const GroupIndex group = network_.DrawInteger(0, scenario_.cluster.parameters.group_count - 1);
   const std::vector<ChunkInfo> chunks = node.ReadGroup(group).chunks;
   if (chunks.empty()) return;
   const ChunkInfo& chunk = network_.DrawElement(chunks);
   cluster_.LogEvent("fault: corrupt {} on {}", chunk.key, FormatAddress(node.member.address));
+  checker_.RecordChunkCorruption(chunk.id);
   const auto buffer = node.GetStore().PinChunk(group, chunk.key, chunk.id);
   GetContiguousBytes(buffer->segments, network_.DrawInteger(0, chunk.size_bytes - 1)).front() ^=
       std::byte{1};

@@ -28,7 +28,8 @@ class RandomFaults {
   MessageFault FilterMessage(const SentMessage& message);
   MessageFault DrawUnreliableMessageFault(const SentMessage& message);
 
-  // Returns a node that may fail in this round, after reporting it to the checker.
+  // Each returns a node that may fail in this round. The second reports it to the checker.
+  SimulatedNode& DrawFailingNode();
   SimulatedNode& SelectFailingNode();
   SimulatedController& SelectController();
   // `undo` runs after a random delay, or at the end of the round.

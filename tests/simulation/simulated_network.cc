@@ -180,8 +180,9 @@ void SimulatedNetwork::HealAllLinks() {
 }
 
 void SimulatedNetwork::ReleaseHeldMessages() {
- for (const auto& [id, transfer] : transfers_) transfer->fault.stall_offset.reset();
- RescheduleEvents(held_events_); }
+  for (const auto& [id, transfer] : transfers_) transfer->fault.stall_offset.reset();
+  RescheduleEvents(held_events_);
+}
 
 uint64_t SimulatedNetwork::GetCounter(std::string_view name) const {
   uint64_t sum = 0;
@@ -249,6 +250,7 @@ uint64_t SimulatedNetwork::SendRequest(SimulatedProcess& caller, const Address& 
 void SimulatedNetwork::SendDuplicate(const Address& address, const Transfer& original) {
   auto duplicate = std::make_shared<Transfer>(original);
   duplicate->id = next_id_++;
+  duplicate->fault = {};
   duplicate->is_detached = true;
   duplicate->CopyPayload();
   ScheduleEvent(DrawMessageDelay() + *original.fault.duplicate_delay,
