@@ -14,7 +14,7 @@
 #include <random>
 #include <thread>
 
-#include "bench/mapped_buffer.h"
+#include "bench/value_pattern.h"
 #include "coding/checksum.h"
 #include "net/socket.h"
 
@@ -95,15 +95,6 @@ void ReadStripe(std::span<const FileDescriptor> sockets, MutableByteSpan object)
   }
 }
 
-// The same extra pass over the object that `bench` makes.
-void CompareValue(ByteSpan object) {
-  static const std::vector<std::byte> expected(kBlockBytes, kFillByte);
-  for (size_t offset = 0; offset < object.size(); offset += kBlockBytes) {
-    CHECK(std::memcmp(&object[offset], expected.data(),
-                      std::min(kBlockBytes, object.size() - offset)) == 0);
-  }
-}
-
 // Returns the bytes of the objects that arrived during the measurement.
 uint64_t RunClient(const ProbeOptions& options, const std::vector<Address>& addresses,
                    TimePoint start_time, unsigned seed) {
@@ -112,6 +103,7 @@ uint64_t RunClient(const ProbeOptions& options, const std::vector<Address>& addr
     ConfigureSocket(sockets.emplace_back(*StartConnection(address)).Get(), options);
   }
   const MappedBuffer buffer(kMaxObjectBytes, MappedBuffer::kPrivate);
+  const std::vector<std::byte> period(64 * kKiB, kFillByte);
   std::mt19937 random(seed);
   for (uint64_t total_bytes = 0;;) {
     const auto size =
@@ -119,7 +111,7 @@ uint64_t RunClient(const ProbeOptions& options, const std::vector<Address>& addr
     const MutableByteSpan object = buffer.GetBytes().first(size - size % (64 * kChunkCount));
     std::ranges::shuffle(sockets, random);
     ReadStripe(sockets, object);
-    if (options.compare_values) CompareValue(object);
+    if (options.compare_values) CHECK(IsRepetition(object, period));
     const TimePoint now = Clock::now();
     if (now >= start_time + options.duration_seconds * 1s) return total_bytes;
     if (now >= start_time) total_bytes += object.size();

@@ -58,8 +58,9 @@ Result<Fields> SplitFields(std::string_view line, char delimiter) {
 
 std::optional<CsvHeader> ParseHeader(const std::string& line, const Fields& column_names) {
   for (const char delimiter : {',', ';', '\t', '|'}) {
-    const Result<Fields> fields = SplitFields(absl::AsciiStrToLower(line), delimiter);
+    Result<Fields> fields = SplitFields(absl::AsciiStrToLower(line), delimiter);
     if (!fields.IsOk()) continue;
+    for (std::string& field : *fields) std::ranges::replace(field, ' ', '_');
     CsvHeader header{.delimiter = delimiter, .field_count = fields->size()};
     for (const std::string& name : column_names) {
       if (std::ranges::count(*fields, name) != 1) break;
@@ -101,7 +102,7 @@ Status ReadCsvFile(const std::filesystem::path& path, const Fields& column_names
     }
     // A key can start with '#', so only a line that is not a valid row is a comment.
     const Status status = ParseRow(*header, line.text, handle_row);
-    if (!status.IsOk() && !line.text.starts_with('#') && line.text != header_text) {
+    if (!status.IsOk() && !line.text.starts_with("# ") && line.text != header_text) {
       return MakeError(StatusCode::kInvalidArgument, "{} line {}: {}", path.string(),
                        line.line_number, status.GetMessage());
     }

@@ -15,7 +15,7 @@ using CsvRowHandler = std::function<Status(const std::vector<std::string>& field
 
 // The header is the first line that has all of `column_names`, in any order and letter case, and it
 // determines the delimiter: comma, semicolon, tab or vertical bar. Lines before the header, other
-// columns, empty rows and lines that start with '#' are ignored. A quoted field cannot span lines.
+// columns, empty rows and lines that start with "# " are ignored. A quoted field cannot span lines.
 // Every error, including one from `handle_row`, names the file and the line.
 Status ReadCsvFile(const std::filesystem::path& path, const std::vector<std::string>& column_names,
                    const CsvRowHandler& handle_row);

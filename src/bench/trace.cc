@@ -165,6 +165,9 @@ Result<Workload> ReadTrace(const std::filesystem::path& directory, int node_coun
   }
   ASSIGN_OR_RETURN(workload.operations,
                    reader.ReadOperations(directory / "trace.csv", /*is_timed=*/true));
+  if (workload.keys.empty()) {
+    return MakeError(kInvalid, "{} has no row in trace.csv or preload.csv", directory.string());
+  }
   std::ranges::stable_sort(workload.operations, {}, &ScheduledOperation::time);
   if (!workload.operations.empty()) workload.duration = workload.operations.back().time;
   if (const auto path = directory / "faults.csv"; std::filesystem::exists(path, ignored)) {

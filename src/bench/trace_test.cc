@@ -58,6 +58,7 @@ TEST_F(TraceTest, NamesTheFileLineAndCauseOfAnError) {
   for (const auto& [row, cause] : std::vector<std::pair<std::string, std::string>>{
            {"1,put,a,1", "op is 'put'"},
            {"-1,get,a,1", "time_us is '-1'"},
+           {"#VALUE!,get,a,1", "time_us is '#VALUE!'"},
            {"nan,get,a,1", "time_us is 'nan'"},
            {"1,get,,1", "key has 0 bytes"},
            {"1,set,a,", "size is ''"},
@@ -70,21 +71,25 @@ TEST_F(TraceTest, NamesTheFileLineAndCauseOfAnError) {
     EXPECT_THAT(ParseTrace(fmt::format("{}\n{}", kHeader, row)).GetStatus().GetMessage(),
                 HasSubstr("trace.csv line 3: " + cause));
   }
+  EXPECT_THAT(ParseTrace("").GetStatus().GetMessage(), HasSubstr("no row in trace.csv"));
   EXPECT_THAT(ParseTrace("1,get,a,1\n").GetStatus().GetMessage(),
               HasSubstr("line 1: expected the header time_us,op,key,size"));
-  EXPECT_THAT(ParseTrace(kHeader, kFaultHeader + "1,kill,4,0").GetStatus().GetMessage(),
-              HasSubstr("faults.csv line 2: node_index is '4'"));
+  EXPECT_THAT(
+      ParseTrace(kHeader + "0,get,a,1", kFaultHeader + "1,kill,4,0").GetStatus().GetMessage(),
+      HasSubstr("faults.csv line 2: node_index is '4'"));
 }
 
 TEST_F(TraceTest, ResumesANodeOnlyAfterTheLastOverlappingPause) {
-  EXPECT_THAT(ParseTrace(kHeader, kFaultHeader + "0,pause,1,10\n5,pause,1,10")->faults,
-              ElementsAre(ScheduledFault{0us, kPause, 1}, ScheduledFault{5us, kPause, 1},
-                          ScheduledFault{15us, kResume, 1}));
+  EXPECT_THAT(
+      ParseTrace(kHeader + "0,get,a,1", kFaultHeader + "0,pause,1,10\n5,pause,1,10")->faults,
+      ElementsAre(ScheduledFault{0us, kPause, 1}, ScheduledFault{5us, kPause, 1},
+                  ScheduledFault{15us, kResume, 1}));
 }
 
 TEST_F(TraceTest, AcceptsFaultsOfAddedNodes) {
-  EXPECT_THAT(ParseTrace(kHeader, kFaultHeader + "3,add,,\n3,add,5,0\n9,kill,5,")->faults,
-              ElementsAre(ScheduledFault{3us, kAdd, 2}, ScheduledFault{9us, kKill, 5}));
+  EXPECT_THAT(
+      ParseTrace(kHeader + "0,get,a,1", kFaultHeader + "3,add,,\n3,add,5,0\n9,kill,5,")->faults,
+      ElementsAre(ScheduledFault{3us, kAdd, 2}, ScheduledFault{9us, kKill, 5}));
 }
 
 }  // namespace

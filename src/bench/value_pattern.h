@@ -16,6 +16,9 @@
 
 namespace stripecache {
 
+// Returns whether `bytes` is a prefix of endless repetitions of `period`, which is not empty.
+bool IsRepetition(ByteSpan bytes, ByteSpan period);
+
 struct GeneratedValue {
   ByteSpan body;  // Valid as long as the ValuePattern.
   std::array<uint64_t, 2> trailer{};
