@@ -11,7 +11,6 @@ each round's median time, followed by the worst round.
 import argparse
 import contextlib
 import csv
-import json
 import os
 import socket
 import statistics
@@ -29,10 +28,10 @@ import numpy as np
 import pandas as pd
 import pyarrow as pa
 import redis
+from runner import EXECUTABLE, format_median_and_worst, format_table, run_stripecache, start_cluster
 
 import stripecache
 
-EXECUTABLE = Path(__file__).resolve().parents[1] / "build" / "bin" / "stripecache"
 # The size in bytes, and the number of calls in one round.
 SIZES = {"1 KiB": (2**10, 300), "1 MiB": (2**20, 100), "64 MiB": (2**26, 11)}
 MAX_CLI_CALL_COUNT = 20
@@ -48,10 +47,6 @@ class Servers:
     redis_ports: dict[str, int]
 
 
-def run_program(*command: object) -> bytes:
-    return subprocess.check_output([str(argument) for argument in command])
-
-
 @contextlib.contextmanager
 def start_servers(redis_server: str) -> Iterator[Servers]:
     with contextlib.ExitStack() as stack:
@@ -64,14 +59,9 @@ def start_servers(redis_server: str) -> Iterator[Servers]:
         stack.enter_context(server)
         stack.callback(server.terminate)
 
-        options = ["--directory", directory / "cluster"]
-        run_program(
-            EXECUTABLE, "cluster", "up", *options, "--nodes=16", "--memory=1GB", "--gateway"
-        )
-        stack.callback(run_program, EXECUTABLE, "cluster", "down", *options)
-        cluster = json.loads((directory / "cluster" / "cluster.json").read_text())
-        gateway_port = int(cluster["gateway_address"].split(":")[1])
-        yield Servers(directory, cluster["address"], {"gateway": gateway_port, "Valkey": port})
+        cluster = stack.enter_context(start_cluster("--nodes=16", "--memory=1GB", "--gateway"))
+        gateway_port = int(cluster.read_description()["gateway_address"].split(":")[1])
+        yield Servers(directory, cluster.address, {"gateway": gateway_port, "Valkey": port})
 
 
 def time_calls(
@@ -117,7 +107,7 @@ def time_python_client(cache: stripecache.Client, value: bytes, count: int) -> I
 
 def time_command_line(servers: Servers, value: bytes, count: int) -> Timing:
     def run_command(*arguments: object) -> bytes:
-        return run_program(EXECUTABLE, *arguments, "--address", servers.address)
+        return run_stripecache(*arguments, "--address", servers.address)
 
     def check_output(_: object) -> bool:
         is_correct = path.read_bytes() == value
@@ -139,7 +129,8 @@ def time_redis_clients(name: str, port: int, value: bytes, count: int) -> Iterat
     yield f"redis-py, {name}", set_time, get_time
 
     arguments = ["-p", port, "-t", "set,get", "-c", 1, "-n", count, "-d", len(value), "--csv"]
-    report = run_program("redis-benchmark", "-h", "127.0.0.1", *arguments).decode()
+    command = ["redis-benchmark", "-h", "127.0.0.1", *map(str, arguments)]
+    report = subprocess.check_output(command, text=True)
     # Its latency columns end at the first byte of a reply, so use the mean time of a call instead.
     set_time, get_time = (1000 / float(row["rps"]) for row in csv.DictReader(report.split()))
     yield f"redis-benchmark, {name}", set_time, get_time
@@ -171,11 +162,11 @@ def main() -> None:
                     times[name][f"get {size_name}"].append(get_time)
 
     columns = [f"{operation} {size_name}" for operation in ("get", "set") for size_name in SIZES]
-    print("| ms: median (worst) |", " | ".join(columns), "|")
-    print("| --- " * (len(columns) + 1) + "|")
-    for name, row in times.items():
-        cells = (f"{statistics.median(row[key]):.3g} ({max(row[key]):.3g})" for key in columns)
-        print(f"| {name} |", " | ".join(cells), "|")
+    rows = (
+        [name, *(format_median_and_worst(row[key]) for key in columns)]
+        for name, row in times.items()
+    )
+    print(format_table(["ms: median (worst)", *columns], rows))
 
 
 if __name__ == "__main__":

@@ -23,7 +23,8 @@ void AcquireGil() {
 }
 
 bool RunSignalHandlers() {
-  return gettid() == getpid() && RunWithGil([] { return PyErr_CheckSignals() != 0; });
+  return gettid() == getpid() &&
+         RunWithGil([] { return PyErr_Occurred() != nullptr || PyErr_CheckSignals() != 0; });
 }
 
 }  // namespace stripecache

@@ -26,7 +26,7 @@ class LeaseTest : public testing::Test {
     }
     Reconfigure(0, 16, 10);
   }
-  ~LeaseTest() override { network_.CrashAllProcesses(); }
+  void TearDown() override { network_.CrashAllProcesses(); }
 
   // The members become the nodes from `first_index` to `end_index` - 1. Paused nodes miss it.
   void Reconfigure(int first_index, int end_index, uint8_t quorum_size) {

@@ -15,6 +15,7 @@ from datetime import UTC, datetime, timedelta
 import numpy as np
 import pandas as pd
 import pytest
+from test_authentication import SecuredCluster
 
 import stripecache
 
@@ -180,6 +181,22 @@ def test_address_comes_from_the_environment(shared_cluster, monkeypatch):
         assert client.get("absent") is None
     with pytest.raises(ValueError, match="closed"):
         client.get("absent")
+
+
+def test_token_determines_what_a_client_may_do(tmp_path, start_daemon, reserve_address):
+    address = SecuredCluster(tmp_path, start_daemon, reserve_address).address
+    for token_file in None, tmp_path / "wrong":
+        with pytest.raises(stripecache.AuthenticationError):
+            stripecache.Client(address, token_file=token_file).get_or_compute("key", pytest.fail)
+    reader = pickle.loads(pickle.dumps(stripecache.Client(address, token_file=tmp_path / "read")))
+    for method, *arguments in (
+        (reader.set, b""),
+        (reader.delete_prefix,),
+        (reader.get_or_compute, pytest.fail),
+    ):
+        with pytest.raises(stripecache.AuthenticationError, match="write token"):
+            method("k", *arguments)
+    assert reader.get_or_compute("key", pytest.fail) == b"old"
 
 
 def test_threads_share_a_client(cache):

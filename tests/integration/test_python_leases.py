@@ -12,6 +12,8 @@ import pytest
 
 import stripecache
 
+from harness import wait_until
+
 FORK = multiprocessing.get_context("fork")
 LEASE_DURATION_SECONDS = 10
 
@@ -74,6 +76,24 @@ def test_lease_is_renewed_while_the_computation_holds_the_gil(cache, start_proce
     info = cache.stat("slow")
     assert info.recompute_cost >= LEASE_DURATION_SECONDS + 2
     assert 3000 < info.ttl <= 3600
+
+
+def test_result_is_stored_after_members_die_and_are_replaced(start_cluster):
+    cluster = start_cluster(nodes=19, memory="64MB")
+    cache = stripecache.Client(cluster.address, timeout=60)
+    killed_ids = set(cluster.inspect_key("key")["members"][:3])
+
+    def compute():
+        for node in cluster.read_description()["nodes"]:
+            if node["id"] in killed_ids:
+                cluster.inject_fault("kill", node["index"])
+        wait_until(
+            lambda: killed_ids.isdisjoint(cluster.inspect_key("key")["members"]),
+            "the members are replaced",
+        )
+        return b"computed"
+
+    assert cache.get_or_compute("key", compute) == cache.get("key")
 
 
 def test_hit_returns_the_stored_type_without_computing(cache):
