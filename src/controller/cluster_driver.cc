@@ -38,7 +38,7 @@ bool ClusterDriver::IsReachable(IncarnationId incarnation) const {
 
 bool ClusterDriver::NeedsReset(GroupIndex group) const {
   return drivers_[group].NeedsReset(
-      [&](IncarnationId member) { return registry_.GetNode(member).is_proven_dead; });
+      [&](IncarnationId member) { return dead_before_poll_.contains(member); });
 }
 
 void ClusterDriver::RegisterHolders(const GroupConfiguration& configuration) {
@@ -158,33 +158,32 @@ void ClusterDriver::StartChanges() {
   }
 }
 
+void ClusterDriver::StartResetPoll() {
+  dead_before_poll_.clear();
+  for (const RegisteredNode& node : registry_.GetNodes()) {
+    if (node.is_proven_dead) dead_before_poll_.insert(node.GetIncarnation());
+  }
+  SealRequest request{{.cluster_id = parameters_.cluster_id, .term = term_.GetNumber()}};
+  for (GroupIndex group = 0; group < drivers_.size(); ++group) {
+    if (drivers_[group].IsIdle() && dead_before_poll_.empty()) continue;
+    if (NeedsReset(group))
+      request.groups.push_back({group, drivers_[group].GetConfiguration().epoch});
+  }
+  if (request.groups.empty()) return;
+  reset_poll_.emplace(environment_, std::move(request), options_.call_timeout,
+                      std::bind_front(&ClusterDriver::HandleReports, this));
+}
+
 void ClusterDriver::ResetLostGroups() {
   std::vector<Member> polled_nodes;
-  bool has_proven_dead_holder = false;
   for (const RegisteredNode& node : registry_.GetNodes()) {
-    const bool is_holder = IsInGroup(node.GetIncarnation());
-    has_proven_dead_holder |= node.is_proven_dead && is_holder;
-    if (node.is_proven_dead || (node.IsDead() && !is_holder)) continue;
+    if (node.is_proven_dead || (node.IsDead() && !IsInGroup(node.GetIncarnation()))) continue;
     if (node.IsDead()) return reset_poll_.reset();
     polled_nodes.push_back(node.info.member);
   }
-  if (!has_proven_dead_holder || polled_nodes.size() < GetMinSlotCount(parameters_)) {
-    return reset_poll_.reset();
-  }
-  if (!reset_poll_) {
-    SealRequest request{{.cluster_id = parameters_.cluster_id, .term = term_.GetNumber()}};
-    for (GroupIndex group = 0; group < drivers_.size(); ++group) {
-      if (NeedsReset(group))
-        request.groups.push_back({group, drivers_[group].GetConfiguration().epoch});
-    }
-    if (request.groups.empty()) return;
-    reset_poll_.emplace(environment_, std::move(request), options_.call_timeout,
-                        [this](SealReply reply) {
-                          term_.ObserveTerm(reply.promised_term);
-                          AdoptConfigurations(std::move(reply.newer.configurations));
-                        });
-  }
-  if (!reset_poll_->PollNodes(polled_nodes)) return;
+  if (polled_nodes.size() < GetMinSlotCount(parameters_)) return reset_poll_.reset();
+  if (!reset_poll_) StartResetPoll();
+  if (!reset_poll_ || !reset_poll_->PollNodes(polled_nodes)) return;
 
   scheduler_.UpdatePlan();
   size_t reset_count = 0;
@@ -276,12 +275,16 @@ void ClusterDriver::HandleConfigureResponse(IncarnationId incarnation,
     channels_.erase(incarnation);
     return;
   }
-  term_.ObserveTerm(response.reply.promised_term);
-  AdoptConfigurations(std::move(response.reply.newer.configurations));
-  if (term_.IsPreempted()) return;
   channels_[incarnation].call_age.reset();
   channels_to_send_.push_back(incarnation);
-  for (const GroupReport& report : response.reply.reports) {
+  HandleReports(incarnation, std::move(response.reply));
+}
+
+void ClusterDriver::HandleReports(IncarnationId incarnation, ConfigureReply reply) {
+  term_.ObserveTerm(reply.promised_term);
+  AdoptConfigurations(std::move(reply.newer.configurations));
+  if (term_.IsPreempted()) return;
+  for (const GroupReport& report : reply.reports) {
     if (report.group >= drivers_.size()) continue;
     drivers_[report.group].RecordReport(incarnation, report);
     AdvanceGroup(report.group);

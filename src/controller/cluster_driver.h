@@ -54,6 +54,7 @@ class ClusterDriver {
   void RegisterHolders(const GroupConfiguration& configuration);
 
   void StartChanges();
+  void StartResetPoll();
   void ResetLostGroups();
   // Takes the steps that the group's reports allow, and queues the requests that follow from them.
   void AdvanceGroup(GroupIndex group);
@@ -62,6 +63,7 @@ class ClusterDriver {
   void SendQueuedRequests();
   void ExpireCalls();
   void HandleConfigureResponse(IncarnationId incarnation, Response<ConfigureRequest> response);
+  void HandleReports(IncarnationId incarnation, ConfigureReply reply);
 
   Environment& environment_;
   const ControllerOptions& options_;
@@ -76,6 +78,8 @@ class ClusterDriver {
   std::map<IncarnationId, Channel> channels_;
   std::vector<IncarnationId> channels_to_send_;
   std::optional<ResetPoll> reset_poll_;
+  // Only these count toward a reset: a node that died later may have acted after an answer.
+  absl::flat_hash_set<IncarnationId> dead_before_poll_;
   // The incarnations that satisfy IsInGroup. Rebuilt by the tick after a change.
   absl::flat_hash_set<IncarnationId> holders_;
   uint64_t holders_revision_ = 0;

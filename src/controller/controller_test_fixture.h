@@ -116,6 +116,14 @@ class ControllerTestFixture : public ::testing::Test {
     return client.CallAndWait(leader->process.GetAddress(), request).status;
   }
 
+  // Acts as the controller of the configuration's term.
+  Status SendConfiguration(const TestNode& node, const GroupConfiguration& configuration) {
+    const TermHeader header{node.GetTable().GetParameters().cluster_id,
+                            node.GetMember().incarnation, configuration.epoch.term};
+    return client.CallAndWait(node.GetMember().address, ConfigureRequest{header, {{configuration}}})
+        .status;
+  }
+
   template <typename Request>
   void DropRequests() {
     network.SetMessageFilter([](const SentMessage& message) {

@@ -14,6 +14,11 @@ const MemberSet& GroupDriver::GetTargetMembers() const {
   return configuration_.next ? *configuration_.next : configuration_.current;
 }
 
+bool GroupDriver::IsVoter(IncarnationId incarnation) const {
+  const auto report = reports_.find(incarnation);
+  return report != reports_.end() && report->second.is_voter;
+}
+
 bool GroupDriver::HasMerged(IncarnationId incarnation) const {
   const auto report = reports_.find(incarnation);
   return report != reports_.end() && report->second.has_merged;
@@ -31,8 +36,11 @@ bool GroupDriver::NeedsReset(IncarnationPredicate is_proven_dead) const {
   // If `next` was chosen, its dead members may have saved sets of which no survivor knows.
   if (is_bound_ && !is_accepting_ && has_lost_quorum(*configuration_.next)) return true;
   const MemberSet& current = configuration_.current;
-  return is_promised_ ? CountMembers(current, is_proven_dead) >= current.quorum_size
-                      : has_lost_quorum(current);
+  if (!is_promised_ && has_lost_quorum(current)) return true;
+  // A state transfer needs S voters.
+  return CountMembers(current, [&](IncarnationId member) {
+           return is_proven_dead(member) || (HasReport(member) && !IsVoter(member));
+         }) >= current.quorum_size;
 }
 
 bool GroupDriver::NeedsAcceptance(IncarnationId incarnation) const {
@@ -47,7 +55,8 @@ bool GroupDriver::NeedsRequest(IncarnationId incarnation) const {
 }
 
 void GroupDriver::RecordReport(IncarnationId incarnation, const GroupReport& report) {
-  if (report.epoch != configuration_.epoch) return;
+  // A voter stays one throughout an epoch, so a report to the contrary was delayed.
+  if (report.epoch != configuration_.epoch || (IsVoter(incarnation) && !report.is_voter)) return;
   reports_[incarnation] = report;
   const MemberSet& current = configuration_.current;
   is_idle_ =

@@ -57,6 +57,7 @@ class GroupDriver {
 
  private:
   bool HasReport(IncarnationId incarnation) const { return reports_.contains(incarnation); }
+  bool IsVoter(IncarnationId incarnation) const;
   bool HasMerged(IncarnationId incarnation) const;
   bool HasAccepted(IncarnationId incarnation) const;
   Epoch GetAmendmentEpoch() const;

@@ -111,10 +111,7 @@ TEST_F(ReconfigurationTest, MemberThatMissedItsRemovalAndReturnDiscardsItsRecord
   GroupConfiguration configuration = FetchMap().groups[0];
   configuration.current.slots[0].join_epoch = {5, configuration.epoch.term, 1};
   configuration.epoch.configuration_number = 6;
-  const TermHeader header{node.GetTable().GetParameters().cluster_id, node.GetMember().incarnation,
-                          configuration.epoch.term};
-  const ConfigureRequest request{header, {{configuration}}};
-  ASSERT_TRUE(client.CallAndWait(node.GetMember().address, request).status.IsOk());
+  ASSERT_TRUE(SendConfiguration(node, configuration).IsOk());
   EXPECT_EQ(node.GetTable().GetRole(0), GroupRole::kJoining);
   EXPECT_EQ(node.GetStore().GetSummary(0).tombstone_count, 0);
 }

@@ -112,6 +112,24 @@ TEST_F(RecoveryTest, ResetCompletesWhileSomeNodeIsAlwaysPaused) {
   EXPECT_EQ(GetResetCount(), 1);
 }
 
+TEST_F(RecoveryTest, ResetsAGroupWhoseLiveMembersCannotObtainTheState) {
+  FormCluster(7, 1);
+  const std::vector<TestNode*> members = FindMembers();
+  GroupConfiguration configuration = FetchMap().groups[0];
+  configuration.current.slots[0].join_epoch = {3, configuration.epoch.term, 1};
+  configuration.epoch.configuration_number = 4;
+  DropRequests<ReadStateRequest>();
+  ASSERT_TRUE(SendConfiguration(*members[0], configuration).IsOk());
+  StartController(stored_state);
+  network.RunFor(3s);
+
+  // Four of seven members survive, but only three have the state, and S is 4.
+  for (TestNode* node : std::span(members).last(3)) RestartNode(*node);
+  network.SetMessageFilter(nullptr);
+  ASSERT_TRUE(WaitUntilStable());
+  EXPECT_EQ(GetResetCount(), 1);
+}
+
 TEST_F(RecoveryTest, DeclareDeadRefusesRunningAndUnknownNodes) {
   FormCluster(8);
   EXPECT_EQ(CallController(DeclareDeadRequest{{"node-0"}}).GetCode(), StatusCode::kRefused);

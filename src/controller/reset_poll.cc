@@ -3,7 +3,7 @@
 namespace stripecache {
 
 ResetPoll::ResetPoll(Environment& environment, SealRequest request, Duration call_timeout,
-                     std::function<void(SealReply)> on_reply)
+                     std::function<void(IncarnationId, ConfigureReply)> on_reply)
     : environment_(environment),
       request_(std::move(request)),
       call_timeout_(call_timeout),
@@ -20,11 +20,12 @@ bool ResetPoll::PollNodes(const std::vector<Member>& nodes) {
     call.retry_time = now + call_timeout_;
     request_.header.receiver = node.incarnation;
     call.handle = StartCall(environment_, node.address, request_,
-                            [this, &call](Response<SealRequest> response) {
+                            [this, &call, node](Response<SealRequest> response) {
                               call.is_answered = response.status.IsOk();
                               if (response.status.GetCode() == StatusCode::kNotReady)
                                 call.retry_time = {};
-                              if (call.is_answered) on_reply_(std::move(response.reply));
+                              if (call.is_answered)
+                                on_reply_(node.incarnation, std::move(response.reply));
                             });
   }
   return have_all_answered;

@@ -13,7 +13,7 @@ class ResetPoll {
  public:
   // `on_reply` must adopt the newer configurations, and must not destroy the poll.
   ResetPoll(Environment& environment, SealRequest request, Duration call_timeout,
-            std::function<void(SealReply)> on_reply);
+            std::function<void(IncarnationId, ConfigureReply)> on_reply);
 
   const std::vector<GroupEpoch>& GetGroups() const { return request_.groups; }
 
@@ -30,7 +30,7 @@ class ResetPoll {
   Environment& environment_;
   SealRequest request_;
   const Duration call_timeout_;
-  const std::function<void(SealReply)> on_reply_;
+  const std::function<void(IncarnationId, ConfigureReply)> on_reply_;
   std::map<IncarnationId, Call> calls_;
 };
 

@@ -69,6 +69,12 @@ bool ConfigurationService::HasNewerEpoch(const GroupEpoch& known) const {
   return table_.HasGroup(known.group) && table_.GetEpoch(known.group) > known.epoch;
 }
 
+GroupReport ConfigurationService::BuildReport(GroupIndex group) const {
+  const bool is_voter = table_.IsVoter(group);
+  return {group, table_.GetEpoch(group), is_voter, is_voter && !transfers_.contains(group),
+          accepted_groups_.contains(group)};
+}
+
 void ConfigurationService::HandleConfigure(ConfigureRequest request,
                                            const Responder<ConfigureRequest>& responder) {
   if (const Status status = ValidateTermHeader(request.header); !status.IsOk()) {
@@ -78,15 +84,14 @@ void ConfigurationService::HandleConfigure(ConfigureRequest request,
   ConfigureReply reply{promised_term_};
   for (GroupConfiguration& configuration : request.groups.configurations) {
     const GroupIndex group = configuration.group;
-    const Epoch epoch = configuration.epoch;
-    if (HasNewerEpoch({group, epoch})) {
+    if (!table_.HasGroup(group)) continue;
+    if (HasNewerEpoch({group, configuration.epoch})) {
       reply.newer.configurations.push_back(table_.CopyConfiguration(group));
       continue;
     }
     InstallConfiguration(std::move(configuration));
     if (absl::c_binary_search(request.groups_to_accept, group)) accepted_groups_.insert(group);
-    reply.reports.push_back({group, epoch, table_.IsVoter(group) && !transfers_.contains(group),
-                             accepted_groups_.contains(group)});
+    reply.reports.push_back(BuildReport(group));
   }
   responder.SendReply(reply);
 }
@@ -98,11 +103,16 @@ void ConfigurationService::HandleSeal(const SealRequest& request,
   }
   if (!PromiseTerm(request.header.term)) return responder.SendReply({promised_term_});
   sealed_term_ = promised_term_;
-  SealReply reply{promised_term_};
+  ConfigureReply reply{promised_term_};
   absl::flat_hash_set<GroupIndex> answered_groups;
   for (const GroupEpoch& known : request.groups) {
-    if (HasNewerEpoch(known) && answered_groups.insert(known.group).second) {
-      reply.newer.configurations.push_back(table_.CopyConfiguration(known.group));
+    const GroupIndex group = known.group;
+    if (!answered_groups.insert(group).second) continue;
+    if (HasNewerEpoch(known)) {
+      reply.newer.configurations.push_back(table_.CopyConfiguration(group));
+    } else if (const GroupConfiguration* configuration = table_.GetConfiguration(group)) {
+      if (transfers_.erase(group) > 0) StartTransfer(*configuration);
+      reply.reports.push_back(BuildReport(group));
     }
   }
   responder.SendReply(reply);
@@ -158,8 +168,7 @@ void ConfigurationService::InstallConfiguration(GroupConfiguration configuration
   const IncarnationId self = context_.self.incarnation;
   if ((!has_state && FindSlot(configuration, self) != nullptr) ||
       (MustRetainedMembersMerge(configuration) && FindSlot(*configuration.next, self) != nullptr)) {
-    transfers_.try_emplace(group, context_, configuration,
-                           [this, group] { CompleteTransfer(group); });
+    StartTransfer(configuration);
   }
   table_.InstallConfiguration(std::move(configuration), has_state);
 }
@@ -191,6 +200,12 @@ bool ConfigurationService::PrepareStore(const GroupConfiguration& configuration)
     context_.store.RaiseVersions(group, {start, start, start});
   }
   return true;
+}
+
+void ConfigurationService::StartTransfer(const GroupConfiguration& configuration) {
+  const GroupIndex group = configuration.group;
+  transfers_.try_emplace(group, context_, configuration,
+                         [this, group] { CompleteTransfer(group); });
 }
 
 void ConfigurationService::CompleteTransfer(GroupIndex group) {

@@ -34,6 +34,7 @@ class ConfigurationService {
 
   Status ValidateTermHeader(const TermHeader& header) const;
   bool HasNewerEpoch(const GroupEpoch& known) const;
+  GroupReport BuildReport(GroupIndex group) const;
 
   void HandleConfigure(ConfigureRequest request, const Responder<ConfigureRequest>& responder);
   void HandleSeal(const SealRequest& request, const Responder<SealRequest>& responder);
@@ -48,6 +49,7 @@ class ConfigurationService {
   void InstallConfiguration(GroupConfiguration configuration);
   // Discards the state that `configuration` invalidates. Returns whether the node may vote in it.
   bool PrepareStore(const GroupConfiguration& configuration);
+  void StartTransfer(const GroupConfiguration& configuration);
   void CompleteTransfer(GroupIndex group);
 
   void ScheduleFetch(GroupIndex group, const Epoch& epoch);

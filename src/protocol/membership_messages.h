@@ -97,17 +97,18 @@ struct TermHeader {
 struct GroupReport {
   GroupIndex group = 0;
   Epoch epoch;
+  bool is_voter = false;
   // It votes, and has completed any state transfer that the epoch requires of it.
   bool has_merged = false;
   // It has accepted the members of `next` as the successors of `current`, in some term.
   bool has_accepted = false;
 
-  STRIPECACHE_FIELDS(group, epoch, has_merged, has_accepted)
+  STRIPECACHE_FIELDS(group, epoch, is_voter, has_merged, has_accepted)
 };
 
 struct ConfigureReply {
   uint64_t promised_term = 0;
-  // Each configuration of the request is answered in one of these.
+  // A group of the request is in at most one of these.
   std::vector<GroupReport> reports;
   ConfigurationList newer;
 
@@ -128,13 +129,6 @@ struct ConfigureRequest {
   STRIPECACHE_FIELDS(header, groups, groups_to_accept)
 };
 
-struct SealReply {
-  uint64_t promised_term = 0;
-  ConfigurationList newer;
-
-  STRIPECACHE_FIELDS(promised_term, newer)
-};
-
 struct GroupEpoch {
   GroupIndex group = 0;
   Epoch epoch;
@@ -143,11 +137,12 @@ struct GroupEpoch {
 };
 
 // Controller to every node, before a reset: asks for configurations newer than `groups`. From then
-// on the node takes no configuration of a lower term from a peer.
+// on the node takes no configuration of a lower term from a peer. It also restarts its state
+// transfers for `groups`, so that pages from members that have since died do not count.
 struct SealRequest {
   static constexpr uint16_t kType = 83;
   static constexpr Role kRole = Role::kNode;
-  using Reply = SealReply;
+  using Reply = ConfigureReply;
 
   TermHeader header;
   std::vector<GroupEpoch> groups;
