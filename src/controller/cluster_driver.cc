@@ -116,7 +116,10 @@ void ClusterDriver::AdvanceGroups(bool may_start_changes) {
   }
   for (GroupIndex group = 0; group < drivers_.size(); ++group) {
     if (is_group_confirmed_[group] && drivers_[group].IsIdle()) continue;
-    AdvanceGroup(group);
+    const bool is_replacement_planned =
+        !drivers_[group].IsBound() && !scheduler_.GetPlan()[group].empty() &&
+        scheduler_.GetPlan()[group].front().reason == ChangeReason::kFailure;
+    AdvanceGroup(group, /*must_await_failed_members=*/is_replacement_planned);
     QueueRequests(group);
   }
   SendQueuedRequests();
@@ -205,10 +208,12 @@ void ClusterDriver::ResetLostGroups() {
   spdlog::warn("reset {} groups to empty, because too many of their members are dead", reset_count);
 }
 
-void ClusterDriver::AdvanceGroup(GroupIndex group) {
+void ClusterDriver::AdvanceGroup(GroupIndex group, bool must_await_failed_members) {
+  const auto is_exempt = [&](IncarnationId member) {
+    return !must_await_failed_members && registry_.HasFailed(member);
+  };
   GroupDriver& driver = drivers_[group];
-  while (driver.AdvanceChange(std::bind_front(&NodeRegistry::HasFailed, &registry_),
-                              std::bind_front(&ClusterDriver::IsDead, this))) {
+  while (driver.AdvanceChange(is_exempt, std::bind_front(&ClusterDriver::IsDead, this))) {
     if (driver.IsPublishable()) {
       publisher_.PublishConfiguration(driver.GetConfiguration());
     } else {
@@ -287,7 +292,7 @@ void ClusterDriver::HandleReports(IncarnationId incarnation, ConfigureReply repl
   for (const GroupReport& report : reply.reports) {
     if (report.group >= drivers_.size()) continue;
     drivers_[report.group].RecordReport(incarnation, report);
-    AdvanceGroup(report.group);
+    AdvanceGroup(report.group, /*must_await_failed_members=*/true);
   }
   SendQueuedRequests();
 }

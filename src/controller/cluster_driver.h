@@ -57,7 +57,7 @@ class ClusterDriver {
   void StartResetPoll();
   void ResetLostGroups();
   // Takes the steps that the group's reports allow, and queues the requests that follow from them.
-  void AdvanceGroup(GroupIndex group);
+  void AdvanceGroup(GroupIndex group, bool must_await_failed_members);
 
   void QueueRequests(GroupIndex group);
   void SendQueuedRequests();

@@ -71,7 +71,7 @@ void GroupDriver::RecordReport(IncarnationId incarnation, const GroupReport& rep
               CountMembers(current, std::bind_front(&GroupDriver::HasAccepted, this)) > 0;
 }
 
-bool GroupDriver::AdvanceChange(IncarnationPredicate has_failed, IncarnationPredicate is_dead) {
+bool GroupDriver::AdvanceChange(IncarnationPredicate is_exempt, IncarnationPredicate is_dead) {
   const MemberSet& current = configuration_.current;
   const size_t intersection_size = GetIntersectionSize(current);
   if (!is_publishable_) {
@@ -84,7 +84,7 @@ bool GroupDriver::AdvanceChange(IncarnationPredicate has_failed, IncarnationPred
   if (!is_accepting_) {
     // Waiting for every new member keeps the change open to superseding if one of them fails.
     const size_t awaited_count = CountMembers(next, [&](IncarnationId member) {
-      return !HasMerged(member) && FindSlot(current, member) == nullptr && !has_failed(member);
+      return !HasMerged(member) && FindSlot(current, member) == nullptr && !is_exempt(member);
     });
     const size_t merged_count = CountMembers(next, std::bind_front(&GroupDriver::HasMerged, this));
     is_accepting_ = awaited_count == 0 && merged_count >= next.quorum_size;

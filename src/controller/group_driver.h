@@ -43,8 +43,9 @@ class GroupDriver {
   bool NeedsAcceptance(IncarnationId incarnation) const;
   // `report` is from a node that has promised the term. Ignored unless it has the current epoch.
   void RecordReport(IncarnationId incarnation, const GroupReport& report);
-  // Takes the next step that the reports allow, and returns whether there was one.
-  bool AdvanceChange(IncarnationPredicate has_failed, IncarnationPredicate is_dead);
+  // Takes the next step that the reports allow, and returns whether there was one. A change waits
+  // for the state transfer of each new member that does not satisfy `is_exempt`.
+  bool AdvanceChange(IncarnationPredicate is_exempt, IncarnationPredicate is_dead);
 
   // Publishes a joint configuration, superseding any earlier one. Requires CanPropose, and the
   // members of `next` if IsBound.
