@@ -14,6 +14,7 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
+from rebuild_rate import read_cpu_seconds
 from runner import Cluster, start_cluster, wait_until
 
 Figures = dict[str, Any]
@@ -106,6 +107,15 @@ class Scenarios:
             "moved_over_minimum": moved_bytes / minimum_bytes,
             "used_max_over_mean": max(used_bytes) * len(used_bytes) / sum(used_bytes),
         }
+
+    def measure_idle(self) -> Figures:
+        """Includes heartbeats, probes and scrubbing. Requires that no node was killed."""
+        nodes = self.cluster.read_description()["nodes"]
+        time.sleep(20)
+        initial_seconds = sum(map(read_cpu_seconds, nodes))
+        time.sleep(10)
+        seconds = sum(map(read_cpu_seconds, nodes)) - initial_seconds
+        return {"cores_per_node": seconds / 10 / len(nodes)}
 
     def measure_kill(self) -> Figures:
         return self.kill_under_load([self.random.sample(self.get_up_nodes(), 1)], 15)

@@ -29,7 +29,7 @@ class MaintenanceTest : public ::testing::Test {
  protected:
   static constexpr size_t kMemberCount = 16;
 
-  ~MaintenanceTest() override { network.CrashAllProcesses(); }
+  void TearDown() override { network.CrashAllProcesses(); }
 
   // Node i fills slot i, so node 0 is the coordinator.
   void StartNodes(size_t node_count = 20) {
