@@ -21,7 +21,7 @@ set(STRIPECACHE_SANITIZERS "" CACHE STRING "Value of -fsanitize, such as address
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -fno-semantic-interposition
                     "$<$<CXX_COMPILER_ID:GNU>:-Wno-restrict;-Wno-maybe-uninitialized>")
 if(STRIPECACHE_SANITIZERS)
-  add_compile_options(-fsanitize=${STRIPECACHE_SANITIZERS} -fno-sanitize-recover=all -g1)
+  add_compile_options(-fsanitize=${STRIPECACHE_SANITIZERS} -fno-sanitize-recover=all -O1 -g1)
   add_link_options(-fsanitize=${STRIPECACHE_SANITIZERS})
 endif()
 

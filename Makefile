@@ -31,8 +31,8 @@ TEST_ENVIRONMENT = PATH="$$PATH:$(SERVER_DIRECTORY)/usr/bin:$(CONDA_DIRECTORY)/b
 	STRIPECACHE_BUILD_DIRECTORY="$(abspath $(BUILD_DIRECTORY))"
 list_files = git ls-files -z --cached --others --exclude-standard
 
-.PHONY: build build-all clean conda-tools configure deb demo lint lint-cpp lint-scripts \
-	lint-tools test test-conda test-tools
+.PHONY: build build-all clean conda-tools configure deb demo lint lint-cpp lint-format \
+	lint-scripts lint-tools test test-conda test-tools
 
 build: configure
 	cmake --build $(BUILD_DIRECTORY) --parallel $(JOBS) --target product
@@ -62,11 +62,14 @@ deb: build
 	@scripts/install-packages.sh dpkg-dev file
 	cd $(BUILD_DIRECTORY) && cpack
 
-lint: lint-scripts lint-cpp
+lint: lint-format lint-scripts lint-cpp
+
+lint-format:
+	@scripts/install-packages.sh $(LINT_PACKAGES)
+	$(list_files) '*.cc' '*.h' | xargs -0 clang-format --dry-run --Werror
 
 lint-cpp: configure
 	@scripts/install-packages.sh $(LINT_PACKAGES)
-	$(list_files) '*.cc' '*.h' | xargs -0 clang-format --dry-run --Werror
 	$(list_files) '*.cc' | xargs -0 -n 1 -P $(JOBS) clang-tidy -p $(BUILD_DIRECTORY) --quiet \
 		--extra-arg=-fno-caret-diagnostics
 
