@@ -27,7 +27,9 @@ CONDA_DIRECTORY ?= $(CURDIR)/build-tools/conda
 CONDA_PACKAGES = python=3.11 ruff=0.16 mypy=2.3 pytest numpy=2 pandas=3 pyarrow polars redis-py \
 	hiredis valkey-server
 
-TEST_ENVIRONMENT = PATH="$$PATH:$(SERVER_DIRECTORY)/usr/bin:$(CONDA_DIRECTORY)/bin" \
+# A shell starts background jobs with SIGINT ignored, but some tests send it.
+TEST_ENVIRONMENT = env --default-signal=INT \
+	PATH="$$PATH:$(SERVER_DIRECTORY)/usr/bin:$(CONDA_DIRECTORY)/bin" \
 	STRIPECACHE_BUILD_DIRECTORY="$(abspath $(BUILD_DIRECTORY))"
 list_files = git ls-files -z --cached --others --exclude-standard
 

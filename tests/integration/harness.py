@@ -118,6 +118,16 @@ class Cluster:
         assert result.returncode in (0, 1), result.stderr
         return json.loads(result.stdout)
 
+    def wait_for_exact_stripe(self, key):
+        """Returns the inspection once each chunk is stored once. A hedged upload adds a copy."""
+
+        def get_exact_stripe():
+            stripe = self.inspect_key(key)
+            indexes = sorted(chunk["index"] for chunk in stripe["chunks"])
+            return stripe if indexes == list(range(stripe["k"] + stripe["m"])) else None
+
+        return wait_until(get_exact_stripe, f"each chunk of {key} is stored once")
+
     def get_holder_indexes(self, key):
         """Returns the indexes of the nodes that hold a chunk, ordered by chunk index."""
         indexes = {node["id"]: node["index"] for node in self.read_description()["nodes"]}

@@ -45,8 +45,8 @@ def test_no_node_is_safe_to_stop_while_m_holders_and_the_controller_are_down(sta
     cluster = start_cluster(groups=64)
     store_values(cluster, 1)
     wait_for_status(cluster, healthy=True, warnings=[], min_redundancy=3)
+    chunks = cluster.wait_for_exact_stripe("key-0")["chunks"]
     cluster.inject_fault("pause", 0, role="controller")
-    chunks = cluster.inspect_key("key-0")["chunks"]
     paused_ids = {chunk["node_id"] for chunk in chunks if chunk["index"] < 3}
     for node in cluster.read_description()["nodes"]:
         if node["id"] in paused_ids:
