@@ -33,7 +33,7 @@ constexpr std::array<Profile, 3> kProfiles = {{
 
 // A placement group has 16 members, so a smaller cluster stores different stripes.
 constexpr int kMinNodeCount = 16;
-constexpr double kUsableMemoryFraction = 0.7;
+constexpr double kUsableMemoryFraction = 0.8;
 
 template <typename T>
 void SetDefault(T& value, T default_value) {
