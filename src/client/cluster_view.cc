@@ -4,19 +4,8 @@
 #include <utility>
 
 #include "placement/configuration.h"
-#include "placement/key_placement.h"
 
 namespace stripecache {
-namespace {
-
-bool HasListedMember(const GroupConfiguration& configuration, const std::vector<NodeInfo>& nodes) {
-  const MemberList voters = GetVoters(configuration);
-  return std::any_of(nodes.begin(), nodes.end(), [&](const NodeInfo& node) {
-    return std::find(voters.begin(), voters.end(), node.member) != voters.end();
-  });
-}
-
-}  // namespace
 
 std::optional<ClusterParameters> ClusterView::GetParameters() const {
   const std::lock_guard lock(mutex_);
@@ -37,14 +26,16 @@ std::string ClusterView::GetNodeId(const Member& member) const {
 }
 
 std::vector<Address> ClusterView::SampleMapSources(uint64_t random) const {
+  constexpr size_t kNodeCount = 4;
   const std::lock_guard lock(mutex_);
-  std::vector<Address> sources;
-  if (!controllers_.empty()) sources.push_back(controllers_[random % controllers_.size()]);
-  if (!nodes_.empty()) sources.push_back(nodes_[random % nodes_.size()].member.address);
+  std::vector<Address> sources = controllers_;
+  for (size_t index = 0; index < std::min(kNodeCount, nodes_.size()); ++index) {
+    sources.push_back(nodes_[(random + index) % nodes_.size()].member.address);
+  }
   return sources;
 }
 
-Status ClusterView::MergeMap(ClusterMap map) {
+Status ClusterView::MergeMap(ClusterMap map, std::optional<GroupIndex> failing_group) {
   const std::lock_guard lock(mutex_);
   if (parameters_ && *parameters_ != map.parameters) {
     return {StatusCode::kNotMember,
@@ -56,10 +47,8 @@ Status ClusterView::MergeMap(ClusterMap map) {
   groups_.resize(map.groups.size());
   for (GroupConfiguration& configuration : map.groups) {
     ConfigurationPointer& known = groups_[configuration.group];
-    // After a restart of the whole cluster on an old controller store, a reset can have a lower
-    // epoch than the one known here.
     if (!known || known->epoch < configuration.epoch ||
-        (known->generation != configuration.generation && !HasListedMember(*known, nodes_))) {
+        (configuration.group == failing_group && *known != configuration)) {
       known = std::make_shared<GroupConfiguration>(std::move(configuration));
     }
   }

@@ -22,11 +22,13 @@ class ClusterView {
   ConfigurationPointer GetConfiguration(GroupIndex group) const;
   // Returns the address of `member` if the map does not list its incarnation.
   std::string GetNodeId(const Member& member) const;
-  // Returns a controller and a node that `random` selects, or nothing without a map.
+  // Returns the controllers and a few nodes that `random` selects, or nothing without a map.
   std::vector<Address> SampleMapSources(uint64_t random) const;
 
   // Fails if `map` belongs to another cluster than the first map.
-  Status MergeMap(ClusterMap map);
+  // Adopts the newer configurations, and that of `failing_group` even if it is older: the only node
+  // that had the known epoch may have died.
+  Status MergeMap(ClusterMap map, std::optional<GroupIndex> failing_group = std::nullopt);
   // Returns a shared copy of `configuration`, or null if it is malformed.
   ConfigurationPointer MergeConfiguration(GroupConfiguration configuration);
 

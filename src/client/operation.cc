@@ -62,7 +62,7 @@ void OperationBase::CheckProgress() {
         ToSeconds(state_.timeout), last_failure_.empty() ? "" : "; last error: ", last_failure_));
   }
   // Every known member may have left the group, so that none can report its new configuration.
-  const Duration refresh_interval = std::min(idle_time / 2, 4 * kRefreshInterval);
+  const Duration refresh_interval = std::min(idle_time / 4, 4 * kRefreshInterval);
   if ((!has_started_requests_ || idle_time >= kRefreshInterval) &&
       now - last_map_request_time_ >= refresh_interval) {
     FetchMap();
@@ -73,11 +73,15 @@ void OperationBase::CheckProgress() {
 
 void OperationBase::FetchMap() {
   environment_.CountEvent("client.map_fetch");
-  if (map_request_count_ == 0) first_seed_index_ = environment_.GetRandom() % state_.seeds.size();
   last_map_request_time_ = environment_.GetTime();
-  std::vector<Address> sources = state_.view.SampleMapSources(environment_.GetRandom());
-  sources.push_back(state_.seeds[(first_seed_index_ + map_request_count_++) % state_.seeds.size()]);
-  const Address address = sources[environment_.GetRandom() % sources.size()];
+  if (untried_map_sources_.empty()) {
+    untried_map_sources_ = state_.view.SampleMapSources(environment_.GetRandom());
+    untried_map_sources_.insert(untried_map_sources_.end(), state_.seeds.begin(), state_.seeds.end());
+  }
+  std::swap(untried_map_sources_[environment_.GetRandom() % untried_map_sources_.size()],
+            untried_map_sources_.back());
+  const Address address = untried_map_sources_.back();
+  untried_map_sources_.pop_back();
   if (map_calls_.size() == kMaxMapCallCount) map_calls_.erase(map_calls_.begin());
   map_calls_.push_back(StartCall(environment_, address, GetMapRequest(),
                                  [this, address](Response<GetMapRequest> response) {
@@ -86,21 +90,27 @@ void OperationBase::FetchMap() {
 }
 
 void OperationBase::HandleMap(const Address& address, Response<GetMapRequest> response) {
-  if (response.status.IsOk()) response.status = state_.view.MergeMap(std::move(response.reply));
-  if (!response.status.IsOk()) RecordFailure(address, response);
-  if (has_started_requests_) return;
-  if (response.status.IsOk()) return StartWithMap();
-
-  // A wrong address or token fails at once. A seed that is still starting gets the whole timeout.
+  if (response.status.IsOk()) {
+    response.status = state_.view.MergeMap(std::move(response.reply),
+                                           last_failure_.empty() ? std::nullopt : last_group_);
+  }
+  if (response.status.IsOk()) {
+    if (!has_started_requests_) StartWithMap();
+    return;
+  }
+  RecordFailure(address, response);
   const StatusCode code = response.status.GetCode();
-  if (code == StatusCode::kNotReady || code == StatusCode::kOverloaded) return;
   if (code == StatusCode::kUnauthenticated) authentication_failure_ = {code, last_failure_};
-  ++failed_seed_count_;
-  if (map_request_count_ < state_.seeds.size()) return FetchMap();
-  if (failed_seed_count_ < map_request_count_) return;
-  Abort(authentication_failure_.IsOk()
+  // A wrong address or token fails at once. A seed that is still starting gets the whole timeout.
+  if (code != StatusCode::kNotReady && code != StatusCode::kOverloaded) failed_sources_.insert(address);
+  if (!untried_map_sources_.empty()) return FetchMap();
+  if (!has_started_requests_ &&
+      std::all_of(state_.seeds.begin(), state_.seeds.end(),
+                  [this](const Address& seed) { return failed_sources_.contains(seed); })) {
+    Abort(authentication_failure_.IsOk()
             ? MakeError(StatusCode::kUnavailable, "no seed address is reachable: {}", last_failure_)
             : authentication_failure_);
+  }
 }
 
 }  // namespace stripecache

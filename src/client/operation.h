@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <functional>
 #include <optional>
+#include <set>
 #include <string>
 #include <utility>
 #include <vector>
@@ -40,7 +41,8 @@ class OperationBase {
   virtual void Abort(const Status& cause) = 0;
 
   ClientContext GetContext() const { return {environment_, state_}; }
-  GroupHeader MakeHeader(const GroupConfiguration& configuration, const Member& receiver) const {
+  GroupHeader MakeHeader(const GroupConfiguration& configuration, const Member& receiver) {
+    last_group_ = configuration.group;
     return {parameters_.cluster_id, receiver.incarnation, configuration.group, configuration.epoch};
   }
   // Learns from a failed call: a newer configuration, a suspect, and the cause for a timeout.
@@ -74,9 +76,9 @@ class OperationBase {
   Handle progress_timer_;
   std::vector<Handle> map_calls_;
   TimePoint last_map_request_time_;
-  size_t first_seed_index_ = 0;
-  size_t map_request_count_ = 0;
-  size_t failed_seed_count_ = 0;
+  std::vector<Address> untried_map_sources_;
+  std::set<Address> failed_sources_;
+  std::optional<GroupIndex> last_group_;  // Of the latest request.
   Status authentication_failure_;
 };
 

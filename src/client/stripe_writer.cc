@@ -97,7 +97,7 @@ void StripeWriter::SendChunk(size_t target_index, int chunk_index) {
       [this, target_index](Response<UploadRequest> response) {
         HandleResponse(targets_[target_index], response);
       },
-      {.segments = chunk.bytes, .sent_byte_count = upload_.sent_byte_count});
+      {.segments = chunk.bytes, .zero_copy_reference_count = std::make_shared<std::atomic<uint32_t>>(0), .sent_byte_count = upload_.sent_byte_count});
 }
 
 void StripeWriter::HandleResponse(Target& target, ResponseBase& response) {
