@@ -90,7 +90,7 @@ void CallTable::HandleConnectionFailure(Connection& connection) {
     if (call == nullptr) continue;
     // The connection may have broken long before the call, unnoticed by a loop that was not
     // running.
-    if (call->is_connection_reused) {
+    if (call->is_connection_reused || connection.WasResetByCancellation()) {
       environment_.CountEvent("net.request_resent");
       SendRequest(id, *call, *connection.GetServerAddress());
       call->is_connection_reused = false;

@@ -32,10 +32,21 @@ Connection::Connection(ConnectionContext& context, FileDescriptor socket,
 Status Connection::SendMessage(uint64_t call_id, const OutgoingMessage& message) {
   if (HasFailed()) return {};
   ScheduleFlush();
+  // The peer needs it only to reuse pages cheaply, which is not worth a system call of its own.
+  if (is_acknowledgement_due_) SendAcknowledgement();
   return send_queue_.EnqueueMessage(call_id, message);
 }
 
 void Connection::CancelCall(uint64_t call_id) {
+  // The caller may now reuse the memory, and what it writes there must not reach the network.
+  if (send_queue_.HasZeroCopyReferences() && AcquireSocket()) {
+    ScheduleFlush();
+    if (send_queue_.HasPagesInFlight(socket_->Get(), call_id)) {
+      context_.environment->CountEvent("net.zero_copy_reset");
+      ResetConnection(socket_->Get());
+      Fail({StatusCode::kInterrupted, "reset to cancel another call"});
+    }
+  }
   bool is_unfinished = send_queue_.CancelPayload(call_id, /*must_release=*/true);
   if (IncomingPayload* payload = FindIncomingPayload(call_id)) {
     is_unfinished |= payload->remaining_bytes > 0;
@@ -48,6 +59,12 @@ void Connection::SendCancel(uint64_t call_id) {
   if (HasFailed()) return;
   context_.environment->CountEvent("net.payload_cancelled");
   send_queue_.EnqueueFrame(EncodeFrame(FrameKind::kCancel, call_id));
+  ScheduleFlush();
+}
+
+void Connection::SendAcknowledgement() {
+  is_acknowledgement_due_ = false;
+  send_queue_.EnqueueFrame(EncodeFrame(FrameKind::kAcknowledge, received_bytes_));
   ScheduleFlush();
 }
 
@@ -73,7 +90,9 @@ void Connection::Flush() {
   const bool has_socket = AcquireSocket();
   is_flush_scheduled_ = false;
   if (!has_socket || HasFailed()) return;
-  WriteQueuedBytes();
+  // WriteLargePayload may already have had this connection's turn.
+  const bool has_written = send_queue_.GetSentBytes() > reported_sent_bytes_;
+  if (!has_written) WriteQueuedBytes();
   if (is_input_paused_ && !IsBackedUp()) {
     ParseInput({});
     ReportPayloadProgress();
@@ -81,21 +100,34 @@ void Connection::Flush() {
   const uint32_t events = (is_input_paused_ ? 0 : uint32_t{EPOLLIN}) |
                           (send_queue_.HasSendableBytes() ? uint32_t{EPOLLOUT} : 0);
   if (!socket_->WatchEvents(events, this)) Fail(MakeSystemError("epoll_ctl"));
-  UpdateBufferedBytes();
-  if (expected_reply_count_ == 0 && incoming_payloads_.empty() && !send_queue_.HasSendableBytes()) {
+  UpdateStatistics();
+  if (expected_reply_count_ == 0 && incoming_payloads_.empty() && !send_queue_.HasSendableBytes() &&
+      !send_queue_.HasPagesInFlight(socket_->Get())) {
     socket_->MarkIdle();
   }
 }
 
-void Connection::WriteQueuedBytes() {
-  if (!send_error_.IsOk()) return;
-  const uint64_t previous_sent_bytes = send_queue_.GetSentBytes();
-  send_error_ = send_queue_.WriteToSocket(socket_->Get(), kMaxBytesPerFlush);
-  context_.sent_bytes += send_queue_.GetSentBytes() - previous_sent_bytes;
-  if (!send_error_.IsOk()) shutdown(socket_->Get(), SHUT_RDWR);  // Ends the input.
+bool Connection::PrepareLargeWrite() {
+  return send_queue_.GetSendablePayloadBytes() >= kLargePayloadBytes && AcquireSocket() &&
+         !HasFailed();
 }
 
-void Connection::UpdateBufferedBytes() {
+void Connection::WriteLargePayload(TimePoint deadline) {
+  while (WriteQueuedBytes() && std::chrono::steady_clock::now() < deadline) {
+  }
+}
+
+bool Connection::WriteQueuedBytes() {
+  if (!send_error_.IsOk()) return false;
+  const uint64_t start_offset = send_queue_.GetSentBytes();
+  send_error_ = send_queue_.WriteToSocket(socket_->Get(), kMaxBytesPerFlush);
+  if (!send_error_.IsOk()) shutdown(socket_->Get(), SHUT_RDWR);  // Ends the input.
+  return send_queue_.GetSentBytes() - start_offset >= kMaxBytesPerFlush;
+}
+
+void Connection::UpdateStatistics() {
+  const uint64_t sent_bytes = send_queue_.GetSentBytes();
+  context_.sent_bytes += sent_bytes - std::exchange(reported_sent_bytes_, sent_bytes);
   context_.buffered_bytes -= buffered_bytes_;
   buffered_bytes_ = sizeof *this + send_queue_.GetAllocatedBytes() + unparsed_input_.capacity() +
                     incoming_payloads_.capacity() * sizeof(IncomingPayload);
@@ -134,8 +166,7 @@ void Connection::CheckProgress() {
     ScheduleFlush();
   } else if (expected_reply_count_ > 0 && is_silent && IsEstablished()) {
     // Only a send reveals a half-open connection, by a reset or by the retransmission timeout.
-    send_queue_.EnqueueFrame(EncodeFrame(FrameKind::kAcknowledge, received_bytes_));
-    ScheduleFlush();
+    SendAcknowledgement();
   }
 }
 
@@ -150,10 +181,13 @@ void Connection::Fail(Status status) {
   ScheduleFlush();
 }
 
-Status Connection::GetFailure() const {
-  const StatusCode code = failure_.GetCode();
+StatusCode Connection::GetCallerStatusCode(StatusCode code) {
   const bool is_rejection = code == StatusCode::kUnauthenticated || code == StatusCode::kNotMember;
-  return MakeError(is_rejection ? code : StatusCode::kUnavailable, "connection to {}: {}",
+  return is_rejection ? code : StatusCode::kUnavailable;
+}
+
+Status Connection::GetFailure() const {
+  return MakeError(GetCallerStatusCode(failure_.GetCode()), "connection to {}: {}",
                    IsOutgoing() ? FormatAddress(*server_address_) : "the client",
                    failure_.GetMessage());
 }
@@ -165,8 +199,11 @@ void Connection::Close(bool should_run_callbacks) {
       send_queue_.EnqueueFrame(EncodeFrame(FrameKind::kError, 0, Serialize(error)));
       WriteQueuedBytes();
     }
-    // Otherwise the kernel would keep a full send buffer for a peer that does not read.
-    if (HasFailed() && send_queue_.HasSendableBytes()) ResetOnClose(socket_->Get());
+    // Otherwise the kernel would keep the send buffer, and its pages, for a peer that does not
+    // read.
+    if (HasFailed() && (send_queue_.HasSendableBytes() || send_queue_.HasZeroCopyReferences())) {
+      ResetConnection(socket_->Get());
+    }
   }
   socket_.reset();
   Fail({StatusCode::kUnavailable, "closed"});

@@ -24,6 +24,7 @@ class Connection;
 struct ConnectionContext {
   Environment* environment = nullptr;
   int epoll = -1;
+  bool use_transfer_threads = false;
   Credentials credentials;
   uint64_t cluster_id = 0;
   std::shared_ptr<ConnectionLimit> connection_limit;
@@ -36,12 +37,15 @@ struct ConnectionContext {
   std::array<char, 32 * kKiB> receive_buffer;
 };
 
+// The rest of a payload is worth a transfer thread from this size.
+inline constexpr uint64_t kLargePayloadBytes = 512 * kKiB;
+
 // A connection fails after this many consecutive calls of CheckProgress find it stalled.
 inline constexpr int kMaxStalledCheckCount = 10;
 
-// Callbacks run only in Receive, Flush and Close. A failure takes effect when the loop closes the
-// connection, so callbacks may call any other method. A closed connection ignores SendMessage and
-// CancelCall, and may outlive its context.
+// Callbacks run only in StartReceive, FinishReceive, Flush and Close. A failure takes effect when
+// the loop closes the connection, so callbacks may call any other method. A closed connection
+// ignores SendMessage and CancelCall, and may outlive its context.
 class Connection : public std::enable_shared_from_this<Connection> {
  public:
   // `server_address` is absent for an incoming connection. Call ScheduleFlush to start.
@@ -58,8 +62,18 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // While a reply is expected, the connection is not idle and its peer is probed.
   void AddExpectedReplies(int count);
 
-  // Handles epoll `events` other than EPOLLOUT.
-  void Receive(uint32_t events);
+  // Handles epoll `events` other than EPOLLOUT. Returns true if it stopped at the bytes of a large
+  // payload, which ReadLargePayload then reads. FinishReceive must follow in either case.
+  bool StartReceive(uint32_t events);
+  void FinishReceive();
+
+  // These two run no callback and do not use the context, so different connections may call them
+  // on different threads at once. Each moves a bounded number of bytes, and more until `deadline`.
+  void ReadLargePayload(TimePoint deadline);
+  void WriteLargePayload(TimePoint deadline);
+  // Returns true if WriteLargePayload has work. Flush must follow.
+  bool PrepareLargeWrite();
+
   void ScheduleFlush();
   void Flush();
   // Call at a fixed interval.
@@ -71,6 +85,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void Close(bool should_run_callbacks);
 
   bool HasFailed() const { return !failure_.IsOk(); }
+  bool WasResetByCancellation() const { return failure_.GetCode() == StatusCode::kInterrupted; }
   // Returns the failure as a caller sees it: kUnavailable, kUnauthenticated or kNotMember.
   Status GetFailure() const;
   bool IsEstablished() const { return handshake_ == nullptr; }
@@ -99,18 +114,24 @@ class Connection : public std::enable_shared_from_this<Connection> {
     int check_count = 0;
   };
 
+  static StatusCode GetCallerStatusCode(StatusCode code);
   bool IsOutgoing() const { return server_address_.has_value(); }
   bool IsReceiving() const;
   bool IsBackedUp() const { return !IsOutgoing() && send_queue_.IsBackedUp(); }
-  void WriteQueuedBytes();
-  void UpdateBufferedBytes();
+  // Returns true if it stopped at its byte limit.
+  bool WriteQueuedBytes();
+  void UpdateStatistics();
+  void SendAcknowledgement();
   void SendCancel(uint64_t call_id);
 
   // The receive path, in connection_receive.cc. Each Read method makes one system call, and
   // returns true if the socket may have more bytes.
-  Result<bool> ReadFrames();
-  Result<bool> ReadIntoSink();
-  Result<size_t> CheckReadResult(ssize_t result);
+  bool ReadFrames();
+  bool ReadDataFrame();
+  bool IsAtLargePayload();
+  Status ParseNextHeader(std::string_view bytes);
+  // Returns the count of bytes read, and sets receive_error_ if the input has ended.
+  size_t CheckReadResult(ssize_t result);
   void ParseInput(std::string_view new_bytes);
   size_t GetMaxMessageBodyBytes() const;
   Status HandleFrame(const Frame& frame);
@@ -132,12 +153,15 @@ class Connection : public std::enable_shared_from_this<Connection> {
   SendQueue send_queue_;
   // Reported only at the end of the input, which may contain a kError frame with the real cause.
   Status send_error_;
+  uint64_t reported_sent_bytes_ = 0;
 
   FrameParser parser_;
   std::string unparsed_input_;
   std::vector<IncomingPayload> incoming_payloads_;
   uint64_t received_bytes_ = 0;
+  uint64_t reported_received_bytes_ = 0;
   TimePoint last_receive_time_;
+  Status receive_error_;  // Becomes the failure in FinishReceive.
 
   StallDetector authentication_stall_;
   StallDetector send_stall_;
@@ -146,6 +170,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   int expected_reply_count_ = 0;
   bool is_flush_scheduled_ = false;
   bool is_input_paused_ = false;
+  bool is_acknowledgement_due_ = false;
 };
 
 }  // namespace stripecache

@@ -1,6 +1,7 @@
 // The receive path of a Connection.
 #include <sys/epoll.h>
 #include <sys/socket.h>
+#include <sys/syscall.h>
 
 #include <algorithm>
 #include <cerrno>
@@ -13,7 +14,9 @@ namespace stripecache {
 namespace {
 
 // Bounds the time for which one connection's reads keep the loop from the others.
-constexpr uint64_t kMaxBytesPerReceive = kMiB;
+constexpr uint64_t kMaxBytesPerReceive = 512 * kKiB;
+// The sink verifies each read while it is still in the core's cache.
+constexpr size_t kMaxBytesPerRead = 512 * kKiB;
 
 }  // namespace
 
@@ -22,57 +25,109 @@ bool Connection::IsReceiving() const {
          !incoming_payloads_.empty();
 }
 
-void Connection::Receive(uint32_t events) {
-  if (!AcquireSocket()) return;
+bool Connection::IsAtLargePayload() {
+  const FrameHeader& frame = parser_.GetRemainingData();
+  const IncomingPayload* payload = frame.body_size > 0 ? FindIncomingPayload(frame.id) : nullptr;
+  return payload != nullptr && payload->remaining_bytes >= kLargePayloadBytes;
+}
+
+bool Connection::StartReceive(uint32_t events) {
+  if (!AcquireSocket()) return false;
   ScheduleFlush();
   if (is_input_paused_ && (events & (EPOLLHUP | EPOLLERR)) != 0) {
     Fail({StatusCode::kUnavailable, "reset by the peer"});
   }
-  const uint64_t start_offset = received_bytes_;
   while (!HasFailed() && !is_input_paused_ &&
-         received_bytes_ - start_offset < kMaxBytesPerReceive) {
-    const Result<bool> may_have_more =
-        parser_.GetRemainingData().body_size > 0 ? ReadIntoSink() : ReadFrames();
-    if (!may_have_more.IsOk()) Fail(may_have_more.GetStatus());
-    if (HasFailed() || !*may_have_more) break;
+         received_bytes_ - reported_received_bytes_ < kMaxBytesPerReceive) {
+    if (IsAtLargePayload()) return true;
+    if (!(parser_.GetRemainingData().body_size > 0 ? ReadDataFrame() : ReadFrames())) break;
   }
-  context_.environment->AddToCounter("net.received_bytes", received_bytes_ - start_offset);
+  return false;
+}
+
+void Connection::ReadLargePayload(TimePoint deadline) {
+  while (parser_.GetRemainingData().body_size > 0 && ReadDataFrame() &&
+         (received_bytes_ - reported_received_bytes_ < kMaxBytesPerReceive ||
+          last_receive_time_ < deadline)) {
+  }
+}
+
+void Connection::FinishReceive() {
+  if (!receive_error_.IsOk()) Fail(receive_error_);
+  if (!unparsed_input_.empty()) ParseInput({});
+  context_.environment->AddToCounter("net.received_bytes",
+                                     received_bytes_ - reported_received_bytes_);
+  reported_received_bytes_ = received_bytes_;
   ReportPayloadProgress();
 }
 
-Result<size_t> Connection::CheckReadResult(ssize_t result) {
+size_t Connection::CheckReadResult(ssize_t result) {
   if (result > 0) {
     received_bytes_ += result;
     last_receive_time_ = std::chrono::steady_clock::now();
-    return static_cast<size_t>(result);
+    return result;
   }
-  if (result < 0 && errno == EAGAIN) return size_t{0};
-  if (!send_error_.IsOk()) return send_error_;
-  if (result < 0) return MakeSystemError("receive");
-  if (!IsReceiving()) return Status(StatusCode::kUnavailable, "closed by the peer");
-  return MakeError(StatusCode::kCorrupt, "truncated frame or payload: the input ends at offset {}",
-                   received_bytes_);
+  if (result < 0 && errno == EAGAIN) return 0;
+  if (!send_error_.IsOk()) {
+    receive_error_ = send_error_;
+  } else if (result < 0) {
+    receive_error_ = MakeSystemError("receive");
+  } else if (IsReceiving()) {
+    receive_error_ =
+        MakeError(StatusCode::kCorrupt, "truncated frame or payload: the input ends at offset {}",
+                  received_bytes_);
+  } else {
+    receive_error_ = {StatusCode::kUnavailable, "closed by the peer"};
+  }
+  return 0;
 }
 
-Result<bool> Connection::ReadFrames() {
+bool Connection::ReadFrames() {
   auto& buffer = context_.receive_buffer;
-  ASSIGN_OR_RETURN(const size_t size,
-                   CheckReadResult(recv(socket_->Get(), buffer.data(), buffer.size(), 0)));
+  const size_t size = CheckReadResult(recv(socket_->Get(), buffer.data(), buffer.size(), 0));
   ParseInput({buffer.data(), size});
   return size == buffer.size();
 }
 
-Result<bool> Connection::ReadIntoSink() {
-  const FrameHeader& frame = parser_.GetRemainingData();
+bool Connection::ReadDataFrame() {
+  const FrameHeader frame = parser_.GetRemainingData();
+  is_acknowledgement_due_ |= (frame.flags & kZeroCopyFlag) != 0;
   IncomingPayload* payload = FindIncomingPayload(frame.id);
-  if (payload == nullptr) return ReadFrames();
-  MutableByteSpan buffer = payload->receiver.sink->GetBuffer();
-  buffer = buffer.first(std::min<size_t>(buffer.size(), frame.body_size));
-  ASSIGN_OR_RETURN(const size_t size,
-                   CheckReadResult(recv(socket_->Get(), buffer.data(), buffer.size(), 0)));
-  parser_.SkipDataBytes(size);
-  payload->CommitBytes(size);
-  return size == buffer.size();
+  if (payload == nullptr) {
+    // MSG_TRUNC discards without a copy. The sanitizers' wrappers of recv reject the null buffer.
+    const size_t size =
+        CheckReadResult(syscall(SYS_recvfrom, socket_->Get(), nullptr, size_t{frame.body_size},
+                                MSG_TRUNC, nullptr, nullptr));
+    parser_.SkipDataBytes(size);
+    return size == frame.body_size;
+  }
+  const MutableByteSpan buffer = payload->receiver.sink->GetBuffer();
+  if (buffer.empty()) {
+    receive_error_ = {StatusCode::kCorrupt, "the payload is larger than its buffer"};
+    return false;
+  }
+  // The read that ends a frame also gets the next header, so a payload is never copied twice.
+  const auto data_size = std::min<size_t>({buffer.size(), frame.body_size, kMaxBytesPerRead});
+  std::array<char, sizeof(FrameHeader)> next_header{};
+  std::array vectors = {
+      iovec{buffer.data(), data_size},
+      iovec{next_header.data(), data_size == frame.body_size ? next_header.size() : 0}};
+  msghdr message{.msg_iov = vectors.data(), .msg_iovlen = vectors.size()};
+  const size_t size = CheckReadResult(recvmsg(socket_->Get(), &message, 0));
+  parser_.SkipDataBytes(std::min(size, data_size));
+  payload->CommitBytes(std::min(size, data_size));
+  if (size > data_size) receive_error_ = ParseNextHeader({next_header.data(), size - data_size});
+  return receive_error_.IsOk() && size == data_size + vectors[1].iov_len;
+}
+
+Status Connection::ParseNextHeader(std::string_view bytes) {
+  if (bytes.size() < sizeof(FrameHeader) ||
+      static_cast<FrameKind>(bytes.front()) != FrameKind::kData) {
+    unparsed_input_ = bytes;  // Only the loop's thread may handle other kinds of frames.
+    return {};
+  }
+  ASSIGN_OR_RETURN(const std::optional<Frame> frame, parser_.ParseFrame(bytes, 0));
+  return HandleDataFrame(*frame);
 }
 
 void Connection::IncomingPayload::CommitBytes(size_t size) {
@@ -107,8 +162,7 @@ size_t Connection::GetMaxMessageBodyBytes() const {
 Status Connection::HandleFrame(const Frame& frame) {
   if (frame.header.kind == FrameKind::kError && IsOutgoing()) {
     ASSIGN_OR_RETURN(const ErrorFrameBody error, Deserialize<ErrorFrameBody>(frame.body));
-    return {error.code == StatusCode::kOk ? StatusCode::kCorrupt : error.code,
-            EscapeText(error.message)};
+    return {GetCallerStatusCode(error.code), EscapeText(error.message)};
   }
   if (!IsEstablished()) return HandleHandshakeFrame(frame);
   switch (frame.header.kind) {
@@ -120,7 +174,7 @@ Status Connection::HandleFrame(const Frame& frame) {
       HandleCancelFrame(frame.header.id);
       return {};
     case FrameKind::kAcknowledge:
-      return {};
+      return send_queue_.HandleAcknowledgement(frame.header.id);
     default:
       return MakeError(StatusCode::kCorrupt, "malformed frame: kind {} after the handshake",
                        static_cast<int>(frame.header.kind));
@@ -166,6 +220,7 @@ Status Connection::HandleMessageFrame(const Frame& frame) {
 }
 
 Status Connection::HandleDataFrame(const Frame& frame) {
+  is_acknowledgement_due_ |= (frame.header.flags & kZeroCopyFlag) != 0;
   IncomingPayload* payload = FindIncomingPayload(frame.header.id);
   if (payload == nullptr) return {};  // Cancelled.
   if (frame.header.body_size > payload->remaining_bytes) {

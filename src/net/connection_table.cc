@@ -9,6 +9,8 @@
 namespace stripecache {
 namespace {
 
+// Longer rounds synchronize the transfer threads less often, but delay timers and other replies.
+constexpr Duration kTransferRoundTime = 1ms;
 constexpr int kMaxAcceptsPerEvent = 32;
 constexpr Duration kCredentialReloadInterval = 1s;
 
@@ -58,8 +60,7 @@ Status ConnectionTable::AcceptConnections(int listener) {
     }
     if (!socket->IsValid()) break;
     context_.environment->CountEvent("net.connection_accepted");
-    // The first request usually arrives together with the connection.
-    AddConnection(*std::move(socket), std::nullopt)->Receive(EPOLLIN);
+    AddConnection(*std::move(socket), std::nullopt);
   }
   return {};
 }
@@ -73,23 +74,54 @@ std::shared_ptr<Connection> ConnectionTable::AddConnection(FileDescriptor socket
 }
 
 void ConnectionTable::HandleEvents(std::span<const epoll_event> events) {
+  ConnectionList large_readers;
   for (const epoll_event& event : events) {
     auto* connection = static_cast<Connection*>(event.data.ptr);
-    if (event.events != EPOLLOUT) connection->Receive(event.events);
-    connection->ScheduleFlush();
+    if (event.events == EPOLLOUT) {
+      connection->ScheduleFlush();
+    } else if (connection->StartReceive(event.events)) {
+      large_readers.push_back(connection);
+    } else {
+      connection->FinishReceive();
+    }
   }
+  RunTransferRound(large_readers, &Connection::ReadLargePayload);
+  for (Connection* connection : large_readers) connection->FinishReceive();
+}
+
+// The loop's thread takes part and waits for the others, so no callback or cancellation ever
+// overlaps a transfer thread.
+void ConnectionTable::RunTransferRound(const ConnectionList& connections,
+                                       void (Connection::*transfer)(TimePoint)) {
+  if (connections.empty()) return;
+  const TimePoint deadline = context_.use_transfer_threads && connections.size() > 1
+                                 ? context_.environment->GetTime() + kTransferRoundTime
+                                 : TimePoint();
+  context_.environment->RunParallel(
+      connections.size(), [&](size_t index) { (connections[index]->*transfer)(deadline); });
 }
 
 void ConnectionTable::FlushConnections() {
   while (!context_.flush_queue.empty()) {
     flush_batch_.swap(context_.flush_queue);
+    ConnectionList large_writers;
     for (const auto& connection : flush_batch_) {
-      connection->Flush();
-      if (connection->HasFailed()) RemoveConnection(connection);
+      if (connection->PrepareLargeWrite()) {
+        large_writers.push_back(connection.get());
+      } else {
+        FlushConnection(*connection);
+      }
     }
+    RunTransferRound(large_writers, &Connection::WriteLargePayload);
+    for (Connection* connection : large_writers) FlushConnection(*connection);
     flush_batch_.clear();
     if (context_.buffered_bytes > max_buffered_bytes_) EnforceMemoryLimit();
   }
+}
+
+void ConnectionTable::FlushConnection(Connection& connection) {
+  connection.Flush();
+  if (connection.HasFailed()) RemoveConnection(connection.shared_from_this());
 }
 
 void ConnectionTable::RemoveConnection(const std::shared_ptr<Connection>& connection) {

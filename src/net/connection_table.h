@@ -39,6 +39,10 @@ class ConnectionTable {
   size_t GetConnectionCount() const { return connections_.size(); }
 
  private:
+  using ConnectionList = absl::InlinedVector<Connection*, 16>;
+
+  void RunTransferRound(const ConnectionList& connections, void (Connection::*transfer)(TimePoint));
+  void FlushConnection(Connection& connection);
   std::shared_ptr<Connection> AddConnection(FileDescriptor socket,
                                             std::optional<Address> server_address);
   void RemoveConnection(const std::shared_ptr<Connection>& connection);

@@ -26,12 +26,15 @@ enum class Role : uint8_t { kRead = 1, kWrite = 2, kAdmin = 3, kNode = 4 };
 // Bulk bytes that follow a message body in frames.
 struct Payload {
   Segments segments;
-  // Keeps `segments` valid and unchanged. Released when the transport no longer reads them.
+  // Keeps `segments` valid and unchanged. Released when the transport no longer reads them,
+  // possibly on a transfer thread.
   std::shared_ptr<const void> owner;
   // If set, the transport may pass the pages to the kernel by reference. It increments the count
   // first, and decrements it only when the peer confirms that it has consumed the bytes. While the
   // count is positive the pages must not be overwritten, even after `owner` is released: unmap
-  // them or discard them with MADV_DONTNEED instead.
+  // them or discard them with MADV_DONTNEED instead. The payload of a request may be overwritten
+  // once its call is cancelled: that resets the connection if TCP could still transmit the pages,
+  // so only a server on the same machine can see the new bytes, which fail its checksums.
   std::shared_ptr<std::atomic<uint32_t>> zero_copy_reference_count;
   // If set, the transport adds the payload bytes that it has passed to the network.
   std::shared_ptr<std::atomic<uint64_t>> sent_byte_count;

@@ -18,12 +18,15 @@
 #include "net/mailbox.h"
 #include "net/socket.h"
 #include "net/timer_queue.h"
+#include "net/transfer_pool.h"
 
 namespace stripecache {
 namespace {
 
 constexpr size_t kMaxEventsPerWait = 64;
 constexpr Duration kMaxWaitTime = 1h;
+// Frees a reply that fits in the socket's buffer but is never read, which stall_timeout cannot see.
+constexpr Duration kIncomingDeliveryTimeout = 12s;
 constexpr Duration kAcceptRetryDelay = 100ms;
 constexpr Duration kAcceptWarningInterval = 1min;
 
@@ -60,6 +63,9 @@ class EpollEventLoop final : public EventLoop {
     return connections_.GetLastReceiveTime(address);
   }
   void RunParallel(size_t task_count, const std::function<void(size_t)>& task) override {
+    if (context_.use_transfer_threads && task_count > 1) {
+      return RunOnTransferThreads(task_count, GetIdleCoreCount(), task);
+    }
     for (size_t index = 0; index < task_count; ++index) task(index);
   }
   void AddToCounter(std::string_view name, uint64_t amount) override { counters_[name] += amount; }
@@ -147,6 +153,7 @@ EpollEventLoop::EpollEventLoop(EventLoopOptions options, FileDescriptor epoll,
   random_.seed(seed);
   context_.environment = this;
   context_.epoll = epoll_.Get();
+  context_.use_transfer_threads = options.use_transfer_threads;
   context_.credentials = std::move(options.credentials);
   context_.connection_limit =
       options.connection_limit ? std::move(options.connection_limit) : CreateConnectionLimit(0);
@@ -187,6 +194,7 @@ Result<Address> EpollEventLoop::Listen(const Address& address, RequestCallback c
   CHECK(!listener_);
   RETURN_IF_ERROR(context_.credentials.ValidateListenAddress(address));
   ASSIGN_OR_RETURN(Listener listener, OpenListener(address));
+  SetDeliveryTimeout(listener.socket.Get(), kIncomingDeliveryTimeout);
   RETURN_IF_ERROR(WatchDescriptor(listener.socket.Get(), &listener_));
   listener_.emplace(std::move(listener.socket));
   request_callback_ = std::move(callback);

@@ -155,6 +155,9 @@ TEST_F(EventLoopTest, ThreadsThatShareAConnectionLimitLoseNoCall) {
 }
 
 TEST_F(EventLoopTest, AcceptWaitsWhileDescriptorsAreExhausted) {
+#ifdef __SANITIZE_ADDRESS__
+  GTEST_SKIP() << "the sanitizer's check of virtual calls needs free descriptors";
+#endif
   ASSERT_THAT(CallServer(), IsOk());
   const auto second_client = CreateLoop();
   const auto call = StartCall(*second_client, address, {});

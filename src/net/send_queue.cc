@@ -1,5 +1,7 @@
 #include "net/send_queue.h"
 
+#include <linux/sockios.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 
 #include <algorithm>
@@ -7,12 +9,17 @@
 #include <climits>
 
 #include "net/frame.h"
+#include "net/zero_copy.h"
 
 namespace stripecache {
 namespace {
 
-constexpr uint64_t kDataFrameBytes = 256 * kKiB;
+// journal/transport.md compares frame sizes.
+constexpr uint64_t kDataFrameBytes = kMiB;
 static_assert(kDataFrameBytes <= kMaxDataFrameBytes);
+
+// Beyond this many unacknowledged payloads, the queue copies.
+constexpr size_t kMaxZeroCopyReferenceCount = 256;
 
 constexpr size_t kMaxQueuedFrameBytes = 2 * kMaxMessageBodyBytes;
 constexpr size_t kBackpressureFrameBytes = 64 * kKiB;
@@ -83,6 +90,12 @@ bool SendQueue::HasSendableBytes() const {
   return !batch_.empty() || (!is_suspended_ && (!queued_frames_.empty() || !payloads_.empty()));
 }
 
+uint64_t SendQueue::GetSendablePayloadBytes() const {
+  uint64_t size = 0;
+  for (const OutgoingPayload& payload : payloads_) size += payload.end_offset - payload.offset;
+  return is_suspended_ ? 0 : size;
+}
+
 bool SendQueue::IsBackedUp() const {
   return GetQueuedFrameBytes() > kBackpressureFrameBytes ||
          payloads_.size() > kBackpressurePayloadCount;
@@ -90,7 +103,8 @@ bool SendQueue::IsBackedUp() const {
 
 uint64_t SendQueue::GetAllocatedBytes() const {
   return batch_.capacity() + queued_frames_.capacity() +
-         payloads_.capacity() * sizeof(OutgoingPayload);
+         payloads_.capacity() * sizeof(OutgoingPayload) +
+         zero_copy_references_.capacity() * sizeof(ZeroCopyReference);
 }
 
 void SendQueue::StartBatch() {
@@ -105,9 +119,52 @@ void SendQueue::StartBatch() {
   std::rotate(next, next + 1, payloads_.end());
   const OutgoingPayload& current = payloads_.back();
   remaining_data_bytes_ = std::min(kDataFrameBytes, current.end_offset - current.offset);
+  is_frame_zero_copy_ = remaining_data_bytes_ >= kMinZeroCopyBytes && AddZeroCopyReference();
   AppendFrameHeader(batch_, {.kind = FrameKind::kData,
+                             .flags = is_frame_zero_copy_ ? kZeroCopyFlag : uint8_t{0},
                              .body_size = static_cast<uint32_t>(remaining_data_bytes_),
                              .id = current.call_id});
+}
+
+bool SendQueue::AddZeroCopyReference() {
+  const OutgoingPayload& current = payloads_.back();
+  const auto& count = current.payload.zero_copy_reference_count;
+  if (count == nullptr || zero_copy_references_.size() == kMaxZeroCopyReferenceCount) return false;
+  auto reference = std::ranges::find_if(zero_copy_references_, [&](const ZeroCopyReference& other) {
+    return other.call_id == current.call_id && other.count == count;
+  });
+  if (reference == zero_copy_references_.end()) {
+    ++*count;
+    reference = zero_copy_references_.insert(reference, {current.call_id, count});
+  }
+  reference->end_offset = sent_bytes_ + batch_.size() + sizeof(FrameHeader) + remaining_data_bytes_;
+  return true;
+}
+
+Status SendQueue::HandleAcknowledgement(uint64_t consumed_bytes) {
+  if (consumed_bytes > sent_bytes_) {
+    return MakeError(StatusCode::kCorrupt,
+                     "malformed frame: {} bytes are acknowledged, but only {} were sent",
+                     consumed_bytes, sent_bytes_);
+  }
+  std::erase_if(zero_copy_references_, [&](const ZeroCopyReference& reference) {
+    const bool is_consumed = reference.end_offset <= consumed_bytes;
+    if (is_consumed) --*reference.count;
+    return is_consumed;
+  });
+  return {};
+}
+
+bool SendQueue::HasPagesInFlight(int socket, std::optional<uint64_t> call_id) const {
+  uint64_t end_offset = 0;
+  for (const ZeroCopyReference& reference : zero_copy_references_) {
+    if (!call_id || call_id == reference.call_id)
+      end_offset = std::max(end_offset, reference.end_offset);
+  }
+  if (end_offset == 0) return false;
+  int unacknowledged_bytes = 0;
+  return ioctl(socket, SIOCOUTQ, &unacknowledged_bytes) != 0 ||
+         sent_bytes_ - unacknowledged_bytes < std::min(end_offset, sent_bytes_);
 }
 
 Segments SendQueue::GetFrameSegments() const {
@@ -117,14 +174,23 @@ Segments SendQueue::GetFrameSegments() const {
 }
 
 Result<bool> SendQueue::SendBatch(int socket) {
+  const bool is_zero_copy = is_frame_zero_copy_ && remaining_data_bytes_ > 0;
+  // batch_ is freed after the call, so it is always copied.
+  const bool is_batch_only = is_zero_copy && !batch_.empty();
   IoVectors vectors;
   AppendIoVector(vectors, AsBytes(batch_).subspan(batch_offset_));
-  for (const ByteSpan segment : GetFrameSegments()) AppendIoVector(vectors, segment);
-  const msghdr message{.msg_iov = vectors.data(), .msg_iovlen = vectors.size()};
-  const ssize_t size = sendmsg(socket, &message, MSG_NOSIGNAL);
-  if (size < 0) return errno == EAGAIN ? Result<bool>(false) : MakeSystemError("send");
-  ConsumeSentBytes(size);
-  return static_cast<size_t>(size) == GetIoVectorBytes(vectors);
+  if (!is_batch_only) {
+    for (const ByteSpan segment : GetFrameSegments()) AppendIoVector(vectors, segment);
+  }
+  std::optional<ssize_t> size;
+  if (is_zero_copy && !is_batch_only) size = SendByReference(socket, vectors);
+  if (!size) {
+    const msghdr message{.msg_iov = vectors.data(), .msg_iovlen = vectors.size()};
+    size = sendmsg(socket, &message, MSG_NOSIGNAL | (is_batch_only ? MSG_MORE : 0));
+  }
+  if (*size < 0) return errno == EAGAIN ? Result<bool>(false) : MakeSystemError("send");
+  ConsumeSentBytes(*size);
+  return static_cast<size_t>(*size) == GetIoVectorBytes(vectors);
 }
 
 void SendQueue::ConsumeSentBytes(size_t size) {

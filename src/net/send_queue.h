@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -28,7 +29,16 @@ class SendQueue {
   // Writes until the queue is empty, the socket is full, or at least `max_bytes` are written.
   Status WriteToSocket(int socket, uint64_t max_bytes);
 
+  // Drops the zero-copy references to the first `consumed_bytes` of the stream. References that are
+  // never acknowledged are never dropped, because the kernel may keep the pages after close().
+  Status HandleAcknowledgement(uint64_t consumed_bytes);
+  bool HasZeroCopyReferences() const { return !zero_copy_references_.empty(); }
+  // Returns true if TCP may still transmit pages that the payload of `call_id`, or else of any
+  // call, passed by reference.
+  bool HasPagesInFlight(int socket, std::optional<uint64_t> call_id = std::nullopt) const;
+
   bool HasSendableBytes() const;
+  uint64_t GetSendablePayloadBytes() const;
   // Returns true if the peer should not be allowed to cause more replies.
   bool IsBackedUp() const;
   uint64_t GetSentBytes() const { return sent_bytes_; }
@@ -43,8 +53,16 @@ class SendQueue {
     bool is_background = false;
   };
 
+  struct ZeroCopyReference {
+    uint64_t call_id = 0;
+    std::shared_ptr<std::atomic<uint32_t>> count;
+    uint64_t end_offset = 0;  // In the stream.
+  };
+
   size_t GetQueuedFrameBytes() const { return batch_.size() + queued_frames_.size(); }
   void StartBatch();
+  // Covers the data frame that StartBatch is about to add. Returns false if it must be copied.
+  bool AddZeroCopyReference();
   // Returns the unsent bytes of the current data frame.
   Segments GetFrameSegments() const;
   // Returns false if the socket took only a part.
@@ -56,9 +74,11 @@ class SendQueue {
   std::string batch_;
   size_t batch_offset_ = 0;
   uint64_t remaining_data_bytes_ = 0;
+  bool is_frame_zero_copy_ = false;
 
   std::string queued_frames_;
   std::vector<OutgoingPayload> payloads_;
+  std::vector<ZeroCopyReference> zero_copy_references_;
   uint64_t sent_bytes_ = 0;
   bool is_suspended_ = false;
 };

@@ -6,6 +6,7 @@
 
 #include <cerrno>
 #include <climits>
+#include <tuple>
 
 namespace stripecache {
 namespace {
@@ -15,18 +16,29 @@ constexpr int kKeepaliveIdleSeconds = 60;
 constexpr int kKeepaliveIntervalSeconds = 10;
 constexpr int kKeepaliveProbeCount = 3;
 
-// Ends a connection attempt or an unacknowledged send. Without it, the exponential retransmission
-// backoff would keep a connection silent for minutes after a long partition has healed.
-constexpr int kRetransmissionTimeoutMilliseconds = 5000;
+constexpr Duration kOutgoingDeliveryTimeout = 5s;
 
 void SetOption(int socket, int level, int name, int value) {
   setsockopt(socket, level, name, &value, sizeof value);
+}
+
+// BBR's pacing doubles the CPU time of a send and stalls some transfers (journal/transport.md). Any
+// other system default is kept. Linux allows Reno to every process, but CUBIC only if configured.
+void AvoidPacedCongestionControl(int socket) {
+  std::array<char, 16> current{};
+  socklen_t size = current.size() - 1;
+  getsockopt(socket, IPPROTO_TCP, TCP_CONGESTION, current.data(), &size);
+  if (!std::string_view(current.data()).starts_with("bbr")) return;
+  for (const std::string_view name : {"cubic", "reno"}) {
+    if (setsockopt(socket, IPPROTO_TCP, TCP_CONGESTION, name.data(), name.size()) == 0) return;
+  }
 }
 
 Result<FileDescriptor> CreateSocket(int family) {
   FileDescriptor descriptor(socket(family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   if (!descriptor.IsValid()) return MakeSystemError("cannot create a socket");
   SetOption(descriptor.Get(), IPPROTO_TCP, TCP_NODELAY, 1);
+  AvoidPacedCongestionControl(descriptor.Get());
   return descriptor;
 }
 
@@ -63,7 +75,7 @@ Result<FileDescriptor> AcceptConnection(int listener) {
 Result<FileDescriptor> StartConnection(const Address& address) {
   const sockaddr_storage storage = ToSocketAddress(address);
   ASSIGN_OR_RETURN(FileDescriptor socket, CreateSocket(storage.ss_family));
-  SetOption(socket.Get(), IPPROTO_TCP, TCP_USER_TIMEOUT, kRetransmissionTimeoutMilliseconds);
+  SetDeliveryTimeout(socket.Get(), kOutgoingDeliveryTimeout);
   // Lets a restarting daemon bind a port that this socket happens to use as its source port.
   SetOption(socket.Get(), SOL_SOCKET, SO_REUSEADDR, 1);
   if (connect(socket.Get(), reinterpret_cast<const sockaddr*>(&storage), sizeof storage) != 0 &&
@@ -73,9 +85,18 @@ Result<FileDescriptor> StartConnection(const Address& address) {
   return socket;
 }
 
+void SetDeliveryTimeout(int socket, Duration timeout) {
+  SetOption(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, static_cast<int>(timeout / 1ms));
+}
+
 void ResetOnClose(int socket) {
   const linger option{.l_onoff = 1, .l_linger = 0};
   setsockopt(socket, SOL_SOCKET, SO_LINGER, &option, sizeof option);
+}
+
+void ResetConnection(int socket) {
+  const sockaddr unspecified{.sa_family = AF_UNSPEC};
+  std::ignore = connect(socket, &unspecified, sizeof unspecified);
 }
 
 }  // namespace stripecache

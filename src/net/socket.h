@@ -24,7 +24,15 @@ Result<FileDescriptor> AcceptConnection(int listener);
 // no socket can be created, and otherwise with kUnavailable.
 Result<FileDescriptor> StartConnection(const Address& address);
 
+// Makes the kernel end a connection whose peer accepts no queued byte for `timeout`. Without it,
+// the retransmission backoff keeps a connection silent for minutes after a long partition has
+// healed. Accepted sockets inherit it from their listener, and StartConnection sets 5 seconds.
+void SetDeliveryTimeout(int socket, Duration timeout);
+
 // Makes close() discard unsent bytes and reset the connection.
 void ResetOnClose(int socket);
+
+// Discards the unsent bytes at once and resets the connection. The descriptor stays open.
+void ResetConnection(int socket);
 
 }  // namespace stripecache
