@@ -9,9 +9,10 @@ constexpr Duration kInitialHedgeDelay = 3ms;
 constexpr Duration kMinHedgeMargin = 200us;
 constexpr Duration kMaxHedgeDelay = 1s;
 constexpr Duration kFixedHedgeDelay = 20ms;
-// Hedges may add this fraction to the bytes read before their delay is multiplied.
-constexpr double kBudgetFraction = 0.03;
-constexpr int kOverBudgetDelayFactor = 4;
+// Beyond the free debt, the hedge delay grows until hedges add only 1/kBudgetDivisor to the bytes.
+constexpr uint64_t kBudgetDivisor = 40;
+constexpr uint64_t kFreeDebtBytes = 32 * kMiB;
+constexpr uint64_t kMaxDebtBytes = 16 * kFreeDebtBytes;
 
 }  // namespace
 
@@ -49,7 +50,8 @@ Duration HedgePolicy::GetHedgeDelay() const {
   const std::lock_guard lock(mutex_);
   if (mean_reply_time_ == 0s) return kInitialHedgeDelay;
   const Duration delay = mean_reply_time_ + std::max(4 * reply_time_deviation_, kMinHedgeMargin);
-  return std::min(budget_bytes_ > 0 ? delay : kOverBudgetDelayFactor * delay, kMaxHedgeDelay);
+  return std::min<Duration>(delay * std::max(debt_bytes_, kFreeDebtBytes) / kFreeDebtBytes,
+                            kMaxHedgeDelay);
 }
 
 bool HedgePolicy::IsStraggler(const TransferProgress& transfer, Duration typical_time,
@@ -62,16 +64,12 @@ bool HedgePolicy::IsStraggler(const TransferProgress& transfer, Duration typical
              (hedge_delay + typical_time) * transfer.completed_fraction;
 }
 
-void HedgePolicy::RecordRead(Duration first_reply_time, Duration last_reply_time,
-                             uint64_t value_bytes) {
-  RecordReplyTime(last_reply_time);
+void HedgePolicy::RecordRoundTrip(Duration first_reply_time) {
   const std::lock_guard lock(mutex_);
   // A minimum that rises slowly, so that queueing does not count as distance.
   round_trip_time_ = round_trip_time_ == 0s
                          ? first_reply_time
                          : std::min(first_reply_time, round_trip_time_ + round_trip_time_ / 256);
-  budget_bytes_ =
-      std::min(budget_bytes_ + kBudgetFraction * static_cast<double>(value_bytes), kMaxBudgetBytes);
 }
 
 void HedgePolicy::RecordReplyTime(Duration reply_time) {
@@ -91,7 +89,12 @@ void HedgePolicy::RecordReplyTime(Duration reply_time) {
 
 void HedgePolicy::RecordHedge(uint64_t size_bytes) {
   const std::lock_guard lock(mutex_);
-  budget_bytes_ = std::max(budget_bytes_ - static_cast<double>(size_bytes), -kMaxBudgetBytes);
+  debt_bytes_ = std::min(debt_bytes_ + size_bytes, kMaxDebtBytes);
+}
+
+void HedgePolicy::RecordTransfer(uint64_t value_bytes) {
+  const std::lock_guard lock(mutex_);
+  debt_bytes_ -= std::min(debt_bytes_, value_bytes / kBudgetDivisor);
 }
 
 }  // namespace stripecache

@@ -26,7 +26,7 @@ class HedgePolicy {
   int GetExtraMemberCount() const;
 
   // Returns the time after which a small reply is late. It grows with the measured reply time, and
-  // again when the hedge budget is spent, so that hedging cannot sustain an overload.
+  // with the bytes of recent hedges, so that hedging cannot sustain an overload.
   Duration GetHedgeDelay() const;
 
   // Returns whether to replace `transfer`. `typical_time` is the median of the measured or
@@ -34,21 +34,20 @@ class HedgePolicy {
   bool IsStraggler(const TransferProgress& transfer, Duration typical_time,
                    Duration hedge_delay) const;
 
-  // Records a finished get: the times to its first and last replies, and the bytes that it needed.
-  void RecordRead(Duration first_reply_time, Duration last_reply_time, uint64_t value_bytes);
+  // Record the times to the first and to the last reply of one round of requests.
+  void RecordRoundTrip(Duration first_reply_time);
   void RecordReplyTime(Duration reply_time);
-  // Charges the bytes of a hedge to the budget.
+  // A hedge adds its bytes to a debt, and each transferred value repays a fraction of its size.
   void RecordHedge(uint64_t size_bytes);
+  void RecordTransfer(uint64_t value_bytes);
 
  private:
-  static constexpr double kMaxBudgetBytes = 32 * kMiB;
-
   const ClientTuning tuning_;
   mutable std::mutex mutex_;  // Guards the members below.
   Duration round_trip_time_{0};
   Duration mean_reply_time_{0};  // 0 before the first sample.
   Duration reply_time_deviation_{0};
-  double budget_bytes_ = kMaxBudgetBytes;
+  uint64_t debt_bytes_ = 0;
 };
 
 }  // namespace stripecache

@@ -111,10 +111,7 @@ void ReadOperation::AskRemainingPeers() {
   }
 }
 
-void ReadOperation::StartHedgeTimer() {
-  hedge_timer_ =
-      environment_.StartTimer(state_.hedge_policy.GetHedgeDelay(), [this] { MarkLatePeers(); });
-}
+void ReadOperation::StartHedgeTimer() { hedge_timer_.Start(state_.hedge_policy.GetHedgeDelay()); }
 
 void ReadOperation::MarkLatePeers() {
   if (IsDone()) return;
@@ -139,6 +136,7 @@ void ReadOperation::MarkLatePeers() {
 
 PayloadReceiver ReadOperation::HandleResponse(Peer& peer, Response<ReadRequest>& response) {
   if (IsDone()) return {};
+  ++response_count_;
   ReadReply& reply = response.reply;
   ConfigurationPointer configuration = std::move(peer.request_configuration);
   if (reply.newer_configuration) {
@@ -325,8 +323,9 @@ std::vector<HeldChunk> ReadOperation::GetHeldChunks(const Stripe& stripe) const 
 void ReadOperation::FinishRead() {
   const Status status = reader_ ? reader_->FinishValue() : allocation_status_;
   if (!status.IsOk()) return Finish(status);
-  state_.hedge_policy.RecordRead(*first_reply_time_, last_reply_time_,
-                                 reader_ ? record_->stripe.size_bytes : 0);
+  state_.hedge_policy.RecordRoundTrip(*first_reply_time_);
+  state_.hedge_policy.RecordReplyTime(last_reply_time_);
+  if (reader_) state_.hedge_policy.RecordTransfer(record_->stripe.size_bytes);
   ReadOutcome outcome{*record_};
   if (options_.locate_chunks) outcome.chunks = GetHeldChunks(record_->stripe);
   Finish(std::move(outcome));

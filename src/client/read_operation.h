@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "client/idle_timer.h"
 #include "client/operation.h"
 #include "client/quorum_call.h"
 #include "client/stripe_reader.h"
@@ -116,7 +117,9 @@ class ReadOperation final : public Operation<Result<ReadOutcome>> {
   Backoff backoff_;
   bool is_retry_scheduled_ = false;
   Handle retry_timer_;
-  Handle hedge_timer_;
+  uint64_t response_count_ = 0;
+  IdleTimer hedge_timer_{environment_, [this] { return response_count_ + GetTransferredBytes(); },
+                         [this] { MarkLatePeers(); }};
 };
 
 }  // namespace stripecache

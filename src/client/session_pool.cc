@@ -37,9 +37,9 @@ struct SessionPool::ProcessState {
       CreateConnectionLimit(max_connection_count);
   std::mutex mutex;  // Guards the members below.
   std::condition_variable session_returned;
-  size_t borrowed_count = 0;
+  std::vector<std::unique_ptr<EventLoop>> loops;
   // The last is borrowed first, so that few sessions need connections.
-  std::vector<std::unique_ptr<EventLoop>> idle_loops;
+  std::vector<EventLoop*> idle_loops;
 };
 
 Result<std::shared_ptr<SessionPool>> SessionPool::Create(ClientOptions options) {
@@ -91,7 +91,7 @@ Result<SessionPool::Session> SessionPool::BorrowSession(bool is_interruptible) {
   ProcessState& process = GetProcessState();
   std::unique_lock lock(process.mutex);
   while (!process.session_returned.wait_for(lock, kInterruptionPollInterval, [&process] {
-    return process.borrowed_count < process.max_session_count;
+    return !process.idle_loops.empty() || process.loops.size() < process.max_session_count;
   })) {
     lock.unlock();
     if (is_interruptible) RETURN_IF_ERROR(CheckInterruption());
@@ -105,18 +105,16 @@ Result<SessionPool::Session> SessionPool::BorrowSession(bool is_interruptible) {
                      EventLoop::Create({.credentials = std::move(credentials),
                                         .connection_limit = process.connection_limit,
                                         .use_transfer_threads = tuning_.use_transfer_threads}));
-    process.idle_loops.push_back(std::move(loop));
+    process.idle_loops.push_back(process.loops.emplace_back(std::move(loop)).get());
   }
-  Session session(process.idle_loops.back().release(), {&process});
+  Session session(process.idle_loops.back(), {&process});
   process.idle_loops.pop_back();
-  ++process.borrowed_count;
   return session;
 }
 
 void SessionPool::SessionReturner::operator()(EventLoop* loop) const {
   const std::lock_guard lock(process->mutex);
   process->idle_loops.emplace_back(loop);
-  --process->borrowed_count;
   process->session_returned.notify_one();
 }
 
@@ -136,7 +134,7 @@ std::map<std::string, uint64_t> SessionPool::GetCounters() {
   ProcessState& process = GetProcessState();
   const std::lock_guard lock(process.mutex);
   std::map<std::string, uint64_t> totals;
-  for (const auto& loop : process.idle_loops) {
+  for (const auto& loop : process.loops) {
     for (const auto& [name, count] : loop->GetCounters()) totals[name] += count;
   }
   return totals;

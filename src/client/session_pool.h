@@ -39,7 +39,6 @@ class SessionPool {
   // Fails with kInterrupted if ClientOptions::is_interrupted returns true.
   Status CheckInterruption() const;
   ClientState& GetState();
-  // Omits the counts of sessions that are running a call.
   std::map<std::string, uint64_t> GetCounters();
 
  private:

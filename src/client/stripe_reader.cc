@@ -168,7 +168,7 @@ void StripeReader::StartTransfer(Chunk& chunk, const Source& source, TimePoint r
   sources.erase(std::remove(sources.begin(), sources.end(), source), sources.end());
   chunk.state = State::kActive;
   chunk.source = source;
-  chunk.request_offset = chunk.observed_offset = chunk.GetEndOffset();
+  chunk.request_offset = chunk.GetEndOffset();
   chunk.request_time = chunk.progress_time = request_time;
   ScheduleStragglerCheck();
 }
@@ -202,18 +202,19 @@ PayloadReceiver StripeReader::ReceiveChunk(int index, std::vector<uint64_t> bloc
   chunk.progress_time = environment_.GetTime();
   chunk.sink = std::make_shared<ChunkSink>(GetChunkId(index), chunk.buffer,
                                            std::move(block_checksums), chunk.request_offset);
-  return {chunk.sink, [this, index](Status status) {
+  return {chunk.sink,
+          [this, index](Status status) {
             EndTransfer(index, std::move(status));
             InvokeCopy(on_change_);
-          }};
+          },
+          [this, &chunk] { chunk.progress_time = environment_.GetTime(); }};
 }
 
 void StripeReader::EndTransfer(int index, Status status) {
   Chunk& chunk = chunks_[index];
   chunk.call = {};
   chunk.progress_time = environment_.GetTime();
-  chunk.observed_offset = chunk.GetEndOffset();
-  chunk.state = chunk.observed_offset == chunk_size_ ? State::kComplete : State::kIdle;
+  chunk.state = chunk.GetEndOffset() == chunk_size_ ? State::kComplete : State::kIdle;
   if (chunk.state == State::kComplete) {
     // An earlier offset of this chunk may be needed later.
     if (chunk.begin_offset > 0) AddHolder(index, chunk.source.holder);
@@ -245,28 +246,21 @@ void StripeReader::CancelRedundantHedges() {
 }
 
 void StripeReader::ScheduleStragglerCheck() {
-  if (std::exchange(is_check_scheduled_, true)) return;
-  straggler_timer_ = environment_.StartTimer(state_.hedge_policy.GetHedgeDelay(), [this] {
-    is_check_scheduled_ = false;
-    if (!owner_.IsDone()) DetectStragglers();
-  });
+  if (!straggler_timer_.IsRunning()) straggler_timer_.Start(state_.hedge_policy.GetHedgeDelay());
 }
 
 void StripeReader::DetectStragglers() {
+  if (owner_.IsDone()) return;
   const TimePoint now = environment_.GetTime();
   const Duration hedge_delay = state_.hedge_policy.GetHedgeDelay();
   const auto get_fraction = [this](const Chunk& chunk) {
-    return static_cast<double>(chunk.observed_offset - chunk.request_offset) /
+    return static_cast<double>(chunk.GetEndOffset() - chunk.request_offset) /
            static_cast<double>(chunk_size_ - chunk.request_offset);
   };
 
   absl::InlinedVector<Duration, kMaxChunkCount> durations;
-  for (Chunk& chunk : chunks_) {
-    if (chunk.IsTransferring() && chunk.GetEndOffset() != chunk.observed_offset) {
-      chunk.observed_offset = chunk.GetEndOffset();
-      chunk.progress_time = now;
-    }
-    if (chunk.state != State::kIdle && chunk.observed_offset > chunk.request_offset) {
+  for (const Chunk& chunk : chunks_) {
+    if (chunk.state != State::kIdle && chunk.GetEndOffset() > chunk.request_offset) {
       durations.push_back(std::chrono::duration_cast<Duration>(
           (chunk.progress_time - chunk.request_time) / get_fraction(chunk)));
     }
@@ -297,7 +291,7 @@ void StripeReader::DetectStragglers() {
 }
 
 Status StripeReader::FinishValue() {
-  straggler_timer_ = {};
+  straggler_timer_.Stop();
   for (Chunk& chunk : chunks_) chunk.call = {};
   std::vector<PartialChunk> parts(chunks_.size());
   bool is_degraded = false;

@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "client/idle_timer.h"
 #include "client/operation.h"
 #include "protocol/chunk_sink.h"
 
@@ -65,8 +66,7 @@ class StripeReader {
     uint64_t begin_offset = 0;  // Of the verified range.
     uint64_t request_offset = 0;
     TimePoint request_time;
-    uint64_t observed_offset = 0;
-    TimePoint progress_time;  // When observed_offset was first seen.
+    TimePoint progress_time;  // Of the latest bytes.
     Handle call;
 
     uint64_t GetEndOffset() const { return sink ? sink->GetVerifiedOffset() : begin_offset; }
@@ -101,8 +101,8 @@ class StripeReader {
   std::vector<Chunk> chunks_;
   std::vector<Member> corrupt_senders_;
   uint32_t hedge_mask_ = 0;  // The chunks that were requested as replacements.
-  bool is_check_scheduled_ = false;
-  Handle straggler_timer_;
+  IdleTimer straggler_timer_{environment_, [this] { return GetVerifiedBytes(); },
+                             [this] { DetectStragglers(); }};
 };
 
 }  // namespace stripecache

@@ -26,8 +26,7 @@ StripeWriter::StripeWriter(OperationBase& owner, Upload upload, std::function<vo
       start_time_(environment_.GetTime()),
       on_done_(std::move(on_done)) {
   AssignChunks();
-  timer_ =
-      environment_.StartTimer(state_.hedge_policy.GetHedgeDelay() / 2, [this] { CheckTargets(); });
+  timer_.Start(state_.hedge_policy.GetHedgeDelay() / 2);
 }
 
 // An acknowledged chunk stays valid when its holder leaves, because that becomes a chunk source.
@@ -97,7 +96,9 @@ void StripeWriter::SendChunk(size_t target_index, int chunk_index) {
       [this, target_index](Response<UploadRequest> response) {
         HandleResponse(targets_[target_index], response);
       },
-      {.segments = chunk.bytes, .zero_copy_reference_count = std::make_shared<std::atomic<uint32_t>>(0), .sent_byte_count = upload_.sent_byte_count});
+      {.segments = chunk.bytes,
+       .zero_copy_reference_count = std::make_shared<std::atomic<uint32_t>>(0),
+       .sent_byte_count = upload_.sent_byte_count});
 }
 
 void StripeWriter::HandleResponse(Target& target, ResponseBase& response) {
@@ -181,6 +182,7 @@ void StripeWriter::CheckTargets() {
       state_.health.SuspectNode(address, now);
       if (is_uploading) {
         environment_.CountEvent("set.late_upload");
+        state_.hedge_policy.RecordHedge(GetTotalSize(upload_.chunks.front().bytes));
         target.state = Target::State::kLate;
       }
     }
@@ -207,8 +209,7 @@ void StripeWriter::CheckTargets() {
                             "only {} members can take one of the {} chunks", member_count,
                             chunk_count_));
   }
-  timer_ = environment_.StartTimer(std::max(hedge_delay / 2, (now - start_time_) / 16),
-                                   [this] { CheckTargets(); });
+  timer_.Start(std::max(hedge_delay / 2, (now - start_time_) / 16));
 }
 
 int StripeWriter::GetUsableMemberCount() const {
@@ -232,13 +233,13 @@ int StripeWriter::GetUsableMemberCount() const {
 }
 
 void StripeWriter::Finish(Status status) {
-  timer_ = {};
+  timer_.Stop();
   for (Target& target : targets_) target.call = {};
   std::exchange(on_done_, nullptr)(std::move(status));
 }
 
 void StripeWriter::AbandonStripe() {
-  timer_ = {};
+  timer_.Stop();
   for (Target& target : targets_) AbandonChunk(target);
 }
 

@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "client/idle_timer.h"
 #include "client/operation.h"
 #include "coding/stripe_codec.h"
 
@@ -92,7 +93,8 @@ class StripeWriter {
   Status overload_;
   Backoff backoff_;
   TimePoint retry_time_;
-  Handle timer_;
+  IdleTimer timer_{environment_, [this] { return *upload_.sent_byte_count + acknowledged_mask_; },
+                   [this] { CheckTargets(); }};
 };
 
 }  // namespace stripecache

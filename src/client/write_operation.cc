@@ -143,6 +143,7 @@ void WriteOperation::UploadStripe() {
 void WriteOperation::HandleUpload(const Status& status) {
   if (status.IsOk()) {
     RecordProgress();
+    state_.hedge_policy.RecordTransfer(record_.stripe.size_bytes);
     record_.kind = RecordKind::kValue;
     record_.time_to_live = write_.options.time_to_live;
     record_.extension =
