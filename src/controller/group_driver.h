@@ -32,8 +32,8 @@ class GroupDriver {
   // Whether an earlier term may have chosen `next`, so that no other members may be proposed.
   bool IsBound() const { return is_bound_; }
   bool CanPropose() const { return is_promised_ && !is_accepting_ && !(is_bound_ && IsChanging()); }
-  // False from a change of the epoch until S members have it. Nobody else learns the epoch earlier,
-  // so whoever knows it can make the other members fetch it from their peers.
+  // False from a change of the epoch until S members of `current` have it. Only then do the map,
+  // new members and chunk sources get it, so every later term finds the epochs that they know.
   bool IsPublishable() const { return is_publishable_; }
   // Whether the group can neither form a quorum nor be reconfigured.
   bool NeedsReset(IncarnationPredicate is_proven_dead) const;

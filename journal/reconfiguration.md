@@ -1,0 +1,56 @@
+# Reconfiguration and reset
+
+The design fixed the outline: terms, a joint configuration, a transfer from S members, and an
+acceptance by S members. These are the choices within it. Options were compared by reasoning and in
+the simulator; the losing ones were not built.
+
+## Who merges the state
+
+| option | record sets read per replaced slot | after one kill at 200 nodes (82 groups of 740 records) |
+| --- | --- | --- |
+| each member of `next` reads from S members | 112 | 6.8 million records |
+| the controller reads S and writes 16 | 23, all through one process | 1.4 million |
+| only the new member reads from S | 7 | 0.4 million |
+
+The last is enough. A saved record is missing on at most N-Q voters. A new member does not vote until
+it has the record, so a replacement never raises that number. The argument fails when N-Q falls, which
+happens only when a cluster shrinks below 13 nodes; then every member of `next` merges. The transfer
+also needs no controller once the joint configuration is known.
+
+## Epochs
+
+The first plan numbered a decision (c+1, term, 0) and its next proposal (c+1, term, 1). That is unsafe.
+A second controller may publish the same decision as (c+1, higher term, 0) without any promise from the
+new members. This outranks the first controller's joint configuration, and operations then skip its
+`next`. Decisions therefore have even numbers, and their amendments the following odd number.
+
+A promise covers all groups of a node, and the reply to any configuration message is the promise. There
+is no separate prepare round, and promises exist before a failure, which recovery from 7 to 9 deaths
+requires.
+
+## Reset
+
+A rejected shortcut: when every live node confirms that it knows no newer configuration, continue from
+the S survivors instead of resetting. It returns stale values. With N = 4, the change {a,b,c,d} to
+{a,b,c,e} can be published to a, b and e only. They save a set and die, and c and d know of neither.
+
+A reset takes its generation and configuration number from the wall clock if that is higher. After a
+whole-cluster restart on an old store, "stored value plus one" can be below what clients have cached.
+
+## Failures found
+
+| found by | failure | fix |
+| --- | --- | --- |
+| simulator | A controller with `--initial-nodes` was elected again on an emptied store while cut off, and formed a second cluster. | A process that has known a map never forms one. |
+| simulator | A change completed although its new member had failed without the state. One more death left fewer than S voters, but too few deaths for a reset. | Such a change is superseded. Members without state count toward a reset. |
+| message fuzzer | One incarnation at two addresses aborted the planner. | Slots are matched by incarnation. |
+| review | The poll before a reset restarted whenever a node was unreachable, which is always so with 1% of 1,000 nodes in long pauses. | It keeps its answers, and counts only deaths proven before it began. |
+
+## Planning
+
+Choosing the best move among the groups that are idle at each tick lets a fast receiver overshoot and
+give slots back. The controller instead plans to convergence whenever the set of nodes changes, and
+then only paces that plan. The least loaded node is the natural heir of a failed node's slots, but
+after a crash and restart that is the one empty node, which would read k times its memory alone. The
+limit of four times the proportional share spreads that repair over about 80 nodes, at the price of
+moving the chunks back afterwards.
