@@ -49,7 +49,7 @@ class ControllerTestFixture : public ::testing::Test {
       options.controllers.push_back(host->GetAddress());
     }
   }
-  ~ControllerTestFixture() override { network.CrashAllProcesses(); }
+  void TearDown() override { network.CrashAllProcesses(); }
 
   // Replaces the controller at one of the two controller addresses.
   TestController& StartController(std::string& state, size_t index = 0) {
