@@ -21,7 +21,9 @@ set(STRIPECACHE_SANITIZERS "" CACHE STRING "Value of -fsanitize, such as address
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -fno-semantic-interposition
                     "$<$<CXX_COMPILER_ID:GNU>:-Wno-restrict;-Wno-maybe-uninitialized>")
 if(STRIPECACHE_SANITIZERS)
-  add_compile_options(-fsanitize=${STRIPECACHE_SANITIZERS} -fno-sanitize-recover=all -O1 -g1)
+  # The vptr check opens a pipe, so it reports false errors in tests that exhaust the descriptors.
+  add_compile_options(-fsanitize=${STRIPECACHE_SANITIZERS} -fno-sanitize=vptr
+                      -fno-sanitize-recover=all -O1 -g1)
   add_link_options(-fsanitize=${STRIPECACHE_SANITIZERS})
 endif()
 
