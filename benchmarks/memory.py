@@ -12,8 +12,6 @@ import os
 import random
 import re
 import signal
-import subprocess
-import tempfile
 import threading
 import time
 from collections import OrderedDict
@@ -21,9 +19,10 @@ from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 from typing import Any
 
+from runner import Cluster, start_cluster, wait_until
+
 import stripecache
 
-EXECUTABLE = Path(stripecache.__file__).parents[2] / "bin" / "stripecache"
 MIB = 2**20
 WORKER_COUNT = min(16, 2 * len(os.sched_getaffinity(0)))
 
@@ -55,13 +54,12 @@ def apply_requests(address: str, requests: list[Request]) -> tuple[int, int]:
     return failure_count, miss_count
 
 
-class MeasuredCluster:
+class MeasuredCluster(Cluster):
     """A running local cluster, and a generator of objects for it."""
 
     def __init__(self, directory: Path, scale_divisor: int = 1) -> None:
-        description = json.loads((directory / "cluster.json").read_text())
-        self.address: str = description["address"]
-        self.pids: list[int] = [node["pid"] for node in description["nodes"]]
+        super().__init__(directory)
+        self.pids: list[int] = [node["pid"] for node in self.read_description()["nodes"]]
         self.memory_bytes: int = self.get_status()["nodes"][0]["memory_bytes"]
         # In logical bytes, at the coding overhead of the widest stripe with m = 3.
         width = min(len(self.pids), 13)
@@ -69,10 +67,6 @@ class MeasuredCluster:
         self.min_size = MIB / scale_divisor
         self.random = random.Random(1)
         self.keys = (f"features/{index:09}" for index in itertools.count())
-
-    def get_status(self) -> Any:
-        command = [str(EXECUTABLE), "status", "--json", "--address", self.address]
-        return json.loads(subprocess.check_output(command))
 
     def generate_sets(self, total: float, low: float = 1, high: float = 64) -> list[Request]:
         """Returns sets of `total` bytes, log-uniform from `low` to `high` times the minimum."""
@@ -196,15 +190,18 @@ def measure_pressure(
     cache = stripecache.Client(cluster.address, timeout=60)
     keys = cache.list_keys()
     data = os.urandom(size)
-    readers_ready = multiprocessing.Barrier(reader_count + 1)
+    # The state of each reader: 1 when it has connected, and 2 when it starts its get.
+    reader_states = multiprocessing.RawArray("b", reader_count)
+    are_nodes_paused = multiprocessing.RawArray("b", 1)
     uploads_ready = multiprocessing.Barrier(upload_count + 1)
     outcomes = multiprocessing.RawArray("b", upload_count)
 
     def read_object(index: int) -> None:
         reader = stripecache.Client(cluster.address, timeout=60)
         reader.stat(keys[index % len(keys)])  # Opens the connections.
-        readers_ready.wait()
-        readers_ready.wait()
+        reader_states[index] = 1
+        wait_until(lambda: are_nodes_paused[0])
+        reader_states[index] = 2
         reader.get_into(keys[index % len(keys)], mmap.mmap(-1, size))
 
     def upload_object(index: int) -> None:
@@ -220,9 +217,10 @@ def measure_pressure(
         start_threads(upload_object, 10, upload_count // 10) as writers,
     ):
         # The nodes are paused while the requests arrive, so that no reader receives a byte.
-        readers_ready.wait()
+        wait_until(lambda: min(reader_states) == 1)
         signal_processes(cluster.pids, signal.SIGSTOP)
-        readers_ready.wait()
+        are_nodes_paused[0] = True
+        wait_until(lambda: min(reader_states) == 2)
         time.sleep(0.5)
         signal_processes(readers, signal.SIGSTOP)
         signal_processes(cluster.pids, signal.SIGCONT)
@@ -233,8 +231,7 @@ def measure_pressure(
             time.sleep(0.001)
         signal_processes(writers[:2], signal.SIGKILL)
         killed_count = upload_count // 5
-        while not all(outcomes[killed_count:]):
-            time.sleep(0.1)
+        wait_until(lambda: all(outcomes[killed_count:]))
         figures |= {
             "upload_seconds": time.monotonic() - start,
             "killed_sets": outcomes[:killed_count].count(0),
@@ -315,14 +312,9 @@ def main() -> None:
         f"--memory={arguments.memory}",
         f"--scale-divisor={arguments.scale_divisor}",
     ]
-    with tempfile.TemporaryDirectory() as directory:
-        command = [str(EXECUTABLE), "cluster"]
-        subprocess.check_output([*command, "up", "--directory", directory, *options])
-        try:
-            cluster = MeasuredCluster(Path(directory), arguments.scale_divisor)
-            print(json.dumps(SCENARIOS[arguments.scenario](cluster), indent=2))
-        finally:
-            subprocess.check_output([*command, "down", "--directory", directory])
+    with start_cluster(*options) as cluster:
+        measured = MeasuredCluster(cluster.directory, arguments.scale_divisor)
+        print(json.dumps(SCENARIOS[arguments.scenario](measured), indent=2))
 
 
 if __name__ == "__main__":

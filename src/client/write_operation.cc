@@ -68,8 +68,12 @@ void WriteOperation::StartRequests() {
 }
 
 void WriteOperation::ReserveVersion(bool is_second_round) {
+  const uint64_t size_bytes = write_.value ? GetTotalSize(*write_.value) : 0;
+  const uint64_t chunk_bytes = GetChunkSize(
+      size_bytes, ChooseDataChunkCount(size_bytes, parameters_,
+                                       state_.view.GetConfiguration(group_)->current.slots.size()));
   reservation_.emplace(
-      *this, group_, ReserveRequest{{}, write_.key, record_.version, write_.lease_id},
+      *this, group_, ReserveRequest{{}, write_.key, record_.version, write_.lease_id, chunk_bytes},
       [this, is_second_round](const auto& replies) {
         if (replies.IsOk()) return HandleReservation(*replies, is_second_round);
         Abort(replies.GetCode() == StatusCode::kConflict

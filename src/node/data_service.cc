@@ -160,6 +160,7 @@ Result<std::shared_ptr<ChunkBuffer>> DataService::PrepareUpload(const UploadRequ
   ASSIGN_OR_RETURN(const bool is_stored,
                    context_.store.HasChunk(request.header.group, request.key, request.chunk));
   if (is_stored) return std::shared_ptr<ChunkBuffer>();
+  context_.store.GetBudget().ReleaseAdmission(request.version.writer_id);
   return context_.store.AllocateChunk(size_bytes);
 }
 
@@ -183,6 +184,8 @@ Result<ReserveReply> DataService::HandleReserve(const ReserveRequest& request) {
   const GroupIndex group = request.header.group;
   RETURN_IF_ERROR(ValidateKey(request.key));
   RETURN_IF_ERROR(context_.store.AdmitWrite(group, request.key));
+  RETURN_IF_ERROR(context_.store.GetBudget().AdmitSet(
+      request.version.writer_id, request.chunk_bytes, context_.environment.GetTime()));
   const Version previous_clock = context_.store.GetVersions(group).clock;
   context_.store.RaiseVersions(group, {.clock = request.version});
   return ReserveReply{previous_clock, leases_.HandleReserve(request)};
@@ -190,6 +193,7 @@ Result<ReserveReply> DataService::HandleReserve(const ReserveRequest& request) {
 
 Result<EmptyReply> DataService::HandleCommit(const CommitRequest& request) {
   const GroupIndex group = request.header.group;
+  context_.store.GetBudget().ReleaseAdmission(request.record.version.writer_id);
   leases_.HandleCommit(request);
   if (!IsStoredAtOrAbove(context_.store.GetRecord(group, request.key), request.record.version)) {
     RETURN_IF_ERROR(CheckFence(group, request.record.version));

@@ -96,6 +96,36 @@ TEST_F(EvictionServiceTest, UncommittedUploadsCannotFlushCache) {
   EXPECT_GE(GetTotals().object_count, 0.8 * kCapacity);
 }
 
+TEST_F(EvictionServiceTest, FullNodeAdmitsFewSetsAtOnceButEveryDelete) {
+  const auto reserve = [&](uint64_t writer_id, uint64_t chunk_bytes) {
+    return CallNode(0,
+                    ReserveRequest{MakeHeader(0), "key", {.writer_id = writer_id}, 0, chunk_bytes})
+        .status.GetCode();
+  };
+  for (int id = 1; id <= 8; ++id) EXPECT_EQ(reserve(id, kMemoryBytes / 16), StatusCode::kOk);
+  SaveNewObjects(kCapacity);
+  EXPECT_EQ(reserve(1, kMemoryBytes / 8), StatusCode::kOk);
+  EXPECT_EQ(reserve(1, kMemoryBytes / 8), StatusCode::kOk);
+  EXPECT_EQ(reserve(2, kMemoryBytes / 8), StatusCode::kOverloaded);
+  EXPECT_EQ(reserve(3, 0), StatusCode::kOk);
+  network.RunFor(1s);
+  EXPECT_EQ(reserve(2, kMemoryBytes / 8), StatusCode::kOk);
+}
+
+TEST_F(EvictionServiceTest, ChunksOfFormerGroupDoNotBlockUploads) {
+  constexpr GroupIndex kFormerGroup = 1;
+  const Record record = MakeValue(kMemoryBytes / 4);
+  ObjectStore& store = GetStore(0);
+  ASSERT_TRUE(store.MergeRecord(kFormerGroup, "key", record).IsOk());
+  ASSERT_TRUE(store
+                  .InsertChunk(kFormerGroup, "key", record.version, {record.stripe.id},
+                               *store.AllocateChunk(kMemoryBytes / 4))
+                  .IsOk());
+  store.DiscardRecords(kFormerGroup);
+  SaveNewObjects(2 * kCapacity);
+  EXPECT_EQ(store.GetChunks(kFormerGroup, "key").size(), 1);
+}
+
 TEST_F(EvictionServiceTest, PinsOfStalledReadersCannotFlushCache) {
   SaveNewObjects(kCapacity);
   std::vector<std::shared_ptr<const ChunkBuffer>> pins;

@@ -70,7 +70,7 @@ void GroupStore::UpdateHistory(std::string_view key, Entry& entry, AccessHistory
 void GroupStore::EraseEntry(std::string_view key, Entry entry) {
   CountEntry(key, entry.header, false);
   rows_.EraseRow(key);
-  DetachChunk(key, std::move(entry));
+  DetachChunk(key, std::move(entry), /*has_lost_record=*/true);
 }
 
 ChunkViewList GroupStore::GetChunks(std::string_view key) const {
@@ -131,8 +131,11 @@ std::vector<ChunkId> GroupStore::MarkSuperseded(std::string_view key, const Vers
   const auto found = unreferenced_chunks_.find(key);
   if (found == unreferenced_chunks_.end()) return ids;
   for (UnreferencedChunk& chunk : found->second) {
-    if (chunk.view.version < version && !std::exchange(chunk.is_superseded, true)) {
-      shared_.superseded_chunk_bytes += chunk.view.size_bytes;
+    if (chunk.view.version < version && !chunk.is_superseded) {
+      CountUnreferencedChunk(chunk, false);
+      chunk.is_superseded = true;
+      chunk.has_lost_record = false;
+      CountUnreferencedChunk(chunk, true);
       ids.push_back(chunk.view.id);
     }
   }
@@ -259,6 +262,7 @@ void GroupStore::CountUnreferencedChunk(const UnreferencedChunk& chunk, bool is_
   AdjustCount(summary_.chunk_bytes, size_bytes, is_added);
   AdjustCount(summary_.unreferenced_chunk_count, 1, is_added);
   AdjustCount(shared_.unreferenced_chunk_bytes, size_bytes, is_added);
+  if (chunk.has_lost_record) AdjustCount(shared_.source_chunk_bytes, size_bytes, is_added);
   if (chunk.is_superseded) AdjustCount(shared_.superseded_chunk_bytes, size_bytes, is_added);
   summary_.modification_count = ++shared_.modification_count;
 }
@@ -271,9 +275,10 @@ void GroupStore::RemoveChunkFromRow(std::string_view key, Entry entry) {
   DetachChunk(key, std::move(entry));
 }
 
-void GroupStore::DetachChunk(std::string_view key, Entry entry) {
+void GroupStore::DetachChunk(std::string_view key, Entry entry, bool has_lost_record) {
   if (entry.header.chunk_index) {
-    AddUnreferencedChunk(key, {GetChunkView(entry.header), std::move(entry.chunk)});
+    AddUnreferencedChunk(key,
+                         {GetChunkView(entry.header), std::move(entry.chunk), has_lost_record});
   }
 }
 

@@ -86,6 +86,7 @@ struct SharedStorage {
   std::function<void(std::string_view key, const EntryHeader&, bool is_added)> on_entry_change;
   uint64_t unreferenced_chunk_bytes = 0;
   uint64_t superseded_chunk_bytes = 0;  // Those of them that MarkSuperseded has returned.
+  uint64_t source_chunk_bytes = 0;      // Those that are not superseded, but lost their record.
   uint64_t modification_count = 0;
 };
 
@@ -138,6 +139,7 @@ class GroupStore {
   struct UnreferencedChunk {
     ChunkView view;
     ChunkAllocation allocation;
+    bool has_lost_record = false;  // As the chunks of a chunk source have.
     bool is_superseded = false;
   };
 
@@ -147,7 +149,7 @@ class GroupStore {
   void CountUnreferencedChunk(const UnreferencedChunk& chunk, bool is_added);
   // Both make the chunk of `entry` unreferenced: the first while its row exists, the second after.
   void RemoveChunkFromRow(std::string_view key, Entry entry);
-  void DetachChunk(std::string_view key, Entry entry);
+  void DetachChunk(std::string_view key, Entry entry, bool has_lost_record = false);
   void AddUnreferencedChunk(std::string_view key, UnreferencedChunk chunk);
   const UnreferencedChunk* FindUnreferencedChunk(std::string_view key, StripeId stripe_id) const;
   // Removes the chunk from the list, without freeing its memory.

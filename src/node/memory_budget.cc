@@ -11,6 +11,7 @@ namespace stripecache {
 namespace {
 
 constexpr Duration kMeasurementInterval = 10ms;
+constexpr Duration kAdmissionTimeout = 500ms;
 constexpr Duration kHeapTrimInterval = 5s;
 // Absorbs what the rest of the process allocates until eviction and compaction have made room.
 constexpr uint64_t kMinMarginBytes = 3 * kMiB;
@@ -68,10 +69,35 @@ Status MemoryBudget::ValidateChunkSize(uint64_t size_bytes) const {
                    size_bytes, options_.memory_bytes, GetMaxChunkBytes(highest_limit_bytes_));
 }
 
+Status MemoryBudget::AdmitSet(uint64_t writer_id, uint64_t chunk_bytes, TimePoint now) {
+  // A small chunk is cheap to reject later, and the upload of an oversized one reports the error.
+  if (chunk_bytes < kMinLargeChunkBytes || chunk_bytes > GetMaxChunkBytes(highest_limit_bytes_))
+    return {};
+  std::erase_if(admissions_, [&](const Admission& admission) {
+    return admission.deadline <= now || admission.writer_id == writer_id;
+  });
+  uint64_t used_bytes = GetTransientBytes();
+  for (const Admission& admission : admissions_) used_bytes += admission.chunk_bytes;
+  if (used_bytes >= std::max(GetTransientLimit(),
+                             SubtractSaturating(limit_bytes_, GetObjectBytes() + chunk_bytes))) {
+    return MakeError(StatusCode::kOverloaded,
+                     "unfinished sets and reads hold {} bytes of a full node", used_bytes);
+  }
+  admissions_.push_back({writer_id, chunk_bytes, now + kAdmissionTimeout});
+  return {};
+}
+
+void MemoryBudget::ReleaseAdmission(uint64_t writer_id) {
+  std::erase_if(admissions_,
+                [&](const Admission& admission) { return admission.writer_id == writer_id; });
+}
+
 void MemoryBudget::RecordRejection(uint64_t size_bytes) {
-  const uint64_t needed_bytes = storage_.pool->GetUsage().allocated_bytes + size_bytes;
+  const uint64_t surplus_bytes =
+      SubtractSaturating(limit_bytes_, storage_.pool->GetUsage().allocated_bytes + size_bytes);
+  // Compaction usually resolves a rejection with a larger surplus, without evicting anything.
   unusable_bytes_ = std::max(
-      unusable_bytes_, std::min(SubtractSaturating(limit_bytes_, needed_bytes), limit_bytes_ / 32));
+      unusable_bytes_, std::min(surplus_bytes, std::max(limit_bytes_ / 32, kMinLargeChunkBytes)));
 }
 
 void MemoryBudget::DecayDemand() {
@@ -79,17 +105,24 @@ void MemoryBudget::DecayDemand() {
   unusable_bytes_ -= unusable_bytes_ / 4;
 }
 
+// Superseded chunks are freed on demand, so they displace nothing.
 uint64_t MemoryBudget::GetDeficit() const {
-  const MemoryUsage usage = storage_.pool->GetUsage();
-  const uint64_t unevictable_bytes = usage.buffer_bytes + storage_.unreferenced_chunk_bytes;
-  const uint64_t object_bytes = usage.allocated_bytes - unevictable_bytes;
-  // Uploads, pending chunks and pins displace at most an eighth of the objects; beyond that,
-  // uploads are rejected. Superseded chunks are freed on demand, so they displace nothing.
-  const uint64_t transient_bytes =
-      std::min(unevictable_bytes - storage_.superseded_chunk_bytes, limit_bytes_ / 8);
   const uint64_t headroom_bytes =
       limit_bytes_ / 128 + unusable_bytes_ + storage_.pool->GetRequiredFreeBytes();
-  return SubtractSaturating(object_bytes + transient_bytes + headroom_bytes, limit_bytes_);
+  return SubtractSaturating(
+      GetObjectBytes() + std::min(GetTransientBytes(), GetTransientLimit()) + headroom_bytes,
+      limit_bytes_);
+}
+
+uint64_t MemoryBudget::GetObjectBytes() const {
+  const MemoryUsage usage = storage_.pool->GetUsage();
+  return usage.allocated_bytes - usage.buffer_bytes - storage_.unreferenced_chunk_bytes +
+         storage_.source_chunk_bytes;
+}
+
+uint64_t MemoryBudget::GetTransientBytes() const {
+  return storage_.pool->GetUsage().buffer_bytes + storage_.unreferenced_chunk_bytes -
+         storage_.superseded_chunk_bytes - storage_.source_chunk_bytes;
 }
 
 }  // namespace stripecache

@@ -2,7 +2,7 @@
 #pragma once
 
 #include <cstdint>
-#include <memory>
+#include <vector>
 
 #include "node/group_store.h"
 
@@ -22,6 +22,10 @@ class MemoryBudget {
 
   // Fails with kInvalidArgument if evicting everything would not make room for the chunk.
   Status ValidateChunkSize(uint64_t size_bytes) const;
+  // Admits a set before its writer encodes or sends anything, unless the sets in progress use all
+  // the memory that uploads can get. Its chunk then counts until ReleaseAdmission or a timeout.
+  Status AdmitSet(uint64_t writer_id, uint64_t chunk_bytes, TimePoint now);
+  void ReleaseAdmission(uint64_t writer_id);
   void RecordRejection(uint64_t size_bytes);
   // Call once a second.
   void DecayDemand();
@@ -30,8 +34,22 @@ class MemoryBudget {
   uint64_t GetDeficit() const;
 
  private:
+  struct Admission {
+    uint64_t writer_id = 0;
+    uint64_t chunk_bytes = 0;
+    TimePoint deadline;
+  };
+
+  // What eviction, or the end of a rebalancing, can free.
+  uint64_t GetObjectBytes() const;
+  // Of uploads, pending chunks, hot replicas and the pins of freed chunks.
+  uint64_t GetTransientBytes() const;
+  // Transient bytes displace at most this many bytes of objects.
+  uint64_t GetTransientLimit() const { return limit_bytes_ / 8; }
+
   const NodeOptions& options_;
   SharedStorage& storage_;
+  std::vector<Admission> admissions_;
   TimePoint next_measurement_time_;
   TimePoint next_heap_trim_time_;
   uint64_t limit_bytes_ = 0;

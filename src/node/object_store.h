@@ -141,6 +141,7 @@ class ObjectStore {
   // Returns the largest k+m among the stored records, or 0.
   int GetMaxStripeChunkCount() const;
 
+  MemoryBudget& GetBudget() { return budget_; }
   // The upload counts as in progress as long as the returned pointer exists.
   std::shared_ptr<const void> RegisterUpload(GroupIndex group, const Version& version);
   std::optional<Version> GetOldestUploadVersion(GroupIndex group) const;

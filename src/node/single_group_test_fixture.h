@@ -32,7 +32,7 @@ class SingleGroupTest : public ::testing::Test {
     }
     AdvanceEpoch();
   }
-  ~SingleGroupTest() override { network.CrashAllProcesses(); }
+  void TearDown() override { network.CrashAllProcesses(); }
 
   void AdvanceEpoch() {
     configuration.epoch.configuration_number += 2;

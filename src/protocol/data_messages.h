@@ -130,7 +130,7 @@ struct ReserveReply {
   STRIPECACHE_FIELDS(previous_clock, is_lease_valid)
 };
 
-// Raises the member's clock to at least `version`.
+// Raises the member's clock to at least `version`. Fails with kOverloaded.
 struct ReserveRequest {
   static constexpr uint16_t kType = 20;
   static constexpr Role kRole = Role::kWrite;
@@ -139,9 +139,10 @@ struct ReserveRequest {
   GroupHeader header;
   std::string key;
   Version version;
-  uint64_t lease_id = 0;  // Not zero if the write stores the result of a leased computation.
+  uint64_t lease_id = 0;     // Not zero if the write stores the result of a leased computation.
+  uint64_t chunk_bytes = 0;  // The expected size of each upload, for admission control.
 
-  STRIPECACHE_FIELDS(header, key, version, lease_id)
+  STRIPECACHE_FIELDS(header, key, version, lease_id, chunk_bytes)
 };
 
 // Stores the payload as a pending chunk. Repeating it succeeds. Fails with kFenced, kOverloaded,
