@@ -6,18 +6,39 @@ docs/repair.md and docs/hot-objects.md.
 """
 
 import argparse
+import ctypes
 import json
 import os
 import random
 import time
+from collections import defaultdict
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from itertools import compress
 from typing import Any
 
 from rebuild_rate import read_cpu_seconds
-from runner import Cluster, start_cluster, wait_until
+from runner import EXECUTABLE, Cluster, run_json_program, start_cluster, wait_until
 
 Figures = dict[str, Any]
+
+
+SCALED_OBJECT_COUNT = 758_000  # 47 GB of log-uniform sizes from 4 to 256 KiB.
+
+
+def list_keys_by_group() -> dict[int, list[str]]:
+    hash_key = ctypes.CDLL("libxxhash.so.0").XXH3_128bits
+    hash_key.argtypes = [ctypes.c_char_p, ctypes.c_size_t]
+
+    class Hash(ctypes.Structure):
+        _fields_ = (("low64", ctypes.c_uint64), ("high64", ctypes.c_uint64))
+
+    hash_key.restype = Hash
+    keys = defaultdict(list)
+    for index in range(SCALED_OBJECT_COUNT):
+        key = f"fill/{index}"
+        keys[hash_key(key.encode(), len(key)).low64 % 1024].append(key)
+    return keys
 
 
 class Scenarios:
@@ -27,6 +48,7 @@ class Scenarios:
         self.cluster = cluster
         self.size_argument = f"--logical-bytes={logical_bytes}"
         self.random = random.Random(1)
+        self.unfilled_groups = list_keys_by_group()
         cluster.run_bench(self.size_argument, "--duration=1s")
 
     def get_up_nodes(self) -> list[Any]:
@@ -54,6 +76,28 @@ class Scenarios:
             return not any(map(self.cluster.get_status().get, fields))
 
         return round(wait_until(is_settled), 1)
+
+    def fill_groups_of(self, node_id: str) -> None:
+        def has_member(group: int) -> bool:
+            key = self.unfilled_groups[group][0]
+            arguments = ("inspect", "--json", "--address", self.cluster.address, key)
+            return node_id in run_json_program(EXECUTABLE, *arguments)["members"]
+
+        with ThreadPoolExecutor(4) as pool:
+            groups = list(
+                compress(self.unfilled_groups, pool.map(has_member, self.unfilled_groups))
+            )
+        header = "time_us,op,key,size\n"
+        rows = [
+            f"0,set,{key},{int(4096 * 64 ** self.random.random())}\n"
+            for group in groups
+            for key in self.unfilled_groups.pop(group)
+        ]
+        self.random.shuffle(rows)
+        directory = self.cluster.directory.parent
+        (directory / "preload.csv").write_text(header + "".join(rows))
+        (directory / "trace.csv").write_text(header + rows[0])
+        self.cluster.run_bench("--trace", directory)
 
     def kill_and_repair(self, victims: list[Any]) -> float:
         indexes = {node["id"]: node["index"] for node in self.cluster.read_description()["nodes"]}
@@ -118,7 +162,12 @@ class Scenarios:
         return {"cores_per_node": seconds / 10 / len(nodes)}
 
     def measure_kill(self) -> Figures:
-        return self.kill_under_load([self.random.sample(self.get_up_nodes(), 1)], 15)
+        """Kills a node that holds as much as with 47 GB, whatever the other groups hold."""
+        victim = self.random.choice(self.get_up_nodes())
+        self.fill_groups_of(victim["id"])
+        (victim,) = (node for node in self.get_up_nodes() if node["id"] == victim["id"])
+        lost = {name: victim[name] for name in ("used_bytes", "chunk_count")}
+        return lost | self.kill_under_load([[victim]], 18)
 
     def measure_kill_three(self) -> Figures:
         return self.kill_under_load([self.random.sample(self.get_up_nodes(), 3)], 25)
@@ -165,7 +214,7 @@ def main() -> None:
     names = [name.split("_", 1)[1] for name in vars(Scenarios) if name.startswith("measure_")]
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("scenarios", nargs="+", choices=names)
-    parser.add_argument("--logical-bytes", default="47GB")
+    parser.add_argument("--logical-bytes", default="1GB")
     options = parser.parse_args()
     shape = "--nodes=200 --racks=10 --memory=375MB --scale-divisor=256 --network-delay=500us"
     with start_cluster(*shape.split()) as cluster:
