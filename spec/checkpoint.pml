@@ -4,7 +4,7 @@
  * reordering, loss and paused senders.
  *
  * These macros add processes: SET, SECOND_SET or DELETE, GET, EVICT, CHECKPOINT_COUNT=1 or 2.
- * Every other macro that is tested with #ifdef removes one rule. spec/check lists them.
+ * Every other macro that is tested with #ifdef removes one rule. spec/check.sh lists them.
  */
 
 #define MAX(a, b) ((a) > (b) -> (a) : (b))

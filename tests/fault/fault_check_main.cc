@@ -1,6 +1,7 @@
 // Records client calls on real processes under faults, and checks them against promises P1 to P4.
 #include <spdlog/cfg/env.h>
 
+#include <cmath>
 #include <cstring>
 #include <map>
 
@@ -30,9 +31,9 @@ Status CheckHistory(const std::vector<KeyedCall>& calls, const Options& options)
   std::map<uint64_t, std::vector<RecordedCall>> calls_by_key;
   std::map<std::pair<CallType, StatusCode>, uint64_t> counts;
   uint64_t error_count = 0;
-  for (auto [key_index, call] : calls) {
+  for (auto [key_index, call, value_bytes, scheduled_time] : calls) {
     ++counts[{call.type, call.code}];
-    if (call.code != StatusCode::kOk && call.code != StatusCode::kMiss) ++error_count;
+    if (!call.IsComplete()) ++error_count;
     call.start_time -= options.max_clock_error;
     call.end_time += options.max_clock_error;
     if (call.earliest_loss_time != Duration::max()) {
@@ -80,7 +81,42 @@ Status RecordHistory(const Options& options) {
   return WriteFileAtomically(options.output_path, AsText(std::as_bytes(std::span(calls))));
 }
 
+// Covers the gets that were due from `start_time` to `end_time`. An error has infinite latency.
+void PrintGetStatistics(const std::vector<KeyedCall>& calls, Duration start_time,
+                        Duration end_time) {
+  std::vector<double> latencies;
+  std::map<int64_t, std::vector<double>> latencies_by_second;
+  double total_bytes = 0;
+  for (const auto& [key_index, call, value_bytes, scheduled_time] : calls) {
+    if (call.type != CallType::kGet || scheduled_time < start_time || scheduled_time >= end_time) {
+      continue;
+    }
+    total_bytes += static_cast<double>(value_bytes);
+    latencies.push_back(call.IsComplete() ? 1000 * ToSeconds(call.end_time - scheduled_time)
+                                          : HUGE_VAL);
+    latencies_by_second[(scheduled_time - start_time) / 1s].push_back(latencies.back());
+  }
+  if (latencies.empty()) return;
+  const auto get_quantile = [](std::vector<double>& values, double fraction) {
+    std::ranges::sort(values);
+    return values[static_cast<size_t>(std::ceil(fraction * static_cast<double>(values.size()))) -
+                  1];
+  };
+  fmt::print("{} gets in {:.1f} s: {:.0f} MB/s\n", latencies.size(),
+             ToSeconds(end_time - start_time),
+             total_bytes / 1e6 / ToSeconds(end_time - start_time));
+  fmt::print("get latency in ms: p50 {:.1f}, p99 {:.1f}, p99.9 {:.1f}, max {:.1f}\np99 by second:",
+             get_quantile(latencies, 0.5), get_quantile(latencies, 0.99),
+             get_quantile(latencies, 0.999), get_quantile(latencies, 1));
+  for (auto& [second, values] : latencies_by_second)
+    fmt::print(" {:.0f}", get_quantile(values, 0.99));
+  fmt::print("\n");
+}
+
 Status CheckHistoryFiles(const Options& options) {
+  // The interval in which every recording process was running its mix of calls.
+  Duration start_time{0};
+  Duration end_time = Duration::max();
   std::vector<KeyedCall> calls;
   for (const std::string& path : options.history_paths) {
     ASSIGN_OR_RETURN(const std::string bytes, ReadFile(path));
@@ -90,7 +126,16 @@ Status CheckHistoryFiles(const Options& options) {
     const size_t offset = calls.size();
     calls.resize(offset + bytes.size() / sizeof(KeyedCall));
     std::memcpy(&calls[offset], bytes.data(), bytes.size());
+    Duration first_time = Duration::max();
+    Duration last_time{0};
+    for (const KeyedCall& call : std::span(calls).subspan(offset)) {
+      if (call.scheduled_time > 0s) first_time = std::min(first_time, call.scheduled_time);
+      last_time = std::max(last_time, call.scheduled_time);
+    }
+    start_time = std::max(start_time, first_time);
+    end_time = std::min(end_time, last_time);
   }
+  PrintGetStatistics(calls, start_time, end_time);
   return CheckHistory(calls, options);
 }
 
@@ -99,6 +144,8 @@ void AddWorkloadOptions(Command& command, WorkloadOptions& options) {
   command.AddSizeOption("--min-size", &options.min_value_bytes, "Smallest value");
   command.AddSizeOption("--max-size", &options.max_value_bytes, "Largest value");
   command.AddOption("--threads", &options.thread_count, "Concurrent clients").SetRange(1, 256);
+  command.AddOption("--rate", &options.calls_per_second, "Calls per second; 0 is unlimited")
+      .SetRange(0, 1e7);
   command.AddOption("--calls", &options.call_count, "Minimum number of calls");
   command.AddOption("--duration", &options.duration, "Minimum duration");
 }
@@ -116,11 +163,13 @@ void AddCommands(Command& program, Options& options) {
   Command record = program.AddSubcommand("record", "Record calls on any cluster, without faults");
   record.AddClientOptions(&options.workload.client);
   record.AddOption("--output", &options.output_path, "History file").SetRequired();
-  record.AddOption("--key-prefix", &options.workload.key_prefix, "Prefix that has no objects yet");
+  record.AddOption("--first-key", &options.workload.first_key_index,
+                   "Start of a range of key indexes that no earlier run has used");
   AddWorkloadOptions(record, options.workload);
   record.SetAction([&] { return RecordHistory(options); });
 
-  Command check = program.AddSubcommand("check", "Check all history files of one key prefix");
+  Command check =
+      program.AddSubcommand("check", "Check and summarize the history files of one run");
   check.AddOption("files", &options.history_paths, "History files").SetRequired();
   check.AddOption("--max-clock-error", &options.max_clock_error,
                   "Bound on the error of each recording machine's clock");

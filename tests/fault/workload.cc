@@ -15,6 +15,7 @@ namespace {
 
 using std::chrono::steady_clock;
 
+constexpr int kThreadsPerClient = 8;
 constexpr double kZipfExponent = 0.9;
 constexpr double kSetProbability = 0.11;
 constexpr double kDeleteProbability = 0.01;
@@ -23,7 +24,7 @@ constexpr Duration kTimeToLive = 2s;
 constexpr uint64_t kProgressInterval = 1'000'000;
 
 std::string GetKey(const WorkloadOptions& options, uint64_t key_index) {
-  return options.key_prefix + std::to_string(key_index);
+  return fmt::format("fault-check/{}", options.first_key_index + key_index);
 }
 
 // The calls of one thread.
@@ -32,19 +33,24 @@ class Worker {
   Worker(const WorkloadOptions& options, Client client, TimePoint time_origin)
       : options_(options), client_(std::move(client)), time_origin_(time_origin) {}
 
-  void RunRandomCall(std::discrete_distribution<uint64_t>& key_distribution) {
+  void RunRandomCall(std::discrete_distribution<uint64_t>& key_distribution,
+                     TimePoint scheduled_time) {
+    std::this_thread::sleep_until(scheduled_time);
+    scheduled_time_ = scheduled_time - time_origin_;
     const uint64_t key_index = key_distribution(random_);
-    if (DrawFraction() < kDeleteProbability) return RunDelete(key_index);
-    if (DrawFraction() < kSetProbability || RunGet(key_index) == StatusCode::kMiss) {
+    if (DrawFraction() < kDeleteProbability) {
+      RunDelete(key_index);
+    } else if (DrawFraction() < kSetProbability || RunGet(key_index) == StatusCode::kMiss) {
       RunSet(key_index);
     }
+    scheduled_time_ = 0s;
   }
 
   StatusCode RunGet(uint64_t key_index) {
     RecordedCall call{.type = CallType::kGet, .start_time = GetTime()};
     const Result<Value> value = client_.Get(GetKey(options_, key_index));
     if (value.IsOk()) call.value_id = IdentifyTestValue(value->bytes).value_or(0);
-    RecordCall(key_index, call, value.GetStatus());
+    RecordCall(key_index, call, value.GetStatus(), value.IsOk() ? value->bytes.size() : 0);
     return value.GetCode();
   }
 
@@ -60,7 +66,8 @@ class Worker {
       set_options.time_to_live = kTimeToLive;
       call.earliest_loss_time = call.start_time + kTimeToLive;
     }
-    RecordCall(key_index, call, client_.Set(GetKey(options_, key_index), value_, set_options));
+    RecordCall(key_index, call, client_.Set(GetKey(options_, key_index), value_, set_options),
+               value_.size());
   }
 
   const std::vector<KeyedCall>& GetCalls() const { return calls_; }
@@ -68,16 +75,18 @@ class Worker {
  private:
   void RunDelete(uint64_t key_index) {
     const RecordedCall call{.type = CallType::kDelete, .start_time = GetTime()};
-    RecordCall(key_index, call, client_.Delete(GetKey(options_, key_index)));
+    RecordCall(key_index, call, client_.Delete(GetKey(options_, key_index)), /*value_bytes=*/0);
   }
 
-  void RecordCall(uint64_t key_index, RecordedCall call, const Status& status) {
+  void RecordCall(uint64_t key_index, RecordedCall call, const Status& status,
+                  uint64_t value_bytes) {
     call.end_time = GetTime();
     call.code = status.GetCode();
     if (!status.IsOk() && (call.code != StatusCode::kMiss || status.GetMessage() == "lost")) {
-      spdlog::warn("key {}: {}: {}", key_index, FormatCall(call), status.GetMessage());
+      spdlog::warn("{}: {}: {}", GetKey(options_, key_index), FormatCall(call),
+                   status.GetMessage());
     }
-    calls_.push_back({key_index, call});
+    calls_.push_back({options_.first_key_index + key_index, call, value_bytes, scheduled_time_});
   }
 
   Duration GetTime() const { return steady_clock::now() - time_origin_; }
@@ -87,8 +96,28 @@ class Worker {
   const Client client_;
   const TimePoint time_origin_;
   std::mt19937_64 random_{uint64_t{std::random_device()()} << 32 | std::random_device()()};
+  Duration scheduled_time_{0};
   std::vector<std::byte> value_;
   std::vector<KeyedCall> calls_;
+};
+
+// The times at which calls are due. Thread-safe.
+class ArrivalSchedule {
+ public:
+  explicit ArrivalSchedule(double calls_per_second) : calls_per_second_(calls_per_second) {}
+
+  TimePoint TakeNextTime() {
+    if (calls_per_second_ == 0) return steady_clock::now();
+    const std::lock_guard lock(mutex_);
+    const double seconds = std::exponential_distribution<>(calls_per_second_)(random_);
+    return time_ += std::chrono::round<Duration>(seconds * 1s);
+  }
+
+ private:
+  const double calls_per_second_;
+  std::mutex mutex_;  // Guards the members below.
+  std::mt19937_64 random_{std::random_device()()};
+  TimePoint time_ = steady_clock::now();
 };
 
 bool HasFullRedundancy(const Inspection& inspection) {
@@ -115,9 +144,13 @@ Result<std::vector<KeyedCall>> RunWorkload(const WorkloadOptions& options) {
   const TimePoint time_origin =
       steady_clock::now() - std::chrono::system_clock::now().time_since_epoch();
   std::vector<Worker> workers;
+  std::vector<Client> clients;
   for (int index = 0; index < options.thread_count; ++index) {
-    ASSIGN_OR_RETURN(Client client, Client::Create(options.client));
-    workers.emplace_back(options, std::move(client), time_origin);
+    if (index % kThreadsPerClient == 0) {
+      ASSIGN_OR_RETURN(Client client, Client::Create(options.client));
+      clients.push_back(std::move(client));
+    }
+    workers.emplace_back(options, clients.back(), time_origin);
   }
 
   // Runs `task` once on each worker's thread. The tasks share a counter that starts at 0.
@@ -136,11 +169,12 @@ Result<std::vector<KeyedCall>> RunWorkload(const WorkloadOptions& options) {
   for (size_t index = 0; index < weights.size(); ++index) {
     weights[index] = std::pow(index + 1, -kZipfExponent);
   }
+  ArrivalSchedule schedule(options.calls_per_second);
   const TimePoint end_time = steady_clock::now() + options.duration;
   run_phase([&](Worker& worker, std::atomic<uint64_t>& counter) {
     std::discrete_distribution<uint64_t> key_distribution(weights.begin(), weights.end());
     while (counter < options.call_count || steady_clock::now() < end_time) {
-      worker.RunRandomCall(key_distribution);
+      worker.RunRandomCall(key_distribution, schedule.TakeNextTime());
       if (const uint64_t count = ++counter; count % kProgressInterval == 0) {
         spdlog::info("{} calls", count);
       }
@@ -152,6 +186,9 @@ Result<std::vector<KeyedCall>> RunWorkload(const WorkloadOptions& options) {
     }
   });
 
+  for (const Client& client : clients) {
+    for (const auto& [name, count] : client.GetCounters()) spdlog::debug("{} {}", name, count);
+  }
   std::vector<KeyedCall> calls;
   for (const Worker& worker : workers) {
     calls.insert(calls.end(), worker.GetCalls().begin(), worker.GetCalls().end());

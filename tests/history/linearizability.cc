@@ -168,9 +168,9 @@ std::string FormatCall(const RecordedCall& call) {
 Status CheckLinearizability(std::span<const RecordedCall> calls) {
   std::vector<std::tuple<Duration, bool, const RecordedCall*>> events;  // Time, is_end, call.
   for (const RecordedCall& call : calls) {
-    const bool is_complete = call.code == StatusCode::kOk || call.code == StatusCode::kMiss;
-    if (is_complete || IsOptionalWrite(call)) events.emplace_back(call.start_time, false, &call);
-    if (is_complete) events.emplace_back(call.end_time, true, &call);
+    if (call.IsComplete() || IsOptionalWrite(call))
+      events.emplace_back(call.start_time, false, &call);
+    if (call.IsComplete()) events.emplace_back(call.end_time, true, &call);
   }
   std::sort(events.begin(), events.end());
 

@@ -25,6 +25,8 @@ struct RecordedCall {
   Duration end_time{0};
   // For a set: from this time on, expiry, eviction or failed holders explain a miss of its value.
   Duration earliest_loss_time = Duration::max();
+
+  bool IsComplete() const { return code == StatusCode::kOk || code == StatusCode::kMiss; }
 };
 
 std::string_view GetCallTypeName(CallType type);

@@ -17,7 +17,7 @@ void PromiseChecker::WatchNode(SimulatedNode& node) {
     const GroupConfiguration configuration = node.GetGroups().CopyConfiguration(group);
     const auto [entry, is_new] =
         configurations_.try_emplace({group, configuration.epoch}, configuration);
-    if (is_new) CheckConfiguration(configuration);
+    if (is_new) CheckConfiguration(entry->second);
     if (entry->second != configuration) {
       ReportViolation("one epoch has two configurations: " + FormatConfiguration(configuration));
     }
@@ -25,20 +25,29 @@ void PromiseChecker::WatchNode(SimulatedNode& node) {
   });
 }
 
+bool PromiseChecker::HasLiveQuorum(const GroupConfiguration& configuration) const {
+  return HasQuorum(configuration, [&](IncarnationId member) {
+    const SimulatedNode* node = cluster_.FindNode(member);
+    return node != nullptr && node->GetGroups().IsVoter(configuration.group);
+  });
+}
+
 void PromiseChecker::CheckConfiguration(const GroupConfiguration& configuration) {
   cluster_.LogEvent("installed {}", FormatConfiguration(configuration));
+  if (configuration.generation > 0 &&
+      configuration.current.slots[0].join_epoch == configuration.epoch) {
+    CheckReset(configuration);
+  }
   // A decision has an even configuration number, and its amendments the next odd one.
-  for (const auto& [id, other] : configurations_) {
-    if (other.group == configuration.group && other.generation == configuration.generation &&
-        other.epoch.configuration_number / 2 == configuration.epoch.configuration_number / 2 &&
-        ListMembers(other.current) != ListMembers(configuration.current)) {
-      ReportViolation(fmt::format("the group has split into {} and {}", FormatConfiguration(other),
+  for (const GroupConfiguration* other : comparable_configurations_) {
+    if (other->group == configuration.group && other->generation == configuration.generation &&
+        other->epoch.configuration_number / 2 == configuration.epoch.configuration_number / 2 &&
+        ListMembers(other->current) != ListMembers(configuration.current)) {
+      ReportViolation(fmt::format("the group has split into {} and {}", FormatConfiguration(*other),
                                   FormatConfiguration(configuration)));
     }
   }
-  const auto [entry, is_new_generation] = generation_start_times_.try_emplace(
-      {configuration.group, configuration.generation}, cluster_.GetElapsedTime());
-  if (is_new_generation && configuration.generation > 0) CheckReset(configuration);
+  comparable_configurations_.push_back(&configuration);
 }
 
 void PromiseChecker::CheckReset(const GroupConfiguration& configuration) {
@@ -49,8 +58,11 @@ void PromiseChecker::CheckReset(const GroupConfiguration& configuration) {
       latest = other;
     }
   }
-  const auto is_alive = [&](IncarnationId member) { return cluster_.FindNode(member) != nullptr; };
-  if (latest != nullptr && latest->epoch < configuration.epoch && HasQuorum(*latest, is_alive)) {
+  resets_.push_back({configuration.group, configuration.generation, cluster_.GetElapsedTime()});
+  std::erase_if(comparable_configurations_, [&](const GroupConfiguration* other) {
+    return other->group == configuration.group && !HasLiveQuorum(*other);
+  });
+  if (latest != nullptr && latest->epoch < configuration.epoch && HasLiveQuorum(*latest)) {
     ReportViolation("a reset replaced the live quorum of " + FormatConfiguration(*latest));
   }
 }
@@ -178,9 +190,10 @@ Status PromiseChecker::CheckKey(const std::string& key,
       if (const auto removal = removal_times_.find(*version); removal != removal_times_.end()) {
         loss_time = std::min(loss_time, removal->second);
       }
-      for (const auto& [id, start_time] : generation_start_times_) {
-        if (id.first == group && id.second > version->generation) {
-          loss_time = std::min(loss_time, start_time);
+      for (const Reset& reset : resets_) {
+        if (reset.group == group &&
+            (reset.generation > version->generation || reset.time > call.start_time)) {
+          loss_time = std::min(loss_time, reset.time);
         }
       }
     }

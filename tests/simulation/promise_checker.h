@@ -49,6 +49,13 @@ class PromiseChecker {
     bool is_value_version = false;  // For a read: it certified a value, not a tombstone.
   };
 
+  struct Reset {
+    GroupIndex group = 0;
+    uint32_t generation = 0;
+    Duration time{0};
+  };
+
+  bool HasLiveQuorum(const GroupConfiguration& configuration) const;
   void CheckConfiguration(const GroupConfiguration& configuration);
   void CheckReset(const GroupConfiguration& configuration);
   void ObserveRecord(const Record& record);
@@ -70,7 +77,10 @@ class PromiseChecker {
   std::map<std::pair<GroupIndex, Epoch>, GroupConfiguration> configurations_;
   // The latest configuration that each incarnation has installed.
   std::map<std::pair<GroupIndex, IncarnationId>, const GroupConfiguration*> installed_;
-  std::map<std::pair<GroupIndex, uint32_t>, Duration> generation_start_times_;
+  // Excludes those that had no live quorum at a reset. If every node and the store have forgotten
+  // them, their numbers can be used again.
+  std::vector<const GroupConfiguration*> comparable_configurations_;
+  std::vector<Reset> resets_;
 };
 
 }  // namespace stripecache

@@ -1,8 +1,8 @@
 #!/bin/bash
 # Checks the protocol models exhaustively with Spin.
-#   spec/check                  the small configurations pass, and each removed rule fails
-#   spec/check --full           also the large configurations
-#   spec/check MODEL MACRO...   one configuration, which is expected to pass
+#   spec/check.sh                  the small configurations pass, and each removed rule fails
+#   spec/check.sh --full           also the large configurations
+#   spec/check.sh MODEL MACRO...   one configuration, which is expected to pass
 set -euo pipefail
 
 spec_directory=$(realpath "$(dirname "$0")")
@@ -41,6 +41,16 @@ expect_result fail checkpoint SET CHECKPOINT_COUNT=1 FENCE_WRITE_BACK
 expect_result fail checkpoint DELETE GET CHECKPOINT_COUNT=1 ONLY_CHECK_GETS NO_FLOOR_IN_REPLY
 expect_result fail checkpoint DELETE GET CHECKPOINT_COUNT=2 ONLY_CHECK_GETS NO_FLOOR_IN_STORE
 expect_result fail checkpoint EVICT GET CHECKPOINT_COUNT=1 ONLY_CHECK_GETS DROP_UNMERGED_TOMBSTONE
+
+expect_result pass reconfiguration ONLY_AGREEMENT
+expect_result fail reconfiguration ONLY_AGREEMENT NO_TERM_QUORUM
+expect_result fail reconfiguration ONLY_AGREEMENT NO_ADOPTION
+expect_result fail reconfiguration ONLY_AGREEMENT NO_ACCEPTANCE
+expect_result pass reconfiguration ASSUME_AGREEMENT
+expect_result pass reconfiguration ASSUME_AGREEMENT TWO_NEW_MEMBERS
+expect_result fail reconfiguration ASSUME_AGREEMENT COUNT_BY_SLOT
+expect_result fail reconfiguration ASSUME_AGREEMENT VOTE_WITHOUT_STATE
+expect_result fail reconfiguration ASSUME_AGREEMENT TWO_NEW_MEMBERS KEEP_SUPERSEDED_STATE
 
 if (($# > 0)); then
   expect_result pass checkpoint DELETE GET CHECKPOINT_COUNT=2

@@ -1,0 +1,201 @@
+#!/usr/bin/env python3
+"""Removes one protocol rule at a time from a copy of the source, and expects a check to fail."""
+
+import argparse
+import re
+import shutil
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+from typing import NamedTuple
+
+SOURCE_DIRECTORY = Path(__file__).resolve().parents[2]
+
+
+class Mutation(NamedTuple):
+    name: str
+    path: str
+    original: str  # Occurs once in the file, apart from differences in whitespace.
+    replacement: str
+
+    def mutate_source(self, text: str) -> str:
+        pattern = r"\s+".join(map(re.escape, self.original.split()))
+        mutated_text, match_count = re.subn(pattern, lambda _: self.replacement, text)
+        if match_count != 1:
+            raise ValueError(f"mutation {self.name} has {match_count} matches in {self.path}")
+        return mutated_text
+
+
+MUTATIONS = [
+    Mutation(
+        "count-replies-by-slot",
+        "src/client/quorum_call.h",
+        "voters_.clear(); for (const Member& member : GetVoters(*configuration_))"
+        " voters_.push_back({member});",
+        "const auto previous = std::move(voters_);"
+        " for (const Member& member : GetVoters(*configuration_)) {"
+        "   const size_t slot = voters_.size();"
+        "   const bool is_kept = slot < previous.size() && previous[slot].vote == Vote::kAccept;"
+        "   voters_.push_back({member, is_kept ? Vote::kAccept : Vote::kRetry}); }",
+    ),
+    Mutation(
+        "no-reservation",
+        "src/node/data_service.cc",
+        "context_.store.RaiseVersions(group, {.clock = request.version});",
+        "context_.store.RaiseVersions(group, {context_.store.GetRecord(group, request.key).version});"
+        " return ReserveReply{context_.store.GetVersions(group).clock,"
+        " leases_.HandleReserve(request)};",
+    ),
+    Mutation(
+        "chunk-without-reserved-version",
+        "src/node/data_service.cc",
+        "InsertChunk(group, request.key, request.version,",
+        "InsertChunk(group, request.key, context_.store.GetRecord(group, request.key).version,",
+    ),
+    Mutation(
+        "no-floor-in-reply",
+        "src/node/object_store.cc",
+        "{.version = GetVersions(group).floor, .kind",
+        "{.kind",
+    ),
+    Mutation(
+        "no-floor-in-store",
+        "src/node/object_store.cc",
+        "!previous && record.version <= state.versions.floor",
+        "false",
+    ),
+    Mutation(
+        "drop-unmerged-tombstones",
+        "src/node/checkpoint.cc",
+        "context.store.RaiseVersions(group, {.floor = request.floor});",
+        "context.store.RaiseVersions(group, {.floor = request.floor});"
+        ' for (const auto& [key, record] : context.store.ReadPage(group, "", SIZE_MAX).records)'
+        " context.store.DropTombstone(group, key, record.version);",
+    ),
+    Mutation(
+        "fence-write-backs",
+        "src/node/object_store.cc",
+        "!previous && record.version <= state.versions.floor",
+        "record.version <= state.versions.fence && (!previous || record.IsValue())",
+    ),
+    Mutation(
+        "no-term-quorum",
+        "src/controller/group_driver.cc",
+        "promise_count < current.quorum_size",
+        "promise_count < 1",
+    ),
+    Mutation(
+        "no-adoption",
+        "src/controller/group_driver.cc",
+        "is_bound_ = configuration_.next &&",
+        "is_bound_ = false &&",
+    ),
+    Mutation(
+        "no-acceptance",
+        "src/controller/group_driver.cc",
+        "accept_count < intersection_size",
+        "false",
+    ),
+    Mutation(
+        "keep-superseded-state",
+        "src/controller/group_driver.cc",
+        "FindSlot(configuration_.current, member.incarnation)",
+        "FindSlot(configuration_, member.incarnation)",
+    ),
+    Mutation(
+        "no-write-back",
+        "src/client/read_operation.cc",
+        "is_certified_ = record_->kind == RecordKind::kNoRecord ||",
+        "is_certified_ = true ||",
+    ),
+    Mutation("no-fence", "src/node/data_service.cc", "if (version > fence)", "if (true)"),
+    Mutation(
+        "ignore-join-epoch",
+        "src/node/configuration_service.cc",
+        "slot->join_epoch == previous_slot->join_epoch",
+        "configuration.generation == previous->generation",
+    ),
+    Mutation(
+        "transfer-from-one-member",
+        "src/node/state_transfer.cc",
+        "remaining_count_(GetIntersectionSize(configuration.current))",
+        "remaining_count_(1)",
+    ),
+    Mutation(
+        "release-unfenced-source",
+        "src/node/group_coordinator.cc",
+        "fence >= *state_->source_version_bound",
+        "true",
+    ),
+    Mutation(
+        "lease-ignores-other-writes",
+        "src/node/lease_table.cc",
+        "if (request.lease_id == 0) grant->is_invalidated = true;",
+        "",
+    ),
+]
+
+
+def find_failure(command: list[str], pattern: str) -> str | None:
+    """Returns None if `command` succeeds, and otherwise the match of `pattern` in its output."""
+    result = subprocess.run(command, capture_output=True, text=True)
+    if result.returncode == 0:
+        return None
+    match = re.search(pattern, result.stdout)
+    return match[1] if match else f"exit code {result.returncode}"
+
+
+def run_checks(build: Path, seed_count: int, job_count: int) -> tuple[str | None, str | None]:
+    """Returns the first failure of the scripted tests and of the random simulator."""
+    subprocess.run(
+        ["ninja", "-C", build, f"-j{job_count}", "simulate", "simulation_test"],
+        check=True,
+        stdout=subprocess.DEVNULL,
+    )
+    seed_options = [f"--count={seed_count}", f"--threads={job_count}", "--max-failures=1"]
+    return (
+        find_failure(
+            [f"{build}/bin/simulation_test", "--gtest_filter=-*SimulationTest*"],
+            r"FAILED  \] \w+\.(\w+)",
+        ),
+        find_failure([f"{build}/bin/simulate", "run", *seed_options], r"(seed \d+: .{0,70})"),
+    )
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--only", nargs="+", choices=[mutation.name for mutation in MUTATIONS])
+    parser.add_argument("--seeds", type=int, default=3000, help="seeds for each mutation")
+    parser.add_argument("--jobs", type=int, default=4)
+    arguments = parser.parse_args()
+    selected = [item for item in MUTATIONS if not arguments.only or item.name in arguments.only]
+    for mutation in selected:
+        mutation.mutate_source((SOURCE_DIRECTORY / mutation.path).read_text())
+
+    undetected = []
+    with tempfile.TemporaryDirectory() as directory:
+        source = Path(directory) / "source"
+        build = source / "build"
+        ignored = shutil.ignore_patterns(".git", "build", "build-*")
+        shutil.copytree(SOURCE_DIRECTORY, source, ignore=ignored)
+        subprocess.run(
+            ["cmake", "-S", source, "-B", build, "-GNinja"], check=True, stdout=subprocess.DEVNULL
+        )
+        if any(failures := run_checks(build, arguments.seeds, arguments.jobs)):
+            sys.exit(f"the checks fail without a mutation: {failures}")
+        for mutation in selected:
+            path = source / mutation.path
+            original_text = path.read_text()
+            path.write_text(mutation.mutate_source(original_text))
+            scripted, random = run_checks(build, arguments.seeds, arguments.jobs)
+            path.write_text(original_text)
+            print(f"{mutation.name}\n  scripted: {scripted}\n  random: {random}", flush=True)
+            if not scripted and not random:
+                undetected.append(mutation.name)
+    if undetected:
+        sys.exit(f"undetected mutations: {', '.join(undetected)}")
+
+
+if __name__ == "__main__":
+    main()
