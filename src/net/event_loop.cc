@@ -10,6 +10,7 @@
 #include <algorithm>
 #include <array>
 #include <cerrno>
+#include <mutex>
 #include <optional>
 #include <random>
 
@@ -68,7 +69,10 @@ class EpollEventLoop final : public EventLoop {
     }
     for (size_t index = 0; index < task_count; ++index) task(index);
   }
-  void AddToCounter(std::string_view name, uint64_t amount) override { counters_[name] += amount; }
+  void AddToCounter(std::string_view name, uint64_t amount) override {
+    const std::lock_guard lock(counter_mutex_);
+    counters_[name] += amount;
+  }
 
   Result<Address> Listen(const Address& address, RequestCallback callback) override;
   void RunUntil(const std::function<bool()>& is_done) override;
@@ -80,6 +84,7 @@ class EpollEventLoop final : public EventLoop {
   void SetClusterId(uint64_t cluster_id) override { context_.cluster_id = cluster_id; }
   void SetIsolated(bool is_isolated) override { is_isolated_ = is_isolated; }
   std::map<std::string, uint64_t> GetCounters() const override {
+    const std::lock_guard lock(counter_mutex_);
     return {counters_.begin(), counters_.end()};
   }
   uint64_t GetSentBytes() const override { return context_.sent_bytes; }
@@ -106,7 +111,8 @@ class EpollEventLoop final : public EventLoop {
   const Duration added_round_trip_;
   CloseOnForkDescriptor epoll_;
   std::mt19937_64 random_;
-  absl::flat_hash_map<std::string_view, uint64_t> counters_;
+  mutable std::mutex counter_mutex_;
+  absl::flat_hash_map<std::string_view, uint64_t> counters_;  // Guarded by counter_mutex_.
   uint64_t last_id_ = kNoticeId;
   TimerQueue timers_;
   ConnectionContext context_;

@@ -36,9 +36,9 @@ struct EventLoopOptions {
   Duration added_round_trip{0};
 };
 
-// One thread at a time uses a loop, and that thread may change. Only Post is thread-safe. Messages
-// are sent and callbacks run only inside RunUntil and Poll, which callbacks must not call.
-// Destruction closes the connections and runs no callback.
+// One thread at a time uses a loop, and that thread may change. Only Post and GetCounters are
+// thread-safe. Messages are sent and callbacks run only inside RunUntil and Poll, which callbacks
+// must not call. Destruction closes the connections and runs no callback.
 //
 // fork() closes the descriptors of every loop in the child, which does not affect the parent. The
 // child must leak the loops that it inherits (unique_ptr::release) and create new ones.
