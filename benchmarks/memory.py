@@ -14,8 +14,9 @@ import re
 import signal
 import threading
 import time
-from collections import OrderedDict
+from collections import Counter, OrderedDict, deque
 from collections.abc import Callable, Iterable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
@@ -36,22 +37,36 @@ def read_process_bytes(pid: int, file_name: str, field: str) -> int:
     return 1024 * int(re.findall(rf"^{field}:\s*(\d+)", text, re.MULTILINE)[0])
 
 
-def apply_requests(address: str, requests: list[Request]) -> tuple[int, int]:
-    """Returns the counts of failed sets and of misses. A miss is followed by a set."""
+def apply_requests(address: str, requests: list[Request], thread_count: int = 1) -> Counter[str]:
+    """Counts "failure" and "miss". A miss is followed by a set. A key's requests stay in order."""
     data = memoryview(os.urandom(max((size for _, _, size in requests), default=0)))
-    buffer = bytearray(len(data))
-    failure_count = miss_count = 0
-    with stripecache.Client(address) as cache:
-        for operation, key, size in requests:
-            if operation == "delete":
-                cache.delete(key)
-            elif operation == "set" or cache.get_into(key, buffer) is None:
-                miss_count += operation == "get"
-                try:
-                    cache.set(key, data[:size])
-                except stripecache.Error:
-                    failure_count += 1
-    return failure_count, miss_count
+    events: list[str] = []
+    key_locks = [threading.Lock() for _ in range(1024)]
+    queue_lock = threading.Lock()
+    queue = deque(requests)
+
+    def run_thread(_: int) -> None:
+        buffer = bytearray(len(data))
+        while True:
+            with contextlib.ExitStack() as stack:
+                with queue_lock:
+                    if not queue:
+                        return
+                    operation, key, size = queue.popleft()
+                    stack.enter_context(key_locks[hash(key) % len(key_locks)])
+                if operation == "delete":
+                    cache.delete(key)
+                elif operation == "set" or cache.get_into(key, buffer) is None:
+                    if operation == "get":
+                        events.append("miss")
+                    try:
+                        cache.set(key, data[:size])
+                    except stripecache.Error:
+                        events.append("failure")
+
+    with stripecache.Client(address) as cache, ThreadPoolExecutor(thread_count) as executor:
+        list(executor.map(run_thread, range(thread_count)))
+    return Counter(events)
 
 
 class MeasuredCluster(Cluster):
@@ -77,14 +92,14 @@ class MeasuredCluster(Cluster):
             total -= size
         return requests
 
-    def apply_requests(self, requests: list[Request]) -> tuple[int, int]:
+    def apply_requests(self, requests: list[Request]) -> Counter[str]:
         """Runs `requests` on several processes. Those of one key stay in order."""
         shares: list[list[Request]] = [[] for _ in range(WORKER_COUNT)]
         for request in requests:
             shares[hash(request[1]) % WORKER_COUNT].append(request)
         with multiprocessing.Pool(WORKER_COUNT) as pool:
             counts = pool.starmap(apply_requests, [(self.address, share) for share in shares])
-        return sum(count[0] for count in counts), sum(count[1] for count in counts)
+        return sum(counts, Counter())
 
     def measure_memory(self) -> Figures:
         status = self.get_status()
@@ -120,7 +135,9 @@ class MeasuredCluster(Cluster):
 def measure_fill(cluster: MeasuredCluster) -> Figures:
     """Stores 47 logical bytes for each 75 bytes of memory, as the scaled profile does."""
     sets = cluster.generate_sets(47 / 75 * cluster.memory_bytes * len(cluster.pids))
-    return {"failed_sets": cluster.apply_requests(sets)[0]} | cluster.measure_settled_memory()
+    return {
+        "failed_sets": cluster.apply_requests(sets)["failure"]
+    } | cluster.measure_settled_memory()
 
 
 def measure_churn(cluster: MeasuredCluster) -> Figures:
@@ -128,7 +145,7 @@ def measure_churn(cluster: MeasuredCluster) -> Figures:
     sets = []
     for low, high in [(1, 64), (32, 64), (1, 16), (8.01, 8.02), (1, 64)]:
         sets += cluster.generate_sets(cluster.capacity, low, high)
-    figures: Figures = {"sets": len(sets), "failed_sets": cluster.apply_requests(sets)[0]}
+    figures: Figures = {"sets": len(sets), "failed_sets": cluster.apply_requests(sets)["failure"]}
     figures["at_last_write"] = cluster.measure_memory()
     figures["after_churn"] = cluster.measure_settled_memory()
     with stripecache.Client(cluster.address) as cache:
@@ -262,7 +279,7 @@ def compare_with_lru(cluster: MeasuredCluster, requests: list[Request]) -> Figur
     """The simulated LRU has the cluster's memory and no overhead but that of coding."""
     return {
         "gets": sum(operation == "get" for operation, _, _ in requests),
-        "misses": apply_requests(cluster.address, requests)[1],
+        "misses": apply_requests(cluster.address, requests, thread_count=4)["miss"],
         "lru_misses": count_lru_misses(requests, cluster.capacity),
     }
 

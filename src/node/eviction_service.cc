@@ -84,12 +84,11 @@ std::optional<EvictionService::Candidate> EvictionService::SelectVictim() {
   size_t sample_count = 0;
   context_.store.ScanRecords(
       sample_cursor_, [&](GroupIndex group, std::string_view key, const EntryHeader& header) {
-        if (header.kind == RecordKind::kValue) {
-          const bool is_preferred = header.chunk_index && header.observes_reads;
-          if (is_preferred || candidates_.size() < kRetainedCandidateCount) {
+        if (header.chunk_index) {
+          if (header.observes_reads || candidates_.size() < kRetainedCandidateCount) {
             candidates_.push_back({group, std::string(key)});
           }
-          sample_count += is_preferred ? 1 : 0;
+          sample_count += header.observes_reads ? 1 : 0;
         }
         return ++scanned_count < kMaxScannedRecordCount && sample_count < kSampleCount;
       });
@@ -118,7 +117,7 @@ std::optional<EvictionService::Candidate> EvictionService::SelectVictim() {
 std::optional<double> EvictionService::ComputeRetentionValue(GroupIndex group,
                                                              std::string_view key) const {
   const std::optional<Entry> entry = context_.store.FindEntry(group, key);
-  if (!entry || entry->header.kind != RecordKind::kValue || !context_.groups.IsVoter(group)) {
+  if (!entry || !entry->header.chunk_index || !context_.groups.IsVoter(group)) {
     return {};
   }
   const EntryHeader& header = entry->header;
@@ -130,12 +129,12 @@ std::optional<double> EvictionService::ComputeRetentionValue(GroupIndex group,
   const double value = context_.store.GetPolicy().GetHitRate(header.history) *
                        ToSeconds(cost > 0s ? cost : kDefaultRecomputeCost) /
                        static_cast<double>(coded_bytes);
-  // The last resort: an object whose popularity this node does not know, or that frees only a row.
+  // The last resort: an object whose popularity this node does not know, or that is being sent.
   constexpr double kLastResortFactor = 1e30;
   // The permutation changes with N, so the stored position may be out of date.
   const bool observes_reads =
       header.observes_reads && GetKeyPosition(context_, group, key).observes_reads;
-  return header.chunk_index && observes_reads ? value : value * kLastResortFactor;
+  return observes_reads && !context_.store.IsPinned(*entry) ? value : value * kLastResortFactor;
 }
 
 void EvictionService::RemoveExpiredObjects() {

@@ -27,7 +27,7 @@ bool LimitsProcess(const NodeOptions& options) {
   return options.storage.read_resident_bytes && !kHasShadowMemory;
 }
 
-uint64_t GetMaxChunkBytes(uint64_t limit_bytes) { return limit_bytes - limit_bytes / 8; }
+uint64_t GetMaxChunkBytes(uint64_t limit_bytes) { return limit_bytes - limit_bytes / 4; }
 
 }  // namespace
 

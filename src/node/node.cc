@@ -27,6 +27,7 @@ struct Node::Components {
   GroupTable groups{self};
   ObjectStore store;
   NodeContext context;
+  uint64_t request_count = 0;
 
   MembershipService membership{context};
   LeaseTable leases{context};
@@ -49,7 +50,10 @@ Node::~Node() = default;
 
 PayloadReceiver Node::HandleRequest(const IncomingMessage& message,
                                     std::shared_ptr<ReplyChannel> channel) {
-  components_->store.MeasureProcess();
+  // Requests make connections and reply buffers grow.
+  constexpr uint64_t kRequestsPerMeasurement = 16;
+  if (++components_->request_count % kRequestsPerMeasurement == 0)
+    components_->store.MeasureProcess();
   return components_->dispatcher.HandleRequest(message, std::move(channel));
 }
 

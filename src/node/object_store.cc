@@ -139,7 +139,6 @@ void ObjectStore::DropTombstone(GroupIndex group, std::string_view key, const Ve
 }
 
 Result<std::shared_ptr<ChunkBuffer>> ObjectStore::AllocateChunk(uint64_t size_bytes) {
-  MeasureProcess();
   RETURN_IF_ERROR(budget_.ValidateChunkSize(size_bytes));
   std::shared_ptr<ChunkBuffer> buffer = storage_.pool->AllocateBuffer(size_bytes);
   while (!buffer && !superseded_chunks_.empty()) {
@@ -227,8 +226,8 @@ NodeStatistics ObjectStore::GetStatistics() const {
                             .record_count = record_count_,
                             .sent_bytes = sent_bytes_};
   for (const auto& [index, state] : groups_) {
-    statistics.chunk_bytes += state.GetSummary().chunk_bytes;
-    statistics.chunk_count += state.GetSummary().chunk_count;
+    statistics.chunk_bytes += state->GetSummary().chunk_bytes;
+    statistics.chunk_count += state->GetSummary().chunk_count;
   }
   return statistics;
 }
@@ -294,19 +293,19 @@ void ObjectStore::ScanRecords(
     if (position == groups_.end()) position = groups_.begin();
     const GroupIndex group = position->first;
     const ScanCursor start = std::exchange(cursor, {group + 1});
-    position->second.VisitHeaders(start.group == group ? start.start_after : std::string(),
-                                  [&](std::string_view key, const EntryHeader& header) {
-                                    remaining_count =
-                                        visit(group, key, header) ? remaining_count - 1 : 0;
-                                    if (remaining_count == 0) cursor = {group, std::string(key)};
-                                    return remaining_count > 0;
-                                  });
+    position->second->VisitHeaders(start.group == group ? start.start_after : std::string(),
+                                   [&](std::string_view key, const EntryHeader& header) {
+                                     remaining_count =
+                                         visit(group, key, header) ? remaining_count - 1 : 0;
+                                     if (remaining_count == 0) cursor = {group, std::string(key)};
+                                     return remaining_count > 0;
+                                   });
   }
 }
 
 const ObjectStore::Group* ObjectStore::FindGroup(GroupIndex group) const {
   const auto found = groups_.find(group);
-  return found != groups_.end() ? &found->second : nullptr;
+  return found != groups_.end() ? found->second.get() : nullptr;
 }
 
 ObjectStore::Group* ObjectStore::FindGroup(GroupIndex group) {
@@ -314,7 +313,9 @@ ObjectStore::Group* ObjectStore::FindGroup(GroupIndex group) {
 }
 
 ObjectStore::Group& ObjectStore::GetOrCreateGroup(GroupIndex group) {
-  return groups_.try_emplace(group, storage_).first->second;
+  std::unique_ptr<Group>& state = groups_[group];
+  if (!state) state = std::make_unique<Group>(storage_);
+  return *state;
 }
 
 Record ObjectStore::ConvertToRecord(Entry entry) const {
@@ -411,7 +412,7 @@ void ObjectStore::ContinueCompaction() {
   while (position != groups_.end() && budget_bytes > 0) {
     const GroupIndex group = position->first;
     const std::optional<std::string> last_key =
-        position->second.RelocateEntries(compaction_cursor_->start_after, budget_bytes);
+        position->second->RelocateEntries(compaction_cursor_->start_after, budget_bytes);
     compaction_cursor_ = last_key ? ScanCursor{group, *last_key} : ScanCursor{group + 1};
     if (!last_key) ++position;
   }

@@ -5,7 +5,6 @@
 #include <cstdint>
 #include <deque>
 #include <functional>
-#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -131,7 +130,7 @@ class ObjectStore {
   // `version` is on a quorum: frees the key's chunks of lower versions after the grace period.
   void FreeSupersededChunks(GroupIndex group, std::string_view key, const Version& version);
 
-  // Yields memory if the rest of the process has grown. Cheap enough to call for each request.
+  // Yields memory if the rest of the process has grown.
   void MeasureProcess();
   // Adds to NodeStatistics::sent_bytes. Call it for each reply that carries chunk bytes.
   void CountSentBytes(uint64_t size_bytes) { sent_bytes_ += size_bytes; }
@@ -155,6 +154,7 @@ class ObjectStore {
   uint64_t GetDeficit() const { return budget_.GetDeficit(); }
   bool HasExpiringRecords() const { return expiring_record_count_ > 0; }
   bool IsExpired(const EntryHeader& header) const;
+  bool IsPinned(const Entry& entry) const { return storage_.pool->IsPinned(entry.chunk); }
   const EvictionPolicy& GetPolicy() const { return policy_; }
   std::optional<Entry> FindEntry(GroupIndex group, std::string_view key) const;
   // Visits the records after `cursor`, each at most once, and advances it. Wraps around at the end.
@@ -198,7 +198,7 @@ class ObjectStore {
   EvictionPolicy policy_;
   ScanCursor policy_cursor_;
   EvictionHooks hooks_;
-  std::map<GroupIndex, Group> groups_;
+  absl::btree_map<GroupIndex, std::unique_ptr<Group>> groups_;
   std::deque<SupersededChunk> superseded_chunks_;
   std::vector<std::weak_ptr<const Upload>> uploads_;
   std::array<uint64_t, kMaxChunkCount + 1> record_counts_by_chunk_count_{};

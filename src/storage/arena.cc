@@ -1,6 +1,7 @@
 #include "storage/arena.h"
 
 #include <sys/mman.h>
+#include <unistd.h>
 
 #include <algorithm>
 
@@ -13,6 +14,12 @@ bool AdviseKernel(MutableByteSpan bytes, int advice) {
 
 void DiscardPages(MutableByteSpan bytes) {
   CHECK(AdviseKernel(bytes, MADV_DONTNEED), "{}", MakeSystemError("madvise").GetMessage());
+}
+
+// Populating at once keeps the committed size equal to the resident size.
+void PopulatePages(MutableByteSpan bytes) {
+  const size_t page_bytes = getpagesize();
+  for (size_t offset = 0; offset < bytes.size(); offset += page_bytes) bytes[offset] = {};
 }
 
 }  // namespace
@@ -42,7 +49,10 @@ std::optional<ExtentList> Arena::Allocate(uint64_t size, uint64_t min_extent_byt
   while (size > 0) {
     const std::optional<Extent> hole = FindHole(size, min_extent_bytes);
     if (!hole) {
-      if (committed_bytes_ + region_bytes_ <= max_committed_bytes && CommitRegion()) continue;
+      if (committed_bytes_ + region_bytes_ <= max_committed_bytes) {
+        CommitRegion();
+        continue;
+      }
       for (const Extent extent : extents) Free(extent);
       return {};
     }
@@ -99,7 +109,7 @@ void Arena::ReplacePages(Extent extent) {
   const MutableByteSpan pages =
       GetBytes({extent.GetOffset(), RoundUp(extent.GetSize(), alignment_)});
   DiscardPages(pages);
-  AdviseKernel(pages, MADV_POPULATE_WRITE);
+  PopulatePages(pages);
 }
 
 void Arena::ReleaseEmptyRegions(uint64_t max_free_bytes) {
@@ -160,18 +170,16 @@ void Arena::RemoveHole(Extent hole) {
   usable_holes_.erase(hole);
 }
 
-bool Arena::CommitRegion() {
+void Arena::CommitRegion() {
   if (released_regions_.empty()) {
     released_regions_.emplace_back(regions_.size() * region_bytes_, region_bytes_);
     regions_.emplace_back();
   }
   const Extent region = released_regions_.back();
-  // Populating at once keeps the committed size equal to the resident size.
-  if (!AdviseKernel(GetBytes(region), MADV_POPULATE_WRITE)) return false;
+  PopulatePages(GetBytes(region));
   released_regions_.pop_back();
   committed_bytes_ += region_bytes_;
   AddHole(region);
-  return true;
 }
 
 void Arena::ReleaseRegion(Extent region) {

@@ -58,7 +58,7 @@ class Arena {
 
   // Returns extents whose sizes sum to `size`. All but the last have at least `min_extent_bytes`,
   // which is at most the region size. Fails if GetCommittedBytes() would have to grow beyond
-  // `max_committed_bytes`, or if the operating system has no memory.
+  // `max_committed_bytes`.
   std::optional<ExtentList> Allocate(uint64_t size, uint64_t min_extent_bytes,
                                      uint64_t max_committed_bytes);
   void Free(Extent extent);
@@ -105,7 +105,7 @@ class Arena {
   std::optional<Extent> FindHole(uint64_t size, uint64_t min_extent_bytes) const;
   void AddHole(Extent hole);
   void RemoveHole(Extent hole);
-  bool CommitRegion();
+  void CommitRegion();
   void ReleaseRegion(Extent region);
 
   const uint64_t region_bytes_;

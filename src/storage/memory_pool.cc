@@ -115,6 +115,13 @@ std::shared_ptr<const ChunkBuffer> MemoryPool::PinChunk(const ChunkAllocation& c
   return CreateBuffer(chunk);
 }
 
+bool MemoryPool::IsPinned(const ChunkAllocation& chunk) {
+  if (chunk.extents.empty()) return false;
+  const std::lock_guard lock(mutex_);
+  const auto references = references_.find(GetAddress(chunk));
+  return references != references_.end() && references->second.buffer_count > 0;
+}
+
 void MemoryPool::FreeChunk(const ChunkAllocation& chunk) {
   if (chunk.extents.empty()) return;
   const std::lock_guard lock(mutex_);
@@ -174,14 +181,12 @@ bool MemoryPool::StartCompaction() {
 }
 
 bool MemoryPool::NeedsRelocation(const ChunkAllocation& chunk) {
-  const std::lock_guard lock(mutex_);
+  std::unique_lock lock(mutex_);
   const Arena& arena = GetTier(chunk.GetSize()).arena;
-  if (std::none_of(chunk.extents.begin(), chunk.extents.end(),
-                   [&](Extent extent) { return arena.IsEvacuating(extent); })) {
-    return false;
-  }
-  const auto references = references_.find(GetAddress(chunk));
-  return references == references_.end() || references->second.buffer_count == 0;
+  const bool is_evacuating = std::any_of(chunk.extents.begin(), chunk.extents.end(),
+                                         [&](Extent extent) { return arena.IsEvacuating(extent); });
+  lock.unlock();
+  return is_evacuating && !IsPinned(chunk);
 }
 
 bool MemoryPool::RelocateChunk(const ChunkAllocation& source,

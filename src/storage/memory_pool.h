@@ -56,6 +56,7 @@ class MemoryPool : public std::enable_shared_from_this<MemoryPool> {
   // Makes the memory of a buffer from AllocateBuffer outlive that buffer.
   ChunkAllocation RetainBuffer(const ChunkBuffer& buffer);
   std::shared_ptr<const ChunkBuffer> PinChunk(const ChunkAllocation& chunk);
+  bool IsPinned(const ChunkAllocation& chunk);
   // The memory is reused once no buffer pins it.
   void FreeChunk(const ChunkAllocation& chunk);
 
