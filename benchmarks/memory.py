@@ -158,7 +158,7 @@ def measure_small_values(cluster: MeasuredCluster) -> Figures:
     figures = {}
     previous = cluster.measure_settled_memory()
     for size in [1_000_000, 100_000, 10_000, 1000, 100]:
-        count = min(100_000, int(cluster.capacity / 10 / size))
+        count = min(30_000, int(cluster.capacity / 10 / size))
         cluster.apply_requests([("set", next(cluster.keys), size) for _ in range(count)])
         current = cluster.measure_settled_memory()
         figures[str(size)] = {
@@ -284,12 +284,12 @@ def compare_with_lru(cluster: MeasuredCluster, requests: list[Request]) -> Figur
     }
 
 
-def measure_zipf_with_scans(cluster: MeasuredCluster, round_count: int = 6) -> Figures:
+def measure_zipf_with_scans(cluster: MeasuredCluster) -> Figures:
     """Gets four times the capacity with Zipf 0.9 popularity, between scans of one capacity."""
     gets = [("get", key, size) for _, key, size in cluster.generate_sets(4 * cluster.capacity)]
     weights = [rank**-0.9 for rank in range(1, len(gets) + 1)]
     requests = []
-    for _ in range(round_count):
+    for _ in range(4):
         requests += cluster.generate_sets(cluster.capacity)
         requests += cluster.random.choices(gets, weights, k=5 * len(gets) // 2)
     return compare_with_lru(cluster, requests)

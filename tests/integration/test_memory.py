@@ -58,7 +58,7 @@ def trace_cluster(start_measured_cluster):
 
 
 def test_zipf_with_scans_has_fewer_misses_than_lru(memory, trace_cluster):
-    figures = memory.measure_zipf_with_scans(trace_cluster, round_count=4)
+    figures = memory.measure_zipf_with_scans(trace_cluster)
     assert figures["misses"] <= 0.7 * figures["lru_misses"]
 
 
