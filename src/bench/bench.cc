@@ -143,7 +143,8 @@ class BenchmarkRun {
     return WaitUntil(
         [&]() -> Result<bool> {
           ASSIGN_OR_RETURN(const bool is_finished, load_.PollProcesses());
-          return is_finished && faults.IsFinished();
+          return is_finished && faults.IsFinished() &&
+                 Clock::now() >= measurement_.start_time + workload_.duration;
         },
         [&] {
           return fmt::format("{:.0f} of {:.0f} s, {} calls, {}, {} failures",
