@@ -306,9 +306,13 @@ EXPERIMENTS = HEADLINE_EXPERIMENTS | {
     "large": Experiment(
         compare_arguments(
             f"--profile=large {FAULTS}",
-            {"200 nodes": "--nodes=200 --logical-bytes=1GB", "1000 nodes": "--logical-bytes=5GB"},
+            {
+                "200 nodes, same total load": "--nodes=200 --rate=5000 --logical-bytes=1GB",
+                "200 nodes": "--nodes=200 --rate=1000 --logical-bytes=1GB",
+                "1000 nodes": "--rate=5000 --logical-bytes=5GB",
+            },
         ),
         [CPU_PER_CALL, Metric("controller CPU s", "cpu.controller_seconds"), *TAIL_METRICS],
-        [Target(CPU_PER_CALL, "1000 nodes", ["200 nodes"], 1.2)],
+        [Target(CPU_PER_CALL, "1000 nodes", ["200 nodes", "200 nodes, same total load"], 1.2)],
     ),
 }

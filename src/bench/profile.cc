@@ -20,7 +20,7 @@ struct Profile {
   uint32_t scale_divisor;  // Object sizes are 1 to 64 MiB divided by this.
   Duration network_delay;
   double rate;  // 0 saturates.
-  // With fewer cores, the node count and the rate shrink in proportion.
+  // With fewer cores, the node count shrinks in proportion.
   int required_core_count;
 };
 
@@ -34,6 +34,8 @@ constexpr std::array<Profile, 3> kProfiles = {{
 // A placement group has 16 members, so a smaller cluster stores different stripes.
 constexpr int kMinNodeCount = 16;
 constexpr double kUsableMemoryFraction = 0.8;
+// Keeps about half of each core idle, so that latency does not measure a queue for the CPU.
+constexpr double kMaxRatePerCore = 160;
 
 template <typename T>
 void SetDefault(T& value, T default_value) {
@@ -89,11 +91,13 @@ void SizeLoad(const Profile& profile, const MachineSize& machine, BenchOptions& 
   }
   if (options.rate == 0 && !options.saturate) {
     const double node_ratio = static_cast<double>(options.node_count) / profile.node_count;
-    const double core_ratio = static_cast<double>(machine.core_count) / profile.required_core_count;
-    options.rate = std::ceil(profile.rate * std::min({1.0, node_ratio, core_ratio}));
+    options.rate = std::min(std::ceil(profile.rate * std::min(1.0, node_ratio)),
+                            kMaxRatePerCore * machine.core_count);
     options.saturate = profile.rate == 0;
     if (options.rate < profile.rate) {
-      notes.push_back(fmt::format("rate shrunk from {} to {} gets/s", profile.rate, options.rate));
+      notes.push_back(fmt::format("rate shrunk from {} to {} gets/s for {} nodes on {} cores",
+                                  profile.rate, options.rate, options.node_count,
+                                  machine.core_count));
     }
   }
 }
