@@ -35,7 +35,7 @@ Result<std::unique_ptr<StateStore>> OpenStateStore(EventLoop& loop,
   EtcdOptions options = arguments.etcd;
   options.endpoints =
       absl::StrSplit(arguments.etcd_endpoints, absl::ByAnyChar(", "), absl::SkipEmpty());
-  return OpenEtcdStateStore(loop, std::move(options));
+  return OpenEtcdStateStore(loop, options);
 }
 
 Result<std::vector<Address>> ResolveControllers(const ControllerArguments& arguments,
