@@ -188,12 +188,17 @@ void WriteOperation::CommitRecord() {
   commit_.emplace(*this, group_, CommitRequest{{}, write_.key, record_},
                   [this](const auto& replies) {
                     if (!replies.IsOk()) return Abort(replies.GetStatus());
-                    for (const Member& member : GetVoters(*state_.view.GetConfiguration(group_))) {
-                      SendNotice(environment_, member.address,
-                                 SavedNotice{group_, write_.key, record_.version});
-                    }
+                    // A new key needs no notices, which are a quarter of the messages of a set.
+                    if (std::ranges::any_of(*replies, &CommitReply::has_other_version))
+                      SendSavedNotices();
                     Finish(record_.version);
                   });
+}
+
+void WriteOperation::SendSavedNotices() {
+  for (const Member& member : GetVoters(*state_.view.GetConfiguration(group_))) {
+    SendNotice(environment_, member.address, SavedNotice{group_, write_.key, record_.version});
+  }
 }
 
 }  // namespace stripecache

@@ -48,6 +48,7 @@ class WriteOperation final : public Operation<Result<Version>> {
   void UploadStripe();
   void HandleUpload(const Status& status);
   void CommitRecord();
+  void SendSavedNotices();
 
   const Write write_;
   GroupIndex group_ = 0;

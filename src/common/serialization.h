@@ -33,6 +33,9 @@ concept FixedWidthValue = std::is_integral_v<T> || std::is_enum_v<T> || std::is_
 
 class ByteWriter {
  public:
+  // Most messages fit without a reallocation.
+  ByteWriter() { bytes_.reserve(160); }
+
   template <typename... Fields>
   void WriteFields(const Fields&... fields) {
     (WriteField(fields), ...);

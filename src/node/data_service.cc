@@ -191,7 +191,7 @@ Result<ReserveReply> DataService::HandleReserve(const ReserveRequest& request) {
   return ReserveReply{previous_clock, leases_.HandleReserve(request)};
 }
 
-Result<EmptyReply> DataService::HandleCommit(const CommitRequest& request) {
+Result<CommitReply> DataService::HandleCommit(const CommitRequest& request) {
   const GroupIndex group = request.header.group;
   context_.store.GetBudget().ReleaseAdmission(request.record.version.writer_id);
   leases_.HandleCommit(request);
@@ -199,7 +199,9 @@ Result<EmptyReply> DataService::HandleCommit(const CommitRequest& request) {
     RETURN_IF_ERROR(CheckFence(group, request.record.version));
     RETURN_IF_ERROR(context_.store.MergeRecord(group, request.key, request.record));
   }
-  return EmptyReply();
+  return CommitReply{std::ranges::any_of(
+      context_.store.GetChunks(group, request.key),
+      [&](const ChunkInfo& chunk) { return chunk.version != request.record.version; })};
 }
 
 Result<EmptyReply> DataService::HandleSaved(const SavedNotice& notice) {

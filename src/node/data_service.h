@@ -38,7 +38,7 @@ class DataService {
   Status CheckFence(GroupIndex group, const Version& version) const;
 
   Result<ReserveReply> HandleReserve(const ReserveRequest& request);
-  Result<EmptyReply> HandleCommit(const CommitRequest& request);
+  Result<CommitReply> HandleCommit(const CommitRequest& request);
   Result<EmptyReply> HandleSaved(const SavedNotice& notice);
   Result<EmptyReply> HandleAbandon(const AbandonNotice& notice);
   Result<EmptyReply> HandleCorruptChunk(const CorruptChunkNotice& notice);

@@ -161,12 +161,19 @@ struct UploadRequest {
   STRIPECACHE_FIELDS(header, key, version, chunk, block_checksums)
 };
 
+struct CommitReply {
+  // Whether the member holds a chunk of another version of the key, which a SavedNotice may free.
+  bool has_other_version = false;
+
+  STRIPECACHE_FIELDS(has_other_version)
+};
+
 // Stores a writer's record. Succeeds if the member then has this version or a higher one. Fails
 // with kFenced.
 struct CommitRequest {
   static constexpr uint16_t kType = 22;
   static constexpr Role kRole = Role::kWrite;
-  using Reply = EmptyReply;
+  using Reply = CommitReply;
 
   GroupHeader header;
   std::string key;
