@@ -56,7 +56,7 @@ def test_product_reads_what_an_independent_client_wrote(shared_cluster):
     group = KeyGroup(shared_cluster, b"independent")
     version = struct.pack("<IQQ?", group.group.generation, time.time_ns() // 1000, 1, False)
     for position in range(16):
-        group.call_member(position, wire.RESERVE, version + bytes(8))
+        group.call_member(position, wire.RESERVE, version + bytes(16))
     data_checksums = b""
     for index, chunk in enumerate(wire.encode_stripe(value, k, group.m)):
         checksums = wire.compute_block_checksums(stripe_id, index, chunk)
