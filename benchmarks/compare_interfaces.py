@@ -10,7 +10,6 @@ each round's median time, followed by the worst round.
 
 import argparse
 import contextlib
-import csv
 import os
 import socket
 import statistics
@@ -33,7 +32,7 @@ from runner import EXECUTABLE, format_median_and_worst, format_table, run_stripe
 import stripecache
 
 # The size in bytes, and the number of calls in one round.
-SIZES = {"1 KiB": (2**10, 300), "1 MiB": (2**20, 100), "64 MiB": (2**26, 11)}
+SIZES = {"1 KiB": (2**10, 300), "1 MiB": (2**20, 100), "64 MiB": (2**26, 7)}
 MAX_CLI_CALL_COUNT = 20
 
 # The name of an interface, and the median times of its set and its get in milliseconds.
@@ -128,12 +127,23 @@ def time_redis_clients(name: str, port: int, value: bytes, count: int) -> Iterat
         get_time = time_calls(lambda: client.get("key"), count, value.__eq__)
     yield f"redis-py, {name}", set_time, get_time
 
-    arguments = ["-p", port, "-t", "set,get", "-c", 1, "-n", count, "-d", len(value), "--csv"]
-    command = ["redis-benchmark", "-h", "127.0.0.1", *map(str, arguments)]
-    report = subprocess.check_output(command, text=True)
-    # Its latency columns end at the first byte of a reply, so use the mean time of a call instead.
-    set_time, get_time = (1000 / float(row["rps"]) for row in csv.DictReader(report.split()))
-    yield f"redis-benchmark, {name}", set_time, get_time
+    # The fastest possible client: it parses nothing, and receives into one reused buffer.
+    bulk_string = b"$%d\r\n%s\r\n" % (len(value), value)
+    with socket.create_connection(("127.0.0.1", port)) as connection:
+
+        def time_exchange(request: bytes, expected: bytes) -> float:
+            reply = bytearray(len(expected))
+
+            def exchange_bytes() -> None:
+                connection.sendall(request)
+                connection.recv_into(reply, 0, socket.MSG_WAITALL)
+
+            return time_calls(exchange_bytes, count, lambda _: reply == expected)
+
+        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        set_time = time_exchange(b"*3\r\n$3\r\nSET\r\n$3\r\nkey\r\n" + bulk_string, b"+OK\r\n")
+        get_time = time_exchange(b"GET key\r\n", bulk_string)
+    yield f"Raw socket, {name}", set_time, get_time
 
 
 def time_interfaces(servers: Servers, size: int, count: int) -> Iterator[Timing]:

@@ -64,7 +64,7 @@ Status RunGet(RedisSession& session, RedisArguments arguments) {
   }
   RETURN_IF_ERROR(value.GetStatus());
   ++session.gateway.counters.hit_count;
-  session.reply.WriteBulkString(AsText(value->bytes));
+  session.reply.MoveBulkString(value->bytes);
   return {};
 }
 

@@ -30,6 +30,13 @@ class ReplyWriter {
     stream_.WriteBytes("\r\n");
   }
 
+  // See SocketStream::MoveBytes.
+  void MoveBulkString(MutableByteSpan bytes) {
+    WriteLine('$', bytes.size());
+    stream_.MoveBytes(bytes);
+    stream_.WriteBytes("\r\n");
+  }
+
   // `message` starts with an error code, such as ERR.
   void WriteError(std::string message) {
     std::ranges::replace_if(

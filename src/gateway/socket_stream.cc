@@ -1,11 +1,14 @@
 #include "gateway/socket_stream.h"
 
 #include <poll.h>
+#include <sys/mman.h>
 #include <sys/socket.h>
 
 #include <algorithm>
 #include <cerrno>
 #include <cstring>
+
+#include "net/zero_copy.h"
 
 namespace stripecache {
 namespace {
@@ -14,6 +17,7 @@ using Clock = std::chrono::steady_clock;
 
 constexpr size_t kMaxBufferedOutputBytes = 16 * kKiB;
 constexpr size_t kReadAheadBlockBytes = 256 * kKiB;
+constexpr size_t kHugePageBytes = 2 * kMiB;
 constexpr Duration kLingerTimeout = 1s;
 
 bool IsTransientError() { return errno == EAGAIN || errno == EINTR; }
@@ -51,6 +55,19 @@ void SocketStream::WriteBytes(std::string_view bytes) {
     output_status_ = SendBytes(output_, bytes);
     output_.clear();
   }
+}
+
+void SocketStream::MoveBytes(MutableByteSpan bytes) {
+  const bool is_aligned = reinterpret_cast<uintptr_t>(bytes.data()) % kHugePageBytes == 0;
+  const MutableByteSpan pages =
+      bytes.first(is_aligned ? bytes.size() / kHugePageBytes * kHugePageBytes : 0);
+  if (!pages.empty()) {
+    FlushOutput();
+    if (output_status_.IsOk()) output_status_ = SendPages(pages);
+    // The kernel reads the pages until the peer has consumed them, so the buffer gets new ones.
+    CHECK(madvise(pages.data(), pages.size(), MADV_DONTNEED) == 0);
+  }
+  WriteBytes(AsText(bytes.subspan(pages.size())));
 }
 
 void SocketStream::FinishOutput() {
@@ -103,6 +120,20 @@ Status SocketStream::SendBytes(std::string_view first, std::string_view second) 
       const size_t first_size = std::min<size_t>(size, first.size());
       first.remove_prefix(first_size);
       second.remove_prefix(size - first_size);
+    }
+  }
+  return {};
+}
+
+Status SocketStream::SendPages(MutableByteSpan pages) {
+  while (!pages.empty()) {
+    const iovec vector{pages.data(), pages.size()};
+    const std::optional<ssize_t> size = SendByReference(socket_, {&vector, 1});
+    if (!size) return SendBytes(AsText(pages));
+    if (*size < 0) {
+      RETURN_IF_ERROR(IsTransientError() ? WaitUntilWritable() : MakeSystemError("splice"));
+    } else {
+      pages = pages.subspan(*size);
     }
   }
   return {};

@@ -29,6 +29,9 @@ class SocketStream final : public ByteSource {
   Status ReadBytes(MutableByteSpan destination) override;
 
   void WriteBytes(std::string_view bytes);
+  // Like WriteBytes, but passes the pages of a large buffer to the kernel by reference. The
+  // contents of `bytes`, which must be anonymous private memory, are unspecified afterwards.
+  void MoveBytes(MutableByteSpan bytes);
   // Flushes and ends the output. Then briefly discards input, because closing a socket with unread
   // input resets the connection, and the peer may lose the last reply.
   void FinishOutput();
@@ -38,6 +41,7 @@ class SocketStream final : public ByteSource {
   Result<size_t> ReceiveBytes(MutableByteSpan destination, std::optional<Duration> timeout);
   void FlushOutput();
   Status SendBytes(std::string_view first, std::string_view second = {});
+  Status SendPages(MutableByteSpan pages);
   Status WaitUntilWritable();
   bool ReadAhead();
   // Returns the events that occurred.

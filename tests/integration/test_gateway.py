@@ -210,6 +210,19 @@ def test_stalled_readers_wait_for_memory(start_gateway, exit_stack):
     assert int(re.search(r"VmHWM:\s*(\d+) kB", status)[1]) * 1024 < 160 * MIB
 
 
+def test_paused_reader_is_unaffected_by_reuse_of_its_buffer(gateway):
+    client = gateway.create_client()
+    first, second = os.urandom(4 * MIB + 5), os.urandom(4 * MIB + 5)
+    client.set("first", first)
+    expected = b"$%d\r\n%s\r\n" % (len(first), first)
+    with gateway.open_socket() as reader, reader.makefile("rb") as replies:
+        reader.sendall(b"GET first\r\n")
+        head = replies.read(len(expected) - 50_000)
+        wait_until(lambda: client.info()["used_memory"] == 0, "the gateway releases the buffer")
+        client.set("second", second)
+        assert head + replies.read(50_000) == expected
+
+
 def test_connections_are_limited(start_gateway):
     gateway = start_gateway("--max-connections", "2")
     clients = [gateway.create_client(single_connection_client=True) for _ in range(2)]
