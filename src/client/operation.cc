@@ -76,7 +76,8 @@ void OperationBase::FetchMap() {
   last_map_request_time_ = environment_.GetTime();
   if (untried_map_sources_.empty()) {
     untried_map_sources_ = state_.view.SampleMapSources(environment_.GetRandom());
-    untried_map_sources_.insert(untried_map_sources_.end(), state_.seeds.begin(), state_.seeds.end());
+    untried_map_sources_.insert(untried_map_sources_.end(), state_.seeds.begin(),
+                                state_.seeds.end());
   }
   std::swap(untried_map_sources_[environment_.GetRandom() % untried_map_sources_.size()],
             untried_map_sources_.back());
@@ -102,12 +103,14 @@ void OperationBase::HandleMap(const Address& address, Response<GetMapRequest> re
   const StatusCode code = response.status.GetCode();
   if (code == StatusCode::kUnauthenticated) authentication_failure_ = {code, last_failure_};
   // A wrong address or token fails at once. A seed that is still starting gets the whole timeout.
-  if (code != StatusCode::kNotReady && code != StatusCode::kOverloaded) failed_sources_.insert(address);
+  if (code != StatusCode::kNotReady && code != StatusCode::kOverloaded)
+    failed_sources_.insert(address);
   if (!untried_map_sources_.empty()) return FetchMap();
   if (!has_started_requests_ &&
       std::all_of(state_.seeds.begin(), state_.seeds.end(),
                   [this](const Address& seed) { return failed_sources_.contains(seed); })) {
-    Abort(authentication_failure_.IsOk()
+    Abort(
+        authentication_failure_.IsOk()
             ? MakeError(StatusCode::kUnavailable, "no seed address is reachable: {}", last_failure_)
             : authentication_failure_);
   }
