@@ -54,7 +54,8 @@ demo: build
 test: test-tools build-all
 	$(TEST_ENVIRONMENT) ctest --test-dir $(BUILD_DIRECTORY) --parallel $(JOBS) --timeout 900 \
 		--output-on-failure --no-tests=error --progress
-	$(TEST_ENVIRONMENT) $(PYTHON) -m pytest --numprocesses $(PYTEST_JOBS) --dist loadfile
+	$(TEST_ENVIRONMENT) $(PYTHON) -m pytest --numprocesses $(PYTEST_JOBS) --dist loadfile \
+		--durations 10
 
 test-tools:
 	@scripts/install-packages.sh $(BUILD_PACKAGES) $(TEST_PACKAGES)
