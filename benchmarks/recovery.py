@@ -44,12 +44,12 @@ def list_keys_by_group() -> dict[int, list[str]]:
 class Scenarios:
     """Each measure_NAME method is a scenario."""
 
-    def __init__(self, cluster: Cluster, logical_bytes: str) -> None:
+    def __init__(self, cluster: Cluster, workload: list[str]) -> None:
         self.cluster = cluster
-        self.size_argument = f"--logical-bytes={logical_bytes}"
+        self.workload = workload
         self.random = random.Random(1)
         self.unfilled_groups = list_keys_by_group()
-        cluster.run_bench(self.size_argument, "--duration=1s")
+        cluster.run_bench(*self.workload, "--duration=1s")
 
     def get_up_nodes(self) -> list[Any]:
         return [node for node in self.cluster.get_status()["nodes"] if node["state"] == "up"]
@@ -57,7 +57,7 @@ class Scenarios:
     def run_load(self, seconds: int, *arguments: object) -> Figures:
         seed = f"--seed={self.random.getrandbits(32)}"
         report = self.cluster.run_bench(
-            self.size_argument, "--skip-preload", f"--duration={seconds}s", seed, *arguments
+            *self.workload, "--skip-preload", f"--duration={seconds}s", seed, *arguments
         )
         gets = report["get"]
         figures = {name: gets[name] for name in ("count", "misses", "wrong", "errors", "p99_ms")}
@@ -215,10 +215,13 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("scenarios", nargs="+", choices=names)
     parser.add_argument("--logical-bytes", default="1GB")
+    parser.add_argument("--rate", type=int, default=2500, help="gets per second")
     options = parser.parse_args()
     shape = "--nodes=200 --racks=10 --memory=375MB --scale-divisor=256 --network-delay=500us"
     with start_cluster(*shape.split()) as cluster:
-        scenarios = Scenarios(cluster, options.logical_bytes)
+        scenarios = Scenarios(
+            cluster, [f"--logical-bytes={options.logical_bytes}", f"--rate={options.rate}"]
+        )
         for name in options.scenarios:
             figures = getattr(scenarios, f"measure_{name}")()
             print(

@@ -1,9 +1,5 @@
 #include "node/checkpoint.h"
 
-#include <xxhash.h>
-
-#include <array>
-
 #include "node/node_options.h"
 #include "node/page_scan.h"
 
@@ -15,31 +11,20 @@ bool IsCollected(const EntryView& entry, const Version& base) {
                                           : entry.kind != RecordKind::kNoRecord;
 }
 
-uint64_t ExtendDigest(uint64_t digest, const EntryView& entry) {
-  const Version& version = entry.version;
-  const std::array<uint64_t, 4> fields = {version.generation, version.counter, version.writer_id,
-                                          static_cast<uint64_t>(version.is_evicted)};
-  return XXH3_64bits_withSeed(entry.key.data(), entry.key.size(),
-                              XXH3_64bits_withSeed(fields.data(), sizeof fields, digest));
-}
-
 CollectReply CollectRecords(NodeContext& context, const CollectRequest& request) {
   const GroupIndex group = request.header.group;
   context.store.RaiseVersions(group, {.clock = request.fence, .fence = request.fence});
 
-  CollectReply reply;
-  uint64_t digest = 0;
-  std::vector<KeyedRecord> records;
-  reply.last_key = ScanRequestedRange(context, group, request.range, [&](const EntryView& entry) {
-    if (!IsCollected(entry, request.base)) return;
-    digest = ExtendDigest(digest, entry);
-    records.push_back({std::string(entry.key)});
-  });
-  if (digest != request.digest || reply.last_key != request.range.last_key) {
-    for (auto& [key, record] : records) record = context.store.GetRecord(group, key);
-    reply.records = std::move(records);
+  if (context.store.GetSummary(group).record_digest == request.record_digest) {
+    return {std::nullopt, request.range.last_key};
   }
-  return reply;
+  std::vector<KeyedRecord> records;
+  std::string last_key =
+      ScanRequestedRange(context, group, request.range, [&](const EntryView& entry) {
+        if (IsCollected(entry, request.base)) records.push_back({std::string(entry.key)});
+      });
+  for (auto& [key, record] : records) record = context.store.GetRecord(group, key);
+  return {std::move(records), std::move(last_key)};
 }
 
 Status InstallRecords(NodeContext& context, const InstallRecordsRequest& request) {
@@ -132,10 +117,8 @@ Checkpoint::Checkpoint(NodeContext& context, GroupIndex group, MemberList member
 }
 
 void Checkpoint::CollectPage(const std::string& start_after) {
-  uint64_t digest = 0;
   range_ = ScanNextPage(context_, group_, start_after, [&](const EntryView& entry) {
     if (!IsCollected(entry, base_)) return;
-    digest = ExtendDigest(digest, entry);
     merged_.emplace_hint(merged_.end(), entry.key, MergedRecord{{entry.version}});
   });
   const TimePoint now = context_.environment.GetTime();
@@ -146,7 +129,11 @@ void Checkpoint::CollectPage(const std::string& start_after) {
     merged.is_in_digest = merged.record.version == digested_version;
   }
 
-  const CollectRequest request{{}, fence_.value_or(Version()), base_, range_, digest};
+  const CollectRequest request{{},
+                               fence_.value_or(Version()),
+                               base_,
+                               range_,
+                               context_.store.GetSummary(group_).record_digest};
   for (size_t index = 0; index < members_.size(); ++index) {
     calls_.AddCall(members_[index], request,
                    [this, index](CollectReply reply) { MergeReply(index, std::move(reply)); });

@@ -36,7 +36,7 @@ class Checkpoint {
     Record record;
     TimePoint receive_time;
     MemberMask holders;
-    bool is_in_digest = false;  // Whether the page's digest covers this version.
+    bool is_in_digest = false;  // Whether the request's digest covers this version.
   };
 
   void CollectPage(const std::string& start_after);

@@ -55,7 +55,7 @@ struct ProbeRequest {
 };
 
 struct CollectReply {
-  // Absent if the selected records of the whole range match the request's digest.
+  // Absent if the member has the request's record_digest, and so the driver's records.
   std::optional<std::vector<KeyedRecord>> records;
   std::string last_key;  // Earlier than the request's if the range exceeds one page.
 
@@ -73,9 +73,9 @@ struct CollectRequest {
   Version fence;
   Version base;
   KeyRange range;
-  uint64_t digest = 0;
+  uint64_t record_digest = 0;  // Of the whole group, when the driver read `range`.
 
-  STRIPECACHE_FIELDS(header, fence, base, range, digest)
+  STRIPECACHE_FIELDS(header, fence, base, range, record_digest)
 };
 
 // Checkpoint phase 2: merges `records`, subject only to the floor.
