@@ -272,6 +272,11 @@ HEADLINE_EXPERIMENTS = {
 POLICY_METRICS = [GET_P50, GET_P99, GET_P999, READ_BYTES, CPU_PER_CALL, WRONG, FAILED_GETS]
 
 EXPERIMENTS = HEADLINE_EXPERIMENTS | {
+    "reads-sparse-check": Experiment(
+        partial(compare_backends, "--duration=5s --ratio=1:0 --sparse-check"),
+        [GET_RATE, CPU_PER_GB, WRONG, FAILED_GETS],
+        [Target(GET_RATE, "stripecache", PEERS, 2)],
+    ),
     "scaled-policies": Experiment(
         lambda stack: compare_read_policies(start_scaled_cluster(stack, "4GB")), POLICY_METRICS
     ),

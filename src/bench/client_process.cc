@@ -260,7 +260,7 @@ class ClientThread {
 
 }  // namespace
 
-void RunClientThreads(const LoadContext& context, int first_thread_index, int end_thread_index,
+void RunClientThreads(const LoadContext& context, int process_index, int process_count,
                       const std::function<void(const Result<CounterMap>&)>& report_result) {
   // Threads inherit this. The default of 50 us would be added to every open-loop latency.
   prctl(PR_SET_TIMERSLACK, 1);
@@ -268,7 +268,8 @@ void RunClientThreads(const LoadContext& context, int first_thread_index, int en
   // An earlier run may have stored a larger value than this workload has.
   BufferPool buffers(kMaxValueBytes);
   std::vector<std::jthread> threads;
-  for (int index = first_thread_index; index < end_thread_index; ++index) {
+  for (int index = process_index; index < GetPreloadThreadCount(context.options);
+       index += process_count) {
     threads.emplace_back([&, index] {
       const Status status = ClientThread(context, clients, buffers, index).RunWorkload();
       if (!status.IsOk()) report_result(status);

@@ -25,14 +25,14 @@ struct LoadContext {
   LoadState& state;
 };
 
-// Runs threads first_thread_index to end_thread_index - 1 of GetPreloadThreadCount. Each applies
+// Runs the threads whose index is `process_index` modulo `process_count`. Each applies
 // its share of the preload, waits for a start permit, and then repeatedly claims the next operation
 // and sleeps until its time, so no dispatcher thread adds a wake-up. The calling thread takes one
 // more start permit.
 //
 // `report_result` receives the increase of the clients' counters during the measurement, or the
 // first fatal error. It must not return: connections stay open until the process is killed.
-void RunClientThreads(const LoadContext& context, int first_thread_index, int end_thread_index,
+void RunClientThreads(const LoadContext& context, int process_index, int process_count,
                       const std::function<void(const Result<CounterMap>&)>& report_result);
 
 }  // namespace stripecache

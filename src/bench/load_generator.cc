@@ -52,7 +52,8 @@ int ChooseProcessCount(const BenchOptions& options) {
   // Client uses at most three quarters of the limit.
   const rlim_t threads_per_process =
       std::clamp<rlim_t>(limit.rlim_cur / 4 * 3 / descriptors_per_thread, 1, thread_count);
-  return static_cast<int>((thread_count + threads_per_process - 1) / threads_per_process);
+  return std::max(static_cast<int>((thread_count + threads_per_process - 1) / threads_per_process),
+                  std::min(options.min_process_count, thread_count));
 }
 
 // The pipe carries one JSON value: an object of counters, or an error message.
@@ -87,7 +88,7 @@ LoadState& CreateState(const MappedBuffer& state_memory, const MappedBuffer& sam
 
 LoadGenerator::LoadGenerator(const BenchOptions& options, const Workload& workload,
                              const Backend& backend)
-    : pattern_(FindMaxSize(workload)),
+    : pattern_(FindMaxSize(workload), options.use_sparse_check),
       state_memory_(sizeof(LoadState), MappedBuffer::kShared),
       sample_memory_(GetMaxSampleCount(options, workload) * sizeof(Sample), MappedBuffer::kShared),
       context_{options, workload, backend, pattern_, CreateState(state_memory_, sample_memory_)} {}
@@ -105,15 +106,11 @@ Status LoadGenerator::StartProcesses(int core_count) {
   for (uint64_t i = 0; i < permit_count; ++i) context_.state.preparation_permits.unlock();
 
   const int process_count = ChooseProcessCount(options);
-  const int thread_count = GetPreloadThreadCount(options);
-  for (int i = 0; i < process_count; ++i) {
-    RETURN_IF_ERROR(
-        StartProcess(thread_count * i / process_count, thread_count * (i + 1) / process_count));
-  }
+  for (int i = 0; i < process_count; ++i) RETURN_IF_ERROR(StartProcess(i, process_count));
   return {};
 }
 
-Status LoadGenerator::StartProcess(int first_thread_index, int end_thread_index) {
+Status LoadGenerator::StartProcess(int process_index, int process_count) {
   std::array<int, 2> descriptors{};
   if (pipe2(descriptors.data(), O_CLOEXEC) != 0) return MakeSystemError("cannot create a pipe");
   FileDescriptor read_end(descriptors[0]);
@@ -124,7 +121,7 @@ Status LoadGenerator::StartProcess(int first_thread_index, int end_thread_index)
     prctl(PR_SET_PDEATHSIG, SIGKILL);
     setsid();  // The kernel shares CPU time between sessions, and each server has its own.
     std::mutex first_result_mutex;
-    RunClientThreads(context_, first_thread_index, end_thread_index, [&](const auto& result) {
+    RunClientThreads(context_, process_index, process_count, [&](const auto& result) {
       const std::lock_guard lock(first_result_mutex);
       ReportResult(write_end, result);
     });

@@ -39,7 +39,7 @@ class LoadGenerator {
     FileDescriptor result_pipe;  // Invalid once the result has been read.
   };
 
-  Status StartProcess(int first_thread_index, int end_thread_index);
+  Status StartProcess(int process_index, int process_count);
 
   const ValuePattern pattern_;
   const MappedBuffer state_memory_;

@@ -168,8 +168,8 @@ class PeerClient : public BackendClient {
 
   Result<uint64_t> ReadAnyCopy(Session& session, ServerList servers, const Segments& request,
                                MutableByteSpan buffer) {
-    std::ranges::rotate(servers, servers.begin() + read_count_++ % servers.size());
-    std::ranges::stable_partition(servers, [&, now = Clock::now()](size_t server) {
+    std::rotate(servers.begin(), servers.begin() + read_count_++ % servers.size(), servers.end());
+    std::stable_partition(servers.begin(), servers.end(), [&, now = Clock::now()](size_t server) {
       return avoidance_end_times_[server].load() < now;
     });
     Result<uint64_t> result = Status(StatusCode::kUnavailable, "no server of the key replied");

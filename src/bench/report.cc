@@ -130,6 +130,7 @@ class ReportBuilder {
     Json parameters = {{"nodes", options_.node_count},
                        {"memory_bytes", options_.node_memory_bytes},
                        {"threads", options_.thread_count},
+                       {"sparse_check", options_.use_sparse_check},
                        {"client_processes", measurement_.client_process_count},
                        {"duration_seconds", ToSeconds(measurement_.scheduled_duration)}};
     if (options_.trace_directory.empty()) {

@@ -15,6 +15,14 @@ constexpr size_t kPeriodBytes = 65'521;
 constexpr size_t kCacheLineBytes = 64;
 constexpr size_t kTrailerBytes = sizeof(GeneratedValue::trailer);
 
+bool HasEqualPageStarts(ByteSpan body, ByteSpan window) {
+  for (size_t offset = 0; offset + kCacheLineBytes <= body.size(); offset += 4 * kKiB) {
+    if (std::memcmp(&body[offset], &window[offset % kPeriodBytes], kCacheLineBytes) != 0)
+      return false;
+  }
+  return true;
+}
+
 GeneratedValue GenerateTrailer(std::string_view key, uint64_t size_bytes, uint64_t value_id) {
   if (size_bytes < sizeof value_id) value_id &= (uint64_t{1} << (8 * size_bytes)) - 1;
   const uint64_t seed = XXH3_64bits_withSeed(&value_id, sizeof value_id, size_bytes);
@@ -44,9 +52,10 @@ bool IsRepetition(ByteSpan bytes, ByteSpan period) {
   return true;
 }
 
-ValuePattern::ValuePattern(uint64_t max_size_bytes)
+ValuePattern::ValuePattern(uint64_t max_size_bytes, bool use_sparse_check)
     : sequence_(kPeriodBytes * kCacheLineBytes + std::max(max_size_bytes, kPeriodBytes),
-                MappedBuffer::kPrivate) {
+                MappedBuffer::kPrivate),
+      use_sparse_check_(use_sparse_check) {
   const MutableByteSpan bytes = sequence_.GetBytes();
   for (uint64_t offset = 0; offset < kPeriodBytes; ++offset) {
     bytes[offset] = static_cast<std::byte>(XXH3_64bits(&offset, sizeof offset));
@@ -73,11 +82,11 @@ std::optional<uint64_t> ValuePattern::CheckValue(std::string_view key, ByteSpan 
   std::copy_n(trailer.begin(), std::min(trailer.size(), sizeof value_id),
               reinterpret_cast<std::byte*>(&value_id));
   const GeneratedValue expected = GenerateTrailer(key, value.size(), value_id);
-  if (!std::ranges::equal(trailer, expected.GetParts()[1]) ||
-      !IsRepetition(value.first(value.size() - trailer.size()),
-                    GetWindow(expected).first(kPeriodBytes))) {
-    return std::nullopt;
-  }
+  const ByteSpan body = value.first(value.size() - trailer.size());
+  const ByteSpan window = GetWindow(expected);
+  const bool is_body_correct = use_sparse_check_ ? HasEqualPageStarts(body, window)
+                                                 : IsRepetition(body, window.first(kPeriodBytes));
+  if (!is_body_correct || !std::ranges::equal(trailer, expected.GetParts()[1])) return std::nullopt;
   return value_id;
 }
 

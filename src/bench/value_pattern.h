@@ -34,12 +34,13 @@ struct GeneratedValue {
 // Immutable, and so thread-safe. All instances generate the same values.
 class ValuePattern {
  public:
-  explicit ValuePattern(uint64_t max_size_bytes);
+  explicit ValuePattern(uint64_t max_size_bytes, bool use_sparse_check = false);
 
   // Requires size_bytes <= max_size_bytes.
   GeneratedValue GenerateValue(std::string_view key, uint64_t size_bytes, uint64_t value_id) const;
 
-  // Compares every byte. Returns the value id, or nothing if `value` is not a value of `key`.
+  // Returns the value id, or nothing if `value` is not a value of `key`. Compares every byte,
+  // unless the check is sparse.
   std::optional<uint64_t> CheckValue(std::string_view key, ByteSpan value) const;
 
  private:
@@ -47,6 +48,7 @@ class ValuePattern {
   ByteSpan GetWindow(const GeneratedValue& value) const;
 
   MappedBuffer sequence_;
+  bool use_sparse_check_;
 };
 
 }  // namespace stripecache

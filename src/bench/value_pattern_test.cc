@@ -56,6 +56,14 @@ TEST_F(ValuePatternTest, RejectsAChunkOfAnotherVersion) {
   EXPECT_EQ(CheckBytes(bytes), std::nullopt);
 }
 
+TEST_F(ValuePatternTest, SparseCheckRejectsAPageOfAnotherVersion) {
+  const ValuePattern sparse_pattern(1, /*use_sparse_check=*/true);
+  std::string bytes = GenerateBytes(kSize);
+  EXPECT_EQ(sparse_pattern.CheckValue("key", AsBytes(bytes)), kValueId);
+  bytes.replace(70'000, 4096, GenerateBytes(kSize, kValueId + 1), 70'000, 4096);
+  EXPECT_EQ(sparse_pattern.CheckValue("key", AsBytes(bytes)), std::nullopt);
+}
+
 TEST_F(ValuePatternTest, RejectsSwappedBlocks) {
   std::string bytes = GenerateBytes(kSize);
   std::swap_ranges(bytes.begin(), bytes.begin() + 65'536, bytes.begin() + 65'536);

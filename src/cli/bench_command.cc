@@ -14,17 +14,13 @@ namespace {
 constexpr int kMaxNodeCount = 4096;
 constexpr int kMaxThreadCount = 20'000;
 
-struct BenchCommandOptions : BenchOptions {
-  bool print_json = false;
-};
-
-Status RunBenchCommand(BenchCommandOptions options) {
+Status RunBenchCommand(BenchOptions options, bool print_json) {
   // A trace has real object sizes, so its temporary cluster is that of the full-size profile.
   if (!options.trace_directory.empty()) options.profile = "full-size";
   ASSIGN_OR_RETURN(const nlohmann::ordered_json report, RunBenchmark(options));
-  RETURN_IF_ERROR(WriteAllBytes(
-      STDOUT_FILENO, options.print_json ? report.dump() + "\n" : FormatBenchReport(report),
-      "standard output"));
+  RETURN_IF_ERROR(WriteAllBytes(STDOUT_FILENO,
+                                print_json ? report.dump() + "\n" : FormatBenchReport(report),
+                                "standard output"));
   if (const uint64_t wrong_count = report["get"]["wrong"]; wrong_count > 0) {
     return MakeError(StatusCode::kCorrupt, "{} gets returned a wrong value", wrong_count);
   }
@@ -117,6 +113,12 @@ void AddLoadOptions(Command& command, BenchOptions& options) {
                  "Number of clients, each with one thread and its own connections")
       .SetRange(1, kMaxThreadCount)
       .ExcludeOption(threads);
+  command
+      .AddOption("--processes", &options.min_process_count,
+                 "Spread the threads over at least this many processes")
+      .SetRange(1, 1000);
+  command.AddFlag("--sparse-check", &options.use_sparse_check,
+                  "Compare only the trailer and 64 bytes of each 4 KiB of a value");
   command.AddOption("--timeout", &options.timeout, "Limit on a call's time without progress");
   command.AddOption("--tuning", &options.tuning, "Client overrides, such as read_policy=all");
 }
@@ -126,7 +128,8 @@ void AddLoadOptions(Command& command, BenchOptions& options) {
 void AddBenchCommand(Command& program) {
   Command command =
       program.AddSubcommand("bench", "Measure latency and throughput, and check every answer");
-  auto options = std::make_shared<BenchCommandOptions>();
+  auto options = std::make_shared<BenchOptions>();
+  auto print_json = std::make_shared<bool>();
   const Option trace =
       command
           .AddOption("--trace", &options->trace_directory, "Replay the CSV files in this directory")
@@ -134,8 +137,8 @@ void AddBenchCommand(Command& program) {
   for (Option option : AddProfileOptions(command, *options)) option.ExcludeOption(trace);
   AddServerOptions(command, *options);
   AddLoadOptions(command, *options);
-  command.AddFlag("--json", &options->print_json, "Print the full report as JSON");
-  command.SetAction([options] { return RunBenchCommand(*options); });
+  command.AddFlag("--json", print_json.get(), "Print the full report as JSON");
+  command.SetAction([options, print_json] { return RunBenchCommand(*options, *print_json); });
 }
 
 }  // namespace stripecache
