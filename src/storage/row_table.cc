@@ -71,7 +71,17 @@ void RowTable::EraseRow(std::string_view key) {
 void RowTable::VisitRows(std::string_view start_after,
                          absl::FunctionRef<bool(std::string_view, std::string_view)> visit) const {
   auto row = rows_.upper_bound(start_after);
-  while (row != rows_.end() && visit(row->GetKey(), row->GetValue())) ++row;
+  // Rows are scattered among chunks, so each would otherwise cost a cache miss.
+  constexpr int kPrefetchDistance = 8;
+  constexpr int kCacheLineBytes = 64;
+  auto prefetch_row = [ahead = row, end = rows_.end()]() mutable {
+    if (ahead == end) return;
+    __builtin_prefetch(ahead->data);
+    __builtin_prefetch(ahead->data + kCacheLineBytes);
+    ++ahead;
+  };
+  for (int count = 0; count < kPrefetchDistance; ++count) prefetch_row();
+  for (; row != rows_.end() && visit(row->GetKey(), row->GetValue()); ++row) prefetch_row();
 }
 
 void RowTable::RelocateRows(std::string_view start_after, std::string_view last_key) {

@@ -1,0 +1,75 @@
+# Eviction
+
+## Problem
+
+A full cache is the normal state, and a miss costs ten minutes at any size. That favors small objects
+64 to 1. But most objects are written in order to be read later, so a large one must survive until
+then. No node sees the whole cache, and only the first Q members of a key's permutation see every get.
+
+## Policies
+
+`experiments/eviction_policies`, for a cache of 1,000 objects of the mean size (1 to 64 MB,
+log-uniform), three seeds. Each cell is the percentage of recompute cost that misses incur, first
+accesses included, and in parentheses the miss percentage of objects above 32 MB. "4x" is the
+footprint, and delays are in bytes written, both relative to the capacity.
+
+| trace | LRU | S3-FIFO | GDSF | learned hit rate |
+| --- | --- | --- | --- | --- |
+| zipf, 4x capacity | 30.96 (31.5) | 27.03 (27.6) | 19.03 (36.4) | 17.99 (38.1) |
+| zipf 4x, write scans | 34.02 (34.4) | 26.72 (27.5) | 20.99 (38.6) | 17.94 (38.4) |
+| zipf 4x, read scans | 40.02 (40.3) | 33.38 (34.1) | 28.17 (44.1) | 27.34 (43.9) |
+| zipf 2x, write scans | 22.10 (22.3) | 15.78 (16.4) | 11.34 (25.9) | 9.04 (26.1) |
+| zipf 16x, write scans | 51.74 (51.7) | 42.44 (43.1) | 39.13 (54.8) | 35.97 (53.1) |
+| zipf 4x, changing | 32.86 (30.3) | 31.87 (29.6) | 26.69 (38.7) | 25.27 (38.8) |
+| zipf 4x, costs 1-100 | 32.27 (34.7) | 27.75 (30.0) | 13.89 (43.3) | 13.38 (45.2) |
+| 1 read at 0-0.5 | 0.00 (0.0) | 72.65 (73.8) | 14.59 (60.6) | 0.00 (0.0) |
+| 1 read at 0.4 | 0.00 (0.0) | 93.51 (93.6) | 26.53 (92.7) | 0.00 (0.0) |
+| 1-4 reads at 0-0.5 | 0.00 (0.0) | 22.02 (22.0) | 10.05 (40.5) | 0.00 (0.0) |
+| 1-15 reads at 0-0.7 | 0.90 (0.9) | 7.62 (7.6) | 10.51 (38.7) | 0.04 (0.1) |
+| 1-4 reads at 0-2 | 54.80 (54.5) | 62.62 (63.3) | 34.02 (81.0) | 19.71 (77.2) |
+| zipf 4x, 1 read at 0-1 | 32.46 (32.6) | 44.95 (45.7) | 25.64 (50.7) | 15.71 (33.1) |
+
+S3-FIFO and GDSF both fail on read-after-write: the first gives a new object a tenth of the cache, and
+the second evicts a large one at once. The chosen policy learns the rate of hits by read count and
+age, like LHD, and is at least as good as the other three on every trace. On Zipf traces the largest
+objects miss up to 11 points more than under LRU.
+
+It differs from LHD in treating an eviction as a censored observation: the rate is hits over the time
+that objects spent at that age. Small objects stay long, so they supply the rates at ages that large
+ones never reach, and no object is kept just for exploration.
+
+Each part alone, during tuning, in percent of misses on "zipf 4x, write scans":
+
+| change | without | with | kept |
+| --- | --- | --- | --- |
+| read counts that outlive eviction | 20.3 | 17.3 | yes |
+| 8 rather than 2 such counts for each object | 17.5 | 17.5 | no |
+| a prior of 1 rather than 0.1 hits for each bin (4: 17.4) | 18.0 | 17.5 | 2 hits |
+| a weak prior beyond a class's oldest hit | 17.7 | 17.9 | yes: 1-4 reads at 0-0.7 in a cache of 100 miss 0.55 rather than 1.08 |
+| protection of unread objects for 1/8 of a turnover (1/4: 18.7) | 17.3 | 17.8 | 3/32: it is the only guarantee when the workload changes |
+| decay of read counts | 17.4 | 17.7 | no |
+
+## Coordination
+
+Any holder among the first Q members may evict an object. The other holders could be told of reads,
+but that adds messages to every get, and each node already sees the reads of most of its chunks.
+
+All nodes fill at about the same time, and an eviction frees memory on k+m of them. If each evicted its
+whole deficit, the cluster would free 13 times too much. A node therefore has only a sixteenth of its
+deficit in flight.
+
+## Backpressure
+
+At first a full node only rejected uploads, and a writer that was stuck abandoned its stripe and started
+again. With 200 simultaneous 64 MiB sets on 20 nodes of 512 MB, the writers kept encoding and sending
+stripes that could not complete: 113 s, with 62 of 160 sets refused. Admitting sets at the reservation,
+before any encoding, gave 24 s and no refusal. Each is one run on an overloaded machine, and fewer
+readers were stalled in the second, so only the direction is reliable.
+
+The simulator found that the chunks of a chunk source, which have no record, used up the budget of
+uploads, so that repair into a full node never finished. They now count as objects.
+
+## Not built
+
+A node that is full while others are not could redirect chunks to spares instead of evicting. That would
+help only nodes that hold a few dozen chunks, and a data chunk on a spare slows every get of its object.
