@@ -82,6 +82,7 @@ std::vector<Trace> GenerateTraces(uint32_t capacity, uint64_t seed) {
       {.name = "zipf 4x, read scans", .popular_count = 4, .scan_length = 1, .scans_get = true},
       {.name = "zipf 2x, write scans", .popular_count = 2, .scan_length = 1},
       {.name = "zipf 16x, write scans", .popular_count = 16, .scan_length = 1},
+      {.name = "zipf 1x, one scan of 5x", .step_count = 7, .popular_count = 1, .scan_length = 5},
       {.name = "zipf 4x, changing", .popular_count = 4, .replacement_probability = 0.2},
       {.name = "zipf 4x, costs 1-100", .popular_count = 4, .has_varied_costs = true},
       {.name = "1 read at 0-0.5", .step_count = 10, .write_probability = 1, .max_read_delay = 0.5},

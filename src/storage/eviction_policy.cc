@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <bit>
 #include <cmath>
+#include <span>
 #include <utility>
 
 namespace stripecache {
@@ -17,6 +18,9 @@ constexpr double kHalfLife = 4;
 // the class's oldest hit, so that small finished objects do not outrank large active ones.
 constexpr double kPriorHitCount = 2;
 constexpr double kTailPriorHitCount = 0.2;
+// Ages are demoted once they have had no hit where the average rate predicts this many.
+constexpr double kMinAbsentHitCount = 30;
+constexpr float kDemotionFactor = 1e-3;
 // Whatever the model says, an unread value outranks all others for about a tenth of a turnover.
 constexpr uint32_t kProtectedTickCount = 6;
 constexpr double kProtectedHitRate = 1e15;
@@ -48,6 +52,7 @@ AccessHistory EvictionPolicy::RecordWrite(std::string_view key, AccessHistory pr
 
 AccessHistory EvictionPolicy::RecordHit(std::string_view key, AccessHistory history) {
   ++classes_[GetClassIndex(history)][GetAgeBinIndex(history)].hit_count;
+  has_hit_since_update_ = true;
   const int read_count = std::min(history.read_count + 1, UINT8_MAX);
   SetGhostCount(key, read_count);
   return {GetTick(), static_cast<uint8_t>(read_count), true};
@@ -64,18 +69,24 @@ bool EvictionPolicy::AdvanceClock(double turnovers) {
 
 void EvictionPolicy::UpdateModel(const std::vector<AccessHistory>& samples, double object_count) {
   const double elapsed = clock_ - std::exchange(update_time_, clock_);
+  const bool has_hits = std::exchange(has_hit_since_update_, false);
   const auto weight = static_cast<float>(std::exp2(-elapsed / kHalfLife));
-  for (const AccessHistory history : samples) {
-    classes_[GetClassIndex(history)][GetAgeBinIndex(history)].exposure +=
-        static_cast<float>(elapsed * object_count / static_cast<double>(samples.size()));
-  }
-  for (size_t class_index = 0; class_index < kClassCount; ++class_index) {
-    for (AgeBin& bin : classes_[class_index]) {
+  for (auto& bins : classes_) {
+    for (AgeBin& bin : bins) {
+      if (has_hits) bin.exposure += std::exchange(bin.deferred_exposure, 0);
+      bin.deferred_exposure *= weight;
       bin.hit_count *= weight;
       bin.exposure *= weight;
     }
-    ComputeHitRates(class_index);
   }
+  for (const AccessHistory history : samples) {
+    AgeBin& bin = classes_[GetClassIndex(history)][GetAgeBinIndex(history)];
+    // A scan during which nothing is hit is no evidence against objects that were reused.
+    (history.is_read && history.read_count > 1 ? bin.deferred_exposure : bin.exposure) +=
+        static_cast<float>(elapsed * object_count / static_cast<double>(samples.size()));
+  }
+  for (size_t index = 0; index < kClassCount; ++index) ComputeHitRates(index);
+  if (has_hits) DemoteAgesWithoutHits();
   // An index is the low bits of a hash, so each entry stays valid in one half of a doubled table.
   while (static_cast<double>(ghosts_.size()) < kGhostsPerObject * object_count) {
     const size_t size = ghosts_.size();
@@ -131,6 +142,25 @@ void EvictionPolicy::ComputeHitRates(size_t class_index) {
       best_rate = std::max(best_rate, hit_probability / duration);
     }
     bins[first].hit_rate = static_cast<float>(best_rate);
+  }
+}
+
+// If much of the cache is older than any hit, those objects go first whatever their size, as in
+// LRU.
+void EvictionPolicy::DemoteAgesWithoutHits() {
+  std::array<AgeBin, kAgeBinCount + 1> tails{};  // Sums over all classes, from each age on.
+  for (size_t index = kAgeBinCount; index-- > 0;) {
+    tails[index] = tails[index + 1];
+    for (const auto& bins : classes_) {
+      tails[index].hit_count += bins[index].hit_count;
+      tails[index].exposure += bins[index].exposure;
+    }
+  }
+  size_t first = 0;
+  while (tails[first].hit_count > kTailPriorHitCount) ++first;
+  if (tails[first].exposure * tails[0].hit_count <= kMinAbsentHitCount * tails[0].exposure) return;
+  for (auto& bins : classes_) {
+    for (AgeBin& bin : std::span(bins).subspan(first)) bin.hit_rate *= kDemotionFactor;
   }
 }
 

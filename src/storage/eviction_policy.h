@@ -45,18 +45,21 @@ class EvictionPolicy {
 
   struct AgeBin {
     float hit_count = 0;
-    float exposure = 0;  // Turnovers that objects have spent at this age.
+    float exposure = 0;           // Turnovers that objects have spent at this age.
+    float deferred_exposure = 0;  // Counts from the next hit on.
     float hit_rate = 1;
   };
 
   uint32_t GetTick() const;
   size_t GetAgeBinIndex(AccessHistory history) const;
   void ComputeHitRates(size_t class_index);
+  void DemoteAgesWithoutHits();
   uint8_t GetGhostCount(std::string_view key) const;
   void SetGhostCount(std::string_view key, int read_count);
 
   double clock_ = 0;
   double update_time_ = 0;
+  bool has_hit_since_update_ = false;
   std::array<std::array<AgeBin, kAgeBinCount>, kClassCount> classes_{};
   // Read counts that outlive eviction: a direct-mapped table of fingerprints and counts.
   std::vector<uint16_t> ghosts_ = std::vector<uint16_t>(256);

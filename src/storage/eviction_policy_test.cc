@@ -39,6 +39,16 @@ TEST(EvictionPolicyTest, RanksNewAbovePopularAboveScanned) {
   EXPECT_GT(policy.GetHitRate(histories[0]), kSizeRatio * policy.GetHitRate(histories[700]));
 }
 
+TEST(EvictionPolicyTest, ReusedObjectsSurviveFirstScanWithoutAnyRead) {
+  EvictionPolicy policy;
+  const auto histories = WriteObjects(policy, [&](std::vector<AccessHistory>& written) {
+    for (size_t count = 0; count < 2500 && written.size() == 500; ++count) {
+      written[count % 500] = policy.RecordHit("reused", written[count % 500]);
+    }
+  });
+  EXPECT_GT(policy.GetHitRate(histories[0]), policy.GetHitRate(histories[850]));
+}
+
 TEST(EvictionPolicyTest, ReadCountSurvivesEvictionAndOverwrite) {
   EvictionPolicy policy;
   const AccessHistory read_once = policy.RecordHit("key", policy.RecordWrite("key", {}));
