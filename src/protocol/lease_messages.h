@@ -18,8 +18,8 @@ inline constexpr Duration kMaxLeaseDuration = 60s;
 enum class LeaseMode : uint8_t {
   // Changes nothing.
   kQuery,
-  // Replaces an expired grant, or that of a candidate with a higher lease_id. The order keeps
-  // thousands of simultaneous candidates from splitting the votes indefinitely.
+  // Replaces an expired grant, or that of a candidate with a higher lease_id. With this order,
+  // simultaneous candidates rarely split the votes (journal/leases.md).
   kCandidate,
   // The client had a quorum as a candidate. Replaces an expired grant, or any candidate's.
   kHolder,

@@ -1,0 +1,43 @@
+# Gateway: threads and large replies
+
+## Problem
+
+A 64 MiB get through the gateway should be no slower than from Valkey, although the gateway must
+first fetch the value.
+
+## Threads
+
+Each connection has a thread that makes blocking client calls. An event loop would serve more idle
+connections, but would need a second, asynchronous use of the client, and one 64 MiB copy would delay
+its other connections. It was not built.
+
+Blocking writes have one trap. redis-py sends a whole pipeline before it reads, so both ends can block
+in `send`. The gateway queues input while its output is blocked.
+
+## Sending a reply
+
+Medians of 25 alternating 64 MiB gets, in milliseconds. The 32-core machine had a load average of 100,
+so the fetch alone took 32 ms, and CPU time is the more reliable column.
+
+| server | raw socket: elapsed | its CPU time | redis-py: elapsed | its CPU time |
+| --- | --- | --- | --- | --- |
+| Valkey 9 | 66 | 31 | 218 | 195 |
+| gateway, `sendmsg` | 72 | 24 | 214 | 167 |
+| gateway, `vmsplice` | 56 | 16 | 216 | 164 |
+
+Both gateway rows replace BBR with another congestion control, and Valkey's does not, so only the last
+two rows differ in the send alone. `vmsplice` helps a fast client, and makes no measurable difference
+to redis-py. A first comparison, by elapsed time alone, showed it losing (120 against 110 ms), with
+single gets ranging from 55 to 480 ms.
+
+The kernel reads the pages until the peer has consumed them, and RESP has no acknowledgement. The
+gateway therefore discards the pages with `MADV_DONTNEED` after the send. Without that call,
+`test_paused_reader_is_unaffected_by_reuse_of_its_buffer` fails.
+
+Sending the first bytes before the fetch ends would hide the fetch from a slow client. It was not
+built: a get that restarts on a newer version could then only close the connection.
+
+## Measuring
+
+redis-benchmark reported 2 ms for a 64 MiB get from Valkey, because its latency ends at the first byte
+of the reply. The comparison uses a raw socket instead.
