@@ -130,7 +130,7 @@ std::optional<double> EvictionService::ComputeRetentionValue(GroupIndex group,
                        ToSeconds(cost > 0s ? cost : kDefaultRecomputeCost) /
                        static_cast<double>(coded_bytes);
   // The last resort: an object whose popularity this node does not know, or that is being sent.
-  constexpr double kLastResortFactor = 1e30;
+  constexpr double kLastResortFactor = 1e100;
   // The permutation changes with N, so the stored position may be out of date.
   const bool observes_reads =
       header.observes_reads && GetKeyPosition(context_, group, key).observes_reads;

@@ -3,18 +3,11 @@
 #include <xxhash.h>
 
 #include <algorithm>
+#include <tuple>
 #include <utility>
 
 namespace stripecache {
 namespace {
-
-template <typename T>
-T DecodeRow(std::string_view value) {
-  T decoded;
-  const bool is_valid = ByteReader(value).ReadFields(decoded);
-  CHECK(is_valid, "row of {} bytes", value.size());
-  return decoded;
-}
 
 ChunkView GetChunkView(const EntryHeader& header) {
   return {header.version, {header.stripe.id, *header.chunk_index}, header.stripe.GetChunkSize()};
@@ -34,7 +27,7 @@ bool HoldsChunk(const std::optional<Entry>& entry, ChunkId id) {
 std::optional<Entry> GroupStore::FindEntry(std::string_view key) const {
   const std::optional<std::string_view> value = rows_.FindValue(key);
   if (!value) return {};
-  return DecodeRow<Entry>(*value);
+  return DecodeEntry(*value);
 }
 
 bool GroupStore::ReplaceEntry(std::string_view key, std::optional<Entry> previous,
@@ -63,8 +56,8 @@ void GroupStore::UpdateHistory(std::string_view key, Entry& entry, AccessHistory
   entry.header.observes_reads = true;
   entry.header.history = history;
   entry.header.access_time_seconds = access_time_seconds;
-  const bool is_written = rows_.PutRow(key, Serialize(entry));
-  CHECK(is_written);  // The size of the row is unchanged.
+  // Fails only for a row that had no history, which then remains without one.
+  std::ignore = rows_.PutRow(key, EncodeEntry(entry));
 }
 
 void GroupStore::EraseEntry(std::string_view key, Entry entry) {
@@ -76,7 +69,7 @@ void GroupStore::EraseEntry(std::string_view key, Entry entry) {
 ChunkViewList GroupStore::GetChunks(std::string_view key) const {
   ChunkViewList chunks;
   if (const std::optional<std::string_view> value = rows_.FindValue(key)) {
-    const auto header = DecodeRow<EntryHeader>(*value);
+    const auto header = DecodeEntryHeader(*value);
     if (header.chunk_index) chunks.push_back(GetChunkView(header));
   }
   if (const auto found = unreferenced_chunks_.find(key); found != unreferenced_chunks_.end()) {
@@ -157,7 +150,7 @@ void GroupStore::VisitHeaders(
     std::string_view start_after,
     absl::FunctionRef<bool(std::string_view, const EntryHeader&)> visit) const {
   rows_.VisitRows(start_after, [&](std::string_view key, std::string_view value) {
-    return visit(key, DecodeRow<EntryHeader>(value));
+    return visit(key, DecodeEntryHeader(value));
   });
 }
 
@@ -206,7 +199,7 @@ std::optional<std::string> GroupStore::RelocateEntries(const std::string& start_
   std::string last_key = start_after;
   rows_.VisitRows(start_after, [&](std::string_view key, std::string_view value) {
     uint64_t cost_bytes = kRowCostBytes;
-    if (const auto entry = DecodeRow<Entry>(value); pool.NeedsRelocation(entry.chunk)) {
+    if (const auto entry = DecodeEntry(value); pool.NeedsRelocation(entry.chunk)) {
       keys.emplace_back(key);
       cost_bytes += entry.chunk.GetSize();
     }
@@ -220,7 +213,7 @@ std::optional<std::string> GroupStore::RelocateEntries(const std::string& start_
     const ChunkAllocation source = entry.chunk;
     const bool has_moved = pool.RelocateChunk(source, [&](const ChunkAllocation& target) {
       entry.chunk = target;
-      return rows_.PutRow(key, Serialize(entry));
+      return rows_.PutRow(key, EncodeEntry(entry));
     });
     if (has_moved && pool.NeedsRelocation(entry.chunk)) return start_after;
   }
@@ -229,7 +222,7 @@ std::optional<std::string> GroupStore::RelocateEntries(const std::string& start_
 }
 
 bool GroupStore::WriteEntry(std::string_view key, const EntryHeader* previous, const Entry& entry) {
-  if (!rows_.PutRow(key, Serialize(entry))) return false;
+  if (!rows_.PutRow(key, EncodeEntry(entry))) return false;
   if (previous != nullptr) CountEntry(key, *previous, false);
   CountEntry(key, entry.header, true);
   return true;

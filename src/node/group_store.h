@@ -12,9 +12,9 @@
 #include <string_view>
 #include <vector>
 
+#include "node/entry.h"
 #include "protocol/record.h"
 #include "protocol/storage_messages.h"
-#include "storage/eviction_policy.h"
 #include "storage/memory_pool.h"
 #include "storage/row_table.h"
 
@@ -32,31 +32,6 @@ struct GroupSummary {
   uint64_t record_digest = 0;
   // Changes whenever a record or the set of chunks does.
   uint64_t modification_count = 0;
-};
-
-// A stored record without its extension, and what this node alone knows about the object.
-struct EntryHeader {
-  Version version;
-  RecordKind kind = RecordKind::kNoRecord;
-  Stripe stripe;
-  std::optional<Duration> expiry;      // Since the epoch of TimePoint.
-  std::optional<uint8_t> chunk_index;  // Of the chunk of `stripe` that this node holds.
-  // Whether every get of the key reaches this node, so that `history` is complete.
-  bool observes_reads = false;
-  AccessHistory history;
-  uint32_t access_time_seconds = 0;  // Since the epoch of TimePoint.
-
-  STRIPECACHE_FIELDS(version, kind, stripe, expiry, chunk_index, observes_reads, history,
-                     access_time_seconds)
-};
-
-// The value of a row. The header comes first, so that scans decode it without allocating.
-struct Entry {
-  EntryHeader header;
-  std::string extension;
-  ChunkAllocation chunk;  // Empty without header.chunk_index.
-
-  STRIPECACHE_FIELDS(header, extension, chunk)
 };
 
 struct ChunkView {

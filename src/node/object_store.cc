@@ -15,7 +15,7 @@ constexpr Duration kMinCompactionInterval = 10ms;
 // Bounds ReadReply::held_chunks for a key that is overwritten continuously.
 constexpr size_t kMaxChunkCountInGrace = 64;
 // A tombstone's row and index entry, without its key.
-constexpr uint64_t kTombstoneOverheadBytes = 96;
+constexpr uint64_t kTombstoneOverheadBytes = 40;
 
 }  // namespace
 

@@ -86,7 +86,7 @@ void EvictionPolicy::UpdateModel(const std::vector<AccessHistory>& samples, doub
         static_cast<float>(elapsed * object_count / static_cast<double>(samples.size()));
   }
   for (size_t index = 0; index < kClassCount; ++index) ComputeHitRates(index);
-  if (has_hits) DemoteAgesWithoutHits();
+  DemoteAgesWithoutHits(has_hits);
   // An index is the low bits of a hash, so each entry stays valid in one half of a doubled table.
   while (static_cast<double>(ghosts_.size()) < kGhostsPerObject * object_count) {
     const size_t size = ghosts_.size();
@@ -145,9 +145,8 @@ void EvictionPolicy::ComputeHitRates(size_t class_index) {
   }
 }
 
-// If much of the cache is older than any hit, those objects go first whatever their size, as in
-// LRU.
-void EvictionPolicy::DemoteAgesWithoutHits() {
+// If much of the cache is older than any hit, those objects go first, by age more than by size.
+void EvictionPolicy::DemoteAgesWithoutHits(bool has_recent_hits) {
   std::array<AgeBin, kAgeBinCount + 1> tails{};  // Sums over all classes, from each age on.
   for (size_t index = kAgeBinCount; index-- > 0;) {
     tails[index] = tails[index + 1];
@@ -158,9 +157,15 @@ void EvictionPolicy::DemoteAgesWithoutHits() {
   }
   size_t first = 0;
   while (tails[first].hit_count > kTailPriorHitCount) ++first;
-  if (tails[first].exposure * tails[0].hit_count <= kMinAbsentHitCount * tails[0].exposure) return;
+  const bool is_significant = has_recent_hits && tails[first].exposure * tails[0].hit_count >
+                                                     kMinAbsentHitCount * tails[0].exposure;
+  if (first > 0 && !is_significant) return;
   for (auto& bins : classes_) {
-    for (AgeBin& bin : std::span(bins).subspan(first)) bin.hit_rate *= kDemotionFactor;
+    float factor = kDemotionFactor;
+    for (AgeBin& bin : std::span(bins).subspan(first)) {
+      bin.hit_rate *= factor;
+      factor /= 2;
+    }
   }
 }
 

@@ -53,7 +53,7 @@ class EvictionPolicy {
   uint32_t GetTick() const;
   size_t GetAgeBinIndex(AccessHistory history) const;
   void ComputeHitRates(size_t class_index);
-  void DemoteAgesWithoutHits();
+  void DemoteAgesWithoutHits(bool has_recent_hits);
   uint8_t GetGhostCount(std::string_view key) const;
   void SetGhostCount(std::string_view key, int read_count);
 

@@ -11,7 +11,7 @@ namespace {
 
 // journal/allocator.md has the measurements behind these values.
 constexpr uint64_t kMaxSmallRegionBytes = 256 * kKiB;
-constexpr uint64_t kSmallAlignment = 8;
+constexpr uint64_t kSmallAlignment = 4;
 constexpr uint64_t kMinSmallExtentBytes = 512;
 constexpr uint64_t kMinLargeExtentBytes = 16 * kKiB;
 // Keeps the row of the largest chunk smaller than a region.
@@ -170,11 +170,17 @@ bool MemoryPool::StartCompaction() {
   const std::lock_guard lock(mutex_);
   bool has_started = false;
   for (Tier* tier : {&small_, &large_}) {
-    // The hysteresis makes each scan of the index release a useful amount.
+    Arena& arena = tier->arena;
     const uint64_t retained_bytes = GetRetainedFreeBytes(*tier);
-    if (GetExcessBytes(*tier) > 0 ||
-        tier->arena.GetFreeBytes() > retained_bytes + retained_bytes / 4) {
-      has_started |= tier->arena.StartEvacuation(retained_bytes);
+    // The hysteresis makes each scan of the index release a useful amount. It is larger after a
+    // compaction that released nothing, because the free memory is then in holes too small to use.
+    const bool was_futile = arena.GetCommittedBytes() == tier->committed_bytes_at_compaction;
+    const uint64_t hysteresis_bytes =
+        retained_bytes / 4 + (was_futile ? 2 * arena.GetRegionBytes() : 0);
+    if ((GetExcessBytes(*tier) > 0 || arena.GetFreeBytes() > retained_bytes + hysteresis_bytes) &&
+        arena.StartEvacuation(retained_bytes)) {
+      tier->committed_bytes_at_compaction = arena.GetCommittedBytes();
+      has_started = true;
     }
   }
   return has_started;

@@ -22,7 +22,6 @@ struct ChunkAllocation {
   ExtentList extents;
   std::vector<uint64_t> block_checksums;
 
-  STRIPECACHE_FIELDS(extents, block_checksums)
   uint64_t GetSize() const;
 };
 
@@ -86,6 +85,7 @@ class MemoryPool : public std::enable_shared_from_this<MemoryPool> {
     uint64_t min_extent_bytes;
     uint64_t recently_allocated_bytes = 0;
     uint64_t largest_recent_bytes = 0;
+    uint64_t committed_bytes_at_compaction = 0;
   };
   // Exists while a buffer refers to the chunk, or while the kernel may.
   struct References {

@@ -6,9 +6,9 @@
 namespace stripecache {
 namespace {
 
-struct [[gnu::packed]] RowHeader {
-  uint32_t value_size;
-  uint16_t key_size;
+struct RowHeader {
+  uint32_t value_size : 20;
+  uint32_t key_size : 12;
 };
 
 RowHeader ReadHeader(const std::byte* data) {

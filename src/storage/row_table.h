@@ -11,8 +11,8 @@
 
 namespace stripecache {
 
-// A row costs its key and value, a 6-byte header and about 10 bytes of index. Keys have at most
-// 65,535 bytes. A returned view is valid until its row is changed or relocated.
+// A row costs its key and value, a 4-byte header and about 10 bytes of index. Keys have at most
+// 4,095 bytes. A returned view is valid until its row is changed or relocated.
 class RowTable {
  public:
   // `pool` must outlive the table.
