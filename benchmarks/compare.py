@@ -76,6 +76,8 @@ def select_variants(variants: Variants, options: argparse.Namespace) -> Variants
             continue
         selected[name] = variant
         if options.baseline and isinstance(variant, BenchVariant) and not variant.is_peer():
+            # The bench of the `baseline` tag always uses one client process.
+            selected[f"{name}, 1 process"] = BenchVariant(f"{variant.arguments} --processes=1")
             selected[f"baseline {name}"] = dataclasses.replace(variant, executable=options.baseline)
     return selected
 

@@ -40,7 +40,7 @@ struct BenchOptions {
   // Clients.
   int thread_count = 0;  // 0 selects a count from the mode and the number of cores.
   int independent_client_count = 0;
-  int min_process_count = 1;
+  int min_process_count = 0;  // 0 as for `thread_count`.
   // Frees about a fifth of the CPU at saturation, but overlooks corruption within a page, so it is
   // off. Turn it on to measure the cost of the check. See journal/benchmark-values.md.
   bool use_sparse_check = false;

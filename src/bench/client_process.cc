@@ -3,6 +3,7 @@
 #include <sys/prctl.h>
 
 #include <algorithm>
+#include <cstring>
 #include <mutex>
 #include <random>
 #include <thread>
@@ -17,17 +18,22 @@ namespace {
 using Clock = std::chrono::steady_clock;
 
 constexpr uint64_t kMaxPrintedFailureCount = 10;
+constexpr int kMaxCommittedBufferCount = 4;
+constexpr uint64_t kMaxCommittedBufferBytes = 64 * kMiB;
 
 // Receive buffers, reused last in, first out, so that idle threads hold no memory.
 class BufferPool {
  public:
-  explicit BufferPool(uint64_t buffer_size_bytes) : buffer_size_bytes_(buffer_size_bytes) {}
+  // Commits `size_bytes` of `buffer_count` buffers, so that timed gets take no page faults.
+  BufferPool(int buffer_count, uint64_t size_bytes) {
+    for (int i = 0; i < buffer_count; ++i) {
+      std::memset(buffers_.emplace_back(CreateBuffer())->GetBytes().data(), 0, size_bytes);
+    }
+  }
 
   std::unique_ptr<MappedBuffer> AcquireBuffer() {
     const std::lock_guard lock(mutex_);
-    if (buffers_.empty()) {
-      return std::make_unique<MappedBuffer>(buffer_size_bytes_, MappedBuffer::kPrivate);
-    }
+    if (buffers_.empty()) return CreateBuffer();
     std::unique_ptr<MappedBuffer> buffer = std::move(buffers_.back());
     buffers_.pop_back();
     return buffer;
@@ -39,7 +45,11 @@ class BufferPool {
   }
 
  private:
-  const uint64_t buffer_size_bytes_;
+  // An earlier run may have stored a larger value than this workload has.
+  static std::unique_ptr<MappedBuffer> CreateBuffer() {
+    return std::make_unique<MappedBuffer>(kMaxValueBytes, MappedBuffer::kPrivate);
+  }
+
   std::mutex mutex_;
   std::vector<std::unique_ptr<MappedBuffer>> buffers_;  // Guarded by mutex_.
 };
@@ -96,7 +106,9 @@ class ClientThread {
   Status RunWorkload() {
     ASSIGN_OR_RETURN(client_, clients_.AcquireClient());
     {
-      const std::lock_guard permit(state_.preparation_permits);
+      // A shared client opens a set of connections only for each concurrent caller.
+      std::unique_lock permit(state_.preparation_permits, std::defer_lock);
+      if (options_.independent_client_count > 0) permit.lock();
       RETURN_IF_ERROR(client_->OpenConnections());
     }
     ApplyPreload();
@@ -265,8 +277,9 @@ void RunClientThreads(const LoadContext& context, int process_index, int process
   // Threads inherit this. The default of 50 us would be added to every open-loop latency.
   prctl(PR_SET_TIMERSLACK, 1);
   ClientRegistry clients(context);
-  // An earlier run may have stored a larger value than this workload has.
-  BufferPool buffers(kMaxValueBytes);
+  BufferPool buffers(
+      std::min(context.options.thread_count / process_count, kMaxCommittedBufferCount),
+      std::min(FindMaxSize(context.workload), kMaxCommittedBufferBytes));
   std::vector<std::jthread> threads;
   for (int index = process_index; index < GetPreloadThreadCount(context.options);
        index += process_count) {

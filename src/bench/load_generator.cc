@@ -21,16 +21,6 @@ namespace {
 constexpr double kMaxCallsPerSecond = 5e6;
 constexpr uint64_t kMaxPreloadBytesPerNode = 32 * kMiB;
 
-uint64_t FindMaxSize(const Workload& workload) {
-  uint32_t size_bytes = 1;
-  for (const auto* operations : {&workload.preload, &workload.operations}) {
-    for (const auto& operation : *operations) {
-      size_bytes = std::max(size_bytes, operation.size_bytes);
-    }
-  }
-  return size_bytes;
-}
-
 size_t GetMaxSampleCount(const BenchOptions& options, const Workload& workload) {
   const size_t operation_count =
       options.saturate
@@ -53,7 +43,7 @@ int ChooseProcessCount(const BenchOptions& options) {
   const rlim_t threads_per_process =
       std::clamp<rlim_t>(limit.rlim_cur / 4 * 3 / descriptors_per_thread, 1, thread_count);
   return std::max(static_cast<int>((thread_count + threads_per_process - 1) / threads_per_process),
-                  std::min(options.min_process_count, thread_count));
+                  std::min(options.min_process_count, options.thread_count));
 }
 
 // The pipe carries one JSON value: an object of counters, or an error message.

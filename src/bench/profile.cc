@@ -169,6 +169,9 @@ Result<std::vector<std::string>> ApplyProfile(const MachineSize& machine, BenchO
   SizeCluster(*profile, machine, options, notes);
   if (options.trace_directory.empty()) SizeLoad(*profile, machine, options, notes);
   SetDefault(options.thread_count, ChooseThreadCount(machine, options));
+  // With fewer processes, the scheduler starves the clients: see journal/benchmark-fairness.md.
+  SetDefault(options.min_process_count,
+             std::max(machine.core_count / (options.saturate ? 1 : 2), 1));
   RETURN_IF_ERROR(ValidateOptions(options));
   return notes;
 }

@@ -146,6 +146,16 @@ std::string_view GetFaultActionName(FaultAction action) {
   return kNames.at(static_cast<size_t>(action));
 }
 
+uint64_t FindMaxSize(const Workload& workload) {
+  uint32_t size_bytes = 1;
+  for (const auto* operations : {&workload.preload, &workload.operations}) {
+    for (const auto& operation : *operations) {
+      size_bytes = std::max(size_bytes, operation.size_bytes);
+    }
+  }
+  return size_bytes;
+}
+
 std::string GetFirstKey(const BenchOptions& options) { return FormatKey(options, 0); }
 
 Result<Workload> GenerateWorkload(const BenchOptions& options) {

@@ -60,6 +60,9 @@ struct Workload {
   Duration duration{0};
 };
 
+// Returns the largest size of any operation, and at least 1.
+uint64_t FindMaxSize(const Workload& workload);
+
 // The first key of every generated workload.
 std::string GetFirstKey(const BenchOptions& options);
 
