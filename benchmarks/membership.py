@@ -82,12 +82,17 @@ def measure_mass_failure(cluster: MeasuredCluster) -> Figures:
     victim_ids = {node["id"] for node in victims}
     read_keys, written_keys = cluster.keys[:3000], cluster.keys[3000:]
 
-    def has_too_many_dead_holders(key: str) -> bool:
-        stripe = json.loads(cluster.run_client_command("inspect", key, "--json"))
+    def inspect_key(key: str) -> Any:
+        return json.loads(cluster.run_client_command("inspect", key, "--json"))
+
+    def has_too_many_dead_holders(stripe: Any) -> bool:
         live = {chunk["index"] for chunk in stripe["chunks"] if chunk["node_id"] not in victim_ids}
         return len(live) < int(stripe["k"])
 
-    losses = map_keys(has_too_many_dead_holders, read_keys)
+    stripes = map_keys(inspect_key, read_keys)
+    losses = list(map(has_too_many_dead_holders, stripes))
+    dead_member_count = max(len(victim_ids.intersection(stripe["members"])) for stripe in stripes)
+    print(f"A sampled group loses up to {dead_member_count} members; 10 would need declare-dead.")
     start = time.monotonic()
     kill_processes(victims)
     map_keys(cluster.set_key, written_keys)

@@ -46,6 +46,13 @@ whole-cluster restart on an old store, "stored value plus one" can be below what
 | message fuzzer | One incarnation at two addresses aborted the planner. | Slots are matched by incarnation. |
 | review | The poll before a reset restarted whenever a node was unreachable, which is always so with 1% of 1,000 nodes in long pauses. | It keeps its answers, and counts only deaths proven before it began. |
 
+One of five benchmark runs that killed 30 of 200 nodes left a group without a quorum for 60 s, with a
+new member that could not obtain the state. That is the symptom of 10 dead members, which has a
+probability of 0.6% per run, but the run recorded too little to confirm it. Attempts to find another
+cause failed. In 15 further mass failures of real processes (30 of 200, and 9 of 26), no set took more
+than 4.1 s. In 150 simulated ones (a quarter of 100 nodes, 128 groups), exactly the 49 groups with 10
+or more dead members were unavailable after 10 s. The benchmark now prints the count of dead members.
+
 ## Planning
 
 Choosing the best move among the groups that are idle at each tick lets a fast receiver overshoot and

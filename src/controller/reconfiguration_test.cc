@@ -82,6 +82,35 @@ TEST_F(ReconfigurationTest, RecoversFromNineDeadMembers) {
   ExpectRecordsSaved();
 }
 
+TEST_F(ReconfigurationTest, MassFailureLeavesOnlyGroupsWithTenDeadMembersUnavailable) {
+  FormCluster(60, 32);
+  for (int round = 0; round < 3; ++round) {
+    const ClusterMap before = FetchMap();
+    for (const TestNode& node : nodes) {
+      if (network.DrawBoolean(0.35)) node.process->Crash();
+    }
+    const auto expected_count = absl::c_count_if(before.groups, [&](const auto& configuration) {
+      return absl::c_count_if(FindNodes(configuration.current), [](const TestNode* node) {
+               return node->process->IsCrashed();
+             }) >= 10;
+    });
+    network.RunFor(10s);
+    ASSERT_EQ(GetStatus().unavailable_group_count, expected_count);
+    ASSERT_EQ(absl::c_count_if(FetchMap().groups,
+                               [&](const auto& configuration) {
+                                 return absl::c_any_of(FindNodes(configuration.current),
+                                                       [](const TestNode* node) {
+                                                         return node->process->IsCrashed();
+                                                       });
+                               }),
+              expected_count);
+    for (TestNode& node : nodes) {
+      if (node.process->IsCrashed()) RestartNode(node);
+    }
+    ASSERT_TRUE(WaitUntilStable());
+  }
+}
+
 TEST_F(ReconfigurationTest, SupersedesAChangeWhoseSevenNewMembersDie) {
   FormCluster(40, 1);
   SaveRecords();

@@ -1,0 +1,43 @@
+# Failure detection
+
+Nodes pause for up to about 5 s, and 1% are paused at any moment. A killed node's chunks must be
+rebuilt within 30 s. A wrong replacement is safe, because the node stays a chunk source, but it moves
+the node's data away and back.
+
+## The timeout for silence
+
+100 nodes held 661 MB of chunks. Ten of them were paused for 5 s each, one after another, with no
+client load. The figure is the increase of `sent_bytes` until `status` was healthy, from one run each.
+
+| `--replacement-timeout` | silence until replacement | bytes moved |
+| --- | --- | --- |
+| 1 s | 2.5 s | 122 MB |
+| 3 s | 4.5 s | 81 MB |
+| 7 s | 8.5 s | 0.2 MB |
+
+A pause can begin just before a heartbeat is due, so 5 s of pause is up to 6 s of silence. **7 s**
+leaves a margin of 2.5 s. An adaptive detector was not built: heartbeat history does not predict the
+length of a pause.
+
+## Faster evidence
+
+A paused process still accepts connections, and a killed one refuses them. Three refusals replace a
+node 2 s after its last heartbeat, which gains 6.5 s. A single failure is not enough, since it can be
+an old connection closing. A refusal is not proof for a reset, because a firewall can cause it.
+
+A heartbeat from a new incarnation is not proof either: a delayed heartbeat of an earlier process
+looks the same. The controller registers an incarnation only from the reply to its own probe. That
+also detects a wrong advertised address before the node gets a slot.
+
+## When the controller is the one that failed
+
+| option | problem |
+| --- | --- |
+| compare heartbeat times with the clock | after a pause of the controller, every node is overdue |
+| do nothing unless most nodes are heard | 16 nodes never recover from 9 deaths |
+| a longer timeout while many are silent | after a long partition, the nodes that reconnect last are already overdue |
+| accumulate suspicion per tick, at a rate that falls with the silent fraction | chosen |
+
+The first three were rejected by reasoning. With the last, a simulated controller that is paused or cut
+off for 120 s changes no group. On real processes, killing 9 of 26 nodes blocked sets for at most 4.1 s
+in seven runs. Killing 30 of 200, which is below the threshold, blocked them for at most 3.2 s in eight.
