@@ -47,11 +47,12 @@ expect_result fail reconfiguration ONLY_AGREEMENT NO_TERM_QUORUM
 expect_result fail reconfiguration ONLY_AGREEMENT NO_ADOPTION
 expect_result fail reconfiguration ONLY_AGREEMENT NO_ACCEPTANCE
 expect_result pass reconfiguration ASSUME_AGREEMENT
-expect_result pass reconfiguration ASSUME_AGREEMENT TWO_NEW_MEMBERS
-expect_result fail reconfiguration ASSUME_AGREEMENT COUNT_BY_SLOT
-expect_result fail reconfiguration ASSUME_AGREEMENT VOTE_WITHOUT_STATE
-expect_result fail reconfiguration ASSUME_AGREEMENT TWO_NEW_MEMBERS KEEP_SUPERSEDED_STATE
+expect_result fail reconfiguration ASSUME_AGREEMENT THREE_MEMBERS COUNT_BY_SLOT
+expect_result fail reconfiguration ASSUME_AGREEMENT THREE_MEMBERS VOTE_WITHOUT_STATE
+expect_result fail reconfiguration ASSUME_AGREEMENT THREE_MEMBERS KEEP_SUPERSEDED_STATE
 
 if (($# > 0)); then
   expect_result pass checkpoint DELETE GET CHECKPOINT_COUNT=2
+  expect_result pass reconfiguration ASSUME_AGREEMENT THREE_MEMBERS
+  expect_result pass reconfiguration
 fi

@@ -5,13 +5,14 @@
  * published configuration has a quorum of members that would vote in it without the record.
  *
  * A request is one atomic step of its receiver, which first installs the request's configuration.
- * TWO_NEW_MEMBERS selects other proposals. Two macros each select a small half of the model:
+ * THREE_MEMBERS selects N = 3 and Q = 2, where quorums share only one member, so that a single lost
+ * copy of the record breaks the invariant.
+ * Two macros each select a small half of the model:
  * ONLY_AGREEMENT runs just the controllers, and ASSUME_AGREEMENT replaces their quorums by atomic
  * steps. Every other macro that is tested with #ifdef removes one rule. spec/check.sh lists them.
  */
 
 #define MAX(a, b) ((a) > (b) -> (a) : (b))
-#define Q 3
 #define S 2
 
 /* Sets of nodes are bit masks. Nodes 0 to 3 are the old members, and 4 and 5 are new. */
@@ -22,15 +23,18 @@
 #define COUNT(set) \
   (CONTAINS(set, 0) + CONTAINS(set, 1) + CONTAINS(set, 2) + CONTAINS(set, 3) + \
    CONTAINS(set, 4) + CONTAINS(set, 5))
-#define OLD_MEMBERS MAKE_SET(0, 1, 2, 3)
 #define IS_NEW(node) ((node) >= 4)
 #define ANY_OLD_MEMBER(handler) :: handler(0) :: handler(1) :: handler(2) :: handler(3)
 #define ANY_NODE(handler) ANY_OLD_MEMBER(handler) :: handler(4) :: handler(5)
 
-#ifdef TWO_NEW_MEMBERS /* Node 4 is in both proposals. */
-#define FIRST_PROPOSAL MAKE_SET(0, 1, 4, 5)
-#define SECOND_PROPOSAL MAKE_SET(0, 1, 2, 4)
+#ifdef THREE_MEMBERS /* Node 4 is in both proposals, and node 3 is in no configuration. */
+#define Q 2
+#define OLD_MEMBERS MAKE_SET(0, 0, 1, 2)
+#define FIRST_PROPOSAL MAKE_SET(0, 0, 4, 5)
+#define SECOND_PROPOSAL MAKE_SET(0, 0, 1, 4)
 #else /* The proposals have disjoint quorums. */
+#define Q 3
+#define OLD_MEMBERS MAKE_SET(0, 1, 2, 3)
 #define FIRST_PROPOSAL MAKE_SET(0, 1, 2, 4)
 #define SECOND_PROPOSAL MAKE_SET(0, 1, 3, 5)
 #endif
@@ -181,7 +185,8 @@ proctype run_new_member(byte self) {
 #define ACCEPTANCE_COUNT S
 #endif
 
-#define AWAITS_REPLY(node, count) (!CONTAINS(replied, node) && COUNT(replied) < (count))
+#define AWAITS_REPLY(node, count) \
+  (CONTAINS(OLD_MEMBERS & ~replied, node) && COUNT(replied) < (count))
 
 inline handle_promise(node) {
   d_step {

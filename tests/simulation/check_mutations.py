@@ -43,7 +43,8 @@ MUTATIONS = [
         "no-reservation",
         "src/node/data_service.cc",
         "context_.store.RaiseVersions(group, {.clock = request.version});",
-        "context_.store.RaiseVersions(group, {context_.store.GetRecord(group, request.key).version});"
+        "context_.store.RaiseVersions(group,"
+        " {context_.store.GetRecord(group, request.key).version});"
         " return ReserveReply{context_.store.GetVersions(group).clock,"
         " leases_.HandleReserve(request)};",
     ),
@@ -125,8 +126,8 @@ MUTATIONS = [
     Mutation(
         "release-unfenced-source",
         "src/node/group_coordinator.cc",
-        "fence >= *state_->source_version_bound",
-        "true",
+        "state_->are_sources_fenced && !node.is_needed",
+        "!node.is_needed",
     ),
     Mutation(
         "lease-ignores-other-writes",
