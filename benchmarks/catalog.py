@@ -117,7 +117,7 @@ def create_scaled_fault_variants(stack: ExitStack) -> Variants:
 
 
 def create_full_size_fault_variants(_: ExitStack) -> Variants:
-    load = f"{FULL_SIZE} --duration=15s --rate={measure_saturation_rate() / 2:.0f}"
+    load = f"{FULL_SIZE} --warm-up=4s --duration=15s --rate={measure_saturation_rate() / 2:.0f}"
     peer = f"{load} {FAULTS} --copies=3"
     return {
         "healthy": BenchVariant(load),

@@ -32,7 +32,7 @@ def draw_experiment(series: Series, path: Path) -> None:
     time_axes.yaxis.set_minor_formatter(NullFormatter())
     percentile_axes.set(title="whole run", xlabel="percentile")
     percentile_axes.set_xticks([0.3, 1, 2, 3, 4], ["50", "90", "99", "99.9", "99.99"])
-    percentile_axes.legend(loc="upper left")
+    percentile_axes.legend(loc="upper left", bbox_to_anchor=(1, 1))
     for axes in (time_axes, percentile_axes):
         axes.grid(alpha=0.3)
     with matplotlib.rc_context({"svg.fonttype": "none", "svg.hashsalt": "stripecache"}):

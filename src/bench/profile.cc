@@ -105,9 +105,9 @@ void SizeLoad(const Profile& profile, const MachineSize& machine, BenchOptions& 
 int ChooseThreadCount(const MachineSize& machine, const BenchOptions& options) {
   if (options.independent_client_count > 0) return options.independent_client_count;
   if (options.saturate) return machine.core_count * (*options.network_delay > 0s ? 4 : 1);
-  // An open loop needs a thread for each call in progress, including calls that a paused server
-  // blocks. Each thread can open a connection to each node.
-  return options.node_count <= 64 ? 256 : 64;
+  // An open loop needs a thread for each call in progress. Without hedging, that includes all
+  // calls to a paused server.
+  return options.backend == "stripecache" || options.hedge_delay ? 64 : 256;
 }
 
 Status ValidateOptions(const BenchOptions& options) {
