@@ -157,7 +157,11 @@ def run_checks(build: Path, seed_count: int, job_count: int) -> tuple[str | None
     seed_options = [f"--count={seed_count}", f"--threads={job_count}", "--max-failures=1"]
     return (
         find_failure(
-            [f"{build}/bin/simulation_test", "--gtest_filter=-*SimulationTest*"],
+            [
+                f"{build}/bin/simulation_test",
+                "--gtest_filter=-SimulationTest*",
+                "--gtest_fail_fast",
+            ],
             r"FAILED  \] \w+\.(\w+)",
         ),
         find_failure([f"{build}/bin/simulate", "run", *seed_options], r"(seed \d+: .{0,70})"),

@@ -320,6 +320,20 @@ TEST_F(CounterexampleTest, ReaderFindsChunkThatMovedDuringItsFirstRound) {
   EXPECT_EQ(FinishRead(read), "v1");
 }
 
+TEST_F(CounterexampleTest, SimultaneousSetsOfOneClientHaveDistinctVersions) {
+  StartCluster();
+  client->process.JumpWallClock(-1h);  // Both then derive the same counter from the members' clock.
+  WriteOperation& first = StartWrite("first");
+  WriteOperation& second = StartWrite("second");
+  ASSERT_EQ(FinishWrite(first), StatusCode::kOk);
+  ASSERT_EQ(FinishWrite(second), StatusCode::kOk);
+  const Version first_version = first.GetCommittedRecord()->version;
+  const Version second_version = second.GetCommittedRecord()->version;
+  ASSERT_EQ(first_version.counter, second_version.counter);
+  ASSERT_NE(first_version, second_version);
+  EXPECT_EQ(GetValue(), first_version > second_version ? "first" : "second");
+}
+
 TEST_F(CounterexampleTest, OverwritesDoNotStarveSlowGet) {
   StartCluster();
   AddRule({.piece_interval = 50ms}, [](const SentMessage& message) { return message.is_reply; });

@@ -4,6 +4,7 @@
 
 #include "placement/configuration.h"
 #include "protocol/maintenance_messages.h"
+#include "protocol/membership_messages.h"
 
 namespace stripecache {
 
@@ -21,14 +22,16 @@ void PromiseChecker::WatchNode(SimulatedNode& node) {
     if (entry->second != configuration) {
       ReportViolation("one epoch has two configurations: " + FormatConfiguration(configuration));
     }
-    installed_[{group, node.member.incarnation}] = &entry->second;
+    const std::pair id(group, node.member.incarnation);
+    installed_[id] = &entry->second;
+    voters_.erase(id);
+    if (node.GetGroups().IsVoter(group)) voters_.insert(id);
   });
 }
 
 bool PromiseChecker::HasLiveQuorum(const GroupConfiguration& configuration) const {
   return HasQuorum(configuration, [&](IncarnationId member) {
-    const SimulatedNode* node = cluster_.FindNode(member);
-    return node != nullptr && node->GetGroups().IsVoter(configuration.group);
+    return cluster_.FindNode(member) != nullptr && voters_.contains({configuration.group, member});
   });
 }
 
@@ -85,6 +88,9 @@ void PromiseChecker::ObserveMessage(const SentMessage& message) {
   } else if (message.IsRequest<InstallRecordsRequest>()) {
     const auto request = Deserialize<InstallRecordsRequest>(message.body);
     for (const KeyedRecord& entry : request->records) ObserveRecord(entry.record);
+  } else if (message.IsReplyTo<ReadStateRequest>() && !message.is_error) {
+    const auto reply = Deserialize<ReadStateReply>(message.body);
+    for (const KeyedRecord& entry : reply->records) ObserveRecord(entry.record);
   }
 }
 

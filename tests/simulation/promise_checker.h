@@ -77,6 +77,7 @@ class PromiseChecker {
   std::map<std::pair<GroupIndex, Epoch>, GroupConfiguration> configurations_;
   // The latest configuration that each incarnation has installed.
   std::map<std::pair<GroupIndex, IncarnationId>, const GroupConfiguration*> installed_;
+  std::set<std::pair<GroupIndex, IncarnationId>> voters_;  // In those configurations.
   // Excludes those that had no live quorum at a reset. If every node and the store have forgotten
   // them, their numbers can be used again.
   std::vector<const GroupConfiguration*> comparable_configurations_;

@@ -24,5 +24,33 @@ TEST_F(RegressionTest, WriteBackDoesNotCarryRecordIntoLaterEpoch) {
   EXPECT_EQ(GetValue(), "v1");
 }
 
+TEST_F(RegressionTest, GetSucceedsAfterLearningEpochFromMemberThatCrashed) {
+  StartCluster();
+  AddRule<ConfigureRequest>(kDrop, {members[1], members[2]});
+  AddRule<ProbeRequest>(kDrop);
+  CallController(DrainRequest{{members[2]->id}});
+  WaitUntil([&] { return GetConfiguration().next.has_value(); });
+  cluster->GetControllers()[0].Crash();
+  ASSERT_EQ(GetValue(), "v1");
+  members[0]->Crash();
+  ClearRules();
+  EXPECT_EQ(GetValue(), "v1");
+  EXPECT_EQ(SetValue("v2"), StatusCode::kOk);
+}
+
+TEST_F(RegressionTest, GroupIsResetWhenTooFewSurvivorsHaveItsState) {
+  StartCluster();
+  AddRule<ReadStateRequest>(kDrop);
+  members[0]->Crash();
+  WaitUntil([&] { return !FindNewMembers().empty(); });
+  for (SimulatedNode* node : other_nodes) node->process->Pause();
+  WaitUntil([&] { return !GetConfiguration().next; });
+  cluster->RestartNode(*members[1]);
+  ClearRules();
+  for (SimulatedNode* node : other_nodes) node->process->Resume();
+  ExpectConvergence();
+  EXPECT_EQ(SetValue("v2"), StatusCode::kOk);
+}
+
 }  // namespace
 }  // namespace stripecache

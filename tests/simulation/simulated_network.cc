@@ -208,6 +208,7 @@ SimulatedNetwork::TransferPointer SimulatedNetwork::CreateTransfer(SimulatedProc
   transfer->message = std::move(message);
   transfer->size = GetTotalSize(transfer->message.payload.segments);
   description.source = sender.address_;
+  description.is_error = description.is_reply && transfer->message.type == kErrorReplyType;
   description.body = transfer->message.body;
   description.payload_size = transfer->size;
   if (spdlog::should_log(spdlog::level::trace)) {

@@ -47,6 +47,7 @@ struct SentMessage {
   Address source;
   Address destination;
   bool is_reply = false;
+  bool is_error = false;      // An error reply.
   uint16_t request_type = 0;  // For a reply, the type of its request.
   std::string_view body;
   uint64_t payload_size = 0;
