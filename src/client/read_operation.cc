@@ -209,11 +209,11 @@ void ReadOperation::PrepareReader(const Record& record) {
 void ReadOperation::AdvanceState() {
   if (IsDone()) return;
   if (!record_) SelectRecord();
-  bool lacks_chunks = reader_ && !reader_->RequestMissingChunks(GetExpectedChunkMask());
+  bool lacks_chunks = !RequestMissingChunks();
   // A newer version replaces the selected one only now, so that overwrites cannot starve a get.
   if (lacks_chunks && record_ && SelectRecord()) {
     environment_.CountEvent("get.superseded");
-    lacks_chunks = reader_ && !reader_->RequestMissingChunks(GetExpectedChunkMask());
+    lacks_chunks = !RequestMissingChunks();
   }
   if (record_ && !is_certified_) CertifyRecord();
 
@@ -295,17 +295,18 @@ void ReadOperation::RestartQuorum() {
   AdvanceState();
 }
 
-uint32_t ReadOperation::GetExpectedChunkMask() const {
+bool ReadOperation::RequestMissingChunks() {
+  if (!reader_) return true;
   const Stripe& stripe = reader_->GetStripe();
-  uint32_t mask = 0;
+  uint32_t expected_mask = 0;
+  uint32_t late_mask = 0;
   for (int index = 0; index < std::min<int>(stripe.GetChunkCount(), std::ssize(peers_)); ++index) {
     const Peer& peer = peers_[index];
-    if (peer.state == Peer::State::kPending && peer.selection &&
-        peer.selection->IsChunkSelected(stripe, index)) {
-      mask |= 1U << index;
+    if (peer.IsWaiting() && peer.selection && peer.selection->IsChunkSelected(stripe, index)) {
+      (peer.state == Peer::State::kPending ? expected_mask : late_mask) |= 1U << index;
     }
   }
-  return mask;
+  return reader_->RequestMissingChunks(expected_mask, late_mask);
 }
 
 std::vector<HeldChunk> ReadOperation::GetHeldChunks(const Stripe& stripe) const {
@@ -341,7 +342,7 @@ void ReadOperation::RetryPeers() {
   if (!HasQuorumAmong(peers_, *configuration_, std::not_fn(is_rejection))) {
     return Abort(std::find_if(peers_.begin(), peers_.end(), is_rejection)->failure);
   }
-  const bool lacks_chunks = reader_ && !reader_->RequestMissingChunks(GetExpectedChunkMask());
+  const bool lacks_chunks = !RequestMissingChunks();
   if (lacks_chunks && is_certified_ && IsStripeLost()) {
     environment_.CountEvent("get.lost");
     return Finish(ReadOutcome{{record_->version, RecordKind::kLost}});

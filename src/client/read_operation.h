@@ -83,7 +83,8 @@ class ReadOperation final : public Operation<Result<ReadOutcome>> {
   void CertifyRecord();
   void RestartQuorum();
   void PrepareReader(const Record& record);
-  uint32_t GetExpectedChunkMask() const;
+  // Returns false if the reader needs more chunks than the known holders can supply.
+  bool RequestMissingChunks();
   std::vector<HeldChunk> GetHeldChunks(const Stripe& stripe) const;
   void FinishRead();
 

@@ -51,6 +51,22 @@ TEST_F(ReadOperationTest, StopsDecodingAfterAHolderResumes) {
   EXPECT_EQ(network_.GetCounter("get.decode"), 1);
 }
 
+TEST_F(ReadOperationTest, OnlySpeculativeRequestsDelayLaterHedges) {
+  const std::string value = StoreValue(kLargeSize);
+  SimulatedClient& client = AddWarmClient({.remember_slow_nodes = false});
+  const auto read_repeatedly = [&] {
+    for (int count = 0; count < 60; ++count) ASSERT_EQ(ReadValue(client, value), "hit");
+  };
+  for (const size_t position : {0, 1, 2}) GetMember(position).Pause();
+  read_repeatedly();
+  const Duration raised_delay = client.state.hedge_policy.GetHedgeDelay();
+  EXPECT_GT(raised_delay, 2ms);
+
+  for (const size_t position : {0, 1, 2}) GetMember(position).Crash();
+  read_repeatedly();
+  EXPECT_LT(client.state.hedge_policy.GetHedgeDelay(), raised_delay);
+}
+
 TEST_F(ReadOperationTest, ReplacesOnlyTheRestOfAStalledChunk) {
   const std::string value = StoreValue(kLargeSize);
   SetReplyFault(3, {.stall_offset = 5 * kBlockBytes + 100});

@@ -100,13 +100,18 @@ uint64_t StripeReader::GetVerifiedBytes() const {
   return size_bytes;
 }
 
-bool StripeReader::RequestMissingChunks(uint32_t expected_mask) {
+bool StripeReader::RequestMissingChunks(uint32_t expected_mask, uint32_t late_mask) {
   expected_mask &= GetStateMask(State::kIdle);
   while (true) {
-    const uint64_t offset = FindUncoveredOffset(GetStateMask(State::kActive) | expected_mask);
+    const uint32_t arriving_mask = GetStateMask(State::kActive) | expected_mask;
+    const uint64_t offset = FindUncoveredOffset(arriving_mask);
     if (offset == chunk_size_) return true;
     const std::optional<int> index = ChooseChunk(offset, expected_mask);
     if (!index) return false;
+    // Replacing a chunk that cannot arrive adds no bytes, so it must not delay later hedges.
+    const uint32_t possible_mask = arriving_mask | late_mask | GetStateMask(State::kStalled);
+    if (FindUncoveredOffset(possible_mask) > offset)
+      state_.hedge_policy.RecordHedge(chunk_size_ - offset);
     RequestChunk(*index, offset);
   }
 }
@@ -155,7 +160,6 @@ void StripeReader::RequestChunk(int index, uint64_t offset) {
     return;
   }
   environment_.CountEvent("get.hedge");
-  state_.hedge_policy.RecordHedge(chunk_size_ - chunk.request_offset);
   hedge_mask_ |= 1U << index;
   chunk.source.replica.reset();
   chunk.call = StartCall(environment_, source.holder.address,

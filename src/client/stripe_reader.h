@@ -37,7 +37,8 @@ class StripeReader {
 
   // Starts transfers until k chunks will cover every offset. Bit i of `expected_mask` says that
   // chunk i will probably arrive unrequested. Returns false if the known holders do not suffice.
-  bool RequestMissingChunks(uint32_t expected_mask);
+  // `late_mask` has the chunks that were expected but are late.
+  bool RequestMissingChunks(uint32_t expected_mask, uint32_t late_mask);
 
   bool IsComplete() const;
   uint64_t GetVerifiedBytes() const;
