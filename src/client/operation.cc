@@ -62,7 +62,9 @@ void OperationBase::CheckProgress() {
         ToSeconds(state_.timeout), last_failure_.empty() ? "" : "; last error: ", last_failure_));
   }
   // Every known member may have left the group, so that none can report its new configuration.
-  const Duration refresh_interval = std::min(idle_time / 4, 4 * kRefreshInterval);
+  const bool is_source_silent = is_map_pending_ && !untried_map_sources_.empty();
+  const Duration refresh_interval =
+      is_source_silent ? 0s : std::min(idle_time / 4, 4 * kRefreshInterval);
   if ((!has_started_requests_ || idle_time >= kRefreshInterval) &&
       now - last_map_request_time_ >= refresh_interval) {
     FetchMap();
@@ -74,6 +76,7 @@ void OperationBase::CheckProgress() {
 void OperationBase::FetchMap() {
   environment_.CountEvent("client.map_fetch");
   last_map_request_time_ = environment_.GetTime();
+  is_map_pending_ = true;
   if (untried_map_sources_.empty()) {
     untried_map_sources_ = state_.view.SampleMapSources(environment_.GetRandom());
     untried_map_sources_.insert(untried_map_sources_.end(), state_.seeds.begin(),
@@ -91,6 +94,7 @@ void OperationBase::FetchMap() {
 }
 
 void OperationBase::HandleMap(const Address& address, Response<GetMapRequest> response) {
+  is_map_pending_ = false;
   if (response.status.IsOk()) {
     response.status = state_.view.MergeMap(std::move(response.reply),
                                            last_failure_.empty() ? std::nullopt : last_group_);

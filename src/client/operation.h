@@ -76,6 +76,7 @@ class OperationBase {
   Handle progress_timer_;
   std::vector<Handle> map_calls_;
   TimePoint last_map_request_time_;
+  bool is_map_pending_ = false;
   std::vector<Address> untried_map_sources_;
   std::set<Address> failed_sources_;
   std::optional<GroupIndex> last_group_;  // Of the latest request.

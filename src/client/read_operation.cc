@@ -68,7 +68,7 @@ void ReadOperation::AskPeer(size_t peer_index, const std::optional<ChunkSelectio
   peer.state = Peer::State::kPending;
   peer.selection = selection;
   peer.request_time = environment_.GetTime();
-  if (!peer.silence_start_time) peer.silence_start_time = peer.request_time;
+  if (!peer.silence_start_time) peer.silence_start_time = waited_time_;
   peer.request_configuration = configuration_;
   peer.call = StartCall(environment_, peer.member.address,
                         ReadRequest{MakeHeader(*configuration_, peer.member), key_, selection},
@@ -226,7 +226,11 @@ void ReadOperation::AdvanceState() {
   if (lacks_chunks || lacks_quorum || is_locating) {
     AskRemainingPeers();
     if (!std::exchange(is_retry_scheduled_, true)) {
-      retry_timer_ = environment_.StartTimer(backoff_.GetNextDelay(), [this] { RetryPeers(); });
+      const Duration delay = backoff_.GetNextDelay();
+      retry_timer_ = environment_.StartTimer(delay, [this, delay] {
+        waited_time_ += delay;
+        RetryPeers();
+      });
     }
   }
   if (is_locating && std::any_of(peers_.begin(), peers_.end(), std::mem_fn(&Peer::IsWaiting)))
@@ -367,7 +371,7 @@ void ReadOperation::RetryPeers() {
 
 // A miss costs a recompute, so a silent node gets a good part of the timeout to answer.
 bool ReadOperation::IsSurveyComplete() const {
-  const TimePoint cutoff = environment_.GetTime() - std::min<Duration>(state_.timeout / 2, 5s);
+  const Duration cutoff = waited_time_ - std::min<Duration>(state_.timeout / 2, 5s);
   return std::all_of(peers_.begin(), peers_.end(), [cutoff](const Peer& peer) {
     return !peer.silence_start_time || *peer.silence_start_time <= cutoff;
   });
@@ -388,9 +392,9 @@ bool ReadOperation::IsStripeLost() {
   }
   if (insufficient_chunks_ != chunks) {
     insufficient_chunks_ = std::move(chunks);
-    insufficient_since_ = environment_.GetTime();
+    insufficient_since_ = waited_time_;
   }
-  return environment_.GetTime() - insufficient_since_ >= kLossConfirmationDelay;
+  return waited_time_ - insufficient_since_ >= kLossConfirmationDelay;
 }
 
 }  // namespace stripecache

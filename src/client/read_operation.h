@@ -50,8 +50,8 @@ class ReadOperation final : public Operation<Result<ReadOutcome>> {
     std::optional<ChunkSelection> selection;
     ConfigurationPointer request_configuration;
     TimePoint request_time;
-    // Start of the current run of requests without a definite answer.
-    std::optional<TimePoint> silence_start_time;
+    // waited_time_ at the start of the current run of requests without a definite answer.
+    std::optional<Duration> silence_start_time;
     Status failure;  // Of the latest call.
     // From the latest reply. `configuration` is that of the epoch in which the peer answered.
     ConfigurationPointer configuration;
@@ -114,7 +114,10 @@ class ReadOperation final : public Operation<Result<ReadOutcome>> {
   std::optional<StripeReader> reader_;
 
   std::optional<std::vector<HeldChunk>> insufficient_chunks_;
-  TimePoint insufficient_since_;
+  // The sum of the retry delays. Unlike the clock, it does not count a pause of this process as
+  // silence of the peers.
+  Duration waited_time_{0};
+  Duration insufficient_since_{0};  // In waited_time_.
   Backoff backoff_;
   bool is_retry_scheduled_ = false;
   Handle retry_timer_;

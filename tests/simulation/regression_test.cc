@@ -52,5 +52,18 @@ TEST_F(RegressionTest, GroupIsResetWhenTooFewSurvivorsHaveItsState) {
   EXPECT_EQ(SetValue("v2"), StatusCode::kOk);
 }
 
+TEST_F(RegressionTest, PauseOfTheReaderCausesNoMiss) {
+  StartCluster(/*slot_count=*/5);
+  AddRule<ReadRequest>(kHold, {members[0], members[1]});
+  ReadOperation& read = StartRead();
+  GetNetwork().RunFor(10ms);
+  client->process.Pause();
+  GetNetwork().RunFor(100s);
+  client->process.Resume();
+  GetNetwork().RunFor(500ms);
+  ReleaseMessages();
+  EXPECT_EQ(FinishRead(read), "v1");
+}
+
 }  // namespace
 }  // namespace stripecache
