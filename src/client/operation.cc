@@ -65,7 +65,9 @@ void OperationBase::CheckProgress() {
   const bool is_source_silent = is_map_pending_ && !untried_map_sources_.empty();
   const Duration refresh_interval =
       is_source_silent ? 0s : std::min(idle_time / 4, 4 * kRefreshInterval);
-  if ((!has_started_requests_ || idle_time >= kRefreshInterval) &&
+  // Silence without any error is more often overload, which map transfers would worsen.
+  const Duration min_idle_time = last_failure_.empty() ? state_.timeout / 4 : kRefreshInterval;
+  if ((!has_started_requests_ || idle_time >= min_idle_time) &&
       now - last_map_request_time_ >= refresh_interval) {
     FetchMap();
   }
