@@ -106,6 +106,29 @@ TEST_F(CounterexampleTest, TwoControllersWithHalfOfTheMembersEachDoNotSplitGroup
   EXPECT_EQ(GetValue(), "v2");
 }
 
+TEST_F(CounterexampleTest, NewTermRepeatsDecisionThatOnlyNewMemberReceived) {
+  StartCluster();
+  AddRule(kDrop, [&](const SentMessage& message) {
+    const auto is_receiver = [&](auto* node) {
+      return node->member.address == message.destination;
+    };
+    return message.IsRequest<ConfigureRequest>() && std::ranges::any_of(members, is_receiver) &&
+           !Deserialize<ConfigureRequest>(message.body)->groups.configurations.at(0).next;
+  });
+  DrainMember(members[0]);
+  SimulatedProcess& new_member = *FindNewMembers().at(0)->process;
+  new_member.Pause();
+  cluster->RestartController(cluster->GetControllers()[0]);
+  // The new term gets its promises only after it has found the new member failed.
+  AddRule<ConfigureRequest>(kDrop);
+  GetNetwork().RunFor(20s);
+  ClearRules();
+  WaitUntil([&] { return members[1]->GetGroups().GetEpoch(0).configuration_number >= 4; });
+  new_member.Resume();
+  ExpectConvergence();  // The fixture's checker reports a second decision.
+  EXPECT_EQ(GetValue(), "v1");
+}
+
 TEST_F(CounterexampleTest, SupersedingChangeRepeatsStateTransfer) {
   options.parameters.parity_chunk_count = 2;
   StartCluster(/*slot_count=*/5, /*node_count=*/10);
@@ -199,6 +222,21 @@ TEST_F(CounterexampleTest, GroupRecoversWhenSevenNewMembersDieInJointPhase) {
   ClearRules();
   ExpectConvergence();
   EXPECT_EQ(GetValue(), "v1");
+}
+
+TEST_F(CounterexampleTest, NewMemberDoesNotRelyOnMemberThatMissedWrite) {
+  StartCluster();
+  AddRule<ProbeRequest>(kDrop);
+  AddRule<CommitRequest>(kDrop, {members[1]});
+  ASSERT_EQ(DeleteKey(), StatusCode::kOk);
+  AddRule<ReadStateRequest>(kDrop, {members[2]});
+  members[0]->Crash();
+  WaitUntil([&] { return !FindNewMembers().empty(); });
+  GetNetwork().RunFor(5s);
+  ClearRules();
+  AddRule<ProbeRequest>(kDrop);
+  AddRule<ReadRequest>(kDrop, {members[2]});
+  EXPECT_EQ(FinishRead(StartRead(/*transfers_value=*/false)), "miss");
 }
 
 TEST_F(CounterexampleTest, NewMemberReceivesClockFenceAndFloor) {
