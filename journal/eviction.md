@@ -15,19 +15,20 @@ footprint, and delays are in bytes written, both relative to the capacity.
 
 | trace | LRU | S3-FIFO | GDSF | learned hit rate |
 | --- | --- | --- | --- | --- |
-| zipf, 4x capacity | 30.96 (31.5) | 27.03 (27.6) | 19.03 (36.4) | 17.99 (38.1) |
-| zipf 4x, write scans | 34.02 (34.4) | 26.72 (27.5) | 20.99 (38.6) | 17.94 (38.4) |
-| zipf 4x, read scans | 40.02 (40.3) | 33.38 (34.1) | 28.17 (44.1) | 27.34 (43.9) |
-| zipf 2x, write scans | 22.10 (22.3) | 15.78 (16.4) | 11.34 (25.9) | 9.04 (26.1) |
-| zipf 16x, write scans | 51.74 (51.7) | 42.44 (43.1) | 39.13 (54.8) | 35.97 (53.1) |
-| zipf 4x, changing | 32.86 (30.3) | 31.87 (29.6) | 26.69 (38.7) | 25.27 (38.8) |
-| zipf 4x, costs 1-100 | 32.27 (34.7) | 27.75 (30.0) | 13.89 (43.3) | 13.38 (45.2) |
+| zipf, 4x capacity | 30.96 (31.5) | 27.03 (27.6) | 19.03 (36.4) | 18.18 (38.0) |
+| zipf 4x, write scans | 34.02 (34.4) | 26.72 (27.5) | 20.99 (38.6) | 17.87 (38.2) |
+| zipf 4x, read scans | 40.02 (40.3) | 33.38 (34.1) | 28.17 (44.1) | 27.13 (43.9) |
+| zipf 2x, write scans | 22.10 (22.3) | 15.78 (16.4) | 11.34 (25.9) | 9.06 (25.7) |
+| zipf 16x, write scans | 51.74 (51.7) | 42.44 (43.1) | 39.13 (54.8) | 36.08 (53.1) |
+| zipf 1x, one scan of 5x | 20.12 (19.8) | 14.42 (14.7) | 16.39 (19.8) | 13.41 (14.7) |
+| zipf 4x, changing | 32.86 (30.3) | 31.87 (29.6) | 26.69 (38.7) | 25.25 (38.6) |
+| zipf 4x, costs 1-100 | 32.27 (34.7) | 27.75 (30.0) | 13.89 (43.3) | 13.48 (45.3) |
 | 1 read at 0-0.5 | 0.00 (0.0) | 72.65 (73.8) | 14.59 (60.6) | 0.00 (0.0) |
 | 1 read at 0.4 | 0.00 (0.0) | 93.51 (93.6) | 26.53 (92.7) | 0.00 (0.0) |
 | 1-4 reads at 0-0.5 | 0.00 (0.0) | 22.02 (22.0) | 10.05 (40.5) | 0.00 (0.0) |
-| 1-15 reads at 0-0.7 | 0.90 (0.9) | 7.62 (7.6) | 10.51 (38.7) | 0.04 (0.1) |
-| 1-4 reads at 0-2 | 54.80 (54.5) | 62.62 (63.3) | 34.02 (81.0) | 19.71 (77.2) |
-| zipf 4x, 1 read at 0-1 | 32.46 (32.6) | 44.95 (45.7) | 25.64 (50.7) | 15.71 (33.1) |
+| 1-15 reads at 0-0.7 | 0.90 (0.9) | 7.62 (7.6) | 10.51 (38.7) | 0.03 (0.1) |
+| 1-4 reads at 0-2 | 54.80 (54.5) | 62.62 (63.3) | 34.02 (81.0) | 19.68 (77.5) |
+| zipf 4x, 1 read at 0-1 | 32.46 (32.6) | 44.95 (45.7) | 25.64 (50.7) | 15.72 (32.8) |
 
 S3-FIFO and GDSF both fail on read-after-write: the first gives a new object a tenth of the cache, and
 the second evicts a large one at once. The chosen policy learns the rate of hits by read count and
@@ -48,6 +49,18 @@ Each part alone, during tuning, in percent of misses on "zipf 4x, write scans":
 | a weak prior beyond a class's oldest hit | 17.7 | 17.9 | yes: 1-4 reads at 0-0.7 in a cache of 100 miss 0.55 rather than 1.08 |
 | protection of unread objects for 1/8 of a turnover (1/4: 18.7) | 17.3 | 17.8 | 3/32: it is the only guarantee when the workload changes |
 | decay of read counts | 17.4 | 17.7 | no |
+
+Three faults appeared only later:
+
+- The first long scan flushed the cache, because time without any read counted as evidence against
+  popular objects. Every earlier trace had repeated scans, from which the policy learned. That time now
+  counts only once hits resume: "one scan of 5x" fell from 20.0 to 13.4.
+- A real cluster missed 2 of 7,372 read-after-write gets where LRU missed none, since a tiny learned rate
+  over a small size still beat a large object. Ages beyond every hit now rank last: no miss.
+- Without reads, the smallest objects accumulated. After churn, a `scaled` node had 200,000 records, and
+  an overhead of 12.2%, or 16.2% after deleting half. Ranking never-hit objects more by age than by size
+  left 90,000, and packing the rows cut the cost of a 1 kB object from 4.0 to 3.4 kB. Together: 6.4% and
+  9.1%. A workload whose popular objects are all tiny still pays for their records.
 
 ## Coordination
 
