@@ -42,11 +42,9 @@ MUTATIONS = [
     Mutation(
         "no-reservation",
         "src/node/data_service.cc",
-        "context_.store.RaiseVersions(group, {.clock = request.version});",
-        "context_.store.RaiseVersions(group,"
-        " {context_.store.GetRecord(group, request.key).version});"
-        " return ReserveReply{context_.store.GetVersions(group).clock,"
-        " leases_.HandleReserve(request)};",
+        "previous_clock = context_.store.GetVersions(group).clock;",
+        "previous_clock = std::max(context_.store.GetVersions(group).fence,"
+        " context_.store.GetRecord(group, request.key).version);",
     ),
     Mutation(
         "chunk-without-reserved-version",
