@@ -1,5 +1,7 @@
 #include "cli/command.h"
 
+#include <spdlog/spdlog.h>
+
 #include <CLI/CLI.hpp>
 #include <charconv>
 #include <cmath>
@@ -221,6 +223,9 @@ int RunProgram(int argument_count, const char* const* arguments,
     fmt::print(stderr, "{}", app.help());
     return kUsageExitCode;
   }
+  // Creates the logger before any thread starts: ThreadSanitizer cannot see that the shared library
+  // synchronizes its lazy initialization.
+  spdlog::default_logger_raw();
   const Status status = action();
   if (!status.IsOk()) fmt::print(stderr, "stripecache: {}\n", status.GetMessage());
   return GetExitCode(status.GetCode());
