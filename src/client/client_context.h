@@ -16,7 +16,7 @@ namespace stripecache {
 // Thread-safe: operations on different Environments use one instance.
 struct ClientState {
   ClientState(std::vector<Address> seeds, Duration timeout, const ClientTuning& tuning = {})
-      : seeds(std::move(seeds)), timeout(timeout), tuning(tuning), hedge_policy(tuning) {}
+      : seeds(std::move(seeds)), timeout(timeout), tuning(tuning), hedge_policy(tuning, timeout) {}
 
   const std::vector<Address> seeds;  // Not empty.
   const Duration timeout;

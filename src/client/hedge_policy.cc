@@ -7,7 +7,6 @@ namespace {
 
 constexpr Duration kInitialHedgeDelay = 3ms;
 constexpr Duration kMinHedgeMargin = 200us;
-constexpr Duration kMaxHedgeDelay = 1s;
 constexpr Duration kFixedHedgeDelay = 20ms;
 // Beyond the free debt, the hedge delay grows until hedges add only 1/kBudgetDivisor to the bytes.
 constexpr uint64_t kBudgetDivisor = 40;
@@ -45,13 +44,13 @@ Duration HedgePolicy::GetHedgeDelay() const {
   if (tuning_.read_policy == ReadPolicy::kTimerHedge) return kFixedHedgeDelay;
   if (tuning_.read_policy != ReadPolicy::kAdaptive &&
       tuning_.read_policy != ReadPolicy::kReplyHedge) {
-    return kMaxHedgeDelay;
+    return max_hedge_delay_;
   }
   const std::lock_guard lock(mutex_);
   if (mean_reply_time_ == 0s) return kInitialHedgeDelay;
   const Duration delay = mean_reply_time_ + std::max(4 * reply_time_deviation_, kMinHedgeMargin);
   return std::min<Duration>(delay * std::max(debt_bytes_, kFreeDebtBytes) / kFreeDebtBytes,
-                            kMaxHedgeDelay);
+                            max_hedge_delay_);
 }
 
 bool HedgePolicy::IsStraggler(const TransferProgress& transfer, Duration typical_time,

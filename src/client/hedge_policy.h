@@ -1,6 +1,7 @@
 // Decides how many extra chunks a get reads, and when a request counts as late.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <mutex>
 
@@ -19,7 +20,8 @@ struct TransferProgress {
 // Thread-safe. Learns the reply time from the operations of one client.
 class HedgePolicy {
  public:
-  explicit HedgePolicy(const ClientTuning& tuning) : tuning_(tuning) {}
+  HedgePolicy(const ClientTuning& tuning, Duration timeout)
+      : tuning_(tuning), max_hedge_delay_(std::min<Duration>(timeout / 8, 1s)) {}
 
   ChunkSelection GetChunkSelection() const;
   // Returns how many members beyond a quorum a get asks at first.
@@ -43,6 +45,7 @@ class HedgePolicy {
 
  private:
   const ClientTuning tuning_;
+  const Duration max_hedge_delay_;
   mutable std::mutex mutex_;  // Guards the members below.
   Duration round_trip_time_{0};
   Duration mean_reply_time_{0};  // 0 before the first sample.

@@ -278,9 +278,15 @@ void ReadOperation::CertifyRecord() {
       [this](const auto& replies) {
         if (replies.GetCode() == StatusCode::kFenced ||
             replies.GetCode() == StatusCode::kStaleEpoch) {
-          return RestartQuorum();
+          return RestartQuorum("get.rejected_write_back");
         }
         if (!replies.IsOk()) return Abort(replies.GetStatus());
+        // A member that missed an overwrite can evict the old version, and the others accept that
+        // tombstone because they have a newer record. Only a second read tells the cases apart.
+        if (record_->version.is_evicted &&
+            std::exchange(written_back_eviction_, record_->version) != record_->version) {
+          return RestartQuorum("get.eviction_reread");
+        }
         is_certified_ = true;
         AdvanceState();
       },
@@ -291,9 +297,9 @@ void ReadOperation::CertifyRecord() {
       record_configuration_);
 }
 
-void ReadOperation::RestartQuorum() {
+void ReadOperation::RestartQuorum(std::string_view event_name) {
   if (is_certified_) return;
-  environment_.CountEvent("get.rejected_write_back");
+  environment_.CountEvent(event_name);
   record_.reset();
   for (Peer& peer : peers_) peer = {peer.member};
   AdvanceState();

@@ -81,7 +81,7 @@ class ReadOperation final : public Operation<Result<ReadOutcome>> {
   // Selects the highest version of a quorum. Returns whether that changed record_.
   bool SelectRecord();
   void CertifyRecord();
-  void RestartQuorum();
+  void RestartQuorum(std::string_view event_name);
   void PrepareReader(const Record& record);
   // Returns false if the reader needs more chunks than the known holders can supply.
   bool RequestMissingChunks();
@@ -107,6 +107,7 @@ class ReadOperation final : public Operation<Result<ReadOutcome>> {
   ConfigurationPointer record_configuration_;
   bool is_certified_ = false;  // Whether a quorum has record_ or a higher version.
   std::optional<QuorumCall<WriteBackRequest>> write_back_;
+  std::optional<Version> written_back_eviction_;
 
   // Chunks arrive before the quorum is complete, so the reader follows the highest version so far.
   std::optional<Version> reader_version_;

@@ -65,5 +65,20 @@ TEST_F(RegressionTest, PauseOfTheReaderCausesNoMiss) {
   EXPECT_EQ(FinishRead(read), "v1");
 }
 
+TEST_F(RegressionTest, ExpiryOfSupersededValueCausesNoMiss) {
+  StartCluster();
+  AddRule<ProbeRequest>(kDrop);
+  ASSERT_EQ(FinishWrite(StartWrite("expiring", {.time_to_live = 100ms})), StatusCode::kOk);
+  AddRule<ReadRequest>(kHold, {members[0]});
+  AddRule<ReadRequest>(kDrop, {members[2]});
+  ReadOperation& read = StartRead(/*transfers_value=*/false);
+  AddRule<ReadRequest>(kDrop, {members[1]});
+  AddRule<CommitRequest>(kDrop, {members[0]});
+  ASSERT_EQ(SetValue("next"), StatusCode::kOk);
+  GetNetwork().RunFor(200ms);
+  ReleaseMessages();
+  EXPECT_NE(FinishRead(read), "miss");
+}
+
 }  // namespace
 }  // namespace stripecache
