@@ -152,7 +152,7 @@ int main(int argument_count, char** arguments) {
   CLI::App app("Reads objects of 1 to 64 MiB, log-uniform, from 10 of 32 server processes");
   app.add_option("--clients", options.client_count)->check(CLI::PositiveNumber);
   app.add_option("--seconds", options.duration_seconds)->check(CLI::PositiveNumber);
-  app.add_option("--congestion-control", options.congestion_control, "Default: the system's");
+  app.add_option("--congestion-control", options.congestion_control, "Default: as stripecache");
   app.add_flag("--compare", options.compare_values,
                "Compare each object afterwards, as bench does");
   CLI11_PARSE(app, argument_count, arguments);

@@ -1,6 +1,9 @@
 // Starts Valkey or memcached servers, tuned for large values. journal/benchmark-peers.md has the
 // measurements behind the settings.
 #include <absl/strings/str_split.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -12,11 +15,13 @@
 #include "common/file.h"
 #include "local_cluster/port_reservation.h"
 #include "local_cluster/process.h"
+#include "net/socket.h"
 
 namespace stripecache {
 namespace {
 
 constexpr Duration kStartTimeout = 60s;
+constexpr int kMaxListenerDescriptor = 128;
 
 bool IsProgramOnPath(const std::string& name) {
   const char* path = std::getenv("PATH");
@@ -33,6 +38,26 @@ Result<std::string> FindServerProgram(const std::string& backend) {
   }
   return MakeError(StatusCode::kInvalidArgument, "--backend {} needs {} on PATH", backend,
                    backend == "valkey" ? "valkey-server or redis-server" : backend);
+}
+
+// stripecache avoids BBR, whose pacing costs the sender CPU time, and the peers have no such
+// option. This applies the same algorithm to the listening socket of the child process `pid`, from
+// which accepted sockets inherit it. Returns false if the system does not allow that.
+bool MatchCongestionControl(pid_t pid, const Address& address) {
+  const Result<FileDescriptor> own_socket = StartConnection(address);
+  std::array<char, 16> name{};
+  socklen_t size = name.size();
+  if (!own_socket.IsOk() ||
+      getsockopt(own_socket->Get(), IPPROTO_TCP, TCP_CONGESTION, name.data(), &size) != 0)
+    return false;
+  const FileDescriptor process(static_cast<int>(syscall(SYS_pidfd_open, pid, 0)));
+  bool is_applied = false;
+  for (int number = 0; number < kMaxListenerDescriptor; ++number) {
+    const FileDescriptor socket(
+        static_cast<int>(syscall(SYS_pidfd_getfd, process.Get(), number, 0)));
+    is_applied |= setsockopt(socket.Get(), IPPROTO_TCP, TCP_CONGESTION, name.data(), size) == 0;
+  }
+  return is_applied;
 }
 
 struct PeerServer {
@@ -75,14 +100,16 @@ class PeerBackend : public Backend {
       ASSIGN_OR_RETURN(const std::string text,
                        WaitForReply(server, is_valkey ? "INFO server" : "version", label));
       version_ = text.substr(0, text.find('\r'));
+      has_same_congestion_control_ &= MatchCongestionControl(server.process.pid, server.address);
     }
     return options_.use_valkey_cluster ? FormValkeyCluster() : Status();
   }
 
   std::string GetDescription() const override {
-    return fmt::format("{} {}, copies: {}{}{}", program_, version_, options_.copy_count,
+    return fmt::format("{} {}, copies: {}{}{}{}", program_, version_, options_.copy_count,
                        options_.use_valkey_cluster ? ", cluster mode" : "",
-                       options_.hedge_delay ? ", hedged reads" : "");
+                       options_.hedge_delay ? ", hedged reads" : "",
+                       has_same_congestion_control_ ? "" : ", default congestion control");
   }
 
   Result<std::unique_ptr<BackendClient>> CreateClient() const override {
@@ -226,6 +253,7 @@ class PeerBackend : public Backend {
   const std::filesystem::path directory_;
   const std::string program_;
   std::string version_;
+  bool has_same_congestion_control_ = true;
   PortReservation reservation_;
   mutable std::mutex mutex_;
   std::vector<PeerServer> servers_;  // After StartServers, mutex_ guards each `process`.
