@@ -20,7 +20,9 @@ memory bandwidth, as the servers do in a real run.
 | check: `memcmp` with a full copy | 34.4 | 6.6 | two streams from memory |
 | check: `memcmp` with one 64 KiB period | 39.2 | 8.3 | nothing |
 
-Comparing only some bytes of each page was not built: it misses a flipped bit.
+Comparing only 64 bytes of each 4 KiB misses a flipped bit, so it is not the default. As
+`--sparse-check` it lowered CPU time at saturation from 0.71 to 0.59 s/GB for stripecache, and from
+0.98 to 0.89 s/GB for memcached (2 rounds).
 
 ## Choice
 
@@ -39,7 +41,8 @@ computes more. A second experiment on 64 MiB, in GB per CPU second over 31 inter
 | AVX2 loop, 4 periods at once, prefetch | 14.7 | 27.3 |
 | `memcmp` for each 512 bytes, prefetch 8 KiB ahead | **14.9** | 28.4 |
 
-The last is as fast as any and needs no dispatch code of its own. It costs 0.04 to 0.07 CPU-s/GB.
+The last is as fast as any and needs no dispatch code of its own. It costs 0.04 to 0.07 CPU-s/GB on one
+core, and 0.1 to 0.2 CPU-s/GB when all cores saturate the memory bus.
 
 ## Costs
 

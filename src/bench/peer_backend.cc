@@ -1,4 +1,4 @@
-// Starts Valkey or memcached servers, tuned for large values. journal/benchmark-peers.md has the
+// Starts Valkey or memcached servers, tuned for large values. journal/benchmark-fairness.md has the
 // measurements behind the settings.
 #include <absl/strings/str_split.h>
 #include <netinet/in.h>
