@@ -247,7 +247,10 @@ class ReportBuilder {
     const double total_seconds =
         ToSeconds(measurement_.client_cpu_time + measurement_.node_cpu_time +
                   measurement_.controller_cpu_time);
-    const size_t operation_count = gets_.size() + sets_.size() + deletes_.size();
+    size_t operation_count = 0;
+    for (const SampleList* samples : {&gets_, &sets_, &deletes_}) {
+      operation_count += samples->size() - CountOutcome(*samples, SampleOutcome::kNotStarted);
+    }
     const uint64_t size_bytes = SumTransferredBytes(gets_) + SumTransferredBytes(sets_);
     return {{"client_seconds", ToSeconds(measurement_.client_cpu_time)},
             {"node_seconds", ToSeconds(measurement_.node_cpu_time)},
