@@ -36,9 +36,15 @@ bool IsOverriddenBy(const RecordedCall& call, const RecordedCall& write) {
 
 // Tracks every reachable RegisterState while calls open and close in time order. A get is applied
 // as soon as the register matches it, and a write only when a closing call requires it, so the
-// state count is exponential only in the number of concurrent writes.
+// state count is exponential only in the number of concurrent writes that gets observe.
 class StateSearch {
  public:
+  explicit StateSearch(std::span<const RecordedCall> calls) {
+    for (const RecordedCall& call : calls) {
+      if (!IsWrite(call)) observed_value_ids_.insert(call.value_id);
+    }
+  }
+
   // Returns false if kMaxOpenCallCount calls are open.
   bool OpenCall(const RecordedCall& call) {
     const size_t slot = FindSlot(nullptr);
@@ -101,6 +107,26 @@ class StateSearch {
     return ApplyMatchingGets(state);
   }
 
+  // A set that can explain no get is best ordered just before the write that was applied last,
+  // unless that would override a write with an unknown outcome.
+  void HideUnobservedSets(RegisterState& state) const {
+    for (size_t slot = 0; slot < open_calls_.size(); ++slot) {
+      const RecordedCall* set = open_calls_[slot];
+      if (set == nullptr || state.is_applied[slot] || set->type != CallType::kSet ||
+          set->earliest_loss_time != Duration::max() ||
+          observed_value_ids_.contains(set->value_id)) {
+        continue;
+      }
+      bool overrides_write = false;
+      for (size_t index = 0; index < open_calls_.size(); ++index) {
+        const RecordedCall* other = open_calls_[index];
+        overrides_write |=
+            other != nullptr && !state.is_applied[index] && IsOverriddenBy(*other, *set);
+      }
+      state.is_applied[slot] = !overrides_write;
+    }
+  }
+
   void AppendSuccessors(const RegisterState& state, Duration time,
                         std::vector<RegisterState>& successors) const {
     if (RegisterState next = state; ApplyLoss(next, time)) successors.push_back(next);
@@ -115,6 +141,7 @@ class StateSearch {
           next.is_applied[index] = true;
         }
       }
+      HideUnobservedSets(next);
       // An optional write that no get observes can be left out of any order.
       if (ApplyMatchingGets(next) || !IsOptionalWrite(*write) || ApplyLoss(next, time)) {
         successors.push_back(next);
@@ -122,6 +149,7 @@ class StateSearch {
     }
   }
 
+  absl::flat_hash_set<uint64_t> observed_value_ids_;
   std::vector<const RecordedCall*> open_calls_;  // By slot; null if the slot is free.
   std::vector<RegisterState> states_{1};
 };
@@ -174,7 +202,7 @@ Status CheckLinearizability(std::span<const RecordedCall> calls) {
   }
   std::sort(events.begin(), events.end());
 
-  StateSearch search;
+  StateSearch search(calls);
   for (const auto& [time, is_end, call] : events) {
     if (is_end) {
       if (!search.CloseCall(*call)) return DescribeViolation(calls, *call);

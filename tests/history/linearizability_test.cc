@@ -53,6 +53,14 @@ TEST(LinearizabilityTest, RequiresOneWinnerOfConcurrentSets) {
   EXPECT_FALSE(IsLinearizable(history));
 }
 
+TEST(LinearizabilityTest, DecidesHundredConcurrentSets) {
+  History history = {MakeHit(2, 3, 50)};
+  for (int value_id = 1; value_id <= 100; ++value_id) history.push_back(MakeSet(0, 1, value_id));
+  EXPECT_TRUE(IsLinearizable(history));
+  history.push_back(MakeHit(4, 5, 51));
+  EXPECT_FALSE(IsLinearizable(history));
+}
+
 TEST(LinearizabilityTest, AcceptsMissOnlyAfterEarliestLossTime) {
   const RecordedCall set = MakeSet(0, 1, 1, StatusCode::kOk, 5s);
   EXPECT_FALSE(IsLinearizable({set, MakeMiss(2, 4)}));
