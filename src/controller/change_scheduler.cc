@@ -125,6 +125,10 @@ std::optional<Proposal> ChangeScheduler::BuildProposal(GroupIndex group, NodeCou
   const GroupConfiguration& configuration = driver.GetConfiguration();
   const bool is_idle = !configuration.next && configuration.chunk_sources.empty();
   Proposal proposal{group, ListMembers(driver.GetTargetMembers())};
+  // Removing a live member is not worth the risk while another may be dead without notice.
+  const bool have_all_reported = absl::c_all_of(proposal.members, [&](const Member& member) {
+    return registry_.GetNode(member.incarnation).has_reported;
+  });
   const auto admit_change = [&](const SlotChange& change) {
     if (driver.IsBound() || (change.added && !IsReachable(*change.added))) return false;
     if (change.reason == ChangeReason::kFailure) return true;
@@ -133,7 +137,7 @@ std::optional<Proposal> ChangeScheduler::BuildProposal(GroupIndex group, NodeCou
       return !driver.IsChanging() && proposal.change_count < parameters_.parity_chunk_count;
     }
     // Other changes move chunks, which a group does for one slot at a time.
-    return is_idle && proposal.change_count == 0 &&
+    return is_idle && have_all_reported && proposal.change_count == 0 &&
            (change.reason == ChangeReason::kDrain || quotas[change.added->incarnation]-- > 0);
   };
   for (const SlotChange& change : plan_[group]) {

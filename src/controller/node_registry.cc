@@ -112,6 +112,7 @@ void NodeRegistry::RecordSignOfLife(RegisteredNode& node, const SelfReport& repo
   node.silence = node.suspicion = 0s;
   node.refusal_count = 0;
   node.needs_probe = false;
+  node.has_reported = true;
   node.is_stopping |= report.is_stopping;
   node.max_stripe_chunk_count = report.max_stripe_chunk_count;
   UpdateState(node);

@@ -23,7 +23,8 @@ struct RegisteredNode : StoredNode {
   int refusal_count = 0;  // Consecutive probes that failed without a timeout.
   // A call to the node failed, so its heartbeats count only after it has answered a probe.
   bool needs_probe = false;
-  bool is_joining = false;  // It has not yet received its share of the slots.
+  bool has_reported = false;  // In this term. Until then, its stored state may be outdated.
+  bool is_joining = false;    // It has not yet received its share of the slots.
   bool is_stopping = false;
   // A running or later incarnation has its node_id, so the map does not list it.
   bool is_superseded = false;

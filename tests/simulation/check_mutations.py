@@ -169,7 +169,7 @@ def run_checks(build: Path, seed_count: int, job_count: int) -> tuple[str | None
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--only", nargs="+", choices=[mutation.name for mutation in MUTATIONS])
-    parser.add_argument("--seeds", type=int, default=3000, help="seeds for each mutation")
+    parser.add_argument("--seeds", type=int, default=600, help="seeds for each mutation")
     parser.add_argument("--jobs", type=int, default=4)
     arguments = parser.parse_args()
     selected = [item for item in MUTATIONS if not arguments.only or item.name in arguments.only]

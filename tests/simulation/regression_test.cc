@@ -38,6 +38,18 @@ TEST_F(RegressionTest, GetSucceedsAfterLearningEpochFromMemberThatCrashed) {
   EXPECT_EQ(SetValue("v2"), StatusCode::kOk);
 }
 
+TEST_F(RegressionTest, NewTermRemovesNoLiveMemberBeforeItReplacesDeadOne) {
+  StartCluster();
+  AddRule<ConfigureRequest>(kDrop);
+  CallController(DrainRequest{{members[0]->id}});
+  GetNetwork().RunFor(1s);  // The store has the drain.
+  cluster->RestartController(cluster->GetControllers()[0]);
+  members[1]->Crash();
+  ClearRules();
+  WaitUntil([&] { return GetConfiguration().next.has_value(); });
+  EXPECT_EQ(FindSlot(*GetConfiguration().next, members[1]->member.incarnation), nullptr);
+}
+
 TEST_F(RegressionTest, GroupIsResetWhenTooFewSurvivorsHaveItsState) {
   StartCluster();
   AddRule<ReadStateRequest>(kDrop);
