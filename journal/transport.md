@@ -61,9 +61,13 @@ With zero copy, the kernel's copy into the result was 42% of all CPU time at sat
 a 256 KiB buffer, verifying there, and writing the result with non-temporal stores (`--staged`) raised
 throughput from 34.6 to **42.2 GB/s** (41.9 to 42.9), and cut the client's CPU time by 20%.
 
-This was nearly rejected. On the shared machine, with about 20 cores busy elsewhere, it cost 4% more
+The gain depends on the machine. On the shared machine, with about 20 cores busy elsewhere, it cost 4% more
 client CPU, and 13% more with a 128 KiB buffer. The likely reason is that the second copy pays only
-when memory bandwidth is the limit.
+when memory bandwidth is the limit. Through the real client on that machine, it cut client CPU by 3%,
+changed read throughput from 25.7 to 28.2 GB/s and the 8:1 mix from 22.1 to 20.7, and left one get and
+one set within 4%.
+
+The product receives directly into the result.
 
 ## What did not help
 
