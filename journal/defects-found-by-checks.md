@@ -1,0 +1,53 @@
+# Defects that the checks found
+
+The checks were written from the promises, separately from the product's code. A seed reproduces an
+execution only at one commit, so this entry describes executions.
+
+## In the product
+
+| defect | effect | found by | fix |
+| --- | --- | --- | --- |
+| A write-back followed the group into a later epoch, whose state transfer had omitted the record and whose checkpoint had dropped its chunks. | An abandoned set without chunks replaced a saved value. | reading the code | The get starts again. |
+| A get counted its own process's pause as the holders' silence. | A `lost` miss with no failed node. | 1 of 100,800 seeds | The pause does not count. |
+| A member that had missed a set expired the previous value, and that tombstone completed the quorum of a concurrent get. The write-back succeeded, because the others had a higher version. | A miss of a key that always had a value. The design had this gap too; the model's assertion compares only versions. | 1 of 100,800 seeds | The get reads again after writing back such a tombstone. |
+| A client learned an epoch from the only member that had it, and that member and the controller died. | Every call of that client failed, with one failed node. | reading the code, then a script | A failing call may return to a lower epoch. |
+| After a restart of everything on an old store, with the clock set back, a reset had a lower epoch than a client knew. | That client failed for good. | 2 of 5,000 seeds | The same. |
+| A re-elected controller kept its option to form a cluster, and found an empty store and only restarted nodes. | Two clusters. | 1 of 400 seeds | The option ends when the process sees a map. |
+| A change was decided before a new member had the state, and another member died. A reset counted only dead members. | The group was unavailable for good. | 2 of 20,000 seeds | Members without state count too. |
+| The chunks of a former group used up a full node's allowance for uploads. | Repair never finished, and nothing was evicted. | 2 of 20,000 seeds | They no longer count toward it. |
+| A client with an old map asked one random source at a time, at growing intervals. | A get with a 1 s timeout failed on a healthy cluster. | 9 of 20,000 seeds; 8 of 100,800 after a first fix | It skips a source that refuses or is silent. |
+| The hedge delay grew to the whole timeout, so a get never used the map that it had fetched. | The same. | 1 of 100,800 seeds | The delay is limited by the timeout. |
+| A new term took dead members for live ones, and rebalanced a live member away. | One more failure then took the group's quorum. | 1 of 300,000 seeds | Slots move only after all members have reported. |
+| Repair moved chunks to their positions before it rebuilt a missing one. | A longer time with reduced redundancy. | 1 of 20,000 seeds | Missing chunks go first. |
+| A call that was merely slow fetched the whole map. | 8,390 fetches for 45,458 calls at saturation. | 200 machines | It waits longer unless something failed. |
+
+Both false misses appeared about once in 100,000 seeds, so a run of a few thousand would have shown
+neither. The fault check on real processes found no violation.
+
+## In the checks
+
+| false result | cause |
+| --- | --- |
+| no convergence within 90 s | With one key per page and one task per round, 40 keys need about 300 s. The limit is now 400 s; the seeds that still failed were real defects. |
+| no convergence | The simulated network stalled a duplicated upload after the fault had ended. |
+| a loss with one failed node | The node had a corrupt chunk, received another index, and died: two failures. |
+| a split group | Every node and the store had forgotten a reset, and the next one came within the same second. `docs/promises.md` states this limit. |
+| a reset of a live quorum | A node that had just installed the reset counted as a voter of the old configuration. |
+| an unexplained miss | A justified `lost` tombstone had spread only by state transfer, which the checker did not observe. |
+| over 1,000 lost keys on 200 machines | The run script restarted all nodes for the next run while slow clients were still in the previous one. The calls before the restart were linearizable, and every lost set preceded the last kill. Those runs were discarded. |
+
+## Random seeds or scripts
+
+The guess was that random seeds would detect most removed rules. With 600 seeds each, they detect 6 of
+17. The other rules matter only when three or four specific messages are late at once. The scripted
+counterexamples detected most of those at the first attempt. Three mutations survived both, and two
+more scripts now cover them. Random seeds found the defects that nobody had imagined, and scripts keep
+the known rules in place, so the tests have both.
+
+## The linearizability checker
+
+A general search is exponential in the number of concurrent calls. Because each value is unique, a get
+can be ordered as soon as the register matches it, and a write with an unknown outcome matters only if
+a get observes it. Only concurrent writes then multiply the states. That was not enough when 40 machines set one key at once: the check did not finish. A set that no
+get observes is now ordered just before the next write. The checker ignores versions, which
+would make it linear, because it would then trust the product's own order.
