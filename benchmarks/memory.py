@@ -210,7 +210,8 @@ def measure_pressure(
     # The state of each reader: 1 when it has connected, and 2 when it starts its get.
     reader_states = multiprocessing.RawArray("b", reader_count)
     are_nodes_paused = multiprocessing.RawArray("b", 1)
-    uploads_ready = multiprocessing.Barrier(upload_count + 1)
+    # Not a barrier, because a killed process could keep its lock.
+    may_upload = multiprocessing.RawArray("b", 1)
     outcomes = multiprocessing.RawArray("b", upload_count)
 
     def read_object(index: int) -> None:
@@ -222,7 +223,8 @@ def measure_pressure(
         reader.get_into(keys[index % len(keys)], mmap.mmap(-1, size))
 
     def upload_object(index: int) -> None:
-        uploads_ready.wait()
+        while not may_upload[0]:
+            time.sleep(0.01)
         try:
             cache.set(f"upload/{index}", data)
             outcomes[index] = 1
@@ -242,7 +244,7 @@ def measure_pressure(
         signal_processes(readers, signal.SIGSTOP)
         signal_processes(cluster.pids, signal.SIGCONT)
 
-        uploads_ready.wait()
+        may_upload[0] = True
         start = time.monotonic()
         while not any(outcomes):
             time.sleep(0.001)

@@ -67,6 +67,12 @@ Three faults appeared only later:
 Any holder among the first Q members may evict an object. The other holders could be told of reads,
 but that adds messages to every get, and each node already sees the reads of most of its chunks.
 
+That alone was wrong. If the same node is always the fullest, the objects whose gets it does not see are
+never evicted, and displace all others. On seven simulated nodes, a Zipf trace with scans missed 3,271
+times against LRU's 4,002. The first guess was that sampling adjacent keys was to blame, but strided
+sampling made it 3,968. Now each eviction sends the sampled keys of that kind to a member that sees their
+gets, which evicts one if it is worth less than the sender's victim: 2,637 (2,686 with strides).
+
 All nodes fill at about the same time, and an eviction frees memory on k+m of them. If each evicted its
 whole deficit, the cluster would free 13 times too much. A node therefore has only a sixteenth of its
 deficit in flight.

@@ -1,6 +1,7 @@
 #include "node/eviction_service.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "node/group_table.h"
 #include "placement/key_placement.h"
@@ -43,6 +44,11 @@ EvictionService::EvictionService(NodeContext& context) : context_(context) {
                                          return GetKeyPosition(context_, group, key).observes_reads;
                                        },
                                    .on_deficit = [this] { ScheduleEviction(0s); }});
+  context_.dispatcher.RegisterHandler<EvictionCandidatesNotice>(
+      [this](const EvictionCandidatesNotice& notice, const auto& responder) {
+        HandleCandidates(notice);
+        responder.SendReply({});
+      });
   // The random phase keeps the members of a group from all removing the same expired objects.
   const Duration phase(context_.environment.GetRandom() % kExpiryInterval.count());
   expiry_timer_ = context_.environment.StartTimer(phase, [this] { RemoveExpiredObjects(); });
@@ -82,11 +88,15 @@ void EvictionService::EvictObjects() {
 std::optional<EvictionService::Candidate> EvictionService::SelectVictim() {
   size_t scanned_count = 0;
   size_t sample_count = 0;
+  std::vector<std::string> unobserved_keys;
   context_.store.ScanRecords(
       sample_cursor_, [&](GroupIndex group, std::string_view key, const EntryHeader& header) {
         if (header.chunk_index) {
           if (header.observes_reads || candidates_.size() < kRetainedCandidateCount) {
             candidates_.push_back({group, std::string(key)});
+          }
+          if (!header.observes_reads && unobserved_keys.size() < kSampleCount) {
+            unobserved_keys.emplace_back(key);
           }
           sample_count += header.observes_reads ? 1 : 0;
         }
@@ -111,7 +121,34 @@ std::optional<EvictionService::Candidate> EvictionService::SelectVictim() {
   candidates_.resize(std::min<size_t>(end - candidates_.begin(), kRetainedCandidateCount + 1));
   Candidate victim = std::move(candidates_.front());
   candidates_.erase(candidates_.begin());
+  NominateCandidates(std::move(unobserved_keys), victim.retention_value);
   return victim;
+}
+
+void EvictionService::NominateCandidates(std::vector<std::string> keys,
+                                         double max_retention_value) {
+  if (keys.empty()) return;
+  const GroupConfiguration* configuration = context_.groups.GetConfiguration(
+      GetGroupIndex(keys[0], context_.groups.GetParameters().group_count));
+  if (configuration == nullptr) return;
+  const Address observer = GetPermutedMembers(keys[0], configuration->current)[0].address;
+  SendNotice(
+      context_.environment, observer,
+      EvictionCandidatesNotice{std::move(keys), std::bit_cast<uint64_t>(max_retention_value)});
+}
+
+void EvictionService::HandleCandidates(const EvictionCandidatesNotice& notice) {
+  if (!context_.groups.HasMap() || removals_.size() >= kMaxRemovalCount) return;
+  Candidate victim{.retention_value = std::bit_cast<double>(notice.max_retention_value_bits)};
+  for (const std::string& key : notice.keys) {
+    const GroupIndex group = GetGroupIndex(key, context_.groups.GetParameters().group_count);
+    const std::optional<double> value = ComputeRetentionValue(group, key);
+    if (value && *value < victim.retention_value) victim = {group, key, *value};
+  }
+  if (victim.key.empty()) return;
+  context_.environment.CountEvent("eviction.nominated");
+  StartRemoval(victim.group, std::move(victim.key));
+  ScheduleEviction(kRetryInterval);
 }
 
 std::optional<double> EvictionService::ComputeRetentionValue(GroupIndex group,

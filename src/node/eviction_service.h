@@ -56,6 +56,9 @@ class EvictionService {
   void EvictObjects();
   // Samples more records, and removes and returns the least valuable candidate.
   std::optional<Candidate> SelectVictim();
+  // Without this, the fullest node would evict only objects whose gets it sees, and others never.
+  void NominateCandidates(std::vector<std::string> keys, double max_retention_value);
+  void HandleCandidates(const EvictionCandidatesNotice& notice);
   // Returns nothing if this node cannot evict the object.
   std::optional<double> ComputeRetentionValue(GroupIndex group, std::string_view key) const;
   void RemoveExpiredObjects();

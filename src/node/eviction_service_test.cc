@@ -1,5 +1,10 @@
 #include "node/eviction_service.h"
 
+#include <cmath>
+#include <list>
+#include <map>
+#include <random>
+
 #include "node/single_group_test_fixture.h"
 
 namespace stripecache {
@@ -154,6 +159,76 @@ TEST_F(EvictionServiceTest, FreesVictimsOnlyOnceQuorumHasTombstones) {
   network.HealAllLinks();
   ExpectOnlyWholeStripes();
   EXPECT_GT(network.GetCounter("eviction.retry"), 0);
+}
+
+// Applies each request both to the nodes and to a model of LRU with their whole memory.
+class MissRatioTest : public SingleGroupTest {
+ protected:
+  // Of objects with chunks of 512 bytes to 32 KiB, log-uniform.
+  static constexpr size_t kCapacity = 270;
+
+  size_t CreateObject() {
+    chunk_sizes.push_back(512 * std::pow(64, std::uniform_real_distribution<>()(random)));
+    return chunk_sizes.size() - 1;
+  }
+  void SetObject(size_t index) {
+    AccessLru(index);
+    const Record record = MakeValue(chunk_sizes[index]);
+    // Like a client, retries while eviction catches up.
+    for (int attempt_count = 1; !SaveObject(std::to_string(index), record).IsOk();
+         ++attempt_count) {
+      ASSERT_LT(attempt_count, 10);
+      network.RunFor(5ms);
+    }
+  }
+  void GetObject(size_t index) {
+    lru_miss_count += AccessLru(index) ? 0 : 1;
+    bool is_hit = true;
+    for (size_t node = 0; node < kNodeCount; ++node) {
+      const ReadRequest read{MakeHeader(node), std::to_string(index), ChunkSelection()};
+      is_hit &= CallNode(node, read).reply.record->IsValue();
+    }
+    if (is_hit) return;
+    ++miss_count;
+    SetObject(index);
+  }
+  bool AccessLru(size_t index) {
+    const bool is_hit = lru.remove(index) > 0;
+    lru.push_back(index);
+    if (!is_hit) lru_bytes += chunk_sizes[index];
+    for (; lru_bytes > kMemoryBytes; lru.pop_front()) lru_bytes -= chunk_sizes[lru.front()];
+    return is_hit;
+  }
+
+  std::mt19937_64 random;
+  std::vector<uint64_t> chunk_sizes;
+  std::list<size_t> lru;
+  uint64_t lru_bytes = 0;
+  int miss_count = 0;
+  int lru_miss_count = 0;
+};
+
+TEST_F(MissRatioTest, ZipfWithScansHasThirtyPercentFewerMissesThanLru) {
+  std::vector<double> weights;
+  while (weights.size() < 4 * kCapacity) weights.push_back(std::pow(CreateObject() + 1, -0.9));
+  std::discrete_distribution<size_t> popularity(weights.begin(), weights.end());
+  for (int round = 0; round < 4; ++round) {
+    for (size_t count = 0; count < kCapacity; ++count) SetObject(CreateObject());
+    for (size_t count = 0; count < 10 * kCapacity; ++count) GetObject(popularity(random));
+  }
+  EXPECT_LE(miss_count, 0.7 * lru_miss_count);
+}
+
+TEST_F(MissRatioTest, ReadAfterWriteHasNoMoreMissesThanLru) {
+  std::map<size_t, std::vector<size_t>> reads_by_step;
+  for (size_t step = 0; step < 5 * kCapacity; ++step) {
+    SetObject(CreateObject());
+    for (size_t count = 1 + random() % 4; count > 0; --count) {
+      reads_by_step[step + random() % (kCapacity * 2 / 3)].push_back(step);
+    }
+    for (const size_t index : reads_by_step[step]) GetObject(index);
+  }
+  EXPECT_LE(miss_count, lru_miss_count);
 }
 
 }  // namespace

@@ -1,4 +1,4 @@
-// The statistics of a node (message types 48 to 63), and their sum over a cluster.
+// Statistics and eviction messages (types 48 to 63), and the sum of statistics over a cluster.
 #pragma once
 
 #include <array>
@@ -9,6 +9,7 @@
 #include "net/environment.h"
 #include "placement/cluster_map.h"
 #include "protocol/record.h"
+#include "protocol/rpc.h"
 
 namespace stripecache {
 
@@ -60,6 +61,20 @@ struct GetStatisticsRequest {
   using Reply = NodeStatistics;
 
   STRIPECACHE_FIELDS()
+};
+
+// The sender is short of memory, and holds chunks of these keys but does not see their gets. The
+// receiver evicts the least valuable of them, if it is worth less than the sender's own last
+// victim.
+struct EvictionCandidatesNotice {
+  static constexpr uint16_t kType = 49;
+  static constexpr Role kRole = Role::kNode;
+  using Reply = EmptyReply;
+
+  std::vector<std::string> keys;
+  uint64_t max_retention_value_bits = 0;  // An IEEE 754 double.
+
+  STRIPECACHE_FIELDS(keys, max_retention_value_bits)
 };
 
 struct ClusterTotals {

@@ -49,24 +49,6 @@ def test_killed_uploads_and_stalled_readers_stay_under_limit(memory, start_measu
     assert figures["after"]["object_count"] >= 0.7 * figures["before"]["object_count"]
 
 
-@pytest.fixture
-def trace_cluster(start_measured_cluster):
-    cluster = start_measured_cluster("64MB", 16)
-    # LRU gets the memory that the process and the safety margin leave to objects.
-    cluster.capacity *= 0.75
-    return cluster
-
-
-def test_zipf_with_scans_has_fewer_misses_than_lru(memory, trace_cluster):
-    figures = memory.measure_zipf_with_scans(trace_cluster)
-    assert figures["misses"] <= 0.7 * figures["lru_misses"]
-
-
-def test_new_objects_survive_until_their_readers(memory, trace_cluster):
-    figures = memory.measure_read_after_write(trace_cluster)
-    assert figures["misses"] <= 0.01 * figures["gets"]
-
-
 def test_expired_object_is_freed_without_read(memory, start_cluster):
     cluster = start_cluster(nodes=7, memory="64MB")
     measured = memory.MeasuredCluster(cluster.directory)
