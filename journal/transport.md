@@ -58,7 +58,7 @@ not delivered.
 ## Staged receive
 
 With zero copy, the kernel's copy into the result was 42% of all CPU time at saturation. Receiving into
-a 256 KiB buffer, verifying there, and writing the result with non-temporal stores (`--staging 256KiB`) raised
+a 256 KiB buffer, verifying there, and writing the result with non-temporal stores (`--staged`) raised
 throughput from 34.6 to **42.2 GB/s** (41.9 to 42.9), and cut the client's CPU time by 20%.
 
 The gain depends on the machine. On the shared machine, with about 20 cores busy elsewhere, it cost 4% more
@@ -67,7 +67,7 @@ when memory bandwidth is the limit. Through the real client on that machine, it 
 changed read throughput from 25.7 to 28.2 GB/s and the 8:1 mix from 22.1 to 20.7, and left one get and
 one set within 4%.
 
-The product receives directly into the result.
+The product stages chunks of 1 MiB and more.
 
 ## What did not help
 

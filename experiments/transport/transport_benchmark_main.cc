@@ -1,12 +1,10 @@
 // Measures striped transfers through EventLoop alone, with checksums but no index or coding.
 #include <random>
-#ifdef __SSE2__
-#include <emmintrin.h>
-#endif
 
 #include "coding/checksum.h"
 #include "load_generator.h"
 #include "net/event_loop.h"
+#include "net/staging_buffer.h"
 
 namespace stripecache {
 namespace {
@@ -21,65 +19,25 @@ struct Options : LoadOptions {
   bool is_upload = false;
   bool should_copy = false;
   bool is_single_threaded = false;
-  size_t staging_bytes = 0;
+  bool is_staged = false;
 };
 
 class ChecksumSink final : public PayloadSink {
  public:
-  explicit ChecksumSink(MutableByteSpan buffer) : buffer_(buffer) {}
+  ChecksumSink(MutableByteSpan buffer, bool is_staged) : buffer_(buffer), is_staged_(is_staged) {}
 
-  MutableByteSpan GetBuffer() override { return buffer_; }
+  MutableByteSpan GetBuffer() override { return is_staged_ ? GetStagingBuffer() : buffer_; }
   void CommitBytes(size_t size) override {
-    checksum_ = ExtendChecksum(checksum_, buffer_.first(size));
+    checksum_ = ExtendChecksum(checksum_, GetBuffer().first(size));
+    if (is_staged_) CopyNonTemporal(GetBuffer().first(size), buffer_.data());
     buffer_ = buffer_.subspan(size);
   }
 
  private:
   MutableByteSpan buffer_;
+  const bool is_staged_;
   uint64_t checksum_ = 0;
 };
-
-// Bypasses the CPU caches, so that the destination is not read before it is written.
-void CopyNonTemporal(ByteSpan source, std::byte* destination) {
-  size_t offset = 0;
-#ifdef __SSE2__
-  offset = std::min(source.size(), -reinterpret_cast<uintptr_t>(destination) % sizeof(__m128i));
-  std::memcpy(destination, source.data(), offset);
-  for (; offset + sizeof(__m128i) <= source.size(); offset += sizeof(__m128i)) {
-    _mm_stream_si128(reinterpret_cast<__m128i*>(destination + offset),
-                     _mm_loadu_si128(reinterpret_cast<const __m128i*>(&source[offset])));
-  }
-  _mm_sfence();
-#endif
-  std::memcpy(destination + offset, source.data() + offset, source.size() - offset);
-}
-
-// Receives into a buffer that stays in the core's cache, and copies from there.
-class StagingSink final : public PayloadSink {
- public:
-  StagingSink(MutableByteSpan buffer, size_t staging_bytes)
-      : destination_(buffer.data()), staging_bytes_(staging_bytes) {}
-
-  MutableByteSpan GetBuffer() override {
-    thread_local const MutableByteSpan staging_buffer = AllocateResidentBytes(staging_bytes_);
-    return staging_buffer;
-  }
-  void CommitBytes(size_t size) override {
-    checksum_ = ExtendChecksum(checksum_, GetBuffer().first(size));
-    CopyNonTemporal(GetBuffer().first(size), destination_);
-    destination_ += size;
-  }
-
- private:
-  std::byte* destination_;
-  const size_t staging_bytes_;
-  uint64_t checksum_ = 0;
-};
-
-std::shared_ptr<PayloadSink> MakeSink(const Options& options, MutableByteSpan buffer) {
-  if (options.staging_bytes == 0) return std::make_shared<ChecksumSink>(buffer);
-  return std::make_shared<StagingSink>(buffer, options.staging_bytes);
-}
 
 Payload MakePayload(const Options& options, ByteSpan bytes) {
   return {
@@ -94,7 +52,7 @@ void RunServer(const Options& options, const ServerProcesses::ReportAddress& rep
     const MutableByteSpan chunk =
         arena.subspan(loop->GetRandom() % kArenaBytes / 4096 * 4096, options.GetChunkBytes());
     if (request.payload_size > 0) {
-      return PayloadReceiver{MakeSink(options, chunk),
+      return PayloadReceiver{std::make_shared<ChecksumSink>(chunk, options.is_staged),
                              [channel](const Status&) { channel->SendReply({}); }};
     }
     OutgoingMessage reply{0, std::string(kBodyBytes, 'x')};
@@ -127,7 +85,7 @@ void TransferObject(const Options& options, const std::vector<Address>& addresse
         addresses[(first_server + index) % addresses.size()], std::move(request),
         [&options, finish_call, chunk](const Result<IncomingMessage>& reply) -> PayloadReceiver {
           if (reply.IsOk() && reply->payload_size > 0) {
-            return {MakeSink(options, chunk), finish_call};
+            return {std::make_shared<ChecksumSink>(chunk, options.is_staged), finish_call};
           }
           finish_call(reply.GetStatus());
           return {};
@@ -143,8 +101,7 @@ int RunBenchmark(int argument_count, char** arguments) {
   app.add_flag("--upload", options.is_upload, "Send the object instead of receiving it");
   app.add_flag("--copy", options.should_copy, "Do not use zero-copy sends");
   app.add_flag("--single-threaded", options.is_single_threaded, "Do not use transfer threads");
-  app.add_option("--staging", options.staging_bytes, "Receive through a buffer of this size")
-      ->transform(CLI::AsSizeValue(false));
+  app.add_flag("--staged", options.is_staged, "Receive through the staging buffer");
   CLI11_PARSE(app, argument_count, arguments);
 
   const ServerProcesses servers(options.server_count, std::bind_front(RunServer, options));

@@ -61,7 +61,8 @@ class PayloadSink {
   virtual ~PayloadSink() = default;
   // Returns a non-empty buffer for the next bytes of the payload.
   virtual MutableByteSpan GetBuffer() = 0;
-  // Reports that the first `size` bytes of that buffer are filled.
+  // Reports that the first `size` bytes of that buffer are filled. Runs on the thread that got the
+  // buffer, before that thread uses another sink.
   virtual void CommitBytes(size_t size) = 0;
 };
 

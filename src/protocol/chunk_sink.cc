@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "net/staging_buffer.h"
+
 namespace stripecache {
 
 ChunkSink::ChunkSink(ChunkId chunk, MutableSegments buffer, std::vector<uint64_t> block_checksums,
@@ -18,8 +20,18 @@ ChunkSink::ChunkSink(ChunkId chunk, MutableSegments buffer, std::vector<uint64_t
         "{} checksums, chunk size {}, offset {}", block_checksums_.size(), chunk_size_, offset);
 }
 
+MutableByteSpan ChunkSink::GetBuffer() {
+  const MutableByteSpan destination = GetContiguousBytes(buffer_, offset_);
+  if (!ShouldStagePayload(chunk_size_)) return destination;
+  const MutableByteSpan staging_buffer = GetStagingBuffer();
+  return staging_buffer.first(std::min(staging_buffer.size(), destination.size()));
+}
+
 void ChunkSink::CommitBytes(size_t size) {
   ByteSpan bytes = GetBuffer().first(size);
+  if (ShouldStagePayload(chunk_size_)) {
+    CopyNonTemporal(bytes, GetContiguousBytes(buffer_, offset_).data());
+  }
   while (!bytes.empty()) {
     const uint64_t block_index = offset_ / kBlockBytes;
     const uint64_t block_end = std::min(chunk_size_, (block_index + 1) * kBlockBytes);

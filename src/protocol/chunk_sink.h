@@ -19,7 +19,7 @@ class ChunkSink final : public PayloadSink {
   ChunkSink(ChunkId chunk, MutableSegments buffer, std::vector<uint64_t> block_checksums,
             uint64_t offset = 0, std::shared_ptr<void> owner = nullptr);
 
-  MutableByteSpan GetBuffer() override { return GetContiguousBytes(buffer_, offset_); }
+  MutableByteSpan GetBuffer() override;
   void CommitBytes(size_t size) override;
 
   // Returns the end of the last verified block. It stops advancing at a corrupt block.

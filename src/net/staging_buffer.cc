@@ -1,0 +1,45 @@
+#include "net/staging_buffer.h"
+
+#include <cstring>
+#include <vector>
+
+#ifdef __SSE2__
+#include <emmintrin.h>
+#endif
+
+namespace stripecache {
+
+MutableByteSpan GetStagingBuffer() {
+  thread_local std::vector<std::byte> buffer(256 * kKiB);
+  return buffer;
+}
+
+#ifdef __SSE2__
+
+bool ShouldStagePayload(uint64_t size_bytes) { return size_bytes >= kMiB; }
+
+void CopyNonTemporal(ByteSpan source, std::byte* destination) {
+  constexpr size_t kLineBytes = 64;
+  const size_t start =
+      std::min(source.size(), -reinterpret_cast<uintptr_t>(destination) % kLineBytes);
+  const size_t end = source.size() - (source.size() - start) % kLineBytes;
+  std::memcpy(destination, source.data(), start);
+  for (size_t offset = start; offset < end; offset += sizeof(__m128i)) {
+    _mm_stream_si128(reinterpret_cast<__m128i*>(destination + offset),
+                     _mm_loadu_si128(reinterpret_cast<const __m128i*>(source.data() + offset)));
+  }
+  std::memcpy(destination + end, source.data() + end, source.size() - end);
+  _mm_sfence();
+}
+
+#else
+
+bool ShouldStagePayload(uint64_t /*size_bytes*/) { return false; }
+
+void CopyNonTemporal(ByteSpan source, std::byte* destination) {
+  std::memcpy(destination, source.data(), source.size());
+}
+
+#endif
+
+}  // namespace stripecache
