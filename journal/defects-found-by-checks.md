@@ -34,7 +34,7 @@ neither. The fault check on real processes found no violation.
 | a split group | Every node and the store had forgotten a reset, and the next one came within the same second. `docs/promises.md` states this limit. |
 | a reset of a live quorum | A node that had just installed the reset counted as a voter of the old configuration. |
 | an unexplained miss | A justified `lost` tombstone had spread only by state transfer, which the checker did not observe. |
-| over 1,000 lost keys on 200 machines | The run script restarted all nodes for the next run while slow clients were still in the previous one. The calls before the restart were linearizable, and every lost set preceded the last kill. Those runs were discarded. |
+| over 1,000 lost keys on 200 machines | The run script restarted all nodes for the next run while slow clients were still in the previous one. The calls before the restart were linearizable, and every lost set preceded the last kill. It happened in both attempts to measure tails at an eighth of saturation (p99 620 to 740 ms, with or without faults), which were discarded. |
 
 ## Random seeds or scripts
 
