@@ -56,7 +56,7 @@ Three faults appeared only later:
   popular objects. Every earlier trace had repeated scans, from which the policy learned. That time now
   counts only once hits resume: "one scan of 5x" fell from 20.0 to 13.4.
 - A real cluster missed 2 of 7,372 read-after-write gets where LRU missed none, since a tiny learned rate
-  over a small size still beat a large object. Ages beyond every hit now rank last: no miss.
+  over a small size still beat a large object. Ages beyond every hit now rank last: 0 and 1 in two runs.
 - Without reads, the smallest objects accumulated. After churn, a `scaled` node had 200,000 records, and
   an overhead of 12.2%, or 16.2% after deleting half. Ranking never-hit objects more by age than by size
   left 90,000, and packing the rows cut the cost of a 1 kB object from 4.0 to 3.4 kB. Together: 6.4% and
