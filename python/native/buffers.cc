@@ -10,7 +10,6 @@ namespace py = pybind11;
 namespace {
 
 constexpr size_t kAlignmentBytes = 64;
-constexpr size_t kHugePageBytes = 2 * kMiB;
 
 // `format` has the syntax of PEP 3118, in which colons enclose field names.
 bool HasPointerFields(std::string_view format) {

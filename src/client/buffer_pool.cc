@@ -9,7 +9,6 @@
 namespace stripecache {
 namespace {
 
-constexpr size_t kHugePageBytes = 2 * kMiB;
 constexpr size_t kMinPooledBytes = 128 * kKiB;
 constexpr size_t kMaxFreeBytes = 256 * kMiB;
 

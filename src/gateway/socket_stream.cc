@@ -17,7 +17,6 @@ using Clock = std::chrono::steady_clock;
 
 constexpr size_t kMaxBufferedOutputBytes = 16 * kKiB;
 constexpr size_t kReadAheadBlockBytes = 256 * kKiB;
-constexpr size_t kHugePageBytes = 2 * kMiB;
 constexpr Duration kLingerTimeout = 1s;
 
 bool IsTransientError() { return errno == EAGAIN || errno == EINTR; }

@@ -12,8 +12,6 @@
 
 namespace stripecache {
 
-inline constexpr uint64_t kHugePageBytes = 2 * kMiB;
-
 inline uint64_t RoundUp(uint64_t value, uint64_t multiple) {
   return (value + multiple - 1) / multiple * multiple;
 }
