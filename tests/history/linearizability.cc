@@ -107,9 +107,9 @@ class StateSearch {
     return ApplyMatchingGets(state);
   }
 
-  // A set that can explain no get is best ordered just before the write that was applied last,
-  // unless that would override a write with an unknown outcome.
-  void HideUnobservedSets(RegisterState& state) const {
+  // A set that can explain no get is best ordered just before `last_write`, unless it
+  // overrides `last_write` or a pending write with an unknown outcome.
+  void HideUnobservedSets(RegisterState& state, const RecordedCall& last_write) const {
     for (size_t slot = 0; slot < open_calls_.size(); ++slot) {
       const RecordedCall* set = open_calls_[slot];
       if (set == nullptr || state.is_applied[slot] || set->type != CallType::kSet ||
@@ -117,7 +117,7 @@ class StateSearch {
           observed_value_ids_.contains(set->value_id)) {
         continue;
       }
-      bool overrides_write = false;
+      bool overrides_write = IsOverriddenBy(last_write, *set);
       for (size_t index = 0; index < open_calls_.size(); ++index) {
         const RecordedCall* other = open_calls_[index];
         overrides_write |=
@@ -141,7 +141,7 @@ class StateSearch {
           next.is_applied[index] = true;
         }
       }
-      HideUnobservedSets(next);
+      HideUnobservedSets(next, *write);
       // An optional write that no get observes can be left out of any order.
       if (ApplyMatchingGets(next) || !IsOptionalWrite(*write) || ApplyLoss(next, time)) {
         successors.push_back(next);

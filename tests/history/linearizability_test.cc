@@ -72,6 +72,7 @@ TEST(LinearizabilityTest, UnknownSetMayAppearLateButNotOverrideLaterWrite) {
   const RecordedCall set = MakeSet(0, 1, 1, kUnknown);
   EXPECT_TRUE(IsLinearizable({set, MakeMiss(2, 3), MakeHit(4, 5, 1)}));
   EXPECT_FALSE(IsLinearizable({set, MakeSet(2, 3, 2), MakeHit(4, 5, 1)}));
+  EXPECT_FALSE(IsLinearizable({set, MakeSet(2, 5, 2), MakeHit(3, 4, 1), MakeHit(6, 7, 1)}));
 }
 
 TEST(LinearizabilityTest, RejectsWriteThatTakesEffectTwice) {
@@ -127,7 +128,8 @@ TEST(LinearizabilityTest, AgreesWithExhaustiveSearchOnRandomHistories) {
       const StatusCode code = draw_integer(3) == 0 ? kUnknown : StatusCode::kOk;
       const int value_id = draw_integer(3);
       if (index < 2) {
-        history.push_back(MakeSet(start, end, index + 1, code, seconds(draw_integer(40))));
+        history.push_back(MakeSet(start, end, index + 1, code));
+        if (draw_integer(2) == 0) history.back().earliest_loss_time = seconds(draw_integer(20));
       } else if (index == 2) {
         history.push_back(MakeDelete(start, end, code));
       } else {
