@@ -24,6 +24,9 @@ execution only at one commit, so this entry describes executions.
 Both false misses appeared about once in 100,000 seeds, so a run of a few thousand would have shown
 neither. The fault check on real processes found no violation.
 
+A later run of 504,000 other seeds had three failures, none in its first 100,800.
+[Testing](../docs/testing.md#open-failures) describes them.
+
 ## In the checks
 
 | false result | cause |
@@ -35,6 +38,20 @@ neither. The fault check on real processes found no violation.
 | a reset of a live quorum | A node that had just installed the reset counted as a voter of the old configuration. |
 | an unexplained miss | A justified `lost` tombstone had spread only by state transfer, which the checker did not observe. |
 | over 1,000 lost keys on 200 machines | The run script restarted all nodes for the next run while slow clients were still in the previous one. The calls before the restart were linearizable, and every lost set preceded the last kill. It happened in both attempts to measure tails at an eighth of saturation (p99 620 to 740 ms, with or without faults), which were discarded. |
+
+## Review of those corrections
+
+| correction | as strict as the promises? | stricter variant |
+| --- | --- | --- |
+| convergence within 400 s | Yes: no promise limits the repair time. But the limit also rose for fast repair options, and for calls that do not return. | 90 s for both |
+| no stall of a duplicated upload | Yes: it changes the network, not a check. | |
+| a corrupt chunk is a separate holder | No: it counts twice if its node then fails with the same chunk. | more than m distinct chunk indexes too |
+| a reset forgets configurations without a live quorum, and explains the loss of sets that began before it | No: it applies to every reset, not only to the case that depends on a clock. | only generations that no live node has; only resets that do not raise the generation |
+| voters as of their last observed configuration | Yes. | |
+| tombstones in state transfers | Yes: each still needs its justification. | |
+
+A temporary build with all the stricter variants passed 100,800 seeds, so the looser rules hid nothing
+in those. The variants are not in the tests.
 
 ## Random seeds or scripts
 
@@ -51,3 +68,8 @@ can be ordered as soon as the register matches it, and a write with an unknown o
 a get observes it. Only concurrent writes then multiply the states. That was not enough when 40 machines set one key at once: the check did not finish. A set that no
 get observes is now ordered just before the next write. The checker ignores versions, which
 would make it linear, because it would then trust the product's own order.
+
+The first version of that ordering was unsound. It could put an unobserved set before a write with an
+unknown outcome that had ended before the set began. It wrongly accepted 319 of 100,000 random
+histories; the versions before and after it agree with the exhaustive search on all of them. The
+existing comparison missed this because all its sets had a loss time, which disables the ordering.
