@@ -33,7 +33,6 @@ StripeWriter::StripeWriter(OperationBase& owner, Upload upload, std::function<vo
 void StripeWriter::UpdateTargets() {
   ConfigurationPointer latest = state_.view.GetConfiguration(upload_.group);
   if (latest == configuration_) return;
-  has_changed_members_ = configuration_ != nullptr;
   configuration_ = std::move(latest);
   MemberList members = GetPermutedMembers(upload_.key, configuration_->current);
   for (Target& target : targets_) {
@@ -105,9 +104,9 @@ void StripeWriter::HandleResponse(Target& target, ResponseBase& response) {
   if (owner_.IsDone()) return;
   const TimePoint now = environment_.GetTime();
   if (response.status.IsOk()) {
+    // Only repair frees a duplicate. If the writer did too, each could free a different copy.
     target.state = Target::State::kAcknowledged;
     acknowledged_mask_ |= 1U << *target.chunk_index;
-    ReleaseSpares(target);
     const int acknowledged_count = std::popcount(acknowledged_mask_);
     if (!median_upload_time_ && 2 * acknowledged_count >= chunk_count_) {
       median_upload_time_ = now - start_time_;
@@ -137,24 +136,6 @@ void StripeWriter::HandleResponse(Target& target, ResponseBase& response) {
   // After an error reply the member holds no chunk, so it can take any index.
   if (code != StatusCode::kUnavailable) target.chunk_index.reset();
   AssignChunks();
-}
-
-// Only a copy later in the permutation is abandoned. Nodes delete a duplicate when an earlier
-// holder confirms its copy, so abandoning an earlier copy could remove both.
-void StripeWriter::ReleaseSpares(const Target& holder) {
-  for (Target& target : targets_) {
-    if (&target > &holder && target.chunk_index == holder.chunk_index && !has_changed_members_) {
-      AbandonChunk(target);
-    }
-  }
-}
-
-void StripeWriter::AbandonChunk(Target& target) {
-  target.call = {};
-  target.state = Target::State::kRejected;
-  if (!std::exchange(target.chunk_index, std::nullopt)) return;
-  SendNotice(environment_, target.member.address,
-             AbandonNotice{upload_.group, upload_.key, upload_.stripe_id});
 }
 
 void StripeWriter::CheckTargets() {
@@ -240,7 +221,13 @@ void StripeWriter::Finish(Status status) {
 
 void StripeWriter::AbandonStripe() {
   timer_.Stop();
-  for (Target& target : targets_) AbandonChunk(target);
+  for (Target& target : targets_) {
+    target.call = {};
+    if (target.chunk_index) {
+      SendNotice(environment_, target.member.address,
+                 AbandonNotice{upload_.group, upload_.key, upload_.stripe_id});
+    }
+  }
 }
 
 }  // namespace stripecache

@@ -70,8 +70,6 @@ class StripeWriter {
   void AssignChunks();
   void SendChunk(size_t target_index, int chunk_index);
   void HandleResponse(Target& target, ResponseBase& response);
-  void ReleaseSpares(const Target& holder);
-  void AbandonChunk(Target& target);
   void CheckTargets();
   void Finish(Status status);
 
@@ -83,8 +81,7 @@ class StripeWriter {
   const TimePoint start_time_;
   std::function<void(Status)> on_done_;
   ConfigurationPointer configuration_;
-  std::vector<Target> targets_;       // Starts with the key's permutation.
-  bool has_changed_members_ = false;  // Whether targets_ may be out of permutation order.
+  std::vector<Target> targets_;  // Starts with the key's permutation.
   uint32_t acknowledged_mask_ = 0;
   std::optional<Duration> median_upload_time_;
   uint64_t observed_sent_bytes_ = 0;

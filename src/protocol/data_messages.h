@@ -209,7 +209,7 @@ struct SavedNotice {
   STRIPECACHE_FIELDS(group, key, version)
 };
 
-// No commit of the stripe counts on the receiver's chunk, so a pending one may be freed.
+// The writer has sent no commit for the stripe and never will, so its chunks may be freed.
 struct AbandonNotice {
   static constexpr uint16_t kType = 25;
   static constexpr Role kRole = Role::kWrite;
