@@ -26,7 +26,23 @@ All are values of `read_policy` (`src/client/hedge_policy.cc`). They stay in the
 
 With k only, stalled gets occupied every client thread, so even the median was 1.3 s. k+1 fixes p99 but not p99.9. Reading everything is slower than k+2, because messages are the whole cost at this size. Hedging on replies costs a round trip, which is 1.25x at p99.
 
-FULLSIZE
+### Large chunks
+
+32 nodes, 1 to 64 MiB, half of saturation. Medians of two runs, with the worse in parentheses.
+
+| policy | p99, ms | p99.9, ms | bytes read per value byte |
+| --- | --- | --- | --- |
+| no faults | 22.4 (23.7) | 46.6 (62.2) | 1.00 |
+| k only | 488 (491) | 567 (573) | 1.00 |
+| k+1 | 40.5 (43.8) | 73.4 (81.6) | 1.10 |
+| k+2 | 32.2 (32.3) | 52.4 (52.6) | 1.20 |
+| all k+m | 37.8 (39.0) | 53.7 (55.4) | 1.31 |
+| hedge after a fixed 20 ms | 31.1 | 44.5 (45.0) | 1.01 |
+| hedge on a late reply | 21.7 (22.6) | 35.2 (36.9) | 1.01 |
+| adaptive, which hedges here | 22.1 (23.0) | 36.9 (37.4) | 1.01 |
+| adaptive, remembering slow nodes (default) | 22.9 (25.2) | 43.3 (55.4) | 1.01 |
+
+Extra chunks now cost more latency than they save. Remembering slow nodes gained nothing measurable at either size: a new client does as well as an experienced one.
 
 ## Decision
 
@@ -39,7 +55,7 @@ The default reads k+2 chunks where a chunk is cheap next to a round trip, and he
 - **Charging every replacement to the debt.** After a kill, degraded reads add no bytes, yet they delayed hedges around paused nodes until repair had finished. Found by review; only speculative requests count now.
 - **Measuring silence with the clock.** A client that was itself paused for half its timeout took all holders for failed. The simulator found it. Silence is now the sum of the retry delays.
 - **Refreshing the map after 250 ms without progress.** On 200 saturated machines, 45,458 calls downloaded it 8,390 times. Without an error, the client now waits a quarter of its timeout.
-- **A hedged upload left two copies** until the next survey. The writer now frees the spare's copy if the original wins. It cannot free the original if the spare wins, because repair may delete the spare's copy at the same moment.
+- **A hedged upload left two copies** until the next survey. The writer was changed to free the copy later in the permutation, on the assumption that repair always keeps the earlier one. Repair prefers the copy at the chunk's own position, so together they could free both. One simulator seed in 504,000 lost a value that way, and the change was reverted.
 
 ## Not tried
 
