@@ -25,7 +25,9 @@ Both false misses appeared about once in 100,000 seeds, so a run of a few thousa
 neither. The fault check on real processes found no violation.
 
 A later run of 504,000 other seeds had three failures, none in its first 100,800.
-[Testing](../docs/testing.md#open-failures) describes them.
+[Testing](../docs/testing.md#open-failures) describes the two that are open. In seed 7298314, the writer
+and repair each freed one copy of a duplicated chunk, and one failure then lost a saved value (m = 1).
+Only repair frees duplicates now; see [straggler-policy.md](straggler-policy.md).
 
 ## In the checks
 
