@@ -3,7 +3,6 @@
 #include <fcntl.h>
 #include <poll.h>
 #include <sys/prctl.h>
-#include <sys/resource.h>
 #include <sys/wait.h>
 
 #include <algorithm>
@@ -13,6 +12,7 @@
 
 #include "common/file.h"
 #include "common/text.h"
+#include "net/event_loop.h"
 
 namespace stripecache {
 namespace {
@@ -33,15 +33,12 @@ size_t GetMaxSampleCount(const BenchOptions& options, const Workload& workload) 
 
 // Returns the number of processes that the threads need under the file descriptor limit.
 int ChooseProcessCount(const BenchOptions& options) {
-  rlimit limit{};
-  getrlimit(RLIMIT_NOFILE, &limit);
   const int server_count =
       options.node_count * (options.use_valkey_cluster ? options.copy_count : 1);
   const int descriptors_per_thread = server_count + options.added_node_count + 8;
   const int thread_count = GetPreloadThreadCount(options);
-  // Client uses at most three quarters of the limit.
-  const rlim_t threads_per_process =
-      std::clamp<rlim_t>(limit.rlim_cur / 4 * 3 / descriptors_per_thread, 1, thread_count);
+  const size_t threads_per_process =
+      std::clamp<size_t>(GetDefaultMaxConnectionCount() / descriptors_per_thread, 1, thread_count);
   return std::max(static_cast<int>((thread_count + threads_per_process - 1) / threads_per_process),
                   std::min(options.min_process_count, options.thread_count));
 }

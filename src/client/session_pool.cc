@@ -1,7 +1,5 @@
 #include "client/session_pool.h"
 
-#include <sys/resource.h>
-
 #include <algorithm>
 #include <condition_variable>
 #include <mutex>
@@ -15,10 +13,8 @@ constexpr Duration kInterruptionPollInterval = 50ms;
 constexpr size_t kDescriptorsPerSession = kMaxSlotCount + 8;
 
 size_t GetMaxConnectionCount(const ClientOptions& options) {
-  if (options.max_connection_count > 0) return options.max_connection_count;
-  rlimit limit{};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  return limit.rlim_cur / 4 * 3;
+  return options.max_connection_count > 0 ? options.max_connection_count
+                                          : GetDefaultMaxConnectionCount();
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 // The life cycle and the send path of a Connection.
 #include "net/connection.h"
 
+#include <poll.h>
 #include <sys/epoll.h>
 #include <sys/socket.h>
 
@@ -34,7 +35,13 @@ Status Connection::SendMessage(uint64_t call_id, const OutgoingMessage& message)
   ScheduleFlush();
   // The peer needs it only to reuse pages cheaply, which is not worth a system call of its own.
   if (is_acknowledgement_due_) SendAcknowledgement();
+  RecordPayloadStart(GetTotalSize(message.payload.segments));
   return send_queue_.EnqueueMessage(call_id, message);
+}
+
+void Connection::RecordPayloadStart(uint64_t payload_size) {
+  if (payload_size >= kLargePayloadBytes)
+    context_.payload_start_time = context_.environment->GetTime();
 }
 
 void Connection::CancelCall(uint64_t call_id) {
@@ -112,9 +119,15 @@ bool Connection::PrepareLargeWrite() {
          !HasFailed();
 }
 
-void Connection::WriteLargePayload(TimePoint deadline) {
-  while (WriteQueuedBytes() && std::chrono::steady_clock::now() < deadline) {
-  }
+TransferState Connection::WriteLargePayload() {
+  const bool has_space = WriteQueuedBytes();
+  if (!send_error_.IsOk() || !send_queue_.HasSendableBytes()) return TransferState::kStopped;
+  return has_space ? TransferState::kReady : TransferState::kBlocked;
+}
+
+bool Connection::IsSocketReady(int16_t events) const {
+  pollfd entry{.fd = socket_->Get(), .events = events};
+  return poll(&entry, 1, 0) > 0;
 }
 
 bool Connection::WriteQueuedBytes() {

@@ -32,6 +32,7 @@ struct ConnectionContext {
   std::function<PayloadReceiver(Connection&, uint64_t call_id, const IncomingMessage&)> on_message;
   // The connections on which the loop must call Flush, and then Close if they have failed.
   std::vector<std::shared_ptr<Connection>> flush_queue;
+  TimePoint payload_start_time;  // Of the latest large payload, in either direction.
   uint64_t sent_bytes = 0;
   uint64_t buffered_bytes = 0;
   std::array<char, 32 * kKiB> receive_buffer;
@@ -39,6 +40,12 @@ struct ConnectionContext {
 
 // The rest of a payload is worth a transfer thread from this size.
 inline constexpr uint64_t kLargePayloadBytes = 512 * kKiB;
+
+enum class TransferState : uint8_t {
+  kReady,    // The socket may have more bytes, or more space.
+  kBlocked,  // The socket is empty, or full.
+  kStopped,  // The transfer is complete, or needs the loop's thread.
+};
 
 // A connection fails after this many consecutive calls of CheckProgress find it stalled.
 inline constexpr int kMaxStalledCheckCount = 10;
@@ -68,9 +75,11 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void FinishReceive();
 
   // These two run no callback and do not use the context, so different connections may call them
-  // on different threads at once. Each moves a bounded number of bytes, and more until `deadline`.
-  void ReadLargePayload(TimePoint deadline);
-  void WriteLargePayload(TimePoint deadline);
+  // on different threads at once. Each moves a bounded number of bytes.
+  TransferState ReadLargePayload();
+  TransferState WriteLargePayload();
+  // Returns whether the socket has one of the poll `events`. Thread-safe like the two above.
+  bool IsSocketReady(int16_t events) const;
   // Returns true if WriteLargePayload has work. Flush must follow.
   bool PrepareLargeWrite();
 
@@ -120,6 +129,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool IsBackedUp() const { return !IsOutgoing() && send_queue_.IsBackedUp(); }
   // Returns true if it stopped at its byte limit.
   bool WriteQueuedBytes();
+  void RecordPayloadStart(uint64_t payload_size);
   void UpdateStatistics();
   void SendAcknowledgement();
   void SendCancel(uint64_t call_id);
@@ -128,6 +138,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // returns true if the socket may have more bytes.
   bool ReadFrames();
   bool ReadDataFrame();
+  bool ReadNextHeader();
   bool IsAtLargePayload();
   Status ParseNextHeader(std::string_view bytes);
   // Returns the count of bytes read, and sets receive_error_ if the input has ended.

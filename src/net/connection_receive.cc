@@ -45,11 +45,17 @@ bool Connection::StartReceive(uint32_t events) {
   return false;
 }
 
-void Connection::ReadLargePayload(TimePoint deadline) {
-  while (parser_.GetRemainingData().body_size > 0 && ReadDataFrame() &&
-         (received_bytes_ - reported_received_bytes_ < kMaxBytesPerReceive ||
-          last_receive_time_ < deadline)) {
-  }
+TransferState Connection::ReadLargePayload() {
+  const auto can_continue = [this] {
+    return receive_error_.IsOk() && unparsed_input_.empty() &&
+           std::ranges::any_of(incoming_payloads_, &IncomingPayload::remaining_bytes);
+  };
+  // A callback may have cancelled the payload since StartReceive.
+  if (!can_continue()) return TransferState::kStopped;
+  const bool has_more =
+      parser_.GetRemainingData().body_size > 0 ? ReadDataFrame() : ReadNextHeader();
+  if (!can_continue()) return TransferState::kStopped;
+  return has_more ? TransferState::kReady : TransferState::kBlocked;
 }
 
 void Connection::FinishReceive() {
@@ -118,6 +124,13 @@ bool Connection::ReadDataFrame() {
   payload->CommitBytes(std::min(size, data_size));
   if (size > data_size) receive_error_ = ParseNextHeader({next_header.data(), size - data_size});
   return receive_error_.IsOk() && size == data_size + vectors[1].iov_len;
+}
+
+bool Connection::ReadNextHeader() {
+  std::array<char, sizeof(FrameHeader)> header{};
+  const size_t size = CheckReadResult(recv(socket_->Get(), header.data(), header.size(), 0));
+  if (size > 0) receive_error_ = ParseNextHeader({header.data(), size});
+  return size == header.size();
 }
 
 Status Connection::ParseNextHeader(std::string_view bytes) {
@@ -212,6 +225,7 @@ Status Connection::HandleMessageFrame(const Frame& frame) {
   if (receiver.sink == nullptr) {
     if (message.payload_size > 0) SendCancel(call_id);
   } else if (message.payload_size > 0) {
+    RecordPayloadStart(message.payload_size);
     incoming_payloads_.push_back({call_id, message.payload_size, std::move(receiver)});
   } else if (receiver.on_complete) {
     receiver.on_complete({});

@@ -5,12 +5,11 @@
 #include <algorithm>
 
 #include "net/socket.h"
+#include "net/transfer_round.h"
 
 namespace stripecache {
 namespace {
 
-// Longer rounds synchronize the transfer threads less often, but delay timers and other replies.
-constexpr Duration kTransferRoundTime = 1ms;
 constexpr int kMaxAcceptsPerEvent = 32;
 constexpr Duration kCredentialReloadInterval = 1s;
 
@@ -85,20 +84,8 @@ void ConnectionTable::HandleEvents(std::span<const epoll_event> events) {
       connection->FinishReceive();
     }
   }
-  RunTransferRound(large_readers, &Connection::ReadLargePayload);
+  RunTransferRound(context_, large_readers, TransferDirection::kRead);
   for (Connection* connection : large_readers) connection->FinishReceive();
-}
-
-// The loop's thread takes part and waits for the others, so no callback or cancellation ever
-// overlaps a transfer thread.
-void ConnectionTable::RunTransferRound(const ConnectionList& connections,
-                                       void (Connection::*transfer)(TimePoint)) {
-  if (connections.empty()) return;
-  const TimePoint deadline = context_.use_transfer_threads && connections.size() > 1
-                                 ? context_.environment->GetTime() + kTransferRoundTime
-                                 : TimePoint();
-  context_.environment->RunParallel(
-      connections.size(), [&](size_t index) { (connections[index]->*transfer)(deadline); });
 }
 
 void ConnectionTable::FlushConnections() {
@@ -112,7 +99,7 @@ void ConnectionTable::FlushConnections() {
         FlushConnection(*connection);
       }
     }
-    RunTransferRound(large_writers, &Connection::WriteLargePayload);
+    RunTransferRound(context_, large_writers, TransferDirection::kWrite);
     for (Connection* connection : large_writers) FlushConnection(*connection);
     flush_batch_.clear();
     if (context_.buffered_bytes > max_buffered_bytes_) EnforceMemoryLimit();

@@ -41,7 +41,6 @@ class ConnectionTable {
  private:
   using ConnectionList = absl::InlinedVector<Connection*, 16>;
 
-  void RunTransferRound(const ConnectionList& connections, void (Connection::*transfer)(TimePoint));
   void FlushConnection(Connection& connection);
   std::shared_ptr<Connection> AddConnection(FileDescriptor socket,
                                             std::optional<Address> server_address);

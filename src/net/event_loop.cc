@@ -161,8 +161,9 @@ EpollEventLoop::EpollEventLoop(EventLoopOptions options, FileDescriptor epoll,
   context_.epoll = epoll_.Get();
   context_.use_transfer_threads = options.use_transfer_threads;
   context_.credentials = std::move(options.credentials);
-  context_.connection_limit =
-      options.connection_limit ? std::move(options.connection_limit) : CreateConnectionLimit(0);
+  context_.connection_limit = options.connection_limit
+                                  ? std::move(options.connection_limit)
+                                  : CreateConnectionLimit(GetDefaultMaxConnectionCount());
   context_.on_message = std::bind_front(&EpollEventLoop::HandleMessage, this);
   ScheduleProgressCheck();
 }
@@ -307,12 +308,13 @@ void EpollEventLoop::SendReply(const std::shared_ptr<Connection>& connection, ui
 
 }  // namespace
 
+size_t GetDefaultMaxConnectionCount() {
+  rlimit limit{};
+  CHECK(getrlimit(RLIMIT_NOFILE, &limit) == 0);
+  return limit.rlim_cur / 4 * 3;
+}
+
 std::shared_ptr<ConnectionLimit> CreateConnectionLimit(size_t max_connection_count) {
-  if (max_connection_count == 0) {
-    rlimit limit{};
-    CHECK(getrlimit(RLIMIT_NOFILE, &limit) == 0);
-    max_connection_count = limit.rlim_cur / 4 * 3;
-  }
   return std::make_shared<ConnectionLimit>(max_connection_count);
 }
 

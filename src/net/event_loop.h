@@ -14,15 +14,18 @@ namespace stripecache {
 
 class ConnectionLimit;
 
+// Returns three quarters of the file descriptor limit.
+size_t GetDefaultMaxConnectionCount();
+
 // Returns a limit on the outgoing connections of all loops that share it. At the limit, a new
 // connection closes the least recently used idle one, in whichever loop. Connections with calls in
-// progress are never closed, so they alone can exceed it. 0 selects three quarters of the file
-// descriptor limit. A child process must not use its parent's instance.
+// progress are never closed, so they alone can exceed it. A child process must not use its parent's
+// instance.
 std::shared_ptr<ConnectionLimit> CreateConnectionLimit(size_t max_connection_count);
 
 struct EventLoopOptions {
   Credentials credentials;
-  // Null selects CreateConnectionLimit(0).
+  // Null selects a limit of GetDefaultMaxConnectionCount().
   std::shared_ptr<ConnectionLimit> connection_limit;
   // Lets large payloads and RunParallel use the process-wide transfer threads while cores are
   // idle. Clients set it; daemons stay single-threaded.

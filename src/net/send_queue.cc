@@ -183,7 +183,9 @@ Result<bool> SendQueue::SendBatch(int socket) {
     for (const ByteSpan segment : GetFrameSegments()) AppendIoVector(vectors, segment);
   }
   std::optional<ssize_t> size;
-  if (is_zero_copy && !is_batch_only) size = SendByReference(socket, vectors);
+  if (is_zero_copy && !is_batch_only) {
+    size = SendByReference(socket, vectors, payloads_.back().end_offset - payloads_.back().offset);
+  }
   if (!size) {
     const msghdr message{.msg_iov = vectors.data(), .msg_iovlen = vectors.size()};
     size = sendmsg(socket, &message, MSG_NOSIGNAL | (is_batch_only ? MSG_MORE : 0));

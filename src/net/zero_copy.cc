@@ -7,6 +7,7 @@
 #include <csignal>
 #include <memory>
 #include <mutex>
+#include <utility>
 #include <vector>
 
 #include "net/close_on_fork.h"
@@ -58,13 +59,13 @@ class PipePool {
 };
 
 // splice has no MSG_NOSIGNAL, and a library must not change how its host handles SIGPIPE.
-ssize_t SpliceWithoutSignal(int pipe, int socket, size_t size) {
+ssize_t SpliceWithoutSignal(int pipe, int socket, size_t size, unsigned flags) {
   sigset_t pipe_signal;
   sigset_t previous_mask;
   sigemptyset(&pipe_signal);
   sigaddset(&pipe_signal, SIGPIPE);
   pthread_sigmask(SIG_BLOCK, &pipe_signal, &previous_mask);
-  const ssize_t result = splice(pipe, nullptr, socket, nullptr, size, SPLICE_F_NONBLOCK);
+  const ssize_t result = splice(pipe, nullptr, socket, nullptr, size, flags);
   const int saved_errno = errno;
   // A splice that fails midway raises the signal too, although it returns a positive count.
   if (result < static_cast<ssize_t>(size)) {
@@ -78,14 +79,17 @@ ssize_t SpliceWithoutSignal(int pipe, int socket, size_t size) {
 
 }  // namespace
 
-std::optional<ssize_t> SendByReference(int socket, std::span<const iovec> vectors) {
+std::optional<ssize_t> SendByReference(int socket, std::span<const iovec> vectors,
+                                       uint64_t remaining_bytes) {
   auto& pool = GetProcessInstance<PipePool>();
   std::unique_ptr<Pipe> pipe = pool.TakePipe();
   if (pipe == nullptr) return std::nullopt;
   const ssize_t piped_size =
       vmsplice(pipe->write_end.Get(), vectors.data(), vectors.size(), SPLICE_F_NONBLOCK);
   if (piped_size <= 0) return std::nullopt;
-  const ssize_t result = SpliceWithoutSignal(pipe->read_end.Get(), socket, piped_size);
+  const ssize_t result = SpliceWithoutSignal(
+      pipe->read_end.Get(), socket, piped_size,
+      SPLICE_F_NONBLOCK | (std::cmp_less(piped_size, remaining_bytes) ? SPLICE_F_MORE : 0));
   const int saved_errno = errno;
   const ssize_t unsent_size = piped_size - std::max<ssize_t>(result, 0);
   if (unsent_size == 0 || splice(pipe->read_end.Get(), nullptr, pipe->null_device.Get(), nullptr,
