@@ -127,7 +127,7 @@ Status SocketStream::SendBytes(std::string_view first, std::string_view second) 
 Status SocketStream::SendPages(MutableByteSpan pages) {
   while (!pages.empty()) {
     const iovec vector{pages.data(), pages.size()};
-    const std::optional<ssize_t> size = SendByReference(socket_, {&vector, 1});
+    const std::optional<ssize_t> size = SendByReference(socket_, {&vector, 1}, vector.iov_len);
     if (!size) return SendBytes(AsText(pages));
     if (*size < 0) {
       RETURN_IF_ERROR(IsTransientError() ? WaitUntilWritable() : MakeSystemError("splice"));

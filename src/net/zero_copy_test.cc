@@ -94,7 +94,7 @@ TEST_F(ZeroCopyTest, SendToClosedSocketRaisesNoSignal) {
   const FileDescriptor socket = *StartConnection(address);
   shutdown(socket.Get(), SHUT_RDWR);
   const std::array vectors = {iovec{pages, kChunkBytes}};
-  EXPECT_EQ(SendByReference(socket.Get(), vectors), -1);
+  EXPECT_EQ(SendByReference(socket.Get(), vectors, vectors[0].iov_len), -1);
   EXPECT_EQ(errno, EPIPE);
 }
 

@@ -94,7 +94,11 @@ size_t FuzzConnection(std::string_view input) {
     } else {
       send(peer.Get(), &stream[offset], std::min(fragment_size, stream.size() - offset), 0);
     }
-    if (connection->StartReceive(is_at_end ? EPOLLHUP : EPOLLIN)) connection->ReadLargePayload({});
+    if (connection->StartReceive(is_at_end ? EPOLLHUP : EPOLLIN)) {
+      while (connection->ReadLargePayload() == TransferState::kReady) {
+      }
+      connection->ReadLargePayload();  // As after a wait for the socket.
+    }
     connection->FinishReceive();
     connection->Flush();
     CHECK(!has_credentials || context.buffered_bytes < 4 * kKiB);
