@@ -58,15 +58,16 @@ void SocketStream::WriteBytes(std::string_view bytes) {
 
 void SocketStream::MoveBytes(MutableByteSpan bytes) {
   const bool is_aligned = reinterpret_cast<uintptr_t>(bytes.data()) % kHugePageBytes == 0;
-  const MutableByteSpan pages =
-      bytes.first(is_aligned ? bytes.size() / kHugePageBytes * kHugePageBytes : 0);
-  if (!pages.empty()) {
+  for (; is_aligned && bytes.size() >= kHugePageBytes; bytes = bytes.subspan(kHugePageBytes)) {
     FlushOutput();
-    if (output_status_.IsOk()) output_status_ = SendPages(pages);
-    // The kernel reads the pages until the peer has consumed them, so the buffer gets new ones.
-    CHECK(madvise(pages.data(), pages.size(), MADV_DONTNEED) == 0);
+    if (!output_status_.IsOk()) return;
+    output_status_ = SendPages(bytes.first(kHugePageBytes));
+    // The kernel reads the page until the peer has consumed it, so the buffer gets a new one. It is
+    // allocated while the peer receives, so that the next fetch does not wait for it.
+    CHECK(madvise(bytes.data(), kHugePageBytes, MADV_DONTNEED) == 0);
+    madvise(bytes.data(), kHugePageBytes, MADV_POPULATE_WRITE);
   }
-  WriteBytes(AsText(bytes.subspan(pages.size())));
+  WriteBytes(AsText(bytes));
 }
 
 void SocketStream::FinishOutput() {
