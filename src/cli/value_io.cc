@@ -23,6 +23,23 @@ constexpr uint64_t kMinMappedFileBytes = kMiB;
 // A larger buffer saves context switches. The call fails harmlessly unless `descriptor` is a pipe.
 void EnlargePipeBuffer(int descriptor) { fcntl(descriptor, F_SETPIPE_SZ, static_cast<int>(kMiB)); }
 
+// If `descriptor` is a pipe, passes the whole huge pages of `bytes` to it by reference. Returns
+// the bytes that remain to be written.
+ByteSpan MovePagesToPipe(int descriptor, MutableByteSpan bytes) {
+  if (reinterpret_cast<uintptr_t>(bytes.data()) % kHugePageBytes != 0) return bytes;
+  const size_t end_offset = bytes.size() / kHugePageBytes * kHugePageBytes;
+  size_t offset = 0;
+  while (offset < end_offset) {
+    const iovec pages{bytes.data() + offset, end_offset - offset};
+    const ssize_t size = vmsplice(descriptor, &pages, 1, 0);
+    if (size <= 0) break;
+    offset += size;
+  }
+  // The pipe still refers to the pages, so that `free` must not write to them.
+  CHECK(madvise(bytes.data(), offset, MADV_DONTNEED) == 0);
+  return bytes.subspan(offset);
+}
+
 Result<std::shared_ptr<void>> MapMemory(size_t size, int protection, int flags, int descriptor) {
   void* address = mmap(nullptr, size, protection, MAP_PRIVATE | flags, descriptor, 0);
   if (address == MAP_FAILED) return MakeSystemError(fmt::format("cannot map {} bytes", size));
@@ -48,7 +65,8 @@ Result<InputValue> ReadStream(int descriptor, const std::string& path) {
   ASSIGN_OR_RETURN(auto mapping,
                    MapMemory(kCapacity, PROT_READ | PROT_WRITE, MAP_ANONYMOUS | MAP_NORESERVE, -1));
   auto* buffer = static_cast<std::byte*>(mapping.get());
-  madvise(buffer, kCapacity, MADV_HUGEPAGE);
+  // A small value must not wait for a huge page to be cleared.
+  madvise(buffer + kMiB, kCapacity - kMiB, MADV_HUGEPAGE);
   EnlargePipeBuffer(descriptor);
   for (size_t size = 0; size < kCapacity;) {
     const ssize_t read_size = read(descriptor, buffer + size, kCapacity - size);
@@ -105,10 +123,10 @@ Result<InputValue> ReadInputValue(const std::string& path) {
   return MapFile(file.Get(), size);
 }
 
-Status WriteOutputValue(const std::string& path, ByteSpan bytes) {
+Status WriteOutputValue(const std::string& path, MutableByteSpan bytes) {
   if (path == kStandardStreamPath) {
     EnlargePipeBuffer(STDOUT_FILENO);
-    return WriteStandardOutput(AsText(bytes));
+    return WriteStandardOutput(AsText(MovePagesToPipe(STDOUT_FILENO, bytes)));
   }
   const Status status = WriteOutputFile(FollowLinks(path), AsText(bytes));
   return status.IsOk() ? status : Status(StatusCode::kInvalidArgument, status.GetMessage());

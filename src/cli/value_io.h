@@ -23,8 +23,9 @@ struct InputValue {
 // code 2.
 Result<InputValue> ReadInputValue(const std::string& path);
 
-// Replaces a regular file only once all of `bytes` are written. Follows symbolic links.
-Status WriteOutputValue(const std::string& path, ByteSpan bytes);
+// Replaces a regular file only once all of `bytes` are written. Follows symbolic links. The
+// contents of `bytes`, which must be anonymous private memory, are unspecified afterwards.
+Status WriteOutputValue(const std::string& path, MutableByteSpan bytes);
 
 Status WriteStandardOutput(std::string_view text);
 
