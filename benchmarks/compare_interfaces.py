@@ -4,8 +4,8 @@ Run it after `make build-all`, with NumPy, pandas, PyArrow and redis-py installe
 
     PYTHONPATH=build/python python3 benchmarks/compare_interfaces.py --server valkey-server
 
-The interfaces alternate within each round. A cell of the table is the median over the rounds of
-each round's median time, followed by the worst round.
+The interfaces alternate within each round. A cell of the first table is the median over the rounds
+of each round's median time, followed by the worst round. The second has ratios within a round.
 """
 
 import argparse
@@ -27,13 +27,21 @@ import numpy as np
 import pandas as pd
 import pyarrow as pa
 import redis
-from runner import EXECUTABLE, format_median_and_worst, format_table, run_stripecache, start_cluster
+from runner import EXECUTABLE, format_median_and_worst, format_table, start_cluster
 
 import stripecache
 
 # The size in bytes, and the number of calls in one round.
 SIZES = {"1 KiB": (2**10, 300), "1 MiB": (2**20, 100), "64 MiB": (2**26, 7)}
 MAX_CLI_CALL_COUNT = 20
+
+# An interface, its reference, and the highest acceptable ratio of their times for a 64 MiB get.
+TARGETS = [
+    ("Python, NumPy array", "Python, bytes", 1.2),
+    ("Python, Arrow table", "Python, bytes", 1.2),
+    ("redis-py, gateway", "redis-py, Valkey", 1.0),
+    ("Raw socket, gateway", "Raw socket, Valkey", 1.0),
+]
 
 # The name of an interface, and the median times of its set and its get in milliseconds.
 Timing = tuple[str, float, float]
@@ -104,21 +112,31 @@ def time_python_client(cache: stripecache.Client, value: bytes, count: int) -> I
     yield time_object("pandas frame", frame, frame.equals)
 
 
-def time_command_line(servers: Servers, value: bytes, count: int) -> Timing:
-    def run_command(*arguments: object) -> bytes:
-        return run_stripecache(*arguments, "--address", servers.address)
+def time_command_line(servers: Servers, value: bytes, count: int) -> Iterator[Timing]:
+    def time_program(*command: Any, is_correct: Callable[[Any], bool] | None = None) -> float:
+        return time_calls(lambda: subprocess.check_call(command), count, is_correct)
 
     def check_output(_: object) -> bool:
-        is_correct = path.read_bytes() == value
-        path.unlink()
+        is_correct = output_path.read_bytes() == value
+        output_path.unlink()
         return is_correct
 
-    path = servers.directory / "value"
-    path.write_bytes(value)
-    set_time = time_calls(lambda: run_command("set", "key", path), count)
-    path.unlink()
-    get_time = time_calls(lambda: run_command("get", "key", "--output", path), count, check_output)
-    return "Command line", set_time, get_time
+    input_path, output_path = servers.directory / "input", servers.directory / "output"
+    input_path.write_bytes(value)
+    address = f"--address={servers.address}"
+    set_time = time_program(EXECUTABLE, "set", "key", address, input_path)
+    get_time = time_program(
+        EXECUTABLE, "get", "key", address, "--output", output_path, is_correct=check_output
+    )
+    yield "Command line, file", set_time, get_time
+    copy_time = time_program("cp", input_path, output_path, is_correct=check_output)
+    yield "`cp` of that file", copy_time, copy_time
+
+    set_time, get_time = (
+        time_program("sh", "-c", script, EXECUTABLE, address, input_path)
+        for script in ('cat "$2" | "$0" set key "$1"', '"$0" get key "$1" | cmp - "$2"')
+    )
+    yield "Command line, from `cat` or to `cmp`", set_time, get_time
 
 
 def time_redis_clients(name: str, port: int, value: bytes, count: int) -> Iterator[Timing]:
@@ -151,9 +169,17 @@ def time_interfaces(servers: Servers, size: int, count: int) -> Iterator[Timing]
     yield time_cpp_client(servers, value, count)
     with stripecache.Client(servers.address) as cache:
         yield from time_python_client(cache, value, count)
-    yield time_command_line(servers, value, min(count, MAX_CLI_CALL_COUNT))
+    yield from time_command_line(servers, value, min(count, MAX_CLI_CALL_COUNT))
     for name, port in servers.redis_ports.items():
         yield from time_redis_clients(name, port, value, count)
+
+
+def format_targets(get_times: dict[str, list[float]]) -> str:
+    rows = []
+    for name, reference, max_ratio in TARGETS:
+        ratios = np.divide(get_times[name], get_times[reference]).tolist()
+        rows.append([name, reference, format_median_and_worst(ratios), f"at most {max_ratio}"])
+    return format_table(["get 64 MiB", "against", "ratio: median (worst)", "target"], rows)
 
 
 def main() -> None:
@@ -177,6 +203,8 @@ def main() -> None:
         for name, row in times.items()
     )
     print(format_table(["ms: median (worst)", *columns], rows))
+    print()
+    print(format_targets({name: row["get 64 MiB"] for name, row in times.items()}))
 
 
 if __name__ == "__main__":
