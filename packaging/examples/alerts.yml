@@ -28,6 +28,13 @@ groups:
         annotations:
           summary: "No controller leads, so failed nodes are not replaced."
 
+      - alert: StripecacheStateStoreFailing
+        expr: rate(stripecache_events_total{event="controller.store_error"}[2m]) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Controller {{ $labels.instance }} cannot use etcd or its state file."
+
       - alert: StripecacheRepairStalled
         expr: sum(stripecache_repair_backlog_bytes) > 0
         for: 15m

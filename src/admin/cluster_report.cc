@@ -31,8 +31,12 @@ void CollectStatistics(EventLoop& loop, ClusterObservation& observation) {
   const auto handle_map = [&](Response<GetMapRequest> response) {
     if (response.status.IsOk()) observation.map = std::move(response.reply);
   };
+  observation.unreachable_controllers = observation.map.controllers;
   for (const Address& controller : observation.map.controllers) {
     batch.AddCall(controller, GetClusterStatusRequest(), [&, controller](auto response) {
+      if (response.status.IsOk() || response.status.GetCode() == StatusCode::kNotReady) {
+        std::erase(observation.unreachable_controllers, controller);
+      }
       if (!response.status.IsOk() || !response.reply.is_formed) return;
       for (const NodeStatus& entry : response.reply.nodes) call_node(entry.node);
       observation.leader_address = controller;
@@ -142,6 +146,11 @@ std::vector<std::string> ListWarnings(const ClusterObservation& observation,
         "no leading controller answered: gets and sets continue, but failed nodes are not "
         "replaced");
     return warnings;
+  }
+  for (const Address& controller : observation.unreachable_controllers) {
+    warnings.push_back(
+        fmt::format("the standby controller {} did not answer, so it cannot take over",
+                    FormatAddress(controller)));
   }
   const size_t parity_count = report.parameters.parity_chunk_count;
   if (parity_count > 0 && observation.leader_status->max_slots_per_rack > parity_count) {

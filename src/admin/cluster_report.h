@@ -22,6 +22,7 @@ struct ClusterObservation {
   ClusterMap map;
   std::optional<Address> leader_address;
   std::optional<ClusterStatus> leader_status;
+  std::vector<Address> unreachable_controllers;
   std::vector<NodeStatistics> statistics;  // Of the nodes that answered.
   RedundancySummary redundancy;
 };

@@ -13,3 +13,4 @@ target_compile_definitions(stripecache_cli PRIVATE STRIPECACHE_VERSION="${PROJEC
 
 add_executable(stripecache stripecache_main.cc)
 target_link_libraries(stripecache PRIVATE stripecache_cli)
+add_dependencies(stripecache http_client)

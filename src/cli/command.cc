@@ -114,12 +114,18 @@ Option Option::SetEnvironmentVariable(const std::string& name) {
 
 Option Option::ExcludeOption(Option other) { return Option(option_->excludes(other.option_)); }
 
+Option Option::RequireOption(Option other) { return Option(option_->needs(other.option_)); }
+
 bool Option::IsPresent() const { return option_->count() > 0; }
 
 Command Command::AddSubcommand(const std::string& name, const std::string& description) {
   // At most one, so that a key such as "status" is not parsed as a second subcommand.
   app_->require_subcommand(0, 1);
   return {app_->add_subcommand(name, description), selected_action_};
+}
+
+bool Command::HasSubcommand(std::string_view name) const {
+  return !app_->get_subcommands([name](CLI::App* app) { return app->get_name() == name; }).empty();
 }
 
 template <typename T>

@@ -40,6 +40,7 @@ class Option {
   Option SetValueName(const std::string& name);
   Option SetEnvironmentVariable(const std::string& name);
   Option ExcludeOption(Option other);
+  Option RequireOption(Option other);
 
   // Returns whether the user supplied the option. Call it from the action.
   bool IsPresent() const;
@@ -61,6 +62,7 @@ class Command {
   Command(CLI::App* app, Action* selected_action) : app_(app), selected_action_(selected_action) {}
 
   Command AddSubcommand(const std::string& name, const std::string& description);
+  bool HasSubcommand(std::string_view name) const;
 
   // T is std::string, std::vector<std::string>, int, uint32_t, uint64_t, double, Duration,
   // std::optional<int> or std::optional<Duration>.

@@ -90,11 +90,28 @@ void AddControllerCommand(Command& program) {
                                 .AddOption("--state-file", &arguments->state_file,
                                            "Where a single controller keeps the map")
                                 .SetValueName("FILE");
-  command
-      .AddOption("--etcd", &arguments->etcd_endpoints, "Elect the leader and keep the map in etcd")
-      .SetValueName("URL,...")
-      .ExcludeOption(state_file);
+  const Option etcd = command
+                          .AddOption("--etcd", &arguments->etcd_endpoints,
+                                     "Elect the leader and keep the map in etcd")
+                          .SetValueName("URL,...")
+                          .ExcludeOption(state_file);
   command.AddOption("--etcd-prefix", &arguments->etcd.key_prefix, "Prefix of this cluster's keys");
+  TlsFiles& tls_files = arguments->etcd.tls_files;
+  const Option ca_file = command
+                             .AddOption("--etcd-ca-file", &tls_files.ca_file,
+                                        "The authority that signed etcd's certificates")
+                             .SetValueName("FILE")
+                             .RequireOption(etcd);
+  Option certificate_file = command
+                                .AddOption("--etcd-cert-file", &tls_files.certificate_file,
+                                           "The client certificate to present to etcd")
+                                .SetValueName("FILE")
+                                .RequireOption(ca_file);
+  const Option key_file =
+      command.AddOption("--etcd-key-file", &tls_files.key_file, "The key of that certificate")
+          .SetValueName("FILE")
+          .RequireOption(certificate_file);
+  certificate_file.RequireOption(key_file);
 
   ClusterParameters& parameters = arguments->formation.parameters;
   command.AddOption("--initial-nodes", &arguments->formation.node_count,

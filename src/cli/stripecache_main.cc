@@ -4,6 +4,7 @@
 
 #include "cli/subcommands.h"
 
+namespace stripecache {
 namespace {
 
 // A daemon has a connection for each client, and `status` one for each node.
@@ -14,18 +15,22 @@ void RaiseFileDescriptorLimit() {
   setrlimit(RLIMIT_NOFILE, &limit);
 }
 
+// Stops once `selected_name` is declared, because CLI11 takes 0.5 ms to declare every command.
+void AddCommands(Command& program, std::string_view selected_name) {
+  for (const auto add_commands :
+       {AddObjectCommands, AddStatusCommand, AddMembershipCommands, AddClusterCommand,
+        AddBenchCommand, AddNodeCommand, AddControllerCommand, AddGatewayCommand}) {
+    add_commands(program);
+    if (program.HasSubcommand(selected_name)) return;
+  }
+}
+
 }  // namespace
+}  // namespace stripecache
 
 int main(int argument_count, char** arguments) {
-  RaiseFileDescriptorLimit();
-  return stripecache::RunProgram(argument_count, arguments, [](stripecache::Command& program) {
-    AddObjectCommands(program);
-    AddStatusCommand(program);
-    AddMembershipCommands(program);
-    AddClusterCommand(program);
-    AddBenchCommand(program);
-    AddNodeCommand(program);
-    AddControllerCommand(program);
-    AddGatewayCommand(program);
+  stripecache::RaiseFileDescriptorLimit();
+  return stripecache::RunProgram(argument_count, arguments, [=](stripecache::Command& program) {
+    stripecache::AddCommands(program, argument_count > 1 ? arguments[1] : "");
   });
 }

@@ -1,2 +1,2 @@
-stripecache_add_component(client DEPENDENCIES stripecache_protocol absl::strings
+stripecache_add_component(client DEPENDENCIES stripecache_protocol
                           TEST_DEPENDENCIES stripecache_simulation)

@@ -3,7 +3,6 @@
 #include <absl/strings/escaping.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/strip.h>
-#include <httplib.h>
 
 #include <nlohmann/json.hpp>
 
@@ -28,32 +27,41 @@ bool HasTransactionSucceeded(const Json& reply) {
 
 struct Endpoint {
   std::string url;
-  std::unique_ptr<httplib::Client> client;
+  HttpServer server;
 };
 
-Result<Endpoint> CreateEndpoint(const std::string& url, Duration timeout) {
-  const std::string authority(absl::StripSuffix(absl::StripPrefix(url, "http://"), "/"));
+Result<Endpoint> ParseEndpoint(const std::string& url, const TlsFiles& tls_files) {
+  const bool uses_tls = url.starts_with("https://");
+  const std::string authority(
+      absl::StripSuffix(absl::StripPrefix(url, uses_tls ? "https://" : "http://"), "/"));
   const size_t colon = authority.rfind(':');
   int port = 0;
   if (colon == 0 || colon == std::string::npos || authority.find('/') != std::string::npos ||
       !absl::SimpleAtoi(authority.substr(colon + 1), &port) || port < 1 || port > UINT16_MAX) {
     return MakeError(StatusCode::kInvalidArgument,
-                     "etcd endpoint {} is not of the form http://HOST:PORT", QuoteText(url));
+                     "etcd endpoint {} is not of the form https://HOST:PORT or http://HOST:PORT",
+                     QuoteText(url));
+  }
+  if (uses_tls == tls_files.ca_file.empty()) {
+    return MakeError(StatusCode::kInvalidArgument, "etcd endpoint {} {}", QuoteText(url),
+                     uses_tls ? "requires --etcd-ca-file"
+                              : "must start with https://, because --etcd-ca-file is set");
   }
   std::string host = authority.substr(0, colon);
   if (host.starts_with('[') && host.ends_with(']')) host = host.substr(1, host.size() - 2);
-  auto client = std::make_unique<httplib::Client>(host, port);
-  client->set_connection_timeout(timeout);
-  client->set_read_timeout(timeout);
-  client->set_write_timeout(timeout);
-  return Endpoint{url, std::move(client)};
+  HttpServer server{std::move(host), static_cast<uint16_t>(port)};
+  if (uses_tls) server.tls_files = tls_files;
+  return Endpoint{url, std::move(server)};
 }
 
 // The leader is the controller whose lease is attached to the leader key.
 class EtcdStateStore final : public BlockingStateStore {
  public:
-  EtcdStateStore(std::vector<Endpoint> endpoints, const EtcdOptions& options)
-      : endpoints_(std::move(endpoints)),
+  EtcdStateStore(const HttpClient& http_client, std::vector<Endpoint> endpoints,
+                 const EtcdOptions& options)
+      : http_client_(http_client),
+        endpoints_(std::move(endpoints)),
+        request_timeout_(options.request_timeout),
         leader_key_(absl::Base64Escape(options.key_prefix + "leader")),
         state_key_(absl::Base64Escape(options.key_prefix + "state")),
         lease_time_to_live_(options.lease_time_to_live) {}
@@ -117,22 +125,23 @@ class EtcdStateStore final : public BlockingStateStore {
     Status status;
     for (size_t attempt = 0; attempt < endpoints_.size(); ++attempt) {
       const Endpoint& endpoint = endpoints_[endpoint_index_];
-      const httplib::Result response = endpoint.client->Post(path, body, "application/json");
-      if (response && response->status == 200) {
-        Json reply = Json::parse(response->body, nullptr, /*allow_exceptions=*/false);
+      const Result<std::string> response =
+          http_client_.PostJson(endpoint.server, path, body, request_timeout_);
+      if (response.IsOk()) {
+        Json reply = Json::parse(*response, nullptr, /*allow_exceptions=*/false);
         if (reply.is_object() && !reply.contains("error")) return reply;
       }
       status = MakeError(
           StatusCode::kUnavailable, "etcd request {}{} failed: {}", EscapeText(endpoint.url), path,
-          response
-              ? fmt::format("HTTP status {}, body {}", response->status, QuoteText(response->body))
-              : httplib::to_string(response.error()) + " error");
+          response.IsOk() ? QuoteText(*response) : response.GetStatus().GetMessage());
       endpoint_index_ = (endpoint_index_ + 1) % endpoints_.size();
     }
     return status;
   }
 
+  const HttpClient& http_client_;
   const std::vector<Endpoint> endpoints_;
+  const Duration request_timeout_;
   const std::string leader_key_;
   const std::string state_key_;
   const std::chrono::seconds lease_time_to_live_;
@@ -149,10 +158,14 @@ Result<std::unique_ptr<StateStore>> OpenEtcdStateStore(EventLoop& loop,
   }
   std::vector<Endpoint> endpoints;
   for (const std::string& url : options.endpoints) {
-    ASSIGN_OR_RETURN(endpoints.emplace_back(), CreateEndpoint(url, options.request_timeout));
+    ASSIGN_OR_RETURN(endpoints.emplace_back(), ParseEndpoint(url, options.tls_files));
   }
-  return MakeAsynchronousStore(loop,
-                               std::make_unique<EtcdStateStore>(std::move(endpoints), options));
+  ASSIGN_OR_RETURN(const HttpClient* http_client, LoadHttpClient());
+  if (!options.tls_files.ca_file.empty()) {
+    RETURN_IF_ERROR(http_client->ValidateTlsFiles(options.tls_files));
+  }
+  return MakeAsynchronousStore(
+      loop, std::make_unique<EtcdStateStore>(*http_client, std::move(endpoints), options));
 }
 
 }  // namespace stripecache

@@ -1,3 +1,1 @@
-find_package(OpenSSL REQUIRED)
-stripecache_add_component(net DEPENDENCIES stripecache_common absl::btree absl::strings
-                                           OpenSSL::Crypto spdlog::spdlog)
+stripecache_add_component(net DEPENDENCIES stripecache_common nettle spdlog::spdlog)

@@ -1,6 +1,6 @@
 #include "net/credentials.h"
 
-#include <openssl/crypto.h>
+#include <nettle/memops.h>
 
 #include <utility>
 
@@ -82,7 +82,7 @@ Status Credentials::ValidateListenAddress(const Address& address) const {
 std::optional<Role> Credentials::FindRole(std::string_view token) const {
   for (const AcceptedToken& accepted : accepted_tokens_) {
     if (accepted.secret.size() == token.size() &&
-        CRYPTO_memcmp(accepted.secret.data(), token.data(), token.size()) == 0) {
+        memeql_sec(accepted.secret.data(), token.data(), token.size()) != 0) {
       return accepted.role;
     }
   }

@@ -1,7 +1,7 @@
 #include "net/handshake.h"
 
-#include <openssl/crypto.h>
-#include <openssl/hmac.h>
+#include <nettle/hmac.h>
+#include <nettle/memops.h>
 #include <unistd.h>
 
 namespace stripecache {
@@ -15,15 +15,16 @@ constexpr std::string_view kClientProofLabel = "stripecache client";
 Digest ComputeDigest(const std::string& token, std::string_view label,
                      const std::string& transcript) {
   const std::string text = std::string(label) + transcript;
+  hmac_sha256_ctx context{};
+  hmac_sha256_set_key(&context, token.size(), reinterpret_cast<const uint8_t*>(token.data()));
+  hmac_sha256_update(&context, text.size(), reinterpret_cast<const uint8_t*>(text.data()));
   Digest digest{};
-  CHECK(HMAC(EVP_sha256(), token.data(), static_cast<int>(token.size()),
-             reinterpret_cast<const uint8_t*>(text.data()), text.size(), digest.data(),
-             nullptr) != nullptr);
+  hmac_sha256_digest(&context, digest.size(), digest.data());
   return digest;
 }
 
 bool AreDigestsEqual(const Digest& left, const Digest& right) {
-  return CRYPTO_memcmp(left.data(), right.data(), left.size()) == 0;
+  return memeql_sec(left.data(), right.data(), left.size()) != 0;
 }
 
 template <typename Body>

@@ -1,1 +1,1 @@
-stripecache_add_component(placement DEPENDENCIES stripecache_net xxhash)
+stripecache_add_component(placement DEPENDENCIES stripecache_net)

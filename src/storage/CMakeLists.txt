@@ -1,1 +1,1 @@
-stripecache_add_component(storage DEPENDENCIES stripecache_coding absl::btree xxhash)
+stripecache_add_component(storage DEPENDENCIES stripecache_coding)

@@ -4,6 +4,7 @@ tests:
   - interval: 1m
     input_series:
       - {series: stripecache_controller_leader, values: 1+0x70}
+      - {series: 'stripecache_events_total{event="controller.store_error"}', values: 3+0x70}
       - {series: stripecache_unavailable_groups, values: 0+0x70}
       - {series: stripecache_min_redundancy, values: 3+0x70}
       - {series: 'stripecache_misses_total{reason="evicted"}', values: 0+100x70}
@@ -24,6 +25,7 @@ tests:
   - interval: 1m
     input_series:
       - {series: stripecache_controller_leader, values: 0+0x70}
+      - {series: 'stripecache_events_total{event="controller.store_error"}', values: 0+9x70}
       - {series: stripecache_unavailable_groups, values: 2+0x70}
       - {series: stripecache_min_redundancy, values: 0+0x70}
       - {series: 'stripecache_misses_total{reason="lost"}', values: 0+1x70}
@@ -41,4 +43,4 @@ tests:
     promql_expr_test:
       - expr: count(ALERTS{alertstate="firing"})
         eval_time: 65m
-        exp_samples: [{labels: "{}", value: 10}]
+        exp_samples: [{labels: "{}", value: 11}]

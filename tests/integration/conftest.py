@@ -8,7 +8,7 @@ import sys
 
 import pytest
 
-from harness import BUILD_DIRECTORY, IS_SANITIZED, Cluster, Daemon
+from harness import BUILD_DIRECTORY, IS_SANITIZED, Cluster, Daemon, EtcdServer
 
 # Tests must never reach a cluster that the developer's shell is configured for.
 os.environ.pop("STRIPECACHE_ADDRESS", None)
@@ -53,6 +53,20 @@ def start_daemon(tmp_path, exit_stack):
     """A function that starts a Daemon for this test: start_daemon("node", "--listen", address)."""
     log_paths = (tmp_path / f"daemon-{index}.log" for index in itertools.count())
     return lambda *arguments: exit_stack.enter_context(Daemon(next(log_paths), *arguments))
+
+
+@pytest.fixture
+def start_etcd(tmp_path, exit_stack, reserve_address):
+    """A function that starts this test's EtcdServer."""
+
+    def start_server(*arguments, scheme="http"):
+        url = f"{scheme}://{reserve_address()}"
+        server = EtcdServer(tmp_path / "etcd", url, reserve_address(), *arguments)
+        exit_stack.callback(server.kill_process)
+        server.start_process()
+        return server
+
+    return start_server
 
 
 @pytest.fixture

@@ -166,3 +166,26 @@ class Daemon(subprocess.Popen):
 
     def read_log(self):
         return self.log_path.read_text(errors="replace")
+
+
+class EtcdServer:
+    def __init__(self, directory, url, peer_address, *arguments):
+        self.url = url
+        self.command = [
+            "etcd",
+            f"--data-dir={directory}",
+            f"--listen-client-urls={url}",
+            f"--advertise-client-urls={url}",
+            f"--listen-peer-urls=http://{peer_address}",
+            f"--initial-advertise-peer-urls=http://{peer_address}",
+            f"--initial-cluster=default=http://{peer_address}",
+            *arguments,
+        ]
+
+    def start_process(self):
+        self.process = subprocess.Popen(self.command)
+        wait_until(lambda: is_listening(self.url.split("://")[1]), "etcd listens")
+
+    def kill_process(self):
+        self.process.kill()
+        self.process.wait()

@@ -3,44 +3,12 @@
 import os
 import random
 import signal
-import subprocess
 
 import pytest
 
 from harness import is_listening, run_stripecache, wait_until
 
 SMALL_CLUSTER = {"memory": "256MB", "groups": 16}
-
-
-@pytest.fixture
-def etcd(tmp_path, exit_stack, reserve_address):
-    server = EtcdServer(tmp_path / "etcd", reserve_address(), reserve_address())
-    exit_stack.callback(server.kill_process)
-    server.start_process()
-    return server
-
-
-class EtcdServer:
-    def __init__(self, directory, client_address, peer_address):
-        self.address = client_address
-        self.url = f"http://{client_address}"
-        self.command = [
-            "etcd",
-            f"--data-dir={directory}",
-            f"--listen-client-urls={self.url}",
-            f"--advertise-client-urls={self.url}",
-            f"--listen-peer-urls=http://{peer_address}",
-            f"--initial-advertise-peer-urls=http://{peer_address}",
-            f"--initial-cluster=default=http://{peer_address}",
-        ]
-
-    def start_process(self):
-        self.process = subprocess.Popen(self.command)
-        wait_until(lambda: is_listening(self.address), "etcd listens")
-
-    def kill_process(self):
-        self.process.kill()
-        self.process.wait()
 
 
 def store_values(cluster, count=20, seed=1):
@@ -88,7 +56,8 @@ def test_controller_recovers_the_map_from_the_nodes(start_cluster, store):
     assert_values_hit(cluster, values)
 
 
-def test_standby_takes_over_and_data_path_outlives_controllers_and_etcd(etcd, start_cluster):
+def test_standby_takes_over_and_data_path_outlives_controllers_and_etcd(start_etcd, start_cluster):
+    etcd = start_etcd()
     cluster = start_cluster(
         f"--controller-argument=--etcd={etcd.url}", nodes=18, controllers=3, **SMALL_CLUSTER
     )
@@ -159,11 +128,3 @@ def test_unreadable_state_file_is_reported_and_kept(tmp_path, reserve_address, c
     )
     assert "cannot use state file" in result.stderr
     assert path.read_bytes() == contents
-
-
-@pytest.mark.parametrize("endpoint", ["https://127.0.0.1:1", "127.0.0.1", "127.0.0.1:99999"])
-def test_malformed_etcd_endpoint_is_reported(reserve_address, endpoint):
-    result = run_stripecache(
-        "controller", "--listen", reserve_address(), "--etcd", endpoint, expected_exit_code=2
-    )
-    assert "http://HOST:PORT" in result.stderr

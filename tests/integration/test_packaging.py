@@ -5,13 +5,18 @@ from pathlib import Path
 
 import pytest
 
-from harness import BUILD_DIRECTORY
+from harness import BUILD_DIRECTORY, EXECUTABLE
 
 pytestmark = pytest.mark.release_only
 
 
 def run_tool(*arguments):
     return subprocess.run(arguments, check=True, stdout=subprocess.PIPE, text=True).stdout
+
+
+def test_program_starts_without_the_libraries_that_are_slow_to_load():
+    libraries = run_tool("ldd", EXECUTABLE)
+    assert [name for name in ("libabsl", "libcpp-httplib", "libcrypto") if name in libraries] == []
 
 
 def test_outside_project_uses_the_installed_client(shared_cluster, tmp_path):
@@ -32,12 +37,17 @@ def test_outside_project_uses_the_installed_client(shared_cluster, tmp_path):
 def test_debian_package_has_the_program_its_dependencies_and_the_units(tmp_path):
     run_tool("cpack", "--config", BUILD_DIRECTORY / "CPackConfig.cmake", "-B", tmp_path)
     (package,) = tmp_path.glob("stripecache_*.deb")
-    assert "libisal2" in run_tool("dpkg-deb", "--field", package, "Depends")
+    for library in ("libisal2", "libcpp-httplib"):
+        assert library in run_tool("dpkg-deb", "--field", package, "Depends")
 
     root = tmp_path / "root"
     run_tool("dpkg-deb", "--extract", package, root)
     version = run_tool("dpkg-deb", "--field", package, "Version")
     assert run_tool(root / "usr/bin/stripecache", "--version") == f"stripecache {version}"
+    # Only the module with the HTTP client can give this error.
+    arguments = ["--listen=127.0.0.1:0", "--etcd=https://127.0.0.1:1", "--etcd-ca-file=/dev/null"]
+    command = [root / "usr/bin/stripecache", "controller", *arguments]
+    assert "no PEM certificate" in subprocess.run(command, capture_output=True, text=True).stderr
     for role in ("controller", "gateway", "node"):
         assert (root / f"usr/lib/systemd/system/stripecache-{role}.service").is_file()
         assert (root / f"usr/share/stripecache/{role}.conf").is_file()

@@ -5,8 +5,7 @@ endif()
 # Separate from the rest, because the unit tests of lower layers use it.
 add_library(stripecache_simulated_network STATIC simulated_network.cc)
 target_include_directories(stripecache_simulated_network PUBLIC ${PROJECT_SOURCE_DIR}/tests)
-target_link_libraries(stripecache_simulated_network PUBLIC stripecache_protocol absl::btree
-                                                           spdlog::spdlog)
+target_link_libraries(stripecache_simulated_network PUBLIC stripecache_protocol)
 
 stripecache_add_component(
   simulation DEPENDENCIES stripecache_client stripecache_controller stripecache_history
