@@ -46,8 +46,8 @@ class DataService {
 
   NodeContext& context_;
   LeaseTable& leases_;
-  ReplicaRouter replica_router_{context_};
   ReplicaCache replica_cache_{context_};
+  ReplicaRouter replica_router_{context_, replica_cache_};
   ReadCounts read_counts_{};
   TimePoint next_verification_time_;
 };

@@ -10,7 +10,27 @@ namespace {
 class HotReplicasTest : public MaintenanceTest {
  protected:
   static constexpr size_t kReplicaNode = 19;
+  static constexpr GroupIndex kOtherGroup = 1;
 
+  // Each node outside the group stores `chunk_bytes`, of which its replicas may use 3%.
+  void StartFilledNodes(size_t node_count = 20, uint64_t chunk_bytes = 4'000'000) {
+    StartNodes(node_count);
+    for (size_t node = kMemberCount; node < node_count; ++node) {
+      ObjectStore& store = GetStore(node);
+      ASSERT_TRUE(
+          store.InsertChunk(kOtherGroup, "cold", {}, {}, *store.AllocateChunk(chunk_bytes)).IsOk());
+    }
+  }
+  // Reads "key" from `holder` for `duration`, and returns the replicas that it names.
+  std::set<Address> CollectReplicas(size_t holder, Duration duration) {
+    std::set<Address> replicas;
+    const ReadRequest request{MakeHeader(holder), "key", ChunkSelection()};
+    for (const TimePoint end = network.GetTime() + duration; network.GetTime() < end;) {
+      const auto response = client.CallAndWait(GetMember(holder).address, request);
+      if (response.reply.replica) replicas.insert(*response.reply.replica);
+    }
+    return replicas;
+  }
   ReadReplicaRequest MakeRequest(const TestObject& object, size_t index = 0) {
     return {0, object.key, object.GetChunkId(index),
             GetMember(FindNode(object, index)).incarnation};
@@ -22,7 +42,7 @@ class HotReplicasTest : public MaintenanceTest {
 
 TEST_F(HotReplicasTest, SpreadsHotObjectEvenlyOverNodesOutsideItsGroup) {
   parameters.scale_divisor = 256;
-  StartNodes(32);
+  StartFilledNodes(32, 500'000);  // One replica leaves no room for a second.
   const TestObject object = SaveObject("key", 40'000);
   std::map<Address, std::set<size_t>> indexes_by_replica;
   std::map<Address, int> read_counts;
@@ -61,26 +81,30 @@ TEST_F(HotReplicasTest, SpreadsHotObjectEvenlyOverNodesOutsideItsGroup) {
 
 TEST_F(HotReplicasTest, StopsRedirectingToPausedReplica) {
   parameters.scale_divisor = 256;
-  StartNodes(32);
+  StartFilledNodes(32);
   const size_t holder = FindNode(SaveObject("key", 40'000), 0);
-  const auto collect_replicas = [&](Duration duration) {
-    std::set<Address> replicas;
-    const ReadRequest request{MakeHeader(holder), "key", ChunkSelection()};
-    for (const TimePoint end = network.GetTime() + duration; network.GetTime() < end;) {
-      const auto response = client.CallAndWait(GetMember(holder).address, request);
-      if (response.reply.replica) replicas.insert(*response.reply.replica);
-    }
-    return replicas;
-  };
-  std::set<Address> replicas = collect_replicas(2s);
+  std::set<Address> replicas = CollectReplicas(holder, 2s);
   ASSERT_EQ(replicas.size(), 4);
   size_t paused = 0;
   while (replicas.erase(GetMember(paused).address) == 0) ++paused;
   processes[paused]->Pause();
-  collect_replicas(1100ms);
-  EXPECT_EQ(collect_replicas(2s), replicas);
+  CollectReplicas(holder, 1100ms);
+  EXPECT_EQ(CollectReplicas(holder, 2s), replicas);
   processes[paused]->Resume();
-  EXPECT_EQ(collect_replicas(1100ms).size(), 4);
+  EXPECT_EQ(CollectReplicas(holder, 1100ms).size(), 4);
+}
+
+TEST_F(HotReplicasTest, DoesNotRedirectToNodeThatStoresTooLittle) {
+  parameters.scale_divisor = 256;
+  StartFilledNodes(32);
+  const size_t holder = FindNode(SaveObject("key", 40'000), 0);
+  std::set<Address> replicas = CollectReplicas(holder, 2s);
+  ASSERT_EQ(replicas.size(), 4);
+  size_t emptied = 0;
+  while (replicas.erase(GetMember(emptied).address) == 0) ++emptied;
+  GetStore(emptied).DropGroup(kOtherGroup);
+  CollectReplicas(holder, 1100ms);
+  EXPECT_EQ(CollectReplicas(holder, 2s), replicas);
 }
 
 TEST(ComputeSharesTest, GivesLessToNodesThatAreBusyWithTheirOwnChunks) {
@@ -89,7 +113,7 @@ TEST(ComputeSharesTest, GivesLessToNodesThatAreBusyWithTheirOwnChunks) {
 }
 
 TEST_F(HotReplicasTest, FillsOnceForSimultaneousReaders) {
-  StartNodes();
+  StartFilledNodes();
   const TestObject object = SaveObject("key", 400'000);
   int success_count = 0;
   std::vector<Handle> calls(50);
@@ -104,9 +128,9 @@ TEST_F(HotReplicasTest, FillsOnceForSimultaneousReaders) {
   EXPECT_EQ(GetStore(FindNode(object, 0)).GetStatistics().sent_bytes, object.chunks[0].size());
 }
 
-TEST_F(HotReplicasTest, RefusesReplicasBeyondItsMemoryFractionUntilOthersAreIdle) {
-  StartNodes();
-  const TestObject object = SaveObject("key", 800'000);  // 3% of the memory holds two chunks.
+TEST_F(HotReplicasTest, RefusesReplicasBeyondItsCapacityUntilOthersAreIdle) {
+  StartFilledNodes();
+  const TestObject object = SaveObject("key", 200'000);  // The capacity is two chunks.
   EXPECT_TRUE(ReadReplica(MakeRequest(object, 0)).status.IsOk());
   EXPECT_TRUE(ReadReplica(MakeRequest(object, 1)).status.IsOk());
   EXPECT_EQ(ReadReplica(MakeRequest(object, 2)).status.GetCode(), StatusCode::kOverloaded);
@@ -114,8 +138,18 @@ TEST_F(HotReplicasTest, RefusesReplicasBeyondItsMemoryFractionUntilOthersAreIdle
   EXPECT_EQ(ReadReplica(MakeRequest(object, 2)).payload, object.chunks[2]);
 }
 
+TEST_F(HotReplicasTest, DropsReplicaInUseWhenOwnChunksAreFreed) {
+  StartFilledNodes();
+  const TestObject object = SaveObject("key");
+  EXPECT_TRUE(ReadReplica(MakeRequest(object)).status.IsOk());
+  GetStore(kReplicaNode).DropGroup(kOtherGroup);
+  network.RunFor(options.hot_replicas.idle_timeout);
+  EXPECT_EQ(ReadReplica(MakeRequest(object)).status.GetCode(), StatusCode::kOverloaded);
+  EXPECT_EQ(GetStore(kReplicaNode).GetStatistics().used_bytes, 0);
+}
+
 TEST_F(HotReplicasTest, FailedFillIsReportedAndRetriedLater) {
-  StartNodes();
+  StartFilledNodes();
   const TestObject object = SaveObject("key");
   processes[FindNode(object, 0)]->Pause();
   EXPECT_EQ(ReadReplica(MakeRequest(object)).status.GetCode(), StatusCode::kUnavailable);
@@ -132,7 +166,7 @@ TEST_F(HotReplicasTest, FailedFillIsReportedAndRetriedLater) {
 }
 
 TEST_F(HotReplicasTest, StopsServingReplicaThatReaderFoundCorrupt) {
-  StartNodes();
+  StartFilledNodes();
   const TestObject object = SaveObject("key");
   EXPECT_TRUE(ReadReplica(MakeRequest(object)).status.IsOk());
   SendNotice(client, GetMember(kReplicaNode).address,
@@ -142,7 +176,7 @@ TEST_F(HotReplicasTest, StopsServingReplicaThatReaderFoundCorrupt) {
 }
 
 TEST_F(HotReplicasTest, RejectsUnknownHolderAndUnknownChunk) {
-  StartNodes();
+  StartFilledNodes();
   const TestObject object = SaveObject("key");
   ReadReplicaRequest request = MakeRequest(object);
   request.holder = IncarnationId{1};

@@ -218,6 +218,12 @@ void ObjectStore::MeasureProcess() {
   if (budget_.UpdateLimit(environment_.GetTime())) ReclaimMemory();
 }
 
+uint64_t ObjectStore::GetChunkBytes() const {
+  uint64_t chunk_bytes = 0;
+  for (const auto& [index, state] : groups_) chunk_bytes += state->GetSummary().chunk_bytes;
+  return chunk_bytes;
+}
+
 NodeStatistics ObjectStore::GetStatistics() const {
   NodeStatistics statistics{.memory_bytes = options_.memory_bytes,
                             .resident_bytes = budget_.GetResidentBytes(),
@@ -225,8 +231,8 @@ NodeStatistics ObjectStore::GetStatistics() const {
                             .unreferenced_chunk_bytes = storage_.unreferenced_chunk_bytes,
                             .record_count = record_count_,
                             .sent_bytes = sent_bytes_};
+  statistics.chunk_bytes = GetChunkBytes();
   for (const auto& [index, state] : groups_) {
-    statistics.chunk_bytes += state->GetSummary().chunk_bytes;
     statistics.chunk_count += state->GetSummary().chunk_count;
   }
   return statistics;

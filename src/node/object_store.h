@@ -135,6 +135,8 @@ class ObjectStore {
   // Adds to NodeStatistics::sent_bytes. Call it for each reply that carries chunk bytes.
   void CountSentBytes(uint64_t size_bytes) { sent_bytes_ += size_bytes; }
   uint64_t GetSentBytes() const { return sent_bytes_; }
+  // Returns the size of all stored chunks. The time is linear in the number of groups.
+  uint64_t GetChunkBytes() const;
   // Returns the fields of NodeStatistics that describe memory, chunks and records.
   NodeStatistics GetStatistics() const;
   // Returns the largest k+m among the stored records, or 0.

@@ -26,6 +26,23 @@ void ReplicaCache::DiscardReplica(ChunkId chunk) {
   }
 }
 
+uint64_t ReplicaCache::GetFreeBytes() const {
+  return SubtractSaturating(GetCapacity(), used_bytes_);
+}
+
+std::vector<StripeId> ReplicaCache::ListStripeIds() const {
+  std::vector<StripeId> stripe_ids;
+  for (const auto& [chunk, replica] : replicas_) {
+    if (replica.buffer) stripe_ids.push_back(chunk.stripe_id);
+  }
+  return stripe_ids;
+}
+
+uint64_t ReplicaCache::GetCapacity() const {
+  return static_cast<uint64_t>(context_.options.hot_replicas.chunk_bytes_fraction *
+                               static_cast<double>(context_.store.GetChunkBytes()));
+}
+
 void ReplicaCache::HandleRead(const ReadReplicaRequest& request,
                               const ReplicaResponder& responder) {
   if (!replicas_.contains(request.chunk)) {
@@ -79,12 +96,10 @@ Result<PayloadReceiver> ReplicaCache::ReceiveFill(ChunkId chunk, Replica& replic
     return MakeError(StatusCode::kCorrupt, "the holder sent {} checksums for {} bytes",
                      response.reply.block_checksums.size(), size_bytes);
   }
-  const uint64_t capacity_bytes =
-      GetReplicaCapacity(context_.options.hot_replicas, context_.options.memory_bytes);
-  if (size_bytes > capacity_bytes - used_bytes_) {
+  if (size_bytes > GetFreeBytes()) {
     return MakeError(StatusCode::kOverloaded,
                      "a replica of {} bytes does not fit: {} of {} bytes are in use", size_bytes,
-                     used_bytes_, capacity_bytes);
+                     used_bytes_, GetCapacity());
   }
   ASSIGN_OR_RETURN(replica.buffer, context_.store.AllocateChunk(size_bytes));
   used_bytes_ += size_bytes;
@@ -138,10 +153,13 @@ void ReplicaCache::ReleaseBuffer(Replica& replica) {
 void ReplicaCache::ScheduleSweep() {
   sweep_timer_ =
       context_.environment.StartTimer(context_.options.hot_replicas.idle_timeout, [this] {
+        // The capacity falls when objects are deleted.
+        const uint64_t capacity_bytes = GetCapacity();
         for (auto position = replicas_.begin(); position != replicas_.end();) {
           Replica& replica = position->second;
           const bool is_read = std::exchange(replica.is_read_since_sweep, false);
-          if (!replica.fill_status || (replica.buffer && is_read)) {
+          if (!replica.fill_status ||
+              (replica.buffer && is_read && used_bytes_ <= capacity_bytes)) {
             ++position;
           } else {
             context_.environment.CountEvent("hot.dropped");

@@ -8,17 +8,11 @@
 #include <memory>
 #include <vector>
 
-#include "node/hot_replica_options.h"
 #include "node/node_context.h"
 #include "protocol/data_messages.h"
 #include "storage/chunk_buffer.h"
 
 namespace stripecache {
-
-// Returns the limit, in bytes, on the replicas of a node with `memory_bytes`.
-inline uint64_t GetReplicaCapacity(const HotReplicaOptions& options, uint64_t memory_bytes) {
-  return static_cast<uint64_t>(options.memory_fraction * static_cast<double>(memory_bytes));
-}
 
 class ReplicaCache {
  public:
@@ -28,6 +22,11 @@ class ReplicaCache {
   // A reader reports that `chunk` is corrupt. Its replica, if any, fills again after the next
   // sweep.
   void DiscardReplica(ChunkId chunk);
+
+  // Returns the bytes that further replicas may use.
+  uint64_t GetFreeBytes() const;
+  // Returns the stripes of the replicas that use memory.
+  std::vector<StripeId> ListStripeIds() const;
 
  private:
   using ReplicaResponder = Responder<ReadReplicaRequest>;
@@ -42,6 +41,7 @@ class ReplicaCache {
     Handle fill_timer;
   };
 
+  uint64_t GetCapacity() const;
   void HandleRead(const ReadReplicaRequest& request, const ReplicaResponder& responder);
   Status StartFill(const ReadReplicaRequest& request);
   Result<PayloadReceiver> ReceiveFill(ChunkId chunk, Replica& replica,

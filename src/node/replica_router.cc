@@ -9,10 +9,17 @@
 #include "node/group_table.h"
 #include "node/node_options.h"
 #include "node/object_store.h"
-#include "node/replica_cache.h"
 #include "placement/key_placement.h"
 
 namespace stripecache {
+namespace {
+
+bool CanServeChunk(const ReplicaState& replica, const Stripe& stripe) {
+  return stripe.GetChunkSize() <= replica.free_bytes ||
+         std::ranges::count(replica.stripe_ids, stripe.id) > 0;
+}
+
+}  // namespace
 
 std::vector<double> ComputeShares(std::span<const SendRates> nodes, double chunk_bytes_per_second) {
   double cold_sum = 0;
@@ -34,11 +41,11 @@ std::vector<double> ComputeShares(std::span<const SendRates> nodes, double chunk
   return shares;
 }
 
-ReplicaRouter::ReplicaRouter(NodeContext& context)
+ReplicaRouter::ReplicaRouter(NodeContext& context, const ReplicaCache& cache)
     : context_(context), heat_(context.options.hot_replicas) {
-  context.dispatcher.RegisterHandler<GetSendRatesRequest>(
-      [this](GetSendRatesRequest, const Responder<GetSendRatesRequest>& responder) {
-        responder.SendReply(MeasureSendRates());
+  context.dispatcher.RegisterHandler<GetReplicaStateRequest>(
+      [this, &cache](GetReplicaStateRequest, const Responder<GetReplicaStateRequest>& responder) {
+        responder.SendReply({MeasureSendRates(), cache.GetFreeBytes(), cache.ListStripeIds()});
       });
 }
 
@@ -60,7 +67,7 @@ std::optional<Address> ReplicaRouter::SelectReplica(const ReadRequest& request,
   }
   const auto [entry, is_new] = routes_.try_emplace(stripe.id);
   Route& route = entry->second;
-  if (is_new) route = CreateRoute(ListReplicas(request, stripe, index), heat);
+  if (is_new) route = CreateRoute(ListReplicas(request, stripe, index), stripe, heat);
 
   // Steps of the golden ratio cover [0, 1) more evenly than random draws do.
   route.position += 0x9e3779b9;
@@ -75,15 +82,16 @@ std::optional<Address> ReplicaRouter::SelectReplica(const ReadRequest& request,
   return std::nullopt;
 }
 
-ReplicaRouter::Route ReplicaRouter::CreateRoute(std::vector<Address> replicas, const Heat& heat) {
+ReplicaRouter::Route ReplicaRouter::CreateRoute(std::vector<Address> replicas, const Stripe& stripe,
+                                                const Heat& heat) {
   replicas.resize(std::min(replicas.size(), heat.share_count - 1));
   Route route{.position = static_cast<uint32_t>(context_.environment.GetRandom())};
   std::vector<SendRates> rates;
   for (const Address& address : replicas) {
     const ReplicaLoad& load = PollReplica(address);
-    if (load.is_silent) continue;
+    if (load.is_silent || !load.state || !CanServeChunk(*load.state, stripe)) continue;
     route.replicas.push_back(address);
-    rates.push_back(load.rates);
+    rates.push_back(load.state->rates);
   }
   rates.push_back(MeasureSendRates());
   route.shares = ComputeShares(rates, heat.GetBytesPerSecond());
@@ -96,10 +104,12 @@ const ReplicaRouter::ReplicaLoad& ReplicaRouter::PollReplica(const Address& addr
   if (now - load.request_time < context_.options.hot_replicas.window) return load;
   load.request_time = now;
   load.is_silent = std::exchange(load.is_pending, true);
-  load.call = StartCall(context_.environment, address, GetSendRatesRequest(),
-                        [&load](const Response<GetSendRatesRequest>& response) {
+  load.call = StartCall(context_.environment, address, GetReplicaStateRequest(),
+                        [this, &load](const Response<GetReplicaStateRequest>& response) {
                           if (!response.status.IsOk()) return;
-                          load.rates = response.reply;
+                          // The current routes omit a replica that had not answered yet.
+                          if (!load.state) routes_.clear();
+                          load.state = response.reply;
                           load.is_pending = false;
                         });
   return load;
@@ -125,8 +135,6 @@ std::vector<Address> ReplicaRouter::ListReplicas(const ReadRequest& request, con
   std::vector<Address> candidates;
   for (const NodeInfo& node : context_.groups.GetNodes()) {
     if (node.state == NodeState::kUp &&
-        stripe.GetChunkSize() <=
-            GetReplicaCapacity(context_.options.hot_replicas, node.memory_bytes) &&
         std::find(members.begin(), members.end(), node.member) == members.end()) {
       candidates.push_back(node.member.address);
     }

@@ -10,6 +10,7 @@
 
 #include "node/heat_tracker.h"
 #include "node/node_context.h"
+#include "node/replica_cache.h"
 #include "protocol/maintenance_messages.h"
 
 namespace stripecache {
@@ -20,7 +21,8 @@ std::vector<double> ComputeShares(std::span<const SendRates> nodes, double chunk
 
 class ReplicaRouter {
  public:
-  explicit ReplicaRouter(NodeContext& context);
+  // Registers the handler of GetReplicaStateRequest, which describes `cache`.
+  ReplicaRouter(NodeContext& context, const ReplicaCache& cache);
 
   // Call for each admitted `request` that selects the node's chunk `index` of `stripe`. Returns the
   // replica that should serve it, or nothing if this node should.
@@ -33,14 +35,14 @@ class ReplicaRouter {
     uint32_t position = 0;
   };
   struct ReplicaLoad {
-    SendRates rates;
+    std::optional<ReplicaState> state;  // Absent until the first reply.
     TimePoint request_time;
     bool is_pending = false;
     bool is_silent = false;  // The previous request had no answer within a window.
     Handle call;
   };
 
-  Route CreateRoute(std::vector<Address> replicas, const Heat& heat);
+  Route CreateRoute(std::vector<Address> replicas, const Stripe& stripe, const Heat& heat);
   std::vector<Address> ListReplicas(const ReadRequest& request, const Stripe& stripe,
                                     int index) const;
   // Returns what is known of the replica, and asks it again at most once in a window.

@@ -213,11 +213,19 @@ struct SendRates {
   STRIPECACHE_FIELDS(cold, total)
 };
 
-// The holder of a hot chunk asks its replicas, to send more readers to the less busy ones.
-struct GetSendRatesRequest {
+struct ReplicaState {
+  SendRates rates;
+  uint64_t free_bytes = 0;           // For further replicas.
+  std::vector<StripeId> stripe_ids;  // Of the replicas that the node has.
+
+  STRIPECACHE_FIELDS(rates, free_bytes, stripe_ids)
+};
+
+// The holder of a hot chunk asks which nodes can serve it, and sends more readers to the less busy.
+struct GetReplicaStateRequest {
   static constexpr uint16_t kType = 119;
   static constexpr Role kRole = Role::kNode;
-  using Reply = SendRates;
+  using Reply = ReplicaState;
 
   STRIPECACHE_FIELDS()
 };

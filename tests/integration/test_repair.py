@@ -111,6 +111,9 @@ def test_hot_object_is_served_outside_its_group_and_never_stale(start_cluster):
     cluster = start_cluster(nodes=30, memory="256MB", groups=32, scale_divisor=256)
     generator = random.Random(1)
     with stripecache.Client(cluster.address) as client:
+        # A node's replicas are limited to a fraction of its own chunks.
+        for index in range(1000):
+            client.set(f"cold/{index}", bytes(256 * 1024))
 
         def overwrite_and_read():
             value = generator.randbytes(256 * 1024)

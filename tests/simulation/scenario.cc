@@ -76,6 +76,7 @@ void DrawMaintenance(Chooser& chooser, bool has_early_fences, NodeOptions& node)
                          .min_reads_per_second = 2,
                          .min_bytes_per_second = 1,
                          .overload_bytes_per_second = 100,
+                         .chunk_bytes_fraction = 100,
                          .idle_timeout = 300ms};
   }
 }
