@@ -95,7 +95,8 @@ void WriteOperation::HandleReservation(const std::vector<ReserveReply>& replies,
     for (const ReserveReply& reply : replies) {
       highest_clock = std::max(highest_clock, reply.previous_clock);
     }
-    if (record_.version <= highest_clock) {
+    if (record_.version <= highest_clock ||
+        record_.version.generation != highest_clock.generation) {
       environment_.CountEvent("set.second_reserve_round");
       record_.version.generation = highest_clock.generation;
       record_.version.counter = highest_clock.counter + 1;

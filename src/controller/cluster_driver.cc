@@ -196,7 +196,7 @@ void ClusterDriver::ResetLostGroups() {
     const std::vector<Member> members = scheduler_.ChooseMembersForReset(group);
     if (members.size() < GetMinSlotCount(parameters_)) continue;
     driver.ResetGroup(members, ChooseQuorumSize(members.size(), parameters_),
-                      environment_.GetWallTime());
+                      environment_.GetWallTime(), environment_.GetRandom());
     RegisterHolders(driver.GetConfiguration());
     is_group_confirmed_[group] = false;
     ++reset_count;

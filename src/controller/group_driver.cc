@@ -143,18 +143,18 @@ bool GroupDriver::RemoveChunkSources(IncarnationPredicate is_removed) {
   return true;
 }
 
-void GroupDriver::ResetGroup(const std::vector<Member>& members, uint8_t quorum_size,
-                             WallTime now) {
-  // After a restart of the whole cluster on an old store, only clients remember the latest epoch
-  // and generation. Starting from the wall clock almost always exceeds both.
-  const auto seconds = static_cast<uint32_t>(std::clamp<int64_t>(
-      std::chrono::duration_cast<std::chrono::seconds>(now.time_since_epoch()).count(), 0,
-      UINT32_MAX - UINT16_MAX));
-  GroupConfiguration successor{configuration_.group, GetDecisionEpoch(),
-                               std::max(configuration_.generation + 1, seconds),
+void GroupDriver::ResetGroup(const std::vector<Member>& members, uint8_t quorum_size, WallTime now,
+                             uint64_t random) {
+  // After a restart of the whole cluster on an old store, only clients remember the latest
+  // generation and epoch. The random step avoids that generation; it need not be exceeded, so an
+  // overflow is safe. The wall clock usually exceeds that epoch, which saves clients a map fetch.
+  constexpr uint32_t kMaxGenerationStep = 1 << 20;
+  const uint32_t generation = configuration_.generation + 1 + random % kMaxGenerationStep;
+  const auto seconds = static_cast<uint64_t>(std::max<int64_t>(now.time_since_epoch() / 1s, 0));
+  GroupConfiguration successor{configuration_.group, GetDecisionEpoch(), generation,
                                MemberSet{.quorum_size = quorum_size}};
   successor.epoch.configuration_number =
-      std::max(successor.epoch.configuration_number, uint64_t{seconds} * 1000);
+      std::max(successor.epoch.configuration_number, seconds * 1000);
   for (const Member& member : members) successor.current.slots.push_back({member, successor.epoch});
   is_promised_ = false;
   is_bound_ = false;

@@ -54,7 +54,8 @@ class GroupDriver {
   // Returns whether it started an epoch without the chunk sources that satisfy `is_removed`.
   bool RemoveChunkSources(IncarnationPredicate is_removed);
   // Starts an empty generation on `members`.
-  void ResetGroup(const std::vector<Member>& members, uint8_t quorum_size, WallTime now);
+  void ResetGroup(const std::vector<Member>& members, uint8_t quorum_size, WallTime now,
+                  uint64_t random);
 
  private:
   bool HasReport(IncarnationId incarnation) const { return reports_.contains(incarnation); }

@@ -42,7 +42,7 @@ TEST_F(RecoveryTest, OldStoreWhoseMembersAreAllDeadResetsNothing) {
   ExpectRecordsSaved();
 }
 
-TEST_F(RecoveryTest, WholeClusterRestartOnAnOldStoreStartsAHigherGenerationAndEpoch) {
+TEST_F(RecoveryTest, WholeClusterRestartOnAnOldStoreStartsAnotherGenerationInAHigherEpoch) {
   FormCluster(20, 10);
   other_stored_state = stored_state;
   for (int restart = 0; restart < 2; ++restart) {
@@ -58,7 +58,7 @@ TEST_F(RecoveryTest, WholeClusterRestartOnAnOldStoreStartsAHigherGenerationAndEp
     ASSERT_TRUE(WaitUntilStable(5s));
     for (const GroupConfiguration& configuration : FetchMap().groups) {
       EXPECT_GT(configuration.epoch, before.groups[configuration.group].epoch);
-      EXPECT_GT(configuration.generation, before.groups[configuration.group].generation);
+      EXPECT_NE(configuration.generation, before.groups[configuration.group].generation);
     }
     for (const TestNode& node : nodes) EXPECT_EQ(GetNodeStatus(node).slot_count, 8);
   }

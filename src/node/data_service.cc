@@ -174,6 +174,12 @@ Status DataService::StoreUpload(const UploadRequest& request,
 Status DataService::CheckFence(GroupIndex group, const Version& version) const {
   const GroupVersions versions = context_.store.GetVersions(group);
   const Version& fence = std::max(versions.fence, versions.floor);
+  // A generation that an earlier reset ended is not always lower than the present one.
+  if (version.generation != fence.generation) {
+    context_.environment.CountEvent("data.other_generation");
+    return MakeError(StatusCode::kFenced, "version {} is not in generation {:08x} of group {}",
+                     FormatVersion(version), fence.generation, group);
+  }
   if (version > fence) return {};
   context_.environment.CountEvent("data.fenced");
   return MakeError(StatusCode::kFenced, "version {} is at or below the fence {} of group {}",
@@ -187,7 +193,9 @@ Result<ReserveReply> DataService::HandleReserve(const ReserveRequest& request) {
   RETURN_IF_ERROR(context_.store.GetBudget().AdmitSet(
       request.version.writer_id, request.chunk_bytes, context_.environment.GetTime()));
   const Version previous_clock = context_.store.GetVersions(group).clock;
-  context_.store.RaiseVersions(group, {.clock = request.version});
+  if (request.version.generation == previous_clock.generation) {
+    context_.store.RaiseVersions(group, {.clock = request.version});
+  }
   return ReserveReply{previous_clock, leases_.HandleReserve(request)};
 }
 

@@ -62,7 +62,7 @@ struct MemberSet {
 struct GroupConfiguration {
   GroupIndex group = 0;
   Epoch epoch;
-  // Raised by a reset. Writers use it as the generation of their versions.
+  // Raised by a reset. Members accept only writes whose versions have this generation.
   uint32_t generation = 0;
   MemberSet current;
   // Present in a joint configuration, where an operation needs a quorum of both sets.

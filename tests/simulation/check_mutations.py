@@ -110,6 +110,18 @@ MUTATIONS = [
     ),
     Mutation("no-fence", "src/node/data_service.cc", "if (version > fence)", "if (true)"),
     Mutation(
+        "accept-higher-generation",
+        "src/node/data_service.cc",
+        "version.generation != fence.generation",
+        "version.generation < fence.generation",
+    ),
+    Mutation(
+        "repeat-generation",
+        "src/controller/group_driver.cc",
+        "random % kMaxGenerationStep",
+        "random % 1",
+    ),
+    Mutation(
         "ignore-join-epoch",
         "src/node/configuration_service.cc",
         "slot->join_epoch == previous_slot->join_epoch",
@@ -160,7 +172,7 @@ def run_checks(build: Path, seed_count: int, job_count: int) -> tuple[str | None
                 "--gtest_filter=-SimulationTest*",
                 "--gtest_fail_fast",
             ],
-            r"FAILED  \] \w+\.(\w+)",
+            r"FAILED  \] [\w/]+\.(\w+)",
         ),
         find_failure([f"{build}/bin/simulate", "run", *seed_options], r"(seed \d+: .{0,70})"),
     )

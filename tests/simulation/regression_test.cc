@@ -92,5 +92,116 @@ TEST_F(RegressionTest, ExpiryOfSupersededValueCausesNoMiss) {
   EXPECT_NE(FinishRead(read), "miss");
 }
 
+// A writer that freed the later of two copies would free the one that repair keeps.
+TEST_F(RegressionTest, WriterAndRepairDoNotFreeBothCopiesOfChunk) {
+  StartCluster(/*slot_count=*/4);
+  const auto is_upload = [](const SentMessage& message, const SimulatedNode* node, int index) {
+    return message.IsRequest<UploadRequest>() && message.destination == node->member.address &&
+           Deserialize<UploadRequest>(message.body)->chunk.index == index;
+  };
+  // Chunk 0 goes to the spare, so that members[0] can take a second copy of chunk 1.
+  AddRule({.corrupt_offset = 0},
+          [&](const auto& message) { return is_upload(message, members[0], 0); });
+  AddRule(kHold, [&](const SentMessage& message) {
+    return message.IsReplyTo<UploadRequest>() && message.source == members[1]->member.address;
+  });
+  AddRule<AbandonNotice>(kHold);
+  const Version previous = GetRecord(members[0]).version;
+  const auto count_copies = [&] {
+    return std::ranges::count_if(members, [&](const SimulatedNode* node) {
+      return std::ranges::any_of(node->GetStore().GetChunks(0, kKey), [&](const ChunkInfo& chunk) {
+        return chunk.version != previous && chunk.id.index == 1;
+      });
+    });
+  };
+  ASSERT_EQ(SetValue("v2"), StatusCode::kOk);
+  ASSERT_EQ(count_copies(), 2);
+  WaitUntil([&] { return count_copies() == 1; });
+  ReleaseMessages();
+  EXPECT_EQ(count_copies(), 1);
+  members[2]->Crash();
+  EXPECT_EQ(GetValue(), "v2");
+}
+
+TEST_F(RegressionTest, MemberThatStoredChunkDespiteErrorReplyDoesNotCountForSecondIndex) {
+  StartCluster(/*slot_count=*/4);
+  // The transport resends the upload, and only the copy that fails its checksum is answered.
+  bool is_first_upload = true;
+  AddRule({.duplicate_delay = 0s, .corrupt_offset = 0}, [&](const SentMessage& message) {
+    return message.IsRequest<UploadRequest>() &&
+           message.destination == members[0]->member.address &&
+           std::exchange(is_first_upload, false);
+  });
+  AddRule<UploadRequest>(kHold, {members[1]});
+  WriteOperation& write = StartWrite("v2");
+  WaitUntil([&] { return GetNetwork().GetCounter("store.second_index_rejected") > 0; });
+  EXPECT_FALSE(write.IsDone());
+  ReleaseMessages();
+  ASSERT_EQ(FinishWrite(write), StatusCode::kOk);
+  members[0]->Crash();
+  EXPECT_EQ(GetValue(), "v2");
+  ExpectConvergence();
+}
+
+// The parameter is the number of resets that the store lacks. After many, the next reset has a
+// lower generation.
+class ForgottenResetTest : public ScriptedTestFixture, public testing::WithParamInterface<int> {
+ protected:
+  void SetUp() override {
+    StartCluster(/*slot_count=*/3, /*node_count=*/3);
+    GetNetwork().RunFor(1s);  // The store has the map.
+    initial_state_ = cluster->GetStoredState();
+    for (int count = 0; count < GetParam(); ++count) RestartAllNodes();
+    ASSERT_EQ(SetValue("forgotten"), StatusCode::kOk);
+  }
+
+  void RestartOnInitialStore() {
+    SimulatedController& controller = cluster->GetControllers()[0];
+    cluster->GetStoredState() = initial_state_;
+    cluster->RestartController(controller);
+    controller.process->JumpWallClock(-1h);
+    RestartAllNodes();
+  }
+
+ private:
+  void RestartAllNodes() {
+    for (SimulatedNode* node : members) cluster->RestartNode(*node);
+    ExpectConvergence();
+  }
+
+  std::string initial_state_;
+};
+
+TEST_P(ForgottenResetTest, DelayedDeleteDoesNotOverrideLaterSet) {
+  SimulatedClient& writer = *client;
+  writer.process.JumpWallClock(1h);
+  AddRule<CommitRequest>(kHold);
+  WriteOperation& delayed = StartWrite(nullptr);
+  WaitUntil([&] { return held_count > 0; });
+  writer.process.Pause();
+  ClearRules();
+  RestartOnInitialStore();
+  client = &AddClient();
+  ASSERT_EQ(SetValue("later"), StatusCode::kOk);
+  ReleaseMessages();
+  writer.process.Resume();
+  FinishWrite(delayed);
+  EXPECT_EQ(GetValue(), "later");
+  ExpectConvergence();
+}
+
+TEST_P(ForgottenResetTest, ClientWithOldMapDeletesInPresentGeneration) {
+  SimulatedClient& old_client = *client;
+  RestartOnInitialStore();
+  client = &AddClient();
+  ASSERT_EQ(SetValue("later"), StatusCode::kOk);
+  client = &old_client;
+  EXPECT_EQ(DeleteKey(), StatusCode::kOk);
+  EXPECT_EQ(GetValue(), "miss");
+  EXPECT_EQ(GetVersions(members[0]).clock.generation, GetConfiguration().generation);
+}
+
+INSTANTIATE_TEST_SUITE_P(ResetCount, ForgottenResetTest, testing::Values(1, 10));
+
 }  // namespace
 }  // namespace stripecache
