@@ -37,20 +37,20 @@ bool PromiseChecker::HasLiveQuorum(const GroupConfiguration& configuration) cons
 
 void PromiseChecker::CheckConfiguration(const GroupConfiguration& configuration) {
   cluster_.LogEvent("installed {}", FormatConfiguration(configuration));
-  if (configuration.generation > 0 &&
-      configuration.current.slots[0].join_epoch == configuration.epoch) {
+  if (generation_end_times_[configuration.group]
+          .try_emplace(configuration.generation, Duration::max())
+          .second) {
     CheckReset(configuration);
   }
   // A decision has an even configuration number, and its amendments the next odd one.
-  for (const GroupConfiguration* other : comparable_configurations_) {
-    if (other->group == configuration.group && other->generation == configuration.generation &&
-        other->epoch.configuration_number / 2 == configuration.epoch.configuration_number / 2 &&
-        ListMembers(other->current) != ListMembers(configuration.current)) {
-      ReportViolation(fmt::format("the group has split into {} and {}", FormatConfiguration(*other),
+  for (const auto& [id, other] : configurations_) {
+    if (other.group == configuration.group && other.generation == configuration.generation &&
+        other.epoch.configuration_number / 2 == configuration.epoch.configuration_number / 2 &&
+        ListMembers(other.current) != ListMembers(configuration.current)) {
+      ReportViolation(fmt::format("the group has split into {} and {}", FormatConfiguration(other),
                                   FormatConfiguration(configuration)));
     }
   }
-  comparable_configurations_.push_back(&configuration);
 }
 
 void PromiseChecker::CheckReset(const GroupConfiguration& configuration) {
@@ -61,10 +61,11 @@ void PromiseChecker::CheckReset(const GroupConfiguration& configuration) {
       latest = other;
     }
   }
-  resets_.push_back({configuration.group, configuration.generation, cluster_.GetElapsedTime()});
-  std::erase_if(comparable_configurations_, [&](const GroupConfiguration* other) {
-    return other->group == configuration.group && !HasLiveQuorum(*other);
-  });
+  for (auto& [generation, end_time] : generation_end_times_[configuration.group]) {
+    if (generation != configuration.generation) {
+      end_time = std::min(end_time, cluster_.GetElapsedTime());
+    }
+  }
   if (latest != nullptr && latest->epoch < configuration.epoch && HasLiveQuorum(*latest)) {
     ReportViolation("a reset replaced the live quorum of " + FormatConfiguration(*latest));
   }
@@ -81,7 +82,7 @@ void PromiseChecker::ObserveMessage(const SentMessage& message) {
     const UploadRequest upload = *Deserialize<UploadRequest>(message.body);
     if (failed_nodes_.contains(upload.header.receiver) &&
         cluster_.FindNode(upload.header.receiver) != nullptr) {
-      failed_holders_[upload.chunk.stripe_id].insert(upload.header.receiver);
+      RecordChunkFailure(upload.chunk, upload.header.receiver);
     }
   } else if (message.IsRequest<WriteBackRequest>()) {
     ObserveRecord(Deserialize<WriteBackRequest>(message.body)->record);
@@ -108,14 +109,20 @@ void PromiseChecker::RecordNodeFailure(const SimulatedNode& node) {
   failed_nodes_.insert(node.member.incarnation);
   for (const GroupIndex group : node.GetGroups().GetHeldGroups()) {
     for (const ChunkInfo& chunk : node.ReadGroup(group).chunks) {
-      failed_holders_[chunk.id.stripe_id].insert(node.member.incarnation);
+      RecordChunkFailure(chunk.id, node.member.incarnation);
     }
   }
 }
 
 // It counts as the failure of a separate holder, because its node can later lose another chunk.
 void PromiseChecker::RecordChunkCorruption(ChunkId chunk) {
-  failed_holders_[chunk.stripe_id].insert(IncarnationId{chunk.index});
+  RecordChunkFailure(chunk, IncarnationId{chunk.index});
+}
+
+void PromiseChecker::RecordChunkFailure(ChunkId chunk, IncarnationId holder) {
+  StripeFailures& failures = stripe_failures_[chunk.stripe_id];
+  failures.holders.insert(holder);
+  failures.chunk_indexes.insert(chunk.index);
 }
 
 void PromiseChecker::ClearFailures() {
@@ -123,7 +130,7 @@ void PromiseChecker::ClearFailures() {
   // A stripe that is wider than its shrunken group cannot regain all its chunks.
   const size_t slot_count = cluster_.GetLatestConfiguration(0).current.slots.size();
   for (const auto& [version, stripe] : committed_stripes_) {
-    if (std::cmp_less_equal(stripe.GetChunkCount(), slot_count)) failed_holders_.erase(stripe.id);
+    if (std::cmp_less_equal(stripe.GetChunkCount(), slot_count)) stripe_failures_.erase(stripe.id);
   }
 }
 
@@ -132,7 +139,10 @@ bool PromiseChecker::HasTooManyFailedHolders(const Version& version) {
     if (failed_nodes_.contains(node.member.incarnation)) RecordNodeFailure(node);
   }
   const Stripe& stripe = committed_stripes_.at(version);
-  return failed_holders_[stripe.id].size() > stripe.parity_chunk_count;
+  // Two failures of one chunk count once, as do two chunks that one node held in turn.
+  const StripeFailures& failures = stripe_failures_[stripe.id];
+  return std::min(failures.holders.size(), failures.chunk_indexes.size()) >
+         stripe.parity_chunk_count;
 }
 
 void PromiseChecker::RecordWrite(const std::string& key, const RecordedCall& call,
@@ -196,12 +206,7 @@ Status PromiseChecker::CheckKey(const std::string& key,
       if (const auto removal = removal_times_.find(*version); removal != removal_times_.end()) {
         loss_time = std::min(loss_time, removal->second);
       }
-      for (const Reset& reset : resets_) {
-        if (reset.group == group &&
-            (reset.generation > version->generation || reset.time > call.start_time)) {
-          loss_time = std::min(loss_time, reset.time);
-        }
-      }
+      loss_time = std::min(loss_time, generation_end_times_.at(group).at(version->generation));
     }
     calls.push_back(call);
   }

@@ -49,16 +49,16 @@ class PromiseChecker {
     bool is_value_version = false;  // For a read: it certified a value, not a tombstone.
   };
 
-  struct Reset {
-    GroupIndex group = 0;
-    uint32_t generation = 0;
-    Duration time{0};
+  struct StripeFailures {
+    std::set<IncarnationId> holders;
+    std::set<uint8_t> chunk_indexes;
   };
 
   bool HasLiveQuorum(const GroupConfiguration& configuration) const;
   void CheckConfiguration(const GroupConfiguration& configuration);
   void CheckReset(const GroupConfiguration& configuration);
   void ObserveRecord(const Record& record);
+  void RecordChunkFailure(ChunkId chunk, IncarnationId holder);
   bool HasTooManyFailedHolders(const Version& version);
   Status CheckKey(const std::string& key, const std::vector<ObservedCall>& observed_calls) const;
 
@@ -70,7 +70,7 @@ class PromiseChecker {
 
   std::map<Version, Stripe> committed_stripes_;
   std::set<IncarnationId> failed_nodes_;
-  std::map<StripeId, std::set<IncarnationId>> failed_holders_;
+  std::map<StripeId, StripeFailures> stripe_failures_;
   // By the value's version: when a justified tombstone first appeared.
   std::map<Version, Duration> removal_times_;
 
@@ -78,10 +78,8 @@ class PromiseChecker {
   // The latest configuration that each incarnation has installed.
   std::map<std::pair<GroupIndex, IncarnationId>, const GroupConfiguration*> installed_;
   std::set<std::pair<GroupIndex, IncarnationId>> voters_;  // In those configurations.
-  // Excludes those that had no live quorum at a reset. If every node and the store have forgotten
-  // them, their numbers can be used again.
-  std::vector<const GroupConfiguration*> comparable_configurations_;
-  std::vector<Reset> resets_;
+  // By group and generation: when the next reset occurred, or Duration::max().
+  std::map<GroupIndex, std::map<uint32_t, Duration>> generation_end_times_;
 };
 
 }  // namespace stripecache

@@ -128,12 +128,14 @@ std::string FormatScenario(const Scenario& scenario) {
   const SimulatedClusterOptions& cluster = scenario.cluster;
   return fmt::format(
       "{} controllers, {} nodes, N = {}, m = {}, {} groups, {} keys, unlimited faults: {}, "
-      "memory pressure: {}, max delay {} s, fence delay {} s, timeout {} s",
+      "memory pressure: {}, max delay {} s, fence delay {} s, timeout {} s, "
+      "{} keys per page, {} tasks per round",
       cluster.controller_count, cluster.node_count, cluster.controller.max_slot_count,
       cluster.parameters.parity_chunk_count, cluster.parameters.group_count, scenario.key_count,
       scenario.has_unlimited_faults, scenario.has_memory_pressure,
       ToSeconds(cluster.network.max_delay), ToSeconds(cluster.node.maintenance.fence_delay),
-      ToSeconds(scenario.client_timeout));
+      ToSeconds(scenario.client_timeout), cluster.node.maintenance.page_key_count,
+      cluster.node.maintenance.max_assigned_task_count);
 }
 
 }  // namespace stripecache

@@ -8,8 +8,14 @@ namespace stripecache {
 namespace {
 
 constexpr Duration kOperatorInterval = 5s;
-// With pages of one key and one task per round, repairing 40 keys takes 40 rounds of about 8 s.
-constexpr Duration kConvergenceTimeout = 400s;
+constexpr Duration kRecoveryTimeout = 90s;
+
+Duration GetConvergenceTimeout(const Scenario& scenario) {
+  // Small pages make a round take seconds, and it may repair or declare lost only one key.
+  const bool is_repair_slow =
+      std::cmp_less(scenario.cluster.node.maintenance.page_key_count, scenario.key_count);
+  return kRecoveryTimeout + (is_repair_slow ? scenario.key_count * 7s : 0s);
+}
 
 class Simulation {
  public:
@@ -54,14 +60,14 @@ class Simulation {
 
   void WaitForClients() {
     const auto are_idle = [&] { return std::ranges::all_of(clients_, &RandomClient::IsIdle); };
-    if (!network_.RunUntil(are_idle, kConvergenceTimeout)) {
+    if (!network_.RunUntil(are_idle, kRecoveryTimeout)) {
       checker_.ReportViolation("a call does not return although the faults have ended");
     }
   }
 
   void VerifyRecovery() {
     if (checker_.HasViolation()) return;
-    const TimePoint deadline = network_.GetTime() + kConvergenceTimeout;
+    const TimePoint deadline = network_.GetTime() + GetConvergenceTimeout(scenario_);
     Status status;
     do {
       faults_.RunOperatorCommands();
