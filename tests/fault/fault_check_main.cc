@@ -1,5 +1,6 @@
 // Records client calls on real processes under faults, and checks them against promises P1 to P4.
 #include <spdlog/cfg/env.h>
+#include <spdlog/spdlog.h>
 
 #include <cmath>
 #include <cstring>
@@ -46,6 +47,7 @@ Status CheckHistory(const std::vector<KeyedCall>& calls, const Options& options)
     fmt::print("{} {}: {}\n", GetCallTypeName(outcome.first), GetStatusCodeName(outcome.second),
                count);
   }
+  spdlog::info("checking the histories of {} keys", calls_by_key.size());
   uint64_t violation_count = 0;
   for (const auto& [key_index, key_calls] : calls_by_key) {
     const Status status = CheckLinearizability(key_calls);
@@ -72,7 +74,9 @@ Status RunLocalCheck(Options options) {
   ASSIGN_OR_RETURN(const auto fault_counts, injector.StopFaults());
   for (const auto& [name, count] : fault_counts) fmt::print("{}: {}\n", name, count);
   RETURN_IF_ERROR(CheckHistory(calls, options));
-  return WaitForFullRedundancy(options.workload, kRedundancyTimeout);
+  RETURN_IF_ERROR(WaitForFullRedundancy(options.workload, kRedundancyTimeout));
+  fmt::print("passed\n");
+  return {};
 }
 
 // A history file is an array of KeyedCall, valid only for the build that wrote it.

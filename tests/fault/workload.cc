@@ -4,6 +4,7 @@
 
 #include <atomic>
 #include <cmath>
+#include <future>
 #include <random>
 #include <set>
 #include <thread>
@@ -21,7 +22,7 @@ constexpr double kSetProbability = 0.11;
 constexpr double kDeleteProbability = 0.01;
 constexpr double kTimeToLiveProbability = 0.03;
 constexpr Duration kTimeToLive = 2s;
-constexpr uint64_t kProgressInterval = 1'000'000;
+constexpr Duration kProgressInterval = 10s;
 
 std::string GetKey(const WorkloadOptions& options, uint64_t key_index) {
   return fmt::format("fault-check/{}", options.first_key_index + key_index);
@@ -153,14 +154,23 @@ Result<std::vector<KeyedCall>> RunWorkload(const WorkloadOptions& options) {
     workers.emplace_back(options, clients.back(), time_origin);
   }
 
-  // Runs `task` once on each worker's thread. The tasks share a counter that starts at 0.
-  const auto run_phase = [&](const auto& task) {
+  // Runs `task` once on each worker's thread, and logs the counter that the tasks share.
+  const auto run_phase = [&](std::string_view name, uint64_t total_count, const auto& task) {
     std::atomic<uint64_t> counter = 0;
-    std::vector<std::jthread> threads;
-    threads.reserve(workers.size());
-    for (Worker& worker : workers) threads.emplace_back([&] { task(worker, counter); });
+    std::vector<std::future<void>> tasks;
+    tasks.reserve(workers.size());
+    for (Worker& worker : workers) {
+      tasks.push_back(std::async(std::launch::async, [&] { task(worker, counter); }));
+    }
+    TimePoint log_time = steady_clock::now();
+    for (const std::future<void>& running_task : tasks) {
+      for (; running_task.wait_until(log_time) == std::future_status::timeout;
+           log_time += kProgressInterval) {
+        spdlog::info("{}: {} of {}", name, counter.load(), total_count);
+      }
+    }
   };
-  run_phase([&](Worker& worker, std::atomic<uint64_t>& counter) {
+  run_phase("initial sets", options.key_count, [&](Worker& worker, std::atomic<uint64_t>& counter) {
     for (uint64_t index = counter++; index < options.key_count; index = counter++) {
       worker.RunSet(index);
     }
@@ -171,16 +181,15 @@ Result<std::vector<KeyedCall>> RunWorkload(const WorkloadOptions& options) {
   }
   ArrivalSchedule schedule(options.calls_per_second);
   const TimePoint end_time = steady_clock::now() + options.duration;
-  run_phase([&](Worker& worker, std::atomic<uint64_t>& counter) {
-    std::discrete_distribution<uint64_t> key_distribution(weights.begin(), weights.end());
-    while (counter < options.call_count || steady_clock::now() < end_time) {
-      worker.RunRandomCall(key_distribution, schedule.TakeNextTime());
-      if (const uint64_t count = ++counter; count % kProgressInterval == 0) {
-        spdlog::info("{} calls", count);
-      }
-    }
-  });
-  run_phase([&](Worker& worker, std::atomic<uint64_t>& counter) {
+  run_phase("random calls", options.call_count,
+            [&](Worker& worker, std::atomic<uint64_t>& counter) {
+              std::discrete_distribution<uint64_t> key_distribution(weights.begin(), weights.end());
+              while (counter < options.call_count || steady_clock::now() < end_time) {
+                worker.RunRandomCall(key_distribution, schedule.TakeNextTime());
+                ++counter;
+              }
+            });
+  run_phase("final gets", options.key_count, [&](Worker& worker, std::atomic<uint64_t>& counter) {
     for (uint64_t index = counter++; index < options.key_count; index = counter++) {
       worker.RunGet(index);
     }
@@ -199,7 +208,12 @@ Result<std::vector<KeyedCall>> RunWorkload(const WorkloadOptions& options) {
 Status WaitForFullRedundancy(const WorkloadOptions& options, Duration timeout) {
   ASSIGN_OR_RETURN(const Client client, Client::Create(options.client));
   const TimePoint deadline = steady_clock::now() + timeout;
+  TimePoint log_time = steady_clock::now();
   for (uint64_t key_index = 0; key_index < options.key_count;) {
+    if (steady_clock::now() >= log_time) {
+      spdlog::info("keys with full redundancy: {} of {}", key_index, options.key_count);
+      log_time += kProgressInterval;
+    }
     const Result<Inspection> inspection = client.Inspect(GetKey(options, key_index));
     if (inspection.IsOk() && HasFullRedundancy(*inspection)) {
       ++key_index;
