@@ -5,7 +5,7 @@ from math import comb
 
 from runner import format_table
 
-NODE_COUNT = 200
+CLUSTER_SIZE = 200
 GROUP_COUNT = 1024
 DATA_CHUNK_COUNT = 10
 PAUSED_FRACTION = 0.01
@@ -22,9 +22,9 @@ def compute_pause_probability(size: int, minimum: int) -> float:
 def compute_death_probability(size: int, minimum: int, dead_count: int) -> float:
     """Returns the probability that at least `minimum` of `size` nodes are among `dead_count`."""
     return sum(
-        comb(dead_count, count) * comb(NODE_COUNT - dead_count, size - count)
+        comb(dead_count, count) * comb(CLUSTER_SIZE - dead_count, size - count)
         for count in range(minimum, size + 1)
-    ) / comb(NODE_COUNT, size)
+    ) / comb(CLUSTER_SIZE, size)
 
 
 def compute_parity_row(parity: int) -> list[float]:

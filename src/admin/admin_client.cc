@@ -78,6 +78,16 @@ Result<typename Request::Reply> AdminClient::CallLeader(const Request& request) 
   }
 }
 
+Status AdminClient::FormCluster(const FormClusterRequest& request) {
+  // A seed node may know a cluster that the controller cannot reach.
+  if (FetchMap().IsOk()) return {StatusCode::kRefused, "a cluster already exists"};
+  controllers_ = seeds_;
+  Status status = CallLeader(request).GetStatus();
+  // A node answers a controller's message type with this code.
+  if (status.GetCode() != StatusCode::kInvalidArgument) return status;
+  return {StatusCode::kUnavailable, "none of the addresses is that of the leading controller"};
+}
+
 template Result<ClusterStatus> AdminClient::CallLeader(const GetClusterStatusRequest&);
 template Result<EmptyReply> AdminClient::CallLeader(const DrainRequest&);
 template Result<EmptyReply> AdminClient::CallLeader(const DeclareDeadRequest&);

@@ -33,6 +33,10 @@ class AdminClient {
   template <typename Request>
   Result<typename Request::Reply> CallLeader(const Request& request);
 
+  // Like CallLeader, but without a map, so the seeds must include the leading controller. Requires
+  // valid parameters.
+  Status FormCluster(const FormClusterRequest& request);
+
   EventLoop& GetLoop() { return *loop_; }
 
  private:

@@ -183,7 +183,7 @@ Result<ClusterObservation> ObserveCluster(AdminClient& client) {
     if (status.IsOk() && !status->is_formed) {
       return MakeError(StatusCode::kUnavailable,
                        "the cluster has not formed: {} nodes have registered, and the controller "
-                       "waits for the number in its --initial-nodes",
+                       "waits for the number that `stripecache init --nodes` sets",
                        status->nodes.size());
     }
   }

@@ -1,12 +1,14 @@
-// The controller daemon.
+// The controller daemon, and the subcommand that makes it form a cluster.
 
 #include <absl/strings/str_split.h>
 
 #include <algorithm>
 #include <csignal>
 
+#include "admin/admin_client.h"
 #include "cli/daemon.h"
 #include "cli/subcommands.h"
+#include "cli/value_io.h"
 #include "controller/controller.h"
 #include "controller/etcd_state_store.h"
 #include "controller/file_state_store.h"
@@ -15,13 +17,23 @@
 namespace stripecache {
 namespace {
 
+struct FormationArguments {
+  FormClusterRequest request;
+  int parity_chunk_count = ClusterParameters().parity_chunk_count;
+
+  FormClusterRequest BuildRequest() const {
+    FormClusterRequest result = request;
+    result.parameters.parity_chunk_count = static_cast<uint8_t>(parity_chunk_count);
+    return result;
+  }
+};
+
 struct ControllerArguments {
   ClusterDaemonOptions daemon;
   std::string state_file = "stripecache-controller.state";
   std::string etcd_endpoints;
   EtcdOptions etcd;
-  FormationOptions formation;
-  int parity_chunk_count = ClusterParameters().parity_chunk_count;
+  FormationArguments formation;
   FailureDetectionOptions failure_detection;
 };
 
@@ -56,11 +68,8 @@ Result<std::vector<Address>> ResolveControllers(const ControllerArguments& argum
 
 Status RunController(const ControllerArguments& arguments) {
   ControllerOptions options{.failure_detection = arguments.failure_detection};
-  if (arguments.formation.node_count > 0) {
-    options.formation = arguments.formation;
-    options.formation->parameters.parity_chunk_count =
-        static_cast<uint8_t>(arguments.parity_chunk_count);
-  }
+  if (arguments.formation.request.node_count > 0)
+    options.formation = arguments.formation.BuildRequest();
   ASSIGN_OR_RETURN(const auto daemon, ClusterDaemon::Start(arguments.daemon, {}));
   ASSIGN_OR_RETURN(options.controllers,
                    ResolveControllers(arguments, daemon->GetAdvertisedAddress()));
@@ -79,7 +88,38 @@ Status RunController(const ControllerArguments& arguments) {
       [&is_done] { return is_done; });
 }
 
+Status FormCluster(const FormClusterRequest& request, const ClientOptions& options) {
+  RETURN_IF_ERROR(ValidateControllerOptions({.formation = request}));
+  RETURN_IF_ERROR(RequireAddress(options));
+  ASSIGN_OR_RETURN(AdminClient client, AdminClient::Create(options));
+  RETURN_IF_ERROR(client.FormCluster(request));
+  return WriteStandardOutput(
+      fmt::format("The cluster forms once {} nodes have registered; `stripecache status --wait` "
+                  "waits for it.\n",
+                  request.node_count));
+}
+
+void AddClusterParameterOptions(Command& command, FormationArguments& arguments) {
+  ClusterParameters& parameters = arguments.request.parameters;
+  command.AddOption("--parity", &arguments.parity_chunk_count, "Parity chunks (m) of a new cluster")
+      .SetRange(0, (kMaxSlotCount - 1) >> 1);
+  command.AddOption("--groups", &parameters.group_count, "Placement groups of a new cluster");
+  command.AddOption("--scale-divisor", &parameters.scale_divisor,
+                    "Divisor of the size thresholds that choose k in a new cluster");
+}
+
 }  // namespace
+
+void AddInitCommand(Command& program) {
+  Command command = program.AddSubcommand("init", "Make a running controller form a new cluster");
+  const auto formation = std::make_shared<FormationArguments>();
+  const auto options = std::make_shared<ClientOptions>();
+  command.AddOption("--nodes", &formation->request.node_count, "Number of nodes to wait for")
+      .SetRequired();
+  AddClusterParameterOptions(command, *formation);
+  command.AddClientOptions(options.get());
+  command.SetAction([=] { return FormCluster(formation->BuildRequest(), *options); });
+}
 
 void AddControllerCommand(Command& program) {
   Command command = program.AddSubcommand("controller", "Run a controller in the foreground");
@@ -113,15 +153,9 @@ void AddControllerCommand(Command& program) {
           .RequireOption(certificate_file);
   certificate_file.RequireOption(key_file);
 
-  ClusterParameters& parameters = arguments->formation.parameters;
-  command.AddOption("--initial-nodes", &arguments->formation.node_count,
-                    "If no cluster exists, form one when this many nodes have registered");
-  command
-      .AddOption("--parity", &arguments->parity_chunk_count, "Parity chunks (m) of a new cluster")
-      .SetRange(0, (kMaxSlotCount - 1) >> 1);
-  command.AddOption("--groups", &parameters.group_count, "Placement groups of a new cluster");
-  command.AddOption("--scale-divisor", &parameters.scale_divisor,
-                    "Divisor of the size thresholds that choose k in a new cluster");
+  command.AddOption("--initial-nodes", &arguments->formation.request.node_count,
+                    "Like `init --nodes`; use it only for the first start");
+  AddClusterParameterOptions(command, arguments->formation);
 
   FailureDetectionOptions& detection = arguments->failure_detection;
   command.AddOption("--replacement-timeout", &detection.replacement_timeout,

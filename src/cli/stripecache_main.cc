@@ -19,7 +19,7 @@ void RaiseFileDescriptorLimit() {
 void AddCommands(Command& program, std::string_view selected_name) {
   for (const auto add_commands :
        {AddObjectCommands, AddStatusCommand, AddMembershipCommands, AddClusterCommand,
-        AddBenchCommand, AddNodeCommand, AddControllerCommand, AddGatewayCommand}) {
+        AddBenchCommand, AddNodeCommand, AddControllerCommand, AddInitCommand, AddGatewayCommand}) {
     add_commands(program);
     if (program.HasSubcommand(selected_name)) return;
   }

@@ -1,4 +1,4 @@
-// The subcommands of the stripecache program. Each function is in its own *_command.cc file.
+// The subcommands of the stripecache program.
 #pragma once
 
 #include "cli/command.h"
@@ -11,6 +11,7 @@ void AddMembershipCommands(Command& program);
 void AddClusterCommand(Command& program);
 void AddNodeCommand(Command& program);
 void AddControllerCommand(Command& program);
+void AddInitCommand(Command& program);
 void AddGatewayCommand(Command& program);
 void AddBenchCommand(Command& program);
 

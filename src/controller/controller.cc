@@ -48,6 +48,18 @@ ClusterStatus Controller::GetStatus() const {
   return IsLeader() ? leader_->GetStatus() : ClusterStatus();
 }
 
+bool Controller::HasSeenCluster() const {
+  return !standby_map_.empty() || (leader_ && leader_->HasSeenCluster());
+}
+
+Status Controller::EnableFormation(const FormClusterRequest& request) {
+  if (HasSeenCluster()) return {StatusCode::kRefused, "a cluster already exists"};
+  RETURN_IF_ERROR(
+      ValidateControllerOptions({.formation = request, .max_slot_count = options_.max_slot_count}));
+  options_.formation = request;
+  return {};
+}
+
 template <typename Request>
 bool Controller::AdmitOrReject(const Responder<Request>& responder) const {
   if (IsLeader()) return true;
@@ -84,6 +96,12 @@ void Controller::RegisterOperatorHandler(Status (Leader::*execute)(const Request
 void Controller::RegisterHandlers() {
   RegisterOperatorHandler(&Leader::DrainNodes);
   RegisterOperatorHandler(&Leader::DeclareNodesDead);
+  dispatcher_.RegisterHandler<FormClusterRequest>(
+      [this](const auto& request, const auto& responder) {
+        if (!AdmitOrReject(responder)) return;
+        const Status status = EnableFormation(request);
+        return status.IsOk() ? responder.SendReply({}) : responder.SendError(status);
+      });
   dispatcher_.RegisterHandler<GetClusterStatusRequest>([this](auto, const auto& responder) {
     if (AdmitOrReject(responder)) responder.SendReply(leader_->GetStatus());
   });
@@ -108,7 +126,7 @@ void Controller::StartStoreCycle() {
 
 void Controller::HandleLeadership(const Result<bool>& is_elected) {
   // A process that has known a cluster must not form another one if its store is emptied later.
-  if (!standby_map_.empty() || (leader_ && leader_->HasMap())) options_.formation.reset();
+  if (HasSeenCluster()) options_.formation.reset();
   if (leader_ && leader_->IsPreempted()) EndPreemptedTerm();
   // A leader continues while the store is down. If the store elects another, the nodes preempt it.
   if (!is_elected.IsOk()) return FinishStoreCycle(is_elected.GetStatus());

@@ -34,6 +34,9 @@ class Controller {
   ClusterStatus GetStatus() const;
 
  private:
+  bool HasSeenCluster() const;
+  Status EnableFormation(const FormClusterRequest& request);
+
   void RegisterHandlers();
   template <typename Request>
   bool AdmitOrReject(const Responder<Request>& responder) const;

@@ -6,16 +6,9 @@
 #include <vector>
 
 #include "common/time.h"
-#include "placement/cluster_map.h"
+#include "protocol/control_messages.h"
 
 namespace stripecache {
-
-struct FormationOptions {
-  // The cluster forms when this many nodes have registered.
-  uint32_t node_count = 0;
-  // The controller chooses cluster_id.
-  ClusterParameters parameters;
-};
 
 struct FailureDetectionOptions {
   // A node that has been silent for this long is probed. The timeouts below start here, and run
@@ -35,7 +28,7 @@ struct ControllerOptions {
   // The advertised addresses of all controllers, this one included. Published in the map.
   std::vector<Address> controllers;
   // If set, the controller starts a new cluster when neither its store nor any node knows one.
-  std::optional<FormationOptions> formation;
+  std::optional<FormClusterRequest> formation;
   // N of a cluster that has enough nodes. Simulations lower it.
   uint32_t max_slot_count = kMaxSlotCount;
 

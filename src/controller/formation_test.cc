@@ -33,6 +33,25 @@ TEST_F(FormationTest, EmptyStoreStartsNoClusterImplicitly) {
   EXPECT_FALSE(GetStatus().is_formed);
 }
 
+TEST_F(FormationTest, RequestFormsOneClusterAndEndsWithTheProcess) {
+  StartController(stored_state);
+  network.RunFor(1s);
+  const FormClusterRequest request{7, {.group_count = 2}};
+  EXPECT_EQ(CallController(FormClusterRequest{6}).GetCode(), StatusCode::kInvalidArgument);
+  ASSERT_TRUE(CallController(request).IsOk());
+  while (nodes.size() < 7) AddNode();
+  ASSERT_TRUE(WaitUntilStable());
+  EXPECT_EQ(FetchMap().groups.size(), 2);
+  EXPECT_EQ(CallController(request).GetCode(), StatusCode::kRefused);
+
+  for (const TestNode& node : nodes) network.IsolateAddress(node.GetMember().address);
+  StartController(other_stored_state);
+  while (nodes.size() < 14) AddNode();
+  network.RunFor(30s);
+  EXPECT_EQ(GetStatus().nodes.size(), 7);
+  EXPECT_FALSE(GetStatus().is_formed);
+}
+
 TEST_F(FormationTest, FormationOptionAdoptsAnExistingCluster) {
   FormCluster(7);
   const ClusterMap expected = FetchMap();
@@ -65,7 +84,7 @@ TEST_F(FormationTest, SmallClusterUsesEveryNodeInEveryGroup) {
 }
 
 TEST_F(FormationTest, RejectsImpossibleParameters) {
-  const auto get_message = [](FormationOptions formation) {
+  const auto get_message = [](FormClusterRequest formation) {
     return ValidateControllerOptions({.formation = formation}).GetMessage();
   };
   EXPECT_THAT(get_message({6, {}}), HasSubstr("at least 2m+1 = 7 nodes"));

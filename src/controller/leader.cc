@@ -18,7 +18,8 @@ Leader::Leader(Environment& environment, const ControllerOptions& options, Store
   if (state.map) {
     MergeMap(*std::move(state.map));
   } else if (!options.formation) {
-    spdlog::warn("the store has no cluster map; waiting for a running node to supply it");
+    spdlog::warn(
+        "the store has no cluster map; waiting for a node that has one, or for `stripecache init`");
   }
   RunTick();
 }

@@ -17,7 +17,7 @@ class Leader {
   Leader(Environment& environment, const ControllerOptions& options, StoredState state);
 
   bool IsPreempted() const { return term_.IsPreempted(); }
-  bool HasMap() const { return cluster_.has_value(); }
+  bool HasSeenCluster() const { return cluster_ || has_seen_cluster_; }
   StoredState ExportState() const;
   // Each rises when the nodes or the groups of the exported state change.
   uint64_t GetNodeRevision() const { return registry_.GetRevision() + cluster_.has_value(); }

@@ -75,4 +75,17 @@ struct DeclareDeadRequest {
   STRIPECACHE_FIELDS(node_ids)
 };
 
+// Makes this controller process form a cluster once `node_count` nodes have registered. Fails with
+// kInvalidArgument for impossible parameters, and with kRefused if it knows of a cluster.
+struct FormClusterRequest {
+  static constexpr uint16_t kType = 67;
+  static constexpr Role kRole = Role::kAdmin;
+  using Reply = EmptyReply;
+
+  uint32_t node_count = 0;
+  ClusterParameters parameters;  // The controller chooses cluster_id.
+
+  STRIPECACHE_FIELDS(node_count, parameters)
+};
+
 }  // namespace stripecache

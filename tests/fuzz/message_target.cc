@@ -179,6 +179,7 @@ size_t FuzzMessages(std::string_view input) {
   RunClientOperations(cluster, client);
   const Address controller_address = controller.process->GetAddress();
   client.process.CallAndWait(controller_address, GetClusterStatusRequest{}, "", 1s);
+  client.process.CallAndWait(controller_address, FormClusterRequest{7}, "", 1s);
   client.process.CallAndWait(controller_address, DeclareDeadRequest{{restarted_node.id}}, "", 1s);
   client.process.CallAndWait(controller_address, DrainRequest{{cluster.GetNodes()[1].id}}, "", 1s);
   network.RunFor(1s);

@@ -16,7 +16,8 @@ ROLE_OPTIONS = {
     "node": "--node-secret-file",
 }
 UNAUTHENTICATED = 6
-DRAIN, DECLARE_DEAD, HEARTBEAT, CONFIGURE, DROP = 65, 66, 80, 82, 115
+DRAIN, DECLARE_DEAD, FORM_CLUSTER, HEARTBEAT, CONFIGURE, DROP = 65, 66, 67, 80, 82, 115
+INIT = ["init", "--nodes=3", "--parity=1", "--groups=4"]
 
 
 class SecuredCluster:
@@ -33,10 +34,11 @@ class SecuredCluster:
             "controller",
             f"--listen={self.address}",
             f"--state-file={directory / 'state'}",
-            *("--initial-nodes=3", "--parity=1", "--groups=4", *self.token_options),
+            *self.token_options,
         )
         self.daemons = {self.address: controller}
         self.node_addresses = [self.start_node(*self.token_options) for _ in range(3)]
+        wait_until(lambda: self.run_command("admin", *INIT).returncode == 0, "init succeeds")
         wait_until(lambda: self.set_value("write", b"old").returncode == 0, "a set succeeds")
 
     def write_tokens(self, name, *tokens):
@@ -93,6 +95,7 @@ def test_node_and_controller_reject_missing_wrong_and_insufficient_tokens(cluste
         (controller, "wrong", wire.GET_MAP, "does not accept"),
         (controller, "write", DRAIN, "requires an admin token"),
         (controller, "write", DECLARE_DEAD, "requires an admin token"),
+        (controller, "write", FORM_CLUSTER, "requires an admin token"),
         (controller, "admin", HEARTBEAT, "requires the node secret"),
     ]:
         with pytest.raises(wire.WireError, match=expected_error) as error:
@@ -108,6 +111,7 @@ def test_commands_name_the_missing_permission_and_change_nothing(cluster):
         ("read", ["set", "key"], "requires a write token"),
         ("read", ["delete", "key"], "requires a write token"),
         ("write", ["drain", cluster.node_addresses[0]], "requires an admin token"),
+        ("admin", INIT, "already exists"),
     ]:
         result = cluster.run_command(token_name, *arguments, input=b"new")
         assert result.returncode not in (0, 1)
