@@ -62,8 +62,12 @@ def encode_key(key: Key) -> bytes:
 def convert_duration(name: str, duration: Seconds, *, allow_zero: bool = False) -> int:
     """Returns the argument called `name` in nanoseconds."""
     seconds = duration.total_seconds() if isinstance(duration, timedelta) else duration
-    if isinstance(seconds, bool) or not isinstance(seconds, (int, float, numbers.Real)):
-        raise TypeError(f"{name} must be seconds or a timedelta, not {type(duration).__name__}")
+    # numpy.timedelta64 is registered as an integer, but counts in its own unit.
+    has_unit = type(seconds).__name__ == "timedelta64"
+    if has_unit or isinstance(seconds, bool) or not isinstance(seconds, (int, float, numbers.Real)):
+        raise TypeError(
+            f"{name} must be seconds or a datetime.timedelta, not {type(duration).__name__}"
+        )
     if allow_zero and seconds == 0:
         return 0
     if not 0 < seconds <= MAX_SECONDS:

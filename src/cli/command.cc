@@ -222,7 +222,13 @@ int RunProgram(int argument_count, const char* const* arguments,
   } catch (const CLI::Success& request) {
     return app.exit(request);
   } catch (const CLI::ParseError& error) {
-    fmt::print(stderr, "stripecache: {} (see --help)\n", error.what());
+    // CLI11 skips unknown arguments to find a subcommand, and reports that one's errors first.
+    const std::vector<std::string> skipped = app.remaining();
+    const bool is_subcommand_unknown = !skipped.empty() && !app.get_subcommands({}).empty();
+    fmt::print(stderr, "stripecache: {} (see --help)\n",
+               is_subcommand_unknown
+                   ? "the first argument must be a subcommand, not " + QuoteText(skipped[0])
+                   : error.what());
     return kUsageExitCode;
   }
   if (!action) {

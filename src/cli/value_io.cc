@@ -124,11 +124,13 @@ Result<InputValue> ReadInputValue(const std::string& path) {
 }
 
 Status WriteOutputValue(const std::string& path, MutableByteSpan bytes) {
+  Status status;
   if (path == kStandardStreamPath) {
     EnlargePipeBuffer(STDOUT_FILENO);
-    return WriteStandardOutput(AsText(MovePagesToPipe(STDOUT_FILENO, bytes)));
+    status = WriteStandardOutput(AsText(MovePagesToPipe(STDOUT_FILENO, bytes)));
+  } else {
+    status = WriteOutputFile(FollowLinks(path), AsText(bytes));
   }
-  const Status status = WriteOutputFile(FollowLinks(path), AsText(bytes));
   return status.IsOk() ? status : Status(StatusCode::kInvalidArgument, status.GetMessage());
 }
 

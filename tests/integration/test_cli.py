@@ -18,7 +18,7 @@ def make_value(size):
     return random.Random(size).randbytes(size)
 
 
-@pytest.mark.parametrize("size", [0, 1, 4097, MIB - 1, MIB + 13, 64 * MIB])
+@pytest.mark.parametrize("size", [0, 1, 4097, MIB - 1, MIB + 13, 4 * MIB + 13, 64 * MIB])
 def test_value_round_trips_through_pipes_and_files(shared_cluster, tmp_path, size):
     value = make_value(size)
     shared_cluster.set_value("piped", value)
@@ -139,6 +139,7 @@ def test_output_keeps_permissions_and_follows_links(shared_cluster, tmp_path):
         (["drain", "no-such-node"], "no-such-node"),
         (["declare-dead", "no-such-node"], "no-such-node"),
         (["frobnicate"], "frobnicate"),
+        (["help", "get"], "must be a subcommand, not 'help'"),
         (["cluster"], "Subcommands"),
     ],
 )
@@ -153,6 +154,13 @@ def test_invalid_input_names_the_cause_and_keeps_the_old_value(
     )
     assert expected_message in result.stderr
     assert shared_cluster.get_value("kept") == b"old"
+
+
+def test_full_output_device_is_not_reported_as_an_unavailable_cluster(shared_cluster):
+    shared_cluster.set_value("full", make_value(4 * MIB))
+    with open("/dev/full", "wb") as device:
+        result = shared_cluster.run_command("get", "full", stdout=device, expected_exit_code=2)
+    assert "No space left" in result.stderr
 
 
 def test_missing_address_names_the_option_and_the_variable():

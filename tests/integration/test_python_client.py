@@ -121,6 +121,7 @@ def test_get_into_rejects_short_or_read_only_buffer(cache):
         (("k", b"", float("nan")), ValueError, "ttl"),
         (("k", b"", 10**30), ValueError, "ttl"),
         (("k", b"", "1h"), TypeError, "ttl"),
+        (("k", b"", np.timedelta64(10**9, "ns")), TypeError, "ttl"),
     ],
 )
 def test_invalid_argument_names_its_cause(cache, arguments, error, cause):
