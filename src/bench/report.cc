@@ -89,6 +89,13 @@ class ReportBuilder {
     for (const Sample& sample : measurement.samples) {
       if (sample.type == OperationType::kGet) gets_of_all_phases_.push_back(&sample);
       if (sample.phase == SamplePhase::kReconnection) reconnections_.push_back(&sample);
+      // After an overloaded warm-up, its backlog takes a part of the measured time.
+      if (sample.phase == SamplePhase::kWarmUp && sample.call_time >= measurement.start_time &&
+          sample.outcome == SampleOutcome::kOk) {
+        (sample.type == OperationType::kGet ? backlog_get_bytes_ : backlog_set_bytes_) +=
+            sample.size_bytes;
+        ++backlog_count_;
+      }
       if (sample.phase != SamplePhase::kMeasurement) continue;
       SampleList& writes = sample.type == OperationType::kSet ? sets_ : deletes_;
       (sample.type == OperationType::kGet ? gets_ : writes).push_back(&sample);
@@ -106,7 +113,7 @@ class ReportBuilder {
                     {{"seconds", ToSeconds(measurement_.preload_duration)},
                      {"errors", measurement_.preload_failure_count}}},
                    {"get", DescribeGets()},
-                   {"set", DescribeWrites(sets_)},
+                   {"set", DescribeWrites(sets_, backlog_set_bytes_)},
                    {"delete", DescribeWrites(deletes_)},
                    {"faults", measurement_.fault_counts},
                    {"cpu", DescribeCpuUsage()},
@@ -145,17 +152,17 @@ class ReportBuilder {
     return parameters;
   }
 
-  Json DescribeCalls(const SampleList& samples) const {
+  Json DescribeCalls(const SampleList& samples, uint64_t backlog_bytes = 0) const {
     Json calls = LatencyDistribution(samples).GetSummary();
     calls["errors"] = CountOutcome(samples, SampleOutcome::kError) +
                       CountOutcome(samples, SampleOutcome::kNotStarted);
     calls["bytes_per_second"] =
-        DivideOrZero(SumTransferredBytes(samples, end_time_), GetElapsedSeconds());
+        DivideOrZero(SumTransferredBytes(samples, end_time_) + backlog_bytes, GetElapsedSeconds());
     return calls;
   }
 
   Json DescribeGets() const {
-    Json gets = DescribeCalls(gets_);
+    Json gets = DescribeCalls(gets_, backlog_get_bytes_);
     const size_t unexpected_miss_count = CountOutcome(gets_, SampleOutcome::kUnexpectedMiss);
     const size_t stale_count = CountOutcome(gets_of_all_phases_, SampleOutcome::kStale);
     gets["hits"] = CountOutcome(gets_, SampleOutcome::kOk);
@@ -166,14 +173,14 @@ class ReportBuilder {
     const auto received = measurement_.client_counters.find("net.received_bytes");
     if (received != measurement_.client_counters.end()) {
       gets["received_over_value_bytes"] =
-          DivideOrZero(received->second, SumTransferredBytes(gets_));
+          DivideOrZero(received->second, SumTransferredBytes(gets_) + backlog_get_bytes_);
     }
     gets.update(DescribeLatencies(gets_));
     return gets;
   }
 
-  Json DescribeWrites(const SampleList& samples) const {
-    Json writes = DescribeCalls(samples);
+  Json DescribeWrites(const SampleList& samples, uint64_t backlog_bytes = 0) const {
+    Json writes = DescribeCalls(samples, backlog_bytes);
     writes["refused"] = CountOutcome(samples, SampleOutcome::kRefused);
     writes.update(DescribeLatencies(samples));
     return writes;
@@ -247,11 +254,12 @@ class ReportBuilder {
     const double total_seconds =
         ToSeconds(measurement_.client_cpu_time + measurement_.node_cpu_time +
                   measurement_.controller_cpu_time);
-    size_t operation_count = 0;
+    size_t operation_count = backlog_count_;
     for (const SampleList* samples : {&gets_, &sets_, &deletes_}) {
       operation_count += samples->size() - CountOutcome(*samples, SampleOutcome::kNotStarted);
     }
-    const uint64_t size_bytes = SumTransferredBytes(gets_) + SumTransferredBytes(sets_);
+    const uint64_t size_bytes = SumTransferredBytes(gets_) + SumTransferredBytes(sets_) +
+                                backlog_get_bytes_ + backlog_set_bytes_;
     return {{"client_seconds", ToSeconds(measurement_.client_cpu_time)},
             {"node_seconds", ToSeconds(measurement_.node_cpu_time)},
             {"controller_seconds", ToSeconds(measurement_.controller_cpu_time)},
@@ -274,6 +282,10 @@ class ReportBuilder {
   TimePoint end_time_;
   SampleList gets_of_all_phases_;
   SampleList reconnections_;
+  // Of the successful warm-up calls that started during the measurement.
+  size_t backlog_count_ = 0;
+  uint64_t backlog_get_bytes_ = 0;
+  uint64_t backlog_set_bytes_ = 0;
   SampleList gets_;
   SampleList sets_;
   SampleList deletes_;

@@ -51,6 +51,15 @@ TEST_F(ReportTest, CountsATimeoutAndARefusalAsInfiniteLatency) {
   EXPECT_THAT(FormatBenchReport(report), testing::HasSubstr(" inf"));
 }
 
+TEST_F(ReportTest, CountsTheBytesOfWarmUpCallsThatRunDuringTheMeasurement) {
+  AddSample(-1s, 500ms).phase = SamplePhase::kWarmUp;
+  AddSample(-1s, 2s).phase = SamplePhase::kWarmUp;
+  AddSample(1s, 2ms);
+  const auto get = BuildJson()["get"];
+  EXPECT_EQ(get["bytes_per_second"], 200);
+  EXPECT_EQ(get["max_ms"], 2);
+}
+
 TEST_F(ReportTest, ExcludesTheWarmUpExceptForWrongAnswers) {
   AddSample(-1s, 500ms, SampleOutcome::kCorrupt).phase = SamplePhase::kWarmUp;
   AddSample(1s, 2ms, SampleOutcome::kStale);
