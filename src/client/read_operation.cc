@@ -47,6 +47,7 @@ void ReadOperation::StartRequests() {
       configuration_->current.quorum_size + state_.hedge_policy.GetExtraMemberCount();
   // A member that is leaving counts toward only one of the two quorums.
   if (configuration_->next) remaining_count = kMaxSlotCount;
+  std::vector<size_t> probed_indexes;
   for (size_t index = 0; index < peers_.size() && remaining_count > 0; ++index) {
     const Address& address = peers_[index].member.address;
     if (!state_.tuning.remember_slow_nodes || !state_.health.IsSuspected(environment_, address)) {
@@ -55,12 +56,22 @@ void ReadOperation::StartRequests() {
       continue;
     }
     if (selection) selection->unavailable_index_mask |= 1U << index;
-    if (state_.health.ClaimProbe(address, start_time_)) {
-      AskPeer(index, std::nullopt);
-      peers_[index].state = Peer::State::kLate;
-    }
+    if (state_.health.ClaimProbe(address, start_time_)) probed_indexes.push_back(index);
+  }
+  // A probe of a dead node needs a new connection, which must not delay the other requests.
+  if (!probed_indexes.empty()) {
+    probe_timer_ =
+        environment_.StartTimer(0s, [this, probed_indexes] { ProbePeers(probed_indexes); });
   }
   StartHedgeTimer();
+}
+
+void ReadOperation::ProbePeers(const std::vector<size_t>& peer_indexes) {
+  for (const size_t index : peer_indexes) {
+    if (IsDone() || peers_[index].state != Peer::State::kUnasked) continue;
+    AskPeer(index, std::nullopt);
+    peers_[index].state = Peer::State::kLate;
+  }
 }
 
 void ReadOperation::AskPeer(size_t peer_index, const std::optional<ChunkSelection>& selection) {

@@ -69,6 +69,7 @@ class ReadOperation final : public Operation<Result<ReadOutcome>> {
   uint64_t GetTransferredBytes() const override;
 
   void AskPeer(size_t peer_index, const std::optional<ChunkSelection>& selection);
+  void ProbePeers(const std::vector<size_t>& peer_indexes);
   void AdoptLatestConfiguration();
   void AskRemainingPeers();
   void StartHedgeTimer();
@@ -122,6 +123,7 @@ class ReadOperation final : public Operation<Result<ReadOutcome>> {
   Backoff backoff_;
   bool is_retry_scheduled_ = false;
   Handle retry_timer_;
+  Handle probe_timer_;
   uint64_t response_count_ = 0;
   IdleTimer hedge_timer_{environment_, [this] { return response_count_ + GetTransferredBytes(); },
                          [this] { MarkLatePeers(); }};

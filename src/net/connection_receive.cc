@@ -17,6 +17,8 @@ namespace {
 constexpr uint64_t kMaxBytesPerReceive = 512 * kKiB;
 // The sink verifies each read while it is still in the core's cache.
 constexpr size_t kMaxBytesPerRead = 512 * kKiB;
+// A smaller payload is sent whole before a cancellation could arrive.
+constexpr uint64_t kMinCancelledBytes = 64 * kKiB;
 
 }  // namespace
 
@@ -223,7 +225,7 @@ Status Connection::HandleMessageFrame(const Frame& frame) {
   }
   PayloadReceiver receiver = context_.on_message(*this, call_id, message);
   if (receiver.sink == nullptr) {
-    if (message.payload_size > 0) SendCancel(call_id);
+    if (message.payload_size >= kMinCancelledBytes) SendCancel(call_id);
   } else if (message.payload_size > 0) {
     RecordPayloadStart(message.payload_size);
     incoming_payloads_.push_back({call_id, message.payload_size, std::move(receiver)});

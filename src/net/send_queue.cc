@@ -188,7 +188,8 @@ Result<bool> SendQueue::SendBatch(int socket) {
   }
   if (!size) {
     const msghdr message{.msg_iov = vectors.data(), .msg_iovlen = vectors.size()};
-    size = sendmsg(socket, &message, MSG_NOSIGNAL | (is_batch_only ? MSG_MORE : 0));
+    const bool has_more = is_batch_only || (remaining_data_bytes_ > 0 && payloads_.size() > 1);
+    size = sendmsg(socket, &message, MSG_NOSIGNAL | (has_more ? MSG_MORE : 0));
   }
   if (*size < 0) return errno == EAGAIN ? Result<bool>(false) : MakeSystemError("send");
   ConsumeSentBytes(*size);

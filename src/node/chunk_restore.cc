@@ -45,7 +45,7 @@ ChunkRestore::ChunkRestore(NodeContext& context, GroupIndex group, RestoreTask t
 void ChunkRestore::ScheduleWindow() {
   const Duration delay = callbacks_.reserve_reads(offset_ == 0 ? sources_.size() : 0,
                                                   sources_.size() * GetWindowSize());
-  timer_ = context_.environment.StartTimer(delay, [this] { ReadWindow(); });
+  timer_ = context_.environment.StartTimer(offset_ == 0 ? 0s : delay, [this] { ReadWindow(); });
 }
 
 void ChunkRestore::ReadWindow() {

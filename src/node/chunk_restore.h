@@ -1,6 +1,7 @@
 // Copies or decodes one chunk from other nodes, a window at a time, and stores it.
 #pragma once
 
+#include <algorithm>
 #include <functional>
 #include <memory>
 #include <vector>
@@ -17,7 +18,8 @@ class ChunkRestore {
   static constexpr uint64_t kWindowBytes = 2 * kBlockBytes;
 
   struct Callbacks {
-    // Returns how long to wait before starting `read_count` chunks and reading `size_bytes`.
+    // Charges the start of `read_count` chunks and `size_bytes` to the rate limit. Returns how long
+    // to wait before reading, which applies from the second window on.
     std::function<Duration(size_t read_count, uint64_t size_bytes)> reserve_reads;
     // Runs once, after the constructor, with the holders that timed out or were unreachable. It may
     // destroy this object.
@@ -27,6 +29,8 @@ class ChunkRestore {
   // Requires: task.stripe is valid, and task.holders is either one holder of task.index, or
   // k holders of distinct other indexes.
   ChunkRestore(NodeContext& context, GroupIndex group, RestoreTask task, Callbacks callbacks);
+
+  uint64_t GetMaxWindowSize() const { return std::min(kWindowBytes, task_.stripe.GetChunkSize()); }
 
  private:
   // A chunk that is read or computed.

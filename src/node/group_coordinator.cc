@@ -93,7 +93,7 @@ void GroupCoordinator::HandleProbeReplies() {
     previous_digest = peer.reply->record_digest;
     voters.push_back(peer.member);
   }
-  if (voters.empty()) return FinishRound(/*has_work=*/true);
+  if (voters.empty()) return FinishRound(0s);
 
   state_->fence = ChooseFence(clock);
   const auto start_survey = [this](bool) { StartSurvey(); };
@@ -148,11 +148,12 @@ Version GroupCoordinator::ChooseFence(const Version& clock) {
 }
 
 void GroupCoordinator::StartSurvey() {
-  if (state_->settled_signature == ComputeSignature()) return FinishRound(/*has_work=*/false);
+  if (state_->settled_signature == ComputeSignature()) return FinishRound(Duration::max());
 
   const MaintenanceOptions& options = context_.options.maintenance;
   GroupSurvey::Options survey_options{options.call_timeout, options.max_assigned_task_count};
-  uint32_t source_group_count = 1;
+  uint32_t& source_group_count = state_->source_group_count;
+  source_group_count = 1;
   std::vector<SurveyedNode> nodes;
   for (const Peer& peer : state_->peers) {
     SurveyedNode node{peer.member, peer.reply.has_value()};
@@ -166,15 +167,18 @@ void GroupCoordinator::StartSurvey() {
       source_group_count = std::max(source_group_count, peer.reply->source_group_count);
     nodes.push_back(std::move(node));
   }
-  survey_options.move_budget = options.busy_round_interval / source_group_count;
+  survey_options.move_budget = state_->interval / source_group_count;
   state_->survey = std::make_unique<GroupSurvey>(
       context_, group_, std::move(nodes), survey_options,
       [this](SurveyResult result) { HandleSurvey(std::move(result)); });
 }
 
 void GroupCoordinator::HandleSurvey(SurveyResult result) {
+  context_.environment.CountEvent("repair.survey");
   state_->survey = nullptr;
+  const Duration work_time = EstimateWorkTime(result);
   state_->summary = result.summary;
+  state_->survey_time = context_.environment.GetTime();
   std::vector<IncarnationId> unneeded_sources;
   bool has_work = false;
   bool is_answered_by_all = true;
@@ -203,7 +207,12 @@ void GroupCoordinator::HandleSurvey(SurveyResult result) {
   state_->unreadable_stripes = std::move(result.unreadable_stripes);
 
   state_->settled_signature = has_work ? std::nullopt : std::optional(ComputeSignature());
-  if (unneeded_sources.empty() || !state_->fence) return FinishRound(has_work);
+  // A chunk on a spare or a duplicate costs no redundancy, so it causes no early round.
+  const bool is_urgent = has_work && (result.summary.degraded_object_count > 0 ||
+                                      state_->peers.size() > state_->member_count);
+  if (unneeded_sources.empty() || !state_->fence) {
+    return FinishRound(is_urgent ? work_time : Duration::max());
+  }
 
   // The survey ignored superseded stripes. Only a later checkpoint proves that the records which
   // supersede them are on a quorum.
@@ -212,7 +221,7 @@ void GroupCoordinator::HandleSurvey(SurveyResult result) {
       context_.environment.CountEvent("repair.reported_sources");
       release_sources_(group_, context_.groups.GetEpoch(group_), unneeded_sources);
     }
-    FinishRound(/*has_work=*/true);
+    FinishRound(0s);
   });
 }
 
@@ -230,8 +239,39 @@ void GroupCoordinator::TombstoneLostStripes(
   }
 }
 
-void GroupCoordinator::FinishRound(bool has_work) {
-  if (has_work) state_->interval = context_.options.maintenance.busy_round_interval;
+// A survey occupies every member, so repeating it while the tasks still run only delays gets.
+Duration GroupCoordinator::EstimateWorkTime(const SurveyResult& result) const {
+  Duration work_time = result.move_cost * state_->source_group_count;
+  uint64_t assigned_bytes = 0;
+  for (const SurveyedNode& node : result.nodes) {
+    Duration node_time{0};
+    for (const RestoreTask& task : node.work.tasks) {
+      assigned_bytes += task.stripe.GetChunkSize();
+      const size_t read_count = std::min<size_t>(task.holders.size(), task.stripe.data_chunk_count);
+      node_time +=
+          GetRepairCost(context_.options, read_count, read_count * task.stripe.GetChunkSize());
+    }
+    work_time = std::max(work_time, node_time);
+  }
+
+  // Only the progress since the last survey reveals the tasks that members have for other groups.
+  const auto get_backlog = [](const RedundancySummary& summary) {
+    return summary.repair_backlog_bytes + summary.move_backlog_bytes;
+  };
+  const uint64_t backlog_bytes = get_backlog(result.summary);
+  const uint64_t previous_bytes = get_backlog(state_->summary.value_or(RedundancySummary()));
+  if (previous_bytes <= backlog_bytes) return work_time;
+  // The interval at most doubles in each round, so a higher factor has no effect.
+  const double factor = std::min(4.0, static_cast<double>(assigned_bytes) /
+                                          static_cast<double>(previous_bytes - backlog_bytes));
+  return std::max(work_time, std::chrono::duration_cast<Duration>(
+                                 factor * (context_.environment.GetTime() - state_->survey_time)));
+}
+
+void GroupCoordinator::FinishRound(Duration work_time) {
+  // The probe has announced state_->interval. After a longer one, another member would take over.
+  state_->interval = std::min(
+      state_->interval, std::max(work_time, context_.options.maintenance.busy_round_interval));
   // The jitter staggers the groups.
   ScheduleRound(state_->interval - DrawDuration(state_->interval / 3));
 }

@@ -57,7 +57,9 @@ class GroupCoordinator {
     Version sampled_clock;
     std::optional<TimePoint> sample_time;
 
+    uint32_t source_group_count = 1;  // The highest in this round's probe replies.
     std::optional<RedundancySummary> summary;
+    TimePoint survey_time;  // Of `summary`.
     // Identifies the probe replies before the last survey, if that left nothing to do.
     std::optional<uint64_t> settled_signature;
     // From the last survey, if every member and source answered it.
@@ -76,7 +78,9 @@ class GroupCoordinator {
   void StartSurvey();
   void HandleSurvey(SurveyResult result);
   void TombstoneLostStripes(const std::vector<UnreadableStripe>& unreadable_stripes);
-  void FinishRound(bool has_work);
+  // Returns the time that the members need for the tasks of `result`.
+  Duration EstimateWorkTime(const SurveyResult& result) const;
+  void FinishRound(Duration work_time);
   uint64_t ComputeSignature() const;
   bool IsSilentFor(const Peer& peer, Duration duration) const;
   size_t GetRank(IncarnationId incarnation) const;

@@ -127,8 +127,8 @@ void GroupSurvey::EvaluateStripe(const EntryView& entry, size_t row) {
     if (options_.max_task_count == 0) continue;
     if (!is_copy && options_.is_decoding_postponed && redundancy > 0) continue;
     if (missing_count == 0) {
-      if (move_cost_ > options_.move_budget) continue;
-      move_cost_ += GetRepairCost(context_.options, 1, stripe.GetChunkSize());
+      if (result_.move_cost > options_.move_budget) continue;
+      result_.move_cost += GetRepairCost(context_.options, 1, stripe.GetChunkSize());
     }
     RestoreTask task{std::string(entry.key), stripe, static_cast<uint8_t>(restore.index),
                      static_cast<int8_t>(redundancy)};

@@ -36,6 +36,7 @@ struct UnreadableStripe {
 
 struct SurveyResult {
   RedundancySummary summary;
+  Duration move_cost{0};  // The GetRepairCost of the copies for healthy stripes.
   std::vector<SurveyedNode> nodes;
   std::vector<UnreadableStripe> unreadable_stripes;  // Sorted. At most one page.
 };
@@ -78,7 +79,6 @@ class GroupSurvey {
   std::function<void(SurveyResult)> on_done_;
   GroupCalls calls_;
   SurveyResult result_;
-  Duration move_cost_{0};
 
   // The current page: one row for each stripe that was committed before the inventories were
   // requested, with one column for each node.

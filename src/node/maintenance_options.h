@@ -9,8 +9,8 @@
 namespace stripecache {
 
 struct MaintenanceOptions {
-  // Time between the rounds of a group that has work. It doubles after each round without work, up
-  // to idle_round_interval.
+  // Minimum time between the rounds of a group. It doubles, up to idle_round_interval, after each
+  // round that finds no urgent work or assigns more than fits.
   Duration busy_round_interval = 2s;
   Duration idle_round_interval = 10s;
   // A member waits this much longer for a silent coordinator than the member before it.
@@ -33,13 +33,15 @@ struct MaintenanceOptions {
   size_t max_assigned_task_count = 512;
   // Tasks that a node queues for all its groups. Beyond this it drops the least urgent ones.
   size_t max_queued_task_count = 2048;
-  size_t max_running_task_count = 2;
+  size_t max_running_task_count = 16;
   // Limits on what a node reads for repair and chunk movement, and on what a chunk source sends. 0
   // bytes selects 1/256 of the node's memory per second, and at least 64 MB/s.
   uint64_t repair_bytes_per_second = 0;
   uint64_t repair_chunk_reads_per_second = 1000;
+  uint64_t restored_chunks_per_second = 250;
 
-  // Each scrub_interval, the node verifies about scrub_step_bytes of its chunks.
+  // Each scrub_interval, the node verifies about 1/4096 of its memory, and at most
+  // scrub_step_bytes.
   Duration scrub_interval = 1s;
   uint64_t scrub_step_bytes = 4'000'000;
 };

@@ -24,8 +24,10 @@ Duration GetRepairCost(const NodeOptions& options, size_t read_count, uint64_t s
     bytes_per_second = std::max<uint64_t>(options.memory_bytes / 256, 64'000'000);
   }
   constexpr uint64_t kSecond = Duration(1s).count();
-  return Duration(std::max(kSecond * read_count / options.maintenance.repair_chunk_reads_per_second,
-                           kSecond * size_bytes / bytes_per_second));
+  return Duration(
+      std::max({read_count > 0 ? kSecond / options.maintenance.restored_chunks_per_second : 0,
+                kSecond * read_count / options.maintenance.repair_chunk_reads_per_second,
+                kSecond * size_bytes / bytes_per_second}));
 }
 
 RepairQueue::RepairQueue(NodeContext& context) : context_(context) {
@@ -56,14 +58,17 @@ void RepairQueue::HandleNotice(RepairNotice notice) {
   StartTasks();
 }
 
+// Tasks that start together share their messages, because they read from the same 15 members.
 void RepairQueue::StartTasks() {
   // Bounds the time spent on obsolete tasks before the loop serves requests again.
   constexpr int kMaxDequeueCount = 64;
-  const MaintenanceOptions& options = context_.options.maintenance;
-  for (int count = 0; !queue_.empty() && running_.size() < options.max_running_task_count;
-       ++count) {
-    if (count == kMaxDequeueCount) {
-      continuation_timer_ = context_.environment.StartTimer(1ms, [this] { StartTasks(); });
+  // Bounds the share of the rate limit that one batch uses in advance.
+  constexpr Duration kMaxBatchCost = 100ms;
+  for (int count = 0; !queue_.empty() && CanStartTask(); ++count) {
+    const Duration delay = next_read_time_ - context_.environment.GetTime();
+    if (delay > (count == 0 ? 0s : kMaxBatchCost) || count == kMaxDequeueCount) {
+      continuation_timer_ =
+          context_.environment.StartTimer(std::max<Duration>(delay, 1ms), [this] { StartTasks(); });
       return;
     }
     auto [group, task] = std::move(queue_.begin()->second);
@@ -83,6 +88,14 @@ void RepairQueue::StartTasks() {
         stripe_id, context_, group, std::move(task),
         ChunkRestore::Callbacks{std::bind_front(&RepairQueue::ReserveReads, this), on_done});
   }
+}
+
+// The running tasks have at most two whole windows.
+bool RepairQueue::CanStartTask() const {
+  uint64_t window_bytes = 0;
+  for (const auto& [stripe_id, restore] : running_) window_bytes += restore.GetMaxWindowSize();
+  return running_.size() < context_.options.maintenance.max_running_task_count &&
+         window_bytes <= ChunkRestore::kWindowBytes;
 }
 
 bool RepairQueue::IsTaskNeeded(GroupIndex group, const RestoreTask& task) const {

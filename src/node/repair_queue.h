@@ -9,7 +9,8 @@
 
 namespace stripecache {
 
-// Returns how long `read_count` chunk reads of `size_bytes` in total take at the rate limits.
+// Returns how long one task's `read_count` chunk reads, of `size_bytes` in total, take at the rate
+// limits.
 Duration GetRepairCost(const NodeOptions& options, size_t read_count, uint64_t size_bytes);
 
 // A task that fails or does not fit is forgotten, because the group's next round assigns it again.
@@ -26,6 +27,7 @@ class RepairQueue {
 
   void HandleNotice(RepairNotice notice);
   void StartTasks();
+  bool CanStartTask() const;
   bool IsTaskNeeded(GroupIndex group, const RestoreTask& task) const;
   // Reduces task.holders to those that ChunkRestore should read. Returns false if too few remain.
   bool SelectHolders(RestoreTask& task);

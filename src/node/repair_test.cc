@@ -151,6 +151,18 @@ TEST_F(RepairTest, RebuildsLeastRedundantStripesFirstAtTheLimitedRate) {
   EXPECT_NEAR(rate, 9500, 700);
 }
 
+TEST_F(RepairTest, SurveysRarelyWhileTheAssignedTasksRun) {
+  options.maintenance.restored_chunks_per_second = 2;
+  StartNodes();
+  const std::vector<TestObject> objects = SaveObjects(200);
+  KillAndReplaceMember(5, 16);
+  const uint64_t initial_count = network.GetCounter("repair.survey");
+  network.RunFor(40s);
+  EXPECT_NEAR(network.GetCounter("repair.decoded_chunk"), 80, 5);
+  EXPECT_LE(network.GetCounter("repair.survey") - initial_count, 8);
+  EXPECT_TRUE(WaitUntilInPosition(objects, 40s));
+}
+
 TEST_F(RepairTest, MovesChunkFromSpareToItsPosition) {
   StartNodes();
   const TestObject object = ReserveObject("key");

@@ -20,8 +20,11 @@ void Scrubber::RunStep() {
   // The checksummed bytes that take about as long as the lookup of a chunk and the scan of a page.
   constexpr uint64_t kLookupCostBytes = 8 * kKiB;
   constexpr uint64_t kScanCostBytes = 128 * kKiB;
+  const NodeOptions& options = context_.options;
+  const uint64_t step_bytes = std::min(options.maintenance.scrub_step_bytes,
+                                       2 * kScanCostBytes + options.memory_bytes / 4096);
   uint64_t cost_bytes = 0;
-  while (cost_bytes < context_.options.maintenance.scrub_step_bytes) {
+  while (cost_bytes < step_bytes) {
     if (!chunks_.empty()) {
       cost_bytes += kLookupCostBytes + VerifyNextBlock();
     } else if (ListNextChunks()) {
