@@ -72,7 +72,7 @@ def apply_requests(address: str, requests: list[Request], thread_count: int = 1)
 class MeasuredCluster(Cluster):
     """A running local cluster, and a generator of objects for it."""
 
-    def __init__(self, directory: Path, scale_divisor: int = 1) -> None:
+    def __init__(self, directory: Path, scale_divisor: int = 1, seed: int = 1) -> None:
         super().__init__(directory)
         self.pids: list[int] = [node["pid"] for node in self.read_description()["nodes"]]
         self.memory_bytes: int = self.get_status()["nodes"][0]["memory_bytes"]
@@ -80,7 +80,7 @@ class MeasuredCluster(Cluster):
         width = min(len(self.pids), 13)
         self.capacity = self.memory_bytes * len(self.pids) * (width - 3) / width
         self.min_size = MIB / scale_divisor
-        self.random = random.Random(1)
+        self.random = random.Random(seed)
         self.keys = (f"features/{index:09}" for index in itertools.count())
 
     def generate_sets(self, total: float, low: float = 1, high: float = 64) -> list[Request]:
@@ -325,6 +325,7 @@ def main() -> None:
     parser.add_argument("--nodes", type=int, default=32)
     parser.add_argument("--memory", default="375MB")
     parser.add_argument("--scale-divisor", type=int, default=1)
+    parser.add_argument("--seed", type=int, default=1)
     arguments = parser.parse_args()
     options = [
         f"--nodes={arguments.nodes}",
@@ -332,7 +333,7 @@ def main() -> None:
         f"--scale-divisor={arguments.scale_divisor}",
     ]
     with start_cluster(*options) as cluster:
-        measured = MeasuredCluster(cluster.directory, arguments.scale_divisor)
+        measured = MeasuredCluster(cluster.directory, arguments.scale_divisor, arguments.seed)
         print(json.dumps(SCENARIOS[arguments.scenario](measured), indent=2))
 
 

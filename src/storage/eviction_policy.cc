@@ -14,13 +14,16 @@ namespace {
 constexpr double kTicksPerTurnover = 64;
 // Observations lose half their weight in this many turnovers.
 constexpr double kHalfLife = 4;
-// The prior estimate of each age bin weighs as much as this many hits, and less beyond the age of
-// the class's oldest hit, so that small finished objects do not outrank large active ones.
+// The prior estimate of each age bin weighs as much as this many hits.
 constexpr double kPriorHitCount = 2;
-constexpr double kTailPriorHitCount = 0.2;
+// Hits whose total weight has decayed below this count as none.
+constexpr double kNegligibleHitCount = 0.2;
 // Ages are demoted once they have had no hit where the average rate predicts this many.
-constexpr double kMinAbsentHitCount = 30;
-constexpr float kDemotionFactor = 1e-3;
+constexpr double kMinAbsentHitCount = 10;
+// Factors for each bin of age. With the steep one, half as much age again outweighs 64 times the
+// size. With the gradual one, the rate falls as the square of the age.
+constexpr float kSteepDemotionStep = 0.4;
+constexpr float kGradualDemotionStep = 0.84;
 // Whatever the model says, an unread value outranks all others for about a tenth of a turnover.
 constexpr uint32_t kProtectedTickCount = 6;
 constexpr double kProtectedHitRate = 1e15;
@@ -29,17 +32,25 @@ constexpr double kGhostsPerObject = 2;
 constexpr int kGhostCountBitCount = 5;
 constexpr int kMaxGhostCount = (1 << kGhostCountBitCount) - 1;
 
-// Read counts 0, 1, 2, 3-4, 5-8, 9-16, 17-32 and more, each before and after the first hit.
+// Each of these starts a range of read counts with two classes: before and after the first hit.
+constexpr std::array<uint8_t, 11> kClassReadCounts = {0, 1, 2, 3, 4, 5, 7, 9, 13, 17, 33};
+// From this read count on, a hit restarts the age. The few reads of other values depend more on
+// the time since the write than on the time since the previous read.
+constexpr int kMinRecencyReadCount = 5;
+constexpr size_t kBinsPerOctave = 8;
+
 size_t GetClassIndex(AccessHistory history) {
-  const unsigned count = history.read_count;
-  const size_t level = count == 0 ? 0 : std::min<size_t>(std::bit_width(count - 1) + 1, 7);
+  const size_t level =
+      std::ranges::upper_bound(kClassReadCounts, history.read_count) - kClassReadCounts.begin() - 1;
   return 2 * level + (history.is_read ? 1 : 0);
 }
 
-// Bins start at 0, 1, 2, 3, 4, 6, 8, 12, 16, ... ticks. Returns turnovers.
+// Bins start at 0, 1, ..., 16, 18, ..., 32, 36, ... ticks. Returns turnovers.
 double GetAgeBinStart(size_t index) {
-  return static_cast<double>(index < 2 ? index : (2 + index % 2) << (index / 2 - 1)) /
-         kTicksPerTurnover;
+  const size_t octave = index / kBinsPerOctave;
+  const size_t tick =
+      octave == 0 ? index : (kBinsPerOctave + index % kBinsPerOctave) << (octave - 1);
+  return static_cast<double>(tick) / kTicksPerTurnover;
 }
 
 uint16_t GetFingerprint(uint64_t hash) { return hash >> (48 + kGhostCountBitCount); }
@@ -55,7 +66,8 @@ AccessHistory EvictionPolicy::RecordHit(std::string_view key, AccessHistory hist
   has_hit_since_update_ = true;
   const int read_count = std::min(history.read_count + 1, UINT8_MAX);
   SetGhostCount(key, read_count);
-  return {GetTick(), static_cast<uint8_t>(read_count), true};
+  const uint32_t tick = read_count < kMinRecencyReadCount ? history.access_tick : GetTick();
+  return {tick, static_cast<uint8_t>(read_count), true};
 }
 
 void EvictionPolicy::RecordMiss(std::string_view key) {
@@ -107,27 +119,22 @@ uint32_t EvictionPolicy::GetTick() const {
 
 size_t EvictionPolicy::GetAgeBinIndex(AccessHistory history) const {
   const uint32_t age = GetTick() - history.access_tick;
-  if (age < 2) return age;
-  const size_t width = std::bit_width(age);
-  return std::min(2 * (width - 1) + (age >> (width - 2) & 1), kAgeBinCount - 1);
+  const size_t shift = std::bit_width(age / (2 * kBinsPerOctave));
+  return std::min(shift * kBinsPerOctave + (age >> shift), kAgeBinCount - 1);
 }
 
 void EvictionPolicy::ComputeHitRates(size_t class_index) {
-  auto& bins = classes_[class_index];
+  static_assert(kClassCount == 2 * kClassReadCounts.size());
+  AgeBins& bins = classes_[class_index];
   // The prior of a bin continues the previous bin, so that an unobserved age looks no better.
-  double prior_rate = std::exp2(static_cast<int>(class_index / 2) - 1);
-  double remaining_hit_count = 0;
-  for (const AgeBin& bin : bins) remaining_hit_count += bin.hit_count;
+  double prior_rate = std::max<double>(kClassReadCounts[class_index / 2], 0.5);
   // For an object that enters a bin: the probability of a hit there, and its expected time there.
   std::array<double, kAgeBinCount> hit_probabilities{};
   std::array<double, kAgeBinCount> durations{};
   for (size_t index = 0; index < kAgeBinCount; ++index) {
     const double width = GetAgeBinStart(index + 1) - GetAgeBinStart(index);
-    const double prior_hit_count =
-        remaining_hit_count > kTailPriorHitCount ? kPriorHitCount : kTailPriorHitCount;
-    remaining_hit_count -= bins[index].hit_count;
-    const double rate = (bins[index].hit_count + prior_hit_count) /
-                        (bins[index].exposure + prior_hit_count / prior_rate);
+    const double rate = (bins[index].hit_count + kPriorHitCount) /
+                        (bins[index].exposure + kPriorHitCount / prior_rate);
     hit_probabilities[index] = -std::expm1(-rate * width);
     durations[index] = hit_probabilities[index] / rate;
     prior_rate = rate;
@@ -145,28 +152,43 @@ void EvictionPolicy::ComputeHitRates(size_t class_index) {
   }
 }
 
-// If much of the cache is older than any hit, those objects go first, by age more than by size.
+// The prior leaves a small rate at ages that are never hit, at which a small finished object would
+// outrank a large active one. Objects of those ages go first, by age more than by size.
 void EvictionPolicy::DemoteAgesWithoutHits(bool has_recent_hits) {
-  std::array<AgeBin, kAgeBinCount + 1> tails{};  // Sums over all classes, from each age on.
-  for (size_t index = kAgeBinCount; index-- > 0;) {
-    tails[index] = tails[index + 1];
-    for (const auto& bins : classes_) {
-      tails[index].hit_count += bins[index].hit_count;
-      tails[index].exposure += bins[index].exposure;
-    }
+  size_t first = kAgeBinCount;
+  for (double hit_count = 0; first > 0; --first) {
+    for (const AgeBins& bins : classes_) hit_count += bins[first - 1].hit_count;
+    if (hit_count > kNegligibleHitCount) break;
   }
-  size_t first = 0;
-  while (tails[first].hit_count > kTailPriorHitCount) ++first;
-  const bool is_significant = has_recent_hits && tails[first].exposure * tails[0].hit_count >
-                                                     kMinAbsentHitCount * tails[0].exposure;
-  if (first > 0 && !is_significant) return;
-  for (auto& bins : classes_) {
-    float factor = kDemotionFactor;
+  const AgeBin total = SumBins(classes_, 0);
+  const auto lacks_hits = [&](std::span<const AgeBins> classes) {
+    return has_recent_hits &&
+           SumBins(classes, first).exposure * total.hit_count > kMinAbsentHitCount * total.exposure;
+  };
+  const bool cache_lacks_hits = lacks_hits(classes_);
+  for (size_t index = 0; index < kClassCount; ++index) {
+    AgeBins& bins = classes_[index];
+    // Finished objects are no evidence against one that still awaits its first reader.
+    const bool is_read = index % 2 == 1;
+    if (first > 0 && !(is_read ? cache_lacks_hits : lacks_hits({&bins, 1}))) continue;
+    float factor = 1;
     for (AgeBin& bin : std::span(bins).subspan(first)) {
+      // Without any hit, age says little, so the recompute cost keeps more of its effect.
+      factor *= first > 0 ? kSteepDemotionStep : kGradualDemotionStep;
       bin.hit_rate *= factor;
-      factor /= 2;
     }
   }
+}
+
+EvictionPolicy::AgeBin EvictionPolicy::SumBins(std::span<const AgeBins> classes, size_t first) {
+  AgeBin sum;
+  for (const AgeBins& bins : classes) {
+    for (const AgeBin& bin : std::span(bins).subspan(first)) {
+      sum.hit_count += bin.hit_count;
+      sum.exposure += bin.exposure;
+    }
+  }
+  return sum;
 }
 
 uint8_t EvictionPolicy::GetGhostCount(std::string_view key) const {

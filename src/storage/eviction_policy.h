@@ -3,6 +3,7 @@
 
 #include <array>
 #include <cstdint>
+#include <span>
 #include <string_view>
 #include <vector>
 
@@ -11,7 +12,7 @@
 namespace stripecache {
 
 struct AccessHistory {
-  uint32_t access_tick = 0;  // Of the last read or write.
+  uint32_t access_tick = 0;  // Of the write, or of the last read of an often-read key.
   uint8_t read_count = 0;    // Of the key: misses and earlier values included. Saturates.
   bool is_read = false;      // Whether this value has been read.
 
@@ -40,8 +41,8 @@ class EvictionPolicy {
   double GetHitRate(AccessHistory history) const;
 
  private:
-  static constexpr size_t kClassCount = 16;
-  static constexpr size_t kAgeBinCount = 26;
+  static constexpr size_t kClassCount = 22;
+  static constexpr size_t kAgeBinCount = 80;
 
   struct AgeBin {
     float hit_count = 0;
@@ -49,18 +50,21 @@ class EvictionPolicy {
     float deferred_exposure = 0;  // Counts from the next hit on.
     float hit_rate = 1;
   };
+  using AgeBins = std::array<AgeBin, kAgeBinCount>;
 
   uint32_t GetTick() const;
   size_t GetAgeBinIndex(AccessHistory history) const;
   void ComputeHitRates(size_t class_index);
   void DemoteAgesWithoutHits(bool has_recent_hits);
+  // Returns the sums over the bins of `classes` from `first` on.
+  static AgeBin SumBins(std::span<const AgeBins> classes, size_t first);
   uint8_t GetGhostCount(std::string_view key) const;
   void SetGhostCount(std::string_view key, int read_count);
 
   double clock_ = 0;
   double update_time_ = 0;
   bool has_hit_since_update_ = false;
-  std::array<std::array<AgeBin, kAgeBinCount>, kClassCount> classes_{};
+  std::array<AgeBins, kClassCount> classes_{};
   // Read counts that outlive eviction: a direct-mapped table of fingerprints and counts.
   std::vector<uint16_t> ghosts_ = std::vector<uint16_t>(256);
 };

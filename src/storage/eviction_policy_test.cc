@@ -29,6 +29,32 @@ TEST(EvictionPolicyTest, KeepsObjectsThatAwaitTheirOnlyRead) {
   EXPECT_GT(awaiting_rate, kSizeRatio * consumed_rate);
 }
 
+TEST(EvictionPolicyTest, KeepsUnreadObjectWhoseFirstReaderIsLaterThanAnyBefore) {
+  EvictionPolicy policy;
+  constexpr size_t kLateIndex = 400;
+  const auto histories = WriteObjects(policy, [&](std::vector<AccessHistory>& written) {
+    if (written.size() < 200 || written.size() - 200 == kLateIndex) return;
+    written.end()[-200] = policy.RecordHit("read", written.end()[-200]);
+  });
+  EXPECT_GT(policy.GetHitRate(histories[kLateIndex]),
+            kSizeRatio * policy.GetHitRate(histories[kLateIndex + 350]));
+}
+
+TEST(EvictionPolicyTest, RanksObjectsThatWereReadAtTheSameTimeByTimeSinceTheirWrite) {
+  EvictionPolicy policy;
+  // Every object is read after 300 writes, and every second one after 100 as well.
+  const auto histories = WriteObjects(policy, [&](std::vector<AccessHistory>& written) {
+    for (const int delay : {100, 300}) {
+      if (std::ssize(written) < delay || (delay == 100 && written.size() % 2 == 1)) continue;
+      written.end()[-delay] = policy.RecordHit("read", written.end()[-delay]);
+    }
+  });
+  const AccessHistory active = histories.end()[-250];
+  const AccessHistory finished = histories.end()[-449];
+  ASSERT_EQ(active.read_count, finished.read_count);
+  EXPECT_GT(policy.GetHitRate(active), kSizeRatio * policy.GetHitRate(finished));
+}
+
 TEST(EvictionPolicyTest, RanksNewAbovePopularAboveScanned) {
   EvictionPolicy policy;
   const auto histories = WriteObjects(policy, [&](std::vector<AccessHistory>& written) {
