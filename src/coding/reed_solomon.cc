@@ -52,25 +52,47 @@ ChunkReconstructor::ChunkReconstructor(std::vector<SourceChunk> sources,
 
 void ChunkReconstructor::ReconstructRange(uint64_t offset, uint64_t size) const {
   if (targets_.empty()) return;
-  std::array<unsigned char*, kMaxChunkCount> inputs{};
-  std::array<unsigned char*, kMaxChunkCount> outputs{};
+  std::array<unsigned char*, kMaxChunkCount> storage{};
+  const std::span pointers = std::span(storage).first(sources_.size() + targets_.size());
   while (size > 0) {
     // Each step ends at the nearest segment boundary of any chunk.
     uint64_t step = size;
-    const auto collect_pointers = [&](const auto& chunks, auto& pointers) {
-      for (size_t index = 0; index < chunks.size(); ++index) {
-        const auto bytes = GetContiguousBytes(chunks[index].bytes, offset);
+    auto pointer = pointers.begin();
+    const auto collect_pointers = [&](const auto& chunks) {
+      for (const auto& chunk : chunks) {
+        const auto bytes = GetContiguousBytes(chunk.bytes, offset);
         step = std::min<uint64_t>(step, bytes.size());
-        pointers[index] = ToLibraryPointer(bytes.data());
+        *pointer++ = ToLibraryPointer(bytes.data());
       }
     };
-    collect_pointers(sources_, inputs);
-    collect_pointers(targets_, outputs);
+    collect_pointers(sources_);
+    collect_pointers(targets_);
     CHECK(step > 0, "offset {} is past the end of a chunk", offset);
+    ReconstructContiguousBytes(pointers, step);
+    offset += step;
+    size -= step;
+  }
+}
+
+// The processor's own prefetcher does not keep up with k streams, so this halves the time for
+// chunks that are not in the cache. See journal/coding.md.
+void ChunkReconstructor::ReconstructContiguousBytes(std::span<unsigned char*> pointers,
+                                                    uint64_t size) const {
+  constexpr uint64_t kCacheLineBytes = 64;
+  constexpr uint64_t kStepBytes = 3 * kCacheLineBytes;
+  constexpr uint64_t kPrefetchDistanceBytes = 512;
+  while (size > 0) {
+    const bool is_last_step = size < kPrefetchDistanceBytes + kStepBytes;
+    const uint64_t step = is_last_step ? size : kStepBytes;
+    for (size_t index = 0; index < pointers.size() && !is_last_step; ++index) {
+      for (uint64_t offset = 0; offset < kStepBytes; offset += kCacheLineBytes) {
+        __builtin_prefetch(pointers[index] + kPrefetchDistanceBytes + offset);
+      }
+    }
     ec_encode_data(static_cast<int>(step), static_cast<int>(sources_.size()),
                    static_cast<int>(targets_.size()), ToLibraryPointer(tables_.data()),
-                   inputs.data(), outputs.data());
-    offset += step;
+                   pointers.data(), &pointers[sources_.size()]);
+    for (unsigned char*& pointer : pointers) pointer += step;
     size -= step;
   }
 }

@@ -31,13 +31,16 @@ struct TargetChunk {
 // are the data chunks. Borrows the bytes of all chunks.
 class ChunkReconstructor {
  public:
-  // Requires: k sources with distinct indexes, and all indexes below kMaxChunkCount.
+  // Requires: k sources, and all indexes distinct and below kMaxChunkCount.
   ChunkReconstructor(std::vector<SourceChunk> sources, std::vector<TargetChunk> targets);
 
   // Writes bytes [offset, offset + size) of each target. Disjoint ranges may run concurrently.
   void ReconstructRange(uint64_t offset, uint64_t size) const;
 
  private:
+  // Advances `pointers`, which has the sources and then the targets.
+  void ReconstructContiguousBytes(std::span<unsigned char*> pointers, uint64_t size) const;
+
   std::vector<SourceChunk> sources_;
   std::vector<TargetChunk> targets_;
   std::vector<unsigned char> tables_;

@@ -82,9 +82,8 @@ EncodedStripe EncodeStripe(StripeId stripe_id, const Segments& value, int data_c
 
   const ChunkReconstructor reconstructor(std::move(sources), std::move(targets));
   ForEachBlock(0, chunk_size, run_tasks, [&](uint64_t block_index, uint64_t offset, uint64_t size) {
-    // The sequential checksum pass loads the data blocks into the cache for the encoder.
+    reconstructor.ReconstructRange(offset, size);
     for (int index = 0; index < data_chunk_count + parity_chunk_count; ++index) {
-      if (index == data_chunk_count) reconstructor.ReconstructRange(offset, size);
       EncodedChunk& chunk = stripe.chunks[index];
       chunk.block_checksums[block_index] =
           ComputeBlockChecksum({stripe_id, static_cast<uint8_t>(index)}, chunk.bytes, block_index);
