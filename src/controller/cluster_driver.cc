@@ -209,10 +209,14 @@ void ClusterDriver::ResetLostGroups() {
 }
 
 void ClusterDriver::AdvanceGroup(GroupIndex group, bool must_await_failed_members) {
-  const auto is_exempt = [&](IncarnationId member) {
-    return !must_await_failed_members && registry_.HasFailed(member);
-  };
   GroupDriver& driver = drivers_[group];
+  const auto has_failed = std::bind_front(&NodeRegistry::HasFailed, &registry_);
+  const auto is_exempt = [&](IncarnationId member) {
+    // Without a quorum of `current`, the group is unavailable until the change completes.
+    const MemberSet& current = driver.GetConfiguration().current;
+    return (!must_await_failed_members && has_failed(member)) ||
+           CountMembers(current, has_failed) >= GetIntersectionSize(current);
+  };
   while (driver.AdvanceChange(is_exempt, std::bind_front(&ClusterDriver::IsDead, this))) {
     if (driver.IsPublishable()) {
       publisher_.PublishConfiguration(driver.GetConfiguration());

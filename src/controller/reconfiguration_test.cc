@@ -82,6 +82,26 @@ TEST_F(ReconfigurationTest, RecoversFromNineDeadMembers) {
   ExpectRecordsSaved();
 }
 
+TEST_F(ReconfigurationTest, GroupWithoutQuorumDoesNotWaitForAStalledNewMember) {
+  FormCluster(40, 1);
+  SaveRecords();
+  std::optional<Address> stalled_address;
+  network.SetMessageFilter([&](const SentMessage& message) {
+    if (!message.IsRequest<ReadStateRequest>()) return MessageFault();
+    if (!stalled_address) stalled_address = message.source;
+    return MessageFault{.is_dropped = message.source == stalled_address};
+  });
+  KillMembers(7);
+  network.RunFor(10s);
+  ASSERT_TRUE(stalled_address);
+  EXPECT_EQ(GetStatus().unavailable_group_count, 0);
+
+  network.SetMessageFilter(nullptr);
+  ASSERT_TRUE(WaitUntilStable());
+  for (const TestNode* member : FindMembers()) EXPECT_TRUE(member->GetTable().IsVoter(0));
+  ExpectRecordsSaved();
+}
+
 TEST_F(ReconfigurationTest, MassFailureLeavesOnlyGroupsWithTenDeadMembersUnavailable) {
   FormCluster(60, 32);
   for (int round = 0; round < 3; ++round) {
