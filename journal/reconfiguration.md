@@ -34,8 +34,26 @@ A rejected shortcut: when every live node confirms that it knows no newer config
 the S survivors instead of resetting. It returns stale values. With N = 4, the change {a,b,c,d} to
 {a,b,c,e} can be published to a, b and e only. They save a set and die, and c and d know of neither.
 
-A reset takes its generation and configuration number from the wall clock if that is higher. After a
-whole-cluster restart on an old store, "stored value plus one" can be below what clients have cached.
+After a whole-cluster restart on an old store, only clients remember the latest generation, and one of
+them may still be committing a write in it.
+
+| choice of the generation | result |
+| --- | --- |
+| stored value plus one | Repeats the forgotten generation. Not built. |
+| the wall clock in seconds, if higher; members reject lower versions | Failed 2 of 504,000 seeds, which had set the clock back. |
+| 64 bits, half clock and half random; members reject any other generation | Passed the scripts, but changed the wire format and the stored state, which breaks a rolling upgrade. |
+| a random step of up to 2^20 in the existing 32 bits; the same rule | Chosen. It reads no clock and changes no format. |
+
+The price is that a generation after a forgotten reset can be lower even with a correct clock, so the
+test of that restart now requires a different generation, not a higher one. An overflow, after at least
+4,096 resets of one group, has the same effect. The configuration number still starts from the wall
+clock, so that clients usually need not return to a lower epoch.
+
+## Formation
+
+With `initial-nodes` left in its configuration file, a controller that had lost its store formed a second
+cluster from new nodes. No local state can distinguish that from a first start: a marker file is lost with
+the store, and nodes have no disk. Formation is therefore a command, `init`, which lasts for one process.
 
 ## Failures found
 
