@@ -125,12 +125,15 @@ std::optional<Proposal> ChangeScheduler::BuildProposal(GroupIndex group, NodeCou
   const GroupConfiguration& configuration = driver.GetConfiguration();
   const bool is_idle = !configuration.next && configuration.chunk_sources.empty();
   Proposal proposal{group, ListMembers(driver.GetTargetMembers())};
-  // Removing a live member is not worth the risk while another may be dead without notice.
-  const bool have_all_reported = absl::c_all_of(proposal.members, [&](const Member& member) {
+  // A node that has not reported in this term may have died long ago. It gets no slot, and while it
+  // is a member, no live member is removed.
+  const auto has_reported = [&](const Member& member) {
     return registry_.GetNode(member.incarnation).has_reported;
-  });
+  };
+  const bool have_all_reported = absl::c_all_of(proposal.members, has_reported);
   const auto admit_change = [&](const SlotChange& change) {
-    if (driver.IsBound() || (change.added && !IsReachable(*change.added))) return false;
+    if (driver.IsBound()) return false;
+    if (change.added && !(IsReachable(*change.added) && has_reported(*change.added))) return false;
     if (change.reason == ChangeReason::kFailure) return true;
     // With at most m new members, the old ones are a quorum during the state transfer.
     if (change.reason == ChangeReason::kGrowth) {

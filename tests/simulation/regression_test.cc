@@ -50,6 +50,17 @@ TEST_F(RegressionTest, NewTermRemovesNoLiveMemberBeforeItReplacesDeadOne) {
   EXPECT_EQ(FindSlot(*GetConfiguration().next, members[1]->member.incarnation), nullptr);
 }
 
+TEST_F(RegressionTest, NewTermGivesNoSlotToNodeThatOnlyItsStoreCallsAlive) {
+  StartCluster(/*slot_count=*/3, /*node_count=*/4);
+  AddRule<ConfigureRequest>(kDrop);
+  CallController(DrainRequest{{members[0]->id}});
+  GetNetwork().RunFor(1s);  // The store has the drain.
+  cluster->RestartController(cluster->GetControllers()[0]);
+  other_nodes[0]->Crash();
+  ClearRules();
+  EXPECT_FALSE(GetNetwork().RunUntil([&] { return HasSlot(other_nodes[0]); }, 10s));
+}
+
 TEST_F(RegressionTest, GroupIsResetWhenTooFewSurvivorsHaveItsState) {
   StartCluster();
   AddRule<ReadStateRequest>(kDrop);
