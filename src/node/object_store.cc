@@ -8,8 +8,11 @@ namespace stripecache {
 namespace {
 
 constexpr Duration kTickInterval = 1s;
-// Leaves most of the time to requests during a compaction.
-constexpr Duration kCompactionStepInterval = 500us;
+// A compaction step delays requests by up to 1 ms, so steps are rare unless memory is needed or
+// free bytes exceed 1/kMaxFreeBytesDivisor of the allocated bytes.
+constexpr Duration kCompactionStepInterval = 20ms;
+constexpr Duration kUrgentCompactionStepInterval = 500us;
+constexpr uint64_t kMaxFreeBytesDivisor = 32;
 constexpr uint64_t kCompactionStepBytes = kMiB;
 constexpr Duration kMinCompactionInterval = 10ms;
 // Bounds ReadReply::held_chunks for a key that is overwritten continuously.
@@ -399,8 +402,13 @@ void ObjectStore::HandleTick() {
 
 void ObjectStore::ScheduleCompaction() {
   if (compaction_timer_) return;
+  const MemoryUsage usage = storage_.pool->GetUsage();
+  const bool is_urgent =
+      storage_.pool->IsCompactionUrgent() ||
+      usage.committed_bytes - usage.allocated_bytes > usage.allocated_bytes / kMaxFreeBytesDivisor;
   compaction_timer_ =
-      environment_.StartTimer(kCompactionStepInterval, [this] { ContinueCompaction(); });
+      environment_.StartTimer(is_urgent ? kUrgentCompactionStepInterval : kCompactionStepInterval,
+                              [this] { ContinueCompaction(); });
 }
 
 void ObjectStore::ContinueCompaction() {
