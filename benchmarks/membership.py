@@ -1,11 +1,12 @@
 #!/usr/bin/python3
-"""Measures failure recovery, rebalancing and the controller's load. See docs/membership.md."""
+"""Measures rebalancing, and what a large cluster costs. See docs/membership.md."""
 
 import argparse
 import hashlib
 import json
 import os
 import random
+import resource
 import signal
 import statistics
 import time
@@ -76,67 +77,6 @@ def kill_processes(processes: Iterable[Any]) -> None:
         os.kill(process["pid"], signal.SIGKILL)
 
 
-def measure_mass_failure(cluster: MeasuredCluster) -> Figures:
-    """Kills 15% of the nodes. Sets keys of every group, and reads keys with known holders."""
-    victims = cluster.choose_nodes(0.15)
-    victim_ids = {node["id"] for node in victims}
-    read_keys, written_keys = cluster.keys[:3000], cluster.keys[3000:]
-
-    def inspect_key(key: str) -> Any:
-        return json.loads(cluster.run_client_command("inspect", key, "--json"))
-
-    def has_too_many_dead_holders(stripe: Any) -> bool:
-        live = {chunk["index"] for chunk in stripe["chunks"] if chunk["node_id"] not in victim_ids}
-        return len(live) < int(stripe["k"])
-
-    stripes = map_keys(inspect_key, read_keys)
-    losses = list(map(has_too_many_dead_holders, stripes))
-    dead_member_count = max(len(victim_ids.intersection(stripe["members"])) for stripe in stripes)
-    print(f"A sampled group loses up to {dead_member_count} members; 10 would need declare-dead.")
-    start = time.monotonic()
-    kill_processes(victims)
-    map_keys(cluster.set_key, written_keys)
-    set_seconds = time.monotonic() - start
-    hits = map_keys(cluster.is_hit, read_keys)
-    cluster.wait_until_healthy()
-    return {
-        "seconds_until_all_sets_saved": set_seconds,
-        "seconds_until_healthy": time.monotonic() - start,
-        "read_key_count": len(read_keys),
-        "expected_miss_count": sum(losses),
-        "unexpected_miss_count": sum(not any(pair) for pair in zip(hits, losses, strict=True)),
-    }
-
-
-def measure_outage(cluster: MeasuredCluster) -> Figures:
-    """Uses a new client for each set and get during 5 minutes without the controller."""
-    description = cluster.read_description()
-    kill_processes(description["controllers"])
-    deadline = time.monotonic() + 300
-    client_count = 0
-    while time.monotonic() < deadline:
-        key, value = random.choice(cluster.keys), os.urandom(100_000)
-        with stripecache.Client(cluster.address) as cache:
-            cache.set(key, value)
-            if cache.get(key) != value or cluster.cache.get(key) != value:
-                raise RuntimeError(f"key {key} does not have the value that was set")
-        client_count += 1
-        time.sleep(0.1)
-
-    kill_processes(description["nodes"])
-    cluster.run_cluster_command("fault", "restart", "--controller=0")
-    for node in description["nodes"]:
-        cluster.run_cluster_command("fault", "restart", "--node", node["index"])
-    start = time.monotonic()
-    healthy_seconds = cluster.wait_until_healthy()
-    map_keys(cluster.set_key, cluster.keys[:10000])
-    return {
-        "client_count": client_count,
-        "seconds_from_full_restart_until_healthy": healthy_seconds,
-        "seconds_from_full_restart_until_all_sets_saved": time.monotonic() - start,
-    }
-
-
 def measure_movement(cluster: MeasuredCluster, start_change: Callable[[], object]) -> Figures:
     """Without readers, every byte that a node sends is moved."""
     stored_before = cluster.read_node_statistic("chunk_bytes")
@@ -184,11 +124,26 @@ def measure_controller(cluster: MeasuredCluster) -> Figures:
     return figures | {"seconds_for_3000_new_clients": time.monotonic() - start}
 
 
+def measure_descriptor_limit(cluster: MeasuredCluster) -> Figures:
+    """Sets and checks every key from 16 threads of a new client that may open 1,024 descriptors."""
+    cluster.cache.close()
+    resource.setrlimit(resource.RLIMIT_NOFILE, (1024, 1024))
+    cluster.cache = stripecache.Client(cluster.address)
+    start = time.monotonic()
+    map_keys(cluster.set_key, cluster.keys)
+    hits = map_keys(cluster.is_hit, cluster.keys)
+    return {
+        "seconds": time.monotonic() - start,
+        "hit_count": hits.count(True),
+        "miss_count": hits.count(False),
+        "open_descriptor_count": len(list(Path("/proc/self/fd").iterdir())),
+    }
+
+
 SCENARIOS = {
-    "mass-failure": measure_mass_failure,
-    "outage": measure_outage,
     "growth": measure_growth,
     "controller": measure_controller,
+    "descriptor-limit": measure_descriptor_limit,
 }
 
 
