@@ -34,6 +34,18 @@ The kernel reads the pages until the peer has consumed them, and RESP has no ack
 gateway therefore discards the pages with `MADV_DONTNEED` after the send. Without that call,
 `test_paused_reader_is_unaffected_by_reuse_of_its_buffer` fails.
 
+Discarding the pages made the next fetch wait for new ones, so the gateway was only about equal to
+Valkey on a loaded machine. It now replaces each 2 MiB page right after sending it, while it would
+otherwise wait for the peer. These are the medians of three rounds of 21 alternating raw-socket gets,
+with the time until the first byte in parentheses:
+
+| server | busy machine | quieter machine |
+| --- | --- | --- |
+| Valkey 9 | 39.2 (0.4) | 28.3 (0.3) |
+| gateway, `sendmsg` from a reused buffer | 33.7 (6.9) | 21.6 (4.3) |
+| gateway, `vmsplice`, new pages during the next fetch | 30.8 (10.3) | 18.9 (5.5) |
+| gateway, `vmsplice`, new pages during the send | 27.2 (7.1) | 17.5 (4.3) |
+
 Sending the first bytes before the fetch ends would hide the fetch from a slow client. It was not
 built: a get that restarts on a newer version could then only close the connection.
 

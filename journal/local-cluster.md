@@ -40,7 +40,7 @@ CPU time and private memory of an empty `main`, by the shared libraries that it 
 | all that the program needs except cpp-httplib | 12.7 ms | 0.78 MB |
 | `stripecache --version` | 17.9 ms | |
 
-Dynamic linking is most of the start time. Debian has no static ISA-L, fmt or spdlog, and a second program without the etcd client would save only about 5 ms, so there is still one program. The Python package and the gateway serve callers for whom that time matters.
+Dynamic linking is most of the start time. Debian has no static ISA-L, fmt or spdlog, and a second program without the etcd client would save only about 5 ms, so there is still one program. [Speed of the command line](command-line-speed.md) has the later changes that removed most of these libraries.
 
 ## The demo's memory figure
 
