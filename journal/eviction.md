@@ -15,20 +15,20 @@ footprint, and delays are in bytes written, both relative to the capacity.
 
 | trace | LRU | S3-FIFO | GDSF | learned hit rate |
 | --- | --- | --- | --- | --- |
-| zipf, 4x capacity | 30.96 (31.5) | 27.03 (27.6) | 19.03 (36.4) | 18.18 (38.0) |
-| zipf 4x, write scans | 34.02 (34.4) | 26.72 (27.5) | 20.99 (38.6) | 17.87 (38.2) |
-| zipf 4x, read scans | 40.02 (40.3) | 33.38 (34.1) | 28.17 (44.1) | 27.13 (43.9) |
-| zipf 2x, write scans | 22.10 (22.3) | 15.78 (16.4) | 11.34 (25.9) | 9.06 (25.7) |
-| zipf 16x, write scans | 51.74 (51.7) | 42.44 (43.1) | 39.13 (54.8) | 36.08 (53.1) |
-| zipf 1x, one scan of 5x | 20.12 (19.8) | 14.42 (14.7) | 16.39 (19.8) | 13.41 (14.7) |
-| zipf 4x, changing | 32.86 (30.3) | 31.87 (29.6) | 26.69 (38.7) | 25.25 (38.6) |
-| zipf 4x, costs 1-100 | 32.27 (34.7) | 27.75 (30.0) | 13.89 (43.3) | 13.48 (45.3) |
+| zipf, 4x capacity | 30.96 (31.5) | 27.03 (27.6) | 19.03 (36.4) | 17.79 (37.4) |
+| zipf 4x, write scans | 34.02 (34.4) | 26.72 (27.5) | 20.99 (38.6) | 17.90 (37.6) |
+| zipf 4x, read scans | 40.02 (40.3) | 33.38 (34.1) | 28.17 (44.1) | 26.83 (43.5) |
+| zipf 2x, write scans | 22.10 (22.3) | 15.78 (16.4) | 11.34 (25.9) | 9.04 (25.2) |
+| zipf 16x, write scans | 51.74 (51.7) | 42.44 (43.1) | 39.13 (54.8) | 35.58 (52.6) |
+| zipf 1x, one scan of 5x | 20.12 (19.8) | 14.42 (14.7) | 16.39 (19.8) | 13.44 (14.7) |
+| zipf 4x, changing | 32.86 (30.3) | 31.87 (29.6) | 26.69 (38.7) | 25.30 (37.8) |
+| zipf 4x, costs 1-100 | 32.27 (34.7) | 27.75 (30.0) | 13.89 (43.3) | 13.32 (45.0) |
 | 1 read at 0-0.5 | 0.00 (0.0) | 72.65 (73.8) | 14.59 (60.6) | 0.00 (0.0) |
 | 1 read at 0.4 | 0.00 (0.0) | 93.51 (93.6) | 26.53 (92.7) | 0.00 (0.0) |
 | 1-4 reads at 0-0.5 | 0.00 (0.0) | 22.02 (22.0) | 10.05 (40.5) | 0.00 (0.0) |
-| 1-15 reads at 0-0.7 | 0.90 (0.9) | 7.62 (7.6) | 10.51 (38.7) | 0.03 (0.1) |
-| 1-4 reads at 0-2 | 54.80 (54.5) | 62.62 (63.3) | 34.02 (81.0) | 19.68 (77.5) |
-| zipf 4x, 1 read at 0-1 | 32.46 (32.6) | 44.95 (45.7) | 25.64 (50.7) | 15.72 (32.8) |
+| 1-15 reads at 0-0.7 | 0.90 (0.9) | 7.62 (7.6) | 10.51 (38.7) | 0.00 (0.0) |
+| 1-4 reads at 0-2 | 54.80 (54.5) | 62.62 (63.3) | 34.02 (81.0) | 15.86 (76.4) |
+| zipf 4x, 1 read at 0-1 | 32.46 (32.6) | 44.95 (45.7) | 25.64 (50.7) | 15.55 (32.5) |
 
 S3-FIFO and GDSF both fail on read-after-write: the first gives a new object a tenth of the cache, and
 the second evicts a large one at once. The chosen policy learns the rate of hits by read count and
@@ -46,7 +46,7 @@ Each part alone, during tuning, in percent of misses on "zipf 4x, write scans":
 | read counts that outlive eviction | 20.3 | 17.3 | yes |
 | 8 rather than 2 such counts for each object | 17.5 | 17.5 | no |
 | a prior of 1 rather than 0.1 hits for each bin (4: 17.4) | 18.0 | 17.5 | 2 hits |
-| a weak prior beyond a class's oldest hit | 17.7 | 17.9 | yes: 1-4 reads at 0-0.7 in a cache of 100 miss 0.55 rather than 1.08 |
+| a weak prior beyond a class's oldest hit | 17.7 | 17.9 | at first: 1-4 reads at 0-0.7 in a cache of 100 missed 0.55 rather than 1.08 |
 | protection of unread objects for 1/8 of a turnover (1/4: 18.7) | 17.3 | 17.8 | 3/32: it is the only guarantee when the workload changes |
 | decay of read counts | 17.4 | 17.7 | no |
 
@@ -61,6 +61,37 @@ Three faults appeared only later:
   an overhead of 12.2%, or 16.2% after deleting half. Ranking never-hit objects more by age than by size
   left 90,000, and packing the rows cut the cost of a 1 kB object from 4.0 to 3.4 kB. Together: 6.4% and
   9.1%. A workload whose popular objects are all tiny still pays for their records.
+
+## Misses on read-after-write
+
+With six seeds, a real cluster of 16 nodes of 192 MB still missed 1 to 5 of about 7,400 gets, and LRU
+none. The guess was that new objects did not survive for their first reader. A log of the victims
+showed otherwise: all 12 had been read one to three times, and 10 were among the largest. Age was
+then the time since the last access. By that measure a large object that awaits its last reader
+looks like the many finished ones, and it loses to the small ones among them.
+
+The trace leaves little room. The simulated LRU has no process, headroom or imbalance to pay for, and
+so has about a tenth more memory than such small nodes. The options were compared in a throwaway model of
+16 nodes with that overhead, each with its own policy, which reproduced the real figures:
+
+| policy | misses in 40 runs, 1-4 readers | 1-6 readers | Zipf with scans, over LRU |
+| --- | --- | --- | --- |
+| before | 55 | 56 | 0.668 |
+| LRU itself, in the memory that the nodes have | 508 | 792 | |
+| 4 rather than 2 age bins in an octave, alone | 30 | | 0.678 |
+| 11 rather than 8 ranges of read counts, alone | 18 | 61 | 0.678 |
+| age from the write until the fifth read, alone | 0 | 1 | 0.667 |
+| 8 bins, 11 ranges, steep demotion beyond each class's own oldest hit | 5 | 15 | 0.641 |
+| the same, dividing by the square root of the size | 4 | 15 | 0.692 |
+| the same with age from the write instead | 0 | 0 | 0.650 |
+| **8 bins, 11 ranges, age from the write, demotion only beyond all hits** | 0 | 0 | 0.642 |
+
+An intermediate result is read within some time of its write, so that is the age to learn. Counting it
+until the 33rd read instead costs 0.6 points when popularity changes. The weak prior is gone.
+
+Finer bins did cause misses of first readers that came slightly later than any before: finished
+objects had shown that age to be without hits. An unread object is now demoted only on the evidence of
+other unread ones.
 
 ## Coordination
 
