@@ -44,20 +44,26 @@ def list_keys_by_group() -> dict[int, list[str]]:
 class Scenarios:
     """Each measure_NAME method is a scenario."""
 
-    def __init__(self, cluster: Cluster, workload: list[str]) -> None:
+    def __init__(self, cluster: Cluster, logical_bytes: str, rate: int) -> None:
         self.cluster = cluster
-        self.workload = workload
+        self.size_argument = f"--logical-bytes={logical_bytes}"
+        self.rate = rate
         self.random = random.Random(1)
         self.unfilled_groups = list_keys_by_group()
-        cluster.run_bench(*self.workload, "--duration=1s")
+        cluster.run_bench(self.size_argument, f"--rate={rate}", "--duration=1s")
 
     def get_up_nodes(self) -> list[Any]:
         return [node for node in self.cluster.get_status()["nodes"] if node["state"] == "up"]
 
-    def run_load(self, seconds: int, *arguments: object) -> Figures:
+    def run_load(self, seconds: int, *arguments: object, rate_factor: int = 1) -> Figures:
         seed = f"--seed={self.random.getrandbits(32)}"
         report = self.cluster.run_bench(
-            *self.workload, "--skip-preload", f"--duration={seconds}s", seed, *arguments
+            self.size_argument,
+            f"--rate={rate_factor * self.rate}",
+            "--skip-preload",
+            f"--duration={seconds}s",
+            seed,
+            *arguments,
         )
         gets = report["get"]
         figures = {name: gets[name] for name in ("count", "misses", "wrong", "errors", "p99_ms")}
@@ -66,6 +72,7 @@ class Scenarios:
                 figures[f"{period}_p99_ms"] = gets[period]["p99_ms"]
         figures["replica_reads"] = report["counters"].get("get.replica_read", 0)
         figures["sent_max_over_mean"] = report["balance"]["sent_max_over_mean"]
+        figures["cpu_us_per_call"] = round(report["cpu"]["us_per_operation"])
         return figures
 
     def wait_until_zero(self, *fields: str) -> float:
@@ -203,6 +210,10 @@ class Scenarios:
     def measure_zipf(self) -> Figures:
         return self.run_load(15)
 
+    def measure_zipf_doubled(self) -> Figures:
+        """The control for hot_burst: as many gets as during the burst, but no hot object."""
+        return self.run_load(15, rate_factor=2)
+
     def measure_hot(self) -> Figures:
         return self.run_load(15, "--hot-objects=3")
 
@@ -219,9 +230,7 @@ def main() -> None:
     options = parser.parse_args()
     shape = "--nodes=200 --racks=10 --memory=375MB --scale-divisor=256 --network-delay=500us"
     with start_cluster(*shape.split()) as cluster:
-        scenarios = Scenarios(
-            cluster, [f"--logical-bytes={options.logical_bytes}", f"--rate={options.rate}"]
-        )
+        scenarios = Scenarios(cluster, options.logical_bytes, options.rate)
         for name in options.scenarios:
             figures = getattr(scenarios, f"measure_{name}")()
             print(
