@@ -1,7 +1,8 @@
 #include "net/staging_buffer.h"
 
+#include <array>
 #include <cstring>
-#include <vector>
+#include <memory>
 
 #ifdef __SSE2__
 #include <emmintrin.h>
@@ -10,8 +11,13 @@
 namespace stripecache {
 
 MutableByteSpan GetStagingBuffer() {
-  thread_local std::vector<std::byte> buffer(256 * kKiB);
-  return buffer;
+  // On AMD family 25, the kernel's copy is much slower into a buffer that starts 16 bytes into a
+  // page, as a large block from malloc does.
+  struct alignas(4 * kKiB) AlignedBuffer {
+    std::array<std::byte, 256 * kKiB> bytes;
+  };
+  thread_local const auto buffer = std::make_unique<AlignedBuffer>();
+  return buffer->bytes;
 }
 
 #ifdef __SSE2__
