@@ -3,7 +3,9 @@
 import os
 import shlex
 import shutil
+import statistics
 import sys
+import time
 from collections.abc import Callable
 from contextlib import ExitStack
 from dataclasses import dataclass
@@ -14,7 +16,6 @@ from experiment import Experiment, Metric, Target, Variant, Variants
 from runner import (
     BUILD_DIRECTORY,
     EXECUTABLE,
-    Cluster,
     Report,
     run_bench,
     run_json_program,
@@ -28,6 +29,7 @@ GET_P999 = Metric("p99.9", "get.p999_ms")
 GET_MAX = Metric("max", "get.max_ms")
 WORST_P99 = Metric("worst 1 s p99", "get.worst_window_p99_ms")
 EVENT_P99 = Metric("p99 after event", "get.after_event.p99_ms")
+RECOVERY_TIME = Metric("healthy at second", "recovery.seconds")
 SET_P99 = Metric("set p99", "set.p99_ms")
 GET_CALL = Metric("get ms", "get.call.p50_ms")
 SET_CALL = Metric("set ms", "set.call.p50_ms")
@@ -77,32 +79,41 @@ def compare_backends(arguments: str, _: ExitStack) -> Variants:
     }
 
 
-def restart_dead_nodes(cluster: Cluster) -> None:
-    def list_dead_indexes() -> list[int]:
-        up_ids = {node["id"] for node in cluster.get_status()["nodes"] if node["state"] == "up"}
-        nodes = cluster.read_description()["nodes"]
-        return [node["index"] for node in nodes if node["id"] not in up_ids]
-
-    for index in list_dead_indexes():
-        cluster.run_cluster_command("fault", "restart", f"--node={index}")
-    wait_until(lambda: not list_dead_indexes() and cluster.is_healthy())
-
-
 def start_scaled_cluster(stack: ExitStack, logical_bytes: str) -> Callable[[str], Variant]:
-    """Preloads one cluster for all variants, and returns a function that creates a variant."""
+    """Preloads one cluster for all variants, and returns a function that creates a variant.
+
+    A variant ends when its repair or rebalancing does. A killed node stays dead.
+    """
     cluster = stack.enter_context(
         start_cluster(
             "--nodes=200", "--memory=375MB", "--scale-divisor=256", "--network-delay=500us"
         )
     )
-    cluster.run_bench(f"--logical-bytes={logical_bytes}", "--duration=1s")
+    cluster.run_bench(f"--logical-bytes={logical_bytes}", "--duration=15s")
+
+    def is_healthy() -> bool:
+        time.sleep(1)  # Each status call surveys the degraded groups.
+        return cluster.is_healthy()
 
     def run_variant(arguments: str, seed: int) -> Report:
-        restart_dead_nodes(cluster)
         common = ["--skip-preload", f"--logical-bytes={logical_bytes}", f"--seed={seed}"]
-        return cluster.run_bench(*common, *shlex.split(arguments))
+        report = cluster.run_bench(*common, *shlex.split(arguments))
+        seconds = report["elapsed_seconds"] + wait_until(is_healthy)
+        sizes = [node["used_bytes"] for node in cluster.get_status()["nodes"] if node["slot_count"]]
+        imbalance = max(sizes) / statistics.mean(sizes)
+        return report | {"recovery": {"seconds": seconds, "used_max_over_mean": imbalance}}
 
     return lambda arguments: partial(run_variant, arguments)
+
+
+def create_growth_variants(stack: ExitStack) -> Variants:
+    create_variant = start_scaled_cluster(stack, "47GB")
+    # The load ends before the rebalancing does, so that no quiet period lowers the percentiles.
+    return {
+        "steady": create_variant("--duration=30s --event-time=0"),
+        "add 20": create_variant("--duration=150s --event-time=0 --add=20"),
+        "drain 20": create_variant("--duration=150s --event-time=0 --drain=20"),
+    }
 
 
 def measure_saturation_rate() -> float:
@@ -219,7 +230,9 @@ def compare_arguments(common: str, arguments: dict[str, str]) -> Callable[[ExitS
 
 
 HEADLINE_EXPERIMENTS = {
-    "scaled-faults": Experiment(create_scaled_fault_variants, TAIL_METRICS, FAULT_TARGETS),
+    "scaled-faults": Experiment(
+        create_scaled_fault_variants, [*TAIL_METRICS, RECOVERY_TIME], FAULT_TARGETS
+    ),
     "full-size-faults": Experiment(
         create_full_size_fault_variants,
         [GET_RATE, *TAIL_METRICS],
@@ -282,15 +295,13 @@ EXPERIMENTS = HEADLINE_EXPERIMENTS | {
     ),
     "full-size-policies": Experiment(create_full_size_policy_variants, POLICY_METRICS),
     "growth": Experiment(
-        compare_arguments(
-            "--logical-bytes=10GB --duration=25s --event-time=3s",
-            {"steady": "", "add 20": "--add=20", "drain 20": "--drain=20"},
-        ),
+        create_growth_variants,
         [
             EVENT_P99,
             GET_P999,
             WORST_P99,
-            Metric("max/mean", "balance.used_max_over_mean"),
+            Metric("max/mean", "recovery.used_max_over_mean"),
+            RECOVERY_TIME,
             *FAILURES,
         ],
         [Target(EVENT_P99, name, ["steady"], 1.25) for name in ["add 20", "drain 20"]],

@@ -42,3 +42,13 @@ Valkey's `io-threads` was not tried: 32 servers and 32 clients already exceed th
 
 In one overloaded run with pauses and a kill, Valkey Cluster returned 52 stale values. Its
 replication is asynchronous, so a failover loses acknowledged sets.
+
+## Goodput under overload
+
+At twice the saturation rate, goodput appeared to fall to 79% while clients received 1.3 times the
+bytes of their hits. Hedging was the suspect, but the counters showed few hedges. The report was wrong:
+the warm-up's backlog used the first 2 of the 9 measured seconds, and its bytes were not counted. With
+them, the same load gave 41.9 GB/s against a peak of 39.4, and 1.004 times the bytes.
+
+That run has 64 concurrent calls, and the rest wait in the load generator. With 256, goodput was 34.2
+GB/s and 1.013 times the bytes, so hedging stays bounded there too; CPU per byte rose by a quarter.

@@ -57,6 +57,6 @@ The default reads k+2 chunks where a chunk is cheap next to a round trip, and he
 - **Refreshing the map after 250 ms without progress.** On 200 saturated machines, 45,458 calls downloaded it 8,390 times. Without an error, the client now waits a quarter of its timeout.
 - **A hedged upload left two copies** until the next survey. The writer was changed to free the copy later in the permutation, on the assumption that repair always keeps the earlier one. Repair prefers the copy at the chunk's own position, so together they could free both. One simulator seed in 504,000 lost a value that way, and the change was reverted.
 
-## Not tried
+## Related
 
-Decoding while chunks still arrive, encoding while the upload runs, and limiting incast. A degraded 64 MiB get already costs under 1.3 times a healthy one, and loopback has no switch buffer to overflow.
+[coding.md](coding.md) compares ways to decode, and [repair-pacing.md](repair-pacing.md) covers the tail after a kill. Limiting incast gained nothing ([transport.md](transport.md)), but loopback has no switch buffer to overflow.

@@ -67,7 +67,44 @@ when memory bandwidth is the limit. Through the real client on that machine, it 
 changed read throughput from 25.7 to 28.2 GB/s and the 8:1 mix from 22.1 to 20.7, and left one get and
 one set within 4%.
 
-The product stages chunks of 1 MiB and more.
+That explanation was at best incomplete. On an AMD family 25 machine, one thread needed 38 ms for a
+54 MB get, and switching staging off made large gets faster. The buffer came from `malloc`, so it
+started 16 bytes into a page, while the sender's chunks start on a page. Real client, 32 nodes:
+
+| Staging buffer | Reads at saturation, GB/s | Get p99 at half load, ms | CPU s/GB at half load |
+| --- | --- | --- | --- |
+| None | 25.3 | 27.5 | 0.93 |
+| At page offset 16 | 26.8 | 38.5 | 1.14 |
+| **At page offset 0** | **29.5** | **26.5** | 0.95 |
+| At page offset 2,048 | 29.8 | 26.3 | 0.92 |
+| The same, 128 KiB | 29.7 | 25.1 | 0.93 |
+| The same, AVX2 stores | 29.5 | 25.0 | 0.92 |
+| The same, for chunks from 256 KiB | 30.8 | 26.3 | 0.94 |
+
+On family 26 none of these mattered (36.8 to 37.9 GB/s), which is why profiles there did not show it.
+The product stages chunks of 1 MiB and more; the lower threshold raised the median get by 8%.
+
+## Idle threads within a round
+
+A timeline of the client's system calls showed two gaps. In a get, the first round started with the
+five chunks whose headers had arrived, and the other five waited for a whole millisecond. In a set, a
+thread that met a full socket left the round and fell asleep, while one other thread kept the round
+going. One 64 MiB call at a time, medians of five (shared):
+
+| Variant | Get, ms | Set, ms |
+| --- | --- | --- |
+| Before | 5.47 | 11.6 |
+| A round lasts no longer than the newest payload is old | 4.59 | 11.3 |
+| A blocked thread polls its socket while another thread works | 5.39 | 9.07 |
+| **Both** | 4.66 | 8.27 |
+| Both, and the threads wake each other in a tree | 4.73 | 8.86 |
+| The same, spinning for 1 ms between rounds | 4.54 | 8.58 |
+
+The two middle rows include the tree, which was removed for lack of a gain. The longer spin cost 16
+to 23% more CPU.
+
+`SPLICE_F_MORE` on all but a payload's last splice avoids a short segment for each 512 KiB: 46.4
+against 44.0 GB/s (shared, medians of six, with overlapping ranges).
 
 ## What did not help
 
@@ -80,6 +117,9 @@ The product stages chunks of 1 MiB and more.
 | `TCP_NOTSENT_LOWAT` of 128 KiB (shared) | server CPU per get 13.6 ms | 8.4 |
 | Reads of 256 KiB instead of 512 KiB, real client | 24.3 GB/s | 23.6 |
 | Polling for 100 us before sleeping, real client | 1 MiB get 0.44 ms (0.44 to 0.48) | 0.48 (0.45 to 0.50) |
+| Limiting incast with `SO_RCVBUF` of 256 KiB, real client (shared) | 37.8 GB/s | 37.2 |
+| Asking 10 members instead of 12, real client (shared) | 37.8 GB/s | 37.2 |
+| `SCHED_BATCH` for the nodes, real client (shared, two runs) | 35.4 GB/s | 35.8 |
 | 16 idle pipes instead of 2, real client | 64 MiB set 11.3 ms | 10.4 |
 
 Reading the end of a frame and the next header with one system call gave no measurable gain either
