@@ -89,17 +89,22 @@ void OperationBase::FetchMap() {
   const Address address = untried_map_sources_.back();
   untried_map_sources_.pop_back();
   if (map_calls_.size() == kMaxMapCallCount) map_calls_.erase(map_calls_.begin());
-  map_calls_.push_back(StartCall(environment_, address, GetMapRequest(),
-                                 [this, address](Response<GetMapRequest> response) {
-                                   HandleMap(address, std::move(response));
-                                 }));
+  map_calls_.push_back(
+      StartCall(environment_, address, GetMapRequest(),
+                [this, address, epoch = last_epoch_](Response<GetMapRequest> response) {
+                  HandleMap(address, epoch, std::move(response));
+                }));
 }
 
-void OperationBase::HandleMap(const Address& address, Response<GetMapRequest> response) {
+void OperationBase::HandleMap(const Address& address, const Epoch& tried_epoch,
+                              Response<GetMapRequest> response) {
   is_map_pending_ = false;
   if (response.status.IsOk()) {
-    response.status = state_.view.MergeMap(std::move(response.reply),
-                                           last_failure_.empty() ? std::nullopt : last_group_);
+    // A stale map may replace only a configuration that this call has already tried.
+    const bool is_failing = last_group_ && !last_failure_.empty() &&
+                            state_.view.GetConfiguration(*last_group_)->epoch == tried_epoch;
+    response.status =
+        state_.view.MergeMap(std::move(response.reply), is_failing ? last_group_ : std::nullopt);
   }
   if (response.status.IsOk()) {
     if (!has_started_requests_) StartWithMap();

@@ -43,6 +43,7 @@ class OperationBase {
   ClientContext GetContext() const { return {environment_, state_}; }
   GroupHeader MakeHeader(const GroupConfiguration& configuration, const Member& receiver) {
     last_group_ = configuration.group;
+    last_epoch_ = configuration.epoch;
     return {parameters_.cluster_id, receiver.incarnation, configuration.group, configuration.epoch};
   }
   // Learns from a failed call: a newer configuration, a suspect, and the cause for a timeout.
@@ -65,7 +66,9 @@ class OperationBase {
  private:
   void CheckProgress();
   void FetchMap();
-  void HandleMap(const Address& address, Response<GetMapRequest> response);
+  // `tried_epoch` is last_epoch_ at the time of the map request.
+  void HandleMap(const Address& address, const Epoch& tried_epoch,
+                 Response<GetMapRequest> response);
 
   bool has_started_requests_ = false;
   bool is_done_ = false;
@@ -79,7 +82,8 @@ class OperationBase {
   bool is_map_pending_ = false;
   std::vector<Address> untried_map_sources_;
   std::set<Address> failed_sources_;
-  std::optional<GroupIndex> last_group_;  // Of the latest request.
+  std::optional<GroupIndex> last_group_;  // These two are those of the latest request.
+  Epoch last_epoch_;
   Status authentication_failure_;
 };
 

@@ -38,6 +38,27 @@ TEST_F(RegressionTest, GetSucceedsAfterLearningEpochFromMemberThatCrashed) {
   EXPECT_EQ(SetValue("v2"), StatusCode::kOk);
 }
 
+TEST_F(RegressionTest, StaleMapDoesNotReplaceUntriedConfiguration) {
+  StartCluster();
+  AddRule(kHold, [](const SentMessage& message) { return message.IsReplyTo<GetMapRequest>(); });
+  for (SimulatedNode* node : members) node->Crash();
+  ReadOperation& read = StartRead();
+  WaitUntil([&] { return held_count > 0; });
+  client->process.Pause();
+  for (SimulatedNode* node : members) cluster->RestartNode(*node);
+  ExpectConvergence();
+  ClearRules();
+  client->process.Resume();
+  const auto has_latest_epoch = [&] {
+    return client->state.view.GetConfiguration(0)->epoch == GetConfiguration().epoch;
+  };
+  WaitUntil(has_latest_epoch);
+  GetNetwork().ReleaseHeldMessages();
+  GetNetwork().RunFor(1ms);
+  EXPECT_TRUE(has_latest_epoch());
+  EXPECT_EQ(FinishRead(read), "miss");
+}
+
 TEST_F(RegressionTest, NewTermRemovesNoLiveMemberBeforeItReplacesDeadOne) {
   StartCluster();
   AddRule<ConfigureRequest>(kDrop);
