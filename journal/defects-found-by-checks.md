@@ -19,26 +19,30 @@ execution only at one commit, so this entry describes executions.
 | The hedge delay grew to the whole timeout, so a get never used the map that it had fetched. | The same. | 1 of 100,800 seeds | The delay is limited by the timeout. |
 | A new term took dead members for live ones, and rebalanced a live member away. | One more failure then took the group's quorum. | 1 of 300,000 seeds | Slots move only after all members have reported. |
 | Repair moved chunks to their positions before it rebuilt a missing one. | A longer time with reduced redundancy. | 1 of 20,000 seeds | Missing chunks go first. |
+| The writer and repair each freed one copy of a duplicated chunk. | One failure lost a saved value (m = 1). | 1 of 504,000 seeds | Only repair frees duplicates. |
+| After a restart of every node on an old store, with the clock set back, a reset had a lower generation than a forgotten one. | A delayed write overrode later sets, and its tombstone stayed for good. | 2 of 504,000 seeds | [Members accept only their own generation](reconfiguration.md#reset), which reads no clock. |
+| A group without a quorum waited for the state transfer of every new member. | One stalled node kept the group unavailable. | reading the code, after [one failed run](reconfiguration.md#the-group-that-refused-sets-for-60-s) | A quorum of the new members suffices. |
+| A controller on an old store gave a new slot to a long-dead node, which raised Q. | m failures took the group's quorum. | 2 of 200,000 seeds | A node gets a slot only after it has reported in the term. |
+| A standby's stale map replaced the new configuration before a failing get had used it. | A get with a 1 s timeout failed on a healthy cluster. | 1 of 200,000 seeds | A call returns to a lower epoch only after it has tried the present one. |
 | A call that was merely slow fetched the whole map. | 8,390 fetches for 45,458 calls at saturation. | 200 machines | It waits longer unless something failed. |
 
 Both false misses appeared about once in 100,000 seeds, so a run of a few thousand would have shown
 neither. The fault check on real processes found no violation.
 
-A later run of 504,000 other seeds had three failures, none in its first 100,800.
-[Testing](../docs/testing.md#open-failures) describes the two that are open. In seed 7298314, the writer
-and repair each freed one copy of a duplicated chunk, and one failure then lost a saved value (m = 1).
-Only repair frees duplicates now; see [straggler-policy.md](straggler-policy.md).
+Each later batch of a few hundred thousand seeds found one or two more, so the rate of new defects has
+not yet reached zero. Each of the last five has a script that fails without its fix.
 
 ## In the checks
 
 | false result | cause |
 | --- | --- |
-| no convergence within 90 s | With one key per page and one task per round, 40 keys need about 300 s. The limit is now 400 s; the seeds that still failed were real defects. |
+| no convergence within 90 s | With one key per page and one task per round, 40 keys need about 300 s. Only seeds with such small pages get more time. Tying it to the task limit failed 1 of 30,000 seeds, because the page size also limits the stripes declared lost in a round. |
 | no convergence | The simulated network stalled a duplicated upload after the fault had ended. |
 | a loss with one failed node | The node had a corrupt chunk, received another index, and died: two failures. |
-| a split group | Every node and the store had forgotten a reset, and the next one came within the same second. `docs/promises.md` states this limit. |
+| a split group | Every node and the store had forgotten a reset, and the next one came within the same second. The check was relaxed, but the fault was the product's: see the forgotten generation above. |
 | a reset of a live quorum | A node that had just installed the reset counted as a voter of the old configuration. |
 | an unexplained miss | A justified `lost` tombstone had spread only by state transfer, which the checker did not observe. |
+| an unexplained miss in the first run of the mass-failure benchmark | Probably: it listed the holders right after the sets, and repair then moved chunks off spares. In the next runs, 1 to 12 of 1,024 stripes changed that way. It now waits until they stay in place, and no miss has recurred. |
 | over 1,000 lost keys on 200 machines | The run script restarted all nodes for the next run while slow clients were still in the previous one. The calls before the restart were linearizable, and every lost set preceded the last kill. It happened in both attempts to measure tails at an eighth of saturation (p99 620 to 740 ms, with or without faults), which were discarded. |
 
 ## Review of those corrections
@@ -53,7 +57,9 @@ Only repair frees duplicates now; see [straggler-policy.md](straggler-policy.md)
 | tombstones in state transfers | Yes: each still needs its justification. | |
 
 A temporary build with all the stricter variants passed 100,800 seeds, so the looser rules hid nothing
-in those. The variants are not in the tests.
+in those. The tests now have them. Since generations no longer repeat, the reset rules are stricter
+still: the check for a split has no exception, and a reset explains only losses in the generations that
+it ends.
 
 ## Random seeds or scripts
 

@@ -64,12 +64,36 @@ the store, and nodes have no disk. Formation is therefore a command, `init`, whi
 | message fuzzer | One incarnation at two addresses aborted the planner. | Slots are matched by incarnation. |
 | review | The poll before a reset restarted whenever a node was unreachable, which is always so with 1% of 1,000 nodes in long pauses. | It keeps its answers, and counts only deaths proven before it began. |
 
-One of five benchmark runs that killed 30 of 200 nodes left a group without a quorum for 60 s, with a
-new member that could not obtain the state. That is the symptom of 10 dead members, which has a
-probability of 0.6% per run, but the run recorded too little to confirm it. Attempts to find another
-cause failed. In 15 further mass failures of real processes (30 of 200, and 9 of 26), no set took more
-than 4.1 s. In 150 simulated ones (a quarter of 100 nodes, 128 groups), exactly the 49 groups with 10
-or more dead members were unavailable after 10 s. The benchmark now prints the count of dead members.
+## The group that refused sets for 60 s
+
+One of the first five runs that killed 30 of 200 nodes left a group without a quorum for 60 s, with a new
+member that could not obtain the state. The machine's load average was above 100, and the run recorded
+too little to identify the cause. Repeats on 8-core VMs, each on a fresh cluster, did not reproduce it.
+In half of the short runs, 8 or 9 of the victims were taken from one group.
+
+| runs | setup | most dead members in a group | time until all sets were saved |
+| --- | --- | --- | --- |
+| 244 | 2,048 sets; 79 runs used the code of that day | 6 to 9 | 2.3 to 7.5 s |
+| 21 | the same, with 40 busy loops on the VM | 7 to 9 | 26 to 35 s |
+| 15 | the original script and code, 10,000 sets, three clusters on one VM | 7 to 9 | 22 to 53 s |
+
+Two executions give the symptom:
+
+- **Ten dead members**, 0.6% of runs, or 3% for one of five. A run with ten chosen victims failed with "the
+  node does not have the state of group 888", and recovered 1.1 s after `declare-dead`. The estimate for
+  nine or more, 7%, fits the random runs: 4 of 128 short ones and 3 of the 15.
+- **Seven or more dead members and one stalled new member.** Nearly every run has a group with seven. The
+  controller waited for every new member that still sent heartbeats, so one that was cut off from the
+  survivors or out of memory blocked the group indefinitely. A script reproduced that, and it is fixed.
+
+The first case remains. These ways to remove it were rejected by reasoning:
+
+| option | problem |
+| --- | --- |
+| take refused connections as proof of death | A firewall refuses too, and the ten would be a serving quorum behind it. |
+| let members stop serving when a lease from the controller expires | Safety would depend on clocks, and gets would fail while the controller is down. |
+| another placement | Every set of 16 nodes has the same risk under random deaths. Fewer distinct sets lower it only in proportion, and concentrate repair on fewer nodes. |
+| Q = 11 | 15 times rarer, but every get needs an eleventh reply, and five times as many groups pause. See quorum-sizes.md. |
 
 ## Planning
 
