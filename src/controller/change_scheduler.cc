@@ -13,6 +13,8 @@ namespace {
 // state transfers after one failure over a second or two, and still handles a mass failure quickly.
 constexpr size_t kMinProposalsPerTick = 4;
 constexpr size_t kBacklogDivisor = 10;
+// This many nodes drain all their slots at once. More nodes share that number of slots.
+constexpr double kUnlimitedDrainCount = 2;
 
 }  // namespace
 
@@ -120,6 +122,36 @@ ChangeScheduler::NodeCounts ChangeScheduler::ComputeRebalanceQuotas() const {
   return quotas;
 }
 
+ChangeScheduler::NodeCounts ChangeScheduler::ComputeDrainQuotas() const {
+  NodeCounts quotas;
+  size_t slot_count = 0;
+  for (GroupIndex group = 0; group < drivers_.size(); ++group) {
+    slot_count += drivers_[group].GetTargetMembers().slots.size();
+    for (const SlotChange& change : plan_[group]) {
+      if (change.reason == ChangeReason::kDrain) quotas[change.removed->incarnation] = 0;
+    }
+  }
+  if (quotas.empty()) return quotas;
+  const auto node_count = absl::c_count_if(
+      registry_.GetNodes(), [](const RegisteredNode& node) { return node.IsReachable(); });
+  const double fraction = std::max(options_.rebalance_slot_fraction,
+                                   kUnlimitedDrainCount / static_cast<double>(quotas.size()));
+  for (auto& [incarnation, quota] : quotas) {
+    quota = static_cast<int>(std::ceil(fraction * static_cast<double>(slot_count) /
+                                       std::max(1.0, static_cast<double>(node_count))));
+  }
+  for (const GroupDriver& driver : drivers_) {
+    const std::vector<Member> members = ListMembers(driver.GetTargetMembers());
+    std::vector<Member> holders = ListMembers(driver.GetConfiguration().current);
+    absl::c_copy(driver.GetConfiguration().chunk_sources, std::back_inserter(holders));
+    for (const Member& holder : holders) {
+      const auto quota = quotas.find(holder.incarnation);
+      if (quota != quotas.end() && !absl::c_linear_search(members, holder)) --quota->second;
+    }
+  }
+  return quotas;
+}
+
 std::optional<Proposal> ChangeScheduler::BuildProposal(GroupIndex group, NodeCounts& quotas) const {
   const GroupDriver& driver = drivers_[group];
   const GroupConfiguration& configuration = driver.GetConfiguration();
@@ -141,7 +173,8 @@ std::optional<Proposal> ChangeScheduler::BuildProposal(GroupIndex group, NodeCou
     }
     // Other changes move chunks, which a group does for one slot at a time.
     return is_idle && have_all_reported && proposal.change_count == 0 &&
-           (change.reason == ChangeReason::kDrain || quotas[change.added->incarnation]-- > 0);
+           quotas[(change.reason == ChangeReason::kDrain ? change.removed : change.added)
+                      ->incarnation]-- > 0;
   };
   for (const SlotChange& change : plan_[group]) {
     if (!admit_change(change)) break;
@@ -163,6 +196,7 @@ std::optional<Proposal> ChangeScheduler::BuildProposal(GroupIndex group, NodeCou
 
 std::vector<Proposal> ChangeScheduler::TakeProposals() {
   NodeCounts quotas = ComputeRebalanceQuotas();
+  for (const auto& [incarnation, quota] : ComputeDrainQuotas()) quotas[incarnation] = quota;
   std::vector<Proposal> proposals;
   for (GroupIndex group = 0; group < drivers_.size(); ++group) {
     const GroupDriver& driver = drivers_[group];

@@ -49,6 +49,8 @@ class ChangeScheduler {
   PlannerInput BuildPlannerInput() const;
   // Returns how many more slots each node may start to receive for rebalancing.
   NodeCounts ComputeRebalanceQuotas() const;
+  // Returns how many more slots each draining node may start to give up.
+  NodeCounts ComputeDrainQuotas() const;
   std::optional<Proposal> BuildProposal(GroupIndex group, NodeCounts& quotas) const;
   bool IsReachable(const Member& member) const;
 

@@ -40,6 +40,19 @@ TEST_F(RebalancingTest, NodeReceivesAnEighthOfItsSlotsAtATime) {
   EXPECT_EQ(GetNodeStatus(node).slot_count, 2);
 }
 
+TEST_F(RebalancingTest, ManyDrainingNodesGiveUpFewSlotsAtATime) {
+  FormCluster(64, 64);
+  DropRequests<ReleaseSourcesNotice>();
+  DrainRequest request;
+  for (int index = 0; index < 16; ++index)
+    request.node_ids.push_back(fmt::format("node-{}", index));
+  ASSERT_TRUE(CallController(request).IsOk());
+  network.RunFor(30s);
+  // The quota is 2 slots for each node, but other nodes can occupy all of a node's groups.
+  EXPECT_LE(network.GetCounter("controller.change_proposed"), 16 * 2);
+  EXPECT_GT(network.GetCounter("controller.change_proposed"), 16);
+}
+
 TEST_F(RebalancingTest, SmallClusterGrowsToSixteenSlots) {
   FormCluster(7, 10);
   SaveRecords();
