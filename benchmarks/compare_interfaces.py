@@ -5,7 +5,8 @@ Run it after `make build-all`, with NumPy, pandas, PyArrow and redis-py installe
     PYTHONPATH=build/python python3 benchmarks/compare_interfaces.py --server valkey-server
 
 The interfaces alternate within each round. A cell of the first table is the median over the rounds
-of each round's median time, followed by the worst round. The second has ratios within a round.
+of each round's median time, followed by the worst round. The second has the ratios of two
+interfaces that alternate call by call, so that a change in load affects both.
 """
 
 import argparse
@@ -20,6 +21,7 @@ import time
 from collections import defaultdict
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -34,17 +36,12 @@ import stripecache
 # The size in bytes, and the number of calls in one round.
 SIZES = {"1 KiB": (2**10, 300), "1 MiB": (2**20, 100), "64 MiB": (2**26, 7)}
 MAX_CLI_CALL_COUNT = 20
-
-# An interface, its reference, and the highest acceptable ratio of their times for a 64 MiB get.
-TARGETS = [
-    ("Python, NumPy array", "Python, bytes", 1.2),
-    ("Python, Arrow table", "Python, bytes", 1.2),
-    ("redis-py, gateway", "redis-py, Valkey", 1.0),
-    ("Raw socket, gateway", "Raw socket, Valkey", 1.0),
-]
+ALTERNATION_COUNT = 15
 
 # The name of an interface, and the median times of its set and its get in milliseconds.
 Timing = tuple[str, float, float]
+# Makes the given number of calls, and returns their median time in milliseconds.
+Timer = Callable[[int], float]
 
 
 @dataclass
@@ -139,29 +136,39 @@ def time_command_line(servers: Servers, value: bytes, count: int) -> Iterator[Ti
     yield "Command line, from `cat` or to `cmp`", set_time, get_time
 
 
-def time_redis_clients(name: str, port: int, value: bytes, count: int) -> Iterator[Timing]:
+@contextlib.contextmanager
+def connect_redis_py(port: int, value: bytes) -> Iterator[tuple[Timer, Timer]]:
+    """Yields the timers of a set and a get."""
     with redis.Redis("127.0.0.1", port) as client:
-        set_time = time_calls(lambda: client.set("key", value), count)
-        get_time = time_calls(lambda: client.get("key"), count, value.__eq__)
-    yield f"redis-py, {name}", set_time, get_time
+        yield (
+            lambda count: time_calls(lambda: client.set("key", value), count),
+            lambda count: time_calls(lambda: client.get("key"), count, value.__eq__),
+        )
 
-    # The fastest possible client: it parses nothing, and receives into one reused buffer.
+
+@contextlib.contextmanager
+def connect_raw_socket(port: int, value: bytes) -> Iterator[tuple[Timer, Timer]]:
+    """The fastest possible client: it parses nothing, and receives into one reused buffer."""
+
+    def make_timer(request: bytes, expected: bytes) -> Timer:
+        reply = bytearray(len(expected))
+
+        def exchange_bytes() -> None:
+            connection.sendall(request)
+            connection.recv_into(reply, 0, socket.MSG_WAITALL)
+
+        return lambda count: time_calls(exchange_bytes, count, lambda _: reply == expected)
+
     bulk_string = b"$%d\r\n%s\r\n" % (len(value), value)
     with socket.create_connection(("127.0.0.1", port)) as connection:
-
-        def time_exchange(request: bytes, expected: bytes) -> float:
-            reply = bytearray(len(expected))
-
-            def exchange_bytes() -> None:
-                connection.sendall(request)
-                connection.recv_into(reply, 0, socket.MSG_WAITALL)
-
-            return time_calls(exchange_bytes, count, lambda _: reply == expected)
-
         connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-        set_time = time_exchange(b"*3\r\n$3\r\nSET\r\n$3\r\nkey\r\n" + bulk_string, b"+OK\r\n")
-        get_time = time_exchange(b"GET key\r\n", bulk_string)
-    yield f"Raw socket, {name}", set_time, get_time
+        yield (
+            make_timer(b"*3\r\n$3\r\nSET\r\n$3\r\nkey\r\n" + bulk_string, b"+OK\r\n"),
+            make_timer(b"GET key\r\n", bulk_string),
+        )
+
+
+REDIS_CLIENTS = {"redis-py": connect_redis_py, "Raw socket": connect_raw_socket}
 
 
 def time_interfaces(servers: Servers, size: int, count: int) -> Iterator[Timing]:
@@ -170,16 +177,41 @@ def time_interfaces(servers: Servers, size: int, count: int) -> Iterator[Timing]
     with stripecache.Client(servers.address) as cache:
         yield from time_python_client(cache, value, count)
     yield from time_command_line(servers, value, min(count, MAX_CLI_CALL_COUNT))
-    for name, port in servers.redis_ports.items():
-        yield from time_redis_clients(name, port, value, count)
+    for server_name, port in servers.redis_ports.items():
+        for client_name, connect_client in REDIS_CLIENTS.items():
+            with connect_client(port, value) as (time_sets, time_gets):
+                yield f"{client_name}, {server_name}", time_sets(count), time_gets(count)
 
 
-def format_targets(get_times: dict[str, list[float]]) -> str:
-    rows = []
-    for name, reference, max_ratio in TARGETS:
-        ratios = np.divide(get_times[name], get_times[reference]).tolist()
-        rows.append([name, reference, format_median_and_worst(ratios), f"at most {max_ratio}"])
-    return format_table(["get 64 MiB", "against", "ratio: median (worst)", "target"], rows)
+def measure_ratio(timer: Timer, reference_timer: Timer) -> float:
+    times = np.median([(timer(1), reference_timer(1)) for _ in range(ALTERNATION_COUNT)], axis=0)
+    return float(times[0] / times[1])
+
+
+def compare_large_gets(servers: Servers) -> Iterator[tuple[str, float, float]]:
+    """Yields the name of each comparison, its target, and the measured ratio."""
+    value = os.urandom(2**26)
+    array = np.frombuffer(value, np.int64)
+    table = pa.table({"column": array})
+    with stripecache.Client(servers.address) as cache:
+        cache.set("bytes", value)
+        time_bytes = partial(time_calls, lambda: cache.get("bytes"), is_correct=value.__eq__)
+        for name, expected, is_equal in (
+            ("NumPy array", array, partial(np.array_equal, array)),
+            ("Arrow table", table, table.equals),
+        ):
+            cache.set_object("key", expected)
+            time_objects = partial(time_calls, lambda: cache.get_object("key"), is_correct=is_equal)
+            yield f"Python, {name} / bytes", 1.2, measure_ratio(time_objects, time_bytes)
+
+    for name, connect_client in REDIS_CLIENTS.items():
+        with (
+            connect_client(servers.redis_ports["gateway"], value) as (set_gateway, get_gateway),
+            connect_client(servers.redis_ports["Valkey"], value) as (set_valkey, get_valkey),
+        ):
+            set_gateway(1)
+            set_valkey(1)
+            yield f"{name}, gateway / Valkey", 1.0, measure_ratio(get_gateway, get_valkey)
 
 
 def main() -> None:
@@ -189,6 +221,7 @@ def main() -> None:
     arguments = parser.parse_args()
 
     times: dict[str, dict[str, list[float]]] = defaultdict(lambda: defaultdict(list))
+    ratios: dict[tuple[str, float], list[float]] = defaultdict(list)
     with start_servers(arguments.server) as servers:
         for round_index in range(arguments.rounds):
             print(f"round {round_index + 1}, load {os.getloadavg()[0]:.1f}", file=sys.stderr)
@@ -196,6 +229,8 @@ def main() -> None:
                 for name, set_time, get_time in time_interfaces(servers, size, count):
                     times[name][f"set {size_name}"].append(set_time)
                     times[name][f"get {size_name}"].append(get_time)
+            for name, target, ratio in compare_large_gets(servers):
+                ratios[name, target].append(ratio)
 
     columns = [f"{operation} {size_name}" for operation in ("get", "set") for size_name in SIZES]
     rows = (
@@ -203,8 +238,11 @@ def main() -> None:
         for name, row in times.items()
     )
     print(format_table(["ms: median (worst)", *columns], rows))
-    print()
-    print(format_targets({name: row["get 64 MiB"] for name, row in times.items()}))
+    rows = (
+        [name, format_median_and_worst(values), f"at most {target}"]
+        for (name, target), values in ratios.items()
+    )
+    print("\n" + format_table(["time of a 64 MiB get", "ratio: median (worst)", "target"], rows))
 
 
 if __name__ == "__main__":
