@@ -72,7 +72,8 @@ def inspect_settled_keys(cluster: Cluster, keys: list[str]) -> list[Any]:
     def inspect_key(key: str) -> Any:
         return json.loads(cluster.run_client_command("inspect", key, "--json"))
 
-    previous, stripes = [], map_keys(inspect_key, keys)
+    previous: list[Any] = []
+    stripes = map_keys(inspect_key, keys)
     while stripes != previous:
         time.sleep(REPAIR_ROUND_SECONDS)
         previous, stripes = stripes, map_keys(inspect_key, keys)
