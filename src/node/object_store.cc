@@ -403,8 +403,11 @@ void ObjectStore::HandleTick() {
 void ObjectStore::ScheduleCompaction() {
   if (compaction_timer_) return;
   const MemoryUsage usage = storage_.pool->GetUsage();
+  // The holes of the regions that are being emptied take no chunk, and a full node has no others.
+  const bool is_full =
+      usage.committed_bytes + storage_.pool->GetRequiredFreeBytes() > budget_.GetLimit();
   const bool is_urgent =
-      storage_.pool->IsCompactionUrgent() ||
+      is_full || storage_.pool->IsCompactionUrgent() ||
       usage.committed_bytes - usage.allocated_bytes > usage.allocated_bytes / kMaxFreeBytesDivisor;
   compaction_timer_ =
       environment_.StartTimer(is_urgent ? kUrgentCompactionStepInterval : kCompactionStepInterval,
