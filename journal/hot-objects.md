@@ -41,3 +41,38 @@ times, so the threshold is 8. The model then redirects no get of ordinary traffi
 The threshold is relative, so a loop over one key on an idle cluster is redirected although no node is
 overloaded. A purely absolute threshold would avoid that, but would depend on the link speed, and would
 leave the imbalance in place at lower loads.
+
+## The memory limit
+
+The limit was first 3% of `--memory`. In a cache that is a tenth full, that is 30% of the data, and a hot
+key that is overwritten often can reach it. It is now 3% of the node's own chunk bytes. The cluster map
+does not have that figure, so the replica reports its free bytes and its stripes with its send rates.
+Otherwise holders would keep sending readers to nodes that refuse them, at a third round trip each.
+The balance with 1 GB on 200 nodes is 1.23 before and after. The price is that a cache with little but
+the hot objects has no replicas.
+
+A limit of whatever P5 leaves after the process and the records was rejected without a run: at that
+fill the process alone exceeds 10%, so there would be no replicas.
+
+## The burst
+
+During a 3x burst, p99 of other keys rose about 3 times on a busy machine. The suspects were the
+members of the hot groups, which answer every read, the fills, and the CPU of the one machine. On an idle
+32-core machine, with medians:
+
+| load | p99 of other keys, ms | ratio | CPU per call, ms | busiest node / mean |
+| --- | --- | --- | --- | --- |
+| burst from 2,500 to 5,000 gets/s | 2.0 to 3.4 | 1.66 | 3.1 | 1.23 |
+| the same without replicas | 1.9 to 2.0 | 1.04 | 2.4 | 10.1 |
+| burst from 2,000 to 4,000 | 2.0 to 2.4 | 1.23 | 3.3 | 1.23 |
+| burst from 1,250 to 2,500 | 1.8 to 1.9 | 1.11 | 3.3 | 1.24 |
+| no hot object, 2,500 and 6,250 | 1.8 to 4.1 | 2.2 | 2.4 | 2.3 |
+
+It is the machine. Without replicas the hot members do more work and p99 hardly moves, so they are not
+the cause. The rise lasts for the whole burst, so fills are not either. p99 climbs whenever the load needs more
+than about 14 of the 32 virtual cores, with or without hot objects. Loopback has no link to saturate,
+so this test shows what replicas cost and not what they gain.
+
+Not built: a replica that serves several chunks of one get, which would save up to 9 of its 21 calls.
+It multiplies the memory of replicas by as much, and gains only at `scaled` sizes. At full size a call
+costs little beside its 6.7 MB chunk.
