@@ -82,7 +82,8 @@ started 16 bytes into a page, while the sender's chunks start on a page. Real cl
 | The same, for chunks from 256 KiB | 30.8 | 26.3 | 0.94 |
 
 On family 26 none of these mattered (36.8 to 37.9 GB/s), which is why profiles there did not show it.
-The product stages chunks of 1 MiB and more; the lower threshold raised the median get by 8%.
+The other rows stage chunks from 1 MiB. The lower threshold raised the median get by 8%, and would
+include 1 MiB objects, so the product stages chunks from 512 KiB.
 
 ## Idle threads within a round
 

@@ -22,7 +22,7 @@ MutableByteSpan GetStagingBuffer() {
 
 #ifdef __SSE2__
 
-bool ShouldStagePayload(uint64_t size_bytes) { return size_bytes >= kMiB; }
+bool ShouldStagePayload(uint64_t size_bytes) { return size_bytes >= 512 * kKiB; }
 
 void CopyNonTemporal(ByteSpan source, std::byte* destination) {
   constexpr size_t kLineBytes = 64;
