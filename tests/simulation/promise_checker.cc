@@ -206,7 +206,13 @@ Status PromiseChecker::CheckKey(const std::string& key,
       if (const auto removal = removal_times_.find(*version); removal != removal_times_.end()) {
         loss_time = std::min(loss_time, removal->second);
       }
-      loss_time = std::min(loss_time, generation_end_times_.at(group).at(version->generation));
+      // A reset before the set's start explains no loss, even if it ended the set's generation.
+      const auto& end_times = generation_end_times_.at(group);
+      for (const auto& [generation, end_time] : end_times) {
+        if (end_time >= std::max(call.start_time, end_times.at(version->generation))) {
+          loss_time = std::min(loss_time, end_time);
+        }
+      }
     }
     calls.push_back(call);
   }
