@@ -213,7 +213,11 @@ Result<CommitReply> DataService::HandleCommit(const CommitRequest& request) {
 }
 
 Result<EmptyReply> DataService::HandleSaved(const SavedNotice& notice) {
-  context_.store.FreeSupersededChunks(notice.group, notice.key, notice.version);
+  // A notice has no epoch, and a version from before a reset may exceed every present one.
+  const GroupConfiguration* configuration = context_.groups.GetConfiguration(notice.group);
+  if (configuration != nullptr && configuration->generation == notice.version.generation) {
+    context_.store.FreeSupersededChunks(notice.group, notice.key, notice.version);
+  }
   return EmptyReply();
 }
 

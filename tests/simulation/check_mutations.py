@@ -116,6 +116,12 @@ MUTATIONS = [
         "version.generation < fence.generation",
     ),
     Mutation(
+        "accept-notice-of-other-generation",
+        "src/node/data_service.cc",
+        "configuration->generation == notice.version.generation",
+        "configuration->generation <= notice.version.generation",
+    ),
+    Mutation(
         "repeat-generation",
         "src/controller/group_driver.cc",
         "random % kMaxGenerationStep",

@@ -222,6 +222,23 @@ TEST_P(ForgottenResetTest, DelayedDeleteDoesNotOverrideLaterSet) {
   ExpectConvergence();
 }
 
+TEST_P(ForgottenResetTest, DelayedSavedNoticeDoesNotFreeChunksOfLaterSet) {
+  SimulatedClient& writer = *client;
+  AddRule<CommitRequest>(kHold);
+  WriteOperation& delayed = StartWrite("delayed");
+  WaitUntil([&] { return held_count == std::ssize(members); });
+  writer.process.Pause();
+  ReleaseMessages();  // The commit replies are queued at the paused writer.
+  RestartOnInitialStore();
+  client = &AddClient();
+  ASSERT_EQ(SetValue("later"), StatusCode::kOk);
+  writer.process.Resume();
+  EXPECT_EQ(FinishWrite(delayed), StatusCode::kOk);
+  GetNetwork().RunFor(60s);  // Exceeds the grace period of superseded chunks.
+  EXPECT_EQ(GetValue(), "later");
+  ExpectConvergence();
+}
+
 TEST_P(ForgottenResetTest, ClientWithOldMapDeletesInPresentGeneration) {
   SimulatedClient& old_client = *client;
   RestartOnInitialStore();
