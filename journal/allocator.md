@@ -88,3 +88,14 @@ Rows live in the small arena rather than on the heap, so that the same compactio
   which only made more large holes: the cache lost 13% of its contents at a time, and a
   read-after-write trace missed 50 of 4,870 gets. Now each arena has a claim to room for its next
   allocations, and the other compacts to honor it: no rejection, and 2 misses.
+
+## Pacing compaction
+
+With a step every 0.5 ms, compaction on the nodes that gave chunks away was the main cause of slow gets
+during growth. Steps are now 20 ms apart unless the node is full or holes exceed 3%. Full-size churn
+settles in 18 to 25 s rather than 13 s, at the same 0.7%. The exception for a full node is reasoned, not
+measured: the holes of a region that is being emptied take no upload. The 64-node `scaled` churn ran
+without it.
+
+Each compaction still scans the whole index. In a profile of that churn, with 150,000 records on a node,
+`RowTable::VisitRows`, which serves every scan of the index, took 38% of the nodes' CPU.
