@@ -24,13 +24,14 @@ execution only at one commit, so this entry describes executions.
 | A group without a quorum waited for the state transfer of every new member. | One stalled node kept the group unavailable. | reading the code, after [one failed run](reconfiguration.md#the-group-that-refused-sets-for-60-s) | A quorum of the new members suffices. |
 | A controller on an old store gave a new slot to a long-dead node, which raised Q. | m failures took the group's quorum. | 2 of 200,000 seeds | A node gets a slot only after it has reported in the term. |
 | A standby's stale map replaced the new configuration before a failing get had used it. | A get with a 1 s timeout failed on a healthy cluster. | 1 of 200,000 seeds | A call returns to a lower epoch only after it has tried the present one. |
+| A member accepted a saved notice from a forgotten, higher generation. | It freed the chunks of a later set, so a get missed with no failed holder. | reading the code, then a script; 0 of 120,000 seeds | A member ignores a notice of another generation. |
 | A call that was merely slow fetched the whole map. | 8,390 fetches for 45,458 calls at saturation. | 200 machines | It waits longer unless something failed. |
 
 Both false misses appeared about once in 100,000 seeds, so a run of a few thousand would have shown
 neither. The fault check on real processes found no violation.
 
 Later batches of a few hundred thousand seeds each found one or two more defects, and each of those has a
-script that fails without its fix. 600,000 seeds have passed since the last fix.
+script that fails without its fix. 120,000 seeds have passed since the last fix.
 
 ## In the checks
 
