@@ -40,11 +40,22 @@ CPU_PER_GB = Metric("CPU s/GB", "cpu.seconds_per_gb")
 CPU_PER_CALL = Metric("CPU us/call", "cpu.us_per_operation")
 NODE_PSS = Metric("Pss GB", "memory.node_pss_bytes", 1e-9)
 PEAK_RSS = Metric("peak node GB", "memory.max_node_peak_resident_bytes", 1e-9)
+STEAL = Metric("stolen cores", "stolen_cores")
 WRONG = Metric("wrong", "get.wrong")
 FAILED_GETS = Metric("failed gets", "get.misses+get.errors")
 FAILED_SETS = Metric("failed sets", "set.refused+set.errors")
 FAILURES = [WRONG, FAILED_GETS, FAILED_SETS]
-TAIL_METRICS = [GET_P50, GET_P99, GET_P999, GET_MAX, WORST_P99, SET_P99, READ_BYTES, *FAILURES]
+TAIL_METRICS = [
+    GET_P50,
+    GET_P99,
+    GET_P999,
+    GET_MAX,
+    WORST_P99,
+    SET_P99,
+    READ_BYTES,
+    *FAILURES,
+    STEAL,
+]
 
 FAULT_TARGETS = [
     Target(metric, "faults", ["healthy"], ratio)
@@ -244,7 +255,7 @@ HEADLINE_EXPERIMENTS = {
     ),
     "reads": Experiment(
         create_read_variants,
-        [GET_RATE, CPU_PER_GB, READ_BYTES, WRONG, FAILED_GETS],
+        [GET_RATE, CPU_PER_GB, READ_BYTES, WRONG, FAILED_GETS, STEAL],
         [
             Target(GET_RATE, "stripecache", PEERS, 2),
             Target(GET_RATE, "stripecache", ["probe"], 0.8),
@@ -253,7 +264,7 @@ HEADLINE_EXPERIMENTS = {
     ),
     "mixed": Experiment(
         create_mixed_variants,
-        [GET_RATE, SET_RATE, CPU_PER_GB, NODE_PSS, *FAILURES],
+        [GET_RATE, SET_RATE, CPU_PER_GB, NODE_PSS, *FAILURES, STEAL],
         [
             Target(GET_RATE, "stripecache", [f"{peer} x3" for peer in PEERS], 2),
             Target(GET_RATE, "stripecache", PEERS, 1.5),

@@ -8,6 +8,7 @@ followed by the worst round in parentheses.
 import argparse
 import dataclasses
 import json
+import os
 import sys
 import time
 from contextlib import ExitStack
@@ -82,6 +83,11 @@ def select_variants(variants: Variants, options: argparse.Namespace) -> Variants
     return selected
 
 
+def read_steal_seconds() -> float:
+    """Returns the time for which a hypervisor has kept this machine's cores waiting."""
+    return int(Path("/proc/stat").read_text().split()[8]) / os.sysconf("SC_CLK_TCK")
+
+
 def run_experiment(name: str, experiment: Experiment, options: argparse.Namespace) -> Results:
     with ExitStack() as stack:
         variants = select_variants(experiment.create_variants(stack), options)
@@ -89,8 +95,11 @@ def run_experiment(name: str, experiment: Experiment, options: argparse.Namespac
         for seed in range(1, options.rounds + 1):
             for variant_name, run_variant in variants.items():
                 start_time = time.monotonic()
-                results[variant_name].append(run_variant(seed))
+                initial_steal_seconds = read_steal_seconds()
+                report = run_variant(seed)
                 seconds = time.monotonic() - start_time
+                report["stolen_cores"] = (read_steal_seconds() - initial_steal_seconds) / seconds
+                results[variant_name].append(report)
                 print(f"{name}, round {seed}, {variant_name}: {seconds:.0f} s", file=sys.stderr)
     return results
 
