@@ -13,7 +13,10 @@ Result<Buffer> BufferBudget::AllocateBuffer(uint64_t size_bytes, Duration timeou
     }
     used_bytes_ += size_bytes;
   }
-  Result<Buffer> buffer = pool_.AllocateBuffer(size_bytes);
+  // A client's buffer from malloc starts a few bytes into a page. On AMD family 25, the kernel's
+  // copy into it is much slower if the value starts on a page.
+  const uint64_t offset = size_bytes > kHugePageBytes ? 2 * kKiB : 0;
+  Result<Buffer> buffer = pool_.AllocateBuffer(offset + size_bytes);
   if (!buffer.IsOk()) {
     ReleaseBytes(size_bytes);
     return buffer;
@@ -22,7 +25,7 @@ Result<Buffer> BufferBudget::AllocateBuffer(uint64_t size_bytes, Duration timeou
     memory.reset();
     ReleaseBytes(size_bytes);
   };
-  return Buffer{buffer->bytes, {buffer->bytes.data(), std::move(release)}};
+  return Buffer{buffer->bytes.subspan(offset), {buffer->bytes.data(), std::move(release)}};
 }
 
 uint64_t BufferBudget::GetUsedBytes() const {

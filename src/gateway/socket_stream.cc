@@ -57,8 +57,11 @@ void SocketStream::WriteBytes(std::string_view bytes) {
 }
 
 void SocketStream::MoveBytes(MutableByteSpan bytes) {
-  const bool is_aligned = reinterpret_cast<uintptr_t>(bytes.data()) % kHugePageBytes == 0;
-  for (; is_aligned && bytes.size() >= kHugePageBytes; bytes = bytes.subspan(kHugePageBytes)) {
+  const size_t unaligned_size =
+      std::min<size_t>(bytes.size(), -reinterpret_cast<uintptr_t>(bytes.data()) % kHugePageBytes);
+  WriteBytes(AsText(bytes.first(unaligned_size)));
+  bytes = bytes.subspan(unaligned_size);
+  for (; bytes.size() >= kHugePageBytes; bytes = bytes.subspan(kHugePageBytes)) {
     FlushOutput();
     if (!output_status_.IsOk()) return;
     output_status_ = SendPages(bytes.first(kHugePageBytes));
