@@ -37,7 +37,8 @@ class ObjectInfo:
     size: int
     """In bytes."""
     version: str
-    """Unique for each set. Versions of one key compare in the order of their sets."""
+    """Unique for each set. Versions of one key compare in the order of their sets, except
+    across a restart of all nodes with an old controller state."""
     creation_time: datetime
     """From the writer's clock."""
     expiry_time: datetime | None
