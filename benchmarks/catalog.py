@@ -119,7 +119,7 @@ def start_scaled_cluster(stack: ExitStack, logical_bytes: str) -> Callable[[str]
 
 def create_growth_variants(stack: ExitStack) -> Variants:
     create_variant = start_scaled_cluster(stack, "47GB")
-    # The load ends before the rebalancing does, so that no quiet period lowers the percentiles.
+    # The rebalancing takes about as long as the load.
     return {
         "steady": create_variant("--duration=30s --event-time=0"),
         "add 20": create_variant("--duration=150s --event-time=0 --add=20"),

@@ -46,6 +46,10 @@ with the time until the first byte in parentheses:
 | gateway, `vmsplice`, new pages during the next fetch | 30.8 (10.3) | 18.9 (5.5) |
 | gateway, `vmsplice`, new pages during the send | 27.2 (7.1) | 17.5 (4.3) |
 
+On an AMD family 25 machine the same get took 48 and 60 ms in two runs. The value started on a page,
+and the client's buffer a few bytes into one, which is the slow case of the kernel's copy
+([transport.md](transport.md#staged-receive)). With the value 2 KiB into its page, it took 21 ms.
+
 Sending the first bytes before the fetch ends would hide the fetch from a slow client. It was not
 built: a get that restarts on a newer version could then only close the connection.
 

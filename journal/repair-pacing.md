@@ -37,3 +37,11 @@ A log of all callbacks over 0.4 ms found the rest:
 
 Copies are limited to 250 chunks per second, so a `scaled` node moves in about the time that a 96 GB
 node does under its byte limit.
+
+## Draining 20 nodes
+
+A drain first changed every affected group at once, and later released them at once: p99 was 2.4 times
+the steady one, and 12 to 30 ms in those seconds. With a quota for each draining node it was 1.9 times.
+Inventories were then the largest remaining callbacks, 16 CPU-seconds in 20 s, because each read about
+750 scattered rows. Each group now keeps its chunk ids in a compact set. The median of three later rounds
+was 1.6 times, but they ranged from 0.9 to 4.7, so that step's gain is unconfirmed.
