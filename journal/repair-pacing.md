@@ -43,5 +43,9 @@ node does under its byte limit.
 A drain first changed every affected group at once, and later released them at once: p99 was 2.4 times
 the steady one, and 12 to 30 ms in those seconds. With a quota for each draining node it was 1.9 times.
 Inventories were then the largest remaining callbacks, 16 CPU-seconds in 20 s, because each read about
-750 scattered rows. Each group now keeps its chunk ids in a compact set. The median of three later rounds
+750 scattered rows. With the chunk ids of each group in a B-tree, the median of three rounds
 was 1.6 times, but they ranged from 0.9 to 4.7, so that step's gain is unconfirmed.
+
+The B-tree was removed again. Its 12 bytes for each chunk were expected to cost 0.2% of memory. After churn
+on 24 nodes and deleting half, the overhead was 11.4% with it, 10.7% with its nodes in a pool of their own,
+and 9.3% without it. Only the last keeps promise P5. Heap fragmentation is the likely cause.

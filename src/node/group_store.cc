@@ -239,7 +239,6 @@ void GroupStore::CountEntry(std::string_view key, const EntryHeader& header, boo
     AdjustCount(summary_.tombstone_count, 1, is_added);
   }
   if (header.chunk_index) {
-    inventory_.CountChunk(GetChunkView(header).id, is_added);
     AdjustCount(summary_.chunk_count, 1, is_added);
     AdjustCount(summary_.chunk_bytes, header.stripe.GetChunkSize(), is_added);
   }
@@ -252,7 +251,6 @@ void GroupStore::CountEntry(std::string_view key, const EntryHeader& header, boo
 
 void GroupStore::CountUnreferencedChunk(const UnreferencedChunk& chunk, bool is_added) {
   const uint64_t size_bytes = chunk.view.size_bytes;
-  inventory_.CountChunk(chunk.view.id, is_added);
   AdjustCount(summary_.chunk_count, 1, is_added);
   AdjustCount(summary_.chunk_bytes, size_bytes, is_added);
   AdjustCount(summary_.unreferenced_chunk_count, 1, is_added);

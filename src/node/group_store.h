@@ -12,7 +12,6 @@
 #include <string_view>
 #include <vector>
 
-#include "node/chunk_inventory.h"
 #include "node/entry.h"
 #include "protocol/record.h"
 #include "protocol/storage_messages.h"
@@ -73,7 +72,6 @@ class GroupStore {
   explicit GroupStore(SharedStorage& shared) : shared_(shared), rows_(*shared.pool) {}
 
   const GroupSummary& GetSummary() const { return summary_; }
-  std::vector<ChunkId> ListChunkIds() const { return inventory_.ListChunkIds(); }
 
   std::optional<Entry> FindEntry(std::string_view key) const;
   // Replaces `previous`, the result of FindEntry. Its chunk becomes unreferenced, and a pending
@@ -135,7 +133,6 @@ class GroupStore {
 
   SharedStorage& shared_;
   GroupSummary summary_;
-  ChunkInventory inventory_;
   RowTable rows_;
   absl::btree_map<std::string, std::vector<UnreferencedChunk>, std::less<>> unreferenced_chunks_;
 };

@@ -10,15 +10,10 @@ namespace stripecache {
 
 InventoryReply ListInventory(const NodeContext& context, const InventoryRequest& request) {
   InventoryReply reply{.is_voter = context.groups.AdmitRequest(request.header).IsOk()};
-  const GroupIndex group = request.header.group;
-  if (request.range.start_after.empty() && request.range.last_key.empty() &&
-      context.store.GetSummary(group).chunk_count <= context.options.maintenance.page_key_count) {
-    reply.chunks = context.store.ListChunkIds(group);
-    return reply;
-  }
-  reply.last_key = ScanRequestedRange(context, group, request.range, [&](const EntryView& entry) {
-    for (const ChunkView& chunk : entry.chunks) reply.chunks.push_back(chunk.id);
-  });
+  reply.last_key =
+      ScanRequestedRange(context, request.header.group, request.range, [&](const EntryView& entry) {
+        for (const ChunkView& chunk : entry.chunks) reply.chunks.push_back(chunk.id);
+      });
   return reply;
 }
 

@@ -42,11 +42,6 @@ GroupVersions ObjectStore::GetVersions(GroupIndex group) const {
   return state != nullptr ? state->versions : GroupVersions();
 }
 
-std::vector<ChunkId> ObjectStore::ListChunkIds(GroupIndex group) const {
-  const Group* state = FindGroup(group);
-  return state != nullptr ? state->ListChunkIds() : std::vector<ChunkId>();
-}
-
 void ObjectStore::RaiseVersions(GroupIndex group, const GroupVersions& versions) {
   GroupVersions& stored = GetOrCreateGroup(group).versions;
   stored.clock = std::max(stored.clock, versions.clock);

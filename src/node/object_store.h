@@ -89,8 +89,6 @@ class ObjectStore {
   // Raises each of the three to at least the given one. Raising the floor drops nothing.
   void RaiseVersions(GroupIndex group, const GroupVersions& versions);
   GroupSummary GetSummary(GroupIndex group) const;
-  // Includes the pending and superseded chunks.
-  std::vector<ChunkId> ListChunkIds(GroupIndex group) const;
   // Covers at most `max_key_count` keys that are greater than `start_after`.
   GroupPage ReadPage(GroupIndex group, std::string_view start_after, size_t max_key_count);
   // Visits the keys above `start_after` in order, without allocating, while `visit` returns true.
