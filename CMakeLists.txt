@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(stripecache VERSION 0.1.0 LANGUAGES CXX)
+project(stripecache VERSION 0.2.0 LANGUAGES CXX)
 
 set(CMAKE_CXX_STANDARD 20)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)
@@ -39,7 +39,7 @@ endif()
 
 include(cmake/component.cmake)
 
-set(component_patterns src/* python)
+set(component_patterns src/* tools/* python)
 if(STRIPECACHE_CLIENT_ONLY)
   set(component_patterns src/client src/coding src/common src/net src/placement src/protocol python)
 elseif(STRIPECACHE_BUILD_TESTS)

@@ -1,14 +1,15 @@
-# Builds the current directory's sources as the library stripecache_NAME, and its *_test.cc files
-# as the test program NAME_test. Files named *_main.cc or *_fuzzer.cc need their own target.
+# Builds the sources below the current directory as the library stripecache_NAME, and the *_test.cc
+# files as the test program NAME_test. Files named *_main.cc or *_fuzzer.cc need their own target.
 function(stripecache_add_component name)
   cmake_parse_arguments(PARSE_ARGV 1 argument "" "" "DEPENDENCIES;TEST_DEPENDENCIES")
-  file(GLOB sources CONFIGURE_DEPENDS *.cc)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc)
   set(test_sources ${sources})
   list(FILTER sources EXCLUDE REGEX "_(test|main|fuzzer)\\.cc$")
   list(FILTER test_sources INCLUDE REGEX "_test\\.cc$")
 
   add_library(stripecache_${name} STATIC ${sources})
-  target_include_directories(stripecache_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src
+  cmake_path(GET CMAKE_CURRENT_SOURCE_DIR PARENT_PATH parent_directory)
+  target_include_directories(stripecache_${name} PUBLIC ${parent_directory}
                                                         ${PROJECT_SOURCE_DIR}/include)
   target_link_libraries(stripecache_${name} PUBLIC ${argument_DEPENDENCIES})
 

@@ -15,7 +15,7 @@ set_target_properties(
              LIBRARY_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/lib)
 
 set(package_directory ${CMAKE_INSTALL_LIBDIR}/cmake/stripecache)
-write_basic_package_version_file(stripecache-config-version.cmake COMPATIBILITY SameMinorVersion)
+write_basic_package_version_file(stripecache-config-version.cmake COMPATIBILITY SameMajorVersion)
 install(TARGETS stripecache)
 install(TARGETS http_client DESTINATION lib/stripecache)
 install(TARGETS stripecache_shared EXPORT stripecache-config

@@ -6,7 +6,7 @@ With 1% of nodes paused, one get of ten data chunks in ten meets a paused holder
 
 ## Options
 
-All are values of `read_policy` (`src/client/hedge_policy.cc`). They stay in the product because each is a few lines on the same reader. `benchmarks/compare.py scaled-policies full-size-policies` runs them with pauses of 0.5 s and with `remember_slow_nodes=0`, so that every get meets a paused node as a new client does.
+All are values of `read_policy` (`src/client/read/hedge_policy.cc`). They stay in the product because each is a few lines on the same reader. `benchmarks/compare.py scaled-policies full-size-policies` runs them with pauses of 0.5 s and with `remember_slow_nodes=0`, so that every get meets a paused node as a new client does.
 
 ### Small chunks
 

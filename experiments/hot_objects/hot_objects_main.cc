@@ -10,7 +10,7 @@
 #include <set>
 #include <tuple>
 
-#include "node/replica_router.h"
+#include "node/hot_replicas/replica_router.h"
 
 namespace stripecache {
 namespace {
@@ -144,7 +144,7 @@ class Model {
   std::mt19937_64 random_;
   TimePoint now_;
   std::vector<std::vector<size_t>> groups_;
-  std::vector<HeatTracker> trackers_{kNodeCount, HeatTracker(HotReplicaOptions())};
+  std::vector<ReadRateTracker> trackers_{kNodeCount, ReadRateTracker(HotReplicaOptions())};
   std::array<double, kNodeCount> sent_bytes_{};
   std::array<uint64_t, kNodeCount> second_bytes_{};
   std::array<uint64_t, kNodeCount> previous_second_bytes_{};

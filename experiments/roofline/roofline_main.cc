@@ -16,7 +16,7 @@
 
 #include "bench/value_pattern.h"
 #include "coding/checksum.h"
-#include "net/socket.h"
+#include "net/connection/socket.h"
 
 namespace stripecache {
 namespace {

@@ -7,8 +7,8 @@
 #include <random>
 
 #include "load_generator.h"
-#include "net/socket.h"
-#include "net/zero_copy.h"
+#include "net/connection/socket.h"
+#include "net/connection/zero_copy.h"
 
 namespace stripecache {
 namespace {

@@ -3,8 +3,8 @@
 
 #include "coding/checksum.h"
 #include "load_generator.h"
-#include "net/event_loop.h"
-#include "net/staging_buffer.h"
+#include "net/connection/staging_buffer.h"
+#include "net/loop/event_loop.h"
 
 namespace stripecache {
 namespace {

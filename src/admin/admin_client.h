@@ -4,7 +4,7 @@
 #include <memory>
 #include <vector>
 
-#include "net/event_loop.h"
+#include "net/loop/event_loop.h"
 #include "protocol/control_messages.h"
 #include "stripecache/client.h"
 

@@ -3,7 +3,7 @@
 
 #include <vector>
 
-#include "net/event_loop.h"
+#include "net/loop/event_loop.h"
 #include "protocol/rpc.h"
 
 namespace stripecache {

@@ -9,7 +9,6 @@ stripecache_add_component(
     stripecache_local_cluster
     stripecache_metrics
 )
-target_compile_definitions(stripecache_cli PRIVATE STRIPECACHE_VERSION="${PROJECT_VERSION}")
 
 add_executable(stripecache stripecache_main.cc)
 target_link_libraries(stripecache PRIVATE stripecache_cli)

@@ -8,6 +8,7 @@
 #include <set>
 
 #include "common/file.h"
+#include "common/release.h"
 #include "common/text.h"
 #include "common/units.h"
 
@@ -212,7 +213,7 @@ Status RequireAddress(const ClientOptions& options) {
 int RunProgram(int argument_count, const char* const* arguments,
                const std::function<void(Command& program)>& add_commands) {
   CLI::App app("A distributed, erasure-coded, in-memory cache for large objects", "stripecache");
-  app.set_version_flag("--version", "stripecache " STRIPECACHE_VERSION);
+  app.set_version_flag("--version", fmt::format("stripecache {}", GetReleaseVersion()));
   app.get_formatter()->column_width(36);
   Command::Action action;
   Command program(&app, &action);

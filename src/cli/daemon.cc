@@ -7,6 +7,8 @@
 #include <csignal>
 #include <future>
 
+#include "common/release.h"
+
 namespace stripecache {
 namespace {
 
@@ -120,7 +122,7 @@ Result<std::unique_ptr<ClusterDaemon>> ClusterDaemon::Start(const ClusterDaemonO
       });
   if (!bound_address.IsOk()) return MakeOptionError("--listen", bound_address.GetStatus());
   if (advertised_address.port == 0) advertised_address.port = bound_address->port;
-  spdlog::info("stripecache " STRIPECACHE_VERSION " is listening on {}, advertised as {}",
+  spdlog::info("stripecache {} is listening on {}, advertised as {}", GetReleaseVersion(),
                FormatAddress(*bound_address), FormatAddress(advertised_address));
   return daemon;
 }

@@ -7,7 +7,7 @@
 
 #include "cli/command.h"
 #include "metrics/metrics_server.h"
-#include "net/event_loop.h"
+#include "net/loop/event_loop.h"
 
 namespace stripecache {
 

@@ -8,7 +8,7 @@
 #include "cli/daemon.h"
 #include "cli/subcommands.h"
 #include "gateway/gateway_server.h"
-#include "net/socket.h"
+#include "net/connection/socket.h"
 
 namespace stripecache {
 namespace {

@@ -9,7 +9,7 @@
 #include "common/text.h"
 #include "common/units.h"
 #include "metrics/node_metrics.h"
-#include "node/membership_service.h"
+#include "node/membership/membership_service.h"
 #include "node/node.h"
 #include "storage/process_memory.h"
 

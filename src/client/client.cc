@@ -2,11 +2,11 @@
 
 #include <algorithm>
 
-#include "client/bulk_delete_operation.h"
-#include "client/list_operation.h"
-#include "client/read_operation.h"
-#include "client/session_pool.h"
-#include "client/write_operation.h"
+#include "client/read/list_operation.h"
+#include "client/read/read_operation.h"
+#include "client/runtime/session_pool.h"
+#include "client/write/bulk_delete_operation.h"
+#include "client/write/write_operation.h"
 
 namespace stripecache {
 namespace {

@@ -9,3 +9,5 @@ set(is_program "$<STREQUAL:$<TARGET_PROPERTY:TYPE>,EXECUTABLE>")
 stripecache_add_component(
   common DEPENDENCIES "$<IF:${is_program},PkgConfig::static_libraries,PkgConfig::shared_libraries>"
                       fmt::fmt Threads::Threads)
+set_source_files_properties(release.cc PROPERTIES COMPILE_DEFINITIONS
+                                                  STRIPECACHE_VERSION="${PROJECT_VERSION}")

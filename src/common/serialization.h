@@ -24,7 +24,19 @@
   void WriteTo(::stripecache::ByteWriter& writer) const { writer.WriteFields(__VA_ARGS__); } \
   bool ReadFrom(::stripecache::ByteReader& reader) { return reader.ReadFields(__VA_ARGS__); }
 
+// Like STRIPECACHE_FIELDS, but with a 32-bit size before the fields, so that a struct nested in a
+// message can gain fields after kAppended.
+#define STRIPECACHE_SIZED_FIELDS(...)                                                             \
+  void WriteTo(::stripecache::ByteWriter& writer) const { writer.WriteSizedFields(__VA_ARGS__); } \
+  bool ReadFrom(::stripecache::ByteReader& reader) { return reader.ReadSizedFields(__VA_ARGS__); }
+
 namespace stripecache {
+
+// In a field list, precedes the fields that a later release added. It has no encoding. If the input
+// ends there, they keep their defaults. Valid only where the struct ends its input: in a message
+// body, a struct with sized fields, or the last field of either.
+struct AppendedFieldsMarker {};
+inline constexpr AppendedFieldsMarker kAppended;
 
 static_assert(std::endian::native == std::endian::little);
 
@@ -41,9 +53,18 @@ class ByteWriter {
     (WriteField(fields), ...);
   }
 
+  template <typename... Fields>
+  void WriteSizedFields(const Fields&... fields) {
+    const size_t start = bytes_.size();
+    WriteFields(uint32_t{0}, fields...);
+    const auto size = static_cast<uint32_t>(bytes_.size() - start - sizeof(uint32_t));
+    std::memcpy(&bytes_[start], &size, sizeof size);
+  }
+
   std::string TakeBytes() { return std::move(bytes_); }
 
  private:
+  void WriteField(AppendedFieldsMarker) {}
   template <typename T>
   void WriteField(const T& value) {
     if constexpr (FixedWidthValue<T>) {
@@ -79,9 +100,24 @@ class ByteReader {
   explicit ByteReader(std::string_view bytes) : remaining_(bytes) {}
 
   // Returns false if the input is truncated or invalid.
+  [[nodiscard]] bool ReadFields() { return true; }
+  template <typename Field, typename... Fields>
+  [[nodiscard]] bool ReadFields(Field& field, Fields&... fields) {
+    if constexpr (std::is_same_v<Field, const AppendedFieldsMarker>) {
+      return remaining_.empty() || ReadFields(fields...);
+    } else {
+      return ReadField(field) && ReadFields(fields...);
+    }
+  }
+
+  // Skips the fields that a later release appended.
   template <typename... Fields>
-  [[nodiscard]] bool ReadFields(Fields&... fields) {
-    return (ReadField(fields) && ...);
+  [[nodiscard]] bool ReadSizedFields(Fields&... fields) {
+    uint32_t size = 0;
+    if (!ReadField(size) || size > remaining_.size()) return false;
+    ByteReader reader(remaining_.substr(0, size));
+    remaining_.remove_prefix(size);
+    return reader.ReadFields(fields...);
   }
 
   size_t GetRemainingSize() const { return remaining_.size(); }

@@ -5,7 +5,7 @@
 #include <string>
 
 #include "controller/state_store.h"
-#include "net/event_loop.h"
+#include "net/loop/event_loop.h"
 
 namespace stripecache {
 

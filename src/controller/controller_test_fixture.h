@@ -10,8 +10,8 @@
 
 #include "controller/controller.h"
 #include "controller/memory_state_store.h"
-#include "node/group_table.h"
-#include "node/membership_service.h"
+#include "node/membership/group_table.h"
+#include "node/membership/membership_service.h"
 #include "node/node.h"
 #include "placement/configuration.h"
 #include "protocol/maintenance_messages.h"

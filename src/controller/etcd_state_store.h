@@ -8,7 +8,7 @@
 
 #include "controller/state_store.h"
 #include "http_client/http_client.h"
-#include "net/event_loop.h"
+#include "net/loop/event_loop.h"
 
 namespace stripecache {
 

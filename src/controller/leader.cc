@@ -97,6 +97,7 @@ Result<HeartbeatReply> Leader::HandleHeartbeat(const SelfReport& report) {
   }
   const MapPublisher& publisher = cluster_->GetPublisher();
   HeartbeatReply reply{publisher.GetVersion(), publisher.BuildUpdate(report.map_version)};
+  reply.feature_level = publisher.GetMap().feature_level;
   if (is_stopping && age_ >= options_.recovery_delay) {
     reply.is_drained = !cluster_->IsInGroup(incarnation);
     const Status status = cluster_->GetScheduler().ValidateDrain();
@@ -142,7 +143,7 @@ Status Leader::DeclareNodesDead(const DeclareDeadRequest& request) {
 }
 
 void Leader::FormCluster() {
-  ClusterMap map{options_.formation->parameters};
+  ClusterMap map{.parameters = options_.formation->parameters, .feature_level = kMaxFeatureLevel};
   PlannerInput input{.rack_slot_limit = map.parameters.parity_chunk_count};
   for (const RegisteredNode& node : registry_.GetNodes()) {
     if (node.IsReachable() && !node.IsLeaving()) {

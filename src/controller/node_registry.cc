@@ -100,12 +100,12 @@ Status NodeRegistry::RecordHeartbeat(const SelfReport& report) {
   if (node->needs_probe || node->IsDead()) {
     StartProbe(member.address);
   } else {
-    RecordSignOfLife(*node, report);
+    RecordLiveness(*node, report);
   }
   return {};
 }
 
-void NodeRegistry::RecordSignOfLife(RegisteredNode& node, const SelfReport& report) {
+void NodeRegistry::RecordLiveness(RegisteredNode& node, const SelfReport& report) {
   const NodeState state = node.info.state;
   node.info = report.node;
   node.info.state = state;
@@ -225,7 +225,7 @@ void NodeRegistry::HandleProbeResponse(const Address& address,
     spdlog::warn("node {} was declared dead, but is running", QuoteText(node.info.node_id));
     ++revision_;
   }
-  RecordSignOfLife(node, report);
+  RecordLiveness(node, report);
 }
 
 void NodeRegistry::ExpireProbes() {

@@ -85,7 +85,7 @@ class NodeRegistry {
 
   RegisteredNode* FindMutableNode(IncarnationId incarnation);
   Status ValidateNewNode(const NodeInfo& info) const;
-  void RecordSignOfLife(RegisteredNode& node, const SelfReport& report);
+  void RecordLiveness(RegisteredNode& node, const SelfReport& report);
   void MarkProvenDead(RegisteredNode& node);
   void StartProbe(const Address& address);
   void HandleProbeResponse(const Address& address, const Response<IdentifyRequest>& response);

@@ -5,7 +5,7 @@
 #include <cstdint>
 #include <mutex>
 
-#include "client/buffer_pool.h"
+#include "client/runtime/buffer_pool.h"
 #include "common/time.h"
 
 namespace stripecache {

@@ -5,7 +5,7 @@
 #include <mutex>
 
 #include "gateway/buffer_budget.h"
-#include "net/credentials.h"
+#include "net/auth/credentials.h"
 #include "stripecache/client.h"
 
 namespace stripecache {

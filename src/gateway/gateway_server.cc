@@ -8,7 +8,7 @@
 #include <thread>
 
 #include "gateway/command_loop.h"
-#include "net/socket.h"
+#include "net/connection/socket.h"
 
 namespace stripecache {
 namespace {

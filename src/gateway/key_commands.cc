@@ -1,5 +1,5 @@
-#include "client/list_operation.h"
-#include "client/session_pool.h"
+#include "client/read/list_operation.h"
+#include "client/runtime/session_pool.h"
 #include "common/text.h"
 #include "gateway/commands.h"
 #include "gateway/glob.h"

@@ -8,7 +8,7 @@
 #include <cerrno>
 #include <cstring>
 
-#include "net/zero_copy.h"
+#include "net/connection/zero_copy.h"
 
 namespace stripecache {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <civetweb.h>
 
-#include "net/socket.h"
+#include "net/connection/socket.h"
 
 namespace stripecache {
 namespace {

@@ -1,8 +1,8 @@
 #include "metrics/node_metrics.h"
 
-#include "node/group_table.h"
-#include "node/maintenance_service.h"
-#include "node/membership_service.h"
+#include "node/maintenance/maintenance_service.h"
+#include "node/membership/group_table.h"
+#include "node/membership/membership_service.h"
 #include "protocol/data_messages.h"
 
 namespace stripecache {

@@ -11,7 +11,7 @@
 #include <string>
 #include <thread>
 
-#include "net/event_loop.h"
+#include "net/loop/event_loop.h"
 
 namespace stripecache {
 

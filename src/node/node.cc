@@ -2,14 +2,14 @@
 
 #include <algorithm>
 
-#include "node/data_service.h"
-#include "node/eviction_service.h"
-#include "node/group_table.h"
-#include "node/lease_table.h"
-#include "node/maintenance_service.h"
-#include "node/membership_service.h"
-#include "node/object_store.h"
-#include "node/write_back_service.h"
+#include "node/data/data_service.h"
+#include "node/data/lease_table.h"
+#include "node/data/write_back_service.h"
+#include "node/eviction/eviction_service.h"
+#include "node/maintenance/maintenance_service.h"
+#include "node/membership/group_table.h"
+#include "node/membership/membership_service.h"
+#include "node/store/object_store.h"
 
 namespace stripecache {
 

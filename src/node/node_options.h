@@ -9,9 +9,9 @@
 #include "common/bytes.h"
 #include "common/time.h"
 #include "net/address.h"
-#include "node/hot_replica_options.h"
-#include "node/maintenance_options.h"
-#include "node/membership_options.h"
+#include "node/hot_replicas/hot_replica_options.h"
+#include "node/maintenance/maintenance_options.h"
+#include "node/membership/membership_options.h"
 
 namespace stripecache {
 

@@ -7,9 +7,9 @@
 #include <string>
 #include <vector>
 
-#include "node/group_table.h"
+#include "node/membership/group_table.h"
 #include "node/node.h"
-#include "node/object_store.h"
+#include "node/store/object_store.h"
 #include "placement/key_placement.h"
 #include "simulation/simulated_network.h"
 

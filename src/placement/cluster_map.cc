@@ -149,6 +149,7 @@ std::string EncodeClusterMap(const ClusterMap& map) {
   ByteWriter writer;
   writer.WriteFields(map.parameters, map.controllers, map.nodes);
   WriteConfigurations(map.groups, writer);
+  writer.WriteFields(map.feature_level);
   return writer.TakeBytes();
 }
 
@@ -158,7 +159,8 @@ bool ClusterMap::ReadFrom(ByteReader& reader) {
   std::string encoded;
   ConfigurationList list;
   if (!reader.ReadFields(encoded) ||
-      !ByteReader(encoded).ReadFields(parameters, controllers, nodes, list)) {
+      !ByteReader(encoded).ReadFields(parameters, controllers, nodes, list, kAppended,
+                                      feature_level)) {
     return false;
   }
   groups = std::move(list.configurations);

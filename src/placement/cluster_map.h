@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "common/release.h"
 #include "common/serialization.h"
 #include "net/address.h"
 
@@ -115,7 +116,8 @@ struct ClusterMap {
   ClusterParameters parameters;
   std::vector<Address> controllers;
   std::vector<NodeInfo> nodes;
-  std::vector<GroupConfiguration> groups;  // group_count entries, indexed by group.
+  std::vector<GroupConfiguration> groups;              // group_count entries, indexed by group.
+  FeatureLevel feature_level = FeatureLevel::kLevel1;  // Never decreases.
 
   // The encoding is one string, the result of EncodeClusterMap, which a server can cache.
   void WriteTo(ByteWriter& writer) const;

@@ -4,7 +4,7 @@
 #include <optional>
 #include <utility>
 
-#include "net/event_loop.h"
+#include "net/loop/event_loop.h"
 #include "protocol/rpc.h"
 
 namespace stripecache {

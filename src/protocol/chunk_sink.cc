@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "net/staging_buffer.h"
+#include "net/connection/staging_buffer.h"
 
 namespace stripecache {
 

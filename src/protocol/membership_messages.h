@@ -57,8 +57,9 @@ struct HeartbeatReply {
   // For a stopping node: no group names it any more, or the reason why it cannot be drained.
   bool is_drained = false;
   std::optional<std::string> drain_refusal;
+  FeatureLevel feature_level = FeatureLevel::kLevel1;
 
-  STRIPECACHE_FIELDS(map_version, map_update, is_drained, drain_refusal)
+  STRIPECACHE_FIELDS(map_version, map_update, is_drained, drain_refusal, kAppended, feature_level)
 };
 
 // Node to controller. Fails with kNotReady if the controller is not the leader, with kNotMember if

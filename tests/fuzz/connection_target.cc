@@ -4,7 +4,7 @@
 
 #include "common/file.h"
 #include "fuzz/fuzz_targets.h"
-#include "net/connection.h"
+#include "net/connection/connection.h"
 #include "simulation/simulated_network.h"
 
 namespace stripecache {

@@ -6,7 +6,7 @@
 #include <algorithm>
 #include <random>
 
-#include "net/frame.h"
+#include "net/connection/frame.h"
 
 namespace stripecache {
 namespace {

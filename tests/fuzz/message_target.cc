@@ -1,5 +1,5 @@
-#include "client/lease_operations.h"
-#include "client/list_operation.h"
+#include "client/lease/lease_operations.h"
+#include "client/read/list_operation.h"
 #include "fuzz/fuzz_targets.h"
 #include "protocol/maintenance_messages.h"
 #include "simulation/scenario.h"

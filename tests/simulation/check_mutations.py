@@ -30,7 +30,7 @@ class Mutation(NamedTuple):
 MUTATIONS = [
     Mutation(
         "count-replies-by-slot",
-        "src/client/quorum_call.h",
+        "src/client/runtime/quorum_call.h",
         "voters_.clear(); for (const Member& member : GetVoters(*configuration_))"
         " voters_.push_back({member});",
         "const auto previous = std::move(voters_);"
@@ -41,32 +41,32 @@ MUTATIONS = [
     ),
     Mutation(
         "no-reservation",
-        "src/node/data_service.cc",
+        "src/node/data/data_service.cc",
         "previous_clock = context_.store.GetVersions(group).clock;",
         "previous_clock = std::max(context_.store.GetVersions(group).fence,"
         " context_.store.GetRecord(group, request.key).version);",
     ),
     Mutation(
         "chunk-without-reserved-version",
-        "src/node/data_service.cc",
+        "src/node/data/data_service.cc",
         "InsertChunk(group, request.key, request.version,",
         "InsertChunk(group, request.key, context_.store.GetRecord(group, request.key).version,",
     ),
     Mutation(
         "no-floor-in-reply",
-        "src/node/object_store.cc",
+        "src/node/store/object_store.cc",
         "{.version = GetVersions(group).floor, .kind",
         "{.kind",
     ),
     Mutation(
         "no-floor-in-store",
-        "src/node/object_store.cc",
+        "src/node/store/object_store.cc",
         "!previous && record.version <= state.versions.floor",
         "false",
     ),
     Mutation(
         "drop-unmerged-tombstones",
-        "src/node/checkpoint.cc",
+        "src/node/maintenance/checkpoint.cc",
         "context.store.RaiseVersions(group, {.floor = request.floor});",
         "context.store.RaiseVersions(group, {.floor = request.floor});"
         ' for (const auto& [key, record] : context.store.ReadPage(group, "", SIZE_MAX).records)'
@@ -74,7 +74,7 @@ MUTATIONS = [
     ),
     Mutation(
         "fence-write-backs",
-        "src/node/object_store.cc",
+        "src/node/store/object_store.cc",
         "!previous && record.version <= state.versions.floor",
         "record.version <= state.versions.fence && (!previous || record.IsValue())",
     ),
@@ -104,20 +104,20 @@ MUTATIONS = [
     ),
     Mutation(
         "no-write-back",
-        "src/client/read_operation.cc",
+        "src/client/read/read_operation.cc",
         "is_certified_ = record_->kind == RecordKind::kNoRecord ||",
         "is_certified_ = true ||",
     ),
-    Mutation("no-fence", "src/node/data_service.cc", "if (version > fence)", "if (true)"),
+    Mutation("no-fence", "src/node/data/data_service.cc", "if (version > fence)", "if (true)"),
     Mutation(
         "accept-higher-generation",
-        "src/node/data_service.cc",
+        "src/node/data/data_service.cc",
         "version.generation != fence.generation",
         "version.generation < fence.generation",
     ),
     Mutation(
         "accept-notice-of-other-generation",
-        "src/node/data_service.cc",
+        "src/node/data/data_service.cc",
         "configuration->generation == notice.version.generation",
         "configuration->generation <= notice.version.generation",
     ),
@@ -129,25 +129,25 @@ MUTATIONS = [
     ),
     Mutation(
         "ignore-join-epoch",
-        "src/node/configuration_service.cc",
+        "src/node/membership/configuration_service.cc",
         "slot->join_epoch == previous_slot->join_epoch",
         "configuration.generation == previous->generation",
     ),
     Mutation(
         "transfer-from-one-member",
-        "src/node/state_transfer.cc",
+        "src/node/membership/state_transfer.cc",
         "remaining_count_(GetIntersectionSize(configuration.current))",
         "remaining_count_(1)",
     ),
     Mutation(
         "release-unfenced-source",
-        "src/node/group_coordinator.cc",
+        "src/node/maintenance/group_coordinator.cc",
         "state_->are_sources_fenced && !node.is_needed",
         "!node.is_needed",
     ),
     Mutation(
         "lease-ignores-other-writes",
-        "src/node/lease_table.cc",
+        "src/node/data/lease_table.cc",
         "if (request.lease_id == 0) grant->is_invalidated = true;",
         "",
     ),

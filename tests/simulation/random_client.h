@@ -4,7 +4,7 @@
 #include <optional>
 #include <string>
 
-#include "client/lease_operations.h"
+#include "client/lease/lease_operations.h"
 #include "simulation/promise_checker.h"
 #include "simulation/scenario.h"
 

@@ -7,13 +7,13 @@
 #include <memory>
 #include <string>
 
-#include "client/read_operation.h"
-#include "client/write_operation.h"
+#include "client/read/read_operation.h"
+#include "client/write/write_operation.h"
 #include "controller/controller.h"
 #include "controller/memory_state_store.h"
-#include "node/group_table.h"
+#include "node/membership/group_table.h"
 #include "node/node.h"
-#include "node/object_store.h"
+#include "node/store/object_store.h"
 #include "simulation/simulated_network.h"
 
 namespace stripecache {

@@ -1,0 +1,77 @@
+// The state machines that acquire, renew, release and observe a lease.
+//
+// A caller reads the key, acquires the lease after a miss, and reads again, because the previous
+// holder may have finished in between. It then computes, renews every kLeaseRenewalInterval, runs a
+// WriteOperation with the lease_id, and releases. No operation waits for another client, so a
+// waiting thread does not occupy a session.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "client/lease/lease_round.h"
+
+namespace stripecache {
+
+// Fails with kConflict if another client holds the lease, or with kUnavailable or kUnauthenticated.
+class AcquireLeaseOperation final : public Operation<Result<LeaseGrant>> {
+ public:
+  // Requires a valid key.
+  AcquireLeaseOperation(ClientContext context, std::string key)
+      : Operation(context), grant_{std::move(key)} {}
+
+ private:
+  void StartRequests() override;
+  void CollectWitnesses(int remaining_attempt_count);
+  void ConfirmWitnesses();
+  // Releases the grants of a round without a quorum, and then fails or starts again.
+  void WithdrawCandidacy();
+
+  LeaseGrant grant_;
+  std::optional<LeaseRound> round_;
+  Backoff backoff_;
+  Handle retry_timer_;
+};
+
+// Makes one attempt. Fails with kConflict if too few witnesses remain to store a result.
+class RenewLeaseOperation final : public Operation<Status> {
+ public:
+  RenewLeaseOperation(ClientContext context, LeaseGrant grant)
+      : Operation(context), grant_(std::move(grant)) {}
+
+ private:
+  void StartRequests() override;
+
+  const LeaseGrant grant_;
+  std::optional<LeaseRound> round_;
+};
+
+// Makes one attempt. A grant that it does not reach expires.
+class ReleaseLeaseOperation final : public Operation<Status> {
+ public:
+  ReleaseLeaseOperation(ClientContext context, LeaseGrant grant)
+      : Operation(context), grant_(std::move(grant)) {}
+
+ private:
+  void StartRequests() override;
+
+  const LeaseGrant grant_;
+  std::optional<LeaseRound> round_;
+};
+
+// Asks one random member whether a computation is still in progress. Succeeds with false if the
+// waiter should read the key again, which includes the case that the member does not answer.
+class QueryLeaseOperation final : public Operation<Result<bool>> {
+ public:
+  QueryLeaseOperation(ClientContext context, std::string key)
+      : Operation(context), key_(std::move(key)) {}
+
+ private:
+  void StartRequests() override;
+
+  const std::string key_;
+  Handle call_;
+  Handle timer_;
+};
+
+}  // namespace stripecache

@@ -1,0 +1,229 @@
+#include "client/lease/lease_operations.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+
+#include "client/write/write_operation.h"
+#include "node/data/lease_table.h"
+#include "node/membership/group_table.h"
+#include "node/node.h"
+#include "simulation/simulated_network.h"
+
+namespace stripecache {
+namespace {
+
+// One group, whose configurations the test installs in place of a controller.
+class LeaseTest : public testing::Test {
+ protected:
+  LeaseTest() {
+    for (int index = 0; index < 23; ++index) {
+      SimulatedProcess& process = *processes_.emplace_back(&network_.AddProcess());
+      Node& node = *nodes_.emplace_back(std::make_unique<Node>(
+          process, NodeOptions{std::to_string(index), process.GetAddress()}));
+      node.GetContext().groups.SetParameters(parameters_);
+      process.ServeRequests(node);
+    }
+    Reconfigure(0, 16, 10);
+  }
+  void TearDown() override { network_.CrashAllProcesses(); }
+
+  // The members become the nodes from `first_index` to `end_index` - 1. Paused nodes miss it.
+  void Reconfigure(int first_index, int end_index, uint8_t quorum_size) {
+    configuration_.epoch.configuration_number += 2;
+    const std::vector<Slot> old_slots = std::exchange(configuration_.current.slots, {});
+    configuration_.current.quorum_size = quorum_size;
+    for (int index = first_index; index < end_index; ++index) {
+      const Member& member = nodes_[index]->GetContext().self;
+      const auto old_slot = std::ranges::find(old_slots, member, &Slot::member);
+      configuration_.current.slots.push_back(
+          old_slot == old_slots.end() ? Slot{member, configuration_.epoch} : *old_slot);
+    }
+    for (size_t index = 0; index < nodes_.size(); ++index) {
+      if (processes_[index]->IsPaused()) continue;
+      nodes_[index]->GetContext().groups.InstallConfiguration(configuration_);
+    }
+    ASSERT_TRUE(
+        state_.view.MergeMap({.parameters = parameters_, .groups = {configuration_}}).IsOk());
+  }
+
+  template <typename OperationType, typename Argument>
+  auto RunOperation(Argument argument) {
+    OperationType operation({client_, state_}, std::move(argument));
+    operation.Start();
+    CHECK(network_.RunUntil([&] { return operation.IsDone(); }));
+    return operation.TakeOutcome();
+  }
+
+  Result<LeaseGrant> AcquireLease() { return RunOperation<AcquireLeaseOperation>("key"); }
+  StatusCode RenewLease(const LeaseGrant& grant) {
+    return RunOperation<RenewLeaseOperation>(grant).GetCode();
+  }
+  StatusCode DeleteKey() { return RunOperation<WriteOperation>(Write{"key"}).GetCode(); }
+  StatusCode StoreResult(const LeaseGrant& grant) {
+    const Write write{"key", Segments(1, AsBytes("result")), {}, grant.lease_id};
+    return RunOperation<WriteOperation>(write).GetCode();
+  }
+
+  // Applies `fault` to the requests to the nodes from `first_index` to `end_index` - 1.
+  void InjectRequestFault(int first_index, int end_index, const MessageFault& fault) {
+    network_.SetMessageFilter([=, this](const SentMessage& message) {
+      for (int index = first_index; index < end_index; ++index) {
+        if (message.destination == processes_[index]->GetAddress()) return fault;
+      }
+      return MessageFault();
+    });
+  }
+
+  void EndRequestFaults() {
+    network_.SetMessageFilter(nullptr);
+    network_.ReleaseHeldMessages();
+    network_.RunFor(10ms);
+  }
+
+  const ClusterParameters parameters_{.cluster_id = ClusterId{1}, .group_count = 1};
+  GroupConfiguration configuration_;
+  SimulatedNetwork network_;
+  std::vector<SimulatedProcess*> processes_;
+  std::vector<std::unique_ptr<Node>> nodes_;
+  SimulatedProcess& client_ = network_.AddProcess(Role::kWrite);
+  ClientState state_{{client_.GetAddress()}, 10s};
+};
+
+TEST_F(LeaseTest, ElectsOneOf1000WithEveryMemberAsWitness) {
+  std::vector<std::unique_ptr<AcquireLeaseOperation>> operations;
+  std::vector<LeaseGrant> grants;
+  int conflict_count = 0;
+  for (int index = 0; index < 1000; ++index) {
+    operations.push_back(
+        std::make_unique<AcquireLeaseOperation>(ClientContext{client_, state_}, "key"));
+    operations.back()->Start([&](const Result<LeaseGrant>& grant) {
+      if (grant.IsOk()) grants.push_back(*grant);
+      if (grant.GetCode() == StatusCode::kConflict) ++conflict_count;
+    });
+  }
+  network_.RunFor(1s);
+  EXPECT_EQ(conflict_count, 999);
+  ASSERT_EQ(grants.size(), 1U);
+  for (int index = 0; index < 6; ++index) processes_[index]->Crash();
+  EXPECT_EQ(StoreResult(grants[0]), StatusCode::kOk);
+}
+
+TEST_F(LeaseTest, RenewedLeaseExcludesOthersUntilReleased) {
+  processes_[0]->Pause();
+  const LeaseGrant grant = *AcquireLease();
+  for (Duration elapsed = 0s; elapsed < 3 * kLeaseDuration; elapsed += kLeaseRenewalInterval) {
+    network_.RunFor(kLeaseRenewalInterval);
+    ASSERT_EQ(AcquireLease().GetCode(), StatusCode::kConflict);
+    ASSERT_EQ(RenewLease(grant), StatusCode::kOk);
+  }
+  ASSERT_TRUE(RunOperation<ReleaseLeaseOperation>(grant).IsOk());
+  EXPECT_EQ(StoreResult(*AcquireLease()), StatusCode::kOk);
+}
+
+TEST_F(LeaseTest, ExpiredLeaseStoresItsResultUnlessReplaced) {
+  const LeaseGrant replaced = *AcquireLease();
+  network_.RunFor(kLeaseDuration);
+  const LeaseGrant successor = *AcquireLease();
+  EXPECT_EQ(RenewLease(replaced), StatusCode::kConflict);
+  network_.RunFor(6 * kLeaseDuration);
+  EXPECT_EQ(StoreResult(replaced), StatusCode::kRefused);
+  EXPECT_EQ(StoreResult(successor), StatusCode::kOk);
+}
+
+TEST_F(LeaseTest, QueryEndsTheWaitAfterSetButNotAfterDelete) {
+  const LeaseGrant grant = *AcquireLease();
+  ASSERT_EQ(DeleteKey(), StatusCode::kOk);
+  EXPECT_TRUE(*RunOperation<QueryLeaseOperation>("key"));
+  ASSERT_EQ(StoreResult(LeaseGrant()), StatusCode::kOk);
+  network_.RunFor(10ms);
+  EXPECT_FALSE(*RunOperation<QueryLeaseOperation>("key"));
+  EXPECT_EQ(StoreResult(grant), StatusCode::kRefused);
+}
+
+// Twelve members have a grant and saw no write after it, but six of them granted too late.
+TEST_F(LeaseTest, LateGrantsDoNotHideDelete) {
+  InjectRequestFault(10, 16, {.is_held = true});
+  const LeaseGrant grant = *AcquireLease();
+  InjectRequestFault(0, 6, {.is_dropped = true});
+  ASSERT_EQ(DeleteKey(), StatusCode::kOk);
+  EndRequestFaults();
+  EXPECT_EQ(RenewLease(grant), StatusCode::kOk);
+  EXPECT_EQ(StoreResult(grant), StatusCode::kRefused);
+}
+
+TEST_F(LeaseTest, RecreatedGrantsDoNotHideDelete) {
+  const LeaseGrant grant = *AcquireLease();
+  network_.RunFor(3 * LeaseTable::kExpiredGrantRetention);
+  ASSERT_EQ(DeleteKey(), StatusCode::kOk);
+  EXPECT_EQ(RenewLease(grant), StatusCode::kConflict);
+  EXPECT_EQ(StoreResult(grant), StatusCode::kRefused);
+}
+
+TEST_F(LeaseTest, DeleteThatHasOnlyReservedInvalidatesLease) {
+  const LeaseGrant grant = *AcquireLease();
+  network_.SetMessageFilter([](const SentMessage& message) {
+    return MessageFault{.is_held = message.IsRequest<CommitRequest>()};
+  });
+  ASSERT_EQ(DeleteKey(), StatusCode::kOutcomeUnknown);
+  network_.SetMessageFilter(nullptr);
+  EXPECT_EQ(StoreResult(grant), StatusCode::kRefused);
+}
+
+TEST_F(LeaseTest, SurvivesReplacementOfSixMembers) {
+  const LeaseGrant grant = *AcquireLease();
+  Reconfigure(6, 22, 10);
+  EXPECT_EQ(RenewLease(grant), StatusCode::kOk);
+  EXPECT_EQ(StoreResult(grant), StatusCode::kOk);
+}
+
+TEST_F(LeaseTest, IsLostAfterReplacementOfSevenMembers) {
+  const LeaseGrant grant = *AcquireLease();
+  Reconfigure(7, 23, 10);
+  EXPECT_EQ(RenewLease(grant), StatusCode::kConflict);
+  EXPECT_EQ(StoreResult(grant), StatusCode::kRefused);
+}
+
+TEST_F(LeaseTest, MembersThatLeftAndReturnedDoNotHideDelete) {
+  const LeaseGrant grant = *AcquireLease();
+  for (int index = 0; index < 6; ++index) processes_[index]->Pause();
+  Reconfigure(6, 22, 10);
+  InjectRequestFault(6, 12, {.is_dropped = true});
+  ASSERT_EQ(DeleteKey(), StatusCode::kOk);
+  for (int index = 0; index < 6; ++index) processes_[index]->Resume();
+  EndRequestFaults();
+  Reconfigure(0, 16, 10);
+  EXPECT_EQ(StoreResult(grant), StatusCode::kRefused);
+}
+
+TEST_F(LeaseTest, SmallerQuorumDoesNotHideDelete) {
+  const LeaseGrant grant = *AcquireLease();
+  InjectRequestFault(0, 6, {.is_dropped = true});
+  ASSERT_EQ(DeleteKey(), StatusCode::kOk);
+  EndRequestFaults();
+  Reconfigure(0, 7, 4);
+  EXPECT_EQ(StoreResult(grant), StatusCode::kRefused);
+}
+
+TEST_F(LeaseTest, FullTableRejectsGrantsUntilSomeExpire) {
+  const Member& member = nodes_[0]->GetContext().self;
+  const auto request_grant = [&](size_t index) {
+    const LeaseRequest request{
+        {parameters_.cluster_id, member.incarnation, 0, configuration_.epoch},
+        fmt::format("{:1024}", index),
+        LeaseMode::kHolder,
+        1,
+        kMaxLeaseDuration};
+    return client_.CallAndWait(member.address, request).status.GetCode();
+  };
+  size_t grant_count = 0;
+  while (request_grant(grant_count) == StatusCode::kOk) {
+    ASSERT_LT(++grant_count * kMaxKeyBytes, LeaseTable::kMaxSizeBytes);
+  }
+  EXPECT_EQ(request_grant(grant_count), StatusCode::kOverloaded);
+  network_.RunFor(kMaxLeaseDuration);
+  EXPECT_EQ(request_grant(grant_count), StatusCode::kOk);
+}
+
+}  // namespace
+}  // namespace stripecache

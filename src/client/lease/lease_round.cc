@@ -1,0 +1,89 @@
+#include "client/lease/lease_round.h"
+
+#include <algorithm>
+
+#include "client/runtime/quorum_call.h"
+
+namespace stripecache {
+namespace {
+
+constexpr Duration kCandidateDuration = 2 * kLeaseRoundTimeout;
+// How long a round continues after a quorum has answered.
+constexpr Duration kStragglerTimeout = 100ms;
+
+}  // namespace
+
+uint64_t LeaseGrant::GetWitnessGrantId(const Member& member) const {
+  const auto entry = witness_grant_ids.find(member.incarnation);
+  return entry == witness_grant_ids.end() ? 0 : entry->second;
+}
+
+ConfigurationPointer GetKeyConfiguration(const ClusterView& view, std::string_view key) {
+  return view.GetConfiguration(GetGroupIndex(key, view.GetParameters()->group_count));
+}
+
+LeaseRound::LeaseRound(OperationBase& owner, const LeaseGrant& grant, LeaseMode mode,
+                       std::function<void()> on_done)
+    : owner_(owner),
+      mode_(mode),
+      on_done_(std::move(on_done)),
+      configuration_(GetKeyConfiguration(owner.GetContext().state.view, grant.key)) {
+  Environment& environment = owner_.GetContext().environment;
+  for (const Member& member : GetVoters(*configuration_)) voters_.push_back({member});
+  for (Voter& voter : voters_) {
+    const LeaseRequest request{
+        .header = owner_.MakeHeader(*configuration_, voter.member),
+        .key = grant.key,
+        .mode = mode,
+        .lease_id = grant.lease_id,
+        .duration = mode == LeaseMode::kCandidate ? kCandidateDuration : kLeaseDuration,
+        .witness_grant_id = grant.GetWitnessGrantId(voter.member)};
+    handles_.push_back(StartCall(
+        environment, voter.member.address, request,
+        [this, &voter](Response<LeaseRequest> response) { HandleResponse(voter, response); }));
+  }
+  handles_.push_back(environment.StartTimer(kLeaseRoundTimeout, [this] { Finish(); }));
+}
+
+bool LeaseRound::HasQuorumWhere(absl::FunctionRef<bool(const Voter&)> is_counted) const {
+  return HasQuorumAmong(voters_, *configuration_, is_counted);
+}
+
+bool LeaseRound::IsAnsweredByQuorum() const {
+  return HasQuorumWhere([](const Voter& voter) { return voter.reply.has_value(); });
+}
+
+bool LeaseRound::IsGrantedByQuorum() const {
+  return HasQuorumWhere(
+      [](const Voter& voter) { return voter.reply && voter.reply->grant_id != 0; });
+}
+
+bool LeaseRound::IsHeldByOther() const {
+  return std::any_of(voters_.begin(), voters_.end(), [](const Voter& voter) {
+    return voter.reply && voter.reply->is_held_by_other;
+  });
+}
+
+void LeaseRound::HandleResponse(Voter& voter, Response<LeaseRequest>& response) {
+  if (response.status.IsOk()) {
+    voter.reply = response.reply;
+  } else {
+    owner_.RecordFailure(voter.member.address, response);
+    if (GetDefaultVote(response) == Vote::kReject) rejection_ = response.status;
+  }
+  if (++response_count_ == voters_.size() ||
+      (mode_ == LeaseMode::kCandidate && IsGrantedByQuorum()) ||
+      (mode_ == LeaseMode::kRelease && IsAnsweredByQuorum())) {
+    Finish();
+  } else if (IsAnsweredByQuorum()) {
+    handles_.push_back(
+        owner_.GetContext().environment.StartTimer(kStragglerTimeout, [this] { Finish(); }));
+  }
+}
+
+void LeaseRound::Finish() {
+  handles_.clear();
+  if (!owner_.IsDone()) std::exchange(on_done_, nullptr)();
+}
+
+}  // namespace stripecache

@@ -1,0 +1,159 @@
+#include "client/read/read_operation.h"
+
+#include "client/client_test_fixture.h"
+
+namespace stripecache {
+namespace {
+
+class ReadOperationTest : public ClientTest {
+ protected:
+  void SetReplyFault(size_t position, const MessageFault& fault) {
+    network_.SetMessageFilter(
+        [address = GetMember(position).GetAddress(), fault](const SentMessage& message) {
+          return message.source == address && message.payload_size > 0 ? fault : MessageFault();
+        });
+  }
+};
+
+TEST_F(ReadOperationTest, HealthyGetTakesOneRoundTrip) {
+  for (const uint64_t size_bytes : {uint64_t{0}, uint64_t{1}, kSmallSize, kLargeSize}) {
+    EXPECT_EQ(ReadValue(client_, StoreValue(size_bytes)), "hit") << size_bytes;
+    EXPECT_LT(latency_, 1500us);
+  }
+  EXPECT_EQ(network_.GetCounter("get.hedge"), 0);
+}
+
+TEST_F(ReadOperationTest, TwoUnsuspectedPausedHoldersDoNotDelayASmallGet) {
+  const std::string value = StoreValue(kSmallSize);
+  GetMember(0).Pause();
+  GetMember(7).Pause();
+  EXPECT_EQ(ReadValue(client_, value), "hit");
+  EXPECT_LT(latency_, 1500us);
+}
+
+TEST_F(ReadOperationTest, HedgesAroundPausedHoldersOnceAndThenAvoidsThem) {
+  const std::string value = StoreValue(kLargeSize);
+  SimulatedClient& client = AddWarmClient();
+  for (const size_t position : {0, 4, 9}) GetMember(position).Pause();
+  EXPECT_EQ(ReadValue(client, value), "hit");
+  EXPECT_LT(latency_, 4ms);
+  EXPECT_EQ(ReadValue(client, value), "hit");
+  EXPECT_LT(latency_, 1500us);
+}
+
+TEST_F(ReadOperationTest, StopsDecodingAfterAHolderResumes) {
+  const std::string value = StoreValue(kLargeSize);
+  GetMember(2).Pause();
+  EXPECT_EQ(ReadValue(client_, value), "hit");
+  GetMember(2).Resume();
+  network_.RunFor(10ms);
+  EXPECT_EQ(ReadValue(client_, value), "hit");
+  EXPECT_EQ(network_.GetCounter("get.decode"), 1);
+}
+
+TEST_F(ReadOperationTest, OnlySpeculativeRequestsDelayLaterHedges) {
+  const std::string value = StoreValue(kLargeSize);
+  SimulatedClient& client = AddWarmClient({.remember_slow_nodes = false});
+  const auto read_repeatedly = [&] {
+    for (int count = 0; count < 60; ++count) ASSERT_EQ(ReadValue(client, value), "hit");
+  };
+  for (const size_t position : {0, 1, 2}) GetMember(position).Pause();
+  read_repeatedly();
+  const Duration raised_delay = client.state.hedge_policy.GetHedgeDelay();
+  EXPECT_GT(raised_delay, 2ms);
+
+  for (const size_t position : {0, 1, 2}) GetMember(position).Crash();
+  read_repeatedly();
+  EXPECT_LT(client.state.hedge_policy.GetHedgeDelay(), raised_delay);
+}
+
+TEST_F(ReadOperationTest, ReplacesOnlyTheRestOfAStalledChunk) {
+  const std::string value = StoreValue(kLargeSize);
+  SetReplyFault(3, {.stall_offset = 5 * kBlockBytes + 100});
+  EXPECT_EQ(ReadValue(AddWarmClient(), value), "hit");
+  EXPECT_LT(latency_, 6ms);
+  EXPECT_EQ(network_.GetCounter("get.ranged_hedge"), 1);
+}
+
+TEST_F(ReadOperationTest, HitsWhenThreeChunksStallAtAnyOffsets) {
+  const std::string value = StoreValue(kLargeSize);
+  for (int trial = 0; trial < 20; ++trial) {
+    std::map<Address, MessageFault> faults;
+    while (faults.size() < 3) {
+      faults[GetMember(network_.DrawInteger(0, 12)).GetAddress()] = {
+          .stall_offset = network_.DrawInteger(0, 8 * kBlockBytes),
+          .piece_interval = network_.DrawDuration(0s, 2ms)};
+    }
+    network_.SetMessageFilter(
+        [faults](const SentMessage& message) mutable { return faults[message.source]; });
+    EXPECT_EQ(ReadValue(AddWarmClient(), value), "hit");
+    EXPECT_LT(latency_, 50ms) << "trial " << trial;
+  }
+}
+
+TEST_F(ReadOperationTest, ReplacesATricklingChunk) {
+  const std::string value = StoreValue(kLargeSize);
+  SetReplyFault(3, {.max_piece_bytes = 16 * kKiB, .piece_interval = 1ms});
+  EXPECT_EQ(ReadValue(AddWarmClient(), value), "hit");
+  EXPECT_LT(latency_, 8ms);
+}
+
+TEST_F(ReadOperationTest, SlowLinkThatKeepsDeliveringDoesNotTimeOut) {
+  const std::string value = StoreValue(kLargeSize);
+  network_.GetOptions().max_piece_bytes = 8 * kKiB;
+  network_.GetOptions().piece_interval = 120ms;
+  EXPECT_EQ(ReadValue(client_, value), "hit");
+  EXPECT_GT(latency_, client_.state.timeout);
+}
+
+TEST_F(ReadOperationTest, ReplacesACorruptChunk) {
+  const std::string value = StoreValue(kLargeSize);
+  SetReplyFault(1, {.corrupt_offset = kBlockBytes + 5});
+  EXPECT_EQ(ReadValue(client_, value), "hit");
+  EXPECT_EQ(network_.GetCounter("get.corrupt_chunk"), 1);
+}
+
+TEST_F(ReadOperationTest, MissesOnlyAfterMoreThanMHoldersCrash) {
+  const std::string value = StoreValue(kSmallSize);
+  for (const size_t position : {0, 1, 2}) GetMember(position).Crash();
+  EXPECT_EQ(ReadValue(client_, value), "hit");
+  GetMember(3).Crash();
+  EXPECT_EQ(ReadValue(client_, value), "lost");
+}
+
+TEST_F(ReadOperationTest, WaitsOutAShortDelayOfMoreThanMHolders) {
+  const std::string value = StoreValue(kSmallSize);
+  std::set<Address> delayed;
+  for (const size_t position : {0, 1, 2, 3, 4}) delayed.insert(GetMember(position).GetAddress());
+  network_.SetMessageFilter([&](const SentMessage& message) {
+    return MessageFault{.extra_delay = delayed.contains(message.source) ? 1500ms : 0ms};
+  });
+  EXPECT_EQ(ReadValue(client_, value), "hit");
+  network_.SetMessageFilter(nullptr);
+}
+
+TEST_F(ReadOperationTest, IsUnavailableWithoutAQuorum) {
+  const std::string value = StoreValue(1);
+  for (size_t position = 9; position < 16; ++position) GetMember(position).Crash();
+  EXPECT_EQ(ReadValue(client_, value), "unavailable");
+}
+
+TEST_F(ReadOperationTest, ShortBufferNamesTheRequiredSize) {
+  StoreValue(1000);
+  const ReadOptions options{[](const Record&) { return MutableByteSpan(); }};
+  EXPECT_EQ(cluster_.RunOperation<ReadOperation>(client_, kKey, options).GetStatus().GetMessage(),
+            "buffer of 0 bytes is too short: the value requires 1000 bytes");
+}
+
+TEST_F(ReadOperationTest, EveryPolicyHitsWithMPausedHolders) {
+  const std::string value = StoreValue(kSmallSize);
+  for (const size_t position : {0, 4, 10}) GetMember(position).Pause();
+  for (const std::string name :
+       {"adaptive", "k", "k+1", "k+2", "all", "timer_hedge", "reply_hedge"}) {
+    const ClientTuning tuning = *ParseClientTuning("remember_slow_nodes=0,read_policy=" + name);
+    EXPECT_EQ(ReadValue(cluster_.AddClient(10s, tuning), value), "hit") << name;
+  }
+}
+
+}  // namespace
+}  // namespace stripecache

@@ -1,0 +1,61 @@
+#include "client/runtime/tuning.h"
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+#include <string>
+
+namespace stripecache {
+namespace {
+
+Result<ReadPolicy> ParseReadPolicy(std::string_view name) {
+  static constexpr auto kNames = std::to_array<std::string_view>(
+      {"adaptive", "k", "k+1", "k+2", "all", "timer_hedge", "reply_hedge"});
+  const auto* match = std::find(kNames.begin(), kNames.end(), name);
+  if (match == kNames.end()) {
+    return MakeError(StatusCode::kInvalidArgument, "read_policy \"{}\" is not one of: {}", name,
+                     fmt::join(kNames, ", "));
+  }
+  return static_cast<ReadPolicy>(match - kNames.begin());
+}
+
+Result<int> ParseCount(const std::string& name, const std::string& value, int minimum,
+                       int maximum) {
+  int count = 0;
+  if (!absl::SimpleAtoi(value, &count) || count < minimum || count > maximum) {
+    return MakeError(StatusCode::kInvalidArgument, "{} \"{}\" is not an integer from {} to {}",
+                     name, value, minimum, maximum);
+  }
+  return count;
+}
+
+}  // namespace
+
+Result<ClientTuning> ParseClientTuning(std::string_view text) {
+  ClientTuning tuning;
+  for (const auto entry : absl::StrSplit(std::string(text), ',', absl::SkipEmpty())) {
+    const std::pair<std::string, std::string> assignment = absl::StrSplit(entry, '=');
+    const auto& [name, value] = assignment;
+    if (name == "read_policy") {
+      ASSIGN_OR_RETURN(tuning.read_policy, ParseReadPolicy(value));
+    } else if (name == "extra_members") {
+      ASSIGN_OR_RETURN(tuning.extra_member_count, ParseCount(name, value, 0, 16));
+    } else if (name == "k") {
+      ASSIGN_OR_RETURN(tuning.data_chunk_count, ParseCount(name, value, 1, 13));
+    } else if (name == "remember_slow_nodes") {
+      ASSIGN_OR_RETURN(const int flag, ParseCount(name, value, 0, 1));
+      tuning.remember_slow_nodes = flag == 1;
+    } else if (name == "transfer_threads") {
+      ASSIGN_OR_RETURN(const int flag, ParseCount(name, value, 0, 1));
+      tuning.use_transfer_threads = flag == 1;
+    } else {
+      return MakeError(StatusCode::kInvalidArgument, "tuning parameter \"{}\" is unknown", name);
+    }
+  }
+  return tuning;
+}
+
+}  // namespace stripecache

@@ -1,0 +1,51 @@
+// The state machine that deletes many keys, several at a time.
+#pragma once
+
+#include <array>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "client/write/write_operation.h"
+
+namespace stripecache {
+
+// Succeeds with the number of keys. A failure is kOutcomeUnknown, since some keys may be deleted.
+class BulkDeleteOperation final : public Operation<Result<uint64_t>> {
+ public:
+  BulkDeleteOperation(ClientContext context, std::vector<std::string> keys)
+      : Operation(context), keys_(std::move(keys)) {}
+
+  void Abort(const Status& cause) override {
+    if (cause.GetCode() == StatusCode::kInterrupted ||
+        cause.GetCode() == StatusCode::kUnauthenticated) {
+      return Finish(cause);
+    }
+    Finish(MakeError(StatusCode::kOutcomeUnknown, "only {} of {} deletes are confirmed: {}",
+                     deleted_count_, keys_.size(), cause.GetMessage()));
+  }
+
+ private:
+  void StartRequests() override {
+    for (auto& write : writes_) DeleteNextKey(write);
+  }
+
+  void DeleteNextKey(std::unique_ptr<WriteOperation>& write) {
+    if (deleted_count_ == keys_.size()) Finish(deleted_count_);
+    if (IsDone() || next_key_index_ == keys_.size()) return;
+    write = std::make_unique<WriteOperation>(GetContext(), Write{keys_[next_key_index_++]});
+    write->Start([this, &write](const Result<Version>& version) {
+      if (!version.IsOk()) return Abort(version.GetStatus());
+      ++deleted_count_;
+      RecordProgress();
+      DeleteNextKey(write);
+    });
+  }
+
+  const std::vector<std::string> keys_;
+  size_t next_key_index_ = 0;
+  uint64_t deleted_count_ = 0;
+  std::array<std::unique_ptr<WriteOperation>, 32> writes_;
+};
+
+}  // namespace stripecache

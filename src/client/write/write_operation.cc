@@ -1,0 +1,206 @@
+#include "client/write/write_operation.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace stripecache {
+namespace {
+
+constexpr int kMaxAttemptCount = 8;
+constexpr Duration kMaxOverloadBackoff = 400ms;
+
+}  // namespace
+
+Status ValidateWrite(const Write& write) {
+  RETURN_IF_ERROR(ValidateKey(write.key));
+  const SetOptions& options = write.options;
+  if (options.time_to_live &&
+      (*options.time_to_live <= 0s || *options.time_to_live > kMaxTimeToLive)) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "ttl of {:g} s must be positive and at most 100 years",
+                     ToSeconds(*options.time_to_live));
+  }
+  if (options.recompute_cost < 0s) {
+    return MakeError(StatusCode::kInvalidArgument, "recompute_cost of {:g} s is negative",
+                     ToSeconds(options.recompute_cost));
+  }
+  if (options.content_type.size() > kMaxContentTypeBytes) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "content_type of {} bytes exceeds the limit of {}",
+                     options.content_type.size(), kMaxContentTypeBytes);
+  }
+  return write.value ? ValidateValueSize(GetTotalSize(*write.value)) : Status();
+}
+
+// Bytes that are sent again and again to overloaded members are not progress.
+uint64_t WriteOperation::GetTransferredBytes() const {
+  if (!writer_) return 0;
+  return std::min<uint64_t>(*sent_byte_count_,
+                            2 * record_.stripe.GetChunkSize() * record_.stripe.GetChunkCount());
+}
+
+void WriteOperation::Abort(const Status& cause) {
+  if (IsDone()) return;
+  const StatusCode code = cause.GetCode();
+  if (commit_) {
+    environment_.CountEvent("set.outcome_unknown");
+    return Finish(code == StatusCode::kInterrupted
+                      ? cause
+                      : MakeError(StatusCode::kOutcomeUnknown,
+                                  "the write may or may not take effect: {}", cause.GetMessage()));
+  }
+  environment_.CountEvent("set.refused");
+  if (writer_) writer_->AbandonStripe();
+  Finish(code == StatusCode::kInterrupted || code == StatusCode::kInvalidArgument ||
+                 code == StatusCode::kUnauthenticated
+             ? cause
+             : MakeError(StatusCode::kRefused, "the write was refused: {}", cause.GetMessage()));
+}
+
+void WriteOperation::StartRequests() {
+  group_ = GetGroupIndex(write_.key, parameters_.group_count);
+  const int64_t wall_microseconds = environment_.GetWallTime().time_since_epoch() / 1us;
+  record_.version = {state_.view.GetConfiguration(group_)->generation,
+                     static_cast<uint64_t>(std::max<int64_t>(wall_microseconds, 1)),
+                     environment_.GetRandom()};
+  reserve_time_ = environment_.GetTime();
+  ReserveVersion(/*is_second_round=*/false);
+}
+
+void WriteOperation::ReserveVersion(bool is_second_round) {
+  const uint64_t size_bytes = write_.value ? GetTotalSize(*write_.value) : 0;
+  const uint64_t chunk_bytes = GetChunkSize(
+      size_bytes,
+      stripecache::ChooseDataChunkCount(
+          size_bytes, parameters_, state_.view.GetConfiguration(group_)->current.slots.size()));
+  reservation_.emplace(
+      *this, group_, ReserveRequest{{}, write_.key, record_.version, write_.lease_id, chunk_bytes},
+      [this, is_second_round](const auto& replies) {
+        if (replies.IsOk()) return HandleReservation(*replies, is_second_round);
+        Abort(replies.GetCode() == StatusCode::kConflict
+                  ? Status(StatusCode::kConflict, "the lease expired, or the key was written")
+                  : replies.GetStatus());
+      },
+      [this](const Response<ReserveRequest>& response) {
+        return response.status.IsOk() && write_.lease_id != 0 && !response.reply.is_lease_valid
+                   ? Vote::kReject
+                   : GetDefaultVote(response);
+      });
+}
+
+void WriteOperation::HandleReservation(const std::vector<ReserveReply>& replies,
+                                       bool is_second_round) {
+  if (!is_second_round) {
+    state_.hedge_policy.RecordReplyTime(environment_.GetTime() - reserve_time_);
+    Version highest_clock;
+    for (const ReserveReply& reply : replies) {
+      highest_clock = std::max(highest_clock, reply.previous_clock);
+    }
+    if (record_.version <= highest_clock ||
+        record_.version.generation != highest_clock.generation) {
+      environment_.CountEvent("set.second_reserve_round");
+      record_.version.generation = highest_clock.generation;
+      record_.version.counter = highest_clock.counter + 1;
+      return ReserveVersion(/*is_second_round=*/true);
+    }
+  }
+  RecordProgress();
+  if (write_.value) return UploadStripe();
+  record_.kind = RecordKind::kDeleted;
+  CommitRecord();
+}
+
+// Returns k: the preferred one, or less if too few members are reachable. m is never lowered.
+int WriteOperation::ChooseDataChunkCount(const GroupConfiguration& configuration) const {
+  const std::vector<Slot>& slots = configuration.current.slots;
+  const Duration unreachable_delay = failed_attempt_count_ > 0 ? 0s : GetUnreachableDelay(state_);
+  const auto reachable_count = std::count_if(slots.begin(), slots.end(), [&](const Slot& slot) {
+    return state_.health.GetSuspicionAge(environment_, slot.member.address) < unreachable_delay;
+  });
+  const int preferred = state_.tuning.data_chunk_count.value_or(
+      stripecache::ChooseDataChunkCount(GetTotalSize(*write_.value), parameters_, slots.size()));
+  const int limit = std::min(static_cast<int>(reachable_count), max_chunk_count_) -
+                    parameters_.parity_chunk_count;
+  if (limit < preferred) environment_.CountEvent("set.lowered_k");
+  return std::max(1, std::min(preferred, limit));
+}
+
+void WriteOperation::UploadStripe() {
+  Stripe& stripe = record_.stripe;
+  stripe = {StripeId{environment_.GetRandom()}, GetTotalSize(*write_.value),
+            static_cast<uint8_t>(ChooseDataChunkCount(*state_.view.GetConfiguration(group_))),
+            parameters_.parity_chunk_count};
+  Result<Buffer> buffer =
+      state_.buffers.AllocateBuffer(stripe.GetChunkSize() * stripe.parity_chunk_count);
+  if (!buffer.IsOk()) return Abort(buffer.GetStatus());
+  parity_buffer_ = *std::move(buffer);
+  EncodedStripe encoded =
+      EncodeStripe(stripe.id, *write_.value, stripe.data_chunk_count, stripe.parity_chunk_count,
+                   parity_buffer_.bytes, std::bind_front(&Environment::RunParallel, &environment_));
+  stripe.checksum = encoded.object_checksum;
+  RecordProgress();
+  *sent_byte_count_ = 0;
+  writer_.emplace(*this,
+                  StripeWriter::Upload{group_, write_.key, record_.version, stripe.id,
+                                       std::move(encoded.chunks), reserve_time_, sent_byte_count_},
+                  [this](const Status& status) { HandleUpload(status); });
+}
+
+void WriteOperation::HandleUpload(const Status& status) {
+  if (status.IsOk()) {
+    RecordProgress();
+    state_.hedge_policy.RecordTransfer(record_.stripe.size_bytes);
+    record_.kind = RecordKind::kValue;
+    record_.time_to_live = write_.options.time_to_live;
+    record_.extension =
+        Serialize(RecordExtension{environment_.GetWallTime().time_since_epoch(),
+                                  write_.options.recompute_cost, write_.options.content_type});
+    return CommitRecord();
+  }
+  Duration delay = backoff_.GetNextDelay();
+  switch (status.GetCode()) {
+    case StatusCode::kFenced:
+      environment_.CountEvent("set.fenced_upload");
+      ++failed_attempt_count_;
+      break;
+    case StatusCode::kUnavailable:
+      environment_.CountEvent("set.too_few_members");
+      max_chunk_count_ = writer_->GetUsableMemberCount();
+      ++failed_attempt_count_;
+      break;
+    case StatusCode::kOverloaded:
+      environment_.CountEvent("set.overload_restart");
+      if (!overload_start_time_) overload_start_time_ = reserve_time_;
+      if (environment_.GetTime() - *overload_start_time_ >= state_.timeout) return Abort(status);
+      delay = Duration(environment_.GetRandom() % kMaxOverloadBackoff.count());
+      break;
+    default:
+      return Abort(status);
+  }
+  if (failed_attempt_count_ == kMaxAttemptCount) return Abort(status);
+  writer_->AbandonStripe();
+  writer_.reset();
+  retry_timer_ = environment_.StartTimer(delay, [this] {
+    if (!IsDone()) StartRequests();
+  });
+}
+
+// A fenced commit is retried: it succeeds if a checkpoint spreads the record from another member.
+void WriteOperation::CommitRecord() {
+  commit_.emplace(*this, group_, CommitRequest{{}, write_.key, record_},
+                  [this](const auto& replies) {
+                    if (!replies.IsOk()) return Abort(replies.GetStatus());
+                    // A new key needs no notices, which are a quarter of the messages of a set.
+                    if (std::ranges::any_of(*replies, &CommitReply::has_other_version))
+                      SendSavedNotices();
+                    Finish(record_.version);
+                  });
+}
+
+void WriteOperation::SendSavedNotices() {
+  for (const Member& member : GetVoters(*state_.view.GetConfiguration(group_))) {
+    SendNotice(environment_, member.address, SavedNotice{group_, write_.key, record_.version});
+  }
+}
+
+}  // namespace stripecache

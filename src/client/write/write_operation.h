@@ -1,0 +1,70 @@
+// The state machine of set and delete: reserve a version, upload the chunks, commit the record.
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "client/runtime/operation.h"
+#include "client/runtime/quorum_call.h"
+#include "client/write/stripe_writer.h"
+#include "stripecache/client.h"
+
+namespace stripecache {
+
+struct Write {
+  std::string key;
+  // Absent for a delete. The bytes must stay valid until the operation is destroyed.
+  std::optional<Segments> value;
+  SetOptions options;
+  // If not zero, the write is refused unless a quorum reports this lease as valid.
+  uint64_t lease_id = 0;
+};
+
+// Fails with kInvalidArgument if the key, the value or an option is out of range.
+Status ValidateWrite(const Write& write);
+
+// Succeeds with the saved version. Fails with kRefused before any commit is sent, and with
+// kOutcomeUnknown afterwards; or with kInvalidArgument or kUnauthenticated, which have no effect.
+class WriteOperation final : public Operation<Result<Version>> {
+ public:
+  // Requires that ValidateWrite accepts `write`.
+  WriteOperation(ClientContext context, Write write)
+      : Operation(context), write_(std::move(write)) {}
+
+  void Abort(const Status& cause) override;
+
+  // Returns the record once its commit has been sent, and null before.
+  const Record* GetCommittedRecord() const { return commit_ ? &record_ : nullptr; }
+
+ private:
+  void StartRequests() override;
+  uint64_t GetTransferredBytes() const override;
+
+  void ReserveVersion(bool is_second_round);
+  void HandleReservation(const std::vector<ReserveReply>& replies, bool is_second_round);
+  int ChooseDataChunkCount(const GroupConfiguration& configuration) const;
+  void UploadStripe();
+  void HandleUpload(const Status& status);
+  void CommitRecord();
+  void SendSavedNotices();
+
+  const Write write_;
+  GroupIndex group_ = 0;
+  Record record_;
+  TimePoint reserve_time_;
+  int failed_attempt_count_ = 0;
+  std::optional<TimePoint> overload_start_time_;
+  int max_chunk_count_ = kMaxChunkCount;  // Lowered by an attempt that found too few members.
+  Buffer parity_buffer_;
+  std::shared_ptr<std::atomic<uint64_t>> sent_byte_count_ =
+      std::make_shared<std::atomic<uint64_t>>(0);
+  std::optional<QuorumCall<ReserveRequest>> reservation_;
+  std::optional<StripeWriter> writer_;
+  std::optional<QuorumCall<CommitRequest>> commit_;
+  Backoff backoff_;
+  Handle retry_timer_;
+};
+
+}  // namespace stripecache

@@ -1,0 +1,95 @@
+#include "client/write/write_operation.h"
+
+#include "client/client_test_fixture.h"
+#include "client/read/list_operation.h"
+#include "client/write/bulk_delete_operation.h"
+
+namespace stripecache {
+namespace {
+
+class WriteOperationTest : public ClientTest {
+ protected:
+  void ExpectCompleteStripe(int data_chunk_count) {
+    const ReadOutcome outcome = LocateChunks();
+    EXPECT_EQ(outcome.record.stripe.data_chunk_count, data_chunk_count);
+    EXPECT_EQ(outcome.record.stripe.parity_chunk_count, 3);
+    std::set<int> indexes;
+    for (const HeldChunk& chunk : outcome.chunks) indexes.insert(chunk.index);
+    EXPECT_EQ(indexes.size(), data_chunk_count + 3);
+    EXPECT_EQ(outcome.chunks.size(), indexes.size());
+  }
+
+  template <typename Request>
+  void DropRequests() {
+    network_.SetMessageFilter([](const SentMessage& message) {
+      return MessageFault{.is_dropped = message.IsRequest<Request>()};
+    });
+  }
+};
+
+TEST_F(WriteOperationTest, HealthySetTakesThreeRoundTrips) {
+  StoreValue(kLargeSize);
+  EXPECT_LT(latency_, 3500us);
+  ExpectCompleteStripe(10);
+}
+
+TEST_F(WriteOperationTest, SendsTheChunksOfFailedHoldersToSpares) {
+  GetMember(0).Pause();
+  GetMember(5).Crash();
+  network_.IsolateAddress(GetMember(12).GetAddress());
+  const std::string value = StoreValue(kLargeSize);
+  EXPECT_LT(latency_, 5ms);
+  ExpectCompleteStripe(10);
+  EXPECT_EQ(ReadValue(client_, value), "hit");
+}
+
+TEST_F(WriteOperationTest, ReplacesAHolderThatStallsDuringTheUpload) {
+  network_.SetMessageFilter([address = GetMember(2).GetAddress()](const SentMessage& message) {
+    return message.destination == address ? MessageFault{.stall_offset = 1000} : MessageFault();
+  });
+  StoreValue(kLargeSize);
+  EXPECT_LT(latency_, 10ms);
+  ExpectCompleteStripe(10);
+}
+
+TEST_F(WriteOperationTest, LowersKButNotMWhenSparesRunOut) {
+  for (size_t position = 0; position < 5; ++position) GetMember(position).Pause();
+  const std::string value = StoreValue(kSmallSize);
+  ExpectCompleteStripe(8);
+  EXPECT_EQ(ReadValue(client_, value), "hit");
+}
+
+TEST_F(WriteOperationTest, SlowLinkThatKeepsDeliveringDoesNotTimeOut) {
+  network_.GetOptions().max_piece_bytes = 8 * kKiB;
+  network_.GetOptions().piece_interval = 120ms;
+  StoreValue(kLargeSize);
+  EXPECT_GT(latency_, client_.state.timeout);
+}
+
+TEST_F(WriteOperationTest, RefusedSetLeavesTheOldValue) {
+  const std::string value = StoreValue(kSmallSize);
+  DropRequests<UploadRequest>();
+  EXPECT_EQ(SetValue("new").GetCode(), StatusCode::kRefused);
+  EXPECT_EQ(ReadValue(client_, value), "hit");
+}
+
+TEST_F(WriteOperationTest, OutcomeIsUnknownOnceACommitIsSent) {
+  DropRequests<CommitRequest>();
+  EXPECT_EQ(SetValue("new").GetCode(), StatusCode::kOutcomeUnknown);
+}
+
+TEST_F(WriteOperationTest, ListsAndDeletesMoreKeysThanOnePageHolds) {
+  std::vector<std::string> keys;
+  for (size_t index = 0; index < kMaxListedKeyCount + 50; ++index) {
+    keys.push_back(fmt::format("prefix/{:04}", index));
+    ASSERT_TRUE(
+        cluster_.RunOperation<WriteOperation>(client_, Write{keys.back(), Segments()}).IsOk());
+  }
+  StoreValue(1);
+  EXPECT_EQ(*cluster_.RunOperation<ListOperation>(client_, "prefix/"), keys);
+  EXPECT_EQ(*cluster_.RunOperation<BulkDeleteOperation>(client_, keys), keys.size());
+  EXPECT_EQ(*cluster_.RunOperation<ListOperation>(client_, ""), std::vector<std::string>{kKey});
+}
+
+}  // namespace
+}  // namespace stripecache

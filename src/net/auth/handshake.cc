@@ -1,0 +1,145 @@
+#include "net/auth/handshake.h"
+
+#include <nettle/hmac.h>
+#include <nettle/memops.h>
+#include <unistd.h>
+
+namespace stripecache {
+namespace {
+
+// Distinct labels keep one end's digest from being reflected as the other's.
+constexpr std::string_view kTokenIdLabel = "stripecache token";
+constexpr std::string_view kServerProofLabel = "stripecache server";
+constexpr std::string_view kClientProofLabel = "stripecache client";
+
+Digest ComputeDigest(const std::string& token, std::string_view label,
+                     const std::string& transcript) {
+  const std::string text = std::string(label) + transcript;
+  hmac_sha256_ctx context{};
+  hmac_sha256_set_key(&context, token.size(), reinterpret_cast<const uint8_t*>(token.data()));
+  hmac_sha256_update(&context, text.size(), reinterpret_cast<const uint8_t*>(text.data()));
+  Digest digest{};
+  hmac_sha256_digest(&context, digest.size(), digest.data());
+  return digest;
+}
+
+bool AreDigestsEqual(const Digest& left, const Digest& right) {
+  return memeql_sec(left.data(), right.data(), left.size()) != 0;
+}
+
+template <typename Body>
+Result<Body> ParseBody(std::string_view bytes) {
+  Result<Body> body = Deserialize<Body>(bytes);
+  if (body.IsOk()) return body;
+  return MakeError(StatusCode::kCorrupt, "malformed handshake: {}", body.GetStatus().GetMessage());
+}
+
+Status ValidatePeer(const PeerDescription& peer, uint16_t max_version, uint64_t cluster_id) {
+  if (peer.magic != kProtocolMagic) {
+    return MakeError(StatusCode::kCorrupt, "malformed handshake: magic is {:#x}, expected {:#x}",
+                     peer.magic, kProtocolMagic);
+  }
+  if (peer.version < kProtocolVersion || peer.version > max_version) {
+    return MakeError(StatusCode::kCorrupt, "protocol version {} is not supported, expected {}",
+                     peer.version, kProtocolVersion);
+  }
+  if (peer.cluster_id != 0 && cluster_id != 0 && peer.cluster_id != cluster_id) {
+    return {StatusCode::kNotMember, "the client and the server belong to different clusters"};
+  }
+  return {};
+}
+
+Result<AcceptedToken> FindPresentedToken(const HelloBody& hello, const Credentials& credentials) {
+  if (!credentials.IsAuthenticationRequired()) {
+    return Status(StatusCode::kUnauthenticated,
+                  "the client presented a token, but the server runs without authentication");
+  }
+  if (hello.token_ids.empty()) {
+    return Status(StatusCode::kUnauthenticated,
+                  "the server requires a token, but the client presented none");
+  }
+  const std::string description = Serialize(hello.client);
+  for (const AcceptedToken& token : credentials.GetAcceptedTokens()) {
+    const Digest expected_id = ComputeDigest(token.secret, kTokenIdLabel, description);
+    for (const Digest& token_id : hello.token_ids) {
+      if (AreDigestsEqual(token_id, expected_id)) return token;
+    }
+  }
+  return Status(StatusCode::kUnauthenticated, "the server does not accept the client's token");
+}
+
+}  // namespace
+
+Nonce GenerateNonce() {
+  Nonce nonce{};
+  CHECK(getentropy(nonce.data(), nonce.size()) == 0);
+  return nonce;
+}
+
+std::string Handshake::StartClient(const Credentials& credentials, uint64_t cluster_id) {
+  presented_tokens_ = credentials.GetPresentedTokens();
+  HelloBody hello{{.cluster_id = cluster_id, .nonce = GenerateNonce()}};
+  transcript_ = Serialize(hello.client);
+  for (const std::string& token : presented_tokens_) {
+    hello.token_ids.push_back(ComputeDigest(token, kTokenIdLabel, transcript_));
+  }
+  expected_kind_ = FrameKind::kWelcome;
+  return EncodeFrame(FrameKind::kHello, 0, Serialize(hello));
+}
+
+Result<std::string> Handshake::HandleFrame(const Frame& frame, const Credentials& credentials,
+                                           uint64_t cluster_id) {
+  if (frame.header.kind != expected_kind_) {
+    return MakeError(StatusCode::kCorrupt, "malformed handshake: frame has kind {}, expected {}",
+                     static_cast<int>(frame.header.kind), static_cast<int>(expected_kind_));
+  }
+  if (expected_kind_ == FrameKind::kHello) return HandleHello(frame.body, credentials, cluster_id);
+  if (expected_kind_ == FrameKind::kWelcome) return HandleWelcome(frame.body, cluster_id);
+  return HandleProof(frame.body);
+}
+
+Result<std::string> Handshake::HandleHello(std::string_view body, const Credentials& credentials,
+                                           uint64_t cluster_id) {
+  ASSIGN_OR_RETURN(const HelloBody hello, ParseBody<HelloBody>(body));
+  RETURN_IF_ERROR(ValidatePeer(hello.client, UINT16_MAX, cluster_id));
+  WelcomeBody welcome{{.cluster_id = cluster_id, .nonce = GenerateNonce()}};
+  if (credentials.IsAuthenticationRequired() || !hello.token_ids.empty()) {
+    ASSIGN_OR_RETURN(peer_token_, FindPresentedToken(hello, credentials));
+    transcript_ = Serialize(hello.client) + Serialize(welcome.server);
+    welcome.proof = ComputeDigest(peer_token_.secret, kServerProofLabel, transcript_);
+    // A token id can be replayed, so only the proof over this end's nonce authenticates the client.
+    expected_kind_ = FrameKind::kProof;
+  } else {
+    expected_kind_ = FrameKind::kMessage;
+  }
+  return EncodeFrame(FrameKind::kWelcome, 0, Serialize(welcome));
+}
+
+Result<std::string> Handshake::HandleWelcome(std::string_view body, uint64_t cluster_id) {
+  ASSIGN_OR_RETURN(const WelcomeBody welcome, ParseBody<WelcomeBody>(body));
+  RETURN_IF_ERROR(ValidatePeer(welcome.server, kProtocolVersion, cluster_id));
+  transcript_ += Serialize(welcome.server);
+  std::string response;
+  for (const std::string& token : presented_tokens_) {
+    if (AreDigestsEqual(welcome.proof, ComputeDigest(token, kServerProofLabel, transcript_))) {
+      response = EncodeFrame(FrameKind::kProof, 0,
+                             Serialize(ComputeDigest(token, kClientProofLabel, transcript_)));
+    }
+  }
+  if (!presented_tokens_.empty() && response.empty()) {
+    return Status(StatusCode::kUnauthenticated, "the server did not prove that it knows the token");
+  }
+  expected_kind_ = FrameKind::kMessage;
+  return response;
+}
+
+Result<std::string> Handshake::HandleProof(std::string_view body) {
+  ASSIGN_OR_RETURN(const Digest proof, ParseBody<Digest>(body));
+  if (!AreDigestsEqual(proof, ComputeDigest(peer_token_.secret, kClientProofLabel, transcript_))) {
+    return Status(StatusCode::kUnauthenticated, "the client did not prove that it knows the token");
+  }
+  expected_kind_ = FrameKind::kMessage;
+  return std::string();
+}
+
+}  // namespace stripecache

@@ -1,0 +1,232 @@
+// The life cycle and the send path of a Connection.
+#include "net/connection/connection.h"
+
+#include <poll.h>
+#include <sys/epoll.h>
+#include <sys/socket.h>
+
+#include "net/connection/socket.h"
+
+namespace stripecache {
+namespace {
+
+// Bounds the time for which one connection's writes keep the loop from the others.
+constexpr uint64_t kMaxBytesPerFlush = kMiB;
+
+}  // namespace
+
+Connection::Connection(ConnectionContext& context, FileDescriptor socket,
+                       std::optional<Address> server_address)
+    : context_(context),
+      server_address_(server_address),
+      handshake_(std::make_unique<Handshake>()) {
+  socket_.emplace(std::move(socket), context.epoll,
+                  IsOutgoing() ? context.connection_limit.get() : nullptr);
+  if (IsOutgoing()) {
+    send_queue_.EnqueueHandshakeFrame(
+        handshake_->StartClient(context.credentials, context.cluster_id));
+    // With a token, nothing is sent to a server that has not proved that it knows the token.
+    send_queue_.SetSuspended(!context.credentials.GetPresentedTokens().empty());
+  }
+}
+
+Status Connection::SendMessage(uint64_t call_id, const OutgoingMessage& message) {
+  if (HasFailed()) return {};
+  ScheduleFlush();
+  // The peer needs it only to reuse pages cheaply, which is not worth a system call of its own.
+  if (is_acknowledgement_due_) SendAcknowledgement();
+  RecordPayloadStart(GetTotalSize(message.payload.segments));
+  return send_queue_.EnqueueMessage(call_id, message);
+}
+
+void Connection::RecordPayloadStart(uint64_t payload_size) {
+  if (payload_size >= kLargePayloadBytes)
+    context_.payload_start_time = context_.environment->GetTime();
+}
+
+void Connection::CancelCall(uint64_t call_id) {
+  // The caller may now reuse the memory, and what it writes there must not reach the network.
+  if (send_queue_.HasZeroCopyReferences() && AcquireSocket()) {
+    ScheduleFlush();
+    if (send_queue_.HasPagesInFlight(socket_->Get(), call_id)) {
+      context_.environment->CountEvent("net.zero_copy_reset");
+      ResetConnection(socket_->Get());
+      Fail({StatusCode::kInterrupted, "reset to cancel another call"});
+    }
+  }
+  bool is_unfinished = send_queue_.CancelPayload(call_id, /*must_release=*/true);
+  if (IncomingPayload* payload = FindIncomingPayload(call_id)) {
+    is_unfinished |= payload->remaining_bytes > 0;
+    RemoveIncomingPayload(*payload);
+  }
+  if (is_unfinished) SendCancel(call_id);
+}
+
+void Connection::SendCancel(uint64_t call_id) {
+  if (HasFailed()) return;
+  context_.environment->CountEvent("net.payload_cancelled");
+  send_queue_.EnqueueFrame(EncodeFrame(FrameKind::kCancel, call_id));
+  ScheduleFlush();
+}
+
+void Connection::SendAcknowledgement() {
+  is_acknowledgement_due_ = false;
+  send_queue_.EnqueueFrame(EncodeFrame(FrameKind::kAcknowledge, received_bytes_));
+  ScheduleFlush();
+}
+
+void Connection::AddExpectedReplies(int count) {
+  expected_reply_count_ += count;
+  ScheduleFlush();
+}
+
+void Connection::ScheduleFlush() {
+  if (!socket_ || std::exchange(is_flush_scheduled_, true)) return;
+  context_.flush_queue.push_back(shared_from_this());
+}
+
+bool Connection::AcquireSocket() {
+  if (!socket_) return false;
+  if (socket_->Acquire()) return true;
+  if (!HasFailed()) context_.environment->CountEvent("net.connection_evicted");
+  Fail({StatusCode::kUnavailable, "closed at the connection limit"});
+  return false;
+}
+
+void Connection::Flush() {
+  const bool has_socket = AcquireSocket();
+  is_flush_scheduled_ = false;
+  if (!has_socket || HasFailed()) return;
+  // WriteLargePayload may already have had this connection's turn.
+  const bool has_written = send_queue_.GetSentBytes() > reported_sent_bytes_;
+  if (!has_written) WriteQueuedBytes();
+  if (is_input_paused_ && !IsBackedUp()) {
+    ParseInput({});
+    ReportPayloadProgress();
+  }
+  const uint32_t events = (is_input_paused_ ? 0 : uint32_t{EPOLLIN}) |
+                          (send_queue_.HasSendableBytes() ? uint32_t{EPOLLOUT} : 0);
+  if (!socket_->WatchEvents(events, this)) Fail(MakeSystemError("epoll_ctl"));
+  UpdateStatistics();
+  if (expected_reply_count_ == 0 && incoming_payloads_.empty() && !send_queue_.HasSendableBytes() &&
+      !send_queue_.HasPagesInFlight(socket_->Get())) {
+    socket_->MarkIdle();
+  }
+}
+
+bool Connection::PrepareLargeWrite() {
+  return send_queue_.GetSendablePayloadBytes() >= kLargePayloadBytes && AcquireSocket() &&
+         !HasFailed();
+}
+
+TransferState Connection::WriteLargePayload() {
+  const bool has_space = WriteQueuedBytes();
+  if (!send_error_.IsOk() || !send_queue_.HasSendableBytes()) return TransferState::kStopped;
+  return has_space ? TransferState::kReady : TransferState::kBlocked;
+}
+
+bool Connection::IsSocketReady(int16_t events) const {
+  pollfd entry{.fd = socket_->Get(), .events = events};
+  return poll(&entry, 1, 0) > 0;
+}
+
+bool Connection::WriteQueuedBytes() {
+  if (!send_error_.IsOk()) return false;
+  const uint64_t start_offset = send_queue_.GetSentBytes();
+  send_error_ = send_queue_.WriteToSocket(socket_->Get(), kMaxBytesPerFlush);
+  if (!send_error_.IsOk()) shutdown(socket_->Get(), SHUT_RDWR);  // Ends the input.
+  return send_queue_.GetSentBytes() - start_offset >= kMaxBytesPerFlush;
+}
+
+void Connection::UpdateStatistics() {
+  const uint64_t sent_bytes = send_queue_.GetSentBytes();
+  context_.sent_bytes += sent_bytes - std::exchange(reported_sent_bytes_, sent_bytes);
+  context_.buffered_bytes -= buffered_bytes_;
+  buffered_bytes_ = sizeof *this + send_queue_.GetAllocatedBytes() + unparsed_input_.capacity() +
+                    incoming_payloads_.capacity() * sizeof(IncomingPayload);
+  context_.buffered_bytes += buffered_bytes_;
+}
+
+bool Connection::StallDetector::IsStalled(bool is_waiting, uint64_t byte_count) {
+  const bool has_progress = std::exchange(previous_byte_count, byte_count) != byte_count;
+  check_count = is_waiting && !has_progress ? check_count + 1 : 0;
+  return check_count >= kMaxStalledCheckCount;
+}
+
+void Connection::CheckProgress() {
+  if (HasFailed()) return;
+  const bool is_sending = send_queue_.HasSendableBytes();
+  const bool is_silent = received_bytes_ == receive_stall_.previous_byte_count;
+  const bool is_revoked = !peer_token_.secret.empty() &&
+                          context_.credentials.FindRole(peer_token_.secret) != peer_token_.role;
+  const bool is_overdue = authentication_stall_.IsStalled(!IsEstablished() || is_revoked, 0);
+  const auto fail = [this](std::string_view counter, const char* message) {
+    context_.environment->CountEvent(counter);
+    Fail({StatusCode::kUnavailable, message});
+  };
+  // The client of a revoked token may have a newer one, so its transfers get time to finish and the
+  // status tells it to reconnect.
+  if (is_revoked && (is_overdue || (!is_sending && !IsReceiving()))) {
+    fail("net.token_revoked", "the token of this connection has been revoked");
+  } else if (is_overdue) {
+    fail("net.handshake_timeout", "timeout during the handshake");
+  } else if (send_stall_.IsStalled(is_sending, send_queue_.GetSentBytes())) {
+    fail("net.send_timeout", "timeout: the receiver has stopped reading");
+  } else if (receive_stall_.IsStalled(IsReceiving() && !is_input_paused_, received_bytes_)) {
+    fail("net.receive_timeout", "timeout: the rest of a truncated frame or payload did not arrive");
+  } else if (is_sending) {
+    // EPOLLOUT needs a third of the send buffer to be free, which takes a slow reader too long.
+    ScheduleFlush();
+  } else if (expected_reply_count_ > 0 && is_silent && IsEstablished()) {
+    // Only a send reveals a half-open connection, by a reset or by the retransmission timeout.
+    SendAcknowledgement();
+  }
+}
+
+void Connection::Fail(Status status) {
+  if (HasFailed()) return;
+  if (status.GetCode() == StatusCode::kCorrupt) {
+    context_.environment->CountEvent("net.protocol_error");
+  } else if (status.GetCode() == StatusCode::kUnauthenticated) {
+    context_.environment->CountEvent("net.authentication_failed");
+  }
+  failure_ = std::move(status);
+  ScheduleFlush();
+}
+
+StatusCode Connection::GetCallerStatusCode(StatusCode code) {
+  const bool is_rejection = code == StatusCode::kUnauthenticated || code == StatusCode::kNotMember;
+  return is_rejection ? code : StatusCode::kUnavailable;
+}
+
+Status Connection::GetFailure() const {
+  return MakeError(GetCallerStatusCode(failure_.GetCode()), "connection to {}: {}",
+                   IsOutgoing() ? FormatAddress(*server_address_) : "the client",
+                   failure_.GetMessage());
+}
+
+void Connection::Close(bool should_run_callbacks) {
+  if (socket_->Acquire()) {
+    if (HasFailed() && !IsOutgoing()) {
+      const ErrorFrameBody error{failure_.GetCode(), failure_.GetMessage()};
+      send_queue_.EnqueueFrame(EncodeFrame(FrameKind::kError, 0, Serialize(error)));
+      WriteQueuedBytes();
+    }
+    // Otherwise the kernel would keep the send buffer, and its pages, for a peer that does not
+    // read.
+    if (HasFailed() && (send_queue_.HasSendableBytes() || send_queue_.HasZeroCopyReferences())) {
+      ResetConnection(socket_->Get());
+    }
+  }
+  socket_.reset();
+  Fail({StatusCode::kUnavailable, "closed"});
+  context_.buffered_bytes -= std::exchange(buffered_bytes_, 0);
+  std::string().swap(unparsed_input_);
+  std::exchange(send_queue_, {});
+  while (!incoming_payloads_.empty()) {
+    const PayloadReceiver receiver = RemoveIncomingPayload(incoming_payloads_.front());
+    if (should_run_callbacks && receiver.on_complete) receiver.on_complete(GetFailure());
+  }
+}
+
+}  // namespace stripecache

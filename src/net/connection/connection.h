@@ -1,0 +1,187 @@
+// One TCP connection: its handshake, messages, payloads and timeouts.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "net/auth/credentials.h"
+#include "net/auth/handshake.h"
+#include "net/connection/frame.h"
+#include "net/connection/send_queue.h"
+#include "net/environment.h"
+#include "net/loop/polled_socket.h"
+
+namespace stripecache {
+
+class Connection;
+
+// The state that the connections of one loop share.
+struct ConnectionContext {
+  Environment* environment = nullptr;
+  int epoll = -1;
+  bool use_transfer_threads = false;
+  Credentials credentials;
+  uint64_t cluster_id = 0;
+  std::shared_ptr<ConnectionLimit> connection_limit;
+  // Receives requests from incoming connections, and replies from outgoing ones.
+  std::function<PayloadReceiver(Connection&, uint64_t call_id, const IncomingMessage&)> on_message;
+  // The connections on which the loop must call Flush, and then Close if they have failed.
+  std::vector<std::shared_ptr<Connection>> flush_queue;
+  TimePoint payload_start_time;  // Of the latest large payload, in either direction.
+  uint64_t sent_bytes = 0;
+  uint64_t buffered_bytes = 0;
+  std::array<char, 32 * kKiB> receive_buffer;
+};
+
+// The rest of a payload is worth a transfer thread from this size.
+inline constexpr uint64_t kLargePayloadBytes = 512 * kKiB;
+
+enum class TransferState : uint8_t {
+  kReady,    // The socket may have more bytes, or more space.
+  kBlocked,  // The socket is empty, or full.
+  kStopped,  // The transfer is complete, or needs the loop's thread.
+};
+
+// A connection fails after this many consecutive calls of CheckProgress find it stalled.
+inline constexpr int kMaxStalledCheckCount = 10;
+
+// Callbacks run only in StartReceive, FinishReceive, Flush and Close. A failure takes effect when
+// the loop closes the connection, so callbacks may call any other method. A closed connection
+// ignores SendMessage and CancelCall, and may outlive its context.
+class Connection : public std::enable_shared_from_this<Connection> {
+ public:
+  // `server_address` is absent for an incoming connection. Call ScheduleFlush to start.
+  Connection(ConnectionContext& context, FileDescriptor socket,
+             std::optional<Address> server_address);
+
+  // Protects the socket from the connection limit until the next Flush. Returns false if it is
+  // already closed.
+  bool AcquireSocket();
+  // Fails like SendQueue::EnqueueMessage.
+  Status SendMessage(uint64_t call_id, const OutgoingMessage& message);
+  // Ends both payloads of an outgoing call, and tells the server if one was unfinished.
+  void CancelCall(uint64_t call_id);
+  // While a reply is expected, the connection is not idle and its peer is probed.
+  void AddExpectedReplies(int count);
+
+  // Handles epoll `events` other than EPOLLOUT. Returns true if it stopped at the bytes of a large
+  // payload, which ReadLargePayload then reads. FinishReceive must follow in either case.
+  bool StartReceive(uint32_t events);
+  void FinishReceive();
+
+  // These two run no callback and do not use the context, so different connections may call them
+  // on different threads at once. Each moves a bounded number of bytes.
+  TransferState ReadLargePayload();
+  TransferState WriteLargePayload();
+  // Returns whether the socket has one of the poll `events`. Thread-safe like the two above.
+  bool IsSocketReady(int16_t events) const;
+  // Returns true if WriteLargePayload has work. Flush must follow.
+  bool PrepareLargeWrite();
+
+  void ScheduleFlush();
+  void Flush();
+  // Call at a fixed interval.
+  void CheckProgress();
+
+  // Keeps the first `status`. A server sends it to the client before it closes the socket.
+  void Fail(Status status);
+  // Releases the socket, the queues and the sinks.
+  void Close(bool should_run_callbacks);
+
+  bool HasFailed() const { return !failure_.IsOk(); }
+  bool WasResetByCancellation() const { return failure_.GetCode() == StatusCode::kInterrupted; }
+  // Returns the failure as a caller sees it: kUnavailable, kUnauthenticated or kNotMember.
+  Status GetFailure() const;
+  bool IsEstablished() const { return handshake_ == nullptr; }
+  // Returns true if the handshake has lasted a whole CheckProgress interval.
+  bool IsHandshakeSlow() const { return !IsEstablished() && authentication_stall_.check_count > 1; }
+  const std::optional<Address>& GetServerAddress() const { return server_address_; }
+  Role GetPeerRole() const { return peer_token_.role; }
+  TimePoint GetLastReceiveTime() const { return last_receive_time_; }
+  uint64_t GetBufferedBytes() const { return buffered_bytes_; }
+
+ private:
+  struct IncomingPayload {
+    void CommitBytes(size_t size);
+
+    uint64_t call_id = 0;
+    uint64_t remaining_bytes = 0;
+    PayloadReceiver receiver;
+    bool has_unreported_bytes = false;
+  };
+
+  struct StallDetector {
+    // Returns true once `byte_count` has stayed the same for too long while `is_waiting`.
+    bool IsStalled(bool is_waiting, uint64_t byte_count);
+
+    uint64_t previous_byte_count = 0;
+    int check_count = 0;
+  };
+
+  static StatusCode GetCallerStatusCode(StatusCode code);
+  bool IsOutgoing() const { return server_address_.has_value(); }
+  bool IsReceiving() const;
+  bool IsBackedUp() const { return !IsOutgoing() && send_queue_.IsBackedUp(); }
+  // Returns true if it stopped at its byte limit.
+  bool WriteQueuedBytes();
+  void RecordPayloadStart(uint64_t payload_size);
+  void UpdateStatistics();
+  void SendAcknowledgement();
+  void SendCancel(uint64_t call_id);
+
+  // The receive path, in connection_receive.cc. Each Read method makes one system call, and
+  // returns true if the socket may have more bytes.
+  bool ReadFrames();
+  bool ReadDataFrame();
+  bool ReadNextHeader();
+  bool IsAtLargePayload();
+  Status ParseNextHeader(std::string_view bytes);
+  // Returns the count of bytes read, and sets receive_error_ if the input has ended.
+  size_t CheckReadResult(ssize_t result);
+  void ParseInput(std::string_view new_bytes);
+  size_t GetMaxMessageBodyBytes() const;
+  Status HandleFrame(const Frame& frame);
+  Status HandleHandshakeFrame(const Frame& frame);
+  Status HandleMessageFrame(const Frame& frame);
+  Status HandleDataFrame(const Frame& frame);
+  void HandleCancelFrame(uint64_t call_id);
+  IncomingPayload* FindIncomingPayload(uint64_t call_id);
+  PayloadReceiver RemoveIncomingPayload(IncomingPayload& payload);
+  void ReportPayloadProgress();
+
+  ConnectionContext& context_;
+  const std::optional<Address> server_address_;
+  std::optional<PolledSocket> socket_;    // Absent after Close.
+  std::unique_ptr<Handshake> handshake_;  // Null once it is complete.
+  AcceptedToken peer_token_;
+  Status failure_;
+
+  SendQueue send_queue_;
+  // Reported only at the end of the input, which may contain a kError frame with the real cause.
+  Status send_error_;
+  uint64_t reported_sent_bytes_ = 0;
+
+  FrameParser parser_;
+  std::string unparsed_input_;
+  std::vector<IncomingPayload> incoming_payloads_;
+  uint64_t received_bytes_ = 0;
+  uint64_t reported_received_bytes_ = 0;
+  TimePoint last_receive_time_;
+  Status receive_error_;  // Becomes the failure in FinishReceive.
+
+  StallDetector authentication_stall_;
+  StallDetector send_stall_;
+  StallDetector receive_stall_;
+  uint64_t buffered_bytes_ = 0;
+  int expected_reply_count_ = 0;
+  bool is_flush_scheduled_ = false;
+  bool is_input_paused_ = false;
+  bool is_acknowledgement_due_ = false;
+};
+
+}  // namespace stripecache

@@ -1,0 +1,297 @@
+// The receive path of a Connection.
+#include <sys/epoll.h>
+#include <sys/socket.h>
+#include <sys/syscall.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <cstring>
+
+#include "common/text.h"
+#include "net/connection/connection.h"
+
+namespace stripecache {
+namespace {
+
+// Bounds the time for which one connection's reads keep the loop from the others.
+constexpr uint64_t kMaxBytesPerReceive = 512 * kKiB;
+// The sink verifies each read while it is still in the core's cache.
+constexpr size_t kMaxBytesPerRead = 512 * kKiB;
+// A smaller payload is sent whole before a cancellation could arrive.
+constexpr uint64_t kMinCancelledBytes = 64 * kKiB;
+
+}  // namespace
+
+bool Connection::IsReceiving() const {
+  return !unparsed_input_.empty() || parser_.GetRemainingData().body_size > 0 ||
+         !incoming_payloads_.empty();
+}
+
+bool Connection::IsAtLargePayload() {
+  const FrameHeader& frame = parser_.GetRemainingData();
+  const IncomingPayload* payload = frame.body_size > 0 ? FindIncomingPayload(frame.id) : nullptr;
+  return payload != nullptr && payload->remaining_bytes >= kLargePayloadBytes;
+}
+
+bool Connection::StartReceive(uint32_t events) {
+  if (!AcquireSocket()) return false;
+  ScheduleFlush();
+  if (is_input_paused_ && (events & (EPOLLHUP | EPOLLERR)) != 0) {
+    Fail({StatusCode::kUnavailable, "reset by the peer"});
+  }
+  while (!HasFailed() && !is_input_paused_ &&
+         received_bytes_ - reported_received_bytes_ < kMaxBytesPerReceive) {
+    if (IsAtLargePayload()) return true;
+    if (!(parser_.GetRemainingData().body_size > 0 ? ReadDataFrame() : ReadFrames())) break;
+  }
+  return false;
+}
+
+TransferState Connection::ReadLargePayload() {
+  const auto can_continue = [this] {
+    return receive_error_.IsOk() && unparsed_input_.empty() &&
+           std::ranges::any_of(incoming_payloads_, &IncomingPayload::remaining_bytes);
+  };
+  // A callback may have cancelled the payload since StartReceive.
+  if (!can_continue()) return TransferState::kStopped;
+  const bool has_more =
+      parser_.GetRemainingData().body_size > 0 ? ReadDataFrame() : ReadNextHeader();
+  if (!can_continue()) return TransferState::kStopped;
+  return has_more ? TransferState::kReady : TransferState::kBlocked;
+}
+
+void Connection::FinishReceive() {
+  if (!receive_error_.IsOk()) Fail(receive_error_);
+  if (!unparsed_input_.empty()) ParseInput({});
+  context_.environment->AddToCounter("net.received_bytes",
+                                     received_bytes_ - reported_received_bytes_);
+  reported_received_bytes_ = received_bytes_;
+  ReportPayloadProgress();
+}
+
+size_t Connection::CheckReadResult(ssize_t result) {
+  if (result > 0) {
+    received_bytes_ += result;
+    last_receive_time_ = std::chrono::steady_clock::now();
+    return result;
+  }
+  if (result < 0 && errno == EAGAIN) return 0;
+  if (!send_error_.IsOk()) {
+    receive_error_ = send_error_;
+  } else if (result < 0) {
+    receive_error_ = MakeSystemError("receive");
+  } else if (IsReceiving()) {
+    receive_error_ =
+        MakeError(StatusCode::kCorrupt, "truncated frame or payload: the input ends at offset {}",
+                  received_bytes_);
+  } else {
+    receive_error_ = {StatusCode::kUnavailable, "closed by the peer"};
+  }
+  return 0;
+}
+
+bool Connection::ReadFrames() {
+  auto& buffer = context_.receive_buffer;
+  const size_t size = CheckReadResult(recv(socket_->Get(), buffer.data(), buffer.size(), 0));
+  ParseInput({buffer.data(), size});
+  return size == buffer.size();
+}
+
+bool Connection::ReadDataFrame() {
+  const FrameHeader frame = parser_.GetRemainingData();
+  is_acknowledgement_due_ |= (frame.flags & kZeroCopyFlag) != 0;
+  IncomingPayload* payload = FindIncomingPayload(frame.id);
+  if (payload == nullptr) {
+    // MSG_TRUNC discards without a copy. The sanitizers' wrappers of recv reject the null buffer.
+    const size_t size =
+        CheckReadResult(syscall(SYS_recvfrom, socket_->Get(), nullptr, size_t{frame.body_size},
+                                MSG_TRUNC, nullptr, nullptr));
+    parser_.SkipDataBytes(size);
+    return size == frame.body_size;
+  }
+  const MutableByteSpan buffer = payload->receiver.sink->GetBuffer();
+  if (buffer.empty()) {
+    receive_error_ = {StatusCode::kCorrupt, "the payload is larger than its buffer"};
+    return false;
+  }
+  // The read that ends a frame also gets the next header, so a payload is never copied twice.
+  const auto data_size = std::min<size_t>({buffer.size(), frame.body_size, kMaxBytesPerRead});
+  std::array<char, sizeof(FrameHeader)> next_header{};
+  std::array vectors = {
+      iovec{buffer.data(), data_size},
+      iovec{next_header.data(), data_size == frame.body_size ? next_header.size() : 0}};
+  msghdr message{.msg_iov = vectors.data(), .msg_iovlen = vectors.size()};
+  const size_t size = CheckReadResult(recvmsg(socket_->Get(), &message, 0));
+  parser_.SkipDataBytes(std::min(size, data_size));
+  payload->CommitBytes(std::min(size, data_size));
+  if (size > data_size) receive_error_ = ParseNextHeader({next_header.data(), size - data_size});
+  return receive_error_.IsOk() && size == data_size + vectors[1].iov_len;
+}
+
+bool Connection::ReadNextHeader() {
+  std::array<char, sizeof(FrameHeader)> header{};
+  const size_t size = CheckReadResult(recv(socket_->Get(), header.data(), header.size(), 0));
+  if (size > 0) receive_error_ = ParseNextHeader({header.data(), size});
+  return size == header.size();
+}
+
+Status Connection::ParseNextHeader(std::string_view bytes) {
+  if (bytes.size() < sizeof(FrameHeader) ||
+      static_cast<FrameKind>(bytes.front()) != FrameKind::kData) {
+    unparsed_input_ = bytes;  // Only the loop's thread may handle other kinds of frames.
+    return {};
+  }
+  ASSIGN_OR_RETURN(const std::optional<Frame> frame, parser_.ParseFrame(bytes, 0));
+  return HandleDataFrame(*frame);
+}
+
+void Connection::IncomingPayload::CommitBytes(size_t size) {
+  if (size == 0) return;
+  receiver.sink->CommitBytes(size);
+  remaining_bytes -= size;
+  has_unreported_bytes = true;
+}
+
+void Connection::ParseInput(std::string_view new_bytes) {
+  const bool is_buffered = !unparsed_input_.empty();
+  std::string_view input = is_buffered ? unparsed_input_.append(new_bytes) : new_bytes;
+  while (!input.empty() && !HasFailed() && !IsBackedUp()) {
+    const Result<std::optional<Frame>> frame = parser_.ParseFrame(input, GetMaxMessageBodyBytes());
+    if (frame.IsOk() && !frame->has_value()) break;
+    Status status = frame.IsOk() ? HandleFrame(**frame) : frame.GetStatus();
+    if (!status.IsOk()) Fail(std::move(status));
+  }
+  is_input_paused_ = IsBackedUp();
+  if (is_input_paused_) context_.environment->CountEvent("net.input_paused");
+  if (!is_buffered || input.size() < unparsed_input_.size()) {
+    std::string(input).swap(unparsed_input_);
+  }
+}
+
+size_t Connection::GetMaxMessageBodyBytes() const {
+  if (!IsEstablished()) return kMaxControlBodyBytes;
+  return IsOutgoing() || GetPeerRole() == Role::kNode ? kMaxMessageBodyBytes
+                                                      : kMaxClientRequestBodyBytes;
+}
+
+Status Connection::HandleFrame(const Frame& frame) {
+  if (frame.header.kind == FrameKind::kError && IsOutgoing()) {
+    ASSIGN_OR_RETURN(const ErrorFrameBody error, Deserialize<ErrorFrameBody>(frame.body));
+    return {GetCallerStatusCode(error.code), EscapeText(error.message)};
+  }
+  if (!IsEstablished()) return HandleHandshakeFrame(frame);
+  switch (frame.header.kind) {
+    case FrameKind::kMessage:
+      return HandleMessageFrame(frame);
+    case FrameKind::kData:
+      return HandleDataFrame(frame);
+    case FrameKind::kCancel:
+      HandleCancelFrame(frame.header.id);
+      return {};
+    case FrameKind::kAcknowledge:
+      return send_queue_.HandleAcknowledgement(frame.header.id);
+    default:
+      return MakeError(StatusCode::kCorrupt, "malformed frame: kind {} after the handshake",
+                       static_cast<int>(frame.header.kind));
+  }
+}
+
+Status Connection::HandleHandshakeFrame(const Frame& frame) {
+  ASSIGN_OR_RETURN(const std::string response,
+                   handshake_->HandleFrame(frame, context_.credentials, context_.cluster_id));
+  send_queue_.EnqueueHandshakeFrame(response);
+  if (handshake_->IsComplete()) {
+    peer_token_ = handshake_->GetPeerToken();
+    handshake_.reset();
+    send_queue_.SetSuspended(false);
+  }
+  return {};
+}
+
+Status Connection::HandleMessageFrame(const Frame& frame) {
+  const uint64_t call_id = frame.header.id;
+  IncomingMessage message{frame.header.message_type, frame.body.substr(sizeof(uint64_t))};
+  std::memcpy(&message.payload_size, frame.body.data(), sizeof(uint64_t));
+  if (message.payload_size > 0) {
+    if (call_id == kNoticeId || FindIncomingPayload(call_id) != nullptr) {
+      return MakeError(StatusCode::kCorrupt,
+                       "malformed frame: a payload has call id {}, which is zero or in use",
+                       call_id);
+    }
+    if (incoming_payloads_.size() == kMaxPayloadCount) ReportPayloadProgress();
+    if (incoming_payloads_.size() == kMaxPayloadCount) {
+      return MakeError(StatusCode::kCorrupt, "more than {} unfinished payloads", kMaxPayloadCount);
+    }
+  }
+  PayloadReceiver receiver = context_.on_message(*this, call_id, message);
+  if (receiver.sink == nullptr) {
+    if (message.payload_size >= kMinCancelledBytes) SendCancel(call_id);
+  } else if (message.payload_size > 0) {
+    RecordPayloadStart(message.payload_size);
+    incoming_payloads_.push_back({call_id, message.payload_size, std::move(receiver)});
+  } else if (receiver.on_complete) {
+    receiver.on_complete({});
+  }
+  return {};
+}
+
+Status Connection::HandleDataFrame(const Frame& frame) {
+  is_acknowledgement_due_ |= (frame.header.flags & kZeroCopyFlag) != 0;
+  IncomingPayload* payload = FindIncomingPayload(frame.header.id);
+  if (payload == nullptr) return {};  // Cancelled.
+  if (frame.header.body_size > payload->remaining_bytes) {
+    return MakeError(StatusCode::kCorrupt,
+                     "malformed frame: {} data bytes exceed the remaining payload size {}",
+                     frame.header.body_size, payload->remaining_bytes);
+  }
+  for (std::string_view bytes = frame.body; !bytes.empty();) {
+    const MutableByteSpan buffer = payload->receiver.sink->GetBuffer();
+    if (buffer.empty()) return {StatusCode::kCorrupt, "the payload is larger than its buffer"};
+    const size_t size = std::min(buffer.size(), bytes.size());
+    std::memcpy(buffer.data(), bytes.data(), size);
+    payload->CommitBytes(size);
+    bytes.remove_prefix(size);
+  }
+  return {};
+}
+
+void Connection::HandleCancelFrame(uint64_t call_id) {
+  send_queue_.CancelPayload(call_id, /*must_release=*/false);
+  IncomingPayload* payload = FindIncomingPayload(call_id);
+  // From a server, the frame only rejects the request's payload. The reply is unaffected.
+  if (IsOutgoing() || payload == nullptr || payload->remaining_bytes == 0) return;
+  const PayloadReceiver receiver = RemoveIncomingPayload(*payload);
+  if (receiver.on_complete) {
+    receiver.on_complete({StatusCode::kUnavailable, "the client cancelled the call"});
+  }
+}
+
+Connection::IncomingPayload* Connection::FindIncomingPayload(uint64_t call_id) {
+  const auto payload = std::ranges::find(incoming_payloads_, call_id, &IncomingPayload::call_id);
+  return payload == incoming_payloads_.end() ? nullptr : &*payload;
+}
+
+PayloadReceiver Connection::RemoveIncomingPayload(IncomingPayload& payload) {
+  PayloadReceiver receiver = std::move(payload.receiver);
+  incoming_payloads_.erase(incoming_payloads_.begin() + (&payload - incoming_payloads_.data()));
+  if (incoming_payloads_.empty()) incoming_payloads_.shrink_to_fit();
+  return receiver;
+}
+
+void Connection::ReportPayloadProgress() {
+  // A callback may cancel any call, its own included, so each iteration searches again.
+  while (true) {
+    const auto payload =
+        std::ranges::find(incoming_payloads_, true, &IncomingPayload::has_unreported_bytes);
+    if (payload == incoming_payloads_.end()) return;
+    payload->has_unreported_bytes = false;
+    if (payload->remaining_bytes == 0) {
+      const PayloadReceiver receiver = RemoveIncomingPayload(*payload);
+      if (receiver.on_complete) receiver.on_complete({});
+    } else if (const std::function<void()> on_progress = payload->receiver.on_progress) {
+      on_progress();
+    }
+  }
+}
+
+}  // namespace stripecache

@@ -1,0 +1,175 @@
+#include "net/connection/connection_table.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "net/connection/socket.h"
+#include "net/loop/transfer_round.h"
+
+namespace stripecache {
+namespace {
+
+constexpr int kMaxAcceptsPerEvent = 32;
+constexpr Duration kCredentialReloadInterval = 1s;
+
+}  // namespace
+
+ConnectionTable::ConnectionTable(ConnectionContext& context, uint64_t max_buffered_bytes,
+                                 std::function<void(Connection&)> on_failure)
+    : context_(context),
+      max_buffered_bytes_(max_buffered_bytes),
+      on_failure_(std::move(on_failure)) {}
+
+std::shared_ptr<Connection> ConnectionTable::FindConnection(const Address& address) {
+  const auto entry = outgoing_connections_.find(address);
+  if (entry == outgoing_connections_.end()) return nullptr;
+  return entry->second->AcquireSocket() && !entry->second->HasFailed() ? entry->second : nullptr;
+}
+
+Result<std::shared_ptr<Connection>> ConnectionTable::OpenConnection(const Address& address) {
+  RefreshCredentials();
+  Result<FileDescriptor> socket = StartConnection(address);
+  // The host program may have used up the descriptors below the connection limit.
+  if (socket.GetCode() == StatusCode::kSystemError &&
+      context_.connection_limit->EvictIdleSocket()) {
+    socket = StartConnection(address);
+  }
+  if (!socket.IsOk()) {
+    return MakeError(StatusCode::kUnavailable, "connection to {}: {}", FormatAddress(address),
+                     socket.GetStatus().GetMessage());
+  }
+  context_.environment->CountEvent("net.connection_opened");
+  std::shared_ptr<Connection> connection = AddConnection(*std::move(socket), address);
+  outgoing_connections_[address] = connection;
+  return connection;
+}
+
+Status ConnectionTable::AcceptConnections(int listener) {
+  RefreshCredentials();
+  for (int count = 0; count < kMaxAcceptsPerEvent; ++count) {
+    Result<FileDescriptor> socket = AcceptConnection(listener);
+    if (!socket.IsOk()) {
+      // Peers without a token must not hold the descriptors that clients need.
+      for (const auto& connection : connections_) {
+        if (connection->IsHandshakeSlow()) connection->Fail(socket.GetStatus());
+      }
+      context_.connection_limit->EvictIdleSocket();
+      return socket.GetStatus();
+    }
+    if (!socket->IsValid()) break;
+    context_.environment->CountEvent("net.connection_accepted");
+    AddConnection(*std::move(socket), std::nullopt);
+  }
+  return {};
+}
+
+std::shared_ptr<Connection> ConnectionTable::AddConnection(FileDescriptor socket,
+                                                           std::optional<Address> server_address) {
+  auto connection = std::make_shared<Connection>(context_, std::move(socket), server_address);
+  connections_.insert(connection);
+  connection->ScheduleFlush();
+  return connection;
+}
+
+void ConnectionTable::HandleEvents(std::span<const epoll_event> events) {
+  ConnectionList large_readers;
+  for (const epoll_event& event : events) {
+    auto* connection = static_cast<Connection*>(event.data.ptr);
+    if (event.events == EPOLLOUT) {
+      connection->ScheduleFlush();
+    } else if (connection->StartReceive(event.events)) {
+      large_readers.push_back(connection);
+    } else {
+      connection->FinishReceive();
+    }
+  }
+  RunTransferRound(context_, large_readers, TransferDirection::kRead);
+  for (Connection* connection : large_readers) connection->FinishReceive();
+}
+
+void ConnectionTable::FlushConnections() {
+  while (!context_.flush_queue.empty()) {
+    flush_batch_.swap(context_.flush_queue);
+    ConnectionList large_writers;
+    for (const auto& connection : flush_batch_) {
+      if (connection->PrepareLargeWrite()) {
+        large_writers.push_back(connection.get());
+      } else {
+        FlushConnection(*connection);
+      }
+    }
+    RunTransferRound(context_, large_writers, TransferDirection::kWrite);
+    for (Connection* connection : large_writers) FlushConnection(*connection);
+    flush_batch_.clear();
+    if (context_.buffered_bytes > max_buffered_bytes_) EnforceMemoryLimit();
+  }
+}
+
+void ConnectionTable::FlushConnection(Connection& connection) {
+  connection.Flush();
+  if (connection.HasFailed()) RemoveConnection(connection.shared_from_this());
+}
+
+void ConnectionTable::RemoveConnection(const std::shared_ptr<Connection>& connection) {
+  if (connections_.erase(connection) == 0) return;
+  const std::optional<Address>& address = connection->GetServerAddress();
+  if (address) {
+    const auto entry = outgoing_connections_.find(*address);
+    if (entry != outgoing_connections_.end() && entry->second == connection) {
+      outgoing_connections_.erase(entry);
+    }
+  }
+  connection->Close(/*should_run_callbacks=*/true);
+  if (address) on_failure_(*connection);
+}
+
+void ConnectionTable::EnforceMemoryLimit() {
+  std::vector<std::shared_ptr<Connection>> candidates(connections_.begin(), connections_.end());
+  std::ranges::sort(candidates, std::greater(), [](const std::shared_ptr<Connection>& connection) {
+    const bool is_unauthenticated = !connection->IsEstablished() && !connection->GetServerAddress();
+    return std::pair(is_unauthenticated, connection->GetBufferedBytes());
+  });
+  // Freeing an eighth of the limit amortizes the sort.
+  uint64_t remaining_bytes = context_.buffered_bytes;
+  for (const auto& connection : candidates) {
+    if (remaining_bytes <= max_buffered_bytes_ / 8 * 7) break;
+    remaining_bytes -= connection->GetBufferedBytes();
+    context_.environment->CountEvent("net.buffer_limit_exceeded");
+    connection->Fail(MakeError(StatusCode::kOverloaded,
+                               "connection buffers exceed the limit of {} bytes",
+                               max_buffered_bytes_));
+  }
+}
+
+void ConnectionTable::CheckProgress() {
+  if (context_.credentials.IsAuthenticationRequired()) RefreshCredentials();
+  for (const auto& connection : connections_) connection->CheckProgress();
+}
+
+void ConnectionTable::CloseAllConnections() {
+  outgoing_connections_.clear();
+  for (const auto& connection : std::exchange(connections_, {})) {
+    connection->Close(/*should_run_callbacks=*/false);
+  }
+}
+
+void ConnectionTable::RefreshCredentials() {
+  const TimePoint now = context_.environment->GetTime();
+  if (now - credential_load_time_ < kCredentialReloadInterval) return;
+  credential_load_time_ = now;
+  const Status status = context_.credentials.ReloadFiles();
+  // The client library does not write to its host's log.
+  if (!status.IsOk() && status.GetMessage() != credential_error_ &&
+      context_.credentials.IsAuthenticationRequired()) {
+    spdlog::warn("keeping the previous tokens: {}", status.GetMessage());
+  }
+  credential_error_ = status.GetMessage();
+}
+
+TimePoint ConnectionTable::GetLastReceiveTime(const Address& address) const {
+  const auto entry = outgoing_connections_.find(address);
+  return entry == outgoing_connections_.end() ? TimePoint() : entry->second->GetLastReceiveTime();
+}
+
+}  // namespace stripecache

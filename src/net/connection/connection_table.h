@@ -1,0 +1,62 @@
+// The connections of one loop: opens, accepts, flushes and closes them.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+#include <sys/epoll.h>
+
+#include <functional>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "net/connection/connection.h"
+
+namespace stripecache {
+
+class ConnectionTable {
+ public:
+  // `on_failure` runs after a failed outgoing connection has been closed.
+  ConnectionTable(ConnectionContext& context, uint64_t max_buffered_bytes,
+                  std::function<void(Connection&)> on_failure);
+
+  // Returns the open connection to `address` with its socket acquired, or null.
+  std::shared_ptr<Connection> FindConnection(const Address& address);
+  // Fails with kUnavailable.
+  Result<std::shared_ptr<Connection>> OpenConnection(const Address& address);
+  // Fails like AcceptConnection.
+  Status AcceptConnections(int listener);
+
+  // The data pointer of each event is a Connection.
+  void HandleEvents(std::span<const epoll_event> events);
+  // Empties the context's flush queue, and closes the connections that have failed.
+  void FlushConnections();
+  void CheckProgress();
+  // Runs no callback.
+  void CloseAllConnections();
+
+  TimePoint GetLastReceiveTime(const Address& address) const;
+  size_t GetConnectionCount() const { return connections_.size(); }
+
+ private:
+  using ConnectionList = absl::InlinedVector<Connection*, 16>;
+
+  void FlushConnection(Connection& connection);
+  std::shared_ptr<Connection> AddConnection(FileDescriptor socket,
+                                            std::optional<Address> server_address);
+  void RemoveConnection(const std::shared_ptr<Connection>& connection);
+  void EnforceMemoryLimit();
+  // Reads the token files again if that was last done over a second ago.
+  void RefreshCredentials();
+
+  ConnectionContext& context_;
+  const uint64_t max_buffered_bytes_;
+  const std::function<void(Connection&)> on_failure_;
+  absl::flat_hash_set<std::shared_ptr<Connection>> connections_;
+  absl::flat_hash_map<Address, std::shared_ptr<Connection>> outgoing_connections_;
+  std::vector<std::shared_ptr<Connection>> flush_batch_;
+  TimePoint credential_load_time_;
+  std::string credential_error_;
+};
+
+}  // namespace stripecache

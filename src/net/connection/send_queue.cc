@@ -1,0 +1,219 @@
+#include "net/connection/send_queue.h"
+
+#include <linux/sockios.h>
+#include <sys/ioctl.h>
+#include <sys/socket.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <climits>
+
+#include "net/connection/frame.h"
+#include "net/connection/zero_copy.h"
+
+namespace stripecache {
+namespace {
+
+// journal/transport.md compares frame sizes.
+constexpr uint64_t kDataFrameBytes = kMiB;
+static_assert(kDataFrameBytes <= kMaxDataFrameBytes);
+
+// Beyond this many unacknowledged payloads, the queue copies.
+constexpr size_t kMaxZeroCopyReferenceCount = 256;
+
+constexpr size_t kMaxQueuedFrameBytes = 2 * kMaxMessageBodyBytes;
+constexpr size_t kBackpressureFrameBytes = 64 * kKiB;
+constexpr size_t kBackpressurePayloadCount = 64;
+
+using IoVectors = absl::InlinedVector<iovec, 8>;
+
+void AppendIoVector(IoVectors& vectors, ByteSpan bytes) {
+  if (bytes.empty() || vectors.size() == IOV_MAX) return;
+  vectors.push_back({const_cast<std::byte*>(bytes.data()), bytes.size()});
+}
+
+size_t GetIoVectorBytes(const IoVectors& vectors) {
+  size_t size = 0;
+  for (const iovec& vector : vectors) size += vector.iov_len;
+  return size;
+}
+
+}  // namespace
+
+Status SendQueue::EnqueueMessage(uint64_t call_id, const OutgoingMessage& message) {
+  if (message.body.size() > kMaxMessageBodyBytes) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "the body of message type {} has {} bytes, and the limit is {}", message.type,
+                     message.body.size(), kMaxMessageBodyBytes);
+  }
+  const uint64_t payload_size = GetTotalSize(message.payload.segments);
+  if (GetQueuedFrameBytes() + message.body.size() > kMaxQueuedFrameBytes ||
+      (payload_size > 0 && payloads_.size() == kMaxPayloadCount)) {
+    return MakeError(StatusCode::kOverloaded,
+                     "the send queue is full with {} bytes and {} payloads", GetQueuedFrameBytes(),
+                     payloads_.size());
+  }
+  if (queued_frames_.empty()) queued_frames_.reserve(message.body.size() + 4 * sizeof(FrameHeader));
+  AppendMessageFrame(queued_frames_, call_id, message.type, message.body, payload_size);
+  if (payload_size > 0) {
+    payloads_.insert(payloads_.end() - (payloads_.empty() ? 0 : 1),
+                     {call_id, message.payload, 0, payload_size, message.is_background});
+  }
+  return {};
+}
+
+bool SendQueue::CancelPayload(uint64_t call_id, bool must_release) {
+  const auto payload = std::ranges::find(payloads_, call_id, &OutgoingPayload::call_id);
+  if (payload == payloads_.end()) return false;
+  if (remaining_data_bytes_ > 0 && payload + 1 == payloads_.end()) {
+    payload->end_offset = payload->offset + remaining_data_bytes_;
+    if (!must_release) return true;
+    for (const ByteSpan segment : GetFrameSegments()) batch_.append(AsText(segment));
+    remaining_data_bytes_ = 0;
+  }
+  const Payload released = std::move(payload->payload);  // Its owner may enqueue a message.
+  payloads_.erase(payload);
+  return true;
+}
+
+Status SendQueue::WriteToSocket(int socket, uint64_t max_bytes) {
+  const uint64_t start_offset = sent_bytes_;
+  while (HasSendableBytes() && sent_bytes_ - start_offset < max_bytes) {
+    if (remaining_data_bytes_ == 0 && batch_offset_ == 0 && !is_suspended_) StartBatch();
+    ASSIGN_OR_RETURN(const bool has_space, SendBatch(socket));
+    if (!has_space) break;
+  }
+  return {};
+}
+
+bool SendQueue::HasSendableBytes() const {
+  return !batch_.empty() || (!is_suspended_ && (!queued_frames_.empty() || !payloads_.empty()));
+}
+
+uint64_t SendQueue::GetSendablePayloadBytes() const {
+  uint64_t size = 0;
+  for (const OutgoingPayload& payload : payloads_) size += payload.end_offset - payload.offset;
+  return is_suspended_ ? 0 : size;
+}
+
+bool SendQueue::IsBackedUp() const {
+  return GetQueuedFrameBytes() > kBackpressureFrameBytes ||
+         payloads_.size() > kBackpressurePayloadCount;
+}
+
+uint64_t SendQueue::GetAllocatedBytes() const {
+  return batch_.capacity() + queued_frames_.capacity() +
+         payloads_.capacity() * sizeof(OutgoingPayload) +
+         zero_copy_references_.capacity() * sizeof(ZeroCopyReference);
+}
+
+void SendQueue::StartBatch() {
+  if (batch_.empty()) {
+    batch_.swap(queued_frames_);
+  } else {
+    batch_.append(std::exchange(queued_frames_, {}));
+  }
+  if (payloads_.empty()) return;
+  auto next = std::ranges::find(payloads_, false, &OutgoingPayload::is_background);
+  if (next == payloads_.end()) next = payloads_.begin();
+  std::rotate(next, next + 1, payloads_.end());
+  const OutgoingPayload& current = payloads_.back();
+  remaining_data_bytes_ = std::min(kDataFrameBytes, current.end_offset - current.offset);
+  is_frame_zero_copy_ = remaining_data_bytes_ >= kMinZeroCopyBytes && AddZeroCopyReference();
+  AppendFrameHeader(batch_, {.kind = FrameKind::kData,
+                             .flags = is_frame_zero_copy_ ? kZeroCopyFlag : uint8_t{0},
+                             .body_size = static_cast<uint32_t>(remaining_data_bytes_),
+                             .id = current.call_id});
+}
+
+bool SendQueue::AddZeroCopyReference() {
+  const OutgoingPayload& current = payloads_.back();
+  const auto& count = current.payload.zero_copy_reference_count;
+  if (count == nullptr || zero_copy_references_.size() == kMaxZeroCopyReferenceCount) return false;
+  auto reference = std::ranges::find_if(zero_copy_references_, [&](const ZeroCopyReference& other) {
+    return other.call_id == current.call_id && other.count == count;
+  });
+  if (reference == zero_copy_references_.end()) {
+    ++*count;
+    reference = zero_copy_references_.insert(reference, {current.call_id, count});
+  }
+  reference->end_offset = sent_bytes_ + batch_.size() + sizeof(FrameHeader) + remaining_data_bytes_;
+  return true;
+}
+
+Status SendQueue::HandleAcknowledgement(uint64_t consumed_bytes) {
+  if (consumed_bytes > sent_bytes_) {
+    return MakeError(StatusCode::kCorrupt,
+                     "malformed frame: {} bytes are acknowledged, but only {} were sent",
+                     consumed_bytes, sent_bytes_);
+  }
+  std::erase_if(zero_copy_references_, [&](const ZeroCopyReference& reference) {
+    const bool is_consumed = reference.end_offset <= consumed_bytes;
+    if (is_consumed) --*reference.count;
+    return is_consumed;
+  });
+  return {};
+}
+
+bool SendQueue::HasPagesInFlight(int socket, std::optional<uint64_t> call_id) const {
+  uint64_t end_offset = 0;
+  for (const ZeroCopyReference& reference : zero_copy_references_) {
+    if (!call_id || call_id == reference.call_id)
+      end_offset = std::max(end_offset, reference.end_offset);
+  }
+  if (end_offset == 0) return false;
+  int unacknowledged_bytes = 0;
+  return ioctl(socket, SIOCOUTQ, &unacknowledged_bytes) != 0 ||
+         sent_bytes_ - unacknowledged_bytes < std::min(end_offset, sent_bytes_);
+}
+
+Segments SendQueue::GetFrameSegments() const {
+  if (remaining_data_bytes_ == 0) return {};
+  const OutgoingPayload& current = payloads_.back();
+  return SliceSegments(current.payload.segments, current.offset, remaining_data_bytes_);
+}
+
+Result<bool> SendQueue::SendBatch(int socket) {
+  const bool is_zero_copy = is_frame_zero_copy_ && remaining_data_bytes_ > 0;
+  // batch_ is freed after the call, so it is always copied.
+  const bool is_batch_only = is_zero_copy && !batch_.empty();
+  IoVectors vectors;
+  AppendIoVector(vectors, AsBytes(batch_).subspan(batch_offset_));
+  if (!is_batch_only) {
+    for (const ByteSpan segment : GetFrameSegments()) AppendIoVector(vectors, segment);
+  }
+  std::optional<ssize_t> size;
+  if (is_zero_copy && !is_batch_only) {
+    size = SendByReference(socket, vectors, payloads_.back().end_offset - payloads_.back().offset);
+  }
+  if (!size) {
+    const msghdr message{.msg_iov = vectors.data(), .msg_iovlen = vectors.size()};
+    const bool has_more = is_batch_only || (remaining_data_bytes_ > 0 && payloads_.size() > 1);
+    size = sendmsg(socket, &message, MSG_NOSIGNAL | (has_more ? MSG_MORE : 0));
+  }
+  if (*size < 0) return errno == EAGAIN ? Result<bool>(false) : MakeSystemError("send");
+  ConsumeSentBytes(*size);
+  return static_cast<size_t>(*size) == GetIoVectorBytes(vectors);
+}
+
+void SendQueue::ConsumeSentBytes(size_t size) {
+  sent_bytes_ += size;
+  const size_t batch_bytes = std::min(size, batch_.size() - batch_offset_);
+  batch_offset_ += batch_bytes;
+  if (batch_offset_ == batch_.size()) {
+    std::string().swap(batch_);  // An idle connection keeps no buffer.
+    batch_offset_ = 0;
+  }
+  if (size == batch_bytes) return;
+  OutgoingPayload& current = payloads_.back();
+  const size_t data_bytes = size - batch_bytes;
+  current.offset += data_bytes;
+  remaining_data_bytes_ -= data_bytes;
+  if (current.payload.sent_byte_count) *current.payload.sent_byte_count += data_bytes;
+  if (current.offset < current.end_offset) return;
+  const Payload released = std::move(current.payload);  // Its owner may enqueue a message.
+  payloads_.pop_back();
+  if (payloads_.empty()) payloads_.shrink_to_fit();
+}
+
+}  // namespace stripecache

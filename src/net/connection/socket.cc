@@ -1,0 +1,102 @@
+#include "net/connection/socket.h"
+
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <sys/socket.h>
+
+#include <cerrno>
+#include <climits>
+#include <tuple>
+
+namespace stripecache {
+namespace {
+
+// A server forgets a client whose machine has disappeared after 60 + 3 * 10 seconds.
+constexpr int kKeepaliveIdleSeconds = 60;
+constexpr int kKeepaliveIntervalSeconds = 10;
+constexpr int kKeepaliveProbeCount = 3;
+
+constexpr Duration kOutgoingDeliveryTimeout = 5s;
+
+void SetOption(int socket, int level, int name, int value) {
+  setsockopt(socket, level, name, &value, sizeof value);
+}
+
+// BBR's pacing doubles the CPU time of a send and stalls some transfers (journal/transport.md). Any
+// other system default is kept. Linux allows Reno to every process, but CUBIC only if configured.
+void AvoidPacedCongestionControl(int socket) {
+  std::array<char, 16> current{};
+  socklen_t size = current.size() - 1;
+  getsockopt(socket, IPPROTO_TCP, TCP_CONGESTION, current.data(), &size);
+  if (!std::string_view(current.data()).starts_with("bbr")) return;
+  for (const std::string_view name : {"cubic", "reno"}) {
+    if (setsockopt(socket, IPPROTO_TCP, TCP_CONGESTION, name.data(), name.size()) == 0) return;
+  }
+}
+
+Result<FileDescriptor> CreateSocket(int family) {
+  FileDescriptor descriptor(socket(family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  if (!descriptor.IsValid()) return MakeSystemError("cannot create a socket");
+  SetOption(descriptor.Get(), IPPROTO_TCP, TCP_NODELAY, 1);
+  AvoidPacedCongestionControl(descriptor.Get());
+  return descriptor;
+}
+
+}  // namespace
+
+Result<Listener> OpenListener(const Address& address) {
+  sockaddr_storage storage = ToSocketAddress(address);
+  auto* socket_address = reinterpret_cast<sockaddr*>(&storage);
+  socklen_t size = sizeof storage;
+  ASSIGN_OR_RETURN(FileDescriptor socket, CreateSocket(storage.ss_family));
+  SetOption(socket.Get(), SOL_SOCKET, SO_REUSEADDR, 1);
+  SetOption(socket.Get(), SOL_SOCKET, SO_KEEPALIVE, 1);
+  SetOption(socket.Get(), IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveIdleSeconds);
+  SetOption(socket.Get(), IPPROTO_TCP, TCP_KEEPINTVL, kKeepaliveIntervalSeconds);
+  SetOption(socket.Get(), IPPROTO_TCP, TCP_KEEPCNT, kKeepaliveProbeCount);
+  const std::string operation = "cannot listen on " + FormatAddress(address);
+  // The kernel lowers the backlog to net.core.somaxconn.
+  if (bind(socket.Get(), socket_address, size) != 0 || listen(socket.Get(), INT_MAX) != 0 ||
+      getsockname(socket.Get(), socket_address, &size) != 0) {
+    return MakeSystemError(operation);
+  }
+  return Listener{std::move(socket), FromSocketAddress(storage)};
+}
+
+Result<FileDescriptor> AcceptConnection(int listener) {
+  FileDescriptor socket(accept4(listener, nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+  if (!socket.IsValid() &&
+      (errno == EMFILE || errno == ENFILE || errno == ENOBUFS || errno == ENOMEM)) {
+    return MakeSystemError("cannot accept a connection");
+  }
+  return socket;
+}
+
+Result<FileDescriptor> StartConnection(const Address& address) {
+  const sockaddr_storage storage = ToSocketAddress(address);
+  ASSIGN_OR_RETURN(FileDescriptor socket, CreateSocket(storage.ss_family));
+  SetDeliveryTimeout(socket.Get(), kOutgoingDeliveryTimeout);
+  // Lets a restarting daemon bind a port that this socket happens to use as its source port.
+  SetOption(socket.Get(), SOL_SOCKET, SO_REUSEADDR, 1);
+  if (connect(socket.Get(), reinterpret_cast<const sockaddr*>(&storage), sizeof storage) != 0 &&
+      errno != EINPROGRESS) {
+    return Status(StatusCode::kUnavailable, MakeSystemError("connect").GetMessage());
+  }
+  return socket;
+}
+
+void SetDeliveryTimeout(int socket, Duration timeout) {
+  SetOption(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, static_cast<int>(timeout / 1ms));
+}
+
+void ResetOnClose(int socket) {
+  const linger option{.l_onoff = 1, .l_linger = 0};
+  setsockopt(socket, SOL_SOCKET, SO_LINGER, &option, sizeof option);
+}
+
+void ResetConnection(int socket) {
+  const sockaddr unspecified{.sa_family = AF_UNSPEC};
+  std::ignore = connect(socket, &unspecified, sizeof unspecified);
+}
+
+}  // namespace stripecache

@@ -1,0 +1,79 @@
+#include "net/loop/transfer_pool.h"
+
+#include <sys/wait.h>
+
+#include "net/loopback_test_fixture.h"
+
+namespace stripecache {
+namespace {
+
+using TransferPoolTest = LoopbackTest;
+
+bool RunsEachTaskOnce(size_t task_count) {
+  std::vector<int> run_counts(task_count);
+  RunOnTransferThreads(task_count, /*max_thread_count=*/6, [&](size_t index) {
+    std::this_thread::sleep_for(index * 20us);  // Some tasks outlast the caller's spinning.
+    ++run_counts[index];
+  });
+  return run_counts == std::vector<int>(task_count, 1);
+}
+
+TEST_F(TransferPoolTest, ConcurrentCallersRunEachTaskOnce) {
+  std::vector<std::jthread> threads(3);
+  for (std::jthread& thread : threads) {
+    thread = std::jthread([] {
+      for (size_t count = 0; count < 100; ++count) EXPECT_TRUE(RunsEachTaskOnce(count % 20));
+    });
+  }
+}
+
+TEST_F(TransferPoolTest, WorksInAChildForkedDuringAnotherThreadsJob) {
+#if defined(__SANITIZE_THREAD__) || defined(__SANITIZE_ADDRESS__)
+  GTEST_SKIP() << "the sanitizers do not support new threads after a multithreaded fork";
+#endif
+  std::atomic<int> started_count = 0;
+  const std::jthread thread([&](const std::stop_token& stop) {
+    RunOnTransferThreads(16, /*max_thread_count=*/15, [&](size_t) {
+      ++started_count;
+      while (!stop.stop_requested()) std::this_thread::sleep_for(1ms);
+    });
+  });
+  PollUntil([&] { return started_count > 0; });
+  const pid_t child = fork();
+  if (child == 0) _exit(RunsEachTaskOnce(16) ? 0 : 1);
+  int wait_status = 0;
+  PollUntil([&] { return waitpid(child, &wait_status, WNOHANG) == child; });
+  EXPECT_EQ(wait_status, 0);
+}
+
+TEST_F(TransferPoolTest, ParallelTransfersArriveIntactWhileOthersAreCancelled) {
+  StartClient({.use_transfer_threads = true});
+  std::vector<std::unique_ptr<EventLoop>> servers(6);
+  std::vector<EventLoop*> loops = {client.get()};
+  std::vector<std::unique_ptr<TestCall>> calls;
+  constexpr size_t kPayloadBytes = 4 * kMiB + 5;
+  for (auto& loop : servers) {
+    loop = CreateLoop();
+    loops.push_back(loop.get());
+    const Address destination = ListenOnFreePort(*loop);
+    for (int count = 0; count < 2; ++count) {
+      calls.push_back(
+          StartCall(*client, destination,
+                    {1, "", MakePayload(MakeRandomBytes(kPayloadBytes, calls.size()))}));
+    }
+  }
+  for (size_t index = 0; index < calls.size(); index += 2) {
+    PollUntil(loops, [&] {
+      for (size_t other = 1; other < calls.size(); other += 2) {
+        const auto& sink = calls[other]->sink;
+        if (sink != nullptr && !sink->GetBytes().empty()) calls[other]->handle = {};
+      }
+      return calls[index]->status.has_value();
+    });
+    ASSERT_THAT(*calls[index]->status, IsOk());
+    EXPECT_TRUE(calls[index]->sink->GetBytes() == MakeRandomBytes(kPayloadBytes, index));
+  }
+}
+
+}  // namespace
+}  // namespace stripecache

@@ -1,0 +1,270 @@
+#include "node/data/data_service.h"
+
+#include <algorithm>
+
+#include "node/data/lease_table.h"
+#include "node/eviction/eviction_service.h"
+#include "node/membership/group_table.h"
+#include "node/store/object_store.h"
+#include "protocol/chunk_sink.h"
+
+namespace stripecache {
+namespace {
+
+// Limits the verification that readers can demand to 1 GB/s, a twentieth of a core.
+constexpr Duration kVerificationTimePerByte = 1ns;
+
+}  // namespace
+
+DataService::DataService(NodeContext& context, LeaseTable& leases)
+    : context_(context), leases_(leases) {
+  Dispatcher& dispatcher = context_.dispatcher;
+  dispatcher.RegisterHandler<ReadRequest>(std::bind_front(&DataService::HandleRead, this));
+  dispatcher.RegisterHandler<ReadChunkRequest>(
+      std::bind_front(&DataService::HandleReadChunk, this));
+  dispatcher.RegisterHandler<UploadRequest>(std::bind_front(&DataService::HandleUpload, this));
+  RegisterHandler(&DataService::HandleReserve);
+  RegisterHandler(&DataService::HandleCommit);
+  RegisterHandler(&DataService::HandleSaved);
+  RegisterHandler(&DataService::HandleAbandon);
+  RegisterHandler(&DataService::HandleCorruptChunk);
+  RegisterHandler(&DataService::HandleList);
+}
+
+template <typename Request>
+void DataService::RegisterHandler(
+    Result<typename Request::Reply> (DataService::*handler)(const Request&)) {
+  context_.dispatcher.RegisterHandler<Request>(
+      [this, handler](const Request& request, const Responder<Request>& responder) {
+        if constexpr (requires { request.header; }) {
+          if (!context_.groups.AdmitOrReject(request.header, responder)) return;
+        }
+        if constexpr (std::is_same_v<Request, ListRequest>) {
+          if (request.invalidates_leases && responder.GetPeerRole() < Role::kWrite) {
+            return responder.SendError(
+                {StatusCode::kUnauthenticated, "a prefix delete requires a write token"});
+          }
+        }
+        const auto reply = (this->*handler)(request);
+        reply.IsOk() ? responder.SendReply(*reply) : responder.SendError(reply.GetStatus());
+      });
+}
+
+void DataService::HandleRead(const ReadRequest& request, const Responder<ReadRequest>& responder) {
+  const GroupIndex group = request.header.group;
+  const GroupTable& groups = context_.groups;
+  Status status = groups.AdmitRead(request.header);
+  if (status.IsOk()) status = ValidateKey(request.key);
+  if (!status.IsOk()) return groups.SendRejection(responder, group, status);
+
+  ReadReply reply;
+  if (request.header.epoch != groups.GetEpoch(group)) {
+    context_.environment.CountEvent("data.read_in_newer_epoch");
+    reply.newer_configuration = groups.CopyConfiguration(group);
+  }
+  for (const ChunkInfo& chunk : context_.store.GetChunks(group, request.key)) {
+    reply.held_chunks.push_back(chunk.id);
+  }
+  if (groups.IsVoter(group)) reply.record = context_.store.GetRecord(group, request.key);
+  Payload payload;
+  if (reply.record && request.selection) {
+    const KeyPosition position = GetKeyPosition(context_, group, request.key);
+    if (position.is_first) ++read_counts_[static_cast<size_t>(reply.record->kind)];
+    if (position.observes_reads) context_.store.RecordRead(group, request.key);
+    if (reply.record->IsValue()) payload = SelectChunk(request, reply);
+  }
+  responder.SendReply(reply, std::move(payload));
+}
+
+Payload DataService::SelectChunk(const ReadRequest& request, ReadReply& reply) {
+  const Stripe& stripe = reply.record->stripe;
+  const auto chunk = std::find_if(reply.held_chunks.begin(), reply.held_chunks.end(),
+                                  [&](ChunkId id) { return id.stripe_id == stripe.id; });
+  if (chunk == reply.held_chunks.end() ||
+      !request.selection->IsChunkSelected(stripe, chunk->index)) {
+    return {};
+  }
+  reply.replica = replica_router_.SelectReplica(request, stripe, chunk->index);
+  if (reply.replica) return {};
+  auto buffer = context_.store.PinChunk(request.header.group, request.key, *chunk);
+  reply.block_checksums = buffer->block_checksums;
+  context_.store.CountSentBytes(stripe.GetChunkSize());
+  return MakePayload(std::move(buffer));
+}
+
+void DataService::HandleReadChunk(const ReadChunkRequest& request,
+                                  const Responder<ReadChunkRequest>& responder) {
+  const auto buffer = context_.store.PinChunk(request.group, request.key, request.chunk);
+  if (!buffer) {
+    return responder.SendError(MakeError(StatusCode::kNotFound,
+                                         "the node does not hold chunk {} of the stripe",
+                                         request.chunk.index));
+  }
+  const uint64_t size_bytes = GetTotalSize(buffer->segments);
+  if (request.offset % kBlockBytes != 0 || request.offset > size_bytes) {
+    return responder.SendError(MakeError(StatusCode::kInvalidArgument,
+                                         "offset {} is not a multiple of {} in a chunk of {} bytes",
+                                         request.offset, kBlockBytes, size_bytes));
+  }
+  Payload payload = MakePayload(buffer, request.offset, request.size);
+  context_.store.CountSentBytes(GetTotalSize(payload.segments));
+  responder.SendReply({buffer->block_checksums}, std::move(payload), request.is_background);
+}
+
+PayloadReceiver DataService::HandleUpload(UploadRequest request,
+                                          Responder<UploadRequest> responder) {
+  if (!context_.groups.AdmitOrReject(request.header, responder)) return {};
+  const auto prepared = PrepareUpload(request, responder.GetRequestPayloadSize());
+  if (!prepared.IsOk() || *prepared == nullptr) {
+    prepared.IsOk() ? responder.SendReply({}) : responder.SendError(prepared.GetStatus());
+    return {};
+  }
+  const std::shared_ptr<ChunkBuffer>& buffer = *prepared;
+  buffer->block_checksums = std::move(request.block_checksums);
+  auto sink = std::make_shared<ChunkSink>(request.chunk, buffer->segments, buffer->block_checksums,
+                                          /*offset=*/0, buffer);
+  auto registration = context_.store.RegisterUpload(request.header.group, request.version);
+  auto on_complete = [this, request = std::move(request), responder = std::move(responder), buffer,
+                      sink, registration](const Status& transfer_status) {
+    if (!transfer_status.IsOk()) {
+      context_.environment.CountEvent("data.upload_interrupted");
+      return responder.SendError(transfer_status);
+    }
+    if (!sink->IsComplete()) {
+      context_.environment.CountEvent("data.upload_corrupt");
+      return responder.SendError(MakeError(StatusCode::kCorrupt,
+                                           "the uploaded block at offset {} has a wrong checksum",
+                                           sink->GetVerifiedOffset()));
+    }
+    // The epoch and the fence may have changed during the transfer.
+    if (!context_.groups.AdmitOrReject(request.header, responder)) return;
+    const Status status = StoreUpload(request, buffer);
+    status.IsOk() ? responder.SendReply({}) : responder.SendError(status);
+  };
+  return {sink, std::move(on_complete)};
+}
+
+Result<std::shared_ptr<ChunkBuffer>> DataService::PrepareUpload(const UploadRequest& request,
+                                                                uint64_t size_bytes) {
+  RETURN_IF_ERROR(ValidateKey(request.key));
+  RETURN_IF_ERROR(ValidateValueSize(size_bytes));
+  if (request.chunk.index >= kMaxChunkCount) {
+    return MakeError(StatusCode::kInvalidArgument, "chunk index {} is not below {}",
+                     request.chunk.index, kMaxChunkCount);
+  }
+  if (request.block_checksums.size() != GetBlockCount(size_bytes)) {
+    return MakeError(StatusCode::kInvalidArgument, "a chunk of {} bytes needs {} checksums, not {}",
+                     size_bytes, GetBlockCount(size_bytes), request.block_checksums.size());
+  }
+  RETURN_IF_ERROR(CheckFence(request.header.group, request.version));
+  ASSIGN_OR_RETURN(const bool is_stored,
+                   context_.store.HasChunk(request.header.group, request.key, request.chunk));
+  if (is_stored) return std::shared_ptr<ChunkBuffer>();
+  context_.store.GetBudget().ReleaseAdmission(request.version.writer_id);
+  return context_.store.AllocateChunk(size_bytes);
+}
+
+Status DataService::StoreUpload(const UploadRequest& request,
+                                const std::shared_ptr<ChunkBuffer>& buffer) {
+  const GroupIndex group = request.header.group;
+  RETURN_IF_ERROR(CheckFence(group, request.version));
+  return context_.store.InsertChunk(group, request.key, request.version, request.chunk, buffer);
+}
+
+Status DataService::CheckFence(GroupIndex group, const Version& version) const {
+  const GroupVersions versions = context_.store.GetVersions(group);
+  const Version& fence = std::max(versions.fence, versions.floor);
+  // A generation that an earlier reset ended is not always lower than the present one.
+  if (version.generation != fence.generation) {
+    context_.environment.CountEvent("data.other_generation");
+    return MakeError(StatusCode::kFenced, "version {} is not in generation {:08x} of group {}",
+                     FormatVersion(version), fence.generation, group);
+  }
+  if (version > fence) return {};
+  context_.environment.CountEvent("data.fenced");
+  return MakeError(StatusCode::kFenced, "version {} is at or below the fence {} of group {}",
+                   FormatVersion(version), FormatVersion(fence), group);
+}
+
+Result<ReserveReply> DataService::HandleReserve(const ReserveRequest& request) {
+  const GroupIndex group = request.header.group;
+  RETURN_IF_ERROR(ValidateKey(request.key));
+  RETURN_IF_ERROR(context_.store.AdmitWrite(group, request.key));
+  RETURN_IF_ERROR(context_.store.GetBudget().AdmitSet(
+      request.version.writer_id, request.chunk_bytes, context_.environment.GetTime()));
+  const Version previous_clock = context_.store.GetVersions(group).clock;
+  if (request.version.generation == previous_clock.generation) {
+    context_.store.RaiseVersions(group, {.clock = request.version});
+  }
+  return ReserveReply{previous_clock, leases_.HandleReserve(request)};
+}
+
+Result<CommitReply> DataService::HandleCommit(const CommitRequest& request) {
+  const GroupIndex group = request.header.group;
+  context_.store.GetBudget().ReleaseAdmission(request.record.version.writer_id);
+  leases_.HandleCommit(request);
+  if (!IsStoredAtOrAbove(context_.store.GetRecord(group, request.key), request.record.version)) {
+    RETURN_IF_ERROR(CheckFence(group, request.record.version));
+    RETURN_IF_ERROR(context_.store.MergeRecord(group, request.key, request.record));
+  }
+  return CommitReply{std::ranges::any_of(
+      context_.store.GetChunks(group, request.key),
+      [&](const ChunkInfo& chunk) { return chunk.version != request.record.version; })};
+}
+
+Result<EmptyReply> DataService::HandleSaved(const SavedNotice& notice) {
+  // A notice has no epoch, and a version from before a reset may exceed every present one.
+  const GroupConfiguration* configuration = context_.groups.GetConfiguration(notice.group);
+  if (configuration != nullptr && configuration->generation == notice.version.generation) {
+    context_.store.FreeSupersededChunks(notice.group, notice.key, notice.version);
+  }
+  return EmptyReply();
+}
+
+Result<EmptyReply> DataService::HandleAbandon(const AbandonNotice& notice) {
+  for (const ChunkInfo& chunk : context_.store.GetChunks(notice.group, notice.key)) {
+    // Repair may rely on a fenced chunk, so a late notice leaves that to the checkpoint.
+    if (chunk.id.stripe_id == notice.stripe_id &&
+        chunk.version > context_.store.GetVersions(notice.group).fence) {
+      context_.environment.CountEvent("data.chunk_abandoned");
+      context_.store.FreeChunk(notice.group, notice.key, chunk.id);
+    }
+  }
+  return EmptyReply();
+}
+
+Result<EmptyReply> DataService::HandleCorruptChunk(const CorruptChunkNotice& notice) {
+  replica_cache_.DiscardReplica(notice.chunk);
+  const TimePoint now = context_.environment.GetTime();
+  const auto buffer = context_.store.PinChunk(notice.group, notice.key, notice.chunk);
+  if (!buffer || now < next_verification_time_) return EmptyReply();
+  const Segments bytes = AsConstSegments(buffer->segments);
+  next_verification_time_ = now + GetTotalSize(bytes) * kVerificationTimePerByte;
+  if (ComputeBlockChecksums(notice.chunk, bytes) != buffer->block_checksums) {
+    context_.environment.CountEvent("data.corrupt_chunk_discarded");
+    context_.store.FreeChunk(notice.group, notice.key, notice.chunk);
+  }
+  return EmptyReply();
+}
+
+Result<ListReply> DataService::HandleList(const ListRequest& request) {
+  const GroupIndex group = request.header.group;
+  if (request.invalidates_leases) leases_.InvalidatePrefix(group, request.prefix);
+  ListReply reply{.floor = context_.store.GetVersions(group).floor};
+  const auto add_key = [&](std::string_view key) {
+    if (!key.starts_with(request.prefix)) return false;
+    reply.has_more = reply.keys.size() == kMaxListedKeyCount;
+    if (reply.has_more) return false;
+    if (const Record record = context_.store.GetRecord(group, key);
+        record.kind != RecordKind::kNoRecord) {
+      reply.keys.push_back({std::string(key), record.version, record.IsValue()});
+    }
+    return true;
+  };
+  if (request.prefix > request.start_after) add_key(request.prefix);
+  context_.store.VisitEntries(group, std::max(request.prefix, request.start_after),
+                              [&](const EntryView& entry) { return add_key(entry.key); });
+  return reply;
+}
+
+}  // namespace stripecache

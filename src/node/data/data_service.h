@@ -1,0 +1,55 @@
+// Serves the requests of readers and writers.
+#pragma once
+
+#include <memory>
+
+#include "node/hot_replicas/replica_cache.h"
+#include "node/hot_replicas/replica_router.h"
+#include "node/node_context.h"
+#include "protocol/data_messages.h"
+#include "protocol/storage_messages.h"
+#include "storage/chunk_buffer.h"
+
+namespace stripecache {
+
+class LeaseTable;
+
+class DataService {
+ public:
+  DataService(NodeContext& context, LeaseTable& leases);
+
+  const ReadCounts& GetReadCounts() const { return read_counts_; }
+
+ private:
+  // Registers a handler whose result is the reply. It runs only if the GroupHeader is admitted.
+  template <typename Request>
+  void RegisterHandler(Result<typename Request::Reply> (DataService::*handler)(const Request&));
+
+  void HandleRead(const ReadRequest& request, const Responder<ReadRequest>& responder);
+  // Returns the chunk to send, if any, and describes it in `reply`.
+  Payload SelectChunk(const ReadRequest& request, ReadReply& reply);
+  void HandleReadChunk(const ReadChunkRequest& request,
+                       const Responder<ReadChunkRequest>& responder);
+  PayloadReceiver HandleUpload(UploadRequest request, Responder<UploadRequest> responder);
+  // Returns null if the chunk is already stored.
+  Result<std::shared_ptr<ChunkBuffer>> PrepareUpload(const UploadRequest& request,
+                                                     uint64_t size_bytes);
+  Status StoreUpload(const UploadRequest& request, const std::shared_ptr<ChunkBuffer>& buffer);
+  Status CheckFence(GroupIndex group, const Version& version) const;
+
+  Result<ReserveReply> HandleReserve(const ReserveRequest& request);
+  Result<CommitReply> HandleCommit(const CommitRequest& request);
+  Result<EmptyReply> HandleSaved(const SavedNotice& notice);
+  Result<EmptyReply> HandleAbandon(const AbandonNotice& notice);
+  Result<EmptyReply> HandleCorruptChunk(const CorruptChunkNotice& notice);
+  Result<ListReply> HandleList(const ListRequest& request);
+
+  NodeContext& context_;
+  LeaseTable& leases_;
+  ReplicaCache replica_cache_{context_};
+  ReplicaRouter replica_router_{context_, replica_cache_};
+  ReadCounts read_counts_{};
+  TimePoint next_verification_time_;
+};
+
+}  // namespace stripecache

@@ -1,0 +1,170 @@
+#include "node/data/lease_table.h"
+
+#include <algorithm>
+
+#include "node/membership/group_table.h"
+#include "placement/configuration.h"
+
+namespace stripecache {
+namespace {
+
+constexpr uint64_t kGrantOverheadBytes = 192;
+
+const Slot* FindCurrentSlot(const GroupConfiguration* configuration, const Member& member) {
+  return configuration ? FindSlot(configuration->current, member.incarnation) : nullptr;
+}
+
+// Configurations 2n and 2n+1 have the same `current`.
+uint64_t GetMemberSetNumber(const GroupConfiguration& configuration) {
+  return configuration.epoch.configuration_number / 2;
+}
+
+Status ValidateLeaseRequest(const LeaseRequest& request) {
+  if (request.mode > LeaseMode::kRelease || request.lease_id == 0 || request.duration < 0s ||
+      request.duration > kMaxLeaseDuration) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "mode {}, lease_id {} or duration {} s of the lease request is out of range",
+                     static_cast<int>(request.mode), request.lease_id, ToSeconds(request.duration));
+  }
+  return ValidateKey(request.key);
+}
+
+}  // namespace
+
+LeaseTable::LeaseTable(NodeContext& context) : context_(context) {
+  context_.dispatcher.RegisterHandler<LeaseRequest>(
+      [this](const LeaseRequest& request, const Responder<LeaseRequest>& responder) {
+        if (!context_.groups.AdmitOrReject(request.header, responder)) return;
+        const Result<LeaseReply> reply = HandleLease(request);
+        if (!reply.IsOk()) return responder.SendError(reply.GetStatus());
+        responder.SendReply(*reply);
+      });
+  context_.groups.AddListener([this](GroupIndex group) {
+    for (auto entry = grants_.lower_bound({group, ""});
+         entry != grants_.end() && entry->first.first == group; ++entry) {
+      ApplyConfiguration(group, entry->second);
+    }
+  });
+}
+
+bool LeaseTable::HandleReserve(const ReserveRequest& request) {
+  Grant* const grant = FindGrant(request.header.group, request.key);
+  if (grant == nullptr) return false;
+  // The write of a replaced holder is refused, so it must not cost its successor the result.
+  if (request.lease_id == 0) grant->is_invalidated = true;
+  return grant->lease_id == request.lease_id && grant->is_witness && !grant->is_invalidated;
+}
+
+void LeaseTable::HandleCommit(const CommitRequest& request) {
+  if (Grant* const grant = FindGrant(request.header.group, request.key)) {
+    grant->is_invalidated = true;
+    grant->is_value_committed = request.record.IsValue();
+  }
+}
+
+void LeaseTable::InvalidatePrefix(GroupIndex group, const std::string& prefix) {
+  for (auto entry = grants_.lower_bound({group, prefix}); entry != grants_.end(); ++entry) {
+    if (entry->first.first != group || !entry->first.second.starts_with(prefix)) break;
+    entry->second.is_invalidated = true;
+  }
+}
+
+Result<LeaseReply> LeaseTable::HandleLease(const LeaseRequest& request) {
+  RETURN_IF_ERROR(ValidateLeaseRequest(request));
+  const TimePoint now = context_.environment.GetTime();
+  const bool is_holder = request.mode == LeaseMode::kHolder;
+  Grant* grant = FindGrant(request.header.group, request.key);
+  const bool is_own_grant = grant != nullptr && grant->lease_id == request.lease_id;
+  if (request.mode == LeaseMode::kRelease) {
+    if (is_own_grant) EraseGrant(grants_.find({request.header.group, request.key}));
+    return LeaseReply{};
+  }
+  if (grant != nullptr && !is_own_grant && now < grant->expiry &&
+      (grant->is_holder || (!is_holder && grant->lease_id < request.lease_id))) {
+    return LeaseReply{0, grant->is_holder, grant->is_value_committed};
+  }
+  if (request.mode == LeaseMode::kQuery) return LeaseReply{};
+
+  if (!is_own_grant) {
+    ASSIGN_OR_RETURN(grant, CreateGrant(request));
+  }
+  grant->expiry = std::max(grant->expiry, now + request.duration);
+  grant->is_holder |= is_holder;
+  grant->is_witness |= request.witness_grant_id == grant->grant_id;
+  return LeaseReply{grant->grant_id};
+}
+
+LeaseTable::Grant* LeaseTable::FindGrant(GroupIndex group, const std::string& key) {
+  const auto entry = grants_.find({group, key});
+  return entry == grants_.end() ? nullptr : &entry->second;
+}
+
+Result<LeaseTable::Grant*> LeaseTable::CreateGrant(const LeaseRequest& request) {
+  const GroupIndex group = request.header.group;
+  if (const auto previous = grants_.find({group, request.key}); previous != grants_.end()) {
+    if (previous->second.is_holder) context_.environment.CountEvent("lease.takeover");
+    EraseGrant(previous);
+  }
+  const uint64_t grant_bytes = kGrantOverheadBytes + request.key.size();
+  if (size_bytes_ + grant_bytes > kMaxSizeBytes) {
+    EraseGrantsExpiredBefore(context_.environment.GetTime());
+  }
+  if (size_bytes_ + grant_bytes > kMaxSizeBytes) {
+    context_.environment.CountEvent("lease.table_full");
+    return MakeError(StatusCode::kOverloaded, "the lease table is full with {} grants",
+                     grants_.size());
+  }
+  if (grants_.empty()) ScheduleSweep();
+  size_bytes_ += grant_bytes;
+
+  const GroupConfiguration* configuration = context_.groups.GetConfiguration(group);
+  const Slot* slot = FindCurrentSlot(configuration, context_.self);
+  Grant& grant = grants_[{group, request.key}];
+  grant = {.lease_id = request.lease_id,
+           .grant_id = ++last_grant_id_,
+           .join_epoch = slot != nullptr ? slot->join_epoch : Epoch(),
+           .generation = configuration->generation,
+           .member_set_number = GetMemberSetNumber(*configuration)};
+  ApplyConfiguration(group, grant);
+  return &grant;
+}
+
+void LeaseTable::ApplyConfiguration(GroupIndex group, Grant& grant) {
+  if (grant.is_invalidated) return;
+  const GroupConfiguration* configuration = context_.groups.GetConfiguration(group);
+  const Slot* slot = FindCurrentSlot(configuration, context_.self);
+  if (slot != nullptr && slot->join_epoch == grant.join_epoch &&
+      configuration->generation == grant.generation) {
+    const MemberSet& members = configuration->current;
+    const uint64_t previous_number =
+        std::exchange(grant.member_set_number, GetMemberSetNumber(*configuration));
+    // A member set that this node never saw had an unknown size, but its quorum was a majority.
+    const size_t omitted_member_count = grant.member_set_number > previous_number + 1
+                                            ? (kMaxSlotCount - 1) / 2
+                                            : members.slots.size() - members.quorum_size;
+    grant.max_omitted_member_count = std::max(grant.max_omitted_member_count, omitted_member_count);
+    if (members.quorum_size > grant.max_omitted_member_count) return;
+  }
+  grant.is_invalidated = true;
+  context_.environment.CountEvent("lease.invalidated_by_membership");
+}
+
+LeaseTable::GrantMap::iterator LeaseTable::EraseGrant(GrantMap::iterator entry) {
+  size_bytes_ -= kGrantOverheadBytes + entry->first.second.size();
+  return grants_.erase(entry);
+}
+
+void LeaseTable::EraseGrantsExpiredBefore(TimePoint time) {
+  for (auto entry = grants_.begin(); entry != grants_.end();) {
+    entry = entry->second.expiry < time ? EraseGrant(entry) : std::next(entry);
+  }
+}
+
+void LeaseTable::ScheduleSweep() {
+  sweep_timer_ = context_.environment.StartTimer(kExpiredGrantRetention, [this] {
+    EraseGrantsExpiredBefore(context_.environment.GetTime() - kExpiredGrantRetention);
+    if (!grants_.empty()) ScheduleSweep();
+  });
+}
+
+}  // namespace stripecache

@@ -1,0 +1,174 @@
+#include "node/hot_replicas/replica_cache.h"
+
+#include <algorithm>
+
+#include "node/membership/group_table.h"
+#include "node/node_options.h"
+#include "node/store/object_store.h"
+#include "protocol/chunk_sink.h"
+
+namespace stripecache {
+namespace {
+
+constexpr size_t kMaxReplicaCount = 1024;
+constexpr size_t kMaxWaiterCount = 4096;
+
+}  // namespace
+
+ReplicaCache::ReplicaCache(NodeContext& context) : context_(context) {
+  context.dispatcher.RegisterHandler<ReadReplicaRequest>(
+      std::bind_front(&ReplicaCache::HandleRead, this));
+}
+
+void ReplicaCache::DiscardReplica(ChunkId chunk) {
+  if (const auto position = replicas_.find(chunk); position != replicas_.end()) {
+    FinishFill(position->second, {StatusCode::kCorrupt, "a reader found the replica corrupt"});
+  }
+}
+
+uint64_t ReplicaCache::GetFreeBytes() const {
+  return SubtractSaturating(GetCapacity(), used_bytes_);
+}
+
+std::vector<StripeId> ReplicaCache::ListStripeIds() const {
+  std::vector<StripeId> stripe_ids;
+  for (const auto& [chunk, replica] : replicas_) {
+    if (replica.buffer) stripe_ids.push_back(chunk.stripe_id);
+  }
+  return stripe_ids;
+}
+
+uint64_t ReplicaCache::GetCapacity() const {
+  return static_cast<uint64_t>(context_.options.hot_replicas.chunk_bytes_fraction *
+                               static_cast<double>(context_.store.GetChunkBytes()));
+}
+
+void ReplicaCache::HandleRead(const ReadReplicaRequest& request,
+                              const ReplicaResponder& responder) {
+  if (!replicas_.contains(request.chunk)) {
+    const Status status = StartFill(request);
+    if (!status.IsOk()) return responder.SendError(status);
+  }
+  Replica& replica = replicas_.at(request.chunk);
+  replica.is_read_since_sweep = true;
+  if (replica.fill_status) return AnswerRead(replica, responder);
+  if (waiter_count_ == kMaxWaiterCount) {
+    return responder.SendError(
+        MakeError(StatusCode::kOverloaded, "{} reads wait for replicas to fill", kMaxWaiterCount));
+  }
+  replica.waiters.push_back(responder);
+  ++waiter_count_;
+}
+
+Status ReplicaCache::StartFill(const ReadReplicaRequest& request) {
+  RETURN_IF_ERROR(ValidateKey(request.key));
+  // The address comes from the cluster map, so a reader cannot make the node connect elsewhere.
+  const std::vector<NodeInfo>& nodes = context_.groups.GetNodes();
+  const auto holder = std::find_if(nodes.begin(), nodes.end(), [&](const NodeInfo& node) {
+    return node.member.incarnation == request.holder;
+  });
+  if (holder == nodes.end()) return {StatusCode::kNotFound, "the holder is not in the cluster map"};
+  if (replicas_.size() == kMaxReplicaCount) {
+    return MakeError(StatusCode::kOverloaded, "the node has {} replicas", kMaxReplicaCount);
+  }
+
+  if (replicas_.empty()) ScheduleSweep();
+  context_.environment.CountEvent("hot.fill");
+  Replica& replica = replicas_[request.chunk];
+  RestartFillTimer(replica);
+  replica.fill_call = StartCall(
+      context_.environment, holder->member.address,
+      ReadChunkRequest{request.group, request.key, request.chunk},
+      [this, chunk = request.chunk, &replica](Response<ReadChunkRequest> response) {
+        Result<PayloadReceiver> receiver = ReceiveFill(chunk, replica, std::move(response));
+        if (receiver.IsOk()) return *std::move(receiver);
+        FinishFill(replica, receiver.GetStatus());
+        return PayloadReceiver();
+      });
+  return {};
+}
+
+Result<PayloadReceiver> ReplicaCache::ReceiveFill(ChunkId chunk, Replica& replica,
+                                                  Response<ReadChunkRequest> response) {
+  RETURN_IF_ERROR(response.status);
+  const uint64_t size_bytes = response.payload_size;
+  if (response.reply.block_checksums.size() != GetBlockCount(size_bytes)) {
+    return MakeError(StatusCode::kCorrupt, "the holder sent {} checksums for {} bytes",
+                     response.reply.block_checksums.size(), size_bytes);
+  }
+  if (size_bytes > GetFreeBytes()) {
+    return MakeError(StatusCode::kOverloaded,
+                     "a replica of {} bytes does not fit: {} of {} bytes are in use", size_bytes,
+                     used_bytes_, GetCapacity());
+  }
+  ASSIGN_OR_RETURN(replica.buffer, context_.store.AllocateChunk(size_bytes));
+  used_bytes_ += size_bytes;
+  replica.buffer->block_checksums = std::move(response.reply.block_checksums);
+
+  auto sink = std::make_shared<ChunkSink>(chunk, replica.buffer->segments,
+                                          replica.buffer->block_checksums, 0, replica.buffer);
+  auto on_complete = [this, &replica, sink](Status status) {
+    if (status.IsOk() && !sink->IsComplete()) {
+      status = MakeError(StatusCode::kCorrupt, "the holder's block at offset {} is corrupt",
+                         sink->GetVerifiedOffset());
+    }
+    FinishFill(replica, status);
+  };
+  return PayloadReceiver{sink, on_complete, [this, &replica] { RestartFillTimer(replica); }};
+}
+
+void ReplicaCache::RestartFillTimer(Replica& replica) {
+  const Duration timeout = context_.options.hot_replicas.fill_timeout;
+  replica.fill_timer = context_.environment.StartTimer(timeout, [this, &replica, timeout] {
+    FinishFill(replica, MakeError(StatusCode::kUnavailable, "the holder sent nothing for {} s",
+                                  ToSeconds(timeout)));
+  });
+}
+
+void ReplicaCache::FinishFill(Replica& replica, const Status& status) {
+  replica.fill_status = status;
+  replica.fill_call = {};
+  replica.fill_timer = {};
+  if (!status.IsOk()) {
+    context_.environment.CountEvent("hot.fill_failed");
+    ReleaseBuffer(replica);
+  }
+  waiter_count_ -= replica.waiters.size();
+  for (const ReplicaResponder& waiter : std::exchange(replica.waiters, {})) {
+    AnswerRead(replica, waiter);
+  }
+}
+
+void ReplicaCache::AnswerRead(const Replica& replica, const ReplicaResponder& responder) {
+  if (!replica.buffer) return responder.SendError(*replica.fill_status);
+  context_.store.CountSentBytes(GetTotalSize(replica.buffer->segments));
+  responder.SendReply({replica.buffer->block_checksums}, MakePayload(replica.buffer));
+}
+
+void ReplicaCache::ReleaseBuffer(Replica& replica) {
+  if (replica.buffer) used_bytes_ -= GetTotalSize(replica.buffer->segments);
+  replica.buffer = nullptr;
+}
+
+void ReplicaCache::ScheduleSweep() {
+  sweep_timer_ =
+      context_.environment.StartTimer(context_.options.hot_replicas.idle_timeout, [this] {
+        // The capacity falls when objects are deleted.
+        const uint64_t capacity_bytes = GetCapacity();
+        for (auto position = replicas_.begin(); position != replicas_.end();) {
+          Replica& replica = position->second;
+          const bool is_read = std::exchange(replica.is_read_since_sweep, false);
+          if (!replica.fill_status ||
+              (replica.buffer && is_read && used_bytes_ <= capacity_bytes)) {
+            ++position;
+          } else {
+            context_.environment.CountEvent("hot.dropped");
+            ReleaseBuffer(replica);
+            position = replicas_.erase(position);
+          }
+        }
+        if (!replicas_.empty()) ScheduleSweep();
+      });
+}
+
+}  // namespace stripecache

@@ -1,0 +1,195 @@
+#include "node/maintenance/chunk_restore.h"
+
+#include <algorithm>
+#include <array>
+#include <bitset>
+
+#include "node/membership/group_table.h"
+#include "node/node_options.h"
+#include "node/store/object_store.h"
+
+namespace stripecache {
+namespace {
+
+// Unlike ChunkSink, it needs no buffer for the rest of the chunk.
+class WindowSink final : public PayloadSink {
+ public:
+  explicit WindowSink(MutableSegments window) : window_(std::move(window)) {}
+  MutableByteSpan GetBuffer() override { return GetContiguousBytes(window_, offset_); }
+  void CommitBytes(size_t size) override { offset_ += size; }
+
+ private:
+  const MutableSegments window_;
+  uint64_t offset_ = 0;
+};
+
+}  // namespace
+
+ChunkRestore::ChunkRestore(NodeContext& context, GroupIndex group, RestoreTask task,
+                           Callbacks callbacks)
+    : context_(context), group_(group), task_(std::move(task)), callbacks_(std::move(callbacks)) {
+  const Stripe& stripe = task_.stripe;
+  std::bitset<kMaxChunkCount> is_source;
+  for (const ChunkHolder& holder : task_.holders) {
+    sources_.push_back({{stripe.id, holder.index}});
+    is_source.set(holder.index);
+  }
+  for (int index = 0; index < stripe.GetChunkCount() && !is_source[task_.index]; ++index) {
+    if (index == task_.index || (index < stripe.data_chunk_count && !is_source[index])) {
+      decoded_.push_back({{stripe.id, static_cast<uint8_t>(index)}});
+    }
+  }
+  ScheduleWindow();
+}
+
+void ChunkRestore::ScheduleWindow() {
+  const Duration delay = callbacks_.reserve_reads(offset_ == 0 ? sources_.size() : 0,
+                                                  sources_.size() * GetWindowSize());
+  timer_ = context_.environment.StartTimer(offset_ == 0 ? 0s : delay, [this] { ReadWindow(); });
+}
+
+void ChunkRestore::ReadWindow() {
+  if (!buffer_) {
+    auto buffer = context_.store.AllocateChunk(task_.stripe.GetChunkSize());
+    if (!buffer.IsOk()) return FinishRestore("repair.out_of_memory");
+    buffer_ = *std::move(buffer);
+  }
+  const uint64_t size = GetWindowSize();
+  const auto assign_window = [&](Column& column) {
+    if (column.id.index == task_.index) {
+      column.window = SliceSegments(buffer_->segments, offset_, size);
+    } else {
+      column.scratch.resize(size);
+      column.window = {MutableByteSpan(column.scratch)};
+    }
+  };
+  std::for_each(sources_.begin(), sources_.end(), assign_window);
+  std::for_each(decoded_.begin(), decoded_.end(), assign_window);
+
+  for (size_t index = 0; index < sources_.size(); ++index) {
+    Column& source = sources_[index];
+    source.is_pending = true;
+    source.call = StartCall(
+        context_.environment, task_.holders[index].address,
+        ReadChunkRequest{group_, task_.key, source.id, offset_, size, /*is_background=*/true},
+        std::bind_front(&ChunkRestore::HandleReadReply, this, index));
+  }
+  timer_ = context_.environment.StartTimer(context_.options.maintenance.call_timeout, [this] {
+    std::vector<Address> silent_holders;
+    for (size_t index = 0; index < sources_.size(); ++index) {
+      if (sources_[index].is_pending) silent_holders.push_back(task_.holders[index].address);
+    }
+    FinishRestore("repair.read_timeout", silent_holders);
+  });
+}
+
+PayloadReceiver ChunkRestore::HandleReadReply(size_t source_index,
+                                              Response<ReadChunkRequest> response) {
+  Column& source = sources_[source_index];
+  if (offset_ == 0) source.block_checksums = std::move(response.reply.block_checksums);
+  if (response.status.IsOk() &&
+      (response.payload_size != GetWindowSize() ||
+       source.block_checksums.size() != GetBlockCount(task_.stripe.GetChunkSize()))) {
+    FinishRestore("repair.wrong_chunk_size");
+    return {};
+  }
+  if (!response.status.IsOk()) {
+    HandleWindowReceived(source_index, response.status);
+    return {};
+  }
+  return {std::make_shared<WindowSink>(source.window),
+          std::bind_front(&ChunkRestore::HandleWindowReceived, this, source_index)};
+}
+
+void ChunkRestore::HandleWindowReceived(size_t source_index, const Status& status) {
+  Column& source = sources_[source_index];
+  const Address& address = task_.holders[source_index].address;
+  if (status.GetCode() == StatusCode::kNotFound) return FinishRestore("repair.source_not_found");
+  if (!status.IsOk()) return FinishRestore("repair.read_failed", {address});
+
+  context_.environment.AddToCounter("repair.read_bytes", GetWindowSize());
+  const std::vector<uint64_t> checksums = ComputeWindowChecksums(source);
+  if (!std::equal(checksums.begin(), checksums.end(),
+                  std::span(source.block_checksums).subspan(offset_ / kBlockBytes).begin())) {
+    SendNotice(context_.environment, address, CorruptChunkNotice{group_, task_.key, source.id});
+    return FinishRestore("repair.corrupt_source");
+  }
+  source.is_pending = false;
+  if (std::any_of(sources_.begin(), sources_.end(), std::mem_fn(&Column::is_pending))) return;
+
+  if (!decoded_.empty()) DecodeWindow();
+  offset_ += GetWindowSize();
+  if (GetWindowSize() == 0) return StoreChunk();
+  ScheduleWindow();
+}
+
+void ChunkRestore::DecodeWindow() {
+  std::vector<SourceChunk> sources;
+  std::vector<TargetChunk> targets;
+  for (const Column& column : sources_) {
+    sources.push_back({column.id.index, AsConstSegments(column.window)});
+  }
+  for (const Column& column : decoded_) targets.push_back({column.id.index, column.window});
+  ChunkReconstructor(std::move(sources), std::move(targets)).ReconstructRange(0, GetWindowSize());
+  for (Column& column : decoded_) {
+    for (const uint64_t checksum : ComputeWindowChecksums(column)) {
+      column.block_checksums.push_back(checksum);
+    }
+  }
+}
+
+void ChunkRestore::StoreChunk() {
+  const bool is_copy = decoded_.empty();
+  if (!is_copy && !MatchesObjectChecksum()) return FinishRestore("repair.wrong_object_checksum");
+  for (Column& column : is_copy ? sources_ : decoded_) {
+    if (column.id.index == task_.index)
+      buffer_->block_checksums = std::move(column.block_checksums);
+  }
+
+  // A chunk that no record names would be garbage, and a node that left the group would keep it.
+  const Record record = context_.store.GetRecord(group_, task_.key);
+  if (!context_.groups.IsVoter(group_) || !record.IsValue() || record.stripe != task_.stripe) {
+    return FinishRestore("repair.superseded");
+  }
+  const Status status = context_.store.InsertChunk(group_, task_.key, record.version,
+                                                   {record.stripe.id, task_.index}, buffer_);
+  if (!status.IsOk()) return FinishRestore("repair.insert_failed");
+  context_.environment.AddToCounter(is_copy ? "repair.copied_bytes" : "repair.decoded_bytes",
+                                    record.stripe.GetChunkSize());
+  FinishRestore(is_copy ? "repair.copied_chunk" : "repair.decoded_chunk");
+}
+
+bool ChunkRestore::MatchesObjectChecksum() const {
+  std::array<std::span<const uint64_t>, kMaxChunkCount> block_checksums;
+  for (const Column& column : sources_) block_checksums[column.id.index] = column.block_checksums;
+  for (const Column& column : decoded_) block_checksums[column.id.index] = column.block_checksums;
+  uint64_t checksum = 0;
+  for (int index = 0; index < task_.stripe.data_chunk_count; ++index) {
+    checksum = ExtendObjectChecksum(checksum, block_checksums[index]);
+  }
+  return checksum == task_.stripe.checksum;
+}
+
+std::vector<uint64_t> ChunkRestore::ComputeWindowChecksums(const Column& column) const {
+  std::vector<uint64_t> checksums;
+  for (uint64_t start = 0; start < GetWindowSize(); start += kBlockBytes) {
+    uint64_t checksum = GetChecksumSeed(column.id, offset_ + start);
+    for (const MutableByteSpan segment : SliceSegments(column.window, start, kBlockBytes)) {
+      checksum = ExtendChecksum(checksum, segment);
+    }
+    checksums.push_back(checksum);
+  }
+  return checksums;
+}
+
+uint64_t ChunkRestore::GetWindowSize() const {
+  return std::min(kWindowBytes, task_.stripe.GetChunkSize() - offset_);
+}
+
+void ChunkRestore::FinishRestore(std::string_view event,
+                                 const std::vector<Address>& failed_holders) {
+  context_.environment.CountEvent(event);
+  std::exchange(callbacks_.on_done, nullptr)(failed_holders);
+}
+
+}  // namespace stripecache

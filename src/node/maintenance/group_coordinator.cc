@@ -1,0 +1,306 @@
+#include "node/maintenance/group_coordinator.h"
+
+#include <algorithm>
+#include <array>
+
+#include "node/maintenance/repair_queue.h"
+#include "node/node_options.h"
+
+namespace stripecache {
+
+ProbeReply DescribeGroup(const NodeContext& context, const GroupHeader& header) {
+  const GroupSummary summary = context.store.GetSummary(header.group);
+  ProbeReply reply{.is_voter = context.groups.AdmitRequest(header).IsOk(),
+                   .clock = context.store.GetVersions(header.group).clock,
+                   .oldest_upload = context.store.GetOldestUploadVersion(header.group),
+                   .has_garbage = summary.tombstone_count + summary.unreferenced_chunk_count > 0,
+                   .record_digest = summary.record_digest,
+                   .modification_count = summary.modification_count};
+  const auto is_source = [&](GroupIndex group) {
+    return context.groups.GetRole(group) == GroupRole::kChunkSource;
+  };
+  if (is_source(header.group)) {
+    const auto& groups = context.groups.GetHeldGroups();
+    reply.source_group_count = std::count_if(groups.begin(), groups.end(), is_source);
+  }
+  return reply;
+}
+
+GroupCoordinator::GroupCoordinator(NodeContext& context, GroupIndex group,
+                                   const SourceReleaseCallback& release_sources)
+    : context_(context),
+      group_(group),
+      release_sources_(release_sources),
+      rank_(GetRank(context.self.incarnation)) {
+  const MaintenanceOptions& options = context.options.maintenance;
+  ScheduleRound(options.busy_round_interval / 10 + DrawDuration(options.busy_round_interval / 2) +
+                options.takeover_delay * static_cast<int>(rank_));
+}
+
+void GroupCoordinator::HandleProbe(const ProbeRequest& probe) {
+  if (GetRank(probe.coordinator) >= rank_) return;
+  const MaintenanceOptions& options = context_.options.maintenance;
+  state_ = nullptr;
+  ScheduleRound(std::clamp<Duration>(probe.next_round_interval, 0s, options.idle_round_interval) +
+                options.call_timeout + options.takeover_delay * static_cast<int>(rank_));
+}
+
+std::optional<RedundancySummary> GroupCoordinator::GetRedundancy() const {
+  return state_ ? state_->summary : std::nullopt;
+}
+
+void GroupCoordinator::ScheduleRound(Duration delay) {
+  timer_ = context_.environment.StartTimer(delay, [this] { StartRound(); });
+}
+
+void GroupCoordinator::StartRound() {
+  const MaintenanceOptions& options = context_.options.maintenance;
+  if (!state_) {
+    if (rank_ > 0) context_.environment.CountEvent("repair.takeover");
+    const GroupConfiguration& configuration = *context_.groups.GetConfiguration(group_);
+    state_ = std::make_unique<ActiveState>(
+        ActiveState{.calls = GroupCalls(context_, group_, options.call_timeout),
+                    .member_count = configuration.current.slots.size(),
+                    .interval = options.busy_round_interval});
+    for (const Member& member : GetChunkHolders(configuration)) state_->peers.push_back({member});
+  }
+  state_->interval = std::min(2 * state_->interval, options.idle_round_interval);
+  for (Peer& peer : state_->peers) {
+    peer.reply.reset();
+    if (!peer.silent_since) peer.silent_since = context_.environment.GetTime();
+    state_->calls.AddCall(peer.member,
+                          ProbeRequest{{}, context_.self.incarnation, state_->interval},
+                          [&peer](const ProbeReply& reply) {
+                            peer.reply = reply;
+                            peer.silent_since.reset();
+                          });
+  }
+  state_->calls.WaitForReplies([this](bool) { HandleProbeReplies(); });
+}
+
+void GroupCoordinator::HandleProbeReplies() {
+  MemberList& voters = state_->voters;
+  voters.clear();
+  Version clock;
+  bool has_garbage = false;
+  bool do_records_differ = false;
+  uint64_t previous_digest = 0;
+  for (const Peer& peer : std::span(state_->peers).first(state_->member_count)) {
+    if (!peer.reply || !peer.reply->is_voter) continue;
+    clock = std::max(clock, peer.reply->clock);
+    has_garbage |= peer.reply->has_garbage;
+    do_records_differ |= !voters.empty() && peer.reply->record_digest != previous_digest;
+    previous_digest = peer.reply->record_digest;
+    voters.push_back(peer.member);
+  }
+  if (voters.empty()) return FinishRound(0s);
+
+  state_->fence = ChooseFence(clock);
+  const auto start_survey = [this](bool) { StartSurvey(); };
+  if (voters.size() < state_->member_count) {
+    // Nothing can be dropped, but a merge lets the survey cover the records that this node missed.
+    state_->fence.reset();
+    return do_records_differ ? StartCheckpoint(start_survey) : StartSurvey();
+  }
+
+  // A higher version is reserved after this probe, so its writer uploads only to members.
+  if (!state_->source_version_bound) state_->source_version_bound = clock;
+  const bool fences_sources = state_->peers.size() > state_->member_count &&
+                              !state_->are_sources_fenced &&
+                              state_->fence >= state_->source_version_bound;
+  const TimePoint now = context_.environment.GetTime();
+  if (!do_records_differ && !fences_sources && !(has_garbage && now >= state_->next_drop_time)) {
+    return StartSurvey();
+  }
+  state_->next_drop_time = now + context_.options.maintenance.idle_round_interval / 2;
+  StartCheckpoint([this, fences_sources](bool is_complete) {
+    state_->are_sources_fenced |= fences_sources && is_complete;
+    StartSurvey();
+  });
+}
+
+void GroupCoordinator::StartCheckpoint(std::function<void(bool)> on_done) {
+  state_->checkpoint =
+      std::make_unique<Checkpoint>(context_, group_, state_->voters, state_->fence,
+                                   [this, on_done = std::move(on_done)](bool is_complete) {
+                                     state_->checkpoint = nullptr;
+                                     on_done(is_complete);
+                                   });
+}
+
+Version GroupCoordinator::ChooseFence(const Version& clock) {
+  const TimePoint now = context_.environment.GetTime();
+  if (!state_->sample_time ||
+      now - *state_->sample_time >= context_.options.maintenance.fence_delay) {
+    state_->aged_clock = std::exchange(state_->sampled_clock, clock);
+    state_->sample_time = now;
+  }
+  // The evicted bit lets the checkpoint drop the eviction tombstone of the newest version.
+  Version fence = state_->aged_clock;
+  fence.is_evicted = true;
+  for (const Peer& peer : state_->peers) {
+    if (!peer.reply || !peer.reply->oldest_upload || peer.reply->oldest_upload > fence) continue;
+    const Version& upload = *peer.reply->oldest_upload;
+    fence = {upload.generation, std::max<uint64_t>(upload.counter, 1) - 1, 0, false};
+    context_.environment.CountEvent("checkpoint.fence_below_upload");
+  }
+  return std::max(fence, context_.store.GetVersions(group_).floor);
+}
+
+void GroupCoordinator::StartSurvey() {
+  if (state_->settled_signature == ComputeSignature()) return FinishRound(Duration::max());
+
+  const MaintenanceOptions& options = context_.options.maintenance;
+  GroupSurvey::Options survey_options{options.call_timeout, options.max_assigned_task_count};
+  uint32_t& source_group_count = state_->source_group_count;
+  source_group_count = 1;
+  std::vector<SurveyedNode> nodes;
+  for (const Peer& peer : state_->peers) {
+    SurveyedNode node{peer.member, peer.reply.has_value()};
+    const bool is_source = nodes.size() >= state_->member_count;
+    if (is_source || IsSilentFor(peer, options.silent_member_timeout)) {
+      node.state = HolderState::kGone;
+    }
+    survey_options.is_decoding_postponed |=
+        is_source && !peer.reply && !IsSilentFor(peer, options.silent_source_timeout);
+    if (peer.reply)
+      source_group_count = std::max(source_group_count, peer.reply->source_group_count);
+    nodes.push_back(std::move(node));
+  }
+  survey_options.move_budget = state_->interval / source_group_count;
+  state_->survey = std::make_unique<GroupSurvey>(
+      context_, group_, std::move(nodes), survey_options,
+      [this](SurveyResult result) { HandleSurvey(std::move(result)); });
+}
+
+void GroupCoordinator::HandleSurvey(SurveyResult result) {
+  context_.environment.CountEvent("repair.survey");
+  state_->survey = nullptr;
+  const Duration work_time = EstimateWorkTime(result);
+  state_->summary = result.summary;
+  state_->survey_time = context_.environment.GetTime();
+  std::vector<IncarnationId> unneeded_sources;
+  bool has_work = false;
+  bool is_answered_by_all = true;
+  for (size_t index = 0; index < result.nodes.size(); ++index) {
+    SurveyedNode& node = result.nodes[index];
+    const std::optional<ProbeReply>& probe_reply = state_->peers[index].reply;
+    if (index >= state_->member_count) {
+      has_work = true;
+      is_answered_by_all &= node.is_reachable;
+      if (state_->are_sources_fenced && !node.is_needed) {
+        unneeded_sources.push_back(node.member.incarnation);
+      }
+    } else if (node.state != HolderState::kVoter) {
+      is_answered_by_all = false;
+      has_work |= probe_reply && probe_reply->is_voter;  // It failed during the survey.
+    } else if (!node.work.tasks.empty() || !node.work.duplicates.empty()) {
+      has_work = true;
+      node.work.header = state_->calls.MakeHeader(node.member);
+      SendNotice(context_.environment, node.member.address, node.work);
+    }
+  }
+
+  if (!is_answered_by_all) result.unreadable_stripes.clear();
+  TombstoneLostStripes(result.unreadable_stripes);
+  has_work |= !result.unreadable_stripes.empty();
+  state_->unreadable_stripes = std::move(result.unreadable_stripes);
+
+  state_->settled_signature = has_work ? std::nullopt : std::optional(ComputeSignature());
+  // A chunk on a spare or a duplicate costs no redundancy, so it causes no early round.
+  const bool is_urgent = has_work && (result.summary.degraded_object_count > 0 ||
+                                      state_->peers.size() > state_->member_count);
+  if (unneeded_sources.empty() || !state_->fence) {
+    return FinishRound(is_urgent ? work_time : Duration::max());
+  }
+
+  // The survey ignored superseded stripes. Only a later checkpoint proves that the records which
+  // supersede them are on a quorum.
+  StartCheckpoint([this, unneeded_sources](bool is_complete) {
+    if (is_complete) {
+      context_.environment.CountEvent("repair.reported_sources");
+      release_sources_(group_, context_.groups.GetEpoch(group_), unneeded_sources);
+    }
+    FinishRound(0s);
+  });
+}
+
+void GroupCoordinator::TombstoneLostStripes(
+    const std::vector<UnreadableStripe>& unreadable_stripes) {
+  const std::vector<UnreadableStripe>& previous = state_->unreadable_stripes;
+  for (const UnreadableStripe& stripe : unreadable_stripes) {
+    // One survey can overlook a chunk that is moving.
+    if (!std::binary_search(previous.begin(), previous.end(), stripe)) continue;
+    const Record tombstone = MakeEvictionRecord(stripe.version, RecordKind::kLost);
+    // The next round installs the tombstone on the other members.
+    if (context_.store.MergeRecord(group_, stripe.key, tombstone).IsOk()) {
+      context_.environment.CountEvent("repair.lost_stripe");
+    }
+  }
+}
+
+// A survey occupies every member, so repeating it while the tasks still run only delays gets.
+Duration GroupCoordinator::EstimateWorkTime(const SurveyResult& result) const {
+  Duration work_time = result.move_cost * state_->source_group_count;
+  uint64_t assigned_bytes = 0;
+  for (const SurveyedNode& node : result.nodes) {
+    Duration node_time{0};
+    for (const RestoreTask& task : node.work.tasks) {
+      assigned_bytes += task.stripe.GetChunkSize();
+      const size_t read_count = std::min<size_t>(task.holders.size(), task.stripe.data_chunk_count);
+      node_time +=
+          GetRepairCost(context_.options, read_count, read_count * task.stripe.GetChunkSize());
+    }
+    work_time = std::max(work_time, node_time);
+  }
+
+  // Only the progress since the last survey reveals the tasks that members have for other groups.
+  const auto get_backlog = [](const RedundancySummary& summary) {
+    return summary.repair_backlog_bytes + summary.move_backlog_bytes;
+  };
+  const uint64_t backlog_bytes = get_backlog(result.summary);
+  const uint64_t previous_bytes = get_backlog(state_->summary.value_or(RedundancySummary()));
+  if (previous_bytes <= backlog_bytes) return work_time;
+  // The interval at most doubles in each round, so a higher factor has no effect.
+  const double factor = std::min(4.0, static_cast<double>(assigned_bytes) /
+                                          static_cast<double>(previous_bytes - backlog_bytes));
+  return std::max(work_time, std::chrono::duration_cast<Duration>(
+                                 factor * (context_.environment.GetTime() - state_->survey_time)));
+}
+
+void GroupCoordinator::FinishRound(Duration work_time) {
+  // The probe has announced state_->interval. After a longer one, another member would take over.
+  state_->interval = std::min(
+      state_->interval, std::max(work_time, context_.options.maintenance.busy_round_interval));
+  // The jitter staggers the groups.
+  ScheduleRound(state_->interval - DrawDuration(state_->interval / 3));
+}
+
+uint64_t GroupCoordinator::ComputeSignature() const {
+  uint64_t signature = 0;
+  for (const Peer& peer : state_->peers) {
+    const ProbeReply reply = peer.reply.value_or(ProbeReply{.modification_count = UINT64_MAX});
+    const bool is_gone = IsSilentFor(peer, context_.options.maintenance.silent_member_timeout);
+    const std::array<uint64_t, 3> fields = {reply.modification_count, reply.is_voter ? 1U : 0U,
+                                            is_gone ? 1U : 0U};
+    signature = ExtendChecksum(signature, std::as_bytes(std::span(fields)));
+  }
+  return signature;
+}
+
+bool GroupCoordinator::IsSilentFor(const Peer& peer, Duration duration) const {
+  return peer.silent_since && context_.environment.GetTime() - *peer.silent_since >= duration;
+}
+
+size_t GroupCoordinator::GetRank(IncarnationId incarnation) const {
+  const MemberList order = GetCoordinatorOrder(*context_.groups.GetConfiguration(group_));
+  return std::find_if(order.begin(), order.end(),
+                      [&](const Member& member) { return member.incarnation == incarnation; }) -
+         order.begin();
+}
+
+Duration GroupCoordinator::DrawDuration(Duration maximum) const {
+  return Duration(context_.environment.GetRandom() % (maximum.count() + 1));
+}
+
+}  // namespace stripecache

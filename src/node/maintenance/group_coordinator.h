@@ -1,0 +1,97 @@
+// Runs the maintenance rounds of one group in one epoch: probe, checkpoint, survey, assignment.
+//
+// Every voter has a coordinator, but one that hears from a preferred member stays passive. Safety
+// does not depend on that: any number may be active.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "node/maintenance/checkpoint.h"
+#include "node/maintenance/group_survey.h"
+
+namespace stripecache {
+
+// Receives chunk sources that the group no longer needs in the epoch.
+using SourceReleaseCallback =
+    std::function<void(GroupIndex, const Epoch&, std::vector<IncarnationId>)>;
+
+// Answers a ProbeRequest whose receiver has been checked.
+ProbeReply DescribeGroup(const NodeContext& context, const GroupHeader& header);
+
+class GroupCoordinator {
+ public:
+  // Requires: the node votes in `group`, whose configuration is not joint. Destroy the object when
+  // the epoch changes. `release_sources` must outlive it.
+  GroupCoordinator(NodeContext& context, GroupIndex group,
+                   const SourceReleaseCallback& release_sources);
+
+  // Requires: `probe` is of this epoch.
+  void HandleProbe(const ProbeRequest& probe);
+
+  // Returns the result of the last survey, unless the coordinator is passive.
+  std::optional<RedundancySummary> GetRedundancy() const;
+
+ private:
+  struct Peer {
+    Member member;
+    std::optional<ProbeReply> reply;  // In this round.
+    std::optional<TimePoint> silent_since;
+  };
+
+  // Exists only while the coordinator is active, which is the case in one group in N.
+  struct ActiveState {
+    GroupCalls calls;
+    std::vector<Peer> peers;  // Follows GetChunkHolders.
+    size_t member_count = 0;
+    Duration interval{0};
+    std::unique_ptr<Checkpoint> checkpoint;
+    std::unique_ptr<GroupSurvey> survey;
+
+    MemberList voters;             // The members that answered this round's probe in this epoch.
+    std::optional<Version> fence;  // Of this round. Absent unless `voters` has every member.
+    TimePoint next_drop_time;      // Garbage alone causes no checkpoint before this time.
+    Version aged_clock;            // Sampled at least fence_delay ago.
+    Version sampled_clock;
+    std::optional<TimePoint> sample_time;
+
+    uint32_t source_group_count = 1;  // The highest in this round's probe replies.
+    std::optional<RedundancySummary> summary;
+    TimePoint survey_time;  // Of `summary`.
+    // Identifies the probe replies before the last survey, if that left nothing to do.
+    std::optional<uint64_t> settled_signature;
+    // From the last survey, if every member and source answered it.
+    std::vector<UnreadableStripe> unreadable_stripes;
+
+    // No source holds an acknowledged chunk above this version.
+    std::optional<Version> source_version_bound;
+    bool are_sources_fenced = false;
+  };
+
+  void ScheduleRound(Duration delay);
+  void StartRound();
+  void HandleProbeReplies();
+  void StartCheckpoint(std::function<void(bool)> on_done);
+  Version ChooseFence(const Version& clock);
+  void StartSurvey();
+  void HandleSurvey(SurveyResult result);
+  void TombstoneLostStripes(const std::vector<UnreadableStripe>& unreadable_stripes);
+  // Returns the time that the members need for the tasks of `result`.
+  Duration EstimateWorkTime(const SurveyResult& result) const;
+  void FinishRound(Duration work_time);
+  uint64_t ComputeSignature() const;
+  bool IsSilentFor(const Peer& peer, Duration duration) const;
+  size_t GetRank(IncarnationId incarnation) const;
+  Duration DrawDuration(Duration maximum) const;
+
+  NodeContext& context_;
+  const GroupIndex group_;
+  const SourceReleaseCallback& release_sources_;
+  const size_t rank_;
+  Handle timer_;
+  std::unique_ptr<ActiveState> state_;
+};
+
+}  // namespace stripecache

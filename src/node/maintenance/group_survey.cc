@@ -1,0 +1,169 @@
+#include "node/maintenance/group_survey.h"
+
+#include <algorithm>
+
+#include "node/maintenance/repair_queue.h"
+#include "node/node_options.h"
+#include "node/store/page_scan.h"
+
+namespace stripecache {
+
+InventoryReply ListInventory(const NodeContext& context, const InventoryRequest& request) {
+  InventoryReply reply{.is_voter = context.groups.AdmitRequest(request.header).IsOk()};
+  reply.last_key =
+      ScanRequestedRange(context, request.header.group, request.range, [&](const EntryView& entry) {
+        for (const ChunkView& chunk : entry.chunks) reply.chunks.push_back(chunk.id);
+      });
+  return reply;
+}
+
+GroupSurvey::GroupSurvey(NodeContext& context, GroupIndex group, std::vector<SurveyedNode> nodes,
+                         const Options& options, std::function<void(SurveyResult)> on_done)
+    : context_(context),
+      group_(group),
+      options_(options),
+      indexed_slots_(context.groups.GetConfiguration(group)->current),
+      on_done_(std::move(on_done)),
+      calls_(context, group, options.call_timeout),
+      result_{.nodes = std::move(nodes)} {
+  for (size_t index = 0; index < indexed_slots_.slots.size(); ++index) {
+    indexed_slots_.slots[index].member.incarnation = static_cast<IncarnationId>(index);
+  }
+  RequestPage("");
+}
+
+void GroupSurvey::RequestPage(const std::string& start_after) {
+  rows_.clear();
+  range_ = ScanNextPage(context_, group_, start_after, [&](const EntryView& entry) {
+    if (entry.kind == RecordKind::kValue) rows_.try_emplace(entry.stripe.id, rows_.size());
+  });
+  held_indexes_.assign(rows_.size() * result_.nodes.size(), kMaxChunkCount);
+
+  for (size_t index = 0; index < result_.nodes.size(); ++index) {
+    SurveyedNode& node = result_.nodes[index];
+    if (!std::exchange(node.is_reachable, false)) continue;
+    calls_.AddCall(node.member, InventoryRequest{{}, range_},
+                   [this, index](const InventoryReply& reply) { AddInventory(index, reply); });
+  }
+  calls_.WaitForReplies([this](bool) { EvaluatePage(); });
+}
+
+void GroupSurvey::AddInventory(size_t node_index, const InventoryReply& reply) {
+  SurveyedNode& node = result_.nodes[node_index];
+  node.is_reachable = true;
+  if (!reply.is_voter) node.state = std::max(node.state, HolderState::kUnavailable);
+  range_.TruncateAt(reply.last_key);
+  for (const ChunkId& chunk : reply.chunks) {
+    if (const auto row = rows_.find(chunk.stripe_id); row != rows_.end()) {
+      held_indexes_[row->second * result_.nodes.size() + node_index] = chunk.index;
+    }
+  }
+}
+
+void GroupSurvey::EvaluatePage() {
+  bool has_reply = false;
+  for (SurveyedNode& node : result_.nodes) {
+    has_reply |= node.is_reachable;
+    if (!node.is_reachable) node.state = std::max(node.state, HolderState::kUnavailable);
+  }
+  const std::string last_key =
+      ScanRequestedRange(context_, group_, range_, [&](const EntryView& entry) {
+        if (entry.kind != RecordKind::kValue) return;
+        const auto row = rows_.find(entry.stripe.id);
+        if (row != rows_.end()) EvaluateStripe(entry, row->second);
+      });
+  if (!last_key.empty() && has_reply) return RequestPage(last_key);
+
+  for (SurveyedNode& node : result_.nodes) {
+    node.is_needed |= !has_reply;
+  }
+  result_.summary.unsurveyed_group_count = has_reply ? 0 : 1;
+  std::exchange(on_done_, nullptr)(std::move(result_));
+}
+
+void GroupSurvey::EvaluateStripe(const EntryView& entry, size_t row) {
+  const Stripe& stripe = entry.stripe;
+  const NodeIndexes node_indexes = GetPermutedNodes(entry.key);
+  const auto get_node = [&](size_t position) -> SurveyedNode& {
+    return result_.nodes[node_indexes[position]];
+  };
+  Holdings holdings;
+  for (const size_t node_index : node_indexes) {
+    const int index = held_indexes_[row * result_.nodes.size() + node_index];
+    holdings.push_back(
+        {result_.nodes[node_index].state, index < stripe.GetChunkCount() ? index : kNoChunk});
+  }
+  const StripePlan plan = PlanStripe(stripe, holdings);
+
+  const auto reachable_count = static_cast<int>(plan.reachable_indexes.count());
+  const auto missing_count = static_cast<uint64_t>(stripe.GetChunkCount() - reachable_count);
+  const int redundancy = reachable_count - stripe.data_chunk_count;
+  result_.summary.Add({.degraded_object_count = missing_count > 0 ? 1U : 0U,
+                       .min_redundancy = redundancy,
+                       .repair_backlog_bytes = missing_count * stripe.GetChunkSize()});
+
+  if (static_cast<int>(plan.indexes_on_voters.count()) < stripe.GetChunkCount()) {
+    for (size_t position = 0; position < holdings.size(); ++position) {
+      const int index = holdings[position].index;
+      SurveyedNode& node = get_node(position);
+      node.is_needed |= !node.is_reachable || (index != kNoChunk && !plan.indexes_on_voters[index]);
+    }
+  }
+  if (redundancy < 0 &&
+      result_.unreadable_stripes.size() < context_.options.maintenance.page_key_count) {
+    UnreadableStripe unreadable{std::string(entry.key), entry.version};
+    for (const Holding& holding : holdings) unreadable.held_indexes.push_back(holding.index);
+    result_.unreadable_stripes.push_back(std::move(unreadable));
+  }
+  for (const size_t position : plan.duplicate_positions) {
+    std::vector<KeyedChunk>& duplicates = get_node(position).work.duplicates;
+    if (duplicates.size() == options_.max_task_count) continue;
+    duplicates.push_back(
+        {std::string(entry.key), {stripe.id, static_cast<uint8_t>(holdings[position].index)}});
+  }
+  for (const StripePlan::Restore& restore : plan.restores) {
+    const bool is_copy = plan.reachable_indexes[restore.index];
+    if (is_copy) result_.summary.move_backlog_bytes += stripe.GetChunkSize();
+    if (options_.max_task_count == 0) continue;
+    if (!is_copy && options_.is_decoding_postponed && redundancy > 0) continue;
+    if (missing_count == 0) {
+      if (result_.move_cost > options_.move_budget) continue;
+      result_.move_cost += GetRepairCost(context_.options, 1, stripe.GetChunkSize());
+    }
+    RestoreTask task{std::string(entry.key), stripe, static_cast<uint8_t>(restore.index),
+                     static_cast<int8_t>(redundancy)};
+    task.holders.reserve(is_copy ? 1 : reachable_count);
+    for (size_t position = 0; position < holdings.size(); ++position) {
+      const int index = holdings[position].index;
+      if (is_copy ? index != restore.index : index == kNoChunk) continue;
+      task.holders.push_back({get_node(position).member.address, static_cast<uint8_t>(index)});
+    }
+    AddTask(get_node(restore.position), std::move(task));
+  }
+}
+
+GroupSurvey::NodeIndexes GroupSurvey::GetPermutedNodes(std::string_view key) const {
+  NodeIndexes node_indexes;
+  for (const Member& member : GetPermutedMembers(key, indexed_slots_)) {
+    node_indexes.push_back(static_cast<size_t>(member.incarnation));
+  }
+  while (node_indexes.size() < result_.nodes.size()) node_indexes.push_back(node_indexes.size());
+  return node_indexes;
+}
+
+void GroupSurvey::AddTask(SurveyedNode& node, RestoreTask task) const {
+  // A heap with the least urgent task on top.
+  const auto is_more_urgent = [](const RestoreTask& left, const RestoreTask& right) {
+    return left.redundancy < right.redundancy;
+  };
+  std::vector<RestoreTask>& tasks = node.work.tasks;
+  if (tasks.size() == options_.max_task_count) {
+    if (!is_more_urgent(task, tasks.front())) return;
+    std::pop_heap(tasks.begin(), tasks.end(), is_more_urgent);
+    tasks.pop_back();
+  }
+  tasks.push_back(std::move(task));
+  std::push_heap(tasks.begin(), tasks.end(), is_more_urgent);
+}
+
+}  // namespace stripecache

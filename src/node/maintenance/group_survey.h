@@ -1,0 +1,90 @@
+// Compares a group's records with the chunks that its nodes hold, and plans the repairs.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "node/maintenance/stripe_plan.h"
+#include "node/membership/group_calls.h"
+#include "node/store/object_store.h"
+
+namespace stripecache {
+
+// A member or chunk source of the surveyed group.
+struct SurveyedNode {
+  Member member;
+  // Inputs, which the survey lowers if the node stops answering or voting.
+  bool is_reachable = true;
+  HolderState state = HolderState::kVoter;
+
+  RepairNotice work;  // Without a header. Has the most urgent tasks, in no order.
+  // Whether the node holds, or may hold if it is unreachable, a referenced chunk that no voter has.
+  bool is_needed = false;
+};
+
+// A stripe with fewer than k reachable chunks.
+struct UnreadableStripe {
+  std::string key;
+  Version version;
+  std::vector<int> held_indexes;  // By position.
+
+  auto operator<=>(const UnreadableStripe&) const = default;
+};
+
+struct SurveyResult {
+  RedundancySummary summary;
+  Duration move_cost{0};  // The GetRepairCost of the copies for healthy stripes.
+  std::vector<SurveyedNode> nodes;
+  std::vector<UnreadableStripe> unreadable_stripes;  // Sorted. At most one page.
+};
+
+// Answers an InventoryRequest whose receiver has been checked.
+InventoryReply ListInventory(const NodeContext& context, const InventoryRequest& request);
+
+// Changes nothing on any node. Memory is bounded by the page size and the limit on assigned tasks.
+class GroupSurvey {
+ public:
+  struct Options {
+    Duration call_timeout{0};
+    size_t max_task_count = 0;  // For each node. Also limits its duplicates.
+    // Plans no decoding for a stripe that would survive the loss of another chunk.
+    bool is_decoding_postponed = false;
+    // Plans no further copy for a healthy stripe once the GetRepairCost of those exceeds this.
+    Duration move_budget{0};
+  };
+
+  // `nodes` follows GetChunkHolders of the group's configuration. `on_done` may destroy this
+  // object. Requires: the node votes in `group`, and one of `nodes` is reachable.
+  GroupSurvey(NodeContext& context, GroupIndex group, std::vector<SurveyedNode> nodes,
+              const Options& options, std::function<void(SurveyResult)> on_done);
+
+ private:
+  using NodeIndexes = absl::InlinedVector<size_t, kMaxSlotCount + 2>;
+  using Holdings = absl::InlinedVector<Holding, kMaxSlotCount + 2>;
+
+  void RequestPage(const std::string& start_after);
+  void AddInventory(size_t node_index, const InventoryReply& reply);
+  void EvaluatePage();
+  void EvaluateStripe(const EntryView& entry, size_t row);
+  NodeIndexes GetPermutedNodes(std::string_view key) const;
+  void AddTask(SurveyedNode& node, RestoreTask task) const;
+
+  NodeContext& context_;
+  const GroupIndex group_;
+  const Options options_;
+  MemberSet indexed_slots_;  // Each incarnation is the index of its slot.
+  std::function<void(SurveyResult)> on_done_;
+  GroupCalls calls_;
+  SurveyResult result_;
+
+  // The current page: one row for each stripe that was committed before the inventories were
+  // requested, with one column for each node.
+  KeyRange range_;
+  absl::flat_hash_map<StripeId, size_t> rows_;
+  std::vector<uint8_t> held_indexes_;
+};
+
+}  // namespace stripecache

@@ -1,0 +1,57 @@
+#include "node/maintenance/maintenance_service.h"
+
+namespace stripecache {
+
+MaintenanceService::MaintenanceService(NodeContext& context, SourceReleaseCallback release_sources)
+    : context_(context),
+      release_sources_(std::move(release_sources)),
+      repair_queue_(context),
+      scrubber_(context),
+      reporter_(context, [this](GroupIndex group) {
+        const auto coordinator = coordinators_.find(group);
+        return coordinator == coordinators_.end() ? std::nullopt
+                                                  : coordinator->second.GetRedundancy();
+      }) {
+  RegisterCheckpointHandlers(context);
+  context.dispatcher.RegisterHandler<ProbeRequest>(
+      [this](const ProbeRequest& request, const Responder<ProbeRequest>& responder) {
+        const Status status = CheckReceiver(request.header);
+        if (!status.IsOk()) return responder.SendError(status);
+        const ProbeReply reply = DescribeGroup(context_, request.header);
+        const auto coordinator = coordinators_.find(request.header.group);
+        if (reply.is_voter && coordinator != coordinators_.end()) {
+          coordinator->second.HandleProbe(request);
+        }
+        responder.SendReply(reply);
+      });
+  context.dispatcher.RegisterHandler<InventoryRequest>(
+      [this](const InventoryRequest& request, const Responder<InventoryRequest>& responder) {
+        const Status status = CheckReceiver(request.header);
+        if (!status.IsOk()) return responder.SendError(status);
+        responder.SendReply(ListInventory(context_, request));
+      });
+  context.groups.AddListener([this](GroupIndex group) { RestartCoordinator(group); });
+}
+
+RedundancySummary MaintenanceService::GetRedundancy() const {
+  RedundancySummary total;
+  for (const auto& [group, coordinator] : coordinators_) {
+    total.Add(coordinator.GetRedundancy().value_or(RedundancySummary()));
+  }
+  return total;
+}
+
+void MaintenanceService::RestartCoordinator(GroupIndex group) {
+  coordinators_.erase(group);
+  if (context_.groups.IsVoter(group) && !context_.groups.GetConfiguration(group)->next) {
+    coordinators_.try_emplace(group, context_, group, release_sources_);
+  }
+}
+
+Status MaintenanceService::CheckReceiver(const GroupHeader& header) const {
+  Status status = context_.groups.AdmitRequest(header);
+  const StatusCode code = status.GetCode();
+  return code == StatusCode::kStaleEpoch || code == StatusCode::kNotReady ? Status() : status;
+}
+
+}  // namespace stripecache

@@ -1,0 +1,35 @@
+// A node's background work: checkpoints, repair, chunk movement and scrubbing. See docs/repair.md.
+#pragma once
+
+#include <map>
+
+#include "node/maintenance/group_coordinator.h"
+#include "node/maintenance/redundancy_reporter.h"
+#include "node/maintenance/repair_queue.h"
+#include "node/maintenance/scrubber.h"
+
+namespace stripecache {
+
+class MaintenanceService {
+ public:
+  // Registers the handlers of maintenance_messages.h. `release_sources` must not change the group
+  // table before it returns.
+  MaintenanceService(NodeContext& context, SourceReleaseCallback release_sources);
+
+  // Sums the last surveys of the groups that this node coordinates.
+  RedundancySummary GetRedundancy() const;
+
+ private:
+  void RestartCoordinator(GroupIndex group);
+  // Fails unless `header` names this incarnation and an existing group, in any epoch.
+  Status CheckReceiver(const GroupHeader& header) const;
+
+  NodeContext& context_;
+  const SourceReleaseCallback release_sources_;
+  std::map<GroupIndex, GroupCoordinator> coordinators_;
+  RepairQueue repair_queue_;
+  Scrubber scrubber_;
+  RedundancyReporter reporter_;
+};
+
+}  // namespace stripecache

@@ -1,0 +1,92 @@
+#include "node/maintenance/redundancy_reporter.h"
+
+#include <algorithm>
+
+#include "node/node_options.h"
+
+namespace stripecache {
+namespace {
+
+constexpr size_t kMaxQueryCount = 16;
+constexpr size_t kMaxSurveyCountPerQuery = 8;
+
+}  // namespace
+
+RedundancyReporter::RedundancyReporter(NodeContext& context, SummaryLookup get_last_summary)
+    : context_(context), get_last_summary_(std::move(get_last_summary)) {
+  context.dispatcher.RegisterHandler<GetRedundancyRequest>(
+      [this](GetRedundancyRequest request, const Responder<GetRedundancyRequest>& responder) {
+        if (queries_.size() == kMaxQueryCount) {
+          return responder.SendError(MakeError(
+              StatusCode::kOverloaded, "{} redundancy queries are running", kMaxQueryCount));
+        }
+        const auto query = queries_.insert(queries_.end(), {responder, std::move(request.groups)});
+        query->timer = context_.environment.StartTimer(context_.options.maintenance.status_timeout,
+                                                       [this, query] { FinishQuery(query); });
+        AdvanceQuery(query);
+      });
+}
+
+void RedundancyReporter::AdvanceQuery(QueryIterator query) {
+  while (!query->remaining_groups.empty() && query->surveys.size() < kMaxSurveyCountPerQuery) {
+    const GroupReachability& reachability = query->remaining_groups.back();
+    if (const std::optional<RedundancySummary> summary = GetKnownSummary(reachability)) {
+      query->total.Add(*summary);
+    } else {
+      StartSurvey(query, reachability);
+    }
+    query->remaining_groups.pop_back();
+  }
+  if (query->surveys.empty()) FinishQuery(query);
+}
+
+std::optional<RedundancySummary> RedundancyReporter::GetKnownSummary(
+    const GroupReachability& reachability) const {
+  const GroupIndex group = reachability.group;
+  if (!context_.groups.IsVoter(group)) return RedundancySummary{.unsurveyed_group_count = 1};
+  if (context_.store.GetSummary(group).objects.object_count == 0) return RedundancySummary();
+  // Sets since a healthy survey stored all their chunks on nodes that are still reachable.
+  const std::optional<RedundancySummary> last = get_last_summary_(group);
+  const bool is_healthy = last && last->min_redundancy && last->degraded_object_count == 0 &&
+                          reachability.unreachable.empty() &&
+                          reachability.epoch == context_.groups.GetEpoch(group);
+  return is_healthy ? last : std::nullopt;
+}
+
+void RedundancyReporter::StartSurvey(QueryIterator query, const GroupReachability& reachability) {
+  const GroupIndex group = reachability.group;
+  const GroupConfiguration& configuration = *context_.groups.GetConfiguration(group);
+  const std::vector<IncarnationId>& unreachable = reachability.unreachable;
+  std::vector<SurveyedNode> nodes;
+  for (const Member& member : GetChunkHolders(configuration)) {
+    const bool is_reachable =
+        member == context_.self ||
+        std::find(unreachable.begin(), unreachable.end(), member.incarnation) == unreachable.end();
+    const bool is_member = nodes.size() < configuration.current.slots.size();
+    nodes.push_back({member, is_reachable, is_member ? HolderState::kVoter : HolderState::kGone});
+  }
+  query->surveys.try_emplace(
+      group, context_, group, std::move(nodes),
+      GroupSurvey::Options{.call_timeout = context_.options.maintenance.status_timeout * 3 / 4},
+      [this, query, group](const SurveyResult& result) {
+        query->total.Add(result.summary);
+        query->surveys.erase(group);
+        AdvanceQuery(query);
+      });
+}
+
+void RedundancyReporter::FinishQuery(QueryIterator query) {
+  const auto add_unsurveyed = [&](GroupIndex group) {
+    query->total.Add(
+        {.degraded_object_count = context_.store.GetSummary(group).objects.object_count,
+         .unsurveyed_group_count = 1});
+  };
+  for (const GroupReachability& reachability : query->remaining_groups) {
+    add_unsurveyed(reachability.group);
+  }
+  for (const auto& [group, survey] : query->surveys) add_unsurveyed(group);
+  query->responder.SendReply(query->total);
+  queries_.erase(query);
+}
+
+}  // namespace stripecache

@@ -1,0 +1,41 @@
+// Answers GetRedundancyRequest with surveys that start after the request arrives.
+#pragma once
+
+#include <list>
+#include <map>
+#include <optional>
+
+#include "node/maintenance/group_survey.h"
+
+namespace stripecache {
+
+class RedundancyReporter {
+ public:
+  // Returns the group's last survey in its current epoch, if this node coordinates the group.
+  using SummaryLookup = std::function<std::optional<RedundancySummary>(GroupIndex)>;
+
+  // Registers the handler.
+  RedundancyReporter(NodeContext& context, SummaryLookup get_last_summary);
+
+ private:
+  struct Query {
+    Responder<GetRedundancyRequest> responder;
+    std::vector<GroupReachability> remaining_groups;
+    std::map<GroupIndex, GroupSurvey> surveys;
+    RedundancySummary total;
+    Handle timer;
+  };
+  using QueryIterator = std::list<Query>::iterator;
+
+  void AdvanceQuery(QueryIterator query);
+  // Returns the group's summary if it needs no survey.
+  std::optional<RedundancySummary> GetKnownSummary(const GroupReachability& reachability) const;
+  void StartSurvey(QueryIterator query, const GroupReachability& reachability);
+  void FinishQuery(QueryIterator query);
+
+  NodeContext& context_;
+  const SummaryLookup get_last_summary_;
+  std::list<Query> queries_;
+};
+
+}  // namespace stripecache

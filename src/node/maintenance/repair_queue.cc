@@ -1,0 +1,137 @@
+#include "node/maintenance/repair_queue.h"
+
+#include <algorithm>
+
+#include "node/membership/group_table.h"
+#include "node/node_options.h"
+#include "node/store/object_store.h"
+
+namespace stripecache {
+namespace {
+
+bool IsTaskValid(const RestoreTask& task) {
+  const int chunk_count = task.stripe.GetChunkCount();
+  return ValidateStripe(task.stripe).IsOk() && task.index < chunk_count &&
+         std::all_of(task.holders.begin(), task.holders.end(),
+                     [&](const ChunkHolder& holder) { return holder.index < chunk_count; });
+}
+
+}  // namespace
+
+Duration GetRepairCost(const NodeOptions& options, size_t read_count, uint64_t size_bytes) {
+  uint64_t bytes_per_second = options.maintenance.repair_bytes_per_second;
+  if (bytes_per_second == 0) {
+    bytes_per_second = std::max<uint64_t>(options.memory_bytes / 256, 64'000'000);
+  }
+  constexpr uint64_t kSecond = Duration(1s).count();
+  return Duration(
+      std::max({read_count > 0 ? kSecond / options.maintenance.restored_chunks_per_second : 0,
+                kSecond * read_count / options.maintenance.repair_chunk_reads_per_second,
+                kSecond * size_bytes / bytes_per_second}));
+}
+
+RepairQueue::RepairQueue(NodeContext& context) : context_(context) {
+  context.dispatcher.RegisterHandler<RepairNotice>(
+      [this](RepairNotice notice, const Responder<RepairNotice>& responder) {
+        // A duplicate's surviving copy is protected only within the epoch of the survey.
+        if (!context_.groups.AdmitOrReject(notice.header, responder)) return;
+        HandleNotice(std::move(notice));
+        responder.SendReply({});
+      });
+}
+
+void RepairQueue::HandleNotice(RepairNotice notice) {
+  const GroupIndex group = notice.header.group;
+  for (const auto& [key, chunk] : notice.duplicates) {
+    context_.store.FreeChunk(group, key, chunk);
+    context_.environment.CountEvent("repair.freed_duplicate");
+  }
+  std::erase_if(queue_, [&](const auto& entry) { return entry.second.group == group; });
+  for (RestoreTask& task : notice.tasks) {
+    if (!IsTaskValid(task)) continue;
+    const int8_t redundancy = task.redundancy;
+    queue_.emplace(redundancy, QueuedTask{group, std::move(task)});
+    if (queue_.size() > context_.options.maintenance.max_queued_task_count) {
+      queue_.erase(std::prev(queue_.end()));
+    }
+  }
+  StartTasks();
+}
+
+// Tasks that start together share their messages, because they read from the same 15 members.
+void RepairQueue::StartTasks() {
+  // Bounds the time spent on obsolete tasks before the loop serves requests again.
+  constexpr int kMaxDequeueCount = 64;
+  // Bounds the share of the rate limit that one batch uses in advance.
+  constexpr Duration kMaxBatchCost = 100ms;
+  for (int count = 0; !queue_.empty() && CanStartTask(); ++count) {
+    const Duration delay = next_read_time_ - context_.environment.GetTime();
+    if (delay > (count == 0 ? 0s : kMaxBatchCost) || count == kMaxDequeueCount) {
+      continuation_timer_ =
+          context_.environment.StartTimer(std::max<Duration>(delay, 1ms), [this] { StartTasks(); });
+      return;
+    }
+    auto [group, task] = std::move(queue_.begin()->second);
+    queue_.erase(queue_.begin());
+    if (!IsTaskNeeded(group, task) || !SelectHolders(task)) continue;
+
+    const StripeId stripe_id = task.stripe.id;
+    auto on_done = [this, stripe_id](const std::vector<Address>& failed_holders) {
+      for (const Address& address : failed_holders) {
+        avoided_holders_[address] =
+            context_.environment.GetTime() + 2 * context_.options.maintenance.call_timeout;
+      }
+      running_.erase(stripe_id);
+      StartTasks();
+    };
+    running_.try_emplace(
+        stripe_id, context_, group, std::move(task),
+        ChunkRestore::Callbacks{std::bind_front(&RepairQueue::ReserveReads, this), on_done});
+  }
+}
+
+// The running tasks have at most two whole windows.
+bool RepairQueue::CanStartTask() const {
+  uint64_t window_bytes = 0;
+  for (const auto& [stripe_id, restore] : running_) window_bytes += restore.GetMaxWindowSize();
+  return running_.size() < context_.options.maintenance.max_running_task_count &&
+         window_bytes <= ChunkRestore::kWindowBytes;
+}
+
+bool RepairQueue::IsTaskNeeded(GroupIndex group, const RestoreTask& task) const {
+  const Stripe& stripe = task.stripe;
+  if (!context_.groups.IsVoter(group) || running_.contains(stripe.id)) return false;
+  const Result<bool> is_held = context_.store.HasChunk(group, task.key, {stripe.id, task.index});
+  return is_held.IsOk() && !*is_held && context_.store.GetRecord(group, task.key).stripe == stripe;
+}
+
+bool RepairQueue::SelectHolders(RestoreTask& task) {
+  const TimePoint now = context_.environment.GetTime();
+  std::erase_if(avoided_holders_, [&](const auto& entry) { return entry.second <= now; });
+  // Data chunks come first, so that few absent ones are decoded for the object checksum.
+  std::map<uint8_t, Address> addresses;
+  for (const auto& [address, index] : task.holders) {
+    if (!avoided_holders_.contains(address)) addresses.emplace(index, address);
+  }
+  if (const auto copy = addresses.find(task.index); copy != addresses.end()) {
+    task.holders = {{copy->second, task.index}};
+    return true;
+  }
+  task.holders.clear();
+  for (const auto& [index, address] : addresses) {
+    task.holders.push_back({address, index});
+    if (task.holders.size() == task.stripe.data_chunk_count) return true;
+  }
+  return false;
+}
+
+Duration RepairQueue::ReserveReads(size_t read_count, uint64_t size_bytes) {
+  // Credit for this much idle time absorbs the lateness of timers.
+  constexpr Duration kMaxCredit = 2ms;
+  const TimePoint now = context_.environment.GetTime();
+  const TimePoint start = std::max(next_read_time_, now - kMaxCredit);
+  next_read_time_ = start + GetRepairCost(context_.options, read_count, size_bytes);
+  return std::max<Duration>(start - now, 0s);
+}
+
+}  // namespace stripecache

@@ -1,0 +1,45 @@
+// Runs the tasks that coordinators assign to this node: least redundancy first, at a limited rate.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "node/maintenance/chunk_restore.h"
+
+namespace stripecache {
+
+// Returns how long one task's `read_count` chunk reads, of `size_bytes` in total, take at the rate
+// limits.
+Duration GetRepairCost(const NodeOptions& options, size_t read_count, uint64_t size_bytes);
+
+// A task that fails or does not fit is forgotten, because the group's next round assigns it again.
+class RepairQueue {
+ public:
+  // Registers the handler of RepairNotice.
+  explicit RepairQueue(NodeContext& context);
+
+ private:
+  struct QueuedTask {
+    GroupIndex group = 0;
+    RestoreTask task;
+  };
+
+  void HandleNotice(RepairNotice notice);
+  void StartTasks();
+  bool CanStartTask() const;
+  bool IsTaskNeeded(GroupIndex group, const RestoreTask& task) const;
+  // Reduces task.holders to those that ChunkRestore should read. Returns false if too few remain.
+  bool SelectHolders(RestoreTask& task);
+  Duration ReserveReads(size_t read_count, uint64_t size_bytes);
+
+  NodeContext& context_;
+  std::multimap<int8_t, QueuedTask> queue_;  // By redundancy, then by arrival.
+  std::map<StripeId, ChunkRestore> running_;
+  // Holders that failed a read, and when they may be tried again.
+  std::map<Address, TimePoint> avoided_holders_;
+  TimePoint next_read_time_;
+  Handle continuation_timer_;
+};
+
+}  // namespace stripecache

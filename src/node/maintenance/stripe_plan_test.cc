@@ -1,0 +1,58 @@
+#include "node/maintenance/stripe_plan.h"
+
+#include <gtest/gtest.h>
+
+#include <random>
+#include <vector>
+
+namespace stripecache {
+namespace {
+
+TEST(StripePlanTest, RandomLayoutsConvergeWithoutLosingAnIndex) {
+  std::mt19937 random(1);  // NOLINT(cert-msc32-c,cert-msc51-cpp)
+  const auto draw_integer = [&](int minimum, int maximum) {
+    return std::uniform_int_distribution(minimum, maximum)(random);
+  };
+  for (int trial = 0; trial < 20'000; ++trial) {
+    SCOPED_TRACE(trial);
+    const Stripe stripe{.data_chunk_count = static_cast<uint8_t>(draw_integer(1, 10)),
+                        .parity_chunk_count = 3};
+    const int member_count = draw_integer(7, 16);
+    std::vector<Holding> holdings(member_count);
+    holdings.resize(member_count + draw_integer(0, 3), {HolderState::kGone});
+    for (Holding& holding : holdings) {
+      holding.index = std::max(kNoChunk, draw_integer(-3, stripe.GetChunkCount() - 1));
+    }
+
+    StripePlan plan = PlanStripe(stripe, holdings);
+    if (plan.reachable_indexes.count() < stripe.data_chunk_count) {
+      ASSERT_TRUE(plan.restores.empty() && plan.duplicate_positions.empty());
+      continue;
+    }
+    for (int round = 0; !plan.restores.empty() || !plan.duplicate_positions.empty(); ++round) {
+      ASSERT_LT(round, 2 * kMaxChunkCount);
+      // One round frees the duplicates, and the next fills the members that held them.
+      if (round >= 2) {
+        ASSERT_EQ(plan.indexes_on_voters.count(), std::min(stripe.GetChunkCount(), member_count));
+      }
+      for (const auto& [position, index] : plan.restores) {
+        ASSERT_LT(position, member_count);
+        ASSERT_EQ(std::exchange(holdings[position].index, index), kNoChunk);
+      }
+      for (const size_t position : plan.duplicate_positions) holdings[position].index = kNoChunk;
+      const StripePlan previous = std::exchange(plan, PlanStripe(stripe, holdings));
+      ASSERT_TRUE((previous.indexes_on_voters & ~plan.indexes_on_voters).none());
+    }
+    ASSERT_EQ(plan.indexes_on_voters.count(), std::min(stripe.GetChunkCount(), member_count));
+  }
+}
+
+TEST(StripePlanTest, CopyOnMemberOfAnotherEpochDoesNotMakeDuplicate) {
+  const Stripe stripe{.data_chunk_count = 1, .parity_chunk_count = 1};
+  const std::vector<Holding> holdings = {
+      {HolderState::kUnavailable, 0}, {HolderState::kVoter, 1}, {HolderState::kVoter, 0}};
+  EXPECT_TRUE(PlanStripe(stripe, holdings).duplicate_positions.empty());
+}
+
+}  // namespace
+}  // namespace stripecache

@@ -1,0 +1,257 @@
+#include "node/membership/configuration_service.h"
+
+#include <absl/algorithm/container.h>
+
+#include "node/membership/group_table.h"
+#include "node/node_options.h"
+#include "placement/configuration.h"
+#include "placement/key_placement.h"
+
+namespace stripecache {
+namespace {
+
+bool HaveSameProposal(const GroupConfiguration& left, const GroupConfiguration& right) {
+  return left.epoch.configuration_number == right.epoch.configuration_number && left.next &&
+         right.next && ListMembers(*left.next) == ListMembers(*right.next);
+}
+
+}  // namespace
+
+ConfigurationService::ConfigurationService(NodeContext& context)
+    : context_(context), table_(context.groups) {
+  Dispatcher& dispatcher = context.dispatcher;
+  dispatcher.RegisterHandler<ConfigureRequest>(
+      std::bind_front(&ConfigurationService::HandleConfigure, this));
+  dispatcher.RegisterHandler<SealRequest>(std::bind_front(&ConfigurationService::HandleSeal, this));
+  dispatcher.RegisterHandler<GetConfigurationRequest>(
+      std::bind_front(&ConfigurationService::HandleGetConfiguration, this));
+  dispatcher.RegisterHandler<ReadStateRequest>(
+      std::bind_front(&ConfigurationService::HandleReadState, this));
+  dispatcher.RegisterHandler<GetEncodedMapRequest>(
+      std::bind_front(&ConfigurationService::HandleGetMap, this));
+  table_.SetNewerEpochCallback(std::bind_front(&ConfigurationService::ScheduleFetch, this));
+}
+
+bool ConfigurationService::PromiseTerm(uint64_t term) {
+  if (term < promised_term_) {
+    context_.environment.CountEvent("membership.lower_term_rejected");
+    return false;
+  }
+  promised_term_ = term;
+  return true;
+}
+
+Status ConfigurationService::ApplyMapUpdate(MapUpdate update) {
+  if (!table_.HasMap()) {
+    RETURN_IF_ERROR(ValidateClusterParameters(update.parameters));
+    table_.SetParameters(update.parameters);
+  } else if (update.parameters != table_.GetParameters()) {
+    return {StatusCode::kNotMember, "the controller sent the map of another cluster"};
+  }
+  encoded_map_.clear();
+  controllers_ = std::move(update.controllers);
+  if (update.has_all_nodes) {
+    table_.SetNodes(std::move(update.nodes));
+  } else {
+    for (NodeInfo& node : update.nodes) table_.UpdateNode(std::move(node));
+  }
+  for (GroupConfiguration& configuration : update.groups.configurations) {
+    InstallConfiguration(std::move(configuration));
+  }
+  return {};
+}
+
+Status ConfigurationService::ValidateTermHeader(const TermHeader& header) const {
+  return table_.ValidateReceiver(header.cluster_id, header.receiver);
+}
+
+bool ConfigurationService::HasNewerEpoch(const GroupEpoch& known) const {
+  return table_.HasGroup(known.group) && table_.GetEpoch(known.group) > known.epoch;
+}
+
+GroupReport ConfigurationService::BuildReport(GroupIndex group) const {
+  const bool is_voter = table_.IsVoter(group);
+  return {group, table_.GetEpoch(group), is_voter, is_voter && !transfers_.contains(group),
+          accepted_groups_.contains(group)};
+}
+
+void ConfigurationService::HandleConfigure(ConfigureRequest request,
+                                           const Responder<ConfigureRequest>& responder) {
+  if (const Status status = ValidateTermHeader(request.header); !status.IsOk()) {
+    return responder.SendError(status);
+  }
+  if (!PromiseTerm(request.header.term)) return responder.SendReply({promised_term_});
+  ConfigureReply reply{promised_term_};
+  for (GroupConfiguration& configuration : request.groups.configurations) {
+    const GroupIndex group = configuration.group;
+    if (!table_.HasGroup(group)) continue;
+    if (HasNewerEpoch({group, configuration.epoch})) {
+      reply.newer.configurations.push_back(table_.CopyConfiguration(group));
+      continue;
+    }
+    InstallConfiguration(std::move(configuration));
+    if (absl::c_binary_search(request.groups_to_accept, group)) accepted_groups_.insert(group);
+    reply.reports.push_back(BuildReport(group));
+  }
+  responder.SendReply(reply);
+}
+
+void ConfigurationService::HandleSeal(const SealRequest& request,
+                                      const Responder<SealRequest>& responder) {
+  if (const Status status = ValidateTermHeader(request.header); !status.IsOk()) {
+    return responder.SendError(status);
+  }
+  if (!PromiseTerm(request.header.term)) return responder.SendReply({promised_term_});
+  sealed_term_ = promised_term_;
+  ConfigureReply reply{promised_term_};
+  absl::flat_hash_set<GroupIndex> answered_groups;
+  for (const GroupEpoch& known : request.groups) {
+    const GroupIndex group = known.group;
+    if (!answered_groups.insert(group).second) continue;
+    if (HasNewerEpoch(known)) {
+      reply.newer.configurations.push_back(table_.CopyConfiguration(group));
+    } else if (const GroupConfiguration* configuration = table_.GetConfiguration(group)) {
+      if (transfers_.erase(group) > 0) StartTransfer(*configuration);
+      reply.reports.push_back(BuildReport(group));
+    }
+  }
+  responder.SendReply(reply);
+}
+
+void ConfigurationService::HandleGetConfiguration(
+    const GetConfigurationRequest& request,
+    const Responder<GetConfigurationRequest>& responder) const {
+  if (request.cluster_id == table_.GetParameters().cluster_id && HasNewerEpoch(request.known)) {
+    responder.SendReply(table_.CopyConfiguration(request.known.group));
+  } else {
+    responder.SendReply(std::nullopt);
+  }
+}
+
+void ConfigurationService::HandleReadState(const ReadStateRequest& request,
+                                           const Responder<ReadStateRequest>& responder) {
+  if (!table_.AdmitOrReject(request.header, responder)) return;
+  const GroupIndex group = request.header.group;
+  GroupPage page = context_.store.ReadPage(group, request.start_after,
+                                           context_.options.membership.transfer_page_key_count);
+  const GroupVersions versions = context_.store.GetVersions(group);
+  responder.SendReply({versions.clock, versions.fence, versions.floor, std::move(page.records),
+                       std::move(page.last_key)});
+}
+
+void ConfigurationService::HandleGetMap(const GetEncodedMapRequest& /*request*/,
+                                        const Responder<GetEncodedMapRequest>& responder) {
+  if (!table_.HasMap()) {
+    return responder.SendError({StatusCode::kNotReady, "the node has not joined a cluster"});
+  }
+  if (encoded_map_.empty()) {
+    ClusterMap map = table_.CopyMap();
+    map.controllers = controllers_;
+    encoded_map_ = EncodeClusterMap(map);
+  }
+  responder.SendReply(encoded_map_);
+}
+
+void ConfigurationService::InstallConfiguration(GroupConfiguration configuration) {
+  const GroupIndex group = configuration.group;
+  if (!table_.HasGroup(group) || configuration.epoch <= table_.GetEpoch(group)) return;
+  encoded_map_.clear();
+  transfers_.erase(group);
+  // Once S members have accepted a proposal, every later term repeats it. A different proposal
+  // therefore proves that the accepted one was not chosen.
+  const GroupConfiguration* previous = table_.GetConfiguration(group);
+  if (previous == nullptr || !HaveSameProposal(*previous, configuration)) {
+    accepted_groups_.erase(group);
+  }
+
+  const bool has_state = PrepareStore(configuration);
+  const IncarnationId self = context_.self.incarnation;
+  if ((!has_state && FindSlot(configuration, self) != nullptr) ||
+      (MustRetainedMembersMerge(configuration) && FindSlot(*configuration.next, self) != nullptr)) {
+    StartTransfer(configuration);
+  }
+  table_.InstallConfiguration(std::move(configuration), has_state);
+}
+
+bool ConfigurationService::PrepareStore(const GroupConfiguration& configuration) {
+  const GroupIndex group = configuration.group;
+  const Slot* slot = FindSlot(configuration, context_.self.incarnation);
+  if (const GroupConfiguration* previous = table_.GetConfiguration(group)) {
+    // An equal join_epoch proves that the node was also a member in the epochs that it missed.
+    const Slot* previous_slot = FindSlot(*previous, context_.self.incarnation);
+    if (slot != nullptr && previous_slot != nullptr &&
+        slot->join_epoch == previous_slot->join_epoch) {
+      return table_.IsVoter(group);
+    }
+    const bool is_holder =
+        slot != nullptr || absl::c_linear_search(configuration.chunk_sources, context_.self);
+    if (is_holder && configuration.generation == previous->generation) {
+      context_.environment.CountEvent("membership.records_discarded");
+      context_.store.DiscardRecords(group);
+    } else {
+      context_.environment.CountEvent("membership.group_dropped");
+      context_.store.DropGroup(group);
+    }
+  }
+  if (slot == nullptr || !IsFoundingSlot(*slot)) return false;
+  if (configuration.generation > 0) {
+    // Rejects delayed writes from before the reset.
+    const Version start{.generation = configuration.generation};
+    context_.store.RaiseVersions(group, {start, start, start});
+  }
+  return true;
+}
+
+void ConfigurationService::StartTransfer(const GroupConfiguration& configuration) {
+  const GroupIndex group = configuration.group;
+  transfers_.try_emplace(group, context_, configuration,
+                         [this, group] { CompleteTransfer(group); });
+}
+
+void ConfigurationService::CompleteTransfer(GroupIndex group) {
+  transfers_.erase(group);
+  if (!table_.IsVoter(group)) table_.InstallConfiguration(table_.CopyConfiguration(group));
+}
+
+void ConfigurationService::ScheduleFetch(GroupIndex group, const Epoch& epoch) {
+  const auto [fetch, is_new] = fetches_.try_emplace(group);
+  if (!is_new) return;
+  fetch->second.timer = context_.environment.StartTimer(
+      context_.options.membership.configuration_fetch_delay, [this, group, epoch] {
+        if (table_.GetEpoch(group) < epoch) {
+          FetchConfiguration(group);
+        } else {
+          fetches_.erase(group);
+        }
+      });
+}
+
+void ConfigurationService::FetchConfiguration(GroupIndex group) {
+  Environment& environment = context_.environment;
+  MemberList peers = GetVoters(table_.CopyConfiguration(group));
+  // Any node can answer, which matters if all the members that this node knows have left.
+  if (const std::vector<NodeInfo>& nodes = table_.GetNodes(); !nodes.empty()) {
+    peers.push_back(nodes[environment.GetRandom() % nodes.size()].member);
+  }
+  const GetConfigurationRequest request{table_.GetParameters().cluster_id,
+                                        {group, table_.GetEpoch(group)}};
+  Fetch& fetch = fetches_[group];
+  for (const Member& peer : peers) {
+    if (peer == context_.self) continue;
+    fetch.calls.push_back(
+        StartCall(environment, peer.address, request,
+                  std::bind_front(&ConfigurationService::HandleFetchedConfiguration, this)));
+  }
+  // Only another request starts the next attempt, so a false epoch causes a bounded load.
+  fetch.timer = environment.StartTimer(context_.options.membership.retry_interval,
+                                       [this, group] { fetches_.erase(group); });
+}
+
+void ConfigurationService::HandleFetchedConfiguration(Response<GetConfigurationRequest> response) {
+  if (!response.status.IsOk() || !response.reply || !IsValidConfiguration(*response.reply)) return;
+  if (response.reply->epoch.term < sealed_term_) return;
+  context_.environment.CountEvent("membership.configuration_fetched");
+  InstallConfiguration(*std::move(response.reply));
+}
+
+}  // namespace stripecache

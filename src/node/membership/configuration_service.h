@@ -1,0 +1,70 @@
+// A node's part in reconfiguration: it promises terms, and installs and accepts configurations.
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "node/membership/state_transfer.h"
+#include "node/node_context.h"
+#include "protocol/membership_messages.h"
+
+namespace stripecache {
+
+// The only writer of the GroupTable. It also serves the table to clients and peers, and discards
+// the records and chunks of groups that the node leaves.
+class ConfigurationService {
+ public:
+  explicit ConfigurationService(NodeContext& context);
+
+  uint64_t GetPromisedTerm() const { return promised_term_; }
+  // Returns false if the node has promised a higher term.
+  bool PromiseTerm(uint64_t term);
+
+  // Fails with kNotMember if `update` is from another cluster, or with kInvalidArgument.
+  Status ApplyMapUpdate(MapUpdate update);
+
+ private:
+  struct Fetch {
+    Handle timer;
+    std::vector<Handle> calls;
+  };
+
+  Status ValidateTermHeader(const TermHeader& header) const;
+  bool HasNewerEpoch(const GroupEpoch& known) const;
+  GroupReport BuildReport(GroupIndex group) const;
+
+  void HandleConfigure(ConfigureRequest request, const Responder<ConfigureRequest>& responder);
+  void HandleSeal(const SealRequest& request, const Responder<SealRequest>& responder);
+  void HandleGetConfiguration(const GetConfigurationRequest& request,
+                              const Responder<GetConfigurationRequest>& responder) const;
+  void HandleReadState(const ReadStateRequest& request,
+                       const Responder<ReadStateRequest>& responder);
+  void HandleGetMap(const GetEncodedMapRequest& request,
+                    const Responder<GetEncodedMapRequest>& responder);
+
+  // Does nothing unless `configuration` is newer than the table's.
+  void InstallConfiguration(GroupConfiguration configuration);
+  // Discards the state that `configuration` invalidates. Returns whether the node may vote in it.
+  bool PrepareStore(const GroupConfiguration& configuration);
+  void StartTransfer(const GroupConfiguration& configuration);
+  void CompleteTransfer(GroupIndex group);
+
+  void ScheduleFetch(GroupIndex group, const Epoch& epoch);
+  void FetchConfiguration(GroupIndex group);
+  void HandleFetchedConfiguration(Response<GetConfigurationRequest> response);
+
+  NodeContext& context_;
+  GroupTable& table_;
+  uint64_t promised_term_ = 0;
+  uint64_t sealed_term_ = 0;
+  absl::flat_hash_set<GroupIndex> accepted_groups_;
+  std::map<GroupIndex, StateTransfer> transfers_;
+  std::map<GroupIndex, Fetch> fetches_;
+  std::vector<Address> controllers_;
+  std::string encoded_map_;  // Empty if the table has changed since the last GetMapRequest.
+};
+
+}  // namespace stripecache

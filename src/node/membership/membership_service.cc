@@ -1,0 +1,114 @@
+#include "node/membership/membership_service.h"
+
+#include <absl/algorithm/container.h>
+#include <spdlog/spdlog.h>
+
+#include "node/membership/group_table.h"
+#include "node/node_options.h"
+
+namespace stripecache {
+namespace {
+
+constexpr Duration kWarningInterval = 60s;
+
+}  // namespace
+
+MembershipService::MembershipService(NodeContext& context)
+    : context_(context),
+      configurations_(context),
+      next_warning_time_(context.environment.GetTime() +
+                         context.options.membership.heartbeat_timeout) {
+  context.dispatcher.RegisterHandler<IdentifyRequest>(
+      [this](IdentifyRequest, const Responder<IdentifyRequest>& responder) {
+        responder.SendReply(BuildReport());
+      });
+  if (!context.options.controllers.empty()) ScheduleHeartbeat(0s);
+}
+
+bool MembershipService::IsReady() const {
+  const GroupTable& table = context_.groups;
+  return table.HasMap() && !drain_ && absl::c_none_of(table.GetHeldGroups(), [&](GroupIndex group) {
+           return table.GetRole(group) == GroupRole::kJoining;
+         });
+}
+
+void MembershipService::StartDrain(std::function<void(Status)> on_finished) {
+  drain_.emplace(context_, std::move(on_finished));
+  if (!context_.options.controllers.empty()) SendHeartbeat();
+}
+
+void MembershipService::ReportReleasableSources(GroupIndex group, const Epoch& epoch,
+                                                std::vector<IncarnationId> sources) {
+  if (context_.options.controllers.empty()) return;
+  SendNotice(context_.environment, GetControllerAddress(),
+             ReleaseSourcesNotice{{group, epoch}, std::move(sources)});
+}
+
+SelfReport MembershipService::BuildReport() const {
+  const NodeOptions& options = context_.options;
+  return {.node = {options.node_id, context_.self, options.rack, options.memory_bytes},
+          .cluster_id = context_.groups.GetParameters().cluster_id,
+          .promised_term = configurations_.GetPromisedTerm(),
+          .map_version = map_version_,
+          .is_stopping = drain_.has_value(),
+          .max_stripe_chunk_count = static_cast<uint8_t>(context_.store.GetMaxStripeChunkCount())};
+}
+
+const Address& MembershipService::GetControllerAddress() const {
+  return context_.options.controllers[controller_index_];
+}
+
+void MembershipService::ScheduleHeartbeat(Duration delay) {
+  heartbeat_timer_ = context_.environment.StartTimer(delay, [this] { SendHeartbeat(); });
+}
+
+void MembershipService::SendHeartbeat() {
+  heartbeat_call_ = StartCall(
+      context_.environment, GetControllerAddress(), HeartbeatRequest{BuildReport()},
+      [this](Response<HeartbeatRequest> response) {
+        FinishHeartbeat(response.status.IsOk() ? ApplyHeartbeatReply(std::move(response.reply))
+                                               : response.status);
+      });
+  heartbeat_timer_ =
+      context_.environment.StartTimer(context_.options.membership.heartbeat_timeout, [this] {
+        FinishHeartbeat({StatusCode::kUnavailable, "no reply within heartbeat_timeout"});
+      });
+}
+
+Status MembershipService::ApplyHeartbeatReply(HeartbeatReply reply) {
+  if (!configurations_.PromiseTerm(reply.map_version.term)) {
+    return {StatusCode::kConflict, "another controller has a higher term"};
+  }
+  if (reply.map_update) {
+    RETURN_IF_ERROR(configurations_.ApplyMapUpdate(*std::move(reply.map_update)));
+    map_version_ = reply.map_version;
+    context_.groups.SetFeatureLevel(
+        std::max(context_.groups.GetFeatureLevel(), reply.feature_level));
+  }
+  if (drain_) drain_->HandleHeartbeatReply(reply);
+  return {};
+}
+
+void MembershipService::FinishHeartbeat(const Status& status) {
+  const MembershipOptions& options = context_.options.membership;
+  const TimePoint now = context_.environment.GetTime();
+  heartbeat_call_ = {};
+  if (status.IsOk()) {
+    next_warning_time_ = now + options.heartbeat_timeout;
+  } else {
+    if (now >= next_warning_time_) {
+      spdlog::warn("heartbeat to controller {} failed: {}", FormatAddress(GetControllerAddress()),
+                   status.GetMessage());
+      next_warning_time_ = now + kWarningInterval;
+    }
+    controller_index_ = (controller_index_ + 1) % context_.options.controllers.size();
+  }
+  const bool is_waiting =
+      !status.IsOk() || !context_.groups.HasMap() || (drain_ && !drain_->IsFinished());
+  const Duration interval = is_waiting ? options.retry_interval : options.heartbeat_interval;
+  // Up to 10% of jitter spreads out the heartbeats of nodes that started together.
+  ScheduleHeartbeat(interval -
+                    interval * static_cast<int>(context_.environment.GetRandom() % 100) / 1000);
+}
+
+}  // namespace stripecache

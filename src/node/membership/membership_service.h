@@ -1,0 +1,52 @@
+// A node's link to the controller: heartbeats, map updates and the drain before an exit.
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <vector>
+
+#include "node/membership/configuration_service.h"
+#include "node/membership/exit_drain.h"
+#include "node/node_context.h"
+#include "protocol/membership_messages.h"
+
+namespace stripecache {
+
+// Sends no heartbeats if NodeOptions::controllers is empty.
+class MembershipService {
+ public:
+  explicit MembershipService(NodeContext& context);
+
+  // Whether the node has the map, has the state of all its groups, and is not about to exit.
+  bool IsReady() const;
+
+  // Asks the controller to move the node's slots and chunks to other nodes, because the process is
+  // about to exit. `on_finished` gets OK when no group needs the node, which may be inside this
+  // call. It gets kRefused if too few nodes would remain, once repair has finished or stalled, and
+  // kUnavailable if no controller answers for drain_stall_timeout.
+  void StartDrain(std::function<void(Status)> on_finished);
+
+  // Tells the controller that `group` does not need the chunks of `sources` in `epoch`. Delivery is
+  // best effort: repeat the call until the epoch changes.
+  void ReportReleasableSources(GroupIndex group, const Epoch& epoch,
+                               std::vector<IncarnationId> sources);
+
+ private:
+  SelfReport BuildReport() const;
+  const Address& GetControllerAddress() const;
+  void ScheduleHeartbeat(Duration delay);
+  void SendHeartbeat();
+  Status ApplyHeartbeatReply(HeartbeatReply reply);
+  void FinishHeartbeat(const Status& status);
+
+  NodeContext& context_;
+  ConfigurationService configurations_;
+  MapVersion map_version_;
+  size_t controller_index_ = 0;
+  TimePoint next_warning_time_;
+  std::optional<ExitDrain> drain_;
+  Handle heartbeat_call_;
+  Handle heartbeat_timer_;  // The next heartbeat, or the timeout of the one in flight.
+};
+
+}  // namespace stripecache

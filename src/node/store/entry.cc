@@ -1,0 +1,109 @@
+#include "node/store/entry.h"
+
+#include <algorithm>
+#include <bit>
+
+namespace stripecache {
+namespace {
+
+struct Flags {
+  uint8_t kind : 3;
+  bool is_evicted : 1;
+  bool has_generation : 1;
+  bool has_expiry : 1;
+  bool has_chunk : 1;
+  bool observes_reads : 1;
+};
+
+// Passes the fields that `flags` selects to `transfer`, in the order of the row.
+void TransferHeader(Flags flags, auto& header, uint32_t& size_bytes, const auto& transfer) {
+  transfer(header.version.counter, header.version.writer_id);
+  if (flags.has_generation) transfer(header.version.generation);
+  if (header.kind == RecordKind::kValue) {
+    auto& stripe = header.stripe;
+    transfer(stripe.id, size_bytes, stripe.data_chunk_count, stripe.parity_chunk_count,
+             stripe.checksum);
+  }
+  if (flags.has_expiry) transfer(*header.expiry);
+  if (flags.has_chunk) transfer(*header.chunk_index);
+  if (flags.observes_reads) transfer(header.history, header.access_time_seconds);
+}
+
+void ReadFields(ByteReader& reader, auto&... fields) {
+  const bool is_valid = reader.ReadFields(fields...);
+  CHECK(is_valid);
+}
+
+EntryHeader ReadHeader(ByteReader& reader) {
+  uint8_t flag_bits = 0;
+  ReadFields(reader, flag_bits);
+  const auto flags = std::bit_cast<Flags>(flag_bits);
+  EntryHeader header{.version = {.is_evicted = flags.is_evicted},
+                     .kind = RecordKind{flags.kind},
+                     .observes_reads = flags.observes_reads};
+  if (flags.has_expiry) header.expiry.emplace();
+  if (flags.has_chunk) header.chunk_index.emplace();
+  uint32_t size_bytes = 0;
+  TransferHeader(flags, header, size_bytes,
+                 [&](auto&... fields) { ReadFields(reader, fields...); });
+  header.stripe.size_bytes = size_bytes;
+  return header;
+}
+
+}  // namespace
+
+std::string EncodeEntry(const Entry& entry) {
+  const EntryHeader& header = entry.header;
+  const Flags flags{static_cast<uint8_t>(header.kind), header.version.is_evicted,
+                    header.version.generation != 0,    header.expiry.has_value(),
+                    header.chunk_index.has_value(),    header.observes_reads};
+  ByteWriter writer;
+  writer.WriteFields(std::bit_cast<uint8_t>(flags));
+  auto size_bytes = static_cast<uint32_t>(header.stripe.size_bytes);
+  TransferHeader(flags, header, size_bytes,
+                 [&](const auto&... fields) { writer.WriteFields(fields...); });
+  if (flags.has_chunk) {
+    const auto write_list = [&](const auto& elements) {
+      CHECK(elements.size() <= UINT16_MAX);
+      writer.WriteFields(static_cast<uint16_t>(elements.size()));
+      for (const auto& element : elements) writer.WriteFields(element);
+    };
+    write_list(entry.chunk.extents);
+    write_list(entry.chunk.block_checksums);
+  }
+  // An extension usually ends in unset fields, so its trailing zeros are stored as a count.
+  const std::string_view extension = entry.extension;
+  const auto zero_count = static_cast<uint8_t>(
+      std::min<size_t>(extension.size() - (extension.find_last_not_of('\0') + 1), UINT8_MAX));
+  writer.WriteFields(zero_count);
+  std::string row = writer.TakeBytes();
+  row += extension.substr(0, extension.size() - zero_count);
+  return row;
+}
+
+Entry DecodeEntry(std::string_view row) {
+  ByteReader reader(row);
+  Entry entry{ReadHeader(reader)};
+  if (entry.header.chunk_index) {
+    const auto read_list = [&](auto& elements) {
+      uint16_t count = 0;
+      ReadFields(reader, count);
+      elements.resize(count);
+      for (auto& element : elements) ReadFields(reader, element);
+    };
+    read_list(entry.chunk.extents);
+    read_list(entry.chunk.block_checksums);
+  }
+  uint8_t zero_count = 0;
+  ReadFields(reader, zero_count);
+  entry.extension = row.substr(row.size() - reader.GetRemainingSize());
+  entry.extension.append(zero_count, '\0');
+  return entry;
+}
+
+EntryHeader DecodeEntryHeader(std::string_view row) {
+  ByteReader reader(row);
+  return ReadHeader(reader);
+}
+
+}  // namespace stripecache

@@ -1,0 +1,128 @@
+#include "node/store/memory_budget.h"
+
+#include <malloc.h>
+
+#include <algorithm>
+
+#include "node/node_options.h"
+#include "storage/process_memory.h"
+
+namespace stripecache {
+namespace {
+
+constexpr Duration kMeasurementInterval = 10ms;
+constexpr Duration kAdmissionTimeout = 500ms;
+constexpr Duration kHeapTrimInterval = 5s;
+// Absorbs what the rest of the process allocates until eviction and compaction have made room.
+constexpr uint64_t kMinMarginBytes = 3 * kMiB;
+
+// The shadow memory of a sanitizer would exceed any limit.
+#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
+constexpr bool kHasShadowMemory = true;
+#else
+constexpr bool kHasShadowMemory = false;
+#endif
+
+bool LimitsProcess(const NodeOptions& options) {
+  return options.storage.read_resident_bytes && !kHasShadowMemory;
+}
+
+uint64_t GetMaxChunkBytes(uint64_t limit_bytes) { return limit_bytes - limit_bytes / 4; }
+
+}  // namespace
+
+MemoryBudget::MemoryBudget(const NodeOptions& options, SharedStorage& storage)
+    : options_(options), storage_(storage) {
+  if (LimitsProcess(options_)) ReleaseCodePages();
+  UpdateLimit(TimePoint());
+}
+
+uint64_t MemoryBudget::GetResidentBytes() const {
+  return options_.storage.read_resident_bytes ? options_.storage.read_resident_bytes()
+                                              : storage_.pool->GetUsage().committed_bytes;
+}
+
+bool MemoryBudget::UpdateLimit(TimePoint now) {
+  if (now < next_measurement_time_) return false;
+  next_measurement_time_ = now + kMeasurementInterval;
+  limit_bytes_ = options_.memory_bytes;
+  if (LimitsProcess(options_)) {
+    if (now >= next_heap_trim_time_) {
+      next_heap_trim_time_ = now + kHeapTrimInterval;
+      malloc_trim(0);
+    }
+    const uint64_t other_bytes =
+        SubtractSaturating(GetResidentBytes(), storage_.pool->GetUsage().committed_bytes);
+    const uint64_t margin_bytes = kMinMarginBytes + limit_bytes_ / 512;
+    limit_bytes_ = SubtractSaturating(limit_bytes_, other_bytes + margin_bytes);
+  }
+  highest_limit_bytes_ = std::max(highest_limit_bytes_, limit_bytes_);
+  storage_.pool->SetLimit(limit_bytes_);
+  return true;
+}
+
+Status MemoryBudget::ValidateChunkSize(uint64_t size_bytes) const {
+  if (size_bytes <= GetMaxChunkBytes(highest_limit_bytes_)) return {};
+  return MakeError(StatusCode::kInvalidArgument,
+                   "the value is too large for this cluster: its chunks have {} bytes, and a node "
+                   "with --memory {} stores chunks of at most {} bytes",
+                   size_bytes, options_.memory_bytes, GetMaxChunkBytes(highest_limit_bytes_));
+}
+
+Status MemoryBudget::AdmitSet(uint64_t writer_id, uint64_t chunk_bytes, TimePoint now) {
+  // A small chunk is cheap to reject later, and the upload of an oversized one reports the error.
+  if (chunk_bytes < kMinLargeChunkBytes || chunk_bytes > GetMaxChunkBytes(highest_limit_bytes_))
+    return {};
+  std::erase_if(admissions_, [&](const Admission& admission) {
+    return admission.deadline <= now || admission.writer_id == writer_id;
+  });
+  uint64_t used_bytes = GetTransientBytes();
+  for (const Admission& admission : admissions_) used_bytes += admission.chunk_bytes;
+  if (used_bytes >= std::max(GetTransientLimit(),
+                             SubtractSaturating(limit_bytes_, GetObjectBytes() + chunk_bytes))) {
+    return MakeError(StatusCode::kOverloaded,
+                     "unfinished sets and reads hold {} bytes of a full node", used_bytes);
+  }
+  admissions_.push_back({writer_id, chunk_bytes, now + kAdmissionTimeout});
+  return {};
+}
+
+void MemoryBudget::ReleaseAdmission(uint64_t writer_id) {
+  std::erase_if(admissions_,
+                [&](const Admission& admission) { return admission.writer_id == writer_id; });
+}
+
+void MemoryBudget::RecordRejection(uint64_t size_bytes) {
+  const uint64_t surplus_bytes =
+      SubtractSaturating(limit_bytes_, storage_.pool->GetUsage().allocated_bytes + size_bytes);
+  // Compaction usually resolves a rejection with a larger surplus, without evicting anything.
+  unusable_bytes_ = std::max(
+      unusable_bytes_, std::min(surplus_bytes, std::max(limit_bytes_ / 32, kMinLargeChunkBytes)));
+}
+
+void MemoryBudget::DecayDemand() {
+  highest_limit_bytes_ -= (highest_limit_bytes_ - limit_bytes_) / 8;
+  unusable_bytes_ -= unusable_bytes_ / 4;
+}
+
+// Superseded chunks are freed on demand, so they displace nothing.
+uint64_t MemoryBudget::GetDeficit() const {
+  const uint64_t headroom_bytes =
+      limit_bytes_ / 128 + unusable_bytes_ + storage_.pool->GetRequiredFreeBytes();
+  return SubtractSaturating(
+      GetObjectBytes() + std::min(GetTransientBytes(), GetTransientLimit()) + headroom_bytes,
+      limit_bytes_);
+}
+
+uint64_t MemoryBudget::GetObjectBytes() const {
+  const MemoryUsage usage = storage_.pool->GetUsage();
+  return usage.allocated_bytes - usage.buffer_bytes - storage_.unreferenced_chunk_bytes +
+         storage_.source_chunk_bytes;
+}
+
+uint64_t MemoryBudget::GetTransientBytes() const {
+  return storage_.pool->GetUsage().buffer_bytes + storage_.unreferenced_chunk_bytes -
+         storage_.superseded_chunk_bytes - storage_.source_chunk_bytes;
+}
+
+}  // namespace stripecache

@@ -1,0 +1,60 @@
+// Derives from the limit on the process how much memory chunks may use, and how much to evict.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "node/store/group_store.h"
+
+namespace stripecache {
+
+struct NodeOptions;
+
+class MemoryBudget {
+ public:
+  MemoryBudget(const NodeOptions& options, SharedStorage& storage);
+
+  // The limit on the process, less what the process uses outside the pool and a safety margin.
+  uint64_t GetLimit() const { return limit_bytes_; }
+  uint64_t GetResidentBytes() const;
+  // Measures the process. Returns false instead if it did so in the last few milliseconds.
+  bool UpdateLimit(TimePoint now);
+
+  // Fails with kInvalidArgument if evicting everything would not make room for the chunk.
+  Status ValidateChunkSize(uint64_t size_bytes) const;
+  // Admits a set before its writer encodes or sends anything, unless the sets in progress use all
+  // the memory that uploads can get. Its chunk then counts until ReleaseAdmission or a timeout.
+  Status AdmitSet(uint64_t writer_id, uint64_t chunk_bytes, TimePoint now);
+  void ReleaseAdmission(uint64_t writer_id);
+  void RecordRejection(uint64_t size_bytes);
+  // Call once a second.
+  void DecayDemand();
+
+  // Returns the bytes to evict so that the next uploads find free memory.
+  uint64_t GetDeficit() const;
+
+ private:
+  struct Admission {
+    uint64_t writer_id = 0;
+    uint64_t chunk_bytes = 0;
+    TimePoint deadline;
+  };
+
+  // What eviction, or the end of a rebalancing, can free.
+  uint64_t GetObjectBytes() const;
+  // Of uploads, pending chunks, hot replicas and the pins of freed chunks.
+  uint64_t GetTransientBytes() const;
+  // Transient bytes displace at most this many bytes of objects.
+  uint64_t GetTransientLimit() const { return limit_bytes_ / 8; }
+
+  const NodeOptions& options_;
+  SharedStorage& storage_;
+  std::vector<Admission> admissions_;
+  TimePoint next_measurement_time_;
+  TimePoint next_heap_trim_time_;
+  uint64_t limit_bytes_ = 0;
+  uint64_t highest_limit_bytes_ = 0;  // Of the last seconds.
+  uint64_t unusable_bytes_ = 0;       // Were free at a rejection, but in holes that did not fit.
+};
+
+}  // namespace stripecache
