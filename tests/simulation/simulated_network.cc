@@ -6,6 +6,17 @@
 #include <cstring>
 
 namespace stripecache {
+namespace {
+
+constexpr uint64_t kHeaderBytes = 100;  // Of a frame and its packet.
+
+Status MakeConnectionStatus(ConnectionError error) {
+  if (error == ConnectionError::kNoRoute) return {StatusCode::kUnavailable, "no route to host"};
+  if (error == ConnectionError::kRefused) return {StatusCode::kUnavailable, "connection refused"};
+  return {StatusCode::kUnavailable, "the connection failed"};
+}
+
+}  // namespace
 
 // One message, and the progress of its payload.
 struct SimulatedNetwork::Transfer {
@@ -156,7 +167,12 @@ bool SimulatedNetwork::IsLinkBlocked(const Address& source, const Address& desti
 }
 
 void SimulatedNetwork::BlockLink(const Address& source, const Address& destination) {
-  blocked_links_.insert({source, destination});
+  blocked_links_[{source, destination}] = std::nullopt;
+}
+
+void SimulatedNetwork::RejectLink(const Address& source, const Address& destination,
+                                  ConnectionError error) {
+  blocked_links_[{source, destination}] = error;
 }
 
 void SimulatedNetwork::HealLink(const Address& source, const Address& destination) {
@@ -226,10 +242,38 @@ SimulatedNetwork::TransferPointer SimulatedNetwork::CreateTransfer(SimulatedProc
   return transfer;
 }
 
-void SimulatedNetwork::ScheduleMessage(const MessageFault& fault, Event event) {
+SimulatedProcess* SimulatedNetwork::FindProcess(const Address& address) const {
+  const auto entry = process_by_address_.find(address);
+  return entry == process_by_address_.end() ? nullptr : entry->second;
+}
+
+void SimulatedNetwork::SendSegment(SimulatedProcess* receiver, uint64_t size_bytes, Duration delay,
+                                   Event event, Duration retransmission_timeout) {
+  SimulatedProcess& sender = *event.source;
+  const std::optional<Duration> send_time =
+      sender.outgoing_link_.EnqueueSegment(sender.link_options_, now_, size_bytes);
+  const std::optional<Duration> receive_time =
+      send_time && receiver != nullptr
+          ? receiver->incoming_link_.EnqueueSegment(receiver->link_options_, now_, size_bytes)
+          : send_time;
+  if (receive_time) {
+    return ScheduleEvent(std::max(*send_time, *receive_time) + delay, std::move(event));
+  }
+  sender.CountEvent("simulation.dropped_segment");
+  const auto retransmit = [=, this] {
+    SendSegment(receiver, size_bytes, delay, event, 2 * retransmission_timeout);
+  };
+  ScheduleEvent(retransmission_timeout, {.action = retransmit});
+}
+
+void SimulatedNetwork::ScheduleMessage(const Transfer& transfer, SimulatedProcess* receiver,
+                                       Event event) {
+  const MessageFault& fault = transfer.fault;
   if (fault.is_dropped || fault.is_reset) return;
   if (fault.is_held) return held_events_.push_back(std::move(event));
-  ScheduleEvent(DrawMessageDelay() + fault.extra_delay, std::move(event));
+  Duration delay = DrawMessageDelay() + fault.extra_delay + transfer.sender->link_options_.delay;
+  if (receiver != nullptr) delay += receiver->link_options_.delay;
+  SendSegment(receiver, kHeaderBytes + transfer.message.body.size(), delay, std::move(event));
 }
 
 uint64_t SimulatedNetwork::SendRequest(SimulatedProcess& caller, const Address& address,
@@ -238,11 +282,16 @@ uint64_t SimulatedNetwork::SendRequest(SimulatedProcess& caller, const Address& 
   if (caller.is_crashed_) return call_id;
   const SentMessage description{.destination = address, .request_type = request.type};
   const TransferPointer transfer = CreateTransfer(caller, description, std::move(request));
+  const auto link = blocked_links_.find({caller.address_, address});
+  const auto rejection = link == blocked_links_.end() ? std::nullopt : link->second;
+  if (rejection) transfer->fault = {.is_reset = true};
   if (callback) {
     calls_[call_id] = {.caller = &caller, .callback = std::move(callback), .request = transfer};
-    if (transfer->fault.is_reset) ScheduleCallFailure(call_id);
+    if (transfer->fault.is_reset) {
+      ScheduleCallFailure(call_id, rejection.value_or(ConnectionError::kReset));
+    }
   }
-  ScheduleMessage(transfer->fault,
+  ScheduleMessage(*transfer, FindProcess(address),
                   {&caller, nullptr, [=, this] { RouteRequest(call_id, address, transfer); }});
   if (call_id != 0 && transfer->fault.duplicate_delay) SendDuplicate(address, *transfer);
   return call_id;
@@ -261,12 +310,11 @@ void SimulatedNetwork::SendDuplicate(const Address& address, const Transfer& ori
 // The address is resolved on arrival, so a delayed request can reach a later incarnation.
 void SimulatedNetwork::RouteRequest(uint64_t call_id, const Address& address,
                                     const TransferPointer& transfer) {
-  const auto entry = process_by_address_.find(address);
-  SimulatedProcess* callee = entry == process_by_address_.end() ? nullptr : entry->second;
+  SimulatedProcess* callee = FindProcess(address);
   const bool is_listening = callee != nullptr && callee->request_callback_;
   if (const auto call = calls_.find(call_id); call != calls_.end()) {
     call->second.callee = callee;
-    if (!is_listening) ScheduleCallFailure(call_id);
+    if (!is_listening) ScheduleCallFailure(call_id, ConnectionError::kRefused);
   }
   if (!is_listening) return;
   const auto deliver_request = [=, this] {
@@ -294,7 +342,7 @@ void SimulatedNetwork::SendReply(const ReplyRoute& route, OutgoingMessage reply)
     route.caller->last_receive_times_[route.callee->address_] = route.caller->GetTime();
     DeliverReply(route.call_id);
   };
-  ScheduleMessage(transfer->fault, {route.callee, route.caller, deliver_reply});
+  ScheduleMessage(*transfer, route.caller, {route.callee, route.caller, deliver_reply});
 }
 
 void SimulatedNetwork::DeliverReply(uint64_t call_id) {
@@ -313,11 +361,11 @@ void SimulatedNetwork::DeliverReply(uint64_t call_id) {
   StartPayload(transfer, *calls_[call_id].caller, std::move(destination));
 }
 
-void SimulatedNetwork::ScheduleCallFailure(uint64_t call_id) {
-  const auto fail_call = [this, call_id] {
+void SimulatedNetwork::ScheduleCallFailure(uint64_t call_id, ConnectionError error) {
+  const auto fail_call = [this, call_id, error] {
     const auto call = calls_.find(call_id);
     if (call == calls_.end()) return;
-    const Status status(StatusCode::kUnavailable, "the connection failed");
+    const Status status = MakeConnectionStatus(error);
     const ReplyCallback callback = std::exchange(call->second.callback, nullptr);
     if (!callback) return EndTransfer(TransferPointer(call->second.reply), status);
     EndCall(call_id);
@@ -345,19 +393,27 @@ void SimulatedNetwork::StartPayload(const TransferPointer& transfer, SimulatedPr
 }
 
 void SimulatedNetwork::SchedulePiece(const TransferPointer& transfer) {
-  ScheduleEvent(transfer->fault.piece_interval.value_or(options_.piece_interval),
-                {transfer->sender, transfer->receiver, [=, this] { DeliverPiece(transfer); }});
+  const MessageFault& fault = transfer->fault;
+  uint64_t piece_bytes =
+      std::min(transfer->size - transfer->offset,
+               DrawInteger(1, fault.max_piece_bytes.value_or(options_.max_piece_bytes)));
+  for (const SimulatedProcess* process : {transfer->sender, transfer->receiver}) {
+    const LinkOptions& link = process->link_options_;
+    if (link.bytes_per_second > 0) piece_bytes = std::min(piece_bytes, link.window_bytes);
+  }
+  const auto deliver_piece = [=, this] { DeliverPiece(transfer, piece_bytes); };
+  SendSegment(transfer->receiver, piece_bytes,
+              fault.piece_interval.value_or(options_.piece_interval),
+              {transfer->sender, transfer->receiver, deliver_piece});
 }
 
-void SimulatedNetwork::DeliverPiece(const TransferPointer& transfer) {
+void SimulatedNetwork::DeliverPiece(const TransferPointer& transfer, uint64_t piece_bytes) {
   if (transfer->is_ended) return;
   if (transfer->is_truncated) {
     return EndTransfer(transfer, Status(StatusCode::kUnavailable, "the payload is truncated"));
   }
   MessageFault& fault = transfer->fault;
   const uint64_t start = transfer->offset;
-  const uint64_t piece_bytes =
-      DrawInteger(1, fault.max_piece_bytes.value_or(options_.max_piece_bytes));
   const uint64_t end =
       std::min({transfer->size, start + piece_bytes, fault.stall_offset.value_or(UINT64_MAX)});
   for (uint64_t& offset = transfer->offset; offset < end;) {

@@ -23,6 +23,7 @@
 
 #include "net/environment.h"
 #include "protocol/rpc.h"
+#include "simulation/simulated_link.h"
 
 namespace stripecache {
 
@@ -79,6 +80,9 @@ struct MessageFault {
   std::optional<uint64_t> corrupt_offset;
 };
 
+// Why a call fails: ECONNRESET, ECONNREFUSED or EHOSTUNREACH.
+enum class ConnectionError : uint8_t { kReset, kRefused, kNoRoute };
+
 using MessageFilter = std::function<MessageFault(const SentMessage&)>;
 using CounterMap = std::map<std::string, uint64_t, std::less<>>;
 
@@ -115,6 +119,9 @@ class SimulatedNetwork {
   // A blocked link delivers nothing, connection failures included, until it is healed. As with
   // TCP, its messages then arrive late. Links belong to addresses, so they outlast restarts.
   void BlockLink(const Address& source, const Address& destination);  // One direction.
+  // Like BlockLink, but new calls from `source` fail at once with `error`, as after the loss of a
+  // route or behind a firewall that rejects packets.
+  void RejectLink(const Address& source, const Address& destination, ConnectionError error);
   void HealLink(const Address& source, const Address& destination);
   void IsolateAddress(const Address& address);  // Both directions, all peers.
   void HealAddress(const Address& address);     // Undoes IsolateAddress.
@@ -172,7 +179,11 @@ class SimulatedNetwork {
 
   TransferPointer CreateTransfer(SimulatedProcess& sender, SentMessage description,
                                  OutgoingMessage message);
-  void ScheduleMessage(const MessageFault& fault, Event event);
+  SimulatedProcess* FindProcess(const Address& address) const;
+  // Runs `event` `delay` after `size_bytes` have crossed the links of its source and `receiver`.
+  void SendSegment(SimulatedProcess* receiver, uint64_t size_bytes, Duration delay, Event event,
+                   Duration retransmission_timeout = 200ms);
+  void ScheduleMessage(const Transfer& transfer, SimulatedProcess* receiver, Event event);
   // `callback` is empty for a notice.
   uint64_t SendRequest(SimulatedProcess& caller, const Address& address, OutgoingMessage request,
                        ReplyCallback callback);
@@ -180,13 +191,13 @@ class SimulatedNetwork {
   void RouteRequest(uint64_t call_id, const Address& address, const TransferPointer& transfer);
   void SendReply(const ReplyRoute& route, OutgoingMessage reply);
   void DeliverReply(uint64_t call_id);
-  void ScheduleCallFailure(uint64_t call_id);
+  void ScheduleCallFailure(uint64_t call_id, ConnectionError error = ConnectionError::kReset);
   void EndCall(uint64_t call_id);
 
   void StartPayload(const TransferPointer& transfer, SimulatedProcess& receiver,
                     PayloadReceiver destination);
   void SchedulePiece(const TransferPointer& transfer);
-  void DeliverPiece(const TransferPointer& transfer);
+  void DeliverPiece(const TransferPointer& transfer, uint64_t piece_bytes);
   void DetachSender(const TransferPointer& transfer);
   void EndTransfer(const TransferPointer& transfer, std::optional<Status> status = std::nullopt);
   void ReleaseProcessState(SimulatedProcess& process);
@@ -202,7 +213,8 @@ class SimulatedNetwork {
   std::vector<Event> held_events_;
   std::map<uint64_t, Call> calls_;
   absl::btree_map<uint64_t, TransferPointer> transfers_;  // Those with a payload or a sink.
-  std::set<std::pair<Address, Address>> blocked_links_;
+  // The value is present if the link rejects new calls.
+  std::map<std::pair<Address, Address>, std::optional<ConnectionError>> blocked_links_;
   std::set<Address> isolated_addresses_;
   MessageFilter filter_;
 };
@@ -252,6 +264,10 @@ class SimulatedProcess final : public Environment {
   // Fails the calls from and to this process that are in flight. Their requests may still arrive.
   void ResetConnections();
   void JumpWallClock(Duration offset) { wall_clock_offset_ += offset; }
+  // Each direction has its own queue. A restarted process has an unlimited link again.
+  void SetLink(const LinkOptions& options) { link_options_ = options; }
+  const SimulatedLink& GetIncomingLink() const { return incoming_link_; }
+  const SimulatedLink& GetOutgoingLink() const { return outgoing_link_; }
   bool IsPaused() const { return is_paused_; }
   bool IsCrashed() const { return is_crashed_; }
 
@@ -283,6 +299,9 @@ class SimulatedProcess final : public Environment {
   const Role role_;
   const Duration clock_offset_;
   Duration wall_clock_offset_{0};
+  LinkOptions link_options_;
+  SimulatedLink incoming_link_;
+  SimulatedLink outgoing_link_;
   bool is_paused_ = false;
   bool is_crashed_ = false;
   RequestCallback request_callback_;

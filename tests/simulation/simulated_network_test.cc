@@ -89,7 +89,32 @@ TEST_F(SimulatedNetworkTest, CrashFailsPendingAndLaterCalls) {
   server_.Crash();
   network_.RunFor(1s);
   EXPECT_EQ(code_, StatusCode::kUnavailable);
-  EXPECT_EQ(CallEcho().status.GetMessage(), "the connection failed");
+  EXPECT_EQ(CallEcho().status.GetMessage(), "connection refused");
+}
+
+TEST_F(SimulatedNetworkTest, MissingRouteFailsCallsUntilItIsHealed) {
+  network_.RejectLink(client_.GetAddress(), server_.GetAddress(), ConnectionError::kNoRoute);
+  EXPECT_EQ(CallEcho().status.GetMessage(), "no route to host");
+  network_.HealAllLinks();
+  EXPECT_EQ(CallEcho().payload, payload_);
+  EXPECT_EQ(network_.GetCounter("echo.request"), 1);
+}
+
+TEST_F(SimulatedNetworkTest, LinkRateDeterminesTransferTime) {
+  client_.SetLink({.bytes_per_second = 1000});
+  EXPECT_EQ(CallEcho().payload, payload_);
+  EXPECT_EQ(client_.GetIncomingLink().GetByteCount(), 126);
+  EXPECT_EQ(client_.GetOutgoingLink().GetByteCount(), 126);
+  EXPECT_NEAR(ToSeconds(network_.GetElapsedTime()), 0.252, 0.003);
+}
+
+TEST_F(SimulatedNetworkTest, FullLinkBufferDelaysMessageByRetransmissionTimeout) {
+  client_.SetLink({.bytes_per_second = 100'000, .buffer_bytes = 50});
+  const std::array calls = {StartEcho(), StartEcho()};
+  network_.RunFor(190ms);
+  EXPECT_EQ(network_.GetCounter("echo.request"), 1);
+  network_.RunFor(20ms);
+  EXPECT_EQ(network_.GetCounter("echo.request"), 2);
 }
 
 TEST_F(SimulatedNetworkTest, FilterCorruptsAndStallsPayload) {
