@@ -46,13 +46,17 @@ void RandomClient::EndCall() {
 }
 
 void RandomClient::StartRandomCall() {
-  // Low indexes are hot.
-  const auto key_index = network_.DrawInteger(0, network_.DrawInteger(0, scenario_.key_count - 1));
-  BeginCall(static_cast<int>(key_index), !scenario_.has_unlimited_faults);
   const bool is_delete = network_.DrawBoolean(scenario_.delete_probability);
-  if (is_read_only_ || !(is_delete || network_.DrawBoolean(scenario_.set_probability))) {
-    return StartRead(/*transfers_value=*/network_.DrawBoolean(0.9));
-  }
+  const bool is_read =
+      is_read_only_ || !(is_delete || network_.DrawBoolean(scenario_.set_probability));
+  const int written_key_count = scenario_.key_count - scenario_.stable_key_count;
+  // Low indexes are hot.
+  const auto max_key_index = is_read && network_.DrawBoolean(0.3)
+                                 ? scenario_.key_count - 1
+                                 : network_.DrawInteger(0, written_key_count - 1);
+  BeginCall(static_cast<int>(network_.DrawInteger(0, max_key_index)),
+            !scenario_.has_unlimited_faults);
+  if (is_read) return StartRead(/*transfers_value=*/network_.DrawBoolean(0.9));
   must_succeed_ &= !scenario_.has_memory_pressure && !scenario_.has_early_fences;
   if (!is_delete && network_.DrawBoolean(scenario_.lease_probability)) return StartComputation();
   StartWrite(is_delete ? CallType::kDelete : CallType::kSet);

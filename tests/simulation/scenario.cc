@@ -27,7 +27,8 @@ void DrawTopology(Chooser& chooser, SimulatedClusterOptions& cluster) {
   cluster.parameters.scale_divisor = chooser.ChooseValue({1, 4096});
   cluster.node_count = std::max(2U * cluster.parameters.parity_chunk_count + 1,
                                 slot_count + chooser.ChooseValue({-2, 0, 1, 2, 3, 4}));
-  cluster.rack_count = chooser.ChooseValue({1, 3, 1000, 1000});
+  cluster.rack_count = chooser.ChooseValue({1, 2, 3, 8, 1000, 1000});
+  cluster.single_node_rack_count = chooser.ChooseValue({0, 0, 1, 2});
   cluster.controller_count = chooser.ChooseValue({1, 2, 2});
 }
 
@@ -83,6 +84,7 @@ void DrawMaintenance(Chooser& chooser, bool has_early_fences, NodeOptions& node)
 
 void DrawWorkload(Chooser& chooser, Scenario& scenario) {
   scenario.client_count = chooser.ChooseValue({2, 3, 4});
+  scenario.max_thread_count = chooser.ChooseValue({2, 2, 2, 6});
   scenario.key_count = chooser.ChooseValue({1, 2, 4, 12});
   scenario.max_value_bytes = chooser.ChooseValue({100, 4000});
   scenario.max_call_interval = chooser.ChooseValue<Duration>({200ms, 500ms, 2s});
@@ -103,6 +105,8 @@ void DrawWorkload(Chooser& chooser, Scenario& scenario) {
     scenario.max_value_bytes = 24 * kKiB;
     scenario.set_probability = 0.5;
   }
+  scenario.stable_key_count = chooser.ChooseValue({0, 1, 3});
+  scenario.key_count += scenario.stable_key_count;
   scenario.cluster.network.max_piece_bytes = scenario.max_value_bytes / chooser.ChooseValue({1, 8});
 }
 

@@ -19,7 +19,10 @@ struct Scenario {
   Duration max_fault_interval{0};
 
   int client_count = 0;
+  int max_thread_count = 0;  // Concurrent calls of one client.
   int key_count = 0;
+  // The last keys are written only between rounds, so no overwrite can hide their loss.
+  int stable_key_count = 0;
   uint64_t max_value_bytes = 0;
   Duration max_call_interval{0};
   Duration client_timeout{0};

@@ -75,8 +75,10 @@ void SimulatedCluster::LogStores() const {
 
 SimulatedNode& SimulatedCluster::AddNode() {
   const size_t index = nodes_.size();
-  nodes_.push_back({fmt::format("node-{}", index),
-                    fmt::format("rack-{}", index % options_.rack_count), &network_.AddProcess()});
+  const size_t rack_index = index < options_.single_node_rack_count ? options_.rack_count + index
+                                                                    : index % options_.rack_count;
+  nodes_.push_back(
+      {fmt::format("node-{}", index), fmt::format("rack-{}", rack_index), &network_.AddProcess()});
   StartNode(nodes_.back());
   return nodes_.back();
 }

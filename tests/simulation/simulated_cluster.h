@@ -23,6 +23,8 @@ struct SimulatedClusterOptions {
   uint32_t node_count = 5;
   uint32_t controller_count = 1;
   uint32_t rack_count = 1000;
+  // The first nodes each have a rack of their own, besides the `rack_count` that the others share.
+  uint32_t single_node_rack_count = 0;
   ClusterParameters parameters{.group_count = 1, .parity_chunk_count = 1};
   NetworkOptions network;
   // The cluster fills in the identities, the addresses and `formation`.

@@ -53,7 +53,7 @@ class Simulation {
     const bool is_read_only = may_be_read_only && network_.DrawBoolean(0.3);
     SimulatedClient& client = cluster_.AddClient(scenario_.client_timeout, tuning,
                                                  is_read_only ? Role::kRead : Role::kWrite);
-    for (uint64_t count = network_.DrawInteger(1, 2); count > 0; --count) {
+    for (uint64_t count = network_.DrawInteger(1, scenario_.max_thread_count); count > 0; --count) {
       clients_.emplace_back(scenario_, cluster_, checker_, client, is_read_only);
     }
   }
