@@ -76,8 +76,8 @@ struct PayloadReceiver {
   std::function<void()> on_progress;
 };
 
-// Receives the reply to a call, or a transport error: kUnavailable if the connection failed,
-// kUnauthenticated or kNotMember if the handshake did.
+// Receives the reply to a call, or a transport error: kRefused if the connection was refused,
+// kUnavailable if it failed otherwise, and kUnauthenticated or kNotMember if the handshake did.
 using ReplyCallback = std::function<PayloadReceiver(Result<IncomingMessage>)>;
 
 // The server's end of one call. It may outlive its connection; the reply is then discarded.

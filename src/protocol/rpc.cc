@@ -20,6 +20,10 @@ std::string_view DescribeCredential(Role role) {
 }  // namespace
 
 ResponseBase rpc_internal::ParseResponseBase(const Result<IncomingMessage>& message) {
+  if (message.GetCode() == StatusCode::kRefused) {
+    return {.status = {StatusCode::kUnavailable, message.GetStatus().GetMessage()},
+            .is_connection_refused = true};
+  }
   if (!message.IsOk()) return {message.GetStatus()};
   if (message->type == kSuccessReplyType) return {.payload_size = message->payload_size};
   Result<ErrorReply> error = Deserialize<ErrorReply>(message->body);

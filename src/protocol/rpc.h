@@ -35,6 +35,8 @@ struct ResponseBase {
   Status status;
   std::optional<GroupConfiguration> newer_configuration;  // With kStaleEpoch.
   uint64_t payload_size = 0;
+  // With kUnavailable: nothing listens at the address, or a firewall rejects it in the same way.
+  bool is_connection_refused = false;
 };
 
 // The outcome of a call. `reply` is meaningful only if `status` is OK.

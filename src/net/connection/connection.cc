@@ -200,9 +200,10 @@ StatusCode Connection::GetCallerStatusCode(StatusCode code) {
 }
 
 Status Connection::GetFailure() const {
-  return MakeError(GetCallerStatusCode(failure_.GetCode()), "connection to {}: {}",
-                   IsOutgoing() ? FormatAddress(*server_address_) : "the client",
-                   failure_.GetMessage());
+  const StatusCode code = failure_.GetCode();
+  return MakeError(
+      code == StatusCode::kRefused ? code : GetCallerStatusCode(code), "connection to {}: {}",
+      IsOutgoing() ? FormatAddress(*server_address_) : "the client", failure_.GetMessage());
 }
 
 void Connection::Close(bool should_run_callbacks) {

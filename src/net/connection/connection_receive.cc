@@ -9,6 +9,7 @@
 
 #include "common/text.h"
 #include "net/connection/connection.h"
+#include "net/connection/socket.h"
 
 namespace stripecache {
 namespace {
@@ -79,7 +80,7 @@ size_t Connection::CheckReadResult(ssize_t result) {
   if (!send_error_.IsOk()) {
     receive_error_ = send_error_;
   } else if (result < 0) {
-    receive_error_ = MakeSystemError("receive");
+    receive_error_ = MakeSocketError("receive");
   } else if (IsReceiving()) {
     receive_error_ =
         MakeError(StatusCode::kCorrupt, "truncated frame or payload: the input ends at offset {}",

@@ -9,6 +9,7 @@
 #include <climits>
 
 #include "net/connection/frame.h"
+#include "net/connection/socket.h"
 #include "net/connection/zero_copy.h"
 
 namespace stripecache {
@@ -191,7 +192,7 @@ Result<bool> SendQueue::SendBatch(int socket) {
     const bool has_more = is_batch_only || (remaining_data_bytes_ > 0 && payloads_.size() > 1);
     size = sendmsg(socket, &message, MSG_NOSIGNAL | (has_more ? MSG_MORE : 0));
   }
-  if (*size < 0) return errno == EAGAIN ? Result<bool>(false) : MakeSystemError("send");
+  if (*size < 0) return errno == EAGAIN ? Result<bool>(false) : MakeSocketError("send");
   ConsumeSentBytes(*size);
   return static_cast<size_t>(*size) == GetIoVectorBytes(vectors);
 }

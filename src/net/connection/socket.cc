@@ -85,6 +85,11 @@ Result<FileDescriptor> StartConnection(const Address& address) {
   return socket;
 }
 
+Status MakeSocketError(std::string_view operation) {
+  const StatusCode code = errno == ECONNREFUSED ? StatusCode::kRefused : StatusCode::kSystemError;
+  return {code, MakeSystemError(operation).GetMessage()};
+}
+
 void SetDeliveryTimeout(int socket, Duration timeout) {
   SetOption(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, static_cast<int>(timeout / 1ms));
 }

@@ -24,6 +24,10 @@ Result<FileDescriptor> AcceptConnection(int listener);
 // no socket can be created, and otherwise with kUnavailable.
 Result<FileDescriptor> StartConnection(const Address& address);
 
+// Like MakeSystemError, but with kRefused for ECONNREFUSED. The first send or receive on a socket
+// reports the outcome of StartConnection.
+Status MakeSocketError(std::string_view operation);
+
 // Makes the kernel end a connection whose peer accepts no queued byte for `timeout`. Without it,
 // the retransmission backoff keeps a connection silent for minutes after a long partition has
 // healed. Accepted sockets inherit it from their listener, and StartConnection sets 5 seconds.

@@ -54,7 +54,7 @@ TEST_F(EventLoopTest, ListenErrorsNameTheCause) {
 TEST_F(EventLoopTest, CallToStoppedServerIsUnavailable) {
   ASSERT_THAT(CallServer(), IsOk());
   server = CreateLoop();
-  EXPECT_THAT(CallServer(), IsError(StatusCode::kUnavailable, "Connection refused"));
+  EXPECT_THAT(CallServer(), IsError(StatusCode::kRefused, "Connection refused"));
 }
 
 TEST_F(EventLoopTest, ConnectionClosedWhileIdleDoesNotFailTheNextCall) {
