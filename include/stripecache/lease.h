@@ -31,16 +31,21 @@ class Lease {
 
   // Like Client::SetParts, but fails with kRefused if the key was set or deleted since the lease
   // was acquired, or if another client took over. A recompute_cost of 0 becomes the time since the
-  // acquisition. Releases the lease, whatever the outcome.
+  // acquisition. Releases the lease: after a failure, as ReportUnstorableResult does.
   virtual Status StoreResult(std::span<const std::span<const std::byte>> parts,
                              SetOptions options = {}) = 0;
+
+  // Releases the lease, and lets all waiting clients compute at once, since none of their results
+  // would be stored either. If the lease was already lost, one of them takes over as usual.
+  virtual void ReportUnstorableResult() = 0;
 
   // Lets a waiting client take over now. Does nothing in a forked child, or if called again.
   virtual void Release() = 0;
 };
 
 // Calls `read`, which gets `key` in any way and returns the status, until it hits or this caller
-// must compute the value. Returns null after a hit, and otherwise the lease.
+// must compute the value. Returns null after a hit, and otherwise the lease. `read` returns
+// kCorrupt for a value that it cannot decode, which counts as a miss.
 //
 // While another client computes, waits for at most `wait_timeout`, and then fails with
 // kUnavailable. An unavailable cluster is not an error: the caller gets a lease that excludes no

@@ -160,19 +160,35 @@ uint64_t DeletePrefix(const Client& client, const std::string& prefix) {
   return GetValueOrRaise(RunWithoutGil([&] { return client.DeletePrefix(prefix); }));
 }
 
-py::object GetTypedValueOrLease(const Client& client, const std::string& key,
-                                std::optional<int64_t> wait_timeout_ns) {
+// Returns None once `accept_value(content_type, data)` has returned true.
+py::object ReadOrAcquire(const Client& client, const std::string& key,
+                         const py::function& accept_value, std::optional<int64_t> wait_timeout_ns) {
   ValueReader reader(/*is_typed=*/true);
-  const auto read = [&] { return reader.ReadValue(client, key).GetStatus(); };
+  const auto read = [&]() -> Status {
+    RETURN_IF_ERROR(reader.ReadValue(client, key).GetStatus());
+    return RunWithGil([&]() -> Status {
+      try {
+        if (py::bool_(accept_value(*reader.GetTypedValue()))) return {};
+        return {StatusCode::kCorrupt, "the value cannot be decoded"};
+      } catch (py::error_already_set& error) {
+        error.restore();
+        return {StatusCode::kInterrupted, "accept_value raised an exception"};
+      }
+    });
+  };
   std::unique_ptr<Lease> lease = GetValueOrRaise(RunWithoutGil([&] {
     return ReadOrAcquireLease(client, key, read, std::optional<Duration>(wait_timeout_ns));
   }));
-  return lease ? py::cast(std::move(lease)) : reader.GetTypedValue();
+  return lease ? py::cast(std::move(lease)) : py::none();
 }
 
 void StoreResult(Lease& lease, py::handle value, const SetOptions& options) {
   const BorrowedValue borrowed(value);
   RaiseIfError(RunWithoutGil([&] { return lease.StoreResult(borrowed.GetParts(), options); }));
+}
+
+void ReportUnstorableResult(Lease& lease) {
+  RunWithoutGil([&] { lease.ReportUnstorableResult(); });
 }
 
 void ReleaseLease(Lease& lease) {
@@ -183,13 +199,16 @@ void ReleaseLease(Lease& lease) {
 
 PYBIND11_MODULE(_native, module) {
   py::class_<SetOptions>(module, "SetOptions").def(py::init(&MakeSetOptions));
-  py::class_<Lease>(module, "Lease").def("store", &StoreResult).def("release", &ReleaseLease);
+  py::class_<Lease>(module, "Lease")
+      .def("store", &StoreResult)
+      .def("report_unstorable_result", &ReportUnstorableResult)
+      .def("release", &ReleaseLease);
   py::class_<Client>(module, "Client")
       .def(py::init(&CreateClient))
       .def("set", &SetValue)
       .def("get", &GetValue)
       .def("get_typed", &GetTypedValue)
-      .def("get_typed_or_acquire_lease", &GetTypedValueOrLease)
+      .def("read_or_acquire_lease", &ReadOrAcquire)
       .def("get_into", &GetValueInto)
       .def("stat", &StatKey)
       .def("delete", &DeleteKey)

@@ -3,6 +3,7 @@
 from stripecache._client import Client, ObjectInfo
 from stripecache._errors import (
     AuthenticationError,
+    DecodeError,
     Error,
     OutcomeUnknownError,
     RefusedError,
@@ -13,6 +14,7 @@ from stripecache._errors import (
 __all__ = [
     "AuthenticationError",
     "Client",
+    "DecodeError",
     "Error",
     "ObjectInfo",
     "OutcomeUnknownError",

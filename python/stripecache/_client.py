@@ -13,7 +13,7 @@ from datetime import UTC, datetime, timedelta
 from typing import Any, TypeVar, cast, overload
 
 from stripecache import _native
-from stripecache._errors import UnavailableError, WaitTimeoutError
+from stripecache._errors import DecodeError, UnavailableError, WaitTimeoutError
 from stripecache._objects import decode_object, encode_object
 
 Key = str | bytes
@@ -242,26 +242,36 @@ class Client:
         wait_timeout_ns = None
         if wait_timeout is not None:
             wait_timeout_ns = convert_duration("wait_timeout", wait_timeout, allow_zero=True)
+        decoded_values = []
+
+        def accept_value(content_type: str, data: bytes | memoryview) -> bool:
+            try:
+                decoded_values.append(decode_object(content_type, data, allow_pickle))
+            except DecodeError as error:
+                logger.warning("the stored value of %r counts as a miss: %s", key, error)
+            return bool(decoded_values)
+
         try:
-            outcome = self._get_native().get_typed_or_acquire_lease(
-                encode_key(key), wait_timeout_ns
+            lease = self._get_native().read_or_acquire_lease(
+                encode_key(key), accept_value, wait_timeout_ns
             )
         except UnavailableError as error:
             raise WaitTimeoutError(str(error)) from None
-        if not isinstance(outcome, _native.Lease):
-            return cast(T, decode_object(*outcome, allow_pickle))
+        if lease is None:
+            return cast(T, decoded_values[0])
         token = enclosing_computations.set((*enclosing_computations.get(), computation))
         try:
             value = compute()
             try:
                 content_type, parts = encode_object(value, allow_pickle)
-                outcome.store(parts, _native.SetOptions(ttl_ns, 0, content_type))
+                lease.store(parts, _native.SetOptions(ttl_ns, 0, content_type))
             except Exception as error:  # No failure to store may cost the caller its result.
                 logger.warning("the computed value of %r was not saved: %s", key, error)
+                lease.report_unstorable_result()
             return value
         finally:
             enclosing_computations.reset(token)
-            outcome.release()
+            lease.release()
 
     def _get_native(self) -> _native.Client:
         native = self._native_client

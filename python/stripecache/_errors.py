@@ -21,5 +21,9 @@ class AuthenticationError(Error):
     """The token is missing or wrong, or its role is insufficient."""
 
 
+class DecodeError(Error, ValueError):
+    """This process cannot convert the stored bytes to an object."""
+
+
 class WaitTimeoutError(UnavailableError, TimeoutError):
     """Another caller of get_or_compute was still computing when wait_timeout expired."""

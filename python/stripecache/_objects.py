@@ -6,6 +6,8 @@ import sys
 from types import ModuleType
 from typing import NamedTuple
 
+from stripecache._errors import DecodeError
+
 PICKLE_CONTENT_TYPE = "application/x-python-pickle"
 
 
@@ -55,12 +57,15 @@ def encode_object(value: object, allow_pickle: bool) -> tuple[str, list[object]]
 
 def decode_object(content_type: str, data: bytes | memoryview, allow_pickle: bool) -> object:
     """Returns an object that may share memory with `data`."""
-    if content_type == PICKLE_CONTENT_TYPE:
-        if not allow_pickle:
-            raise ValueError(
-                "the value is pickled; pass allow_pickle=True if you trust all writers"
-            )
-        return pickle.loads(data)
-    if content_type in FORMATS:
-        return FORMATS[content_type].load_codec().decode_value(data)
+    if content_type == PICKLE_CONTENT_TYPE and not allow_pickle:
+        raise DecodeError("the value is pickled; pass allow_pickle=True if you trust all writers")
+    try:
+        if content_type == PICKLE_CONTENT_TYPE:
+            return pickle.loads(data)
+        if content_type in FORMATS:
+            return FORMATS[content_type].load_codec().decode_value(data)
+    except MemoryError:
+        raise
+    except Exception as error:
+        raise DecodeError(f"cannot decode the {content_type} value: {error!r}") from error
     return bytes(data)

@@ -7,6 +7,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 
 #include "protocol/data_messages.h"
@@ -33,10 +34,14 @@ struct LeaseReply {
   uint64_t grant_id = 0;
   // Whether another client has an unexpired grant in mode kHolder.
   bool is_held_by_other = false;
-  // Whether the last commit to the key since the grant was of a value.
+  // Whether the last commit to the key since the grant was of a value. Only nodes of release 0.2
+  // set it, because a commit does not end their grants.
   bool is_value_committed = false;
+  // The time since a holder last released the key's lease with is_result_unstorable.
+  std::optional<Duration> unstorable_result_age;
 
-  STRIPECACHE_FIELDS(grant_id, is_held_by_other, is_value_committed)
+  STRIPECACHE_FIELDS(grant_id, is_held_by_other, is_value_committed, kAppended,
+                     unstorable_result_age)
 };
 
 // Fails with kOverloaded if the member's lease table is full.
@@ -51,10 +56,13 @@ struct LeaseRequest {
   uint64_t lease_id = 0;  // Random and not zero.
   Duration duration{0};   // At most kMaxLeaseDuration.
   // The grant_id that this member returned before the computation began, or zero. If it names the
-  // current grant, the member becomes a witness.
+  // current grant, the member becomes a witness. A request with it never creates a grant.
   uint64_t witness_grant_id = 0;
+  // In mode kRelease: the holder has a result but could not store it, so waiting is useless.
+  bool is_result_unstorable = false;
 
-  STRIPECACHE_FIELDS(header, key, mode, lease_id, duration, witness_grant_id)
+  STRIPECACHE_FIELDS(header, key, mode, lease_id, duration, witness_grant_id, kAppended,
+                     is_result_unstorable)
 };
 
 }  // namespace stripecache

@@ -5,12 +5,15 @@ import ctypes
 import multiprocessing
 import os
 import signal
+import threading
 import time
 
 import numpy as np
 import pytest
 
 import stripecache
+from stripecache._client import make_set_options
+from stripecache._objects import FORMATS, PICKLE_CONTENT_TYPE
 
 from harness import wait_until
 
@@ -158,10 +161,60 @@ def test_wait_ends_at_wait_timeout_or_a_signal(cache, start_process):
 
 
 def test_result_that_cannot_be_stored_is_returned(cache, caplog):
-    assert cache.get_or_compute("dictionary", lambda: {"a": 1}) == {"a": 1}
+    assert cache.get_or_compute("slice", lambda: slice(1)) == slice(1)
     assert "allow_pickle" in caplog.text
-    assert cache.get_or_compute("dictionary", lambda: {"b": 2}, allow_pickle=True) == {"b": 2}
-    assert cache.get_object("dictionary", allow_pickle=True) == {"b": 2}
+    assert cache.get_or_compute("slice", lambda: slice(2), allow_pickle=True) == slice(2)
+    assert cache.get_object("slice", allow_pickle=True) == slice(2)
+
+
+@pytest.mark.parametrize("make_result", [object, lambda: np.zeros(2**30 + 1, np.uint8)])
+def test_waiters_compute_together_after_a_result_that_cannot_be_stored(cache, make_result):
+    waiter_count = 6
+    started, computing = threading.Barrier(waiter_count + 1), threading.Barrier(waiter_count)
+    waiters = []
+
+    def compute_as_waiter():
+        computing.wait(timeout=60)
+        return make_result()
+
+    def request_value():
+        started.wait()
+        cache.get_or_compute("unstorable", compute_as_waiter)
+
+    def compute_as_holder():
+        waiters.extend(pool.submit(request_value) for _ in range(waiter_count))
+        started.wait()
+        time.sleep(2)  # No event shows that a call has begun to wait.
+        return make_result()
+
+    with concurrent.futures.ThreadPoolExecutor(waiter_count) as pool:
+        cache.get_or_compute("unstorable", compute_as_holder)
+        for waiter in waiters:
+            waiter.result()
+
+
+@pytest.mark.parametrize("content_type", [*FORMATS, PICKLE_CONTENT_TYPE])
+def test_value_that_cannot_be_decoded_is_computed_again(cache, caplog, content_type):
+    options = make_set_options(None, 0, content_type)
+    cache._get_native().set(b"undecodable", b"truncated", options)
+    with pytest.raises(stripecache.DecodeError):
+        cache.get_object("undecodable")
+    assert cache.get_or_compute("undecodable", lambda: b"computed") == b"computed"
+    assert "counts as a miss" in caplog.text
+    assert cache.get_or_compute("undecodable", pytest.fail) == b"computed"
+
+
+@pytest.mark.parametrize("method", ["delete", "delete_prefix"])
+def test_delete_ends_the_lease(cache, method):
+    key = f"ended/{method}/key"
+
+    def compute():
+        getattr(cache, method)(key)
+        assert run_in_thread(cache.get_or_compute, key, lambda: b"new", wait_timeout=60) == b"new"
+        return b"outdated"
+
+    assert cache.get_or_compute(key, compute) == b"outdated"
+    assert cache.get(key) == b"new"
 
 
 def test_invalid_call_fails_before_computing(cache):

@@ -24,24 +24,32 @@ constexpr Duration kMaxUninterruptedSleep = 50ms;
 class LeaseRenewer {
  public:
   LeaseRenewer(SessionPool& pool, const LeaseGrant& grant)
-      : thread_([&pool, grant, stop = stop_.get_future()] {
-          while (stop.wait_for(kLeaseRenewalInterval) == std::future_status::timeout) {
-            const Status status =
-                pool.RunOperation<RenewLeaseOperation, /*kIsInterruptible=*/false>(grant);
-            if (status.GetCode() == StatusCode::kConflict) break;
+      : thread_([&pool, grant = grant, stop = stop_.get_future()]() mutable {
+          const auto renew_lease = [&] {
+            return pool.RunOperation<RenewLeaseOperation, /*kIsInterruptible=*/false>(grant)
+                       .GetCode() != StatusCode::kConflict;
+          };
+          bool is_held = true;
+          while (is_held && stop.wait_for(kLeaseRenewalInterval) == std::future_status::timeout) {
+            is_held = renew_lease();
           }
+          // If only the loss of the lease prevented the set, the next holder can store its result.
+          grant.is_result_unstorable = is_held && stop.get() && renew_lease();
           std::ignore = pool.RunOperation<ReleaseLeaseOperation, /*kIsInterruptible=*/false>(grant);
         }) {}
-  ~LeaseRenewer() { stop_.set_value(); }
+  ~LeaseRenewer() { stop_.set_value(is_result_unstorable_); }
+
+  void MarkResultUnstorable() { is_result_unstorable_ = true; }
 
  private:
-  std::promise<void> stop_;
+  bool is_result_unstorable_ = false;
+  std::promise<bool> stop_;
   std::jthread thread_;
 };
 
 class ClusterLease final : public Lease {
  public:
-  // `grant` is an error if the cluster was unavailable.
+  // `grant` is an error if the caller computes without excluding other clients.
   ClusterLease(Client client, Result<LeaseGrant> grant)
       : client_(std::move(client)), grant_(std::move(grant)) {
     if (grant_.IsOk()) renewer_ = std::make_unique<LeaseRenewer>(client_.GetSessionPool(), *grant_);
@@ -51,8 +59,13 @@ class ClusterLease final : public Lease {
   Status StoreResult(std::span<const ByteSpan> parts, SetOptions options) override {
     if (options.recompute_cost == 0s) options.recompute_cost = Clock::now() - start_time_;
     Status status = WriteResult(Segments(parts.begin(), parts.end()), std::move(options));
-    Release();
+    status.IsOk() ? Release() : ReportUnstorableResult();
     return status;
+  }
+
+  void ReportUnstorableResult() override {
+    if (renewer_ != nullptr) renewer_->MarkResultUnstorable();
+    Release();
   }
 
   void Release() override {
@@ -87,9 +100,9 @@ Status SleepUntil(const SessionPool& pool, TimePoint deadline) {
   return {};
 }
 
-// Returns when the key is worth reading again.
-Status WaitForHolder(SessionPool& pool, const std::string& key, TimePoint start_time,
-                     Duration wait_timeout) {
+// Returns the first state other than kInProgress.
+Result<ComputationState> WaitForHolder(SessionPool& pool, const std::string& key,
+                                       TimePoint start_time, Duration wait_timeout) {
   for (;;) {
     const Duration elapsed = Clock::now() - start_time;
     if (elapsed >= wait_timeout) {
@@ -99,9 +112,11 @@ Status WaitForHolder(SessionPool& pool, const std::string& key, TimePoint start_
     }
     const Duration interval = std::clamp(elapsed / 10, kMinPollInterval, kMaxPollInterval);
     RETURN_IF_ERROR(SleepUntil(pool, start_time + std::min(elapsed + interval, wait_timeout)));
-    const Result<bool> is_in_progress = pool.RunOperation<QueryLeaseOperation>(key);
-    if (is_in_progress.GetCode() == StatusCode::kInterrupted) return is_in_progress.GetStatus();
-    if (!is_in_progress.IsOk() || !*is_in_progress) return {};
+    Result<ComputationState> state =
+        pool.RunOperation<QueryLeaseOperation>(key, Clock::now() - start_time);
+    if (state.GetCode() == StatusCode::kInterrupted) return state;
+    if (!state.IsOk()) return ComputationState::kEnded;
+    if (*state != ComputationState::kInProgress) return state;
   }
 }
 
@@ -117,11 +132,14 @@ Result<std::unique_ptr<Lease>> ReadOrAcquireLease(const Client& client, std::str
     return std::make_unique<ClusterLease>(client, std::move(grant));
   };
   std::unique_ptr<Lease> lease;
+  ComputationState state = ComputationState::kEnded;
   for (;;) {
     const Status status = read();
     if (status.IsOk()) return std::unique_ptr<Lease>();
     const bool is_unavailable = status.GetCode() == StatusCode::kUnavailable;
-    if (!is_unavailable && status.GetCode() != StatusCode::kMiss) return status;
+    const bool needs_value =
+        status.GetCode() == StatusCode::kMiss || status.GetCode() == StatusCode::kCorrupt;
+    if (!is_unavailable && !needs_value) return status;
     if (lease != nullptr) return lease;
     if (is_unavailable) return make_lease(status);
 
@@ -130,10 +148,12 @@ Result<std::unique_ptr<Lease>> ReadOrAcquireLease(const Client& client, std::str
       case StatusCode::kOk:
         lease = make_lease(grant);
         break;
-      case StatusCode::kConflict:
-        RETURN_IF_ERROR(WaitForHolder(pool, std::string(key), start_time,
-                                      wait_timeout.value_or(Duration::max())));
+      case StatusCode::kConflict: {
+        if (state == ComputationState::kResultUnstorable) return make_lease(grant);
+        ASSIGN_OR_RETURN(state, WaitForHolder(pool, std::string(key), start_time,
+                                              wait_timeout.value_or(Duration::max())));
         break;
+      }
       case StatusCode::kUnavailable:
         return make_lease(grant);
       default:

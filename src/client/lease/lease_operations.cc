@@ -89,12 +89,18 @@ void QueryLeaseOperation::StartRequests() {
   const Member member = voters[environment_.GetRandom() % voters.size()];
   const LeaseRequest request{MakeHeader(*configuration, member), key_, LeaseMode::kQuery,
                              DrawLeaseId(environment_)};
-  call_ = StartCall(environment_, member.address, request,
-                    [this](const Response<LeaseRequest>& response) {
-                      Finish(response.status.IsOk() && response.reply.is_held_by_other &&
-                             !response.reply.is_value_committed);
-                    });
-  timer_ = environment_.StartTimer(kQueryTimeout, [this] { Finish(false); });
+  call_ = StartCall(
+      environment_, member.address, request, [this](const Response<LeaseRequest>& response) {
+        if (!response.status.IsOk()) return Finish(ComputationState::kEnded);
+        const LeaseReply& reply = response.reply;
+        if (reply.unstorable_result_age &&
+            *reply.unstorable_result_age < environment_.GetTime() - wait_start_time_) {
+          return Finish(ComputationState::kResultUnstorable);
+        }
+        Finish(reply.is_held_by_other && !reply.is_value_committed ? ComputationState::kInProgress
+                                                                   : ComputationState::kEnded);
+      });
+  timer_ = environment_.StartTimer(kQueryTimeout, [this] { Finish(ComputationState::kEnded); });
 }
 
 }  // namespace stripecache

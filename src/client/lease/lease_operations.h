@@ -59,17 +59,27 @@ class ReleaseLeaseOperation final : public Operation<Status> {
   std::optional<LeaseRound> round_;
 };
 
-// Asks one random member whether a computation is still in progress. Succeeds with false if the
-// waiter should read the key again, which includes the case that the member does not answer.
-class QueryLeaseOperation final : public Operation<Result<bool>> {
+enum class ComputationState : uint8_t {
+  kInProgress,
+  // The waiter should read the key again. Includes the case that the member does not answer.
+  kEnded,
+  // A holder could not store its result, so the waiter should compute its own.
+  kResultUnstorable,
+};
+
+// Asks one random member about the computation for which the caller has waited for `wait_time`.
+class QueryLeaseOperation final : public Operation<Result<ComputationState>> {
  public:
-  QueryLeaseOperation(ClientContext context, std::string key)
-      : Operation(context), key_(std::move(key)) {}
+  QueryLeaseOperation(ClientContext context, std::string key, Duration wait_time)
+      : Operation(context),
+        key_(std::move(key)),
+        wait_start_time_(environment_.GetTime() - wait_time) {}
 
  private:
   void StartRequests() override;
 
   const std::string key_;
+  const TimePoint wait_start_time_;
   Handle call_;
   Handle timer_;
 };

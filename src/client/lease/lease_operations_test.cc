@@ -47,9 +47,9 @@ class LeaseTest : public testing::Test {
         state_.view.MergeMap({.parameters = parameters_, .groups = {configuration_}}).IsOk());
   }
 
-  template <typename OperationType, typename Argument>
-  auto RunOperation(Argument argument) {
-    OperationType operation({client_, state_}, std::move(argument));
+  template <typename OperationType, typename... Arguments>
+  auto RunOperation(Arguments... arguments) {
+    OperationType operation({client_, state_}, std::move(arguments)...);
     operation.Start();
     CHECK(network_.RunUntil([&] { return operation.IsDone(); }));
     return operation.TakeOutcome();
@@ -58,6 +58,10 @@ class LeaseTest : public testing::Test {
   Result<LeaseGrant> AcquireLease() { return RunOperation<AcquireLeaseOperation>("key"); }
   StatusCode RenewLease(const LeaseGrant& grant) {
     return RunOperation<RenewLeaseOperation>(grant).GetCode();
+  }
+  ComputationState QueryLease(Duration wait_time = 1s) {
+    network_.RunFor(10ms);  // The previous operation reaches the members beyond its quorum.
+    return *RunOperation<QueryLeaseOperation>("key", wait_time);
   }
   StatusCode DeleteKey() { return RunOperation<WriteOperation>(Write{"key"}).GetCode(); }
   StatusCode StoreResult(const LeaseGrant& grant) {
@@ -131,14 +135,34 @@ TEST_F(LeaseTest, ExpiredLeaseStoresItsResultUnlessReplaced) {
   EXPECT_EQ(StoreResult(successor), StatusCode::kOk);
 }
 
-TEST_F(LeaseTest, QueryEndsTheWaitAfterSetButNotAfterDelete) {
+TEST_F(LeaseTest, SetEndsTheWait) {
   const LeaseGrant grant = *AcquireLease();
-  ASSERT_EQ(DeleteKey(), StatusCode::kOk);
-  EXPECT_TRUE(*RunOperation<QueryLeaseOperation>("key"));
+  EXPECT_EQ(QueryLease(), ComputationState::kInProgress);
   ASSERT_EQ(StoreResult(LeaseGrant()), StatusCode::kOk);
-  network_.RunFor(10ms);
-  EXPECT_FALSE(*RunOperation<QueryLeaseOperation>("key"));
+  EXPECT_EQ(QueryLease(), ComputationState::kEnded);
   EXPECT_EQ(StoreResult(grant), StatusCode::kRefused);
+}
+
+TEST_F(LeaseTest, DeleteEndsTheLeaseAndRenewalDoesNotRestoreIt) {
+  const LeaseGrant ended = *AcquireLease();
+  ASSERT_EQ(DeleteKey(), StatusCode::kOk);
+  EXPECT_EQ(QueryLease(), ComputationState::kEnded);
+  EXPECT_EQ(RenewLease(ended), StatusCode::kConflict);
+  const Result<LeaseGrant> successor = AcquireLease();
+  ASSERT_TRUE(successor.IsOk());
+  EXPECT_EQ(StoreResult(ended), StatusCode::kRefused);
+  EXPECT_EQ(StoreResult(*successor), StatusCode::kOk);
+}
+
+TEST_F(LeaseTest, UnstorableResultEndsOnlyTheWaitsThatBeganBeforeIt) {
+  LeaseGrant grant = *AcquireLease();
+  grant.is_result_unstorable = true;
+  ASSERT_TRUE(RunOperation<ReleaseLeaseOperation>(grant).IsOk());
+  ASSERT_TRUE(RunOperation<ReleaseLeaseOperation>(*AcquireLease()).IsOk());
+  ASSERT_TRUE(AcquireLease().IsOk());
+  network_.RunFor(2s);
+  EXPECT_EQ(QueryLease(5s), ComputationState::kResultUnstorable);
+  EXPECT_EQ(QueryLease(1s), ComputationState::kInProgress);
 }
 
 // Twelve members have a grant and saw no write after it, but six of them granted too late.
@@ -148,7 +172,7 @@ TEST_F(LeaseTest, LateGrantsDoNotHideDelete) {
   InjectRequestFault(0, 6, {.is_dropped = true});
   ASSERT_EQ(DeleteKey(), StatusCode::kOk);
   EndRequestFaults();
-  EXPECT_EQ(RenewLease(grant), StatusCode::kOk);
+  EXPECT_EQ(RenewLease(grant), StatusCode::kConflict);
   EXPECT_EQ(StoreResult(grant), StatusCode::kRefused);
 }
 

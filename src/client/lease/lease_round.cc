@@ -37,7 +37,8 @@ LeaseRound::LeaseRound(OperationBase& owner, const LeaseGrant& grant, LeaseMode 
         .mode = mode,
         .lease_id = grant.lease_id,
         .duration = mode == LeaseMode::kCandidate ? kCandidateDuration : kLeaseDuration,
-        .witness_grant_id = grant.GetWitnessGrantId(voter.member)};
+        .witness_grant_id = grant.GetWitnessGrantId(voter.member),
+        .is_result_unstorable = grant.is_result_unstorable};
     handles_.push_back(StartCall(
         environment, voter.member.address, request,
         [this, &voter](Response<LeaseRequest> response) { HandleResponse(voter, response); }));

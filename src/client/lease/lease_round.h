@@ -24,6 +24,8 @@ struct LeaseGrant {
   uint64_t lease_id = 0;
   // The grants that arrived before the computation began.
   std::map<IncarnationId, uint64_t> witness_grant_ids;
+  // See LeaseRequest.
+  bool is_result_unstorable = false;
 
   // Returns 0 if `member` is not a witness.
   uint64_t GetWitnessGrantId(const Member& member) const;

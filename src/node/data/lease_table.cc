@@ -56,16 +56,15 @@ bool LeaseTable::HandleReserve(const ReserveRequest& request) {
 }
 
 void LeaseTable::HandleCommit(const CommitRequest& request) {
-  if (Grant* const grant = FindGrant(request.header.group, request.key)) {
-    grant->is_invalidated = true;
-    grant->is_value_committed = request.record.IsValue();
-  }
+  const auto entry = grants_.find({request.header.group, request.key});
+  if (entry != grants_.end()) EndGrant(entry);
 }
 
 void LeaseTable::InvalidatePrefix(GroupIndex group, const std::string& prefix) {
-  for (auto entry = grants_.lower_bound({group, prefix}); entry != grants_.end(); ++entry) {
-    if (entry->first.first != group || !entry->first.second.starts_with(prefix)) break;
-    entry->second.is_invalidated = true;
+  auto entry = grants_.lower_bound({group, prefix});
+  while (entry != grants_.end() && entry->first.first == group &&
+         entry->first.second.starts_with(prefix)) {
+    entry = EndGrant(entry);
   }
 }
 
@@ -76,14 +75,24 @@ Result<LeaseReply> LeaseTable::HandleLease(const LeaseRequest& request) {
   Grant* grant = FindGrant(request.header.group, request.key);
   const bool is_own_grant = grant != nullptr && grant->lease_id == request.lease_id;
   if (request.mode == LeaseMode::kRelease) {
-    if (is_own_grant) EraseGrant(grants_.find({request.header.group, request.key}));
+    if (!is_own_grant) return LeaseReply{};
+    if (request.is_result_unstorable && !grant->is_invalidated) grant->unstorable_result_time = now;
+    EndGrant(grants_.find({request.header.group, request.key}));
     return LeaseReply{};
+  }
+  LeaseReply denial;
+  if (grant != nullptr && grant->unstorable_result_time) {
+    denial.unstorable_result_age = now - *grant->unstorable_result_time;
   }
   if (grant != nullptr && !is_own_grant && now < grant->expiry &&
       (grant->is_holder || (!is_holder && grant->lease_id < request.lease_id))) {
-    return LeaseReply{0, grant->is_holder, grant->is_value_committed};
+    denial.is_held_by_other = grant->is_holder;
+    return denial;
   }
-  if (request.mode == LeaseMode::kQuery) return LeaseReply{};
+  // The renewal of a grant that has ended must not exclude other clients again.
+  if (request.mode == LeaseMode::kQuery || (!is_own_grant && request.witness_grant_id != 0)) {
+    return denial;
+  }
 
   if (!is_own_grant) {
     ASSIGN_OR_RETURN(grant, CreateGrant(request));
@@ -101,8 +110,10 @@ LeaseTable::Grant* LeaseTable::FindGrant(GroupIndex group, const std::string& ke
 
 Result<LeaseTable::Grant*> LeaseTable::CreateGrant(const LeaseRequest& request) {
   const GroupIndex group = request.header.group;
+  std::optional<TimePoint> unstorable_result_time;
   if (const auto previous = grants_.find({group, request.key}); previous != grants_.end()) {
     if (previous->second.is_holder) context_.environment.CountEvent("lease.takeover");
+    unstorable_result_time = previous->second.unstorable_result_time;
     EraseGrant(previous);
   }
   const uint64_t grant_bytes = kGrantOverheadBytes + request.key.size();
@@ -122,6 +133,7 @@ Result<LeaseTable::Grant*> LeaseTable::CreateGrant(const LeaseRequest& request) 
   Grant& grant = grants_[{group, request.key}];
   grant = {.lease_id = request.lease_id,
            .grant_id = ++last_grant_id_,
+           .unstorable_result_time = unstorable_result_time,
            .join_epoch = slot != nullptr ? slot->join_epoch : Epoch(),
            .generation = configuration->generation,
            .member_set_number = GetMemberSetNumber(*configuration)};
@@ -147,6 +159,15 @@ void LeaseTable::ApplyConfiguration(GroupIndex group, Grant& grant) {
   }
   grant.is_invalidated = true;
   context_.environment.CountEvent("lease.invalidated_by_membership");
+}
+
+LeaseTable::GrantMap::iterator LeaseTable::EndGrant(GrantMap::iterator entry) {
+  Grant& grant = entry->second;
+  if (!grant.unstorable_result_time) return EraseGrant(entry);
+  grant = {.expiry = *grant.unstorable_result_time,
+           .is_invalidated = true,
+           .unstorable_result_time = grant.unstorable_result_time};
+  return std::next(entry);
 }
 
 LeaseTable::GrantMap::iterator LeaseTable::EraseGrant(GrantMap::iterator entry) {

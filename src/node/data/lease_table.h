@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <string>
 #include <utility>
 
@@ -23,7 +24,8 @@ class LeaseTable {
   // Call for every admitted ReserveRequest. Returns ReserveReply::is_lease_valid.
   bool HandleReserve(const ReserveRequest& request);
 
-  // Call for every admitted CommitRequest.
+  // Call for every admitted CommitRequest. Ends the key's grant, which can no longer store a
+  // result.
   void HandleCommit(const CommitRequest& request);
 
   // Call before listing keys for a prefix delete. A key that is being computed has no value to
@@ -32,14 +34,15 @@ class LeaseTable {
 
  private:
   struct Grant {
-    uint64_t lease_id = 0;
+    uint64_t lease_id = 0;  // 0 in an entry that remains only for unstorable_result_time.
     uint64_t grant_id = 0;
     TimePoint expiry;
     bool is_holder = false;
     bool is_witness = false;
     // Another write reached this member, or may have completed without it.
     bool is_invalidated = false;
-    bool is_value_committed = false;
+    // Passes to the key's next grants, so that it reaches the waiters that poll last.
+    std::optional<TimePoint> unstorable_result_time;
 
     // The membership when the grant was made.
     Epoch join_epoch;
@@ -55,6 +58,8 @@ class LeaseTable {
   Result<Grant*> CreateGrant(const LeaseRequest& request);
   // Invalidates `grant` unless a quorum of witnesses still intersects every earlier quorum.
   void ApplyConfiguration(GroupIndex group, Grant& grant);
+  // Both return the next entry. EndGrant keeps unstorable_result_time.
+  GrantMap::iterator EndGrant(GrantMap::iterator entry);
   GrantMap::iterator EraseGrant(GrantMap::iterator entry);
   void EraseGrantsExpiredBefore(TimePoint time);
   void ScheduleSweep();
