@@ -5,6 +5,7 @@
 #include "node/data/data_service.h"
 #include "node/data/lease_table.h"
 #include "node/data/write_back_service.h"
+#include "node/eviction/access_tracker.h"
 #include "node/eviction/eviction_service.h"
 #include "node/maintenance/maintenance_service.h"
 #include "node/membership/group_table.h"
@@ -31,9 +32,10 @@ struct Node::Components {
 
   MembershipService membership{context};
   LeaseTable leases{context};
+  AccessTracker accesses{store};
   EvictionService eviction{context};
   WriteBackService write_backs{context};
-  DataService data{context, leases};
+  DataService data{context, leases, accesses};
   MaintenanceService maintenance{
       context, std::bind_front(&MembershipService::ReportReleasableSources, &membership)};
 };

@@ -3,7 +3,8 @@
 #include <algorithm>
 
 #include "node/data/lease_table.h"
-#include "node/eviction/eviction_service.h"
+#include "node/eviction/access_tracker.h"
+#include "node/eviction/key_position.h"
 #include "node/membership/group_table.h"
 #include "node/store/object_store.h"
 #include "protocol/chunk_sink.h"
@@ -16,8 +17,8 @@ constexpr Duration kVerificationTimePerByte = 1ns;
 
 }  // namespace
 
-DataService::DataService(NodeContext& context, LeaseTable& leases)
-    : context_(context), leases_(leases) {
+DataService::DataService(NodeContext& context, LeaseTable& leases, AccessTracker& accesses)
+    : context_(context), leases_(leases), accesses_(accesses) {
   Dispatcher& dispatcher = context_.dispatcher;
   dispatcher.RegisterHandler<ReadRequest>(std::bind_front(&DataService::HandleRead, this));
   dispatcher.RegisterHandler<ReadChunkRequest>(
@@ -68,9 +69,10 @@ void DataService::HandleRead(const ReadRequest& request, const Responder<ReadReq
   if (groups.IsVoter(group)) reply.record = context_.store.GetRecord(group, request.key);
   Payload payload;
   if (reply.record && request.selection) {
-    const KeyPosition position = GetKeyPosition(context_, group, request.key);
+    const KeyPosition position =
+        GetKeyPosition(request.key, *groups.GetConfiguration(group), context_.self);
     if (position.is_first) ++read_counts_[static_cast<size_t>(reply.record->kind)];
-    if (position.observes_reads) context_.store.RecordRead(group, request.key);
+    if (position.observes_reads) accesses_.RecordRead(group, request.key);
     if (reply.record->IsValue()) payload = SelectChunk(request, reply);
   }
   responder.SendReply(reply, std::move(payload));
@@ -206,6 +208,7 @@ Result<CommitReply> DataService::HandleCommit(const CommitRequest& request) {
   if (!IsStoredAtOrAbove(context_.store.GetRecord(group, request.key), request.record.version)) {
     RETURN_IF_ERROR(CheckFence(group, request.record.version));
     RETURN_IF_ERROR(context_.store.MergeRecord(group, request.key, request.record));
+    accesses_.RecordCommit(group, request.key, request.record);
   }
   return CommitReply{std::ranges::any_of(
       context_.store.GetChunks(group, request.key),

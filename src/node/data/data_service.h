@@ -12,11 +12,12 @@
 
 namespace stripecache {
 
+class AccessTracker;
 class LeaseTable;
 
 class DataService {
  public:
-  DataService(NodeContext& context, LeaseTable& leases);
+  DataService(NodeContext& context, LeaseTable& leases, AccessTracker& accesses);
 
   const ReadCounts& GetReadCounts() const { return read_counts_; }
 
@@ -46,6 +47,7 @@ class DataService {
 
   NodeContext& context_;
   LeaseTable& leases_;
+  AccessTracker& accesses_;
   ReplicaCache replica_cache_{context_};
   ReplicaRouter replica_router_{context_, replica_cache_};
   ReadCounts read_counts_{};

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "node/eviction/key_position.h"
 #include "node/membership/group_table.h"
 #include "placement/key_placement.h"
 
@@ -21,22 +22,13 @@ constexpr Duration kRetryInterval = 100ms;
 constexpr Duration kExpiryInterval = 1s;
 constexpr Duration kDefaultRecomputeCost = 10min;
 
-}  // namespace
-
 KeyPosition GetKeyPosition(const NodeContext& context, GroupIndex group, std::string_view key) {
-  const auto locate = [&](const MemberSet& members) -> std::optional<KeyPosition> {
-    const MemberList permuted = GetPermutedMembers(key, members);
-    const size_t index =
-        std::find(permuted.begin(), permuted.end(), context.self) - permuted.begin();
-    if (index == permuted.size()) return {};
-    return KeyPosition{.is_first = index == 0, .observes_reads = index < members.quorum_size};
-  };
   const GroupConfiguration* configuration = context.groups.GetConfiguration(group);
   if (configuration == nullptr) return {};
-  std::optional<KeyPosition> position = locate(configuration->current);
-  if (!position && configuration->next) position = locate(*configuration->next);
-  return position.value_or(KeyPosition());
+  return GetKeyPosition(key, *configuration, context.self);
 }
+
+}  // namespace
 
 EvictionService::EvictionService(NodeContext& context) : context_(context) {
   context_.store.SetEvictionHooks({.observes_reads =

@@ -11,15 +11,6 @@
 
 namespace stripecache {
 
-// Where a node stands in a key's permutation.
-struct KeyPosition {
-  bool is_first = false;
-  // Among the first Q members, which every get asks. Later members see only some gets.
-  bool observes_reads = false;
-};
-
-KeyPosition GetKeyPosition(const NodeContext& context, GroupIndex group, std::string_view key);
-
 // A node that is short of memory chooses a victim among its chunks, writes the tombstone to the
 // whole group, and tells every holder to free its chunk once a quorum has the tombstone.
 class EvictionService {
