@@ -60,9 +60,7 @@ Status CheckChunks(SimulatedCluster& cluster, const GroupConfiguration& configur
     }
     records = std::move(page.records);
     for (const ChunkInfo& chunk : page.chunks) {
-      const auto buffer = node.GetStore().PinChunk(group, chunk.key, chunk.id);
-      if (ComputeBlockChecksums(chunk.id, AsConstSegments(buffer->segments)) !=
-          buffer->block_checksums) {
+      if (!node.IsChunkIntact(group, chunk)) {
         return MakeError(kPending, "{} has a corrupt chunk of {}", address, chunk.key);
       }
       if (!indexes[chunk.id.stripe_id].insert(chunk.id.index).second) {

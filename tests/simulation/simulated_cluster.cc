@@ -4,6 +4,12 @@
 
 namespace stripecache {
 
+bool SimulatedNode::IsChunkIntact(GroupIndex group, const ChunkInfo& chunk) const {
+  const auto buffer = GetStore().PinChunk(group, chunk.key, chunk.id);
+  return ComputeBlockChecksums(chunk.id, AsConstSegments(buffer->segments)) ==
+         buffer->block_checksums;
+}
+
 void SimulatedNode::Crash() {
   process->Crash();
   node.reset();

@@ -43,6 +43,7 @@ struct SimulatedNode {
   GroupTable& GetGroups() const { return node->GetContext().groups; }
   ObjectStore& GetStore() const { return node->GetContext().store; }
   GroupPage ReadGroup(GroupIndex group) const { return GetStore().ReadPage(group, "", SIZE_MAX); }
+  bool IsChunkIntact(GroupIndex group, const ChunkInfo& chunk) const;
   void Crash();
 };
 
@@ -85,6 +86,9 @@ class SimulatedCluster {
   std::deque<SimulatedClient>& GetClients() { return clients_; }
   // The contents of the store that the controllers share.
   std::string& GetStoredState() { return stored_state_; }
+  GroupIndex GetGroup(std::string_view key) const {
+    return GetGroupIndex(key, options_.parameters.group_count);
+  }
   Duration GetElapsedTime() const { return network_.GetElapsedTime(); }
 
   template <typename... Arguments>
