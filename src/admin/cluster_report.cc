@@ -110,7 +110,10 @@ void AnalyzeGroups(const ClusterObservation& observation, ClusterReport& report)
                        [&](IncarnationId id) { return id != excluded && reachable.contains(id); });
     };
     if (!has_quorum_without({})) ++report.unavailable_group_count;
-    if (group.next || !group.chunk_sources.empty()) ++report.changing_group_count;
+    report.changing_group_count +=
+        group.next || std::ranges::any_of(group.chunk_sources, [&](const Member& source) {
+          return reachable.contains(source.incarnation);
+        });
     for (const Member& voter : GetVoters(group)) {
       ++counts[voter.incarnation].slot_count;
       if (!has_quorum_without(voter.incarnation)) needed_for_quorum.insert(voter.incarnation);
@@ -141,6 +144,12 @@ std::vector<std::string> ListWarnings(const ClusterObservation& observation,
         "the redundancy of {} groups is unknown, because their members did not report in time",
         report.redundancy.unsurveyed_group_count));
   }
+  if (report.redundancy.lost_object_count > 0) {
+    warnings.push_back(fmt::format(
+        "{} objects are lost unless dead nodes return; `declare-dead` for those nodes frees the "
+        "remaining chunks",
+        report.redundancy.lost_object_count));
+  }
   if (!observation.leader_status) {
     warnings.emplace_back(
         "no leading controller answered: gets and sets continue, but failed nodes are not "
@@ -169,7 +178,7 @@ std::vector<std::string> ListWarnings(const ClusterObservation& observation,
 bool ClusterReport::IsHealthy() const {
   const auto is_stable = [](const NodeReport& entry) {
     return entry.node.state == NodeState::kUp ||
-           (entry.node.state != NodeState::kJoining && entry.IsDrained());
+           (entry.node.state != NodeState::kJoining && entry.slot_count == 0);
   };
   return leader_address && unavailable_group_count == 0 && !IsRebalancing() &&
          redundancy.degraded_object_count == 0 && redundancy.unsurveyed_group_count == 0 &&

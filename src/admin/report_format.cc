@@ -79,6 +79,8 @@ std::string DescribeNodeStates(const ClusterReport& report) {
 
 std::string DescribeRedundancy(const RedundancySummary& redundancy) {
   std::string text = fmt::format("{} degraded", redundancy.degraded_object_count);
+  if (redundancy.lost_object_count > 0)
+    text += fmt::format(", {} lost", redundancy.lost_object_count);
   if (redundancy.repair_backlog_bytes > 0) {
     text += fmt::format(", {} to rebuild", FormatSize(redundancy.repair_backlog_bytes));
   }
@@ -112,6 +114,7 @@ std::string FormatReportAsJson(const ClusterReport& report) {
       {"coded_bytes", report.objects.coded_bytes},
       {"evicted_object_count", report.objects.evicted_object_count},
       {"degraded_object_count", redundancy.degraded_object_count},
+      {"lost_object_count", redundancy.lost_object_count},
       {"min_redundancy", redundancy.min_redundancy ? Json(*redundancy.min_redundancy) : Json()},
       {"repair_backlog_bytes", redundancy.repair_backlog_bytes},
       {"rebalancing", report.IsRebalancing()},

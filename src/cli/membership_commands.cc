@@ -32,7 +32,8 @@ Result<uint64_t> CountUndrainedGroups(const ClusterStatus& status,
                        "node {} is no longer draining: it restarted, or the drain was cancelled",
                        QuoteText(entry.node.node_id));
     }
-    group_count += entry.slot_count + entry.chunk_source_count;
+    group_count += entry.slot_count;
+    if (entry.node.state != NodeState::kDead) group_count += entry.chunk_source_count;
   }
   return group_count;
 }

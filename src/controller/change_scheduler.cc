@@ -104,11 +104,16 @@ ChangeScheduler::NodeCounts ChangeScheduler::ComputeRebalanceQuotas() const {
     return {};
   }
   NodeCounts final_slot_counts = pending_slot_counts_;
+  // A node that returns still has the chunks of its former groups, which leave no room for others.
+  NodeCounts free_slot_counts = pending_slot_counts_;
   NodeCounts quotas;
   for (const GroupDriver& driver : drivers_) {
+    for (const Member& source : driver.GetConfiguration().chunk_sources) {
+      --free_slot_counts[source.incarnation];
+    }
     const std::vector<Slot>& slots = driver.GetTargetMembers().slots;
     for (const Slot& slot : slots) ++final_slot_counts[slot.member.incarnation];
-    if (driver.GetConfiguration().next || !driver.GetConfiguration().chunk_sources.empty()) {
+    if (registry_.IsGroupChanging(driver.GetConfiguration())) {
       const auto receiver = absl::c_max_element(slots, [](const Slot& left, const Slot& right) {
         return left.join_epoch < right.join_epoch;
       });
@@ -116,8 +121,9 @@ ChangeScheduler::NodeCounts ChangeScheduler::ComputeRebalanceQuotas() const {
     }
   }
   for (const auto& [incarnation, slot_count] : final_slot_counts) {
-    quotas[incarnation] +=
-        static_cast<int>(std::ceil(slot_count * options_.rebalance_slot_fraction));
+    const auto limit = static_cast<int>(std::ceil(slot_count * options_.rebalance_slot_fraction));
+    int& quota = quotas[incarnation];
+    quota = std::min(quota + limit, free_slot_counts[incarnation]);
   }
   return quotas;
 }
@@ -155,7 +161,7 @@ ChangeScheduler::NodeCounts ChangeScheduler::ComputeDrainQuotas() const {
 std::optional<Proposal> ChangeScheduler::BuildProposal(GroupIndex group, NodeCounts& quotas) const {
   const GroupDriver& driver = drivers_[group];
   const GroupConfiguration& configuration = driver.GetConfiguration();
-  const bool is_idle = !configuration.next && configuration.chunk_sources.empty();
+  const bool is_idle = !registry_.IsGroupChanging(configuration);
   Proposal proposal{group, ListMembers(driver.GetTargetMembers())};
   // A node that has not reported in this term may have died long ago. It gets no slot, and while it
   // is a member, no live member is removed.

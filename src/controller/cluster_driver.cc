@@ -56,8 +56,7 @@ ClusterStatus ClusterDriver::GetStatus() {
     const GroupConfiguration& configuration = driver.GetConfiguration();
     const size_t planned_count = scheduler_.GetPlan()[configuration.group].size();
     status.pending_move_count += planned_count;
-    status.changing_group_count +=
-        planned_count > 0 || configuration.next || !configuration.chunk_sources.empty();
+    status.changing_group_count += planned_count > 0 || registry_.IsGroupChanging(configuration);
     status.unavailable_group_count +=
         !is_group_confirmed_[configuration.group] ||
         !HasQuorum(configuration, std::bind_front(&ClusterDriver::IsReachable, this));
@@ -137,7 +136,7 @@ void ClusterDriver::AdvanceGroups(bool may_start_changes) {
 }
 
 void ClusterDriver::StartChanges() {
-  const auto is_dead = std::bind_front(&ClusterDriver::IsDead, this);
+  const auto is_dead = std::bind_front(&NodeRegistry::IsProvenDead, &registry_);
   scheduler_.UpdatePlan();
   for (const Proposal& proposal : scheduler_.TakeProposals()) {
     GroupDriver& driver = drivers_[proposal.group];
@@ -178,9 +177,17 @@ void ClusterDriver::StartResetPoll() {
 }
 
 void ClusterDriver::ResetLostGroups() {
+  const auto has_slot = [&](const RegisteredNode& node) {
+    return absl::c_any_of(publisher_.GetMap().groups, [&](const GroupConfiguration& published) {
+      return FindSlot(published, node.GetIncarnation()) != nullptr ||
+             FindSlot(drivers_[published.group].GetConfiguration(), node.GetIncarnation()) !=
+                 nullptr;
+    });
+  };
   std::vector<Member> polled_nodes;
   for (const RegisteredNode& node : registry_.GetNodes()) {
-    if (node.is_proven_dead || (node.IsDead() && !IsInGroup(node.GetIncarnation()))) continue;
+    if (node.is_proven_dead || (registry_.HasFailed(node.GetIncarnation()) && !has_slot(node)))
+      continue;
     if (node.IsDead()) return reset_poll_.reset();
     polled_nodes.push_back(node.info.member);
   }
@@ -217,7 +224,8 @@ void ClusterDriver::AdvanceGroup(GroupIndex group, bool must_await_failed_member
     return (!must_await_failed_members && has_failed(member)) ||
            CountMembers(current, has_failed) >= GetIntersectionSize(current);
   };
-  while (driver.AdvanceChange(is_exempt, std::bind_front(&ClusterDriver::IsDead, this))) {
+  while (
+      driver.AdvanceChange(is_exempt, std::bind_front(&NodeRegistry::IsProvenDead, &registry_))) {
     if (driver.IsPublishable()) {
       publisher_.PublishConfiguration(driver.GetConfiguration());
     } else {

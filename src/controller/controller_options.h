@@ -16,10 +16,10 @@ struct FailureDetectionOptions {
   Duration probe_delay = 1500ms;
   // Until the node is kUnreachable and gets no new slots, or kDead if it refuses connections.
   Duration unreachable_timeout = 500ms;
-  // Until its slots go to other nodes. It stays a chunk source.
+  // Until its slots go to other nodes. No timeout ends its role as a chunk source.
   Duration replacement_timeout = 7s;
-  // Until it is kDead, after which the stripes that need its chunks are declared lost.
-  Duration dead_timeout = 45s;
+  // Until it is kDead, and the objects that need its chunks are reported as lost, not degraded.
+  Duration dead_timeout = 30min;
   // Until a dead node that no group names is removed from the map.
   Duration removal_timeout = 1h;
 };

@@ -26,7 +26,18 @@ TEST_F(FailureDetectionTest, ReplacesKilledNodeWithinThreeSeconds) {
   nodes[0].process->Crash();
   network.RunFor(3s);
   EXPECT_EQ(GetState(nodes[0]), NodeState::kDead);
-  EXPECT_TRUE(GetNodeStatus(nodes[0]).IsDrained());
+  EXPECT_EQ(GetNodeStatus(nodes[0]).slot_count, 0);
+}
+
+TEST_F(FailureDetectionTest, MissingRouteCountsAsSilence) {
+  const Address controller = leader->process.GetAddress();
+  network.RejectLink(controller, nodes[0].GetMember().address, ConnectionError::kNoRoute);
+  network.BlockLink(nodes[0].GetMember().address, controller);
+  network.RunFor(7s);
+  EXPECT_EQ(GetChangeCount(), 0);
+  network.RunFor(120s);
+  EXPECT_EQ(GetState(nodes[0]), NodeState::kUnreachable);
+  EXPECT_EQ(GetNodeStatus(nodes[0]).slot_count, 0);
 }
 
 TEST_F(FailureDetectionTest, ReplacesRestartedNodeWithinOneSecond) {
@@ -39,7 +50,10 @@ TEST_F(FailureDetectionTest, ReplacesRestartedNodeWithinOneSecond) {
   EXPECT_EQ(GetStatus().nodes.size(), 24);
 }
 
-TEST_F(FailureDetectionTest, SilentNodeIsAChunkSourceUntilItIsDead) {
+TEST_F(FailureDetectionTest, SilentNodeIsAChunkSourceUntilItIsProvenDead) {
+  options.failure_detection.dead_timeout = 30s;
+  StartController(stored_state);
+  ASSERT_TRUE(WaitUntilStable());
   DropRequests<ReleaseSourcesNotice>();
   const uint32_t slot_count = GetNodeStatus(nodes[0]).slot_count;
   network.IsolateAddress(nodes[0].GetMember().address);
@@ -48,6 +62,10 @@ TEST_F(FailureDetectionTest, SilentNodeIsAChunkSourceUntilItIsDead) {
   EXPECT_EQ(GetNodeStatus(nodes[0]).chunk_source_count, slot_count);
   network.RunFor(40s);
   EXPECT_EQ(GetState(nodes[0]), NodeState::kDead);
+  EXPECT_EQ(GetNodeStatus(nodes[0]).chunk_source_count, slot_count);
+  EXPECT_FALSE(GetStatus().IsRebalancing());
+  ASSERT_TRUE(CallController(DeclareDeadRequest{{nodes[0].GetId()}}).IsOk());
+  network.RunFor(1s);
   EXPECT_TRUE(GetNodeStatus(nodes[0]).IsDrained());
 
   network.SetMessageFilter(nullptr);

@@ -8,7 +8,6 @@
 namespace stripecache {
 namespace {
 
-// A single failure may be an old connection that was closed.
 constexpr int kDeadRefusalCount = 3;
 constexpr size_t kMaxNameBytes = 255;
 
@@ -40,6 +39,13 @@ const RegisteredNode& NodeRegistry::GetNode(IncarnationId incarnation) const {
 bool NodeRegistry::HasFailed(IncarnationId incarnation) const {
   const RegisteredNode& node = GetNode(incarnation);
   return node.IsDead() || node.suspicion >= timeouts_.replacement_timeout;
+}
+
+bool NodeRegistry::IsGroupChanging(const GroupConfiguration& configuration) const {
+  return configuration.next ||
+         absl::c_any_of(configuration.chunk_sources, [&](const Member& source) {
+           return GetNode(source.incarnation).IsReachable();
+         });
 }
 
 std::vector<NodeInfo> NodeRegistry::ListCurrentNodes() const {
@@ -179,7 +185,7 @@ Status NodeRegistry::DeclareDead(const std::vector<std::string>& node_ids) {
 
 void NodeRegistry::StartProbe(const Address& address) {
   const auto [entry, is_new] = probes_.try_emplace(address);
-  if (!is_new && !entry->second.is_refused) return;
+  if (!is_new && !entry->second.is_backing_off) return;
   Probe& probe = entry->second = {};
   for (const RegisteredNode& node : nodes_) {
     if (node.info.member.address == address) {
@@ -199,16 +205,19 @@ void NodeRegistry::HandleProbeResponse(const Address& address,
     RegisteredNode* node = FindMutableNode(incarnation);
     if (node == nullptr || node->is_proven_dead) continue;
     if (response.status.GetCode() == StatusCode::kUnavailable) {
-      node->refusal_count = std::min(node->refusal_count + 1, kDeadRefusalCount);
-      // The entry stays until it expires, which slows down the probes of this address.
-      probe->second.is_refused = node->refusal_count == kDeadRefusalCount;
+      // Any other error, such as a missing route, says as little about the process as silence does.
+      if (response.is_connection_refused) {
+        node->refusal_count = std::min(node->refusal_count + 1, kDeadRefusalCount);
+      }
+      probe->second.is_backing_off =
+          node->refusal_count == kDeadRefusalCount || HasFailed(incarnation);
     } else if (response.status.IsOk() && incarnation != member.incarnation) {
       environment_.CountEvent("controller.incarnation_superseded");
       MarkProvenDead(*node);
     }
   }
   const bool has_valid_reply = response.status.IsOk() && member.address == address;
-  if (!probe->second.is_refused) probes_.erase(probe);
+  if (!probe->second.is_backing_off) probes_.erase(probe);
   if (!has_valid_reply || !validate_report_(report).IsOk()) return;
 
   if (FindNode(member.incarnation) == nullptr) {
@@ -231,7 +240,7 @@ void NodeRegistry::HandleProbeResponse(const Address& address,
 void NodeRegistry::ExpireProbes() {
   for (auto& [address, probe] : probes_) {
     probe.age += options_.tick_interval;
-    if (probe.age < options_.call_timeout || probe.is_refused) continue;
+    if (probe.age < options_.call_timeout || probe.is_backing_off) continue;
     for (const IncarnationId incarnation : probe.earlier_incarnations) {
       RegisteredNode* node = FindMutableNode(incarnation);
       if (node != nullptr && !node->IsDead()) node->refusal_count = 0;

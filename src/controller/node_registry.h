@@ -20,7 +20,7 @@ struct RegisteredNode : StoredNode {
   Duration silence{0};
   // The silence beyond probe_delay, discounted while many other nodes were silent too.
   Duration suspicion{0};
-  int refusal_count = 0;  // Consecutive probes that failed without a timeout.
+  int refusal_count = 0;  // Consecutive probes whose connection was refused.
   // A call to the node failed, so its heartbeats count only after it has answered a probe.
   bool needs_probe = false;
   bool has_reported = false;  // In this term. Until then, its stored state may be outdated.
@@ -31,6 +31,7 @@ struct RegisteredNode : StoredNode {
   uint8_t max_stripe_chunk_count = 0;
 
   IncarnationId GetIncarnation() const { return info.member.incarnation; }
+  // Only a presumption, unless is_proven_dead: a firewall can also refuse connections.
   bool IsDead() const { return info.state == NodeState::kDead; }
   bool IsReachable() const { return !IsDead() && info.state != NodeState::kUnreachable; }
   bool IsLeaving() const { return is_draining || is_stopping; }
@@ -54,6 +55,10 @@ class NodeRegistry {
   // These require a registered `incarnation`. A failed node is one whose slots must be reassigned.
   const RegisteredNode& GetNode(IncarnationId incarnation) const;
   bool HasFailed(IncarnationId incarnation) const;
+  bool IsProvenDead(IncarnationId incarnation) const { return GetNode(incarnation).is_proven_dead; }
+  // Whether the group is joint or has a reachable chunk source. The other sources can stay for an
+  // unlimited time, so nothing may wait for their release.
+  bool IsGroupChanging(const GroupConfiguration& configuration) const;
 
   // Each registers an incarnation that a store, map or configuration names, unless it is known.
   void AddStoredNode(const StoredNode& stored);
@@ -79,7 +84,8 @@ class NodeRegistry {
     // Those known at the address when the probe started. Another one's reply proves them dead.
     std::vector<IncarnationId> earlier_incarnations;
     Duration age{0};
-    bool is_refused = false;
+    // The probe has failed, and its entry delays the next one until it expires.
+    bool is_backing_off = false;
     Handle call;
   };
 

@@ -72,6 +72,8 @@ void AddStorageMetrics(const NodeStatistics& statistics, MetricsSnapshot& snapsh
 void AddRedundancyMetrics(const RedundancySummary& redundancy, MetricsSnapshot& snapshot) {
   snapshot.AddGauge("degraded_objects", "Objects with fewer than k+m reachable chunks",
                     redundancy.degraded_object_count);
+  snapshot.AddGauge("lost_objects", "Objects that are unreadable unless a dead node returns",
+                    redundancy.lost_object_count);
   if (redundancy.min_redundancy) {
     snapshot.AddGauge("min_redundancy", "The lowest count of reachable chunks beyond k",
                       *redundancy.min_redundancy);

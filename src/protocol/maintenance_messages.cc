@@ -15,6 +15,7 @@ void RedundancySummary::Add(const RedundancySummary& other) {
   repair_backlog_bytes += other.repair_backlog_bytes;
   move_backlog_bytes += other.move_backlog_bytes;
   unsurveyed_group_count += other.unsurveyed_group_count;
+  lost_object_count += other.lost_object_count;
 }
 
 MemberList GetCoordinatorOrder(const GroupConfiguration& configuration) {

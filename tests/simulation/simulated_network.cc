@@ -12,7 +12,7 @@ constexpr uint64_t kHeaderBytes = 100;  // Of a frame and its packet.
 
 Status MakeConnectionStatus(ConnectionError error) {
   if (error == ConnectionError::kNoRoute) return {StatusCode::kUnavailable, "no route to host"};
-  if (error == ConnectionError::kRefused) return {StatusCode::kUnavailable, "connection refused"};
+  if (error == ConnectionError::kRefused) return {StatusCode::kRefused, "connection refused"};
   return {StatusCode::kUnavailable, "the connection failed"};
 }
 

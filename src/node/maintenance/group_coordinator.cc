@@ -161,12 +161,12 @@ void GroupCoordinator::StartSurvey() {
     if (is_source || IsSilentFor(peer, options.silent_member_timeout)) {
       node.state = HolderState::kGone;
     }
-    survey_options.is_decoding_postponed |=
-        is_source && !peer.reply && !IsSilentFor(peer, options.silent_source_timeout);
+    survey_options.is_decoding_postponed |= is_source && IsSourceAwaited(peer);
     if (peer.reply)
       source_group_count = std::max(source_group_count, peer.reply->source_group_count);
     nodes.push_back(std::move(node));
   }
+  state_->is_decoding_postponed = survey_options.is_decoding_postponed;
   survey_options.move_budget = state_->interval / source_group_count;
   state_->survey = std::make_unique<GroupSurvey>(
       context_, group_, std::move(nodes), survey_options,
@@ -181,12 +181,14 @@ void GroupCoordinator::HandleSurvey(SurveyResult result) {
   state_->survey_time = context_.environment.GetTime();
   std::vector<IncarnationId> unneeded_sources;
   bool has_work = false;
+  // A silent source that is still needed is no work: it may stay silent for hours.
+  bool has_source_work = state_->is_decoding_postponed;
   bool is_answered_by_all = true;
   for (size_t index = 0; index < result.nodes.size(); ++index) {
     SurveyedNode& node = result.nodes[index];
     const std::optional<ProbeReply>& probe_reply = state_->peers[index].reply;
     if (index >= state_->member_count) {
-      has_work = true;
+      has_source_work |= probe_reply || !node.is_needed;
       is_answered_by_all &= node.is_reachable;
       if (state_->are_sources_fenced && !node.is_needed) {
         unneeded_sources.push_back(node.member.incarnation);
@@ -201,15 +203,16 @@ void GroupCoordinator::HandleSurvey(SurveyResult result) {
     }
   }
 
+  // Only the proof of its death removes a needed source, so the silent ones may have the chunks.
   if (!is_answered_by_all) result.unreadable_stripes.clear();
   TombstoneLostStripes(result.unreadable_stripes);
-  has_work |= !result.unreadable_stripes.empty();
+  has_work |= has_source_work || !result.unreadable_stripes.empty();
   state_->unreadable_stripes = std::move(result.unreadable_stripes);
 
   state_->settled_signature = has_work ? std::nullopt : std::optional(ComputeSignature());
   // A chunk on a spare or a duplicate costs no redundancy, so it causes no early round.
-  const bool is_urgent = has_work && (result.summary.degraded_object_count > 0 ||
-                                      state_->peers.size() > state_->member_count);
+  const bool is_urgent = has_source_work || !state_->unreadable_stripes.empty() ||
+                         (has_work && result.summary.degraded_object_count > 0);
   if (unneeded_sources.empty() || !state_->fence) {
     return FinishRound(is_urgent ? work_time : Duration::max());
   }
@@ -281,8 +284,10 @@ uint64_t GroupCoordinator::ComputeSignature() const {
   for (const Peer& peer : state_->peers) {
     const ProbeReply reply = peer.reply.value_or(ProbeReply{.modification_count = UINT64_MAX});
     const bool is_gone = IsSilentFor(peer, context_.options.maintenance.silent_member_timeout);
-    const std::array<uint64_t, 3> fields = {reply.modification_count, reply.is_voter ? 1U : 0U,
-                                            is_gone ? 1U : 0U};
+    const bool is_dead =
+        !peer.reply && GetNodeState(context_.groups, peer.member) == NodeState::kDead;
+    const std::array<uint64_t, 4> fields = {reply.modification_count, reply.is_voter ? 1U : 0U,
+                                            is_gone ? 1U : 0U, is_dead ? 1U : 0U};
     signature = ExtendChecksum(signature, std::as_bytes(std::span(fields)));
   }
   return signature;
@@ -290,6 +295,14 @@ uint64_t GroupCoordinator::ComputeSignature() const {
 
 bool GroupCoordinator::IsSilentFor(const Peer& peer, Duration duration) const {
   return peer.silent_since && context_.environment.GetTime() - *peer.silent_since >= duration;
+}
+
+bool GroupCoordinator::IsSourceAwaited(const Peer& source) const {
+  const MaintenanceOptions& options = context_.options.maintenance;
+  // A probe that ended before call_timeout got an error, which a paused process does not cause.
+  return IsSilentFor(source, options.call_timeout) &&
+         !IsSilentFor(source, options.silent_source_timeout) &&
+         GetNodeState(context_.groups, source.member) < NodeState::kUnreachable;
 }
 
 size_t GroupCoordinator::GetRank(IncarnationId incarnation) const {

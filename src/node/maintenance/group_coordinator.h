@@ -57,7 +57,8 @@ class GroupCoordinator {
     Version sampled_clock;
     std::optional<TimePoint> sample_time;
 
-    uint32_t source_group_count = 1;  // The highest in this round's probe replies.
+    uint32_t source_group_count = 1;     // The highest in this round's probe replies.
+    bool is_decoding_postponed = false;  // In this round's survey.
     std::optional<RedundancySummary> summary;
     TimePoint survey_time;  // Of `summary`.
     // Identifies the probe replies before the last survey, if that left nothing to do.
@@ -83,6 +84,8 @@ class GroupCoordinator {
   void FinishRound(Duration work_time);
   uint64_t ComputeSignature() const;
   bool IsSilentFor(const Peer& peer, Duration duration) const;
+  // Whether a copy from `source`, which has not answered this round's probe, may soon be possible.
+  bool IsSourceAwaited(const Peer& source) const;
   size_t GetRank(IncarnationId incarnation) const;
   Duration DrawDuration(Duration maximum) const;
 

@@ -7,6 +7,21 @@
 #include "node/store/page_scan.h"
 
 namespace stripecache {
+namespace {
+
+// Returns whether `chunk_count` more chunks of a stripe can be found only with dead nodes.
+bool AreDeadNodesNeeded(const std::vector<SurveyedNode>& nodes, int chunk_count) {
+  const auto dead_count = std::ranges::count(nodes, true, &SurveyedNode::is_dead);
+  const auto unreachable_count = std::ranges::count(nodes, false, &SurveyedNode::is_reachable);
+  return dead_count > 0 && unreachable_count - dead_count < chunk_count;
+}
+
+}  // namespace
+
+NodeState GetNodeState(const GroupTable& groups, const Member& member) {
+  const auto node = std::ranges::find(groups.GetNodes(), member, &NodeInfo::member);
+  return node == groups.GetNodes().end() ? NodeState::kDead : node->state;
+}
 
 InventoryReply ListInventory(const NodeContext& context, const InventoryRequest& request) {
   InventoryReply reply{.is_voter = context.groups.AdmitRequest(request.header).IsOk()};
@@ -28,6 +43,10 @@ GroupSurvey::GroupSurvey(NodeContext& context, GroupIndex group, std::vector<Sur
       result_{.nodes = std::move(nodes)} {
   for (size_t index = 0; index < indexed_slots_.slots.size(); ++index) {
     indexed_slots_.slots[index].member.incarnation = static_cast<IncarnationId>(index);
+  }
+  for (SurveyedNode& node : result_.nodes) {
+    node.is_dead =
+        !node.is_reachable && GetNodeState(context.groups, node.member) == NodeState::kDead;
   }
   RequestPage("");
 }
@@ -98,9 +117,13 @@ void GroupSurvey::EvaluateStripe(const EntryView& entry, size_t row) {
   const auto reachable_count = static_cast<int>(plan.reachable_indexes.count());
   const auto missing_count = static_cast<uint64_t>(stripe.GetChunkCount() - reachable_count);
   const int redundancy = reachable_count - stripe.data_chunk_count;
-  result_.summary.Add({.degraded_object_count = missing_count > 0 ? 1U : 0U,
-                       .min_redundancy = redundancy,
-                       .repair_backlog_bytes = missing_count * stripe.GetChunkSize()});
+  if (redundancy < 0 && AreDeadNodesNeeded(result_.nodes, -redundancy)) {
+    ++result_.summary.lost_object_count;
+  } else {
+    result_.summary.Add({.degraded_object_count = missing_count > 0 ? 1U : 0U,
+                         .min_redundancy = redundancy,
+                         .repair_backlog_bytes = missing_count * stripe.GetChunkSize()});
+  }
 
   if (static_cast<int>(plan.indexes_on_voters.count()) < stripe.GetChunkCount()) {
     for (size_t position = 0; position < holdings.size(); ++position) {

@@ -19,6 +19,7 @@ struct SurveyedNode {
   // Inputs, which the survey lowers if the node stops answering or voting.
   bool is_reachable = true;
   HolderState state = HolderState::kVoter;
+  bool is_dead = false;  // In the cluster map. The survey sets it.
 
   RepairNotice work;  // Without a header. Has the most urgent tasks, in no order.
   // Whether the node holds, or may hold if it is unreachable, a referenced chunk that no voter has.
@@ -40,6 +41,9 @@ struct SurveyResult {
   std::vector<SurveyedNode> nodes;
   std::vector<UnreadableStripe> unreadable_stripes;  // Sorted. At most one page.
 };
+
+// Returns kDead if the map no longer lists `member`.
+NodeState GetNodeState(const GroupTable& groups, const Member& member);
 
 // Answers an InventoryRequest whose receiver has been checked.
 InventoryReply ListInventory(const NodeContext& context, const InventoryRequest& request);

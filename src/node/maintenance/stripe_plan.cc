@@ -25,13 +25,12 @@ StripePlan PlanStripe(const Stripe& stripe, std::span<const Holding> holdings) {
     }
     plan.indexes_on_voters.set(index);
   }
-  if (plan.reachable_indexes.count() < stripe.data_chunk_count) {
-    plan.duplicate_positions.clear();
-    return plan;
-  }
 
+  // The chunks of an unreadable stripe still move, since its other holders may return.
+  const bool can_decode = plan.reachable_indexes.count() >= stripe.data_chunk_count;
   std::bitset<kMaxSlotCount> is_assigned;
   const auto assign_if_free = [&](size_t position, int index) {
+    if (!can_decode && !plan.reachable_indexes[index]) return false;
     const Holding holding = get_holding(position);
     const bool is_free =
         holding.state == HolderState::kVoter && holding.index == kNoChunk && !is_assigned[position];

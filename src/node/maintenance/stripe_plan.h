@@ -33,7 +33,7 @@ struct StripePlan {
 
   std::bitset<kMaxChunkCount> reachable_indexes;
   std::bitset<kMaxChunkCount> indexes_on_voters;
-  // At distinct positions that hold no chunk. Empty if fewer than k indexes are reachable.
+  // At distinct positions that hold no chunk. Only copies if fewer than k indexes are reachable.
   absl::InlinedVector<Restore, 4> restores;
   absl::InlinedVector<size_t, 4> duplicate_positions;
 };

@@ -25,15 +25,15 @@ TEST(StripePlanTest, RandomLayoutsConvergeWithoutLosingAnIndex) {
     }
 
     StripePlan plan = PlanStripe(stripe, holdings);
-    if (plan.reachable_indexes.count() < stripe.data_chunk_count) {
-      ASSERT_TRUE(plan.restores.empty() && plan.duplicate_positions.empty());
-      continue;
-    }
+    const int reachable_count = static_cast<int>(plan.reachable_indexes.count());
+    const int expected_count = std::min(
+        reachable_count < stripe.data_chunk_count ? reachable_count : stripe.GetChunkCount(),
+        member_count);
     for (int round = 0; !plan.restores.empty() || !plan.duplicate_positions.empty(); ++round) {
       ASSERT_LT(round, 2 * kMaxChunkCount);
       // One round frees the duplicates, and the next fills the members that held them.
       if (round >= 2) {
-        ASSERT_EQ(plan.indexes_on_voters.count(), std::min(stripe.GetChunkCount(), member_count));
+        ASSERT_EQ(plan.indexes_on_voters.count(), expected_count);
       }
       for (const auto& [position, index] : plan.restores) {
         ASSERT_LT(position, member_count);
@@ -43,7 +43,7 @@ TEST(StripePlanTest, RandomLayoutsConvergeWithoutLosingAnIndex) {
       const StripePlan previous = std::exchange(plan, PlanStripe(stripe, holdings));
       ASSERT_TRUE((previous.indexes_on_voters & ~plan.indexes_on_voters).none());
     }
-    ASSERT_EQ(plan.indexes_on_voters.count(), std::min(stripe.GetChunkCount(), member_count));
+    ASSERT_EQ(plan.indexes_on_voters.count(), expected_count);
   }
 }
 
