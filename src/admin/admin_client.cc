@@ -26,6 +26,12 @@ Result<typename Request::Reply> CallAnyAddress(EventLoop& loop,
   CallBatch batch(loop, timeout);
   for (const Address& address : addresses) {
     batch.AddCall(address, request, [&](Response<Request> response) {
+      // `init` goes to the seeds, and a node answers a controller's message type with this code.
+      if (std::is_same_v<Request, FormClusterRequest> &&
+          response.status.GetCode() == StatusCode::kInvalidArgument) {
+        response.status = {StatusCode::kUnavailable,
+                           "none of the addresses is that of the leading controller"};
+      }
       if (response.status.IsOk()) {
         result = std::move(response.reply);
         batch.FinishEarly();
@@ -82,10 +88,7 @@ Status AdminClient::FormCluster(const FormClusterRequest& request) {
   // A seed node may know a cluster that the controller cannot reach.
   if (FetchMap().IsOk()) return {StatusCode::kRefused, "a cluster already exists"};
   controllers_ = seeds_;
-  Status status = CallLeader(request).GetStatus();
-  // A node answers a controller's message type with this code.
-  if (status.GetCode() != StatusCode::kInvalidArgument) return status;
-  return {StatusCode::kUnavailable, "none of the addresses is that of the leading controller"};
+  return CallLeader(request).GetStatus();
 }
 
 template Result<ClusterStatus> AdminClient::CallLeader(const GetClusterStatusRequest&);

@@ -38,21 +38,31 @@ std::vector<Address> ClusterView::SampleMapSources(uint64_t random) const {
 Status ClusterView::MergeMap(ClusterMap map, std::optional<GroupIndex> failing_group) {
   const std::lock_guard lock(mutex_);
   if (parameters_ && *parameters_ != map.parameters) {
-    return {StatusCode::kNotMember,
-            "the address now belongs to another cluster; create a new client to use that cluster"};
+    return {StatusCode::kNotMember, "the address belongs to another cluster"};
   }
-  parameters_ = map.parameters;
+  AdoptMap(std::move(map), failing_group);
+  return {};
+}
+
+void ClusterView::ReplaceCluster(ClusterId previous_cluster_id, ClusterMap map) {
+  const std::lock_guard lock(mutex_);
+  if (parameters_ && parameters_->cluster_id == previous_cluster_id) {
+    AdoptMap(std::move(map), std::nullopt);
+  }
+}
+
+void ClusterView::AdoptMap(ClusterMap map, std::optional<GroupIndex> failing_group) {
+  const bool is_new_cluster = std::exchange(parameters_, map.parameters) != map.parameters;
   controllers_ = std::move(map.controllers);
   nodes_ = std::move(map.nodes);
-  groups_.resize(map.groups.size());
+  groups_.resize(std::max(groups_.size(), map.groups.size()));
   for (GroupConfiguration& configuration : map.groups) {
     ConfigurationPointer& known = groups_[configuration.group];
-    if (!known || known->epoch < configuration.epoch ||
+    if (is_new_cluster || known->epoch < configuration.epoch ||
         (configuration.group == failing_group && *known != configuration)) {
       known = std::make_shared<GroupConfiguration>(std::move(configuration));
     }
   }
-  return {};
 }
 
 ConfigurationPointer ClusterView::MergeConfiguration(GroupConfiguration configuration) {

@@ -25,14 +25,20 @@ class ClusterView {
   // Returns the controllers and a few nodes that `random` selects, or nothing without a map.
   std::vector<Address> SampleMapSources(uint64_t random) const;
 
-  // Fails if `map` belongs to another cluster than the first map.
+  // Fails if `map` belongs to another cluster than the view.
   // Adopts the newer configurations, and that of `failing_group` even if it is older: the only node
   // that had the known epoch may have died.
   Status MergeMap(ClusterMap map, std::optional<GroupIndex> failing_group = std::nullopt);
+  // Moves the view to the cluster of `map`, unless it has already left `previous_cluster_id`. The
+  // previous group indexes stay valid, and the new members reject the operations in progress.
+  void ReplaceCluster(ClusterId previous_cluster_id, ClusterMap map);
   // Returns a shared copy of `configuration`, or null if it is malformed.
   ConfigurationPointer MergeConfiguration(GroupConfiguration configuration);
 
  private:
+  // Requires mutex_.
+  void AdoptMap(ClusterMap map, std::optional<GroupIndex> failing_group);
+
   mutable std::mutex mutex_;  // Guards all members.
   std::optional<ClusterParameters> parameters_;
   std::vector<Address> controllers_;

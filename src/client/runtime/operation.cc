@@ -5,6 +5,8 @@ namespace {
 
 constexpr Duration kProgressCheckInterval = 50ms;
 constexpr size_t kMaxMapCallCount = 16;
+// How long the client's cluster has to answer after a seed has served another cluster.
+constexpr Duration kClusterReplacementDelay = 1s;
 
 }  // namespace
 
@@ -26,6 +28,8 @@ void OperationBase::MarkDone() {
   is_done_ = true;
   progress_timer_ = {};
   map_calls_.clear();
+  replacement_calls_.clear();
+  replacement_timer_ = {};
 }
 
 void OperationBase::RecordFailure(const Address& address, ResponseBase& response) {
@@ -43,6 +47,10 @@ void OperationBase::RecordFailure(const Address& address, ResponseBase& response
 }
 
 void OperationBase::CheckProgress() {
+  if (has_started_requests_ && state_.view.GetParameters() != parameters_) {
+    is_cluster_replaced_ = true;
+    return Abort({StatusCode::kUnavailable, "a new cluster replaced the one that the call used"});
+  }
   if (const uint64_t bytes = GetTransferredBytes(); bytes != transferred_bytes_) {
     transferred_bytes_ = bytes;
     RecordProgress();
@@ -75,15 +83,17 @@ void OperationBase::CheckProgress() {
       std::min(kProgressCheckInterval, state_.timeout - idle_time), [this] { CheckProgress(); });
 }
 
+std::vector<Address> OperationBase::ListMapSources() {
+  std::vector<Address> sources = state_.view.SampleMapSources(environment_.GetRandom());
+  sources.insert(sources.end(), state_.seeds.begin(), state_.seeds.end());
+  return sources;
+}
+
 void OperationBase::FetchMap() {
   environment_.CountEvent("client.map_fetch");
   last_map_request_time_ = environment_.GetTime();
   is_map_pending_ = true;
-  if (untried_map_sources_.empty()) {
-    untried_map_sources_ = state_.view.SampleMapSources(environment_.GetRandom());
-    untried_map_sources_.insert(untried_map_sources_.end(), state_.seeds.begin(),
-                                state_.seeds.end());
-  }
+  if (untried_map_sources_.empty()) untried_map_sources_ = ListMapSources();
   std::swap(untried_map_sources_[environment_.GetRandom() % untried_map_sources_.size()],
             untried_map_sources_.back());
   const Address address = untried_map_sources_.back();
@@ -96,9 +106,30 @@ void OperationBase::FetchMap() {
                 }));
 }
 
+void OperationBase::StartClusterReplacement(ClusterMap map) {
+  for (const Address& address : ListMapSources()) {
+    replacement_calls_.push_back(StartCall(
+        environment_, address, GetMapRequest(), [this](const Response<GetMapRequest>& response) {
+          if (response.status.IsOk() && response.reply.parameters == parameters_) {
+            replacement_timer_ = {};
+          }
+        }));
+  }
+  replacement_timer_ = environment_.StartTimer(
+      std::min(kClusterReplacementDelay, state_.timeout / 4), [this, map = std::move(map)] {
+        environment_.CountEvent("client.cluster_replaced");
+        state_.view.ReplaceCluster(parameters_.cluster_id, map);
+      });
+}
+
 void OperationBase::HandleMap(const Address& address, const Epoch& tried_epoch,
                               Response<GetMapRequest> response) {
   is_map_pending_ = false;
+  // The seeds define the user's cluster. Any other address may have been reused by a foreign one.
+  if (response.status.IsOk() && has_started_requests_ && replacement_calls_.empty() &&
+      response.reply.parameters != parameters_ && std::ranges::count(state_.seeds, address) > 0) {
+    StartClusterReplacement(response.reply);
+  }
   if (response.status.IsOk()) {
     // A stale map may replace only a configuration that this call has already tried.
     const bool is_failing = last_group_ && !last_failure_.empty() &&

@@ -37,6 +37,8 @@ class OperationBase {
   virtual ~OperationBase() = default;
 
   bool IsDone() const { return is_done_; }
+  // Whether the operation was aborted because the client has moved to another cluster.
+  bool IsClusterReplaced() const { return is_cluster_replaced_; }
   // Ends the operation with the error `cause`, unless it is done.
   virtual void Abort(const Status& cause) = 0;
 
@@ -65,12 +67,16 @@ class OperationBase {
 
  private:
   void CheckProgress();
+  std::vector<Address> ListMapSources();
   void FetchMap();
   // `tried_epoch` is last_epoch_ at the time of the map request.
   void HandleMap(const Address& address, const Epoch& tried_epoch,
                  Response<GetMapRequest> response);
+  // Moves the client to the cluster of `map`, unless a map source still serves the present one.
+  void StartClusterReplacement(ClusterMap map);
 
   bool has_started_requests_ = false;
+  bool is_cluster_replaced_ = false;
   bool is_done_ = false;
   TimePoint last_progress_time_;
   TimePoint last_check_time_;
@@ -85,6 +91,8 @@ class OperationBase {
   std::optional<GroupIndex> last_group_;  // These two are those of the latest request.
   Epoch last_epoch_;
   Status authentication_failure_;
+  std::vector<Handle> replacement_calls_;
+  Handle replacement_timer_;
 };
 
 // Outcome is Status or a Result.

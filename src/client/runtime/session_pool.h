@@ -24,15 +24,20 @@ class SessionPool {
 
   // Constructs OperationType(ClientContext, arguments...), runs it and returns its outcome. A
   // background thread clears kIsInterruptible, because is_interrupted runs only on callers'
-  // threads.
+  // threads. An operation that had no effect runs again if its cluster has been replaced.
   template <typename OperationType, bool kIsInterruptible = true, typename... Arguments>
-  auto RunOperation(Arguments&&... arguments)
+  auto RunOperation(const Arguments&... arguments)
       -> decltype(std::declval<OperationType>().TakeOutcome()) {
     ASSIGN_OR_RETURN(const Session session, BorrowSession(kIsInterruptible));
-    OperationType operation(GetContext(session), std::forward<Arguments>(arguments)...);
-    operation.Start();
-    WaitUntilDone(*session, operation, kIsInterruptible);
-    return operation.TakeOutcome();
+    while (true) {
+      OperationType operation(GetContext(session), arguments...);
+      operation.Start();
+      WaitUntilDone(*session, operation, kIsInterruptible);
+      auto outcome = operation.TakeOutcome();
+      if (!operation.IsClusterReplaced() || outcome.GetCode() == StatusCode::kOutcomeUnknown) {
+        return outcome;
+      }
+    }
   }
 
   const ClientOptions& GetOptions() const { return options_; }
