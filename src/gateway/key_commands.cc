@@ -34,7 +34,7 @@ Result<std::optional<ObjectInfo>> FindObject(const RedisSession& session, std::s
 
 // Waits for memory between attempts, not inside one, where it would stall the holders.
 Result<Buffer> FetchValue(GatewayContext& gateway, std::string_view key,
-                          MutableByteSpan small_buffer) {
+                          MutableByteSpan small_buffer, Duration memory_timeout) {
   Buffer buffer{small_buffer};
   for (;;) {
     uint64_t size_bytes = 0;
@@ -49,34 +49,48 @@ Result<Buffer> FetchValue(GatewayContext& gateway, std::string_view key,
     const Result<ObjectInfo> info = gateway.client.GetWithAllocator(key, allocate);
     if (info.IsOk()) return Buffer{buffer.bytes.first(info->size_bytes), std::move(buffer.owner)};
     if (info.GetCode() != StatusCode::kOverloaded) return info.GetStatus();
-    ASSIGN_OR_RETURN(buffer,
-                     gateway.budget.AllocateBuffer(size_bytes, gateway.options.stall_timeout));
+    ASSIGN_OR_RETURN(buffer, gateway.budget.AllocateBuffer(size_bytes, memory_timeout));
   }
+}
+
+bool IsHitOrMiss(const Result<Buffer>& value) {
+  return value.IsOk() || value.GetCode() == StatusCode::kMiss;
+}
+
+// Requires IsHitOrMiss(value).
+void WriteValue(RedisSession& session, const Result<Buffer>& value) {
+  GatewayCounters& counters = session.gateway.counters;
+  ++(value.IsOk() ? counters.hit_count : counters.miss_count);
+  value.IsOk() ? session.reply.MoveBulkString(value->bytes) : session.reply.WriteNull();
 }
 
 Status RunGet(RedisSession& session, RedisArguments arguments) {
   std::array<std::byte, kSmallRequestBytes> small_buffer;
-  const Result<Buffer> value = FetchValue(session.gateway, arguments[0], small_buffer);
-  if (value.GetCode() == StatusCode::kMiss) {
-    ++session.gateway.counters.miss_count;
-    session.reply.WriteNull();
-    return {};
-  }
-  RETURN_IF_ERROR(value.GetStatus());
-  ++session.gateway.counters.hit_count;
-  session.reply.MoveBulkString(value->bytes);
+  const Result<Buffer> value = FetchValue(session.gateway, arguments[0], small_buffer,
+                                          session.gateway.options.stall_timeout);
+  if (!IsHitOrMiss(value)) return value.GetStatus();
+  WriteValue(session, value);
   return {};
 }
 
-// Sends each value before it fetches the next, so memory use does not grow with the key count.
-// From the first failure on, the elements are errors: a null would report a false miss.
+// Clients return an error inside an array as if it were a value, so the values are fetched before
+// the reply starts. Those that do not fit in memory follow one at a time, and a failure among them
+// closes the connection.
 Status RunMultiGet(RedisSession& session, RedisArguments keys) {
   RETURN_IF_ERROR(ValidateKeys(keys));
+  std::deque<Result<Buffer>> values;
+  for (const std::string_view key : keys) {
+    const Duration memory_timeout = values.empty() ? session.gateway.options.stall_timeout : 0s;
+    Result<Buffer> value = FetchValue(session.gateway, key, {}, memory_timeout);
+    if (value.GetCode() == StatusCode::kOverloaded && !values.empty()) break;
+    if (!IsHitOrMiss(value)) return value.GetStatus();
+    values.push_back(std::move(value));
+  }
   session.reply.WriteArrayHeader(keys.size());
-  Status status;
-  for (size_t index = 0; index < keys.size(); ++index) {
-    if (status.IsOk()) status = RunGet(session, keys.subspan(index, 1));
-    if (!status.IsOk()) session.reply.WriteError(status);
+  size_t index = values.size();
+  for (; !values.empty(); values.pop_front()) WriteValue(session, values.front());
+  for (; index < keys.size() && !session.is_closing; ++index) {
+    session.is_closing = !RunGet(session, keys.subspan(index, 1)).IsOk();
   }
   return {};
 }

@@ -299,4 +299,4 @@ def test_failed_nodes_cause_a_hit_or_an_error_but_no_miss(start_cluster):
     assert gateway.create_client().get("key") == b"value"
     cluster.inject_fault("pause", holders[3])
     lines = gateway.exchange_bytes("MGET key other\n")
-    assert get_reply_codes(lines) == ["*2", "-UNAVAILABLE", "-UNAVAILABLE"]
+    assert get_reply_codes(lines) == ["-UNAVAILABLE"]
