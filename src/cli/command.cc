@@ -72,14 +72,11 @@ Status ApplyConfigFile(CLI::App& app, const std::string& path) {
       return MakeError(StatusCode::kInvalidArgument, "{}:{}: {}", EscapeText(path),
                        line.line_number, problem);
     };
-    const std::string_view text = std::string_view(line.text).substr(0, line.text.find(" #"));
+    const std::string_view text = line.text;
     const size_t separator = text.find('=');
     if (separator == std::string_view::npos) return make_error("expected `name = value`");
     const std::string name(TrimWhitespace(text.substr(0, separator)));
-    std::string_view value = TrimWhitespace(text.substr(separator + 1));
-    if (value.size() >= 2 && value.starts_with('"') && value.ends_with('"')) {
-      value = value.substr(1, value.size() - 2);
-    }
+    const std::string_view value = ParseSettingValue(text.substr(separator + 1));
     CLI::Option* option = app.get_option_no_throw("--" + name);
     if (option == nullptr || !option->get_configurable()) {
       return make_error(

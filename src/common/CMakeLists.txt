@@ -9,5 +9,6 @@ set(is_program "$<STREQUAL:$<TARGET_PROPERTY:TYPE>,EXECUTABLE>")
 stripecache_add_component(
   common DEPENDENCIES "$<IF:${is_program},PkgConfig::static_libraries,PkgConfig::shared_libraries>"
                       fmt::fmt Threads::Threads)
+string(REPLACE . , version_fields ${PROJECT_VERSION})
 set_source_files_properties(release.cc PROPERTIES COMPILE_DEFINITIONS
-                                                  STRIPECACHE_VERSION="${PROJECT_VERSION}")
+                                                  STRIPECACHE_VERSION=${version_fields})

@@ -2,6 +2,10 @@
 
 namespace stripecache {
 
-std::string_view GetReleaseVersion() { return STRIPECACHE_VERSION; }
+Release GetOwnRelease() { return {STRIPECACHE_VERSION}; }
+
+std::string FormatRelease(const Release& release) {
+  return fmt::format("{}.{}.{}", release.major, release.minor, release.patch);
+}
 
 }  // namespace stripecache

@@ -1,8 +1,11 @@
 // The version of this release, and the levels of the wire protocol that it implements.
 #pragma once
 
+#include <compare>
 #include <cstdint>
-#include <string_view>
+#include <string>
+
+#include "common/serialization.h"
 
 namespace stripecache {
 
@@ -12,7 +15,20 @@ enum class FeatureLevel : uint16_t { kLevel1 = 1, kLevel2 = 2 };
 
 inline constexpr FeatureLevel kMaxFeatureLevel = FeatureLevel::kLevel2;
 
+// The default is the first release, which does not send its version.
+struct Release {
+  uint16_t major = 0;
+  uint16_t minor = 1;
+  uint16_t patch = 0;
+
+  STRIPECACHE_FIELDS(major, minor, patch)
+  auto operator<=>(const Release&) const = default;
+};
+
+Release GetOwnRelease();
+
 // Returns the version number, such as "0.2.0".
-std::string_view GetReleaseVersion();
+std::string FormatRelease(const Release& release);
+inline std::string GetReleaseVersion() { return FormatRelease(GetOwnRelease()); }
 
 }  // namespace stripecache

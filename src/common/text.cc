@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <array>
 #include <bit>
 #include <cstdint>
@@ -42,6 +43,17 @@ std::string_view TrimWhitespace(std::string_view text) {
   const size_t begin = text.find_first_not_of(kWhitespace);
   if (begin == std::string_view::npos) return {};
   return text.substr(begin, text.find_last_not_of(kWhitespace) + 1 - begin);
+}
+
+std::string_view ParseSettingValue(std::string_view text) {
+  const std::string_view trimmed = TrimWhitespace(text);
+  if (trimmed.starts_with('"') || trimmed.starts_with('\'')) {
+    for (size_t end = 0; (end = trimmed.find(trimmed[0], end + 1)) != std::string_view::npos;) {
+      const std::string_view rest = TrimWhitespace(trimmed.substr(end + 1));
+      if (rest.empty() || rest.starts_with('#')) return trimmed.substr(1, end - 1);
+    }
+  }
+  return TrimWhitespace(text.substr(0, std::min(text.find(" #"), text.find("\t#"))));
 }
 
 bool IsValidUtf8(std::string_view text) {

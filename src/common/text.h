@@ -9,6 +9,10 @@ namespace stripecache {
 // Removes leading and trailing ASCII whitespace.
 std::string_view TrimWhitespace(std::string_view text);
 
+// Returns the value in the `text` of a setting, without surrounding whitespace, a pair of single or
+// double quotes, and a trailing comment. Outside quotes, a comment starts with whitespace and #.
+std::string_view ParseSettingValue(std::string_view text);
+
 bool IsValidUtf8(std::string_view text);
 
 // Returns one line of valid UTF-8 that is safe for a terminal or a log. A backslash becomes \\, and

@@ -24,6 +24,17 @@ TEST(TextTest, RejectsTruncatedOverlongSurrogateAndOutOfRangeSequences) {
   }
 }
 
+TEST(TextTest, RemovesQuotesAndCommentsFromSettings) {
+  for (const char* text :
+       {"a b", " a b # c", "a b\t# 'c'", "'a b'", R"( "a b"  # "c")", "'a b'#c"}) {
+    EXPECT_EQ(ParseSettingValue(text), "a b") << text;
+  }
+  for (const char* text : {"a#b", "#a", "it's", "'a", "'a'b"})
+    EXPECT_EQ(ParseSettingValue(text), text);
+  EXPECT_EQ(ParseSettingValue("'a #b'"), "a #b");
+  EXPECT_EQ(ParseSettingValue(" # a"), "");
+}
+
 TEST(TextTest, TruncatesLongQuotedText) {
   EXPECT_EQ(QuoteText(std::string(5000, 'k')), "'" + std::string(200, 'k') + "'...");
 }

@@ -96,6 +96,7 @@ void Controller::RegisterOperatorHandler(Status (Leader::*execute)(const Request
 void Controller::RegisterHandlers() {
   RegisterOperatorHandler(&Leader::DrainNodes);
   RegisterOperatorHandler(&Leader::DeclareNodesDead);
+  RegisterOperatorHandler(&Leader::RaiseFeatureLevel);
   dispatcher_.RegisterHandler<FormClusterRequest>(
       [this](const auto& request, const auto& responder) {
         if (!AdmitOrReject(responder)) return;

@@ -3,6 +3,7 @@
 #include <absl/algorithm/container.h>
 #include <spdlog/spdlog.h>
 
+#include "common/text.h"
 #include "placement/configuration.h"
 
 namespace stripecache {
@@ -31,6 +32,12 @@ StoredState Leader::ExportState() const {
           cluster_->GetPublisher().GetMap()};
 }
 
+uint64_t Leader::GetNodeRevision() const {
+  if (!cluster_) return registry_.GetRevision();
+  return registry_.GetRevision() +
+         static_cast<uint64_t>(cluster_->GetPublisher().GetMap().feature_level);
+}
+
 uint64_t Leader::GetGroupRevision() const {
   return cluster_ ? cluster_->GetPublisher().GetGroupRevision() : 0;
 }
@@ -51,6 +58,18 @@ Status Leader::ObserveReport(const SelfReport& report) {
   if (has_cluster && cluster_ && report.cluster_id != cluster_->GetClusterId()) {
     return {StatusCode::kNotMember,
             "the node is in another cluster than the controller; restart the node to move it"};
+  }
+  max_feature_levels_[report.node.member.address] = report.max_feature_level;
+  if (cluster_) {
+    // The store may be older than the last upgrade.
+    MapPublisher& publisher = cluster_->GetPublisher();
+    publisher.RaiseFeatureLevel(std::min(report.feature_level, kMaxFeatureLevel));
+    if (report.max_feature_level < publisher.GetMap().feature_level) {
+      return MakeError(
+          StatusCode::kRefused,
+          "the cluster has feature level {}, which this node's release lacks; upgrade the node",
+          static_cast<int>(publisher.GetMap().feature_level));
+    }
   }
   term_.ObserveTerm(report.promised_term);
   has_seen_cluster_ |= has_cluster;
@@ -142,12 +161,47 @@ Status Leader::DeclareNodesDead(const DeclareDeadRequest& request) {
   return registry_.DeclareDead(request.node_ids);
 }
 
+bool Leader::NeedsFreshHeartbeats(const RaiseFeatureLevelRequest& request) const {
+  return !ValidateFeatureLevel(request.level).IsOk();
+}
+
+FeatureLevel Leader::GetMaxFeatureLevel(const RegisteredNode& node) const {
+  const auto entry = max_feature_levels_.find(node.info.member.address);
+  return entry == max_feature_levels_.end() ? FeatureLevel::kLevel1 : entry->second;
+}
+
+Status Leader::ValidateFeatureLevel(FeatureLevel level) const {
+  if (!cluster_) return {StatusCode::kNotReady, "the cluster has not formed"};
+  if (level <= cluster_->GetPublisher().GetMap().feature_level) return {};
+  if (level > kMaxFeatureLevel) {
+    return MakeError(StatusCode::kRefused, "the controller lacks feature level {}; upgrade it",
+                     static_cast<int>(level));
+  }
+  for (const RegisteredNode& node : registry_.GetNodes()) {
+    const bool is_gone =
+        node.is_proven_dead || (node.IsDead() && !cluster_->IsInGroup(node.GetIncarnation()));
+    if (is_gone || GetMaxFeatureLevel(node) >= level) continue;
+    return MakeError(StatusCode::kRefused,
+                     "node {} has not reported feature level {}; upgrade it, or run `declare-dead` "
+                     "if it is gone",
+                     QuoteText(node.info.node_id), static_cast<int>(level));
+  }
+  return {};
+}
+
+Status Leader::RaiseFeatureLevel(const RaiseFeatureLevelRequest& request) {
+  RETURN_IF_ERROR(ValidateFeatureLevel(request.level));
+  cluster_->GetPublisher().RaiseFeatureLevel(request.level);
+  return {};
+}
+
 void Leader::FormCluster() {
   ClusterMap map{.parameters = options_.formation->parameters, .feature_level = kMaxFeatureLevel};
   PlannerInput input{.rack_slot_limit = map.parameters.parity_chunk_count};
   for (const RegisteredNode& node : registry_.GetNodes()) {
     if (node.IsReachable() && !node.IsLeaving()) {
       input.nodes.push_back({node.info.member, node.info.rack, node.info.memory_bytes});
+      map.feature_level = std::min(map.feature_level, GetMaxFeatureLevel(node));
     }
   }
   if (input.nodes.size() < options_.formation->node_count) return;

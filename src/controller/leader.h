@@ -19,8 +19,8 @@ class Leader {
   bool IsPreempted() const { return term_.IsPreempted(); }
   bool HasSeenCluster() const { return cluster_ || has_seen_cluster_; }
   StoredState ExportState() const;
-  // Each rises when the nodes or the groups of the exported state change.
-  uint64_t GetNodeRevision() const { return registry_.GetRevision() + cluster_.has_value(); }
+  // The first rises when the nodes or the feature level change, and the second when the groups do.
+  uint64_t GetNodeRevision() const;
   uint64_t GetGroupRevision() const;
 
   ClusterStatus GetStatus();
@@ -31,14 +31,19 @@ class Leader {
   void ReleaseChunkSources(const ReleaseSourcesNotice& notice);
   Status DrainNodes(const DrainRequest& request);
   Status DeclareNodesDead(const DeclareDeadRequest& request);
+  Status RaiseFeatureLevel(const RaiseFeatureLevelRequest& request);
 
   // Whether the outcome of the request may depend on what happened since the last heartbeats.
   bool NeedsFreshHeartbeats(const DrainRequest& request) const;
   bool NeedsFreshHeartbeats(const DeclareDeadRequest& request) const;
+  bool NeedsFreshHeartbeats(const RaiseFeatureLevelRequest& request) const;
 
  private:
   // Fails if the node is in another cluster. Otherwise learns its term and fetches a newer map.
   Status ObserveReport(const SelfReport& report);
+  FeatureLevel GetMaxFeatureLevel(const RegisteredNode& node) const;
+  // Fails unless every node that is alive or in a group is known to implement `level`.
+  Status ValidateFeatureLevel(FeatureLevel level) const;
   void MergeMap(ClusterMap map);
   void FormCluster();
   void RunTick();
@@ -47,9 +52,10 @@ class Leader {
   const ControllerOptions& options_;
   Term term_;
   NodeRegistry registry_;
-  std::optional<ClusterDriver> cluster_;  // Present once there is a map.
-  Duration age_{0};                       // Counted in ticks.
-  bool has_seen_cluster_ = false;         // A node has reported a cluster id.
+  std::optional<ClusterDriver> cluster_;                // Present once there is a map.
+  Duration age_{0};                                     // Counted in ticks.
+  bool has_seen_cluster_ = false;                       // A node has reported a cluster id.
+  std::map<Address, FeatureLevel> max_feature_levels_;  // From the latest report of each address.
   MapVersion merged_map_version_;
   TimePoint next_map_fetch_time_;
   Handle map_call_;

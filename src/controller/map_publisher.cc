@@ -63,4 +63,10 @@ void MapPublisher::PublishConfiguration(const GroupConfiguration& configuration)
   group_revisions_[configuration.group] = StartRevision();
 }
 
+void MapPublisher::RaiseFeatureLevel(FeatureLevel level) {
+  if (level <= map_.feature_level) return;
+  map_.feature_level = level;
+  StartRevision();
+}
+
 }  // namespace stripecache

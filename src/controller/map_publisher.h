@@ -26,6 +26,8 @@ class MapPublisher {
   void PublishNodes(std::vector<NodeInfo> nodes);
   // Does nothing if the map has this epoch.
   void PublishConfiguration(const GroupConfiguration& configuration);
+  // Does nothing unless `level` exceeds that of the map.
+  void RaiseFeatureLevel(FeatureLevel level);
 
  private:
   uint64_t StartRevision();

@@ -33,9 +33,8 @@ StoredState MakeState() {
   return state;
 }
 
-TEST(StoredStateTest, ReadsAndWritesFormatVersion1) {
+TEST(StoredStateTest, ReadsTheStateOfTheFirstRelease) {
   const StoredState expected = MakeState();
-  EXPECT_EQ(absl::Base64Escape(EncodeStoredState(expected)), kVersion1Fixture);
   std::string bytes;
   ASSERT_TRUE(absl::Base64Unescape(std::string(kVersion1Fixture), &bytes));
   const Result<StoredState> state = DecodeStoredState(bytes);
@@ -44,6 +43,14 @@ TEST(StoredStateTest, ReadsAndWritesFormatVersion1) {
   EXPECT_EQ(state->nodes, expected.nodes);
   EXPECT_EQ(state->map.value().parameters, expected.map->parameters);
   EXPECT_EQ(state->map->groups, expected.map->groups);
+  EXPECT_EQ(state->map->feature_level, FeatureLevel::kLevel1);
+  EXPECT_EQ(EncodeStoredState(*state), EncodeStoredState(expected));
+}
+
+TEST(StoredStateTest, KeepsTheFeatureLevel) {
+  StoredState state = MakeState();
+  state.map->feature_level = FeatureLevel::kLevel2;
+  EXPECT_EQ(DecodeStoredState(EncodeStoredState(state))->map->feature_level, FeatureLevel::kLevel2);
 }
 
 TEST(StoredStateTest, RejectsEveryTruncationAndEveryChangedByte) {

@@ -14,6 +14,7 @@
 #include <utility>
 
 #include "common/bytes.h"
+#include "common/release.h"
 #include "common/status.h"
 #include "common/time.h"
 #include "net/address.h"
@@ -53,6 +54,7 @@ struct IncomingMessage {
   uint16_t type = 0;
   std::string_view body;
   uint64_t payload_size = 0;
+  Release sender_release;  // Only in a request.
 };
 
 // The destination of an incoming payload. Its methods may run on a transfer thread, one at a time.

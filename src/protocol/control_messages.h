@@ -88,4 +88,15 @@ struct FormClusterRequest {
   STRIPECACHE_FIELDS(node_count, parameters)
 };
 
+// Raises the cluster's feature level to at least `level`. Fails with kRefused if a node lacks it.
+struct RaiseFeatureLevelRequest {
+  static constexpr uint16_t kType = 68;
+  static constexpr Role kRole = Role::kAdmin;
+  using Reply = EmptyReply;
+
+  FeatureLevel level = kMaxFeatureLevel;
+
+  STRIPECACHE_FIELDS(level)
+};
+
 }  // namespace stripecache

@@ -45,10 +45,12 @@ struct SelfReport {
   MapVersion map_version;
   // The process is about to exit, and asks to be drained.
   bool is_stopping = false;
-  uint8_t max_stripe_chunk_count = 0;  // The largest k+m in its records.
+  uint8_t max_stripe_chunk_count = 0;                      // The largest k+m in its records.
+  FeatureLevel max_feature_level = FeatureLevel::kLevel1;  // The highest that it implements.
+  FeatureLevel feature_level = FeatureLevel::kLevel1;      // Of its map.
 
   STRIPECACHE_FIELDS(node, cluster_id, promised_term, map_version, is_stopping,
-                     max_stripe_chunk_count)
+                     max_stripe_chunk_count, kAppended, max_feature_level, feature_level)
 };
 
 struct HeartbeatReply {

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "common/file.h"
+#include "common/text.h"
 
 namespace stripecache {
 namespace {
@@ -18,6 +19,7 @@ Result<std::vector<std::string>> ReadTokenFile(const std::string& path) {
   for (TextLine& line : lines) {
     // Otherwise a comment, which is easy to guess, would be a valid token.
     if (line.text.starts_with('#')) continue;
+    line.text = std::string(ParseSettingValue(line.text));
     if (line.text.size() < kMinTokenBytes || line.text.size() > kMaxTokenBytes) {
       return MakeError(StatusCode::kInvalidArgument,
                        "the token on line {} of {} must have {} to {} bytes; generate one with "
@@ -51,23 +53,33 @@ Result<Credentials> Credentials::LoadForServer(const CredentialFiles& files) {
 }
 
 Status Credentials::ReloadFiles() {
-  Credentials updated = *this;
-  ASSIGN_OR_RETURN(updated.presented_tokens_, ReadTokenFile(presented_file_));
-  updated.accepted_tokens_.clear();
+  Result<std::vector<std::string>> presented = ReadTokenFile(presented_file_);
+  Status first_error = presented.GetStatus();
+  if (presented.IsOk()) presented_tokens_ = *std::move(presented);
+  const std::vector<AcceptedToken> previous_tokens = std::exchange(accepted_tokens_, {});
   for (const auto& [role, path] : {std::pair(Role::kNode, accepted_files_.node_secret_file),
                                    std::pair(Role::kAdmin, accepted_files_.admin_token_file),
                                    std::pair(Role::kWrite, accepted_files_.write_token_file),
                                    std::pair(Role::kRead, accepted_files_.read_token_file)}) {
-    ASSIGN_OR_RETURN(std::vector<std::string> tokens, ReadTokenFile(path));
-    for (std::string& token : tokens) {
-      if (updated.FindRole(token) > role) {
-        return MakeError(StatusCode::kInvalidArgument,
-                         "token file {} repeats a token of a more privileged role", path);
-      }
-      updated.accepted_tokens_.push_back({std::move(token), role});
+    const Status status = AcceptTokenFile(path, role);
+    if (status.IsOk()) continue;
+    if (first_error.IsOk()) first_error = status;
+    for (const AcceptedToken& token : previous_tokens) {
+      if (token.role == role) accepted_tokens_.push_back(token);
     }
   }
-  *this = std::move(updated);
+  return first_error;
+}
+
+Status Credentials::AcceptTokenFile(const std::string& path, Role role) {
+  ASSIGN_OR_RETURN(std::vector<std::string> tokens, ReadTokenFile(path));
+  for (const std::string& token : tokens) {
+    if (FindRole(token) > role) {
+      return MakeError(StatusCode::kInvalidArgument,
+                       "token file {} repeats a token of a more privileged role", path);
+    }
+  }
+  for (std::string& token : tokens) accepted_tokens_.push_back({std::move(token), role});
   return {};
 }
 

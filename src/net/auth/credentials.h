@@ -1,7 +1,7 @@
 // The tokens that a process presents and accepts.
 //
-// A token file has one token on each line. A byte order mark, surrounding whitespace, blank lines
-// and lines that start with # are ignored. Several tokens are valid at once during a rotation.
+// A token file has one token on each line. A byte order mark, surrounding whitespace or quotes,
+// blank lines and comments are ignored. Several tokens are valid at once during a rotation.
 #pragma once
 
 #include <optional>
@@ -43,9 +43,12 @@ class Credentials {
   // Accepts the tokens of all `files`, and presents the node secret.
   static Result<Credentials> LoadForServer(const CredentialFiles& files);
 
-  // Reads the files again. After a failure the previous tokens stay valid. An EventLoop calls this
-  // every second, so rotation needs no signal or restart.
+  // Reads the files again, and returns the first failure. A file that fails keeps its previous
+  // tokens, and does not affect the others. An EventLoop calls this every second, so rotation needs
+  // no signal or restart.
   Status ReloadFiles();
+  // Returns what ReloadFiles would return now.
+  Status CheckFiles() const { return Credentials(*this).ReloadFiles(); }
 
   bool IsAuthenticationRequired() const { return !accepted_tokens_.empty(); }
   // Fails with kInvalidArgument if `address` is not loopback and no token is required.
@@ -58,6 +61,8 @@ class Credentials {
   const std::vector<AcceptedToken>& GetAcceptedTokens() const { return accepted_tokens_; }
 
  private:
+  Status AcceptTokenFile(const std::string& path, Role role);
+
   std::string presented_file_;
   CredentialFiles accepted_files_;
   std::vector<std::string> presented_tokens_;

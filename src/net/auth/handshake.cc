@@ -78,7 +78,8 @@ Nonce GenerateNonce() {
 
 std::string Handshake::StartClient(const Credentials& credentials, uint64_t cluster_id) {
   presented_tokens_ = credentials.GetPresentedTokens();
-  HelloBody hello{{.cluster_id = cluster_id, .nonce = GenerateNonce()}};
+  HelloBody hello{.client = {.cluster_id = cluster_id, .nonce = GenerateNonce()},
+                  .release = GetOwnRelease()};
   transcript_ = Serialize(hello.client);
   for (const std::string& token : presented_tokens_) {
     hello.token_ids.push_back(ComputeDigest(token, kTokenIdLabel, transcript_));
@@ -102,6 +103,7 @@ Result<std::string> Handshake::HandleHello(std::string_view body, const Credenti
                                            uint64_t cluster_id) {
   ASSIGN_OR_RETURN(const HelloBody hello, ParseBody<HelloBody>(body));
   RETURN_IF_ERROR(ValidatePeer(hello.client, UINT16_MAX, cluster_id));
+  peer_release_ = hello.release;
   WelcomeBody welcome{{.cluster_id = cluster_id, .nonce = GenerateNonce()}};
   if (credentials.IsAuthenticationRequired() || !hello.token_ids.empty()) {
     ASSIGN_OR_RETURN(peer_token_, FindPresentedToken(hello, credentials));

@@ -35,8 +35,9 @@ struct PeerDescription {
 struct HelloBody {
   PeerDescription client;
   std::vector<Digest> token_ids;
+  Release release;
 
-  STRIPECACHE_FIELDS(client, token_ids)
+  STRIPECACHE_FIELDS(client, token_ids, kAppended, release)
 };
 
 struct WelcomeBody {
@@ -61,6 +62,7 @@ class Handshake {
   // On a server, after completion: what the client proved. Without authentication the secret is
   // empty and the role is kNode.
   const AcceptedToken& GetPeerToken() const { return peer_token_; }
+  const Release& GetPeerRelease() const { return peer_release_; }
 
  private:
   Result<std::string> HandleHello(std::string_view body, const Credentials& credentials,
@@ -74,6 +76,7 @@ class Handshake {
   // A copy, because the credentials may be reloaded between kHello and kWelcome.
   std::vector<std::string> presented_tokens_;
   AcceptedToken peer_token_{.role = Role::kNode};
+  Release peer_release_;
 };
 
 }  // namespace stripecache

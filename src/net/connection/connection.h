@@ -159,6 +159,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   std::optional<PolledSocket> socket_;    // Absent after Close.
   std::unique_ptr<Handshake> handshake_;  // Null once it is complete.
   AcceptedToken peer_token_;
+  Release peer_release_;
   Status failure_;
 
   SendQueue send_queue_;

@@ -203,6 +203,7 @@ Status Connection::HandleHandshakeFrame(const Frame& frame) {
   send_queue_.EnqueueHandshakeFrame(response);
   if (handshake_->IsComplete()) {
     peer_token_ = handshake_->GetPeerToken();
+    peer_release_ = handshake_->GetPeerRelease();
     handshake_.reset();
     send_queue_.SetSuspended(false);
   }
@@ -212,6 +213,7 @@ Status Connection::HandleHandshakeFrame(const Frame& frame) {
 Status Connection::HandleMessageFrame(const Frame& frame) {
   const uint64_t call_id = frame.header.id;
   IncomingMessage message{frame.header.message_type, frame.body.substr(sizeof(uint64_t))};
+  message.sender_release = peer_release_;
   std::memcpy(&message.payload_size, frame.body.data(), sizeof(uint64_t));
   if (message.payload_size > 0) {
     if (call_id == kNoticeId || FindIncomingPayload(call_id) != nullptr) {

@@ -51,7 +51,9 @@ SelfReport MembershipService::BuildReport() const {
           .promised_term = configurations_.GetPromisedTerm(),
           .map_version = map_version_,
           .is_stopping = drain_.has_value(),
-          .max_stripe_chunk_count = static_cast<uint8_t>(context_.store.GetMaxStripeChunkCount())};
+          .max_stripe_chunk_count = static_cast<uint8_t>(context_.store.GetMaxStripeChunkCount()),
+          .max_feature_level = kMaxFeatureLevel,
+          .feature_level = context_.groups.GetFeatureLevel()};
 }
 
 const Address& MembershipService::GetControllerAddress() const {
@@ -76,14 +78,17 @@ void MembershipService::SendHeartbeat() {
 }
 
 Status MembershipService::ApplyHeartbeatReply(HeartbeatReply reply) {
+  if (reply.map_update && reply.feature_level < context_.groups.GetFeatureLevel()) {
+    return {StatusCode::kRefused,
+            "the controller's release lacks the cluster's feature level; upgrade it"};
+  }
   if (!configurations_.PromiseTerm(reply.map_version.term)) {
     return {StatusCode::kConflict, "another controller has a higher term"};
   }
   if (reply.map_update) {
     RETURN_IF_ERROR(configurations_.ApplyMapUpdate(*std::move(reply.map_update)));
     map_version_ = reply.map_version;
-    context_.groups.SetFeatureLevel(
-        std::max(context_.groups.GetFeatureLevel(), reply.feature_level));
+    context_.groups.SetFeatureLevel(reply.feature_level);
   }
   if (drain_) drain_->HandleHeartbeatReply(reply);
   return {};
