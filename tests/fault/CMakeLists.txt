@@ -1,4 +1,5 @@
 if(STRIPECACHE_BUILD_TESTS)
-  add_executable(fault_check fault_check_main.cc fault_injector.cc workload.cc)
-  target_link_libraries(fault_check PRIVATE stripecache_cli stripecache_history spdlog::spdlog)
+  stripecache_add_component(fault DEPENDENCIES stripecache_cli stripecache_history spdlog::spdlog)
+  add_executable(fault_check fault_check_main.cc)
+  target_link_libraries(fault_check PRIVATE stripecache_fault)
 endif()

@@ -8,81 +8,40 @@
 
 #include "cli/command.h"
 #include "common/file.h"
-#include "fault/fault_injector.h"
-#include "fault/workload.h"
+#include "fault/history_check.h"
+#include "fault/local_checks.h"
 
 namespace stripecache {
 namespace {
 
-constexpr int kDefaultParityChunkCount = 3;
-constexpr Duration kRedundancyTimeout = 180s;
-
-struct Options {
-  WorkloadOptions workload;
-  std::string cluster_directory;
+struct Options : LocalCheckOptions {
   Duration repair_time = 30s;
-  uint64_t seed = 1;
+  int rack_count = 2;
+  bool pauses_nodes = false;
   std::string output_path;
+  bool awaits_redundancy = false;
   std::vector<std::string> history_paths;
-  Duration max_clock_error{0};
-  bool allows_errors = false;
+  HistoryCheckOptions check;
+  std::optional<Duration> outage_start_time;
+  std::optional<Duration> outage_end_time;
+  Duration outage_onset = 1s;
 };
-
-Status CheckHistory(const std::vector<KeyedCall>& calls, const Options& options) {
-  std::map<uint64_t, std::vector<RecordedCall>> calls_by_key;
-  std::map<std::pair<CallType, StatusCode>, uint64_t> counts;
-  uint64_t error_count = 0;
-  for (auto [key_index, call, value_bytes, scheduled_time] : calls) {
-    ++counts[{call.type, call.code}];
-    if (!call.IsComplete()) ++error_count;
-    call.start_time -= options.max_clock_error;
-    call.end_time += options.max_clock_error;
-    if (call.earliest_loss_time != Duration::max()) {
-      call.earliest_loss_time -= options.max_clock_error;
-    }
-    calls_by_key[key_index].push_back(call);
-  }
-  fmt::print("calls: {}\n", calls.size());
-  for (const auto& [outcome, count] : counts) {
-    fmt::print("{} {}: {}\n", GetCallTypeName(outcome.first), GetStatusCodeName(outcome.second),
-               count);
-  }
-  spdlog::info("checking the histories of {} keys", calls_by_key.size());
-  uint64_t violation_count = 0;
-  for (const auto& [key_index, key_calls] : calls_by_key) {
-    const Status status = CheckLinearizability(key_calls);
-    if (!status.IsOk() && ++violation_count <= 3) {
-      fmt::print("key {}: {}\n", key_index, status.GetMessage());
-    }
-  }
-  if (violation_count > 0 || (error_count > 0 && !options.allows_errors)) {
-    return MakeError(StatusCode::kCorrupt, "{} keys are not linearizable and {} calls failed",
-                     violation_count, error_count);
-  }
-  fmt::print("linearizable keys: {}\n", calls_by_key.size());
-  return {};
-}
-
-Status RunLocalCheck(Options options) {
-  ASSIGN_OR_RETURN(const auto cluster, LocalCluster::Open(options.cluster_directory));
-  const ClusterDescription description = cluster->GetDescription();
-  options.workload.client.address = description.address;
-  FaultInjector injector(*cluster,
-                         description.options.parity_chunk_count.value_or(kDefaultParityChunkCount),
-                         options.repair_time, options.seed);
-  ASSIGN_OR_RETURN(const auto calls, RunWorkload(options.workload));
-  ASSIGN_OR_RETURN(const auto fault_counts, injector.StopFaults());
-  for (const auto& [name, count] : fault_counts) fmt::print("{}: {}\n", name, count);
-  RETURN_IF_ERROR(CheckHistory(calls, options));
-  RETURN_IF_ERROR(WaitForFullRedundancy(options.workload, kRedundancyTimeout));
-  fmt::print("passed\n");
-  return {};
-}
 
 // A history file is an array of KeyedCall, valid only for the build that wrote it.
 Status RecordHistory(const Options& options) {
-  ASSIGN_OR_RETURN(const auto calls, RunWorkload(options.workload));
-  return WriteFileAtomically(options.output_path, AsText(std::as_bytes(std::span(calls))));
+  ASSIGN_OR_RETURN(const auto workload, Workload::Create(options.workload));
+  workload->SetAllKeys();
+  workload->RunRandomCalls();
+  workload->GetAllKeys();
+  Status redundancy;
+  if (options.awaits_redundancy) {
+    redundancy = workload->WaitForFullRedundancy().GetStatus();
+    workload->GetAllKeys();
+  }
+  const std::vector<KeyedCall> calls = workload->CopyCalls();
+  RETURN_IF_ERROR(
+      WriteFileAtomically(options.output_path, AsText(std::as_bytes(std::span(calls)))));
+  return redundancy;
 }
 
 // Covers the gets that were due from `start_time` to `end_time`. An error has infinite latency.
@@ -91,7 +50,7 @@ void PrintGetStatistics(const std::vector<KeyedCall>& calls, Duration start_time
   std::vector<double> latencies;
   std::map<int64_t, std::vector<double>> latencies_by_second;
   double total_bytes = 0;
-  for (const auto& [key_index, call, value_bytes, scheduled_time] : calls) {
+  for (const auto& [key_index, call, value_bytes, scheduled_time, is_lost] : calls) {
     if (call.type != CallType::kGet || scheduled_time < start_time || scheduled_time >= end_time) {
       continue;
     }
@@ -140,14 +99,22 @@ Status CheckHistoryFiles(const Options& options) {
     end_time = std::min(end_time, last_time);
   }
   PrintGetStatistics(calls, start_time, end_time);
-  return CheckHistory(calls, options);
+  HistoryCheckOptions check = options.check;
+  if (options.outage_start_time) {
+    check.outage = {*options.outage_start_time, *options.outage_start_time + options.outage_onset,
+                    *options.outage_end_time};
+  }
+  return CheckHistory(calls, check);
 }
 
 void AddWorkloadOptions(Command& command, WorkloadOptions& options) {
   command.AddOption("--keys", &options.key_count, "Number of keys").SetRange(1, 1e7);
   command.AddSizeOption("--min-size", &options.min_value_bytes, "Smallest value");
   command.AddSizeOption("--max-size", &options.max_value_bytes, "Largest value");
-  command.AddOption("--threads", &options.thread_count, "Concurrent clients").SetRange(1, 256);
+  command.AddOption("--threads", &options.thread_count, "Concurrent calls").SetRange(1, 256);
+  command
+      .AddOption("--threads-per-client", &options.threads_per_client, "Threads that share a client")
+      .SetRange(1, 256);
   command.AddOption("--rate", &options.calls_per_second, "Calls per second; 0 is unlimited")
       .SetRange(0, 1e7);
   command.AddOption("--calls", &options.call_count, "Minimum number of calls");
@@ -155,29 +122,53 @@ void AddWorkloadOptions(Command& command, WorkloadOptions& options) {
 }
 
 void AddCommands(Command& program, Options& options) {
-  Command local = program.AddSubcommand("local", "Check a local cluster under continuous faults");
-  local.AddOption("--directory", &options.cluster_directory, "Directory of the running cluster")
-      .SetRequired();
+  const auto add_local_command = [&](const std::string& name, const std::string& description) {
+    Command command = program.AddSubcommand(name, description);
+    command.AddOption("--directory", &options.cluster_directory, "Directory of the running cluster")
+        .SetRequired();
+    command.AddOption("--seed", &options.seed, "Seed of the faults");
+    command.AddOption("--timeout", &options.workload.client.timeout, "Client timeout");
+    AddWorkloadOptions(command, options.workload);
+    return command;
+  };
+  Command local = add_local_command("local", "Check a local cluster under continuous faults");
   local.AddOption("--repair-time", &options.repair_time, "Time that repair may take");
-  local.AddOption("--seed", &options.seed, "Seed of the fault sequence");
-  local.AddOption("--timeout", &options.workload.client.timeout, "Client timeout");
-  AddWorkloadOptions(local, options.workload);
-  local.SetAction([&] { return RunLocalCheck(options); });
+  local.SetAction([&] { return CheckContinuousFaults(options, options.repair_time); });
+
+  Command outage = add_local_command("outage", "Cut off racks of a local cluster for --duration");
+  outage.AddOption("--racks", &options.rack_count, "Number of racks").SetRange(1, 1000);
+  outage.AddFlag("--pause", &options.pauses_nodes, "Pause their nodes instead of isolating them");
+  outage.SetAction(
+      [&] { return CheckRackOutage(options, options.rack_count, options.pauses_nodes); });
+
+  add_local_command("stop", "Send SIGTERM to half of the nodes of a local cluster").SetAction([&] {
+    return CheckMassStop(options);
+  });
 
   Command record = program.AddSubcommand("record", "Record calls on any cluster, without faults");
   record.AddClientOptions(&options.workload.client);
   record.AddOption("--output", &options.output_path, "History file").SetRequired();
   record.AddOption("--first-key", &options.workload.first_key_index,
                    "Start of a range of key indexes that no earlier run has used");
+  record.AddFlag("--await-redundancy", &options.awaits_redundancy,
+                 "Require that every object ends with all its chunks");
   AddWorkloadOptions(record, options.workload);
   record.SetAction([&] { return RecordHistory(options); });
 
   Command check =
       program.AddSubcommand("check", "Check and summarize the history files of one run");
   check.AddOption("files", &options.history_paths, "History files").SetRequired();
-  check.AddOption("--max-clock-error", &options.max_clock_error,
+  check.AddOption("--max-clock-error", &options.check.max_clock_error,
                   "Bound on the error of each recording machine's clock");
-  check.AddFlag("--allow-errors", &options.allows_errors, "Accept failed calls");
+  check.AddFlag("--allow-errors", &options.check.allows_errors, "Accept failed calls");
+  const Option outage_end =
+      check.AddOption("--outage-end", &options.outage_end_time, "Unix time by which it had healed");
+  check
+      .AddOption("--outage-start", &options.outage_start_time,
+                 "Unix time, as in 1800000000s, from which a partition cut off more than m nodes")
+      .RequireOption(outage_end);
+  check.AddOption("--outage-onset", &options.outage_onset,
+                  "Time until that partition was complete");
   check.SetAction([&] { return CheckHistoryFiles(options); });
 }
 

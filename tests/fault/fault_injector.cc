@@ -32,6 +32,7 @@ FaultInjector::FaultInjector(LocalCluster& cluster, int failed_node_limit, Durat
     start_thread(kinds_by_thread[index % kinds_by_thread.size()]);
   }
   start_thread({{"controller pause", Fault::kPause, Fault::kResume, 1s, 5s, true, true},
+                {"controller isolation", Fault::kIsolate, Fault::kHeal, 1s, 10s, true, true},
                 {"controller kill", Fault::kKill, Fault::kRestart, 0s, 3s, true, true}});
 }
 

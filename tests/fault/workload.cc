@@ -16,7 +16,7 @@ namespace {
 
 using std::chrono::steady_clock;
 
-constexpr int kThreadsPerClient = 8;
+constexpr uint64_t kStableKeyInterval = 4;
 constexpr double kZipfExponent = 0.9;
 constexpr double kSetProbability = 0.11;
 constexpr double kDeleteProbability = 0.01;
@@ -27,80 +27,6 @@ constexpr Duration kProgressInterval = 10s;
 std::string GetKey(const WorkloadOptions& options, uint64_t key_index) {
   return fmt::format("fault-check/{}", options.first_key_index + key_index);
 }
-
-// The calls of one thread.
-class Worker {
- public:
-  Worker(const WorkloadOptions& options, Client client, TimePoint time_origin)
-      : options_(options), client_(std::move(client)), time_origin_(time_origin) {}
-
-  void RunRandomCall(std::discrete_distribution<uint64_t>& key_distribution,
-                     TimePoint scheduled_time) {
-    std::this_thread::sleep_until(scheduled_time);
-    scheduled_time_ = scheduled_time - time_origin_;
-    const uint64_t key_index = key_distribution(random_);
-    if (DrawFraction() < kDeleteProbability) {
-      RunDelete(key_index);
-    } else if (DrawFraction() < kSetProbability || RunGet(key_index) == StatusCode::kMiss) {
-      RunSet(key_index);
-    }
-    scheduled_time_ = 0s;
-  }
-
-  StatusCode RunGet(uint64_t key_index) {
-    RecordedCall call{.type = CallType::kGet, .start_time = GetTime()};
-    const Result<Value> value = client_.Get(GetKey(options_, key_index));
-    if (value.IsOk()) call.value_id = IdentifyTestValue(value->bytes).value_or(0);
-    RecordCall(key_index, call, value.GetStatus(), value.IsOk() ? value->bytes.size() : 0);
-    return value.GetCode();
-  }
-
-  void RunSet(uint64_t key_index) {
-    const auto min_bytes = static_cast<double>(options_.min_value_bytes);
-    const auto max_bytes = static_cast<double>(options_.max_value_bytes);
-    value_.resize(static_cast<size_t>(min_bytes * std::pow(max_bytes / min_bytes, DrawFraction())));
-    RecordedCall call{.type = CallType::kSet, .value_id = random_() | 1};
-    FillTestValue(call.value_id, value_);
-    call.start_time = GetTime();
-    SetOptions set_options;
-    if (DrawFraction() < kTimeToLiveProbability) {
-      set_options.time_to_live = kTimeToLive;
-      call.earliest_loss_time = call.start_time + kTimeToLive;
-    }
-    RecordCall(key_index, call, client_.Set(GetKey(options_, key_index), value_, set_options),
-               value_.size());
-  }
-
-  const std::vector<KeyedCall>& GetCalls() const { return calls_; }
-
- private:
-  void RunDelete(uint64_t key_index) {
-    const RecordedCall call{.type = CallType::kDelete, .start_time = GetTime()};
-    RecordCall(key_index, call, client_.Delete(GetKey(options_, key_index)), /*value_bytes=*/0);
-  }
-
-  void RecordCall(uint64_t key_index, RecordedCall call, const Status& status,
-                  uint64_t value_bytes) {
-    call.end_time = GetTime();
-    call.code = status.GetCode();
-    if (!status.IsOk() && (call.code != StatusCode::kMiss || status.GetMessage() == "lost")) {
-      spdlog::warn("{}: {}: {}", GetKey(options_, key_index), FormatCall(call),
-                   status.GetMessage());
-    }
-    calls_.push_back({options_.first_key_index + key_index, call, value_bytes, scheduled_time_});
-  }
-
-  Duration GetTime() const { return steady_clock::now() - time_origin_; }
-  double DrawFraction() { return std::uniform_real_distribution<>()(random_); }
-
-  const WorkloadOptions& options_;
-  const Client client_;
-  const TimePoint time_origin_;
-  std::mt19937_64 random_{uint64_t{std::random_device()()} << 32 | std::random_device()()};
-  Duration scheduled_time_{0};
-  std::vector<std::byte> value_;
-  std::vector<KeyedCall> calls_;
-};
 
 // The times at which calls are due. Thread-safe.
 class ArrivalSchedule {
@@ -136,95 +62,190 @@ bool HasFullRedundancy(const Inspection& inspection) {
 
 }  // namespace
 
-Result<std::vector<KeyedCall>> RunWorkload(const WorkloadOptions& options) {
+// The calls of one thread.
+class Workload::Worker {
+ public:
+  Worker(const WorkloadOptions& options, Client client, TimePoint time_origin)
+      : options_(options), client_(std::move(client)), time_origin_(time_origin) {}
+
+  void RunRandomCall(std::discrete_distribution<uint64_t>& key_distribution,
+                     TimePoint scheduled_time) {
+    std::this_thread::sleep_until(scheduled_time);
+    scheduled_time_ = scheduled_time - time_origin_;
+    const uint64_t key_index = key_distribution(random_);
+    if ((key_index + 1) % kStableKeyInterval == 0) {
+      RunGet(key_index);
+    } else if (DrawFraction() < kDeleteProbability) {
+      RunDelete(key_index);
+    } else if (DrawFraction() < kSetProbability || RunGet(key_index) == StatusCode::kMiss) {
+      RunSet(key_index);
+    }
+    scheduled_time_ = 0s;
+  }
+
+  StatusCode RunGet(uint64_t key_index) {
+    RecordedCall call{.type = CallType::kGet, .start_time = GetTime()};
+    const Result<Value> value = client_.Get(GetKey(options_, key_index));
+    if (value.IsOk()) call.value_id = IdentifyTestValue(value->bytes).value_or(0);
+    RecordCall(key_index, call, value.GetStatus(), value.IsOk() ? value->bytes.size() : 0);
+    return value.GetCode();
+  }
+
+  void RunSet(uint64_t key_index) {
+    const auto min_bytes = static_cast<double>(options_.min_value_bytes);
+    const auto max_bytes = static_cast<double>(options_.max_value_bytes);
+    value_.resize(static_cast<size_t>(min_bytes * std::pow(max_bytes / min_bytes, DrawFraction())));
+    RecordedCall call{.type = CallType::kSet, .value_id = random_() | 1};
+    FillTestValue(call.value_id, value_);
+    call.start_time = GetTime();
+    SetOptions set_options;
+    if (DrawFraction() < kTimeToLiveProbability) {
+      set_options.time_to_live = kTimeToLive;
+      call.earliest_loss_time = call.start_time + kTimeToLive;
+    }
+    RecordCall(key_index, call, client_.Set(GetKey(options_, key_index), value_, set_options),
+               value_.size());
+  }
+
+  Result<Inspection> InspectKey(uint64_t key_index) const {
+    return client_.Inspect(GetKey(options_, key_index));
+  }
+
+  const std::vector<KeyedCall>& GetCalls() const { return calls_; }
+
+ private:
+  void RunDelete(uint64_t key_index) {
+    const RecordedCall call{.type = CallType::kDelete, .start_time = GetTime()};
+    RecordCall(key_index, call, client_.Delete(GetKey(options_, key_index)), /*value_bytes=*/0);
+  }
+
+  void RecordCall(uint64_t key_index, RecordedCall call, const Status& status,
+                  uint64_t value_bytes) {
+    call.end_time = GetTime();
+    call.code = status.GetCode();
+    if (!call.IsComplete()) {
+      spdlog::warn("{}: {}: {}", GetKey(options_, key_index), FormatCall(call),
+                   status.GetMessage());
+    }
+    calls_.push_back({options_.first_key_index + key_index, call, value_bytes, scheduled_time_,
+                      status.GetMessage() == "lost"});
+  }
+
+  Duration GetTime() const { return steady_clock::now() - time_origin_; }
+  double DrawFraction() { return std::uniform_real_distribution<>()(random_); }
+
+  const WorkloadOptions& options_;
+  const Client client_;
+  const TimePoint time_origin_;
+  std::mt19937_64 random_{uint64_t{std::random_device()()} << 32 | std::random_device()()};
+  Duration scheduled_time_{0};
+  std::vector<std::byte> value_;
+  std::vector<KeyedCall> calls_;
+};
+
+Workload::Workload(WorkloadOptions options)
+    : options_(std::move(options)),
+      time_origin_(steady_clock::now() - std::chrono::system_clock::now().time_since_epoch()) {}
+
+Workload::~Workload() {
+  for (const Client& client : clients_) {
+    for (const auto& [name, count] : client.GetCounters()) spdlog::debug("{} {}", name, count);
+  }
+}
+
+Result<std::unique_ptr<Workload>> Workload::Create(const WorkloadOptions& options) {
   if (options.min_value_bytes < kMinTestValueBytes ||
       options.max_value_bytes < options.min_value_bytes) {
     return MakeError(StatusCode::kInvalidArgument, "value sizes must satisfy {} <= {} <= {}",
                      kMinTestValueBytes, options.min_value_bytes, options.max_value_bytes);
   }
-  const TimePoint time_origin =
-      steady_clock::now() - std::chrono::system_clock::now().time_since_epoch();
-  std::vector<Worker> workers;
-  std::vector<Client> clients;
+  std::unique_ptr<Workload> workload(new Workload(options));
   for (int index = 0; index < options.thread_count; ++index) {
-    if (index % kThreadsPerClient == 0) {
+    if (index % options.threads_per_client == 0) {
       ASSIGN_OR_RETURN(Client client, Client::Create(options.client));
-      clients.push_back(std::move(client));
+      workload->clients_.push_back(std::move(client));
     }
-    workers.emplace_back(options, clients.back(), time_origin);
+    workload->workers_.emplace_back(workload->options_, workload->clients_.back(),
+                                    workload->time_origin_);
   }
+  return workload;
+}
 
-  // Runs `task` once on each worker's thread, and logs the counter that the tasks share.
-  const auto run_phase = [&](std::string_view name, uint64_t total_count, const auto& task) {
-    std::atomic<uint64_t> counter = 0;
-    std::vector<std::future<void>> tasks;
-    tasks.reserve(workers.size());
-    for (Worker& worker : workers) {
-      tasks.push_back(std::async(std::launch::async, [&] { task(worker, counter); }));
+void Workload::RunPhase(std::string_view name, uint64_t total_count,
+                        const std::function<void(Worker&, std::atomic<uint64_t>& counter)>& task) {
+  std::atomic<uint64_t> counter = 0;
+  std::vector<std::future<void>> tasks;
+  tasks.reserve(workers_.size());
+  for (Worker& worker : workers_) {
+    tasks.push_back(std::async(std::launch::async, [&] { task(worker, counter); }));
+  }
+  TimePoint log_time = steady_clock::now();
+  for (const std::future<void>& running_task : tasks) {
+    for (; running_task.wait_until(log_time) == std::future_status::timeout;
+         log_time += kProgressInterval) {
+      spdlog::info("{}: {} of {}", name, counter.load(), total_count);
     }
-    TimePoint log_time = steady_clock::now();
-    for (const std::future<void>& running_task : tasks) {
-      for (; running_task.wait_until(log_time) == std::future_status::timeout;
-           log_time += kProgressInterval) {
-        spdlog::info("{}: {} of {}", name, counter.load(), total_count);
-      }
-    }
-  };
-  run_phase("initial sets", options.key_count, [&](Worker& worker, std::atomic<uint64_t>& counter) {
-    for (uint64_t index = counter++; index < options.key_count; index = counter++) {
-      worker.RunSet(index);
+  }
+}
+
+void Workload::VisitKeys(std::string_view name,
+                         const std::function<void(Worker&, uint64_t key_index)>& visit) {
+  RunPhase(name, options_.key_count, [&](Worker& worker, std::atomic<uint64_t>& counter) {
+    for (uint64_t index = counter++; index < options_.key_count; index = counter++) {
+      visit(worker, index);
     }
   });
-  std::vector<double> weights(options.key_count);
+}
+
+void Workload::SetAllKeys() { VisitKeys("initial sets", &Worker::RunSet); }
+
+void Workload::GetAllKeys() { VisitKeys("final gets", &Worker::RunGet); }
+
+void Workload::RunRandomCalls(const std::function<bool()>& may_stop) {
+  std::vector<double> weights(options_.key_count);
   for (size_t index = 0; index < weights.size(); ++index) {
     weights[index] = std::pow(index + 1, -kZipfExponent);
   }
-  ArrivalSchedule schedule(options.calls_per_second);
-  const TimePoint end_time = steady_clock::now() + options.duration;
-  run_phase("random calls", options.call_count,
-            [&](Worker& worker, std::atomic<uint64_t>& counter) {
-              std::discrete_distribution<uint64_t> key_distribution(weights.begin(), weights.end());
-              while (counter < options.call_count || steady_clock::now() < end_time) {
-                worker.RunRandomCall(key_distribution, schedule.TakeNextTime());
-                ++counter;
-              }
-            });
-  run_phase("final gets", options.key_count, [&](Worker& worker, std::atomic<uint64_t>& counter) {
-    for (uint64_t index = counter++; index < options.key_count; index = counter++) {
-      worker.RunGet(index);
-    }
-  });
+  ArrivalSchedule schedule(options_.calls_per_second);
+  const TimePoint end_time = steady_clock::now() + options_.duration;
+  RunPhase(
+      "random calls", options_.call_count, [&](Worker& worker, std::atomic<uint64_t>& counter) {
+        std::discrete_distribution<uint64_t> key_distribution(weights.begin(), weights.end());
+        while (counter < options_.call_count || steady_clock::now() < end_time || !may_stop()) {
+          worker.RunRandomCall(key_distribution, schedule.TakeNextTime());
+          ++counter;
+        }
+      });
+}
 
-  for (const Client& client : clients) {
-    for (const auto& [name, count] : client.GetCounters()) spdlog::debug("{} {}", name, count);
-  }
+Result<ChunkHolders> Workload::WaitForFullRedundancy(Duration timeout) {
+  const TimePoint deadline = steady_clock::now() + timeout;
+  ChunkHolders holders(options_.key_count);
+  std::atomic<uint64_t> degraded_key_count = 0;
+  VisitKeys("keys with full redundancy", [&](Worker& worker, uint64_t key_index) {
+    while (true) {
+      const Result<Inspection> inspection = worker.InspectKey(key_index);
+      if (inspection.IsOk() && HasFullRedundancy(*inspection)) {
+        for (const ChunkLocation& chunk : inspection->chunks)
+          holders[key_index].insert(chunk.node_id);
+        return;
+      }
+      if (steady_clock::now() >= deadline) break;
+      std::this_thread::sleep_for(100ms);
+    }
+    ++degraded_key_count;
+  });
+  if (degraded_key_count == 0) return holders;
+  return MakeError(StatusCode::kUnavailable, "{} keys lack chunks after {} s",
+                   degraded_key_count.load(), ToSeconds(timeout));
+}
+
+std::vector<KeyedCall> Workload::CopyCalls() const {
   std::vector<KeyedCall> calls;
-  for (const Worker& worker : workers) {
+  for (const Worker& worker : workers_) {
     calls.insert(calls.end(), worker.GetCalls().begin(), worker.GetCalls().end());
   }
   return calls;
-}
-
-Status WaitForFullRedundancy(const WorkloadOptions& options, Duration timeout) {
-  ASSIGN_OR_RETURN(const Client client, Client::Create(options.client));
-  const TimePoint deadline = steady_clock::now() + timeout;
-  TimePoint log_time = steady_clock::now();
-  for (uint64_t key_index = 0; key_index < options.key_count;) {
-    if (steady_clock::now() >= log_time) {
-      spdlog::info("keys with full redundancy: {} of {}", key_index, options.key_count);
-      log_time += kProgressInterval;
-    }
-    const Result<Inspection> inspection = client.Inspect(GetKey(options, key_index));
-    if (inspection.IsOk() && HasFullRedundancy(*inspection)) {
-      ++key_index;
-    } else if (steady_clock::now() < deadline) {
-      std::this_thread::sleep_for(100ms);
-    } else {
-      return MakeError(StatusCode::kUnavailable, "key {} lacks chunks {} s after the last fault",
-                       key_index, ToSeconds(timeout));
-    }
-  }
-  return {};
 }
 
 }  // namespace stripecache

@@ -1,6 +1,10 @@
 // Concurrent gets, sets and deletes through the public client, with every call recorded.
 #pragma once
 
+#include <atomic>
+#include <functional>
+#include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -16,6 +20,7 @@ struct KeyedCall {
   uint64_t value_bytes = 0;
   // When the call was due. Zero for the initial sets and the final gets.
   Duration scheduled_time{0};
+  bool is_lost = false;  // A miss with the reason "lost".
 };
 
 struct WorkloadOptions {
@@ -25,17 +30,50 @@ struct WorkloadOptions {
   uint64_t min_value_bytes = 16;
   uint64_t max_value_bytes = 256 * kKiB;
   int thread_count = 8;
+  int threads_per_client = 8;
   double calls_per_second = 0;  // With Poisson arrivals. 0: each thread calls without delay.
-  // The workload runs until it has reached both.
+  // The random calls continue until they have reached both.
   uint64_t call_count = 10'000;
   Duration duration = 20s;
 };
 
-// Sets every key, runs a Zipf mix of calls, and gets every key. Times are the wall clock at the
-// start plus monotonic time, so histories of several machines can be merged.
-Result<std::vector<KeyedCall>> RunWorkload(const WorkloadOptions& options);
+// By key: the ids of the nodes that hold its chunks.
+using ChunkHolders = std::vector<std::set<std::string>>;
 
-// Waits until every stored key has k+m distinct chunks on distinct nodes.
-Status WaitForFullRedundancy(const WorkloadOptions& options, Duration timeout);
+class Workload {
+ public:
+  static Result<std::unique_ptr<Workload>> Create(const WorkloadOptions& options);
+  ~Workload();
+
+  // The phases of a run, in order.
+  void SetAllKeys();
+  // A Zipf mix. Every fourth key is only read, so no overwrite can hide its loss. All threads call
+  // `may_stop`.
+  void RunRandomCalls(const std::function<bool()>& may_stop = [] { return true; });
+  void GetAllKeys();
+
+  // Waits until every stored key has k+m distinct chunks on distinct nodes.
+  Result<ChunkHolders> WaitForFullRedundancy(Duration timeout = 180s);
+
+  std::vector<KeyedCall> CopyCalls() const;
+  // Returns the wall clock at the creation plus monotonic time, so that the histories of several
+  // machines can be merged. Thread-safe.
+  Duration GetTime() const { return std::chrono::steady_clock::now() - time_origin_; }
+
+ private:
+  class Worker;
+
+  explicit Workload(WorkloadOptions options);
+  // Runs `task` once on each worker's thread, and logs the counter that the tasks share.
+  void RunPhase(std::string_view name, uint64_t total_count,
+                const std::function<void(Worker&, std::atomic<uint64_t>& counter)>& task);
+  void VisitKeys(std::string_view name,
+                 const std::function<void(Worker&, uint64_t key_index)>& visit);
+
+  const WorkloadOptions options_;
+  const TimePoint time_origin_;
+  std::vector<Client> clients_;
+  std::vector<Worker> workers_;
+};
 
 }  // namespace stripecache

@@ -1,0 +1,29 @@
+// Checks the calls of a run on real processes against promises P1 to P4.
+#pragma once
+
+#include <optional>
+
+#include "fault/workload.h"
+
+namespace stripecache {
+
+// More than m nodes were cut off, and no process ended.
+struct Outage {
+  Duration start_time{0};     // No node was cut off before.
+  Duration complete_time{0};  // All of them were.
+  Duration end_time{0};       // None was afterwards.
+  // Whether those nodes had more than m chunks of the key's initial value.
+  std::function<bool(uint64_t key_index)> is_key_affected = [](uint64_t) { return true; };
+};
+
+struct HistoryCheckOptions {
+  Duration max_clock_error{0};
+  bool allows_errors = false;
+  std::optional<Outage> outage;
+};
+
+// Only a delete or a time to live may end a value. A get during the outage may report as lost a
+// value that was set before it. Prints the number of calls by outcome.
+Status CheckHistory(const std::vector<KeyedCall>& calls, const HistoryCheckOptions& options);
+
+}  // namespace stripecache

@@ -1,0 +1,61 @@
+#include "fault/history_check.h"
+
+#include <gtest/gtest.h>
+
+namespace stripecache {
+namespace {
+
+// The initial set of one key precedes an outage from 10 s to 100 s.
+class OutageHistoryTest : public testing::Test {
+ protected:
+  OutageHistoryTest() { AddCall(1s, CallType::kSet, /*value_id=*/1); }
+
+  void AddCall(Duration time, CallType type, uint64_t value_id) {
+    calls_.push_back({.call = {type, StatusCode::kOk, value_id, time, time + 1s}});
+  }
+  void AddMiss(Duration time, bool is_lost = true) {
+    calls_.push_back(
+        {.call = {CallType::kGet, StatusCode::kMiss, 0, time, time + 1s}, .is_lost = is_lost});
+  }
+  bool IsAccepted() const { return CheckHistory(calls_, {.outage = outage_}).IsOk(); }
+
+  Outage outage_{10s, 11s, 100s};
+  std::vector<KeyedCall> calls_;
+};
+
+TEST_F(OutageHistoryTest, AcceptsValueThatReturnsWithItsHolders) {
+  AddMiss(50s);
+  AddCall(101s, CallType::kGet, /*value_id=*/1);
+  EXPECT_TRUE(IsAccepted());
+}
+
+TEST_F(OutageHistoryTest, RejectsMissAfterOutage) {
+  AddMiss(101s);
+  EXPECT_FALSE(IsAccepted());
+}
+
+TEST_F(OutageHistoryTest, RejectsMissWithOtherReason) {
+  AddMiss(50s, /*is_lost=*/false);
+  EXPECT_FALSE(IsAccepted());
+}
+
+TEST_F(OutageHistoryTest, RejectsMissOfValueWithEnoughHolders) {
+  outage_.is_key_affected = [](uint64_t) { return false; };
+  AddMiss(50s);
+  EXPECT_FALSE(IsAccepted());
+}
+
+TEST_F(OutageHistoryTest, RejectsMissOfValueThatWasSetDuringOutage) {
+  AddCall(20s, CallType::kSet, /*value_id=*/2);
+  AddMiss(50s);
+  EXPECT_FALSE(IsAccepted());
+}
+
+TEST_F(OutageHistoryTest, RejectsReturnOfValueThatWasDeletedDuringOutage) {
+  AddCall(20s, CallType::kDelete, /*value_id=*/0);
+  AddCall(101s, CallType::kGet, /*value_id=*/1);
+  EXPECT_FALSE(IsAccepted());
+}
+
+}  // namespace
+}  // namespace stripecache
