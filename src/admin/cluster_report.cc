@@ -6,6 +6,8 @@
 #include <set>
 
 #include "admin/call_batch.h"
+#include "common/text.h"
+#include "common/units.h"
 #include "placement/key_placement.h"
 #include "protocol/data_messages.h"
 
@@ -132,6 +134,22 @@ void AnalyzeGroups(const ClusterObservation& observation, ClusterReport& report)
   }
 }
 
+// Returns an empty string unless there are `required_rack_count` racks, and their sizes differ.
+std::string DescribeUnevenRacks(const ClusterReport& report, size_t required_rack_count) {
+  std::map<std::string, uint64_t> memory_by_rack;
+  for (const NodeReport& entry : report.nodes) {
+    if (entry.node.state <= NodeState::kJoining)
+      memory_by_rack[entry.node.rack] += entry.node.memory_bytes;
+  }
+  if (memory_by_rack.size() < required_rack_count) return "";
+  const auto [smallest, largest] =
+      std::ranges::minmax_element(memory_by_rack, {}, [](const auto& rack) { return rack.second; });
+  if (smallest->second == largest->second) return "";
+  return fmt::format("a limit of m would shrink the cache, as rack {} has {} and rack {} has {}; ",
+                     QuoteText(smallest->first), FormatSize(smallest->second),
+                     QuoteText(largest->first), FormatSize(largest->second));
+}
+
 std::vector<std::string> ListWarnings(const ClusterObservation& observation,
                                       const ClusterReport& report) {
   std::vector<std::string> warnings;
@@ -164,11 +182,12 @@ std::vector<std::string> ListWarnings(const ClusterObservation& observation,
   const size_t parity_count = report.parameters.parity_chunk_count;
   if (parity_count > 0 && observation.leader_status->max_slots_per_rack > parity_count) {
     const size_t slot_count = observation.map.groups.front().current.slots.size();
+    const size_t rack_count = (slot_count + parity_count - 1) / parity_count;
     warnings.push_back(fmt::format(
         "losing one rack can lose objects: a rack has up to {} members of a group, but m is {}; "
-        "spread the nodes evenly over at least {} racks",
+        "{}spread the nodes evenly over at least {} racks",
         observation.leader_status->max_slots_per_rack, parity_count,
-        (slot_count + parity_count - 1) / parity_count));
+        DescribeUnevenRacks(report, rack_count), rack_count));
   }
   return warnings;
 }

@@ -60,6 +60,30 @@ TEST(ClusterReportTest, MemberIsNotSafeToStopWhileRedundancyIsUnknown) {
   EXPECT_FALSE(BuildClusterReport(observation).nodes[0].is_safe_to_stop);
 }
 
+TEST(ClusterReportTest, NamesTheRackThatIsTooSmallForTheRackLimit) {
+  ClusterObservation observation = MakeHealthyObservation();
+  observation.leader_status->max_slots_per_rack = 4;
+  for (size_t index = 0; index < 12; ++index) {
+    NodeInfo& node = observation.leader_status->nodes[index].node;
+    node.rack = index == 0 ? "small" : std::to_string(index % 2);
+    node.memory_bytes = 1'000'000;
+  }
+  EXPECT_THAT(BuildClusterReport(observation).warnings,
+              ElementsAre(HasSubstr("rack 'small' has 1 MB")));
+}
+
+TEST(ClusterReportTest, DeadChunkSourceCausesAWarningButNoRebalancing) {
+  ClusterObservation observation = MakeHealthyObservation();
+  NodeInfo& source = observation.leader_status->nodes.back().node;
+  source.state = NodeState::kDead;
+  observation.statistics.pop_back();
+  observation.map.groups[0].chunk_sources = {source.member};
+  observation.redundancy.lost_object_count = 5;
+  const ClusterReport report = BuildClusterReport(observation);
+  EXPECT_TRUE(report.IsHealthy());
+  EXPECT_THAT(report.warnings, ElementsAre(HasSubstr("5 objects are lost")));
+}
+
 TEST(ClusterReportTest, WarnsAboutAGroupWithoutQuorum) {
   ClusterObservation observation = MakeHealthyObservation();
   SilenceFirstNodes(observation, 4);

@@ -7,6 +7,8 @@
 #include <random>
 #include <tuple>
 
+#include "placement/rack_limit.h"
+
 namespace stripecache {
 namespace {
 
@@ -32,7 +34,7 @@ class Planner {
                         static_cast<double>(std::max<uint64_t>(node.memory_bytes, 1))});
     }
     rack_count_ = rack_indexes.size();
-    rack_slot_limit_ = FindFeasibleRackLimit();
+    rack_slot_limit_ = ChooseRackSlotLimit(input);
     for (GroupIndex group = 0; group < groups.size(); ++group) {
       for (const Member& member : groups[group]) {
         const NodeIndex node = node_indexes.at(member.incarnation);
@@ -85,16 +87,6 @@ class Planner {
   }
   double GetDonorLoad(NodeIndex node) const {
     return (static_cast<double>(nodes_[node].slot_count) - 0.5) / nodes_[node].weight;
-  }
-
-  size_t FindFeasibleRackLimit() const {
-    std::vector<size_t> rack_sizes(rack_count_);
-    for (const NodeIndex node : eligible_nodes_) ++rack_sizes[nodes_[node].rack];
-    for (size_t limit = input_.rack_slot_limit;; ++limit) {
-      size_t capacity = 0;
-      for (const size_t size : rack_sizes) capacity += std::min(size, limit);
-      if (capacity >= std::min(input_.slot_count, eligible_nodes_.size())) return limit;
-    }
   }
 
   size_t CountRackSlots(GroupIndex group, size_t rack) const {

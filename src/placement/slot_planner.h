@@ -25,7 +25,7 @@ struct PlannerNode {
 struct PlannerInput {
   std::vector<PlannerNode> nodes;  // Includes every member of every group.
   size_t slot_count = 0;           // The intended N.
-  // The most slots of a group in one rack. Raised if the racks cannot fill slot_count otherwise.
+  // The most slots of a group in one rack. ChooseRackSlotLimit may raise it.
   size_t rack_slot_limit = 0;
 
   bool operator==(const PlannerInput&) const = default;

@@ -118,12 +118,42 @@ TEST_F(SlotPlannerTest, RebuildIsSpreadEvenIfAnEmptyNodeExists) {
   ExpectProportionalSlots();
 }
 
-TEST_F(SlotPlannerTest, RackLimitTakesPrecedenceOverBalance) {
-  AddRacks(5, 4);
-  AddRacks(1, 40);
-  groups = PlanNewGroups(input, 200, 1);
+TEST_F(SlotPlannerTest, RackLimitTakesPrecedenceOverASmallImbalance) {
+  AddRacks(5, 10);
+  AddRacks(1, 3);
+  groups = PlanNewGroups(input, 300, 1);
   EXPECT_EQ(GetMaxSlotsPerRack(), 3);
-  EXPECT_EQ(CountSlots().back(), 200 * 3 / 40);
+  EXPECT_NEAR(CountSlots().back(), 100, 1);
+}
+
+TEST_F(SlotPlannerTest, OnlyNodeOfARackGetsItsProportionalShare) {
+  for (const int rack_count : {3, 5}) {
+    input.nodes.clear();
+    AddRacks(rack_count, 60 / rack_count);
+    groups = PlanNewGroups(input, 244, 1);
+    const size_t expected_maximum = GetMaxSlotsPerRack();
+    AddRacks(1, 1);
+    EXPECT_EQ(ApplyPlansUntilStable().size(), 64);
+    EXPECT_EQ(CountSlots(), std::vector(61, 64));
+    EXPECT_EQ(GetMaxSlotsPerRack(), expected_maximum);
+  }
+}
+
+TEST_F(SlotPlannerTest, UnevenRacksRaiseNoNodesLoadByMoreThanAnEighth) {
+  std::mt19937 random(1);
+  for (int trial = 0; trial < 50; ++trial) {
+    SCOPED_TRACE(trial);
+    input.nodes.clear();
+    while (input.nodes.size() < 40) AddRacks(1, 1 + random() % (1 + random() % 30));
+    groups = PlanNewGroups(input, 100, trial);
+    for (PlannerNode& node : input.nodes) {
+      if (random() % 8 == 0) node.disposition = NodeDisposition::kFailed;
+    }
+    ApplyPlansUntilStable();
+    const double mean =
+        1600.0 / absl::c_count_if(input.nodes, std::mem_fn(&PlannerNode::IsEligible));
+    EXPECT_LE(std::ranges::max(CountSlots()), 1.125 * mean + 1);
+  }
 }
 
 TEST_F(SlotPlannerTest, RackLimitRisesWithTooFewRacksAndReturnsWithMore) {
