@@ -1,9 +1,10 @@
-// The subcommands that remove nodes: drain and declare-dead.
+// The subcommands that remove nodes: drain, declare-dead and shutdown.
 
 #include <algorithm>
 #include <thread>
 
 #include "admin/admin_client.h"
+#include "admin/cluster_shutdown.h"
 #include "cli/subcommands.h"
 #include "cli/value_io.h"
 #include "common/text.h"
@@ -19,6 +20,7 @@ struct MembershipArguments {
   std::vector<std::string> node_ids;
   bool should_wait = false;
   bool is_cancellation = false;
+  bool discards_data = false;
 };
 
 // Returns the number of groups that still use the nodes, counted once for each node.
@@ -68,6 +70,17 @@ Status DeclareNodesDead(const MembershipArguments& arguments) {
   return client.CallLeader(DeclareDeadRequest{arguments.node_ids}).GetStatus();
 }
 
+Status ShutDownCluster(const MembershipArguments& arguments) {
+  if (!arguments.discards_data) {
+    return {StatusCode::kInvalidArgument,
+            "shutdown discards every object of the cluster; pass --discard-data to confirm"};
+  }
+  RETURN_IF_ERROR(RequireAddress(arguments.client_options));
+  ASSIGN_OR_RETURN(AdminClient client, AdminClient::Create(arguments.client_options));
+  ASSIGN_OR_RETURN(const size_t count, ShutDownNodes(client, arguments.client_options.timeout));
+  return WriteStandardOutput(fmt::format("Stopped {} nodes.\n", count));
+}
+
 Command AddNodeListCommand(Command& program, const std::string& name,
                            const std::string& description, MembershipArguments& arguments) {
   Command command = program.AddSubcommand(name, description);
@@ -91,6 +104,11 @@ void AddMembershipCommands(Command& program) {
       AddNodeListCommand(program, "declare-dead",
                          "Assert that the processes of nodes have ended permanently", *arguments);
   declare_dead.SetAction([arguments] { return DeclareNodesDead(*arguments); });
+
+  Command shutdown = program.AddSubcommand("shutdown", "Stop every node at once, without a drain");
+  shutdown.AddFlag("--discard-data", &arguments->discards_data, "Confirm the loss of every object");
+  shutdown.AddClientOptions(&arguments->client_options);
+  shutdown.SetAction([arguments] { return ShutDownCluster(*arguments); });
 }
 
 }  // namespace stripecache

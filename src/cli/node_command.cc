@@ -9,8 +9,10 @@
 #include "common/text.h"
 #include "common/units.h"
 #include "metrics/node_metrics.h"
+#include "node/membership/group_table.h"
 #include "node/membership/membership_service.h"
 #include "node/node.h"
+#include "protocol/exit_messages.h"
 #include "storage/process_memory.h"
 
 namespace stripecache {
@@ -20,6 +22,8 @@ constexpr uint64_t kMinMemoryBytes = 32'000'000;
 constexpr size_t kMaxNameBytes = 128;
 // The transport's buffers may use this fraction of the memory limit.
 constexpr uint64_t kTransportMemoryDivisor = 32;
+// Lets the reply to a ShutdownRequest leave before the process does.
+constexpr Duration kShutdownReplyDelay = 100ms;
 
 struct NodeArguments {
   ClusterDaemonOptions daemon;
@@ -38,40 +42,51 @@ Status ValidateName(std::string_view option, const std::string& name) {
                    option, QuoteText(name), kMaxNameBytes);
 }
 
-// Drains the node after the first SIGTERM. A second one, or SIGINT, stops it at once.
+// Drains the node after the first SIGTERM. A second one ends the drain like its timeout. SIGINT and
+// `stripecache shutdown` stop the node at once.
 class ShutdownHandler {
  public:
-  ShutdownHandler(EventLoop& loop, Node& node, Duration drain_timeout) {
-    loop.HandleSignal(SIGINT, [this] { is_done_ = true; });
-    loop.HandleSignal(SIGTERM, [this, &loop, &node, drain_timeout] {
-      if (std::exchange(is_draining_, true) || drain_timeout == 0s) {
-        is_done_ = true;
-        return;
-      }
+  ShutdownHandler(EventLoop& loop, Node& node, Duration drain_timeout) : node_(node) {
+    loop.HandleSignal(SIGINT, [this] { outcome_.emplace(); });
+    loop.HandleSignal(SIGTERM, [this, &loop, drain_timeout] {
+      if (std::exchange(is_draining_, true)) return node_.GetMembership().EndDrain();
       spdlog::info("draining for at most {}", FormatDuration(drain_timeout));
-      timer_ = loop.StartTimer(drain_timeout, [this] {
-        FinishDrain(MakeError(StatusCode::kUnavailable, "--drain-timeout has passed"));
-      });
-      node.GetMembership().StartDrain([this](const Status& status) { FinishDrain(status); });
+      drain_timer_ = loop.StartTimer(drain_timeout, [this] { node_.GetMembership().EndDrain(); });
+      node_.GetMembership().StartDrain([this](const Status& status) { FinishDrain(status); });
     });
+    node.GetContext().dispatcher.RegisterHandler<ShutdownRequest>(
+        [this, &loop](const ShutdownRequest& request, const Responder<ShutdownRequest>& responder) {
+          const Status status =
+              node_.GetContext().groups.ValidateReceiver(request.cluster_id, request.receiver);
+          if (!status.IsOk()) return responder.SendError(status);
+          spdlog::info("an operator is shutting down the cluster");
+          responder.SendReply({});
+          exit_timer_ = loop.StartTimer(kShutdownReplyDelay, [this] { outcome_.emplace(); });
+        });
   }
 
-  bool IsDone() const { return is_done_; }
+  // Present once the process must exit.
+  const std::optional<Status>& GetOutcome() const { return outcome_; }
 
  private:
   void FinishDrain(const Status& status) {
-    if (status.IsOk()) {
+    outcome_.emplace();
+    if (!status.IsOk()) {
+      outcome_ = MakeError(status.GetCode(),
+                           "the drain is incomplete, and this exit can make objects unreadable: {}",
+                           status.GetMessage());
+    } else if (node_.GetContext().groups.GetHeldGroups().empty()) {
       spdlog::info("the drain is complete");
     } else {
-      spdlog::warn("the drain is incomplete, so repair must rebuild this node's chunks: {}",
-                   status.GetMessage());
+      spdlog::warn("the drain is incomplete, so repair must rebuild this node's chunks");
     }
-    is_done_ = true;
   }
 
+  Node& node_;
   bool is_draining_ = false;
-  bool is_done_ = false;
-  Handle timer_;
+  std::optional<Status> outcome_;
+  Handle drain_timer_;
+  Handle exit_timer_;
 };
 
 Status RunNode(const NodeArguments& arguments) {
@@ -103,9 +118,10 @@ Status RunNode(const NodeArguments& arguments) {
     handle_request = std::bind_front(&NodeMetrics::HandleTimedRequest, &metrics);
   }
   ShutdownHandler shutdown(daemon->GetLoop(), node, arguments.drain_timeout);
-  return daemon->ServeRequests(
+  RETURN_IF_ERROR(daemon->ServeRequests(
       std::move(handle_request), [&metrics] { return metrics.CollectSnapshot(); },
-      [&shutdown] { return shutdown.IsDone(); });
+      [&shutdown] { return shutdown.GetOutcome().has_value(); }));
+  return *shutdown.GetOutcome();
 }
 
 }  // namespace

@@ -121,16 +121,16 @@ TEST_F(RebalancingTest, RollingRestartDrainsEachNodeOfSixteen) {
   ExpectRecordsSaved();
 }
 
-TEST_F(RebalancingTest, StoppingNodeOfAMinimalClusterGetsARefusal) {
+TEST_F(RebalancingTest, StoppingNodeOfAMinimalClusterExitsWithoutADrain) {
   FormCluster(7);
-  EXPECT_EQ(DrainBeforeExit(nodes[0]).GetCode(), StatusCode::kRefused);
+  EXPECT_TRUE(DrainBeforeExit(nodes[0]).IsOk());
   EXPECT_EQ(network.GetCounter("controller.change_proposed"), 0);
 }
 
-TEST_F(RebalancingTest, StoppingNodeGivesUpWithoutAController) {
+TEST_F(RebalancingTest, StoppingNodeExitsWithoutAController) {
   FormCluster(8);
   leader->process.Crash();
-  EXPECT_EQ(DrainBeforeExit(nodes[0]).GetCode(), StatusCode::kUnavailable);
+  EXPECT_TRUE(DrainBeforeExit(nodes[0]).IsOk());
   EXPECT_TRUE(DrainBeforeExit(AddNode()).IsOk());
 }
 

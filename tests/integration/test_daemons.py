@@ -149,6 +149,36 @@ def test_signals_stop_the_daemons_with_exit_code_zero(manual_cluster):
     assert "the drain is incomplete" in first_node.read_log()
 
 
+def test_sigterm_of_every_node_stops_only_those_that_no_object_needs(manual_cluster):
+    manual_cluster.complete_formation()
+    value = bytes(3_000_000)
+    manual_cluster.run_command("set", "key", input=value)
+    for node in manual_cluster.nodes:
+        node.send_signal(signal.SIGTERM)
+    wait_until(
+        lambda: any("no quorum without" in node.read_log() for node in manual_cluster.nodes),
+        "a node postpones its exit",
+    )
+    wait_until(lambda: any(node.poll() == 0 for node in manual_cluster.nodes), "a node exits")
+    assert manual_cluster.run_command("get", "key").stdout == value
+    for node in manual_cluster.nodes:
+        node.send_signal(signal.SIGTERM)
+    assert sorted(node.wait(timeout=120) for node in manual_cluster.nodes) == [0, 3, 3]
+
+
+def test_shutdown_stops_every_node_without_a_controller(manual_cluster):
+    manual_cluster.complete_formation()
+    manual_cluster.run_command("set", "key", input=b"value")
+    assert "--discard-data" in manual_cluster.run_command("shutdown", expected_exit_code=2).stderr
+    status = json.loads(manual_cluster.run_command("status", "--json").stdout)
+    manual_cluster.controller.kill()
+    result = run_stripecache(
+        "shutdown", "--discard-data", "--address", status["nodes"][0]["address"]
+    )
+    assert result.stdout == b"Stopped 3 nodes.\n"
+    assert [node.wait(timeout=120) for node in manual_cluster.nodes] == [0, 0, 0]
+
+
 @pytest.mark.parametrize(
     ("arguments", "expected_message"),
     [

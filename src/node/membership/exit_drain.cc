@@ -1,68 +1,122 @@
 #include "node/membership/exit_drain.h"
 
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "common/units.h"
 #include "node/membership/group_table.h"
 #include "node/node_options.h"
 
 namespace stripecache {
 
-ExitDrain::ExitDrain(NodeContext& context, std::function<void(Status)> on_finished)
-    : context_(context), on_finished_(std::move(on_finished)) {
-  RestartStallTimer();
-  if (context.groups.GetHeldGroups().empty()) FinishDrain({});
+ExitDrain::ExitDrain(NodeContext& context) : context_(context) {
+  context.dispatcher.RegisterHandler<GetExitStateRequest>(
+      [this](GetExitStateRequest, const Responder<GetExitStateRequest>& responder) {
+        responder.SendReply({context_.self.incarnation, has_started_, has_claim_});
+      });
 }
 
-void ExitDrain::HandleHeartbeatReply(const HeartbeatReply& reply) {
-  if (reply.is_drained) FinishDrain({});
-  if (IsFinished()) return;
-  if (reply.drain_refusal) {
-    refusal_.emplace(StatusCode::kRefused, *reply.drain_refusal);
-    if (pending_call_count_ == 0) StartSurvey();
-  } else {
-    refusal_.reset();
-    RestartStallTimer();
-  }
+void ExitDrain::StartDrain(std::function<void(Status)> on_finished) {
+  has_started_ = true;
+  on_finished_ = std::move(on_finished);
+  RestartControllerTimer();
+  if (context_.groups.GetHeldGroups().empty()) FinishDrain({});
 }
 
-void ExitDrain::StartSurvey() {
-  const ClusterMap map = context_.groups.CopyMap();
-  std::vector<IncarnationId> reachable;
-  for (const NodeInfo& node : map.nodes) {
-    if (node.state != NodeState::kUnreachable && node.state != NodeState::kDead) {
-      reachable.push_back(node.member.incarnation);
-    }
-  }
-  survey_ = {};
-  survey_calls_.clear();
-  for (const auto& [address, request] : PlanRedundancyRequests(map, reachable)) {
-    survey_calls_.push_back(StartCall(context_.environment, address, request,
-                                      std::bind_front(&ExitDrain::HandleSurveyResponse, this)));
-  }
-  pending_call_count_ = survey_calls_.size();
-}
-
-void ExitDrain::HandleSurveyResponse(const Response<GetRedundancyRequest>& response) {
-  survey_.Add(response.status.IsOk() ? response.reply
-                                     : RedundancySummary{.unsurveyed_group_count = 1});
-  if (--pending_call_count_ > 0 || survey_.unsurveyed_group_count > 0 || !refusal_) return;
-  if (survey_.degraded_object_count == 0) return FinishDrain(*refusal_);
-  if (survey_.repair_backlog_bytes < lowest_backlog_bytes_) {
-    context_.environment.CountEvent("membership.exit_awaited_repair");
-    lowest_backlog_bytes_ = survey_.repair_backlog_bytes;
-    RestartStallTimer();
-  }
-}
-
-void ExitDrain::RestartStallTimer() {
-  const Duration timeout = context_.options.membership.drain_stall_timeout;
-  stall_timer_ = context_.environment.StartTimer(timeout, [this, timeout] {
-    FinishDrain(refusal_.value_or(MakeError(
-        StatusCode::kUnavailable, "no controller has answered for {} s", ToSeconds(timeout))));
+void ExitDrain::EndDrain() {
+  if (!IsRunning() || std::exchange(has_timed_out_, true)) return;
+  CancelChecks();
+  has_claim_ = true;
+  check_.emplace(context_).PollPeers([this](std::vector<ExitState> peers) {
+    // Their timeouts probably end at the same moment.
+    std::erase_if(peers, std::mem_fn(&ExitState::is_stopping));
+    check_->SurveyGroups(peers, [this](const Result<RedundancySummary>& summary) {
+      FinishDrain(summary.GetStatus());
+    });
   });
 }
 
+void ExitDrain::HandleHeartbeatReply(const HeartbeatReply& reply) {
+  if (!IsRunning() || has_timed_out_) return;
+  // A controller with an old or empty store may not know the node's groups yet.
+  if (reply.is_drained && context_.groups.GetHeldGroups().empty()) return FinishDrain({});
+  RestartControllerTimer();
+  if (reply.drain_refusal) return AwaitTurn(*reply.drain_refusal);
+  CancelChecks();
+  has_claim_ = false;
+}
+
+void ExitDrain::AwaitTurn(std::string_view reason) {
+  if (check_) return;
+  spdlog::warn("cannot drain: {}", reason);
+  StartCheck();
+}
+
+void ExitDrain::StartCheck() {
+  check_.emplace(context_).PollPeers(std::bind_front(&ExitDrain::HandlePeerStates, this));
+}
+
+void ExitDrain::HandlePeerStates(const std::vector<ExitState>& peers) {
+  const bool is_contended = std::ranges::any_of(peers, &ExitState::has_claim);
+  if (has_claim_ && !is_contended) {
+    return check_->SurveyGroups(peers, std::bind_front(&ExitDrain::HandleSurvey, this));
+  }
+  lowest_backlog_bytes_ = UINT64_MAX;
+  if (!is_contended) {
+    has_claim_ = true;
+    return StartCheck();
+  }
+  // Of simultaneous claims, that of the lowest incarnation remains.
+  has_claim_ &= std::ranges::none_of(peers, [&](const ExitState& peer) {
+    return peer.has_claim && peer.incarnation < context_.self.incarnation;
+  });
+  context_.environment.CountEvent("membership.exit_awaited_turn");
+  ScheduleCheck("another node exits first");
+}
+
+void ExitDrain::HandleSurvey(const Result<RedundancySummary>& summary) {
+  if (!summary.IsOk()) {
+    context_.environment.CountEvent("membership.exit_blocked");
+    return ScheduleCheck(summary.GetStatus().GetMessage());
+  }
+  if (summary->degraded_object_count == 0) return FinishDrain({});
+  const TimePoint now = context_.environment.GetTime();
+  if (summary->repair_backlog_bytes < lowest_backlog_bytes_) {
+    context_.environment.CountEvent("membership.exit_awaited_repair");
+    lowest_backlog_bytes_ = summary->repair_backlog_bytes;
+    progress_time_ = now;
+  }
+  if (now - progress_time_ >= context_.options.membership.drain_stall_timeout) {
+    return FinishDrain({});
+  }
+  ScheduleCheck("some objects are degraded");
+}
+
+void ExitDrain::ScheduleCheck(const std::string& obstacle) {
+  if (std::exchange(logged_obstacle_, obstacle) != obstacle) {
+    spdlog::info("postponing the exit: {}", obstacle);
+  }
+  check_timer_ = context_.environment.StartTimer(context_.options.membership.heartbeat_interval,
+                                                 [this] { StartCheck(); });
+}
+
+void ExitDrain::RestartControllerTimer() {
+  const Duration timeout = context_.options.membership.drain_stall_timeout;
+  controller_timer_ = context_.environment.StartTimer(timeout, [this, timeout] {
+    AwaitTurn(fmt::format("no controller has answered for {}", FormatDuration(timeout)));
+  });
+}
+
+void ExitDrain::CancelChecks() {
+  check_.reset();
+  check_timer_ = {};
+}
+
 void ExitDrain::FinishDrain(Status status) {
-  stall_timer_ = {};
-  if (on_finished_) std::exchange(on_finished_, nullptr)(std::move(status));
+  CancelChecks();
+  controller_timer_ = {};
+  std::exchange(on_finished_, nullptr)(std::move(status));
 }
 
 }  // namespace stripecache

@@ -3,38 +3,56 @@
 
 #include <functional>
 #include <optional>
+#include <string>
 #include <vector>
 
-#include "node/node_context.h"
-#include "protocol/maintenance_messages.h"
+#include "node/membership/exit_check.h"
 #include "protocol/membership_messages.h"
 
 namespace stripecache {
 
-// If the cluster is too small to drain the node, the exit costs each stripe a chunk. The node then
-// waits until no stripe lacks one, so that a rolling restart never outruns repair.
+// If the cluster is too small to drain the node, or no controller answers, the exit costs each
+// stripe a chunk. Such nodes exit one at a time, each after repair has finished or stalled, and
+// only if every object stays readable.
+//
+// A node sets its claim before it polls its peers, and proceeds only if none of them has one. Of
+// two nodes, the later one therefore sees the other's claim, or does not count on the other's
+// chunks.
 class ExitDrain {
  public:
-  // `on_finished` runs at most once. See MembershipService::StartDrain.
-  ExitDrain(NodeContext& context, std::function<void(Status)> on_finished);
+  explicit ExitDrain(NodeContext& context);
 
-  bool IsFinished() const { return !on_finished_; }
+  // See the methods of MembershipService that have these names.
+  void StartDrain(std::function<void(Status)> on_finished);
+  void EndDrain();
+
+  bool HasStarted() const { return has_started_; }
+  bool IsRunning() const { return on_finished_ != nullptr; }
   void HandleHeartbeatReply(const HeartbeatReply& reply);
 
  private:
-  void StartSurvey();
-  void HandleSurveyResponse(const Response<GetRedundancyRequest>& response);
-  void RestartStallTimer();
+  // Starts the checks for an exit without a drain, unless they are running.
+  void AwaitTurn(std::string_view reason);
+  void StartCheck();
+  void HandlePeerStates(const std::vector<ExitState>& peers);
+  void HandleSurvey(const Result<RedundancySummary>& summary);
+  void ScheduleCheck(const std::string& obstacle);
+  void RestartControllerTimer();
+  void CancelChecks();
   void FinishDrain(Status status);
 
   NodeContext& context_;
   std::function<void(Status)> on_finished_;
-  std::optional<Status> refusal_;  // From the last heartbeat.
-  std::vector<Handle> survey_calls_;
-  size_t pending_call_count_ = 0;
-  RedundancySummary survey_;
+  bool has_started_ = false;
+  bool has_timed_out_ = false;
+  bool has_claim_ = false;
+  std::optional<ExitCheck> check_;  // Present while the node waits for its turn.
+  std::string logged_obstacle_;
+  // Since the node has had the only claim.
   uint64_t lowest_backlog_bytes_ = UINT64_MAX;
-  Handle stall_timer_;
+  TimePoint progress_time_;
+  Handle check_timer_;
+  Handle controller_timer_;
 };
 
 }  // namespace stripecache

@@ -15,8 +15,8 @@ struct MembershipOptions {
   Duration retry_interval = 200ms;
   // A heartbeat that gets no reply within this time goes to the next controller.
   Duration heartbeat_timeout = 3s;
-  // A drain before an exit ends if no controller answers, or repair makes no progress, for this
-  // long. It exceeds the time that a standby controller needs to take over.
+  // A stopping node waits this long for a controller's answer, and for progress of repair, before
+  // it exits without a drain. It exceeds the time that a standby controller needs to take over.
   Duration drain_stall_timeout = 15s;
   // After a request from a newer epoch, how long the node waits for the controller's message before
   // it asks its peers for the configuration.

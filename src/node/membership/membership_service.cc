@@ -27,13 +27,14 @@ MembershipService::MembershipService(NodeContext& context)
 
 bool MembershipService::IsReady() const {
   const GroupTable& table = context_.groups;
-  return table.HasMap() && !drain_ && absl::c_none_of(table.GetHeldGroups(), [&](GroupIndex group) {
+  return table.HasMap() && !drain_.HasStarted() &&
+         absl::c_none_of(table.GetHeldGroups(), [&](GroupIndex group) {
            return table.GetRole(group) == GroupRole::kJoining;
          });
 }
 
 void MembershipService::StartDrain(std::function<void(Status)> on_finished) {
-  drain_.emplace(context_, std::move(on_finished));
+  drain_.StartDrain(std::move(on_finished));
   if (!context_.options.controllers.empty()) SendHeartbeat();
 }
 
@@ -50,7 +51,7 @@ SelfReport MembershipService::BuildReport() const {
           .cluster_id = context_.groups.GetParameters().cluster_id,
           .promised_term = configurations_.GetPromisedTerm(),
           .map_version = map_version_,
-          .is_stopping = drain_.has_value(),
+          .is_stopping = drain_.HasStarted(),
           .max_stripe_chunk_count = static_cast<uint8_t>(context_.store.GetMaxStripeChunkCount()),
           .max_feature_level = kMaxFeatureLevel,
           .feature_level = context_.groups.GetFeatureLevel()};
@@ -90,7 +91,7 @@ Status MembershipService::ApplyHeartbeatReply(HeartbeatReply reply) {
     map_version_ = reply.map_version;
     context_.groups.SetFeatureLevel(reply.feature_level);
   }
-  if (drain_) drain_->HandleHeartbeatReply(reply);
+  drain_.HandleHeartbeatReply(reply);
   return {};
 }
 
@@ -108,8 +109,7 @@ void MembershipService::FinishHeartbeat(const Status& status) {
     }
     controller_index_ = (controller_index_ + 1) % context_.options.controllers.size();
   }
-  const bool is_waiting =
-      !status.IsOk() || !context_.groups.HasMap() || (drain_ && !drain_->IsFinished());
+  const bool is_waiting = !status.IsOk() || !context_.groups.HasMap() || drain_.IsRunning();
   const Duration interval = is_waiting ? options.retry_interval : options.heartbeat_interval;
   // Up to 10% of jitter spreads out the heartbeats of nodes that started together.
   ScheduleHeartbeat(interval -

@@ -21,10 +21,12 @@ class MembershipService {
   bool IsReady() const;
 
   // Asks the controller to move the node's slots and chunks to other nodes, because the process is
-  // about to exit. `on_finished` gets OK when no group needs the node, which may be inside this
-  // call. It gets kRefused if too few nodes would remain, once repair has finished or stalled, and
-  // kUnavailable if no controller answers for drain_stall_timeout.
+  // about to exit. `on_finished` gets OK once the exit leaves every object readable, which may be
+  // inside this call. Call at most once.
   void StartDrain(std::function<void(Status)> on_finished);
+  // Makes `on_finished` run within two call timeouts, with kUnavailable if the exit may make an
+  // object unreadable.
+  void EndDrain() { drain_.EndDrain(); }
 
   // Tells the controller that `group` does not need the chunks of `sources` in `epoch`. Delivery is
   // best effort: repeat the call until the epoch changes.
@@ -44,7 +46,7 @@ class MembershipService {
   MapVersion map_version_;
   size_t controller_index_ = 0;
   TimePoint next_warning_time_;
-  std::optional<ExitDrain> drain_;
+  ExitDrain drain_{context_};
   Handle heartbeat_call_;
   Handle heartbeat_timer_;  // The next heartbeat, or the timeout of the one in flight.
 };

@@ -1,0 +1,41 @@
+// The requests that coordinate the exit of node processes (message types 71 and 87).
+#pragma once
+
+#include <cstdint>
+
+#include "placement/cluster_map.h"
+#include "protocol/rpc.h"
+
+namespace stripecache {
+
+// Operator to node: exit at once with code 0, because the whole cluster is being stopped.
+struct ShutdownRequest {
+  static constexpr uint16_t kType = 71;
+  static constexpr Role kRole = Role::kAdmin;
+  using Reply = EmptyReply;
+
+  ClusterId cluster_id{};
+  IncarnationId receiver{};
+
+  STRIPECACHE_FIELDS(cluster_id, receiver)
+};
+
+struct ExitState {
+  IncarnationId incarnation{};
+  bool is_stopping = false;
+  // The node may exit without a drain at any moment.
+  bool has_claim = false;
+
+  STRIPECACHE_FIELDS(incarnation, is_stopping, has_claim)
+};
+
+// Node to node, before an exit without a drain.
+struct GetExitStateRequest {
+  static constexpr uint16_t kType = 87;
+  static constexpr Role kRole = Role::kNode;
+  using Reply = ExitState;
+
+  STRIPECACHE_FIELDS()
+};
+
+}  // namespace stripecache

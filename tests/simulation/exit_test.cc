@@ -1,0 +1,104 @@
+// Nodes that receive SIGTERM together, and cannot all be drained.
+
+#include "node/membership/membership_service.h"
+#include "simulation/populated_cluster_fixture.h"
+
+namespace stripecache {
+namespace {
+
+class ExitTest : public PopulatedClusterFixture {
+ protected:
+  void StopNodes(size_t count, Duration interval = 0s) {
+    for (size_t index = 0; index < count; ++index) {
+      GetNode(index).node->GetMembership().StartDrain(
+          [this, index](const Status& status) { outcomes[index] = status.GetCode(); });
+      GetNetwork().RunFor(interval);
+    }
+  }
+
+  // Ends each process whose drain has finished, until `count` have or `timeout` passes.
+  void RunExits(size_t count, bool restarts_nodes, Duration timeout = 5min) {
+    const auto apply_exits = [&] {
+      for (const auto& [index, code] : std::exchange(outcomes, {})) {
+        exit_codes.push_back(code);
+        restarts_nodes ? cluster->RestartNode(GetNode(index)) : GetNode(index).Crash();
+      }
+      return exit_codes.size() >= count;
+    };
+    WaitUntil(apply_exits, timeout);
+  }
+
+  void EndDrains(size_t count) {
+    for (size_t index = 0; index < count; ++index) {
+      if (GetNode(index).node) GetNode(index).node->GetMembership().EndDrain();
+    }
+    RunExits(count, /*restarts_nodes=*/false, 2100ms);
+  }
+
+  std::map<size_t, StatusCode> outcomes;
+  std::vector<StatusCode> exit_codes;
+};
+
+TEST_F(ExitTest, RestartOfEveryNodeAtOnceLosesNothing) {
+  for (const uint32_t node_count : {7, 16}) {
+    for (const Duration interval : {0us, 300us, 1'000'000us}) {
+      exit_codes.clear();
+      StartCluster(node_count);
+      StopNodes(node_count, interval);
+      RunExits(node_count, /*restarts_nodes=*/true);
+      EXPECT_EQ(exit_codes, std::vector(node_count, StatusCode::kOk));
+      EXPECT_EQ(CountUnreadableObjects(), 0);
+    }
+  }
+}
+
+TEST_F(ExitTest, NodesThatObjectsNeedStayUntilTheTimeoutAndThenFail) {
+  StartCluster(16);
+  StopNodes(8);
+  RunExits(8, /*restarts_nodes=*/false);
+  EXPECT_EQ(std::exchange(exit_codes, {}), std::vector(6, StatusCode::kOk));
+  EXPECT_EQ(CountUnreadableObjects(), 0);
+  EndDrains(8);
+  EXPECT_EQ(exit_codes, std::vector(2, StatusCode::kUnavailable));
+}
+
+TEST_F(ExitTest, NodesTakeTurnsWithoutAController) {
+  StartCluster(16);
+  GetController().Crash();
+  StopNodes(8);
+  RunExits(8, /*restarts_nodes=*/true);
+  EXPECT_GE(exit_codes.size(), 3);
+  EXPECT_LE(exit_codes.size(), 6);
+  EXPECT_EQ(CountUnreadableObjects(), 0);
+
+  cluster->RestartController(GetController());
+  RunExits(8, /*restarts_nodes=*/true);
+  EXPECT_EQ(exit_codes, std::vector(8, StatusCode::kOk));
+  EXPECT_EQ(CountUnreadableObjects(), 0);
+}
+
+TEST_F(ExitTest, ExitWaitsForPausedHolders) {
+  StartCluster(7);
+  for (size_t index = 4; index < 7; ++index) GetNode(index).process->Pause();
+  StopNodes(1);
+  RunExits(1, /*restarts_nodes=*/false);
+  EXPECT_TRUE(exit_codes.empty());
+  for (size_t index = 4; index < 7; ++index) GetNode(index).process->Resume();
+  RunExits(1, /*restarts_nodes=*/false, 5s);
+  EXPECT_EQ(exit_codes, std::vector(1, StatusCode::kOk));
+}
+
+TEST_F(ExitTest, IncompleteDrainSucceedsOnlyIfNoObjectIsLost) {
+  for (const size_t count : {3, 4}) {
+    exit_codes.clear();
+    StartCluster(16);
+    StopNodes(count);
+    EndDrains(count);
+    EXPECT_EQ(exit_codes,
+              std::vector(count, count == 3 ? StatusCode::kOk : StatusCode::kUnavailable));
+    EXPECT_EQ(CountUnreadableObjects() == 0, count == 3);
+  }
+}
+
+}  // namespace
+}  // namespace stripecache
