@@ -110,7 +110,7 @@ TEST_F(FailureDetectionTest, ControllerWhoseConnectionsAllFailReplacesNoNode) {
 }
 
 TEST_F(FailureDetectionTest, DelayedHeartbeatOfAnEarlierIncarnationProvesNothing) {
-  SelfReport report{GetNodeStatus(nodes[0]).node};
+  SelfReport report{.node = GetNodeStatus(nodes[0]).node, .max_feature_level = kMaxFeatureLevel};
   report.node.member.incarnation = IncarnationId{1};
   EXPECT_EQ(CallController(HeartbeatRequest{report}).GetCode(), StatusCode::kNotReady);
   ASSERT_TRUE(WaitUntilStable());
