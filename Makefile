@@ -27,6 +27,9 @@ CONDA_DIRECTORY ?= $(CURDIR)/build-tools/conda
 # Debian 12 lacks these, or has a much older release.
 CONDA_PACKAGES = python=3.11 ruff=0.16 mypy=2.3 pytest numpy=2 pandas=3 pyarrow polars redis-py \
 	hiredis valkey-server
+# The oldest supported libraries, except for Debian's pandas 1.5.
+OLD_CONDA_DIRECTORY ?= $(CURDIR)/build-tools/conda-old
+OLD_CONDA_PACKAGES = python=3.11 pytest numpy=1.26 pandas=2.2 pyarrow=16 polars=1.17 scipy
 
 # A shell starts background jobs with SIGINT ignored, but some tests send it.
 TEST_ENVIRONMENT = env --default-signal=INT \
@@ -92,8 +95,15 @@ lint-scripts: lint-tools
 	$(list_files) '*.sh' .ci/run packaging/debian | xargs -0 shellcheck
 
 # Runs the Python and gateway tests with pyarrow, Polars and the current pandas and redis-py.
+# Stored objects also pass between those versions, older ones and Debian's.
 test-conda: conda-tools test-tools build
-	$(TEST_ENVIRONMENT) "$(CONDA_DIRECTORY)/bin/python" -m pytest -k 'test_python or test_gateway'
+	test -x "$(OLD_CONDA_DIRECTORY)/bin/pytest" || micromamba create --yes --quiet \
+		--prefix "$(OLD_CONDA_DIRECTORY)" --override-channels --channel conda-forge \
+		$(OLD_CONDA_PACKAGES)
+	$(TEST_ENVIRONMENT) "$(OLD_CONDA_DIRECTORY)/bin/python" -m pytest \
+		tests/integration/test_python_*objects.py
+	$(TEST_ENVIRONMENT) STRIPECACHE_TEST_INTERPRETERS="$(PYTHON) $(OLD_CONDA_DIRECTORY)/bin/python" \
+		"$(CONDA_DIRECTORY)/bin/python" -m pytest -k 'test_python or test_gateway'
 
 clean:
 	rm -rf $(BUILD_DIRECTORY)

@@ -47,8 +47,25 @@ The first sketch waited inside one operation. An operation occupies a session, a
 1,024 descriptors has 32, so 32 waiting threads would have starved their own holder's renewals.
 Waiters now sleep between short operations. 300 threads under that limit computed a 13 s value once.
 
+## A result that cannot be stored
+
+After a plain release, each waiter took over in turn, so the last of n waited n computations.
+
+| option | outcome |
+| --- | --- |
+| Store a marker value under the key | Rejected: a plain get would return it, and a cache that refuses sets refuses the marker |
+| A waiter stops waiting at the second holder | Rejected: it cannot tell this case from a dead holder, after which only one may compute |
+| The release carries a flag, which members report until the next grant | Rejected: the first waiter's grant would hide it from the others |
+| Members report the age of the last flagged release, across later grants | Chosen. Later callers still elect one holder, which may be able to store its result |
+
+A set is also refused when the lease was lost to a delete or to a change of members. That must not
+start thousands of computations, so the holder renews once more and sets the flag only if it still
+has the lease.
+
 ## Bugs
 
+- A delete only invalidated the grants, so callers waited for a result that was certain to be
+  refused. A commit now erases the grant, and a renewal never creates one.
 - A replaced holder's refused set invalidated its successor's lease, so both results were lost. A
   scripted test found it. Only a reservation without a lease id invalidates now.
 - A prefix delete listed no key for a computation in progress, so the stale result appeared

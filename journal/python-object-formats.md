@@ -30,6 +30,36 @@ of the receive buffer.
 - NumPy exports `datetime64` as a buffer if no format string is requested, so `set` accepts it and
   asks the dtype about pointers.
 
+## Rows of other frames in a stored value
+
+A Polars frame filtered to 1 of 100,000 strings stored all of them, because the IPC writer stores
+whole view buffers. It also stores whole dictionaries, the padding after a slice, and whatever is
+under a null. NumPy views of some fields and the levels of a `MultiIndex` had the same defect.
+
+| option | outcome |
+| --- | --- |
+| `concat_arrays` or `take` on each column | Rejected: both keep dictionaries, and copy columns that need no change |
+| Rebuild each array by type, slicing the buffers that are already exact | Chosen |
+
+The test builds each random table twice, with different values in its hidden rows, and requires
+identical stored bytes. That finds single bits, which a search for a marker string would not.
+
+Removing unused dictionary entries makes `Table.equals` false although every value is equal. Keeping
+them publishes the rows that a filter removed, which is worse. pandas categories stay, because they
+are the dtype and change the result of `groupby`.
+
+## Other library versions
+
+The formats are unchanged, and the reader converts. Release 0.2 returns the raw bytes for a content
+type that it does not know, so a new content type would give running clients a wrong value. The
+reader needed a parser for one Arrow string column without PyArrow, time units, the frequency aliases
+that pandas 2.2 renamed, and time zones without `pytz`.
+
+- pandas validates a frequency by generating the range again, which fails for its own result of
+  `resample("D")` across Cairo's missing midnight. The reader sets it without validation.
+- Polars 1.17 exports an `Enum` as a plain dictionary, so the schema metadata now has the categories.
+- Polars exports a sliced struct column with nulls as an invalid array, so it is gathered first.
+
 ## A result that cannot be stored
 
 Raising `TypeError` for an unsupported result of `get_or_compute` would discard a finished 10-minute

@@ -1,6 +1,7 @@
 """NumPy arrays in the NPY 2.0 file format. numpy.save and numpy.load would copy the elements."""
 
 import ast
+import math
 import struct
 from typing import Any
 
@@ -8,10 +9,12 @@ import numpy as np
 from numpy.lib.format import descr_to_dtype
 from numpy.typing import NDArray
 
-from stripecache._parts import get_padding_size
+from stripecache._parts import get_padding_size, set_element_width
 
 MAGIC = b"\x93NUMPY\x02\x00"
 PREFIX = struct.Struct("<8sI")  # MAGIC and the header size.
+X87_MANTISSA_BITS = 63
+X87_VALUE_BYTES = 10
 
 
 def describe_dtype(dtype: np.dtype[Any]) -> object:
@@ -34,11 +37,31 @@ def parse_dtype(description: Any) -> np.dtype[Any]:
     return dtype
 
 
+def get_value_mask(dtype: np.dtype[Any]) -> NDArray[np.uint8]:
+    """Returns 0 for each padding byte of an element, and 0xFF for the other bytes."""
+    if dtype.subdtype is not None:
+        return np.tile(get_value_mask(dtype.base), math.prod(dtype.shape))
+    mask = np.zeros(dtype.itemsize, np.uint8)
+    if dtype.fields is not None:
+        for field_dtype, offset, *_ in dtype.fields.values():
+            mask[offset : offset + field_dtype.itemsize] |= get_value_mask(field_dtype)
+    elif dtype.char in "gG" and np.finfo(np.longdouble).nmant == X87_MANTISSA_BITS:
+        components = mask.reshape(-1, np.longdouble().itemsize)
+        (components if dtype.isnative else components[:, ::-1])[:, :X87_VALUE_BYTES] = 0xFF
+    else:
+        mask[:] = 0xFF
+    return mask
+
+
 def get_element_bytes(array: NDArray[Any]) -> memoryview:
-    """Returns the elements in C order. Copies them only if `array` is not C-contiguous."""
+    """Returns the elements in C order. Copies them only if they are strided or have padding."""
     if array.nbytes == 0:
         return memoryview(b"")
-    return np.ascontiguousarray(array).reshape(-1).view(np.uint8).data
+    data = np.ascontiguousarray(array).reshape(-1).view(np.uint8)
+    # Padding contains uninitialized memory, or the fields that a view omits.
+    if array.dtype.char in "VgG" and not (mask := get_value_mask(array.dtype)).all():
+        data = (data.reshape(-1, mask.size) & mask).reshape(-1)
+    return set_element_width(data.data, array.dtype.alignment)
 
 
 def encode_value(array: NDArray[Any]) -> list[bytes | memoryview]:

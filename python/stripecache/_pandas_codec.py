@@ -15,7 +15,16 @@ import numpy as np
 import pandas as pd
 
 from stripecache import _numpy_codec
+from stripecache._arrow_ipc import read_strings
 from stripecache._numpy_codec import describe_dtype, get_element_bytes, parse_dtype
+from stripecache._pandas_versions import (
+    HAS_PYARROW,
+    HAS_PYTZ,
+    convert_time_unit,
+    get_string_dtype,
+    parse_period_dtype,
+    set_frequency,
+)
 from stripecache._parts import AlignedParts, get_padding_size
 from stripecache._tagged_json import decode_json, encode_json
 
@@ -44,11 +53,17 @@ def describe_time_zone(zone: datetime.tzinfo) -> list[object]:
 
 
 def parse_time_zone(kind: str, argument: Any) -> object:
-    if kind == "pytz":
+    if kind == "pytz" and HAS_PYTZ:
         return importlib.import_module("pytz").timezone(argument)
-    if kind == "pytz_offset":
+    if kind == "pytz_offset" and HAS_PYTZ:
         return importlib.import_module("pytz").FixedOffset(int(argument.total_seconds()) // 60)
-    return ZoneInfo(argument) if kind == "zoneinfo" else datetime.timezone(argument)
+    return ZoneInfo(argument) if isinstance(argument, str) else datetime.timezone(argument)
+
+
+def convert_strings(strings: Any, dtype: Any) -> Any:
+    if isinstance(dtype, pd.StringDtype):
+        return pd.array(strings, dtype, copy=False)
+    return np.where(pd.isna(strings), np.nan, strings)
 
 
 def is_wide_matrix(frame: pd.DataFrame) -> bool:
@@ -67,6 +82,17 @@ def get_frequency_name(index: pd.Index) -> str | None:
     return str(index.freqstr)
 
 
+def remove_unused_labels(level: pd.Index, codes: Any) -> tuple[pd.Index, Any]:
+    """Unlike MultiIndex.remove_unused_levels, keeps the order on which label slicing depends."""
+    # The extra element is for the code -1 of a missing label.
+    is_used = np.zeros(len(level) + 1, bool)
+    is_used[codes] = True
+    if is_used[:-1].all():
+        return level, codes
+    new_codes = np.append(is_used[:-1].cumsum() - 1, -1).astype(codes.dtype)
+    return level[is_used[:-1]], new_codes[codes]
+
+
 class FrameEncoder:
     """Collects regions. Each encode method returns a description for FrameDecoder."""
 
@@ -74,7 +100,10 @@ class FrameEncoder:
         self.regions = AlignedParts()
 
     def add_region(self, *buffers: bytes | memoryview) -> list[int]:
-        return [self.regions.append_region(*buffers), sum(map(len, buffers))]
+        return [
+            self.regions.append_region(*buffers),
+            sum(memoryview(buffer).nbytes for buffer in buffers),
+        ]
 
     def encode_numpy_array(self, array: Any) -> list[object]:
         if array.dtype == object:
@@ -133,8 +162,9 @@ class FrameEncoder:
         if isinstance(index, pd.RangeIndex):
             return ["range", index.name, index.start, index.stop, index.step]
         if isinstance(index, pd.MultiIndex):
-            levels = [self.encode_index(level) for level in index.levels]
-            codes = [self.encode_numpy_array(level_codes) for level_codes in index.codes]
+            used = list(map(remove_unused_labels, index.levels, index.codes))
+            levels = [self.encode_index(level) for level, _ in used]
+            codes = [self.encode_numpy_array(level_codes) for _, level_codes in used]
             return ["multi", list(index.names), levels, codes]
         return ["flat", index.name, self.encode_column(index), get_frequency_name(index)]
 
@@ -154,10 +184,21 @@ class FrameDecoder:
 
         return _pyarrow_codec.decode_value(self.get_region(location)).column(0)
 
+    def decode_arrow_strings(self, location: list[int], dtype: Any) -> Any:
+        if not HAS_PYARROW:
+            strings = np.fromiter(read_strings(self.get_region(location)), object)
+        elif isinstance(dtype, pd.StringDtype):
+            return dtype.__from_arrow__(self.decode_arrow_region(location))
+        else:
+            strings = self.decode_arrow_region(location).to_numpy()
+        return convert_strings(strings, dtype)
+
     def decode_column(self, description: Any) -> Any:
         match description:
             case ["raw", dtype, location]:
-                return np.frombuffer(self.get_region(location), parse_dtype(dtype))
+                return convert_time_unit(
+                    np.frombuffer(self.get_region(location), parse_dtype(dtype))
+                )
             case ["objects", location]:
                 objects = decode_json(self.get_region(location))
                 return np.fromiter(objects, object, len(objects))
@@ -168,18 +209,19 @@ class FrameDecoder:
                 array_type = pd.api.types.pandas_dtype(name).construct_array_type()
                 return array_type(self.decode_column(values), self.decode_column(mask))
             case ["datetime_tz", unit, zone, ticks]:
-                dtype = pd.DatetimeTZDtype(unit, parse_time_zone(*zone))
-                return pd.DatetimeIndex(self.decode_column(ticks), dtype=dtype, copy=False).array
+                times = convert_time_unit(self.decode_column(ticks).view(f"M8[{unit}]"))
+                dtype = pd.DatetimeTZDtype(np.datetime_data(times.dtype)[0], parse_time_zone(*zone))
+                return pd.DatetimeIndex(times.view("i8"), dtype=dtype, copy=False).array
             case ["period", name, ordinals]:
-                dtype = pd.api.types.pandas_dtype(name)
+                dtype = parse_period_dtype(name)
                 return pd.arrays.PeriodArray(self.decode_column(ordinals), dtype=dtype)
             case ["interval", left, right, closed]:
                 bounds = self.decode_column(left), self.decode_column(right)
                 return pd.arrays.IntervalArray.from_arrays(*bounds, closed=closed)
             case ["python_string", arguments, objects]:
-                return pd.array(self.decode_column(objects), pd.StringDtype(*arguments), copy=False)
+                return convert_strings(self.decode_column(objects), get_string_dtype(*arguments))
             case ["arrow_string", arguments, location]:
-                return pd.StringDtype(*arguments).__from_arrow__(self.decode_arrow_region(location))
+                return self.decode_arrow_strings(location, get_string_dtype(*arguments))
             case ["arrow", location]:
                 return pd.arrays.ArrowExtensionArray(self.decode_arrow_region(location))
         raise ValueError(f"the stored column description {description!r} is not supported")
@@ -195,7 +237,9 @@ class FrameDecoder:
             case ["flat", name, column, frequency]:
                 array = self.decode_column(column)
                 index = pd.Index(array, array.dtype, copy=False, name=name, tupleize_cols=False)
-                return index if frequency is None else type(index)(index, freq=frequency)
+                if frequency is not None:
+                    set_frequency(index, frequency)
+                return index
         raise ValueError(f"the stored index description {description!r} is not supported")
 
     def decode_series(self, description: Any) -> pd.Series:

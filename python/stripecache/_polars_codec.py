@@ -1,28 +1,84 @@
 """Polars frames as Arrow tables. Polars' own IPC reader and writer would copy the columns."""
 
-from typing import cast
+import json
+from typing import Any, cast
 
 import polars as pl
 import pyarrow as pa
 
 from stripecache import _pyarrow_codec
 
+# Polars versions mark Enum and Categorical columns differently in Arrow, and some not at all.
+DTYPES_METADATA_KEY = b"stripecache.polars_dtypes"
+
+
+def describe_dtype(dtype: Any) -> object:
+    """Returns the parameters of `dtype` that restore_dtype needs, or None if there are none."""
+    if dtype == pl.Object:
+        raise TypeError("dtype Object holds pointers to Python objects")
+    if isinstance(dtype, pl.Enum):
+        return {"enum": dtype.categories.to_list()}
+    if isinstance(dtype, pl.Categorical):
+        return dtype.ordering
+    if isinstance(dtype, pl.Struct):
+        return [describe_dtype(field.dtype) for field in dtype.fields]
+    return describe_dtype(dtype.inner) if isinstance(dtype, (pl.List, pl.Array)) else None
+
+
+def restore_dtype(dtype: Any, description: Any) -> Any:
+    if description is None:
+        return dtype
+    if isinstance(dtype, pl.List):
+        return pl.List(restore_dtype(dtype.inner, description))
+    if isinstance(dtype, pl.Array):
+        return pl.Array(restore_dtype(dtype.inner, description), dtype.size)
+    if isinstance(dtype, pl.Struct):
+        fields = zip(dtype.fields, description, strict=True)
+        return pl.Struct({field.name: restore_dtype(field.dtype, inner) for field, inner in fields})
+    if isinstance(description, dict):
+        return pl.Enum(description["enum"])
+    is_ordering_lost = description == "lexical" and dtype.ordering != "lexical"
+    return pl.Categorical("lexical") if is_ordering_lost else dtype
+
+
+def needs_copy_for_export(column: pl.Series) -> bool:
+    """Polars exports an invalid array for a slice of some columns."""
+    if column.dtype == pl.Struct and any(map(needs_copy_for_export, column.struct.unnest())):
+        return True
+    return column.dtype in (pl.Struct, pl.Array, pl.Null) and column.has_nulls()
+
 
 def encode_value(frame: pl.DataFrame) -> list[memoryview]:
+    descriptions = {}
     for name, dtype in frame.schema.items():
-        if dtype == pl.Object:
-            raise TypeError(f"column {name!r} holds pointers to Python objects")
+        try:
+            if description := describe_dtype(dtype):
+                descriptions[name] = description
+        except TypeError as error:
+            raise TypeError(f"column {name!r}: {error}") from None
+    frame = frame.rechunk()
+    for column in filter(needs_copy_for_export, frame.get_columns()):
+        frame = frame.with_columns(column.gather(pl.int_range(len(column), eager=True)))
     try:
-        table = frame.to_arrow(compat_level=pl.CompatLevel.newest())
-    except pa.ArrowInvalid as error:
+        # This level has no string views, whose buffers are shared with other frames.
+        table = frame.to_arrow(compat_level=pl.CompatLevel.oldest())
+    except (pa.ArrowInvalid, pl.exceptions.PanicException) as error:
         raise TypeError(f"{frame.schema} has no Arrow representation: {error}") from None
-    return _pyarrow_codec.encode_value(table)
+    metadata = {DTYPES_METADATA_KEY: json.dumps(descriptions)}
+    return _pyarrow_codec.encode_value(table.replace_schema_metadata(metadata))
 
 
 def decode_value(data: memoryview) -> pl.DataFrame:
     table = _pyarrow_codec.decode_value(data)
+    descriptions = json.loads((table.schema.metadata or {}).get(DTYPES_METADATA_KEY, "{}"))
     # from_arrow would rename a column whose name is empty.
     numbered_table = table.rename_columns([str(index) for index in range(table.num_columns)])
     frame = cast(pl.DataFrame, pl.from_arrow(numbered_table, rechunk=False))
+    for index, name in enumerate(table.column_names):
+        if name in descriptions:
+            column = frame.to_series(index)
+            dtype = restore_dtype(column.dtype, descriptions[name])
+            if dtype != column.dtype:
+                frame.replace_column(index, column.cast(dtype))
     frame.columns = table.column_names
     return frame

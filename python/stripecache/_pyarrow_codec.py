@@ -2,25 +2,35 @@
 
 PyArrow aligns the buffers of a stream to 8 bytes and has no option for more. The format allows any
 padding, so encode_value changes the offsets in each message's metadata and pads accordingly.
+
+The padding of the schema message ends with an index of the byte ranges of each column, which other
+readers ignore: JSON, followed by INDEX_TRAILER. Its offsets count from the end of that message.
 """
 
+import json
 import struct
 from collections import deque
 
 import pyarrow as pa
 
-from stripecache._parts import AlignedParts, get_padding_size
+from stripecache._arrow_compaction import (
+    BINARY_TYPES,
+    VIEW_REPLACEMENT_TYPES,
+    compact_table,
+    get_dictionaries,
+    walk_array,
+)
+from stripecache._arrow_ipc import (
+    CONTINUATION_MARKER,
+    DICTIONARY_BATCH_TAG,
+    INTEGER_PAIR,
+    MESSAGE_PREFIX,
+    MessageMetadata,
+)
+from stripecache._parts import AlignedParts, get_padding_size, set_element_width
 
-MESSAGE_PREFIX = struct.Struct("<ii")  # The continuation marker and the metadata size.
-BUFFER_LOCATION = struct.Struct("<qq")  # The offset in the message body, and the size.
-
-# Field indexes and union tags of the FlatBuffers schema Message.fbs in the Arrow specification.
-MESSAGE_HEADER_TYPE_FIELD = 1
-MESSAGE_HEADER_FIELD = 2
-MESSAGE_BODY_LENGTH_FIELD = 3
-DICTIONARY_BATCH_DATA_FIELD = 1
-RECORD_BATCH_BUFFERS_FIELD = 2
-DICTIONARY_BATCH_TAG = 2
+INDEX_MAGIC = b"COLUMNS1"
+INDEX_TRAILER = struct.Struct("<Q8s")  # The size of the JSON text, and INDEX_MAGIC.
 
 
 class BufferQueue:
@@ -33,7 +43,7 @@ class BufferQueue:
 
     def write(self, buffer: bytes) -> None:
         if len(buffer) > 0:
-            self.views.append(memoryview(buffer))
+            self.views.append(memoryview(buffer).cast("B"))
 
     def take_views(self, size: int) -> list[memoryview]:
         """Removes and returns the first `size` bytes."""
@@ -46,75 +56,110 @@ class BufferQueue:
             size -= len(view)
         return taken
 
-
-def read_integer(metadata: bytearray, code: str, position: int) -> int:
-    return int(struct.unpack_from(f"<{code}", metadata, position)[0])
-
-
-def find_field(metadata: bytearray, table: int, field_index: int) -> int:
-    """Returns the position of a field of the FlatBuffers table at `table`, or 0 if it is absent."""
-    vtable = table - read_integer(metadata, "i", table)
-    entry = 4 + 2 * field_index
-    if entry >= read_integer(metadata, "H", vtable):
-        return 0
-    offset = read_integer(metadata, "H", vtable + entry)
-    return table + offset if offset else 0
+    def take_metadata(self) -> MessageMetadata | None:
+        """Removes the start of the next message. Returns None at the end of the stream."""
+        size = MESSAGE_PREFIX.unpack(b"".join(self.take_views(MESSAGE_PREFIX.size)))[1]
+        return MessageMetadata(bytearray().join(self.take_views(size))) if size else None
 
 
-def follow_field(metadata: bytearray, table: int, field_index: int) -> int:
-    """Returns the position of the table or vector that a field refers to."""
-    position = find_field(metadata, table, field_index)
-    return position + read_integer(metadata, "I", position)
-
-
-def align_body(metadata: bytearray, stream: BufferQueue) -> list[memoryview]:
-    """Takes a message's body from `stream`, returns it with padding, and updates `metadata`."""
-    message = read_integer(metadata, "I", 0)
-    body_size_position = find_field(metadata, message, MESSAGE_BODY_LENGTH_FIELD)
-    body_size = read_integer(metadata, "q", body_size_position) if body_size_position else 0
-    if body_size == 0:
+def get_buffer_widths(array: pa.Array) -> list[int]:
+    """Returns the element width of each IPC buffer of `array`, without those of its children."""
+    if isinstance(array, (pa.NullArray, pa.RunEndEncodedArray)):
         return []
-    batch = follow_field(metadata, message, MESSAGE_HEADER_FIELD)
-    if metadata[find_field(metadata, message, MESSAGE_HEADER_TYPE_FIELD)] == DICTIONARY_BATCH_TAG:
-        batch = follow_field(metadata, batch, DICTIONARY_BATCH_DATA_FIELD)
-    vector = follow_field(metadata, batch, RECORD_BATCH_BUFFERS_FIELD)
+    if isinstance(array, pa.UnionArray):
+        return [1, 4] if array.type.mode == "dense" else [1]
+    if isinstance(array, (pa.StructArray, pa.FixedSizeListArray)):
+        return [1]
+    if array.type.id in VIEW_REPLACEMENT_TYPES:
+        return [1, 16] + [1] * (len(array.buffers()) - 2)
+    if array.type.id in BINARY_TYPES:
+        return [1, 4 if BINARY_TYPES[array.type.id] == pa.binary() else 8, 1]
+    element_type = array.offsets.type if array.type.num_fields else array.type
+    return [1, *[element_type.bit_width // 8] * (array.type.num_buffers - 1)]
 
-    body = AlignedParts()
-    consumed_size = 0
-    for index in range(read_integer(metadata, "I", vector)):
-        position = vector + 4 + index * BUFFER_LOCATION.size
-        offset, size = BUFFER_LOCATION.unpack_from(metadata, position)
-        stream.take_views(offset - consumed_size)
-        consumed_size = offset + size
-        aligned_offset = body.append_region(*stream.take_views(size))
-        BUFFER_LOCATION.pack_into(metadata, position, aligned_offset, size)
-    stream.take_views(body_size - consumed_size)
-    struct.pack_into("<q", metadata, body_size_position, body.size)
-    return body.parts
+
+def count_dictionaries(array: pa.Array) -> int:
+    return sum(1 + count_dictionaries(dictionary) for dictionary in get_dictionaries(array))
+
+
+def frame_metadata(metadata: MessageMetadata, suffix: bytes = b"") -> bytes:
+    padding = bytes(get_padding_size(MESSAGE_PREFIX.size + len(metadata.data) + len(suffix)))
+    data = metadata.data + padding + suffix
+    return MESSAGE_PREFIX.pack(CONTINUATION_MARKER, len(data)) + data
+
+
+class StreamAligner:
+    """Moves the messages after the schema from `stream` to `output`, and records their ranges."""
+
+    def __init__(self, stream: BufferQueue, column_count: int) -> None:
+        self.stream = stream
+        self.output = AlignedParts()
+        self.shared_ranges: list[list[int]] = []
+        self.column_ranges: list[list[list[int]]] = [[] for _ in range(column_count)]
+
+    def append_region(self, ranges: list[list[int]], *buffers: bytes | memoryview) -> None:
+        start = self.output.append_region(*buffers)
+        if ranges and ranges[-1][1] == start:
+            start = ranges.pop()[0]
+        ranges.append([start, self.output.size])
+
+    def move_message(self, metadata: MessageMetadata, layout: list[tuple[int, int]]) -> None:
+        """`layout` has the column index and the element width of each buffer."""
+        buffers = []
+        consumed_size = aligned_size = 0
+        for position in metadata.get_buffer_positions():
+            offset, size = INTEGER_PAIR.unpack_from(metadata.data, position)
+            self.stream.take_views(offset - consumed_size)
+            buffers.append(self.stream.take_views(size))
+            INTEGER_PAIR.pack_into(metadata.data, position, aligned_size, size)
+            consumed_size = offset + size
+            aligned_size += size + get_padding_size(size)
+        self.stream.take_views(metadata.get_body_size() - consumed_size)
+        metadata.set_body_size(aligned_size)
+
+        self.append_region(self.shared_ranges, frame_metadata(metadata))
+        for views, (column_index, width) in zip(buffers, layout, strict=True):
+            typed_views = [set_element_width(view, width) for view in views]
+            self.append_region(self.column_ranges[column_index], *typed_views)
+
+    def move_messages(self, batches: deque[pa.RecordBatch]) -> None:
+        # The writer numbers the dictionaries in the order of the schema.
+        dictionary_columns = [
+            index
+            for index, column in enumerate(batches[0].columns if batches else [])
+            for _ in range(count_dictionaries(column))
+        ]
+        while metadata := self.stream.take_metadata():
+            if metadata.tag == DICTIONARY_BATCH_TAG:
+                column_index = dictionary_columns[metadata.get_dictionary_id()]
+                layout = [(column_index, 1)] * len(metadata.get_buffer_positions())
+            else:
+                layout = [
+                    (index, width)
+                    for index, column in enumerate(batches.popleft().columns)
+                    for array in walk_array(column)
+                    for width in get_buffer_widths(array)
+                ]
+            self.move_message(metadata, layout)
 
 
 def encode_value(table: pa.Table) -> list[memoryview]:
+    batches = compact_table(table)
     stream = BufferQueue()
     # Explicit options keep environment variables from selecting the legacy message prefix.
     with pa.ipc.new_stream(stream, table.schema, options=pa.ipc.IpcWriteOptions()) as writer:
-        if table.num_rows > 0:
-            writer.write_table(table)
-        else:
-            # write_table would write no batch, and so lose the dictionaries.
-            columns = [column.combine_chunks() for column in table.columns]
-            writer.write_batch(pa.RecordBatch.from_arrays(columns, schema=table.schema))
+        for batch in batches:
+            writer.write_batch(batch)
 
-    output = AlignedParts()
-    while True:
-        prefix = b"".join(stream.take_views(MESSAGE_PREFIX.size))
-        marker, metadata_size = MESSAGE_PREFIX.unpack(prefix)
-        if metadata_size == 0:
-            return [*output.parts, memoryview(prefix)]
-        metadata = bytearray().join(stream.take_views(metadata_size))
-        body = align_body(metadata, stream)
-        metadata_size += get_padding_size(MESSAGE_PREFIX.size + metadata_size)
-        output.append_region(MESSAGE_PREFIX.pack(marker, metadata_size) + metadata)
-        output.append_region(*body)
+    schema = stream.take_metadata()
+    assert schema is not None
+    aligner = StreamAligner(stream, table.num_columns)
+    aligner.move_messages(deque(batches))
+    ranges = {"shared": aligner.shared_ranges, "columns": aligner.column_ranges}
+    index = json.dumps(ranges, separators=(",", ":")).encode()
+    header = frame_metadata(schema, index + INDEX_TRAILER.pack(len(index), INDEX_MAGIC))
+    end_marker = MESSAGE_PREFIX.pack(CONTINUATION_MARKER, 0)
+    return [memoryview(header), *aligner.output.parts, memoryview(end_marker)]
 
 
 def decode_value(data: memoryview) -> pa.Table:

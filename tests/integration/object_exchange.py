@@ -1,0 +1,117 @@
+"""Exchanges stored objects between interpreters: object_exchange.py write|read FILE...
+
+`write` saves the stored bytes of each sample with a summary that is independent of library
+versions. `read` prints, as JSON, each sample that decodes to another summary or raises.
+"""
+
+import importlib.util
+import json
+import pickle
+import re
+import sys
+from pathlib import Path
+from random import Random
+
+import numpy as np
+import pandas as pd
+
+from stripecache._objects import decode_object, encode_object
+
+import object_samples
+
+IS_RELEASED_PACKAGE = importlib.util.find_spec("stripecache._arrow_ipc") is None
+HAS_ARROW = importlib.util.find_spec("pyarrow") is not None
+
+
+def summarize_frequency(values):
+    offset = getattr(values, "freq", None)
+    return offset and (type(offset).__name__, offset.n, offset.name.partition("-")[2])
+
+
+def summarize_cell(cell):
+    if isinstance(cell, pd.Timestamp):
+        return cell.isoformat(), getattr(cell.tz, "zone", None) or getattr(cell.tz, "key", "UTC")
+    if isinstance(cell, pd.Period):
+        return cell.ordinal, summarize_frequency(cell)
+    return repr(cell.item() if isinstance(cell, np.generic) else cell)
+
+
+def summarize_values(values):
+    dtype = values.dtype
+    if isinstance(dtype, pd.CategoricalDtype):
+        dtype = summarize_value(dtype.categories), dtype.ordered
+    else:
+        # pandas 1 has neither time units nor narrow numeric indexes, and only pandas 3 has `str`.
+        ignored = r"\[.*|\d+" if isinstance(values, pd.Index) else r"\[.*"
+        dtype = re.sub(ignored, "", "object" if str(dtype) == "str" else str(dtype))
+    return dtype, list(map(summarize_cell, values))
+
+
+def summarize_value(value):
+    if isinstance(value, pd.MultiIndex):
+        levels = map(value.get_level_values, range(value.nlevels))
+        return [(level.name, summarize_values(level)) for level in levels]
+    if isinstance(value, pd.Index):
+        return value.name, summarize_frequency(value), summarize_values(value)
+    if isinstance(value, pd.DataFrame):
+        columns = [summarize_values(column) for _, column in value.items()]
+        return summarize_value(value.index), summarize_value(value.columns), columns
+    if isinstance(value, np.ndarray):
+        return value.dtype.descr, value.shape, repr(value.tolist())
+    if type(value).__module__.startswith("pyarrow"):
+        from arrow_samples import get_cells
+
+        return list(map(str, value.schema)), get_cells(value)
+    if type(value).__module__.startswith("polars"):
+        return re.sub(r"\(ordering='\w+'\)", "", str(value.schema)), repr(value.rows())
+    return repr(value)
+
+
+def write_samples(path):
+    samples = {f"numpy/{name}": array for name, array in object_samples.ARRAYS.items()}
+    samples |= {f"pandas/{name}": frame for name, frame in object_samples.FRAMES.items()}
+    for seed in range(30):
+        samples[f"pandas/{seed}"] = object_samples.make_derived_pandas_frame(Random(seed))
+        if HAS_ARROW:
+            from arrow_samples import make_derived_arrow_table
+
+            samples[f"pyarrow/{seed}"] = make_derived_arrow_table(seed)
+            samples[f"polars/{seed}"] = object_samples.make_derived_polars_frame(Random(seed))
+    entries = []
+    for name, value in samples.items():
+        try:
+            content_type, parts = encode_object(value, False)
+        except TypeError:
+            assert IS_RELEASED_PACKAGE, name
+            continue
+        summary = json.dumps(summarize_value(value), default=str)
+        entries.append((name, content_type, b"".join(parts), summary))
+    path.write_bytes(pickle.dumps((IS_RELEASED_PACKAGE, entries)))
+
+
+def find_failures(path):
+    is_released_writer, entries = pickle.loads(path.read_bytes())
+    for name, content_type, data, expected in entries:
+        if not HAS_ARROW and name.startswith(("pyarrow/", "polars/")):
+            continue
+        try:
+            value = decode_object(content_type, object_samples.copy_to_aligned_view([data]), False)
+        except Exception as error:
+            yield {"writer": path.name, "sample": name, "error": repr(error)}
+            continue
+        actual = json.dumps(summarize_value(value), default=str)
+        if is_released_writer or IS_RELEASED_PACKAGE:
+            # Release 0.2 keeps an Enum dtype only if the Polars version marks it in Arrow.
+            actual, expected = (
+                re.sub(r"Enum\(.*?\)", "Categorical", x) for x in (actual, expected)
+            )
+        if actual != expected:
+            yield {"writer": path.name, "sample": name, "actual": actual, "expected": expected}
+
+
+if __name__ == "__main__":
+    paths = list(map(Path, sys.argv[2:]))
+    if sys.argv[1] == "write":
+        write_samples(*paths)
+    else:
+        print(json.dumps([failure for path in paths for failure in find_failures(path)]))
