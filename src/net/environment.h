@@ -96,9 +96,9 @@ using RequestCallback =
 
 class Environment;
 
-// Owns a timer or a call, and must not outlive its Environment. Destruction or assignment cancels
-// it: afterwards no callback runs, and the transport accesses neither its sink nor its payload. A
-// cancelled request may still be delivered. A callback may destroy its own handle.
+// Owns a timer, a call or tasks, and must not outlive its Environment. Destruction or assignment
+// cancels it: afterwards no callback runs, and the transport accesses neither its sink nor its
+// payload. A cancelled request may still be delivered. A callback may destroy its own handle.
 class [[nodiscard]] Handle {
  public:
   Handle() = default;
@@ -142,6 +142,12 @@ class Environment {
   // Returns when bytes from `address` last arrived on an outgoing connection, replies to cancelled
   // calls included, or TimePoint() if that is unknown.
   virtual TimePoint GetLastReceiveTime(const Address& address) = 0;
+
+  // Runs task(0) to task(task_count - 1) on worker threads, which start them in this order, and
+  // then `on_done` as a callback. Cancellation skips the tasks that have not started and waits for
+  // the others, so each should take at most a millisecond. Tasks must not use the Environment.
+  virtual Handle StartTasks(size_t task_count, std::function<void(size_t)> task,
+                            std::function<void()> on_done) = 0;
 
   // Runs task(0) to task(task_count - 1), on several threads if idle cores exist, and returns when
   // all have finished. Tasks must not use the Environment.

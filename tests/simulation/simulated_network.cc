@@ -550,6 +550,15 @@ TimePoint SimulatedProcess::GetLastReceiveTime(const Address& address) {
   return entry == last_receive_times_.end() ? TimePoint() : entry->second;
 }
 
+Handle SimulatedProcess::StartTasks(size_t task_count, std::function<void(size_t)> task,
+                                    std::function<void()> on_done) {
+  return StartTimer(network_.DrawDuration(0s, network_.options_.max_task_time),
+                    [task_count, task = std::move(task), on_done = std::move(on_done)] {
+                      for (size_t index = task_count; index > 0; --index) task(index - 1);
+                      on_done();
+                    });
+}
+
 void SimulatedProcess::RunParallel(size_t task_count, const std::function<void(size_t)>& task) {
   for (size_t index = task_count; index > 0; --index) task(index - 1);
 }

@@ -39,6 +39,8 @@ struct NetworkOptions {
   // A payload arrives in pieces of 1 to max_piece_bytes, piece_interval apart.
   uint64_t max_piece_bytes = 256 * kKiB;
   Duration piece_interval = 20us;
+  // The tasks of one StartTasks call take up to this long.
+  Duration max_task_time = 100us;
   // The monotonic clock of each new process is ahead by up to this much.
   Duration max_clock_offset{0};
 };
@@ -287,6 +289,8 @@ class SimulatedProcess final : public Environment {
                    ReplyCallback callback) override;
   void SendNotice(const Address& address, OutgoingMessage notice) override;
   TimePoint GetLastReceiveTime(const Address& address) override;
+  Handle StartTasks(size_t task_count, std::function<void(size_t)> task,
+                    std::function<void()> on_done) override;
   void RunParallel(size_t task_count, const std::function<void(size_t)>& task) override;
   void AddToCounter(std::string_view name, uint64_t amount) override;
 

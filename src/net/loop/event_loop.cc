@@ -18,8 +18,8 @@
 #include "net/connection/socket.h"
 #include "net/loop/call_table.h"
 #include "net/loop/callback_queue.h"
+#include "net/loop/job_table.h"
 #include "net/loop/timer_queue.h"
-#include "net/loop/transfer_pool.h"
 
 namespace stripecache {
 namespace {
@@ -66,11 +66,16 @@ class EpollEventLoop final : public EventLoop {
   TimePoint GetLastReceiveTime(const Address& address) override {
     return connections_.GetLastReceiveTime(address);
   }
+  Handle StartTasks(size_t task_count, std::function<void(size_t)> task,
+                    std::function<void()> on_done) override {
+    jobs_.AddJob(++last_id_, task_count, std::move(task), std::move(on_done), runs_tasks_);
+    return {this, last_id_};
+  }
   void RunParallel(size_t task_count, const std::function<void(size_t)>& task) override {
-    if (context_.use_transfer_threads && task_count > 1) {
-      return RunOnTransferThreads(task_count, GetIdleCoreCount(), task);
+    Job job(task_count, std::cref(task));
+    if (context_.use_transfer_threads && task_count > 1) job.OfferTasks(task_count - 1);
+    while (job.RunNextTask()) {
     }
-    for (size_t index = 0; index < task_count; ++index) task(index);
   }
   void AddToCounter(std::string_view name, uint64_t amount) override {
     const std::lock_guard lock(counter_mutex_);
@@ -80,6 +85,7 @@ class EpollEventLoop final : public EventLoop {
   Result<Address> Listen(const Address& address, RequestCallback callback) override;
   void RunUntil(const std::function<bool()>& is_done) override;
   void Poll() override;
+  void SetRunsTasks(bool runs_tasks) override { runs_tasks_ = runs_tasks; }
   void Post(std::function<void()> callback) override {
     callback_queue_.PostCallback(std::move(callback));
   }
@@ -98,7 +104,7 @@ class EpollEventLoop final : public EventLoop {
 
  private:
   void CancelHandle(uint64_t id) override {
-    if (!calls_.RemoveCall(id)) timers_.RemoveTimer(id);
+    if (!calls_.RemoveCall(id) && !jobs_.RemoveJob(id)) timers_.RemoveTimer(id);
   }
 
   uint64_t AddTimer(Duration delay, std::function<void()> callback);
@@ -124,11 +130,13 @@ class EpollEventLoop final : public EventLoop {
   ConnectionTable connections_;
   CallTable calls_;
   CallbackQueue callback_queue_;
+  JobTable jobs_;
   std::optional<CloseOnForkDescriptor> listener_;
   RequestCallback request_callback_;
   TimePoint next_accept_warning_time_;
   bool is_isolated_ = false;
   bool is_running_ = false;
+  bool runs_tasks_ = false;
 };
 
 class SocketReplyChannel final : public ReplyChannel {
@@ -158,7 +166,8 @@ EpollEventLoop::EpollEventLoop(EventLoopOptions options, FileDescriptor epoll,
       connections_(context_, options.max_buffered_bytes,
                    [this](Connection& connection) { calls_.HandleConnectionFailure(connection); }),
       calls_(*this, connections_),
-      callback_queue_(std::move(callback_queue_event)) {
+      callback_queue_(std::move(callback_queue_event)),
+      jobs_(callback_queue_, options.use_transfer_threads) {
   const Nonce nonce = GenerateNonce();
   std::seed_seq seed(nonce.begin(), nonce.end());
   random_.seed(seed);
@@ -175,6 +184,7 @@ EpollEventLoop::EpollEventLoop(EventLoopOptions options, FileDescriptor epoll,
 
 // Callbacks may own handles, whose destructors need the tables to be intact.
 EpollEventLoop::~EpollEventLoop() {
+  jobs_.RemoveAllJobs();
   timers_.RemoveAllTimers();
   calls_.RemoveAllCalls();
   connections_.CloseAllConnections();
@@ -237,6 +247,8 @@ void EpollEventLoop::FlushConnections() {
 
 // Sockets come before timers, so that after a pause a reply that has arrived beats its timeout.
 void EpollEventLoop::HandleEvents(Duration max_wait_time) {
+  jobs_.RunLoopTask();
+  if (jobs_.HasLoopTasks()) max_wait_time = 0s;
   const Duration timeout =
       std::clamp(timers_.GetNextDeadline() - GetTime(), Duration(0), max_wait_time);
   if (is_isolated_) {

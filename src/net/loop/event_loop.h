@@ -27,8 +27,8 @@ struct EventLoopOptions {
   Credentials credentials;
   // Null selects a limit of GetDefaultMaxConnectionCount().
   std::shared_ptr<ConnectionLimit> connection_limit;
-  // Lets large payloads and RunParallel use the process-wide transfer threads while cores are
-  // idle. Clients set it; daemons stay single-threaded.
+  // Lets large payloads and tasks use the process-wide worker threads. Clients set it; daemons stay
+  // single-threaded.
   bool use_transfer_threads = false;
   // A connection is closed if its handshake, a partial frame, a payload or its send queue makes no
   // progress for this long. Time during which the loop does not run is not counted.
@@ -63,6 +63,10 @@ class EventLoop : public Environment {
   virtual void RunUntil(const std::function<bool()>& is_done) = 0;
   // Handles the events that are ready, without waiting.
   virtual void Poll() = 0;
+
+  // Whether the loop's thread takes part in the tasks that start from now on, one between two
+  // polls. That saves two wakeups, but delays other callbacks, so it suits a loop with one user.
+  virtual void SetRunsTasks(bool runs_tasks) = 0;
 
   // Runs `callback` on the loop's thread.
   virtual void Post(std::function<void()> callback) = 0;

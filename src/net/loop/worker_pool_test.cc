@@ -1,4 +1,4 @@
-#include "net/loop/transfer_pool.h"
+#include "net/loop/worker_pool.h"
 
 #include <sys/wait.h>
 
@@ -7,18 +7,25 @@
 namespace stripecache {
 namespace {
 
-using TransferPoolTest = LoopbackTest;
+using WorkerPoolTest = LoopbackTest;
+
+void RunJob(size_t task_count, const std::function<void(size_t)>& task) {
+  Job job(task_count, task);
+  job.OfferTasks(task_count);
+  while (job.RunNextTask()) {
+  }
+}
 
 bool RunsEachTaskOnce(size_t task_count) {
   std::vector<int> run_counts(task_count);
-  RunOnTransferThreads(task_count, /*max_thread_count=*/6, [&](size_t index) {
+  RunJob(task_count, [&](size_t index) {
     std::this_thread::sleep_for(index * 20us);  // Some tasks outlast the caller's spinning.
     ++run_counts[index];
   });
   return run_counts == std::vector<int>(task_count, 1);
 }
 
-TEST_F(TransferPoolTest, ConcurrentCallersRunEachTaskOnce) {
+TEST_F(WorkerPoolTest, ConcurrentCallersRunEachTaskOnce) {
   std::vector<std::jthread> threads(3);
   for (std::jthread& thread : threads) {
     thread = std::jthread([] {
@@ -27,13 +34,13 @@ TEST_F(TransferPoolTest, ConcurrentCallersRunEachTaskOnce) {
   }
 }
 
-TEST_F(TransferPoolTest, WorksInAChildForkedDuringAnotherThreadsJob) {
+TEST_F(WorkerPoolTest, WorksInAChildForkedDuringAnotherThreadsJob) {
 #if defined(__SANITIZE_THREAD__) || defined(__SANITIZE_ADDRESS__)
   GTEST_SKIP() << "the sanitizers do not support new threads after a multithreaded fork";
 #endif
   std::atomic<int> started_count = 0;
   const std::jthread thread([&](const std::stop_token& stop) {
-    RunOnTransferThreads(16, /*max_thread_count=*/15, [&](size_t) {
+    RunJob(16, [&](size_t) {
       ++started_count;
       while (!stop.stop_requested()) std::this_thread::sleep_for(1ms);
     });
@@ -46,7 +53,39 @@ TEST_F(TransferPoolTest, WorksInAChildForkedDuringAnotherThreadsJob) {
   EXPECT_EQ(wait_status, 0);
 }
 
-TEST_F(TransferPoolTest, ParallelTransfersArriveIntactWhileOthersAreCancelled) {
+TEST_F(WorkerPoolTest, LoopReportsTheEndOfItsTasksWithAndWithoutWorkers) {
+  for (const bool use_workers : {false, true}) {
+    StartClient({.use_transfer_threads = use_workers});
+    for (size_t task_count = 0; task_count < 8; ++task_count) {
+      client->SetRunsTasks(task_count % 2 == 1);
+      std::vector<int> run_counts(task_count);
+      bool is_done = false;
+      const Handle tasks = client->StartTasks(
+          task_count, [&](size_t index) { ++run_counts[index]; }, [&] { is_done = true; });
+      client->RunUntil([&] { return is_done; });
+      EXPECT_EQ(run_counts, std::vector<int>(task_count, 1));
+    }
+  }
+}
+
+TEST_F(WorkerPoolTest, CancellationWaitsForRunningTasksAndSkipsTheRest) {
+  StartClient({.use_transfer_threads = true});
+  std::atomic<int> started_count = 0;
+  std::atomic<int> finished_count = 0;
+  const auto task = [&](size_t) {
+    ++started_count;
+    std::this_thread::sleep_for(1ms);
+    ++finished_count;
+  };
+  Handle tasks = client->StartTasks(INT32_MAX, task, [] { ADD_FAILURE(); });
+  PollUntil([&] { return started_count > 0; });
+  tasks = {};
+  const int expected_count = finished_count;
+  client->Poll();
+  EXPECT_EQ(started_count, expected_count);
+}
+
+TEST_F(WorkerPoolTest, ParallelTransfersArriveIntactWhileOthersAreCancelled) {
   StartClient({.use_transfer_threads = true});
   std::vector<std::unique_ptr<EventLoop>> servers(6);
   std::vector<EventLoop*> loops = {client.get()};

@@ -1,0 +1,37 @@
+#include "net/loop/job_table.h"
+
+namespace stripecache {
+
+void JobTable::AddJob(uint64_t id, size_t task_count, std::function<void(size_t)> task,
+                      std::function<void()> on_done, bool is_loop_free) {
+  const auto on_finished = [this, id] {
+    callback_queue_.PostCallback([this, id] { FinishJob(id); });
+  };
+  Entry& entry = entries_[id];
+  entry = {std::move(on_done), std::make_unique<Job>(task_count, std::move(task), on_finished)};
+  if (task_count == 0) return on_finished();
+  const size_t worker_count = use_workers_ ? task_count - (is_loop_free ? 1 : 0) : 0;
+  if (worker_count == 0 || !entry.job->OfferTasks(worker_count) || is_loop_free) {
+    loop_job_ids_.push_back(id);
+  }
+}
+
+void JobTable::RemoveAllJobs() {
+  while (!entries_.empty()) RemoveJob(entries_.begin()->first);
+}
+
+void JobTable::RunLoopTask() {
+  for (; HasLoopTasks(); loop_job_ids_.pop_front()) {
+    const auto entry = entries_.find(loop_job_ids_.front());
+    if (entry != entries_.end() && entry->second.job->RunNextTask()) return;
+  }
+}
+
+void JobTable::FinishJob(uint64_t id) {
+  const auto entry = entries_.extract(id);
+  if (entry.empty()) return;
+  entry.mapped().job.reset();
+  entry.mapped().on_done();
+}
+
+}  // namespace stripecache
