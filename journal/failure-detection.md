@@ -22,8 +22,10 @@ length of a pause.
 ## Faster evidence
 
 A paused process still accepts connections, and a killed one refuses them. Three refusals replace a
-node 2 s after its last heartbeat, which gains 6.5 s. A single failure is not enough, since it can be
-an old connection closing. A refusal is not proof for a reset, because a firewall can cause it.
+node 2 s after its last heartbeat, which gains 6.5 s. At first every fast connection error
+counted, so a missing route on the controller's host made its nodes dead in 2 s. Now only ECONNREFUSED
+does. A refusal is not proof for a reset or for [discarding chunks](absent-nodes.md), because a firewall
+can cause it.
 
 A heartbeat from a new incarnation is not proof either: a delayed heartbeat of an earlier process
 looks the same. The controller registers an incarnation only from the reply to its own probe. That
