@@ -31,6 +31,10 @@ CONDA_PACKAGES = python=3.11 ruff=0.16 mypy=2.3 pytest numpy=2 pandas=3 pyarrow 
 OLD_CONDA_DIRECTORY ?= $(CURDIR)/build-tools/conda-old
 OLD_CONDA_PACKAGES = python=3.11 pytest numpy=1.26 pandas=2.2 pyarrow=16 polars=1.17 scipy
 
+# The previous release, from which `make test-upgrade` starts.
+RELEASED_COMMIT = f0a8c11
+RELEASED_DIRECTORY = $(CURDIR)/build-tools/released-$(RELEASED_COMMIT)
+
 # A shell starts background jobs with SIGINT ignored, but some tests send it.
 TEST_ENVIRONMENT = env --default-signal=INT \
 	PATH="$$PATH:$(SERVER_DIRECTORY)/usr/bin:$(CONDA_DIRECTORY)/bin" \
@@ -38,7 +42,7 @@ TEST_ENVIRONMENT = env --default-signal=INT \
 list_files = git ls-files -z --cached --others --exclude-standard
 
 .PHONY: build build-all clean conda-tools configure deb demo lint lint-cpp lint-format \
-	lint-scripts lint-tools test test-conda test-tools
+	lint-scripts lint-tools test test-conda test-tools test-upgrade
 
 build: configure
 	cmake --build $(BUILD_DIRECTORY) --parallel $(JOBS) --target product
@@ -60,6 +64,16 @@ test: test-tools build-all
 		--output-on-failure --no-tests=error --progress
 	$(TEST_ENVIRONMENT) $(PYTHON) -m pytest --numprocesses $(PYTEST_JOBS) --dist loadfile \
 		--durations 10
+
+$(RELEASED_DIRECTORY)/is-built:
+	mkdir -p "$(RELEASED_DIRECTORY)"
+	git archive $(RELEASED_COMMIT) | tar --extract --directory "$(RELEASED_DIRECTORY)"
+	$(MAKE) --directory "$(RELEASED_DIRECTORY)" build BUILD_DIRECTORY=build
+	touch $@
+
+test-upgrade: test-tools build $(RELEASED_DIRECTORY)/is-built
+	$(TEST_ENVIRONMENT) STRIPECACHE_RELEASED_BUILD_DIRECTORY="$(RELEASED_DIRECTORY)/build" \
+		$(PYTHON) -m pytest --numprocesses $(PYTEST_JOBS) tests/integration/test_upgrade.py
 
 test-tools:
 	@scripts/install-packages.sh $(BUILD_PACKAGES) $(TEST_PACKAGES)

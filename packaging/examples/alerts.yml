@@ -35,6 +35,13 @@ groups:
         annotations:
           summary: "Controller {{ $labels.instance }} cannot use etcd or its state file."
 
+      - alert: StripecacheTokenFileInvalid
+        expr: stripecache_token_file_invalid == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has an invalid token file, so revoked tokens stay valid."
+
       - alert: StripecacheRepairStalled
         expr: sum(stripecache_repair_backlog_bytes) > 0
         for: 15m

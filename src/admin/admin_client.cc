@@ -94,5 +94,6 @@ Status AdminClient::FormCluster(const FormClusterRequest& request) {
 template Result<ClusterStatus> AdminClient::CallLeader(const GetClusterStatusRequest&);
 template Result<EmptyReply> AdminClient::CallLeader(const DrainRequest&);
 template Result<EmptyReply> AdminClient::CallLeader(const DeclareDeadRequest&);
+template Result<EmptyReply> AdminClient::CallLeader(const RaiseFeatureLevelRequest&);
 
 }  // namespace stripecache

@@ -23,9 +23,17 @@ constexpr Duration kRedundancyTimeout = 900ms;
 void CollectStatistics(EventLoop& loop, ClusterObservation& observation) {
   CallBatch batch(loop, kStatisticsTimeout);
   std::set<Address> called_addresses;
+  const auto describe_daemon = [&](const Address& address) {
+    batch.AddCall(address, DescribeDaemonRequest(), [&, address](auto response) {
+      if (response.status.IsOk() || response.status.GetCode() == StatusCode::kInvalidArgument) {
+        observation.daemons[address] = std::move(response.reply);
+      }
+    });
+  };
   const auto call_node = [&](const NodeInfo& node) {
     if (node.state == NodeState::kDead || !called_addresses.insert(node.member.address).second)
       return;
+    describe_daemon(node.member.address);
     batch.AddCall(node.member.address, GetStatisticsRequest(), [&](auto response) {
       if (response.status.IsOk()) observation.statistics.push_back(std::move(response.reply));
     });
@@ -35,6 +43,7 @@ void CollectStatistics(EventLoop& loop, ClusterObservation& observation) {
   };
   observation.unreachable_controllers = observation.map.controllers;
   for (const Address& controller : observation.map.controllers) {
+    describe_daemon(controller);
     batch.AddCall(controller, GetClusterStatusRequest(), [&, controller](auto response) {
       if (response.status.IsOk() || response.status.GetCode() == StatusCode::kNotReady) {
         std::erase(observation.unreachable_controllers, controller);
@@ -150,9 +159,28 @@ std::string DescribeUnevenRacks(const ClusterReport& report, size_t required_rac
                      QuoteText(largest->first), FormatSize(largest->second));
 }
 
+std::vector<std::string> ListTokenFileWarnings(const ClusterObservation& observation) {
+  std::map<std::string, std::vector<Address>> addresses_by_error;
+  for (const auto& [address, daemon] : observation.daemons) {
+    if (!daemon.token_file_error.empty())
+      addresses_by_error[daemon.token_file_error].push_back(address);
+  }
+  std::vector<std::string> warnings;
+  warnings.reserve(addresses_by_error.size());
+  for (const auto& [error, addresses] : addresses_by_error) {
+    warnings.push_back(fmt::format(
+        "a token file is invalid on {}{}, so its previous tokens stay valid, revoked ones "
+        "included: {}",
+        FormatAddress(addresses.front()),
+        addresses.size() > 1 ? fmt::format(" and {} more daemons", addresses.size() - 1) : "",
+        EscapeText(error)));
+  }
+  return warnings;
+}
+
 std::vector<std::string> ListWarnings(const ClusterObservation& observation,
                                       const ClusterReport& report) {
-  std::vector<std::string> warnings;
+  std::vector<std::string> warnings = ListTokenFileWarnings(observation);
   if (report.unavailable_group_count > 0) {
     warnings.push_back(fmt::format("{} of {} groups have no quorum, so their keys are unavailable",
                                    report.unavailable_group_count, report.parameters.group_count));
@@ -233,6 +261,15 @@ ClusterReport BuildClusterReport(const ClusterObservation& observation) {
     report.changing_group_count =
         std::max(report.changing_group_count, status->changing_group_count);
     report.pending_move_count = status->pending_move_count;
+  }
+  report.feature_level = observation.map.feature_level;
+  for (const auto& [address, daemon] : observation.daemons) {
+    report.daemon_releases[address] = daemon.release;
+    for (const ClientActivity& client : daemon.clients) {
+      Duration& idle_time =
+          report.client_idle_times.emplace(client.release, client.idle_time).first->second;
+      idle_time = std::min(idle_time, client.idle_time);
+    }
   }
   report.warnings = ListWarnings(observation, report);
   return report;

@@ -2,12 +2,14 @@
 #pragma once
 
 #include <array>
+#include <map>
 #include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "admin/admin_client.h"
+#include "protocol/daemon_messages.h"
 #include "protocol/maintenance_messages.h"
 #include "protocol/storage_messages.h"
 
@@ -25,6 +27,7 @@ struct ClusterObservation {
   std::vector<Address> unreachable_controllers;
   std::vector<NodeStatistics> statistics;  // Of the nodes that answered.
   RedundancySummary redundancy;
+  std::map<Address, DaemonDescription> daemons;  // The nodes and controllers that answered.
 };
 
 struct NodeReport : NodeStatus {
@@ -42,6 +45,10 @@ struct ClusterReport {
   uint32_t unavailable_group_count = 0;  // Without a quorum among the nodes that answered.
   uint32_t changing_group_count = 0;
   uint32_t pending_move_count = 0;
+  FeatureLevel feature_level = FeatureLevel::kLevel1;
+  std::map<Address, Release> daemon_releases;
+  // The time since a client of each release last read or wrote.
+  std::map<Release, Duration> client_idle_times;
   std::vector<std::string> warnings;
 
   bool IsRebalancing() const { return changing_group_count > 0 || pending_move_count > 0; }

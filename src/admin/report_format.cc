@@ -97,6 +97,25 @@ std::string DescribeRebalancing(const ClusterReport& report) {
                      report.pending_move_count);
 }
 
+std::string DescribeDaemonReleases(const ClusterReport& report) {
+  std::map<Release, int> daemon_counts;
+  for (const auto& [address, release] : report.daemon_releases) ++daemon_counts[release];
+  std::string text = fmt::format("feature level {}", static_cast<int>(report.feature_level));
+  for (const auto& [release, count] : daemon_counts)
+    text += fmt::format(", {} on {} daemons", FormatRelease(release), count);
+  if (report.feature_level < kMaxFeatureLevel) text += "; `upgrade finalize` is pending";
+  return text;
+}
+
+std::string DescribeClientReleases(const ClusterReport& report) {
+  std::string text;
+  for (const auto& [release, idle_time] : report.client_idle_times) {
+    text += fmt::format("{}{} seen {:.0f} s ago", text.empty() ? "" : ", ", FormatRelease(release),
+                        ToSeconds(idle_time));
+  }
+  return text.empty() ? "none seen" : text;
+}
+
 }  // namespace
 
 std::string FormatReportAsJson(const ClusterReport& report) {
@@ -121,7 +140,17 @@ std::string FormatReportAsJson(const ClusterReport& report) {
       {"changing_group_count", report.changing_group_count},
       {"pending_move_count", report.pending_move_count},
       {"move_backlog_bytes", redundancy.move_backlog_bytes},
+      {"feature_level", static_cast<int>(report.feature_level)},
+      {"daemon_versions", Json::object()},
+      {"client_versions", Json::array()},
       {"nodes", Json::array()}};
+  for (const auto& [address, release] : report.daemon_releases) {
+    json["daemon_versions"][FormatAddress(address)] = FormatRelease(release);
+  }
+  for (const auto& [release, idle_time] : report.client_idle_times) {
+    json["client_versions"].push_back(
+        {{"version", FormatRelease(release)}, {"idle_seconds", ToSeconds(idle_time)}});
+  }
   for (const NodeReport& entry : report.nodes) {
     const NodeStatistics statistics = entry.statistics.value_or(NodeStatistics());
     json["nodes"].push_back({{"id", entry.node.node_id},
@@ -150,6 +179,8 @@ std::string FormatReportAsText(const ClusterReport& report) {
       {"health", DescribeHealth(report)},
       {"controller", report.leader_address ? FormatAddress(*report.leader_address) : "unreachable"},
       {"nodes", DescribeNodeStates(report)},
+      {"versions", DescribeDaemonReleases(report)},
+      {"clients", DescribeClientReleases(report)},
       {"objects", fmt::format("{}: {} logical, {} coded; {} evicted", objects.object_count,
                               FormatSize(objects.logical_bytes), FormatSize(objects.coded_bytes),
                               objects.evicted_object_count)},

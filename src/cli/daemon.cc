@@ -7,13 +7,14 @@
 #include <csignal>
 #include <future>
 
-#include "common/release.h"
+#include "protocol/data_messages.h"
 
 namespace stripecache {
 namespace {
 
 // A loop that does not answer within this time is reported as not ready.
 constexpr Duration kCollectionTimeout = 5s;
+constexpr size_t kMaxClientReleaseCount = 64;
 
 Result<Address> ResolveOption(std::string_view name, const std::string& text) {
   Result<Address> address = ResolveAddress(text);
@@ -57,7 +58,17 @@ Result<std::unique_ptr<MetricsServer>> StartMetricsServer(const DaemonOptions& o
   ASSIGN_OR_RETURN(const Address address,
                    ResolveOption("--metrics-listen", options.metrics_address));
   RETURN_IF_ERROR(credentials.ValidateListenAddress(address));
-  auto server = MetricsServer::Start(address, std::move(collector));
+  const auto collect_all = [credentials,
+                            collector = std::move(collector)]() -> Result<MetricsSnapshot> {
+    ASSIGN_OR_RETURN(MetricsSnapshot snapshot, collector());
+    snapshot.AddGauge("build_info", "1, with the release of the process", 1,
+                      {{"version", GetReleaseVersion()}});
+    snapshot.AddGauge("token_file_invalid",
+                      "1 while a token file is invalid, so that its previous tokens apply",
+                      credentials.CheckFiles().IsOk() ? 0 : 1);
+    return snapshot;
+  };
+  auto server = MetricsServer::Start(address, collect_all);
   if (!server.IsOk()) return MakeOptionError("--metrics-listen", server.GetStatus());
   return server;
 }
@@ -116,15 +127,40 @@ Result<std::unique_ptr<ClusterDaemon>> ClusterDaemon::Start(const ClusterDaemonO
       spdlog::warn("fault injection: isolation {}", is_isolated ? "started" : "ended");
     });
   }
-  const Result<Address> bound_address = loop.Listen(
-      listen_address, [self = daemon.get()](const IncomingMessage& message, auto channel) {
-        return self->request_callback_(message, std::move(channel));
+  daemon->dispatcher_.RegisterHandler<DescribeDaemonRequest>(
+      [self = daemon.get()](auto, const auto& responder) {
+        responder.SendReply(self->DescribeDaemon());
       });
+  const Result<Address> bound_address =
+      loop.Listen(listen_address, std::bind_front(&ClusterDaemon::HandleRequest, daemon.get()));
   if (!bound_address.IsOk()) return MakeOptionError("--listen", bound_address.GetStatus());
   if (advertised_address.port == 0) advertised_address.port = bound_address->port;
   spdlog::info("stripecache {} is listening on {}, advertised as {}", GetReleaseVersion(),
                FormatAddress(*bound_address), FormatAddress(advertised_address));
   return daemon;
+}
+
+PayloadReceiver ClusterDaemon::HandleRequest(const IncomingMessage& message,
+                                             std::shared_ptr<ReplyChannel> channel) {
+  if (message.type == DescribeDaemonRequest::kType)
+    return dispatcher_.HandleRequest(message, std::move(channel));
+  if (message.type == ReadRequest::kType || message.type == ReserveRequest::kType) {
+    client_request_times_[message.sender_release] = loop_->GetTime();
+    // The lowest releases are those that an operator looks for.
+    if (client_request_times_.size() > kMaxClientReleaseCount) {
+      client_request_times_.erase(std::prev(client_request_times_.end()));
+    }
+  }
+  return request_callback_(message, std::move(channel));
+}
+
+DaemonDescription ClusterDaemon::DescribeDaemon() const {
+  DaemonDescription description{GetOwnRelease(), kMaxFeatureLevel,
+                                credentials_.CheckFiles().GetMessage()};
+  for (const auto& [release, request_time] : client_request_times_) {
+    description.clients.push_back({release, loop_->GetTime() - request_time});
+  }
+  return description;
 }
 
 Status ClusterDaemon::ServeRequests(RequestCallback request_callback,

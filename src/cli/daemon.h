@@ -8,6 +8,7 @@
 #include "cli/command.h"
 #include "metrics/metrics_server.h"
 #include "net/loop/event_loop.h"
+#include "protocol/daemon_messages.h"
 
 namespace stripecache {
 
@@ -59,10 +60,16 @@ class ClusterDaemon {
                        const std::function<bool()>& is_done);
 
  private:
+  PayloadReceiver HandleRequest(const IncomingMessage& message,
+                                std::shared_ptr<ReplyChannel> channel);
+  DaemonDescription DescribeDaemon() const;
+
   ClusterDaemonOptions options_;
   Credentials credentials_;
   Address advertised_address_;
+  Dispatcher dispatcher_;
   RequestCallback request_callback_;
+  std::map<Release, TimePoint> client_request_times_;  // The latest of each release.
   std::unique_ptr<EventLoop> loop_;
 };
 

@@ -19,7 +19,8 @@ void RaiseFileDescriptorLimit() {
 void AddCommands(Command& program, std::string_view selected_name) {
   for (const auto add_commands :
        {AddObjectCommands, AddStatusCommand, AddMembershipCommands, AddClusterCommand,
-        AddBenchCommand, AddNodeCommand, AddControllerCommand, AddInitCommand, AddGatewayCommand}) {
+        AddBenchCommand, AddNodeCommand, AddControllerCommand, AddInitCommand, AddUpgradeCommand,
+        AddGatewayCommand}) {
     add_commands(program);
     if (program.HasSubcommand(selected_name)) return;
   }

@@ -12,6 +12,7 @@ void AddClusterCommand(Command& program);
 void AddNodeCommand(Command& program);
 void AddControllerCommand(Command& program);
 void AddInitCommand(Command& program);
+void AddUpgradeCommand(Command& program);
 void AddGatewayCommand(Command& program);
 void AddBenchCommand(Command& program);
 

@@ -52,7 +52,9 @@ def start_cluster(tmp_path, exit_stack):
 def start_daemon(tmp_path, exit_stack):
     """A function that starts a Daemon for this test: start_daemon("node", "--listen", address)."""
     log_paths = (tmp_path / f"daemon-{index}.log" for index in itertools.count())
-    return lambda *arguments: exit_stack.enter_context(Daemon(next(log_paths), *arguments))
+    return lambda *arguments, **options: exit_stack.enter_context(
+        Daemon(next(log_paths), *arguments, **options)
+    )
 
 
 @pytest.fixture

@@ -152,10 +152,10 @@ class Cluster:
 class Daemon(subprocess.Popen):
     """A foreground stripecache process whose output goes to `log_path`."""
 
-    def __init__(self, log_path, *arguments):
+    def __init__(self, log_path, *arguments, executable=EXECUTABLE):
         self.log_path = log_path
         with open(log_path, "wb") as log:
-            command = [EXECUTABLE, *map(str, arguments)]
+            command = [executable, *map(str, arguments)]
             super().__init__(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
 
     def __exit__(self, *exception):

@@ -7,7 +7,7 @@ import secrets
 import pytest
 import wire_client as wire
 
-from harness import run_stripecache, wait_until
+from harness import fetch_http, is_listening, run_stripecache, wait_until
 
 ROLE_OPTIONS = {
     "read": "--read-token-file",
@@ -156,3 +156,32 @@ def test_rotation_of_all_tokens_fails_no_call(cluster):
         "all nodes are up with the new secret",
     )
     assert cluster.run_command("read", "get", "key").stdout == b"rotated"
+
+
+def test_quotes_and_comments_are_not_part_of_a_token(cluster):
+    token = cluster.tokens["read"]
+    for line in [b"%s # analysts", b'"%s"', b"'%s'\t# until 'May'"]:
+        cluster.write_tokens("client", line % token)
+        assert cluster.run_command("client", "get", "key").stdout == b"old"
+
+
+def test_invalid_token_file_is_reported_and_does_not_delay_other_revocations(cluster):
+    def list_token_warnings():
+        status = json.loads(cluster.run_command("admin", "status", "--json").stdout)
+        return [warning for warning in status["warnings"] if "token file" in warning]
+
+    metrics_address = cluster.reserve_address()
+    cluster.start_node(f"--metrics-listen={metrics_address}", *cluster.token_options)
+    wait_until(lambda: is_listening(metrics_address), "the node serves metrics")
+    assert list_token_warnings() == []
+
+    cluster.write_tokens("read", b"# revoked")
+    cluster.write_tokens("write", cluster.tokens["wrong"])
+    wait_until(lambda: cluster.count_accepting_daemons(cluster.tokens["write"]) == 0, "it ends")
+    [warning] = wait_until(list_token_warnings, "status warns")
+    assert f"{cluster.directory / 'read'} has 0 tokens" in warning
+    assert "\nstripecache_token_file_invalid 1\n" in fetch_http(metrics_address, "/metrics")[1]
+
+    cluster.write_tokens("read", secrets.token_hex(16).encode())
+    wait_until(lambda: cluster.count_accepting_daemons(cluster.tokens["read"]) == 0, "it ends")
+    assert list_token_warnings() == []

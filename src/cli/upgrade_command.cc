@@ -1,0 +1,51 @@
+// The subcommand that ends a rolling upgrade.
+
+#include "admin/cluster_report.h"
+#include "cli/subcommands.h"
+#include "cli/value_io.h"
+
+namespace stripecache {
+namespace {
+
+// The leader checks the nodes, but does not know the releases of its standbys.
+Status ValidateControllers(const ClusterObservation& observation) {
+  for (const Address& address : observation.map.controllers) {
+    const auto daemon = observation.daemons.find(address);
+    if (daemon == observation.daemons.end()) {
+      return MakeError(StatusCode::kUnavailable,
+                       "controller {} did not answer, so its release is unknown",
+                       FormatAddress(address));
+    }
+    if (daemon->second.max_feature_level < kMaxFeatureLevel) {
+      return MakeError(StatusCode::kRefused, "controller {} has release {}; upgrade it to {}",
+                       FormatAddress(address), FormatRelease(daemon->second.release),
+                       GetReleaseVersion());
+    }
+  }
+  return {};
+}
+
+Status FinalizeUpgrade(const ClientOptions& options) {
+  RETURN_IF_ERROR(RequireAddress(options));
+  ASSIGN_OR_RETURN(AdminClient client, AdminClient::Create(options));
+  ASSIGN_OR_RETURN(const ClusterObservation observation, ObserveCluster(client));
+  RETURN_IF_ERROR(ValidateControllers(observation));
+  RETURN_IF_ERROR(client.CallLeader(RaiseFeatureLevelRequest()).GetStatus());
+  return WriteStandardOutput(
+      fmt::format("All features of release {} are enabled.\n", GetReleaseVersion()));
+}
+
+}  // namespace
+
+void AddUpgradeCommand(Command& program) {
+  Command finalize =
+      program.AddSubcommand("upgrade", "End a rolling upgrade")
+          .AddSubcommand(
+              "finalize",
+              "Enable the features of this release; older daemons can then no longer join");
+  const auto options = std::make_shared<ClientOptions>();
+  finalize.AddClientOptions(options.get());
+  finalize.SetAction([options] { return FinalizeUpgrade(*options); });
+}
+
+}  // namespace stripecache

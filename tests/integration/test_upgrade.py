@@ -1,0 +1,111 @@
+"""A rolling upgrade from the previous release, under load. `make test-upgrade` builds that."""
+
+import json
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from harness import BUILD_DIRECTORY, run_stripecache, wait_until
+
+RELEASED_DIRECTORY = Path(os.environ.get("STRIPECACHE_RELEASED_BUILD_DIRECTORY", ""))
+RELEASED_EXECUTABLE = RELEASED_DIRECTORY / "bin" / "stripecache"
+NODE_COUNT = 9
+
+pytestmark = [
+    pytest.mark.release_only,
+    pytest.mark.skipif(not RELEASED_EXECUTABLE.exists(), reason="runs in `make test-upgrade`"),
+]
+
+
+def read_version(executable):
+    return subprocess.check_output([executable, "--version"], text=True).split()[1]
+
+
+@pytest.fixture
+def start_load(exit_stack):
+    def start_process(build_directory, address, name):
+        process = exit_stack.enter_context(
+            subprocess.Popen(
+                [sys.executable, Path(__file__).with_name("upgrade_load.py"), address, name],
+                env=os.environ | {"PYTHONPATH": str(build_directory / "python")},
+                stdin=subprocess.PIPE,
+                stdout=subprocess.PIPE,
+            )
+        )
+        exit_stack.callback(process.kill)
+        assert process.stdout.readline() == b"ready\n"
+        return process
+
+    return start_process
+
+
+@pytest.mark.parametrize("controller_position", [0, NODE_COUNT // 2, NODE_COUNT])
+def test_rolling_upgrade_fails_no_call(
+    controller_position, tmp_path, monkeypatch, start_daemon, reserve_address, start_load
+):
+    def run_command(*arguments, **options):
+        return run_stripecache(*arguments, f"--address={address}", **options)
+
+    def wait_for_healthy_status():
+        def get_healthy_status():
+            result = run_command("status", "--json", expected_exit_code=None)
+            status = json.loads(result.stdout or "{}")
+            states = [node["state"] for node in status.get("nodes", [])]
+            return states == ["up"] * NODE_COUNT and status["healthy"] and status
+
+        return wait_until(get_healthy_status, "the cluster is healthy")
+
+    def make_node_arguments():
+        return ("node", f"--listen={reserve_address()}", f"--controllers={address}")
+
+    def get_with_released_client(key):
+        command = [RELEASED_EXECUTABLE, "get", key, f"--address={address}"]
+        return subprocess.run(command, capture_output=True)
+
+    monkeypatch.chdir(tmp_path)
+    address = reserve_address()
+    commands = [make_node_arguments() for _ in range(NODE_COUNT)]
+    commands.insert(controller_position, ("controller", f"--listen={address}"))
+    daemons = [start_daemon(*command, executable=RELEASED_EXECUTABLE) for command in commands]
+    run_command("init", f"--nodes={NODE_COUNT}", "--groups=8", "--timeout=60s")
+    wait_for_healthy_status()
+    loads = [
+        start_load(RELEASED_DIRECTORY, address, "released"),
+        start_load(BUILD_DIRECTORY, address, "current"),
+    ]
+
+    for command, daemon in zip(commands, daemons, strict=True):
+        if command == commands[-1]:
+            assert "upgrade it" in run_command("upgrade", "finalize", expected_exit_code=3).stderr
+        daemon.terminate()
+        assert daemon.wait() == 0
+        assert "the drain is incomplete" not in daemon.read_log()
+        start_daemon(*command)
+        status = wait_for_healthy_status()
+
+    versions = [
+        read_version(RELEASED_EXECUTABLE),
+        read_version(BUILD_DIRECTORY / "bin/stripecache"),
+    ]
+    assert status["feature_level"] == 1
+    assert list(status["daemon_versions"].values()) == versions[1:] * len(commands)
+    assert [client["version"] for client in status["client_versions"]] == versions
+    compressible_value = b"0123456789" * 200_000
+    run_command("set", "before", input=compressible_value)
+    assert get_with_released_client("before").stdout == compressible_value
+
+    run_command("upgrade", "finalize")
+    assert wait_for_healthy_status()["feature_level"] == 2
+    late_node = start_daemon(*make_node_arguments(), executable=RELEASED_EXECUTABLE)
+    wait_until(lambda: "upgrade the node" in late_node.read_log(), "a released node is refused")
+    run_command("set", "after", input=compressible_value)
+    result = get_with_released_client("after")
+    assert (result.returncode, result.stdout) in [(0, compressible_value), (2, b""), (3, b"")]
+
+    for load in loads:
+        iteration_count, _ = load.communicate()
+        assert load.returncode == 0
+        assert int(iteration_count) > 0
