@@ -1,15 +1,14 @@
 #include "client/read/read_operation.h"
 
 #include <algorithm>
-#include <bit>
 #include <tuple>
 #include <utility>
+
+#include "protocol/maintenance_messages.h"
 
 namespace stripecache {
 namespace {
 
-// Two surveys must be this far apart to prove a loss, because one can overlook a moving chunk.
-constexpr Duration kLossConfirmationDelay = 20ms;
 // How long locate_chunks waits for a silent node.
 constexpr Duration kLocateTimeout = 500ms;
 
@@ -79,7 +78,6 @@ void ReadOperation::AskPeer(size_t peer_index, const std::optional<ChunkSelectio
   peer.state = Peer::State::kPending;
   peer.selection = selection;
   peer.request_time = environment_.GetTime();
-  if (!peer.silence_start_time) peer.silence_start_time = waited_time_;
   peer.request_configuration = configuration_;
   peer.call = StartCall(environment_, peer.member.address,
                         ReadRequest{MakeHeader(*configuration_, peer.member), key_, selection},
@@ -92,16 +90,12 @@ void ReadOperation::AdoptLatestConfiguration() {
   if (auto latest = state_.view.GetConfiguration(group_); latest != configuration_) {
     environment_.CountEvent("get.epoch_change");
     configuration_ = std::move(latest);
-    insufficient_chunks_.reset();
   }
 }
 
 void ReadOperation::AskRemainingPeers() {
   AdoptLatestConfiguration();
-  MemberList members = GetVoters(*configuration_);
-  members.insert(members.end(), configuration_->chunk_sources.begin(),
-                 configuration_->chunk_sources.end());
-  for (const Member& member : members) {
+  for (const Member& member : GetChunkHolders(*configuration_)) {
     if (std::none_of(peers_.begin(), peers_.end(),
                      [&](const Peer& peer) { return peer.member == member; })) {
       peers_.push_back({member});
@@ -161,8 +155,9 @@ PayloadReceiver ReadOperation::HandleResponse(Peer& peer, Response<ReadRequest>&
   PayloadReceiver receiver;
   peer.failure = response.status;
   const StatusCode code = response.status.GetCode();
-  if (code != StatusCode::kNotReady && code != StatusCode::kOverloaded) {
-    peer.silence_start_time.reset();
+  peer.answered_request_time.reset();
+  if (code == StatusCode::kOk || code == StatusCode::kNotMember) {
+    peer.answered_request_time = peer.request_time;
   }
   if (response.status.IsOk()) {
     const Duration reply_time = environment_.GetTime() - peer.request_time;
@@ -227,6 +222,7 @@ void ReadOperation::AdvanceState() {
     lacks_chunks = !RequestMissingChunks();
   }
   if (record_ && !is_certified_) CertifyRecord();
+  if (!lacks_chunks) loss_detector_.reset();
 
   const bool is_locating =
       options_.locate_chunks && environment_.GetTime() - start_time_ < kLocateTimeout;
@@ -237,12 +233,12 @@ void ReadOperation::AdvanceState() {
   if (lacks_chunks || lacks_quorum || is_locating) {
     AskRemainingPeers();
     if (!std::exchange(is_retry_scheduled_, true)) {
-      const Duration delay = backoff_.GetNextDelay();
-      retry_timer_ = environment_.StartTimer(delay, [this, delay] {
-        waited_time_ += delay;
-        RetryPeers();
-      });
+      retry_timer_ = environment_.StartTimer(backoff_.GetNextDelay(), [this] { RetryPeers(); });
     }
+  }
+  if (lacks_chunks && is_certified_ && IsStripeLost()) {
+    environment_.CountEvent("get.lost");
+    return Finish(ReadOutcome{{record_->version, RecordKind::kLost}});
   }
   if (is_locating && std::any_of(peers_.begin(), peers_.end(), std::mem_fn(&Peer::IsWaiting)))
     return;
@@ -268,7 +264,7 @@ bool ReadOperation::SelectRecord() {
   record_configuration_ = newest->configuration;
   is_certified_ = false;
   write_back_.reset();
-  insufficient_chunks_.reset();
+  loss_detector_.reset();
   PrepareReader(*record_);
   return true;
 }
@@ -364,19 +360,12 @@ void ReadOperation::RetryPeers() {
     return Abort(std::find_if(peers_.begin(), peers_.end(), is_rejection)->failure);
   }
   const bool lacks_chunks = !RequestMissingChunks();
-  if (lacks_chunks && is_certified_ && IsStripeLost()) {
-    environment_.CountEvent("get.lost");
-    return Finish(ReadOutcome{{record_->version, RecordKind::kLost}});
-  }
-
   if (lacks_chunks || !record_) {
     environment_.CountEvent("get.retry");
     const TimePoint now = environment_.GetTime();
-    // A new survey starts when the previous one is complete, or else no survey would ever be.
-    const bool is_new_survey = lacks_chunks && IsSurveyComplete();
     for (size_t index = 0; index < peers_.size(); ++index) {
       Peer& peer = peers_[index];
-      if (!peer.IsWaiting() && (is_new_survey || !peer.HasVoteIn(*configuration_) ||
+      if (!peer.IsWaiting() && (lacks_chunks || !peer.HasVoteIn(*configuration_) ||
                                 now - peer.request_time >= kRefreshInterval)) {
         AskPeer(index, std::nullopt);
         peer.state = Peer::State::kLate;
@@ -386,32 +375,35 @@ void ReadOperation::RetryPeers() {
   AdvanceState();
 }
 
-// A miss costs a recompute, so a silent node gets a good part of the timeout to answer.
-bool ReadOperation::IsSurveyComplete() const {
-  const Duration cutoff = waited_time_ - std::min<Duration>(state_.timeout / 2, 5s);
-  return std::all_of(peers_.begin(), peers_.end(), [cutoff](const Peer& peer) {
-    return !peer.silence_start_time || *peer.silence_start_time <= cutoff;
-  });
-}
-
 bool ReadOperation::IsStripeLost() {
-  if (!IsSurveyComplete()) return false;
-  std::vector<HeldChunk> chunks = GetHeldChunks(record_->stripe);
-  uint32_t index_mask = 0;
-  for (const HeldChunk& chunk : chunks) index_mask |= 1U << chunk.index;
+  const TimePoint now = environment_.GetTime();
+  const auto has_answer = [now](const Peer& peer) {
+    return peer.answered_request_time &&
+           (!peer.IsWaiting() || now - peer.request_time < kRefreshInterval);
+  };
   // Without a quorum in this survey, it is the client that is cut off, or its map that is old.
-  const bool has_quorum = HasQuorumAmong(peers_, *configuration_, [this](const Peer& peer) {
-    return peer.state == Peer::State::kAnswered && peer.HasVoteIn(*configuration_);
-  });
-  if (!has_quorum || std::popcount(index_mask) >= record_->stripe.data_chunk_count) {
-    insufficient_chunks_.reset();
+  if (!HasQuorumAmong(peers_, *configuration_, [&](const Peer& peer) {
+        return has_answer(peer) && peer.failure.IsOk() && peer.HasVoteIn(*configuration_);
+      })) {
     return false;
   }
-  if (insufficient_chunks_ != chunks) {
-    insufficient_chunks_ = std::move(chunks);
-    insufficient_since_ = waited_time_;
+  ChunkSurvey survey{.configuration = configuration_, .start_time = now};
+  const MemberList members = GetChunkHolders(*configuration_);
+  for (const Peer& peer : peers_) {
+    if (!has_answer(peer)) {
+      if (std::ranges::count(members, peer.member) > 0) {
+        survey.silent_nodes.push_back(peer.member.incarnation);
+      }
+      continue;
+    }
+    survey.start_time = std::min(survey.start_time, *peer.answered_request_time);
+    const auto index = FindChunkIndex(peer.held_chunks, record_->stripe);
+    if (index && peer.failure.IsOk()) survey.chunks.push_back({*index, peer.member});
   }
-  return waited_time_ - insufficient_since_ >= kLossConfirmationDelay;
+  if (!loss_detector_) {
+    loss_detector_.emplace(*this, key_, record_->stripe.data_chunk_count, [this] { RetryPeers(); });
+  }
+  return loss_detector_->EvaluateSurvey(survey);
 }
 
 }  // namespace stripecache

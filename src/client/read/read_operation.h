@@ -5,19 +5,13 @@
 #include <string>
 #include <vector>
 
+#include "client/read/loss_detector.h"
 #include "client/read/stripe_reader.h"
 #include "client/runtime/idle_timer.h"
 #include "client/runtime/operation.h"
 #include "client/runtime/quorum_call.h"
 
 namespace stripecache {
-
-struct HeldChunk {
-  int index = 0;
-  Member holder;
-
-  bool operator==(const HeldChunk&) const = default;
-};
 
 struct ReadOutcome {
   // A tombstone is a miss. It has kind kLost and the value's version if too few chunks remain.
@@ -50,8 +44,8 @@ class ReadOperation final : public Operation<Result<ReadOutcome>> {
     std::optional<ChunkSelection> selection;
     ConfigurationPointer request_configuration;
     TimePoint request_time;
-    // waited_time_ at the start of the current run of requests without a definite answer.
-    std::optional<Duration> silence_start_time;
+    // Of the latest call that has ended, if that brought a definite answer.
+    std::optional<TimePoint> answered_request_time;
     Status failure;  // Of the latest call.
     // From the latest reply. `configuration` is that of the epoch in which the peer answered.
     ConfigurationPointer configuration;
@@ -91,8 +85,6 @@ class ReadOperation final : public Operation<Result<ReadOutcome>> {
 
   // Runs while the quorum or the chunks are incomplete although every peer has been asked.
   void RetryPeers();
-  // A survey is one request to every peer for the chunks that it holds.
-  bool IsSurveyComplete() const;
   bool IsStripeLost();
 
   const std::string key_;
@@ -115,11 +107,7 @@ class ReadOperation final : public Operation<Result<ReadOutcome>> {
   Status allocation_status_;
   std::optional<StripeReader> reader_;
 
-  std::optional<std::vector<HeldChunk>> insufficient_chunks_;
-  // The sum of the retry delays. Unlike the clock, it does not count a pause of this process as
-  // silence of the peers.
-  Duration waited_time_{0};
-  Duration insufficient_since_{0};  // In waited_time_.
+  std::optional<LossDetector> loss_detector_;  // For record_.
   Backoff backoff_;
   bool is_retry_scheduled_ = false;
   Handle retry_timer_;

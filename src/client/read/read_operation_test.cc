@@ -13,6 +13,19 @@ class ReadOperationTest : public ClientTest {
           return message.source == address && message.payload_size > 0 ? fault : MessageFault();
         });
   }
+
+  // Changes every node's map as the controller does when heartbeats stop.
+  void MarkUnreachable(std::initializer_list<size_t> positions) {
+    for (const size_t position : positions) {
+      for (const SimulatedNode& node : cluster_.GetNodes()) {
+        for (NodeInfo info : std::vector(node.GetGroups().GetNodes())) {
+          if (info.member.address != GetMember(position).GetAddress()) continue;
+          info.state = NodeState::kUnreachable;
+          node.GetGroups().UpdateNode(info);
+        }
+      }
+    }
+  }
 };
 
 TEST_F(ReadOperationTest, HealthyGetTakesOneRoundTrip) {
@@ -119,6 +132,57 @@ TEST_F(ReadOperationTest, MissesOnlyAfterMoreThanMHoldersCrash) {
   EXPECT_EQ(ReadValue(client_, value), "hit");
   GetMember(3).Crash();
   EXPECT_EQ(ReadValue(client_, value), "lost");
+  EXPECT_LT(latency_, 100ms);
+}
+
+TEST_F(ReadOperationTest, ReportsSilentHoldersAsLostOnceTheMembersConfirmIt) {
+  const std::string value = StoreValue(kSmallSize);
+  for (const size_t position : {0, 1, 2, 3}) GetMember(position).Pause();
+  EXPECT_EQ(ReadValue(client_, value), "lost");
+  EXPECT_GT(latency_, 2s);
+
+  MarkUnreachable({0, 1, 2, 3});
+  EXPECT_EQ(ReadValue(cluster_.AddClient(), value), "lost");
+  EXPECT_EQ(ReadValue(client_, value), "lost");
+  EXPECT_LT(latency_, 100ms);
+
+  GetMember(3).Resume();
+  EXPECT_EQ(ReadValue(client_, value), "hit");
+}
+
+TEST_F(ReadOperationTest, HoldersThatOnlyTheClientCannotReachAreNoMiss) {
+  const std::string value = StoreValue(kSmallSize);
+  MarkUnreachable({0, 1, 2, 3});
+  std::set<Address> holders;
+  for (const size_t position : {0, 1, 2, 3}) holders.insert(GetMember(position).GetAddress());
+  const Address client_address = client_.process.GetAddress();
+  const auto read_with_fault = [&](const MessageFault& fault) {
+    network_.SetMessageFilter([=](const SentMessage& message) {
+      const bool is_affected =
+          holders.contains(message.source) && message.destination == client_address;
+      return is_affected ? fault : MessageFault();
+    });
+    return ReadValue(client_, value);
+  };
+  EXPECT_EQ(read_with_fault({.extra_delay = 8s}), "hit");
+  EXPECT_EQ(read_with_fault({.is_dropped = true}), "unavailable");
+  EXPECT_EQ(read_with_fault({.is_reset = true}), "unavailable");
+  for (const Address& holder : holders) {
+    network_.RejectLink(client_address, holder, ConnectionError::kRefused);
+  }
+  EXPECT_EQ(read_with_fault({}), "unavailable");
+}
+
+TEST_F(ReadOperationTest, MinorityOfMembersCannotConfirmALoss) {
+  const std::string value = StoreValue(kSmallSize);
+  for (const size_t position : {0, 1, 2, 3}) {
+    const Address holder = GetMember(position).GetAddress();
+    network_.RejectLink(client_.process.GetAddress(), holder, ConnectionError::kRefused);
+    for (size_t witness = 4; witness < 12; ++witness) {
+      network_.RejectLink(GetMember(witness).GetAddress(), holder, ConnectionError::kRefused);
+    }
+  }
+  EXPECT_EQ(ReadValue(client_, value), "unavailable");
 }
 
 TEST_F(ReadOperationTest, WaitsOutAShortDelayOfMoreThanMHolders) {

@@ -3,6 +3,7 @@
 
 #include <memory>
 
+#include "node/data/absence_service.h"
 #include "node/hot_replicas/replica_cache.h"
 #include "node/hot_replicas/replica_router.h"
 #include "node/node_context.h"
@@ -48,6 +49,7 @@ class DataService {
   NodeContext& context_;
   LeaseTable& leases_;
   AccessTracker& accesses_;
+  AbsenceService absence_service_{context_};
   ReplicaCache replica_cache_{context_};
   ReplicaRouter replica_router_{context_, replica_cache_};
   ReadCounts read_counts_{};
