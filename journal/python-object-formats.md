@@ -50,7 +50,7 @@ are the dtype and change the result of `groupby`.
 
 ## Other library versions
 
-The formats are unchanged, and the reader converts. Release 0.2 returns the raw bytes for a content
+The formats are unchanged, and the reader converts. Release 0.1 returns the raw bytes for a content
 type that it does not know, so a new content type would give running clients a wrong value. The
 reader needed a parser for one Arrow string column without PyArrow, time units, the frequency aliases
 that pandas 2.2 renamed, and time zones without `pytz`.

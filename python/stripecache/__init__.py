@@ -1,6 +1,6 @@
 """Client for stripecache, an erasure-coded in-memory cache for large objects."""
 
-from stripecache._client import Client, ObjectInfo
+from stripecache._client import Client
 from stripecache._errors import (
     AuthenticationError,
     DecodeError,
@@ -10,6 +10,9 @@ from stripecache._errors import (
     UnavailableError,
     WaitTimeoutError,
 )
+from stripecache._object_info import ObjectInfo
+
+__version__ = "0.2.0"
 
 __all__ = [
     "AuthenticationError",

@@ -1,71 +1,121 @@
 """Selects the format of an object from its type, and the decoder from the stored content type."""
 
-import importlib
+import contextlib
 import pickle
-import sys
-from types import ModuleType
-from typing import NamedTuple
+from collections.abc import Iterator
+from typing import Any
 
+from stripecache._columns import ByteRanges, ColumnError, Columns, find_columns
+from stripecache._conversions import Types, fetch_query_result
+from stripecache._described import prepend_description, split_description
 from stripecache._errors import DecodeError
+from stripecache._formats import (
+    DESCRIBED_CONTENT_TYPE,
+    FORMATS,
+    NUMPY_CONTENT_TYPE,
+    find_content_type,
+    load_codec,
+)
+from stripecache._packed_values import PACKED_VALUES_TAG, ValueDecoder, ValueEncoder
+from stripecache._parts import AlignedParts
 
 PICKLE_CONTENT_TYPE = "application/x-python-pickle"
 
-
-class Format(NamedTuple):
-    library: str
-    class_names: tuple[str, ...]
-
-    def matches_value(self, value: object) -> bool:
-        """Subclasses do not match: a masked array, for example, would lose its mask."""
-        library = sys.modules.get(self.library)
-        return any(type(value) is getattr(library, name, None) for name in self.class_names)
-
-    def load_codec(self) -> ModuleType:
-        """Returns the module with encode_value and decode_value, which imports the library."""
-        return importlib.import_module(f"stripecache._{self.library}_codec")
+# Release 0.1 returns the raw bytes of an unknown content type as if they were the value. Packed
+# values therefore have a content type that it knows, and a header that it rejects.
+PACKED_VALUE_HEADER = b"".join(
+    prepend_description({"is_series": False, "data": PACKED_VALUES_TAG}, AlignedParts())
+)
 
 
-FORMATS = {
-    "application/x-npy": Format("numpy", ("ndarray", "memmap")),
-    "application/x-stripecache-pandas": Format("pandas", ("DataFrame", "Series")),
-    "application/vnd.apache.arrow.stream": Format("pyarrow", ("Table",)),
-    "application/vnd.apache.arrow.stream; type=polars": Format("polars", ("DataFrame",)),
-}
-
-
-def encode_without_pickle(value: object) -> tuple[str, list[object]]:
+def encode_without_pickle(value: Any) -> tuple[str, list[Any]]:
     if isinstance(value, (bytes, bytearray, memoryview)):
         return "", [value]
-    for content_type, value_format in FORMATS.items():
-        if value_format.matches_value(value):
-            return content_type, value_format.load_codec().encode_value(value)
-    raise TypeError(
-        f"type {type(value).__qualname__} is not bytes, numpy.ndarray, pyarrow.Table, "
-        "pandas.DataFrame, pandas.Series or polars.DataFrame"
-    )
+    value_type: type = type(value)
+    content_type = find_content_type(value_type)
+    if content_type and not (content_type == NUMPY_CONTENT_TYPE and value.dtype.kind == "O"):
+        return content_type, load_codec(content_type).encode_value(value)
+    regions = AlignedParts()
+    description = ValueEncoder(regions).encode_values([value])
+    return DESCRIBED_CONTENT_TYPE, [PACKED_VALUE_HEADER, *prepend_description(description, regions)]
 
 
-def encode_object(value: object, allow_pickle: bool) -> tuple[str, list[object]]:
+def encode_object(value: object, allow_pickle: bool) -> tuple[str, list[Any]]:
     """Returns the content type and the buffers to store, which may share memory with `value`."""
+    value = fetch_query_result(value)
     try:
         return encode_without_pickle(value)
     except TypeError as error:
-        if not allow_pickle:
-            raise TypeError(f"{error}; convert it, or pass allow_pickle=True") from None
+        reason = str(error)
+    except RecursionError:
+        reason = "the value contains itself or is nested too deeply"
+    if not allow_pickle:
+        raise TypeError(f"{reason}; convert it, or pass allow_pickle=True")
     return PICKLE_CONTENT_TYPE, [pickle.dumps(value, protocol=5)]
 
 
-def decode_object(content_type: str, data: bytes | memoryview, allow_pickle: bool) -> object:
-    """Returns an object that may share memory with `data`."""
-    if content_type == PICKLE_CONTENT_TYPE and not allow_pickle:
-        raise DecodeError("the value is pickled; pass allow_pickle=True if you trust all writers")
+@contextlib.contextmanager
+def convert_decoder_errors(content_type: str) -> Iterator[None]:
     try:
-        if content_type == PICKLE_CONTENT_TYPE:
-            return pickle.loads(data)
-        if content_type in FORMATS:
-            return FORMATS[content_type].load_codec().decode_value(data)
-    except MemoryError:
+        yield
+    except (MemoryError, ColumnError):
         raise
     except Exception as error:
         raise DecodeError(f"cannot decode the {content_type} value: {error!r}") from error
+
+
+def is_packed_value(content_type: str, data: bytes | memoryview) -> bool:
+    header = data[: len(PACKED_VALUE_HEADER)]
+    return content_type == DESCRIBED_CONTENT_TYPE and header == PACKED_VALUE_HEADER
+
+
+def is_table(content_type: str, data: bytes | memoryview) -> bool:
+    has_table_type = content_type in FORMATS and content_type != NUMPY_CONTENT_TYPE
+    return has_table_type and not is_packed_value(content_type, data)
+
+
+def decode_object(content_type: str, data: bytes | memoryview, allow_pickle: bool) -> Any:
+    """Returns an object that may share memory with `data`."""
+    if content_type == PICKLE_CONTENT_TYPE and not allow_pickle:
+        raise DecodeError("the value is pickled; pass allow_pickle=True if you trust all writers")
+    if content_type.startswith("application/x-stripecache") and content_type not in FORMATS:
+        raise DecodeError(f"content type {content_type} requires a later stripecache package")
+    with convert_decoder_errors(content_type):
+        if content_type == PICKLE_CONTENT_TYPE:
+            return pickle.loads(data)
+        if is_packed_value(content_type, data):
+            description, regions = split_description(memoryview(data)[len(PACKED_VALUE_HEADER) :])
+            (value,) = ValueDecoder(regions).decode_values(description)
+            return value
+        if content_type in FORMATS:
+            return load_codec(content_type).decode_value(data)
     return bytes(data)
+
+
+def plan_column_read(content_type: str, data: memoryview, columns: Columns) -> Iterator[ByteRanges]:
+    """Yields the ranges that decode_columns needs. `data` initially has only its first bytes.
+
+    The caller fills each list of ranges into `data` before it requests the next.
+    """
+    with convert_decoder_errors(content_type):
+        if is_table(content_type, data):
+            yield from load_codec(content_type).plan_column_read(data, columns)
+        else:
+            yield [(0, len(data))]
+
+
+def decode_columns(
+    content_type: str, data: bytes | memoryview, allow_pickle: bool, columns: Columns
+) -> object:
+    if is_table(content_type, data):
+        with convert_decoder_errors(content_type):
+            return load_codec(content_type).decode_value(data, columns)
+    value = decode_object(content_type, data, allow_pickle)
+    if Types("pyarrow", "RecordBatch Table").contains_type(type(value)):
+        return value.select(find_columns(value.schema.names, columns))
+    if any(
+        Types(name, "DataFrame", True).contains_type(type(value)) for name in ("pandas", "polars")
+    ):
+        find_columns(value.columns, columns)
+        return value[columns]
+    raise ColumnError(f"columns requires a table, but the value has type {type(value).__name__}")

@@ -1,34 +1,45 @@
 """pandas frames and series as a description followed by the raw buffers of their columns.
 
-The value is the size of the description (8 bytes), the description in tagged JSON, padding, and
-the aligned regions that the description refers to. A round trip through Arrow would copy the
-columns or return read-only ones, and would change labels, frequencies and object columns.
+Columns that pandas holds as Arrow arrays are stored by Arrow. For the others, a round trip through
+Arrow would copy them or return read-only ones, and would change labels, frequencies and objects.
 """
 
-import datetime
-import importlib
-import struct
+import contextlib
+import sys
+from collections.abc import Iterator
+from itertools import chain
 from typing import Any
-from zoneinfo import ZoneInfo
 
 import numpy as np
 import pandas as pd
 
 from stripecache import _numpy_codec
 from stripecache._arrow_ipc import read_strings
+from stripecache._columns import ByteRanges, ColumnError, Columns, find_columns
+from stripecache._described import get_regions_offset, prepend_description, split_description
 from stripecache._numpy_codec import describe_dtype, get_element_bytes, parse_dtype
+from stripecache._packed_values import BATCH_SIZE, PACKED_VALUES_TAG, ValueDecoder, ValueEncoder
 from stripecache._pandas_versions import (
     HAS_PYARROW,
-    HAS_PYTZ,
     convert_time_unit,
     get_string_dtype,
     parse_period_dtype,
     set_frequency,
 )
-from stripecache._parts import AlignedParts, get_padding_size
-from stripecache._tagged_json import decode_json, encode_json
+from stripecache._parts import AlignedParts, get_region
+from stripecache._tagged_json import (
+    JSON_SCALAR_TYPES,
+    decode_json,
+    decode_json_lines,
+    encode_json,
+    encode_json_lines,
+)
+from stripecache._time_zones import describe_time_zone, parse_time_zone
 
-DESCRIPTION_SIZE = struct.Struct("<Q")
+# Release 0.1 reads an object column only as JSON, which is slow for cells that need a tag.
+MAX_TAGGED_JSON_CELL_COUNT = 1024
+MAX_TAGGED_JSON_SIZE = 128 * 1024
+TRANSPOSED_BLOCK_ROW_COUNT = 256
 # pandas is slow, and warns, with more separate blocks than this. A wider frame with one dtype is
 # therefore stored as one matrix.
 MAX_BLOCK_COUNT = 100
@@ -42,22 +53,25 @@ def get_dtype_name(dtype: Any) -> str:
     return str(dtype)
 
 
-def describe_time_zone(zone: datetime.tzinfo) -> list[object]:
-    if isinstance(zone, ZoneInfo) and zone.key:
-        return ["zoneinfo", zone.key]
-    if name := getattr(zone, "zone", None):
-        return ["pytz", name]
-    if (offset := zone.utcoffset(None)) is not None:
-        return ["pytz_offset" if type(zone).__module__ == "pytz" else "offset", offset]
-    raise TypeError(f"time zone {zone!r} has neither a name nor a fixed offset")
+def is_suited_to_json(cells: Any) -> bool:
+    if (
+        len(cells) <= MAX_TAGGED_JSON_CELL_COUNT
+        and sum(map(sys.getsizeof, cells)) <= MAX_TAGGED_JSON_SIZE
+    ):
+        return True
+    batches = (cells[start : start + BATCH_SIZE] for start in range(0, len(cells), BATCH_SIZE))
+    return all(JSON_SCALAR_TYPES.issuperset(map(type, batch)) for batch in batches)
 
 
-def parse_time_zone(kind: str, argument: Any) -> object:
-    if kind == "pytz" and HAS_PYTZ:
-        return importlib.import_module("pytz").timezone(argument)
-    if kind == "pytz_offset" and HAS_PYTZ:
-        return importlib.import_module("pytz").FixedOffset(int(argument.total_seconds()) // 60)
-    return ZoneInfo(argument) if isinstance(argument, str) else datetime.timezone(argument)
+def make_columns_contiguous(matrix: Any) -> Any:
+    """Like numpy.asfortranarray, but copies blocks that fit in the CPU cache."""
+    if matrix.flags.f_contiguous:
+        return matrix
+    result = np.empty_like(matrix, order="F")
+    for start in range(0, len(matrix), TRANSPOSED_BLOCK_ROW_COUNT):
+        rows = slice(start, start + TRANSPOSED_BLOCK_ROW_COUNT)
+        result[rows] = matrix[rows]
+    return result
 
 
 def convert_strings(strings: Any, dtype: Any) -> Any:
@@ -98,16 +112,21 @@ class FrameEncoder:
 
     def __init__(self) -> None:
         self.regions = AlignedParts()
+        self.add_region = self.regions.add_region
+        # The offset of each column's first region, and the end of the last column.
+        # A matrix counts as one column.
+        self.column_bounds: list[int] = []
 
-    def add_region(self, *buffers: bytes | memoryview) -> list[int]:
-        return [
-            self.regions.append_region(*buffers),
-            sum(memoryview(buffer).nbytes for buffer in buffers),
-        ]
+    def encode_objects(self, cells: Any) -> list[object]:
+        if is_suited_to_json(cells):
+            with contextlib.suppress(TypeError, ValueError):
+                return ["objects", self.add_region(*encode_json_lines(cells))]
+        description = ValueEncoder(self.regions).encode_values(cells)
+        return [PACKED_VALUES_TAG, self.add_region(encode_json(description))]
 
     def encode_numpy_array(self, array: Any) -> list[object]:
         if array.dtype == object:
-            return ["objects", self.add_region(encode_json(array.tolist()))]
+            return self.encode_objects(array)
         return ["raw", describe_dtype(array.dtype), self.add_region(get_element_bytes(array))]
 
     def add_arrow_region(self, array: Any) -> list[int]:
@@ -149,13 +168,18 @@ class FrameEncoder:
 
     def encode_columns(self, frame: pd.DataFrame) -> list[object]:
         if is_wide_matrix(frame):
-            return ["matrix", self.add_region(*_numpy_codec.encode_value(frame.to_numpy()))]
+            matrix = make_columns_contiguous(frame.to_numpy())
+            location = self.add_region(*_numpy_codec.encode_value(matrix))
+            self.column_bounds = [sum(location) - matrix.nbytes, sum(location)]
+            return ["matrix", location]
         columns = []
+        self.column_bounds = [self.regions.size]
         for label, column in frame.items():
             try:
                 columns.append(self.encode_column(column))
             except TypeError as error:
                 raise TypeError(f"column {label!r}: {error}") from None
+            self.column_bounds.append(self.regions.size)
         return ["separate", len(frame), columns]
 
     def encode_index(self, index: pd.Index) -> list[object]:
@@ -175,18 +199,14 @@ class FrameDecoder:
     def __init__(self, regions: memoryview) -> None:
         self.regions = regions
 
-    def get_region(self, location: list[int]) -> memoryview:
-        offset, size = location
-        return self.regions[offset : offset + size]
-
     def decode_arrow_region(self, location: list[int]) -> Any:
         from stripecache import _pyarrow_codec
 
-        return _pyarrow_codec.decode_value(self.get_region(location)).column(0)
+        return _pyarrow_codec.decode_value(get_region(self.regions, location)).column(0)
 
     def decode_arrow_strings(self, location: list[int], dtype: Any) -> Any:
         if not HAS_PYARROW:
-            strings = np.fromiter(read_strings(self.get_region(location)), object)
+            strings = np.fromiter(read_strings(get_region(self.regions, location)), object)
         elif isinstance(dtype, pd.StringDtype):
             return dtype.__from_arrow__(self.decode_arrow_region(location))
         else:
@@ -197,11 +217,14 @@ class FrameDecoder:
         match description:
             case ["raw", dtype, location]:
                 return convert_time_unit(
-                    np.frombuffer(self.get_region(location), parse_dtype(dtype))
+                    np.frombuffer(get_region(self.regions, location), parse_dtype(dtype))
                 )
             case ["objects", location]:
-                objects = decode_json(self.get_region(location))
-                return np.fromiter(objects, object, len(objects))
+                lines = decode_json_lines(get_region(self.regions, location))
+                return np.fromiter(chain.from_iterable(lines), object)
+            case [tag, location] if tag == PACKED_VALUES_TAG:
+                batches = decode_json(get_region(self.regions, location))
+                return np.fromiter(ValueDecoder(self.regions).decode_values(batches), object)
             case ["categorical", codes, categories, is_ordered]:
                 dtype = pd.CategoricalDtype(self.decode_index(categories), is_ordered)
                 return pd.Categorical.from_codes(self.decode_column(codes), dtype=dtype)
@@ -247,45 +270,67 @@ class FrameDecoder:
         # Without the dtype, pandas would infer strings or datetimes from an object column.
         return pd.Series(array, dtype=array.dtype, copy=False)
 
-    def decode_columns(self, description: Any) -> pd.DataFrame:
+    def decode_columns(self, description: Any, indexes: list[int] | None) -> pd.DataFrame:
         match description:
             case ["matrix", location]:
-                matrix = _numpy_codec.decode_value(self.get_region(location))
-                return pd.DataFrame(matrix, copy=False)
+                matrix = _numpy_codec.decode_value(get_region(self.regions, location))
+                return pd.DataFrame(matrix if indexes is None else matrix.T[indexes].T, copy=False)
             case ["separate", row_count, columns]:
-                series = dict(enumerate(map(self.decode_series, columns)))
+                selected = columns if indexes is None else [columns[index] for index in indexes]
+                series = dict(enumerate(map(self.decode_series, selected)))
                 return pd.DataFrame(series, pd.RangeIndex(row_count), copy=False)
         raise ValueError(f"the stored frame description {description!r} is not supported")
+
+    def decode_labels(self, description: Any) -> pd.Index:
+        if description["is_series"]:
+            raise ColumnError("columns requires a table, but the value has type Series")
+        return self.decode_index(description["labels"])
 
 
 def encode_value(value: pd.DataFrame | pd.Series) -> list[memoryview]:
     encoder = FrameEncoder()
     is_series = isinstance(value, pd.Series)
-    description = encode_json(
-        {
-            "is_series": is_series,
-            "labels": value.name if is_series else encoder.encode_index(value.columns),
-            "index": encoder.encode_index(value.index),
-            "data": encoder.encode_column(value) if is_series else encoder.encode_columns(value),
-            "attrs": value.attrs,
-            "allows_duplicate_labels": value.flags.allows_duplicate_labels,
-        }
-    )
-    header = AlignedParts()
-    header.append_region(DESCRIPTION_SIZE.pack(len(description)) + description)
-    return header.parts + encoder.regions.parts
+    description = {
+        "is_series": is_series,
+        "labels": value.name if is_series else encoder.encode_index(value.columns),
+        "labels_end": encoder.regions.size,
+        "index": encoder.encode_index(value.index),
+        "data": encoder.encode_column(value) if is_series else encoder.encode_columns(value),
+        "column_bounds": encoder.column_bounds,
+        "attrs": value.attrs,
+        "allows_duplicate_labels": value.flags.allows_duplicate_labels,
+    }
+    return prepend_description(description, encoder.regions)
 
 
-def decode_value(data: memoryview) -> pd.DataFrame | pd.Series:
-    description_end = DESCRIPTION_SIZE.size + DESCRIPTION_SIZE.unpack_from(data)[0]
-    description = decode_json(data[DESCRIPTION_SIZE.size : description_end])
-    decoder = FrameDecoder(data[description_end + get_padding_size(description_end) :])
-    if description["is_series"]:
+def plan_column_read(data: memoryview, columns: Columns) -> Iterator[ByteRanges]:
+    offset = get_regions_offset(data)
+    yield [(0, offset)]
+    description, regions = split_description(data)
+    if "column_bounds" not in description:  # Release 0.1 wrote the value.
+        yield [(0, len(data))]
+        return
+    yield [(0, offset + description["labels_end"])]
+    labels = FrameDecoder(regions).decode_labels(description)
+    bounds = [offset + bound for bound in description["column_bounds"]]
+    if description["data"][0] == "matrix":
+        column_size = (bounds[1] - bounds[0]) // len(labels)
+        bounds = [bounds[0] + index * column_size for index in range(len(labels) + 1)]
+    indexes = find_columns(labels.tolist(), columns)
+    yield [(0, bounds[0]), *(bounds[index : index + 2] for index in indexes)]
+
+
+def decode_value(data: memoryview, columns: Columns | None = None) -> pd.DataFrame | pd.Series:
+    description, regions = split_description(data)
+    decoder = FrameDecoder(regions)
+    if description["is_series"] and columns is None:
         value = decoder.decode_series(description["data"])
         value.name = description["labels"]
     else:
-        value = decoder.decode_columns(description["data"])
-        value.columns = decoder.decode_index(description["labels"])
+        labels = decoder.decode_labels(description)
+        indexes = None if columns is None else find_columns(labels.tolist(), columns)
+        value = decoder.decode_columns(description["data"], indexes)
+        value.columns = labels if indexes is None else labels.take(indexes)
     value.index = decoder.decode_index(description["index"])
     value.attrs = description["attrs"]
     value.flags.allows_duplicate_labels = description["allows_duplicate_labels"]

@@ -9,7 +9,6 @@ import pandas as pd
 
 PANDAS_VERSION = tuple(int(number) for number in pd.__version__.split(".")[:2])
 HAS_PYARROW = importlib.util.find_spec("pyarrow") is not None
-HAS_PYTZ = importlib.util.find_spec("pytz") is not None
 
 # The frequency aliases that pandas 2.2 renamed.
 PERIOD_ALIASES = {"A": "Y", "H": "h", "T": "min", "S": "s", "L": "ms", "U": "us", "N": "ns"}

@@ -29,3 +29,14 @@ class AlignedParts:
         self.parts += [view for view in (*views, padding) if view.nbytes]
         self.size = end + padding.nbytes
         return offset
+
+    def add_region(self, *buffers: Any) -> list[int]:
+        """Like append_region, but returns a location for get_region: the offset and the size."""
+        return [self.append_region(*buffers), sum(memoryview(buffer).nbytes for buffer in buffers)]
+
+
+def get_region(regions: memoryview, location: list[int]) -> memoryview:
+    offset, size = location
+    if offset + size > len(regions):
+        raise ValueError(f"the region at {offset} of {size} bytes ends after the value")
+    return regions[offset : offset + size]

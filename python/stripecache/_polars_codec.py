@@ -7,6 +7,7 @@ import polars as pl
 import pyarrow as pa
 
 from stripecache import _pyarrow_codec
+from stripecache._columns import Columns
 
 # Polars versions mark Enum and Categorical columns differently in Arrow, and some not at all.
 DTYPES_METADATA_KEY = b"stripecache.polars_dtypes"
@@ -68,8 +69,11 @@ def encode_value(frame: pl.DataFrame) -> list[memoryview]:
     return _pyarrow_codec.encode_value(table.replace_schema_metadata(metadata))
 
 
-def decode_value(data: memoryview) -> pl.DataFrame:
-    table = _pyarrow_codec.decode_value(data)
+plan_column_read = _pyarrow_codec.plan_column_read
+
+
+def decode_value(data: memoryview, columns: Columns | None = None) -> pl.DataFrame:
+    table = _pyarrow_codec.decode_value(data, columns)
     descriptions = json.loads((table.schema.metadata or {}).get(DTYPES_METADATA_KEY, "{}"))
     # from_arrow would rename a column whose name is empty.
     numbered_table = table.rename_columns([str(index) for index in range(table.num_columns)])

@@ -7,9 +7,11 @@ The padding of the schema message ends with an index of the byte ranges of each 
 readers ignore: JSON, followed by INDEX_TRAILER. Its offsets count from the end of that message.
 """
 
+import bisect
 import json
 import struct
 from collections import deque
+from collections.abc import Iterator
 
 import pyarrow as pa
 
@@ -27,6 +29,7 @@ from stripecache._arrow_ipc import (
     MESSAGE_PREFIX,
     MessageMetadata,
 )
+from stripecache._columns import ByteRanges, Columns, find_columns
 from stripecache._parts import AlignedParts, get_padding_size, set_element_width
 
 INDEX_MAGIC = b"COLUMNS1"
@@ -162,7 +165,35 @@ def encode_value(table: pa.Table) -> list[memoryview]:
     return [memoryview(header), *aligner.output.parts, memoryview(end_marker)]
 
 
-def decode_value(data: memoryview) -> pa.Table:
-    table = pa.ipc.open_stream(pa.py_buffer(data)).read_all()
+def find_fields(data: memoryview, columns: Columns) -> tuple[list[int], list[int]]:
+    """Returns the field index of each column, and the sorted indexes of the fields to read."""
+    names = pa.ipc.read_schema(pa.py_buffer(data)).names
+    indexes = find_columns(names, columns)
+    # To the IPC reader, an empty list means all fields.
+    return indexes, sorted(set(indexes)) or [0][: len(names)]
+
+
+def plan_column_read(data: memoryview, columns: Columns) -> Iterator[ByteRanges]:
+    offset = MESSAGE_PREFIX.size + MESSAGE_PREFIX.unpack_from(data)[1]
+    yield [(0, offset)]
+    index_end = offset - INDEX_TRAILER.size
+    index_size, magic = INDEX_TRAILER.unpack_from(data, index_end)
+    if magic != INDEX_MAGIC:  # Release 0.1 or another program wrote the value.
+        yield [(0, len(data))]
+        return
+    index = json.loads(bytes(data[index_end - index_size : index_end]))
+    ranges = index["shared"]
+    for field_index in find_fields(data, columns)[1]:
+        ranges += index["columns"][field_index]
+    # The end marker is not needed, because zeros also end a stream.
+    yield [(offset + start, offset + end) for start, end in ranges]
+
+
+def decode_value(data: memoryview, columns: Columns | None = None) -> pa.Table:
+    indexes, included = (None, None) if columns is None else find_fields(data, columns)
+    options = pa.ipc.IpcReadOptions(included_fields=included)
+    table = pa.ipc.open_stream(pa.py_buffer(data), options=options).read_all()
     table.validate()
-    return table
+    if indexes is None or included is None:
+        return table
+    return table.select([bisect.bisect_left(included, index) for index in indexes])

@@ -34,7 +34,7 @@ struct LeaseReply {
   uint64_t grant_id = 0;
   // Whether another client has an unexpired grant in mode kHolder.
   bool is_held_by_other = false;
-  // Whether the last commit to the key since the grant was of a value. Only nodes of release 0.2
+  // Whether the last commit to the key since the grant was of a value. Only nodes of release 0.1
   // set it, because a commit does not end their grants.
   bool is_value_committed = false;
   // The time since a holder last released the key's lease with is_result_unstorable.

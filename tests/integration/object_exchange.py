@@ -70,8 +70,10 @@ def summarize_value(value):
 def write_samples(path):
     samples = {f"numpy/{name}": array for name, array in object_samples.ARRAYS.items()}
     samples |= {f"pandas/{name}": frame for name, frame in object_samples.FRAMES.items()}
+    samples["packed/dates"] = pd.DataFrame({"a": pd.date_range("2027", periods=2000).date})
     for seed in range(30):
         samples[f"pandas/{seed}"] = object_samples.make_derived_pandas_frame(Random(seed))
+        samples[f"plain/{seed}"] = object_samples.make_plain_value(Random(seed))
         if HAS_ARROW:
             from arrow_samples import make_derived_arrow_table
 
@@ -101,7 +103,7 @@ def find_failures(path):
             continue
         actual = json.dumps(summarize_value(value), default=str)
         if is_released_writer or IS_RELEASED_PACKAGE:
-            # Release 0.2 keeps an Enum dtype only if the Polars version marks it in Arrow.
+            # Release 0.1 keeps an Enum dtype only if the Polars version marks it in Arrow.
             actual, expected = (
                 re.sub(r"Enum\(.*?\)", "Categorical", x) for x in (actual, expected)
             )

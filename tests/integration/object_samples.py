@@ -179,3 +179,41 @@ def make_derived_polars_frame(random):
         chunked = pl.concat([frame, suffix], rechunk=False)
         frame = random.choice([frame.filter(mask), suffix, chunked])
     return frame
+
+
+SCALARS = [None, True, False, 0, -(2**63), 2**63, -0.0, float("nan"), 1e-320, 1 - 2j]
+SCALARS += [
+    "",
+    "naïve\n\0",
+    "\ud83d",
+    "\ude00",
+    b"",
+    b"\xff",
+    decimal.Decimal("1.10"),
+    uuid.UUID(int=5),
+]
+SCALARS += [datetime.date.max, datetime.time(1, 2), datetime.timedelta(-1, 2, 3)]
+SCALARS += [
+    datetime.datetime(2027, 10, 31, 2, 30),
+    datetime.datetime(2027, 10, 31, 2, 30, tzinfo=datetime.UTC),
+    datetime.datetime(2027, 10, 31, 2, 30, tzinfo=zoneinfo.ZoneInfo("Europe/Berlin"), fold=1),
+]
+
+
+def make_plain_value(random, depth=3):
+    """Returns a value whose repr shows all of its types and contents."""
+    if depth == 0 or random.random() < 0.3:
+        return random.choice(SCALARS)
+    if random.random() < 0.3:
+        return random.choices(random.sample(SCALARS, 2), k=random.choice(ROW_COUNTS))
+    values = [make_plain_value(random, depth - 1) for _ in range(random.randrange(5))]
+    keys = random.sample([*SCALARS, "tuple", (1, "a")], len(values))
+    return random.choice(
+        [
+            values,
+            tuple(values),
+            dict(zip(keys, values, strict=True)),
+            set(keys[:1]),
+            frozenset(keys[:1]),
+        ]
+    )

@@ -12,7 +12,7 @@ import numpy as np
 import pytest
 
 import stripecache
-from stripecache._client import make_set_options
+from stripecache._arguments import make_set_options
 from stripecache._objects import FORMATS, PICKLE_CONTENT_TYPE
 
 from harness import wait_until
@@ -97,6 +97,39 @@ def test_result_is_stored_after_members_die_and_are_replaced(start_cluster):
         return b"computed"
 
     assert cache.get_or_compute("key", compute) == cache.get("key")
+
+
+def test_lost_value_is_computed_again(start_cluster):
+    cluster = start_cluster(memory="64MB")
+    cache = stripecache.Client(cluster.address, timeout=60)
+    cache.set("key", b"lost")
+    holder_ids = {chunk["node_id"] for chunk in cluster.inspect_key("key")["chunks"]}
+    for node in cluster.read_description()["nodes"]:
+        if node["id"] in holder_ids:
+            cluster.inject_fault("kill", node["index"])
+    assert cache.get_or_compute("key", lambda: b"computed") == cache.get("key") == b"computed"
+
+
+def test_none_is_a_result(cache):
+    assert cache.get_object("none", default="miss") == "miss"
+    assert cache.get_or_compute("none", lambda: None) is None
+    assert cache.get_or_compute("none", pytest.fail) is None
+    assert cache.get_object("none", default="miss") is None
+
+
+def test_duckdb_result_is_the_same_table_after_a_miss_and_a_hit(cache):
+    connection = pytest.importorskip("duckdb").connect()
+    query = "select range as number, [range::text] as texts from range(3)"
+    for index, compute in enumerate(
+        [
+            lambda: connection.sql(query),
+            lambda: connection.execute(query),
+            lambda: connection.sql(query).arrow(),
+        ]
+    ):
+        table = cache.get_or_compute(f"duckdb/{index}", compute)
+        assert table.to_pydict() == {"number": [0, 1, 2], "texts": [["0"], ["1"], ["2"]]}
+        assert cache.get_or_compute(f"duckdb/{index}", pytest.fail).equals(table)
 
 
 def test_hit_returns_the_stored_type_without_computing(cache):

@@ -1,5 +1,6 @@
 """Round trips through the object formats. These tests need no cluster."""
 
+import collections
 import io
 
 import numpy as np
@@ -58,18 +59,18 @@ def test_stored_pointer_dtype_is_rejected():
 @pytest.mark.parametrize(
     ("value", "cause"),
     [
-        (np.array([{}, 1], object), "pointers"),
+        (np.array([slice(1), 1], object), "type slice"),
         (np.zeros(1, [("a", "O")]), "pointers"),
         (np.zeros(1, [("a", "i4"), ("b", "i4")])[["b", "a"]], "no NPY representation"),
-        (np.ma.masked_array([1, 2], [True, False]), "MaskedArray"),
-        (pd.DataFrame({"tags": [{1, 2}]}), "column 'tags'.*type set"),
+        (np.rec.array([(1, 2)]), "recarray"),
+        (pd.DataFrame({"tags": [slice(1)]}), "column 'tags'.*type slice"),
         (pd.DataFrame({"x": pd.arrays.SparseArray([0, 1])}), "column 'x'.*Sparse"),
         (
             pd.Series(1, pd.bdate_range("2027-01-04", periods=3, freq="C", weekmask="Mon Tue")),
             "frequency",
         ),
-        ("text", "type str"),
-        ({"a": 1}, "type dict"),
+        ([{"a": range(2)}], "type range"),
+        (collections.OrderedDict(a=1), "type OrderedDict"),
     ],
 )
 def test_inexact_value_needs_pickle(value, cause):
@@ -79,7 +80,7 @@ def test_inexact_value_needs_pickle(value, cause):
 
 
 def test_reader_must_also_allow_pickle():
-    content_type, parts = encode_object({"a": 1}, True)
+    content_type, parts = encode_object(slice(1), True)
     with pytest.raises(ValueError, match="allow_pickle=True"):
         decode_object(content_type, copy_to_aligned_view(parts), False)
 

@@ -1,4 +1,4 @@
-"""Stored objects pass between library versions, and between this package and release 0.2.
+"""Stored objects pass between library versions, and between this package and release 0.1.
 
 STRIPECACHE_TEST_INTERPRETERS lists further Python interpreters, separated by spaces.
 """
@@ -10,7 +10,9 @@ import sys
 
 import pytest
 
-from harness import SOURCE_DIRECTORY
+import stripecache
+
+from harness import SOURCE_DIRECTORY, run_stripecache
 
 RELEASED_COMMIT = "f0a8c11"
 INTERPRETERS = [sys.executable, *os.environ.get("STRIPECACHE_TEST_INTERPRETERS", "").split()]
@@ -68,7 +70,16 @@ def test_values_of_the_released_package_come_back_equal(released_samples, reader
 
 
 @pytest.mark.parametrize("reader", INTERPRETERS)
-def test_released_package_reads_current_values(released_package_path, current_samples, reader):
+def test_released_package_reads_current_values_or_names_the_upgrade(
+    released_package_path, current_samples, reader
+):
     for failure in find_failures(reader, released_package_path, current_samples[reader]):
-        # It cannot read this sample from any writer.
-        assert "error" in failure and failure["sample"] == "pandas/skipped_midnight", failure
+        if failure["sample"].startswith(("plain/", "packed/")):
+            assert "requires stripecache 0.2 or later" in failure["error"]
+        else:
+            # It cannot read this sample from any writer.
+            assert "error" in failure and failure["sample"] == "pandas/skipped_midnight", failure
+
+
+def test_package_and_program_have_the_same_version():
+    assert stripecache.__version__ in run_stripecache("--version").stdout.decode().split()

@@ -1,0 +1,123 @@
+"""AsyncClient. Its methods are also the implementation of Client's.
+
+They may therefore use only the members of ClientBase, and must not call each other through `self`.
+"""
+
+from __future__ import annotations
+
+from collections.abc import Awaitable, Callable
+from datetime import UTC, datetime, timedelta
+from typing import Any, TypeVar, overload
+
+from stripecache._arguments import Key, Seconds, encode_key, make_set_options
+from stripecache._computation import read_or_compute
+from stripecache._memoize import MemoizingClient
+from stripecache._object_calls import decode_typed_value, encode_typed_value
+from stripecache._object_info import ObjectInfo
+
+T = TypeVar("T")
+
+
+class AsyncClient(MemoizingClient):
+    async def set(
+        self, key: Key, value: object, ttl: Seconds | None = None, *, recompute_cost: Seconds = 0
+    ) -> None:
+        """Stores a C-contiguous buffer, or the concatenation of a list of them.
+
+        The value expires after `ttl`. Eviction prefers to keep values with a high
+        `recompute_cost`. Other threads must not modify `value` during the call.
+        """
+        await self._call("set", encode_key(key), value, make_set_options(ttl, recompute_cost, ""))
+
+    async def get(self, key: Key) -> bytes | None:
+        """Returns the value, or None on a miss."""
+        return await self._call("get", encode_key(key))
+
+    async def get_into(self, key: Key, buffer: object) -> int | None:
+        """Writes the value to the start of `buffer` and returns its size, or None on a miss.
+
+        Raises ValueError, with the required size, if `buffer` is too short.
+        """
+        return await self._call("get_into", encode_key(key), buffer)
+
+    async def stat(self, key: Key) -> ObjectInfo | None:
+        """Returns the metadata without transferring the value, or None on a miss."""
+        fields = await self._call("stat", encode_key(key))
+        if fields is None:
+            return None
+        size, version, creation_timestamp, ttl, content_type, cost = fields
+        creation_time = datetime.fromtimestamp(creation_timestamp, UTC)
+        expiry_time = None if ttl is None else datetime.now(UTC) + timedelta(seconds=ttl)
+        return ObjectInfo(size, version, creation_time, expiry_time, ttl, content_type, cost)
+
+    async def delete(self, key: Key) -> None:
+        """Deletes the value. Succeeds whether or not the key has one."""
+        await self._call("delete", encode_key(key))
+
+    @overload
+    async def list_keys(self, prefix: str = "") -> list[str]: ...
+
+    @overload
+    async def list_keys(self, prefix: bytes) -> list[bytes]: ...
+
+    async def list_keys(self, prefix: Key = "") -> list[str] | list[bytes]:
+        """Returns the keys that start with `prefix`, sorted bytewise, in the type of `prefix`."""
+        keys = await self._call("list_keys", encode_key(prefix))
+        if isinstance(prefix, bytes):
+            return keys
+        return [key.decode("utf-8", "surrogateescape") for key in keys]
+
+    async def delete_prefix(self, prefix: Key) -> int:
+        """Deletes each key that list_keys(prefix) returns, and returns their count."""
+        if not encode_key(prefix):
+            raise ValueError("prefix is empty, which would delete every key of the cluster")
+        return await self._call("delete_prefix", encode_key(prefix))
+
+    async def set_object(
+        self,
+        key: Key,
+        value: object,
+        ttl: Seconds | None = None,
+        *,
+        recompute_cost: Seconds = 0,
+        allow_pickle: bool = False,
+    ) -> None:
+        """Stores an array, a table, a plain Python value, or containers of those.
+
+        A value that would not round-trip exactly raises TypeError, or is pickled if `allow_pickle`
+        is true. The other arguments are those of `set`.
+        """
+        content_type, parts = await encode_typed_value(self, value, allow_pickle)
+        options = make_set_options(ttl, recompute_cost, content_type)
+        await self._call("set", encode_key(key), parts, options)
+
+    async def get_object(
+        self, key: Key, *, default: object = None, allow_pickle: bool = False
+    ) -> Any:
+        """Returns a value of the type that was stored, or `default` on a miss.
+
+        A pickled value raises DecodeError unless `allow_pickle` is true, because unpickling lets
+        any writer run code in this process.
+        """
+        typed_value = await self._call("get_typed", encode_key(key))
+        if typed_value is None:
+            return default
+        return await decode_typed_value(self, typed_value, allow_pickle)
+
+    async def get_or_compute(
+        self,
+        key: Key,
+        compute: Callable[[], Awaitable[T]] | Callable[[], T],
+        ttl: Seconds | None = None,
+        *,
+        wait_timeout: Seconds | None = None,
+        allow_pickle: bool = False,
+    ) -> T:
+        """Returns the stored object, or calls `compute`, stores its result and returns it.
+
+        One caller in the cluster computes while the others wait, and raise WaitTimeoutError after
+        `wait_timeout`. If that caller dies or `compute` raises, a waiter takes over. The result
+        never replaces a set or delete made during the computation. A result that cannot be stored
+        is still returned, and the logger "stripecache" gets a warning with the reason.
+        """
+        return await read_or_compute(self, key, compute, ttl, wait_timeout, allow_pickle)

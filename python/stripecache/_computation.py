@@ -1,0 +1,106 @@
+"""get_or_compute: reads an object, or computes and stores it under a lease."""
+
+import contextlib
+import logging
+import os
+from collections.abc import Callable
+from contextvars import ContextVar
+from typing import Any
+
+from stripecache import _native
+from stripecache._arguments import (
+    Key,
+    Seconds,
+    convert_duration,
+    convert_ttl,
+    encode_key,
+    make_set_options,
+)
+from stripecache._client_base import ClientBase
+from stripecache._conversions import fetch_query_result
+from stripecache._errors import DecodeError, UnavailableError, WaitTimeoutError
+from stripecache._object_calls import (
+    TypedValue,
+    decode_typed_value,
+    encode_typed_value,
+    is_small_scalar,
+)
+from stripecache._objects import decode_object
+
+logger = logging.getLogger("stripecache")
+
+# The process id, address and key of each get_or_compute call that encloses the running code.
+enclosing_computations: ContextVar[tuple[tuple[int, str, bytes], ...]] = ContextVar(
+    "enclosing_computations", default=()
+)
+
+
+async def read_or_acquire_lease(
+    client: ClientBase, key: Key, wait_timeout_ns: int | None, allow_pickle: bool
+) -> Any:
+    """Returns the stored object, or a _native.Lease."""
+    typed_values: list[TypedValue] = []
+    objects = []
+
+    def accept_any_value(content_type: str, data: bytes | memoryview) -> bool:
+        typed_values.append((content_type, data))
+        return True
+
+    def accept_decodable_value(content_type: str, data: bytes | memoryview) -> bool:
+        try:
+            objects.append(decode_object(content_type, data, allow_pickle))
+        except DecodeError as error:
+            logger.warning("the stored value of %r counts as a miss: %s", key, error)
+        return bool(objects)
+
+    async def request_lease(accept_value: Callable[[str, bytes | memoryview], bool]) -> Any:
+        try:
+            return await client._call(
+                "read_or_acquire_lease", encode_key(key), accept_value, wait_timeout_ns
+            )
+        except UnavailableError as error:
+            raise WaitTimeoutError(str(error)) from None
+
+    # The first attempt decodes outside of the callback, which would block an event loop.
+    with contextlib.suppress(DecodeError):
+        lease = await request_lease(accept_any_value)
+        return lease or await decode_typed_value(client, typed_values.pop(), allow_pickle)
+    return await request_lease(accept_decodable_value) or objects[0]
+
+
+async def read_or_compute(
+    client: ClientBase,
+    key: Key,
+    compute: Callable[[], object],
+    ttl: Seconds | None,
+    wait_timeout: Seconds | None,
+    allow_pickle: bool,
+) -> Any:
+    if not callable(compute):
+        raise TypeError(f"compute must be callable, not {type(compute).__name__}")
+    computation = (os.getpid(), client._address, encode_key(key))
+    if computation in enclosing_computations.get():
+        raise ValueError(f"the computation of {key!r} would wait for its own result")
+    convert_ttl(ttl)
+    wait_timeout_ns = None
+    if wait_timeout is not None:
+        wait_timeout_ns = convert_duration("wait_timeout", wait_timeout, allow_zero=True)
+    outcome = await read_or_acquire_lease(client, key, wait_timeout_ns, allow_pickle)
+    if not isinstance(outcome, _native.Lease):
+        return outcome
+    token = enclosing_computations.set((*enclosing_computations.get(), computation))
+    try:
+        value = await client._run_computation(compute)
+        value = await client._run_codec(is_small_scalar(value), fetch_query_result, value)
+        try:
+            content_type, parts = await encode_typed_value(client, value, allow_pickle)
+            await client._call_method(
+                outcome, "store", parts, make_set_options(ttl, 0, content_type)
+            )
+        except Exception as error:  # No failure to store may cost the caller its result.
+            logger.warning("the computed value of %r was not saved: %s", key, error)
+            await client._call_method(outcome, "report_unstorable_result")
+        return value
+    finally:
+        enclosing_computations.reset(token)
+        await client._call_method(outcome, "release")

@@ -1,0 +1,26 @@
+"""The arrays and tables that have a codec module of their own, by content type."""
+
+import functools
+import importlib
+from types import ModuleType
+
+from stripecache._conversions import Types
+
+NUMPY_CONTENT_TYPE = "application/x-npy"
+DESCRIBED_CONTENT_TYPE = "application/x-stripecache-pandas"
+FORMATS = {
+    NUMPY_CONTENT_TYPE: Types("numpy", "ndarray memmap"),
+    DESCRIBED_CONTENT_TYPE: Types("pandas", "DataFrame Series"),
+    "application/vnd.apache.arrow.stream": Types("pyarrow", "Table"),
+    "application/vnd.apache.arrow.stream; type=polars": Types("polars", "DataFrame"),
+}
+
+
+@functools.lru_cache(maxsize=256)
+def find_content_type(value_type: type) -> str | None:
+    return next((name for name, types in FORMATS.items() if types.contains_type(value_type)), None)
+
+
+def load_codec(content_type: str) -> ModuleType:
+    """Returns the module with encode_value and decode_value, which imports the library."""
+    return importlib.import_module(f"stripecache._{FORMATS[content_type].module}_codec")

@@ -1,0 +1,30 @@
+"""Runs the object codecs for a client's calls."""
+
+import sys
+from typing import Any
+
+from stripecache._client_base import ClientBase
+from stripecache._objects import decode_object, encode_object
+
+TypedValue = tuple[str, bytes | memoryview]  # The content type and the stored bytes.
+
+# An asynchronous client converts larger values on another thread.
+MAX_QUICK_SIZE = 16 * 1024
+
+
+def is_small_scalar(value: object) -> bool:
+    is_scalar = value is None or isinstance(value, (int, float, str, bytes))
+    return is_scalar and sys.getsizeof(value) <= MAX_QUICK_SIZE
+
+
+async def encode_typed_value(
+    client: ClientBase, value: object, allow_pickle: bool
+) -> tuple[str, list[Any]]:
+    is_quick = isinstance(value, bytes) or is_small_scalar(value)
+    return await client._run_codec(is_quick, encode_object, value, allow_pickle)
+
+
+async def decode_typed_value(client: ClientBase, value: TypedValue, allow_pickle: bool) -> Any:
+    content_type, data = value
+    is_quick = not content_type or len(data) <= MAX_QUICK_SIZE
+    return await client._run_codec(is_quick, decode_object, content_type, data, allow_pickle)
