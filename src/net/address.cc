@@ -47,7 +47,7 @@ Result<HostAndPort> ParseHostAndPort(std::string_view text) {
   return result;
 }
 
-Result<Address> ResolveHost(const HostAndPort& name) {
+Result<std::vector<Address>> ResolveHost(const HostAndPort& name) {
   const addrinfo hints{.ai_socktype = SOCK_STREAM};
   addrinfo* entries = nullptr;
   if (const int error = getaddrinfo(name.host.c_str(), nullptr, &hints, &entries); error != 0) {
@@ -55,12 +55,14 @@ Result<Address> ResolveHost(const HostAndPort& name) {
                      QuoteText(name.host), gai_strerror(error));
   }
   const std::unique_ptr<addrinfo, decltype(&freeaddrinfo)> owner(entries, freeaddrinfo);
-  const addrinfo* selected = entries;
-  while (selected != nullptr && selected->ai_family != AF_INET) selected = selected->ai_next;
-  if (selected == nullptr) selected = owner.get();
-  sockaddr_storage storage{};
-  std::memcpy(&storage, selected->ai_addr, selected->ai_addrlen);
-  return Address{FromSocketAddress(storage).ip, name.port};
+  std::vector<Address> addresses;
+  for (const addrinfo* entry = entries; entry != nullptr; entry = entry->ai_next) {
+    sockaddr_storage storage{};
+    std::memcpy(&storage, entry->ai_addr, entry->ai_addrlen);
+    addresses.push_back({FromSocketAddress(storage).ip, name.port});
+  }
+  std::stable_partition(addresses.begin(), addresses.end(), IsIpv4);
+  return addresses;
 }
 
 }  // namespace
@@ -118,24 +120,41 @@ sockaddr_storage ToSocketAddress(const Address& address) {
 
 Result<Address> ResolveAddress(std::string_view text) {
   ASSIGN_OR_RETURN(const HostAndPort name, ParseHostAndPort(text));
-  return ResolveHost(name);
+  ASSIGN_OR_RETURN(const std::vector<Address> addresses, ResolveHost(name));
+  return addresses.front();
 }
 
-Result<std::vector<Address>> ResolveAddressList(std::string_view text) {
-  std::vector<Address> addresses;
+Result<std::vector<ResolvedName>> ResolveNameList(std::string_view text) {
+  std::vector<ResolvedName> names;
   Status last_error(StatusCode::kInvalidArgument,
                     "the address list is empty; expected comma-separated host:port entries");
   std::vector<std::string> entries = absl::StrSplit(std::string(text), ',', absl::SkipWhitespace());
   for (const std::string& entry : entries) {
-    ASSIGN_OR_RETURN(const HostAndPort name, ParseHostAndPort(TrimWhitespace(entry)));
-    if (const Result<Address> address = ResolveHost(name); address.IsOk()) {
-      addresses.push_back(*address);
+    ResolvedName& resolved = names.emplace_back(ResolvedName{std::string(TrimWhitespace(entry))});
+    ASSIGN_OR_RETURN(const HostAndPort name, ParseHostAndPort(resolved.text));
+    if (auto addresses = ResolveHost(name); addresses.IsOk()) {
+      resolved.addresses = *std::move(addresses);
     } else {
-      last_error = address.GetStatus();
+      last_error = addresses.GetStatus();
     }
   }
-  if (addresses.empty()) return last_error;
+  if (ListAddresses(names).empty()) return last_error;
+  return names;
+}
+
+std::vector<Address> ListAddresses(const std::vector<ResolvedName>& names) {
+  std::vector<Address> addresses;
+  for (const ResolvedName& name : names) {
+    for (const Address& address : name.addresses) {
+      if (std::ranges::count(addresses, address) == 0) addresses.push_back(address);
+    }
+  }
   return addresses;
+}
+
+Result<std::vector<Address>> ResolveAddressList(std::string_view text) {
+  ASSIGN_OR_RETURN(const std::vector<ResolvedName> names, ResolveNameList(text));
+  return ListAddresses(names);
 }
 
 }  // namespace stripecache

@@ -40,7 +40,16 @@ sockaddr_storage ToSocketAddress(const Address& address);
 // Resolves "host:port", which may block on DNS, and prefers IPv4. Fails with kInvalidArgument.
 Result<Address> ResolveAddress(std::string_view text);
 
+struct ResolvedName {
+  std::string text;                // "host:port".
+  std::vector<Address> addresses;  // IPv4 first. Empty if the lookup failed.
+};
+
 // Resolves a comma-separated list. Fails if an entry is malformed or no entry resolves.
+Result<std::vector<ResolvedName>> ResolveNameList(std::string_view text);
+// Returns every distinct address of `names`.
+std::vector<Address> ListAddresses(const std::vector<ResolvedName>& names);
+// Combines the two functions above.
 Result<std::vector<Address>> ResolveAddressList(std::string_view text);
 
 }  // namespace stripecache
