@@ -16,7 +16,9 @@ groups:
           summary: "One more node failure loses objects. Do not stop any node."
 
       - alert: StripecacheObjectsLost
-        expr: sum(increase(stripecache_misses_total{reason="lost"}[10m])) > 0
+        expr: >-
+          sum(stripecache_lost_objects) > 0
+          or sum(increase(stripecache_misses_total{reason="lost"}[10m])) > 0
         labels: {severity: critical}
         annotations:
           summary: "Gets are missing because more than m holders of an object failed."
