@@ -18,7 +18,7 @@ inline constexpr std::string_view kDefaultControllerAddress = "127.0.0.1:7400";
 struct DaemonOptions {
   std::string listen_address;
   CredentialFiles credential_files;
-  // Serves metrics and readiness. Off by default, because it needs a port and five threads in each
+  // Serves metrics and readiness. Off by default, because it needs a port and a thread in each
   // process. See journal/metrics-endpoint.md.
   std::string metrics_address;
   std::string log_level = "info";

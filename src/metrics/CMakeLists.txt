@@ -1,2 +1,3 @@
-stripecache_add_component(metrics DEPENDENCIES stripecache_admin stripecache_controller
-                                               stripecache_node civetweb prometheus-cpp-core)
+stripecache_add_component(
+  metrics DEPENDENCIES stripecache_admin stripecache_controller stripecache_node event_core
+                       event_extra prometheus-cpp-core)

@@ -1,56 +1,108 @@
 #include "metrics/metrics_server.h"
 
-#include <civetweb.h>
+#include <event2/buffer.h>
+#include <event2/bufferevent.h>
+#include <event2/event.h>
+#include <event2/http.h>
+#include <event2/listener.h>
+#include <sys/eventfd.h>
 
 #include "net/connection/socket.h"
 
 namespace stripecache {
 namespace {
 
-int SendResponse(mg_connection* connection, int status_code, std::string_view body) {
-  mg_printf(connection,
-            "HTTP/1.1 %d %s\r\nContent-Type: text/plain; version=0.0.4; charset=utf-8\r\n"
-            "Content-Length: %zu\r\nConnection: close\r\n\r\n",
-            status_code, mg_get_response_code_text(connection, status_code), body.size());
-  if (std::string_view(mg_get_request_info(connection)->request_method) != "HEAD") {
-    mg_write(connection, body.data(), body.size());
+constexpr size_t kMaxRequestBytes = 16384;
+constexpr int kIdleTimeoutSeconds = 2;
+// Each connection counts at least twice: for its socket and for its timeout.
+constexpr int kMaxEventCount = 32;
+
+void SendResponse(evhttp_request* request, int status_code, std::string_view body) {
+  evkeyvalq* headers = evhttp_request_get_output_headers(request);
+  evhttp_add_header(headers, "Content-Type", "text/plain; version=0.0.4; charset=utf-8");
+  evhttp_add_header(headers, "Connection", "close");
+  if (evhttp_request_get_command(request) != EVHTTP_REQ_HEAD) {
+    evbuffer_add(evhttp_request_get_output_buffer(request), body.data(), body.size());
   }
-  return status_code;
+  evhttp_send_reply(request, status_code, nullptr, nullptr);
 }
 
-int HandleHttpRequest(mg_connection* connection) {
-  const mg_request_info& request = *mg_get_request_info(connection);
-  const std::string_view path = request.local_uri != nullptr ? request.local_uri : "";
+void HandleHttpRequest(evhttp_request* request, void* collector) {
+  const char* path_text = evhttp_uri_get_path(evhttp_request_get_evhttp_uri(request));
+  const std::string_view path = path_text != nullptr ? path_text : "";
   if (path != "/metrics" && path != "/ready") {
-    return SendResponse(connection, 404, "the paths are /metrics and /ready\n");
+    return SendResponse(request, HTTP_NOTFOUND, "the paths are /metrics and /ready\n");
   }
-  const Result<MetricsSnapshot> snapshot =
-      (*static_cast<MetricsServer::Collector*>(request.user_data))();
-  if (!snapshot.IsOk()) return SendResponse(connection, 503, snapshot.GetStatus().GetMessage());
-  if (path == "/metrics") return SendResponse(connection, 200, snapshot->FormatText());
-  return snapshot->IsReady() ? SendResponse(connection, 200, "ready\n")
-                             : SendResponse(connection, 503, "not ready\n");
+  const Result<MetricsSnapshot> snapshot = (*static_cast<MetricsServer::Collector*>(collector))();
+  if (!snapshot.IsOk())
+    return SendResponse(request, HTTP_SERVUNAVAIL, snapshot.GetStatus().GetMessage());
+  if (path == "/metrics") return SendResponse(request, HTTP_OK, snapshot->FormatText());
+  return snapshot->IsReady() ? SendResponse(request, HTTP_OK, "ready\n")
+                             : SendResponse(request, HTTP_SERVUNAVAIL, "not ready\n");
 }
 
 }  // namespace
 
+struct MetricsServer::State {
+  // libevent has no limit on connections, so further ones wait in the kernel's backlog.
+  void LimitConnections() const {
+    const bool is_full =
+        event_base_get_num_events(base.get(), EVENT_BASE_COUNT_ADDED) >= kMaxEventCount;
+    is_full ? evconnlistener_disable(listener) : evconnlistener_enable(listener);
+  }
+
+  static bufferevent* CreateConnection(event_base* base, void* state) {
+    static_cast<State*>(state)->LimitConnections();
+    bufferevent* connection = bufferevent_socket_new(base, -1, 0);
+    if (connection != nullptr)
+      bufferevent_setwatermark(connection, EV_READ, 0, 2 * kMaxRequestBytes);
+    return connection;
+  }
+
+  static void BreakLoop(int /*descriptor*/, int16_t /*events*/, void* base) {
+    event_base_loopbreak(static_cast<event_base*>(base));
+  }
+
+  Collector collector;
+  FileDescriptor stop_descriptor{eventfd(0, EFD_CLOEXEC)};
+  std::unique_ptr<event_base, void (*)(event_base*)> base{event_base_new(), event_base_free};
+  std::unique_ptr<evhttp, void (*)(evhttp*)> http{evhttp_new(base.get()), evhttp_free};
+  evconnlistener* listener = nullptr;  // Owned by `http`.
+};
+
 Result<std::unique_ptr<MetricsServer>> MetricsServer::Start(const Address& address,
                                                             Collector collector) {
-  // CivetWeb does not return the cause of a failed bind.
-  RETURN_IF_ERROR(OpenListener(address).GetStatus());
-  auto server = std::make_unique<MetricsServer>();
-  server->collector_ = std::move(collector);
-  const std::string address_text = FormatAddress(address);
-  auto options = std::to_array<const char*>({"listening_ports", address_text.c_str(), "num_threads",
-                                             "4", "request_timeout_ms", "2000", nullptr});
-  const mg_callbacks callbacks{.begin_request = HandleHttpRequest};
-  mg_init_library(0);
-  mg_context* context = mg_start(&callbacks, &server->collector_, options.data());
-  if (context == nullptr) {
-    return MakeError(StatusCode::kSystemError, "cannot start the HTTP server on {}", address_text);
+  ASSIGN_OR_RETURN(Listener listener, OpenListener(address));
+  auto state = std::make_unique<State>();
+  state->collector = std::move(collector);
+  evhttp* http = state->http.get();
+  evhttp_bound_socket* bound_socket = nullptr;
+  if (state->base && http != nullptr &&
+      event_base_once(state->base.get(), state->stop_descriptor.Get(), EV_READ, State::BreakLoop,
+                      state->base.get(), nullptr) == 0) {
+    bound_socket = evhttp_accept_socket_with_handle(http, listener.socket.Release());
   }
-  server->http_server_.reset(context, mg_stop);
-  return server;
+  if (bound_socket == nullptr) return MakeSystemError("cannot start the HTTP server");
+  state->listener = evhttp_bound_socket_get_listener(bound_socket);
+  evhttp_set_max_headers_size(http, kMaxRequestBytes);
+  evhttp_set_max_body_size(http, 0);
+  evhttp_set_timeout(http, kIdleTimeoutSeconds);
+  evhttp_set_bevcb(http, State::CreateConnection, state.get());
+  evhttp_set_gencb(http, HandleHttpRequest, &state->collector);
+  return std::unique_ptr<MetricsServer>(new MetricsServer(std::move(state)));
+}
+
+MetricsServer::MetricsServer(std::unique_ptr<State> state)
+    : state_(std::move(state)), thread_([this] {
+        event_base* base = state_->base.get();
+        while (event_base_loop(base, EVLOOP_ONCE) == 0 && event_base_got_break(base) == 0) {
+          state_->LimitConnections();
+        }
+      }) {}
+
+MetricsServer::~MetricsServer() {
+  eventfd_write(state_->stop_descriptor.Get(), 1);
+  thread_.join();
 }
 
 }  // namespace stripecache

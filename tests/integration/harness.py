@@ -61,8 +61,8 @@ def wait_until(condition, description, timeout=120):
 
 def is_listening(address):
     host, port = address.rsplit(":", 1)
-    with socket.socket() as connection:
-        return connection.connect_ex((host, int(port))) == 0
+    with socket.socket(socket.AF_INET6 if ":" in host else socket.AF_INET) as connection:
+        return connection.connect_ex((host.strip("[]"), int(port))) == 0
 
 
 def fetch_http(address, path):

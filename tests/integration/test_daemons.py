@@ -1,5 +1,6 @@
 """The node and controller daemons: options, configuration files, signals and metrics."""
 
+import contextlib
 import json
 import re
 import shutil
@@ -83,6 +84,33 @@ def test_daemons_become_ready_when_the_cluster_forms(manual_cluster):
         lambda: all(fetch_http(address, "/ready")[0] == 200 for address in addresses),
         "every daemon is ready",
     )
+
+
+def test_metrics_are_served_on_ipv6(start_daemon, reserve_address):
+    try:
+        socket.create_server(("::1", 0), family=socket.AF_INET6).close()
+    except OSError:
+        pytest.skip("requires an IPv6 loopback address")
+    address = reserve_address().replace("127.0.0.1", "[::1]")
+    start_daemon(
+        "node", "--listen=[::1]:0", "--controllers", reserve_address(), "--metrics-listen", address
+    )
+    wait_until(lambda: is_listening(address), "the node serves metrics")
+    assert "stripecache_ready 0" in fetch_http(address, "/metrics")[1]
+
+
+def test_metrics_endpoint_limits_connections_and_request_size(manual_cluster):
+    address = manual_cluster.metrics_addresses[0]
+    wait_until(lambda: is_listening(address), "the controller serves metrics")
+    with contextlib.ExitStack() as stack:
+        connections = [
+            stack.enter_context(socket.create_connection(address.split(":"))) for _ in range(200)
+        ]
+        with contextlib.suppress(ConnectionError):
+            connections[0].sendall(b"GET /metrics HTTP/1.1\r\nX: " + b"x" * 20_000 + b"\r\n\r\n")
+            assert b"200 OK" not in connections[0].recv(100)
+        assert len(list(Path(f"/proc/{manual_cluster.controller.pid}/fd").iterdir())) < 60
+    assert fetch_http(address, "/metrics")[0] == 200
 
 
 def test_metrics_count_hits_misses_and_requests(manual_cluster):
