@@ -1,5 +1,6 @@
 // The `gateway` daemon.
 
+#include <malloc.h>
 #include <spdlog/spdlog.h>
 
 #include <atomic>
@@ -46,6 +47,8 @@ MetricsSnapshot CollectGatewayMetrics(const GatewayContext& gateway, const Clien
 
 Status RunGateway(const GatewayCommandOptions& options) {
   InitializeDaemonProcess(options.daemon);
+  // By default the threshold rises to 32 MiB, and each thread's arena keeps freed buffers below it.
+  mallopt(M_MMAP_THRESHOLD, kMiB);
   ASSIGN_OR_RETURN(const Credentials credentials,
                    Credentials::LoadForServer(options.daemon.credential_files));
   ASSIGN_OR_RETURN(const Address address, ResolveAddress(options.daemon.listen_address));

@@ -1,4 +1,4 @@
-// Limits the memory that the requests and replies of all connections hold together.
+// Limits the memory of all connections' requests and replies, and of the buffers kept for reuse.
 #pragma once
 
 #include <condition_variable>
@@ -21,14 +21,14 @@ class BufferBudget {
 
   uint64_t GetLimitBytes() const { return limit_bytes_; }
   uint64_t GetUsedBytes() const;
+  bool HasWaiters() const;
 
  private:
-  void ReleaseBytes(uint64_t size_bytes);
-
   const uint64_t limit_bytes_;
-  BufferPool pool_;
   std::condition_variable bytes_released_;
-  mutable std::mutex mutex_;  // Guards used_bytes_.
+  mutable std::mutex mutex_;  // Guards the members below.
+  BufferPool pool_;
+  size_t waiter_count_ = 0;
   uint64_t used_bytes_ = 0;
 };
 

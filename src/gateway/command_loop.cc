@@ -2,21 +2,20 @@
 
 #include "common/text.h"
 #include "gateway/commands.h"
+#include "gateway/request_queue.h"
 
 namespace stripecache {
 namespace {
 
-const RedisCommand* FindCommand(std::string_view name) {
-  for (const auto& commands : {GetKeyCommands(), GetSessionCommands()}) {
-    for (const RedisCommand& command : commands) {
-      if (IsKeyword(name, command.name)) return &command;
-    }
+const RedisCommand* FindCommand(std::span<const RedisCommand> commands, std::string_view name) {
+  for (const RedisCommand& command : commands) {
+    if (IsKeyword(name, command.name)) return &command;
   }
   return nullptr;
 }
 
 Status RunRequest(RedisSession& session, const RespRequest& request) {
-  RETURN_IF_ERROR(request.allocation_status);
+  RETURN_IF_ERROR(request.rejection);
   if (request.arguments.empty()) return {};
   ++session.gateway.counters.command_count;
   const std::string_view name = request.arguments[0];
@@ -31,7 +30,12 @@ Status RunRequest(RedisSession& session, const RespRequest& request) {
     return {StatusCode::kInvalidArgument,
             "the command was not executed, because MULTI is not supported; send DISCARD"};
   }
-  const RedisCommand* command = FindCommand(name);
+  const RedisCommand* command = FindCommand(GetKeyCommands(), name);
+  if (command != nullptr) {
+    RETURN_IF_ERROR(session.database_status);
+  } else {
+    command = FindCommand(GetSessionCommands(), name);
+  }
   if (command == nullptr) {
     return MakeError(StatusCode::kInvalidArgument,
                      "unknown command {}: it is not supported by the stripecache gateway",
@@ -57,17 +61,17 @@ Status RunRequest(RedisSession& session, const RespRequest& request) {
 void ServeConnection(GatewayContext& gateway, int socket, uint64_t connection_id,
                      std::atomic<bool>& is_authenticated) {
   const GatewayOptions& options = gateway.options;
-  SocketStream stream(socket, gateway.budget, options.stall_timeout);
+  SocketStream stream(socket, options.stall_timeout);
   stream.SetDeadline(std::chrono::steady_clock::now() + options.authentication_timeout);
   RedisSession session{gateway, ReplyWriter(stream), connection_id};
-  while (!session.is_closing) {
+  RequestQueue requests(gateway, stream);
+  while (!session.is_closing && !stream.HasOutputFailed()) {
     if (is_authenticated || gateway.credentials.FindRole(session.token)) {
       is_authenticated = true;
       stream.SetDeadline(TimePoint::max());
+      requests.EnableLargeRequests();
     }
-    if (!stream.WaitForRequest().IsOk()) break;
-    const Result<RespRequest> request =
-        ParseRequest(stream, is_authenticated ? &gateway.budget : nullptr, options.stall_timeout);
+    const Result<RespRequest> request = requests.TakeRequest();
     if (request.GetCode() == StatusCode::kCorrupt) {
       session.reply.WriteError("ERR Protocol error: " + request.GetStatus().GetMessage());
     }

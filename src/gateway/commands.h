@@ -22,6 +22,9 @@ struct RedisSession {
   std::string client_name;
   // Clients send MULTI, the commands and EXEC together, so those commands must be rejected too.
   bool is_in_rejected_transaction = false;
+  // The error of a failed SELECT. Some clients ignore it, so commands on keys then repeat it
+  // instead of using database 0.
+  Status database_status;
   bool is_closing = false;
 };
 

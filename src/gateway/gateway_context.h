@@ -3,12 +3,16 @@
 
 #include <atomic>
 #include <mutex>
+#include <semaphore>
 
 #include "gateway/buffer_budget.h"
 #include "net/auth/credentials.h"
 #include "stripecache/client.h"
 
 namespace stripecache {
+
+// The connections that may queue a pipeline at the same time; see RequestQueue.
+inline constexpr int kPipelineSlotCount = 2;
 
 struct GatewayOptions {
   uint64_t memory_bytes = 2 * kGiB;
@@ -56,6 +60,7 @@ struct GatewayContext {
   const Client client;
   SharedCredentials credentials;
   BufferBudget budget{options.memory_bytes};
+  std::counting_semaphore<kPipelineSlotCount> pipeline_slots{kPipelineSlotCount};
   GatewayCounters counters;
 };
 

@@ -61,7 +61,9 @@ bool IsHitOrMiss(const Result<Buffer>& value) {
 void WriteValue(RedisSession& session, const Result<Buffer>& value) {
   GatewayCounters& counters = session.gateway.counters;
   ++(value.IsOk() ? counters.hit_count : counters.miss_count);
-  value.IsOk() ? session.reply.MoveBulkString(value->bytes) : session.reply.WriteNull();
+  if (!value.IsOk()) return session.reply.WriteNull();
+  session.reply.StartBulkString(value->bytes.size()).MoveBytes(value->bytes, [] { return false; });
+  session.reply.FinishBulkString();
 }
 
 Status RunGet(RedisSession& session, RedisArguments arguments) {

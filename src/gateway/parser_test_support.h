@@ -50,7 +50,7 @@ inline ParsedInput ParseWholeInput(std::string_view input, BufferBudget* budget,
     const Result<RespRequest> request = ParseRequest(source, budget, 0s);
     if (!request.IsOk()) return {std::move(parsed.requests), request.GetStatus().GetMessage()};
     auto& arguments = parsed.requests.emplace_back();
-    if (request->allocation_status.IsOk()) {
+    if (request->rejection.IsOk()) {
       arguments.emplace(request->arguments.begin(), request->arguments.end());
     }
   }

@@ -25,17 +25,16 @@ class ReplyWriter {
   }
 
   void WriteBulkString(std::string_view bytes) {
-    WriteLine('$', bytes.size());
-    stream_.WriteBytes(bytes);
-    stream_.WriteBytes("\r\n");
+    StartBulkString(bytes.size()).WriteBytes(bytes);
+    FinishBulkString();
   }
 
-  // See SocketStream::MoveBytes.
-  void MoveBulkString(MutableByteSpan bytes) {
-    WriteLine('$', bytes.size());
-    stream_.MoveBytes(bytes);
-    stream_.WriteBytes("\r\n");
+  // Between these calls, write `size_bytes` bytes to the returned stream.
+  SocketStream& StartBulkString(uint64_t size_bytes) {
+    WriteLine('$', size_bytes);
+    return stream_;
   }
+  void FinishBulkString() { stream_.WriteBytes("\r\n"); }
 
   // `message` starts with an error code, such as ERR.
   void WriteError(std::string message) {

@@ -12,7 +12,7 @@ namespace stripecache {
 namespace {
 
 constexpr size_t kMaxLengthLineBytes = 32;
-constexpr size_t kMinBlockBytes = kKiB;
+constexpr size_t kMinBlockBytes = 128;
 
 // Allocates the memory of one request in blocks, so that short arguments have no overhead.
 class RequestAllocator {
@@ -21,17 +21,18 @@ class RequestAllocator {
       : request_(request), budget_(budget), timeout_(timeout) {}
 
   // The first allocation is aligned for any type. If the budget is exhausted, returns an empty span
-  // and sets the request's allocation_status.
+  // and sets the request's rejection.
   Result<MutableByteSpan> AllocateBytes(size_t size) {
-    if (request_.allocation_status.IsOk() && size > block_.size()) {
+    if (request_.rejection.IsOk() && size > block_.size()) {
       RETURN_IF_ERROR(AllocateBlock(std::max(size, kMinBlockBytes)));
     }
-    if (!request_.allocation_status.IsOk()) return MutableByteSpan();
+    if (!request_.rejection.IsOk()) return MutableByteSpan();
     return std::exchange(block_, block_.subspan(size)).first(size);
   }
 
  private:
   Status AllocateBlock(size_t size) {
+    request_.memory_bytes += size;
     if (unbudgeted_bytes_ + size <= kSmallRequestBytes) {
       unbudgeted_bytes_ += size;
       const auto block = std::make_shared<std::vector<std::byte>>(size);
@@ -40,11 +41,19 @@ class RequestAllocator {
     } else if (budget_ == nullptr) {
       return MakeError(StatusCode::kCorrupt, "a request before AUTH is limited to {} bytes",
                        kSmallRequestBytes);
-    } else if (Result<Buffer> buffer = budget_->AllocateBuffer(size, timeout_); buffer.IsOk()) {
+    } else if (size > kMaxValueBytes) {
+      // Most clients read no reply until they have sent the request, so it is skipped.
+      request_ = {.rejection =
+                      MakeError(StatusCode::kInvalidArgument,
+                                "argument of {} bytes exceeds the limit of {} bytes (1 GiB)", size,
+                                kMaxValueBytes)};
+    } else if (Result<Buffer> buffer =
+                   budget_->AllocateBuffer(std::max<size_t>(size, kKiB), timeout_);
+               buffer.IsOk()) {
       request_.owners.push_back(std::move(buffer->owner));
       block_ = buffer->bytes;
     } else {
-      request_ = {.allocation_status = buffer.GetStatus()};
+      request_ = {.rejection = buffer.GetStatus()};
     }
     return {};
   }
@@ -96,7 +105,7 @@ Status SkipBytes(ByteSource& source, size_t size) {
 }
 
 Result<std::string_view> ReadBulkString(ByteSource& source, RequestAllocator& allocator) {
-  ASSIGN_OR_RETURN(const size_t size, ReadLength(source, '$', "bulk length", kMaxValueBytes));
+  ASSIGN_OR_RETURN(const size_t size, ReadLength(source, '$', "bulk length", INT64_MAX));
   ASSIGN_OR_RETURN(const MutableByteSpan bytes, allocator.AllocateBytes(size));
   RETURN_IF_ERROR(bytes.empty() ? SkipBytes(source, size) : source.ReadBytes(bytes));
   std::array<std::byte, 2> terminator{};
@@ -117,9 +126,9 @@ Result<RespRequest> ParseArray(ByteSource& source, BufferBudget* budget, Duratio
   auto* const arguments = reinterpret_cast<std::string_view*>(table.data());
   for (size_t index = 0; index < count; ++index) {
     ASSIGN_OR_RETURN(const std::string_view argument, ReadBulkString(source, allocator));
-    if (request.allocation_status.IsOk()) std::construct_at(arguments + index, argument);
+    if (request.rejection.IsOk()) std::construct_at(arguments + index, argument);
   }
-  if (request.allocation_status.IsOk()) request.arguments = {arguments, count};
+  if (request.rejection.IsOk()) request.arguments = {arguments, count};
   return request;
 }
 
@@ -172,7 +181,10 @@ Result<RespRequest> ParseInlineCommand(ByteSource& source) {
     ASSIGN_OR_RETURN(words->emplace_back(), TakeWord(text));
   }
   const auto views = std::make_shared<std::vector<std::string_view>>(words->begin(), words->end());
-  return RespRequest{.arguments = *views, .owners = {words, views}};
+  return RespRequest{.arguments = *views,
+                     .owners = {words, views},
+                     .memory_bytes = line.size() + words->size() * (sizeof(std::string) +
+                                                                    sizeof(std::string_view))};
 }
 
 }  // namespace

@@ -31,10 +31,11 @@ class ByteSource {
 struct RespRequest {
   // The command name and its arguments. Empty for a blank line, which gets no reply.
   std::span<const std::string_view> arguments;
-  // Not OK if the request was consumed, but discarded for lack of memory.
-  Status allocation_status;
+  // Not OK if the request was consumed, but discarded because of its size.
+  Status rejection;
   // Owns the memory of `arguments`.
   std::vector<std::shared_ptr<void>> owners;
+  uint64_t memory_bytes = 0;
 };
 
 // Fails with kCorrupt if the input is malformed or exceeds a limit; the stream is then unusable.

@@ -39,7 +39,6 @@ TEST_F(RequestParserTest, NamesTheCauseOfMalformedInput) {
       {"*1048577\r\n", "argument count 1048577 is not between"},
       {"*1\r\n:1\r\n", "expected '$'"},
       {"*1\r\n$-1\r\n", "bulk length -1 is not between"},
-      {"*1\r\n$1073741825\r\n", "bulk length 1073741825 is not between"},
       {"*1\r\n$99999999999999999999\r\n", "expected '$'"},
       {"*1\r\n$1\r\nabc\r\n", "expected CRLF"},
       {"GET \"a\r\n", "unbalanced quotes"},

@@ -100,11 +100,12 @@ Status RunQuit(RedisSession& session, RedisArguments /*arguments*/) {
 }
 
 Status RunSelect(RedisSession& session, RedisArguments arguments) {
+  session.database_status = {};
   if (arguments[0] == "0") return ReplyOk(session);
-  // Pipelined commands would otherwise change database 0.
-  session.is_closing = true;
-  return MakeError(StatusCode::kInvalidArgument, "database {} does not exist; only 0 does",
-                   QuoteText(arguments[0]));
+  session.database_status =
+      MakeError(StatusCode::kInvalidArgument, "database {} does not exist; only 0 does",
+                QuoteText(arguments[0]));
+  return session.database_status;
 }
 
 Status RunClient(RedisSession& session, RedisArguments arguments) {

@@ -1,8 +1,10 @@
 // Buffered, blocking I/O with timeouts on the socket of one gateway connection.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <array>
-#include <deque>
+#include <functional>
 #include <optional>
 #include <string>
 
@@ -10,28 +12,39 @@
 
 namespace stripecache {
 
-// One thread uses a stream. Output is flushed before every wait for input, so the replies to a
-// pipeline share packets. After a failure, writes do nothing and reads fail.
+// One thread uses a stream. Buffered output is sent during every wait for input, so the replies to
+// a pipeline share packets. After a failure, writes do nothing and reads fail.
 class SocketStream final : public ByteSource {
  public:
   // `socket` is non-blocking and stays the caller's. A transfer fails if it makes no progress for
   // `stall_timeout`.
-  SocketStream(int socket, BufferBudget& budget, Duration stall_timeout)
-      : socket_(socket), budget_(budget), stall_timeout_(stall_timeout) {}
+  SocketStream(int socket, Duration stall_timeout)
+      : socket_(socket), stall_timeout_(stall_timeout) {}
 
   // All I/O fails after `deadline`.
   void SetDeadline(TimePoint deadline) { deadline_ = deadline; }
+  // `callback` runs repeatedly while the peer accepts no output, with the duration of that. It may
+  // read, but not write. It returns true to restart the stall timeout.
+  void SetBlockedOutputCallback(std::function<bool(Duration)> callback) {
+    on_blocked_output_ = std::move(callback);
+  }
 
   // Waits for input without the stall timeout.
   Status WaitForRequest() { return FillInput(std::nullopt); }
   Result<std::string_view> PeekBytes() override;
-  void ConsumeBytes(size_t size) override { input_.bytes = input_.bytes.subspan(size); }
+  void ConsumeBytes(size_t size) override { input_ = input_.subspan(size); }
   Status ReadBytes(MutableByteSpan destination) override;
+  // Returns the bytes that can be read without waiting.
+  size_t GetPendingInputBytes() const;
 
+  bool IsWritable() const;
+  bool HasOutputFailed() const { return !output_status_.IsOk(); }
   void WriteBytes(std::string_view bytes);
-  // Like WriteBytes, but passes the pages of a large buffer to the kernel by reference. The
-  // contents of `bytes`, which must be anonymous private memory, are unspecified afterwards.
-  void MoveBytes(MutableByteSpan bytes);
+  // Like WriteBytes, but passes the pages of a large buffer to the kernel by reference, and returns
+  // early if `should_stop` is true while the output is blocked. Returns the size of the prefix that
+  // was sent. The contents of `bytes`, which must be anonymous private memory, are then
+  // unspecified.
+  size_t MoveBytes(MutableByteSpan bytes, absl::FunctionRef<bool()> should_stop);
   // Flushes and ends the output. Then briefly discards input, because closing a socket with unread
   // input resets the connection, and the peer may lose the last reply.
   void FinishOutput();
@@ -39,26 +52,23 @@ class SocketStream final : public ByteSource {
  private:
   Status FillInput(std::optional<Duration> timeout);
   Result<size_t> ReceiveBytes(MutableByteSpan destination, std::optional<Duration> timeout);
-  void FlushOutput();
-  Status SendBytes(std::string_view first, std::string_view second = {});
-  Status SendPages(MutableByteSpan pages);
-  Status WaitUntilWritable();
-  bool ReadAhead();
-  // Returns the events that occurred.
-  Result<int> WaitForEvents(int events, std::optional<Duration> timeout) const;
+  // Both send output_ first, and return how much of `bytes` was sent. The second does not wait.
+  size_t SendBytes(std::string_view bytes, bool is_by_reference,
+                   absl::FunctionRef<bool()> should_stop);
+  size_t TrySendBytes(std::string_view bytes, bool is_by_reference);
+  // Returns false if it stopped or failed.
+  bool WaitUntilWritable(absl::FunctionRef<bool()> should_stop);
+  // Returns false after `timeout` or the deadline.
+  bool WaitForEvents(int events, std::optional<Duration> timeout) const;
 
   const int socket_;
-  BufferBudget& budget_;
   const Duration stall_timeout_;
   TimePoint deadline_ = TimePoint::max();
+  std::function<bool(Duration)> on_blocked_output_;
   Status output_status_;
   std::string output_;
   std::array<std::byte, kSmallRequestBytes> input_block_;
-  // The unconsumed part of input_block_, or of a block from read_ahead_blocks_.
-  Buffer input_;
-  // Many clients send a whole pipeline before they read a reply. To avoid a deadlock, input is
-  // queued here while the output is blocked.
-  std::deque<Buffer> read_ahead_blocks_;
+  MutableByteSpan input_;  // The unconsumed part of input_block_.
 };
 
 }  // namespace stripecache

@@ -152,16 +152,29 @@ def test_rejected_command_has_no_effect(gateway):
         '"FLUSHALL\\r\\n+OK"': "unknown command",
         'DEL kept ""': "key",
         "SCAN first": "invalid cursor",
-        "SELECT 1\r\nSET kept new": "database '1' does not exist",
         "POST / HTTP/1.1\r\n\r\nSET kept new": "not HTTP",
         "*3\r\n$3\r\nSET\r\n$4\r\nkept\r\n$2\r\nnew": "Protocol error",
-        "*3\r\n$3\r\nSET\r\n$4\r\nkept\r\n$1073741825": "Protocol error: bulk length",
+        "*3\r\n$3\r\nSET\r\n$4\r\nkept\r\n$-2": "Protocol error: bulk length",
     }
     for command, cause in causes.items():
         (reply,) = gateway.exchange_bytes(command + "\r\n")
         assert reply.startswith("-ERR") and cause in reply
     assert gateway.exchange_bytes("*3\r\n$3\r\nSET\r\n$4\r\nkept\r\n$9\r\nnew") == []
     assert (client.get("kept"), client.ttl("kept")) == (b"old", -1)
+
+
+def test_commands_after_a_failed_select_repeat_its_error(gateway):
+    lines = gateway.exchange_bytes("SELECT 1\nSET selected new\nPING\nSELECT 0\nEXISTS selected\n")
+    assert lines == ["-ERR database '1' does not exist; only 0 does"] * 2 + ["+PONG", "+OK", ":0"]
+
+
+@pytest.mark.release_only
+def test_oversized_set_raises_its_cause_and_keeps_the_connection(gateway):
+    client = gateway.create_client(single_connection_client=True)
+    connection_id = client.client_id()
+    with pytest.raises(redis.ResponseError, match="1073741825 bytes exceeds the limit"):
+        client.set("oversized", bytes(2**30 + 1))
+    assert client.client_id() == connection_id
 
 
 def test_transaction_has_no_effect(gateway):
@@ -180,6 +193,39 @@ def test_pipeline_larger_than_the_socket_buffers_runs_in_order(gateway):
     for value in values:
         pipeline.set("pipelined", value).get("pipelined")
     assert pipeline.execute()[1::2] == values
+
+
+def run_mixed_pipeline(gateway, value, pair_count):
+    pipeline = gateway.create_client().pipeline(transaction=False)
+    for _ in range(pair_count):
+        pipeline.get("mixed/input").set("mixed/output", value)
+    return pipeline.execute(raise_on_error=False)
+
+
+def test_pipelines_that_together_exceed_the_memory_limit_complete(start_gateway):
+    gateway = start_gateway("--memory", "128MiB")
+    value = os.urandom(MIB)
+    gateway.create_client().set("mixed/input", value)
+    with concurrent.futures.ThreadPoolExecutor(12) as pool:
+        for replies in pool.map(lambda _: run_mixed_pipeline(gateway, value, 30), range(12)):
+            assert replies.count(value) == replies.count(True) == 30
+
+
+def test_pipeline_beyond_its_limit_gets_an_error_for_each_skipped_command(start_gateway):
+    gateway = start_gateway("--memory", "16MiB")
+    value = os.urandom(MIB)
+    gateway.create_client().set("mixed/input", value)
+    replies = run_mixed_pipeline(gateway, value, 120)
+    errors = [reply for reply in replies if reply not in (value, True)]
+    assert replies[:4] == [value, True] * 2
+    assert errors and all("its pipeline exceeds" in str(error) for error in errors)
+
+
+def test_mget_beyond_the_memory_limit_returns_every_value(start_gateway):
+    client = start_gateway("--memory", "4MiB").create_client()
+    value = os.urandom(MIB)
+    client.set("repeated", value)
+    assert client.mget(["repeated", "absent"] * 10) == [value, None] * 10
 
 
 def test_value_beyond_the_memory_limit_is_refused(start_gateway, shared_cluster):
@@ -201,7 +247,7 @@ def test_stalled_readers_wait_for_memory(start_gateway, exit_stack):
     readers = [exit_stack.enter_context(gateway.open_socket()) for _ in range(30)]
     for reader in readers:
         reader.sendall(b"GET stalled\r\nQUIT\r\n")
-    wait_until(lambda: client.info()["used_memory"] == 32 * MIB, "the memory limit is reached")
+    wait_until(lambda: client.info()["used_memory"] > 16 * MIB, "the memory limit is reached")
 
     expected = b"$%d\r\n%s\r\n+OK\r\n" % (len(value), value)
     with concurrent.futures.ThreadPoolExecutor(len(readers)) as pool:

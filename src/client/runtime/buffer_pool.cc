@@ -12,9 +12,13 @@ namespace {
 constexpr size_t kMinPooledBytes = 128 * kKiB;
 constexpr size_t kMaxFreeBytes = 256 * kMiB;
 
+size_t ChooseAlignment(size_t size_bytes) {
+  return size_bytes >= kHugePageBytes ? kHugePageBytes : 64;
+}
+
 }  // namespace
 
-// Both methods skip the list if it is locked. They never wait, so a buffer can be released in the
+// The methods skip the list if it is locked. They never wait, so a buffer can be released in the
 // child of a fork that interrupted another thread.
 class BufferPool::FreeList {
  public:
@@ -41,13 +45,22 @@ class BufferPool::FreeList {
     if (!lock) return std::free(block.data());
     blocks_.push_front(block);
     free_bytes_ += block.size();
-    for (; free_bytes_ > kMaxFreeBytes; blocks_.pop_back()) {
+    FreeOldestBlocks(kMaxFreeBytes);
+  }
+
+  void TrimBlocks(size_t max_free_bytes) {
+    const std::unique_lock lock(mutex_, std::try_to_lock);
+    if (lock) FreeOldestBlocks(max_free_bytes);
+  }
+
+ private:
+  void FreeOldestBlocks(size_t max_free_bytes) {
+    for (; free_bytes_ > max_free_bytes; blocks_.pop_back()) {
       free_bytes_ -= blocks_.back().size();
       std::free(blocks_.back().data());
     }
   }
 
- private:
   std::mutex mutex_;  // Guards the members below.
   std::deque<MutableByteSpan> blocks_;
   size_t free_bytes_ = 0;
@@ -55,9 +68,16 @@ class BufferPool::FreeList {
 
 BufferPool::BufferPool() : free_list_(std::make_shared<FreeList>()) {}
 
+size_t BufferPool::ComputeCapacity(size_t size_bytes) {
+  const size_t alignment = ChooseAlignment(size_bytes);
+  return std::max((size_bytes + alignment - 1) / alignment * alignment, alignment);
+}
+
+void BufferPool::TrimFreeBuffers(size_t max_free_bytes) { free_list_->TrimBlocks(max_free_bytes); }
+
 Result<Buffer> BufferPool::AllocateBuffer(size_t size_bytes) {
-  const size_t alignment = size_bytes >= kHugePageBytes ? kHugePageBytes : 64;
-  const size_t capacity = std::max((size_bytes + alignment - 1) / alignment * alignment, alignment);
+  const size_t alignment = ChooseAlignment(size_bytes);
+  const size_t capacity = ComputeCapacity(size_bytes);
   const bool is_pooled = capacity >= kMinPooledBytes && capacity <= kMaxFreeBytes;
   MutableByteSpan block = is_pooled ? free_list_->TakeBlock(capacity) : MutableByteSpan();
   if (block.empty()) {
@@ -66,10 +86,9 @@ Result<Buffer> BufferPool::AllocateBuffer(size_t size_bytes) {
     if (alignment == kHugePageBytes) madvise(memory, capacity, MADV_HUGEPAGE);
     block = {static_cast<std::byte*>(memory), capacity};
   }
-  if (!is_pooled) return Buffer{block.first(size_bytes), {block.data(), std::free}};
-  return Buffer{block.first(size_bytes), {block.data(), [free_list = free_list_, block](void*) {
-                                            free_list->ReleaseBlock(block);
-                                          }}};
+  if (!is_pooled) return Buffer{block.first(size_bytes), {block.data(), std::free}, block.size()};
+  auto release = [free_list = free_list_, block](void*) { free_list->ReleaseBlock(block); };
+  return Buffer{block.first(size_bytes), {block.data(), std::move(release)}, block.size()};
 }
 
 }  // namespace stripecache

@@ -15,6 +15,7 @@ namespace stripecache {
 struct Buffer {
   MutableByteSpan bytes;
   std::shared_ptr<void> owner;
+  size_t capacity_bytes = 0;  // The memory that `owner` holds.
 };
 
 // Thread-safe. Large buffers use huge pages and are reused, because the first write to new memory
@@ -24,6 +25,10 @@ class BufferPool {
   BufferPool();
 
   Result<Buffer> AllocateBuffer(size_t size_bytes);
+  // Returns the capacity of a new buffer. That of a reused one is up to twice as large.
+  static size_t ComputeCapacity(size_t size_bytes);
+  // Frees the least recently used buffers until at most `max_free_bytes` are kept for reuse.
+  void TrimFreeBuffers(size_t max_free_bytes);
 
  private:
   class FreeList;
