@@ -2,6 +2,7 @@
 """Measures the memory of local clusters as the operating system counts it. See docs/memory.md."""
 
 import argparse
+import array
 import contextlib
 import heapq
 import itertools
@@ -35,6 +36,30 @@ Figures = dict[str, Any]
 def read_process_bytes(pid: int, file_name: str, field: str) -> int:
     text = Path(f"/proc/{pid}/{file_name}").read_text()
     return 1024 * int(re.findall(rf"^{field}:\s*(\d+)", text, re.MULTILINE)[0])
+
+
+def read_physical_bytes(pid: int) -> int:
+    """Returns the resident size with each partly mapped huge page in full. Requires root."""
+    page_bytes = mmap.PAGESIZE
+    huge_page_frames = 2 * MIB // page_bytes
+    present_bit, frame_mask, transparent_huge_page_bit = 1 << 63, (1 << 55) - 1, 1 << 22
+    compound_tail_bit = 1 << 16
+    frames: set[int] = set()
+    with Path(f"/proc/{pid}/pagemap").open("rb") as page_map:
+        for line in Path(f"/proc/{pid}/maps").read_text().splitlines():
+            start, end = (int(text, 16) // page_bytes for text in line.split()[0].split("-"))
+            entries = array.array("Q", os.pread(page_map.fileno(), 8 * (end - start), 8 * start))
+            frames.update(entry & frame_mask for entry in entries if entry & present_bit)
+    frame_count = 0
+    with Path("/proc/kpageflags").open("rb") as page_flags:
+        for block, count in Counter(frame // huge_page_frames for frame in frames).items():
+            data = os.pread(page_flags.fileno(), 8 * huge_page_frames, 8 * block * huge_page_frames)
+            flags = array.array("Q", data)
+            is_huge_page = flags[0] & transparent_huge_page_bit and all(
+                flag & compound_tail_bit for flag in flags[1:]
+            )
+            frame_count += huge_page_frames if is_huge_page else count
+    return frame_count * page_bytes
 
 
 def apply_requests(address: str, requests: list[Request], thread_count: int = 1) -> Counter[str]:
@@ -167,6 +192,26 @@ def measure_small_values(cluster: MeasuredCluster) -> Figures:
         }
         previous = current
     return figures
+
+
+def measure_single_gets(cluster: MeasuredCluster) -> Figures:
+    """Writes three times the capacity. A new process gets each object once, and then exits."""
+
+    def get_and_exit(key: str) -> None:
+        reader = stripecache.Client(cluster.address)
+        reader.get(key)
+        os._exit(0)  # Unlike close(), does not confirm the last bytes.
+
+    peak_bytes = 0
+    with stripecache.Client(cluster.address) as cache:
+        for _ in range(6):
+            for _, key, size in cluster.generate_sets(cluster.capacity / 2, 1, 8):
+                cache.set(key, bytes(size))
+                process = multiprocessing.Process(target=get_and_exit, args=(key,))
+                process.start()
+                process.join()
+            peak_bytes = max(peak_bytes, *map(read_physical_bytes, cluster.pids))
+    return {"highest_physical_share_of_limit": peak_bytes / cluster.memory_bytes}
 
 
 def signal_processes(pids: Iterable[int], signal_number: int) -> None:
@@ -313,6 +358,7 @@ SCENARIOS: dict[str, Callable[[MeasuredCluster], Figures]] = {
     "fill": measure_fill,
     "churn": measure_churn,
     "small-values": measure_small_values,
+    "single-gets": measure_single_gets,
     "pressure": measure_pressure,
     "zipf-with-scans": measure_zipf_with_scans,
     "read-after-write": measure_read_after_write,

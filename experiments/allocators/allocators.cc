@@ -153,6 +153,7 @@ class ExtentAllocator final : public ChunkAllocator {
     pool_->DecayAllocationRate();
     while (pool_->ReleaseEmptyRegions()) continue;
     if (!pool_->StartCompaction()) return;
+    while (pool_->ContinueRegionUpdate()) continue;
     for (ChunkAllocation& chunk : std::span(chunks_).first(chunk_count_)) {
       const auto store_location = [&](const ChunkAllocation& target) {
         chunk = target;
@@ -161,6 +162,7 @@ class ExtentAllocator final : public ChunkAllocator {
       while (pool_->RelocateChunk(ChunkAllocation(chunk), store_location)) continue;
     }
     pool_->FinishCompaction();
+    while (pool_->ContinueRegionUpdate()) continue;
   }
   // A node packs the extent lists into rows.
   uint64_t GetResidentBytes() const override {

@@ -1,2 +1,2 @@
 add_executable(eviction_policies eviction_policies_main.cc caches.cc traces.cc)
-target_link_libraries(eviction_policies PRIVATE stripecache_storage)
+target_link_libraries(eviction_policies PRIVATE stripecache_node)

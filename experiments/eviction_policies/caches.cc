@@ -6,7 +6,7 @@
 #include <string>
 #include <utility>
 
-#include "storage/eviction_policy.h"
+#include "node/eviction/eviction_policy.h"
 
 namespace stripecache {
 namespace {
@@ -96,23 +96,31 @@ class S3FifoPolicy final : public SimulatedPolicy {
   double small_megabytes_ = 0;
 };
 
-// Samples victims as EvictionService does: 48 new candidates and the 16 best earlier ones.
+// Samples victims as VictimSelector does within a size class: 48 new candidates and the 16 best
+// earlier ones.
 class LearnedPolicy final : public SimulatedPolicy {
  public:
   LearnedPolicy(const std::vector<TraceObject>& objects, double capacity)
       : objects_(objects), capacity_(capacity), histories_(objects.size()) {}
 
   void RecordHit(uint32_t index) override {
-    histories_[index] = policy_.RecordHit(std::to_string(index), histories_[index]);
+    histories_[index] = policy_.RecordHit(std::to_string(index), {histories_[index]});
   }
   void RecordMiss(uint32_t index) override { policy_.RecordMiss(std::to_string(index)); }
   void InsertObject(uint32_t index) override {
-    histories_[index] = policy_.RecordWrite(std::to_string(index), {});
+    const TraceObject& object = objects_[index];
+    policy_.RecordWrite(object.recompute_cost, object.size_megabytes);
+    histories_[index] = {ConvertToTick(turnovers_), policy_.GetGhostCount(std::to_string(index))};
     resident_.insert(GetScanPosition(index));
-    if (!policy_.AdvanceClock(objects_[index].size_megabytes / capacity_)) return;
-    std::vector<AccessHistory> samples(std::min(EvictionPolicy::kSampleCount, resident_.size()));
-    for (AccessHistory& sample : samples) sample = histories_[ScanNextObject(model_cursor_)];
-    policy_.UpdateModel(samples, static_cast<double>(resident_.size()));
+    turnovers_ += object.size_megabytes / capacity_;
+    if (!policy_.SetClock(turnovers_)) return;
+    std::vector<EvictionPolicy::Sample> samples(
+        std::min(EvictionPolicy::kSampleCount, resident_.size()));
+    for (EvictionPolicy::Sample& sample : samples) {
+      sample = {{histories_[ScanNextObject(model_cursor_)]},
+                static_cast<double>(resident_.size()) / static_cast<double>(samples.size())};
+    }
+    policy_.UpdateModel(samples);
   }
   uint32_t EvictObject() override {
     for (int count = 0; count < 48; ++count) candidates_.push_back(ScanNextObject(victim_cursor_));
@@ -120,7 +128,7 @@ class LearnedPolicy final : public SimulatedPolicy {
     for (const uint32_t index : std::exchange(candidates_, {})) {
       const TraceObject& object = objects_[index];
       ranked.emplace(
-          policy_.GetHitRate(histories_[index]) * object.recompute_cost / object.size_megabytes,
+          policy_.GetSavingRate({histories_[index]}, object.recompute_cost) / object.size_megabytes,
           index);
     }
     const uint32_t victim = ranked.extract(ranked.begin()).value().second;
@@ -145,6 +153,7 @@ class LearnedPolicy final : public SimulatedPolicy {
   const std::vector<TraceObject>& objects_;
   const double capacity_;
   EvictionPolicy policy_;
+  double turnovers_ = 0;
   std::vector<AccessHistory> histories_;
   std::set<uint64_t> resident_;
   std::vector<uint32_t> candidates_;

@@ -73,6 +73,29 @@ Trace GenerateTrace(const TraceShape& shape, uint32_t capacity, uint64_t seed) {
   return trace;
 }
 
+// Costly objects fill 30% of the cache and are read ten times. They are read again only after a
+// cheap backfill of five times the capacity, during which a few other objects are read.
+Trace GenerateBackfillTrace(uint32_t capacity, uint64_t seed) {
+  Trace trace{"idle during backfill"};
+  std::mt19937_64 random(seed);
+  const auto set_object = [&](double cost) {
+    trace.requests.push_back({static_cast<uint32_t>(trace.objects.size()), false});
+    trace.objects.push_back({std::pow(64, std::uniform_real_distribution<>()(random)), cost});
+  };
+  const uint32_t idle_count = capacity * 3 / 10;
+  const uint32_t active_count = capacity / 10;
+  while (trace.objects.size() < idle_count + active_count) set_object(600);
+  for (uint32_t count = 0; count < 10 * idle_count; ++count) {
+    trace.requests.push_back({count % idle_count, true});
+  }
+  for (uint32_t count = 0; count < 5 * capacity; ++count) {
+    set_object(1);
+    trace.requests.push_back({idle_count + static_cast<uint32_t>(random() % active_count), true});
+  }
+  for (uint32_t index = 0; index < idle_count; ++index) trace.requests.push_back({index, true});
+  return trace;
+}
+
 }  // namespace
 
 std::vector<Trace> GenerateTraces(uint32_t capacity, uint64_t seed) {
@@ -85,6 +108,10 @@ std::vector<Trace> GenerateTraces(uint32_t capacity, uint64_t seed) {
       {.name = "zipf 1x, one scan of 5x", .step_count = 7, .popular_count = 1, .scan_length = 5},
       {.name = "zipf 4x, changing", .popular_count = 4, .replacement_probability = 0.2},
       {.name = "zipf 4x, costs 1-100", .popular_count = 4, .has_varied_costs = true},
+      {.name = "changing, costs 1-100",
+       .popular_count = 4,
+       .replacement_probability = 0.2,
+       .has_varied_costs = true},
       {.name = "1 read at 0-0.5", .step_count = 10, .write_probability = 1, .max_read_delay = 0.5},
       {.name = "1 read at 0.4",
        .step_count = 10,
@@ -101,6 +128,18 @@ std::vector<Trace> GenerateTraces(uint32_t capacity, uint64_t seed) {
        .write_probability = 1,
        .max_reader_count = 15,
        .max_read_delay = 0.7},
+      {.name = "1-4 reads, costs 1-100",
+       .step_count = 10,
+       .has_varied_costs = true,
+       .write_probability = 1,
+       .max_reader_count = 4,
+       .max_read_delay = 0.5},
+      {.name = "1-15 reads, costs 1-100",
+       .step_count = 10,
+       .has_varied_costs = true,
+       .write_probability = 1,
+       .max_reader_count = 15,
+       .max_read_delay = 0.7},
       {.name = "1-4 reads at 0-2",
        .step_count = 10,
        .write_probability = 1,
@@ -112,8 +151,9 @@ std::vector<Trace> GenerateTraces(uint32_t capacity, uint64_t seed) {
        .max_read_delay = 1},
   };
   std::vector<Trace> traces;
-  traces.reserve(shapes.size());
+  traces.reserve(shapes.size() + 1);
   for (const TraceShape& shape : shapes) traces.push_back(GenerateTrace(shape, capacity, seed));
+  traces.push_back(GenerateBackfillTrace(capacity, seed));
   return traces;
 }
 

@@ -7,6 +7,7 @@
 #include "node/data/write_back_service.h"
 #include "node/eviction/access_tracker.h"
 #include "node/eviction/eviction_service.h"
+#include "node/eviction/expiry_scanner.h"
 #include "node/maintenance/maintenance_service.h"
 #include "node/membership/group_table.h"
 #include "node/membership/membership_service.h"
@@ -32,8 +33,10 @@ struct Node::Components {
 
   MembershipService membership{context};
   LeaseTable leases{context};
-  AccessTracker accesses{store};
-  EvictionService eviction{context};
+  AccessTracker accesses{self, groups, store};
+  ObjectRemover remover{context.environment, dispatcher, self, groups, store};
+  ExpiryScanner expiry{context.environment, groups, store, remover};
+  EvictionService eviction{context.environment, dispatcher, groups, store, accesses, remover};
   WriteBackService write_backs{context};
   DataService data{context, leases, accesses};
   MaintenanceService maintenance{
@@ -70,8 +73,8 @@ NodeStatistics Node::GetStatistics() const {
   const ObjectStore& store = components_->store;
   NodeStatistics statistics = store.GetStatistics();
   statistics.incarnation = components_->self.incarnation;
-  statistics.eviction_count = components_->eviction.GetEvictionCount();
-  statistics.eviction_age = components_->eviction.GetEvictionAge();
+  statistics.eviction_count = components_->remover.GetEvictionCount();
+  statistics.eviction_age = components_->remover.GetEvictionAge();
   statistics.read_counts = components_->data.GetReadCounts();
   for (const GroupIndex group : groups.GetHeldGroups()) {
     if (groups.IsVoter(group)) {

@@ -8,6 +8,7 @@
 
 #include "net/environment.h"
 #include "placement/cluster_map.h"
+#include "protocol/maintenance_messages.h"
 #include "protocol/record.h"
 #include "protocol/rpc.h"
 
@@ -64,8 +65,8 @@ struct GetStatisticsRequest {
 };
 
 // The sender is short of memory, and holds chunks of these keys but does not see their gets. The
-// receiver evicts the least valuable of them, if it is worth less than the sender's own last
-// victim.
+// receiver evicts the least valuable of them, one in 48, if they are worth less than the sender's
+// own last victim.
 struct EvictionCandidatesNotice {
   static constexpr uint16_t kType = 49;
   static constexpr Role kRole = Role::kNode;
@@ -75,6 +76,18 @@ struct EvictionCandidatesNotice {
   uint64_t max_retention_value_bits = 0;  // An IEEE 754 double.
 
   STRIPECACHE_FIELDS(keys, max_retention_value_bits)
+};
+
+// Has the effect of a SavedNotice for each of `records`. Requires FeatureLevel::kLevel2.
+struct SavedBatchNotice {
+  static constexpr uint16_t kType = 56;
+  static constexpr Role kRole = Role::kNode;
+  using Reply = EmptyReply;
+
+  GroupIndex group = 0;
+  std::vector<KeyVersion> records;
+
+  STRIPECACHE_FIELDS(group, records)
 };
 
 struct ClusterTotals {

@@ -8,6 +8,9 @@
 namespace stripecache {
 namespace {
 
+// Outlasts the timeout of a stalled connection.
+constexpr uint8_t kSplitRetryCount = 16;
+
 bool AdviseKernel(MutableByteSpan bytes, int advice) {
   return madvise(bytes.data(), bytes.size(), advice) == 0;
 }
@@ -15,6 +18,10 @@ bool AdviseKernel(MutableByteSpan bytes, int advice) {
 void DiscardPages(MutableByteSpan bytes) {
   CHECK(AdviseKernel(bytes, MADV_DONTNEED), "{}", MakeSystemError("madvise").GetMessage());
 }
+
+// A huge page keeps all of its memory while any part of it is mapped, although the resident size
+// counts only that part. MADV_COLD splits each huge page of which `bytes` maps only a part.
+void SplitHugePages(MutableByteSpan bytes) { AdviseKernel(bytes, MADV_COLD); }
 
 // Populating at once keeps the committed size equal to the resident size.
 void PopulatePages(MutableByteSpan bytes) {
@@ -24,9 +31,11 @@ void PopulatePages(MutableByteSpan bytes) {
 
 }  // namespace
 
-Arena::Arena(uint64_t capacity_bytes, uint64_t region_bytes, uint64_t alignment)
+Arena::Arena(uint64_t capacity_bytes, uint64_t region_bytes, uint64_t alignment,
+             uint64_t min_usable_bytes)
     : region_bytes_(region_bytes),
       alignment_(alignment),
+      min_usable_bytes_(min_usable_bytes),
       capacity_bytes_(std::min(capacity_bytes, Extent::kMaxOffset) / region_bytes * region_bytes),
       mapping_(mmap(nullptr, capacity_bytes_ + region_bytes, PROT_READ | PROT_WRITE,
                     MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0)) {
@@ -108,8 +117,24 @@ Extent Arena::Shrink(Extent extent, uint64_t size) {
 void Arena::ReplacePages(Extent extent) {
   const MutableByteSpan pages =
       GetBytes({extent.GetOffset(), RoundUp(extent.GetSize(), alignment_)});
+  if (region_bytes_ == kHugePageBytes && pages.size() < kHugePageBytes) {
+    SplitHugePages(pages);
+    if (std::exchange(GetRegion(extent).split_retry_count, kSplitRetryCount) == 0) {
+      regions_to_split_.push_back(extent.GetOffset() / region_bytes_);
+    }
+  }
   DiscardPages(pages);
   PopulatePages(pages);
+}
+
+void Arena::RetryHugePageSplits() {
+  constexpr size_t kMaxRegionCount = 16;
+  for (size_t count = std::min(regions_to_split_.size(), kMaxRegionCount); count > 0; --count) {
+    const size_t index = regions_to_split_.front();
+    regions_to_split_.pop_front();
+    SplitHugePages(GetBytes({index * region_bytes_, region_bytes_}));
+    if (--regions_[index].split_retry_count > 0) regions_to_split_.push_back(index);
+  }
 }
 
 void Arena::ReleaseEmptyRegions(uint64_t max_free_bytes) {
@@ -123,34 +148,58 @@ void Arena::ReleaseEmptyRegions(uint64_t max_free_bytes) {
 
 bool Arena::StartEvacuation(uint64_t min_free_bytes) {
   if (GetFreeBytes() < min_free_bytes + region_bytes_) return false;
-  std::vector<std::pair<uint32_t, size_t>> candidates;  // Allocated bytes and region index.
-  for (size_t index = 0; index < regions_.size(); ++index) {
+  constexpr size_t kMaxSampleCount = 4096;
+  const size_t stride = 1 + regions_.size() / kMaxSampleCount;
+  std::vector<uint32_t> samples;  // The allocated bytes of partly used regions.
+  for (size_t index = 0; index < regions_.size(); index += stride) {
     const uint32_t allocated_bytes = regions_[index].allocated_bytes;
-    if (allocated_bytes > 0 && allocated_bytes < region_bytes_) {
-      candidates.emplace_back(allocated_bytes, index);
-    }
+    if (allocated_bytes > 0 && allocated_bytes < region_bytes_) samples.push_back(allocated_bytes);
   }
-  const size_t count =
-      std::min<size_t>(candidates.size(), (GetFreeBytes() - min_free_bytes) / region_bytes_);
-  std::nth_element(candidates.begin(), candidates.begin() + static_cast<ptrdiff_t>(count),
-                   candidates.end());
-  for (const auto& [allocated_bytes, index] : std::span(candidates).first(count)) {
-    regions_[index].is_evacuating = true;
-    const auto end = holes_.lower_bound({(index + 1) * region_bytes_, 0});
-    for (auto hole = holes_.lower_bound({index * region_bytes_, 0}); hole != end; ++hole) {
-      usable_holes_.erase(*hole);
-    }
-  }
-  return count > 0;
+  if (samples.empty()) return false;
+  const size_t region_count = (GetFreeBytes() - min_free_bytes) / region_bytes_;
+  const size_t rank = std::min((region_count - 1) / stride, samples.size() - 1);
+  std::nth_element(samples.begin(), samples.begin() + static_cast<ptrdiff_t>(rank), samples.end());
+  region_update_ = {region_count, samples[rank]};
+  return ContinueRegionUpdate();
 }
 
 void Arena::FinishEvacuation() {
-  for (size_t index = 0; index < regions_.size(); ++index) {
-    if (std::exchange(regions_[index].is_evacuating, false)) {
-      usable_holes_.insert(holes_.lower_bound({index * region_bytes_, 0}),
-                           holes_.lower_bound({(index + 1) * region_bytes_, 0}));
+  region_update_ = {.remaining_count = evacuating_region_count_};
+  ContinueRegionUpdate();
+}
+
+bool Arena::ContinueRegionUpdate() {
+  constexpr size_t kMaxHoleCount = 2048;
+  if (!region_update_) return false;
+  auto& [remaining_count, max_allocated_bytes, index] = *region_update_;
+  const bool is_starting = max_allocated_bytes > 0;
+  for (size_t hole_count = 0; remaining_count > 0 && index < regions_.size(); ++index) {
+    if (hole_count >= kMaxHoleCount) return true;
+    const Region& region = regions_[index];
+    if (is_starting ? region.allocated_bytes > 0 && region.allocated_bytes <= max_allocated_bytes
+                    : region.is_evacuating) {
+      hole_count += 1 + SetEvacuating(index, is_starting);
+      --remaining_count;
     }
   }
+  region_update_.reset();
+  return true;
+}
+
+size_t Arena::SetEvacuating(size_t region_index, bool is_evacuating) {
+  if (std::exchange(regions_[region_index].is_evacuating, is_evacuating) == is_evacuating) return 0;
+  is_evacuating ? ++evacuating_region_count_ : --evacuating_region_count_;
+  size_t hole_count = 0;
+  const auto end = holes_.lower_bound({(region_index + 1) * region_bytes_, 0});
+  for (auto hole = holes_.lower_bound({region_index * region_bytes_, 0}); hole != end; ++hole) {
+    if (is_evacuating) {
+      usable_holes_.erase(*hole);
+    } else {
+      usable_holes_.insert(*hole);
+    }
+    ++hole_count;
+  }
+  return hole_count;
 }
 
 std::optional<Extent> Arena::FindHole(uint64_t size, uint64_t min_extent_bytes) const {
@@ -161,11 +210,13 @@ std::optional<Extent> Arena::FindHole(uint64_t size, uint64_t min_extent_bytes) 
 }
 
 void Arena::AddHole(Extent hole) {
+  if (hole.GetSize() < min_usable_bytes_) fragment_bytes_ += hole.GetSize();
   holes_.insert(hole);
   if (!IsEvacuating(hole)) usable_holes_.insert(hole);
 }
 
 void Arena::RemoveHole(Extent hole) {
+  if (hole.GetSize() < min_usable_bytes_) fragment_bytes_ -= hole.GetSize();
   holes_.erase(hole);
   usable_holes_.erase(hole);
 }
@@ -184,7 +235,7 @@ void Arena::CommitRegion() {
 
 void Arena::ReleaseRegion(Extent region) {
   DiscardPages(GetBytes(region));
-  GetRegion(region).is_evacuating = false;
+  if (std::exchange(GetRegion(region).is_evacuating, false)) --evacuating_region_count_;
   released_regions_.push_back(region);
   committed_bytes_ -= region_bytes_;
 }

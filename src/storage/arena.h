@@ -2,8 +2,10 @@
 #pragma once
 
 #include <absl/container/btree_set.h>
+#include <absl/container/inlined_vector.h>
 
 #include <cstdint>
+#include <deque>
 #include <optional>
 #include <vector>
 
@@ -40,7 +42,7 @@ class Extent {
   uint64_t bits_ = 0;
 };
 
-using ExtentList = std::vector<Extent>;
+using ExtentList = absl::InlinedVector<Extent, 4>;
 
 // An allocation fills the holes that earlier frees left, in several extents if necessary. To return
 // holes to the operating system, the owner evacuates the emptiest regions: it moves their extents
@@ -49,7 +51,9 @@ class Arena {
  public:
   // Reserves address space for `capacity_bytes`. `region_bytes` is a multiple of the page size and
   // of `alignment`, and at most kHugePageBytes; regions of exactly that size use huge pages.
-  Arena(uint64_t capacity_bytes, uint64_t region_bytes, uint64_t alignment);
+  // Holes below `min_usable_bytes` are fragments, which few allocations fit.
+  Arena(uint64_t capacity_bytes, uint64_t region_bytes, uint64_t alignment,
+        uint64_t min_usable_bytes = 0);
   Arena(const Arena&) = delete;
   Arena& operator=(const Arena&) = delete;
   ~Arena();
@@ -64,6 +68,9 @@ class Arena {
   Extent Shrink(Extent extent, uint64_t size);
   // Maps new pages at a page-aligned extent. References that the kernel holds keep the old ones.
   void ReplacePages(Extent extent);
+  // The old pages of ReplacePages are freed only if their huge page can be split, which fails while
+  // any part of it is being sent. Retries a bounded number of splits. Call it once a second.
+  void RetryHugePageSplits();
 
   MutableByteSpan GetBytes(Extent extent) const {
     return {base_ + extent.GetOffset(), extent.GetSize()};
@@ -76,18 +83,30 @@ class Arena {
   // are released. Returns whether there are any.
   bool StartEvacuation(uint64_t min_free_bytes);
   bool IsEvacuating(Extent extent) const { return GetRegion(extent).is_evacuating; }
+  bool HasEvacuatingRegions() const { return evacuating_region_count_ > 0; }
   // Makes the regions that are still not empty available again.
   void FinishEvacuation();
+  // StartEvacuation and FinishEvacuation cover a bounded number of holes, as does each call of this
+  // method, which continues them. Returns false if nothing remained.
+  bool ContinueRegionUpdate();
 
   uint64_t GetRegionBytes() const { return region_bytes_; }
   uint64_t GetCommittedBytes() const { return committed_bytes_; }
   uint64_t GetAllocatedBytes() const { return allocated_bytes_; }  // With alignment padding.
+  uint64_t GetFragmentBytes() const { return fragment_bytes_; }
   uint64_t GetFreeBytes() const { return committed_bytes_ - allocated_bytes_; }
 
  private:
   struct Region {
     uint32_t allocated_bytes = 0;
     bool is_evacuating = false;
+    uint8_t split_retry_count = 0;  // Positive while the region is in `regions_to_split_`.
+  };
+  // A pass over the regions that starts or finishes an evacuation.
+  struct RegionUpdate {
+    size_t remaining_count = 0;
+    uint32_t max_allocated_bytes = 0;  // Of the regions to evacuate. 0 finishes the evacuation.
+    size_t next_index = 0;
   };
   struct OrderBySize {
     bool operator()(Extent left, Extent right) const {
@@ -103,18 +122,25 @@ class Arena {
   std::optional<Extent> FindHole(uint64_t size, uint64_t min_extent_bytes) const;
   void AddHole(Extent hole);
   void RemoveHole(Extent hole);
+  // Returns the number of the region's holes.
+  size_t SetEvacuating(size_t region_index, bool is_evacuating);
   void CommitRegion();
   void ReleaseRegion(Extent region);
 
   const uint64_t region_bytes_;
   const uint64_t alignment_;
+  const uint64_t min_usable_bytes_;
   const uint64_t capacity_bytes_;
   void* mapping_;
   std::byte* base_;
   uint64_t committed_bytes_ = 0;
   uint64_t allocated_bytes_ = 0;
+  uint64_t fragment_bytes_ = 0;
   std::vector<Region> regions_;
   std::vector<Extent> released_regions_;
+  std::deque<size_t> regions_to_split_;
+  std::optional<RegionUpdate> region_update_;
+  size_t evacuating_region_count_ = 0;
   absl::btree_set<Extent> holes_;
   absl::btree_set<Extent, OrderBySize> usable_holes_;  // Those outside evacuating regions.
 };

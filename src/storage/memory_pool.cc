@@ -13,6 +13,8 @@ namespace {
 constexpr uint64_t kMaxSmallRegionBytes = 256 * kKiB;
 constexpr uint64_t kSmallAlignment = 4;
 constexpr uint64_t kMinSmallExtentBytes = 512;
+// A full pool splits a small chunk into extents of this size rather than reject it.
+constexpr uint64_t kMinUsableHoleBytes = 128;
 constexpr uint64_t kMinLargeExtentBytes = 16 * kKiB;
 // Keeps the row of the largest chunk smaller than a region.
 constexpr uint64_t kMaxExtentCount = 4096;
@@ -46,7 +48,8 @@ uint64_t ChunkAllocation::GetSize() const {
 MemoryPool::MemoryPool(uint64_t capacity_bytes)
     : limit_bytes_(capacity_bytes),
       small_{{capacity_bytes + kReserveBytes,
-              ChooseRegionBytes(capacity_bytes / 128, kMaxSmallRegionBytes), kSmallAlignment},
+              ChooseRegionBytes(capacity_bytes / 128, kMaxSmallRegionBytes), kSmallAlignment,
+              kMinUsableHoleBytes},
              kMinSmallExtentBytes},
       large_{
           {capacity_bytes, ChooseRegionBytes(capacity_bytes / 16, kHugePageBytes), GetPageBytes()},
@@ -56,7 +59,9 @@ MemoryUsage MemoryPool::GetUsage() const {
   const std::lock_guard lock(mutex_);
   return {.committed_bytes = small_.arena.GetCommittedBytes() + large_.arena.GetCommittedBytes(),
           .allocated_bytes = small_.arena.GetAllocatedBytes() + large_.arena.GetAllocatedBytes(),
+          .fragment_bytes = small_.arena.GetFragmentBytes(),
           .buffer_bytes = buffer_bytes_,
+          .row_bytes = row_bytes_,
           .relocated_bytes = relocated_bytes_};
 }
 
@@ -84,9 +89,7 @@ std::shared_ptr<ChunkBuffer> MemoryPool::AllocateBuffer(uint64_t size_bytes) {
   if (small_.arena.GetAllocatedBytes() + large_.arena.GetAllocatedBytes() + size_bytes >
       limit_bytes_)
     return nullptr;
-  std::optional<ExtentList> extents =
-      AllocateExtents(tier, size_bytes,
-                      std::max(tier.min_extent_bytes, size_bytes / kMaxExtentCount), limit_bytes_);
+  std::optional<ExtentList> extents = AllocateScattered(tier, size_bytes, limit_bytes_);
   if (!extents) return nullptr;
   const ChunkAllocation chunk{*std::move(extents)};
   references_[GetAddress(chunk)].is_stored = false;
@@ -135,11 +138,15 @@ std::optional<MutableByteSpan> MemoryPool::ResizeRow(MutableByteSpan row, uint64
   const std::lock_guard lock(mutex_);
   Arena& arena = small_.arena;
   if (size > arena.GetRegionBytes()) return {};
-  if (size < row.size()) return arena.GetBytes(arena.Shrink(arena.GetExtent(row), size));
+  if (size < row.size()) {
+    row_bytes_ -= row.size() - size;
+    return arena.GetBytes(arena.Shrink(arena.GetExtent(row), size));
+  }
   small_.largest_recent_bytes = std::max(small_.largest_recent_bytes, size);
   const auto extents = AllocateExtents(small_, size, size, limit_bytes_ + kReserveBytes);
   if (!extents) return {};
   if (!row.empty()) arena.Free(arena.GetExtent(row));
+  row_bytes_ += size - row.size();
   return arena.GetBytes(extents->front());
 }
 
@@ -150,6 +157,11 @@ void MemoryPool::DecayAllocationRate() {
     uint64_t& largest_bytes = tier->largest_recent_bytes;
     largest_bytes = largest_bytes > limit_bytes_ / 8 ? largest_bytes / 2 : largest_bytes * 7 / 8;
   }
+}
+
+void MemoryPool::RetryHugePageSplits() {
+  const std::lock_guard lock(mutex_);
+  large_.arena.RetryHugePageSplits();
 }
 
 bool MemoryPool::ReleaseEmptyRegions() {
@@ -186,6 +198,26 @@ bool MemoryPool::StartCompaction() {
   return has_started;
 }
 
+bool MemoryPool::ContinueRegionUpdate() {
+  const std::lock_guard lock(mutex_);
+  return small_.arena.ContinueRegionUpdate() || large_.arena.ContinueRegionUpdate();
+}
+
+bool MemoryPool::IsCompactingSmallTier() const {
+  const std::lock_guard lock(mutex_);
+  return small_.arena.HasEvacuatingRegions();
+}
+
+bool MemoryPool::IsCompactingLargeTier() const {
+  const std::lock_guard lock(mutex_);
+  return large_.arena.HasEvacuatingRegions();
+}
+
+bool MemoryPool::NeedsRelocation(ByteSpan row) const {
+  const std::lock_guard lock(mutex_);
+  return small_.arena.IsEvacuating(small_.arena.GetExtent(row));
+}
+
 bool MemoryPool::NeedsRelocation(const ChunkAllocation& chunk) {
   std::unique_lock lock(mutex_);
   const Arena& arena = GetTier(chunk.GetSize()).arena;
@@ -208,9 +240,10 @@ bool MemoryPool::RelocateChunk(const ChunkAllocation& source,
   for (const Extent original : source.extents) {
     std::optional<ExtentList> pieces;
     if (arena.IsEvacuating(original) && originals.GetSize() < kMiB) {
-      pieces = AllocateExtents(tier, original.GetSize(),
-                               may_split ? tier.min_extent_bytes : original.GetSize(),
-                               limit_bytes_ + kReserveBytes);
+      const uint64_t size = original.GetSize();
+      const uint64_t limit_bytes = limit_bytes_ + kReserveBytes;
+      pieces = may_split ? AllocateScattered(tier, size, limit_bytes)
+                         : AllocateExtents(tier, size, size, limit_bytes);
     }
     if (!pieces) {
       target.extents.push_back(original);
@@ -279,7 +312,8 @@ uint64_t MemoryPool::GetClaimedBytes(const Tier& tier) const {
   const Arena& arena = tier.arena;
   const uint64_t free_bytes =
       tier.largest_recent_bytes > 0 ? tier.largest_recent_bytes + limit_bytes_ / 512 : 0;
-  return RoundUp(arena.GetAllocatedBytes() + free_bytes, arena.GetRegionBytes());
+  return RoundUp(arena.GetAllocatedBytes() + arena.GetFragmentBytes() + free_bytes,
+                 arena.GetRegionBytes());
 }
 
 uint64_t MemoryPool::GetExcessBytes(const Tier& tier) const {
@@ -295,8 +329,13 @@ uint64_t MemoryPool::GetExcessBytes(const Tier& tier) const {
 // writes.
 uint64_t MemoryPool::GetRetainedFreeBytes(const Tier& tier) const {
   const uint64_t allocated_bytes = tier.arena.GetAllocatedBytes();
+  // What a compaction cannot fit into fragments needs new regions, for which a full pool has no
+  // room.
+  const uint64_t room_bytes =
+      SubtractSaturating(limit_bytes_, GetClaimedBytes(small_) + GetClaimedBytes(large_));
   return std::min(
-      allocated_bytes / 400 + std::min(tier.recently_allocated_bytes, allocated_bytes / 50),
+      allocated_bytes / 400 + SubtractSaturating(tier.arena.GetFragmentBytes(), room_bytes / 4) +
+          std::min({tier.recently_allocated_bytes, allocated_bytes / 50, max_retained_bytes_}),
       tier.arena.GetFreeBytes() - GetExcessBytes(tier));
 }
 
@@ -312,8 +351,21 @@ std::optional<ExtentList> MemoryPool::AllocateExtents(Tier& tier, uint64_t size,
         SubtractSaturating(limit_bytes, std::max(claimed_bytes, other.GetCommittedBytes())));
   };
   if (std::optional<ExtentList> extents = allocate()) return extents;
-  other.ReleaseEmptyRegions(0);
+  // Compaction releases the other empty regions, a few at a time.
+  other.ReleaseEmptyRegions(SubtractSaturating(
+      other.GetFreeBytes(), RoundUp(size, tier.arena.GetRegionBytes()) + kReserveBytes));
   return allocate();
+}
+
+std::optional<ExtentList> MemoryPool::AllocateScattered(Tier& tier, uint64_t size,
+                                                        uint64_t limit_bytes) {
+  std::optional<ExtentList> extents = AllocateExtents(
+      tier, size, std::max(tier.min_extent_bytes, size / kMaxExtentCount), limit_bytes);
+  if (extents || &tier == &large_) return extents;
+  // The row that lists the extents must itself fit into one of the remaining holes.
+  constexpr uint64_t kMaxShortExtentCount = 16;
+  return AllocateExtents(tier, size, std::max(kMinUsableHoleBytes, size / kMaxShortExtentCount),
+                         limit_bytes);
 }
 
 std::shared_ptr<ChunkBuffer> MemoryPool::CreateBuffer(const ChunkAllocation& chunk) {

@@ -28,9 +28,13 @@ struct ChunkAllocation {
 struct MemoryUsage {
   uint64_t committed_bytes = 0;
   uint64_t allocated_bytes = 0;
+  uint64_t fragment_bytes = 0;  // Of holes that are too small for most rows and chunks.
   // Of buffers that are not stored chunks: uploads, hot replicas, and freed chunks still pinned.
   uint64_t buffer_bytes = 0;
+  uint64_t row_bytes = 0;
   uint64_t relocated_bytes = 0;  // Copied by compaction since the start.
+
+  uint64_t GetOccupiedBytes() const { return allocated_bytes + fragment_bytes; }
 };
 
 // Keeps large chunks in an arena of huge pages, and packs small chunks and rows into a second one.
@@ -65,13 +69,25 @@ class MemoryPool : public std::enable_shared_from_this<MemoryPool> {
 
   // Free memory is kept for reuse in proportion to recent allocations. Each call halves that share.
   void DecayAllocationRate();
+  // Limits that free memory to `size_bytes` in each tier.
+  void SetMaxRetainedBytes(uint64_t size_bytes) { max_retained_bytes_ = size_bytes; }
+  // See Arena::RetryHugePageSplits.
+  void RetryHugePageSplits();
   // Returns a bounded amount of surplus empty regions to the operating system, and whether any.
   bool ReleaseEmptyRegions();
   // Returns whether holes waste enough memory to need a compaction. If so, the caller passes every
   // chunk and row to RelocateChunk and RelocateRow, at any pace, and then calls FinishCompaction.
   bool StartCompaction();
+  // After StartCompaction and after FinishCompaction, call this until it returns false. Each call
+  // does a bounded part of their work.
+  bool ContinueRegionUpdate();
+  // Whether the compaction still has to move rows and small chunks, or large chunks.
+  bool IsCompactingSmallTier() const;
+  bool IsCompactingLargeTier() const;
   // A pinned chunk does not need relocation, because it cannot move.
   bool NeedsRelocation(const ChunkAllocation& chunk);
+  // `row` is any part of a row.
+  bool NeedsRelocation(ByteSpan row) const;
   // Copies at most a few MiB of `source`, and passes the new location to `store_location`, which
   // may resize rows. Returns whether the chunk moved; it does not if the callback returns false.
   bool RelocateChunk(const ChunkAllocation& source,
@@ -107,16 +123,19 @@ class MemoryPool : public std::enable_shared_from_this<MemoryPool> {
   uint64_t GetRetainedFreeBytes(const Tier& tier) const;
   std::optional<ExtentList> AllocateExtents(Tier& tier, uint64_t size, uint64_t min_extent_bytes,
                                             uint64_t limit_bytes);
+  std::optional<ExtentList> AllocateScattered(Tier& tier, uint64_t size, uint64_t limit_bytes);
   std::shared_ptr<ChunkBuffer> CreateBuffer(const ChunkAllocation& chunk);
   void ReleaseBuffer(const ChunkBuffer& buffer);
   void FreeIfUnreferenced(const ChunkAllocation& chunk);
 
   uint64_t limit_bytes_;
+  uint64_t max_retained_bytes_ = UINT64_MAX;
   mutable std::mutex mutex_;  // Guards the members below.
   Tier small_;
   Tier large_;
   absl::flat_hash_map<const std::byte*, References> references_;  // By the chunk's first byte.
   uint64_t buffer_bytes_ = 0;
+  uint64_t row_bytes_ = 0;
   uint64_t relocated_bytes_ = 0;
 };
 

@@ -13,8 +13,9 @@
 #include "common/status.h"
 
 namespace stripecache {
+namespace {
 
-uint64_t ReadResidentBytes() {
+uint64_t ReadStatmBytes(int field_index) {
   // Stays open, so that reading works when connections have exhausted the descriptor limit.
   static const int descriptor = open("/proc/self/statm", O_RDONLY | O_CLOEXEC);
   std::array<char, 128> text{};
@@ -22,9 +23,17 @@ uint64_t ReadResidentBytes() {
   CHECK(size > 0, "{}", MakeSystemError("read /proc/self/statm").GetMessage());
   char* end = text.data() + size;
   uint64_t page_count = 0;
-  std::from_chars(std::find(text.data(), end, ' ') + 1, end, page_count);
+  char* field = text.data();
+  for (; field_index > 0; --field_index) field = std::find(field, end, ' ') + 1;
+  std::from_chars(field, end, page_count);
   return page_count * getpagesize();
 }
+
+}  // namespace
+
+uint64_t ReadResidentBytes() { return ReadStatmBytes(1); }
+
+uint64_t ReadFileResidentBytes() { return ReadStatmBytes(2); }
 
 void ReleaseCodePages() {
   const auto release_object = [](dl_phdr_info* object, size_t, void*) {

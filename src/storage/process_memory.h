@@ -7,6 +7,8 @@ namespace stripecache {
 
 // Returns the resident set size, shared libraries included.
 uint64_t ReadResidentBytes();
+// Returns the part of it that maps files, which other processes share.
+uint64_t ReadFileResidentBytes();
 
 // Unmaps the pages of code and constants, which fault in again from the page cache if they are
 // used. Call it after startup: the pages that only initialization needed then stop counting as

@@ -84,11 +84,9 @@ void RowTable::VisitRows(std::string_view start_after,
   for (; row != rows_.end() && visit(row->GetKey(), row->GetValue()); ++row) prefetch_row();
 }
 
-void RowTable::RelocateRows(std::string_view start_after, std::string_view last_key) {
-  const auto end = rows_.upper_bound(last_key);
-  for (auto row = rows_.upper_bound(start_after); row != end; ++row) {
-    row->data = pool_.RelocateRow(row->GetBytes()).data();
-  }
+void RowTable::RelocateRow(std::string_view key) {
+  const auto row = rows_.find(key);
+  row->data = pool_.RelocateRow(row->GetBytes()).data();
 }
 
 }  // namespace stripecache

@@ -31,8 +31,8 @@ class RowTable {
   // `visit` must not change the table.
   void VisitRows(std::string_view start_after,
                  absl::FunctionRef<bool(std::string_view, std::string_view)> visit) const;
-  // Applies MemoryPool::RelocateRow to the keys above `start_after`, up to `last_key`.
-  void RelocateRows(std::string_view start_after, std::string_view last_key);
+  // Applies MemoryPool::RelocateRow to the row of `key`, which must exist.
+  void RelocateRow(std::string_view key);
 
  private:
   // Points to a header, the key and the value.

@@ -1,6 +1,7 @@
 """Small runs of the scenarios of benchmarks/memory.py."""
 
 import importlib
+import os
 
 import pytest
 
@@ -47,6 +48,17 @@ def test_killed_uploads_and_stalled_readers_stay_under_limit(memory, start_measu
     assert figures["after"]["highest_peak_share_of_limit"] <= 1
     assert figures["after"]["surplus_chunk_bytes"] == 0
     assert figures["after"]["object_count"] >= 0.7 * figures["before"]["object_count"]
+
+
+def test_physical_pages_stay_under_limit_with_readers_that_exit(memory, start_measured_cluster):
+    # Without CAP_SYS_ADMIN, every page has frame number 0.
+    if (
+        not os.access("/proc/kpageflags", os.R_OK)
+        or memory.read_physical_bytes(os.getpid()) < memory.MIB
+    ):
+        pytest.skip("page frames are visible only to root")
+    figures = memory.measure_single_gets(start_measured_cluster("64MB", 1))
+    assert 0.5 < figures["highest_physical_share_of_limit"] <= 1
 
 
 def test_expired_object_is_freed_without_read(memory, start_cluster):

@@ -23,6 +23,24 @@ class EvictionServiceTest : public SingleGroupTest {
       ASSERT_TRUE(status.IsOk()) << status.GetMessage();
     }
   }
+  // Like a client, retries while eviction catches up.
+  void SaveWithRetries(const std::string& key, uint64_t chunk_bytes, Duration cost = 10min) {
+    Record record = MakeValue(chunk_bytes);
+    record.extension = Serialize(RecordExtension{.recompute_cost = cost});
+    for (int attempt_count = 1; !SaveObject(key, record).IsOk(); ++attempt_count) {
+      ASSERT_LT(attempt_count, 10);
+      network.RunFor(5ms);
+    }
+  }
+  // Returns whether every node has the value.
+  bool ReadObject(const std::string& key) {
+    bool is_hit = true;
+    for (size_t node = 0; node < kNodeCount; ++node) {
+      const ReadRequest read{MakeHeader(node), key, ChunkSelection()};
+      is_hit &= CallNode(node, read).reply.record->IsValue();
+    }
+    return is_hit;
+  }
   ObjectTotals GetTotals() { return GetStore(0).GetSummary(0).objects; }
   bool IsCached(std::string_view key) { return GetStore(0).GetRecord(0, key).IsValue(); }
   void ExpectOnlyWholeStripes() {
@@ -57,6 +75,78 @@ TEST_F(EvictionServiceTest, KeepsPopularAndExpensiveObjectsThroughScan) {
   }
   EXPECT_TRUE(IsCached("expensive"));
   EXPECT_FALSE(IsCached("unread"));
+}
+
+TEST_F(EvictionServiceTest, SmallKeysDoNotCauseEvictionOfHotLargeObjects) {
+  // In key order, more small keys separate the hot objects from the others than one sample has.
+  for (int index = 0; index < 2000; ++index) SaveWithRetries(fmt::format("key/{:04}", index), 64);
+  const auto get_hot_key = [](int index) { return fmt::format("key/{:04}/hot", index % 8 * 250); };
+  for (int index = 0; index < 8; ++index) SaveWithRetries(get_hot_key(index), 3 * kChunkBytes);
+  for (int index = 0; index < 300; ++index) {
+    ASSERT_TRUE(ReadObject(get_hot_key(index)));
+    for (int count = 0; count < 5; ++count) {
+      ReadObject(fmt::format("key/{:04}", network.DrawInteger(0, 1999)));
+    }
+    SaveWithRetries(fmt::format("unread/{}", index), 3 * kChunkBytes);
+  }
+}
+
+TEST_F(EvictionServiceTest, CostlyIdleObjectsOutliveCheapBackfill) {
+  constexpr int kIdleCount = 100;
+  for (int index = 0; index < kIdleCount + 10; ++index) {
+    SaveWithRetries(std::to_string(index), kChunkBytes, 600s);
+    for (int count = 0; count < 10; ++count) ReadObject(std::to_string(index));
+  }
+  for (uint64_t index = 0; index < 8 * kCapacity; ++index) {
+    SaveWithRetries(fmt::format("backfill/{}", index), kChunkBytes, 1s);
+    ASSERT_TRUE(ReadObject(std::to_string(kIdleCount + index % 10)));
+  }
+  for (int index = 0; index < kIdleCount; ++index) EXPECT_TRUE(IsCached(std::to_string(index)));
+}
+
+TEST_F(EvictionServiceTest, UnreadableStripeKeepsItsRank) {
+  SaveWithRetries("unreadable", kChunkBytes, 100h);
+  for (int count = 0; count < 10; ++count) ReadObject("unreadable");
+  // Four of its seven chunks are only on silent chunk sources.
+  for (size_t node = 3; node < kNodeCount; ++node) {
+    GetStore(node).FreeChunk(0, "unreadable", GetStore(node).GetChunks(0, "unreadable")[0].id);
+    SimulatedProcess& source = network.AddProcess();
+    source.Pause();
+    configuration.chunk_sources.push_back({IncarnationId{node}, source.GetAddress()});
+  }
+  AdvanceEpoch();
+  for (int minute = 0; minute < 32; ++minute) {
+    SaveNewObjects(kCapacity / 16);
+    network.RunFor(1min);
+  }
+  EXPECT_GT(GetTotals().evicted_object_count, kCapacity);
+  EXPECT_TRUE(IsCached("unreadable"));
+}
+
+TEST_F(EvictionServiceTest, LargeChunkFitsQuicklyAmongSmallValues) {
+  while (GetTotals().evicted_object_count < 1000) {
+    SaveWithRetries(std::to_string(counter), 64 << network.DrawInteger(0, 5));
+  }
+  const Record record = MakeValue(kMemoryBytes / 8);
+  const TimePoint start = network.GetTime();
+  while (!SaveObject("large", record).IsOk()) {
+    ASSERT_LT(network.GetTime() - start, 500ms);
+    network.RunFor(5ms);
+  }
+}
+
+TEST_F(EvictionServiceTest, FreesExpiredObjectAmongManyKeysWithinSeconds) {
+  for (size_t node = 0; node < kNodeCount; ++node) {
+    counter = 0;
+    for (int index = 0; index < 15'000; ++index) {
+      ASSERT_TRUE(GetStore(node).MergeRecord(0, std::to_string(index), MakeValue()).IsOk());
+    }
+  }
+  Record record = MakeValue(kChunkBytes);
+  record.time_to_live = 1s;
+  ASSERT_TRUE(SaveObject("expiring", record).IsOk());
+  network.RunFor(3s);
+  for (const auto& node : nodes) EXPECT_EQ(node->GetStatistics().chunk_count, 0);
 }
 
 TEST_F(EvictionServiceTest, FreesExpiredObjectsWithoutReads) {
@@ -162,7 +252,7 @@ TEST_F(EvictionServiceTest, FreesVictimsOnlyOnceQuorumHasTombstones) {
 }
 
 // Applies each request both to the nodes and to a model of LRU with their whole memory.
-class MissRatioTest : public SingleGroupTest {
+class MissRatioTest : public EvictionServiceTest {
  protected:
   // Of objects with chunks of 512 bytes to 32 KiB, log-uniform.
   static constexpr size_t kCapacity = 270;
@@ -173,22 +263,11 @@ class MissRatioTest : public SingleGroupTest {
   }
   void SetObject(size_t index) {
     AccessLru(index);
-    const Record record = MakeValue(chunk_sizes[index]);
-    // Like a client, retries while eviction catches up.
-    for (int attempt_count = 1; !SaveObject(std::to_string(index), record).IsOk();
-         ++attempt_count) {
-      ASSERT_LT(attempt_count, 10);
-      network.RunFor(5ms);
-    }
+    SaveWithRetries(std::to_string(index), chunk_sizes[index]);
   }
   void GetObject(size_t index) {
     lru_miss_count += AccessLru(index) ? 0 : 1;
-    bool is_hit = true;
-    for (size_t node = 0; node < kNodeCount; ++node) {
-      const ReadRequest read{MakeHeader(node), std::to_string(index), ChunkSelection()};
-      is_hit &= CallNode(node, read).reply.record->IsValue();
-    }
-    if (is_hit) return;
+    if (ReadObject(std::to_string(index))) return;
     ++miss_count;
     SetObject(index);
   }

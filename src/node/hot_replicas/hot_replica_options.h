@@ -18,8 +18,8 @@ struct HotReplicaOptions {
   // A chunk above this rate, a quarter of a 25 Gbit/s link, is hot whatever the other reads.
   double overload_bytes_per_second = 780e6;
 
-  // Limit on a node's replicas, as a fraction of the bytes of its own chunks, so that they stay
-  // within the overhead that P5 allows however full the cache is. 0 disables redirection.
+  // Limit on a node's replicas, as a fraction of the bytes of its own chunks. MemoryBudget lowers
+  // it where P5 requires. 0 disables redirection.
   double chunk_bytes_fraction = 0.03;
   // A replica is dropped one to two of these after its last read.
   Duration idle_timeout = 2s;

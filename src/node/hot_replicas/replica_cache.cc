@@ -38,10 +38,7 @@ std::vector<StripeId> ReplicaCache::ListStripeIds() const {
   return stripe_ids;
 }
 
-uint64_t ReplicaCache::GetCapacity() const {
-  return static_cast<uint64_t>(context_.options.hot_replicas.chunk_bytes_fraction *
-                               static_cast<double>(context_.store.GetChunkBytes()));
-}
+uint64_t ReplicaCache::GetCapacity() const { return context_.store.GetBudget().GetReplicaLimit(); }
 
 void ReplicaCache::HandleRead(const ReadReplicaRequest& request,
                               const ReplicaResponder& responder) {

@@ -12,21 +12,21 @@ struct Flags {
   bool has_generation : 1;
   bool has_expiry : 1;
   bool has_chunk : 1;
-  bool observes_reads : 1;
+  bool has_discard_count : 1;
 };
 
 // Passes the fields that `flags` selects to `transfer`, in the order of the row.
 void TransferHeader(Flags flags, auto& header, uint32_t& size_bytes, const auto& transfer) {
   transfer(header.version.counter, header.version.writer_id);
   if (flags.has_generation) transfer(header.version.generation);
-  if (header.kind == RecordKind::kValue) {
+  if (header.HasStripe()) {
     auto& stripe = header.stripe;
     transfer(stripe.id, size_bytes, stripe.data_chunk_count, stripe.parity_chunk_count,
-             stripe.checksum);
+             stripe.checksum, header.history, header.access_time_seconds);
   }
   if (flags.has_expiry) transfer(*header.expiry);
   if (flags.has_chunk) transfer(*header.chunk_index);
-  if (flags.observes_reads) transfer(header.history, header.access_time_seconds);
+  if (flags.has_discard_count) transfer(header.discard_count);
 }
 
 void ReadFields(ByteReader& reader, auto&... fields) {
@@ -38,9 +38,7 @@ EntryHeader ReadHeader(ByteReader& reader) {
   uint8_t flag_bits = 0;
   ReadFields(reader, flag_bits);
   const auto flags = std::bit_cast<Flags>(flag_bits);
-  EntryHeader header{.version = {.is_evicted = flags.is_evicted},
-                     .kind = RecordKind{flags.kind},
-                     .observes_reads = flags.observes_reads};
+  EntryHeader header{.version = {.is_evicted = flags.is_evicted}, .kind = RecordKind{flags.kind}};
   if (flags.has_expiry) header.expiry.emplace();
   if (flags.has_chunk) header.chunk_index.emplace();
   uint32_t size_bytes = 0;
@@ -50,13 +48,20 @@ EntryHeader ReadHeader(ByteReader& reader) {
   return header;
 }
 
+void ReadList(ByteReader& reader, auto& elements) {
+  uint16_t count = 0;
+  ReadFields(reader, count);
+  elements.resize(count);
+  for (auto& element : elements) ReadFields(reader, element);
+}
+
 }  // namespace
 
 std::string EncodeEntry(const Entry& entry) {
   const EntryHeader& header = entry.header;
   const Flags flags{static_cast<uint8_t>(header.kind), header.version.is_evicted,
                     header.version.generation != 0,    header.expiry.has_value(),
-                    header.chunk_index.has_value(),    header.observes_reads};
+                    header.chunk_index.has_value(),    header.discard_count != 0};
   ByteWriter writer;
   writer.WriteFields(std::bit_cast<uint8_t>(flags));
   auto size_bytes = static_cast<uint32_t>(header.stripe.size_bytes);
@@ -85,14 +90,8 @@ Entry DecodeEntry(std::string_view row) {
   ByteReader reader(row);
   Entry entry{ReadHeader(reader)};
   if (entry.header.chunk_index) {
-    const auto read_list = [&](auto& elements) {
-      uint16_t count = 0;
-      ReadFields(reader, count);
-      elements.resize(count);
-      for (auto& element : elements) ReadFields(reader, element);
-    };
-    read_list(entry.chunk.extents);
-    read_list(entry.chunk.block_checksums);
+    ReadList(reader, entry.chunk.extents);
+    ReadList(reader, entry.chunk.block_checksums);
   }
   uint8_t zero_count = 0;
   ReadFields(reader, zero_count);
@@ -104,6 +103,13 @@ Entry DecodeEntry(std::string_view row) {
 EntryHeader DecodeEntryHeader(std::string_view row) {
   ByteReader reader(row);
   return ReadHeader(reader);
+}
+
+ChunkAllocation DecodeChunkExtents(std::string_view row) {
+  ByteReader reader(row);
+  ChunkAllocation chunk;
+  if (ReadHeader(reader).chunk_index) ReadList(reader, chunk.extents);
+  return chunk;
 }
 
 }  // namespace stripecache

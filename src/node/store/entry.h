@@ -5,8 +5,8 @@
 #include <string>
 #include <string_view>
 
+#include "node/store/access_history.h"
 #include "protocol/record.h"
-#include "storage/eviction_policy.h"
 #include "storage/memory_pool.h"
 
 namespace stripecache {
@@ -18,10 +18,13 @@ struct EntryHeader {
   Stripe stripe;
   std::optional<Duration> expiry;      // Since the epoch of TimePoint.
   std::optional<uint8_t> chunk_index;  // Of the chunk of `stripe` that this node holds.
-  // Whether every get of the key reaches this node, without which the next two are not stored.
-  bool observes_reads = false;
   AccessHistory history;
   uint32_t access_time_seconds = 0;  // Since the epoch of TimePoint.
+  // How often the group had discarded its records when this one was stored, modulo 256.
+  uint8_t discard_count = 0;
+
+  // A row of kind kNoRecord describes a chunk whose record was discarded.
+  bool HasStripe() const { return kind == RecordKind::kValue || chunk_index; }
 };
 
 struct Entry {
@@ -35,5 +38,7 @@ std::string EncodeEntry(const Entry& entry);
 Entry DecodeEntry(std::string_view row);
 // Does not allocate.
 EntryHeader DecodeEntryHeader(std::string_view row);
+// Omits the block checksums, and so rarely allocates.
+ChunkAllocation DecodeChunkExtents(std::string_view row);
 
 }  // namespace stripecache

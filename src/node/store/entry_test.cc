@@ -9,8 +9,9 @@ std::string SerializeEveryField(const Entry& entry) {
   const EntryHeader& header = entry.header;
   ByteWriter writer;
   writer.WriteFields(header.version, header.kind, header.stripe, header.expiry, header.chunk_index,
-                     header.observes_reads, header.history, header.access_time_seconds,
-                     entry.extension, entry.chunk.extents, entry.chunk.block_checksums);
+                     header.discard_count, header.history, header.access_time_seconds,
+                     entry.extension, entry.chunk.block_checksums);
+  for (const Extent extent : entry.chunk.extents) writer.WriteFields(extent);
   return writer.TakeBytes();
 }
 
@@ -20,9 +21,9 @@ TEST(EntryTest, RoundTripsEveryFieldAndExtension) {
                      {StripeId{5}, kGiB, 10, 3, 77},
                      5s,
                      12,
-                     true,
                      {3, 255, true},
-                     99},
+                     99,
+                     2},
                     "",
                     {{{8, 100}, {4096, kHugePageBytes}}, {1, 2, 3}}};
   const Entry tombstone{{{0, 1, 2, true}, RecordKind::kLost}};

@@ -3,7 +3,6 @@
 #include <xxhash.h>
 
 #include <algorithm>
-#include <tuple>
 #include <utility>
 
 namespace stripecache {
@@ -22,17 +21,50 @@ bool HoldsChunk(const std::optional<Entry>& entry, ChunkId id) {
   return entry && entry->header.chunk_index == id.index && entry->header.stripe.id == id.stripe_id;
 }
 
+void CountRecord(StoreTotals& totals, std::string_view key, const EntryHeader& header,
+                 bool is_added) {
+  AdjustCount(totals.record_count, 1, is_added);
+  if (header.kind != RecordKind::kValue) {
+    AdjustCount(totals.tombstone_count, 1, is_added);
+    AdjustCount(totals.tombstone_key_bytes, key.size(), is_added);
+    return;
+  }
+  AdjustCount(totals.value_counts_by_chunk_count[header.stripe.GetChunkCount()], 1, is_added);
+  if (header.expiry) AdjustCount(totals.expiring_record_count, 1, is_added);
+  SizeClassTotals& size_class = totals.size_classes[GetSizeClass(header.stripe.GetChunkSize())];
+  AdjustCount(size_class.value_count, 1, is_added);
+  AdjustCount(size_class.holder_bytes, GetHolderBytes(header.stripe), is_added);
+}
+
 }  // namespace
 
+void GroupStore::RaiseVersions(const GroupVersions& versions) {
+  versions_.clock = std::max(versions_.clock, versions.clock);
+  versions_.fence = std::max(versions_.fence, versions.fence);
+  versions_.floor = std::max(versions_.floor, versions.floor);
+}
+
 std::optional<Entry> GroupStore::FindEntry(std::string_view key) const {
-  const std::optional<std::string_view> value = rows_.FindValue(key);
-  if (!value) return {};
-  return DecodeEntry(*value);
+  std::optional<Entry> entry = FindRow(key);
+  if (entry && !HasRecord(entry->header)) entry.reset();
+  return entry;
 }
 
 bool GroupStore::ReplaceEntry(std::string_view key, std::optional<Entry> previous,
                               const EntryHeader& header, std::string extension) {
+  if (!previous && rows_.size() > summary_.objects.object_count + summary_.tombstone_count) {
+    previous = FindRow(key);
+  }
   Entry entry{header, std::move(extension)};
+  entry.header.discard_count = discard_count_;
+  if (previous && previous->header.chunk_index &&
+      IsNamedBy(GetChunkView(previous->header), header)) {
+    // The record was discarded, and returns to its chunk.
+    entry.header.chunk_index = previous->header.chunk_index;
+    entry.header.history = previous->header.history;
+    entry.chunk = std::move(previous->chunk);
+    return WriteEntry(key, &previous->header, entry);
+  }
   const UnreferencedChunk* pending = FindUnreferencedChunk(key, header.stripe.id);
   const bool has_chunk =
       pending != nullptr && !pending->is_superseded && IsNamedBy(pending->view, header);
@@ -43,7 +75,8 @@ bool GroupStore::ReplaceEntry(std::string_view key, std::optional<Entry> previou
   if (!WriteEntry(key, previous ? &previous->header : nullptr, entry)) return false;
   if (has_chunk) RemoveUnreferencedChunk(key, *pending);
   if (previous) {
-    if (previous->header.kind == RecordKind::kValue && header.kind == RecordKind::kEvicted) {
+    if (HasRecord(previous->header) && previous->header.kind == RecordKind::kValue &&
+        header.kind == RecordKind::kEvicted) {
       ++summary_.objects.evicted_object_count;
     }
     DetachChunk(key, *std::move(previous));
@@ -53,16 +86,15 @@ bool GroupStore::ReplaceEntry(std::string_view key, std::optional<Entry> previou
 
 void GroupStore::UpdateHistory(std::string_view key, Entry& entry, AccessHistory history,
                                uint32_t access_time_seconds) {
-  entry.header.observes_reads = true;
   entry.header.history = history;
   entry.header.access_time_seconds = access_time_seconds;
-  // Fails only for a row that had no history, which then remains without one.
-  std::ignore = rows_.PutRow(key, EncodeEntry(entry));
+  const bool is_written = rows_.PutRow(key, EncodeEntry(entry));
+  CHECK(is_written);  // The row keeps its size.
 }
 
 void GroupStore::EraseEntry(std::string_view key, Entry entry) {
-  CountEntry(key, entry.header, false);
   rows_.EraseRow(key);
+  CountChange(key, &entry.header, nullptr);
   DetachChunk(key, std::move(entry), /*has_lost_record=*/true);
 }
 
@@ -81,7 +113,7 @@ ChunkViewList GroupStore::GetChunks(std::string_view key) const {
 bool GroupStore::AddChunk(std::string_view key, const Version& version, ChunkId id,
                           const ChunkBuffer& buffer) {
   const ChunkView view{version, id, GetTotalSize(buffer.segments)};
-  ChunkAllocation allocation = shared_.pool->RetainBuffer(buffer);
+  ChunkAllocation allocation = pool_.RetainBuffer(buffer);
   std::optional<Entry> entry = FindEntry(key);
   if (!entry || !IsNamedBy(view, entry->header)) {
     AddUnreferencedChunk(key, {view, std::move(allocation)});
@@ -91,48 +123,48 @@ bool GroupStore::AddChunk(std::string_view key, const Version& version, ChunkId 
   entry->header.chunk_index = id.index;
   entry->chunk = std::move(allocation);
   if (WriteEntry(key, &previous, *entry)) return true;
-  shared_.pool->FreeChunk(entry->chunk);
+  pool_.FreeChunk(entry->chunk);
   return false;
 }
 
 std::shared_ptr<const ChunkBuffer> GroupStore::PinChunk(std::string_view key, ChunkId id) const {
-  if (const std::optional<Entry> entry = FindEntry(key); HoldsChunk(entry, id)) {
-    return shared_.pool->PinChunk(entry->chunk);
+  if (const std::optional<Entry> entry = FindRow(key); HoldsChunk(entry, id)) {
+    return pool_.PinChunk(entry->chunk);
   }
   const UnreferencedChunk* chunk = FindUnreferencedChunk(key, id.stripe_id);
   if (chunk == nullptr || chunk->view.id != id) return nullptr;
-  return shared_.pool->PinChunk(chunk->allocation);
+  return pool_.PinChunk(chunk->allocation);
 }
 
 void GroupStore::FreeChunk(std::string_view key, ChunkId id) {
-  if (std::optional<Entry> entry = FindEntry(key); HoldsChunk(entry, id)) {
+  if (std::optional<Entry> entry = FindRow(key); HoldsChunk(entry, id)) {
     RemoveChunkFromRow(key, *std::move(entry));
   }
   const UnreferencedChunk* chunk = FindUnreferencedChunk(key, id.stripe_id);
   if (chunk == nullptr || chunk->view.id != id) return;
-  shared_.pool->FreeChunk(chunk->allocation);
+  pool_.FreeChunk(chunk->allocation);
   RemoveUnreferencedChunk(key, *chunk);
 }
 
-std::vector<ChunkId> GroupStore::MarkSuperseded(std::string_view key, const Version& version) {
+ChunkViewList GroupStore::MarkSuperseded(std::string_view key, const Version& version) {
   // The notice can overtake its commit.
-  if (std::optional<Entry> entry = FindEntry(key);
+  if (std::optional<Entry> entry = FindRow(key);
       entry && entry->header.chunk_index && entry->header.version < version) {
     RemoveChunkFromRow(key, *std::move(entry));
   }
-  std::vector<ChunkId> ids;
+  ChunkViewList marked;
   const auto found = unreferenced_chunks_.find(key);
-  if (found == unreferenced_chunks_.end()) return ids;
+  if (found == unreferenced_chunks_.end()) return marked;
   for (UnreferencedChunk& chunk : found->second) {
     if (chunk.view.version < version && !chunk.is_superseded) {
       CountUnreferencedChunk(chunk, false);
       chunk.is_superseded = true;
       chunk.has_lost_record = false;
       CountUnreferencedChunk(chunk, true);
-      ids.push_back(chunk.view.id);
+      marked.push_back(chunk.view);
     }
   }
-  return ids;
+  return marked;
 }
 
 void GroupStore::LimitSupersededChunks(std::string_view key, size_t max_count) {
@@ -144,14 +176,6 @@ void GroupStore::LimitSupersededChunks(std::string_view key, size_t max_count) {
     if (chunk.is_superseded) ids.push_back(chunk.view.id);
   }
   for (const ChunkId id : ids) FreeChunk(key, id);
-}
-
-void GroupStore::VisitHeaders(
-    std::string_view start_after,
-    absl::FunctionRef<bool(std::string_view, const EntryHeader&)> visit) const {
-  rows_.VisitRows(start_after, [&](std::string_view key, std::string_view value) {
-    return visit(key, DecodeEntryHeader(value));
-  });
 }
 
 void GroupStore::VisitEntries(std::string_view start_after,
@@ -166,71 +190,148 @@ void GroupStore::VisitEntries(std::string_view start_after,
       for (const UnreferencedChunk& chunk : unreferenced->second) chunks.push_back(chunk.view);
       ++unreferenced;
     }
-    should_continue = visit({key, header.kind, header.version, header.stripe, chunks});
+    should_continue = HasRecord(header)
+                          ? visit({key, header.kind, header.version, header.stripe, chunks})
+                          : visit({.key = key, .chunks = chunks});
   };
-  VisitHeaders(start_after, [&](std::string_view key, const EntryHeader& header) {
+  rows_.VisitRows(start_after, [&](std::string_view key, std::string_view row) {
     while (should_continue && unreferenced != end && unreferenced->first < key) {
       visit_key(unreferenced->first, {});
     }
-    if (should_continue) visit_key(key, header);
+    if (should_continue) visit_key(key, DecodeEntryHeader(row));
     return should_continue;
   });
   while (should_continue && unreferenced != end) visit_key(unreferenced->first, {});
 }
 
-void GroupStore::EraseEntries(bool keep_chunks) {
-  while (rows_.size() > 0) {
-    std::string first_key;
-    rows_.VisitRows({}, [&](std::string_view key, std::string_view) {
-      first_key = key;
-      return false;
-    });
-    EraseEntry(first_key, *FindEntry(first_key));
-    if (!keep_chunks) FreeUnreferencedChunks();
-  }
-  if (!keep_chunks) FreeUnreferencedChunks();
+void GroupStore::VisitRecords(size_t range_index,
+                              absl::FunctionRef<void(const RecordView&)> visit) const {
+  ranges_.VisitRows(range_index, [&](std::string_view key, std::string_view row) {
+    const RecordView record{key, DecodeEntryHeader(row), row};
+    if (HasRecord(record.header)) visit(record);
+  });
 }
 
-std::optional<std::string> GroupStore::RelocateEntries(const std::string& start_after,
-                                                       uint64_t& budget_bytes) {
-  constexpr uint64_t kRowCostBytes = 2 * kKiB;  // Decoding a row takes as long as this copy.
-  MemoryPool& pool = *shared_.pool;
-  std::vector<std::string> keys;  // Those whose chunks must move.
-  std::string last_key = start_after;
-  rows_.VisitRows(start_after, [&](std::string_view key, std::string_view value) {
-    uint64_t cost_bytes = kRowCostBytes;
-    if (const auto entry = DecodeEntry(value); pool.NeedsRelocation(entry.chunk)) {
-      keys.emplace_back(key);
-      cost_bytes += entry.chunk.GetSize();
-    }
-    last_key = key;
-    budget_bytes = SubtractSaturating(budget_bytes, cost_bytes);
-    return budget_bytes > 0;
-  });
+void GroupStore::DiscardRecords() {
+  // The count must not wrap around to that of a discarded record.
+  while (static_cast<uint8_t>(discard_count_ + 1) == removed_discard_count_) {
+    WorkBudget budget;
+    RemoveDiscardedRecords(budget);
+  }
+  ++discard_count_;
+  last_removed_key_.clear();
+  versions_ = {};
+  summary_ = {.objects = {.evicted_object_count = summary_.objects.evicted_object_count},
+              .chunk_count = summary_.chunk_count,
+              .chunk_bytes = summary_.chunk_bytes,
+              .unreferenced_chunk_count = summary_.chunk_count,
+              .unreferenced_chunk_bytes = summary_.chunk_bytes,
+              .modification_count = ++totals_.modification_count};
+}
 
-  for (const std::string& key : keys) {
-    Entry entry = *FindEntry(key);
-    const ChunkAllocation source = entry.chunk;
-    const bool has_moved = pool.RelocateChunk(source, [&](const ChunkAllocation& target) {
+bool GroupStore::RemoveDiscardedRecords(WorkBudget& budget) {
+  while (removed_discard_count_ != discard_count_) {
+    if (budget.IsExhausted()) return false;
+    budget.AddCost(kRowWriteCost);
+    last_removed_key_ = FindNextKey(last_removed_key_);
+    if (last_removed_key_.empty()) break;
+    Entry entry = *FindRow(last_removed_key_);
+    const EntryHeader previous = entry.header;
+    if (HasRecord(previous)) continue;
+    if (previous.chunk_index) {
+      // A shorter row would leave a hole whose description takes as much memory as it saves.
+      entry.header.kind = RecordKind::kNoRecord;
+      const bool is_written = WriteEntry(last_removed_key_, &previous, entry);
+      CHECK(is_written);
+    } else {
+      EraseEntry(last_removed_key_, std::move(entry));
+    }
+  }
+  removed_discard_count_ = discard_count_;
+  return true;
+}
+
+bool GroupStore::FreeContents(WorkBudget& budget) {
+  while (!budget.IsExhausted()) {
+    if (!unreferenced_chunks_.empty()) {
+      const std::string key = unreferenced_chunks_.begin()->first;
+      const UnreferencedChunk& chunk = unreferenced_chunks_.begin()->second.back();
+      budget.AddCost(GetChunkReleaseCost(chunk.view.size_bytes));
+      pool_.FreeChunk(chunk.allocation);
+      RemoveUnreferencedChunk(key, chunk);
+    } else if (rows_.size() > 0) {
+      budget.AddCost(kRowWriteCost);
+      // The last range is the cheapest to remove.
+      const std::string key = FindNextKey(ranges_[ranges_.size() - 1].start_after);
+      EraseEntry(key, *FindRow(key));
+    } else {
+      return true;
+    }
+  }
+  return false;
+}
+
+bool GroupStore::RelocateRange(size_t range_index, WorkBudget& budget) {
+  std::vector<std::string> row_keys;
+  std::vector<std::string> chunk_keys;
+  ranges_.VisitRows(range_index, [&](std::string_view key, std::string_view row) {
+    if (pool_.NeedsRelocation(AsBytes(row))) row_keys.emplace_back(key);
+    if (pool_.NeedsRelocation(DecodeChunkExtents(row))) chunk_keys.emplace_back(key);
+  });
+  for (const std::string& key : chunk_keys) {
+    Entry entry = *FindRow(key);
+    const auto store_location = [&](const ChunkAllocation& target) {
       entry.chunk = target;
       return rows_.PutRow(key, EncodeEntry(entry));
-    });
-    if (has_moved && pool.NeedsRelocation(entry.chunk)) return start_after;
+    };
+    budget.AddCost(kRowWriteCost);
+    for (uint64_t relocated_bytes = pool_.GetUsage().relocated_bytes;
+         pool_.RelocateChunk(ChunkAllocation(entry.chunk), store_location);
+         relocated_bytes = pool_.GetUsage().relocated_bytes) {
+      budget.AddCost(kByteCopyCost, pool_.GetUsage().relocated_bytes - relocated_bytes);
+      if (budget.IsExhausted()) return false;
+    }
   }
-  rows_.RelocateRows(start_after, last_key);
-  return budget_bytes > 0 ? std::nullopt : std::optional(last_key);
+  for (const std::string& key : row_keys) rows_.RelocateRow(key);
+  budget.AddCost(kRowWriteCost, row_keys.size());
+  return true;
+}
+
+std::optional<Entry> GroupStore::FindRow(std::string_view key) const {
+  const std::optional<std::string_view> value = rows_.FindValue(key);
+  if (!value) return {};
+  return DecodeEntry(*value);
+}
+
+std::string GroupStore::FindNextKey(std::string_view start_after) const {
+  std::string next_key;
+  rows_.VisitRows(start_after, [&](std::string_view key, std::string_view) {
+    next_key = key;
+    return false;
+  });
+  return next_key;
 }
 
 bool GroupStore::WriteEntry(std::string_view key, const EntryHeader* previous, const Entry& entry) {
   if (!rows_.PutRow(key, EncodeEntry(entry))) return false;
-  if (previous != nullptr) CountEntry(key, *previous, false);
-  CountEntry(key, entry.header, true);
+  CountChange(key, previous, &entry.header);
   return true;
 }
 
-void GroupStore::CountEntry(std::string_view key, const EntryHeader& header, bool is_added) {
+void GroupStore::CountChange(std::string_view key, const EntryHeader* previous,
+                             const EntryHeader* current) {
+  if (previous != nullptr) CountRow(key, *previous, false);
+  if (current != nullptr) CountRow(key, *current, true);
+  summary_.modification_count = ++totals_.modification_count;
+  ranges_.RecordChange(key, previous, current, summary_.modification_count);
+}
+
+void GroupStore::CountRow(std::string_view key, const EntryHeader& header, bool is_added) {
+  const Stripe& stripe = header.stripe;
+  if (header.chunk_index) CountChunk(stripe.GetChunkSize(), HasRecord(header), is_added);
+  if (header.kind != RecordKind::kNoRecord) CountRecord(totals_, key, header, is_added);
+  if (!HasRecord(header)) return;
   if (header.kind == RecordKind::kValue) {
-    const Stripe& stripe = header.stripe;
     AdjustCount(summary_.objects.object_count, 1, is_added);
     AdjustCount(summary_.objects.logical_bytes, stripe.size_bytes, is_added);
     AdjustCount(summary_.objects.coded_bytes, stripe.GetChunkSize() * stripe.GetChunkCount(),
@@ -238,29 +339,33 @@ void GroupStore::CountEntry(std::string_view key, const EntryHeader& header, boo
   } else {
     AdjustCount(summary_.tombstone_count, 1, is_added);
   }
-  if (header.chunk_index) {
-    AdjustCount(summary_.chunk_count, 1, is_added);
-    AdjustCount(summary_.chunk_bytes, header.stripe.GetChunkSize(), is_added);
-  }
   const std::string version = Serialize(header.version);
   summary_.record_digest ^=
       XXH3_64bits_withSeed(version.data(), version.size(), XXH3_64bits(key.data(), key.size()));
-  summary_.modification_count = ++shared_.modification_count;
-  shared_.on_entry_change(key, header, is_added);
+}
+
+void GroupStore::CountChunk(uint64_t size_bytes, bool is_referenced, bool is_added) {
+  AdjustCount(summary_.chunk_count, 1, is_added);
+  AdjustCount(summary_.chunk_bytes, size_bytes, is_added);
+  AdjustCount(totals_.chunk_bytes, size_bytes, is_added);
+  if (is_referenced) return;
+  AdjustCount(summary_.unreferenced_chunk_count, 1, is_added);
+  AdjustCount(summary_.unreferenced_chunk_bytes, size_bytes, is_added);
 }
 
 void GroupStore::CountUnreferencedChunk(const UnreferencedChunk& chunk, bool is_added) {
   const uint64_t size_bytes = chunk.view.size_bytes;
-  AdjustCount(summary_.chunk_count, 1, is_added);
-  AdjustCount(summary_.chunk_bytes, size_bytes, is_added);
-  AdjustCount(summary_.unreferenced_chunk_count, 1, is_added);
-  AdjustCount(shared_.unreferenced_chunk_bytes, size_bytes, is_added);
-  if (chunk.has_lost_record) AdjustCount(shared_.source_chunk_bytes, size_bytes, is_added);
-  if (chunk.is_superseded) AdjustCount(shared_.superseded_chunk_bytes, size_bytes, is_added);
-  summary_.modification_count = ++shared_.modification_count;
+  CountChunk(size_bytes, /*is_referenced=*/false, is_added);
+  if (chunk.is_superseded) {
+    AdjustCount(totals_.superseded_chunk_bytes, size_bytes, is_added);
+  } else if (!chunk.has_lost_record) {
+    AdjustCount(totals_.pending_chunk_bytes, size_bytes, is_added);
+  }
+  summary_.modification_count = ++totals_.modification_count;
 }
 
 void GroupStore::RemoveChunkFromRow(std::string_view key, Entry entry) {
+  if (!HasRecord(entry.header)) return EraseEntry(key, std::move(entry));
   Entry remainder{entry.header, entry.extension};
   remainder.header.chunk_index.reset();
   const bool is_written = WriteEntry(key, &entry.header, remainder);
@@ -296,15 +401,6 @@ void GroupStore::RemoveUnreferencedChunk(std::string_view key, const Unreference
   std::vector<UnreferencedChunk>& chunks = found->second;
   chunks.erase(chunks.begin() + (&chunk - chunks.data()));
   if (chunks.empty()) unreferenced_chunks_.erase(found);
-}
-
-void GroupStore::FreeUnreferencedChunks() {
-  for (const auto& [key, chunks] : std::exchange(unreferenced_chunks_, {})) {
-    for (const UnreferencedChunk& chunk : chunks) {
-      CountUnreferencedChunk(chunk, false);
-      shared_.pool->FreeChunk(chunk.allocation);
-    }
-  }
 }
 
 }  // namespace stripecache

@@ -4,7 +4,6 @@
 #include <absl/container/btree_map.h>
 #include <absl/functional/function_ref.h>
 
-#include <functional>
 #include <memory>
 #include <optional>
 #include <span>
@@ -13,12 +12,24 @@
 #include <vector>
 
 #include "node/store/entry.h"
+#include "node/store/range_index.h"
+#include "node/store/store_totals.h"
+#include "node/store/work_budget.h"
 #include "protocol/record.h"
 #include "protocol/storage_messages.h"
 #include "storage/memory_pool.h"
 #include "storage/row_table.h"
 
 namespace stripecache {
+
+struct GroupVersions {
+  Version clock;
+  Version fence;
+  Version floor;
+
+  STRIPECACHE_FIELDS(clock, fence, floor)
+  bool operator==(const GroupVersions&) const = default;
+};
 
 // Maintained incrementally, so reading it is free.
 struct GroupSummary {
@@ -28,6 +39,7 @@ struct GroupSummary {
   uint64_t chunk_bytes = 0;
   // Pending and superseded chunks: those that this node's record of their key does not name.
   uint64_t unreferenced_chunk_count = 0;
+  uint64_t unreferenced_chunk_bytes = 0;
   // Equal on two members if they store the same keys at the same versions.
   uint64_t record_digest = 0;
   // Changes whenever a record or the set of chunks does.
@@ -50,29 +62,29 @@ struct EntryView {
   std::span<const ChunkView> chunks;
 };
 
-inline void AdjustCount(uint64_t& count, uint64_t amount, bool is_added) {
-  count = is_added ? count + amount : count - amount;
-}
-
-// What the groups of a node share.
-struct SharedStorage {
-  std::shared_ptr<MemoryPool> pool;
-  // Called with is_added = false before an entry is replaced or removed, and with true afterwards.
-  std::function<void(std::string_view key, const EntryHeader&, bool is_added)> on_entry_change;
-  uint64_t unreferenced_chunk_bytes = 0;
-  uint64_t superseded_chunk_bytes = 0;  // Those of them that MarkSuperseded has returned.
-  uint64_t source_chunk_bytes = 0;      // Those that are not superseded, but lost their record.
-  uint64_t modification_count = 0;
+// Valid until the store changes.
+struct RecordView {
+  std::string_view key;
+  EntryHeader header;
+  std::string_view row;  // For DecodeEntry.
 };
 
-// A record and the chunk that it names share one row. Other chunks are transient, and are listed on
-// the heap. This class applies no rule of the protocol.
+using RangeFilter = absl::FunctionRef<bool(const RangeSummary&)>;
+
+// A record and the chunk that it names share one row, which the chunk keeps if the record is
+// discarded. Other chunks are transient, and are listed on the heap. This class applies no rule of
+// the protocol.
 class GroupStore {
  public:
-  explicit GroupStore(SharedStorage& shared) : shared_(shared), rows_(*shared.pool) {}
+  GroupStore(MemoryPool& pool, StoreTotals& totals) : pool_(pool), totals_(totals), rows_(pool) {}
 
   const GroupSummary& GetSummary() const { return summary_; }
+  const RangeIndex& GetRanges() const { return ranges_; }
+  void RefreshRange(size_t range_index) { ranges_.RefreshRange(range_index); }
+  const GroupVersions& GetVersions() const { return versions_; }
+  void RaiseVersions(const GroupVersions& versions);
 
+  // Returns nothing if the key has no record.
   std::optional<Entry> FindEntry(std::string_view key) const;
   // Replaces `previous`, the result of FindEntry. Its chunk becomes unreferenced, and a pending
   // chunk of header.stripe referenced. Returns false, without effect, if memory is exhausted.
@@ -91,36 +103,48 @@ class GroupStore {
   std::shared_ptr<const ChunkBuffer> PinChunk(std::string_view key, ChunkId id) const;
   void FreeChunk(std::string_view key, ChunkId id);
   // Returns the chunks below `version` that no earlier call returned.
-  std::vector<ChunkId> MarkSuperseded(std::string_view key, const Version& version);
+  ChunkViewList MarkSuperseded(std::string_view key, const Version& version);
   // Frees the key's oldest superseded chunks while it has more than `max_count` unreferenced ones.
   void LimitSupersededChunks(std::string_view key, size_t max_count);
 
-  // Both visit the keys above `start_after` in order while `visit` returns true. The first omits
-  // keys without a record. `visit` must not change the group.
-  void VisitHeaders(std::string_view start_after,
-                    absl::FunctionRef<bool(std::string_view, const EntryHeader&)> visit) const;
+  // Visits the keys above `start_after` in order while `visit` returns true. `visit` must not
+  // change the group.
   void VisitEntries(std::string_view start_after,
                     absl::FunctionRef<bool(const EntryView&)> visit) const;
+  void VisitRecords(size_t range_index, absl::FunctionRef<void(const RecordView&)> visit) const;
 
-  // Erases every entry. The chunks become unreferenced, or are all freed.
-  void EraseEntries(bool keep_chunks);
+  // Discards the records and the versions in constant time. The chunks become unreferenced.
+  void DiscardRecords();
 
-  // Does a step of a compaction, and subtracts its cost from `budget_bytes`. Returns the next
-  // `start_after`, or nothing at the end.
-  std::optional<std::string> RelocateEntries(const std::string& start_after,
-                                             uint64_t& budget_bytes);
+  // Each of these works until `budget` is exhausted, and returns whether it has finished.
+
+  // Frees the rows that DiscardRecords has made unnecessary.
+  bool RemoveDiscardedRecords(WorkBudget& budget);
+  // Frees all rows and chunks.
+  bool FreeContents(WorkBudget& budget);
+  // Moves the rows and chunks of a range out of the regions that the pool is compacting.
+  bool RelocateRange(size_t range_index, WorkBudget& budget);
 
  private:
   struct UnreferencedChunk {
     ChunkView view;
     ChunkAllocation allocation;
-    bool has_lost_record = false;  // As the chunks of a chunk source have.
+    bool has_lost_record = false;
     bool is_superseded = false;
   };
 
+  bool HasRecord(const EntryHeader& header) const {
+    return header.kind != RecordKind::kNoRecord && header.discard_count == discard_count_;
+  }
+  // Unlike FindEntry, also returns a row whose record was discarded.
+  std::optional<Entry> FindRow(std::string_view key) const;
+  // Returns the first key above `start_after` that has a row, or an empty string.
+  std::string FindNextKey(std::string_view start_after) const;
   [[nodiscard]] bool WriteEntry(std::string_view key, const EntryHeader* previous,
                                 const Entry& entry);
-  void CountEntry(std::string_view key, const EntryHeader& header, bool is_added);
+  void CountChange(std::string_view key, const EntryHeader* previous, const EntryHeader* current);
+  void CountRow(std::string_view key, const EntryHeader& header, bool is_added);
+  void CountChunk(uint64_t size_bytes, bool is_referenced, bool is_added);
   void CountUnreferencedChunk(const UnreferencedChunk& chunk, bool is_added);
   // Both make the chunk of `entry` unreferenced: the first while its row exists, the second after.
   void RemoveChunkFromRow(std::string_view key, Entry entry);
@@ -129,11 +153,17 @@ class GroupStore {
   const UnreferencedChunk* FindUnreferencedChunk(std::string_view key, StripeId stripe_id) const;
   // Removes the chunk from the list, without freeing its memory.
   void RemoveUnreferencedChunk(std::string_view key, const UnreferencedChunk& chunk);
-  void FreeUnreferencedChunks();
 
-  SharedStorage& shared_;
+  MemoryPool& pool_;
+  StoreTotals& totals_;
+  GroupVersions versions_;
   GroupSummary summary_;
   RowTable rows_;
+  RangeIndex ranges_{rows_};
+  uint8_t discard_count_ = 0;
+  // The `discard_count_` at which RemoveDiscardedRecords last finished, and its position since.
+  uint8_t removed_discard_count_ = 0;
+  std::string last_removed_key_;
   absl::btree_map<std::string, std::vector<UnreferencedChunk>, std::less<>> unreferenced_chunks_;
 };
 

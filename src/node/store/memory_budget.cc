@@ -15,6 +15,8 @@ constexpr Duration kAdmissionTimeout = 500ms;
 constexpr Duration kHeapTrimInterval = 5s;
 // Absorbs what the rest of the process allocates until eviction and compaction have made room.
 constexpr uint64_t kMinMarginBytes = 3 * kMiB;
+// Of the overhead allowance. It matters only where the process alone exceeds P5.
+constexpr uint64_t kMinShareBytes = 128 * kKiB;
 
 // The shadow memory of a sanitizer would exceed any limit.
 #if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
@@ -31,15 +33,15 @@ uint64_t GetMaxChunkBytes(uint64_t limit_bytes) { return limit_bytes - limit_byt
 
 }  // namespace
 
-MemoryBudget::MemoryBudget(const NodeOptions& options, SharedStorage& storage)
-    : options_(options), storage_(storage) {
+MemoryBudget::MemoryBudget(const NodeOptions& options, MemoryPool& pool, const StoreTotals& totals)
+    : options_(options), pool_(pool), totals_(totals) {
   if (LimitsProcess(options_)) ReleaseCodePages();
   UpdateLimit(TimePoint());
 }
 
 uint64_t MemoryBudget::GetResidentBytes() const {
   return options_.storage.read_resident_bytes ? options_.storage.read_resident_bytes()
-                                              : storage_.pool->GetUsage().committed_bytes;
+                                              : pool_.GetUsage().committed_bytes;
 }
 
 bool MemoryBudget::UpdateLimit(TimePoint now) {
@@ -50,14 +52,17 @@ bool MemoryBudget::UpdateLimit(TimePoint now) {
     if (now >= next_heap_trim_time_) {
       next_heap_trim_time_ = now + kHeapTrimInterval;
       malloc_trim(0);
+      file_bytes_ = ReadFileResidentBytes();
     }
     const uint64_t other_bytes =
-        SubtractSaturating(GetResidentBytes(), storage_.pool->GetUsage().committed_bytes);
+        SubtractSaturating(GetResidentBytes(), pool_.GetUsage().committed_bytes);
+    private_bytes_ = SubtractSaturating(other_bytes, file_bytes_);
     const uint64_t margin_bytes = kMinMarginBytes + limit_bytes_ / 512;
     limit_bytes_ = SubtractSaturating(limit_bytes_, other_bytes + margin_bytes);
   }
   highest_limit_bytes_ = std::max(highest_limit_bytes_, limit_bytes_);
-  storage_.pool->SetLimit(limit_bytes_);
+  pool_.SetLimit(limit_bytes_);
+  pool_.SetMaxRetainedBytes(std::max(GetOverheadAllowance() / 4, totals_.chunk_bytes / 200));
   return true;
 }
 
@@ -94,7 +99,7 @@ void MemoryBudget::ReleaseAdmission(uint64_t writer_id) {
 
 void MemoryBudget::RecordRejection(uint64_t size_bytes) {
   const uint64_t surplus_bytes =
-      SubtractSaturating(limit_bytes_, storage_.pool->GetUsage().allocated_bytes + size_bytes);
+      SubtractSaturating(limit_bytes_, pool_.GetUsage().GetOccupiedBytes() + size_bytes);
   // Compaction usually resolves a rejection with a larger surplus, without evicting anything.
   unusable_bytes_ = std::max(
       unusable_bytes_, std::min(surplus_bytes, std::max(limit_bytes_ / 32, kMinLargeChunkBytes)));
@@ -108,21 +113,42 @@ void MemoryBudget::DecayDemand() {
 // Superseded chunks are freed on demand, so they displace nothing.
 uint64_t MemoryBudget::GetDeficit() const {
   const uint64_t headroom_bytes =
-      limit_bytes_ / 128 + unusable_bytes_ + storage_.pool->GetRequiredFreeBytes();
+      limit_bytes_ / 128 + unusable_bytes_ + pool_.GetRequiredFreeBytes();
   return SubtractSaturating(
       GetObjectBytes() + std::min(GetTransientBytes(), GetTransientLimit()) + headroom_bytes,
       limit_bytes_);
 }
 
+bool MemoryBudget::LacksFreeMemory() const {
+  return pool_.GetUsage().GetOccupiedBytes() + pool_.GetRequiredFreeBytes() > limit_bytes_;
+}
+
+uint64_t MemoryBudget::GetReplicaLimit() const {
+  const auto limit_bytes = static_cast<uint64_t>(options_.hot_replicas.chunk_bytes_fraction *
+                                                 static_cast<double>(totals_.chunk_bytes));
+  return std::min(limit_bytes, std::max(GetOverheadAllowance() / 2, kMinShareBytes));
+}
+
+uint64_t MemoryBudget::GetGraceLimit() const {
+  return std::min(limit_bytes_ / 128, std::max(GetOverheadAllowance() / 8, kMinShareBytes));
+}
+
+uint64_t MemoryBudget::GetOverheadAllowance() const {
+  // Of P5's 10%, the padding of chunks, uploads, shared code and the least holes take the rest.
+  constexpr uint64_t kAllowedPercent = 8;
+  const uint64_t stored_bytes = totals_.chunk_bytes - totals_.superseded_chunk_bytes;
+  return SubtractSaturating(stored_bytes * kAllowedPercent / 100,
+                            private_bytes_ + pool_.GetUsage().row_bytes);
+}
+
 uint64_t MemoryBudget::GetObjectBytes() const {
-  const MemoryUsage usage = storage_.pool->GetUsage();
-  return usage.allocated_bytes - usage.buffer_bytes - storage_.unreferenced_chunk_bytes +
-         storage_.source_chunk_bytes;
+  const MemoryUsage usage = pool_.GetUsage();
+  return usage.GetOccupiedBytes() - usage.buffer_bytes - totals_.pending_chunk_bytes -
+         totals_.superseded_chunk_bytes;
 }
 
 uint64_t MemoryBudget::GetTransientBytes() const {
-  return storage_.pool->GetUsage().buffer_bytes + storage_.unreferenced_chunk_bytes -
-         storage_.superseded_chunk_bytes - storage_.source_chunk_bytes;
+  return pool_.GetUsage().buffer_bytes + totals_.pending_chunk_bytes;
 }
 
 }  // namespace stripecache

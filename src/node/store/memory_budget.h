@@ -4,7 +4,8 @@
 #include <cstdint>
 #include <vector>
 
-#include "node/store/group_store.h"
+#include "node/store/store_totals.h"
+#include "storage/memory_pool.h"
 
 namespace stripecache {
 
@@ -12,7 +13,7 @@ struct NodeOptions;
 
 class MemoryBudget {
  public:
-  MemoryBudget(const NodeOptions& options, SharedStorage& storage);
+  MemoryBudget(const NodeOptions& options, MemoryPool& pool, const StoreTotals& totals);
 
   // The limit on the process, less what the process uses outside the pool and a safety margin.
   uint64_t GetLimit() const { return limit_bytes_; }
@@ -32,6 +33,12 @@ class MemoryBudget {
 
   // Returns the bytes to evict so that the next uploads find free memory.
   uint64_t GetDeficit() const;
+  // Whether the next uploads would not fit, even after a compaction.
+  bool LacksFreeMemory() const;
+
+  // The shares of GetOverheadAllowance for hot replicas and for superseded chunks.
+  uint64_t GetReplicaLimit() const;
+  uint64_t GetGraceLimit() const;
 
  private:
   struct Admission {
@@ -40,6 +47,8 @@ class MemoryBudget {
     TimePoint deadline;
   };
 
+  // What P5 leaves for optional uses of memory, after the chunks, the rows and the process.
+  uint64_t GetOverheadAllowance() const;
   // What eviction, or the end of a rebalancing, can free.
   uint64_t GetObjectBytes() const;
   // Of uploads, pending chunks, hot replicas and the pins of freed chunks.
@@ -48,11 +57,14 @@ class MemoryBudget {
   uint64_t GetTransientLimit() const { return limit_bytes_ / 8; }
 
   const NodeOptions& options_;
-  SharedStorage& storage_;
+  MemoryPool& pool_;
+  const StoreTotals& totals_;
   std::vector<Admission> admissions_;
   TimePoint next_measurement_time_;
   TimePoint next_heap_trim_time_;
   uint64_t limit_bytes_ = 0;
+  uint64_t file_bytes_ = 0;     // Of mapped files, which are mostly code.
+  uint64_t private_bytes_ = 0;  // What the process uses outside the pool and its mapped files.
   uint64_t highest_limit_bytes_ = 0;  // Of the last seconds.
   uint64_t unusable_bytes_ = 0;       // Were free at a rejection, but in holes that did not fit.
 };

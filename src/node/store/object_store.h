@@ -1,9 +1,7 @@
 // A node's records and chunks, and the clock, fence and floor of each of its groups.
 #pragma once
 
-#include <array>
 #include <cstdint>
-#include <deque>
 #include <functional>
 #include <memory>
 #include <optional>
@@ -12,7 +10,9 @@
 #include <vector>
 
 #include "net/environment.h"
-#include "node/store/group_store.h"
+#include "node/store/compactor.h"
+#include "node/store/grace_queue.h"
+#include "node/store/group_store_map.h"
 #include "node/store/memory_budget.h"
 #include "protocol/record.h"
 #include "protocol/storage_messages.h"
@@ -21,15 +21,6 @@
 namespace stripecache {
 
 struct NodeOptions;
-
-struct GroupVersions {
-  Version clock;
-  Version fence;
-  Version floor;
-
-  STRIPECACHE_FIELDS(clock, fence, floor)
-  bool operator==(const GroupVersions&) const = default;
-};
 
 struct ChunkInfo {
   std::string key;
@@ -48,20 +39,6 @@ struct GroupPage {
   std::string last_key;
 
   STRIPECACHE_FIELDS(records, chunks, last_key)
-};
-
-// A position in the sequence of all keys of all groups.
-struct ScanCursor {
-  GroupIndex group = 0;
-  std::string start_after;
-};
-
-// How the store consults the eviction service.
-struct EvictionHooks {
-  // Returns EntryHeader::observes_reads.
-  std::function<bool(GroupIndex, std::string_view key)> observes_reads;
-  // Runs after an allocation that leaves GetDeficit() positive. Must not change the store.
-  std::function<void()> on_deficit;
 };
 
 // Returns the range of `buffer` as a payload that pins it and allows a zero-copy send.
@@ -95,7 +72,9 @@ class ObjectStore {
   // `visit` must not change the store. An expired value appears as a value until it is replaced.
   void VisitEntries(GroupIndex group, std::string_view start_after,
                     absl::FunctionRef<bool(const EntryView&)> visit) const;
-  // Discards the records and zeroes the versions. The chunks stay, as pending ones.
+  // Discards the records and zeroes the versions. The chunks stay, and a record that is merged
+  // later references its chunk again. Like DropGroup, takes constant time and frees memory
+  // afterwards.
   void DiscardRecords(GroupIndex group);
   // Discards the records, the versions and the chunks.
   void DropGroup(GroupIndex group);
@@ -135,8 +114,6 @@ class ObjectStore {
   // Adds to NodeStatistics::sent_bytes. Call it for each reply that carries chunk bytes.
   void CountSentBytes(uint64_t size_bytes) { sent_bytes_ += size_bytes; }
   uint64_t GetSentBytes() const { return sent_bytes_; }
-  // Returns the size of all stored chunks. The time is linear in the number of groups.
-  uint64_t GetChunkBytes() const;
   // Returns the fields of NodeStatistics that describe memory, chunks and records.
   NodeStatistics GetStatistics() const;
   // Returns the largest k+m among the stored records, or 0.
@@ -150,67 +127,42 @@ class ObjectStore {
   Status AdmitWrite(GroupIndex group, std::string_view key) const;
 
   // The remaining methods serve eviction.
-  void SetEvictionHooks(EvictionHooks hooks) { hooks_ = std::move(hooks); }
-  // Reports a get of a key whose gets all reach this node.
-  void RecordRead(GroupIndex group, std::string_view key);
-  uint64_t GetDeficit() const { return budget_.GetDeficit(); }
-  bool HasExpiringRecords() const { return expiring_record_count_ > 0; }
+
+  // `listener` runs after a change that leaves GetDeficit() positive. It must not change the store.
+  void SetDeficitListener(std::function<void()> listener) { on_deficit_ = std::move(listener); }
+  // Returns the bytes to evict so that the next uploads find free memory.
+  uint64_t GetDeficit() const;
+  const StoreTotals& GetTotals() const { return totals_; }
+  GroupStoreMap& GetGroups() { return groups_; }
+  // Returns the bytes that the node has stored since its start, divided by its memory.
+  double GetTurnovers() const { return turnovers_; }
   bool IsExpired(const EntryHeader& header) const;
-  bool IsPinned(const Entry& entry) const { return storage_.pool->IsPinned(entry.chunk); }
-  const EvictionPolicy& GetPolicy() const { return policy_; }
+  bool IsPinned(const Entry& entry) const { return pool_->IsPinned(entry.chunk); }
   std::optional<Entry> FindEntry(GroupIndex group, std::string_view key) const;
-  // Visits the records after `cursor`, each at most once, and advances it. Wraps around at the end.
-  // Stops when `visit` returns false. `visit` must not change the store.
-  void ScanRecords(
-      ScanCursor& cursor,
-      absl::FunctionRef<bool(GroupIndex, std::string_view, const EntryHeader&)> visit) const;
+  // Updates `entry`, a value that FindEntry has returned, and its access time.
+  void UpdateHistory(GroupIndex group, std::string_view key, Entry& entry, AccessHistory history);
 
  private:
-  struct Group : GroupStore {
-    using GroupStore::GroupStore;
-    GroupVersions versions;
-  };
-  struct SupersededChunk {
-    TimePoint deadline;
-    GroupIndex group = 0;
-    std::string key;
-    ChunkId id;
-  };
   using Upload = std::pair<GroupIndex, Version>;
 
-  const Group* FindGroup(GroupIndex group) const;
-  Group* FindGroup(GroupIndex group);
-  Group& GetOrCreateGroup(GroupIndex group);
   Record ConvertToRecord(Entry entry) const;
   uint32_t GetTimeSeconds() const;
-  void CountEntry(std::string_view key, const EntryHeader& header, bool is_added);
-  void UpdatePolicy();
-  void FreeChunksAfterGrace();
-  void FreeOldestSupersededChunk();
   // If memory is short, ends grace periods and starts eviction and compaction.
   void ReclaimMemory();
   void HandleTick();
-  void ScheduleCompaction();
-  void ContinueCompaction();
 
   Environment& environment_;
   const NodeOptions& options_;
-  SharedStorage storage_;
-  MemoryBudget budget_;
-  EvictionPolicy policy_;
-  ScanCursor policy_cursor_;
-  EvictionHooks hooks_;
-  absl::btree_map<GroupIndex, std::unique_ptr<Group>> groups_;
-  std::deque<SupersededChunk> superseded_chunks_;
+  const std::shared_ptr<MemoryPool> pool_;
+  StoreTotals totals_;
+  GroupStoreMap groups_{*pool_, totals_};
+  MemoryBudget budget_{options_, *pool_, totals_};
+  Compactor compactor_{environment_, *pool_, groups_, budget_};
+  GraceQueue grace_queue_;
+  std::function<void()> on_deficit_;
   std::vector<std::weak_ptr<const Upload>> uploads_;
-  std::array<uint64_t, kMaxChunkCount + 1> record_counts_by_chunk_count_{};
-  uint64_t record_count_ = 0;
-  uint64_t expiring_record_count_ = 0;
-  uint64_t tombstone_count_ = 0;
-  uint64_t tombstone_bytes_ = 0;
+  double turnovers_ = 0;
   uint64_t sent_bytes_ = 0;
-  std::optional<ScanCursor> compaction_cursor_;
-  std::optional<Handle> compaction_timer_;
   Handle tick_timer_;
 };
 

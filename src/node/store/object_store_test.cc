@@ -1,6 +1,7 @@
 #include "node/store/object_store.h"
 
 #include <gmock/gmock.h>
+#include <malloc.h>
 
 #include <algorithm>
 #include <cmath>
@@ -100,6 +101,7 @@ TEST_F(ObjectStoreTest, GracePeriodIsBoundedInBytesAndInChunksPerKey) {
   EXPECT_LE(store.GetChunks(0, "small").size(), 65);
   for (uint64_t counter = 1; counter <= 10; ++counter)
     SaveRecord("large", MakeValue(counter, kMiB));
+  network.RunFor(1ms);
   EXPECT_EQ(store.GetStatistics().unreferenced_chunk_bytes, kMiB);
 }
 
@@ -132,12 +134,98 @@ TEST_F(ObjectStoreTest, DiscardedRecordsLeaveChunksThatLaterRecordsReference) {
   store.RaiseVersions(0, {.floor = {.counter = 5}});
   store.DiscardRecords(0);
   EXPECT_EQ(store.GetSummary(0).unreferenced_chunk_count, 1);
+  network.RunFor(10ms);
   EXPECT_EQ(store.GetMaxStripeChunkCount(), 0);
   ASSERT_TRUE(store.MergeRecord(0, "key", MakeValue(1)).IsOk());
   EXPECT_EQ(store.GetSummary(0).unreferenced_chunk_count, 0);
   EXPECT_EQ(store.GetSummary(0).record_digest, digest);
   EXPECT_EQ(store.GetMaxStripeChunkCount(), 7);
   EXPECT_TRUE(HasIntactChunk("key", MakeValue(1)));
+}
+
+TEST_F(ObjectStoreTest, ChunksOfDiscardedRecordsTakeNoMoreMemory) {
+  constexpr uint64_t kKeyCount = 20'000;
+  for (uint64_t counter = 1; counter <= kKeyCount; ++counter) {
+    SaveRecord(std::to_string(counter), MakeValue(counter));
+  }
+  const auto measure_memory = [&] {
+    return mallinfo2().uordblks + store.GetStatistics().resident_bytes;
+  };
+  const uint64_t initial_bytes = measure_memory();
+  store.DiscardRecords(0);
+  network.RunFor(2s);
+  EXPECT_LT(measure_memory(), initial_bytes + kKeyCount);
+  EXPECT_EQ(store.GetTotals().record_count, 0);
+  EXPECT_EQ(store.GetSummary(0).chunk_count, kKeyCount);
+  EXPECT_TRUE(HasIntactChunk("777", MakeValue(777)));
+}
+
+TEST_F(ObjectStoreTest, DiscardedRecordNeverReappears) {
+  SaveRecord("key", MakeValue(1));
+  for (int count = 0; count < 600; ++count) {
+    store.DiscardRecords(0);
+    ASSERT_EQ(store.GetRecord(0, "key").kind, RecordKind::kNoRecord);
+  }
+  EXPECT_TRUE(HasIntactChunk("key", MakeValue(1)));
+}
+
+TEST_F(ObjectStoreTest, MatchesModelWhileDiscardedRecordsAreRemoved) {
+  std::map<std::string, Record> records;
+  std::map<std::string, Record> chunks;
+  for (uint64_t counter = 1; counter <= 20'000; ++counter) {
+    const std::string key = std::to_string(network.DrawInteger(0, 1500));
+    if (counter % 3000 == 0 || counter % 3000 == 100) {
+      store.DiscardRecords(0);
+      records.clear();
+    } else if (chunks.contains(key) && network.DrawBoolean(0.3)) {
+      records[key] = chunks[key];
+      ASSERT_TRUE(store.MergeRecord(0, key, records[key]).IsOk());
+    } else if (chunks.contains(key) && network.DrawBoolean(0.3)) {
+      store.FreeChunk(0, key, GetChunkId(chunks.extract(key).mapped()));
+    } else {
+      records[key] = network.DrawBoolean(0.3) ? MakeDeletion(counter) : MakeValue(counter);
+      SaveRecord(key, records[key]);
+      chunks.erase(key);
+      if (records[key].IsValue()) chunks[key] = records[key];
+    }
+    ASSERT_EQ(store.GetStatistics().record_count, records.size());
+    network.RunFor(50us);
+  }
+  network.RunFor(2s);
+  const GroupPage page = store.ReadPage(0, "", 2000);
+  EXPECT_EQ(page.records.size(), records.size());
+  EXPECT_EQ(store.GetTotals().record_count, records.size());
+  for (const auto& [key, record] : page.records) ASSERT_EQ(record.version, records.at(key).version);
+  EXPECT_EQ(page.chunks.size(), chunks.size());
+  for (const auto& [key, record] : chunks) ASSERT_TRUE(HasIntactChunk(key, record));
+  EXPECT_EQ(
+      store.GetSummary(0).unreferenced_chunk_count,
+      std::ranges::count_if(chunks, [&](auto& pair) { return !records.contains(pair.first); }));
+
+  const GroupStore& group = *store.GetGroups().FindGroup(0);
+  for (size_t index = 0; index < group.GetRanges().size(); ++index) {
+    const RangeSummary& range = group.GetRanges()[index];
+    int tombstone_count = 0;
+    group.VisitRecords(index, [&](const RecordView& record) {
+      EXPECT_EQ(records.erase(std::string(record.key)), 1);
+      EXPECT_LE(record.header.version, range.highest_version);
+      tombstone_count += record.header.kind == RecordKind::kValue ? 0 : 1;
+    });
+    EXPECT_EQ(range.tombstone_count, tombstone_count);
+  }
+  EXPECT_TRUE(records.empty());
+}
+
+TEST_F(ObjectStoreTest, OverwritesAndReplicasStayWithinTenPercentOfSparseNode) {
+  constexpr uint64_t kChunkBytes = 3 * kKiB;
+  constexpr uint64_t kKeyCount = 5000;
+  options.memory_bytes = kGiB;
+  for (uint64_t counter = 1; counter <= 4 * kKeyCount; ++counter) {
+    SaveRecord(std::to_string(counter % kKeyCount), MakeValue(counter, kChunkBytes));
+    network.RunFor(500us);
+    ASSERT_LE(store.GetStatistics().resident_bytes + store.GetBudget().GetReplicaLimit(),
+              1.1 * kKeyCount * kChunkBytes);
+  }
 }
 
 TEST_F(ObjectStoreTest, TombstoneLimitRefusesOnlyNewKeysOfBlockedGroup) {

@@ -1,4 +1,4 @@
-#include "storage/eviction_policy.h"
+#include "node/eviction/eviction_policy.h"
 
 #include <xxhash.h>
 
@@ -7,13 +7,15 @@
 #include <cmath>
 #include <span>
 #include <utility>
+#include <vector>
 
 namespace stripecache {
 namespace {
 
-constexpr double kTicksPerTurnover = 64;
 // Observations lose half their weight in this many turnovers.
 constexpr double kHalfLife = 4;
+// The same for the recompute costs of writes.
+constexpr double kCostHalfLife = 0.125;
 // The prior estimate of each age bin weighs as much as this many hits.
 constexpr double kPriorHitCount = 2;
 // Hits whose total weight has decayed below this count as none.
@@ -28,7 +30,7 @@ constexpr float kGradualDemotionStep = 0.84;
 constexpr uint32_t kProtectedTickCount = 6;
 constexpr double kProtectedHitRate = 1e15;
 
-constexpr double kGhostsPerObject = 2;
+constexpr double kGhostsPerObject = 3;
 constexpr int kGhostCountBitCount = 5;
 constexpr int kMaxGhostCount = (1 << kGhostCountBitCount) - 1;
 
@@ -39,10 +41,11 @@ constexpr std::array<uint8_t, 11> kClassReadCounts = {0, 1, 2, 3, 4, 5, 7, 9, 13
 constexpr int kMinRecencyReadCount = 5;
 constexpr size_t kBinsPerOctave = 8;
 
-size_t GetClassIndex(AccessHistory history) {
+size_t GetClassIndex(ObjectUsage usage) {
+  const AccessHistory history = usage.history;
   const size_t level =
       std::ranges::upper_bound(kClassReadCounts, history.read_count) - kClassReadCounts.begin() - 1;
-  return 2 * level + (history.is_read ? 1 : 0);
+  return 4 * level + (usage.is_small ? 2 : 0) + (history.is_read ? 1 : 0);
 }
 
 // Bins start at 0, 1, ..., 16, 18, ..., 32, 36, ... ticks. Returns turnovers.
@@ -57,16 +60,26 @@ uint16_t GetFingerprint(uint64_t hash) { return hash >> (48 + kGhostCountBitCoun
 
 }  // namespace
 
-AccessHistory EvictionPolicy::RecordWrite(std::string_view key, AccessHistory previous) {
-  return {GetTick(), std::max(previous.read_count, GetGhostCount(key))};
+void EvictionPolicy::RecordWrite(double recompute_cost, double size_bytes) {
+  weighted_log_cost_ += size_bytes * std::log(recompute_cost);
+  written_bytes_ += size_bytes;
+  // An index is the low bits of a hash, so an entry stays valid in one of its two copies.
+  constexpr int kMaxGrowthCount = 16;
+  for (int count = 0; count < kMaxGrowthCount &&
+                      static_cast<double>(ghosts_.size()) < kGhostsPerObject * object_count_;
+       ++count) {
+    ghosts_.push_back(ghosts_[ghosts_.size() - std::bit_floor(ghosts_.size())]);
+  }
 }
 
-AccessHistory EvictionPolicy::RecordHit(std::string_view key, AccessHistory history) {
-  ++classes_[GetClassIndex(history)][GetAgeBinIndex(history)].hit_count;
+AccessHistory EvictionPolicy::RecordHit(std::string_view key, ObjectUsage usage) {
+  const AccessHistory history = usage.history;
+  ++GetAgeBin(usage).hit_count;
   has_hit_since_update_ = true;
   const int read_count = std::min(history.read_count + 1, UINT8_MAX);
   SetGhostCount(key, read_count);
-  const uint32_t tick = read_count < kMinRecencyReadCount ? history.access_tick : GetTick();
+  const uint32_t tick =
+      read_count < kMinRecencyReadCount ? history.access_tick : ConvertToTick(clock_);
   return {tick, static_cast<uint8_t>(read_count), true};
 }
 
@@ -74,12 +87,12 @@ void EvictionPolicy::RecordMiss(std::string_view key) {
   SetGhostCount(key, GetGhostCount(key) + 1);
 }
 
-bool EvictionPolicy::AdvanceClock(double turnovers) {
-  clock_ += turnovers;
+bool EvictionPolicy::SetClock(double turnovers) {
+  clock_ = turnovers;
   return clock_ - update_time_ >= 1 / kTicksPerTurnover;
 }
 
-void EvictionPolicy::UpdateModel(const std::vector<AccessHistory>& samples, double object_count) {
+void EvictionPolicy::UpdateModel(std::span<const Sample> samples) {
   const double elapsed = clock_ - std::exchange(update_time_, clock_);
   const bool has_hits = std::exchange(has_hit_since_update_, false);
   const auto weight = static_cast<float>(std::exp2(-elapsed / kHalfLife));
@@ -91,43 +104,52 @@ void EvictionPolicy::UpdateModel(const std::vector<AccessHistory>& samples, doub
       bin.exposure *= weight;
     }
   }
-  for (const AccessHistory history : samples) {
-    AgeBin& bin = classes_[GetClassIndex(history)][GetAgeBinIndex(history)];
+  const double cost_weight = std::exp2(-elapsed / kCostHalfLife);
+  weighted_log_cost_ *= cost_weight;
+  written_bytes_ *= cost_weight;
+  object_count_ = 0;
+  for (const auto& [usage, object_count] : samples) {
+    const AccessHistory history = usage.history;
+    AgeBin& bin = GetAgeBin(usage);
+    object_count_ += object_count;
     // A scan during which nothing is hit is no evidence against objects that were reused.
     (history.is_read && history.read_count > 1 ? bin.deferred_exposure : bin.exposure) +=
-        static_cast<float>(elapsed * object_count / static_cast<double>(samples.size()));
+        static_cast<float>(elapsed * object_count);
   }
   for (size_t index = 0; index < kClassCount; ++index) ComputeHitRates(index);
   DemoteAgesWithoutHits(has_hits);
-  // An index is the low bits of a hash, so each entry stays valid in one half of a doubled table.
-  while (static_cast<double>(ghosts_.size()) < kGhostsPerObject * object_count) {
-    const size_t size = ghosts_.size();
-    ghosts_.resize(2 * size);
-    std::copy_n(ghosts_.data(), size, ghosts_.data() + size);
+}
+
+double EvictionPolicy::GetSavingRate(ObjectUsage usage, double recompute_cost) const {
+  const uint32_t age = GetAge(usage.history);
+  if (!usage.history.is_read && age < kProtectedTickCount) {
+    return recompute_cost * kProtectedHitRate / (age + 1);
   }
+  // Demotion outweighs any factor within a few turnovers. As in Greedy-Dual, a reused object that
+  // costs n times as much as those that displace it therefore ages n times more slowly.
+  double cost_ratio = 1;
+  if (usage.history.read_count > 1 && written_bytes_ > 0) {
+    cost_ratio = std::max(1.0, recompute_cost / std::exp(weighted_log_cost_ / written_bytes_));
+  }
+  const AgeBins& bins = classes_[GetClassIndex(usage)];
+  return recompute_cost * bins[GetAgeBinIndex(age)].hit_rate *
+         bins[GetAgeBinIndex(std::lround(age / cost_ratio))].demotion_factor;
 }
 
-double EvictionPolicy::GetHitRate(AccessHistory history) const {
-  const uint32_t age = GetTick() - history.access_tick;
-  if (!history.is_read && age < kProtectedTickCount) return kProtectedHitRate / (age + 1);
-  return classes_[GetClassIndex(history)][GetAgeBinIndex(history)].hit_rate;
+EvictionPolicy::AgeBin& EvictionPolicy::GetAgeBin(ObjectUsage usage) {
+  return classes_[GetClassIndex(usage)][GetAgeBinIndex(GetAge(usage.history))];
 }
 
-uint32_t EvictionPolicy::GetTick() const {
-  return static_cast<uint32_t>(static_cast<uint64_t>(clock_ * kTicksPerTurnover));
-}
-
-size_t EvictionPolicy::GetAgeBinIndex(AccessHistory history) const {
-  const uint32_t age = GetTick() - history.access_tick;
+size_t EvictionPolicy::GetAgeBinIndex(uint32_t age) {
   const size_t shift = std::bit_width(age / (2 * kBinsPerOctave));
   return std::min(shift * kBinsPerOctave + (age >> shift), kAgeBinCount - 1);
 }
 
 void EvictionPolicy::ComputeHitRates(size_t class_index) {
-  static_assert(kClassCount == 2 * kClassReadCounts.size());
+  static_assert(kClassCount == 4 * kClassReadCounts.size());
   AgeBins& bins = classes_[class_index];
   // The prior of a bin continues the previous bin, so that an unobserved age looks no better.
-  double prior_rate = std::max<double>(kClassReadCounts[class_index / 2], 0.5);
+  double prior_rate = std::max<double>(kClassReadCounts[class_index / 4], 0.5);
   // For an object that enters a bin: the probability of a hit there, and its expected time there.
   std::array<double, kAgeBinCount> hit_probabilities{};
   std::array<double, kAgeBinCount> durations{};
@@ -139,16 +161,24 @@ void EvictionPolicy::ComputeHitRates(size_t class_index) {
     durations[index] = hit_probabilities[index] / rate;
     prior_rate = rate;
   }
-  for (size_t first = 0; first < kAgeBinCount; ++first) {
+  // The best stay from a bin on extends over the following best stays while they raise its rate.
+  struct Stay {
     double hit_probability = 0;
     double duration = 0;
-    double best_rate = 0;
-    for (size_t last = first; last < kAgeBinCount; ++last) {
-      duration += (1 - hit_probability) * durations[last];
-      hit_probability += (1 - hit_probability) * hit_probabilities[last];
-      best_rate = std::max(best_rate, hit_probability / duration);
+
+    double GetRate() const { return hit_probability / duration; }
+  };
+  std::vector<Stay> later_stays;
+  for (size_t first = kAgeBinCount; first-- > 0;) {
+    Stay stay{hit_probabilities[first], durations[first]};
+    for (; !later_stays.empty() && later_stays.back().GetRate() > stay.GetRate();
+         later_stays.pop_back()) {
+      stay.duration += (1 - stay.hit_probability) * later_stays.back().duration;
+      stay.hit_probability += (1 - stay.hit_probability) * later_stays.back().hit_probability;
     }
-    bins[first].hit_rate = static_cast<float>(best_rate);
+    later_stays.push_back(stay);
+    bins[first].hit_rate = static_cast<float>(stay.GetRate());
+    bins[first].demotion_factor = 1;
   }
 }
 
@@ -175,7 +205,7 @@ void EvictionPolicy::DemoteAgesWithoutHits(bool has_recent_hits) {
     for (AgeBin& bin : std::span(bins).subspan(first)) {
       // Without any hit, age says little, so the recompute cost keeps more of its effect.
       factor *= first > 0 ? kSteepDemotionStep : kGradualDemotionStep;
-      bin.hit_rate *= factor;
+      bin.demotion_factor = factor;
     }
   }
 }
@@ -191,15 +221,20 @@ EvictionPolicy::AgeBin EvictionPolicy::SumBins(std::span<const AgeBins> classes,
   return sum;
 }
 
+size_t EvictionPolicy::GetGhostIndex(uint64_t hash) const {
+  const size_t index = hash % std::bit_ceil(ghosts_.size());
+  return index < ghosts_.size() ? index : index - std::bit_floor(ghosts_.size());
+}
+
 uint8_t EvictionPolicy::GetGhostCount(std::string_view key) const {
   const uint64_t hash = XXH3_64bits(key.data(), key.size());
-  const uint16_t ghost = ghosts_[hash % ghosts_.size()];
+  const uint16_t ghost = ghosts_[GetGhostIndex(hash)];
   return ghost >> kGhostCountBitCount == GetFingerprint(hash) ? ghost & kMaxGhostCount : 0;
 }
 
 void EvictionPolicy::SetGhostCount(std::string_view key, int read_count) {
   const uint64_t hash = XXH3_64bits(key.data(), key.size());
-  ghosts_[hash % ghosts_.size()] =
+  ghosts_[GetGhostIndex(hash)] =
       GetFingerprint(hash) << kGhostCountBitCount | std::min(read_count, kMaxGhostCount);
 }
 

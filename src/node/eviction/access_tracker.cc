@@ -1,0 +1,80 @@
+#include "node/eviction/access_tracker.h"
+
+#include "node/eviction/key_position.h"
+
+namespace stripecache {
+namespace {
+
+constexpr Duration kDefaultRecomputeCost = 10min;
+// Smaller values, at full scale, are usually not results but their metadata.
+constexpr uint64_t kMinLargeValueBytes = 256 * kKiB;
+
+double GetRecomputeSeconds(std::string_view extension) {
+  const Duration cost = ParseRecordExtension(extension).recompute_cost;
+  return ToSeconds(cost > 0s ? cost : kDefaultRecomputeCost);
+}
+
+double GetCodedBytes(const Stripe& stripe) {
+  return static_cast<double>(GetHolderBytes(stripe) * stripe.GetChunkCount());
+}
+
+}  // namespace
+
+void AccessTracker::RecordCommit(GroupIndex group, std::string_view key, const Record& record) {
+  if (!record.IsValue()) return;
+  UpdatePolicy();
+  policy_.RecordWrite(GetRecomputeSeconds(record.extension), GetCodedBytes(record.stripe));
+  const uint8_t read_count = policy_.GetGhostCount(key);
+  if (read_count == 0) return;
+  std::optional<Entry> entry = store_.FindEntry(group, key);
+  if (!entry || entry->header.version != record.version) return;
+  AccessHistory history = entry->header.history;
+  if (std::exchange(history.read_count, read_count) < read_count) {
+    store_.UpdateHistory(group, key, *entry, history);
+  }
+}
+
+void AccessTracker::RecordRead(GroupIndex group, std::string_view key) {
+  UpdatePolicy();
+  std::optional<Entry> entry = store_.FindEntry(group, key);
+  if (!entry || entry->header.kind != RecordKind::kValue) return policy_.RecordMiss(key);
+  store_.UpdateHistory(group, key, *entry, policy_.RecordHit(key, GetUsage(entry->header)));
+}
+
+void AccessTracker::UpdatePolicy() {
+  if (!policy_.SetClock(store_.GetTurnovers())) return;
+  std::vector<EvictionPolicy::Sample> samples;
+  for (size_t size_class = 0; size_class < kSizeClassCount; ++size_class) {
+    const uint64_t value_count = store_.GetTotals().size_classes[size_class].value_count;
+    if (value_count == 0) continue;
+    const size_t first_index = samples.size();
+    WorkBudget budget(1.0 / kSizeClassCount);
+    const size_t visited_count = store_.GetGroups().SampleValues(
+        size_class, EvictionPolicy::kSampleCount, cursors_[size_class], budget,
+        [&](GroupIndex group, const RecordView& record) {
+          if (ObservesReads(group, record.key)) samples.push_back({GetUsage(record.header)});
+        });
+    for (EvictionPolicy::Sample& sample : std::span(samples).subspan(first_index)) {
+      sample.object_count = static_cast<double>(value_count) / static_cast<double>(visited_count);
+    }
+  }
+  policy_.UpdateModel(samples);
+}
+
+bool AccessTracker::ObservesReads(GroupIndex group, std::string_view key) const {
+  return groups_.IsVoter(group) &&
+         GetKeyPosition(key, *groups_.GetConfiguration(group), self_).observes_reads;
+}
+
+double AccessTracker::ComputeRetentionValue(const Entry& entry) const {
+  if (store_.IsExpired(entry.header)) return 0;
+  return policy_.GetSavingRate(GetUsage(entry.header), GetRecomputeSeconds(entry.extension)) /
+         GetCodedBytes(entry.header.stripe);
+}
+
+ObjectUsage AccessTracker::GetUsage(const EntryHeader& header) const {
+  return {header.history,
+          header.stripe.size_bytes * groups_.GetParameters().scale_divisor < kMinLargeValueBytes};
+}
+
+}  // namespace stripecache

@@ -1,0 +1,85 @@
+// Predicts how many hits an object will earn for the time that it stays in memory.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <deque>
+#include <span>
+#include <string_view>
+
+#include "node/store/access_history.h"
+
+namespace stripecache {
+
+struct ObjectUsage {
+  AccessHistory history;
+  // Small values have rates of their own, or else their number would decide those of large ones.
+  bool is_small = false;
+};
+
+// Classifies objects by read count, and learns for each class the rate of hits at each age, in the
+// manner of LHD (Beckmann et al., NSDI 2018). The same mechanism keeps a new object until its
+// typical first read, and discards scans. journal/eviction.md compares the alternatives.
+class EvictionPolicy {
+ public:
+  struct Sample {
+    ObjectUsage usage;
+    double object_count = 1;  // That the sample stands for.
+  };
+
+  void RecordWrite(double recompute_cost, double size_bytes);
+  // Returns the read count of a key's earlier values and misses, with which a new value starts.
+  uint8_t GetGhostCount(std::string_view key) const;
+  // Returns the new history.
+  AccessHistory RecordHit(std::string_view key, ObjectUsage usage);
+  void RecordMiss(std::string_view key);
+
+  // Returns whether an update is due. The caller then passes at least kSampleCount objects, or all
+  // if there are fewer, to UpdateModel.
+  [[nodiscard]] bool SetClock(double turnovers);
+  static constexpr size_t kSampleCount = 256;
+  void UpdateModel(std::span<const Sample> samples);
+
+  // Returns the recompute cost per turnover that the object's hits save, if it is kept for the best
+  // length of time.
+  double GetSavingRate(ObjectUsage usage, double recompute_cost) const;
+
+ private:
+  static constexpr size_t kClassCount = 44;
+  static constexpr size_t kAgeBinCount = 80;
+
+  struct AgeBin {
+    float hit_count = 0;
+    float exposure = 0;           // Turnovers that objects have spent at this age.
+    float deferred_exposure = 0;  // Counts from the next hit on.
+    float hit_rate = 1;
+    float demotion_factor = 1;
+  };
+  using AgeBins = std::array<AgeBin, kAgeBinCount>;
+
+  uint32_t GetAge(AccessHistory history) const {
+    return ConvertToTick(clock_) - history.access_tick;
+  }
+  static size_t GetAgeBinIndex(uint32_t age);
+  AgeBin& GetAgeBin(ObjectUsage usage);
+  void ComputeHitRates(size_t class_index);
+  void DemoteAgesWithoutHits(bool has_recent_hits);
+  // Returns the sums over the bins of `classes` from `first` on.
+  static AgeBin SumBins(std::span<const AgeBins> classes, size_t first);
+  size_t GetGhostIndex(uint64_t hash) const;
+  void SetGhostCount(std::string_view key, int read_count);
+
+  double clock_ = 0;
+  double update_time_ = 0;
+  double object_count_ = 0;
+  bool has_hit_since_update_ = false;
+  // Sums over recent writes, whose quotient is the logarithm of their typical recompute cost.
+  double weighted_log_cost_ = 0;
+  double written_bytes_ = 0;
+  std::array<AgeBins, kClassCount> classes_{};
+  // Read counts that outlive eviction: a direct-mapped table of fingerprints and counts, which
+  // grows by linear hashing.
+  std::deque<uint16_t> ghosts_ = std::deque<uint16_t>(256);
+};
+
+}  // namespace stripecache

@@ -1,0 +1,158 @@
+#include "node/eviction/object_remover.h"
+
+#include <absl/algorithm/container.h>
+
+#include "protocol/maintenance_messages.h"
+
+namespace stripecache {
+namespace {
+
+constexpr Duration kRetryInterval = 100ms;
+
+}  // namespace
+
+ObjectRemover::ObjectRemover(Environment& environment, Dispatcher& dispatcher, const Member& self,
+                             const GroupTable& groups, ObjectStore& store)
+    : environment_(environment), self_(self), groups_(groups), store_(store) {
+  dispatcher.RegisterHandler<SavedBatchNotice>(
+      [this](const SavedBatchNotice& notice, const auto& responder) {
+        HandleSaved(notice);
+        responder.SendReply({});
+      });
+}
+
+void ObjectRemover::RemoveObjects(GroupIndex group, std::vector<std::string> keys) {
+  const auto batch = batches_.insert(batches_.end(), {group});
+  for (std::string& key : keys) AddTombstone(*batch, std::move(key));
+  SendTombstones(batch);
+  ScheduleRetries();
+}
+
+size_t ObjectRemover::GetRecentBatchCount() const {
+  return std::ranges::count(batches_, false, &Batch::is_overdue);
+}
+
+uint64_t ObjectRemover::GetInFlightBytes(uint64_t weight) const {
+  uint64_t size_bytes = 0;
+  for (const Batch& batch : batches_) {
+    size_bytes += batch.local_bytes * (batch.is_overdue ? 1 : weight);
+  }
+  return size_bytes;
+}
+
+void ObjectRemover::AddTombstone(Batch& batch, std::string key) {
+  const EntryHeader header = store_.FindEntry(batch.group, key)->header;
+  const bool is_expired = store_.IsExpired(header);
+  const Record tombstone =
+      MakeEvictionRecord(header.version, is_expired ? RecordKind::kExpired : RecordKind::kEvicted);
+  const Status status = store_.MergeRecord(batch.group, key, tombstone);
+  CHECK(status.IsOk(), "{}", status.GetMessage());  // The row exists, and it shrinks.
+  if (is_expired) {
+    environment_.CountEvent("eviction.expired");
+  } else {
+    environment_.CountEvent("eviction.evicted");
+    const Duration age = environment_.GetTime().time_since_epoch() -
+                         std::chrono::seconds(header.access_time_seconds);
+    eviction_age_ += (age - eviction_age_) / std::min<int64_t>(++eviction_count_, 64);
+  }
+  if (header.chunk_index) batch.local_bytes += GetHolderBytes(header.stripe);
+  batch.tombstones.push_back({std::move(key), tombstone});
+}
+
+void ObjectRemover::SendTombstones(BatchIterator batch) {
+  batch->configuration = *groups_.GetConfiguration(batch->group);
+  batch->send_time = environment_.GetTime();
+  batch->acknowledged.clear();
+  batch->calls.clear();
+  batch->has_failed_call = false;
+  InstallRecordsRequest request{.header = {.cluster_id = groups_.GetParameters().cluster_id,
+                                           .group = batch->group,
+                                           .epoch = batch->configuration.epoch},
+                                .records = batch->tombstones};
+  for (const Member& member : GetVoters(batch->configuration)) {
+    if (member == self_) continue;
+    request.header.receiver = member.incarnation;
+    batch->calls.push_back(StartCall(
+        environment_, member.address, request,
+        [this, batch, incarnation = member.incarnation](Response<InstallRecordsRequest> response) {
+          if (response.status.IsOk()) {
+            HandleAcknowledgement(batch, incarnation);
+          } else {
+            batch->has_failed_call = true;
+          }
+        }));
+  }
+  HandleAcknowledgement(batch, self_.incarnation);
+}
+
+void ObjectRemover::HandleAcknowledgement(BatchIterator batch, IncarnationId member) {
+  batch->acknowledged.push_back(member);
+  if (!HasQuorum(batch->configuration, [&](IncarnationId incarnation) {
+        return absl::c_linear_search(batch->acknowledged, incarnation);
+      })) {
+    return;
+  }
+  const MemberList holders = GetChunkHolders(batch->configuration);
+  const auto notify_holders = [&](const auto& notice) {
+    for (const Member& holder : holders) {
+      if (holder != self_) SendNotice(environment_, holder.address, notice);
+    }
+  };
+  SavedBatchNotice saved{batch->group};
+  for (auto& [key, tombstone] : batch->tombstones) {
+    store_.FreeSupersededChunks(batch->group, key, tombstone.version);
+    saved.records.push_back({std::move(key), tombstone.version});
+  }
+  if (groups_.GetFeatureLevel() >= FeatureLevel::kLevel2) {
+    notify_holders(saved);
+  } else {
+    for (const auto& [key, version] : saved.records) {
+      notify_holders(SavedNotice{saved.group, key, version});
+    }
+  }
+  batches_.erase(batch);
+}
+
+void ObjectRemover::HandleSaved(const SavedBatchNotice& notice) {
+  const GroupConfiguration* configuration = groups_.GetConfiguration(notice.group);
+  for (const auto& [key, version] : notice.records) {
+    // A version from before a reset may exceed every present one.
+    if (configuration != nullptr && configuration->generation == version.generation) {
+      store_.FreeSupersededChunks(notice.group, key, version);
+    }
+  }
+}
+
+void ObjectRemover::ScheduleRetries() {
+  if (retry_timer_ || batches_.empty()) return;
+  retry_timer_ = environment_.StartTimer(kRetryInterval, [this] {
+    retry_timer_.reset();
+    RetryBatches();
+    ScheduleRetries();
+  });
+}
+
+void ObjectRemover::RetryBatches() {
+  const TimePoint now = environment_.GetTime();
+  WorkBudget budget;
+  for (size_t count = batches_.size(); count > 0 && !budget.IsExhausted(); --count) {
+    const auto batch = batches_.begin();
+    batches_.splice(batches_.end(), batches_, batch);
+    if (now - batch->send_time < kRetryInterval) continue;
+    batch->is_overdue = true;
+    budget.AddCost(kRowWriteCost, batch->tombstones.size());
+    // If a record has changed, its writer or a checkpoint frees the chunks.
+    std::erase_if(batch->tombstones, [&](const KeyedRecord& tombstone) {
+      return store_.GetRecord(batch->group, tombstone.key).version != tombstone.record.version;
+    });
+    if (!groups_.IsVoter(batch->group) || batch->tombstones.empty()) {
+      batches_.erase(batch);
+    } else if (batch->has_failed_call ||
+               groups_.GetEpoch(batch->group) != batch->configuration.epoch) {
+      environment_.CountEvent("eviction.retry");
+      SendTombstones(batch);
+    }
+  }
+}
+
+}  // namespace stripecache

@@ -1,0 +1,61 @@
+// Finds a node's least valuable objects by sampling its memory.
+#pragma once
+
+#include <array>
+#include <string>
+#include <vector>
+
+#include "node/eviction/access_tracker.h"
+
+namespace stripecache {
+
+struct EvictionCandidate {
+  GroupIndex group = 0;
+  std::string key;
+  double retention_value = 0;
+  uint64_t chunk_bytes = 0;
+};
+
+struct VictimSelection {
+  std::vector<EvictionCandidate> victims;  // The least valuable first.
+  // Sampled objects whose gets this node does not see, so that only another member can rank them.
+  std::vector<EvictionCandidate> unobserved;
+  // Set, without victims, if the samples were unusually valuable. The caller selects again.
+  bool needs_more_samples = false;
+};
+
+// Each size class gets samples in proportion to its bytes, so a victim is among the least valuable
+// few percent of the memory, however many small keys there are.
+class VictimSelector {
+ public:
+  VictimSelector(const GroupTable& groups, ObjectStore& store, const AccessTracker& accesses)
+      : groups_(groups), store_(store), accesses_(accesses) {}
+
+  // Selects objects that hold about `size_bytes` on this node, or as many as one callback allows.
+  VictimSelection SelectVictims(uint64_t size_bytes);
+  // Selects among another member's samples those that it would evict instead of its own victims,
+  // which were worth up to `max_retention_value`.
+  std::vector<EvictionCandidate> SelectNominees(const std::vector<std::string>& keys,
+                                                double max_retention_value) const;
+
+ private:
+  // Adds to `candidates_`, and returns how many victims of the class the samples justify.
+  double SampleSizeClass(size_t size_class, double memory_share, uint64_t size_bytes,
+                         std::vector<EvictionCandidate>& unobserved);
+  // Returns the value up to which a victim resembles the recent ones.
+  double GetUsualValueLimit() const;
+  double ComputeRank(const Entry& entry, bool observes_reads) const;
+  // Updates the values, and removes the objects that this node cannot evict.
+  void EvaluateCandidates(std::vector<EvictionCandidate>& candidates) const;
+
+  const GroupTable& groups_;
+  ObjectStore& store_;
+  const AccessTracker& accesses_;
+  std::array<SampleCursor, kSizeClassCount> cursors_;
+  std::vector<EvictionCandidate> candidates_;
+  std::array<double, 16> recent_values_{};  // Of the last victim of each recent selection.
+  size_t selection_count_ = 0;
+  int resample_count_ = 0;  // Since the last victim.
+};
+
+}  // namespace stripecache

@@ -1,0 +1,88 @@
+#include "node/store/group_store_map.h"
+
+namespace stripecache {
+
+GroupStore* GroupStoreMap::FindGroup(GroupIndex group) const {
+  const auto found = groups_.find(group);
+  return found != groups_.end() ? found->second.get() : nullptr;
+}
+
+std::unique_ptr<GroupStore> GroupStoreMap::ExtractGroup(GroupIndex group) {
+  auto extracted = groups_.extract(group);
+  return extracted ? std::move(extracted.mapped()) : nullptr;
+}
+
+GroupStore& GroupStoreMap::GetOrCreateGroup(GroupIndex group) {
+  std::unique_ptr<GroupStore>& store = groups_[group];
+  if (!store) store = std::make_unique<GroupStore>(pool_, totals_);
+  return *store;
+}
+
+bool GroupStoreMap::ScanRanges(ScanCursor& cursor, WorkBudget& budget, RangeFilter filter,
+                               RangeVisitor visit) {
+  for (auto position = groups_.lower_bound(cursor.group); position != groups_.end(); ++position) {
+    const auto& [group, store] = *position;
+    if (cursor.group != group) cursor = {group};
+    const RangeIndex& ranges = store->GetRanges();
+    budget.AddCost(kRowVisitCost);
+    for (size_t index = ranges.FindRangeAfter(cursor.start_after); index < ranges.size();) {
+      if (budget.IsExhausted()) {
+        cursor.start_after = ranges[index].start_after;
+        return false;
+      }
+      if (!filter(ranges[index])) {
+        budget.AddCost(kRangeSkipCost);
+        ++index;
+        continue;
+      }
+      budget.AddCost(kRowVisitCost, ranges[index].row_count);
+      cursor.start_after = ranges[index].start_after;
+      std::string last_key = index + 1 < ranges.size() ? ranges[index + 1].start_after : "";
+      if (!visit(group, *store, index)) return false;
+      if (last_key.empty()) break;
+      index = ranges.FindRangeAfter(last_key);
+    }
+  }
+  cursor = {};
+  return true;
+}
+
+size_t GroupStoreMap::SampleValues(size_t size_class, size_t min_count, SampleCursor& cursor,
+                                   WorkBudget& budget, RecordVisitor visit) const {
+  // Adjacent keys share a prefix, and often their popularity. This prime exceeds any range count,
+  // so its multiples reach every range.
+  constexpr uint64_t kRangeStride = 2'654'435'761;
+  size_t visited_count = 0;
+  const SampleCursor start = cursor;
+  auto position = groups_.lower_bound(cursor.group);
+  for (size_t group_count = 0; group_count <= groups_.size() && !groups_.empty();
+       ++group_count, ++position) {
+    if (position == groups_.end()) position = groups_.begin();
+    const GroupIndex group = position->first;
+    const GroupStore& store = *position->second;
+    if (cursor.group != group || group_count > 0) cursor = {group};
+    const RangeIndex& ranges = store.GetRanges();
+    size_t end_count = ranges.size();
+    if (group_count == groups_.size()) {
+      end_count = group == start.group ? std::min(end_count, start.visited_range_count) : 0;
+    }
+    budget.AddCost(kRowVisitCost);
+    for (; cursor.visited_range_count < end_count; ++cursor.visited_range_count) {
+      if (visited_count >= min_count || budget.IsExhausted()) return visited_count;
+      budget.AddCost(kRangeSkipCost);
+      const size_t index = (cursor.visited_range_count + group) * kRangeStride % ranges.size();
+      if (ranges[index].stripe_counts[size_class] == 0) continue;
+      budget.AddCost(kRowVisitCost, ranges[index].row_count);
+      store.VisitRecords(index, [&](const RecordView& record) {
+        if (record.header.kind == RecordKind::kValue &&
+            GetSizeClass(record.header.stripe.GetChunkSize()) == size_class) {
+          ++visited_count;
+          visit(group, record);
+        }
+      });
+    }
+  }
+  return visited_count;
+}
+
+}  // namespace stripecache
