@@ -5,6 +5,7 @@
 
 #include "admin/admin_client.h"
 #include "admin/cluster_shutdown.h"
+#include "admin/drain_progress.h"
 #include "cli/subcommands.h"
 #include "cli/value_io.h"
 #include "common/text.h"
@@ -13,11 +14,12 @@ namespace stripecache {
 namespace {
 
 constexpr Duration kPollInterval = 200ms;
-constexpr Duration kProgressInterval = 2s;
+constexpr Duration kProgressInterval = 5s;
 
 struct MembershipArguments {
   ClientOptions client_options;
   std::vector<std::string> node_ids;
+  std::string rack;
   bool should_wait = false;
   bool is_cancellation = false;
   bool discards_data = false;
@@ -41,23 +43,35 @@ Result<uint64_t> CountUndrainedGroups(const ClusterStatus& status,
 }
 
 Status WaitUntilDrained(AdminClient& client, const std::vector<std::string>& node_ids) {
+  DrainProgress progress;
   for (TimePoint next_progress_time;; std::this_thread::sleep_for(kPollInterval)) {
     ASSIGN_OR_RETURN(const ClusterStatus status, client.CallLeader(GetClusterStatusRequest()));
     ASSIGN_OR_RETURN(const uint64_t group_count, CountUndrainedGroups(status, node_ids));
     if (group_count == 0) return WriteStandardOutput("Drained: the nodes hold no data.\n");
     if (const TimePoint now = std::chrono::steady_clock::now(); now >= next_progress_time) {
-      fmt::print(stderr, "draining: {} slots remain\n", group_count);
+      if (const Result<ClusterObservation> observation = ObserveCluster(client);
+          observation.IsOk()) {
+        const uint64_t remaining_bytes = EstimateRemainingBytes(*observation, node_ids);
+        fmt::print(stderr, "{}\n", progress.DescribeProgress(now, remaining_bytes, group_count));
+      }
       next_progress_time = now + kProgressInterval;
     }
   }
 }
 
 Status DrainNodes(const MembershipArguments& arguments) {
+  if (arguments.node_ids.empty() == arguments.rack.empty()) {
+    return {StatusCode::kInvalidArgument, "either NODE_ID or --rack is required"};
+  }
   RETURN_IF_ERROR(RequireAddress(arguments.client_options));
   ASSIGN_OR_RETURN(AdminClient client, AdminClient::Create(arguments.client_options));
-  const DrainRequest request{arguments.node_ids, arguments.is_cancellation};
+  DrainRequest request{arguments.node_ids, arguments.is_cancellation};
+  if (!arguments.rack.empty()) {
+    ASSIGN_OR_RETURN(const ClusterStatus status, client.CallLeader(GetClusterStatusRequest()));
+    ASSIGN_OR_RETURN(request.node_ids, ListNodesOfRack(status, arguments.rack));
+  }
   RETURN_IF_ERROR(client.CallLeader(request).GetStatus());
-  if (arguments.should_wait) return WaitUntilDrained(client, arguments.node_ids);
+  if (arguments.should_wait) return WaitUntilDrained(client, request.node_ids);
   return WriteStandardOutput(
       arguments.is_cancellation
           ? "The drain is cancelled.\n"
@@ -81,28 +95,24 @@ Status ShutDownCluster(const MembershipArguments& arguments) {
   return WriteStandardOutput(fmt::format("Stopped {} nodes.\n", count));
 }
 
-Command AddNodeListCommand(Command& program, const std::string& name,
-                           const std::string& description, MembershipArguments& arguments) {
-  Command command = program.AddSubcommand(name, description);
-  command.AddOption("NODE_ID", &arguments.node_ids, "As shown by `status`").SetRequired();
-  command.AddClientOptions(&arguments.client_options);
-  return command;
-}
-
 }  // namespace
 
 void AddMembershipCommands(Command& program) {
   const auto arguments = std::make_shared<MembershipArguments>();
 
-  Command drain = AddNodeListCommand(program, "drain", "Move all data off nodes", *arguments);
+  Command drain = program.AddSubcommand("drain", "Move all data off nodes");
+  drain.AddOption("NODE_ID", &arguments->node_ids, "As shown by `status`");
+  drain.AddOption("--rack", &arguments->rack, "Select all nodes of this rack");
+  drain.AddClientOptions(&arguments->client_options);
   drain.AddFlag("--wait", &arguments->should_wait, "Return when the nodes hold no data")
       .ExcludeOption(
           drain.AddFlag("--cancel", &arguments->is_cancellation, "Return the nodes to service"));
   drain.SetAction([arguments] { return DrainNodes(*arguments); });
 
-  Command declare_dead =
-      AddNodeListCommand(program, "declare-dead",
-                         "Assert that the processes of nodes have ended permanently", *arguments);
+  Command declare_dead = program.AddSubcommand(
+      "declare-dead", "Assert that the processes of nodes have ended permanently");
+  declare_dead.AddOption("NODE_ID", &arguments->node_ids, "As shown by `status`").SetRequired();
+  declare_dead.AddClientOptions(&arguments->client_options);
   declare_dead.SetAction([arguments] { return DeclareNodesDead(*arguments); });
 
   Command shutdown = program.AddSubcommand("shutdown", "Stop every node at once, without a drain");

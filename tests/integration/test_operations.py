@@ -1,6 +1,7 @@
 """What an operator does: status, drain, declare-dead and a rolling restart."""
 
 import os
+import re
 import select
 import signal
 import threading
@@ -71,6 +72,18 @@ def test_drain_empties_a_node_and_cancel_returns_it_to_service(start_cluster):
     cluster.run_command("drain", "node-3", "--cancel")
     wait_until(lambda: get_node_status(cluster, "node-3")["slot_count"] > 0, "the node has slots")
     cluster.run_command("drain", *(f"node-{index}" for index in range(12)), expected_exit_code=3)
+
+
+def test_drain_of_a_rack_reports_its_progress_in_bytes(start_cluster):
+    cluster = start_cluster(nodes=18, racks=9, groups=16)
+    values = store_values(cluster, 8)
+    assert "'other'" in cluster.run_command("drain", "--rack=other", expected_exit_code=2).stderr
+    cluster.run_command("drain", "--rack=rack-1", "node-0", expected_exit_code=2)
+    progress = cluster.run_command("drain", "--rack=rack-1", "--wait").stderr
+    assert re.match(r"draining: [\d.]+ [kM]B of ", progress)
+    nodes = cluster.get_status()["nodes"]
+    assert [node["id"] for node in nodes if node["drained"]] == ["node-2", "node-3"]
+    assert all(cluster.get_value(key) == value for key, value in values.items())
 
 
 def test_only_an_unreachable_node_can_be_declared_dead(start_cluster):

@@ -1,0 +1,55 @@
+#include "admin/drain_progress.h"
+
+#include <algorithm>
+
+#include "common/text.h"
+#include "common/units.h"
+
+namespace stripecache {
+
+Result<std::vector<std::string>> ListNodesOfRack(const ClusterStatus& status,
+                                                 std::string_view rack) {
+  std::vector<std::string> node_ids;
+  for (const NodeStatus& entry : status.nodes) {
+    if (entry.node.rack == rack && entry.node.state != NodeState::kDead) {
+      node_ids.push_back(entry.node.node_id);
+    }
+  }
+  if (!node_ids.empty()) return node_ids;
+  return MakeError(StatusCode::kInvalidArgument, "no live node is in rack {}", QuoteText(rack));
+}
+
+uint64_t EstimateRemainingBytes(const ClusterObservation& observation,
+                                const std::vector<std::string>& node_ids) {
+  uint64_t stored_bytes = 0;
+  uint64_t remaining_bytes = observation.redundancy.move_backlog_bytes;
+  for (const NodeInfo& node : observation.map.nodes) {
+    if (std::ranges::count(node_ids, node.node_id) == 0) continue;
+    const auto statistics = std::ranges::find(observation.statistics, node.member.incarnation,
+                                              &NodeStatistics::incarnation);
+    if (statistics == observation.statistics.end()) continue;
+    stored_bytes += statistics->chunk_bytes;
+    // No move has started in a group of which the node is still a member.
+    for (const GroupStatistics& group : statistics->groups) {
+      if (group.group >= observation.map.groups.size()) continue;
+      remaining_bytes +=
+          group.objects.coded_bytes / observation.map.groups[group.group].current.slots.size();
+    }
+  }
+  return std::min(stored_bytes, remaining_bytes);
+}
+
+std::string DrainProgress::DescribeProgress(TimePoint now, uint64_t remaining_bytes,
+                                            uint64_t slot_count) {
+  if (!start_time_) start_time_ = now;
+  total_bytes_ = std::max(total_bytes_, remaining_bytes);
+  std::string text = fmt::format("draining: {} of {} and {} slots remain",
+                                 FormatSize(remaining_bytes), FormatSize(total_bytes_), slot_count);
+  if (remaining_bytes == 0 || remaining_bytes == total_bytes_) return text;
+  const double seconds = ToSeconds(now - *start_time_) * static_cast<double>(remaining_bytes) /
+                         static_cast<double>(total_bytes_ - remaining_bytes);
+  return seconds < 120 ? fmt::format("{}, about {:.0f} s", text, seconds)
+                       : fmt::format("{}, about {:.0f} min", text, seconds / 60);
+}
+
+}  // namespace stripecache

@@ -1,0 +1,31 @@
+// Selects the nodes of a drain, and measures how much of it remains.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "admin/cluster_report.h"
+
+namespace stripecache {
+
+// Returns the ids of the nodes in `rack` that are not dead. Fails with kInvalidArgument if none is.
+Result<std::vector<std::string>> ListNodesOfRack(const ClusterStatus& status,
+                                                 std::string_view rack);
+
+// Estimates the chunk bytes that have yet to leave `node_ids`. Their stored bytes are only an upper
+// bound, because a node frees a group's chunks when the last one has been copied.
+uint64_t EstimateRemainingBytes(const ClusterObservation& observation,
+                                const std::vector<std::string>& node_ids);
+
+// Formats the progress of one drain, with the time remaining at its mean rate so far.
+class DrainProgress {
+ public:
+  std::string DescribeProgress(TimePoint now, uint64_t remaining_bytes, uint64_t slot_count);
+
+ private:
+  std::optional<TimePoint> start_time_;
+  uint64_t total_bytes_ = 0;
+};
+
+}  // namespace stripecache

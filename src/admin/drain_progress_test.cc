@@ -1,0 +1,34 @@
+#include "admin/drain_progress.h"
+
+#include <gtest/gtest.h>
+
+namespace stripecache {
+namespace {
+
+TEST(DrainProgressTest, CopiedChunksDoNotRemainAlthoughTheSourceStillStoresThem) {
+  ClusterObservation observation;
+  observation.map.nodes = {{"draining", {IncarnationId{1}}}, {"other", {IncarnationId{2}}}};
+  observation.map.groups.emplace_back().current.slots.resize(16);
+  for (const NodeInfo& node : observation.map.nodes) {
+    observation.statistics.push_back({.incarnation = node.member.incarnation,
+                                      .chunk_bytes = 1000,
+                                      .groups = {{.objects = {.coded_bytes = 1600}}}});
+  }
+  observation.redundancy.move_backlog_bytes = 250;
+  EXPECT_EQ(EstimateRemainingBytes(observation, {"draining"}), 350);
+  observation.redundancy.move_backlog_bytes = 5000;
+  EXPECT_EQ(EstimateRemainingBytes(observation, {"draining"}), 1000);
+}
+
+TEST(DrainProgressTest, EstimatesTheTimeOnceBytesHaveMoved) {
+  DrainProgress progress;
+  EXPECT_EQ(progress.DescribeProgress(TimePoint(5s), 900, 8),
+            "draining: 900 B of 900 B and 8 slots remain");
+  EXPECT_EQ(progress.DescribeProgress(TimePoint(15s), 600, 7),
+            "draining: 600 B of 900 B and 7 slots remain, about 20 s");
+  EXPECT_EQ(progress.DescribeProgress(TimePoint(305s), 450, 4),
+            "draining: 450 B of 900 B and 4 slots remain, about 5 min");
+}
+
+}  // namespace
+}  // namespace stripecache
