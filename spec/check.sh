@@ -51,8 +51,16 @@ expect_result fail reconfiguration ASSUME_AGREEMENT THREE_MEMBERS COUNT_BY_SLOT
 expect_result fail reconfiguration ASSUME_AGREEMENT THREE_MEMBERS VOTE_WITHOUT_STATE
 expect_result fail reconfiguration ASSUME_AGREEMENT THREE_MEMBERS KEEP_SUPERSEDED_STATE
 
+expect_result pass reset
+for rule in VOLATILE_CHANGE VOLATILE_RESET WITNESS_WITHOUT_FILE NO_WITNESS_QUORUM \
+  NO_RESET_ADOPTION IGNORE_NEW_MEMBERS KEEP_RECORDS_AFTER_ACCEPTANCE RESET_WITHOUT_LIVE_QUORUM; do
+  expect_result fail reset "$rule"
+done
+
 if (($# > 0)); then
   expect_result pass checkpoint DELETE GET CHECKPOINT_COUNT=2
   expect_result pass reconfiguration ASSUME_AGREEMENT THREE_MEMBERS
   expect_result pass reconfiguration
+  expect_result pass reset THIRD_CONTROLLER
+  expect_result fail reset THIRD_CONTROLLER VOLATILE_PROMISE
 fi

@@ -1,5 +1,7 @@
 #include "admin/cluster_report.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 #include <cstring>
 #include <map>
@@ -184,6 +186,13 @@ std::vector<std::string> ListWarnings(const ClusterObservation& observation,
   if (report.unavailable_group_count > 0) {
     warnings.push_back(fmt::format("{} of {} groups have no quorum, so their keys are unavailable",
                                    report.unavailable_group_count, report.parameters.group_count));
+  }
+  if (const auto& status = observation.leader_status;
+      status && !status->node_ids_to_declare_dead.empty()) {
+    warnings.push_back(fmt::format(
+        "groups wait for the lost state files of some nodes; if no running node is cut off, run "
+        "`stripecache declare-dead {}`",
+        fmt::join(status->node_ids_to_declare_dead, " ")));
   }
   if (report.redundancy.unsurveyed_group_count > 0) {
     warnings.push_back(fmt::format(

@@ -11,6 +11,7 @@
 #include "metrics/node_metrics.h"
 #include "node/membership/group_table.h"
 #include "node/membership/membership_service.h"
+#include "node/membership/node_state_file.h"
 #include "node/node.h"
 #include "protocol/exit_messages.h"
 #include "storage/process_memory.h"
@@ -28,6 +29,7 @@ constexpr Duration kShutdownReplyDelay = 100ms;
 struct NodeArguments {
   ClusterDaemonOptions daemon;
   NodeOptions node;
+  std::string state_file;
   Duration drain_timeout = 5min;
 };
 
@@ -110,6 +112,13 @@ Status RunNode(const NodeArguments& arguments) {
   options.storage.read_resident_bytes = ReadResidentBytes;
   spdlog::info("node {} in rack {} has a memory limit of {}", options.node_id, options.rack,
                FormatSize(options.memory_bytes));
+  ASSIGN_OR_RETURN(
+      const auto state_store,
+      OpenNodeStateFile(daemon->GetLoop(),
+                        arguments.state_file.empty()
+                            ? fmt::format("stripecache-node-{}.membership", address_text)
+                            : arguments.state_file));
+  options.membership.state_store = state_store.get();
   Node node(daemon->GetLoop(), std::move(options));
 
   RequestCallback handle_request = std::bind_front(&Node::HandleRequest, &node);
@@ -137,6 +146,10 @@ void AddNodeCommand(Command& program) {
                     "Unique and stable across restarts; default the address");
   command.AddOption("--rack", &node.rack, "The failure domain; default the IP address");
   command.AddSizeOption("--memory", &node.memory_bytes, "Limit on the memory of the whole process");
+  command
+      .AddOption("--state-file", &arguments->state_file,
+                 "Where the node keeps its membership; default stripecache-node-ADDRESS.membership")
+      .SetValueName("FILE");
   command.AddOption("--drain-timeout", &arguments->drain_timeout,
                     "Limit on the drain after SIGTERM; 0 stops without a drain");
   command.AddSizeOption(

@@ -58,6 +58,15 @@ Status WriteAndRename(const std::filesystem::path& path, std::string_view conten
   return {};
 }
 
+Status SyncParentDirectory(const std::filesystem::path& path) {
+  const std::filesystem::path parent = path.has_parent_path() ? path.parent_path() : ".";
+  const FileDescriptor directory(open(parent.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!directory.IsValid() || fsync(directory.Get()) != 0) {
+    return MakeSystemError("cannot sync " + QuoteText(parent.native()));
+  }
+  return {};
+}
+
 }  // namespace
 
 Status MakeReadError(const std::filesystem::path& path) {
@@ -105,12 +114,15 @@ Result<std::vector<TextLine>> ReadTextLines(const std::filesystem::path& path,
 Status WriteFileAtomically(const std::filesystem::path& path, std::string_view contents,
                            mode_t mode) {
   RETURN_IF_ERROR(WriteAndRename(path, contents, mode, /*is_synced=*/true));
-  const std::filesystem::path parent = path.has_parent_path() ? path.parent_path() : ".";
-  const FileDescriptor directory(open(parent.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (!directory.IsValid() || fsync(directory.Get()) != 0) {
-    return MakeSystemError("cannot sync " + QuoteText(parent.native()));
-  }
-  return {};
+  return SyncParentDirectory(path);
+}
+
+Status RemoveFileDurably(const std::filesystem::path& path) {
+  // On a read-only file system, unlink fails even for a file that does not exist.
+  if (access(path.c_str(), F_OK) != 0 && (errno == ENOENT || errno == EACCES)) return {};
+  if (unlink(path.c_str()) != 0)
+    return MakeSystemError("cannot remove " + QuoteText(path.native()));
+  return SyncParentDirectory(path);
 }
 
 Status ReplaceFile(const std::filesystem::path& path, std::string_view contents, mode_t mode) {

@@ -40,6 +40,9 @@ Status WriteFileAtomically(const std::filesystem::path& path, std::string_view c
 // a crash of the machine may lose both.
 Status ReplaceFile(const std::filesystem::path& path, std::string_view contents, mode_t mode);
 
+// Removes `path` if it exists, and syncs its directory. Fails with kSystemError.
+Status RemoveFileDurably(const std::filesystem::path& path);
+
 // Writes all of `bytes` to the blocking `descriptor`. `name` is for the error message.
 Status WriteAllBytes(int descriptor, std::string_view bytes, std::string_view name);
 

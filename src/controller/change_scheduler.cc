@@ -194,9 +194,13 @@ std::optional<Proposal> ChangeScheduler::BuildProposal(GroupIndex group, NodeCou
     return absl::c_count_if(members, std::bind_front(&ChangeScheduler::IsReachable, this));
   };
   const MemberSet& current = configuration.current;
-  const bool can_complete =
-      count_reachable(ListMembers(current)) >= GetIntersectionSize(current) &&
-      count_reachable(proposal.members) >= ChooseQuorumSize(proposal.members.size(), parameters_);
+  // A change to which the term is bound completes without its dead members.
+  const size_t omitted_count = absl::c_count_if(proposal.members, [&](const Member& member) {
+    return driver.IsBound() && registry_.IsProvenDead(member.incarnation);
+  });
+  const bool can_complete = count_reachable(ListMembers(current)) >= GetIntersectionSize(current) &&
+                            count_reachable(proposal.members) + omitted_count >=
+                                ChooseQuorumSize(proposal.members.size(), parameters_);
   return can_complete ? std::optional(std::move(proposal)) : std::nullopt;
 }
 
@@ -231,12 +235,18 @@ std::vector<Proposal> ChangeScheduler::TakeProposals() {
   return proposals;
 }
 
-std::vector<Member> ChangeScheduler::ChooseMembersForReset(GroupIndex group) const {
+std::optional<MemberSet> ChangeScheduler::ChooseMembersForReset(GroupIndex group) const {
   std::vector<Member> members = ListMembers(drivers_[group].GetTargetMembers());
   for (const SlotChange& change : plan_[group]) ApplySlotChange(change, members);
-  std::erase_if(members,
-                [&](const Member& member) { return registry_.HasFailed(member.incarnation); });
-  return members;
+  MemberSet chosen;
+  for (const Member& member : members) {
+    if (IsReachable(member) && registry_.GetNode(member.incarnation).has_reported) {
+      chosen.slots.push_back({member});
+    }
+  }
+  if (chosen.slots.size() < GetMinSlotCount(parameters_)) return std::nullopt;
+  chosen.quorum_size = ChooseQuorumSize(chosen.slots.size(), parameters_);
+  return chosen;
 }
 
 }  // namespace stripecache

@@ -37,7 +37,8 @@ class ChangeScheduler {
   // These two require UpdatePlan first. The caller must propose everything that it takes.
   std::vector<Proposal> TakeProposals();
   // The result has no failed node, and may be too small for a group.
-  std::vector<Member> ChooseMembersForReset(GroupIndex group) const;
+  // Returns nothing if fewer than 2m+1 of the planned members are reachable.
+  std::optional<MemberSet> ChooseMembersForReset(GroupIndex group) const;
 
   const SlotPlan& GetPlan() const { return plan_; }
   // The slots that the plan has yet to give to `incarnation`.

@@ -24,7 +24,10 @@ ClusterDriver::ClusterDriver(Environment& environment, const ControllerOptions& 
       parameters_(map.parameters),
       publisher_(std::move(map), term.GetNumber()),
       is_group_confirmed_(parameters_.group_count),
-      scheduler_(environment, options, parameters_, registry, drivers_) {
+      scheduler_(environment, options, parameters_, registry, drivers_),
+      recovery_(environment, options,
+                {.cluster_id = parameters_.cluster_id, .term = term.GetNumber()}, registry,
+                drivers_, scheduler_, std::bind_front(&ClusterDriver::HandleReports, this)) {
   for (const GroupConfiguration& configuration : publisher_.GetMap().groups) {
     term_.ObserveTerm(configuration.epoch.term);
     RegisterHolders(configuration);
@@ -34,11 +37,6 @@ ClusterDriver::ClusterDriver(Environment& environment, const ControllerOptions& 
 
 bool ClusterDriver::IsReachable(IncarnationId incarnation) const {
   return registry_.GetNode(incarnation).IsReachable();
-}
-
-bool ClusterDriver::NeedsReset(GroupIndex group) const {
-  return drivers_[group].NeedsReset(
-      [&](IncarnationId member) { return dead_before_poll_.contains(member); });
 }
 
 void ClusterDriver::RegisterHolders(const GroupConfiguration& configuration) {
@@ -76,6 +74,8 @@ ClusterStatus ClusterDriver::GetStatus() {
     status.nodes.push_back(node_statuses[node.member.incarnation]);
     status.nodes.back().node = std::move(node);
   }
+  absl::c_copy(recovery_.GetNodeIdsToDeclareDead(),
+               std::back_inserter(status.node_ids_to_declare_dead));
   return status;
 }
 
@@ -110,7 +110,10 @@ void ClusterDriver::ReleaseChunkSources(const ReleaseSourcesNotice& notice) {
 void ClusterDriver::AdvanceGroups(bool may_start_changes) {
   ExpireCalls();
   if (may_start_changes) {
-    ResetLostGroups();
+    for (const GroupIndex group : recovery_.RecoverGroups(publisher_.GetMap().feature_level)) {
+      RegisterHolders(drivers_[group].GetConfiguration());
+      is_group_confirmed_[group] = false;
+    }
     StartChanges();
   }
   for (GroupIndex group = 0; group < drivers_.size(); ++group) {
@@ -158,61 +161,6 @@ void ClusterDriver::StartChanges() {
       registry_.FinishJoin(node.GetIncarnation());
     }
   }
-}
-
-void ClusterDriver::StartResetPoll() {
-  dead_before_poll_.clear();
-  for (const RegisteredNode& node : registry_.GetNodes()) {
-    if (node.is_proven_dead) dead_before_poll_.insert(node.GetIncarnation());
-  }
-  SealRequest request{{.cluster_id = parameters_.cluster_id, .term = term_.GetNumber()}};
-  for (GroupIndex group = 0; group < drivers_.size(); ++group) {
-    if (drivers_[group].IsIdle() && dead_before_poll_.empty()) continue;
-    if (NeedsReset(group))
-      request.groups.push_back({group, drivers_[group].GetConfiguration().epoch});
-  }
-  if (request.groups.empty()) return;
-  reset_poll_.emplace(environment_, std::move(request), options_.call_timeout,
-                      std::bind_front(&ClusterDriver::HandleReports, this));
-}
-
-void ClusterDriver::ResetLostGroups() {
-  const auto has_slot = [&](const RegisteredNode& node) {
-    return absl::c_any_of(publisher_.GetMap().groups, [&](const GroupConfiguration& published) {
-      return FindSlot(published, node.GetIncarnation()) != nullptr ||
-             FindSlot(drivers_[published.group].GetConfiguration(), node.GetIncarnation()) !=
-                 nullptr;
-    });
-  };
-  std::vector<Member> polled_nodes;
-  for (const RegisteredNode& node : registry_.GetNodes()) {
-    if (node.is_proven_dead || (registry_.HasFailed(node.GetIncarnation()) && !has_slot(node)))
-      continue;
-    if (node.IsDead()) return reset_poll_.reset();
-    polled_nodes.push_back(node.info.member);
-  }
-  if (polled_nodes.size() < GetMinSlotCount(parameters_)) return reset_poll_.reset();
-  if (!reset_poll_) StartResetPoll();
-  if (!reset_poll_ || !reset_poll_->PollNodes(polled_nodes)) return;
-
-  scheduler_.UpdatePlan();
-  size_t reset_count = 0;
-  for (const auto& [group, epoch] : reset_poll_->GetGroups()) {
-    GroupDriver& driver = drivers_[group];
-    if (driver.GetConfiguration().epoch != epoch || !NeedsReset(group)) continue;
-    const std::vector<Member> members = scheduler_.ChooseMembersForReset(group);
-    if (members.size() < GetMinSlotCount(parameters_)) continue;
-    driver.ResetGroup(members, ChooseQuorumSize(members.size(), parameters_),
-                      environment_.GetWallTime(), environment_.GetRandom());
-    RegisterHolders(driver.GetConfiguration());
-    is_group_confirmed_[group] = false;
-    ++reset_count;
-  }
-  reset_poll_.reset();
-  if (reset_count == 0) return;
-  scheduler_.InvalidatePlan();
-  environment_.AddToCounter("controller.group_reset", reset_count);
-  spdlog::warn("reset {} groups to empty, because too many of their members are dead", reset_count);
 }
 
 void ClusterDriver::AdvanceGroup(GroupIndex group, bool must_await_failed_members) {

@@ -10,9 +10,9 @@
 
 #include "controller/change_scheduler.h"
 #include "controller/group_driver.h"
+#include "controller/group_recovery.h"
 #include "controller/map_publisher.h"
 #include "controller/node_registry.h"
-#include "controller/reset_poll.h"
 #include "controller/term.h"
 #include "protocol/control_messages.h"
 
@@ -50,12 +50,9 @@ class ClusterDriver {
 
   bool IsDead(IncarnationId incarnation) const { return registry_.GetNode(incarnation).IsDead(); }
   bool IsReachable(IncarnationId incarnation) const;
-  bool NeedsReset(GroupIndex group) const;
   void RegisterHolders(const GroupConfiguration& configuration);
 
   void StartChanges();
-  void StartResetPoll();
-  void ResetLostGroups();
   // Takes the steps that the group's reports allow, and queues the requests that follow from them.
   void AdvanceGroup(GroupIndex group, bool must_await_failed_members);
 
@@ -75,11 +72,9 @@ class ClusterDriver {
   // Whether every reachable member has reported in this term since the last adoption or reset.
   std::vector<bool> is_group_confirmed_;
   ChangeScheduler scheduler_;
+  GroupRecovery recovery_;
   std::map<IncarnationId, Channel> channels_;
   std::vector<IncarnationId> channels_to_send_;
-  std::optional<ResetPoll> reset_poll_;
-  // Only these count toward a reset: a node that died later may have acted after an answer.
-  absl::flat_hash_set<IncarnationId> dead_before_poll_;
   // The incarnations that satisfy IsInGroup. Rebuilt by the tick after a change.
   absl::flat_hash_set<IncarnationId> holders_;
   uint64_t holders_revision_ = 0;

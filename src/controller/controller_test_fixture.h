@@ -16,6 +16,7 @@
 #include "placement/configuration.h"
 #include "protocol/maintenance_messages.h"
 #include "simulation/simulated_network.h"
+#include "simulation/simulated_state_file.h"
 
 namespace stripecache {
 
@@ -24,6 +25,7 @@ class ControllerTestFixture : public ::testing::Test {
   struct TestNode {
     SimulatedProcess* process = nullptr;
     std::unique_ptr<Node> node;
+    SimulatedStateFile state_file;
 
     const Member& GetMember() const { return node->GetContext().self; }
     const std::string& GetId() const { return node->GetContext().options.node_id; }
@@ -62,7 +64,9 @@ class ControllerTestFixture : public ::testing::Test {
     node_options.advertised_address = process.GetAddress();
     node_options.controllers = options.controllers;
     node_options.membership.transfer_page_key_count = 2;
-    node = {&process, std::make_unique<Node>(process, std::move(node_options))};
+    node_options.membership.state_store = &node.state_file;
+    node.state_file.process = node.process = &process;
+    node.node = std::make_unique<Node>(process, std::move(node_options));
     process.ServeRequests(*node.node);
   }
 

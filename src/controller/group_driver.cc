@@ -29,18 +29,12 @@ bool GroupDriver::HasAccepted(IncarnationId incarnation) const {
   return report != reports_.end() && report->second.has_accepted;
 }
 
-bool GroupDriver::NeedsReset(IncarnationPredicate is_proven_dead) const {
-  const auto has_lost_quorum = [&](const MemberSet& members) {
-    return CountMembers(members, is_proven_dead) >= GetIntersectionSize(members);
-  };
-  // If `next` was chosen, its dead members may have saved sets of which no survivor knows.
-  if (is_bound_ && !is_accepting_ && has_lost_quorum(*configuration_.next)) return true;
-  const MemberSet& current = configuration_.current;
-  if (!is_promised_ && has_lost_quorum(current)) return true;
-  // A state transfer needs S voters.
-  return CountMembers(current, [&](IncarnationId member) {
-           return is_proven_dead(member) || (HasReport(member) && !IsVoter(member));
-         }) >= current.quorum_size;
+bool GroupDriver::HasLostRecords(IncarnationPredicate is_proven_dead,
+                                 IncarnationPredicate is_sealed) const {
+  return CountMembers(configuration_.current, [&](IncarnationId member) {
+           return is_proven_dead(member) ||
+                  (HasReport(member) && !IsVoter(member) && is_sealed(member));
+         }) >= configuration_.current.quorum_size;
 }
 
 bool GroupDriver::NeedsAcceptance(IncarnationId incarnation) const {
@@ -71,7 +65,35 @@ void GroupDriver::RecordReport(IncarnationId incarnation, const GroupReport& rep
               CountMembers(current, std::bind_front(&GroupDriver::HasAccepted, this)) > 0;
 }
 
-bool GroupDriver::AdvanceChange(IncarnationPredicate is_exempt, IncarnationPredicate is_dead) {
+void GroupDriver::RecordWitnessPromises(IncarnationPredicate has_witness) {
+  const size_t promise_count = CountMembers(configuration_.current, [&](IncarnationId member) {
+    return HasReport(member) || has_witness(member);
+  });
+  if (is_promised_ || promise_count < configuration_.current.quorum_size) return;
+  is_promised_ = true;
+  // A state file has the proposal, but does not say whether the member went on to accept it.
+  is_bound_ = configuration_.next.has_value();
+}
+
+bool GroupDriver::HaveEnoughMerged(IncarnationPredicate is_proven_dead) const {
+  const MemberSet& next = *configuration_.next;
+  const size_t merged_count = CountMembers(next, std::bind_front(&GroupDriver::HasMerged, this));
+  if (merged_count >= next.quorum_size) return true;
+  const MemberSet& current = configuration_.current;
+  if (!is_bound_ || CountMembers(current, std::bind_front(&GroupDriver::IsVoter, this)) <
+                        GetIntersectionSize(current)) {
+    return false;
+  }
+  // No other members may be proposed, so the change ends without the dead ones, which never vote.
+  // The following change replaces them, or resets the group if they are a quorum.
+  const size_t dead_count = CountMembers(
+      next, [&](IncarnationId member) { return is_proven_dead(member) && !HasMerged(member); });
+  return dead_count >= next.quorum_size || (merged_count >= GetIntersectionSize(next) &&
+                                            merged_count + dead_count >= next.quorum_size);
+}
+
+bool GroupDriver::AdvanceChange(IncarnationPredicate is_exempt,
+                                IncarnationPredicate is_proven_dead) {
   const MemberSet& current = configuration_.current;
   const size_t intersection_size = GetIntersectionSize(current);
   if (!is_publishable_) {
@@ -86,8 +108,7 @@ bool GroupDriver::AdvanceChange(IncarnationPredicate is_exempt, IncarnationPredi
     const size_t awaited_count = CountMembers(next, [&](IncarnationId member) {
       return !HasMerged(member) && FindSlot(current, member) == nullptr && !is_exempt(member);
     });
-    const size_t merged_count = CountMembers(next, std::bind_front(&GroupDriver::HasMerged, this));
-    is_accepting_ = awaited_count == 0 && merged_count >= next.quorum_size;
+    is_accepting_ = awaited_count == 0 && HaveEnoughMerged(is_proven_dead);
     return is_accepting_;
   }
   const size_t accept_count =
@@ -96,7 +117,7 @@ bool GroupDriver::AdvanceChange(IncarnationPredicate is_exempt, IncarnationPredi
 
   GroupConfiguration successor{configuration_.group, GetDecisionEpoch(), configuration_.generation,
                                next};
-  CarryOverChunkSources(successor, is_dead);
+  CarryOverChunkSources(successor, is_proven_dead);
   // A quorum of `next` has promised this term. If the proposal is this term's own, no lower term
   // has known it as chosen, so those promises already cover the next change.
   is_promised_ = !is_bound_;
@@ -143,22 +164,24 @@ bool GroupDriver::RemoveChunkSources(IncarnationPredicate is_removed) {
   return true;
 }
 
-void GroupDriver::ResetGroup(const std::vector<Member>& members, uint8_t quorum_size, WallTime now,
-                             uint64_t random) {
-  // After a restart of the whole cluster on an old store, only clients remember the latest
-  // generation and epoch. The random step avoids that generation; it need not be exceeded, so an
-  // overflow is safe. The wall clock usually exceeds that epoch, which saves clients a map fetch.
+GroupConfiguration GroupDriver::BuildReset(MemberSet members, WallTime now, uint64_t random) const {
+  // If the store is old and the state files are lost, only clients remember the latest generation
+  // and epoch. The random step avoids that generation; it need not be exceeded, so an overflow is
+  // safe. The wall clock usually exceeds that epoch, which saves clients a map fetch.
   constexpr uint32_t kMaxGenerationStep = 1 << 20;
   const uint32_t generation = configuration_.generation + 1 + random % kMaxGenerationStep;
   const auto seconds = static_cast<uint64_t>(std::max<int64_t>(now.time_since_epoch() / 1s, 0));
-  GroupConfiguration successor{configuration_.group, GetDecisionEpoch(), generation,
-                               MemberSet{.quorum_size = quorum_size}};
-  successor.epoch.configuration_number =
-      std::max(successor.epoch.configuration_number, seconds * 1000);
-  for (const Member& member : members) successor.current.slots.push_back({member, successor.epoch});
+  // The number also exceeds that of a decision for `next`, and of its amendments.
+  Epoch epoch = GetDecisionEpoch();
+  epoch.configuration_number = std::max(epoch.configuration_number + 2, seconds * 1000);
+  for (Slot& slot : members.slots) slot.join_epoch = epoch;
+  return {configuration_.group, epoch, generation, std::move(members)};
+}
+
+void GroupDriver::StartReset(GroupConfiguration reset) {
   is_promised_ = false;
   is_bound_ = false;
-  StartEpoch(std::move(successor));
+  StartEpoch(std::move(reset));
 }
 
 void GroupDriver::CarryOverChunkSources(GroupConfiguration& successor,

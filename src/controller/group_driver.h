@@ -31,21 +31,26 @@ class GroupDriver {
   bool HasInheritedChange() const { return configuration_.next && !IsChanging(); }
   // Whether an earlier term may have chosen `next`, so that no other members may be proposed.
   bool IsBound() const { return is_bound_; }
+  // Whether Q members of `current`, or their witnesses, have promised the term.
+  bool IsPromised() const { return is_promised_; }
   bool CanPropose() const { return is_promised_ && !is_accepting_ && !(is_bound_ && IsChanging()); }
   // False from a change of the epoch until S members of `current` have it. Only then do the map,
   // new members and chunk sources get it, so every later term finds the epochs that they know.
   bool IsPublishable() const { return is_publishable_; }
-  // Whether the group can neither form a quorum nor be reconfigured.
-  bool NeedsReset(IncarnationPredicate is_proven_dead) const;
+  // Whether fewer than S members can have the group's state. A member's report that it lacks the
+  // state is final only if it satisfies `is_sealed`.
+  bool HasLostRecords(IncarnationPredicate is_proven_dead, IncarnationPredicate is_sealed) const;
 
   // Whether the controller is waiting for a report from this voter or chunk source.
   bool NeedsRequest(IncarnationId incarnation) const;
   bool NeedsAcceptance(IncarnationId incarnation) const;
   // `report` is from a node that has promised the term. Ignored unless it has the current epoch.
   void RecordReport(IncarnationId incarnation, const GroupReport& report);
+  // Counts the promises of the nodes that have the state files of dead members.
+  void RecordWitnessPromises(IncarnationPredicate has_witness);
   // Takes the next step that the reports allow, and returns whether there was one. A change waits
   // for the state transfer of each new member that does not satisfy `is_exempt`.
-  bool AdvanceChange(IncarnationPredicate is_exempt, IncarnationPredicate is_dead);
+  bool AdvanceChange(IncarnationPredicate is_exempt, IncarnationPredicate is_proven_dead);
 
   // Publishes a joint configuration, superseding any earlier one. Requires CanPropose, and the
   // members of `next` if IsBound.
@@ -53,15 +58,17 @@ class GroupDriver {
                       IncarnationPredicate is_dead);
   // Returns whether it started an epoch without the chunk sources that satisfy `is_removed`.
   bool RemoveChunkSources(IncarnationPredicate is_removed);
-  // Starts an empty generation on `members`.
-  void ResetGroup(const std::vector<Member>& members, uint8_t quorum_size, WallTime now,
-                  uint64_t random);
+  // Returns an empty generation on `members`, whose join epochs it sets.
+  GroupConfiguration BuildReset(MemberSet members, WallTime now, uint64_t random) const;
+  // Requires that the witnesses of the present configuration have accepted `reset`.
+  void StartReset(GroupConfiguration reset);
 
  private:
   bool HasReport(IncarnationId incarnation) const { return reports_.contains(incarnation); }
   bool IsVoter(IncarnationId incarnation) const;
   bool HasMerged(IncarnationId incarnation) const;
   bool HasAccepted(IncarnationId incarnation) const;
+  bool HaveEnoughMerged(IncarnationPredicate is_proven_dead) const;
   Epoch GetAmendmentEpoch() const;
   Epoch GetDecisionEpoch() const;
   // Lists the present voters and chunk sources that have no slot in `successor` as its sources.

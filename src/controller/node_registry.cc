@@ -160,15 +160,15 @@ void NodeRegistry::SetDraining(const std::vector<std::string>& node_ids, bool is
 
 Status NodeRegistry::DeclareDead(const std::vector<std::string>& node_ids) {
   for (const std::string& node_id : node_ids) {
-    // If the id has moved to a new address, the declaration is about its earlier incarnation.
+    // If the node has restarted, the declaration is about its earlier incarnations.
     bool is_running = false;
-    bool has_unproven_incarnation = false;
+    bool has_silent_incarnation = false;
     for (const RegisteredNode& node : nodes_) {
       if (node.info.node_id != node_id) continue;
       is_running |= node.IsReachable();
-      has_unproven_incarnation |= !node.IsReachable() && !node.is_proven_dead;
+      has_silent_incarnation |= !node.IsReachable();
     }
-    if (is_running && !has_unproven_incarnation) {
+    if (is_running && !has_silent_incarnation) {
       return MakeError(StatusCode::kRefused,
                        "node {} is running and reachable; drain or stop it first",
                        QuoteText(node_id));
@@ -177,6 +177,7 @@ Status NodeRegistry::DeclareDead(const std::vector<std::string>& node_ids) {
   for (RegisteredNode& node : nodes_) {
     if (!node.IsReachable() && absl::c_linear_search(node_ids, node.info.node_id)) {
       environment_.CountEvent("controller.node_declared_dead");
+      node.is_declared_dead = true;
       MarkProvenDead(node);
     }
   }
@@ -232,6 +233,7 @@ void NodeRegistry::HandleProbeResponse(const Address& address,
   RegisteredNode& node = *FindMutableNode(member.incarnation);
   if (std::exchange(node.is_proven_dead, false)) {
     spdlog::warn("node {} was declared dead, but is running", QuoteText(node.info.node_id));
+    node.is_declared_dead = false;
     ++revision_;
   }
   RecordLiveness(node, report);

@@ -26,6 +26,7 @@ struct RegisteredNode : StoredNode {
   bool has_reported = false;  // In this term. Until then, its stored state may be outdated.
   bool is_joining = false;    // It has not yet received its share of the slots.
   bool is_stopping = false;
+  bool is_declared_dead = false;  // By an operator, in this term.
   // A running or later incarnation has its node_id, so the map does not list it.
   bool is_superseded = false;
   uint8_t max_stripe_chunk_count = 0;

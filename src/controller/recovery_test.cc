@@ -55,7 +55,9 @@ TEST_F(RecoveryTest, WholeClusterRestartOnAnOldStoreStartsAnotherGenerationInAHi
       network.RunFor(2s);
       RestartNode(node);
     }
-    ASSERT_TRUE(WaitUntilStable(5s));
+    // The groups have not waited for the last nodes, which get their slots by rebalancing.
+    ASSERT_TRUE(GetStatus().IsServing());
+    ASSERT_TRUE(WaitUntilStable());
     for (const GroupConfiguration& configuration : FetchMap().groups) {
       EXPECT_GT(configuration.epoch, before.groups[configuration.group].epoch);
       EXPECT_NE(configuration.generation, before.groups[configuration.group].generation);
@@ -128,6 +130,89 @@ TEST_F(RecoveryTest, ResetsAGroupWhoseLiveMembersCannotObtainTheState) {
   network.SetMessageFilter(nullptr);
   ASSERT_TRUE(WaitUntilStable());
   EXPECT_EQ(GetResetCount(), 1);
+}
+
+TEST_F(RecoveryTest, RestartOfNineMembersWithTheControllerKeepsTheRecords) {
+  FormCluster(16, 4);
+  SaveRecords();
+  for (size_t index = 0; index < 9; ++index) RestartNode(nodes[index]);
+  StartController(stored_state);
+  ASSERT_TRUE(WaitUntilStable());
+  ExpectRecordsSaved();
+}
+
+TEST_F(RecoveryTest, RestartOfSevenMembersWithTheControllerDuringAChangeKeepsTheRecords) {
+  FormCluster(17, 1);
+  SaveRecords();
+  const std::vector<TestNode*> members = FindMembers();
+  DropRequests<ReadStateRequest>();
+  ASSERT_TRUE(CallController(DrainRequest{{members.back()->GetId()}}).IsOk());
+  ASSERT_TRUE(WaitUntil([&] { return FetchMap().groups[0].next.has_value(); }));
+  for (TestNode* node : std::span(members).first(7)) RestartNode(*node);
+  StartController(stored_state);
+  network.SetMessageFilter(nullptr);
+  ASSERT_TRUE(WaitUntilStable());
+  ExpectRecordsSaved();
+}
+
+TEST_F(RecoveryTest, StateFileAnswersForAnIncarnationFromBeforeACrashLoop) {
+  FormCluster(16, 1);
+  SaveRecords();
+  network.RunFor(10s);
+  leader->process.Crash();
+  for (int restart = 0; restart < 70; ++restart) {
+    for (size_t index = 0; index < 7; ++index) RestartNode(nodes[index]);
+    network.RunFor(50ms);
+  }
+  StartController(stored_state);
+  ASSERT_TRUE(WaitUntilStable());
+  ExpectRecordsSaved();
+}
+
+TEST_F(RecoveryTest, WholeClusterRestartDoesNotWaitForThreeAbsentNodes) {
+  FormCluster(16);
+  for (size_t index = 0; index < 3; ++index) nodes[index].process->Pause();
+  for (size_t index = 3; index < 16; ++index) RestartNode(nodes[index]);
+  StartController(stored_state);
+  ASSERT_TRUE(WaitUntil([&] { return GetStatus().IsServing() && GetResetCount() == 8; }, 5s));
+  EXPECT_TRUE(WaitUntilStable());
+}
+
+TEST_F(RecoveryTest, WholeClusterRestartToleratesMissingAndCorruptStateFiles) {
+  FormCluster(16);
+  for (size_t index = 0; index < 3; ++index) {
+    nodes[index].state_file.contents.clear();
+    nodes[index + 3].state_file.contents.back() ^= 1;
+  }
+  for (TestNode& node : nodes) RestartNode(node);
+  StartController(stored_state);
+  ASSERT_TRUE(WaitUntilStable(5s));
+}
+
+TEST_F(RecoveryTest, RestartWithoutAnyStateFileWaitsForTheDeclarationThatTheStatusNames) {
+  FormCluster(7);
+  for (TestNode& node : nodes) {
+    node.state_file.contents.clear();
+    RestartNode(node);
+  }
+  network.RunFor(60s);
+  EXPECT_EQ(GetResetCount(), 0);
+  EXPECT_EQ(GetStatus().node_ids_to_declare_dead.size(), 7);
+  ASSERT_TRUE(CallController(DeclareDeadRequest{GetStatus().node_ids_to_declare_dead}).IsOk());
+  ASSERT_TRUE(WaitUntilStable());
+  EXPECT_THAT(GetStatus().node_ids_to_declare_dead, testing::IsEmpty());
+  for (const TestNode& node : nodes) EXPECT_EQ(GetNodeStatus(node).node.state, NodeState::kUp);
+}
+
+TEST_F(RecoveryTest, NodeWhoseStateFileStallsIsReplaced) {
+  FormCluster(20);
+  SaveRecords();
+  nodes[0].state_file.max_write_time = std::chrono::years(1);
+  nodes[1].process->Crash();
+  network.RunFor(30s);
+  ASSERT_TRUE(WaitUntilStable());
+  EXPECT_EQ(GetNodeStatus(nodes[0]).slot_count, 0);
+  ExpectRecordsSaved();
 }
 
 TEST_F(RecoveryTest, DeclareDeadRefusesRunningAndUnknownNodes) {

@@ -35,9 +35,11 @@ struct ClusterStatus {
   uint32_t pending_move_count = 0;
   // The most slots that one rack has in a group. Above m, losing that rack loses objects.
   uint8_t max_slots_per_rack = 0;
+  // The nodes whose dead incarnations block a group, because their state files are missing.
+  std::vector<std::string> node_ids_to_declare_dead;
 
   STRIPECACHE_FIELDS(is_formed, nodes, unavailable_group_count, changing_group_count,
-                     pending_move_count, max_slots_per_rack)
+                     pending_move_count, max_slots_per_rack, kAppended, node_ids_to_declare_dead)
   bool IsServing() const { return is_formed && unavailable_group_count == 0; }
   bool IsRebalancing() const { return changing_group_count > 0 || pending_move_count > 0; }
 };

@@ -137,20 +137,41 @@ struct GroupEpoch {
   Epoch epoch;
 
   STRIPECACHE_FIELDS(group, epoch)
+  bool operator==(const GroupEpoch&) const = default;
 };
 
-// Controller to every node, before a reset: asks for configurations newer than `groups`. From then
-// on the node takes no configuration of a lower term from a peer. It also restarts its state
-// transfers for `groups`, so that pages from members that have since died do not count.
+// The empty generation that a node has accepted in `term` as a group's next configuration.
+struct AcceptedReset {
+  uint64_t term = 0;
+  GroupConfiguration configuration;
+
+  STRIPECACHE_SIZED_FIELDS(term, configuration)
+};
+
+struct SealReply {
+  ConfigureReply groups;  // `newer` includes the configurations in the node's state file.
+  // The remaining fields are from that file.
+  FeatureLevel feature_level = FeatureLevel::kLevel1;
+  std::vector<IncarnationId> incarnations;
+  std::vector<AcceptedReset> accepted_resets;
+
+  STRIPECACHE_FIELDS(groups, kAppended, feature_level, incarnations, accepted_resets)
+};
+
+// Controller to every node, if many members of `groups` are dead: asks for newer configurations.
+// From then on the node takes no configuration of a lower term from a peer. It also restarts its
+// state transfers for `groups`, so that pages from members that have since died do not count.
 struct SealRequest {
   static constexpr uint16_t kType = 83;
   static constexpr Role kRole = Role::kNode;
-  using Reply = ConfigureReply;
+  using Reply = SealReply;
 
   TermHeader header;
   std::vector<GroupEpoch> groups;
+  // The node accepts these and discards their groups' records, unless it knows a newer epoch.
+  ConfigurationList resets;
 
-  STRIPECACHE_FIELDS(header, groups)
+  STRIPECACHE_FIELDS(header, groups, kAppended, resets)
 };
 
 // Node to node. The reply is present if the receiver has a newer epoch than `known`.

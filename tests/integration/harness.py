@@ -156,7 +156,9 @@ class Daemon(subprocess.Popen):
         self.log_path = log_path
         with open(log_path, "wb") as log:
             command = [executable, *map(str, arguments)]
-            super().__init__(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+            super().__init__(
+                command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, cwd=log_path.parent
+            )
 
     def __exit__(self, *exception):
         self.kill()

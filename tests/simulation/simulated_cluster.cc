@@ -100,6 +100,8 @@ void SimulatedCluster::StartNode(SimulatedNode& node) {
   options.node_id = node.id;
   options.rack = node.rack;
   options.advertised_address = node.process->GetAddress();
+  options.membership.state_store = &node.state_file;
+  node.state_file.process = node.process;
   node.node = std::make_unique<Node>(*node.process, std::move(options));
   node.member = node.node->GetContext().self;
   node.process->ServeRequests(*node.node);

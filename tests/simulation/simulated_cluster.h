@@ -15,6 +15,7 @@
 #include "node/node.h"
 #include "node/store/object_store.h"
 #include "simulation/simulated_network.h"
+#include "simulation/simulated_state_file.h"
 
 namespace stripecache {
 
@@ -39,6 +40,7 @@ struct SimulatedNode {
   SimulatedProcess* process = nullptr;
   Member member;
   std::unique_ptr<Node> node;  // Null after a crash.
+  SimulatedStateFile state_file;
 
   GroupTable& GetGroups() const { return node->GetContext().groups; }
   ObjectStore& GetStore() const { return node->GetContext().store; }

@@ -18,7 +18,7 @@ bool HaveSameProposal(const GroupConfiguration& left, const GroupConfiguration& 
 }  // namespace
 
 ConfigurationService::ConfigurationService(NodeContext& context)
-    : context_(context), table_(context.groups) {
+    : context_(context), table_(context.groups), durable_(context) {
   Dispatcher& dispatcher = context.dispatcher;
   dispatcher.RegisterHandler<ConfigureRequest>(
       std::bind_front(&ConfigurationService::HandleConfigure, this));
@@ -33,11 +33,11 @@ ConfigurationService::ConfigurationService(NodeContext& context)
 }
 
 bool ConfigurationService::PromiseTerm(uint64_t term) {
-  if (term < promised_term_) {
+  if (term < GetPromisedTerm()) {
     context_.environment.CountEvent("membership.lower_term_rejected");
     return false;
   }
-  promised_term_ = term;
+  durable_.RecordPromise(term);
   return true;
 }
 
@@ -45,6 +45,7 @@ Status ConfigurationService::ApplyMapUpdate(MapUpdate update) {
   if (!table_.HasMap()) {
     RETURN_IF_ERROR(ValidateClusterParameters(update.parameters));
     table_.SetParameters(update.parameters);
+    durable_.JoinCluster(update.parameters.cluster_id);
   } else if (update.parameters != table_.GetParameters()) {
     return {StatusCode::kNotMember, "the controller sent the map of another cluster"};
   }
@@ -69,6 +70,13 @@ bool ConfigurationService::HasNewerEpoch(const GroupEpoch& known) const {
   return table_.HasGroup(known.group) && table_.GetEpoch(known.group) > known.epoch;
 }
 
+std::optional<GroupConfiguration> ConfigurationService::FindNewerConfiguration(
+    const GroupEpoch& known) const {
+  const GroupConfiguration* saved = durable_.FindConfiguration(known.group);
+  if (saved != nullptr && saved->epoch > known.epoch) return *saved;
+  return HasNewerEpoch(known) ? std::optional(table_.CopyConfiguration(known.group)) : std::nullopt;
+}
+
 GroupReport ConfigurationService::BuildReport(GroupIndex group) const {
   const bool is_voter = table_.IsVoter(group);
   return {group, table_.GetEpoch(group), is_voter, is_voter && !transfers_.contains(group),
@@ -80,8 +88,8 @@ void ConfigurationService::HandleConfigure(ConfigureRequest request,
   if (const Status status = ValidateTermHeader(request.header); !status.IsOk()) {
     return responder.SendError(status);
   }
-  if (!PromiseTerm(request.header.term)) return responder.SendReply({promised_term_});
-  ConfigureReply reply{promised_term_};
+  if (!PromiseTerm(request.header.term)) return responder.SendReply({GetPromisedTerm()});
+  ConfigureReply reply{GetPromisedTerm()};
   for (GroupConfiguration& configuration : request.groups.configurations) {
     const GroupIndex group = configuration.group;
     if (!table_.HasGroup(group)) continue;
@@ -93,7 +101,7 @@ void ConfigurationService::HandleConfigure(ConfigureRequest request,
     if (absl::c_binary_search(request.groups_to_accept, group)) accepted_groups_.insert(group);
     reply.reports.push_back(BuildReport(group));
   }
-  responder.SendReply(reply);
+  durable_.ReplyWhenSaved([responder, reply = std::move(reply)] { responder.SendReply(reply); });
 }
 
 void ConfigurationService::HandleSeal(const SealRequest& request,
@@ -101,21 +109,41 @@ void ConfigurationService::HandleSeal(const SealRequest& request,
   if (const Status status = ValidateTermHeader(request.header); !status.IsOk()) {
     return responder.SendError(status);
   }
-  if (!PromiseTerm(request.header.term)) return responder.SendReply({promised_term_});
-  sealed_term_ = promised_term_;
-  ConfigureReply reply{promised_term_};
+  if (!PromiseTerm(request.header.term)) return responder.SendReply({{GetPromisedTerm()}});
+  sealed_term_ = request.header.term;
+  SealReply reply{{sealed_term_}, durable_.GetFeatureLevel(), durable_.ListIncarnations()};
   absl::flat_hash_set<GroupIndex> answered_groups;
+  absl::flat_hash_set<GroupIndex> sealed_groups;
   for (const GroupEpoch& known : request.groups) {
     const GroupIndex group = known.group;
-    if (!answered_groups.insert(group).second) continue;
-    if (HasNewerEpoch(known)) {
-      reply.newer.configurations.push_back(table_.CopyConfiguration(group));
-    } else if (const GroupConfiguration* configuration = table_.GetConfiguration(group)) {
+    if (!table_.HasGroup(group) || !answered_groups.insert(group).second) continue;
+    if (std::optional<GroupConfiguration> newer = FindNewerConfiguration(known)) {
+      reply.groups.newer.configurations.push_back(*std::move(newer));
+      continue;
+    }
+    sealed_groups.insert(group);
+    if (const AcceptedReset* reset = durable_.FindAcceptedReset(group)) {
+      reply.accepted_resets.push_back(*reset);
+    }
+    if (const GroupConfiguration* configuration = table_.GetConfiguration(group)) {
       if (transfers_.erase(group) > 0) StartTransfer(*configuration);
-      reply.reports.push_back(BuildReport(group));
+      reply.groups.reports.push_back(BuildReport(group));
     }
   }
-  responder.SendReply(reply);
+  for (const GroupConfiguration& reset : request.resets.configurations) {
+    if (sealed_groups.contains(reset.group)) AcceptReset({sealed_term_, reset});
+  }
+  durable_.ReplyWhenSaved([responder, reply = std::move(reply)] { responder.SendReply(reply); });
+}
+
+void ConfigurationService::AcceptReset(AcceptedReset reset) {
+  const GroupIndex group = reset.configuration.group;
+  durable_.RecordAcceptedReset(std::move(reset));
+  // After Q acceptances, fewer than S members have the state, so no term can revive the generation.
+  transfers_.erase(group);
+  if (!table_.IsVoter(group)) return;
+  context_.store.DiscardRecords(group);
+  table_.InstallConfiguration(table_.CopyConfiguration(group), /*has_state=*/false);
 }
 
 void ConfigurationService::HandleGetConfiguration(
@@ -157,6 +185,7 @@ void ConfigurationService::InstallConfiguration(GroupConfiguration configuration
   if (!table_.HasGroup(group) || configuration.epoch <= table_.GetEpoch(group)) return;
   encoded_map_.clear();
   transfers_.erase(group);
+  durable_.RecordConfiguration(configuration);
   // Once S members have accepted a proposal, every later term repeats it. A different proposal
   // therefore proves that the accepted one was not chosen.
   const GroupConfiguration* previous = table_.GetConfiguration(group);

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "node/membership/durable_state.h"
 #include "node/membership/state_transfer.h"
 #include "node/node_context.h"
 #include "protocol/membership_messages.h"
@@ -19,7 +20,8 @@ class ConfigurationService {
  public:
   explicit ConfigurationService(NodeContext& context);
 
-  uint64_t GetPromisedTerm() const { return promised_term_; }
+  DurableState& GetDurableState() { return durable_; }
+  uint64_t GetPromisedTerm() const { return durable_.GetPromisedTerm(); }
   // Returns false if the node has promised a higher term.
   bool PromiseTerm(uint64_t term);
 
@@ -34,10 +36,13 @@ class ConfigurationService {
 
   Status ValidateTermHeader(const TermHeader& header) const;
   bool HasNewerEpoch(const GroupEpoch& known) const;
+  // Also considers the configurations of earlier incarnations.
+  std::optional<GroupConfiguration> FindNewerConfiguration(const GroupEpoch& known) const;
   GroupReport BuildReport(GroupIndex group) const;
 
   void HandleConfigure(ConfigureRequest request, const Responder<ConfigureRequest>& responder);
   void HandleSeal(const SealRequest& request, const Responder<SealRequest>& responder);
+  void AcceptReset(AcceptedReset reset);
   void HandleGetConfiguration(const GetConfigurationRequest& request,
                               const Responder<GetConfigurationRequest>& responder) const;
   void HandleReadState(const ReadStateRequest& request,
@@ -58,7 +63,7 @@ class ConfigurationService {
 
   NodeContext& context_;
   GroupTable& table_;
-  uint64_t promised_term_ = 0;
+  DurableState durable_;
   uint64_t sealed_term_ = 0;
   absl::flat_hash_set<GroupIndex> accepted_groups_;
   std::map<GroupIndex, StateTransfer> transfers_;

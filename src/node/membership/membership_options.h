@@ -7,7 +7,11 @@
 
 namespace stripecache {
 
+class NodeStateStore;
+
 struct MembershipOptions {
+  // Must outlive the node. If null, later incarnations cannot answer for this one.
+  NodeStateStore* state_store = nullptr;
   // Must be well below FailureDetectionOptions::probe_delay of the controller.
   Duration heartbeat_interval = 1s;
   // The heartbeat interval while the node has no controller, has no map or is draining, and the

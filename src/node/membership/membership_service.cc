@@ -20,7 +20,9 @@ MembershipService::MembershipService(NodeContext& context)
                          context.options.membership.heartbeat_timeout) {
   context.dispatcher.RegisterHandler<IdentifyRequest>(
       [this](IdentifyRequest, const Responder<IdentifyRequest>& responder) {
-        responder.SendReply(BuildReport());
+        // A node whose state file is stalled cannot take part in a change, so it must be replaced.
+        configurations_.GetDurableState().ReplyWhenSaved(
+            [this, responder] { responder.SendReply(BuildReport()); });
       });
   if (!context.options.controllers.empty()) ScheduleHeartbeat(0s);
 }
