@@ -78,6 +78,22 @@ Status CheckChunks(SimulatedCluster& cluster, const GroupConfiguration& configur
   return {};
 }
 
+// The nodes have equal memory, so the one with the most slots limits the capacity of the cache.
+Status CheckBalance(SimulatedCluster& cluster) {
+  size_t node_count = 0;
+  size_t total_count = 0;
+  size_t max_count = 0;
+  for (const SimulatedNode& node : cluster.GetNodes()) {
+    if (!node.node) continue;
+    ++node_count;
+    total_count += node.GetGroups().GetHeldGroups().size();
+    max_count = std::max(max_count, node.GetGroups().GetHeldGroups().size());
+  }
+  if (max_count <= total_count * 5 / 4 / node_count + 2) return {};
+  return MakeError(kPending, "one of {} nodes has {} of {} slots", node_count, max_count,
+                   total_count);
+}
+
 Status CheckConvergence(SimulatedCluster& cluster) {
   for (GroupIndex group = 0; group < cluster.GetOptions().parameters.group_count; ++group) {
     const GroupConfiguration configuration = cluster.GetLatestConfiguration(group);
@@ -88,7 +104,8 @@ Status CheckConvergence(SimulatedCluster& cluster) {
                        FormatConfiguration(configuration));
     }
   }
-  return CheckController(cluster);
+  RETURN_IF_ERROR(CheckController(cluster));
+  return CheckBalance(cluster);
 }
 
 }  // namespace

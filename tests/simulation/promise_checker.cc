@@ -2,73 +2,17 @@
 
 #include <spdlog/spdlog.h>
 
-#include "placement/configuration.h"
 #include "protocol/maintenance_messages.h"
 #include "protocol/membership_messages.h"
 
 namespace stripecache {
 
 PromiseChecker::PromiseChecker(SimulatedCluster& cluster, bool allows_eviction)
-    : cluster_(cluster), allows_eviction_(allows_eviction) {
-  for (SimulatedNode& node : cluster.GetNodes()) WatchNode(node);
-}
-
-void PromiseChecker::WatchNode(SimulatedNode& node) {
-  node.GetGroups().AddListener([this, &node](GroupIndex group) {
-    const GroupConfiguration configuration = node.GetGroups().CopyConfiguration(group);
-    const auto [entry, is_new] =
-        configurations_.try_emplace({group, configuration.epoch}, configuration);
-    if (is_new) CheckConfiguration(entry->second);
-    if (entry->second != configuration) {
-      ReportViolation("one epoch has two configurations: " + FormatConfiguration(configuration));
-    }
-    const std::pair id(group, node.member.incarnation);
-    installed_[id] = &entry->second;
-    voters_.erase(id);
-    if (node.GetGroups().IsVoter(group)) voters_.insert(id);
-  });
-}
-
-bool PromiseChecker::HasLiveQuorum(const GroupConfiguration& configuration) const {
-  return HasQuorum(configuration, [&](IncarnationId member) {
-    return cluster_.FindNode(member) != nullptr && voters_.contains({configuration.group, member});
-  });
-}
-
-void PromiseChecker::CheckConfiguration(const GroupConfiguration& configuration) {
-  cluster_.LogEvent("installed {}", FormatConfiguration(configuration));
-  if (generation_end_times_[configuration.group]
-          .try_emplace(configuration.generation, Duration::max())
-          .second) {
-    CheckReset(configuration);
-  }
-  // A decision has an even configuration number, and its amendments the next odd one.
-  for (const auto& [id, other] : configurations_) {
-    if (other.group == configuration.group && other.generation == configuration.generation &&
-        other.epoch.configuration_number / 2 == configuration.epoch.configuration_number / 2 &&
-        ListMembers(other.current) != ListMembers(configuration.current)) {
-      ReportViolation(fmt::format("the group has split into {} and {}", FormatConfiguration(other),
-                                  FormatConfiguration(configuration)));
-    }
-  }
-}
-
-void PromiseChecker::CheckReset(const GroupConfiguration& configuration) {
-  const GroupConfiguration* latest = nullptr;
-  for (const auto& [id, other] : installed_) {
-    if (id.first == configuration.group && cluster_.FindNode(id.second) != nullptr &&
-        (latest == nullptr || other->epoch > latest->epoch)) {
-      latest = other;
-    }
-  }
-  for (auto& [generation, end_time] : generation_end_times_[configuration.group]) {
-    if (generation != configuration.generation) {
-      end_time = std::min(end_time, cluster_.GetElapsedTime());
-    }
-  }
-  if (latest != nullptr && latest->epoch < configuration.epoch && HasLiveQuorum(*latest)) {
-    ReportViolation("a reset replaced the live quorum of " + FormatConfiguration(*latest));
-  }
+    : cluster_(cluster),
+      allows_eviction_(allows_eviction),
+      chunks_(cluster),
+      groups_(cluster, std::bind_front(&PromiseChecker::ReportViolation, this)) {
+  for (SimulatedNode& node : cluster.GetNodes()) groups_.WatchNode(node);
 }
 
 void PromiseChecker::ObserveMessage(const SentMessage& message) {
@@ -76,13 +20,7 @@ void PromiseChecker::ObserveMessage(const SentMessage& message) {
     const Record record = Deserialize<CommitRequest>(message.body)->record;
     if (committed_stripes_.try_emplace(record.version, record.stripe).first->second !=
         record.stripe) {
-      ReportViolation("two stripes have version " + FormatVersion(record.version));
-    }
-  } else if (message.IsRequest<UploadRequest>() && !failed_nodes_.empty()) {
-    const UploadRequest upload = *Deserialize<UploadRequest>(message.body);
-    if (failed_nodes_.contains(upload.header.receiver) &&
-        cluster_.FindNode(upload.header.receiver) != nullptr) {
-      RecordChunkFailure(upload.chunk, upload.header.receiver);
+      ReportViolation("wrong_answer", "two stripes have version " + FormatVersion(record.version));
     }
   } else if (message.IsRequest<WriteBackRequest>()) {
     ObserveRecord(Deserialize<WriteBackRequest>(message.body)->record);
@@ -96,53 +34,16 @@ void PromiseChecker::ObserveMessage(const SentMessage& message) {
 }
 
 void PromiseChecker::ObserveRecord(const Record& record) {
+  if (record.kind != RecordKind::kEvicted && record.kind != RecordKind::kLost) return;
   Version version = record.version;
   version.is_evicted = false;
-  if ((record.kind == RecordKind::kEvicted && allows_eviction_) ||
-      (record.kind == RecordKind::kLost && HasTooManyFailedHolders(version))) {
-    removal_times_.try_emplace(version, cluster_.GetElapsedTime());
+  RemovalTimes& times = removal_times_[version];
+  times.any = std::min(times.any, cluster_.GetElapsedTime());
+  if (times.with_cause == Duration::max() &&
+      (record.kind == RecordKind::kEvicted ? allows_eviction_
+                                           : chunks_.IsDestroyed(committed_stripes_.at(version)))) {
+    times.with_cause = cluster_.GetElapsedTime();
   }
-}
-
-void PromiseChecker::RecordNodeFailure(const SimulatedNode& node) {
-  if (!node.node) return;
-  failed_nodes_.insert(node.member.incarnation);
-  for (const GroupIndex group : node.GetGroups().GetHeldGroups()) {
-    for (const ChunkInfo& chunk : node.ReadGroup(group).chunks) {
-      RecordChunkFailure(chunk.id, node.member.incarnation);
-    }
-  }
-}
-
-// It counts as the failure of a separate holder, because its node can later lose another chunk.
-void PromiseChecker::RecordChunkCorruption(ChunkId chunk) {
-  RecordChunkFailure(chunk, IncarnationId{chunk.index});
-}
-
-void PromiseChecker::RecordChunkFailure(ChunkId chunk, IncarnationId holder) {
-  StripeFailures& failures = stripe_failures_[chunk.stripe_id];
-  failures.holders.insert(holder);
-  failures.chunk_indexes.insert(chunk.index);
-}
-
-void PromiseChecker::ClearFailures() {
-  failed_nodes_.clear();
-  // A stripe that is wider than its shrunken group cannot regain all its chunks.
-  const size_t slot_count = cluster_.GetLatestConfiguration(0).current.slots.size();
-  for (const auto& [version, stripe] : committed_stripes_) {
-    if (std::cmp_less_equal(stripe.GetChunkCount(), slot_count)) stripe_failures_.erase(stripe.id);
-  }
-}
-
-bool PromiseChecker::HasTooManyFailedHolders(const Version& version) {
-  for (const SimulatedNode& node : cluster_.GetNodes()) {
-    if (failed_nodes_.contains(node.member.incarnation)) RecordNodeFailure(node);
-  }
-  const Stripe& stripe = committed_stripes_.at(version);
-  // Two failures of one chunk count once, as do two chunks that one node held in turn.
-  const StripeFailures& failures = stripe_failures_[stripe.id];
-  return std::min(failures.holders.size(), failures.chunk_indexes.size()) >
-         stripe.parity_chunk_count;
 }
 
 void PromiseChecker::RecordWrite(const std::string& key, const RecordedCall& call,
@@ -152,8 +53,8 @@ void PromiseChecker::RecordWrite(const std::string& key, const RecordedCall& cal
     for (const ObservedCall& other : calls_by_key_[key]) {
       if (other.call.type != CallType::kGet && other.version &&
           other.call.start_time > *computation_start_time && other.version < record->version) {
-        ReportViolation(
-            fmt::format("a computed result of {} overrides {}", key, FormatCall(other.call)));
+        ReportViolation("wrong_answer", fmt::format("a computed result of {} overrides {}", key,
+                                                    FormatCall(other.call)));
       }
     }
   }
@@ -164,55 +65,71 @@ void PromiseChecker::RecordWrite(const std::string& key, const RecordedCall& cal
 }
 
 void PromiseChecker::RecordRead(const std::string& key, const RecordedCall& call,
-                                const Record& record) {
-  cluster_.LogEvent("{}: {} {} {}", key, FormatCall(call), GetRecordKindName(record.kind),
-                    FormatVersion(record.version));
+                                const Record& record, const Address& client,
+                                const ChunkLedger::Snapshot& start) {
   // A reader that finds too few chunks writes no tombstone, so the value can return with its
-  // holders. If that miss is justified, it must be ordered like a hit.
-  const bool is_unreadable = record.kind == RecordKind::kLost && !record.version.is_evicted &&
-                             HasTooManyFailedHolders(record.version);
-  calls_by_key_[key].push_back({call, record.version, record.IsValue() || is_unreadable});
+  // holders. If that miss has a cause, it must be ordered like a hit.
+  const bool is_unreadable = record.kind == RecordKind::kLost && !record.version.is_evicted;
+  ObservedCall observed{call, record.version, record.IsValue() || is_unreadable};
+  if (is_unreadable) {
+    const Stripe& stripe = committed_stripes_.at(record.version);
+    observed.is_false_miss =
+        !chunks_.IsDestroyed(stripe) &&
+        !chunks_.WasUnreadable(stripe, client, start, chunks_.TakeSnapshot(key));
+  }
+  cluster_.LogEvent("{}: {} {} {} by {}{}", key, FormatCall(call), GetRecordKindName(record.kind),
+                    FormatVersion(record.version), FormatAddress(client),
+                    observed.is_false_miss ? " without a cause" : "");
+  calls_by_key_[key].push_back(observed);
 }
 
-void PromiseChecker::ReportViolation(std::string_view description) {
+void PromiseChecker::ReportViolation(std::string_view kind, std::string_view description) {
   if (HasViolation()) return;
-  violation_ = MakeError(StatusCode::kCorrupt, "at {:.6f}: {}",
+  violation_ = MakeError(StatusCode::kCorrupt, "{}: at {:.6f}: {}", kind,
                          ToSeconds(cluster_.GetElapsedTime()), description);
 }
 
 Status PromiseChecker::FinishCheck() {
   for (const auto& [key, calls] : calls_by_key_) {
-    if (const Status status = CheckKey(key, calls); !status.IsOk()) {
-      return MakeError(status.GetCode(), "{}: {}", key, status.GetMessage());
+    Status status = CheckKey(key, ToleratedMiss::kNone);
+    if (status.IsOk()) continue;
+    std::string_view kind = "wrong_answer";
+    for (const auto& [tolerated, name] : {std::pair(ToleratedMiss::kFalseMiss, "false_miss"),
+                                          {ToleratedMiss::kDiscardedObject, "discarded_object"},
+                                          {ToleratedMiss::kDiscardedGroup, "discarded_group"}}) {
+      const Status remaining = CheckKey(key, tolerated);
+      if (remaining.IsOk()) {
+        kind = name;
+        break;
+      }
+      status = remaining;
     }
+    return MakeError(status.GetCode(), "{}: {}: {}", kind, key, status.GetMessage());
   }
   return violation_;
 }
 
-Status PromiseChecker::CheckKey(const std::string& key,
-                                const std::vector<ObservedCall>& observed_calls) const {
-  const GroupIndex group = GetGroupIndex(key, cluster_.GetOptions().parameters.group_count);
+Status PromiseChecker::CheckKey(const std::string& key, ToleratedMiss tolerated) const {
+  const std::vector<ObservedCall>& observed_calls = calls_by_key_.at(key);
   std::map<Version, uint64_t> value_ids;
-  for (const auto& [call, version, is_value_version] : observed_calls) {
-    if (call.type == CallType::kSet && version) value_ids[*version] = call.value_id;
+  for (const ObservedCall& observed : observed_calls) {
+    if (observed.call.type == CallType::kSet && observed.version) {
+      value_ids[*observed.version] = observed.call.value_id;
+    }
   }
   std::vector<RecordedCall> calls;
-  for (auto [call, version, is_value_version] : observed_calls) {
-    if (is_value_version) {
+  for (auto [call, version, is_value_version, is_false_miss] : observed_calls) {
+    if (is_value_version && (!is_false_miss || tolerated >= ToleratedMiss::kFalseMiss)) {
       call.code = StatusCode::kOk;
       if (call.value_id == 0) call.value_id = value_ids[*version];
     } else if (call.type == CallType::kSet && version) {
-      Duration& loss_time = call.earliest_loss_time;
-      if (const auto removal = removal_times_.find(*version); removal != removal_times_.end()) {
-        loss_time = std::min(loss_time, removal->second);
-      }
-      // A reset before the set's start explains no loss, even if it ended the set's generation.
-      const auto& end_times = generation_end_times_.at(group);
-      for (const auto& [generation, end_time] : end_times) {
-        if (end_time >= std::max(call.start_time, end_times.at(version->generation))) {
-          loss_time = std::min(loss_time, end_time);
-        }
-      }
+      const auto entry = removal_times_.find(*version);
+      const RemovalTimes removal = entry != removal_times_.end() ? entry->second : RemovalTimes();
+      call.earliest_loss_time = std::min(
+          {call.earliest_loss_time,
+           tolerated >= ToleratedMiss::kDiscardedObject ? removal.any : removal.with_cause,
+           groups_.GetResetTime(cluster_.GetGroup(key), version->generation, call.start_time,
+                                /*requires_cause=*/tolerated < ToleratedMiss::kDiscardedGroup)});
     }
     calls.push_back(call);
   }

@@ -24,14 +24,14 @@ void RandomClient::VerifyGet(int key_index) {
 }
 
 void RandomClient::VerifySet(int key_index) {
-  if (is_read_only_) return;
   BeginCall(key_index, !scenario_.has_memory_pressure && !scenario_.has_early_fences);
   StartWrite(CallType::kSet);
 }
 
 void RandomClient::BeginCall(int key_index, bool must_succeed) {
   is_idle_ = false;
-  key_ = fmt::format("key-{}", key_index);
+  key_ = GetScenarioKey(key_index);
+  is_stable_key_ = key_index >= scenario_.key_count - scenario_.stable_key_count;
   call_ = {.start_time = cluster_.GetElapsedTime()};
   must_succeed_ = must_succeed;
 }
@@ -68,6 +68,7 @@ void RandomClient::StartRandomCall() {
 
 void RandomClient::StartRead(bool transfers_value) {
   value_.clear();
+  chunks_at_start_ = checker_.GetChunkLedger().TakeSnapshot(key_);
   read_.emplace(client_.GetContext(), key_,
                 transfers_value ? MakeGetOptions(value_) : ReadOptions());
   read_->Start([=, this](const auto& outcome) { FinishRead(outcome, transfers_value); });
@@ -80,14 +81,17 @@ void RandomClient::FinishRead(const Result<ReadOutcome>& outcome, bool transfers
     call_.code = outcome->record.IsValue() ? StatusCode::kOk : StatusCode::kMiss;
     if (outcome->record.IsValue() && transfers_value) {
       call_.value_id = IdentifyTestValue(AsBytes(value_)).value_or(0);
-      if (call_.value_id == 0) checker_.ReportViolation("a get returned wrong bytes of " + key_);
+      if (call_.value_id == 0) {
+        checker_.ReportViolation("wrong_answer", "a get returned wrong bytes of " + key_);
+      }
     }
     client_.process.CountEvent("simulation.read");
-    checker_.RecordRead(key_, call_, outcome->record);
+    checker_.RecordRead(key_, call_, outcome->record, client_.process.GetAddress(),
+                        chunks_at_start_);
   } else if (must_succeed_ || outcome.GetCode() != StatusCode::kUnavailable) {
-    checker_.ReportViolation(fmt::format("a get of {} by {} failed: {}", key_,
-                                         FormatAddress(client_.process.GetAddress()),
-                                         outcome.GetStatus().GetMessage()));
+    checker_.ReportViolation("failed_get", fmt::format("a get of {} by {} failed: {}", key_,
+                                                       FormatAddress(client_.process.GetAddress()),
+                                                       outcome.GetStatus().GetMessage()));
   }
   EndCall();
 }
@@ -101,7 +105,7 @@ void RandomClient::StartWrite(CallType type, uint64_t lease_id) {
     value_.resize(network_.DrawInteger(kMinTestValueBytes, max_bytes));
     FillTestValue(call_.value_id, std::as_writable_bytes(std::span(value_)));
     write.value.emplace(1, AsBytes(value_));
-    if (network_.DrawBoolean(scenario_.time_to_live_probability)) {
+    if (!is_stable_key_ && network_.DrawBoolean(scenario_.time_to_live_probability)) {
       write.options.time_to_live = network_.DrawDuration(1ms, 4 * scenario_.max_call_interval);
       call_.earliest_loss_time = call_.start_time + *write.options.time_to_live;
     }
@@ -123,9 +127,10 @@ void RandomClient::FinishWrite(const Status& status) {
   call_.code = status.GetCode();
   client_.process.CountEvent("simulation.write");
   if (must_succeed_ && !status.IsOk()) {
-    checker_.ReportViolation(fmt::format("a write of {} by {} failed: {}", key_,
-                                         FormatAddress(client_.process.GetAddress()),
-                                         status.GetMessage()));
+    checker_.ReportViolation(
+        "failed_write",
+        fmt::format("a write of {} by {} failed: {}", key_,
+                    FormatAddress(client_.process.GetAddress()), status.GetMessage()));
   }
   checker_.RecordWrite(key_, call_, write_->GetCommittedRecord(),
                        lease_ ? std::optional(computation_start_time_) : std::nullopt);

@@ -18,6 +18,7 @@ class RandomClient {
 
   void StartCalls();
   void StopCalls() { is_stopped_ = true; }
+  bool IsReadOnly() const { return is_read_only_; }
   bool IsIdle() const { return is_idle_; }
   // Records a write in progress as if its client had crashed.
   void AbandonWrite();
@@ -48,9 +49,11 @@ class RandomClient {
 
   // The call in progress.
   std::string key_;
+  bool is_stable_key_ = false;
   RecordedCall call_;
   bool must_succeed_ = false;
   std::string value_;
+  ChunkLedger::Snapshot chunks_at_start_;
   std::optional<LeaseGrant> lease_;
   Duration computation_start_time_{0};
   std::optional<ReadOperation> read_;

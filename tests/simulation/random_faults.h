@@ -28,22 +28,38 @@ class RandomFaults {
   MessageFault FilterMessage(const SentMessage& message);
   MessageFault DrawUnreliableMessageFault(const SentMessage& message);
 
-  // Each returns a node that may fail in this round. The second reports it to the checker.
+  // Also selects failing_nodes_.
+  std::vector<FaultFunction> DrawFaultKinds();
+  void RunCluster(Duration duration, bool ends_faults = true);
+  void EndFaults();
+  // Returns a node that may fail in this round.
   SimulatedNode& DrawFailingNode();
-  SimulatedNode& SelectFailingNode();
   SimulatedController& SelectController();
   // `undo` runs after a random delay, or at the end of the round.
-  void ScheduleUndo(std::string_view name, const Address& address, std::function<void()> undo);
-  void ScheduleNodeUndo(std::string_view name, SimulatedNode& node, std::function<void()> undo);
+  void ScheduleUndo(std::string_view name, const std::set<Address>& addresses,
+                    std::function<void()> undo);
+  // Like ScheduleUndo, for a fault that cuts nodes off; see ChunkLedger::StartOutage.
+  void ScheduleOutageEnd(std::string_view name, const std::set<Address>& side,
+                         std::function<void()> undo);
   std::vector<Address> ListAddresses();
-  // Cuts `side` off from random peers, in one or both directions. Returns the undo action.
+  // Cuts `side` off from random peers, in one or both directions, silently or with errors. Returns
+  // the undo action.
   std::function<void()> BlockLinks(const std::set<Address>& side, double peer_probability);
   size_t CountNodesWithMap();
   bool MayCrashNode();
   void PauseProcess(SimulatedProcess& process);
   void AddNode();
+  void KillNode(SimulatedNode& node);
+  void KillAndRestartNode(SimulatedNode& node);
+  void ScheduleRestart(std::string_view name, SimulatedNode& node);
+  void SendTerminationSignal(SimulatedNode& node);
+  void ExitDrainedNodes();
   template <typename Request>
-  void SendToControllers(const Request& request);
+  void SendToControllers(const Request& request) {
+    for (const SimulatedController& controller : cluster_.GetControllers()) {
+      SendNotice(operator_process_, controller.process->GetAddress(), request);
+    }
+  }
 
   void CrashNode();
   void DestroyNode();
@@ -63,15 +79,27 @@ class RandomFaults {
   void DelayMessageType();
   void PartitionNetwork();
   void CrashManyNodes();
+  void TerminateNode();
+  void TerminateManyNodes();
+  void SilenceRacks();
+  void BlockControllerLinks();
+  void BlockClientLinks();
+  void CongestClient();
+  void RestoreOldStoreInPartition();
 
   const Scenario& scenario_;
   SimulatedCluster& cluster_;
   SimulatedNetwork& network_;
   PromiseChecker& checker_;
+  ChunkLedger& chunks_;
+  GroupLedger& groups_;
   SimulatedProcess& operator_process_;
   std::vector<SimulatedNode*> failing_nodes_;  // Empty if any node may fail.
   std::multimap<TimePoint, std::function<void()>> undo_actions_;
-  std::set<Address> cut_off_addresses_;  // Those with a network fault in this round.
+  std::map<IncarnationId, Duration> signal_times_;  // Of the running nodes that got SIGTERM.
+  std::set<IncarnationId> timed_out_drains_;
+  // The value is false if the node reports an error after its drain timeout, and so may lose data.
+  std::map<IncarnationId, bool> exit_requests_;
   std::multiset<Address> unreliable_addresses_;
   std::multiset<uint16_t> delayed_types_;
   std::set<std::string> destroyed_node_ids_;

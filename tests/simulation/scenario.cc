@@ -24,6 +24,7 @@ void DrawTopology(Chooser& chooser, SimulatedClusterOptions& cluster) {
   cluster.controller.max_slot_count = slot_count;
   cluster.parameters.parity_chunk_count = chooser.ChooseValue({1U, max_parity, max_parity});
   cluster.parameters.group_count = chooser.ChooseValue({1, 1, 1, 2, 4});
+  if (slot_count <= 4 && chooser.ChooseOneIn(20)) cluster.parameters.group_count = 16;
   cluster.parameters.scale_divisor = chooser.ChooseValue({1, 4096});
   cluster.node_count = std::max(2U * cluster.parameters.parity_chunk_count + 1,
                                 slot_count + chooser.ChooseValue({-2, 0, 1, 2, 3, 4}));
@@ -54,6 +55,7 @@ void DrawMembership(Chooser& chooser, ControllerOptions& controller, MembershipO
   controller.preemption_backoff = chooser.ChooseValue<Duration>({100ms, 1s});
   controller.rebalance_delay = chooser.ChooseValue<Duration>({0s, 300ms});
   node.heartbeat_interval = 200ms;
+  node.drain_stall_timeout = chooser.ChooseValue<Duration>({500ms, 3s});
   node.retry_interval = 100ms;
   node.heartbeat_timeout = 400ms;
   node.transfer_page_key_count = chooser.ChooseValue({1, 512});
@@ -126,6 +128,17 @@ Scenario DrawScenario(uint64_t seed) {
   DrawMaintenance(chooser, scenario.has_early_fences, scenario.cluster.node);
   DrawWorkload(chooser, scenario);
   return scenario;
+}
+
+std::string GetScenarioKey(int key_index) { return fmt::format("key-{}", key_index); }
+
+bool KeepsObjectInEveryGroup(const Scenario& scenario) {
+  const uint32_t group_count = scenario.cluster.parameters.group_count;
+  std::set<GroupIndex> groups;
+  for (int count = 1; count <= scenario.stable_key_count; ++count) {
+    groups.insert(GetGroupIndex(GetScenarioKey(scenario.key_count - count), group_count));
+  }
+  return !scenario.has_memory_pressure && groups.size() == group_count;
 }
 
 std::string FormatScenario(const Scenario& scenario) {

@@ -21,7 +21,7 @@ struct Scenario {
   int client_count = 0;
   int max_thread_count = 0;  // Concurrent calls of one client.
   int key_count = 0;
-  // The last keys are written only between rounds, so no overwrite can hide their loss.
+  // The last keys are written only between rounds and never expire, so nothing can hide their loss.
   int stable_key_count = 0;
   uint64_t max_value_bytes = 0;
   Duration max_call_interval{0};
@@ -37,6 +37,8 @@ struct Scenario {
 };
 
 Scenario DrawScenario(uint64_t seed);
+std::string GetScenarioKey(int key_index);
+bool KeepsObjectInEveryGroup(const Scenario& scenario);
 std::string FormatScenario(const Scenario& scenario);
 
 }  // namespace stripecache

@@ -41,8 +41,9 @@ Status RunSeeds(const Options& options) {
 
   std::atomic<uint64_t> next_index = 0;
   std::atomic<uint64_t> failure_count = 0;
-  std::mutex mutex;  // Guards `counters` and the output.
+  std::mutex mutex;  // Guards the next two and the output.
   CounterMap counters;
+  CounterMap failure_counts;
   const auto run_worker = [&] {
     for (uint64_t index = next_index++;
          index < options.seed_count && failure_count < options.max_failure_count;
@@ -54,7 +55,9 @@ Status RunSeeds(const Options& options) {
       ++counters["simulation.seed"];
       if (result.status.IsOk()) continue;
       ++failure_count;
-      fmt::print("seed {}: {}\n", current_seed, result.status.GetMessage());
+      const std::string& message = result.status.GetMessage();
+      ++failure_counts[message.substr(0, message.find(':'))];
+      fmt::print("seed {}: {}\n", current_seed, message);
       std::fflush(stdout);
     }
   };
@@ -66,6 +69,7 @@ Status RunSeeds(const Options& options) {
     for (const auto& [name, count] : counters) fmt::print("{} {}\n", name, count);
   }
   if (failure_count > 0) {
+    for (const auto& [kind, count] : failure_counts) fmt::print("failure.{} {}\n", kind, count);
     return MakeError(StatusCode::kCorrupt, "{} of {} seeds failed", failure_count.load(),
                      counters["simulation.seed"]);
   }

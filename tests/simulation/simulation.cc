@@ -61,7 +61,8 @@ class Simulation {
   void WaitForClients() {
     const auto are_idle = [&] { return std::ranges::all_of(clients_, &RandomClient::IsIdle); };
     if (!network_.RunUntil(are_idle, kRecoveryTimeout)) {
-      checker_.ReportViolation("a call does not return although the faults have ended");
+      checker_.ReportViolation("blocked_call",
+                               "a call does not return although the faults have ended");
     }
   }
 
@@ -73,13 +74,14 @@ class Simulation {
       faults_.RunOperatorCommands();
       status = WaitForConvergence(cluster_, kOperatorInterval);
     } while (!status.IsOk() && network_.GetTime() < deadline);
-    if (!status.IsOk()) return checker_.ReportViolation(status.GetMessage());
+    if (!status.IsOk()) return checker_.ReportViolation("no_convergence", status.GetMessage());
     cluster_.LogEvent("the cluster has converged");
-    checker_.ClearFailures();
+    checker_.GetChunkLedger().ObserveRepairs(/*has_converged=*/true);
     for (int key_index = 0; key_index < scenario_.key_count; ++key_index) {
       network_.DrawElement(clients_).VerifyGet(key_index);
       WaitForClients();
-      network_.DrawElement(clients_).VerifySet(key_index);
+      RandomClient& writer = network_.DrawElement(clients_);
+      (writer.IsReadOnly() ? clients_.front() : writer).VerifySet(key_index);
       WaitForClients();
     }
   }

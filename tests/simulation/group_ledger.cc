@@ -1,0 +1,138 @@
+#include "simulation/group_ledger.h"
+
+#include "placement/configuration.h"
+
+namespace stripecache {
+
+void GroupLedger::WatchNode(SimulatedNode& node) {
+  node.GetGroups().AddListener([this, &node](GroupIndex group) {
+    const GroupConfiguration configuration = node.GetGroups().CopyConfiguration(group);
+    const auto [entry, is_new] =
+        configurations_.try_emplace({group, configuration.epoch}, configuration);
+    if (is_new) CheckConfiguration(entry->second);
+    if (entry->second != configuration) {
+      on_violation_("split",
+                    "one epoch has two configurations: " + FormatConfiguration(configuration));
+    }
+    const std::pair id(group, node.member.incarnation);
+    installed_[id] = &entry->second;
+    voters_.erase(id);
+    if (!node.GetGroups().IsVoter(group)) return;
+    voters_.insert(id);
+    filled_slots_.insert({group, id.second, FindSlot(configuration, id.second)->join_epoch});
+  });
+}
+
+void GroupLedger::RecordExit(const SimulatedNode& node, Duration signal_time) {
+  if (last_crash_time_ >= signal_time) return;
+  for (const auto& [group, generations] : generations_) {
+    for (const auto& [generation, state] : generations) {
+      if (state.end_time == Duration::max() && !HasLostRecords(group, generation) &&
+          HasLostRecords(group, generation, node.member.incarnation)) {
+        cluster_.LogEvent("the exit loses the records of group {}", group);
+        premature_exits_.insert(node.member.incarnation);
+      }
+    }
+  }
+}
+
+bool GroupLedger::HasLiveQuorum(const GroupConfiguration& configuration) const {
+  return HasQuorum(configuration, [&](IncarnationId member) {
+    return cluster_.FindNode(member) != nullptr && voters_.contains({configuration.group, member});
+  });
+}
+
+bool GroupLedger::HasLostRecords(const GroupConfiguration& configuration,
+                                 IncarnationId ending_member) const {
+  const auto is_running = [&](const Slot& slot) {
+    const IncarnationId member = slot.member.incarnation;
+    return member != ending_member &&
+           (cluster_.FindNode(member) != nullptr || premature_exits_.contains(member));
+  };
+  const auto is_filled = [&](const Slot& slot) {
+    return filled_slots_.contains({configuration.group, slot.member.incarnation, slot.join_epoch});
+  };
+  const auto lacks_records = [&](const MemberSet& members) {
+    const auto has_records = [&](const Slot& slot) { return is_running(slot) && is_filled(slot); };
+    return std::cmp_less(std::ranges::count_if(members.slots, has_records),
+                         GetIntersectionSize(members));
+  };
+  const auto has_quorum = [](const MemberSet& members, const auto& is_counted) {
+    return std::ranges::count_if(members.slots, is_counted) >= members.quorum_size;
+  };
+  if (lacks_records(configuration.current)) return true;
+  // `next` may be the group by now, unless it never had a quorum and `current` can still prove so.
+  return configuration.next && lacks_records(*configuration.next) &&
+         (has_quorum(*configuration.next, is_filled) ||
+          !has_quorum(configuration.current, is_running));
+}
+
+// The group is the latest configuration that a running node has, or a later one of ended nodes.
+bool GroupLedger::HasLostRecords(GroupIndex group, uint32_t generation,
+                                 IncarnationId ending_member) const {
+  const auto is_relevant = [&](const GroupConfiguration& configuration) {
+    return configuration.group == group && configuration.generation == generation;
+  };
+  Epoch known_epoch;
+  for (const auto& [id, configuration] : installed_) {
+    if (is_relevant(*configuration) && cluster_.FindNode(id.second) != nullptr) {
+      known_epoch = std::max(known_epoch, configuration->epoch);
+    }
+  }
+  return std::ranges::any_of(configurations_, [&](const auto& entry) {
+    return is_relevant(entry.second) && entry.second.epoch >= known_epoch &&
+           HasLostRecords(entry.second, ending_member);
+  });
+}
+
+void GroupLedger::CheckConfiguration(const GroupConfiguration& configuration) {
+  cluster_.LogEvent("installed {}", FormatConfiguration(configuration));
+  if (generations_[configuration.group].try_emplace(configuration.generation).second) {
+    CheckReset(configuration);
+  }
+  // A decision has an even configuration number, and its amendments the next odd one.
+  for (const auto& [id, other] : configurations_) {
+    if (other.group == configuration.group && other.generation == configuration.generation &&
+        other.epoch.configuration_number / 2 == configuration.epoch.configuration_number / 2 &&
+        ListMembers(other.current) != ListMembers(configuration.current)) {
+      on_violation_("split",
+                    fmt::format("the group has split into {} and {}", FormatConfiguration(other),
+                                FormatConfiguration(configuration)));
+    }
+  }
+}
+
+void GroupLedger::CheckReset(const GroupConfiguration& configuration) {
+  const GroupConfiguration* latest = nullptr;
+  for (const auto& [id, other] : installed_) {
+    if (id.first == configuration.group && cluster_.FindNode(id.second) != nullptr &&
+        (latest == nullptr || other->epoch > latest->epoch)) {
+      latest = other;
+    }
+  }
+  for (auto& [generation, state] : generations_[configuration.group]) {
+    if (generation == configuration.generation) continue;
+    state.end_time = std::min(state.end_time, cluster_.GetElapsedTime());
+    state.has_lost_records |= HasLostRecords(configuration.group, generation);
+  }
+  if (latest != nullptr && latest->epoch < configuration.epoch && HasLiveQuorum(*latest)) {
+    on_violation_("reset_of_quorum", "a reset replaced " + FormatConfiguration(*latest));
+  }
+}
+
+Duration GroupLedger::GetResetTime(GroupIndex group, uint32_t generation, Duration start_time,
+                                   bool requires_cause) const {
+  const auto& generations = generations_.at(group);
+  const Generation& own = generations.at(generation);
+  Duration reset_time = Duration::max();
+  if (requires_cause && !own.has_lost_records) return reset_time;
+  // A reset before the set's start explains no loss, even if it ended the set's generation.
+  for (const auto& [number, other] : generations) {
+    if (other.end_time >= std::max(start_time, own.end_time)) {
+      reset_time = std::min(reset_time, other.end_time);
+    }
+  }
+  return reset_time;
+}
+
+}  // namespace stripecache

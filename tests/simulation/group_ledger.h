@@ -1,0 +1,62 @@
+// The configurations that nodes have installed, and which resets the injected faults explain.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <set>
+#include <string>
+#include <tuple>
+
+#include "simulation/simulated_cluster.h"
+
+namespace stripecache {
+
+class GroupLedger {
+ public:
+  using ViolationCallback =
+      std::function<void(std::string_view kind, std::string_view description)>;
+
+  GroupLedger(SimulatedCluster& cluster, ViolationCallback on_violation)
+      : cluster_(cluster), on_violation_(std::move(on_violation)) {}
+
+  // Call it for every new process.
+  void WatchNode(SimulatedNode& node);
+  // See ChunkLedger. The process must still be running.
+  void RecordCrash() { last_crash_time_ = cluster_.GetElapsedTime(); }
+  void RecordExit(const SimulatedNode& node, Duration signal_time);
+
+  // Returns the time of the first reset that can have discarded a set of `generation` that started
+  // at `start_time`, or Duration::max(). With `requires_cause`, a reset counts only if fewer than S
+  // members had kept the records of that generation.
+  Duration GetResetTime(GroupIndex group, uint32_t generation, Duration start_time,
+                        bool requires_cause) const;
+
+ private:
+  struct Generation {
+    Duration end_time = Duration::max();  // Of the next reset.
+    bool has_lost_records = false;        // At one of the resets since its start.
+  };
+
+  bool HasLiveQuorum(const GroupConfiguration& configuration) const;
+  // Members in `premature_exits_` count as running, and `ending_member` as ended.
+  bool HasLostRecords(const GroupConfiguration& configuration, IncarnationId ending_member) const;
+  bool HasLostRecords(GroupIndex group, uint32_t generation,
+                      IncarnationId ending_member = {}) const;
+  void CheckConfiguration(const GroupConfiguration& configuration);
+  void CheckReset(const GroupConfiguration& configuration);
+
+  SimulatedCluster& cluster_;
+  const ViolationCallback on_violation_;
+  std::map<std::pair<GroupIndex, Epoch>, GroupConfiguration> configurations_;
+  // The latest configuration that each incarnation has installed.
+  std::map<std::pair<GroupIndex, IncarnationId>, const GroupConfiguration*> installed_;
+  std::set<std::pair<GroupIndex, IncarnationId>> voters_;  // In those configurations.
+  // The slots, by join epoch, whose members have received the group's records.
+  std::set<std::tuple<GroupIndex, IncarnationId, Epoch>> filled_slots_;
+  std::map<GroupIndex, std::map<uint32_t, Generation>> generations_;
+  // Nodes that chose to exit although a group needed their records.
+  std::set<IncarnationId> premature_exits_;
+  Duration last_crash_time_ = Duration::min();
+};
+
+}  // namespace stripecache

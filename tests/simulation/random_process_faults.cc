@@ -1,0 +1,242 @@
+// The faults of RandomFaults that start, stop or damage a process.
+#include "node/membership/membership_service.h"
+#include "protocol/control_messages.h"
+#include "simulation/random_faults.h"
+
+namespace stripecache {
+namespace {
+
+constexpr size_t kMaxAddedNodeCount = 4;
+
+}  // namespace
+
+void RandomFaults::AddNode() { groups_.WatchNode(cluster_.AddNode()); }
+
+void RandomFaults::KillNode(SimulatedNode& node) {
+  if (!node.node) return;
+  chunks_.RecordCrash(node);
+  groups_.RecordCrash();
+  signal_times_.erase(node.member.incarnation);
+  node.Crash();
+}
+
+void RandomFaults::ScheduleRestart(std::string_view name, SimulatedNode& node) {
+  ScheduleUndo(name, {node.member.address}, [this, &node] {
+    if (destroyed_node_ids_.contains(node.id)) return;
+    cluster_.RestartNode(node);
+    groups_.WatchNode(node);
+  });
+}
+
+void RandomFaults::KillAndRestartNode(SimulatedNode& node) {
+  if (!node.node || !MayCrashNode()) return;
+  KillNode(node);
+  ScheduleRestart("crash", node);
+}
+
+void RandomFaults::CrashNode() { KillAndRestartNode(DrawFailingNode()); }
+
+void RandomFaults::SendTerminationSignal(SimulatedNode& node) {
+  const IncarnationId incarnation = node.member.incarnation;
+  if (!node.node || node.process->IsPaused() || !MayCrashNode() ||
+      !signal_times_.emplace(incarnation, cluster_.GetElapsedTime()).second) {
+    return;
+  }
+  cluster_.LogEvent("fault: SIGTERM {}", node.member.address.ip.back());
+  node.node->GetMembership().StartDrain([this, incarnation](const Status& status) {
+    exit_requests_[incarnation] = status.IsOk() || !timed_out_drains_.contains(incarnation);
+  });
+  if (!scenario_.has_unlimited_faults || !network_.DrawBoolean(0.3)) return;
+  ScheduleUndo("drain timeout", {node.member.address}, [this, &node, incarnation] {
+    if (node.node && node.member.incarnation == incarnation && !node.process->IsPaused()) {
+      timed_out_drains_.insert(incarnation);
+      node.node->GetMembership().EndDrain();
+    }
+  });
+}
+
+void RandomFaults::ExitDrainedNodes() {
+  for (const auto& [incarnation, must_be_safe] : std::exchange(exit_requests_, {})) {
+    SimulatedNode* node = cluster_.FindNode(incarnation);
+    if (node == nullptr) continue;
+    if (!must_be_safe) {
+      KillNode(*node);
+      ScheduleRestart("failed exit", *node);
+      continue;
+    }
+    const Duration signal_time = signal_times_.extract(incarnation).mapped();
+    operator_process_.CountEvent("simulation.graceful_exit");
+    chunks_.RecordExit(*node, signal_time);
+    groups_.RecordExit(*node, signal_time);
+    node->Crash();
+    ScheduleRestart("exit", *node);
+  }
+}
+
+void RandomFaults::TerminateNode() { SendTerminationSignal(DrawFailingNode()); }
+
+// One node with the map stays, because stopping all of them asks to discard the cache.
+void RandomFaults::TerminateManyNodes() {
+  if (!signal_times_.empty()) return;
+  const SimulatedNode& survivor = network_.DrawElement(cluster_.GetNodes());
+  if (!survivor.node || !survivor.GetGroups().HasMap()) return;
+  const double probability = network_.DrawBoolean(0.7) ? 0.5 : 1;
+  for (SimulatedNode& node : cluster_.GetNodes()) {
+    if (&node != &survivor && network_.DrawBoolean(probability)) SendTerminationSignal(node);
+  }
+}
+
+// Without a store, the map is lost with its last node, and only an operator can form a new cluster.
+bool RandomFaults::MayCrashNode() { return !has_emptied_store_ || CountNodesWithMap() > 1; }
+
+size_t RandomFaults::CountNodesWithMap() {
+  return std::ranges::count_if(cluster_.GetNodes(), [this](const SimulatedNode& node) {
+    return node.node && node.GetGroups().HasMap() &&
+           !signal_times_.contains(node.member.incarnation);
+  });
+}
+
+void RandomFaults::CrashManyNodes() {
+  if (!network_.DrawBoolean(0.3)) return;
+  const uint64_t count =
+      network_.DrawInteger(2, (network_.DrawBoolean(0.5) ? 3 : 1) * cluster_.GetNodes().size());
+  for (uint64_t index = 0; index < count; ++index) CrashNode();
+  if (network_.DrawBoolean(0.3)) CrashController();
+}
+
+void RandomFaults::DestroyNode() {
+  if (destroyed_node_ids_.size() == kMaxAddedNodeCount) return;
+  SimulatedNode& node = DrawFailingNode();
+  if (!MayCrashNode() || !destroyed_node_ids_.insert(node.id).second) return;
+  KillNode(node);
+  // The loss of a machine is silent.
+  if (network_.DrawBoolean(0.5)) network_.IsolateAddress(node.member.address);
+  ScheduleUndo("destroy", {node.member.address}, [this, &node] {
+    AddNode();
+    SendToControllers(DeclareDeadRequest{{node.id}});
+  });
+}
+
+void RandomFaults::PauseNode() {
+  SimulatedNode& node = DrawFailingNode();
+  node.process->Pause();
+  ScheduleOutageEnd("pause", {node.member.address},
+                    [process = node.process] { process->Resume(); });
+}
+
+void RandomFaults::CorruptChunk() {
+  const SimulatedNode& node = DrawFailingNode();
+  if (!node.node) return;
+  const GroupIndex group = network_.DrawInteger(0, scenario_.cluster.parameters.group_count - 1);
+  const std::vector<ChunkInfo> chunks = node.ReadGroup(group).chunks;
+  if (chunks.empty()) return;
+  const ChunkInfo& chunk = network_.DrawElement(chunks);
+  cluster_.LogEvent("fault: corrupt {} on {}", chunk.key, FormatAddress(node.member.address));
+  const auto buffer = node.GetStore().PinChunk(group, chunk.key, chunk.id);
+  GetContiguousBytes(buffer->segments, network_.DrawInteger(0, chunk.size_bytes - 1)).front() ^=
+      std::byte{1};
+  chunks_.RecordCorruption(chunk);
+}
+
+void RandomFaults::GrowCluster() {
+  if (cluster_.GetNodes().size() < scenario_.cluster.node_count + kMaxAddedNodeCount) AddNode();
+}
+
+void RandomFaults::DrainNode() {
+  const SimulatedNode& node = network_.DrawElement(cluster_.GetNodes());
+  drained_node_ids_.insert(node.id);
+  SendToControllers(DrainRequest{{node.id}});
+  ScheduleUndo("drain", {node.member.address}, [this, &node] {
+    SendToControllers(DrainRequest{{node.id}, /*is_cancellation=*/true});
+  });
+}
+
+void RandomFaults::CrashController() {
+  SimulatedController& controller = SelectController();
+  if (!controller.controller) return;
+  controller.Crash();
+  ScheduleUndo("crash", {controller.process->GetAddress()}, [this, &controller] {
+    const std::string& old_state = network_.DrawElement(old_stored_states_);
+    if (network_.DrawBoolean(0.5) && (!old_state.empty() || CountNodesWithMap() > 0)) {
+      cluster_.LogEvent("fault: the store returns to {} bytes", old_state.size());
+      cluster_.GetStoredState() = old_state;
+      has_emptied_store_ |= old_state.empty();
+    }
+    cluster_.RestartController(controller);
+  });
+}
+
+// New nodes take over the slots, and are then cut off with some clients. The other processes
+// restart on a store that predates them.
+void RandomFaults::RestoreOldStoreInPartition() {
+  const std::string old_state = cluster_.GetStoredState();
+  const uint32_t slot_count = scenario_.cluster.controller.max_slot_count;
+  if (slot_count > 8 || has_emptied_store_) return;
+  std::vector<SimulatedNode*> old_nodes;
+  for (SimulatedNode& node : cluster_.GetNodes()) old_nodes.push_back(&node);
+  std::set<Address> side;
+  for (uint64_t count = network_.DrawInteger(slot_count / 2 + 1, slot_count + 1); count > 0;
+       --count) {
+    AddNode();
+    side.insert(cluster_.GetNodes().back().member.address);
+  }
+  RunCluster(500ms);
+  for (const SimulatedNode* node : old_nodes) {
+    drained_node_ids_.insert(node->id);
+    SendToControllers(DrainRequest{{node->id}});
+  }
+  RunCluster(network_.DrawDuration(0s, slot_count * 2s));
+
+  operator_process_.CountEvent("simulation.old_store_in_partition");
+  for (const SimulatedClient& client : cluster_.GetClients()) {
+    if (network_.DrawBoolean(0.5)) side.insert(client.process.GetAddress());
+  }
+  ScheduleOutageEnd("old store and partition", side, BlockLinks(side, /*peer_probability=*/1));
+  for (SimulatedNode* node : old_nodes) {
+    if (!node->node) continue;
+    KillNode(*node);
+    cluster_.RestartNode(*node);
+    groups_.WatchNode(*node);
+  }
+  cluster_.GetStoredState() = old_state;
+  const SimulatedController& leader = SelectController();
+  for (SimulatedController& controller : cluster_.GetControllers()) {
+    cluster_.RestartController(controller, /*is_elected=*/&controller == &leader);
+  }
+}
+
+void RandomFaults::PauseController() { PauseProcess(*SelectController().process); }
+
+void RandomFaults::PauseClient() {
+  PauseProcess(network_.DrawElement(cluster_.GetClients()).process);
+}
+
+void RandomFaults::PauseProcess(SimulatedProcess& process) {
+  process.Pause();
+  ScheduleUndo("pause", {process.GetAddress()}, [&process] { process.Resume(); });
+}
+
+// The store may elect no controller or several, or be down.
+void RandomFaults::ChangeLeadership() {
+  const std::array<Result<bool>, 4> outcomes = {true, true, false,
+                                                Status(StatusCode::kUnavailable, "store is down")};
+  cluster_.LogEvent("fault: leadership changes");
+  for (const SimulatedController& controller : cluster_.GetControllers()) {
+    controller.store->SetLeadership(network_.DrawElement(outcomes));
+  }
+}
+
+void RandomFaults::JumpWallClock() {
+  constexpr std::array<Duration, 3> kMagnitudes = {100ms, 1h, std::chrono::years(1)};
+  const std::array processes = {&network_.DrawElement(cluster_.GetClients()).process,
+                                network_.DrawElement(cluster_.GetNodes()).process,
+                                SelectController().process};
+  SimulatedProcess& process = *network_.DrawElement(processes);
+  const Duration magnitude = network_.DrawElement(kMagnitudes);
+  const Duration offset = network_.DrawDuration(-magnitude, magnitude);
+  cluster_.LogEvent("fault: the clock of {} jumps by {}", FormatAddress(process.GetAddress()),
+                    ToSeconds(offset));
+  process.JumpWallClock(offset);
+}
+
+}  // namespace stripecache
