@@ -147,7 +147,8 @@ class ExtentAllocator final : public ChunkAllocator {
     chunk_count_ = std::max(chunk_count_, chunk_index + 1);
   }
   void FreeChunk(size_t chunk_index) override {
-    pool_->FreeChunk(std::exchange(chunks_[chunk_index], {}));
+    pool_->FreeChunk(chunks_[chunk_index]);
+    chunks_[chunk_index].extents.clear();
   }
   void ReleaseMemory() override {
     pool_->DecayAllocationRate();

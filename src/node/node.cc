@@ -4,6 +4,7 @@
 
 #include "node/data/data_service.h"
 #include "node/data/lease_table.h"
+#include "node/data/upload_tracker.h"
 #include "node/data/write_back_service.h"
 #include "node/eviction/access_tracker.h"
 #include "node/eviction/eviction_service.h"
@@ -38,9 +39,10 @@ struct Node::Components {
   ExpiryScanner expiry{context.environment, groups, store, remover};
   EvictionService eviction{context.environment, dispatcher, groups, store, accesses, remover};
   WriteBackService write_backs{context};
-  DataService data{context, leases, accesses};
+  UploadTracker uploads{store.GetBudget()};
+  DataService data{context, leases, accesses, uploads};
   MaintenanceService maintenance{
-      context, std::bind_front(&MembershipService::ReportReleasableSources, &membership)};
+      context, uploads, std::bind_front(&MembershipService::ReportReleasableSources, &membership)};
 };
 
 Node::Node(Environment& environment, NodeOptions options)
@@ -67,6 +69,8 @@ NodeContext& Node::GetContext() { return components_->context; }
 MembershipService& Node::GetMembership() { return components_->membership; }
 
 MaintenanceService& Node::GetMaintenance() { return components_->maintenance; }
+
+const UploadTracker& Node::GetUploads() const { return components_->uploads; }
 
 NodeStatistics Node::GetStatistics() const {
   const GroupTable& groups = components_->groups;

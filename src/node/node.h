@@ -12,6 +12,7 @@ namespace stripecache {
 
 class MaintenanceService;
 class MembershipService;
+class UploadTracker;
 
 // Each instance is a new incarnation. Only the thread that runs `environment` may use it.
 class Node {
@@ -27,6 +28,7 @@ class Node {
   NodeContext& GetContext();
   MaintenanceService& GetMaintenance();
   MembershipService& GetMembership();
+  const UploadTracker& GetUploads() const;
   NodeStatistics GetStatistics() const;
 
  private:

@@ -7,6 +7,17 @@
 #include "common/bytes.h"
 
 namespace stripecache {
+namespace {
+
+// A Fisher-Yates shuffle driven by the mixed-radix digits of the hash; 16! is below 2^45.
+void ShufflePositions(std::string_view key, size_t count, const auto& swap_positions) {
+  for (uint64_t digits = XXH3_128bits(key.data(), key.size()).high64; count > 1; --count) {
+    swap_positions(count - 1, digits % count);
+    digits /= count;
+  }
+}
+
+}  // namespace
 
 GroupIndex GetGroupIndex(std::string_view key, uint32_t group_count) {
   return XXH3_128bits(key.data(), key.size()).low64 % group_count;
@@ -15,13 +26,24 @@ GroupIndex GetGroupIndex(std::string_view key, uint32_t group_count) {
 MemberList GetPermutedMembers(std::string_view key, const MemberSet& members) {
   MemberList permuted;
   for (const Slot& slot : members.slots) permuted.push_back(slot.member);
-  // A Fisher-Yates shuffle driven by the mixed-radix digits of the hash; 16! is below 2^45.
-  uint64_t digits = XXH3_128bits(key.data(), key.size()).high64;
-  for (size_t count = permuted.size(); count > 1; --count) {
-    std::swap(permuted[count - 1], permuted[digits % count]);
-    digits /= count;
-  }
+  ShufflePositions(key, permuted.size(),
+                   [&](size_t left, size_t right) { std::swap(permuted[left], permuted[right]); });
   return permuted;
+}
+
+std::optional<SlotNumber> FindSlotNumber(const MemberSet& members, const Member& member) {
+  const auto slot = std::ranges::find(members.slots, member, &Slot::member);
+  if (slot == members.slots.end()) return {};
+  return SlotNumber{static_cast<uint8_t>(slot - members.slots.begin()),
+                    static_cast<uint8_t>(members.slots.size())};
+}
+
+size_t GetPermutedPosition(std::string_view key, SlotNumber slot) {
+  size_t position = slot.index;
+  ShufflePositions(key, slot.slot_count, [&](size_t left, size_t right) {
+    position = position == left ? right : position == right ? left : position;
+  });
+  return position;
 }
 
 MemberList GetVoters(const GroupConfiguration& configuration) {

@@ -18,6 +18,18 @@ GroupIndex GetGroupIndex(std::string_view key, uint32_t group_count);
 // positions from k+m on are spares.
 MemberList GetPermutedMembers(std::string_view key, const MemberSet& members);
 
+// All that a member's positions in the permutations depend on.
+struct SlotNumber {
+  uint8_t index = 0;
+  uint8_t slot_count = 0;
+
+  bool operator==(const SlotNumber&) const = default;
+};
+
+std::optional<SlotNumber> FindSlotNumber(const MemberSet& members, const Member& member);
+// Returns the index of the slot's member in GetPermutedMembers.
+size_t GetPermutedPosition(std::string_view key, SlotNumber slot);
+
 // Returns the members of `current`, then those that are only in `next`.
 MemberList GetVoters(const GroupConfiguration& configuration);
 

@@ -35,9 +35,12 @@ struct ProbeReply {
   uint64_t modification_count = 0;
   // From a chunk source: the number of groups that copy from it, and so share its rate limit.
   uint32_t source_group_count = 0;
+  // From a voter, unless there are many: the values of which it does not hold exactly the chunk of
+  // its position.
+  std::optional<std::vector<std::string>> misplaced_keys;
 
   STRIPECACHE_FIELDS(is_voter, clock, oldest_upload, has_garbage, record_digest, modification_count,
-                     source_group_count)
+                     source_group_count, kAppended, misplaced_keys)
 };
 
 // Starts a maintenance round. The addressed incarnation answers in any epoch.
@@ -128,8 +131,10 @@ struct InventoryRequest {
 
   GroupHeader header;
   KeyRange range;
+  // If present, the reply covers only these keys of `range`. They are sorted.
+  std::optional<std::vector<std::string>> keys;
 
-  STRIPECACHE_FIELDS(header, range)
+  STRIPECACHE_FIELDS(header, range, kAppended, keys)
 };
 
 struct ChunkHolder {

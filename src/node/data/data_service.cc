@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "node/data/lease_table.h"
+#include "node/data/upload_tracker.h"
 #include "node/eviction/access_tracker.h"
 #include "node/eviction/key_position.h"
 #include "node/membership/group_table.h"
@@ -17,8 +18,9 @@ constexpr Duration kVerificationTimePerByte = 1ns;
 
 }  // namespace
 
-DataService::DataService(NodeContext& context, LeaseTable& leases, AccessTracker& accesses)
-    : context_(context), leases_(leases), accesses_(accesses) {
+DataService::DataService(NodeContext& context, LeaseTable& leases, AccessTracker& accesses,
+                         UploadTracker& uploads)
+    : context_(context), leases_(leases), accesses_(accesses), uploads_(uploads) {
   Dispatcher& dispatcher = context_.dispatcher;
   dispatcher.RegisterHandler<ReadRequest>(std::bind_front(&DataService::HandleRead, this));
   dispatcher.RegisterHandler<ReadChunkRequest>(
@@ -125,7 +127,7 @@ PayloadReceiver DataService::HandleUpload(UploadRequest request,
   buffer->block_checksums = std::move(request.block_checksums);
   auto sink = std::make_shared<ChunkSink>(request.chunk, buffer->segments, buffer->block_checksums,
                                           /*offset=*/0, buffer);
-  auto registration = context_.store.RegisterUpload(request.header.group, request.version);
+  auto registration = uploads_.RegisterUpload(request.header.group, request.version);
   auto on_complete = [this, request = std::move(request), responder = std::move(responder), buffer,
                       sink, registration](const Status& transfer_status) {
     if (!transfer_status.IsOk()) {
@@ -162,7 +164,7 @@ Result<std::shared_ptr<ChunkBuffer>> DataService::PrepareUpload(const UploadRequ
   ASSIGN_OR_RETURN(const bool is_stored,
                    context_.store.HasChunk(request.header.group, request.key, request.chunk));
   if (is_stored) return std::shared_ptr<ChunkBuffer>();
-  context_.store.GetBudget().ReleaseAdmission(request.version.writer_id);
+  uploads_.ReleaseAdmission(request.version.writer_id);
   return context_.store.AllocateChunk(size_bytes);
 }
 
@@ -192,8 +194,8 @@ Result<ReserveReply> DataService::HandleReserve(const ReserveRequest& request) {
   const GroupIndex group = request.header.group;
   RETURN_IF_ERROR(ValidateKey(request.key));
   RETURN_IF_ERROR(context_.store.AdmitWrite(group, request.key));
-  RETURN_IF_ERROR(context_.store.GetBudget().AdmitSet(
-      request.version.writer_id, request.chunk_bytes, context_.environment.GetTime()));
+  RETURN_IF_ERROR(uploads_.AdmitSet(request.version.writer_id, request.chunk_bytes,
+                                    context_.environment.GetTime()));
   const Version previous_clock = context_.store.GetVersions(group).clock;
   if (request.version.generation == previous_clock.generation) {
     context_.store.RaiseVersions(group, {.clock = request.version});
@@ -203,7 +205,7 @@ Result<ReserveReply> DataService::HandleReserve(const ReserveRequest& request) {
 
 Result<CommitReply> DataService::HandleCommit(const CommitRequest& request) {
   const GroupIndex group = request.header.group;
-  context_.store.GetBudget().ReleaseAdmission(request.record.version.writer_id);
+  uploads_.ReleaseAdmission(request.record.version.writer_id);
   leases_.HandleCommit(request);
   if (!IsStoredAtOrAbove(context_.store.GetRecord(group, request.key), request.record.version)) {
     RETURN_IF_ERROR(CheckFence(group, request.record.version));

@@ -15,10 +15,12 @@ namespace stripecache {
 
 class AccessTracker;
 class LeaseTable;
+class UploadTracker;
 
 class DataService {
  public:
-  DataService(NodeContext& context, LeaseTable& leases, AccessTracker& accesses);
+  DataService(NodeContext& context, LeaseTable& leases, AccessTracker& accesses,
+              UploadTracker& uploads);
 
   const ReadCounts& GetReadCounts() const { return read_counts_; }
 
@@ -49,6 +51,7 @@ class DataService {
   NodeContext& context_;
   LeaseTable& leases_;
   AccessTracker& accesses_;
+  UploadTracker& uploads_;
   AbsenceService absence_service_{context_};
   ReplicaCache replica_cache_{context_};
   ReplicaRouter replica_router_{context_, replica_cache_};

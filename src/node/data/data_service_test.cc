@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "node/data/upload_tracker.h"
 #include "node/single_group_test_fixture.h"
 
 namespace stripecache {
@@ -96,14 +97,14 @@ TEST_F(DataServiceTest, UploadFailsIfFenceOrEpochAdvancesDuringTransfer) {
   network.GetOptions().piece_interval = 1ms;
   const Record record = MakeValue();
   Handle timer = writer.StartTimer(10ms, [&] {
-    EXPECT_EQ(GetStore(0).GetOldestUploadVersion(0), record.version);
+    EXPECT_EQ(nodes[0]->GetUploads().GetOldestUploadVersion(0), record.version);
     GetStore(0).RaiseVersions(0, {.fence = record.version});
   });
   EXPECT_EQ(UploadChunk(0, "key", record, 0).GetCode(), StatusCode::kFenced);
   timer = writer.StartTimer(10ms, [&] { AdvanceEpoch(); });
   EXPECT_EQ(UploadChunk(0, "key", MakeValue(), 0).GetCode(), StatusCode::kStaleEpoch);
   EXPECT_EQ(nodes[0]->GetStatistics().used_bytes, 0);
-  EXPECT_FALSE(GetStore(0).GetOldestUploadVersion(0));
+  EXPECT_FALSE(nodes[0]->GetUploads().GetOldestUploadVersion(0));
 }
 
 TEST_F(DataServiceTest, AbandonFreesOnlyNamedStripeAboveFence) {

@@ -1,6 +1,5 @@
 #include "node/eviction/key_position.h"
 
-#include <algorithm>
 #include <optional>
 
 #include "placement/key_placement.h"
@@ -10,9 +9,9 @@ namespace stripecache {
 KeyPosition GetKeyPosition(std::string_view key, const GroupConfiguration& configuration,
                            const Member& member) {
   const auto locate = [&](const MemberSet& members) -> std::optional<KeyPosition> {
-    const MemberList permuted = GetPermutedMembers(key, members);
-    const size_t index = std::find(permuted.begin(), permuted.end(), member) - permuted.begin();
-    if (index == permuted.size()) return {};
+    const std::optional<SlotNumber> slot = FindSlotNumber(members, member);
+    if (!slot) return {};
+    const size_t index = GetPermutedPosition(key, *slot);
     return KeyPosition{.is_first = index == 0, .observes_reads = index < members.quorum_size};
   };
   std::optional<KeyPosition> position = locate(configuration.current);

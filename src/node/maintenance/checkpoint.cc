@@ -1,10 +1,15 @@
 #include "node/maintenance/checkpoint.h"
 
+#include "node/maintenance/page_scan.h"
 #include "node/node_options.h"
-#include "node/store/page_scan.h"
 
 namespace stripecache {
 namespace {
+
+PageScan MakeScan(const NodeContext& context, GroupIndex group,
+                  std::optional<Version> changed_since) {
+  return {context.store, group, context.options.maintenance.page_key_count, changed_since};
+}
 
 bool IsCollected(const EntryView& entry, const Version& base) {
   return entry.kind == RecordKind::kValue ? entry.version > base
@@ -15,14 +20,17 @@ CollectReply CollectRecords(NodeContext& context, const CollectRequest& request)
   const GroupIndex group = request.header.group;
   context.store.RaiseVersions(group, {.clock = request.fence, .fence = request.fence});
 
-  if (context.store.GetSummary(group).record_digest == request.record_digest) {
-    return {std::nullopt, request.range.last_key};
+  const PageScan scan = MakeScan(context, group, request.base);
+  const GroupSummary summary = context.store.GetSummary(group);
+  if (summary.record_digest == request.record_digest) {
+    if (summary.unreferenced_chunk_count == 0) return {std::nullopt, request.range.last_key};
+    // The page ends where this member's scan for unreferenced chunks will.
+    return {std::nullopt, scan.VisitRange(request.range, [](const EntryView&) {})};
   }
   std::vector<KeyedRecord> records;
-  std::string last_key =
-      ScanRequestedRange(context, group, request.range, [&](const EntryView& entry) {
-        if (IsCollected(entry, request.base)) records.push_back({std::string(entry.key)});
-      });
+  std::string last_key = scan.VisitRange(request.range, [&](const EntryView& entry) {
+    if (IsCollected(entry, request.base)) records.push_back({std::string(entry.key)});
+  });
   for (auto& [key, record] : records) record = context.store.GetRecord(group, key);
   return {std::move(records), std::move(last_key)};
 }
@@ -44,7 +52,8 @@ void FreeUnreferencedChunks(NodeContext& context, const DropRequest& request) {
   const GroupIndex group = request.header.group;
   std::vector<KeyVersion> superseding;
   std::vector<KeyedChunk> abandoned;
-  ScanRequestedRange(context, group, request.range, [&](const EntryView& entry) {
+  const PageScan scan = MakeScan(context, group, request.floor);
+  scan.VisitRange(request.range, [&](const EntryView& entry) {
     // After the install phase, a value up to the floor is the merged record, and a key without a
     // record has no merged value. Any other record may have arrived after the merge.
     const bool is_merged_value = entry.kind == RecordKind::kValue && entry.version <= request.floor;
@@ -117,7 +126,10 @@ Checkpoint::Checkpoint(NodeContext& context, GroupIndex group, MemberList member
 }
 
 void Checkpoint::CollectPage(const std::string& start_after) {
-  range_ = ScanNextPage(context_, group_, start_after, [&](const EntryView& entry) {
+  // A member of level 1 would search only the start of a long page for unreferenced chunks.
+  const bool may_skip = context_.groups.GetFeatureLevel() >= FeatureLevel::kLevel2;
+  const PageScan scan = MakeScan(context_, group_, may_skip ? std::optional(base_) : std::nullopt);
+  range_ = scan.VisitNextPage(start_after, [&](const EntryView& entry) {
     if (!IsCollected(entry, base_)) return;
     merged_.emplace_hint(merged_.end(), entry.key, MergedRecord{{entry.version}});
   });

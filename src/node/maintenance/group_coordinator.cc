@@ -1,5 +1,7 @@
 #include "node/maintenance/group_coordinator.h"
 
+#include <absl/container/btree_set.h>
+
 #include <algorithm>
 #include <array>
 
@@ -8,14 +10,20 @@
 
 namespace stripecache {
 
-ProbeReply DescribeGroup(const NodeContext& context, const GroupHeader& header) {
+ProbeReply DescribeGroup(const NodeContext& context, const UploadTracker& uploads,
+                         const GroupHeader& header) {
   const GroupSummary summary = context.store.GetSummary(header.group);
   ProbeReply reply{.is_voter = context.groups.AdmitRequest(header).IsOk(),
                    .clock = context.store.GetVersions(header.group).clock,
-                   .oldest_upload = context.store.GetOldestUploadVersion(header.group),
+                   .oldest_upload = uploads.GetOldestUploadVersion(header.group),
                    .has_garbage = summary.tombstone_count + summary.unreferenced_chunk_count > 0,
                    .record_digest = summary.record_digest,
                    .modification_count = summary.modification_count};
+  if (reply.is_voter && !context.groups.GetConfiguration(header.group)->next) {
+    reply.misplaced_keys = context.store.ListMisplacedKeys(
+        header.group,
+        *FindSlotNumber(context.groups.GetConfiguration(header.group)->current, context.self));
+  }
   const auto is_source = [&](GroupIndex group) {
     return context.groups.GetRole(group) == GroupRole::kChunkSource;
   };
@@ -147,11 +155,21 @@ Version GroupCoordinator::ChooseFence(const Version& clock) {
   return std::max(fence, context_.store.GetVersions(group_).floor);
 }
 
+std::optional<std::vector<std::string>> GroupCoordinator::CollectMisplacedKeys() const {
+  absl::btree_set<std::string> keys;
+  for (const Peer& peer : state_->peers) {
+    if (!peer.reply || !peer.reply->misplaced_keys) return {};
+    keys.insert(peer.reply->misplaced_keys->begin(), peer.reply->misplaced_keys->end());
+  }
+  return std::vector(keys.begin(), keys.end());
+}
+
 void GroupCoordinator::StartSurvey() {
   if (state_->settled_signature == ComputeSignature()) return FinishRound(Duration::max());
 
   const MaintenanceOptions& options = context_.options.maintenance;
   GroupSurvey::Options survey_options{options.call_timeout, options.max_assigned_task_count};
+  survey_options.keys = CollectMisplacedKeys();
   uint32_t& source_group_count = state_->source_group_count;
   source_group_count = 1;
   std::vector<SurveyedNode> nodes;

@@ -9,6 +9,7 @@
 #include <optional>
 #include <vector>
 
+#include "node/data/upload_tracker.h"
 #include "node/maintenance/checkpoint.h"
 #include "node/maintenance/group_survey.h"
 
@@ -19,7 +20,8 @@ using SourceReleaseCallback =
     std::function<void(GroupIndex, const Epoch&, std::vector<IncarnationId>)>;
 
 // Answers a ProbeRequest whose receiver has been checked.
-ProbeReply DescribeGroup(const NodeContext& context, const GroupHeader& header);
+ProbeReply DescribeGroup(const NodeContext& context, const UploadTracker& uploads,
+                         const GroupHeader& header);
 
 class GroupCoordinator {
  public:
@@ -76,6 +78,8 @@ class GroupCoordinator {
   void HandleProbeReplies();
   void StartCheckpoint(std::function<void(bool)> on_done);
   Version ChooseFence(const Version& clock);
+  // Returns the only keys that can need repair, sorted, if this round's probe replies tell.
+  std::optional<std::vector<std::string>> CollectMisplacedKeys() const;
   void StartSurvey();
   void HandleSurvey(SurveyResult result);
   void TombstoneLostStripes(const std::vector<UnreadableStripe>& unreadable_stripes);

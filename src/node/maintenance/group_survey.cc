@@ -4,7 +4,6 @@
 
 #include "node/maintenance/repair_queue.h"
 #include "node/node_options.h"
-#include "node/store/page_scan.h"
 
 namespace stripecache {
 namespace {
@@ -16,6 +15,14 @@ bool AreDeadNodesNeeded(const std::vector<SurveyedNode>& nodes, int chunk_count)
   return dead_count > 0 && unreachable_count - dead_count < chunk_count;
 }
 
+PageScan MakeScan(const NodeContext& context, GroupIndex group,
+                  const std::optional<std::vector<std::string>>& keys) {
+  return {.store = context.store,
+          .group = group,
+          .page_key_count = context.options.maintenance.page_key_count,
+          .keys = keys ? &*keys : nullptr};
+}
+
 }  // namespace
 
 NodeState GetNodeState(const GroupTable& groups, const Member& member) {
@@ -25,18 +32,20 @@ NodeState GetNodeState(const GroupTable& groups, const Member& member) {
 
 InventoryReply ListInventory(const NodeContext& context, const InventoryRequest& request) {
   InventoryReply reply{.is_voter = context.groups.AdmitRequest(request.header).IsOk()};
-  reply.last_key =
-      ScanRequestedRange(context, request.header.group, request.range, [&](const EntryView& entry) {
-        for (const ChunkView& chunk : entry.chunks) reply.chunks.push_back(chunk.id);
-      });
+  reply.last_key = MakeScan(context, request.header.group, request.keys)
+                       .VisitRange(request.range, [&](const EntryView& entry) {
+                         for (const ChunkView& chunk : entry.chunks)
+                           reply.chunks.push_back(chunk.id);
+                       });
   return reply;
 }
 
 GroupSurvey::GroupSurvey(NodeContext& context, GroupIndex group, std::vector<SurveyedNode> nodes,
-                         const Options& options, std::function<void(SurveyResult)> on_done)
+                         Options options, std::function<void(SurveyResult)> on_done)
     : context_(context),
       group_(group),
-      options_(options),
+      options_(std::move(options)),
+      scan_(MakeScan(context, group, options_.keys)),
       indexed_slots_(context.groups.GetConfiguration(group)->current),
       on_done_(std::move(on_done)),
       calls_(context, group, options.call_timeout),
@@ -48,12 +57,20 @@ GroupSurvey::GroupSurvey(NodeContext& context, GroupIndex group, std::vector<Sur
     node.is_dead =
         !node.is_reachable && GetNodeState(context.groups, node.member) == NodeState::kDead;
   }
-  RequestPage("");
+  if (options_.keys && context.store.GetSummary(group).objects.object_count > 0) {
+    result_.summary.min_redundancy = context.groups.GetParameters().parity_chunk_count;
+  }
+  if (options_.keys && options_.keys->empty()) {
+    completion_timer_ = context.environment.StartTimer(
+        0s, [this] { std::exchange(on_done_, nullptr)(std::move(result_)); });
+  } else {
+    RequestPage("");
+  }
 }
 
 void GroupSurvey::RequestPage(const std::string& start_after) {
   rows_.clear();
-  range_ = ScanNextPage(context_, group_, start_after, [&](const EntryView& entry) {
+  range_ = scan_.VisitNextPage(start_after, [&](const EntryView& entry) {
     if (entry.kind == RecordKind::kValue) rows_.try_emplace(entry.stripe.id, rows_.size());
   });
   held_indexes_.assign(rows_.size() * result_.nodes.size(), kMaxChunkCount);
@@ -61,7 +78,7 @@ void GroupSurvey::RequestPage(const std::string& start_after) {
   for (size_t index = 0; index < result_.nodes.size(); ++index) {
     SurveyedNode& node = result_.nodes[index];
     if (!std::exchange(node.is_reachable, false)) continue;
-    calls_.AddCall(node.member, InventoryRequest{{}, range_},
+    calls_.AddCall(node.member, InventoryRequest{{}, range_, options_.keys},
                    [this, index](const InventoryReply& reply) { AddInventory(index, reply); });
   }
   calls_.WaitForReplies([this](bool) { EvaluatePage(); });
@@ -85,12 +102,11 @@ void GroupSurvey::EvaluatePage() {
     has_reply |= node.is_reachable;
     if (!node.is_reachable) node.state = std::max(node.state, HolderState::kUnavailable);
   }
-  const std::string last_key =
-      ScanRequestedRange(context_, group_, range_, [&](const EntryView& entry) {
-        if (entry.kind != RecordKind::kValue) return;
-        const auto row = rows_.find(entry.stripe.id);
-        if (row != rows_.end()) EvaluateStripe(entry, row->second);
-      });
+  const std::string last_key = scan_.VisitRange(range_, [&](const EntryView& entry) {
+    if (entry.kind != RecordKind::kValue) return;
+    const auto row = rows_.find(entry.stripe.id);
+    if (row != rows_.end()) EvaluateStripe(entry, row->second);
+  });
   if (!last_key.empty() && has_reply) return RequestPage(last_key);
 
   for (SurveyedNode& node : result_.nodes) {

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "node/maintenance/page_scan.h"
 #include "node/maintenance/stripe_plan.h"
 #include "node/membership/group_calls.h"
 #include "node/store/object_store.h"
@@ -58,12 +59,14 @@ class GroupSurvey {
     bool is_decoding_postponed = false;
     // Plans no further copy for a healthy stripe once the GetRepairCost of those exceeds this.
     Duration move_budget{0};
+    // If set, every other stripe is known to have all its chunks in position. Sorted.
+    std::optional<std::vector<std::string>> keys;
   };
 
   // `nodes` follows GetChunkHolders of the group's configuration. `on_done` may destroy this
   // object. Requires: the node votes in `group`, and one of `nodes` is reachable.
   GroupSurvey(NodeContext& context, GroupIndex group, std::vector<SurveyedNode> nodes,
-              const Options& options, std::function<void(SurveyResult)> on_done);
+              Options options, std::function<void(SurveyResult)> on_done);
 
  private:
   using NodeIndexes = absl::InlinedVector<size_t, kMaxSlotCount + 2>;
@@ -79,10 +82,12 @@ class GroupSurvey {
   NodeContext& context_;
   const GroupIndex group_;
   const Options options_;
+  const PageScan scan_;
   MemberSet indexed_slots_;  // Each incarnation is the index of its slot.
   std::function<void(SurveyResult)> on_done_;
   GroupCalls calls_;
   SurveyResult result_;
+  Handle completion_timer_;
 
   // The current page: one row for each stripe that was committed before the inventories were
   // requested, with one column for each node.

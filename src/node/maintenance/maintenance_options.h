@@ -28,7 +28,7 @@ struct MaintenanceOptions {
   Duration silent_member_timeout = 60s;
 
   // Keys that the coordinator covers with one request.
-  size_t page_key_count = 1024;
+  size_t page_key_count = 512;
   // Tasks that one round assigns to one member.
   size_t max_assigned_task_count = 512;
   // Tasks that a node queues for all its groups. Beyond this it drops the least urgent ones.

@@ -2,7 +2,8 @@
 
 namespace stripecache {
 
-MaintenanceService::MaintenanceService(NodeContext& context, SourceReleaseCallback release_sources)
+MaintenanceService::MaintenanceService(NodeContext& context, const UploadTracker& uploads,
+                                       SourceReleaseCallback release_sources)
     : context_(context),
       release_sources_(std::move(release_sources)),
       repair_queue_(context),
@@ -14,10 +15,10 @@ MaintenanceService::MaintenanceService(NodeContext& context, SourceReleaseCallba
       }) {
   RegisterCheckpointHandlers(context);
   context.dispatcher.RegisterHandler<ProbeRequest>(
-      [this](const ProbeRequest& request, const Responder<ProbeRequest>& responder) {
+      [this, &uploads](const ProbeRequest& request, const Responder<ProbeRequest>& responder) {
         const Status status = CheckReceiver(request.header);
         if (!status.IsOk()) return responder.SendError(status);
-        const ProbeReply reply = DescribeGroup(context_, request.header);
+        const ProbeReply reply = DescribeGroup(context_, uploads, request.header);
         const auto coordinator = coordinators_.find(request.header.group);
         if (reply.is_voter && coordinator != coordinators_.end()) {
           coordinator->second.HandleProbe(request);

@@ -3,6 +3,7 @@
 
 #include <map>
 
+#include "node/data/upload_tracker.h"
 #include "node/maintenance/group_coordinator.h"
 #include "node/maintenance/redundancy_reporter.h"
 #include "node/maintenance/repair_queue.h"
@@ -14,7 +15,8 @@ class MaintenanceService {
  public:
   // Registers the handlers of maintenance_messages.h. `release_sources` must not change the group
   // table before it returns.
-  MaintenanceService(NodeContext& context, SourceReleaseCallback release_sources);
+  MaintenanceService(NodeContext& context, const UploadTracker& uploads,
+                     SourceReleaseCallback release_sources);
 
   // Sums the last surveys of the groups that this node coordinates.
   RedundancySummary GetRedundancy() const;

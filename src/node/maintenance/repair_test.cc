@@ -142,8 +142,11 @@ TEST_F(RepairTest, RebuildsLeastRedundantStripesFirstAtTheLimitedRate) {
   GetStore(FindNode(urgent, index)).FreeChunk(0, urgent.key, urgent.GetChunkId(index));
   KillAndReplaceMember(5, 16);
 
+  // The first round starts after a random delay, which is no part of the rate.
+  ASSERT_TRUE(
+      network.RunUntil([&] { return processes[16]->GetCounter("repair.read_bytes") > 0; }, 3s));
   const TimePoint start = network.GetTime();
-  ASSERT_TRUE(WaitUntilInPosition({urgent}, 5s));
+  ASSERT_TRUE(WaitUntilInPosition({urgent}, 2s));
   EXPECT_EQ(GetStore(16).GetSummary(0).chunk_count, 1);
   ASSERT_TRUE(WaitUntilInPosition(affected, 60s));
   const double rate = static_cast<double>(processes[16]->GetCounter("repair.read_bytes")) /
@@ -197,8 +200,10 @@ TEST_F(RepairTest, GroupsOfOneSourceShareItsRateLimit) {
   for (GroupConfiguration other = configuration; ++other.group < parameters.group_count;) {
     nodes[5]->GetContext().groups.InstallConfiguration(other);
   }
-  network.RunFor(20s);
-  EXPECT_NEAR(network.GetCounter("repair.copied_chunk"), 50, 15);
+  // A round assigns up to 10 s of copies at once, so their count at a fixed time varies widely.
+  const TimePoint start = network.GetTime();
+  ASSERT_TRUE(network.RunUntil([&] { return network.GetCounter("repair.copied_chunk") >= 100; }));
+  EXPECT_NEAR(ToSeconds(network.GetTime() - start), 40, 12);
 }
 
 TEST_F(RepairTest, KeepsSourceUntilItsPendingChunkIsCommittedOrFenced) {

@@ -3,9 +3,9 @@
 #include <spdlog/spdlog.h>
 
 #include "common/text.h"
+#include "node/maintenance/page_scan.h"
 #include "node/membership/group_table.h"
 #include "node/node_options.h"
-#include "node/store/page_scan.h"
 
 namespace stripecache {
 
@@ -45,7 +45,8 @@ bool Scrubber::ListNextChunks() {
     return false;
   }
   group_ = *group;
-  const KeyRange range = ScanNextPage(context_, group_, start_after_, [&](const EntryView& entry) {
+  const PageScan scan{context_.store, group_, context_.options.maintenance.page_key_count};
+  const KeyRange range = scan.VisitNextPage(start_after_, [&](const EntryView& entry) {
     for (const ChunkView& chunk : entry.chunks)
       chunks_.push_back({std::string(entry.key), chunk.id});
   });

@@ -52,7 +52,7 @@ std::optional<Entry> GroupStore::FindEntry(std::string_view key) const {
 
 bool GroupStore::ReplaceEntry(std::string_view key, std::optional<Entry> previous,
                               const EntryHeader& header, std::string extension) {
-  if (!previous && rows_.size() > summary_.objects.object_count + summary_.tombstone_count) {
+  if (!previous && HasRowsWithoutRecord()) {
     previous = FindRow(key);
   }
   Entry entry{header, std::move(extension)};
@@ -204,12 +204,64 @@ void GroupStore::VisitEntries(std::string_view start_after,
   while (should_continue && unreferenced != end) visit_key(unreferenced->first, {});
 }
 
+void GroupStore::VisitChangedEntries(std::string_view start_after, const Version& version,
+                                     absl::FunctionRef<bool(const EntryView&)> visit) const {
+  if (rows_.size() == 0 || HasRowsWithoutRecord()) return VisitEntries(start_after, visit);
+  bool should_continue = true;
+  auto unreferenced = unreferenced_chunks_.upper_bound(start_after);
+  for (size_t index = ranges_.FindRangeAfter(start_after);
+       should_continue && index < ranges_.size(); ++index) {
+    const RangeSummary& range = ranges_[index];
+    const auto is_in_range = [&](std::string_view key) {
+      return index + 1 == ranges_.size() || key <= ranges_[index + 1].start_after;
+    };
+    const auto has_unreferenced_chunk = [&] {
+      return unreferenced != unreferenced_chunks_.end() && is_in_range(unreferenced->first);
+    };
+    if (range.highest_version <= version && range.tombstone_count == 0 && !has_unreferenced_chunk())
+      continue;
+    VisitEntries(std::max<std::string_view>(start_after, range.start_after),
+                 [&](const EntryView& entry) {
+                   if (!is_in_range(entry.key)) return false;
+                   should_continue = visit(entry);
+                   return should_continue;
+                 });
+    while (should_continue && has_unreferenced_chunk()) ++unreferenced;
+  }
+}
+
+bool GroupStore::VisitEntry(std::string_view key,
+                            absl::FunctionRef<bool(const EntryView&)> visit) const {
+  const EntryHeader header = FindEntry(key).value_or(Entry()).header;
+  return visit({key, header.kind, header.version, header.stripe, GetChunks(key)});
+}
+
 void GroupStore::VisitRecords(size_t range_index,
                               absl::FunctionRef<void(const RecordView&)> visit) const {
   ranges_.VisitRows(range_index, [&](std::string_view key, std::string_view row) {
     const RecordView record{key, DecodeEntryHeader(row), row};
     if (HasRecord(record.header)) visit(record);
   });
+}
+
+std::optional<std::vector<std::string>> GroupStore::ListMisplacedKeys(SlotNumber slot) {
+  constexpr size_t kMaxKeyCount = 128;
+  if (std::exchange(slot_, slot) != slot) {
+    for (size_t index = 0; index < ranges_.size(); ++index) ranges_.MarkMisplaced(index, true);
+  }
+  std::vector<std::string> keys;
+  WorkBudget budget;
+  for (size_t index = 0; index < ranges_.size(); ++index) {
+    if (!ranges_[index].may_have_misplaced_chunk) continue;
+    if (budget.IsExhausted() || keys.size() > kMaxKeyCount) return {};
+    budget.AddCost(kRowVisitCost, ranges_[index].row_count);
+    const size_t previous_count = keys.size();
+    VisitRecords(index, [&](const RecordView& record) {
+      if (IsMisplaced(record.key, record.header)) keys.emplace_back(record.key);
+    });
+    ranges_.MarkMisplaced(index, keys.size() > previous_count);
+  }
+  return keys;
 }
 
 void GroupStore::DiscardRecords() {
@@ -297,6 +349,14 @@ bool GroupStore::RelocateRange(size_t range_index, WorkBudget& budget) {
   return true;
 }
 
+bool GroupStore::IsMisplaced(std::string_view key, const EntryHeader& header) const {
+  if (header.kind != RecordKind::kValue) return false;
+  if (!slot_) return true;
+  const auto position = static_cast<uint8_t>(GetPermutedPosition(key, *slot_));
+  return header.chunk_index ? header.chunk_index != position
+                            : position < header.stripe.GetChunkCount();
+}
+
 std::optional<Entry> GroupStore::FindRow(std::string_view key) const {
   const std::optional<std::string_view> value = rows_.FindValue(key);
   if (!value) return {};
@@ -323,7 +383,7 @@ void GroupStore::CountChange(std::string_view key, const EntryHeader* previous,
   if (previous != nullptr) CountRow(key, *previous, false);
   if (current != nullptr) CountRow(key, *current, true);
   summary_.modification_count = ++totals_.modification_count;
-  ranges_.RecordChange(key, previous, current, summary_.modification_count);
+  ranges_.RecordChange(key, previous, current, current != nullptr && IsMisplaced(key, *current));
 }
 
 void GroupStore::CountRow(std::string_view key, const EntryHeader& header, bool is_added) {

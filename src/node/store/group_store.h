@@ -15,6 +15,7 @@
 #include "node/store/range_index.h"
 #include "node/store/store_totals.h"
 #include "node/store/work_budget.h"
+#include "placement/key_placement.h"
 #include "protocol/record.h"
 #include "protocol/storage_messages.h"
 #include "storage/memory_pool.h"
@@ -111,7 +112,15 @@ class GroupStore {
   // change the group.
   void VisitEntries(std::string_view start_after,
                     absl::FunctionRef<bool(const EntryView&)> visit) const;
+  // The same, but may skip each key that has a value up to `version` and no unreferenced chunk.
+  void VisitChangedEntries(std::string_view start_after, const Version& version,
+                           absl::FunctionRef<bool(const EntryView&)> visit) const;
+  // Returns the result of `visit`.
+  bool VisitEntry(std::string_view key, absl::FunctionRef<bool(const EntryView&)> visit) const;
   void VisitRecords(size_t range_index, absl::FunctionRef<void(const RecordView&)> visit) const;
+
+  // See ObjectStore::ListMisplacedKeys.
+  std::optional<std::vector<std::string>> ListMisplacedKeys(SlotNumber slot);
 
   // Discards the records and the versions in constant time. The chunks become unreferenced.
   void DiscardRecords();
@@ -136,6 +145,11 @@ class GroupStore {
   bool HasRecord(const EntryHeader& header) const {
     return header.kind != RecordKind::kNoRecord && header.discard_count == discard_count_;
   }
+  bool HasRowsWithoutRecord() const {
+    return rows_.size() > summary_.objects.object_count + summary_.tombstone_count;
+  }
+  // Returns true for every value while `slot_` is unknown.
+  bool IsMisplaced(std::string_view key, const EntryHeader& header) const;
   // Unlike FindEntry, also returns a row whose record was discarded.
   std::optional<Entry> FindRow(std::string_view key) const;
   // Returns the first key above `start_after` that has a row, or an empty string.
@@ -160,6 +174,7 @@ class GroupStore {
   GroupSummary summary_;
   RowTable rows_;
   RangeIndex ranges_{rows_};
+  std::optional<SlotNumber> slot_;  // Of the last ListMisplacedKeys.
   uint8_t discard_count_ = 0;
   // The `discard_count_` at which RemoveDiscardedRecords last finished, and its position since.
   uint8_t removed_discard_count_ = 0;

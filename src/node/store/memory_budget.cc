@@ -11,7 +11,6 @@ namespace stripecache {
 namespace {
 
 constexpr Duration kMeasurementInterval = 10ms;
-constexpr Duration kAdmissionTimeout = 500ms;
 constexpr Duration kHeapTrimInterval = 5s;
 // Absorbs what the rest of the process allocates until eviction and compaction have made room.
 constexpr uint64_t kMinMarginBytes = 3 * kMiB;
@@ -74,27 +73,14 @@ Status MemoryBudget::ValidateChunkSize(uint64_t size_bytes) const {
                    size_bytes, options_.memory_bytes, GetMaxChunkBytes(highest_limit_bytes_));
 }
 
-Status MemoryBudget::AdmitSet(uint64_t writer_id, uint64_t chunk_bytes, TimePoint now) {
-  // A small chunk is cheap to reject later, and the upload of an oversized one reports the error.
-  if (chunk_bytes < kMinLargeChunkBytes || chunk_bytes > GetMaxChunkBytes(highest_limit_bytes_))
-    return {};
-  std::erase_if(admissions_, [&](const Admission& admission) {
-    return admission.deadline <= now || admission.writer_id == writer_id;
-  });
-  uint64_t used_bytes = GetTransientBytes();
-  for (const Admission& admission : admissions_) used_bytes += admission.chunk_bytes;
+Status MemoryBudget::CheckRoomForUpload(uint64_t chunk_bytes, uint64_t admitted_bytes) const {
+  const uint64_t used_bytes = GetTransientBytes() + admitted_bytes;
   if (used_bytes >= std::max(GetTransientLimit(),
                              SubtractSaturating(limit_bytes_, GetObjectBytes() + chunk_bytes))) {
     return MakeError(StatusCode::kOverloaded,
                      "unfinished sets and reads hold {} bytes of a full node", used_bytes);
   }
-  admissions_.push_back({writer_id, chunk_bytes, now + kAdmissionTimeout});
   return {};
-}
-
-void MemoryBudget::ReleaseAdmission(uint64_t writer_id) {
-  std::erase_if(admissions_,
-                [&](const Admission& admission) { return admission.writer_id == writer_id; });
 }
 
 void MemoryBudget::RecordRejection(uint64_t size_bytes) {

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <cstdint>
-#include <vector>
 
 #include "node/store/store_totals.h"
 #include "storage/memory_pool.h"
@@ -23,10 +22,8 @@ class MemoryBudget {
 
   // Fails with kInvalidArgument if evicting everything would not make room for the chunk.
   Status ValidateChunkSize(uint64_t size_bytes) const;
-  // Admits a set before its writer encodes or sends anything, unless the sets in progress use all
-  // the memory that uploads can get. Its chunk then counts until ReleaseAdmission or a timeout.
-  Status AdmitSet(uint64_t writer_id, uint64_t chunk_bytes, TimePoint now);
-  void ReleaseAdmission(uint64_t writer_id);
+  // Fails with kOverloaded if unfinished calls and `admitted_bytes` use all that uploads can get.
+  Status CheckRoomForUpload(uint64_t chunk_bytes, uint64_t admitted_bytes) const;
   void RecordRejection(uint64_t size_bytes);
   // Call once a second.
   void DecayDemand();
@@ -41,12 +38,6 @@ class MemoryBudget {
   uint64_t GetGraceLimit() const;
 
  private:
-  struct Admission {
-    uint64_t writer_id = 0;
-    uint64_t chunk_bytes = 0;
-    TimePoint deadline;
-  };
-
   // What P5 leaves for optional uses of memory, after the chunks, the rows and the process.
   uint64_t GetOverheadAllowance() const;
   // What eviction, or the end of a rebalancing, can free.
@@ -59,7 +50,6 @@ class MemoryBudget {
   const NodeOptions& options_;
   MemoryPool& pool_;
   const StoreTotals& totals_;
-  std::vector<Admission> admissions_;
   TimePoint next_measurement_time_;
   TimePoint next_heap_trim_time_;
   uint64_t limit_bytes_ = 0;

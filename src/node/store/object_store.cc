@@ -217,24 +217,6 @@ int ObjectStore::GetMaxStripeChunkCount() const {
   return chunk_count;
 }
 
-std::shared_ptr<const void> ObjectStore::RegisterUpload(GroupIndex group, const Version& version) {
-  std::erase_if(uploads_, [](const auto& upload) { return upload.expired(); });
-  auto upload = std::make_shared<const Upload>(group, version);
-  uploads_.push_back(upload);
-  return upload;
-}
-
-std::optional<Version> ObjectStore::GetOldestUploadVersion(GroupIndex group) const {
-  std::optional<Version> oldest;
-  for (const auto& registration : uploads_) {
-    const std::shared_ptr<const Upload> upload = registration.lock();
-    if (upload && upload->first == group && (!oldest || upload->second < *oldest)) {
-      oldest = upload->second;
-    }
-  }
-  return oldest;
-}
-
 Status ObjectStore::AdmitWrite(GroupIndex group, std::string_view key) const {
   const uint64_t tombstone_bytes =
       totals_.tombstone_key_bytes + totals_.tombstone_count * kTombstoneOverheadBytes;

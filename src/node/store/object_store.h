@@ -72,6 +72,12 @@ class ObjectStore {
   // `visit` must not change the store. An expired value appears as a value until it is replaced.
   void VisitEntries(GroupIndex group, std::string_view start_after,
                     absl::FunctionRef<bool(const EntryView&)> visit) const;
+  // Returns the values of which the node does not hold exactly the chunk that belongs in `slot`.
+  // Returns nothing if there are many, or if finding them takes several calls.
+  std::optional<std::vector<std::string>> ListMisplacedKeys(GroupIndex group, SlotNumber slot) {
+    GroupStore* state = groups_.FindGroup(group);
+    return state != nullptr ? state->ListMisplacedKeys(slot) : std::vector<std::string>();
+  }
   // Discards the records and zeroes the versions. The chunks stay, and a record that is merged
   // later references its chunk again. Like DropGroup, takes constant time and frees memory
   // afterwards.
@@ -119,14 +125,11 @@ class ObjectStore {
   // Returns the largest k+m among the stored records, or 0.
   int GetMaxStripeChunkCount() const;
 
-  MemoryBudget& GetBudget() { return budget_; }
-  // The upload counts as in progress as long as the returned pointer exists.
-  std::shared_ptr<const void> RegisterUpload(GroupIndex group, const Version& version);
-  std::optional<Version> GetOldestUploadVersion(GroupIndex group) const;
+  const MemoryBudget& GetBudget() const { return budget_; }
   // Fails with kOverloaded if the key has no record and the group has too many tombstones.
   Status AdmitWrite(GroupIndex group, std::string_view key) const;
 
-  // The remaining methods serve eviction.
+  // The remaining methods serve eviction and maintenance.
 
   // `listener` runs after a change that leaves GetDeficit() positive. It must not change the store.
   void SetDeficitListener(std::function<void()> listener) { on_deficit_ = std::move(listener); }
@@ -134,6 +137,7 @@ class ObjectStore {
   uint64_t GetDeficit() const;
   const StoreTotals& GetTotals() const { return totals_; }
   GroupStoreMap& GetGroups() { return groups_; }
+  const GroupStoreMap& GetGroups() const { return groups_; }
   // Returns the bytes that the node has stored since its start, divided by its memory.
   double GetTurnovers() const { return turnovers_; }
   bool IsExpired(const EntryHeader& header) const;
@@ -143,8 +147,6 @@ class ObjectStore {
   void UpdateHistory(GroupIndex group, std::string_view key, Entry& entry, AccessHistory history);
 
  private:
-  using Upload = std::pair<GroupIndex, Version>;
-
   Record ConvertToRecord(Entry entry) const;
   uint32_t GetTimeSeconds() const;
   // If memory is short, ends grace periods and starts eviction and compaction.
@@ -160,7 +162,6 @@ class ObjectStore {
   Compactor compactor_{environment_, *pool_, groups_, budget_};
   GraceQueue grace_queue_;
   std::function<void()> on_deficit_;
-  std::vector<std::weak_ptr<const Upload>> uploads_;
   double turnovers_ = 0;
   uint64_t sent_bytes_ = 0;
   Handle tick_timer_;

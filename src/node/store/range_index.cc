@@ -37,14 +37,14 @@ void RangeIndex::VisitRows(size_t index, RowVisitor visit) const {
 }
 
 void RangeIndex::RecordChange(std::string_view key, const EntryHeader* previous,
-                              const EntryHeader* current, uint64_t modification_count) {
+                              const EntryHeader* current, bool is_misplaced) {
   if (ranges_.empty()) ranges_.emplace_back();
   // No key is empty, so each is above the start of the first range.
   const size_t index =
       std::ranges::lower_bound(ranges_, key, std::less(), &RangeSummary::start_after) -
       ranges_.begin() - 1;
   RangeSummary& range = ranges_[index];
-  range.modification_count = modification_count;
+  range.may_have_misplaced_chunk |= is_misplaced;
   if (previous != nullptr) CountRow(range, *previous, false);
   if (current != nullptr) CountRow(range, *current, true);
   if (range.row_count > kMaxRowCount) return SplitRange(index);
@@ -57,7 +57,7 @@ void RangeIndex::RecordChange(std::string_view key, const EntryHeader* previous,
 
 void RangeIndex::RefreshRange(size_t index) {
   RangeSummary range{.start_after = ranges_[index].start_after,
-                     .modification_count = ranges_[index].modification_count};
+                     .may_have_misplaced_chunk = ranges_[index].may_have_misplaced_chunk};
   VisitRows(index, [&](std::string_view, std::string_view value) {
     CountRow(range, DecodeEntryHeader(value), true);
   });
@@ -83,7 +83,7 @@ void RangeIndex::MergeIfSmall(size_t left_index) {
     return;
   }
   left.row_count += right.row_count;
-  left.modification_count = std::max(left.modification_count, right.modification_count);
+  left.may_have_misplaced_chunk |= right.may_have_misplaced_chunk;
   ranges_.erase(ranges_.begin() + static_cast<ptrdiff_t>(left_index + 1));
   RefreshRange(left_index);
 }

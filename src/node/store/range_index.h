@@ -18,7 +18,7 @@ struct RangeSummary {
   // Bounds, which the removal of a row does not tighten.
   Version highest_version;
   Duration earliest_expiry = Duration::max();
-  uint64_t modification_count = 0;  // StoreTotals::modification_count after the last change.
+  bool may_have_misplaced_chunk = false;
   uint8_t row_count = 0;
   uint8_t tombstone_count = 0;
   std::array<uint8_t, kSizeClassCount> stripe_counts{};  // By size class.
@@ -41,7 +41,10 @@ class RangeIndex {
   // Call after each change of the table. `previous` is null for a new row, and `current` for an
   // erased one.
   void RecordChange(std::string_view key, const EntryHeader* previous, const EntryHeader* current,
-                    uint64_t modification_count);
+                    bool is_misplaced);
+  void MarkMisplaced(size_t index, bool may_have_misplaced_chunk) {
+    ranges_[index].may_have_misplaced_chunk = may_have_misplaced_chunk;
+  }
   // Recomputes the summary from the rows, which tightens its bounds.
   void RefreshRange(size_t index);
 

@@ -1,0 +1,41 @@
+// The sets in progress on a node, from their reservation to the end of their upload.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <utility>
+#include <vector>
+
+#include "node/store/memory_budget.h"
+#include "placement/cluster_map.h"
+
+namespace stripecache {
+
+class UploadTracker {
+ public:
+  explicit UploadTracker(const MemoryBudget& budget) : budget_(budget) {}
+
+  // Admits a set before its writer encodes or sends anything. Fails with kOverloaded if the sets in
+  // progress use all the memory that uploads can get. The chunk then counts until ReleaseAdmission
+  // or a timeout.
+  Status AdmitSet(uint64_t writer_id, uint64_t chunk_bytes, TimePoint now);
+  void ReleaseAdmission(uint64_t writer_id);
+
+  // The upload counts as in progress as long as the returned pointer exists.
+  std::shared_ptr<const void> RegisterUpload(GroupIndex group, const Version& version);
+  std::optional<Version> GetOldestUploadVersion(GroupIndex group) const;
+
+ private:
+  struct Admission {
+    uint64_t writer_id = 0;
+    uint64_t chunk_bytes = 0;
+    TimePoint deadline;
+  };
+  using Upload = std::pair<GroupIndex, Version>;
+
+  const MemoryBudget& budget_;
+  std::vector<Admission> admissions_;
+  std::vector<std::weak_ptr<const Upload>> uploads_;
+};
+
+}  // namespace stripecache
