@@ -58,6 +58,12 @@ groups:
         annotations:
           summary: "{{ $value }} nodes are unreachable or dead."
 
+      - alert: StripecacheNodeProblem
+        expr: max by (node, problem) (stripecache_node_problem) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Node {{ $labels.node }} has the problem {{ $labels.problem }}."
+
       - alert: StripecacheTooFewRacks
         expr: max(stripecache_max_slots_per_rack) > max(stripecache_parity_chunks)
         for: 1h

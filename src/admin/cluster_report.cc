@@ -83,6 +83,11 @@ std::vector<NodeReport> ListNodes(const ClusterObservation& observation) {
   if (observation.leader_status) {
     for (const NodeStatus& entry : observation.leader_status->nodes)
       nodes.push_back({{entry.node}});
+    for (const auto& [node_id, problem] : observation.leader_status->diagnoses) {
+      for (NodeReport& entry : nodes) {
+        if (entry.node.node_id == node_id) entry.problem = problem;
+      }
+    }
   } else {
     for (const NodeInfo& node : observation.map.nodes) nodes.push_back({{node}});
   }
@@ -211,6 +216,9 @@ std::vector<std::string> ListWarnings(const ClusterObservation& observation,
         "replaced");
     return warnings;
   }
+  for (const auto& [node_id, problem] : observation.leader_status->diagnoses) {
+    warnings.push_back(fmt::format("node {} {}", QuoteText(node_id), DescribeNodeProblem(problem)));
+  }
   for (const Address& controller : observation.unreachable_controllers) {
     warnings.push_back(
         fmt::format("the standby controller {} did not answer, so it cannot take over",
@@ -233,7 +241,7 @@ std::vector<std::string> ListWarnings(const ClusterObservation& observation,
 
 bool ClusterReport::IsHealthy() const {
   const auto is_stable = [](const NodeReport& entry) {
-    return entry.node.state == NodeState::kUp ||
+    return (entry.node.state == NodeState::kUp && !entry.problem) ||
            (entry.node.state != NodeState::kJoining && entry.slot_count == 0);
   };
   return leader_address && unavailable_group_count == 0 && !IsRebalancing() &&

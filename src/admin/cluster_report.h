@@ -34,6 +34,7 @@ struct NodeReport : NodeStatus {
   std::optional<NodeStatistics> statistics;  // Absent if the node did not answer.
   // Whether killing this one node now would lose no object and leave each of its groups a quorum.
   bool is_safe_to_stop = false;
+  std::optional<NodeProblem> problem;
 };
 
 struct ClusterReport {

@@ -45,14 +45,15 @@ std::string FormatNodeTable(const ClusterReport& report) {
       {"NODE", "STATE", "RACK", "ADDRESS", "USED", "LIMIT", "SENT", "SLOTS", "SAFE TO STOP"}};
   for (const NodeReport& entry : report.nodes) {
     const NodeInfo& node = entry.node;
+    std::string state(GetNodeStateName(node.state));
+    if (entry.problem) state += fmt::format(",{}", GetNodeProblemName(*entry.problem));
     const char* stop_advice = entry.is_safe_to_stop ? "yes" : "NO";
-    rows.push_back({EscapeText(node.node_id), std::string(GetNodeStateName(node.state)),
-                    EscapeText(node.rack), FormatAddress(node.member.address),
-                    entry.statistics ? FormatSize(entry.statistics->used_bytes) : "-",
-                    FormatSize(node.memory_bytes),
-                    entry.statistics ? FormatSize(entry.statistics->sent_bytes) : "-",
-                    std::to_string(entry.slot_count),
-                    entry.IsDrained() ? "yes, holds no data" : stop_advice});
+    rows.push_back(
+        {EscapeText(node.node_id), state, EscapeText(node.rack), FormatAddress(node.member.address),
+         entry.statistics ? FormatSize(entry.statistics->used_bytes) : "-",
+         FormatSize(node.memory_bytes),
+         entry.statistics ? FormatSize(entry.statistics->sent_bytes) : "-",
+         std::to_string(entry.slot_count), entry.IsDrained() ? "yes, holds no data" : stop_advice});
   }
   return FormatTable(rows);
 }
@@ -153,20 +154,22 @@ std::string FormatReportAsJson(const ClusterReport& report) {
   }
   for (const NodeReport& entry : report.nodes) {
     const NodeStatistics statistics = entry.statistics.value_or(NodeStatistics());
-    json["nodes"].push_back({{"id", entry.node.node_id},
-                             {"state", GetNodeStateName(entry.node.state)},
-                             {"address", FormatAddress(entry.node.member.address)},
-                             {"rack", entry.node.rack},
-                             {"memory_bytes", entry.node.memory_bytes},
-                             {"resident_bytes", statistics.resident_bytes},
-                             {"used_bytes", statistics.used_bytes},
-                             {"sent_bytes", statistics.sent_bytes},
-                             {"chunk_bytes", statistics.chunk_bytes},
-                             {"chunk_count", statistics.chunk_count},
-                             {"record_count", statistics.record_count},
-                             {"slot_count", entry.slot_count},
-                             {"drained", entry.IsDrained()},
-                             {"safe_to_stop", entry.is_safe_to_stop}});
+    json["nodes"].push_back(
+        {{"id", entry.node.node_id},
+         {"state", GetNodeStateName(entry.node.state)},
+         {"problem", entry.problem ? Json(GetNodeProblemName(*entry.problem)) : Json()},
+         {"address", FormatAddress(entry.node.member.address)},
+         {"rack", entry.node.rack},
+         {"memory_bytes", entry.node.memory_bytes},
+         {"resident_bytes", statistics.resident_bytes},
+         {"used_bytes", statistics.used_bytes},
+         {"sent_bytes", statistics.sent_bytes},
+         {"chunk_bytes", statistics.chunk_bytes},
+         {"chunk_count", statistics.chunk_count},
+         {"record_count", statistics.record_count},
+         {"slot_count", entry.slot_count},
+         {"drained", entry.IsDrained()},
+         {"safe_to_stop", entry.is_safe_to_stop}});
   }
   return json.dump(2, ' ', false, Json::error_handler_t::replace) + "\n";
 }

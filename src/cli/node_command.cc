@@ -9,6 +9,7 @@
 #include "common/text.h"
 #include "common/units.h"
 #include "metrics/node_metrics.h"
+#include "net/name_resolver.h"
 #include "node/membership/group_table.h"
 #include "node/membership/membership_service.h"
 #include "node/membership/node_state_file.h"
@@ -99,7 +100,10 @@ Status RunNode(const NodeArguments& arguments) {
     return MakeError(StatusCode::kInvalidArgument, "--memory is {}, but must be at least {}",
                      FormatSize(options.memory_bytes), FormatSize(kMinMemoryBytes));
   }
-  ASSIGN_OR_RETURN(options.controllers, ResolveAddressList(arguments.daemon.controller_addresses));
+  ASSIGN_OR_RETURN(auto controller_names, ResolveNameList(arguments.daemon.controller_addresses));
+  const NameResolver controllers(std::move(controller_names));
+  options.controllers = controllers.GetAddresses();
+  options.membership.resolve_controllers = [&controllers] { return controllers.GetAddresses(); };
   EventLoopOptions loop_options;
   loop_options.max_buffered_bytes =
       std::min(loop_options.max_buffered_bytes, options.memory_bytes / kTransportMemoryDivisor);

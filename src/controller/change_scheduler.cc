@@ -15,6 +15,8 @@ constexpr size_t kMinProposalsPerTick = 4;
 constexpr size_t kBacklogDivisor = 10;
 // This many nodes drain all their slots at once. More nodes share that number of slots.
 constexpr double kUnlimitedDrainCount = 2;
+// Limits how long the joins of other nodes postpone the rebalancing to a node.
+constexpr int kMaxRebalanceDelayFactor = 5;
 
 }  // namespace
 
@@ -36,9 +38,10 @@ Status ChangeScheduler::ValidateDrain(const std::vector<std::string>& node_ids) 
   size_t remaining_count = 0;
   size_t stripe_chunk_count = 0;
   for (const RegisteredNode& node : registry_.GetNodes()) {
-    if (registry_.HasFailed(node.GetIncarnation())) continue;
+    if (registry_.NeedsReplacement(node.GetIncarnation())) continue;
     stripe_chunk_count = std::max<size_t>(stripe_chunk_count, node.max_stripe_chunk_count);
-    remaining_count += !node.IsLeaving() && !absl::c_linear_search(node_ids, node.info.node_id);
+    remaining_count += !node.IsLeaving() && !node.is_unstable &&
+                       !absl::c_linear_search(node_ids, node.info.node_id);
   }
   if (remaining_count < GetMinSlotCount(parameters_)) {
     return MakeError(StatusCode::kRefused,
@@ -58,18 +61,23 @@ PlannerInput ChangeScheduler::BuildPlannerInput() const {
   const bool can_drain = ValidateDrain().IsOk();
   PlannerInput input{.rack_slot_limit = parameters_.parity_chunk_count};
   for (const RegisteredNode& node : registry_.GetNodes()) {
-    NodeDisposition disposition = NodeDisposition::kStaying;
-    if (registry_.HasFailed(node.GetIncarnation())) {
-      disposition = NodeDisposition::kFailed;
+    PlannerNode& planned = input.nodes.emplace_back(
+        PlannerNode{node.info.member, node.info.rack, node.info.memory_bytes});
+    bool counts_toward_slots = true;
+    if (registry_.NeedsReplacement(node.GetIncarnation())) {
+      planned.disposition = NodeDisposition::kFailed;
       // A small cluster keeps N for a while, in case the node is only restarting.
-      input.slot_count +=
-          !node.is_superseded && node.suspicion < options_.failure_detection.replacement_timeout;
+      counts_toward_slots = !node.is_superseded && !node.is_quarantined &&
+                            node.suspicion < options_.failure_detection.replacement_timeout;
     } else if (node.IsLeaving() && can_drain) {
-      disposition = NodeDisposition::kDraining;
-    } else {
-      ++input.slot_count;
+      planned.disposition = NodeDisposition::kDraining;
+      counts_toward_slots = false;
     }
-    input.nodes.push_back({node.info.member, node.info.rack, node.info.memory_bytes, disposition});
+    if (node.is_unstable && can_drain) {
+      planned.memory_bytes = 0;
+      counts_toward_slots = false;
+    }
+    input.slot_count += counts_toward_slots;
   }
   input.slot_count = std::max(std::min<size_t>(input.slot_count, options_.max_slot_count),
                               GetMinSlotCount(parameters_));
@@ -99,10 +107,7 @@ size_t ChangeScheduler::GetPendingSlotCount(IncarnationId incarnation) const {
 }
 
 ChangeScheduler::NodeCounts ChangeScheduler::ComputeRebalanceQuotas() const {
-  if (pending_slot_counts_.empty() ||
-      environment_.GetTime() < registry_.GetLastJoinTime() + options_.rebalance_delay) {
-    return {};
-  }
+  if (pending_slot_counts_.empty()) return {};
   NodeCounts final_slot_counts = pending_slot_counts_;
   // A node that returns still has the chunks of its former groups, which leave no room for others.
   NodeCounts free_slot_counts = pending_slot_counts_;
@@ -123,7 +128,12 @@ ChangeScheduler::NodeCounts ChangeScheduler::ComputeRebalanceQuotas() const {
   for (const auto& [incarnation, slot_count] : final_slot_counts) {
     const auto limit = static_cast<int>(std::ceil(slot_count * options_.rebalance_slot_fraction));
     int& quota = quotas[incarnation];
-    quota = std::min(quota + limit, free_slot_counts[incarnation]);
+    const TimePoint start_time = std::min(registry_.GetLastJoinTime() + options_.rebalance_delay,
+                                          registry_.GetNode(incarnation).join_time +
+                                              kMaxRebalanceDelayFactor * options_.rebalance_delay);
+    quota = environment_.GetTime() < start_time
+                ? 0
+                : std::min(quota + limit, free_slot_counts[incarnation]);
   }
   return quotas;
 }

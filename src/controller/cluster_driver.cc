@@ -76,6 +76,9 @@ ClusterStatus ClusterDriver::GetStatus() {
   }
   absl::c_copy(recovery_.GetNodeIdsToDeclareDead(),
                std::back_inserter(status.node_ids_to_declare_dead));
+  for (const RegisteredNode& node : registry_.GetNodes()) {
+    if (node.problem) status.diagnoses.push_back({node.info.node_id, *node.problem});
+  }
   return status;
 }
 
@@ -165,7 +168,7 @@ void ClusterDriver::StartChanges() {
 
 void ClusterDriver::AdvanceGroup(GroupIndex group, bool must_await_failed_members) {
   GroupDriver& driver = drivers_[group];
-  const auto has_failed = std::bind_front(&NodeRegistry::HasFailed, &registry_);
+  const auto has_failed = std::bind_front(&NodeRegistry::NeedsReplacement, &registry_);
   const auto is_exempt = [&](IncarnationId member) {
     // Without a quorum of `current`, the group is unavailable until the change completes.
     const MemberSet& current = driver.GetConfiguration().current;

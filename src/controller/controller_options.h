@@ -22,6 +22,14 @@ struct FailureDetectionOptions {
   Duration dead_timeout = 30min;
   // Until a dead node that no group names is removed from the map.
   Duration removal_timeout = 1h;
+
+  // For how much longer a node's peers must find it slow than not, until it is reported as slow and
+  // until it loses its slots. Both exceed the pauses that replacement_timeout tolerates.
+  Duration slow_timeout = 8s;
+  Duration quarantine_timeout = 25s;
+  // A node that repeatedly fails within short_run_limit gets no slots for at least min_stable_run.
+  Duration short_run_limit = 60s;
+  Duration min_stable_run = 10s;
 };
 
 struct ControllerOptions {
@@ -44,7 +52,8 @@ struct ControllerOptions {
   Duration recovery_delay = 1s;
   // A controller that is preempted repeatedly starts its next term after 1 to 2 times this delay.
   Duration preemption_backoff = 10s;
-  // Rebalancing starts when no node has joined for this long.
+  // Rebalancing starts when no node has joined for this long, or its receiver joined five times as
+  // long ago.
   Duration rebalance_delay = 2s;
   // A node receives the chunks of at most this fraction of its slots at a time.
   double rebalance_slot_fraction = 0.125;

@@ -18,6 +18,8 @@ TEST_F(FailureDetectionTest, IgnoresRepeatedPausesOfSevenSeconds) {
     nodes[0].process->Resume();
     network.RunFor(100ms * (pause + 1));
     EXPECT_EQ(GetState(nodes[0]), NodeState::kUp);
+    // A node that is paused most of the time is quarantined.
+    if (pause % 3 == 2) network.RunFor(25s);
   }
   EXPECT_EQ(GetChangeCount(), 0);
 }

@@ -37,14 +37,18 @@ const RegisteredNode& NodeRegistry::GetNode(IncarnationId incarnation) const {
 }
 
 bool NodeRegistry::HasFailed(IncarnationId incarnation) const {
-  const RegisteredNode& node = GetNode(incarnation);
-  return node.IsDead() || node.suspicion >= timeouts_.replacement_timeout;
+  return GetNode(incarnation).HasFailed(timeouts_);
+}
+
+bool NodeRegistry::NeedsReplacement(IncarnationId incarnation) const {
+  return HasFailed(incarnation) || GetNode(incarnation).is_quarantined;
 }
 
 bool NodeRegistry::IsGroupChanging(const GroupConfiguration& configuration) const {
   return configuration.next ||
          absl::c_any_of(configuration.chunk_sources, [&](const Member& source) {
-           return GetNode(source.incarnation).IsReachable();
+           const RegisteredNode& node = GetNode(source.incarnation);
+           return node.IsReachable() && !node.is_quarantined;
          });
 }
 
@@ -103,6 +107,7 @@ Status NodeRegistry::RecordHeartbeat(const SelfReport& report) {
                      "the controller has not yet reached this node at its advertised address {}",
                      FormatAddress(member.address));
   }
+  node->time_without_heartbeat = 0s;
   if (node->needs_probe || node->IsDead()) {
     StartProbe(member.address);
   } else {
@@ -121,6 +126,7 @@ void NodeRegistry::RecordLiveness(RegisteredNode& node, const SelfReport& report
   node.has_reported = true;
   node.is_stopping |= report.is_stopping;
   node.max_stripe_chunk_count = report.max_stripe_chunk_count;
+  node.peer_delays = report.peer_delays;
   UpdateState(node);
 }
 
@@ -226,7 +232,7 @@ void NodeRegistry::HandleProbeResponse(const Address& address,
     StoredNode stored{report.node};
     stored.info.state = NodeState::kJoining;
     AddStoredNode(stored);
-    last_join_time_ = environment_.GetTime();
+    last_join_time_ = nodes_.back().join_time = environment_.GetTime();
     spdlog::info("node {} registered at {}", QuoteText(report.node.node_id),
                  FormatAddress(member.address));
   }
@@ -314,6 +320,7 @@ void NodeRegistry::DetectFailures(absl::FunctionRef<bool(IncarnationId)> is_in_g
     UpdateState(node);
   }
   MarkSupersededNodes();
+  diagnostics_.DiagnoseNodes(nodes_, suspicion_increment);
 
   const size_t removed_count = std::erase_if(nodes_, [&](const RegisteredNode& node) {
     return node.IsDead() && (node.is_superseded || node.silence >= timeouts_.removal_timeout) &&

@@ -10,33 +10,10 @@
 #include <vector>
 
 #include "controller/controller_options.h"
-#include "controller/stored_state.h"
+#include "controller/node_diagnostics.h"
 #include "protocol/membership_messages.h"
 
 namespace stripecache {
-
-struct RegisteredNode : StoredNode {
-  // Time without a sign of life. It is counted in ticks, so a pause of the controller adds nothing.
-  Duration silence{0};
-  // The silence beyond probe_delay, discounted while many other nodes were silent too.
-  Duration suspicion{0};
-  int refusal_count = 0;  // Consecutive probes whose connection was refused.
-  // A call to the node failed, so its heartbeats count only after it has answered a probe.
-  bool needs_probe = false;
-  bool has_reported = false;  // In this term. Until then, its stored state may be outdated.
-  bool is_joining = false;    // It has not yet received its share of the slots.
-  bool is_stopping = false;
-  bool is_declared_dead = false;  // By an operator, in this term.
-  // A running or later incarnation has its node_id, so the map does not list it.
-  bool is_superseded = false;
-  uint8_t max_stripe_chunk_count = 0;
-
-  IncarnationId GetIncarnation() const { return info.member.incarnation; }
-  // Only a presumption, unless is_proven_dead: a firewall can also refuse connections.
-  bool IsDead() const { return info.state == NodeState::kDead; }
-  bool IsReachable() const { return !IsDead() && info.state != NodeState::kUnreachable; }
-  bool IsLeaving() const { return is_draining || is_stopping; }
-};
 
 class NodeRegistry {
  public:
@@ -53,11 +30,13 @@ class NodeRegistry {
   uint64_t GetRevision() const { return revision_; }
   TimePoint GetLastJoinTime() const { return last_join_time_; }
 
-  // These require a registered `incarnation`. A failed node is one whose slots must be reassigned.
+  // These require a registered `incarnation`. A failed node is dead or has long been silent.
   const RegisteredNode& GetNode(IncarnationId incarnation) const;
   bool HasFailed(IncarnationId incarnation) const;
+  // Whether the node has failed or is quarantined.
+  bool NeedsReplacement(IncarnationId incarnation) const;
   bool IsProvenDead(IncarnationId incarnation) const { return GetNode(incarnation).is_proven_dead; }
-  // Whether the group is joint or has a reachable chunk source. The other sources can stay for an
+  // Whether the group is joint or has a working chunk source. The other sources can stay for an
   // unlimited time, so nothing may wait for their release.
   bool IsGroupChanging(const GroupConfiguration& configuration) const;
 
@@ -109,6 +88,7 @@ class NodeRegistry {
   std::vector<RegisteredNode> nodes_;
   absl::flat_hash_map<IncarnationId, size_t> indexes_;
   std::map<Address, Probe> probes_;
+  NodeDiagnostics diagnostics_{environment_, options_};
   uint64_t revision_ = 0;
   TimePoint last_join_time_;
 };

@@ -20,6 +20,10 @@ MetricsSnapshot CollectControllerMetrics(const Controller& controller) {
     snapshot.AddGauge("nodes", "Nodes in each state", node_count,
                       {{"state", std::string(GetNodeStateName(state))}});
   }
+  for (const auto& [node_id, problem] : status.diagnoses) {
+    snapshot.AddGauge("node_problem", "1 for each node that runs, but does not serve well", 1,
+                      {{"node", node_id}, {"problem", std::string(GetNodeProblemName(problem))}});
+  }
   snapshot.AddGauge("unavailable_groups", "Groups without a quorum of reachable members",
                     status.unavailable_group_count);
   snapshot.AddGauge("changing_groups", "Groups with a membership change in progress",

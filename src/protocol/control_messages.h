@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "placement/cluster_map.h"
+#include "protocol/health_messages.h"
 #include "protocol/rpc.h"
 
 namespace stripecache {
@@ -37,9 +38,11 @@ struct ClusterStatus {
   uint8_t max_slots_per_rack = 0;
   // The nodes whose dead incarnations block a group, because their state files are missing.
   std::vector<std::string> node_ids_to_declare_dead;
+  std::vector<NodeDiagnosis> diagnoses;
 
   STRIPECACHE_FIELDS(is_formed, nodes, unavailable_group_count, changing_group_count,
-                     pending_move_count, max_slots_per_rack, kAppended, node_ids_to_declare_dead)
+                     pending_move_count, max_slots_per_rack, kAppended, node_ids_to_declare_dead,
+                     diagnoses)
   bool IsServing() const { return is_formed && unavailable_group_count == 0; }
   bool IsRebalancing() const { return changing_group_count > 0 || pending_move_count > 0; }
 };

@@ -9,6 +9,7 @@
 
 #include "placement/cluster_map.h"
 #include "protocol/data_messages.h"
+#include "protocol/health_messages.h"
 
 namespace stripecache {
 
@@ -48,9 +49,11 @@ struct SelfReport {
   uint8_t max_stripe_chunk_count = 0;                      // The largest k+m in its records.
   FeatureLevel max_feature_level = FeatureLevel::kLevel1;  // The highest that it implements.
   FeatureLevel feature_level = FeatureLevel::kLevel1;      // Of its map.
+  std::vector<PeerDelay> peer_delays;
 
   STRIPECACHE_FIELDS(node, cluster_id, promised_term, map_version, is_stopping,
-                     max_stripe_chunk_count, kAppended, max_feature_level, feature_level)
+                     max_stripe_chunk_count, kAppended, max_feature_level, feature_level,
+                     peer_delays)
 };
 
 struct HeartbeatReply {

@@ -33,6 +33,7 @@ tests:
       - {series: 'stripecache_misses_total{reason="lost"}', values: 0+1x70}
       - {series: stripecache_repair_backlog_bytes, values: 9+0x70}
       - {series: 'stripecache_nodes{state="dead"}', values: 4+0x70}
+      - {series: 'stripecache_node_problem{node="a",problem="slow"}', values: 1+0x70}
       - {series: stripecache_max_slots_per_rack, values: 4+0x70}
       - {series: stripecache_parity_chunks, values: 3+0x70}
       - {series: stripecache_eviction_age_seconds, values: 60+0x70}
@@ -45,4 +46,4 @@ tests:
     promql_expr_test:
       - expr: count(ALERTS{alertstate="firing"})
         eval_time: 65m
-        exp_samples: [{labels: "{}", value: 12}]
+        exp_samples: [{labels: "{}", value: 13}]

@@ -7,6 +7,7 @@ import shutil
 import signal
 import socket
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
@@ -113,6 +114,22 @@ def test_metrics_endpoint_limits_connections_and_request_size(manual_cluster):
     assert fetch_http(address, "/metrics")[0] == 200
 
 
+def test_status_and_metrics_name_a_node_that_is_mostly_stopped(manual_cluster):
+    manual_cluster.start_node("--id=stopped")
+    manual_cluster.complete_formation()
+
+    def is_named_after_one_pause():
+        manual_cluster.nodes[0].send_signal(signal.SIGSTOP)
+        time.sleep(3)
+        metrics = fetch_http(manual_cluster.metrics_addresses[0], "/metrics")[1]
+        status = json.loads(manual_cluster.run_command("status", "--json").stdout)
+        manual_cluster.nodes[0].send_signal(signal.SIGCONT)
+        problems = {node["id"]: node["problem"] for node in status["nodes"]}
+        return '{node="stopped",problem="slow"} 1' in metrics and problems["stopped"] == "slow"
+
+    wait_until(is_named_after_one_pause, "the node is named")
+
+
 def test_metrics_count_hits_misses_and_requests(manual_cluster):
     manual_cluster.complete_formation()
     manual_cluster.run_command("set", "key", input=b"value")
@@ -140,8 +157,12 @@ def test_metrics_are_valid_and_include_those_that_alerts_use(manual_cluster):
     absent_names = set(name_pattern.findall(ALERTS_PATH.read_text())) - set(
         name_pattern.findall("".join(texts))
     )
-    # These appear once there is an object and an eviction.
-    assert absent_names == {"stripecache_min_redundancy", "stripecache_eviction_age_seconds"}
+    # These appear once there is an object, an eviction and a node with a problem.
+    assert absent_names == {
+        "stripecache_min_redundancy",
+        "stripecache_eviction_age_seconds",
+        "stripecache_node_problem",
+    }
 
 
 @requires_promtool

@@ -2,8 +2,11 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
+#include <vector>
 
 #include "common/time.h"
+#include "net/address.h"
 
 namespace stripecache {
 
@@ -19,6 +22,10 @@ struct MembershipOptions {
   Duration retry_interval = 200ms;
   // A heartbeat that gets no reply within this time goes to the next controller.
   Duration heartbeat_timeout = 3s;
+  // The mean interval between the pings to each monitored peer.
+  Duration ping_interval = 2s;
+  // If set, replaces NodeOptions::controllers after a failed heartbeat. Must not block.
+  std::function<std::vector<Address>()> resolve_controllers;
   // A stopping node waits this long for a controller's answer, and for progress of repair, before
   // it exits without a drain. It exceeds the time that a standby controller needs to take over.
   Duration drain_stall_timeout = 15s;

@@ -16,6 +16,7 @@ constexpr Duration kWarningInterval = 60s;
 MembershipService::MembershipService(NodeContext& context)
     : context_(context),
       configurations_(context),
+      controllers_(context.options.controllers),
       next_warning_time_(context.environment.GetTime() +
                          context.options.membership.heartbeat_timeout) {
   context.dispatcher.RegisterHandler<IdentifyRequest>(
@@ -56,11 +57,12 @@ SelfReport MembershipService::BuildReport() const {
           .is_stopping = drain_.HasStarted(),
           .max_stripe_chunk_count = static_cast<uint8_t>(context_.store.GetMaxStripeChunkCount()),
           .max_feature_level = kMaxFeatureLevel,
-          .feature_level = context_.groups.GetFeatureLevel()};
+          .feature_level = context_.groups.GetFeatureLevel(),
+          .peer_delays = peers_.GetDelays()};
 }
 
 const Address& MembershipService::GetControllerAddress() const {
-  return context_.options.controllers[controller_index_];
+  return controllers_[controller_index_];
 }
 
 void MembershipService::ScheduleHeartbeat(Duration delay) {
@@ -91,6 +93,7 @@ Status MembershipService::ApplyHeartbeatReply(HeartbeatReply reply) {
   if (reply.map_update) {
     RETURN_IF_ERROR(configurations_.ApplyMapUpdate(*std::move(reply.map_update)));
     map_version_ = reply.map_version;
+    peers_.UpdatePeers();
     context_.groups.SetFeatureLevel(reply.feature_level);
   }
   drain_.HandleHeartbeatReply(reply);
@@ -109,7 +112,8 @@ void MembershipService::FinishHeartbeat(const Status& status) {
                    status.GetMessage());
       next_warning_time_ = now + kWarningInterval;
     }
-    controller_index_ = (controller_index_ + 1) % context_.options.controllers.size();
+    if (options.resolve_controllers) controllers_ = options.resolve_controllers();
+    controller_index_ = (controller_index_ + 1) % controllers_.size();
   }
   const bool is_waiting = !status.IsOk() || !context_.groups.HasMap() || drain_.IsRunning();
   const Duration interval = is_waiting ? options.retry_interval : options.heartbeat_interval;

@@ -7,6 +7,7 @@
 
 #include "node/membership/configuration_service.h"
 #include "node/membership/exit_drain.h"
+#include "node/membership/peer_monitor.h"
 #include "node/node_context.h"
 #include "protocol/membership_messages.h"
 
@@ -44,6 +45,8 @@ class MembershipService {
   NodeContext& context_;
   ConfigurationService configurations_;
   MapVersion map_version_;
+  PeerMonitor peers_{context_};
+  std::vector<Address> controllers_;
   size_t controller_index_ = 0;
   TimePoint next_warning_time_;
   ExitDrain drain_{context_};

@@ -1,0 +1,122 @@
+#include "controller/node_diagnostics.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "common/text.h"
+
+namespace stripecache {
+namespace {
+
+// The inverse of the fraction of the nodes that may be quarantined. Slowness can be due to load,
+// which a quarantine adds to the other nodes.
+constexpr size_t kSlowQuarantineDivisor = 16;
+constexpr size_t kUnreachableQuarantineDivisor = 3;
+
+}  // namespace
+
+void NodeDiagnostics::DiagnoseNodes(std::span<RegisteredNode> nodes, Duration suspicion_increment) {
+  UpdateResponsiveness(nodes, suspicion_increment);
+  UpdateQuarantine(nodes);
+  UpdateHistories(nodes);
+  for (RegisteredNode& node : nodes) {
+    node.time_without_heartbeat =
+        node.IsReachable() ? node.time_without_heartbeat + options_.tick_interval : 0s;
+    const std::optional<NodeProblem> problem = ChooseProblem(node);
+    if (std::exchange(node.problem, problem) != problem && problem) {
+      spdlog::warn("node {} {}", QuoteText(node.info.node_id), DescribeNodeProblem(*problem));
+    }
+  }
+}
+
+void NodeDiagnostics::UpdateResponsiveness(std::span<RegisteredNode> nodes,
+                                           Duration suspicion_increment) const {
+  const FailureDetectionOptions& timeouts = options_.failure_detection;
+  absl::flat_hash_map<IncarnationId, std::vector<Duration>> observations;
+  for (const RegisteredNode& observer : nodes) {
+    // To a slow observer, every peer can look slow.
+    if (!observer.IsReachable() || observer.responsiveness.IsSlow()) continue;
+    for (const auto& [peer, delay] : observer.peer_delays) observations[peer].push_back(delay);
+  }
+  std::vector<Duration> delays;
+  std::vector<Duration> reachable_delays;
+  for (const RegisteredNode& node : nodes) {
+    delays.push_back(ComputeMajorityDelay(std::move(observations[node.GetIncarnation()])));
+    if (node.IsReachable()) reachable_delays.push_back(delays.back());
+  }
+  const Duration typical_delay = ComputeMajorityDelay(std::move(reachable_delays));
+  for (size_t index = 0; index < nodes.size(); ++index) {
+    RegisteredNode& node = nodes[index];
+    if (node.HasFailed(timeouts)) {
+      // A node that returns from an outage is not slow because of it.
+      if (!node.is_quarantined) node.responsiveness = {};
+      continue;
+    }
+    node.responsiveness.RecordDelay(
+        delays[index], typical_delay,
+        node.IsReachable() ? options_.tick_interval : suspicion_increment, timeouts);
+  }
+}
+
+void NodeDiagnostics::UpdateQuarantine(std::span<RegisteredNode> nodes) const {
+  size_t live_count = 0;
+  size_t quarantined_count = 0;
+  for (RegisteredNode& node : nodes) {
+    node.is_quarantined &= node.responsiveness.NeedsQuarantine() && !node.IsDead();
+    if (node.HasFailed(options_.failure_detection)) continue;
+    ++live_count;
+    quarantined_count += node.is_quarantined;
+  }
+  for (RegisteredNode& node : nodes) {
+    if (node.is_quarantined || !node.responsiveness.NeedsQuarantine() || node.IsDead()) continue;
+    const size_t divisor =
+        IsUnreachableByPeers(node) ? kUnreachableQuarantineDivisor : kSlowQuarantineDivisor;
+    if (quarantined_count * divisor >= live_count) continue;
+    environment_.CountEvent("controller.node_quarantined");
+    spdlog::warn("node {} is quarantined, and loses its slots", QuoteText(node.info.node_id));
+    node.is_quarantined = true;
+    ++quarantined_count;
+  }
+}
+
+void NodeDiagnostics::UpdateHistories(std::span<RegisteredNode> nodes) {
+  using Activity = FailureHistory::Activity;
+  size_t current_count = 0;
+  for (RegisteredNode& node : nodes) {
+    if (node.is_superseded) continue;
+    ++current_count;
+    Activity activity = node.is_stopping ? Activity::kStopping : Activity::kRunning;
+    if (node.HasFailed(options_.failure_detection)) activity = Activity::kFailed;
+    FailureHistory& history = histories_[node.info.node_id];
+    history.RecordActivity(node.GetIncarnation(), activity, options_.tick_interval,
+                           options_.failure_detection);
+    node.is_unstable = history.IsUnstable();
+  }
+  if (histories_.size() == current_count) return;
+  absl::erase_if(histories_, [&](const auto& entry) {
+    return std::ranges::none_of(nodes, [&](const RegisteredNode& node) {
+      return !node.is_superseded && node.info.node_id == entry.first;
+    });
+  });
+}
+
+// A node that pauses answers its peers when it answers the controller, so within this time.
+bool NodeDiagnostics::IsUnreachableByPeers(const RegisteredNode& node) const {
+  const FailureDetectionOptions& timeouts = options_.failure_detection;
+  return node.responsiveness.GetDelay() > timeouts.probe_delay + timeouts.replacement_timeout;
+}
+
+std::optional<NodeProblem> NodeDiagnostics::ChooseProblem(const RegisteredNode& node) const {
+  if (node.is_superseded) return std::nullopt;
+  if (node.is_unstable) return NodeProblem::kUnstable;
+  if (node.HasFailed(options_.failure_detection)) return std::nullopt;
+  if (node.responsiveness.IsSlow()) {
+    return IsUnreachableByPeers(node) ? NodeProblem::kUnreachableByPeers : NodeProblem::kSlow;
+  }
+  if (node.time_without_heartbeat >= options_.failure_detection.slow_timeout)
+    return NodeProblem::kNoHeartbeats;
+  return std::nullopt;
+}
+
+}  // namespace stripecache

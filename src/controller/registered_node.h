@@ -1,0 +1,46 @@
+// What a controller knows of one incarnation.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "controller/responsiveness.h"
+#include "controller/stored_state.h"
+
+namespace stripecache {
+
+struct RegisteredNode : StoredNode {
+  // Time without a sign of life. It is counted in ticks, so a pause of the controller adds nothing.
+  Duration silence{0};
+  // The silence beyond probe_delay, discounted while many other nodes were silent too.
+  Duration suspicion{0};
+  int refusal_count = 0;  // Consecutive probes whose connection was refused.
+  // A call to the node failed, so its heartbeats count only after it has answered a probe.
+  bool needs_probe = false;
+  bool has_reported = false;  // In this term. Until then, its stored state may be outdated.
+  bool is_joining = false;    // It has not yet received its share of the slots.
+  bool is_stopping = false;
+  bool is_declared_dead = false;  // By an operator, in this term.
+  // A running or later incarnation has its node_id, so the map does not list it.
+  bool is_superseded = false;
+  uint8_t max_stripe_chunk_count = 0;
+  TimePoint join_time;
+  std::vector<PeerDelay> peer_delays;  // From its last report.
+
+  Responsiveness responsiveness;
+  Duration time_without_heartbeat{0};  // While it answers probes.
+  bool is_quarantined = false;         // It runs, but its slots must be reassigned.
+  bool is_unstable = false;            // It gets slots only if the cluster needs it.
+  std::optional<NodeProblem> problem;
+
+  IncarnationId GetIncarnation() const { return info.member.incarnation; }
+  // Only a presumption, unless is_proven_dead: a firewall can also refuse connections.
+  bool IsDead() const { return info.state == NodeState::kDead; }
+  bool IsReachable() const { return !IsDead() && info.state != NodeState::kUnreachable; }
+  bool HasFailed(const FailureDetectionOptions& options) const {
+    return IsDead() || suspicion >= options.replacement_timeout;
+  }
+  bool IsLeaving() const { return is_draining || is_stopping; }
+};
+
+}  // namespace stripecache

@@ -1,0 +1,47 @@
+// What processes observe of a node that is running, but does not serve well (message type 88).
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "placement/cluster_map.h"
+#include "protocol/rpc.h"
+
+namespace stripecache {
+
+// Node to node.
+struct PingRequest {
+  static constexpr uint16_t kType = 88;
+  static constexpr Role kRole = Role::kNode;
+  using Reply = EmptyReply;
+
+  STRIPECACHE_FIELDS()
+};
+
+// A lower delay never counts as slow.
+inline constexpr Duration kMinSlowDelay = 20ms;
+
+struct PeerDelay {
+  IncarnationId peer{};
+  // The longest of the last round trips, or the time for which pings have gone unanswered.
+  Duration delay{0};
+
+  STRIPECACHE_SIZED_FIELDS(peer, delay)
+};
+
+enum class NodeProblem : uint8_t { kUnreachableByPeers, kSlow, kUnstable, kNoHeartbeats };
+
+// Returns a lower-case name, such as "unreachable_by_peers".
+std::string_view GetNodeProblemName(NodeProblem problem);
+// Returns the predicate of a sentence whose subject is the node.
+std::string_view DescribeNodeProblem(NodeProblem problem);
+
+struct NodeDiagnosis {
+  std::string node_id;
+  NodeProblem problem{};
+
+  STRIPECACHE_SIZED_FIELDS(node_id, problem)
+};
+
+}  // namespace stripecache
