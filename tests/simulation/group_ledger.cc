@@ -5,6 +5,7 @@
 namespace stripecache {
 
 void GroupLedger::WatchNode(SimulatedNode& node) {
+  incarnations_.emplace(node.member.address, node.member.incarnation);
   node.GetGroups().AddListener([this, &node](GroupIndex group) {
     const GroupConfiguration configuration = node.GetGroups().CopyConfiguration(group);
     const auto [entry, is_new] =
@@ -36,6 +37,12 @@ void GroupLedger::RecordExit(const SimulatedNode& node, Duration signal_time) {
   }
 }
 
+void GroupLedger::RecordStateFileLoss(const Address& address) {
+  for (auto [entry, end] = incarnations_.equal_range(address); entry != end; ++entry) {
+    incarnations_without_file_.insert(entry->second);
+  }
+}
+
 bool GroupLedger::HasLiveQuorum(const GroupConfiguration& configuration) const {
   return HasQuorum(configuration, [&](IncarnationId member) {
     return cluster_.FindNode(member) != nullptr && voters_.contains({configuration.group, member});
@@ -49,13 +56,16 @@ bool GroupLedger::HasLostRecords(const GroupConfiguration& configuration,
     return member != ending_member &&
            (cluster_.FindNode(member) != nullptr || premature_exits_.contains(member));
   };
-  const auto is_filled = [&](const Slot& slot) {
-    return filled_slots_.contains({configuration.group, slot.member.incarnation, slot.join_epoch});
-  };
+  const auto is_filled = [&](const Slot& slot) { return IsSlotFilled(configuration.group, slot); };
   const auto lacks_records = [&](const MemberSet& members) {
     const auto has_records = [&](const Slot& slot) { return is_running(slot) && is_filled(slot); };
-    return std::cmp_less(std::ranges::count_if(members.slots, has_records),
-                         GetIntersectionSize(members));
+    const auto lacks_file = [&](const Slot& slot) {
+      return incarnations_without_file_.contains(slot.member.incarnation);
+    };
+    // S members can replace the others, whose records may then be stale.
+    const auto intersection_size = static_cast<ptrdiff_t>(GetIntersectionSize(members));
+    return std::ranges::count_if(members.slots, has_records) < intersection_size ||
+           std::ranges::count_if(members.slots, lacks_file) >= intersection_size;
   };
   const auto has_quorum = [](const MemberSet& members, const auto& is_counted) {
     return std::ranges::count_if(members.slots, is_counted) >= members.quorum_size;
@@ -68,8 +78,8 @@ bool GroupLedger::HasLostRecords(const GroupConfiguration& configuration,
 }
 
 // The group is the latest configuration that a running node has, or a later one of ended nodes.
-bool GroupLedger::HasLostRecords(GroupIndex group, uint32_t generation,
-                                 IncarnationId ending_member) const {
+std::vector<const GroupConfiguration*> GroupLedger::ListPossibleConfigurations(
+    GroupIndex group, uint32_t generation) const {
   const auto is_relevant = [&](const GroupConfiguration& configuration) {
     return configuration.group == group && configuration.generation == generation;
   };
@@ -79,10 +89,46 @@ bool GroupLedger::HasLostRecords(GroupIndex group, uint32_t generation,
       known_epoch = std::max(known_epoch, configuration->epoch);
     }
   }
-  return std::ranges::any_of(configurations_, [&](const auto& entry) {
-    return is_relevant(entry.second) && entry.second.epoch >= known_epoch &&
-           HasLostRecords(entry.second, ending_member);
-  });
+  std::vector<const GroupConfiguration*> configurations;
+  for (const auto& [id, configuration] : configurations_) {
+    if (is_relevant(configuration) && configuration.epoch >= known_epoch)
+      configurations.push_back(&configuration);
+  }
+  return configurations;
+}
+
+bool GroupLedger::HasLostRecords(GroupIndex group, uint32_t generation,
+                                 IncarnationId ending_member) const {
+  return std::ranges::any_of(
+      ListPossibleConfigurations(group, generation),
+      [&](const auto* configuration) { return HasLostRecords(*configuration, ending_member); });
+}
+
+bool GroupLedger::DependsOnNodes(const std::set<Address>& addresses) const {
+  const auto is_dependent = [&](GroupIndex group, const MemberSet& members) {
+    size_t copy_count = 0;
+    size_t absent_count = 0;
+    for (const Slot& slot : members.slots) {
+      copy_count +=
+          cluster_.FindNode(slot.member.incarnation) != nullptr && IsSlotFilled(group, slot);
+      absent_count += addresses.contains(slot.member.address);
+    }
+    return copy_count < GetIntersectionSize(members) &&
+           copy_count + absent_count >= GetIntersectionSize(members);
+  };
+  for (const auto& [group, generations] : generations_) {
+    for (const auto& [generation, state] : generations) {
+      if (state.end_time != Duration::max()) continue;
+      for (const GroupConfiguration* configuration :
+           ListPossibleConfigurations(group, generation)) {
+        if (is_dependent(group, configuration->current) ||
+            (configuration->next && is_dependent(group, *configuration->next))) {
+          return true;
+        }
+      }
+    }
+  }
+  return false;
 }
 
 void GroupLedger::CheckConfiguration(const GroupConfiguration& configuration) {

@@ -25,9 +25,14 @@ class GroupLedger {
   void RecordCrash() { last_crash_time_ = cluster_.GetElapsedTime(); }
   void RecordExit(const SimulatedNode& node, Duration signal_time);
 
+  // No state file at `address` speaks for the incarnations that have run there.
+  void RecordStateFileLoss(const Address& address);
+
+  // Returns whether some group has S copies of its records only if nodes at `addresses` still run.
+  bool DependsOnNodes(const std::set<Address>& addresses) const;
   // Returns the time of the first reset that can have discarded a set of `generation` that started
   // at `start_time`, or Duration::max(). With `requires_cause`, a reset counts only if fewer than S
-  // members had kept the records of that generation.
+  // members had kept the records of that generation, or S had lost their state files too.
   Duration GetResetTime(GroupIndex group, uint32_t generation, Duration start_time,
                         bool requires_cause) const;
 
@@ -37,6 +42,11 @@ class GroupLedger {
     bool has_lost_records = false;        // At one of the resets since its start.
   };
 
+  std::vector<const GroupConfiguration*> ListPossibleConfigurations(GroupIndex group,
+                                                                    uint32_t generation) const;
+  bool IsSlotFilled(GroupIndex group, const Slot& slot) const {
+    return filled_slots_.contains({group, slot.member.incarnation, slot.join_epoch});
+  }
   bool HasLiveQuorum(const GroupConfiguration& configuration) const;
   // Members in `premature_exits_` count as running, and `ending_member` as ended.
   bool HasLostRecords(const GroupConfiguration& configuration, IncarnationId ending_member) const;
@@ -56,6 +66,8 @@ class GroupLedger {
   std::map<GroupIndex, std::map<uint32_t, Generation>> generations_;
   // Nodes that chose to exit although a group needed their records.
   std::set<IncarnationId> premature_exits_;
+  std::multimap<Address, IncarnationId> incarnations_;
+  std::set<IncarnationId> incarnations_without_file_;
   Duration last_crash_time_ = Duration::min();
 };
 

@@ -34,9 +34,9 @@ std::vector<RandomFaults::FaultFunction> RandomFaults::DrawFaultKinds() {
     faults.insert(faults.end(),
                   {&RandomFaults::BlockClientLinks, &RandomFaults::TerminateManyNodes});
   }
-  std::vector<FaultFunction> silent_faults = {&RandomFaults::PauseNode, &RandomFaults::IsolateNode,
-                                              &RandomFaults::BlockNodeLinks,
-                                              &RandomFaults::MakeNodeUnreliable};
+  std::vector<FaultFunction> silent_faults = {
+      &RandomFaults::PauseNode, &RandomFaults::IsolateNode, &RandomFaults::BlockNodeLinks,
+      &RandomFaults::MakeNodeUnreliable, &RandomFaults::SlowDownDisk};
   std::vector<FaultFunction> destructive_faults = {
       &RandomFaults::CrashNode, &RandomFaults::DestroyNode, &RandomFaults::CorruptChunk,
       &RandomFaults::TerminateNode};
@@ -44,7 +44,8 @@ std::vector<RandomFaults::FaultFunction> RandomFaults::DrawFaultKinds() {
   if (scenario_.has_unlimited_faults && network_.DrawBoolean(0.7)) {
     silent_faults.insert(silent_faults.end(),
                          {&RandomFaults::PartitionNetwork, &RandomFaults::SilenceRacks});
-    destructive_faults.push_back(&RandomFaults::CrashManyNodes);
+    destructive_faults.insert(destructive_faults.end(),
+                              {&RandomFaults::CrashManyNodes, &RandomFaults::RestartCluster});
     // Nothing is destroyed then, so every object must outlast the round.
     if (network_.DrawBoolean(0.2)) destructive_faults.clear();
   } else if (!scenario_.has_unlimited_faults && KeepsObjectInEveryGroup(scenario_) &&
@@ -73,6 +74,10 @@ void RandomFaults::RunRound() {
     RunCluster(network_.DrawDuration(0s, scenario_.max_fault_interval));
     chunks_.ObserveRepairs();
     if (!faults.empty()) (this->*network_.DrawElement(faults))();
+    for (const SimulatedNode& node : cluster_.GetNodes()) {
+      std::string& old_file = old_state_files_[node.id];
+      if (old_file.empty() || network_.DrawBoolean(0.1)) old_file = node.state_file.contents;
+    }
     if (old_stored_states_.back() != cluster_.GetStoredState()) {
       old_stored_states_.push_back(cluster_.GetStoredState());
     }
@@ -125,7 +130,25 @@ void RandomFaults::EndFaults() {
   run_undo_actions();
 }
 
+// A group needs no operator while at most S/2 members are missing, and S is at least m+1.
+bool RandomFaults::HasTolerableLosses() const {
+  std::set<Address> destroyed_addresses;
+  for (const SimulatedNode& node : cluster_.GetNodes()) {
+    if (destroyed_node_ids_.contains(node.id)) destroyed_addresses.insert(node.member.address);
+  }
+  // A reset must wait for a silent machine whose return would save the group.
+  return !node_ids_without_file_.empty() && !groups_.DependsOnNodes(destroyed_addresses) &&
+         node_ids_without_file_.size() <=
+             (scenario_.cluster.parameters.parity_chunk_count + 1U) / 2;
+}
+
 void RandomFaults::RunOperatorCommands() {
+  for (const SimulatedController& controller : cluster_.GetControllers()) {
+    if (!controller.controller || !controller.controller->IsLeader()) continue;
+    for (const std::string& node_id : controller.controller->GetStatus().node_ids_to_declare_dead) {
+      SendToControllers(DeclareDeadRequest{{node_id}});
+    }
+  }
   for (const std::string& node_id : drained_node_ids_) {
     SendToControllers(DrainRequest{{node_id}, /*is_cancellation=*/true});
   }

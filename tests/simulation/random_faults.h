@@ -21,6 +21,8 @@ class RandomFaults {
   void RunRound();
   // Does what an operator must: declares the nodes that never return dead, and cancels drains.
   void RunOperatorCommands();
+  // Returns whether machines or state files are gone, but too few to excuse an unavailable group.
+  bool HasTolerableLosses() const;
 
  private:
   using FaultFunction = void (RandomFaults::*)();
@@ -51,6 +53,8 @@ class RandomFaults {
   void AddNode();
   void KillNode(SimulatedNode& node);
   void KillAndRestartNode(SimulatedNode& node);
+  void LoseStateFile(const SimulatedNode& node);
+  bool MayRollBackStateFile(const SimulatedNode& node) const;
   void ScheduleRestart(std::string_view name, SimulatedNode& node);
   void SendTerminationSignal(SimulatedNode& node);
   void ExitDrainedNodes();
@@ -79,6 +83,8 @@ class RandomFaults {
   void DelayMessageType();
   void PartitionNetwork();
   void CrashManyNodes();
+  void SlowDownDisk();
+  void RestartCluster();
   void TerminateNode();
   void TerminateManyNodes();
   void SilenceRacks();
@@ -104,6 +110,10 @@ class RandomFaults {
   std::multiset<uint16_t> delayed_types_;
   std::set<std::string> destroyed_node_ids_;
   std::set<std::string> drained_node_ids_;
+  const bool loses_state_files_ = network_.DrawBoolean(0.25);
+  std::set<std::string> node_ids_without_file_;
+  std::map<std::string, std::string> old_state_files_;  // By node id.
+  const SimulatedNode* rolled_back_node_ = nullptr;
   bool has_emptied_store_ = false;
   std::vector<std::string> old_stored_states_{""};
 };

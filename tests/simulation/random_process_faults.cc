@@ -30,8 +30,40 @@ void RandomFaults::ScheduleRestart(std::string_view name, SimulatedNode& node) {
 
 void RandomFaults::KillAndRestartNode(SimulatedNode& node) {
   if (!node.node || !MayCrashNode()) return;
+  const std::string& old_file = old_state_files_[node.id];
   KillNode(node);
+  if (loses_state_files_ && network_.DrawBoolean(0.5)) {
+    // An empty disk, or a truncated file.
+    std::string& contents = node.state_file.contents;
+    contents.resize(network_.DrawBoolean(0.5) ? 0 : contents.size() / 2);
+    LoseStateFile(node);
+  } else if (!old_file.empty() && network_.DrawBoolean(0.5) && MayRollBackStateFile(node)) {
+    cluster_.LogEvent("fault: the next state file returns to an earlier version");
+    node.state_file.contents = old_file;
+    rolled_back_node_ = &node;
+    LoseStateFile(node);
+  }
   ScheduleRestart("crash", node);
+}
+
+void RandomFaults::LoseStateFile(const SimulatedNode& node) {
+  cluster_.LogEvent("fault: {} loses its state file", node.member.address.ip.back());
+  groups_.RecordStateFileLoss(node.member.address);
+  node_ids_without_file_.insert(node.id);
+}
+
+// A rollback is undetectable. A group outvotes one if S is at least 3, and S is at least m+1.
+bool RandomFaults::MayRollBackStateFile(const SimulatedNode& node) const {
+  return scenario_.cluster.parameters.parity_chunk_count >= 2 && !loses_state_files_ &&
+         destroyed_node_ids_.empty() &&
+         (rolled_back_node_ == nullptr || rolled_back_node_ == &node);
+}
+
+void RandomFaults::SlowDownDisk() {
+  SimulatedNode& node = DrawFailingNode();
+  node.state_file.max_write_time = 2s;
+  ScheduleUndo("slow disk", {node.member.address},
+               [&node] { node.state_file.max_write_time = SimulatedStateFile().max_write_time; });
 }
 
 void RandomFaults::CrashNode() { KillAndRestartNode(DrawFailingNode()); }
@@ -104,16 +136,25 @@ void RandomFaults::CrashManyNodes() {
   if (network_.DrawBoolean(0.3)) CrashController();
 }
 
+// One machine may not return.
+void RandomFaults::RestartCluster() {
+  if (!network_.DrawBoolean(0.15)) return;
+  for (SimulatedNode& node : cluster_.GetNodes()) KillAndRestartNode(node);
+  for (int count = 0; count < 4; ++count) CrashController();
+  if (network_.DrawBoolean(0.5)) DestroyNode();
+}
+
 void RandomFaults::DestroyNode() {
   if (destroyed_node_ids_.size() == kMaxAddedNodeCount) return;
   SimulatedNode& node = DrawFailingNode();
   if (!MayCrashNode() || !destroyed_node_ids_.insert(node.id).second) return;
   KillNode(node);
+  LoseStateFile(node);
   // The loss of a machine is silent.
   if (network_.DrawBoolean(0.5)) network_.IsolateAddress(node.member.address);
   ScheduleUndo("destroy", {node.member.address}, [this, &node] {
     AddNode();
-    SendToControllers(DeclareDeadRequest{{node.id}});
+    if (network_.DrawBoolean(0.3)) SendToControllers(DeclareDeadRequest{{node.id}});
   });
 }
 

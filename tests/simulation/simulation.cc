@@ -37,6 +37,7 @@ class Simulation {
       faults_.RunRound();
       for (RandomClient& client : clients_) client.StopCalls();
       WaitForClients();
+      if (faults_.HasTolerableLosses()) VerifyServiceWithoutOperator();
       VerifyRecovery();
     }
     for (RandomClient& client : clients_) client.AbandonWrite();
@@ -63,6 +64,24 @@ class Simulation {
     if (!network_.RunUntil(are_idle, kRecoveryTimeout)) {
       checker_.ReportViolation("blocked_call",
                                "a call does not return although the faults have ended");
+    }
+  }
+
+  void VerifyServiceWithoutOperator() {
+    const auto is_serving = [](const SimulatedController& entry) {
+      return entry.controller->IsLeader() && entry.controller->GetStatus().IsServing();
+    };
+    const TimePoint deadline = network_.GetTime() + kRecoveryTimeout;
+    do {
+      if (checker_.HasViolation()) return;
+      if (network_.GetTime() >= deadline) {
+        return checker_.ReportViolation("blocked_group", "a group waits for an operator");
+      }
+      network_.RunFor(kOperatorInterval);
+    } while (std::ranges::none_of(cluster_.GetControllers(), is_serving));
+    for (int key_index = 0; key_index < scenario_.key_count; ++key_index) {
+      network_.DrawElement(clients_).VerifyGet(key_index);
+      WaitForClients();
     }
   }
 
