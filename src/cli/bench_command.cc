@@ -1,6 +1,8 @@
 // The `bench` subcommand.
 #include <unistd.h>
 
+#include <algorithm>
+#include <list>
 #include <nlohmann/json.hpp>
 
 #include "bench/bench.h"
@@ -18,6 +20,7 @@ Status RunBenchCommand(BenchOptions options, bool print_json) {
   // A trace has real object sizes, so its temporary cluster is that of the full-size profile.
   if (!options.trace_directory.empty()) options.profile = "full-size";
   ASSIGN_OR_RETURN(const nlohmann::ordered_json report, RunBenchmark(options));
+  if (report.is_null()) return {};
   RETURN_IF_ERROR(WriteAllBytes(STDOUT_FILENO,
                                 print_json ? report.dump() + "\n" : FormatBenchReport(report),
                                 "standard output"));
@@ -27,14 +30,76 @@ Status RunBenchCommand(BenchOptions options, bool print_json) {
   return {};
 }
 
-void AddServerOptions(Command& command, BenchOptions& options) {
+// Returns a function that completes `options` after parsing.
+std::function<Status()> AddNetworkOptions(Command& command, Option address, BenchOptions& options) {
+  struct RateOption {
+    std::string name;
+    uint64_t* bits_per_second;
+    std::string text;
+    std::optional<Option> option;
+  };
+  const auto rates = std::make_shared<std::list<RateOption>>();
+  const auto add_rate_option = [&](const char* name, uint64_t* value, const char* description) {
+    RateOption& rate = rates->emplace_back(RateOption{name, value});
+    return *(rate.option = command.AddOption(name, &rate.text, description).SetValueName("RATE"));
+  };
+  LinkOptions& slow_link = options.slow_node_link;
+  std::vector<Option> network_options = {
+      add_rate_option("--node-link-rate", &options.node_link_bits_per_second,
+                      "Network: rate of the servers' links (default: --link-rate)"),
+      command.AddOption("--round-trip", &options.client_link.round_trip,
+                        "Network: delay of each client host's link"),
+      command.AddSizeOption("--switch-buffer", &options.switch_buffer_bytes,
+                            "Network: buffer of each switch port"),
+      command
+          .AddOption("--client-hosts", &options.client_host_count,
+                     "Network: number of client hosts")
+          .SetRange(1, kMaxClientHostCount),
+      add_rate_option("--slow-node-rate", &slow_link.bits_per_second,
+                      "Network: rate of node 0's link"),
+      command.AddOption("--slow-node-delay", &slow_link.round_trip,
+                        "Network: added to each round trip to node 0"),
+      command
+          .AddOption("--slow-node-loss", &slow_link.loss_fraction,
+                     "Network: fraction of the packets to and from node 0 that is lost")
+          .SetRange(0, 1),
+  };
+  for (Option option : network_options) option.ExcludeOption(address);
+  network_options.push_back(add_rate_option("--link-rate", &options.client_link.bits_per_second,
+                                            "Network: rate of each host's link (default: 10Gbit)"));
+  network_options.push_back(
+      command
+          .AddOption("--link-load", &options.link_load,
+                     "Network: fraction of each client's link that its gets fill (default: 0.8)")
+          .SetRange(0.001, 100));
+  return [rates, network_options, &options]() -> Status {
+    if (!options.HasLinks() && std::ranges::any_of(network_options, &Option::IsPresent)) {
+      return MakeError(StatusCode::kInvalidArgument,
+                       "the options of links, hosts and the slow node require --profile network");
+    }
+    for (const RateOption& rate : *rates) {
+      if (!rate.option->IsPresent()) continue;
+      const Result<uint64_t> value = ParseLinkRate(rate.text);
+      if (!value.IsOk()) return MakeOptionError(rate.name, value.GetStatus());
+      *rate.bits_per_second = *value;
+    }
+    return {};
+  };
+}
+
+void AddServerOptions(Command& command, Option address, BenchOptions& options) {
   command.AddOption("--backend", &options.backend, "Cache to measure")
       .SetChoices({"stripecache", "valkey", "memcached"});
   const Option directory =
       command
           .AddOption("--directory", &options.cluster_directory,
                      "Use this local cluster instead of starting a temporary one")
-          .SetValueName("DIR");
+          .SetValueName("DIR")
+          .ExcludeOption(address);
+  command
+      .AddOption("--token-file", &options.token_file, "File that contains the token for --address")
+      .SetValueName("FILE")
+      .RequireOption(address);
   for (Option option : {
            command.AddOption("--nodes", &options.node_count, "Number of nodes")
                .SetRange(1, kMaxNodeCount),
@@ -44,26 +109,47 @@ void AddServerOptions(Command& command, BenchOptions& options) {
            command.AddOption("--server-argument", &options.server_arguments,
                              "Argument to append to the command line of each server"),
        }) {
-    option.ExcludeOption(directory);
+    option.ExcludeOption(directory).ExcludeOption(address);
   }
   command.AddOption("--copies", &options.copy_count, "Copies of each value in Valkey or memcached")
       .SetRange(1, 5);
   command.AddOption("--hedge-delay", &options.hedge_delay,
                     "Also read the next copy after this time without progress");
-  command.AddFlag("--valkey-cluster", &options.use_valkey_cluster,
-                  "Run Valkey Cluster, with --copies minus 1 replicas of each primary");
+  command
+      .AddFlag("--valkey-cluster", &options.use_valkey_cluster,
+               "Run Valkey Cluster, with --copies minus 1 replicas of each primary")
+      .ExcludeOption(address);
+  command
+      .AddOption("--peer-compression", &options.compression,
+                 "Codec with which the Valkey or memcached client compresses each value")
+      .SetChoices({"none", "lz4", "zstd"});
+  command
+      .AddOption("--peer-congestion-control", &options.congestion_control,
+                 "TCP algorithm of the Valkey or memcached servers")
+      .SetChoices({"cubic", "bbr", "reno"})
+      .ExcludeOption(address);
 }
 
 // Returns the options that a trace replaces.
 std::vector<Option> AddProfileOptions(Command& command, BenchOptions& options) {
   const Option rate = command.AddOption("--rate", &options.rate, "Gets per second, in an open loop")
                           .SetRange(0.001, 1e7);
+  const Option saturate =
+      command.AddFlag("--saturate", &options.saturate, "Issue calls as fast as they return")
+          .ExcludeOption(rate);
   return {
       command.AddOption("--profile", &options.profile, "Cluster and workload to start from")
-          .SetChoices({"scaled", "full-size", "large"}),
+          .SetChoices({"scaled", "full-size", "network", "large"}),
       rate,
-      command.AddFlag("--saturate", &options.saturate, "Issue calls as fast as they return")
-          .ExcludeOption(rate),
+      saturate,
+      command.AddOption("--idle-time", &options.idle_time, "Pause of each thread before each call")
+          .RequireOption(saturate),
+      command
+          .AddOption("--value-directory", &options.value_directory,
+                     "Use the files below this directory as values")
+          .SetValueName("DIR"),
+      command.AddOption("--key-prefix", &options.key_prefix,
+                        "Start of each key; concurrent runs need different ones"),
       command.AddOption("--ratio", &options.ratio, "Ratio of gets to sets")
           .SetValueName("GETS:SETS"),
       command.AddOption("--duration", &options.duration, "Length of the measurement"),
@@ -135,10 +221,24 @@ void AddBenchCommand(Command& program) {
           .AddOption("--trace", &options->trace_directory, "Replay the CSV files in this directory")
           .SetValueName("DIR");
   for (Option option : AddProfileOptions(command, *options)) option.ExcludeOption(trace);
-  AddServerOptions(command, *options);
+  const Option address =
+      command
+          .AddOption("--address", &options->address,
+                     "Use these running servers: stripecache seeds, or every server of a peer")
+          .SetValueName("HOST:PORT,...")
+          .ExcludeOption(trace);
+  AddServerOptions(command, address, *options);
+  const auto complete_network_options = AddNetworkOptions(command, address, *options);
   AddLoadOptions(command, *options);
   command.AddFlag("--json", print_json.get(), "Print the full report as JSON");
-  command.SetAction([options, print_json] { return RunBenchCommand(*options, *print_json); });
+  command
+      .AddOption("--run", &options->shell_command,
+                 "After the preload, run this shell command on a client host instead of the load")
+      .SetValueName("COMMAND");
+  command.SetAction([=]() -> Status {
+    RETURN_IF_ERROR(complete_network_options());
+    return RunBenchCommand(*options, *print_json);
+  });
 }
 
 }  // namespace stripecache

@@ -13,6 +13,7 @@
 #include "bench/workload.h"
 #include "common/bytes.h"
 #include "common/status.h"
+#include "local_cluster/network_namespace.h"
 
 namespace stripecache {
 
@@ -58,13 +59,27 @@ class Backend {
   virtual std::vector<pid_t> GetControllerPids() const { return {}; }
   // Returns the load of each node that is up, by node id. Empty if the servers do not report it.
   virtual std::map<std::string, NodeLoad> FetchNodeLoads() const { return {}; }
+  // Returns the bytes that a set of each key must send for each byte of its value.
+  virtual std::vector<double> FetchRedundancyFactors(
+      const std::vector<std::string>& keys) const = 0;
+  // Returns the environment variables with which another program finds the servers.
+  virtual std::map<std::string, std::string> GetClientEnvironment() const = 0;
 };
 
-// Each function starts servers with their files in `directory`. The first uses the cluster in
-// options.cluster_directory instead, if that is not empty.
+struct ServerLocations {
+  std::filesystem::path directory;
+  NetworkHost controller_host;          // The caller runs there.
+  std::vector<NetworkHost> node_hosts;  // One for each node.
+};
+
+// Each function starts servers, unless options.address names them. The first also uses the cluster
+// in options.cluster_directory, if that is not empty.
 Result<std::unique_ptr<Backend>> CreateStripecacheBackend(const BenchOptions& options,
-                                                          const std::filesystem::path& directory);
+                                                          const ServerLocations& locations);
 Result<std::unique_ptr<Backend>> CreatePeerBackend(const BenchOptions& options,
-                                                   const std::filesystem::path& directory);
+                                                   const ServerLocations& locations);
+
+// Sets the node count, and the memory if it is known, from the running servers that `options` name.
+Status ReadClusterSize(BenchOptions& options);
 
 }  // namespace stripecache

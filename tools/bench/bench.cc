@@ -8,13 +8,14 @@
 #include "bench/cleanup_process.h"
 #include "bench/fault_injector.h"
 #include "bench/load_generator.h"
+#include "bench/network/emulated_network.h"
 #include "bench/profile.h"
 #include "bench/progress.h"
 #include "bench/report.h"
+#include "bench/shell_command.h"
 #include "bench/staleness_check.h"
 #include "bench/trace.h"
 #include "common/units.h"
-#include "local_cluster/local_cluster.h"
 
 namespace stripecache {
 namespace {
@@ -52,7 +53,8 @@ class SignalDeferral {
   sigset_t previous_mask_{};
 };
 
-// Prints the result of `describe_progress` periodically. Fails if a deferred signal is pending.
+// Prints the result of `describe_progress`, unless it is null, periodically. Fails if a deferred
+// signal is pending.
 Status WaitUntil(const std::function<Result<bool>()>& condition,
                  const std::function<std::string()>& describe_progress) {
   for (TimePoint progress_time = Clock::now() + kProgressInterval;;) {
@@ -65,7 +67,7 @@ Status WaitUntil(const std::function<Result<bool>()>& condition,
     }
     ASSIGN_OR_RETURN(const bool is_satisfied, condition());
     if (is_satisfied) return {};
-    if (Clock::now() >= progress_time) {
+    if (describe_progress && Clock::now() >= progress_time) {
       PrintProgress("{}", describe_progress());
       progress_time = Clock::now() + kProgressInterval;
     }
@@ -75,16 +77,37 @@ Status WaitUntil(const std::function<Result<bool>()>& condition,
 
 class BenchmarkRun {
  public:
-  BenchmarkRun(const BenchOptions& options, const Workload& workload, Backend& backend)
+  // `network` is null unless the run emulates one.
+  BenchmarkRun(const BenchOptions& options, const Workload& workload, Backend& backend,
+               EmulatedNetwork* network, int core_count)
       : options_(options),
         workload_(workload),
         backend_(backend),
-        load_(options, workload, backend) {}
+        network_(network),
+        load_(options, workload, backend, core_count) {}
+
+  std::vector<NetworkHost> GetClientHosts() const {
+    return network_ != nullptr ? network_->GetClientHosts() : std::vector<NetworkHost>(1);
+  }
+
+  Status PrepareServers() {
+    const TimePoint start_time = Clock::now();
+    RETURN_IF_ERROR(load_.StartPreload());
+    RETURN_IF_ERROR(WaitForPreparation());
+    load_.KillProcesses();
+    measurement_.preload_duration = Clock::now() - start_time;
+    measurement_.preload_failure_count =
+        workload_.preload.size() - load_.GetState().preloaded_count;
+    return network_ != nullptr ? network_->ApplyLinkOptions() : Status();
+  }
 
   // The samples of the result are valid as long as this instance.
-  Result<Measurement> MeasureWorkload(int core_count) {
-    RETURN_IF_ERROR(load_.StartProcesses(core_count));
-    RETURN_IF_ERROR(WaitForPreload());
+  Result<Measurement> MeasureWorkload() {
+    RETURN_IF_ERROR(load_.StartClients(GetClientHosts()));
+    RETURN_IF_ERROR(WaitForPreparation());
+    if (network_ != nullptr) {
+      ASSIGN_OR_RETURN(measurement_.network.emplace().initial_counters, network_->ReadCounters());
+    }
 
     const TimePoint start_time = Clock::now() + kStartDelay + options_.warm_up;
     measurement_.start_time = start_time;
@@ -97,38 +120,54 @@ class BenchmarkRun {
     RETURN_IF_ERROR(WaitForOperations(faults));
     RecordCpuUsage();
     measurement_.fault_counts = faults.StopInjection();
+    if (network_ != nullptr) {
+      ASSIGN_OR_RETURN(measurement_.network->final_counters, network_->ReadCounters());
+    }
+    RETURN_IF_ERROR(RecordConnectionCount());
     RecordMemoryAndLoads();
+    if (options_.HasLinks()) {
+      measurement_.redundancy_factors = backend_.FetchRedundancyFactors(workload_.keys);
+    }
 
     MarkStaleReads(load_.GetSamples());
     measurement_.samples = load_.GetSamples();
     measurement_.client_counters = load_.GetCounters();
     measurement_.client_process_count = load_.GetPids().size();
     measurement_.scheduled_duration = workload_.duration;
+    measurement_.rate = workload_.rate;
+    for (const auto& operation : workload_.preload)
+      measurement_.preloaded_bytes += operation.size_bytes;
     measurement_.backend_description = backend_.GetDescription();
     return measurement_;
   }
 
  private:
-  Status WaitForPreload() {
+  // Waits until the preload has finished, or the clients have connected.
+  Status WaitForPreparation() {
     const LoadState& state = load_.GetState();
-    const TimePoint start_time = Clock::now();
-    TimePoint last_progress_time = start_time;
+    TimePoint last_progress_time = Clock::now();
     uint64_t last_count = 0;
-    RETURN_IF_ERROR(WaitUntil(
+    return WaitUntil(
         [&]() -> Result<bool> {
-          RETURN_IF_ERROR(load_.PollProcesses().GetStatus());
+          ASSIGN_OR_RETURN(const bool is_finished, load_.PollProcesses());
+          if (is_finished || load_.IsPrepared()) return true;
           const uint64_t count = state.preloaded_count + state.prepared_thread_count;
           if (std::exchange(last_count, count) != count) last_progress_time = Clock::now();
-          if (Clock::now() - last_progress_time < kPreloadStallTimeout) return load_.IsPrepared();
+          if (Clock::now() - last_progress_time < kPreloadStallTimeout) return false;
           return MakeError(StatusCode::kUnavailable, "the preload made no progress for {}",
                            FormatDuration(kPreloadStallTimeout));
         },
         [&] {
           return fmt::format("preloaded {} of {} objects, {}", state.preloaded_count.load(),
                              workload_.preload.size(), FormatSize(state.transferred_bytes));
-        }));
-    measurement_.preload_duration = Clock::now() - start_time;
-    measurement_.preload_failure_count = workload_.preload.size() - state.preloaded_count;
+        });
+  }
+
+  Status RecordConnectionCount() {
+    if (network_ == nullptr) return {};
+    ASSIGN_OR_RETURN(const int count, network_->CountConnectionsPerServer());
+    int& max_count = measurement_.network->max_connections_per_server;
+    max_count = std::max(max_count, count);
     return {};
   }
 
@@ -140,8 +179,13 @@ class BenchmarkRun {
     const LoadState& state = load_.GetState();
     const uint64_t initial_count = state.sample_count;
     const uint64_t initial_bytes = state.transferred_bytes;
+    TimePoint sample_time = Clock::now();
     return WaitUntil(
         [&]() -> Result<bool> {
+          if (Clock::now() >= sample_time) {
+            RETURN_IF_ERROR(RecordConnectionCount());
+            sample_time = Clock::now() + kProgressInterval;
+          }
           ASSIGN_OR_RETURN(const bool is_finished, load_.PollProcesses());
           return is_finished && faults.IsFinished() &&
                  Clock::now() >= measurement_.start_time + workload_.duration;
@@ -165,6 +209,8 @@ class BenchmarkRun {
       }
       return sum;
     };
+    const Duration busy_time = ReadMachineBusyTime();
+    measurement_.machine_cpu_time = busy_time - std::exchange(machine_busy_time_, busy_time);
     measurement_.client_cpu_time = sum_increases(load_.GetPids());
     measurement_.node_cpu_time = sum_increases(backend_.GetNodePids());
     measurement_.controller_cpu_time = sum_increases(backend_.GetControllerPids());
@@ -189,19 +235,28 @@ class BenchmarkRun {
   const BenchOptions& options_;
   const Workload& workload_;
   Backend& backend_;
+  EmulatedNetwork* const network_;
   LoadGenerator load_;
   Measurement measurement_;
   std::map<pid_t, Duration> cpu_times_;
+  Duration machine_busy_time_{0};
   std::map<std::string, NodeLoad> initial_loads_;
 };
 
-Status ReadClusterSize(BenchOptions& options) {
-  ASSIGN_OR_RETURN(const auto cluster, LocalCluster::Open(options.cluster_directory));
-  const ClusterDescription description = cluster->GetDescription();
-  options.node_count = static_cast<int>(description.nodes.size());
-  options.node_memory_bytes = description.options.memory_bytes;
-  options.network_delay = description.options.network_delay;
-  return {};
+// Moves this process to the controller's host, from which it reaches every server.
+Result<std::unique_ptr<EmulatedNetwork>> JoinNewNetwork(const BenchOptions& options,
+                                                        ServerLocations& locations) {
+  NetworkOptions network_options{.switch_buffer_bytes = options.switch_buffer_bytes};
+  network_options.server_links.assign(locations.node_hosts.size() + 1,
+                                      {options.node_link_bits_per_second});
+  network_options.server_links[0] = options.slow_node_link;
+  network_options.client_links.assign(options.client_host_count, options.client_link);
+  ASSIGN_OR_RETURN(auto network, EmulatedNetwork::Create(network_options));
+  locations.node_hosts = network->GetServerHosts();
+  locations.controller_host = locations.node_hosts.back();
+  locations.node_hosts.pop_back();
+  RETURN_IF_ERROR(EnterHost(locations.controller_host));
+  return network;
 }
 
 Result<std::filesystem::path> CreateTemporaryDirectory() {
@@ -218,7 +273,7 @@ Result<nlohmann::ordered_json> RunBenchmark(BenchOptions options) {
   const bool is_trace = !options.trace_directory.empty();
   const bool is_peer = options.backend != "stripecache";
   if (is_trace) options.warm_up = 0s;
-  if (!options.cluster_directory.empty()) RETURN_IF_ERROR(ReadClusterSize(options));
+  if (!options.StartsServers()) RETURN_IF_ERROR(ReadClusterSize(options));
   const MachineSize machine = ReadMachineSize();
   ASSIGN_OR_RETURN(std::vector<std::string> notes, ApplyProfile(machine, options));
   if (is_peer && *options.network_delay > 0s) {
@@ -236,12 +291,18 @@ Result<nlohmann::ordered_json> RunBenchmark(BenchOptions options) {
     std::error_code ignored;
     std::filesystem::remove_all(directory, ignored);
   };
-  if (is_peer || options.cluster_directory.empty()) {
+  ServerLocations locations{.directory = directory};
+  locations.node_hosts.resize(options.node_count + options.added_node_count);
+  std::unique_ptr<EmulatedNetwork> network;
+  if (options.EmulatesNetwork()) {
+    ASSIGN_OR_RETURN(network, JoinNewNetwork(options, locations));
+  }
+  if (is_peer ? options.address.empty() : options.StartsServers()) {
     PrintProgress("starting {} {} nodes in {}", options.node_count, options.backend,
                   directory.native());
   }
   ASSIGN_OR_RETURN(std::unique_ptr<Backend> backend,
-                   (is_peer ? CreatePeerBackend : CreateStripecacheBackend)(options, directory));
+                   (is_peer ? CreatePeerBackend : CreateStripecacheBackend)(options, locations));
   const CleanupProcess cleanup_process([&] {
     for (const ScheduledFault& fault : workload.faults) {
       if (!fault.IsDisruption()) std::ignore = backend->InjectFault(fault);
@@ -249,8 +310,18 @@ Result<nlohmann::ordered_json> RunBenchmark(BenchOptions options) {
     backend.reset();
     std::move(remove_directory).Invoke();
   });
-  BenchmarkRun run(options, workload, *backend);
-  ASSIGN_OR_RETURN(Measurement measurement, run.MeasureWorkload(machine.core_count));
+  BenchmarkRun run(options, workload, *backend, network.get(), machine.core_count);
+  RETURN_IF_ERROR(run.PrepareServers());
+  if (!options.shell_command.empty()) {
+    std::map<std::string, std::string> environment = backend->GetClientEnvironment();
+    environment["BENCH_DIRECTORY"] = directory;
+    ShellCommand command;
+    RETURN_IF_ERROR(RunOnHost(run.GetClientHosts()[0],
+                              [&] { return command.Start(options.shell_command, environment); }));
+    RETURN_IF_ERROR(WaitUntil([&] { return command.PollExit(); }, nullptr));
+    return nlohmann::ordered_json();
+  }
+  ASSIGN_OR_RETURN(Measurement measurement, run.MeasureWorkload());
   measurement.notes = notes;
   return BuildBenchReport(options, measurement);
 }

@@ -8,9 +8,9 @@
 
 namespace stripecache {
 
-// Returns the result of BuildBenchReport, and prints progress to standard error. SIGINT, SIGTERM
-// and SIGHUP take effect only after temporary servers are stopped and paused nodes are resumed. The
-// process must have no other thread.
+// Returns the result of BuildBenchReport, or null after options.shell_command, and prints progress
+// to standard error. SIGINT, SIGTERM and SIGHUP take effect only after temporary servers are
+// stopped and paused nodes are resumed. The process must have no other thread.
 Result<nlohmann::ordered_json> RunBenchmark(BenchOptions options);
 
 }  // namespace stripecache

@@ -6,11 +6,14 @@
 #include <string>
 #include <vector>
 
+#include "bench/network/link.h"
 #include "common/time.h"
 
 namespace stripecache {
 
-// In the first two sections, 0 or an empty optional selects the profile's value.
+inline constexpr int kMaxClientHostCount = 256;
+
+// In the first three sections, 0 or an empty optional selects the profile's value.
 struct BenchOptions {
   // Servers.
   std::string backend = "stripecache";
@@ -20,6 +23,10 @@ struct BenchOptions {
   uint32_t scale_divisor = 0;
   std::optional<Duration> network_delay;
   std::vector<std::string> server_arguments;
+
+  // Servers on other machines: seeds for stripecache, and every server for a peer.
+  std::string address;
+  std::string token_file;
 
   // Workload.
   std::string profile = "scaled";
@@ -36,6 +43,18 @@ struct BenchOptions {
   bool skip_preload = false;
   int hot_object_count = 0;
   uint64_t seed = 1;
+  std::string key_prefix = "bench/";
+  std::string value_directory;  // Empty generates incompressible values.
+  Duration idle_time{0};        // Before each call of a closed loop.
+  std::string shell_command;    // Runs after the preload, instead of the measurement.
+
+  // The network profile. For rates, the load and the host count, 0 selects the profile's value.
+  LinkOptions client_link;
+  uint64_t node_link_bits_per_second = 0;
+  LinkOptions slow_node_link;  // Of node 0.
+  uint64_t switch_buffer_bytes = 2'000'000;
+  int client_host_count = 0;
+  double link_load = 0;  // The bytes of the gets, as a fraction of each client's link rate.
 
   // Clients.
   int thread_count = 0;  // 0 selects a count from the mode and the number of cores.
@@ -51,6 +70,8 @@ struct BenchOptions {
   int copy_count = 1;
   std::optional<Duration> hedge_delay;
   bool use_valkey_cluster = false;
+  std::string compression = "none";
+  std::string congestion_control;  // Empty selects the profile's value.
 
   // Continuous faults.
   double paused_fraction = 0;
@@ -64,6 +85,10 @@ struct BenchOptions {
   int drained_node_count = 0;
   double hot_burst_factor = 1;
   bool reconnect = false;
+
+  bool HasLinks() const { return profile == "network"; }
+  bool StartsServers() const { return cluster_directory.empty() && address.empty(); }
+  bool EmulatesNetwork() const { return HasLinks() && address.empty(); }
 };
 
 }  // namespace stripecache

@@ -3,14 +3,13 @@
 #include <sys/prctl.h>
 
 #include <algorithm>
-#include <cstring>
 #include <mutex>
 #include <random>
 #include <thread>
 
+#include "bench/buffer_pool.h"
 #include "bench/progress.h"
 #include "common/text.h"
-#include "stripecache/client.h"
 
 namespace stripecache {
 namespace {
@@ -18,41 +17,9 @@ namespace {
 using Clock = std::chrono::steady_clock;
 
 constexpr uint64_t kMaxPrintedFailureCount = 10;
-constexpr int kMaxCommittedBufferCount = 4;
+constexpr int kCommittedBufferCountPerProcess = 4;
+constexpr int kCommittedBufferCountPerLink = 16;
 constexpr uint64_t kMaxCommittedBufferBytes = 64 * kMiB;
-
-// Receive buffers, reused last in, first out, so that idle threads hold no memory.
-class BufferPool {
- public:
-  // Commits `size_bytes` of `buffer_count` buffers, so that timed gets take no page faults.
-  BufferPool(int buffer_count, uint64_t size_bytes) {
-    for (int i = 0; i < buffer_count; ++i) {
-      std::memset(buffers_.emplace_back(CreateBuffer())->GetBytes().data(), 0, size_bytes);
-    }
-  }
-
-  std::unique_ptr<MappedBuffer> AcquireBuffer() {
-    const std::lock_guard lock(mutex_);
-    if (buffers_.empty()) return CreateBuffer();
-    std::unique_ptr<MappedBuffer> buffer = std::move(buffers_.back());
-    buffers_.pop_back();
-    return buffer;
-  }
-
-  void ReleaseBuffer(std::unique_ptr<MappedBuffer> buffer) {
-    const std::lock_guard lock(mutex_);
-    buffers_.push_back(std::move(buffer));
-  }
-
- private:
-  // An earlier run may have stored a larger value than this workload has.
-  static std::unique_ptr<MappedBuffer> CreateBuffer() {
-    return std::make_unique<MappedBuffer>(kMaxValueBytes, MappedBuffer::kPrivate);
-  }
-
-  std::mutex mutex_;
-  std::vector<std::unique_ptr<MappedBuffer>> buffers_;  // Guarded by mutex_.
-};
 
 // Owns the clients of a process, and sums their counters. Thread-safe.
 class ClientRegistry {
@@ -103,7 +70,7 @@ class ClientThread {
         buffers_(buffers),
         thread_index_(thread_index) {}
 
-  Status RunWorkload() {
+  Status RunWorkload(int host_index) {
     ASSIGN_OR_RETURN(client_, clients_.AcquireClient());
     {
       // A shared client opens a set of connections only for each concurrent caller.
@@ -111,24 +78,21 @@ class ClientThread {
       if (options_.independent_client_count > 0) permit.lock();
       RETURN_IF_ERROR(client_->OpenConnections());
     }
-    ApplyPreload();
-    const bool is_finished = std::cmp_greater_equal(thread_index_, options_.thread_count);
-    if (is_finished && options_.independent_client_count > 0) clients_.DestroyClient(client_);
     ++state_.prepared_thread_count;
-    if (is_finished) return {};
 
     state_.start_permits.lock();
     start_time_ = state_.start_time;
-    if (!options_.saturate) return RunOpenLoop();
+    if (!options_.saturate) return RunOpenLoop(host_index);
     RunClosedLoop();
     return {};
   }
 
- private:
   // One thread applies all operations of a key, which preserves their order.
-  void ApplyPreload() {
+  Status ApplyPreload() {
+    ASSIGN_OR_RETURN(client_, clients_.AcquireClient());
+    RETURN_IF_ERROR(client_->OpenConnections());
     for (const ScheduledOperation& operation : context_.workload.preload) {
-      if (operation.key_index % GetPreloadThreadCount(options_) != thread_index_) continue;
+      if (operation.key_index % kPreloadThreadCount != thread_index_) continue;
       const std::lock_guard permit(state_.preparation_permits);
       for (int attempt = 0; attempt < kPreloadAttemptCount; ++attempt) {
         if (!IsFailure(ExecuteOperation(operation, Clock::now(), SamplePhase::kPreload))) {
@@ -137,21 +101,30 @@ class ClientThread {
         }
       }
     }
+    return {};
   }
 
+ private:
+  // Each thread makes at least one call. Idle threads are staggered, so that their calls are apart.
   void RunClosedLoop() {
     const std::vector<ScheduledOperation>& operations = context_.workload.operations;
-    for (TimePoint now; (now = Clock::now()) < start_time_ + options_.duration;) {
-      ExecuteOperation(operations[state_.next_operation_index++ % operations.size()], now,
+    std::this_thread::sleep_until(start_time_ - options_.warm_up +
+                                  options_.idle_time * thread_index_ / options_.thread_count);
+    do {
+      std::this_thread::sleep_for(options_.idle_time);
+      const TimePoint now = Clock::now();
+      ExecuteOperation(operations[state_.next_operation_indexes[0]++ % operations.size()], now,
                        now < start_time_ ? SamplePhase::kWarmUp : SamplePhase::kMeasurement);
-    }
+    } while (Clock::now() + options_.idle_time < start_time_ + options_.duration);
   }
 
-  Status RunOpenLoop() {
+  Status RunOpenLoop(int host_index) {
+    std::atomic<uint64_t>& next_index = state_.next_operation_indexes.at(host_index);
     const std::vector<ScheduledOperation>& operations = context_.workload.operations;
     bool must_reconnect = options_.reconnect;
-    for (uint64_t index = 0; (index = state_.next_operation_index++) < operations.size();) {
+    for (uint64_t index = 0; (index = next_index++) < operations.size();) {
       const ScheduledOperation& operation = operations[index];
+      if (operation.host_index != host_index) continue;
       if (operation.time >= *options_.event_time && std::exchange(must_reconnect, false)) {
         RETURN_IF_ERROR(ReplaceClient());
       }
@@ -215,7 +188,7 @@ class ClientThread {
   }
 
   Status ReadKey(const std::string& key, Sample& sample) {
-    std::unique_ptr<MappedBuffer> buffer = buffers_.AcquireBuffer();
+    const BufferPool::Buffer buffer = buffers_.AcquireBuffer();
     const Result<uint64_t> size = client_->GetValue(key, buffer->GetBytes());
     sample.return_time = Clock::now();
     Status status = size.GetStatus();
@@ -231,7 +204,6 @@ class ClientThread {
       const bool is_miss = size.GetCode() == StatusCode::kMiss;
       sample.outcome = is_miss ? SampleOutcome::kMiss : SampleOutcome::kError;
     }
-    buffers_.ReleaseBuffer(std::move(buffer));
     return status;
   }
 
@@ -270,24 +242,46 @@ class ClientThread {
   std::mt19937_64 random_{(uint64_t{thread_index_} << 32) | std::random_device()()};
 };
 
+std::vector<std::jthread> StartThreads(int process_index, int process_count, int thread_count,
+                                       const ResultCallback& report_result,
+                                       const std::function<Status(int thread_index)>& run_thread) {
+  std::vector<std::jthread> threads;
+  for (int index = process_index; index < thread_count; index += process_count) {
+    threads.emplace_back([&report_result, run_thread, index] {
+      if (const Status status = run_thread(index); !status.IsOk()) report_result(status);
+    });
+  }
+  return threads;
+}
+
 }  // namespace
 
+void RunPreloadThreads(const LoadContext& context, int process_index, int process_count,
+                       const ResultCallback& report_result) {
+  ClientRegistry clients(context);
+  BufferPool buffers(0, 0);
+  StartThreads(process_index, process_count, kPreloadThreadCount, report_result, [&](int index) {
+    return ClientThread(context, clients, buffers, index).ApplyPreload();
+  }).clear();
+  report_result(CounterMap());
+}
+
 void RunClientThreads(const LoadContext& context, int process_index, int process_count,
-                      const std::function<void(const Result<CounterMap>&)>& report_result) {
+                      const ResultCallback& report_result) {
+  const BenchOptions& options = context.options;
   // Threads inherit this. The default of 50 us would be added to every open-loop latency.
   prctl(PR_SET_TIMERSLACK, 1);
   ClientRegistry clients(context);
-  BufferPool buffers(
-      std::min(context.options.thread_count / process_count, kMaxCommittedBufferCount),
-      std::min(FindMaxSize(context.workload), kMaxCommittedBufferBytes));
-  std::vector<std::jthread> threads;
-  for (int index = process_index; index < GetPreloadThreadCount(context.options);
-       index += process_count) {
-    threads.emplace_back([&, index] {
-      const Status status = ClientThread(context, clients, buffers, index).RunWorkload();
-      if (!status.IsOk()) report_result(status);
-    });
-  }
+  const int link_count = options.HasLinks() ? options.client_host_count : 0;
+  const int buffer_count = std::max(kCommittedBufferCountPerProcess,
+                                    kCommittedBufferCountPerLink * link_count / process_count);
+  BufferPool buffers(std::min(options.thread_count / process_count, buffer_count),
+                     std::min(FindMaxSize(context.workload), kMaxCommittedBufferBytes));
+  std::vector<std::jthread> threads = StartThreads(
+      process_index, process_count, options.thread_count, report_result, [&](int index) {
+        return ClientThread(context, clients, buffers, index)
+            .RunWorkload(process_index % options.client_host_count);
+      });
   context.state.start_permits.lock();
   std::this_thread::sleep_until(context.state.start_time.load());
   const CounterMap initial_counters = clients.SumCounters();

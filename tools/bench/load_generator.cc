@@ -19,6 +19,7 @@ namespace {
 
 // Sizes the address range of the samples in saturation mode; only the used part is committed.
 constexpr double kMaxCallsPerSecond = 5e6;
+constexpr int kMinPreloadProcessCount = 8;
 constexpr uint64_t kMaxPreloadBytesPerNode = 32 * kMiB;
 
 size_t GetMaxSampleCount(const BenchOptions& options, const Workload& workload) {
@@ -32,15 +33,14 @@ size_t GetMaxSampleCount(const BenchOptions& options, const Workload& workload) 
 }
 
 // Returns the number of processes that the threads need under the file descriptor limit.
-int ChooseProcessCount(const BenchOptions& options) {
+int ChooseProcessCount(const BenchOptions& options, int thread_count, int min_process_count) {
   const int server_count =
       options.node_count * (options.use_valkey_cluster ? options.copy_count : 1);
   const int descriptors_per_thread = server_count + options.added_node_count + 8;
-  const int thread_count = GetPreloadThreadCount(options);
   const size_t threads_per_process =
       std::clamp<size_t>(GetDefaultMaxConnectionCount() / descriptors_per_thread, 1, thread_count);
   return std::max(static_cast<int>((thread_count + threads_per_process - 1) / threads_per_process),
-                  std::min(options.min_process_count, options.thread_count));
+                  std::min(min_process_count, thread_count));
 }
 
 // The pipe carries one JSON value: an object of counters, or an error message.
@@ -74,30 +74,52 @@ LoadState& CreateState(const MappedBuffer& state_memory, const MappedBuffer& sam
 }  // namespace
 
 LoadGenerator::LoadGenerator(const BenchOptions& options, const Workload& workload,
-                             const Backend& backend)
-    : pattern_(FindMaxSize(workload), options.use_sparse_check),
+                             const Backend& backend, int core_count)
+    : pattern_(FindMaxSize(workload), options.use_sparse_check, workload.files),
       state_memory_(sizeof(LoadState), MappedBuffer::kShared),
       sample_memory_(GetMaxSampleCount(options, workload) * sizeof(Sample), MappedBuffer::kShared),
-      context_{options, workload, backend, pattern_, CreateState(state_memory_, sample_memory_)} {}
-
-LoadGenerator::~LoadGenerator() {
-  for (const ClientProcess& process : processes_) kill(process.pid, SIGKILL);
-  for (const ClientProcess& process : processes_) waitpid(process.pid, nullptr, 0);
-}
-
-Status LoadGenerator::StartProcesses(int core_count) {
-  const BenchOptions& options = context_.options;
+      context_{options, workload, backend, pattern_, CreateState(state_memory_, sample_memory_)} {
   const auto permit_count = std::clamp<uint64_t>(
       kMaxPreloadBytesPerNode * options.node_count / FindMaxSize(context_.workload), 1,
       4 * core_count);
   for (uint64_t i = 0; i < permit_count; ++i) context_.state.preparation_permits.unlock();
+}
 
-  const int process_count = ChooseProcessCount(options);
-  for (int i = 0; i < process_count; ++i) RETURN_IF_ERROR(StartProcess(i, process_count));
+void LoadGenerator::KillProcesses() {
+  for (const ClientProcess& process : processes_) kill(process.pid, SIGKILL);
+  for (const ClientProcess& process : processes_) waitpid(process.pid, nullptr, 0);
+  processes_.clear();
+}
+
+Status LoadGenerator::StartPreload() {
+  if (context_.workload.preload.empty()) return {};
+  const int count =
+      ChooseProcessCount(context_.options, kPreloadThreadCount, kMinPreloadProcessCount);
+  for (int i = 0; i < count; ++i) {
+    RETURN_IF_ERROR(StartProcess([&](const ResultCallback& report_result) {
+      RunPreloadThreads(context_, i, count, report_result);
+    }));
+  }
   return {};
 }
 
-Status LoadGenerator::StartProcess(int process_index, int process_count) {
+Status LoadGenerator::StartClients(const std::vector<NetworkHost>& hosts) {
+  const BenchOptions& options = context_.options;
+  // On a link, the number of processes that share it is a parameter of the experiment.
+  const int count = options.HasLinks() ? std::min(options.min_process_count, options.thread_count)
+                                       : ChooseProcessCount(options, options.thread_count,
+                                                            options.min_process_count);
+  for (int i = 0; i < count; ++i) {
+    RETURN_IF_ERROR(StartProcess([&](const ResultCallback& report_result) {
+      if (const Status status = EnterHost(hosts[i % hosts.size()]); !status.IsOk())
+        report_result(status);
+      RunClientThreads(context_, i, count, report_result);
+    }));
+  }
+  return {};
+}
+
+Status LoadGenerator::StartProcess(const std::function<void(const ResultCallback&)>& run_process) {
   std::array<int, 2> descriptors{};
   if (pipe2(descriptors.data(), O_CLOEXEC) != 0) return MakeSystemError("cannot create a pipe");
   FileDescriptor read_end(descriptors[0]);
@@ -108,7 +130,7 @@ Status LoadGenerator::StartProcess(int process_index, int process_count) {
     prctl(PR_SET_PDEATHSIG, SIGKILL);
     setsid();  // The kernel shares CPU time between sessions, and each server has its own.
     std::mutex first_result_mutex;
-    RunClientThreads(context_, process_index, process_count, [&](const auto& result) {
+    run_process([&](const auto& result) {
       const std::lock_guard lock(first_result_mutex);
       ReportResult(write_end, result);
     });
@@ -119,7 +141,7 @@ Status LoadGenerator::StartProcess(int process_index, int process_count) {
 }
 
 bool LoadGenerator::IsPrepared() const {
-  return context_.state.prepared_thread_count == GetPreloadThreadCount(context_.options);
+  return context_.state.prepared_thread_count == context_.options.thread_count;
 }
 
 void LoadGenerator::StartOperations(TimePoint start_time) {

@@ -15,12 +15,16 @@ namespace stripecache {
 
 class LoadGenerator {
  public:
-  LoadGenerator(const BenchOptions& options, const Workload& workload, const Backend& backend);
-  // Kills the client processes.
-  ~LoadGenerator();
+  LoadGenerator(const BenchOptions& options, const Workload& workload, const Backend& backend,
+                int core_count);
+  ~LoadGenerator() { KillProcesses(); }
 
-  // The processes connect and apply the preload. The caller must have no other thread.
-  Status StartProcesses(int core_count);
+  // For both of these, the caller must have no other thread. The preload has its own processes, so
+  // that the measured clients learn nothing from it.
+  Status StartPreload();
+  // The processes connect. `hosts` has one element for each client host.
+  Status StartClients(const std::vector<NetworkHost>& hosts);
+  void KillProcesses();
   bool IsPrepared() const;
   // The warm-up begins now, and the measurement at `start_time`. Requires IsPrepared().
   void StartOperations(TimePoint start_time);
@@ -39,7 +43,7 @@ class LoadGenerator {
     FileDescriptor result_pipe;  // Invalid once the result has been read.
   };
 
-  Status StartProcess(int process_index, int process_count);
+  Status StartProcess(const std::function<void(const ResultCallback&)>& run_process);
 
   const ValuePattern pattern_;
   const MappedBuffer state_memory_;

@@ -10,12 +10,12 @@
 #include <mutex>
 #include <thread>
 
+#include "bench/compressing_client.h"
 #include "bench/peer_client.h"
 #include "bench/peer_connection.h"
 #include "common/file.h"
 #include "local_cluster/port_reservation.h"
 #include "local_cluster/process.h"
-#include "net/connection/socket.h"
 
 namespace stripecache {
 namespace {
@@ -40,22 +40,17 @@ Result<std::string> FindServerProgram(const std::string& backend) {
                    backend == "valkey" ? "valkey-server or redis-server" : backend);
 }
 
-// stripecache avoids BBR, whose pacing costs the sender CPU time, and the peers have no such
-// option. This applies the same algorithm to the listening socket of the child process `pid`, from
-// which accepted sockets inherit it. Returns false if the system does not allow that.
-bool MatchCongestionControl(pid_t pid, const Address& address) {
-  const Result<FileDescriptor> own_socket = StartConnection(address);
-  std::array<char, 16> name{};
-  socklen_t size = name.size();
-  if (!own_socket.IsOk() ||
-      getsockopt(own_socket->Get(), IPPROTO_TCP, TCP_CONGESTION, name.data(), &size) != 0)
-    return false;
+// The peers have no option for the congestion control. This applies the algorithm `name` to the
+// listening socket of the child process `pid`, from which accepted sockets inherit it. Returns
+// false if the system does not allow that.
+bool SetCongestionControl(pid_t pid, std::string_view name) {
   const FileDescriptor process(static_cast<int>(syscall(SYS_pidfd_open, pid, 0)));
   bool is_applied = false;
   for (int number = 0; number < kMaxListenerDescriptor; ++number) {
     const FileDescriptor socket(
         static_cast<int>(syscall(SYS_pidfd_getfd, process.Get(), number, 0)));
-    is_applied |= setsockopt(socket.Get(), IPPROTO_TCP, TCP_CONGESTION, name.data(), size) == 0;
+    is_applied |=
+        setsockopt(socket.Get(), IPPROTO_TCP, TCP_CONGESTION, name.data(), name.size()) == 0;
   }
   return is_applied;
 }
@@ -70,10 +65,8 @@ struct PeerServer {
 // In a Valkey Cluster, a node is one primary and the replicas of other shards, as a machine is.
 class PeerBackend : public Backend {
  public:
-  PeerBackend(BenchOptions options, std::filesystem::path directory, std::string program)
-      : options_(std::move(options)),
-        directory_(std::move(directory)),
-        program_(std::move(program)) {}
+  PeerBackend(BenchOptions options, ServerLocations locations)
+      : options_(std::move(options)), locations_(std::move(locations)) {}
 
   ~PeerBackend() override {
     std::vector<ProcessId> processes(servers_.size());
@@ -81,15 +74,23 @@ class PeerBackend : public Backend {
     std::ignore = KillProcesses(processes);
   }
 
+  Status AdoptServers() {
+    ASSIGN_OR_RETURN(const auto addresses, ResolveAddressList(options_.address));
+    for (const Address& address : addresses) servers_.push_back({address});
+    return {};
+  }
+
   Status StartServers() {
+    ASSIGN_OR_RETURN(program_, FindServerProgram(options_.backend));
     const int node_count = options_.node_count;
     const int server_count = node_count * (options_.use_valkey_cluster ? options_.copy_count : 1);
     ASSIGN_OR_RETURN(reservation_, ReservePorts(2 * server_count));
     for (int i = 0; i < server_count; ++i) {
+      const int node_index = (i + i / node_count) % node_count;
       ASSIGN_OR_RETURN(const Address address,
-                       ResolveAddress(fmt::format("127.0.0.1:{}", reservation_.ports[2 * i])));
-      servers_.push_back(
-          {address, reservation_.ports[2 * i + 1], (i + i / node_count) % node_count});
+                       ResolveAddress(fmt::format("{}:{}", locations_.node_hosts[node_index].ip,
+                                                  reservation_.ports[2 * i])));
+      servers_.push_back({address, reservation_.ports[2 * i + 1], node_index});
       RETURN_IF_ERROR(StartServer(servers_.back()));
     }
     const bool is_valkey = options_.backend == "valkey";
@@ -100,22 +101,37 @@ class PeerBackend : public Backend {
       ASSIGN_OR_RETURN(const std::string text,
                        WaitForReply(server, is_valkey ? "INFO server" : "version", label));
       version_ = text.substr(0, text.find('\r'));
-      has_same_congestion_control_ &= MatchCongestionControl(server.process.pid, server.address);
+      is_congestion_control_set_ &=
+          SetCongestionControl(server.process.pid, options_.congestion_control);
     }
     return options_.use_valkey_cluster ? FormValkeyCluster() : Status();
   }
 
   std::string GetDescription() const override {
-    return fmt::format("{} {}, copies: {}{}{}{}", program_, version_, options_.copy_count,
-                       options_.use_valkey_cluster ? ", cluster mode" : "",
+    return fmt::format("{}, copies: {}{}{}{}, {} congestion control",
+                       program_.empty() ? options_.backend : program_ + " " + version_,
+                       options_.copy_count, options_.use_valkey_cluster ? ", cluster mode" : "",
                        options_.hedge_delay ? ", hedged reads" : "",
-                       has_same_congestion_control_ ? "" : ", default congestion control");
+                       options_.compression == "none" ? "" : ", " + options_.compression,
+                       is_congestion_control_set_ ? options_.congestion_control : "default");
   }
 
   Result<std::unique_ptr<BackendClient>> CreateClient() const override {
     std::vector<Address> addresses(servers_.size());
     std::ranges::transform(servers_, addresses.begin(), &PeerServer::address);
-    return CreatePeerClient(options_, std::move(addresses));
+    std::unique_ptr<BackendClient> client = CreatePeerClient(options_, std::move(addresses));
+    if (options_.compression == "none") return client;
+    return CreateCompressingClient(options_, std::move(client));
+  }
+
+  std::vector<double> FetchRedundancyFactors(const std::vector<std::string>& keys) const override {
+    return std::vector<double>(keys.size(), options_.use_valkey_cluster ? 1 : options_.copy_count);
+  }
+
+  std::map<std::string, std::string> GetClientEnvironment() const override {
+    std::string addresses;
+    for (const PeerServer& server : servers_) addresses += "," + FormatAddress(server.address);
+    return {{"PEER_ADDRESS", addresses.substr(1)}};
   }
 
   Status InjectFault(const ScheduledFault& fault) override {
@@ -143,26 +159,27 @@ class PeerBackend : public Backend {
   }
 
   std::filesystem::path GetLogPath(const PeerServer& server) const {
-    return directory_ / fmt::format("{}.log", server.address.port);
+    return locations_.directory / fmt::format("{}.log", server.address.port);
   }
 
   // Each copy gets the memory of a whole node, so that replication causes no eviction.
   std::string FormatCommandLine(const PeerServer& server) const {
     const uint64_t memory_bytes =
         options_.node_memory_bytes * (options_.use_valkey_cluster ? 1 : options_.copy_count);
+    const std::string& ip = locations_.node_hosts[server.node_index].ip;
     if (options_.backend == "memcached") {
       const uint64_t memory_mib = std::max<uint64_t>(memory_bytes / kMiB, 2);
       return fmt::format(
-          "memcached --listen=127.0.0.1 --port={} --user=nobody --memory-limit={} "
+          "memcached --listen={} --port={} --user=nobody --memory-limit={} "
           "--max-item-size={}m --conn-limit={} --threads=4 --enable-largepages",
-          server.address.port, memory_mib, std::min<uint64_t>(memory_mib / 2, 1024),
+          ip, server.address.port, memory_mib, std::min<uint64_t>(memory_mib / 2, 1024),
           2 * options_.thread_count + 100);
     }
     std::string line = fmt::format(
-        "env MALLOC_CONF=thp:always JE_MALLOC_CONF=thp:always {} --bind 127.0.0.1 --port {} "
+        "env MALLOC_CONF=thp:always JE_MALLOC_CONF=thp:always {} --bind {} --port {} "
         "--maxmemory {} --maxmemory-policy allkeys-lru --disable-thp no --proto-max-bulk-len 2gb "
-        "--client-query-buffer-limit 2gb --dbfilename {}.rdb",
-        program_, server.address.port, memory_bytes, server.address.port);
+        "--client-query-buffer-limit 2gb --dbfilename {}.rdb --protected-mode no",
+        program_, ip, server.address.port, memory_bytes, server.address.port);
     if (!options_.use_valkey_cluster) return line;
     return line + fmt::format(
                       " --cluster-enabled yes --cluster-port {} --cluster-config-file {}.conf "
@@ -175,14 +192,16 @@ class PeerBackend : public Backend {
   Status StartServer(PeerServer& server) {
     std::vector<std::string> arguments = absl::StrSplit(FormatCommandLine(server), ' ');
     if (options_.backend == "valkey") {
-      arguments.insert(arguments.end(), {"--save", "", "--dir", directory_});
+      arguments.insert(arguments.end(), {"--save", "", "--dir", locations_.directory});
     }
     arguments.insert(arguments.end(), options_.server_arguments.begin(),
                      options_.server_arguments.end());
-    ASSIGN_OR_RETURN(const ProcessId process, StartProcess(arguments, GetLogPath(server)));
-    const std::lock_guard lock(mutex_);
-    server.process = process;
-    return {};
+    return RunOnHost(locations_.node_hosts[server.node_index], [&]() -> Status {
+      ASSIGN_OR_RETURN(const ProcessId process, StartProcess(arguments, GetLogPath(server)));
+      const std::lock_guard lock(mutex_);
+      server.process = process;
+      return {};
+    });
   }
 
   // Repeats `command` until its reply contains `expected`, and returns the text after that.
@@ -214,8 +233,8 @@ class PeerBackend : public Backend {
     for (int i = 0; i < server_count; ++i) {
       RETURN_IF_ERROR(execute(i, fmt::format("CLUSTER SET-CONFIG-EPOCH {}", i + 1)));
       RETURN_IF_ERROR(
-          execute(i, fmt::format("CLUSTER MEET 127.0.0.1 {} {}", servers_[0].address.port,
-                                 servers_[0].cluster_bus_port)));
+          execute(i, fmt::format("CLUSTER MEET {} {} {}", locations_.node_hosts[0].ip,
+                                 servers_[0].address.port, servers_[0].cluster_bus_port)));
     }
     for (int i = 0; i < shard_count; ++i) {
       RETURN_IF_ERROR(
@@ -250,10 +269,10 @@ class PeerBackend : public Backend {
   }
 
   const BenchOptions options_;
-  const std::filesystem::path directory_;
-  const std::string program_;
+  const ServerLocations locations_;
+  std::string program_;  // Empty for the servers in options_.address.
   std::string version_;
-  bool has_same_congestion_control_ = true;
+  bool is_congestion_control_set_ = options_.address.empty();
   PortReservation reservation_;
   mutable std::mutex mutex_;
   std::vector<PeerServer> servers_;  // After StartServers, mutex_ guards each `process`.
@@ -262,10 +281,9 @@ class PeerBackend : public Backend {
 }  // namespace
 
 Result<std::unique_ptr<Backend>> CreatePeerBackend(const BenchOptions& options,
-                                                   const std::filesystem::path& directory) {
-  ASSIGN_OR_RETURN(const std::string program, FindServerProgram(options.backend));
-  auto backend = std::make_unique<PeerBackend>(options, directory, program);
-  RETURN_IF_ERROR(backend->StartServers());
+                                                   const ServerLocations& locations) {
+  auto backend = std::make_unique<PeerBackend>(options, locations);
+  RETURN_IF_ERROR(options.address.empty() ? backend->StartServers() : backend->AdoptServers());
   return {std::move(backend)};
 }
 

@@ -19,15 +19,16 @@ struct Profile {
   uint64_t logical_bytes;
   uint32_t scale_divisor;  // Object sizes are 1 to 64 MiB divided by this.
   Duration network_delay;
-  double rate;  // 0 saturates.
+  double rate;  // 0 saturates, or selects kDefaultLinkLoad if the profile has links.
   // With fewer cores, the node count shrinks in proportion.
   int required_core_count;
 };
 
 constexpr uint64_t kMB = 1'000'000;
-constexpr std::array<Profile, 3> kProfiles = {{
+constexpr std::array<Profile, 4> kProfiles = {{
     {"scaled", 200, 375 * kMB, 47'000 * kMB, 256, 500us, 2'500, 8},
     {"full-size", 32, 2'000 * kMB, 16'000 * kMB, 1, 0us, 0, 4},
+    {"network", 32, 2'000 * kMB, 4'000 * kMB, 1, 0us, 0, 4},
     {"large", 1'000, 64 * kMB, 20'000 * kMB, 256, 500us, 12'500, 24},
 }};
 
@@ -36,6 +37,13 @@ constexpr int kMinNodeCount = 16;
 constexpr double kUsableMemoryFraction = 0.8;
 // Keeps about half of each core idle, so that latency does not measure a queue for the CPU.
 constexpr double kMaxRatePerCore = 160;
+
+constexpr uint64_t kDefaultLinkBitsPerSecond = 10'000'000'000;
+constexpr int kDefaultClientHostCount = 4;
+constexpr int kMinClientHostCount = 2;
+constexpr double kDefaultLinkLoad = 0.8;
+// Like kMaxRatePerCore, for the sum of the clients' link rates.
+constexpr uint64_t kMaxLinkBitsPerSecondPerCore = 2'500'000'000;
 
 template <typename T>
 void SetDefault(T& value, T default_value) {
@@ -71,6 +79,37 @@ void SizeCluster(const Profile& profile, const MachineSize& machine, BenchOption
   }
 }
 
+void SizeNetwork(const MachineSize& machine, BenchOptions& options,
+                 std::vector<std::string>& notes) {
+  uint64_t& link_rate = options.client_link.bits_per_second;
+  if (!options.EmulatesNetwork()) {
+    SetDefault(options.client_host_count, 1);
+    SetDefault(link_rate, kDefaultLinkBitsPerSecond);
+  }
+  const uint64_t total_rate = kMaxLinkBitsPerSecondPerCore * machine.core_count;
+  bool is_shrunk = false;
+  if (options.client_host_count == 0) {
+    options.client_host_count = static_cast<int>(
+        std::clamp<uint64_t>(total_rate / (link_rate != 0 ? link_rate : kDefaultLinkBitsPerSecond),
+                             kMinClientHostCount, kDefaultClientHostCount));
+    is_shrunk = options.client_host_count < kDefaultClientHostCount;
+  }
+  if (link_rate == 0) {
+    link_rate = std::min(kDefaultLinkBitsPerSecond, total_rate / options.client_host_count);
+    is_shrunk |= link_rate < kDefaultLinkBitsPerSecond;
+  }
+  if (is_shrunk) {
+    notes.push_back(
+        fmt::format("network shrunk from {} client hosts at {} to {} at {} to fit {} cores",
+                    kDefaultClientHostCount, FormatLinkRate(kDefaultLinkBitsPerSecond),
+                    options.client_host_count, FormatLinkRate(link_rate), machine.core_count));
+  }
+  SetDefault(options.node_link_bits_per_second, link_rate);
+  SetDefault(options.slow_node_link.bits_per_second, options.node_link_bits_per_second);
+  SetDefault(options.min_process_count, options.client_host_count);
+  if (options.rate == 0 && !options.saturate) SetDefault(options.link_load, kDefaultLinkLoad);
+}
+
 void SizeLoad(const Profile& profile, const MachineSize& machine, BenchOptions& options,
               std::vector<std::string>& notes) {
   if (options.logical_bytes == 0) {
@@ -89,7 +128,7 @@ void SizeLoad(const Profile& profile, const MachineSize& machine, BenchOptions& 
                                   FormatSize(options.logical_bytes)));
     }
   }
-  if (options.rate == 0 && !options.saturate) {
+  if (options.rate == 0 && options.link_load == 0 && !options.saturate) {
     const double node_ratio = static_cast<double>(options.node_count) / profile.node_count;
     options.rate = std::min(std::ceil(profile.rate * std::min(1.0, node_ratio)),
                             kMaxRatePerCore * machine.core_count);
@@ -104,10 +143,35 @@ void SizeLoad(const Profile& profile, const MachineSize& machine, BenchOptions& 
 
 int ChooseThreadCount(const MachineSize& machine, const BenchOptions& options) {
   if (options.independent_client_count > 0) return options.independent_client_count;
+  if (options.HasLinks()) return (options.saturate ? 8 : 64) * options.client_host_count;
   if (options.saturate) return machine.core_count * (*options.network_delay > 0s ? 4 : 1);
   // An open loop needs a thread for each call in progress. Without hedging, that includes all
   // calls to a paused server.
   return options.backend == "stripecache" || options.hedge_delay ? 64 : 256;
+}
+
+Status ValidateHosts(const BenchOptions& options) {
+  constexpr StatusCode kInvalid = StatusCode::kInvalidArgument;
+  if (options.HasLinks() && !options.cluster_directory.empty()) {
+    return MakeError(kInvalid, "--profile network starts its own hosts, and excludes --directory");
+  }
+  if (options.link_load > 0 && (options.rate > 0 || options.saturate)) {
+    return MakeError(kInvalid, "--link-load excludes --rate and --saturate");
+  }
+  if (options.switch_buffer_bytes < 128 * kKiB || options.switch_buffer_bytes > kGiB) {
+    return MakeError(kInvalid, "--switch-buffer {} must be from 128KiB to 1GiB",
+                     options.switch_buffer_bytes);
+  }
+  if (std::min(options.thread_count, options.min_process_count) < options.client_host_count) {
+    return MakeError(kInvalid, "--threads {} and --processes {} must be at least --client-hosts {}",
+                     options.thread_count, options.min_process_count, options.client_host_count);
+  }
+  const int event_count = options.killed_node_count + options.killed_holder_count +
+                          options.added_node_count + options.drained_node_count;
+  if (!options.address.empty() && (event_count > 0 || options.paused_fraction > 0)) {
+    return MakeError(kInvalid, "bench cannot inject faults into the servers of --address");
+  }
+  return {};
 }
 
 Status ValidateOptions(const BenchOptions& options) {
@@ -141,6 +205,9 @@ Status ValidateOptions(const BenchOptions& options) {
   if (options.backend == "stripecache" && (options.copy_count != 1 || options.hedge_delay)) {
     return MakeError(kInvalid, "--copies and --hedge-delay require --backend valkey or memcached");
   }
+  if (options.backend == "stripecache" && options.compression != "none") {
+    return MakeError(kInvalid, "--peer-compression requires --backend valkey or memcached");
+  }
   if (options.copy_count > options.node_count) {
     return MakeError(kInvalid, "--copies {} exceeds --nodes {}", options.copy_count,
                      options.node_count);
@@ -154,11 +221,12 @@ Result<std::vector<std::string>> ApplyProfile(const MachineSize& machine, BenchO
   const auto* profile = std::ranges::find(kProfiles, options.profile, &Profile::name);
   if (profile == kProfiles.end()) {
     return MakeError(StatusCode::kInvalidArgument,
-                     "unknown profile {}; expected scaled, full-size or large",
+                     "unknown profile {}; expected scaled, full-size, network or large",
                      QuoteText(options.profile));
   }
   SetDefault(options.scale_divisor, profile->scale_divisor);
   SetDefault(options.network_delay, {profile->network_delay});
+  SetDefault<std::string>(options.congestion_control, "cubic");
   SetDefault(options.event_time, {options.duration / 2});
   SetDefault(options.max_size_bytes,
              std::max(options.min_size_bytes, 64 * kMiB / profile->scale_divisor));
@@ -166,13 +234,17 @@ Result<std::vector<std::string>> ApplyProfile(const MachineSize& machine, BenchO
              std::min(options.max_size_bytes, kMiB / profile->scale_divisor));
 
   std::vector<std::string> notes;
+  if (!options.address.empty()) SetDefault(options.node_memory_bytes, profile->node_memory_bytes);
   SizeCluster(*profile, machine, options, notes);
+  if (options.HasLinks()) SizeNetwork(machine, options, notes);
+  SetDefault(options.client_host_count, 1);
   if (options.trace_directory.empty()) SizeLoad(*profile, machine, options, notes);
   SetDefault(options.thread_count, ChooseThreadCount(machine, options));
   // With fewer processes, the scheduler starves the clients: see journal/benchmark-fairness.md.
   SetDefault(options.min_process_count,
              std::max(machine.core_count / (options.saturate ? 1 : 2), 1));
   RETURN_IF_ERROR(ValidateOptions(options));
+  RETURN_IF_ERROR(ValidateHosts(options));
   return notes;
 }
 

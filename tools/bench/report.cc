@@ -6,6 +6,8 @@
 #include <limits>
 #include <nlohmann/json.hpp>
 
+#include "bench/link_report.h"
+#include "bench/statistics.h"
 #include "common/units.h"
 
 namespace stripecache {
@@ -13,13 +15,6 @@ namespace {
 
 using Json = nlohmann::ordered_json;
 using SampleList = std::vector<const Sample*>;
-
-// JSON has no infinity, and null would compare as 0 in some languages.
-constexpr double kInfiniteLatency = std::numeric_limits<double>::max();
-
-double DivideOrZero(double numerator, double denominator) {
-  return denominator > 0 ? numerator / denominator : 0;
-}
 
 double ToMilliseconds(Duration duration) { return std::round(ToSeconds(duration) * 1e6) / 1e3; }
 
@@ -51,19 +46,12 @@ class LatencyDistribution {
     std::ranges::sort(latencies_ms_);
   }
 
-  // Uses the nearest-rank method. Returns 0 if there are no samples.
-  double GetQuantileMs(double quantile) const {
-    if (latencies_ms_.empty()) return 0;
-    const double rank = std::ceil(quantile * static_cast<double>(latencies_ms_.size()) - 1e-9);
-    return latencies_ms_[static_cast<size_t>(std::max(rank, 1.0)) - 1];
-  }
+  double GetQuantileMs(double quantile) const { return GetQuantile(latencies_ms_, quantile); }
 
   Json GetSummary() const {
-    return {{"count", latencies_ms_.size()},
-            {"p50_ms", GetQuantileMs(0.5)},
-            {"p99_ms", GetQuantileMs(0.99)},
-            {"p999_ms", GetQuantileMs(0.999)},
-            {"max_ms", GetQuantileMs(1)}};
+    return {{"count", latencies_ms_.size()},   {"p50_ms", GetQuantileMs(0.5)},
+            {"p90_ms", GetQuantileMs(0.9)},    {"p99_ms", GetQuantileMs(0.99)},
+            {"p999_ms", GetQuantileMs(0.999)}, {"max_ms", GetQuantileMs(1)}};
   }
 
   // Returns five points for each power of ten of the tail probability.
@@ -126,6 +114,12 @@ class ReportBuilder {
       report["balance"] = {{"sent_max_over_mean", GetMaxOverMean(&NodeLoad::sent_bytes)},
                            {"used_max_over_mean", GetMaxOverMean(&NodeLoad::used_bytes)}};
     }
+    if (measurement_.node_pss_bytes > 0 && options_.trace_directory.empty() &&
+        !options_.skip_preload) {
+      report["memory"]["node_pss_over_logical_bytes"] =
+          DivideOrZero(measurement_.node_pss_bytes, measurement_.preloaded_bytes);
+    }
+    if (options_.HasLinks()) report["link"] = BuildLinkReport(options_, measurement_);
     if (options_.reconnect) report["reconnect"] = DescribeCalls(reconnections_);
     return report;
   }
@@ -145,7 +139,7 @@ class ReportBuilder {
                          {"logical_bytes", options_.logical_bytes},
                          {"min_size_bytes", options_.min_size_bytes},
                          {"max_size_bytes", options_.max_size_bytes},
-                         {"rate", options_.saturate ? Json() : Json(options_.rate)},
+                         {"rate", options_.saturate ? Json() : Json(measurement_.rate)},
                          {"ratio", options_.ratio},
                          {"seed", options_.seed}});
     }
@@ -263,6 +257,8 @@ class ReportBuilder {
     return {{"client_seconds", ToSeconds(measurement_.client_cpu_time)},
             {"node_seconds", ToSeconds(measurement_.node_cpu_time)},
             {"controller_seconds", ToSeconds(measurement_.controller_cpu_time)},
+            {"machine_busy_cores",
+             DivideOrZero(ToSeconds(measurement_.machine_cpu_time), GetElapsedSeconds())},
             {"us_per_operation", DivideOrZero(total_seconds * 1e6, operation_count)},
             {"seconds_per_gb", DivideOrZero(total_seconds * 1e9, size_bytes)}};
   }
@@ -343,15 +339,27 @@ std::string FormatBenchReport(const Json& report) {
   append_line("get", FormatFields(report["get"], {"hits", "misses", "unexpected_misses", "wrong",
                                                   "errors", "received_over_value_bytes"}));
   append_line("set", FormatFields(report["set"], {"refused", "errors"}));
+  const Json link = report.value("link", Json());
+  append_line("link", FormatFields(link, {"rate", "client_hosts", "useful_share_in",
+                                          "useful_share_out", "wasted_fraction"}));
+  append_line("",
+              FormatFields(link, {"drops", "retransmitted_segments", "connections_per_server"}));
+  for (const char* name : {"get", "set"}) {
+    if (!link.contains(name)) continue;
+    append_line("", fmt::format("{}: link_time_ms {}; over_link_time {}", name,
+                                FormatFields(link[name]["link_time_ms"], {"p50", "p99"}),
+                                FormatFields(link[name]["over_link_time"], {"p50", "p90", "p99"})));
+  }
   append_line("preload", FormatFields(report["preload"], {"seconds", "errors"}));
   append_line("faults", FormatFields(report["faults"], {"pause", "isolate", "kill", "kill_holders",
                                                         "restart", "add", "drain", "failed"}));
-  append_line("cpu",
-              FormatFields(report["cpu"], {"us_per_operation", "seconds_per_gb", "client_seconds",
-                                           "node_seconds", "controller_seconds"}));
+  append_line("cpu", FormatFields(report["cpu"],
+                                  {"us_per_operation", "seconds_per_gb", "client_seconds",
+                                   "node_seconds", "controller_seconds", "machine_busy_cores"}));
   append_line("memory", fmt::format("node Pss {}, client Pss {}",
                                     FormatSize(report["memory"]["node_pss_bytes"]),
                                     FormatSize(report["memory"]["client_pss_bytes"])));
+  append_line("", FormatFields(report["memory"], {"node_pss_over_logical_bytes"}));
   append_line("balance", FormatFields(report.value("balance", Json()),
                                       {"sent_max_over_mean", "used_max_over_mean"}));
   return text;

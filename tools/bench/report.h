@@ -11,12 +11,20 @@
 
 namespace stripecache {
 
+struct NetworkMeasurement {
+  NetworkCounters initial_counters;  // Before the warm-up.
+  NetworkCounters final_counters;
+  int max_connections_per_server = 0;
+};
+
 struct Measurement {
   std::string backend_description;
   std::vector<std::string> notes;
   TimePoint start_time;
   Duration scheduled_duration{0};
+  double rate = 0;
   Duration preload_duration{0};
+  uint64_t preloaded_bytes = 0;
   uint64_t preload_failure_count = 0;
   std::span<const Sample> samples;  // Of all phases, after MarkStaleReads.
   CounterMap client_counters;
@@ -26,11 +34,15 @@ struct Measurement {
   Duration client_cpu_time{0};
   Duration node_cpu_time{0};
   Duration controller_cpu_time{0};
+  Duration machine_cpu_time{0};
   uint64_t node_pss_bytes = 0;
   uint64_t max_node_peak_resident_bytes = 0;
   uint64_t client_pss_bytes = 0;
   // Of the nodes that are up at the end. `sent_bytes` covers only the measurement.
   std::vector<NodeLoad> node_loads;
+
+  std::vector<double> redundancy_factors;     // Indexed by key. Only if the profile has links.
+  std::optional<NetworkMeasurement> network;  // Only if the links are emulated.
 };
 
 nlohmann::ordered_json BuildBenchReport(const BenchOptions& options,

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 #include <sched.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <ctime>
@@ -45,6 +46,18 @@ std::optional<Duration> ReadCpuTime(pid_t pid) {
   timespec time{};
   if (clock_getcpuclockid(pid, &clock) != 0 || clock_gettime(clock, &time) != 0) return {};
   return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+}
+
+Duration ReadMachineBusyTime() {
+  // The columns are user, nice, system, idle, iowait, irq and softirq.
+  std::ifstream file("/proc/stat");
+  std::string label;
+  file >> label;
+  int64_t busy_tick_count = 0;
+  for (int64_t column = 0, tick_count = 0; column < 7 && file >> tick_count; ++column) {
+    if (column != 3 && column != 4) busy_tick_count += tick_count;
+  }
+  return busy_tick_count * (Duration(1s) / sysconf(_SC_CLK_TCK));
 }
 
 uint64_t ReadPssBytes(pid_t pid) {

@@ -21,6 +21,9 @@ MachineSize ReadMachineSize();
 // Returns user plus system time, or nothing if the process does not exist.
 std::optional<Duration> ReadCpuTime(pid_t pid);
 
+// Returns the time that all cores have not been idle since boot, which includes packet processing.
+Duration ReadMachineBusyTime();
+
 // These return 0 if the process does not exist.
 uint64_t ReadPssBytes(pid_t pid);
 uint64_t ReadPeakResidentBytes(pid_t pid);

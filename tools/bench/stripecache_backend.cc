@@ -1,15 +1,20 @@
-// Measures a local stripecache cluster through the public client.
+// Measures a stripecache cluster through the public client.
 #include <algorithm>
 #include <atomic>
+#include <random>
 
 #include "admin/cluster_report.h"
 #include "bench/backend.h"
 #include "bench/progress.h"
+#include "common/file.h"
 #include "local_cluster/local_cluster.h"
 #include "stripecache/client.h"
 
 namespace stripecache {
 namespace {
+
+// More callers would only delay the start on a slow link.
+constexpr int kMaxConnectingCallerCount = 64;
 
 class StripecacheClient : public BackendClient {
  public:
@@ -18,6 +23,7 @@ class StripecacheClient : public BackendClient {
 
   // Each call asks a group of 16 nodes, so a node is left out with probability e^-8.
   Status OpenConnections() override {
+    if (connecting_caller_count_++ >= kMaxConnectingCallerCount) return {};
     for (int i = 0; i <= node_count_ / 2; ++i) {
       const Result<ObjectInfo> info = client_.Stat(fmt::format("bench/connect/{}", i));
       // After the first answer, an error means only that some groups are unavailable.
@@ -44,20 +50,23 @@ class StripecacheClient : public BackendClient {
  private:
   const Client client_;
   const int node_count_;
+  std::atomic<int> connecting_caller_count_ = 0;
 };
 
 class StripecacheBackend : public Backend {
  public:
+  // `cluster` is null for the servers in options.address.
   StripecacheBackend(const BenchOptions& options, std::unique_ptr<LocalCluster> cluster)
       : options_(options),
         cluster_(std::move(cluster)),
-        client_options_{.address = cluster_->GetDescription().address,
+        client_options_{.address = cluster_ ? cluster_->GetDescription().address : options.address,
+                        .token_file = options.token_file,
                         .timeout = options.timeout,
                         .tuning = options.tuning} {}
 
   ~StripecacheBackend() override {
     Status status;
-    if (options_.cluster_directory.empty()) {
+    if (options_.StartsServers()) {
       status = cluster_->Stop();
     } else if (are_controllers_paused_) {
       status = InjectControllerFaults(Fault::kResume);
@@ -81,10 +90,12 @@ class StripecacheBackend : public Backend {
   }
 
   std::vector<pid_t> GetNodePids() const override {
+    if (!cluster_) return {};
     return GetRunningPids(cluster_->GetDescription().nodes);
   }
 
   std::vector<pid_t> GetControllerPids() const override {
+    if (!cluster_) return {};
     return GetRunningPids(cluster_->GetDescription().controllers);
   }
 
@@ -99,6 +110,23 @@ class StripecacheBackend : public Backend {
       loads[report.node.node_id] = {report.statistics->sent_bytes, report.statistics->used_bytes};
     }
     return loads;
+  }
+
+  std::vector<double> FetchRedundancyFactors(const std::vector<std::string>& keys) const override {
+    std::vector<double> factors(keys.size(), 1);
+    const Result<Client> client = Client::Create(client_options_);
+    for (size_t i = 0; client.IsOk() && i < keys.size(); ++i) {
+      const Result<ObjectInfo> info = client->Stat(keys[i]);
+      if (info.GetCode() == StatusCode::kMiss) continue;
+      if (!info.IsOk()) break;
+      factors[i] += static_cast<double>(info->parity_chunk_count) / info->data_chunk_count;
+    }
+    return factors;
+  }
+
+  std::map<std::string, std::string> GetClientEnvironment() const override {
+    return {{"STRIPECACHE_ADDRESS", client_options_.address},
+            {"STRIPECACHE_TOKEN_FILE", client_options_.token_file}};
   }
 
  private:
@@ -149,21 +177,60 @@ class StripecacheBackend : public Backend {
   std::atomic<bool> are_controllers_paused_ = false;
 };
 
+// Servers off loopback require a secret, which also serves as the clients' token.
+Status WriteSecret(const std::string& path) {
+  std::random_device random;
+  std::string secret;
+  for (int i = 0; i < 8; ++i) secret += fmt::format("{:08x}", random());
+  return ReplaceFile(path, secret, 0600);
+}
+
 }  // namespace
 
 Result<std::unique_ptr<Backend>> CreateStripecacheBackend(const BenchOptions& options,
-                                                          const std::filesystem::path& directory) {
+                                                          const ServerLocations& locations) {
   // Rejects an invalid --tuning before any process starts. Client::Create opens no connection.
   RETURN_IF_ERROR(Client::Create({.address = "127.0.0.1:1", .tuning = options.tuning}).GetStatus());
-  const LocalClusterOptions cluster_options{.node_count = options.node_count,
-                                            .memory_bytes = options.node_memory_bytes,
-                                            .scale_divisor = options.scale_divisor,
-                                            .network_delay = *options.network_delay,
-                                            .node_arguments = options.server_arguments};
-  ASSIGN_OR_RETURN(auto cluster, options.cluster_directory.empty()
-                                     ? LocalCluster::Start(directory, cluster_options)
+  if (!options.address.empty()) return {std::make_unique<StripecacheBackend>(options, nullptr)};
+  LocalClusterOptions cluster_options{.node_count = options.node_count,
+                                      .memory_bytes = options.node_memory_bytes,
+                                      .scale_divisor = options.scale_divisor,
+                                      .network_delay = *options.network_delay,
+                                      .node_arguments = options.server_arguments,
+                                      .controller_host = locations.controller_host,
+                                      .node_hosts = locations.node_hosts};
+  BenchOptions backend_options = options;
+  if (options.EmulatesNetwork()) {
+    backend_options.token_file = locations.directory / "secret";
+    RETURN_IF_ERROR(WriteSecret(backend_options.token_file));
+    const std::string argument = "--node-secret-file=" + backend_options.token_file;
+    cluster_options.node_arguments.push_back(argument);
+    cluster_options.controller_arguments.push_back(argument);
+  }
+  ASSIGN_OR_RETURN(auto cluster, options.StartsServers()
+                                     ? LocalCluster::Start(locations.directory, cluster_options)
                                      : LocalCluster::Open(options.cluster_directory));
-  return {std::make_unique<StripecacheBackend>(options, std::move(cluster))};
+  return {std::make_unique<StripecacheBackend>(backend_options, std::move(cluster))};
+}
+
+Status ReadClusterSize(BenchOptions& options) {
+  if (options.address.empty()) {
+    ASSIGN_OR_RETURN(const auto cluster, LocalCluster::Open(options.cluster_directory));
+    const ClusterDescription description = cluster->GetDescription();
+    options.node_count = static_cast<int>(description.nodes.size());
+    options.node_memory_bytes = description.options.memory_bytes;
+    options.network_delay = description.options.network_delay;
+  } else if (options.backend == "stripecache") {
+    ASSIGN_OR_RETURN(AdminClient client, AdminClient::Create({.address = options.address,
+                                                              .token_file = options.token_file,
+                                                              .timeout = options.timeout}));
+    ASSIGN_OR_RETURN(const ClusterObservation observation, ObserveCluster(client));
+    options.node_count = static_cast<int>(BuildClusterReport(observation).nodes.size());
+  } else {
+    ASSIGN_OR_RETURN(const auto addresses, ResolveAddressList(options.address));
+    options.node_count = static_cast<int>(addresses.size());
+  }
+  return {};
 }
 
 }  // namespace stripecache

@@ -10,7 +10,9 @@
 #include <numeric>
 #include <random>
 
+#include "bench/value_pattern.h"
 #include "common/text.h"
+#include "stripecache/client.h"
 
 namespace stripecache {
 namespace {
@@ -35,13 +37,21 @@ Result<double> ParseGetFraction(const std::string& ratio) {
 
 std::string FormatKey(const BenchOptions& options, size_t key_index) {
   const auto hot_count = static_cast<size_t>(options.hot_object_count);
-  return key_index < hot_count ? fmt::format("bench/hot/{}", key_index)
-                               : fmt::format("bench/{}", key_index - hot_count);
+  return key_index < hot_count ? fmt::format("{}hot/{}", options.key_prefix, key_index)
+                               : fmt::format("{}{}", options.key_prefix, key_index - hot_count);
 }
 
 // Returns the size of each key. The golden-ratio sequence spreads every run of popularity ranks
-// evenly over the log-uniform range, so the few most popular keys do not decide the mean read size.
-Result<std::vector<uint32_t>> GenerateSizes(const BenchOptions& options) {
+// evenly over the log-uniform range or the files, so the few most popular keys do not decide the
+// mean read size.
+Result<std::vector<uint32_t>> GenerateSizes(const BenchOptions& options,
+                                            ValueFileMap& files_by_key) {
+  ValueFileList files;
+  if (!options.value_directory.empty()) {
+    ASSIGN_OR_RETURN(
+        files, LoadValueFiles(options.value_directory, options.min_size_bytes,
+                              std::min(options.max_size_bytes, kMaxValueBytes - kTrailerBytes)));
+  }
   std::vector<uint32_t> sizes(options.hot_object_count, options.max_size_bytes);
   const auto min_size = static_cast<double>(options.min_size_bytes);
   const double size_ratio = static_cast<double>(options.max_size_bytes) / min_size;
@@ -53,18 +63,42 @@ Result<std::vector<uint32_t>> GenerateSizes(const BenchOptions& options) {
                        "--logical-bytes {} needs more than {} keys at --max-size {}",
                        options.logical_bytes, kMaxKeyCount, options.max_size_bytes);
     }
-    sizes.push_back(std::lround(min_size * std::pow(size_ratio, quantile)));
+    if (files.empty()) {
+      sizes.push_back(std::lround(min_size * std::pow(size_ratio, quantile)));
+    } else {
+      const auto& file = files[static_cast<size_t>(quantile * static_cast<double>(files.size()))];
+      files_by_key[FormatKey(options, sizes.size())] = file;
+      sizes.push_back(file->GetBytes().size() + kTrailerBytes);
+    }
     total_bytes += sizes.back();
     quantile = std::fmod(quantile + std::numbers::phi, 1.0);
   } while (total_bytes < options.logical_bytes);
   return sizes;
 }
 
+std::discrete_distribution<uint32_t> CreateZipfDistribution(size_t key_count) {
+  std::vector<double> weights(key_count);
+  for (size_t rank = 0; rank < key_count; ++rank)
+    weights[rank] = std::pow(rank + 1, -kZipfExponent);
+  return {weights.begin(), weights.end()};
+}
+
+// Returns the gets per second whose bytes are options.link_load of all client links.
+double ConvertLoadToRate(const BenchOptions& options, std::span<const uint32_t> sizes) {
+  sizes = sizes.subspan(options.hot_object_count);
+  const std::vector<double> probabilities = CreateZipfDistribution(sizes.size()).probabilities();
+  double mean_size = std::inner_product(sizes.begin(), sizes.end(), probabilities.begin(), 0.0);
+  if (options.hot_object_count > 0) mean_size = (mean_size + options.max_size_bytes) / 2;
+  return options.link_load * options.client_host_count * options.client_link.bits_per_second /
+         (8 * mean_size);
+}
+
 Result<std::vector<ScheduledOperation>> GenerateOperations(const BenchOptions& options,
+                                                           double base_rate,
                                                            const std::vector<uint32_t>& sizes) {
   ASSIGN_OR_RETURN(const double get_fraction, ParseGetFraction(options.ratio));
   const double total_rate =
-      options.saturate ? 1 : options.rate / (get_fraction > 0 ? get_fraction : 1);
+      options.saturate ? 1 : base_rate / (get_fraction > 0 ? get_fraction : 1);
   if (total_rate * options.hot_burst_factor * ToSeconds(options.warm_up + options.duration) >
       kMaxOperationCount) {
     return MakeError(StatusCode::kInvalidArgument,
@@ -75,11 +109,8 @@ Result<std::vector<ScheduledOperation>> GenerateOperations(const BenchOptions& o
   const double hot_rate = hot_count > 0 ? total_rate * get_fraction / 2 : 0;
   const double zipf_rate = total_rate * get_fraction - hot_rate;
 
-  std::vector<double> weights(sizes.size() - hot_count);
-  for (size_t rank = 0; rank < weights.size(); ++rank) {
-    weights[rank] = std::pow(rank + 1, -kZipfExponent);
-  }
-  std::discrete_distribution<uint32_t> zipf(weights.begin(), weights.end());
+  const size_t zipf_key_count = sizes.size() - hot_count;
+  std::discrete_distribution<uint32_t> zipf = CreateZipfDistribution(zipf_key_count);
   std::mt19937_64 random(options.seed);
 
   std::vector<ScheduledOperation> operations;
@@ -91,13 +122,14 @@ Result<std::vector<ScheduledOperation>> GenerateOperations(const BenchOptions& o
     const double choice = std::uniform_real_distribution<>(0, rate)(random);
     next.type = choice < set_rate ? OperationType::kSet : OperationType::kGet;
     if (choice < set_rate) {
-      next.key_index = hot_count + random() % weights.size();
+      next.key_index = hot_count + random() % zipf_key_count;
     } else if (choice <= set_rate + zipf_rate) {
       next.key_index = hot_count + zipf(random);
     } else {
       next.key_index = random() % std::max(hot_count, 1U);
     }
     next.size_bytes = sizes[next.key_index];
+    if (options.client_host_count > 1) next.host_index = random() % options.client_host_count;
     operations.push_back(next);
     next.time += Duration(std::llround(std::exponential_distribution<>(rate)(random) * 1e9));
   }
@@ -159,9 +191,10 @@ uint64_t FindMaxSize(const Workload& workload) {
 std::string GetFirstKey(const BenchOptions& options) { return FormatKey(options, 0); }
 
 Result<Workload> GenerateWorkload(const BenchOptions& options) {
-  ASSIGN_OR_RETURN(const std::vector<uint32_t> sizes, GenerateSizes(options));
   Workload workload{.faults = GenerateFaults(options), .duration = options.duration};
-  ASSIGN_OR_RETURN(workload.operations, GenerateOperations(options, sizes));
+  ASSIGN_OR_RETURN(const std::vector<uint32_t> sizes, GenerateSizes(options, workload.files));
+  workload.rate = options.link_load > 0 ? ConvertLoadToRate(options, sizes) : options.rate;
+  ASSIGN_OR_RETURN(workload.operations, GenerateOperations(options, workload.rate, sizes));
   for (uint32_t key_index = 0; key_index < sizes.size(); ++key_index) {
     workload.keys.push_back(FormatKey(options, key_index));
     if (!options.skip_preload) {

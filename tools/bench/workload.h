@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "bench/bench_options.h"
+#include "bench/value_files.h"
 #include "common/status.h"
 #include "common/time.h"
 
@@ -22,6 +23,7 @@ struct ScheduledOperation {
   OperationType type = OperationType::kGet;
   uint32_t key_index = 0;
   uint32_t size_bytes = 0;  // For a get, the size of the set that follows a miss.
+  int host_index = 0;       // The client host that issues it in an open loop.
 };
 
 enum class FaultAction : uint8_t {
@@ -53,11 +55,13 @@ struct ScheduledFault {
 
 struct Workload {
   std::vector<std::string> keys;  // Hot objects come first.
+  ValueFileMap files;
   std::vector<ScheduledOperation> preload;
   // Sorted by time. Saturation mode ignores the times and repeats the list.
   std::vector<ScheduledOperation> operations;
   std::vector<ScheduledFault> faults;  // Sorted by time.
   Duration duration{0};
+  double rate = 0;  // As in BenchOptions, where a link load may replace it.
 };
 
 // Returns the largest size of any operation, and at least 1.

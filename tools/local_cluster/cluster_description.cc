@@ -6,6 +6,9 @@
 #include "common/text.h"
 
 namespace stripecache {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NetworkHost, ip, namespace_path)
+
 namespace {
 
 using Json = nlohmann::ordered_json;
@@ -31,11 +34,13 @@ Json EncodeOptions(const LocalClusterOptions& options) {
           {"scale_divisor", options.scale_divisor},
           {"network_delay_ns", options.network_delay.count()},
           {"node_arguments", options.node_arguments},
-          {"controller_arguments", options.controller_arguments}};
+          {"controller_arguments", options.controller_arguments},
+          {"controller_host", nlohmann::json(options.controller_host)},
+          {"node_hosts", nlohmann::json(options.node_hosts)}};
 }
 
 ClusterDescription DecodeDescription(const Json& json) {
-  const Json& options = json.at("options");
+  const nlohmann::json options = json.at("options");
   ClusterDescription description{
       .options = {.executable_path = options.at("executable_path"),
                   .node_count = options.at("node_count"),
@@ -48,7 +53,9 @@ ClusterDescription DecodeDescription(const Json& json) {
                   .has_gateway = !json.at("gateway").is_null(),
                   .controller_count = static_cast<int>(json.at("controllers").size()),
                   .node_arguments = options.at("node_arguments"),
-                  .controller_arguments = options.at("controller_arguments")},
+                  .controller_arguments = options.at("controller_arguments"),
+                  .controller_host = options.value("controller_host", NetworkHost()),
+                  .node_hosts = options.value("node_hosts", std::vector<NetworkHost>())},
       .address = json.at("address"),
       .created_directory_count = json.at("created_directory_count")};
   for (const Json& controller : json.at("controllers")) {

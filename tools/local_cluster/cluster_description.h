@@ -9,6 +9,7 @@
 
 #include "common/status.h"
 #include "common/time.h"
+#include "local_cluster/network_namespace.h"
 #include "local_cluster/process.h"
 
 namespace stripecache {
@@ -31,6 +32,13 @@ struct LocalClusterOptions {
   // Appended to the command line of each daemon of that role.
   std::vector<std::string> node_arguments;
   std::vector<std::string> controller_arguments;
+  // The caller runs on `controller_host`. Nodes beyond `node_hosts` run there too.
+  NetworkHost controller_host;
+  std::vector<NetworkHost> node_hosts;
+
+  const NetworkHost& GetNodeHost(int index) const {
+    return index < std::ssize(node_hosts) ? node_hosts[index] : controller_host;
+  }
 };
 
 struct LocalDaemon {

@@ -82,10 +82,10 @@ Status RemoveStoppedCluster(const ClusterDirectory& directory, ClusterDescriptio
   return directory.RemoveContents(description);
 }
 
-std::string TakeAddress(PortReservation& reservation) {
+std::string TakeAddress(const NetworkHost& host, PortReservation& reservation) {
   const uint16_t port = reservation.ports.front();
   reservation.ports.erase(reservation.ports.begin());
-  return fmt::format("127.0.0.1:{}", port);
+  return fmt::format("{}:{}", host.ip, port);
 }
 
 Status KillDaemons(const std::vector<LocalDaemon>& daemons) {
@@ -157,11 +157,13 @@ Status StartNodes(const ClusterDirectory& directory, int node_count, uint64_t me
   const int rack_count = options.rack_count == 0 ? options.node_count : options.rack_count;
   for (int count = 0; count < node_count; ++count) {
     const auto index = static_cast<int>(description.nodes.size());
-    description.nodes.push_back({{fmt::format("node-{}", index), TakeAddress(reservation)},
+    const NetworkHost& host = options.GetNodeHost(index);
+    description.nodes.push_back({{fmt::format("node-{}", index), TakeAddress(host, reservation)},
                                  index,
                                  fmt::format("rack-{}", index * rack_count / options.node_count),
                                  memory_bytes});
-    RETURN_IF_ERROR(directory.StartNode(description, description.nodes.back()));
+    RETURN_IF_ERROR(RunOnHost(
+        host, [&] { return directory.StartNode(description, description.nodes.back()); }));
   }
   return {};
 }
@@ -170,7 +172,8 @@ Status StartDaemons(const ClusterDirectory& directory, ClusterDescription& descr
   const LocalClusterOptions& options = description.options;
   ASSIGN_OR_RETURN(auto ports, ReservePorts(options.controller_count + options.node_count + 1));
   for (int index = 0; index < options.controller_count; ++index) {
-    description.controllers.push_back({fmt::format("controller-{}", index), TakeAddress(ports)});
+    description.controllers.push_back(
+        {fmt::format("controller-{}", index), TakeAddress(options.controller_host, ports)});
   }
   for (LocalDaemon& controller : description.controllers) {
     RETURN_IF_ERROR(directory.StartController(description, /*is_first_start=*/true, controller));
@@ -185,7 +188,7 @@ Status StartDaemons(const ClusterDirectory& directory, ClusterDescription& descr
     description.address += "," + description.nodes[seed * options.node_count / seed_count].address;
   }
   if (options.has_gateway) {
-    description.gateway = {"gateway", TakeAddress(ports)};
+    description.gateway = {"gateway", TakeAddress(options.controller_host, ports)};
     RETURN_IF_ERROR(directory.StartGateway(description, *description.gateway));
   }
   RETURN_IF_ERROR(WriteClusterDescription(directory.GetDescriptionPath(), description));
@@ -326,10 +329,14 @@ Status LocalCluster::InjectFault(Fault fault, bool is_node, int index) {
     unlink(directory_.GetIsolationPath(daemon).c_str());
     // Another process on the port would be mistaken for the daemon.
     ASSIGN_OR_RETURN(const Address address, ResolveAddress(daemon.address));
-    RETURN_IF_ERROR(OpenListener(address).GetStatus());
-    RETURN_IF_ERROR(is_node ? directory_.StartNode(description, description.nodes[index])
-                            : directory_.StartController(description, /*is_first_start=*/false,
-                                                         description.controllers[index]));
+    const LocalClusterOptions& options = description.options;
+    const NetworkHost& host = is_node ? options.GetNodeHost(index) : options.controller_host;
+    RETURN_IF_ERROR(RunOnHost(host, [&]() -> Status {
+      RETURN_IF_ERROR(OpenListener(address).GetStatus());
+      return is_node ? directory_.StartNode(description, description.nodes[index])
+                     : directory_.StartController(description, /*is_first_start=*/false,
+                                                  description.controllers[index]);
+    }));
     // Until it listens, SIGUSR1 would terminate the process, so no other caller may know it yet.
     return WaitUntilListening(directory_, select_daemon(description));
   });

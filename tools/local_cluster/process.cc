@@ -5,6 +5,7 @@
 #include <fcntl.h>
 #include <poll.h>
 #include <spawn.h>
+#include <sys/mman.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -15,6 +16,7 @@
 #include "common/file_descriptor.h"
 #include "common/text.h"
 #include "common/units.h"
+#include "local_cluster/network_namespace.h"
 
 namespace stripecache {
 namespace {
@@ -47,7 +49,8 @@ FileDescriptor OpenProcess(const ProcessId& process) {
 }  // namespace
 
 Result<ProcessId> StartProcess(const std::vector<std::string>& arguments,
-                               const std::filesystem::path& log_path) {
+                               const std::filesystem::path& log_path,
+                               const std::filesystem::path& input_path) {
   posix_spawn_file_actions_t actions;
   posix_spawn_file_actions_init(&actions);
   posix_spawnattr_t attributes;
@@ -56,7 +59,7 @@ Result<ProcessId> StartProcess(const std::vector<std::string>& arguments,
     posix_spawn_file_actions_destroy(&actions);
     posix_spawnattr_destroy(&attributes);
   };
-  posix_spawn_file_actions_addopen(&actions, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
+  posix_spawn_file_actions_addopen(&actions, STDIN_FILENO, input_path.c_str(), O_RDONLY, 0);
   posix_spawn_file_actions_addopen(&actions, STDOUT_FILENO, log_path.c_str(),
                                    O_WRONLY | O_CREAT | O_APPEND, 0666);
   posix_spawn_file_actions_adddup2(&actions, STDOUT_FILENO, STDERR_FILENO);
@@ -79,6 +82,20 @@ Result<ProcessId> StartProcess(const std::vector<std::string>& arguments,
                                        QuoteText(log_path.native())));
   }
   return ProcessId{pid, ReadStartStamp(pid)};
+}
+
+Result<std::string> RunProcess(const std::vector<std::string>& arguments, std::string_view input) {
+  const FileDescriptor input_file(memfd_create("input", MFD_CLOEXEC));
+  const FileDescriptor output_file(memfd_create("output", MFD_CLOEXEC));
+  RETURN_IF_ERROR(WriteAllBytes(input_file.Get(), input, "the input of " + arguments[0]));
+  const std::string output_path = GetDescriptorPath(output_file);
+  ASSIGN_OR_RETURN(const ProcessId process,
+                   StartProcess(arguments, output_path, GetDescriptorPath(input_file)));
+  int wait_status = -1;
+  TEMP_FAILURE_RETRY(waitpid(process.pid, &wait_status, 0));
+  ASSIGN_OR_RETURN(std::string output, ReadFile(output_path));
+  if (wait_status == 0) return output;
+  return MakeError(StatusCode::kSystemError, "{} failed: {}", arguments[0], EscapeText(output));
 }
 
 bool IsProcessRunning(const ProcessId& process) { return !WaitForExit(process, 0s); }

@@ -27,7 +27,13 @@ struct ProcessId {
 // output and standard error to `log_path`, inherits no other descriptor and no signal disposition,
 // and outlives the caller.
 Result<ProcessId> StartProcess(const std::vector<std::string>& arguments,
-                               const std::filesystem::path& log_path);
+                               const std::filesystem::path& log_path,
+                               const std::filesystem::path& input_path = "/dev/null");
+
+// Runs `arguments` to completion with `input` as standard input, and returns standard output and
+// standard error. Fails with that text unless the exit code is 0.
+Result<std::string> RunProcess(const std::vector<std::string>& arguments,
+                               std::string_view input = "");
 
 // A paused process counts as running.
 bool IsProcessRunning(const ProcessId& process);
