@@ -30,11 +30,9 @@ requires.
 
 ## Reset
 
-A rejected shortcut: when every live node confirms that it knows no newer configuration, continue from
-the S survivors instead of resetting. It returns stale values. With N = 4, the change {a,b,c,d} to
-{a,b,c,e} can be published to a, b and e only. They save a set and die, and c and d know of neither.
+[State files](node-state-files.md) decide when a group is reset.
 
-After a whole-cluster restart on an old store, only clients remember the latest generation, and one of
+After a whole-cluster restart on an old store without them, only clients remember the latest generation, and one of
 them may still be committing a write in it.
 
 | choice of the generation | result |

@@ -161,17 +161,13 @@ TEST_P(ForgottenResetTest, DelayedDeleteDoesNotOverrideLaterSet) {
 }
 
 TEST_P(ForgottenResetTest, DelayedSavedNoticeDoesNotFreeChunksOfLaterSet) {
-  SimulatedClient& writer = *client;
-  AddRule<CommitRequest>(kHold);
-  WriteOperation& delayed = StartWrite("delayed");
-  WaitUntil([&] { return held_count == std::ssize(members); });
-  writer.process.Pause();
-  ReleaseMessages();  // The commit replies are queued at the paused writer.
+  const SavedNotice delayed{0, kKey, GetRecord(members[0]).version};
   RestartOnInitialStore();
   client = &AddClient();
   ASSERT_EQ(SetValue("later"), StatusCode::kOk);
-  writer.process.Resume();
-  EXPECT_EQ(FinishWrite(delayed), StatusCode::kOk);
+  for (const SimulatedNode* node : members) {
+    SendNotice(GetNetwork().AddProcess(Role::kNode), node->member.address, delayed);
+  }
   GetNetwork().RunFor(60s);  // Exceeds the grace period of superseded chunks.
   EXPECT_EQ(GetValue(), "later");
   ExpectConvergence();

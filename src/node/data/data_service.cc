@@ -26,9 +26,9 @@ DataService::DataService(NodeContext& context, LeaseTable& leases, AccessTracker
   dispatcher.RegisterHandler<ReadChunkRequest>(
       std::bind_front(&DataService::HandleReadChunk, this));
   dispatcher.RegisterHandler<UploadRequest>(std::bind_front(&DataService::HandleUpload, this));
+  dispatcher.RegisterHandler<SavedNotice>(std::bind_front(&DataService::HandleSaved, this));
   RegisterHandler(&DataService::HandleReserve);
   RegisterHandler(&DataService::HandleCommit);
-  RegisterHandler(&DataService::HandleSaved);
   RegisterHandler(&DataService::HandleAbandon);
   RegisterHandler(&DataService::HandleCorruptChunk);
   RegisterHandler(&DataService::HandleList);
@@ -57,7 +57,7 @@ void DataService::HandleRead(const ReadRequest& request, const Responder<ReadReq
   const GroupIndex group = request.header.group;
   const GroupTable& groups = context_.groups;
   Status status = groups.AdmitRead(request.header);
-  if (status.IsOk()) status = ValidateKey(request.key);
+  if (status.IsOk()) status = groups.ValidateKey(group, request.key);
   if (!status.IsOk()) return groups.SendRejection(responder, group, status);
 
   ReadReply reply;
@@ -150,7 +150,7 @@ PayloadReceiver DataService::HandleUpload(UploadRequest request,
 
 Result<std::shared_ptr<ChunkBuffer>> DataService::PrepareUpload(const UploadRequest& request,
                                                                 uint64_t size_bytes) {
-  RETURN_IF_ERROR(ValidateKey(request.key));
+  RETURN_IF_ERROR(context_.groups.ValidateKey(request.header.group, request.key));
   RETURN_IF_ERROR(ValidateValueSize(size_bytes));
   if (request.chunk.index >= kMaxChunkCount) {
     return MakeError(StatusCode::kInvalidArgument, "chunk index {} is not below {}",
@@ -175,15 +175,10 @@ Status DataService::StoreUpload(const UploadRequest& request,
   return context_.store.InsertChunk(group, request.key, request.version, request.chunk, buffer);
 }
 
-Status DataService::CheckFence(GroupIndex group, const Version& version) const {
+Status DataService::CheckFence(GroupIndex group, const Version& version) {
+  RETURN_IF_ERROR(versions_.AdmitVersion(group, version));
   const GroupVersions versions = context_.store.GetVersions(group);
   const Version& fence = std::max(versions.fence, versions.floor);
-  // A generation that an earlier reset ended is not always lower than the present one.
-  if (version.generation != fence.generation) {
-    context_.environment.CountEvent("data.other_generation");
-    return MakeError(StatusCode::kFenced, "version {} is not in generation {:08x} of group {}",
-                     FormatVersion(version), fence.generation, group);
-  }
   if (version > fence) return {};
   context_.environment.CountEvent("data.fenced");
   return MakeError(StatusCode::kFenced, "version {} is at or below the fence {} of group {}",
@@ -192,19 +187,22 @@ Status DataService::CheckFence(GroupIndex group, const Version& version) const {
 
 Result<ReserveReply> DataService::HandleReserve(const ReserveRequest& request) {
   const GroupIndex group = request.header.group;
-  RETURN_IF_ERROR(ValidateKey(request.key));
+  RETURN_IF_ERROR(context_.groups.ValidateKey(group, request.key));
   RETURN_IF_ERROR(context_.store.AdmitWrite(group, request.key));
   RETURN_IF_ERROR(uploads_.AdmitSet(request.version.writer_id, request.chunk_bytes,
                                     context_.environment.GetTime()));
   const Version previous_clock = context_.store.GetVersions(group).clock;
-  if (request.version.generation == previous_clock.generation) {
-    context_.store.RaiseVersions(group, {.clock = request.version});
+  // A writer in another generation learns the present one from the reply.
+  if (Status status = versions_.AdmitVersion(group, request.version);
+      !status.IsOk() && status.GetCode() != StatusCode::kFenced) {
+    return status;
   }
   return ReserveReply{previous_clock, leases_.HandleReserve(request)};
 }
 
 Result<CommitReply> DataService::HandleCommit(const CommitRequest& request) {
   const GroupIndex group = request.header.group;
+  RETURN_IF_ERROR(context_.groups.ValidateKey(group, request.key));
   uploads_.ReleaseAdmission(request.record.version.writer_id);
   leases_.HandleCommit(request);
   if (!IsStoredAtOrAbove(context_.store.GetRecord(group, request.key), request.record.version)) {
@@ -217,16 +215,21 @@ Result<CommitReply> DataService::HandleCommit(const CommitRequest& request) {
       [&](const ChunkInfo& chunk) { return chunk.version != request.record.version; })};
 }
 
-Result<EmptyReply> DataService::HandleSaved(const SavedNotice& notice) {
-  // A notice has no epoch, and a version from before a reset may exceed every present one.
-  const GroupConfiguration* configuration = context_.groups.GetConfiguration(notice.group);
-  if (configuration != nullptr && configuration->generation == notice.version.generation) {
+void DataService::HandleSaved(const SavedNotice& notice, const Responder<SavedNotice>& responder) {
+  // A client's notice counts only after its commit. Otherwise a checkpoint frees the chunks.
+  if (versions_.IsInGeneration(notice.group, notice.version) &&
+      (responder.GetPeerRole() == Role::kNode ||
+       IsStoredAtOrAbove(context_.store.GetRecord(notice.group, notice.key), notice.version))) {
     context_.store.FreeSupersededChunks(notice.group, notice.key, notice.version);
   }
-  return EmptyReply();
+  responder.SendReply({});
 }
 
 Result<EmptyReply> DataService::HandleAbandon(const AbandonNotice& notice) {
+  if (const Record record = context_.store.GetRecord(notice.group, notice.key);
+      record.IsValue() && record.stripe.id == notice.stripe_id) {
+    return Status(StatusCode::kInvalidArgument, "a committed stripe cannot be abandoned");
+  }
   for (const ChunkInfo& chunk : context_.store.GetChunks(notice.group, notice.key)) {
     // Repair may rely on a fenced chunk, so a late notice leaves that to the checkpoint.
     if (chunk.id.stripe_id == notice.stripe_id &&

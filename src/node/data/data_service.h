@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "node/data/absence_service.h"
+#include "node/data/version_validator.h"
 #include "node/hot_replicas/replica_cache.h"
 #include "node/hot_replicas/replica_router.h"
 #include "node/node_context.h"
@@ -39,11 +40,11 @@ class DataService {
   Result<std::shared_ptr<ChunkBuffer>> PrepareUpload(const UploadRequest& request,
                                                      uint64_t size_bytes);
   Status StoreUpload(const UploadRequest& request, const std::shared_ptr<ChunkBuffer>& buffer);
-  Status CheckFence(GroupIndex group, const Version& version) const;
+  Status CheckFence(GroupIndex group, const Version& version);
 
   Result<ReserveReply> HandleReserve(const ReserveRequest& request);
   Result<CommitReply> HandleCommit(const CommitRequest& request);
-  Result<EmptyReply> HandleSaved(const SavedNotice& notice);
+  void HandleSaved(const SavedNotice& notice, const Responder<SavedNotice>& responder);
   Result<EmptyReply> HandleAbandon(const AbandonNotice& notice);
   Result<EmptyReply> HandleCorruptChunk(const CorruptChunkNotice& notice);
   Result<ListReply> HandleList(const ListRequest& request);
@@ -53,6 +54,7 @@ class DataService {
   AccessTracker& accesses_;
   UploadTracker& uploads_;
   AbsenceService absence_service_{context_};
+  VersionValidator versions_{context_};
   ReplicaCache replica_cache_{context_};
   ReplicaRouter replica_router_{context_, replica_cache_};
   ReadCounts read_counts_{};

@@ -26,7 +26,7 @@ Status ValidateLeaseRequest(const LeaseRequest& request) {
                      "mode {}, lease_id {} or duration {} s of the lease request is out of range",
                      static_cast<int>(request.mode), request.lease_id, ToSeconds(request.duration));
   }
-  return ValidateKey(request.key);
+  return {};
 }
 
 }  // namespace
@@ -70,6 +70,7 @@ void LeaseTable::InvalidatePrefix(GroupIndex group, const std::string& prefix) {
 
 Result<LeaseReply> LeaseTable::HandleLease(const LeaseRequest& request) {
   RETURN_IF_ERROR(ValidateLeaseRequest(request));
+  RETURN_IF_ERROR(context_.groups.ValidateKey(request.header.group, request.key));
   const TimePoint now = context_.environment.GetTime();
   const bool is_holder = request.mode == LeaseMode::kHolder;
   Grant* grant = FindGrant(request.header.group, request.key);

@@ -19,9 +19,14 @@ WriteBackService::WriteBackService(NodeContext& context) : context_(context) {
 
 void WriteBackService::HandleWriteBack(WriteBackRequest request,
                                        Responder<WriteBackRequest> responder) {
-  if (responder.GetPeerRole() > Role::kRead) return StoreRecord(request, request.record, responder);
   if (!context_.groups.AdmitOrReject(request.header, responder)) return;
-  if (Status status = ValidateKey(request.key); !status.IsOk()) return responder.SendError(status);
+  Status status = context_.groups.ValidateKey(request.header.group, request.key);
+  if (!status.IsOk()) return responder.SendError(status);
+  if (responder.GetPeerRole() > Role::kRead) {
+    status = versions_.AdmitVersion(request.header.group, request.record.version);
+    return status.IsOk() ? StoreRecord(request, request.record, responder)
+                         : responder.SendError(status);
+  }
   if (IsStoredAtOrAbove(context_.store.GetRecord(request.header.group, request.key),
                         request.record.version)) {
     return responder.SendReply({});

@@ -4,6 +4,7 @@
 #include <list>
 #include <vector>
 
+#include "node/data/version_validator.h"
 #include "node/node_context.h"
 #include "protocol/data_messages.h"
 
@@ -33,6 +34,7 @@ class WriteBackService {
                    const Responder<WriteBackRequest>& responder);
 
   NodeContext& context_;
+  VersionValidator versions_{context_};
   std::list<Verification> verifications_;
 };
 

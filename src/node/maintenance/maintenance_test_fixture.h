@@ -146,8 +146,9 @@ class MaintenanceTest : public ::testing::Test {
   std::vector<TestObject> SaveObjects(size_t count) {
     std::vector<TestObject> objects;
     while (objects.size() < count) {
-      objects.push_back(SaveObject(fmt::format("key{}", objects.size()), 1000,
-                                   static_cast<uint8_t>(4 + objects.size() % 7)));
+      std::string key = fmt::format("key{}", objects.size());
+      while (GetGroupIndex(key, parameters.group_count) != 0) key += "x";
+      objects.push_back(SaveObject(key, 1000, static_cast<uint8_t>(4 + objects.size() % 7)));
     }
     return objects;
   }

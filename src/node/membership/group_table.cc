@@ -34,6 +34,15 @@ Status GroupTable::ValidateReceiver(ClusterId cluster_id, IncarnationId receiver
   return {};
 }
 
+Status GroupTable::ValidateKey(GroupIndex group, std::string_view key) const {
+  RETURN_IF_ERROR(stripecache::ValidateKey(key));
+  if (const GroupIndex expected = GetGroupIndex(key, parameters_.group_count); group != expected) {
+    return MakeError(StatusCode::kInvalidArgument, "the key belongs to group {}, not to group {}",
+                     expected, group);
+  }
+  return {};
+}
+
 Status GroupTable::AdmitRequest(const GroupHeader& header, GroupRole required_role) const {
   RETURN_IF_ERROR(ValidateReceiver(header.cluster_id, header.receiver));
   if (!HasGroup(header.group)) {

@@ -45,6 +45,9 @@ class GroupTable {
   // Fails with kNotMember for another cluster or incarnation, and with kNotReady without a map.
   Status ValidateReceiver(ClusterId cluster_id, IncarnationId receiver) const;
 
+  // Fails with kInvalidArgument unless `key` is valid and hashes to `group`. Requires HasMap.
+  Status ValidateKey(GroupIndex group, std::string_view key) const;
+
   // Succeeds if `header` names this incarnation and the current epoch, and the role is at least
   // `required_role`. Fails as GroupHeader describes, or with kInvalidArgument for an unknown group.
   Status AdmitRequest(const GroupHeader& header, GroupRole required_role = GroupRole::kVoter) const;
