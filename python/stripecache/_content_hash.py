@@ -4,18 +4,15 @@ import dataclasses
 import enum
 import hashlib
 import pathlib
-from collections.abc import Iterable
+from collections.abc import Callable
 from importlib import import_module
-from itertools import islice
 from typing import Any
 
-from stripecache._conversions import CONVERSIONS, Types, find_conversion_tag
-from stripecache._formats import FORMATS, NUMPY_CONTENT_TYPE, find_content_type, load_codec
+from stripecache._conversions import CONVERSIONS, encode_sparse
+from stripecache._formats import FORMATS
 from stripecache._objects import encode_without_pickle
-from stripecache._packed_values import BATCH_SIZE, ValueEncoder
+from stripecache._packed_values import ValueEncoder
 from stripecache._parts import AlignedParts
-
-PRIMITIVE_TYPES = frozenset({type(None), bool, int, float, str, bytes})
 
 
 def replace_categoricals(dtype: Any) -> Any:
@@ -30,111 +27,109 @@ def replace_categoricals(dtype: Any) -> Any:
     return pl.String if dtype == pl.Categorical else dtype
 
 
-class ContentHasher:
-    """Labels and delimits every item, so that different values give different hash input."""
+def sort_elements(values: Any) -> list[object]:
+    is_comparable = set(map(type, values)) in ({str}, {int}, {bytes})
+    return sorted(values, key=None if is_comparable else compute_digest)
 
-    def __init__(self) -> None:
-        self.state = hashlib.sha256()
 
-    def add_buffers(self, label: object, *buffers: Any) -> None:
-        size = sum(memoryview(buffer).nbytes for buffer in buffers)
-        self.state.update(ascii((label, size)).encode())
+def describe_dataclass(value: Any) -> object:
+    fields = {field.name: getattr(value, field.name) for field in dataclasses.fields(value)}
+    return getattr(value, "__dict__", {}) | fields
+
+
+def describe_sparse(value: Any) -> object:
+    matrix = value.tocsr(copy=True)
+    matrix.sum_duplicates()
+    matrix.eliminate_zeros()
+    return encode_sparse(matrix)
+
+
+class ContentHasher(ValueEncoder):
+    """Describes values in a canonical form, with a digest in place of each region."""
+
+    def add_region(self, *buffers: Any) -> object:
+        state = hashlib.sha256()
         for buffer in buffers:
-            self.state.update(buffer)
+            state.update(buffer)
+        return state.hexdigest()
 
-    def add_values(self, label: str, values: Iterable[object]) -> None:
-        self.add_buffers(label)
-        iterator = iter(values)
-        while batch := list(islice(iterator, BATCH_SIZE)):
-            if PRIMITIVE_TYPES.issuperset(map(type, batch)):
-                self.add_primitives(batch)
-            else:
-                for value in batch:
-                    self.add_value(value)
-        self.add_buffers(None)
+    def encode_group(self, values: list[Any]) -> list[object]:
+        value_type: type = type(values[0])
+        if value_type is dict:
+            values = [{key: value[key] for key in sort_elements(value)} for value in values]
+        elif describe_value := self.find_describer(value_type):
+            return [
+                "class",
+                value_type.__qualname__,
+                self.encode_values(map(describe_value, values)),
+            ]
+        elif CONVERSIONS["pandas_index"].types.contains_type(value_type):
+            return ["index", list(map(self.describe_index, values))]
+        return super().encode_group(values)
 
-    def add_primitives(self, values: list[object]) -> None:
-        regions = AlignedParts()
-        self.add_buffers(ValueEncoder(regions).encode_batch(values), *regions.parts)
+    def find_describer(self, value_type: type) -> Callable[[Any], object] | None:
+        if value_type in (set, frozenset):
+            return sort_elements
+        if issubclass(value_type, enum.Enum):
+            return lambda value: (value.name, value.value)
+        if issubclass(value_type, (pathlib.PurePath, range)):
+            return str
+        if issubclass(value_type, tuple) and hasattr(value_type, "_asdict"):
+            return lambda value: list(value._asdict().items())
+        if dataclasses.is_dataclass(value_type):
+            return describe_dataclass
+        return describe_sparse if CONVERSIONS["sparse"].types.contains_type(value_type) else None
 
-    def add_value(self, value: Any) -> None:
-        value_type: type = type(value)
-        name = value_type.__qualname__
-        if value_type in PRIMITIVE_TYPES:
-            self.add_primitives([value])
-        elif value_type in (list, tuple):
-            self.add_values(name, value)
-        elif value_type in (set, frozenset):
-            self.add_values(name, sorted(map(compute_digest, value)))
-        elif value_type is dict:
-            has_text_keys = {str}.issuperset(map(type, value))
-            keys = sorted(value, key=None if has_text_keys else compute_digest)
-            self.add_values(name, [*keys, *map(value.get, keys)])
-        elif isinstance(value, enum.Enum):
-            self.add_values("enum", [name, value.name, value.value])
-        elif isinstance(value, (pathlib.PurePath, range)):
-            self.add_values(name, [str(value)])
-        elif isinstance(value, tuple) and hasattr(value, "_asdict"):
-            self.add_values("namedtuple", [name, value._asdict()])
-        elif dataclasses.is_dataclass(value_type):
-            fields = {field.name: getattr(value, field.name) for field in dataclasses.fields(value)}
-            self.add_values("dataclass", [name, getattr(value, "__dict__", {}) | fields])
-        elif Types("pandas", "Index", includes_subclasses=True).contains_type(value_type):
-            self.add_values("index", [*value.names, getattr(value, "freqstr", None)])
-            for level in range(value.nlevels):
-                self.add_pandas_column(value.get_level_values(level))
-        elif content_type := find_content_type(value_type):
-            getattr(self, f"add_{FORMATS[content_type].module}_value")(value)
-        else:
-            tag = find_conversion_tag(value_type)
-            if tag == "sparse":
-                value = value.tocsr(copy=True)
-                value.sum_duplicates()
-                value.eliminate_zeros()
-            self.add_values(
-                tag, [name if tag == "sparse" else "", CONVERSIONS[tag].encode_payload(value)]
-            )
+    def encode_separately(self, content_type: str, values: list[Any]) -> list[object]:
+        describe_value = getattr(self, f"describe_{FORMATS[content_type].module}_value")
+        return [content_type, list(map(describe_value, values))]
 
-    def add_numpy_value(self, array: Any) -> None:
+    def hash_stored_bytes(self, value: object) -> object:
+        return self.add_region(*encode_without_pickle(value)[1])
+
+    describe_pyarrow_value = hash_stored_bytes
+
+    def describe_numpy_value(self, array: Any) -> object:
         np = import_module("numpy")
-        if array.dtype.kind == "O":
-            self.add_values(f"objects {array.shape}", array.flat)
-            return
         # Operations produce NaN with either sign.
         if array.dtype.kind == "f" and (is_nan := np.isnan(array)).any():
             array = array.copy()
             array[is_nan] = np.nan
-        codec = load_codec(NUMPY_CONTENT_TYPE)
-        label = codec.describe_dtype(array.dtype), array.shape
-        self.add_buffers(label, codec.get_element_bytes(array))
+        return self.hash_stored_bytes(np.asarray(array, order="C"))
 
-    def add_pyarrow_value(self, table: Any) -> None:
-        self.add_buffers("table", *encode_without_pickle(table)[1])
-
-    def add_polars_value(self, frame: Any) -> None:
+    def describe_polars_value(self, frame: Any) -> object:
         columns = [column.cast(replace_categoricals(column.dtype)) for column in frame]
-        self.add_buffers(str(frame.schema), *encode_without_pickle(frame.with_columns(columns))[1])
+        return str(frame.schema), self.hash_stored_bytes(frame.with_columns(columns))
 
-    def add_pandas_value(self, value: Any) -> None:
+    def describe_pandas_value(self, value: Any) -> object:
         is_series = value.ndim == 1
-        labels = value.name if is_series else value.columns
-        self.add_values(type(value).__name__, [labels, value.index, value.attrs])
-        for _, column in [(None, value)] if is_series else value.items():
-            self.add_pandas_column(column)
+        labels = (
+            self.encode_values([value.name]) if is_series else self.describe_index(value.columns)
+        )
+        columns = [value] if is_series else [column for _, column in value.items()]
+        axes = (
+            is_series,
+            labels,
+            self.describe_index(value.index),
+            self.encode_values([value.attrs]),
+        )
+        return axes, list(map(self.describe_column, columns))
 
-    def add_pandas_column(self, column: Any) -> None:
+    def describe_index(self, index: Any) -> object:
+        levels = map(index.get_level_values, range(index.nlevels))
+        frequency = getattr(index, "freqstr", None)
+        return self.encode_values(index.names), frequency, list(map(self.describe_column, levels))
+
+    def describe_column(self, column: Any) -> object:
         if isinstance(column.dtype, import_module("numpy").dtype):
-            self.add_numpy_value(column.to_numpy())
-        else:
-            series = import_module("pandas").Series(column.array, copy=False)
-            self.add_buffers("extension", *encode_without_pickle(series)[1])
+            return self.encode_arrays([column.to_numpy()])
+        return self.hash_stored_bytes(import_module("pandas").Series(column.array, copy=False))
 
 
 def compute_digest(value: object) -> bytes:
     """Raises TypeError if `value` contains an object whose content is not known."""
-    hasher = ContentHasher()
     try:
-        hasher.add_value(value)
+        description = ascii(ContentHasher(AlignedParts()).encode_values([value]))
     except RecursionError:
         raise TypeError("the value contains itself or is nested too deeply") from None
-    return hasher.state.digest()
+    return hashlib.sha256(description.encode()).digest()

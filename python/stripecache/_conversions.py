@@ -168,6 +168,9 @@ CONVERSIONS = JSON_CONVERSIONS | {
         )
         for tag in ("datetime", "timestamp")
     },
+    "date": Conversion(
+        Types("datetime", "date"), datetime.date.toordinal, datetime.date.fromordinal
+    ),
     "int": Conversion(Types("builtins", "int"), hex, lambda text: int(text, 16)),
     "complex": Conversion(
         Types("builtins", "complex"), lambda value: (value.real, value.imag), lambda x: complex(*x)

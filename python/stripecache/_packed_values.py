@@ -31,7 +31,10 @@ class ValueEncoder:
     """Appends to `regions`. Each encode method returns a description for ValueDecoder."""
 
     def __init__(self, regions: AlignedParts) -> None:
-        self.add_region = regions.add_region
+        self.regions = regions
+
+    def add_region(self, *buffers: Any) -> object:
+        return self.regions.add_region(*buffers)
 
     def encode_values(self, values: Iterable[object]) -> list[object]:
         iterator = iter(values)
@@ -67,6 +70,8 @@ class ValueEncoder:
         if content_type:
             return self.encode_separately(content_type, values)
         tag = find_conversion_tag(value_type)
+        if tag == "numpy_scalar" and values[0].dtype.kind in "biufc":
+            return ["scalars", self.encode_arrays([import_module("numpy").array(values)])]
         return ["converted", tag, self.encode_values(map(CONVERSIONS[tag].encode_payload, values))]
 
     def encode_numbers(self, values: list[Any]) -> list[object]:
@@ -92,14 +97,14 @@ class ValueEncoder:
         dtype, *other_dtypes = {value.dtype for value in arrays}
         if other_dtypes:
             return ["chained", [self.encode_arrays([value]) for value in arrays]]
+        if len(arrays) >= MIN_PACKED_COUNT and all(value.ndim == 1 for value in arrays):
+            joined = import_module("numpy").concatenate(arrays, dtype=dtype)
+            lengths = self.encode_numbers(list(map(len, arrays)))
+            return ["vectors", lengths, self.encode_arrays([joined])]
         if dtype.kind == "O":
             elements = self.encode_values(chain.from_iterable(value.flat for value in arrays))
             return ["object_arrays", self.encode_values(value.shape for value in arrays), elements]
-        if len(arrays) < MIN_PACKED_COUNT or any(value.ndim != 1 for value in arrays):
-            return self.encode_separately(NUMPY_CONTENT_TYPE, arrays)
-        joined = import_module("numpy").concatenate(arrays, dtype=dtype)
-        lengths = self.encode_numbers(list(map(len, arrays)))
-        return ["vectors", lengths, self.encode_separately(NUMPY_CONTENT_TYPE, [joined])]
+        return self.encode_separately(NUMPY_CONTENT_TYPE, arrays)
 
 
 def join_strings(values: list[Any]) -> list[bytes]:
@@ -157,6 +162,8 @@ class ValueDecoder:
                 return [decode_value(get_region(self.regions, location)) for location in locations]
             case ["chained", batches]:
                 return self.decode_values(batches)
+            case ["scalars", joined]:
+                return chain.from_iterable(self.decode_batch(joined))
             case ["vectors", lengths, joined]:
                 (vector,) = self.decode_batch(joined)
                 return self.split_sequence(vector, lengths)

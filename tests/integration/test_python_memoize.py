@@ -145,6 +145,7 @@ def test_one_cell_of_a_large_frame_changes_the_digest():
     assert compute_digest(frame) != digest
 
 
+@pytest.mark.filterwarnings("ignore:invalid value encountered")
 def test_digest_does_not_depend_on_memory_layout():
     assert compute_digest(ARRAYS["fortran_order"]) == compute_digest(MATRIX)
     assert compute_digest(-np.array([np.nan])) == compute_digest(np.array([np.nan]))
