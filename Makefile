@@ -26,7 +26,7 @@ SERVER_DIRECTORY = $(CURDIR)/build-tools/servers
 CONDA_DIRECTORY ?= $(CURDIR)/build-tools/conda
 # Debian 12 lacks these, or has a much older release.
 CONDA_PACKAGES = python=3.11 ruff=0.16 mypy=2.3 pytest numpy=2 pandas=3 pyarrow polars redis-py \
-	hiredis valkey-server
+	hiredis valkey-server scipy python-duckdb fsspec dask-core
 # The oldest supported libraries, except for Debian's pandas 1.5.
 OLD_CONDA_DIRECTORY ?= $(CURDIR)/build-tools/conda-old
 OLD_CONDA_PACKAGES = python=3.11 pytest numpy=1.26 pandas=2.2 pyarrow=16 polars=1.17 scipy
@@ -34,6 +34,8 @@ OLD_CONDA_PACKAGES = python=3.11 pytest numpy=1.26 pandas=2.2 pyarrow=16 polars=
 # The previous release, from which `make test-upgrade` starts.
 RELEASED_COMMIT = f0a8c11
 RELEASED_DIRECTORY = $(CURDIR)/build-tools/released-$(RELEASED_COMMIT)
+WHEEL_PYTHON_VERSIONS ?= 3.11 3.12 3.13 3.14 3.15
+WHEEL_TEST_ROOTS = build-tools/roots/bookworm build-tools/roots/trixie
 
 # A shell starts background jobs with SIGINT ignored, but some tests send it.
 TEST_ENVIRONMENT = env --default-signal=INT \
@@ -42,7 +44,7 @@ TEST_ENVIRONMENT = env --default-signal=INT \
 list_files = git ls-files -z --cached --others --exclude-standard
 
 .PHONY: build build-all clean conda-tools configure deb demo lint lint-cpp lint-format \
-	lint-scripts lint-tools test test-conda test-tools test-upgrade
+	lint-scripts lint-tools test test-conda test-tools test-upgrade test-wheels wheels
 
 build: configure
 	cmake --build $(BUILD_DIRECTORY) --parallel $(JOBS) --target product
@@ -118,6 +120,21 @@ test-conda: conda-tools test-tools build
 		tests/integration/test_python_*objects.py
 	$(TEST_ENVIRONMENT) STRIPECACHE_TEST_INTERPRETERS="$(PYTHON) $(OLD_CONDA_DIRECTORY)/bin/python" \
 		"$(CONDA_DIRECTORY)/bin/python" -m pytest -k 'test_python or test_gateway'
+
+wheels:
+	CMAKE_BUILD_PARALLEL_LEVEL=$(JOBS) scripts/build-wheels.sh build-tools/wheels \
+		$(WHEEL_PYTHON_VERSIONS)
+
+# Requires root.
+test-wheels: wheels test-tools build $(WHEEL_TEST_ROOTS)
+	$(TEST_ENVIRONMENT) STRIPECACHE_TEST_ROOTS="$(WHEEL_TEST_ROOTS)" $(PYTHON) -m pytest \
+		tests/integration/test_wheel.py
+
+build-tools/roots/%:
+	@scripts/install-packages.sh debootstrap
+	mkdir -p $@.partial
+	debootstrap --variant=minbase --include=python3-venv $* $@.partial
+	mv $@.partial $@
 
 clean:
 	rm -rf $(BUILD_DIRECTORY)

@@ -1,0 +1,34 @@
+"""Runs the manylinux wheels in minimal Debian roots. `make test-wheels` builds both."""
+
+import os
+import shutil
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from harness import SOURCE_DIRECTORY
+
+ROOT_DIRECTORIES = os.environ.get("STRIPECACHE_TEST_ROOTS", "").split()
+EXAMPLE = """
+import sys
+import stripecache
+
+frame = {"day": "today", "scores": [index / 7 for index in range(500_000)]}
+with stripecache.Client(sys.argv[1]) as cache:
+    cache.set_object("features/today", frame, ttl=3600)
+    assert cache.get_object("features/today") == frame
+    assert cache.get_or_compute("query/42", lambda: frame) == cache.get_object("query/42")
+"""
+
+
+@pytest.mark.parametrize("root", ROOT_DIRECTORIES)
+def test_wheel_needs_no_compiler_or_system_library(start_cluster, root):
+    def run_in_root(*command):
+        subprocess.run([shutil.which("chroot"), root, *command], env={}, check=True)
+
+    shutil.rmtree(Path(root, "wheels"), ignore_errors=True)
+    shutil.copytree(SOURCE_DIRECTORY / "dist", Path(root, "wheels"))
+    run_in_root("/usr/bin/python3", "-m", "venv", "--clear", "/venv")
+    run_in_root("/venv/bin/pip", "install", "--no-index", "--find-links=/wheels", "stripecache")
+    run_in_root("/venv/bin/python", "-c", EXAMPLE, start_cluster(nodes=7).address)
