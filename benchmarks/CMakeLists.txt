@@ -1,2 +1,5 @@
 add_executable(time_client time_client_main.cc)
 target_link_libraries(time_client PRIVATE stripecache_client)
+
+add_executable(callback_time callback_time_main.cc)
+target_link_libraries(callback_time PRIVATE stripecache_cli stripecache_simulation)

@@ -121,6 +121,7 @@ void SimulatedNetwork::ScheduleEvent(Duration delay, Event event) {
 }
 
 void SimulatedNetwork::DispatchEvent(Event event) {
+  last_event_target_ = event.target;
   SimulatedProcess* target = event.target;
   if (target != nullptr) {
     if (target->is_crashed_) return;

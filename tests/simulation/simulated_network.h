@@ -108,6 +108,8 @@ class SimulatedNetwork {
   TimePoint GetTime() const { return now_; }
   Duration GetElapsedTime() const { return now_ - kStartTime; }
   uint64_t GetEventCount() const { return next_id_; }
+  // Returns the process of the last event, if it had one.
+  const SimulatedProcess* GetLastEventTarget() const { return last_event_target_; }
   NetworkOptions& GetOptions() { return options_; }
 
   uint64_t DrawInteger(uint64_t minimum, uint64_t maximum);  // Both bounds are inclusive.
@@ -208,6 +210,7 @@ class SimulatedNetwork {
   std::mt19937_64 random_;
   TimePoint now_ = kStartTime;
   uint64_t next_id_ = 1;
+  const SimulatedProcess* last_event_target_ = nullptr;
   std::vector<std::unique_ptr<SimulatedProcess>> processes_;
   absl::flat_hash_map<Address, SimulatedProcess*> process_by_address_;
   std::vector<QueuedEvent> queue_;  // A min-heap.
