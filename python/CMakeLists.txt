@@ -5,7 +5,8 @@ find_package(pybind11 REQUIRED)
 
 set(package_directory ${CMAKE_CURRENT_BINARY_DIR}/stripecache)
 
-pybind11_add_module(python_package NO_EXTRAS native/buffers.cc native/gil.cc native/module.cc)
+file(GLOB native_sources CONFIGURE_DEPENDS native/*.cc)
+pybind11_add_module(python_package NO_EXTRAS ${native_sources})
 target_link_libraries(python_package PRIVATE stripecache_client)
 target_link_options(python_package PRIVATE LINKER:--exclude-libs,ALL LINKER:--as-needed)
 set_target_properties(python_package PROPERTIES OUTPUT_NAME _native

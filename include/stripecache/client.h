@@ -13,6 +13,7 @@
 #include <string_view>
 #include <vector>
 
+#include "stripecache/call.h"
 #include "stripecache/status.h"
 
 namespace stripecache {
@@ -35,6 +36,9 @@ struct ClientOptions {
   // Comma-separated name=value overrides for benchmarks, such as "read_policy=all". The names are
   // listed in docs/client.md.
   std::string tuning;
+  // Whether to share connections with the process's other Clients that have the same token, tuning
+  // and connection limit. Load generators clear it to act as many processes.
+  bool shares_connections = true;
 };
 
 struct SetOptions {
@@ -89,9 +93,33 @@ struct Inspection {
 // get only if `info` describes the current version.
 using BufferAllocator = std::function<Result<std::span<std::byte>>(const ObjectInfo& info)>;
 
+// Like BufferAllocator, but runs as a Callback does, and passes its result to `provide_buffer`:
+// once, from any thread, and at any later time. That wait does not count toward the timeout, and
+// after 20 ms the get holds no memory. If the get has ended by then, it ignores the buffer.
+using BufferCallback = std::function<void(Result<std::span<std::byte>>)>;
+using AsyncBufferAllocator =
+    std::function<void(const ObjectInfo& info, BufferCallback provide_buffer)>;
+
+struct GetEntry {
+  std::string key;
+  AsyncBufferAllocator allocator;
+};
+
+struct SetEntry {
+  std::string key;
+  std::vector<std::span<const std::byte>> parts;
+  SetOptions options;
+};
+
+struct KeyPage {
+  std::vector<std::string> keys;  // Sorted.
+  uint32_t next_cursor = 0;       // 0 after the last page.
+};
+
+class CallRunner;
 class SessionPool;
 
-// A connection to one cluster. Thread-safe and usable after fork. Copies share connections.
+// A connection to one cluster. Thread-safe and usable after fork.
 //
 // Reads fail with kMiss or kUnavailable, and writes with kRefused or kOutcomeUnknown. Every call
 // can also fail with kInvalidArgument, kUnauthenticated or kInterrupted. No call accesses a buffer
@@ -106,8 +134,12 @@ class Client {
   // Stores the concatenation of `parts`.
   Status SetParts(std::string_view key, std::span<const std::span<const std::byte>> parts,
                   const SetOptions& options = {}) const;
+  // Runs the sets concurrently, and returns their statuses in order. Not atomic.
+  std::vector<Status> SetMany(std::span<const SetEntry> entries) const;
 
   Result<Value> Get(std::string_view key) const;
+  // Runs the gets concurrently, and returns their results in order. Not a snapshot.
+  std::vector<Result<Value>> GetMany(std::span<const std::string> keys) const;
   // Fails with kInvalidArgument, naming the required size, if `buffer` is too short.
   Result<ObjectInfo> GetInto(std::string_view key, std::span<std::byte> buffer) const;
   // On success, the value is in the buffer that `allocator` returned last.
@@ -124,19 +156,48 @@ class Client {
   // Returns the keys that start with `prefix`, sorted. Not a snapshot: a key that is written
   // during the call may be present or absent.
   Result<std::vector<std::string>> ListKeys(std::string_view prefix) const;
+  // Lists the keys of the next `group_count` placement groups. The first `cursor` is 0.
+  Result<KeyPage> ScanKeys(std::string_view prefix, uint32_t cursor, uint32_t group_count) const;
   // Deletes each key that ListKeys(prefix) returns, and returns their count.
   Result<uint64_t> DeletePrefix(std::string_view prefix) const;
 
-  // Returns event counts since Create, such as "get.hedge" and "get.received_bytes".
+  // The asynchronous forms of the methods above. They copy their arguments, except the bytes of
+  // values and buffers, which must stay valid until `on_done` runs.
+  Call SetAsync(std::string_view key, std::span<const std::byte> value, const SetOptions& options,
+                Callback<Status> on_done) const;
+  Call SetPartsAsync(std::string_view key, std::span<const std::span<const std::byte>> parts,
+                     const SetOptions& options, Callback<Status> on_done) const;
+  Call SetManyAsync(std::span<const SetEntry> entries, Callback<std::vector<Status>> on_done) const;
+  Call GetAsync(std::string_view key, Callback<Result<Value>> on_done) const;
+  Call GetManyAsync(std::span<const std::string> keys,
+                    Callback<std::vector<Result<Value>>> on_done) const;
+  Call GetIntoAsync(std::string_view key, std::span<std::byte> buffer,
+                    Callback<Result<ObjectInfo>> on_done) const;
+  Call GetWithAllocatorAsync(std::string_view key, AsyncBufferAllocator allocator,
+                             Callback<Result<ObjectInfo>> on_done) const;
+  Call GetManyWithAllocatorsAsync(std::span<const GetEntry> entries,
+                                  Callback<std::vector<Result<ObjectInfo>>> on_done) const;
+  Call StatAsync(std::string_view key, Callback<Result<ObjectInfo>> on_done) const;
+  Call InspectAsync(std::string_view key, Callback<Result<Inspection>> on_done) const;
+  Call DeleteAsync(std::string_view key, Callback<Status> on_done) const;
+  Call ListKeysAsync(std::string_view prefix,
+                     Callback<Result<std::vector<std::string>>> on_done) const;
+  Call ScanKeysAsync(std::string_view prefix, uint32_t cursor, uint32_t group_count,
+                     Callback<Result<KeyPage>> on_done) const;
+  Call DeletePrefixAsync(std::string_view prefix, Callback<Result<uint64_t>> on_done) const;
+
+  // Returns event counts since Create, such as "get.hedge" and "net.received_bytes". They include
+  // the calls of all Clients that share the connections.
   std::map<std::string, uint64_t> GetCounters() const;
 
-  // For the components of this project; SessionPool is not part of the public interface.
-  SessionPool& GetSessionPool() const { return *pool_; }
+  // For the components of this project; CallRunner is not part of the public interface.
+  CallRunner& GetCallRunner() const { return *runner_; }
+  SessionPool GetSessionPool() const;
 
  private:
-  explicit Client(std::shared_ptr<SessionPool> pool) : pool_(std::move(pool)) {}
+  explicit Client(std::shared_ptr<CallRunner> runner) : runner_(std::move(runner)) {}
 
-  std::shared_ptr<SessionPool> pool_;
+  std::shared_ptr<CallRunner> runner_;
 };
 
 }  // namespace stripecache

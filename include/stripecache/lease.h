@@ -41,7 +41,15 @@ class Lease {
 
   // Lets a waiting client take over now. Does nothing in a forked child, or if called again.
   virtual void Release() = 0;
+
+  // The asynchronous forms of the methods above. The lease may be destroyed while they run.
+  virtual Call StoreResultAsync(std::span<const std::span<const std::byte>> parts,
+                                SetOptions options, Callback<Status> on_done) = 0;
+  // `on_done` may be null.
+  virtual void ReleaseAsync(bool is_result_unstorable, std::function<void()> on_done) = 0;
 };
+
+using LeaseOutcome = Result<std::unique_ptr<Lease>>;
 
 // Calls `read`, which gets `key` in any way and returns the status, until it hits or this caller
 // must compute the value. Returns null after a hit, and otherwise the lease. `read` returns
@@ -50,8 +58,15 @@ class Lease {
 // While another client computes, waits for at most `wait_timeout`, and then fails with
 // kUnavailable. An unavailable cluster is not an error: the caller gets a lease that excludes no
 // other client and whose StoreResult is refused. Any other error of `read` is returned.
-Result<std::unique_ptr<Lease>> ReadOrAcquireLease(
+LeaseOutcome ReadOrAcquireLease(
     const Client& client, std::string_view key, const std::function<Status()>& read,
     std::optional<std::chrono::nanoseconds> wait_timeout = std::nullopt);
+
+// Starts a read without blocking, and passes its status to `on_read`, once and from any thread.
+using AsyncRead = std::function<Call(Callback<Status> on_read)>;
+
+Call ReadOrAcquireLeaseAsync(const Client& client, std::string_view key, AsyncRead read,
+                             std::optional<std::chrono::nanoseconds> wait_timeout,
+                             Callback<LeaseOutcome> on_done);
 
 }  // namespace stripecache

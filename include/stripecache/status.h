@@ -18,7 +18,7 @@ enum class StatusCode : uint8_t {
   kOutcomeUnknown = 4,   // The write may become visible, but never overrides a later write.
   kUnavailable = 5,      // No quorum, or no connection, before the timeout.
   kUnauthenticated = 6,  // The token is missing or wrong, or its role is insufficient.
-  kInterrupted = 7,      // ClientOptions::is_interrupted returned true.
+  kInterrupted = 7,      // Call::Cancel or ClientOptions::is_interrupted ended the call.
   kCorrupt = 8,          // A checksum did not match, or a message or file is malformed.
   kSystemError = 9,      // A system call or an allocation failed.
   // The remaining codes pass between processes. Client methods do not return them.

@@ -3,6 +3,8 @@
 #include <Python.h>
 #include <unistd.h>
 
+#include <utility>
+
 namespace stripecache {
 namespace {
 
@@ -14,13 +16,15 @@ void ReleaseGil() { released_thread_state = PyEval_SaveThread(); }
 
 void AcquireGil() {
   try {
-    PyEval_RestoreThread(released_thread_state);
+    PyEval_RestoreThread(std::exchange(released_thread_state, nullptr));
   } catch (...) {
     // During shutdown, Python before 3.14 ends daemon threads here with pthread_exit. Unwinding
     // further would abort the process in the first destructor.
     for (;;) pause();
   }
 }
+
+bool IsGilReleased() { return released_thread_state != nullptr; }
 
 bool RunSignalHandlers() {
   return gettid() == getpid() &&

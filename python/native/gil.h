@@ -8,6 +8,7 @@ namespace stripecache {
 void ReleaseGil();
 // Requires an earlier ReleaseGil on this thread. Never returns if the interpreter is shutting down.
 void AcquireGil();
+bool IsGilReleased();
 
 template <typename Function>
 auto RunWithoutGil(const Function& function) {
@@ -16,9 +17,10 @@ auto RunWithoutGil(const Function& function) {
   return function();
 }
 
-// Requires an enclosing RunWithoutGil.
+// Requires the GIL, or an enclosing RunWithoutGil.
 template <typename Function>
 auto RunWithGil(const Function& function) {
+  if (!IsGilReleased()) return function();
   AcquireGil();
   const absl::Cleanup release = ReleaseGil;
   return function();

@@ -7,9 +7,9 @@
 #include <string>
 
 #include "buffers.h"
-#include "common/status.h"
-#include "common/time.h"
-#include "gil.h"
+#include "client/runtime/call_runner.h"
+#include "completion_queue.h"
+#include "errors.h"
 #include "stripecache/client.h"
 #include "stripecache/lease.h"
 
@@ -17,75 +17,60 @@ namespace stripecache {
 namespace py = pybind11;
 namespace {
 
-py::object GetExceptionType(StatusCode code) {
-  const py::module_ errors = py::module_::import("stripecache._errors");
-  switch (code) {
-    case StatusCode::kInvalidArgument:
-      return py::reinterpret_borrow<py::object>(PyExc_ValueError);
-    case StatusCode::kRefused:
-      return errors.attr("RefusedError");
-    case StatusCode::kOutcomeUnknown:
-      return errors.attr("OutcomeUnknownError");
-    case StatusCode::kUnavailable:
-      return errors.attr("UnavailableError");
-    case StatusCode::kUnauthenticated:
-      return errors.attr("AuthenticationError");
-    default:
-      return errors.attr("Error");
-  }
+// Destruction does not wait for the release, because it may hold the GIL.
+struct PythonLease {
+  PythonLease(Client client, std::unique_ptr<Lease> lease)
+      : client(std::move(client)), lease(std::move(lease)) {}
+  ~PythonLease() { lease->ReleaseAsync(/*is_result_unstorable=*/false, nullptr); }
+  CallRunner& GetCallRunner() const { return client.GetCallRunner(); }
+
+  const Client client;
+  const std::unique_ptr<Lease> lease;
+};
+
+struct CallHandle {
+  void Cancel() const { queue->CancelCall(id); }
+
+  std::shared_ptr<CompletionQueue> queue;
+  uint64_t id = 0;
+};
+
+py::object ConvertStatus(const Status& status) {
+  RaiseIfError(status);
+  return py::none();
 }
 
-// Messages and content types may contain bytes that are not UTF-8.
-py::object DecodeText(const std::string& text) {
-  return py::bytes(text).attr("decode")("utf-8", "backslashreplace");
-}
-
-// An exception that a signal handler or an allocation left set takes precedence over `status`.
-void RaiseIfError(const Status& status) {
-  if (PyErr_Occurred() == nullptr) {
-    if (status.IsOk()) return;
-    PyErr_SetObject(GetExceptionType(status.GetCode()).ptr(),
-                    DecodeText(status.GetMessage()).ptr());
-  }
-  throw py::error_already_set();
-}
-
-template <typename T>
-T GetValueOrRaise(Result<T> result) {
-  RaiseIfError(result.GetStatus());
-  return *std::move(result);
-}
-
-// Returns nullopt for a miss.
-std::optional<ObjectInfo> GetInfoOrRaise(Result<ObjectInfo> result) {
-  if (result.GetCode() == StatusCode::kMiss && PyErr_Occurred() == nullptr) return std::nullopt;
-  return GetValueOrRaise(std::move(result));
+// Returns false for a miss.
+bool CheckHit(const Result<ObjectInfo>& info) {
+  if (info.GetCode() == StatusCode::kMiss) return false;
+  RaiseIfError(info.GetStatus());
+  return true;
 }
 
 // Receives a value directly into a new Python object.
 class ValueReader {
  public:
-  // If `is_typed`, a value with a content type is received into an aligned view instead of bytes.
-  explicit ValueReader(bool is_typed) : is_typed_(is_typed) {}
+  // If `is_typed`, the result has the content type, and a value with one is an aligned view.
+  ValueReader(PythonCall& call, bool is_typed) : call_(call), is_typed_(is_typed) {}
 
-  // Requires an enclosing RunWithoutGil.
-  Result<ObjectInfo> ReadValue(const Client& client, const std::string& key) {
-    return client.GetWithAllocator(key, [this](const ObjectInfo& info) {
-      return RunWithGil([&] { return AllocateBuffer(info); });
-    });
+  AsyncBufferAllocator GetAllocator() {
+    return [this](const ObjectInfo& info, BufferCallback provide_buffer) {
+      call_.DelegateStep([this, info] { return AllocateBuffer(info); }, std::move(provide_buffer));
+    };
   }
 
-  py::object GetValue() const { return buffer_.object; }
-  py::object GetTypedValue() const {
-    return py::make_tuple(DecodeText(content_type_), buffer_.object);
+  py::object ConvertOutcome(const Result<ObjectInfo>& info) const {
+    if (!CheckHit(info)) return py::none();
+    if (!is_typed_) return buffer_.object;
+    return py::make_tuple(DecodeText(info->content_type), buffer_.object);
   }
 
  private:
   Result<MutableByteSpan> AllocateBuffer(const ObjectInfo& info) {
-    content_type_ = info.content_type;
     try {
-      buffer_ = is_typed_ && !content_type_.empty() ? AllocateAlignedView(info.size_bytes)
-                                                    : AllocateBytesObject(info.size_bytes);
+      const py::error_scope signal_exception;
+      buffer_ = is_typed_ && !info.content_type.empty() ? AllocateAlignedView(info.size_bytes)
+                                                        : AllocateBytesObject(info.size_bytes);
     } catch (const py::error_already_set&) {
       return MakeError(StatusCode::kSystemError, "cannot allocate {} bytes for the value",
                        info.size_bytes);
@@ -93,17 +78,15 @@ class ValueReader {
     return buffer_.bytes;
   }
 
+  PythonCall& call_;
   const bool is_typed_;
-  std::string content_type_;
   AllocatedBuffer buffer_;
 };
 
 Client CreateClient(const std::string& address, int64_t timeout_ns, const std::string& token_file) {
   return GetValueOrRaise(RunWithoutGil([&] {
-    return Client::Create({.address = address,
-                           .token_file = token_file,
-                           .timeout = Duration(timeout_ns),
-                           .is_interrupted = RunSignalHandlers});
+    return Client::Create(
+        {.address = address, .token_file = token_file, .timeout = Duration(timeout_ns)});
   }));
 }
 
@@ -112,108 +95,234 @@ SetOptions MakeSetOptions(std::optional<int64_t> ttl_ns, int64_t recompute_cost_
   return {std::optional<Duration>(ttl_ns), Duration(recompute_cost_ns), std::move(content_type)};
 }
 
-void SetValue(const Client& client, const std::string& key, py::handle value,
-              const SetOptions& options) {
-  const BorrowedValue borrowed(value);
-  RaiseIfError(RunWithoutGil([&] { return client.SetParts(key, borrowed.GetParts(), options); }));
+CallStarter PrepareSet(PythonCall& call, const Client& client, const std::string& key,
+                       const py::handle& value, const SetOptions& options) {
+  return [&, parts = call.CreateResource<BorrowedValue>(value).GetParts()] {
+    return client.SetPartsAsync(key, parts, options, call.MakeCallback<Status>(ConvertStatus));
+  };
 }
 
-py::object GetValue(const Client& client, const std::string& key) {
-  ValueReader reader(/*is_typed=*/false);
-  const auto info = GetInfoOrRaise(RunWithoutGil([&] { return reader.ReadValue(client, key); }));
-  return info ? reader.GetValue() : py::none();
+CallStarter PrepareSetMany(
+    PythonCall& call, const Client& client,
+    const std::vector<std::tuple<std::string, py::object, SetOptions>>& items) {
+  auto& entries = call.CreateResource<std::vector<SetEntry>>();
+  for (const auto& [key, value, options] : items) {
+    const auto parts = call.CreateResource<BorrowedValue>(value).GetParts();
+    entries.push_back({key, {parts.begin(), parts.end()}, options});
+  }
+  const auto convert = [](const std::vector<Status>& statuses) {
+    py::list results;
+    for (const Status& status : statuses) {
+      results.append(GetResultOrException([&] { return ConvertStatus(status); }));
+    }
+    return results;
+  };
+  return [&, convert] {
+    return client.SetManyAsync(entries, call.MakeCallback<std::vector<Status>>(convert));
+  };
 }
 
-py::object GetTypedValue(const Client& client, const std::string& key) {
-  ValueReader reader(/*is_typed=*/true);
-  const auto info = GetInfoOrRaise(RunWithoutGil([&] { return reader.ReadValue(client, key); }));
-  return info ? reader.GetTypedValue() : py::none();
+template <bool kIsTyped>
+CallStarter PrepareGet(PythonCall& call, const Client& client, const std::string& key) {
+  auto& reader = call.CreateResource<ValueReader>(call, kIsTyped);
+  return [&] {
+    const auto convert = std::bind_front(&ValueReader::ConvertOutcome, &reader);
+    return client.GetWithAllocatorAsync(key, reader.GetAllocator(),
+                                        call.MakeCallback<Result<ObjectInfo>>(convert));
+  };
 }
 
-std::optional<uint64_t> GetValueInto(const Client& client, const std::string& key,
-                                     py::handle buffer) {
-  const BorrowedBuffer borrowed(buffer);
-  const MutableByteSpan bytes = borrowed.GetMutableBytes();
-  const auto info = GetInfoOrRaise(RunWithoutGil([&] { return client.GetInto(key, bytes); }));
-  return info ? std::optional(info->size_bytes) : std::nullopt;
+CallStarter PrepareGetMany(PythonCall& call, const Client& client,
+                           const std::vector<std::string>& keys, const bool& is_typed) {
+  auto& readers =
+      call.CreateResource<std::vector<ValueReader>>(keys.size(), ValueReader(call, is_typed));
+  const auto convert = [&readers](const std::vector<Result<ObjectInfo>>& infos) {
+    py::list results;
+    for (size_t index = 0; index < infos.size(); ++index) {
+      results.append(
+          GetResultOrException([&] { return readers[index].ConvertOutcome(infos[index]); }));
+    }
+    return results;
+  };
+  return [&, convert] {
+    std::vector<GetEntry> entries(keys.size());
+    for (size_t index = 0; index < keys.size(); ++index) {
+      entries[index] = {keys[index], readers[index].GetAllocator()};
+    }
+    return client.GetManyWithAllocatorsAsync(
+        entries, call.MakeCallback<std::vector<Result<ObjectInfo>>>(convert));
+  };
 }
 
-py::object StatKey(const Client& client, const std::string& key) {
-  const auto info = GetInfoOrRaise(RunWithoutGil([&] { return client.Stat(key); }));
-  if (!info) return py::none();
+CallStarter PrepareGetInto(PythonCall& call, const Client& client, const std::string& key,
+                           const py::handle& buffer) {
+  const auto convert = [](const Result<ObjectInfo>& info) {
+    return CheckHit(info) ? py::cast(info->size_bytes) : py::none();
+  };
+  return [&, convert, bytes = call.CreateResource<BorrowedBuffer>(buffer).GetMutableBytes()] {
+    return client.GetIntoAsync(key, bytes, call.MakeCallback<Result<ObjectInfo>>(convert));
+  };
+}
+
+py::object ConvertObjectInfo(const Result<ObjectInfo>& info) {
+  if (!CheckHit(info)) return py::none();
   return py::make_tuple(
       info->size_bytes, info->version, ToSeconds(info->creation_time.time_since_epoch()),
       info->time_to_live ? std::optional(ToSeconds(*info->time_to_live)) : std::nullopt,
       DecodeText(info->content_type), ToSeconds(info->recompute_cost));
 }
 
-void DeleteKey(const Client& client, const std::string& key) {
-  RaiseIfError(RunWithoutGil([&] { return client.Delete(key); }));
-}
-
-std::vector<py::bytes> ListKeys(const Client& client, const std::string& prefix) {
-  const auto keys = GetValueOrRaise(RunWithoutGil([&] { return client.ListKeys(prefix); }));
-  return {keys.begin(), keys.end()};
-}
-
-uint64_t DeletePrefix(const Client& client, const std::string& prefix) {
-  return GetValueOrRaise(RunWithoutGil([&] { return client.DeletePrefix(prefix); }));
-}
-
-// Returns None once `accept_value(content_type, data)` has returned true.
-py::object ReadOrAcquire(const Client& client, const std::string& key,
-                         const py::function& accept_value, std::optional<int64_t> wait_timeout_ns) {
-  ValueReader reader(/*is_typed=*/true);
-  const auto read = [&]() -> Status {
-    RETURN_IF_ERROR(reader.ReadValue(client, key).GetStatus());
-    return RunWithGil([&]() -> Status {
-      try {
-        if (py::bool_(accept_value(*reader.GetTypedValue()))) return {};
-        return {StatusCode::kCorrupt, "the value cannot be decoded"};
-      } catch (py::error_already_set& error) {
-        error.restore();
-        return {StatusCode::kInterrupted, "accept_value raised an exception"};
-      }
-    });
+CallStarter PrepareStat(PythonCall& call, const Client& client, const std::string& key) {
+  return [&] {
+    return client.StatAsync(key, call.MakeCallback<Result<ObjectInfo>>(ConvertObjectInfo));
   };
-  std::unique_ptr<Lease> lease = GetValueOrRaise(RunWithoutGil([&] {
-    return ReadOrAcquireLease(client, key, read, std::optional<Duration>(wait_timeout_ns));
-  }));
-  return lease ? py::cast(std::move(lease)) : py::none();
 }
 
-void StoreResult(Lease& lease, py::handle value, const SetOptions& options) {
-  const BorrowedValue borrowed(value);
-  RaiseIfError(RunWithoutGil([&] { return lease.StoreResult(borrowed.GetParts(), options); }));
+CallStarter PrepareDelete(PythonCall& call, const Client& client, const std::string& key) {
+  return [&] { return client.DeleteAsync(key, call.MakeCallback<Status>(ConvertStatus)); };
 }
 
-void ReportUnstorableResult(Lease& lease) {
-  RunWithoutGil([&] { lease.ReportUnstorableResult(); });
+CallStarter PrepareListKeys(PythonCall& call, const Client& client, const std::string& prefix) {
+  using Keys = Result<std::vector<std::string>>;
+  const auto convert = [](Keys outcome) {
+    const auto keys = GetValueOrRaise(std::move(outcome));
+    return py::cast(std::vector<py::bytes>(keys.begin(), keys.end()));
+  };
+  return [&, convert] { return client.ListKeysAsync(prefix, call.MakeCallback<Keys>(convert)); };
 }
 
-void ReleaseLease(Lease& lease) {
-  RunWithoutGil([&] { lease.Release(); });
+CallStarter PrepareDeletePrefix(PythonCall& call, const Client& client, const std::string& prefix) {
+  const auto convert = [](const Result<uint64_t>& count) {
+    return py::cast(GetValueOrRaise(count));
+  };
+  return [&, convert] {
+    return client.DeletePrefixAsync(prefix, call.MakeCallback<Result<uint64_t>>(convert));
+  };
+}
+
+// The reads of read_or_acquire_lease. Each passes its value to `accept_value(content_type, data)`.
+class AcceptingReader {
+ public:
+  AcceptingReader(PythonCall& call, Client client, std::string key, py::function accept_value)
+      : call_(call),
+        client_(std::move(client)),
+        key_(std::move(key)),
+        accept_value_(std::move(accept_value)) {}
+
+  Call StartRead(Callback<Status> on_read) {
+    return client_.GetWithAllocatorAsync(
+        key_, reader_.GetAllocator(),
+        [this, on_read = std::move(on_read)](const Result<ObjectInfo>& info) {
+          if (!info.IsOk()) return on_read(info.GetStatus());
+          call_.DelegateStep([this, info] { return AcceptValue(info); }, on_read);
+        });
+  }
+
+  // Returns None once accept_value has returned true.
+  py::object ConvertOutcome(LeaseOutcome outcome) const {
+    if (exception_) std::rethrow_exception(exception_);
+    std::unique_ptr<Lease> lease = GetValueOrRaise(std::move(outcome));
+    return lease ? py::cast(std::make_unique<PythonLease>(client_, std::move(lease))) : py::none();
+  }
+
+ private:
+  Status AcceptValue(const Result<ObjectInfo>& info) {
+    try {
+      RaiseIfError({});
+      if (py::bool_(accept_value_(*reader_.ConvertOutcome(info)))) return {};
+      return {StatusCode::kCorrupt, "the value cannot be decoded"};
+    } catch (const py::error_already_set&) {
+      exception_ = std::current_exception();
+      return {StatusCode::kInterrupted, "accept_value raised an exception"};
+    }
+  }
+
+  PythonCall& call_;
+  const Client client_;
+  const std::string key_;
+  const py::function accept_value_;
+  ValueReader reader_{call_, /*is_typed=*/true};
+  std::exception_ptr exception_;
+};
+
+CallStarter PrepareReadOrAcquire(PythonCall& call, const Client& client, const std::string& key,
+                                 const py::function& accept_value,
+                                 const std::optional<int64_t>& wait_timeout_ns) {
+  auto& reader = call.CreateResource<AcceptingReader>(call, client, key, accept_value);
+  return [&] {
+    const auto convert = std::bind_front(&AcceptingReader::ConvertOutcome, &reader);
+    return ReadOrAcquireLeaseAsync(
+        client, key, std::bind_front(&AcceptingReader::StartRead, &reader),
+        std::optional<Duration>(wait_timeout_ns), call.MakeCallback<LeaseOutcome>(convert));
+  };
+}
+
+CallStarter PrepareStore(PythonCall& call, const PythonLease& self, const py::handle& value,
+                         const SetOptions& options) {
+  return [&, parts = call.CreateResource<BorrowedValue>(value).GetParts()] {
+    return self.lease->StoreResultAsync(parts, options, call.MakeCallback<Status>(ConvertStatus));
+  };
+}
+
+template <bool kIsResultUnstorable>
+CallStarter PrepareRelease(PythonCall& call, const PythonLease& self) {
+  return [&] {
+    self.lease->ReleaseAsync(kIsResultUnstorable,
+                             std::bind_front(call.MakeCallback<Status>(ConvertStatus), Status()));
+    return Call();
+  };
+}
+
+// Defines the blocking method `name`, and the asynchronous method start_`name`.
+template <typename Self, typename... Arguments>
+void DefineCall(py::class_<Self>& type, const std::string& name,
+                CallStarter (*prepare)(PythonCall&, const Self&, const Arguments&...)) {
+  type.def(name.c_str(), [prepare](const Self& self, const Arguments&... arguments) {
+    PythonCall call(GetValueOrRaise(self.GetCallRunner().GetRuntimeForWaiting()));
+    const CallStarter start = prepare(call, self, arguments...);
+    RunWithoutGil([&] { call.GetWaiter().RunCall(start, RunSignalHandlers); });
+    RaiseIfError({});
+    return call.GetResult();
+  });
+  type.def(("start_" + name).c_str(),
+           [prepare](const Self& self, const std::shared_ptr<CompletionQueue>& queue,
+                     const py::function& on_done, const Arguments&... arguments) {
+             const auto start = [&](PythonCall& call) {
+               return prepare(call, self, arguments...)();
+             };
+             return CallHandle{queue, queue->StartCall(start, on_done)};
+           });
 }
 
 }  // namespace
 
 PYBIND11_MODULE(_native, module) {
   py::class_<SetOptions>(module, "SetOptions").def(py::init(&MakeSetOptions));
-  py::class_<Lease>(module, "Lease")
-      .def("store", &StoreResult)
-      .def("report_unstorable_result", &ReportUnstorableResult)
-      .def("release", &ReleaseLease);
-  py::class_<Client>(module, "Client")
-      .def(py::init(&CreateClient))
-      .def("set", &SetValue)
-      .def("get", &GetValue)
-      .def("get_typed", &GetTypedValue)
-      .def("read_or_acquire_lease", &ReadOrAcquire)
-      .def("get_into", &GetValueInto)
-      .def("stat", &StatKey)
-      .def("delete", &DeleteKey)
-      .def("list_keys", &ListKeys)
-      .def("delete_prefix", &DeletePrefix);
+  py::class_<CallHandle>(module, "Call").def("cancel", &CallHandle::Cancel);
+  py::class_<CompletionQueue, std::shared_ptr<CompletionQueue>>(module, "CompletionQueue")
+      .def(py::init())
+      .def("fileno", &CompletionQueue::GetDescriptor)
+      .def("run_callbacks", &CompletionQueue::RunCallbacks)
+      .def("close", &CompletionQueue::Close);
+
+  py::class_<PythonLease> lease(module, "Lease");
+  DefineCall(lease, "store", PrepareStore);
+  DefineCall(lease, "report_unstorable_result", PrepareRelease<true>);
+  DefineCall(lease, "release", PrepareRelease<false>);
+
+  py::class_<Client> client(module, "Client");
+  client.def(py::init(&CreateClient)).def("get_counters", &Client::GetCounters);
+  DefineCall(client, "set", PrepareSet);
+  DefineCall(client, "set_many", PrepareSetMany);
+  DefineCall(client, "get", PrepareGet<false>);
+  DefineCall(client, "get_typed", PrepareGet<true>);
+  DefineCall(client, "get_many", PrepareGetMany);
+  DefineCall(client, "get_into", PrepareGetInto);
+  DefineCall(client, "read_or_acquire_lease", PrepareReadOrAcquire);
+  DefineCall(client, "stat", PrepareStat);
+  DefineCall(client, "delete", PrepareDelete);
+  DefineCall(client, "list_keys", PrepareListKeys);
+  DefineCall(client, "delete_prefix", PrepareDeletePrefix);
 }
 
 }  // namespace stripecache

@@ -1,21 +1,85 @@
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
+from typing import TypeAlias, TypeVar
+
+_T = TypeVar("_T")
+_Callback: TypeAlias = Callable[[_T | BaseException], object]
+_TypedValue: TypeAlias = tuple[str, bytes | memoryview]
+_Values: TypeAlias = list[bytes | _TypedValue | Exception | None]
 
 class SetOptions:
     def __init__(
         self, ttl_ns: int | None, recompute_cost_ns: int, content_type: str, /
     ) -> None: ...
 
+class Call:
+    def cancel(self) -> None: ...
+
+class CompletionQueue:
+    def fileno(self) -> int: ...
+    def run_callbacks(self) -> None: ...
+    def close(self) -> None: ...
+
 class Lease:
     def store(self, value: object, options: SetOptions, /) -> None: ...
+    def start_store(
+        self,
+        queue: CompletionQueue,
+        on_done: _Callback[None],
+        value: object,
+        options: SetOptions,
+        /,
+    ) -> Call: ...
     def report_unstorable_result(self) -> None: ...
+    def start_report_unstorable_result(
+        self, queue: CompletionQueue, on_done: _Callback[None], /
+    ) -> Call: ...
     def release(self) -> None: ...
+    def start_release(self, queue: CompletionQueue, on_done: _Callback[None], /) -> Call: ...
 
 class Client:
     def __init__(self, address: str, timeout_ns: int, token_file: bytes, /) -> None: ...
+    def get_counters(self) -> dict[str, int]: ...
     def set(self, key: bytes, value: object, options: SetOptions, /) -> None: ...
+    def start_set(
+        self,
+        queue: CompletionQueue,
+        on_done: _Callback[None],
+        key: bytes,
+        value: object,
+        options: SetOptions,
+        /,
+    ) -> Call: ...
+    def set_many(
+        self, items: Sequence[tuple[bytes, object, SetOptions]], /
+    ) -> list[Exception | None]: ...
+    def start_set_many(
+        self,
+        queue: CompletionQueue,
+        on_done: _Callback[list[Exception | None]],
+        items: Sequence[tuple[bytes, object, SetOptions]],
+        /,
+    ) -> Call: ...
     def get(self, key: bytes, /) -> bytes | None: ...
-    def get_typed(self, key: bytes, /) -> tuple[str, bytes | memoryview] | None: ...
+    def start_get(
+        self, queue: CompletionQueue, on_done: _Callback[bytes | None], key: bytes, /
+    ) -> Call: ...
+    def get_typed(self, key: bytes, /) -> _TypedValue | None: ...
+    def start_get_typed(
+        self, queue: CompletionQueue, on_done: _Callback[_TypedValue | None], key: bytes, /
+    ) -> Call: ...
+    def get_many(self, keys: Sequence[bytes], is_typed: bool, /) -> _Values: ...
+    def start_get_many(
+        self,
+        queue: CompletionQueue,
+        on_done: _Callback[_Values],
+        keys: Sequence[bytes],
+        is_typed: bool,
+        /,
+    ) -> Call: ...
     def get_into(self, key: bytes, buffer: object, /) -> int | None: ...
+    def start_get_into(
+        self, queue: CompletionQueue, on_done: _Callback[int | None], key: bytes, buffer: object, /
+    ) -> Call: ...
     def read_or_acquire_lease(
         self,
         key: bytes,
@@ -23,7 +87,32 @@ class Client:
         wait_timeout_ns: int | None,
         /,
     ) -> Lease | None: ...
+    def start_read_or_acquire_lease(
+        self,
+        queue: CompletionQueue,
+        on_done: _Callback[Lease | None],
+        key: bytes,
+        accept_value: Callable[[str, bytes | memoryview], bool],
+        wait_timeout_ns: int | None,
+        /,
+    ) -> Call: ...
     def stat(self, key: bytes, /) -> tuple[int, str, float, float | None, str, float] | None: ...
+    def start_stat(
+        self,
+        queue: CompletionQueue,
+        on_done: _Callback[tuple[int, str, float, float | None, str, float] | None],
+        key: bytes,
+        /,
+    ) -> Call: ...
     def delete(self, key: bytes, /) -> None: ...
+    def start_delete(
+        self, queue: CompletionQueue, on_done: _Callback[None], key: bytes, /
+    ) -> Call: ...
     def list_keys(self, prefix: bytes, /) -> list[bytes]: ...
+    def start_list_keys(
+        self, queue: CompletionQueue, on_done: _Callback[list[bytes]], prefix: bytes, /
+    ) -> Call: ...
     def delete_prefix(self, prefix: bytes, /) -> int: ...
+    def start_delete_prefix(
+        self, queue: CompletionQueue, on_done: _Callback[int], prefix: bytes, /
+    ) -> Call: ...

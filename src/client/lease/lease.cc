@@ -1,165 +1,127 @@
 #include "stripecache/lease.h"
 
 #include <algorithm>
-#include <future>
-#include <thread>
 
+#include "client/lease/cluster_lease.h"
 #include "client/lease/lease_operations.h"
-#include "client/runtime/session_pool.h"
-#include "client/write/write_operation.h"
+#include "client/runtime/call_runner.h"
+#include "client/runtime/composite_operation.h"
 #include "common/text.h"
 
 namespace stripecache {
 namespace {
 
-using Clock = std::chrono::steady_clock;
-
 // Within these bounds, polling adds at most a tenth to the time that a caller has waited.
 constexpr Duration kMinPollInterval = 5ms;
 constexpr Duration kMaxPollInterval = 500ms;
-constexpr Duration kMaxUninterruptedSleep = 50ms;
 
-// Renews a lease on its own thread, so that the computation need not cooperate. Releases it when it
-// is lost or when the renewer is destroyed.
-class LeaseRenewer {
+// Reads the key, and after a miss either acquires the lease or waits for its holder. Both are
+// followed by another read.
+class ReadOrAcquireOperation final : public CompositeOperation<LeaseOutcome> {
  public:
-  LeaseRenewer(SessionPool& pool, const LeaseGrant& grant)
-      : thread_([&pool, grant = grant, stop = stop_.get_future()]() mutable {
-          const auto renew_lease = [&] {
-            return pool.RunOperation<RenewLeaseOperation, /*kIsInterruptible=*/false>(grant)
-                       .GetCode() != StatusCode::kConflict;
-          };
-          bool is_held = true;
-          while (is_held && stop.wait_for(kLeaseRenewalInterval) == std::future_status::timeout) {
-            is_held = renew_lease();
-          }
-          // If only the loss of the lease prevented the set, the next holder can store its result.
-          grant.is_result_unstorable = is_held && stop.get() && renew_lease();
-          std::ignore = pool.RunOperation<ReleaseLeaseOperation, /*kIsInterruptible=*/false>(grant);
-        }) {}
-  ~LeaseRenewer() { stop_.set_value(is_result_unstorable_); }
+  ReadOrAcquireOperation(ClientContext context, Client client, std::string key, AsyncRead read,
+                         Duration wait_timeout)
+      : CompositeOperation(context),
+        client_(std::move(client)),
+        key_(std::move(key)),
+        read_(std::move(read)),
+        wait_timeout_(wait_timeout) {}
 
-  void MarkResultUnstorable() { is_result_unstorable_ = true; }
-
- private:
-  bool is_result_unstorable_ = false;
-  std::promise<bool> stop_;
-  std::jthread thread_;
-};
-
-class ClusterLease final : public Lease {
- public:
-  // `grant` is an error if the caller computes without excluding other clients.
-  ClusterLease(Client client, Result<LeaseGrant> grant)
-      : client_(std::move(client)), grant_(std::move(grant)) {
-    if (grant_.IsOk()) renewer_ = std::make_unique<LeaseRenewer>(client_.GetSessionPool(), *grant_);
-  }
-  ~ClusterLease() override { Release(); }
-
-  Status StoreResult(std::span<const ByteSpan> parts, SetOptions options) override {
-    if (options.recompute_cost == 0s) options.recompute_cost = Clock::now() - start_time_;
-    Status status = WriteResult(Segments(parts.begin(), parts.end()), std::move(options));
-    status.IsOk() ? Release() : ReportUnstorableResult();
-    return status;
-  }
-
-  void ReportUnstorableResult() override {
-    if (renewer_ != nullptr) renewer_->MarkResultUnstorable();
-    Release();
-  }
-
-  void Release() override {
-    // A forked child has no renewal thread to join, and the lease stays its parent's.
-    if (fork_count_ != EventLoop::GetForkCount()) std::ignore = renewer_.release();
-    renewer_.reset();
+  // A read must end first, because it may use the caller's buffers.
+  void Abort(const Status& cause) override {
+    if (!read_call_) return Finish(cause);
+    abort_cause_ = cause;
+    read_call_->Cancel();
   }
 
  private:
-  Status WriteResult(Segments value, SetOptions options) {
-    if (renewer_ == nullptr) {
-      return MakeError(StatusCode::kRefused, "the write was refused without a lease: {}",
-                       grant_.IsOk() ? "it was released" : grant_.GetStatus().GetMessage());
-    }
-    Write write{grant_->key, std::move(value), std::move(options), grant_->lease_id};
-    RETURN_IF_ERROR(ValidateWrite(write));
-    return client_.GetSessionPool().RunOperation<WriteOperation>(std::move(write)).GetStatus();
+  void StartSteps() override {
+    read_call_ = read_(BindToLoop<Status>([this](const Status& status) { HandleRead(status); }));
   }
 
-  const Client client_;
-  const Result<LeaseGrant> grant_;
-  const TimePoint start_time_ = Clock::now();
-  const uint64_t fork_count_ = EventLoop::GetForkCount();
-  std::unique_ptr<LeaseRenewer> renewer_;
-};
-
-Status SleepUntil(const SessionPool& pool, TimePoint deadline) {
-  while (Clock::now() < deadline) {
-    std::this_thread::sleep_until(std::min(deadline, Clock::now() + kMaxUninterruptedSleep));
-    RETURN_IF_ERROR(pool.CheckInterruption());
-  }
-  return {};
-}
-
-// Returns the first state other than kInProgress.
-Result<ComputationState> WaitForHolder(SessionPool& pool, const std::string& key,
-                                       TimePoint start_time, Duration wait_timeout) {
-  for (;;) {
-    const Duration elapsed = Clock::now() - start_time;
-    if (elapsed >= wait_timeout) {
-      return MakeError(StatusCode::kUnavailable,
-                       "another client is still computing {} after the wait_timeout of {:g} s",
-                       QuoteText(key), ToSeconds(wait_timeout));
-    }
-    const Duration interval = std::clamp(elapsed / 10, kMinPollInterval, kMaxPollInterval);
-    RETURN_IF_ERROR(SleepUntil(pool, start_time + std::min(elapsed + interval, wait_timeout)));
-    Result<ComputationState> state =
-        pool.RunOperation<QueryLeaseOperation>(key, Clock::now() - start_time);
-    if (state.GetCode() == StatusCode::kInterrupted) return state;
-    if (!state.IsOk()) return ComputationState::kEnded;
-    if (*state != ComputationState::kInProgress) return state;
-  }
-}
-
-}  // namespace
-
-Result<std::unique_ptr<Lease>> ReadOrAcquireLease(const Client& client, std::string_view key,
-                                                  const std::function<Status()>& read,
-                                                  std::optional<Duration> wait_timeout) {
-  RETURN_IF_ERROR(ValidateKey(key));
-  SessionPool& pool = client.GetSessionPool();
-  const TimePoint start_time = Clock::now();
-  const auto make_lease = [&client](Result<LeaseGrant> grant) -> std::unique_ptr<Lease> {
-    return std::make_unique<ClusterLease>(client, std::move(grant));
-  };
-  std::unique_ptr<Lease> lease;
-  ComputationState state = ComputationState::kEnded;
-  for (;;) {
-    const Status status = read();
-    if (status.IsOk()) return std::unique_ptr<Lease>();
+  void HandleRead(const Status& status) {
+    read_call_.reset();
+    if (status.IsOk()) return Finish(std::unique_ptr<Lease>());
+    if (!abort_cause_.IsOk()) return Finish(abort_cause_);
     const bool is_unavailable = status.GetCode() == StatusCode::kUnavailable;
     const bool needs_value =
         status.GetCode() == StatusCode::kMiss || status.GetCode() == StatusCode::kCorrupt;
-    if (!is_unavailable && !needs_value) return status;
-    if (lease != nullptr) return lease;
-    if (is_unavailable) return make_lease(status);
+    if (!is_unavailable && !needs_value) return Finish(status);
+    if (lease_ != nullptr) return Finish(std::move(lease_));
+    if (is_unavailable) return Finish(CreateLease(client_, status));
+    acquisition_.emplace(context_, key_).Start([this](const auto& grant) { HandleGrant(grant); });
+  }
 
-    const Result<LeaseGrant> grant = pool.RunOperation<AcquireLeaseOperation>(std::string(key));
+  void HandleGrant(const Result<LeaseGrant>& grant) {
     switch (grant.GetCode()) {
       case StatusCode::kOk:
-        lease = make_lease(grant);
-        break;
-      case StatusCode::kConflict: {
-        if (state == ComputationState::kResultUnstorable) return make_lease(grant);
-        ASSIGN_OR_RETURN(state, WaitForHolder(pool, std::string(key), start_time,
-                                              wait_timeout.value_or(Duration::max())));
-        break;
-      }
+        lease_ = CreateLease(client_, grant);
+        return StartSteps();
+      case StatusCode::kConflict:
+        if (computation_state_ != ComputationState::kResultUnstorable) return WaitForHolder();
+        [[fallthrough]];
       case StatusCode::kUnavailable:
-        return make_lease(grant);
+        return Finish(CreateLease(client_, grant));
       default:
-        return grant.GetStatus();
+        return Finish(grant.GetStatus());
     }
   }
+
+  Duration GetElapsedTime() const { return context_.environment.GetTime() - start_time_; }
+
+  void WaitForHolder() {
+    const Duration elapsed = GetElapsedTime();
+    if (elapsed >= wait_timeout_) {
+      return Finish(
+          MakeError(StatusCode::kUnavailable,
+                    "another client is still computing {} after the wait_timeout of {:g} s",
+                    QuoteText(key_), ToSeconds(wait_timeout_)));
+    }
+    const Duration interval = std::clamp(elapsed / 10, kMinPollInterval, kMaxPollInterval);
+    poll_timer_ = context_.environment.StartTimer(std::min(interval, wait_timeout_ - elapsed),
+                                                  [this] { QueryHolder(); });
+  }
+
+  void QueryHolder() {
+    query_.emplace(context_, key_, GetElapsedTime()).Start([this](const auto& state) {
+      computation_state_ = state.IsOk() ? *state : ComputationState::kEnded;
+      computation_state_ == ComputationState::kInProgress ? WaitForHolder() : StartSteps();
+    });
+  }
+
+  const Client client_;
+  const std::string key_;
+  const AsyncRead read_;
+  const Duration wait_timeout_;
+  const TimePoint start_time_ = context_.environment.GetTime();
+  std::optional<Call> read_call_;
+  Status abort_cause_;
+  std::unique_ptr<Lease> lease_;
+  ComputationState computation_state_ = ComputationState::kEnded;
+  std::optional<AcquireLeaseOperation> acquisition_;
+  std::optional<QueryLeaseOperation> query_;
+  Handle poll_timer_;
+};
+
+}  // namespace
+
+Call ReadOrAcquireLeaseAsync(const Client& client, std::string_view key, AsyncRead read,
+                             std::optional<Duration> wait_timeout, Callback<LeaseOutcome> on_done) {
+  return client.GetCallRunner().StartOperation<ReadOrAcquireOperation>(
+      ValidateKey(key), std::move(on_done), client, std::string(key), std::move(read),
+      wait_timeout.value_or(Duration::max()));
+}
+
+LeaseOutcome ReadOrAcquireLease(const Client& client, std::string_view key,
+                                const std::function<Status()>& read,
+                                std::optional<Duration> wait_timeout) {
+  return client.GetCallRunner().RunCall<LeaseOutcome>([&](const auto& on_done, CallWaiter& waiter) {
+    const auto delegate = [&](Callback<Status> on_read) {
+      waiter.DelegateStep(std::cref(read), std::move(on_read));
+      return Call();
+    };
+    return ReadOrAcquireLeaseAsync(client, key, delegate, wait_timeout, on_done);
+  });
 }
 
 }  // namespace stripecache

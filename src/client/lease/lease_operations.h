@@ -2,8 +2,7 @@
 //
 // A caller reads the key, acquires the lease after a miss, and reads again, because the previous
 // holder may have finished in between. It then computes, renews every kLeaseRenewalInterval, runs a
-// WriteOperation with the lease_id, and releases. No operation waits for another client, so a
-// waiting thread does not occupy a session.
+// WriteOperation with the lease_id, and releases. No operation waits for another client.
 #pragma once
 
 #include <optional>

@@ -62,4 +62,12 @@ std::optional<std::string> ListOperation::MergePage(const std::vector<ListReply>
   return last_key;
 }
 
+void ScanOperation::StartSteps() {
+  list_.Start([this](Result<std::vector<std::string>> keys) {
+    if (!keys.IsOk()) return Finish(keys.GetStatus());
+    const bool is_last_page = end_group_ >= context_.state.view.GetParameters()->group_count;
+    Finish(KeyPage{*std::move(keys), is_last_page ? 0 : end_group_});
+  });
+}
+
 }  // namespace stripecache

@@ -6,8 +6,10 @@
 #include <string>
 #include <vector>
 
+#include "client/runtime/composite_operation.h"
 #include "client/runtime/operation.h"
 #include "client/runtime/quorum_call.h"
+#include "stripecache/client.h"
 
 namespace stripecache {
 
@@ -39,6 +41,25 @@ class ListOperation final : public Operation<Result<std::vector<std::string>>> {
   size_t idle_call_count_ = 0;
   std::vector<std::string> keys_;
   std::array<PageCall, 32> calls_;  // One for each group in progress.
+};
+
+// A ListOperation that also reports the group with which the next page starts.
+class ScanOperation final : public CompositeOperation<Result<KeyPage>> {
+ public:
+  ScanOperation(ClientContext context, std::string prefix, GroupIndex first_group,
+                GroupIndex end_group)
+      : CompositeOperation(context),
+        end_group_(end_group),
+        list_(context, std::move(prefix), first_group, end_group) {}
+
+  void Abort(const Status& cause) override { list_.Abort(cause); }
+  bool IsClusterReplaced() const override { return list_.IsClusterReplaced(); }
+
+ private:
+  void StartSteps() override;
+
+  const GroupIndex end_group_;
+  ListOperation list_;
 };
 
 }  // namespace stripecache

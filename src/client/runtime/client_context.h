@@ -1,10 +1,11 @@
-// What the operations of one client share.
+// What the operations of one process share for one cluster.
 #pragma once
 
 #include <utility>
 #include <vector>
 
 #include "client/read/hedge_policy.h"
+#include "client/runtime/admission_queue.h"
 #include "client/runtime/buffer_pool.h"
 #include "client/runtime/cluster_view.h"
 #include "client/runtime/node_health.h"
@@ -13,7 +14,9 @@
 
 namespace stripecache {
 
-// Thread-safe: operations on different Environments use one instance.
+class ClientRuntime;
+
+// Belongs to one Environment, and must not outlive it.
 struct ClientState {
   ClientState(std::vector<Address> seeds, Duration timeout, const ClientTuning& tuning = {})
       : seeds(std::move(seeds)), timeout(timeout), tuning(tuning), hedge_policy(tuning, timeout) {}
@@ -25,12 +28,16 @@ struct ClientState {
   NodeHealth health;
   HedgePolicy hedge_policy;
   BufferPool buffers;
+  // Bounds the requests that wait in connections, where their time counts toward the timeout.
+  AdmissionQueue read_admission{1024};
+  std::weak_ptr<ClientRuntime> runtime;  // Empty in the simulator.
 };
 
 // Both referents must outlive the operations that use the context.
 struct ClientContext {
   Environment& environment;
   ClientState& state;
+  Duration timeout = state.timeout;
 };
 
 }  // namespace stripecache

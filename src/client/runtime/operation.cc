@@ -13,7 +13,7 @@ constexpr Duration kClusterReplacementDelay = 1s;
 void OperationBase::StartWithMap() {
   RecordProgress();
   last_check_time_ = last_progress_time_;
-  progress_timer_ = environment_.StartTimer(std::min(kProgressCheckInterval, state_.timeout),
+  progress_timer_ = environment_.StartTimer(std::min(kProgressCheckInterval, timeout_),
                                             [this] { CheckProgress(); });
   if (const auto parameters = state_.view.GetParameters()) {
     parameters_ = *parameters;
@@ -62,25 +62,25 @@ void OperationBase::CheckProgress() {
   if (suspended_time > 0s)
     last_progress_time_ = std::min(last_progress_time_ + suspended_time, now);
   const Duration idle_time = now - last_progress_time_;
-  if (idle_time >= state_.timeout) {
+  if (idle_time >= timeout_) {
     environment_.CountEvent("client.timeout");
     return Abort(MakeError(
         StatusCode::kUnavailable, "{} within the timeout of {:g} s{}{}",
         has_started_requests_ ? "too few nodes answered" : "no seed address sent the cluster map",
-        ToSeconds(state_.timeout), last_failure_.empty() ? "" : "; last error: ", last_failure_));
+        ToSeconds(timeout_), last_failure_.empty() ? "" : "; last error: ", last_failure_));
   }
   // Every known member may have left the group, so that none can report its new configuration.
   const bool is_source_silent = is_map_pending_ && !untried_map_sources_.empty();
   const Duration refresh_interval =
       is_source_silent ? 0s : std::min(idle_time / 4, 4 * kRefreshInterval);
   // Silence without any error is more often overload, which map transfers would worsen.
-  const Duration min_idle_time = last_failure_.empty() ? state_.timeout / 4 : kRefreshInterval;
+  const Duration min_idle_time = last_failure_.empty() ? timeout_ / 4 : kRefreshInterval;
   if ((!has_started_requests_ || idle_time >= min_idle_time) &&
       now - last_map_request_time_ >= refresh_interval) {
     FetchMap();
   }
-  progress_timer_ = environment_.StartTimer(
-      std::min(kProgressCheckInterval, state_.timeout - idle_time), [this] { CheckProgress(); });
+  progress_timer_ = environment_.StartTimer(std::min(kProgressCheckInterval, timeout_ - idle_time),
+                                            [this] { CheckProgress(); });
 }
 
 std::vector<Address> OperationBase::ListMapSources() {
@@ -116,7 +116,7 @@ void OperationBase::StartClusterReplacement(ClusterMap map) {
         }));
   }
   replacement_timer_ = environment_.StartTimer(
-      std::min(kClusterReplacementDelay, state_.timeout / 4), [this, map = std::move(map)] {
+      std::min(kClusterReplacementDelay, timeout_ / 4), [this, map = std::move(map)] {
         environment_.CountEvent("client.cluster_replaced");
         state_.view.ReplaceCluster(parameters_.cluster_id, map);
       });

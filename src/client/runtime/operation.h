@@ -31,7 +31,7 @@ class Backoff {
 class OperationBase {
  public:
   explicit OperationBase(ClientContext context)
-      : environment_(context.environment), state_(context.state) {}
+      : environment_(context.environment), state_(context.state), timeout_(context.timeout) {}
   OperationBase(const OperationBase&) = delete;
   OperationBase& operator=(const OperationBase&) = delete;
   virtual ~OperationBase() = default;
@@ -42,7 +42,8 @@ class OperationBase {
   // Ends the operation with the error `cause`, unless it is done.
   virtual void Abort(const Status& cause) = 0;
 
-  ClientContext GetContext() const { return {environment_, state_}; }
+  ClientContext GetContext() const { return {environment_, state_, timeout_}; }
+  Duration GetTimeout() const { return timeout_; }
   GroupHeader MakeHeader(const GroupConfiguration& configuration, const Member& receiver) {
     last_group_ = configuration.group;
     last_epoch_ = configuration.epoch;
@@ -63,6 +64,7 @@ class OperationBase {
 
   Environment& environment_;
   ClientState& state_;
+  const Duration timeout_;
   ClusterParameters parameters_;  // Valid from StartRequests on.
 
  private:
@@ -95,10 +97,11 @@ class OperationBase {
   Handle replacement_timer_;
 };
 
-// Outcome is Status or a Result.
-template <typename Outcome>
+// OutcomeType is Status or a Result.
+template <typename OutcomeType>
 class Operation : public OperationBase {
  public:
+  using Outcome = OutcomeType;
   using OperationBase::OperationBase;
 
   // Call once. `on_done` runs from a timer, and may destroy the operation.

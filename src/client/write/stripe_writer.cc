@@ -13,8 +13,8 @@ constexpr Duration kMaxOverloadWait = 200ms;
 
 }  // namespace
 
-Duration GetUnreachableDelay(const ClientState& state) {
-  return std::min(50ms + 4 * state.hedge_policy.GetHedgeDelay(), state.timeout / 4);
+Duration GetUnreachableDelay(const ClientContext& context) {
+  return std::min(50ms + 4 * context.state.hedge_policy.GetHedgeDelay(), context.timeout / 4);
 }
 
 StripeWriter::StripeWriter(OperationBase& owner, Upload upload, std::function<void(Status)> on_done)
@@ -156,8 +156,9 @@ void StripeWriter::CheckTargets() {
     }
     const bool is_uploading = target.state == Target::State::kUploading;
     const bool is_slow =
-        median_upload_time_ ? now - target.request_time >= 2 * *median_upload_time_ + hedge_delay
-                            : now - std::max(send_time_, target.request_time) >= state_.timeout / 8;
+        median_upload_time_
+            ? now - target.request_time >= 2 * *median_upload_time_ + hedge_delay
+            : now - std::max(send_time_, target.request_time) >= owner_.GetTimeout() / 8;
     if ((is_uploading && is_slow) ||
         environment_.GetLastReceiveTime(address) < upload_.reserve_time) {
       state_.health.SuspectNode(address, now);
@@ -194,8 +195,9 @@ void StripeWriter::CheckTargets() {
 }
 
 int StripeWriter::GetUsableMemberCount() const {
-  const Duration unreachable_delay = GetUnreachableDelay(state_) + median_upload_time_.value_or(0s);
-  const TimePoint stall_cutoff = environment_.GetTime() - state_.timeout / 3;
+  const Duration unreachable_delay =
+      GetUnreachableDelay(owner_.GetContext()) + median_upload_time_.value_or(0s);
+  const TimePoint stall_cutoff = environment_.GetTime() - owner_.GetTimeout() / 3;
   uint32_t assigned_mask = acknowledged_mask_;
   int free_target_count = 0;
   for (const Target& target : targets_) {

@@ -15,7 +15,7 @@
 namespace stripecache {
 
 // A member that has been suspected for this long does not count toward the width of a stripe.
-Duration GetUnreachableDelay(const ClientState& state);
+Duration GetUnreachableDelay(const ClientContext& context);
 
 class StripeWriter {
  public:

@@ -113,7 +113,8 @@ void WriteOperation::HandleReservation(const std::vector<ReserveReply>& replies,
 // Returns k: the preferred one, or less if too few members are reachable. m is never lowered.
 int WriteOperation::ChooseDataChunkCount(const GroupConfiguration& configuration) const {
   const std::vector<Slot>& slots = configuration.current.slots;
-  const Duration unreachable_delay = failed_attempt_count_ > 0 ? 0s : GetUnreachableDelay(state_);
+  const Duration unreachable_delay =
+      failed_attempt_count_ > 0 ? 0s : GetUnreachableDelay(GetContext());
   const auto reachable_count = std::count_if(slots.begin(), slots.end(), [&](const Slot& slot) {
     return state_.health.GetSuspicionAge(environment_, slot.member.address) < unreachable_delay;
   });
@@ -171,7 +172,7 @@ void WriteOperation::HandleUpload(const Status& status) {
     case StatusCode::kOverloaded:
       environment_.CountEvent("set.overload_restart");
       if (!overload_start_time_) overload_start_time_ = reserve_time_;
-      if (environment_.GetTime() - *overload_start_time_ >= state_.timeout) return Abort(status);
+      if (environment_.GetTime() - *overload_start_time_ >= timeout_) return Abort(status);
       delay = Duration(environment_.GetRandom() % kMaxOverloadBackoff.count());
       break;
     default:

@@ -32,7 +32,8 @@ struct ConnectionContext {
   std::function<PayloadReceiver(Connection&, uint64_t call_id, const IncomingMessage&)> on_message;
   // The connections on which the loop must call Flush, and then Close if they have failed.
   std::vector<std::shared_ptr<Connection>> flush_queue;
-  TimePoint payload_start_time;  // Of the latest large payload, in either direction.
+  bool is_iteration_ended = false;  // See EventLoop::EndIteration.
+  TimePoint payload_start_time;     // Of the latest large payload, in either direction.
   uint64_t sent_bytes = 0;
   uint64_t buffered_bytes = 0;
   std::array<char, 32 * kKiB> receive_buffer;

@@ -40,7 +40,7 @@ bool Connection::StartReceive(uint32_t events) {
   if (is_input_paused_ && (events & (EPOLLHUP | EPOLLERR)) != 0) {
     Fail({StatusCode::kUnavailable, "reset by the peer"});
   }
-  while (!HasFailed() && !is_input_paused_ &&
+  while (!HasFailed() && !is_input_paused_ && !context_.is_iteration_ended &&
          received_bytes_ - reported_received_bytes_ < kMaxBytesPerReceive) {
     if (IsAtLargePayload()) return true;
     if (!(parser_.GetRemainingData().body_size > 0 ? ReadDataFrame() : ReadFrames())) break;

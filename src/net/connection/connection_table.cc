@@ -74,7 +74,9 @@ std::shared_ptr<Connection> ConnectionTable::AddConnection(FileDescriptor socket
 
 void ConnectionTable::HandleEvents(std::span<const epoll_event> events) {
   ConnectionList large_readers;
+  context_.is_iteration_ended = false;
   for (const epoll_event& event : events) {
+    if (context_.is_iteration_ended) break;
     auto* connection = static_cast<Connection*>(event.data.ptr);
     if (event.events == EPOLLOUT) {
       connection->ScheduleFlush();

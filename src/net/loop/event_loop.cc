@@ -84,6 +84,7 @@ class EpollEventLoop final : public EventLoop {
 
   Result<Address> Listen(const Address& address, RequestCallback callback) override;
   void RunUntil(const std::function<bool()>& is_done) override;
+  void EndIteration() override { context_.is_iteration_ended = true; }
   void Poll() override;
   void SetRunsTasks(bool runs_tasks) override { runs_tasks_ = runs_tasks; }
   void Post(std::function<void()> callback) override {

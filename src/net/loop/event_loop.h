@@ -61,6 +61,8 @@ class EventLoop : public Environment {
   // Handles events until `is_done` returns true, which is evaluated before each wait. Queued
   // messages are passed to the kernel before it returns, as far as that needs no waiting.
   virtual void RunUntil(const std::function<bool()>& is_done) = 0;
+  // From a callback: postpones the remaining socket reads until RunUntil has evaluated `is_done`.
+  virtual void EndIteration() = 0;
   // Handles the events that are ready, without waiting.
   virtual void Poll() = 0;
 

@@ -1,0 +1,111 @@
+#include "client/read/get_operation.h"
+
+#include <mutex>
+
+namespace stripecache {
+
+// One run of the allocator, which may answer on any thread.
+struct GetOperation::Allocation {
+  Version version;
+  std::mutex mutex;  // Guards the members below.
+  Result<MutableByteSpan> buffer = Status(StatusCode::kNotReady, "no buffer yet");
+  bool is_deferred = false;
+};
+
+ObjectInfo DescribeObject(const Record& record) {
+  RecordExtension extension = ParseRecordExtension(record.extension);
+  return {.size_bytes = record.stripe.size_bytes,
+          .version = FormatVersion(record.version),
+          .data_chunk_count = record.stripe.data_chunk_count,
+          .parity_chunk_count = record.stripe.parity_chunk_count,
+          .content_type = std::move(extension.content_type),
+          .creation_time = WallTime(extension.creation_time),
+          .time_to_live = record.time_to_live,
+          .recompute_cost = extension.recompute_cost};
+}
+
+GetOperation::GetOperation(ClientContext context, std::string key, ReadOptions options)
+    : CompositeOperation(context), key_(std::move(key)), options_(std::move(options)) {}
+
+GetOperation::GetOperation(ClientContext context, std::string key, PooledBuffer)
+    : GetOperation(context, std::move(key), ReadOptions()) {
+  options_.allocate_buffer = [this](const Record& record) -> Result<MutableByteSpan> {
+    pooled_buffer_ = {};
+    ASSIGN_OR_RETURN(pooled_buffer_,
+                     context_.state.buffers.AllocateBuffer(record.stripe.size_bytes));
+    return pooled_buffer_.bytes;
+  };
+}
+
+GetOperation::GetOperation(ClientContext context, std::string key, AsyncBufferAllocator allocator)
+    : GetOperation(context, std::move(key), ReadOptions()) {
+  allocator_ = std::move(allocator);
+  options_.allocate_buffer = std::bind_front(&GetOperation::RequestBuffer, this);
+}
+
+void GetOperation::StartSteps() {
+  ticket_.emplace(context_.state.read_admission, context_.environment, 1, [this] { StartRead(); });
+  if (ticket_->IsAdmitted()) StartRead();
+}
+
+void GetOperation::StartRead() {
+  read_.emplace(context_, key_, options_);
+  read_->Start([this](const Result<ReadOutcome>& outcome) { HandleOutcome(outcome); });
+}
+
+void GetOperation::HandleOutcome(const Result<ReadOutcome>& outcome) {
+  if (outcome.GetCode() == StatusCode::kNotReady) return SuspendRead();
+  if (!outcome.IsOk()) return Finish(outcome.GetStatus());
+  const Record& record = outcome->record;
+  if (!record.IsValue()) {
+    return Finish(Status(StatusCode::kMiss, std::string(GetRecordKindName(record.kind))));
+  }
+  Finish(Value{DescribeObject(record), pooled_buffer_.bytes, pooled_buffer_.owner});
+}
+
+Result<MutableByteSpan> GetOperation::RequestBuffer(const Record& record) {
+  if (allocation_) {
+    const std::lock_guard lock(allocation_->mutex);
+    if (allocation_->is_deferred) return Allocation().buffer;
+    if (allocation_->version == record.version) return allocation_->buffer;
+  }
+  allocation_ = std::make_shared<Allocation>();
+  allocation_->version = record.version;
+  allocator_(DescribeObject(record),
+             [allocation = allocation_, resume = BindToLoop<bool>([this](bool) { ResumeRead(); })](
+                 Result<MutableByteSpan> buffer) {
+               if (buffer.GetCode() == StatusCode::kNotReady) {
+                 buffer = Status(StatusCode::kUnavailable, buffer.GetStatus().GetMessage());
+               }
+               const std::lock_guard lock(allocation->mutex);
+               allocation->buffer = std::move(buffer);
+               if (allocation->is_deferred) resume(true);
+             });
+  const std::lock_guard lock(allocation_->mutex);
+  if (allocation_->buffer.GetCode() == StatusCode::kNotReady) {
+    allocation_->is_deferred = true;
+    suspension_timer_ = context_.environment.StartTimer(suspension_delay_, [this] {
+      context_.environment.CountEvent("get.suspended");
+      suspension_delay_ *= 2;
+      SuspendRead();
+    });
+  }
+  return allocation_->buffer;
+}
+
+void GetOperation::SuspendRead() {
+  read_.reset();
+  ticket_.reset();
+}
+
+void GetOperation::ResumeRead() {
+  suspension_timer_ = {};
+  {
+    const std::lock_guard lock(allocation_->mutex);
+    allocation_->is_deferred = false;
+  }
+  SuspendRead();
+  StartSteps();
+}
+
+}  // namespace stripecache

@@ -1,0 +1,52 @@
+// A read as the public API offers it: waits for admission and for the caller's buffer.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "client/read/read_operation.h"
+#include "client/runtime/composite_operation.h"
+#include "stripecache/client.h"
+
+namespace stripecache {
+
+ObjectInfo DescribeObject(const Record& record);
+
+// Fails with kMiss, or like ReadOperation. Neither wait counts toward the timeout.
+class GetOperation final : public CompositeOperation<Result<Value>> {
+ public:
+  // Selects the client's buffer pool, which is the only source of Value::bytes and Value::owner.
+  struct PooledBuffer {};
+
+  GetOperation(ClientContext context, std::string key, ReadOptions options);
+  GetOperation(ClientContext context, std::string key, PooledBuffer);
+  GetOperation(ClientContext context, std::string key, AsyncBufferAllocator allocator);
+
+  void Abort(const Status& cause) override { Finish(cause); }
+  bool IsClusterReplaced() const override { return read_ && read_->IsClusterReplaced(); }
+
+ private:
+  struct Allocation;
+
+  void StartSteps() override;
+  void StartRead();
+  void HandleOutcome(const Result<ReadOutcome>& outcome);
+  // Fails with kNotReady while the allocator has not answered.
+  Result<MutableByteSpan> RequestBuffer(const Record& record);
+  void SuspendRead();
+  void ResumeRead();
+
+  const std::string key_;
+  ReadOptions options_;
+  AsyncBufferAllocator allocator_;
+  std::shared_ptr<Allocation> allocation_;
+  // How long a read stays open without its buffer. It doubles each time, so that overwrites cannot
+  // starve a get whose allocator is slow.
+  Duration suspension_delay_ = 20ms;
+  Handle suspension_timer_;
+  Buffer pooled_buffer_;
+  std::optional<AdmissionQueue::Ticket> ticket_;
+  std::optional<ReadOperation> read_;
+};
+
+}  // namespace stripecache

@@ -1,0 +1,146 @@
+// Runs the operations of one Client as calls on the runtime of the current process.
+#pragma once
+
+#include <atomic>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <utility>
+
+#include "client/runtime/call_waiter.h"
+#include "client/runtime/client_context.h"
+#include "client/runtime/client_runtime.h"
+#include "stripecache/client.h"
+
+namespace stripecache {
+
+// Thread-safe. Clients with the same credential share a runtime, and those that also have the same
+// seeds share a ClientState. A forked child starts with new ones.
+class CallRunner {
+ public:
+  static Result<std::shared_ptr<CallRunner>> Create(ClientOptions options);
+  CallRunner(const CallRunner&) = delete;
+  CallRunner& operator=(const CallRunner&) = delete;
+  ~CallRunner();
+
+  // Constructs OperationType(ClientContext, arguments...) on the loop, starts it, and destroys it
+  // before `on_done` runs. An operation that had no effect runs again if its cluster has been
+  // replaced. If `validation` is an error, the call only reports that.
+  template <typename OperationType, typename... Arguments>
+  Call StartOperation(Status validation, Callback<typename OperationType::Outcome> on_done,
+                      Arguments... arguments);
+
+  // Calls `start(on_done, waiter)`, which returns a Call, and waits for the outcome.
+  template <typename Outcome, typename Start>
+  Outcome RunCall(const Start& start) {
+    ASSIGN_OR_RETURN(auto runtime, GetRuntimeForWaiting());
+    CallWaiter waiter(std::move(runtime));
+    std::optional<Outcome> outcome;
+    const auto on_done = [&](Outcome result) {
+      outcome = std::move(result);
+      waiter.MarkDone();
+    };
+    waiter.RunCall([&] { return start(on_done, waiter); }, options_.is_interrupted);
+    return *std::move(outcome);
+  }
+
+  // Runs `callback` as that of a call which has nothing to do.
+  void PostCallback(std::function<void()> callback);
+  // Fails with kInvalidArgument in a callback, where waiting would stop the loop forever.
+  Result<std::shared_ptr<ClientRuntime>> GetRuntimeForWaiting();
+  std::map<std::string, uint64_t> GetCounters();
+
+ private:
+  friend class SessionPool;
+  struct ProcessState {
+    std::shared_ptr<ClientRuntime> runtime;
+    std::shared_ptr<ClientState> state;
+    std::map<std::string, uint64_t> initial_counters = runtime->GetLoop().GetCounters();
+    uint64_t fork_count = EventLoop::GetForkCount();
+  };
+  template <typename OperationType>
+  struct OperationCall;
+
+  CallRunner(ClientOptions options, std::vector<Address> seeds, ClientTuning tuning,
+             Credentials credentials);
+
+  Result<const ProcessState*> GetProcessState();
+  Result<std::unique_ptr<ProcessState>> CreateProcessState() const;
+
+  const ClientOptions options_;
+  const std::vector<Address> seeds_;  // Sorted.
+  const ClientTuning tuning_;
+  const Credentials credentials_;
+  // Owned. A forked child leaks its parent's, whose locks other threads may have held.
+  std::atomic<const ProcessState*> process_ = nullptr;
+};
+
+// The callback of the running operation owns the instance.
+template <typename OperationType>
+struct CallRunner::OperationCall : std::enable_shared_from_this<OperationCall<OperationType>> {
+  using Outcome = typename OperationType::Outcome;
+
+  void Start() {
+    operation = create_operation();
+    operation->Start([self = this->shared_from_this()](Outcome outcome) {
+      std::shared_ptr(self)->Finish(std::move(outcome));
+    });
+  }
+
+  void Finish(Outcome outcome) {
+    if (operation->IsClusterReplaced() && !is_cancelled &&
+        outcome.GetCode() != StatusCode::kOutcomeUnknown) {
+      return Start();
+    }
+    operation = nullptr;
+    create_operation = nullptr;
+    std::exchange(on_done, nullptr)(std::move(outcome));
+    retention = nullptr;
+  }
+
+  void Cancel() {
+    is_cancelled = true;
+    if (operation) operation->Abort({StatusCode::kInterrupted, "the call was interrupted"});
+  }
+
+  std::shared_ptr<ClientRuntime> runtime;
+  std::shared_ptr<void> retention;
+  std::function<std::unique_ptr<OperationType>()> create_operation;
+  Callback<Outcome> on_done;
+  std::unique_ptr<OperationType> operation;
+  bool is_cancelled = false;
+};
+
+template <typename OperationType, typename... Arguments>
+Call CallRunner::StartOperation(Status validation,
+                                Callback<typename OperationType::Outcome> on_done,
+                                Arguments... arguments) {
+  const Result<const ProcessState*> process = GetProcessState();
+  if (Status status = process.IsOk() ? (*process)->runtime->EnsureDriver() : process.GetStatus();
+      !status.IsOk()) {
+    on_done(std::move(status));
+    return {};
+  }
+  ClientRuntime& runtime = *(*process)->runtime;
+  if (!validation.IsOk()) {
+    runtime.Post(std::bind_front(std::move(on_done), std::move(validation)));
+    return {};
+  }
+  auto call = std::make_shared<OperationCall<OperationType>>();
+  call->runtime = (*process)->runtime;
+  call->retention = runtime.RetainLoop();
+  call->on_done = std::move(on_done);
+  call->create_operation = [&runtime, state = (*process)->state, timeout = options_.timeout,
+                            ... arguments = std::move(arguments)] {
+    return std::make_unique<OperationType>(ClientContext{runtime.GetLoop(), *state, timeout},
+                                           arguments...);
+  };
+  runtime.GetLoop().Post([call] { call->Start(); });
+  return Call([weak_call = std::weak_ptr(call), fork_count = (*process)->fork_count] {
+    if (fork_count != EventLoop::GetForkCount()) return;
+    if (const auto target = weak_call.lock()) target->runtime->Post([target] { target->Cancel(); });
+  });
+}
+
+}  // namespace stripecache
