@@ -65,6 +65,13 @@ bool GroupRecovery::IsDeclaredDead(IncarnationId member) const {
          (!uses_state_files_ || registry_.GetNode(member).is_declared_dead);
 }
 
+bool GroupRecovery::IsAnswerOutstanding(const Address& address) const {
+  return !poll_->HasAnswerFrom(address) &&
+         absl::c_any_of(registry_.GetNodes(), [&](const RegisteredNode& node) {
+           return !node.is_proven_dead && node.info.member.address == address;
+         });
+}
+
 GroupRecovery::Evidence GroupRecovery::GetEvidence(const SealRound& round,
                                                    const MemberSet& members) const {
   size_t missing_count = 0;
@@ -75,6 +82,8 @@ GroupRecovery::Evidence GroupRecovery::GetEvidence(const SealRound& round,
     ++missing_count;
     if (IsDeclaredDead(slot.member.incarnation)) {
       ++declared_count;
+      // A declaration covers every dead incarnation of a node, also those that its file has.
+      may_more_answer |= uses_state_files_ && IsAnswerOutstanding(slot.member.address);
     } else {
       may_more_answer |= !poll_->HasAnswerFrom(slot.member.address);
     }
@@ -184,7 +193,7 @@ void GroupRecovery::ListMissingStateFiles(GroupIndex group, std::set<std::string
   for (const Member& member : GetVoters(drivers_[group].GetConfiguration())) {
     const IncarnationId incarnation = member.incarnation;
     if (dead_before_poll_.contains(incarnation) && !FindWitness(*poll_, incarnation) &&
-        !IsDeclaredDead(incarnation)) {
+        !IsDeclaredDead(incarnation) && !IsAnswerOutstanding(member.address)) {
       node_ids.insert(registry_.GetNode(incarnation).info.node_id);
     }
   }

@@ -45,6 +45,8 @@ class GroupRecovery {
   bool IsCurrent(const GroupEpoch& group) const;
   std::optional<IncarnationId> FindWitness(const SealRound& round, IncarnationId member) const;
   bool IsDeclaredDead(IncarnationId member) const;
+  // Whether a node may be running at `address`, and has not answered the poll.
+  bool IsAnswerOutstanding(const Address& address) const;
   Evidence GetEvidence(const SealRound& round, const MemberSet& members) const;
   Evidence GetEvidence(const SealRound& round, GroupIndex group) const;
   bool HaveAllNodesAnswered() const;

@@ -204,6 +204,19 @@ TEST_F(RecoveryTest, RestartWithoutAnyStateFileWaitsForTheDeclarationThatTheStat
   for (const TestNode& node : nodes) EXPECT_EQ(GetNodeStatus(node).node.state, NodeState::kUp);
 }
 
+TEST_F(RecoveryTest, StatusDoesNotNameASilentNodeThatMayHaveItsStateFile) {
+  FormCluster(16, 1);
+  SaveRecords();
+  DropRequests<SealRequest>();
+  for (size_t index = 0; index < 7; ++index) RestartNode(nodes[index]);
+  StartController(stored_state);
+  network.RunFor(30s);
+  EXPECT_THAT(GetStatus().node_ids_to_declare_dead, testing::IsEmpty());
+  network.SetMessageFilter(nullptr);
+  ASSERT_TRUE(WaitUntilStable());
+  ExpectRecordsSaved();
+}
+
 TEST_F(RecoveryTest, NodeWhoseStateFileStallsIsReplaced) {
   FormCluster(20);
   SaveRecords();
