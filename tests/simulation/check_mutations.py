@@ -61,7 +61,7 @@ MUTATIONS = [
     Mutation(
         "no-floor-in-store",
         "src/node/store/object_store.cc",
-        "!previous && record.version <= state.versions.floor",
+        "!previous && record.version <= state.GetVersions().floor",
         "false",
     ),
     Mutation(
@@ -75,8 +75,8 @@ MUTATIONS = [
     Mutation(
         "fence-write-backs",
         "src/node/store/object_store.cc",
-        "!previous && record.version <= state.versions.floor",
-        "record.version <= state.versions.fence && (!previous || record.IsValue())",
+        "!previous && record.version <= state.GetVersions().floor",
+        "record.version <= state.GetVersions().fence && (!previous || record.IsValue())",
     ),
     Mutation(
         "no-term-quorum",
@@ -216,6 +216,30 @@ MUTATIONS = [
         "src/node/maintenance/group_coordinator.cc",
         "state_->are_sources_fenced && !node.is_needed",
         "!node.is_needed",
+    ),
+    Mutation(
+        "release-silent-source",
+        "src/controller/cluster_driver.cc",
+        "is_dead = std::bind_front(&NodeRegistry::IsProvenDead,",
+        "is_dead = std::bind_front(&NodeRegistry::HasFailed,",
+    ),
+    Mutation(
+        "unconfirmed-loss",
+        "src/client/read/loss_detector.cc",
+        "first_survey_->silent_nodes.empty()",
+        "true",
+    ),
+    Mutation(
+        "exit-with-needed-chunk",
+        "src/node/membership/exit_check.cc",
+        "min_redundancy.value_or(1) < 1",
+        "min_redundancy.value_or(1) < 0",
+    ),
+    Mutation(
+        "rack-rule-ignores-capacity",
+        "src/placement/rack_limit.cc",
+        "kMaxRackLoadFactor *",
+        "1000 *",
     ),
     Mutation(
         "lease-ignores-other-writes",

@@ -43,6 +43,12 @@ void GroupLedger::RecordStateFileLoss(const Address& address) {
   }
 }
 
+size_t GroupLedger::CountMembersWithoutFile(const MemberSet& members) const {
+  return CountMembers(members, [this](IncarnationId member) {
+    return incarnations_without_file_.contains(member);
+  });
+}
+
 bool GroupLedger::HasLiveQuorum(const GroupConfiguration& configuration) const {
   return HasQuorum(configuration, [&](IncarnationId member) {
     return cluster_.FindNode(member) != nullptr && voters_.contains({configuration.group, member});
@@ -59,13 +65,10 @@ bool GroupLedger::HasLostRecords(const GroupConfiguration& configuration,
   const auto is_filled = [&](const Slot& slot) { return IsSlotFilled(configuration.group, slot); };
   const auto lacks_records = [&](const MemberSet& members) {
     const auto has_records = [&](const Slot& slot) { return is_running(slot) && is_filled(slot); };
-    const auto lacks_file = [&](const Slot& slot) {
-      return incarnations_without_file_.contains(slot.member.incarnation);
-    };
+    const size_t copy_count = std::ranges::count_if(members.slots, has_records);
     // S members can replace the others, whose records may then be stale.
-    const auto intersection_size = static_cast<ptrdiff_t>(GetIntersectionSize(members));
-    return std::ranges::count_if(members.slots, has_records) < intersection_size ||
-           std::ranges::count_if(members.slots, lacks_file) >= intersection_size;
+    return copy_count < GetIntersectionSize(members) ||
+           CountMembersWithoutFile(members) >= GetIntersectionSize(members);
   };
   const auto has_quorum = [](const MemberSet& members, const auto& is_counted) {
     return std::ranges::count_if(members.slots, is_counted) >= members.quorum_size;
@@ -104,14 +107,21 @@ bool GroupLedger::HasLostRecords(GroupIndex group, uint32_t generation,
       [&](const auto* configuration) { return HasLostRecords(*configuration, ending_member); });
 }
 
-bool GroupLedger::DependsOnNodes(const std::set<Address>& addresses) const {
+bool GroupLedger::MayNeedOperator(const std::set<Address>& silent_addresses) const {
+  const auto lacks_files = [&](const MemberSet& members) {
+    return CountMembersWithoutFile(members) > GetIntersectionSize(members) / 2;
+  };
+  // An old store can name any of them.
+  for (const auto& [id, configuration] : configurations_) {
+    if (lacks_files(configuration.next.value_or(configuration.current))) return true;
+  }
   const auto is_dependent = [&](GroupIndex group, const MemberSet& members) {
     size_t copy_count = 0;
     size_t absent_count = 0;
     for (const Slot& slot : members.slots) {
       copy_count +=
           cluster_.FindNode(slot.member.incarnation) != nullptr && IsSlotFilled(group, slot);
-      absent_count += addresses.contains(slot.member.address);
+      absent_count += silent_addresses.contains(slot.member.address);
     }
     return copy_count < GetIntersectionSize(members) &&
            copy_count + absent_count >= GetIntersectionSize(members);

@@ -28,8 +28,10 @@ class GroupLedger {
   // No state file at `address` speaks for the incarnations that have run there.
   void RecordStateFileLoss(const Address& address);
 
-  // Returns whether some group has S copies of its records only if nodes at `addresses` still run.
-  bool DependsOnNodes(const std::set<Address>& addresses) const;
+  // Returns whether a group may wait for `declare-dead`: more than S/2 members have lost their
+  // state files, or it has S copies of its records only if the nodes at `silent_addresses` still
+  // run.
+  bool MayNeedOperator(const std::set<Address>& silent_addresses) const;
   // Returns the time of the first reset that can have discarded a set of `generation` that started
   // at `start_time`, or Duration::max(). With `requires_cause`, a reset counts only if fewer than S
   // members had kept the records of that generation, or S had lost their state files too.
@@ -47,6 +49,7 @@ class GroupLedger {
   bool IsSlotFilled(GroupIndex group, const Slot& slot) const {
     return filled_slots_.contains({group, slot.member.incarnation, slot.join_epoch});
   }
+  size_t CountMembersWithoutFile(const MemberSet& members) const;
   bool HasLiveQuorum(const GroupConfiguration& configuration) const;
   // Members in `premature_exits_` count as running, and `ending_member` as ended.
   bool HasLostRecords(const GroupConfiguration& configuration, IncarnationId ending_member) const;

@@ -130,16 +130,12 @@ void RandomFaults::EndFaults() {
   run_undo_actions();
 }
 
-// A group needs no operator while at most S/2 members are missing, and S is at least m+1.
 bool RandomFaults::HasTolerableLosses() const {
   std::set<Address> destroyed_addresses;
   for (const SimulatedNode& node : cluster_.GetNodes()) {
     if (destroyed_node_ids_.contains(node.id)) destroyed_addresses.insert(node.member.address);
   }
-  // A reset must wait for a silent machine whose return would save the group.
-  return !node_ids_without_file_.empty() && !groups_.DependsOnNodes(destroyed_addresses) &&
-         node_ids_without_file_.size() <=
-             (scenario_.cluster.parameters.parity_chunk_count + 1U) / 2;
+  return has_lost_state_file_ && !groups_.MayNeedOperator(destroyed_addresses);
 }
 
 void RandomFaults::RunOperatorCommands() {

@@ -111,7 +111,7 @@ class RandomFaults {
   std::set<std::string> destroyed_node_ids_;
   std::set<std::string> drained_node_ids_;
   const bool loses_state_files_ = network_.DrawBoolean(0.25);
-  std::set<std::string> node_ids_without_file_;
+  bool has_lost_state_file_ = false;
   std::map<std::string, std::string> old_state_files_;  // By node id.
   const SimulatedNode* rolled_back_node_ = nullptr;
   bool has_emptied_store_ = false;
