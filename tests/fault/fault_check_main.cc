@@ -50,8 +50,9 @@ void PrintGetStatistics(const std::vector<KeyedCall>& calls, Duration start_time
   std::vector<double> latencies;
   std::map<int64_t, std::vector<double>> latencies_by_second;
   double total_bytes = 0;
-  for (const auto& [key_index, call, value_bytes, scheduled_time, is_lost] : calls) {
-    if (call.type != CallType::kGet || scheduled_time < start_time || scheduled_time >= end_time) {
+  for (const auto& [key_index, call, value_bytes, scheduled_time, is_lost, is_cancelled] : calls) {
+    if (call.type != CallType::kGet || is_cancelled || scheduled_time < start_time ||
+        scheduled_time >= end_time) {
       continue;
     }
     total_bytes += static_cast<double>(value_bytes);

@@ -37,8 +37,8 @@ Status CheckHistory(const std::vector<KeyedCall>& calls, const HistoryCheckOptio
   uint64_t error_count = 0;
   for (KeyedCall entry : calls) {
     RecordedCall& call = entry.call;
-    ++counts[{call.type, call.code}];
-    if (!call.IsComplete()) ++error_count;
+    ++counts[{call.type, entry.is_cancelled ? StatusCode::kInterrupted : call.code}];
+    if (!call.IsComplete() && !entry.is_cancelled) ++error_count;
     call.start_time -= options.max_clock_error;
     call.end_time += options.max_clock_error;
     if (call.earliest_loss_time != Duration::max()) {

@@ -20,8 +20,12 @@ constexpr uint64_t kStableKeyInterval = 4;
 constexpr double kZipfExponent = 0.9;
 constexpr double kSetProbability = 0.11;
 constexpr double kDeleteProbability = 0.01;
+constexpr double kCancelProbability = 0.02;
+constexpr double kBatchProbability = 0.01;
+constexpr int kBatchKeyCount = 4;
 constexpr double kTimeToLiveProbability = 0.03;
 constexpr Duration kTimeToLive = 2s;
+constexpr std::byte kUnusedByte{0x5a};
 constexpr Duration kProgressInterval = 10s;
 
 std::string GetKey(const WorkloadOptions& options, uint64_t key_index) {
@@ -73,7 +77,11 @@ class Workload::Worker {
     std::this_thread::sleep_until(scheduled_time);
     scheduled_time_ = scheduled_time - time_origin_;
     const uint64_t key_index = key_distribution(random_);
-    if ((key_index + 1) % kStableKeyInterval == 0) {
+    if (DrawFraction() < kCancelProbability) {
+      RunCancelledGet(key_index);
+    } else if (DrawFraction() < kBatchProbability) {
+      RunBatchedGets(key_distribution);
+    } else if ((key_index + 1) % kStableKeyInterval == 0) {
       RunGet(key_index);
     } else if (DrawFraction() < kDeleteProbability) {
       RunDelete(key_index);
@@ -84,10 +92,10 @@ class Workload::Worker {
   }
 
   StatusCode RunGet(uint64_t key_index) {
-    RecordedCall call{.type = CallType::kGet, .start_time = GetTime()};
+    const Duration start_time = GetTime();
     const Result<Value> value = client_.Get(GetKey(options_, key_index));
-    if (value.IsOk()) call.value_id = IdentifyTestValue(value->bytes).value_or(0);
-    RecordCall(key_index, call, value.GetStatus(), value.IsOk() ? value->bytes.size() : 0);
+    last_get_duration_ = GetTime() - start_time;
+    RecordGet(key_index, start_time, value);
     return value.GetCode();
   }
 
@@ -103,8 +111,16 @@ class Workload::Worker {
       set_options.time_to_live = kTimeToLive;
       call.earliest_loss_time = call.start_time + kTimeToLive;
     }
-    RecordCall(key_index, call, client_.Set(GetKey(options_, key_index), value_, set_options),
+    const std::string key = GetKey(options_, key_index);
+    const auto start_set = [&](auto on_done) {
+      return client_.SetAsync(key, value_, set_options, on_done);
+    };
+    const bool is_cancelled = scheduled_time_ > 0s && DrawFraction() < kCancelProbability;
+    RecordCall(key_index, call,
+               is_cancelled ? CancelCall<Status>(start_set) : client_.Set(key, value_, set_options),
                value_.size());
+    // No node may store bytes that the buffer has after the call.
+    std::ranges::fill(value_, kUnusedByte);
   }
 
   Result<Inspection> InspectKey(uint64_t key_index) const {
@@ -114,6 +130,52 @@ class Workload::Worker {
   const std::vector<KeyedCall>& GetCalls() const { return calls_; }
 
  private:
+  // Cancels the call at a random point, which must not affect the other calls of the client.
+  template <typename Outcome, typename Starter>
+  Outcome CancelCall(const Starter& start_call) {
+    const auto outcome = std::make_shared<std::promise<Outcome>>();
+    std::future<Outcome> result = outcome->get_future();
+    const Call call =
+        start_call([outcome](Outcome value) { outcome->set_value(std::move(value)); });
+    result.wait_for(2 * DrawFraction() * last_get_duration_);
+    call.Cancel();
+    return result.get();
+  }
+
+  void RunCancelledGet(uint64_t key_index) {
+    CHECK(std::ranges::count(get_buffer_, kUnusedByte) == std::ssize(get_buffer_),
+          "a get wrote to its buffer after its callback");
+    get_buffer_.resize(options_.max_value_bytes);
+    const Duration start_time = GetTime();
+    const auto info = CancelCall<Result<ObjectInfo>>([&](auto on_done) {
+      return client_.GetIntoAsync(GetKey(options_, key_index), get_buffer_, on_done);
+    });
+    RecordGet(key_index, start_time,
+              info.IsOk()
+                  ? Result<Value>(Value{*info, std::span(get_buffer_).first(info->size_bytes)})
+                  : info.GetStatus());
+    std::ranges::fill(get_buffer_, kUnusedByte);
+  }
+
+  void RunBatchedGets(std::discrete_distribution<uint64_t>& key_distribution) {
+    std::vector<uint64_t> key_indexes;
+    std::vector<std::string> keys;
+    while (keys.size() < kBatchKeyCount) {
+      key_indexes.push_back(key_distribution(random_));
+      keys.push_back(GetKey(options_, key_indexes.back()));
+    }
+    const Duration start_time = GetTime();
+    const std::vector<Result<Value>> values = client_.GetMany(keys);
+    for (size_t index = 0; index < keys.size(); ++index)
+      RecordGet(key_indexes[index], start_time, values.at(index));
+  }
+
+  void RecordGet(uint64_t key_index, Duration start_time, const Result<Value>& value) {
+    RecordedCall call{.type = CallType::kGet, .start_time = start_time};
+    if (value.IsOk()) call.value_id = IdentifyTestValue(value->bytes).value_or(0);
+    RecordCall(key_index, call, value.GetStatus(), value.IsOk() ? value->bytes.size() : 0);
+  }
+
   void RunDelete(uint64_t key_index) {
     const RecordedCall call{.type = CallType::kDelete, .start_time = GetTime()};
     RecordCall(key_index, call, client_.Delete(GetKey(options_, key_index)), /*value_bytes=*/0);
@@ -123,12 +185,14 @@ class Workload::Worker {
                   uint64_t value_bytes) {
     call.end_time = GetTime();
     call.code = status.GetCode();
-    if (!call.IsComplete()) {
+    const bool is_cancelled = call.code == StatusCode::kInterrupted;
+    if (is_cancelled && call.type != CallType::kGet) call.code = StatusCode::kOutcomeUnknown;
+    if (!call.IsComplete() && !is_cancelled) {
       spdlog::warn("{}: {}: {}", GetKey(options_, key_index), FormatCall(call),
                    status.GetMessage());
     }
     calls_.push_back({options_.first_key_index + key_index, call, value_bytes, scheduled_time_,
-                      status.GetMessage() == "lost"});
+                      status.GetMessage() == "lost", is_cancelled});
   }
 
   Duration GetTime() const { return steady_clock::now() - time_origin_; }
@@ -139,7 +203,9 @@ class Workload::Worker {
   const TimePoint time_origin_;
   std::mt19937_64 random_{uint64_t{std::random_device()()} << 32 | std::random_device()()};
   Duration scheduled_time_{0};
+  Duration last_get_duration_ = 1ms;
   std::vector<std::byte> value_;
+  std::vector<std::byte> get_buffer_;
   std::vector<KeyedCall> calls_;
 };
 
@@ -160,9 +226,11 @@ Result<std::unique_ptr<Workload>> Workload::Create(const WorkloadOptions& option
                      kMinTestValueBytes, options.min_value_bytes, options.max_value_bytes);
   }
   std::unique_ptr<Workload> workload(new Workload(options));
+  ClientOptions client_options = options.client;
+  client_options.shares_connections = false;
   for (int index = 0; index < options.thread_count; ++index) {
     if (index % options.threads_per_client == 0) {
-      ASSIGN_OR_RETURN(Client client, Client::Create(options.client));
+      ASSIGN_OR_RETURN(Client client, Client::Create(client_options));
       workload->clients_.push_back(std::move(client));
     }
     workload->workers_.emplace_back(workload->options_, workload->clients_.back(),

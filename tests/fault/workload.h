@@ -21,6 +21,7 @@ struct KeyedCall {
   // When the call was due. Zero for the initial sets and the final gets.
   Duration scheduled_time{0};
   bool is_lost = false;  // A miss with the reason "lost".
+  bool is_cancelled = false;
 };
 
 struct WorkloadOptions {

@@ -28,5 +28,16 @@ TEST(TestValueTest, DetectsMixedValues) {
   EXPECT_FALSE(IdentifyTestValue(second));
 }
 
+TEST(TestValueTest, RangeMatchesOnlyItsValueAndOffset) {
+  std::vector<std::byte> value(10'001);
+  for (uint64_t value_id = 1; value_id <= 3; ++value_id) {
+    FillTestValue(value_id, value);
+    const ByteSpan range = ByteSpan(value).subspan(13, 9000);
+    EXPECT_TRUE(MatchesTestValue(value_id, value.size(), 13, range));
+    EXPECT_FALSE(MatchesTestValue(value_id, value.size(), 13 + 56, range));
+    EXPECT_FALSE(MatchesTestValue(value_id + 3, value.size(), 13, range));
+  }
+}
+
 }  // namespace
 }  // namespace stripecache
