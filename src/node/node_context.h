@@ -1,16 +1,14 @@
-// The parts of a node that its services share.
+// The lower layers of a node, which its protocol services share. None of them refers to a service.
 #pragma once
 
 #include "net/environment.h"
+#include "node/membership/group_table.h"
+#include "node/node_options.h"
+#include "node/store/object_store.h"
 #include "placement/cluster_map.h"
 #include "protocol/rpc.h"
 
 namespace stripecache {
-
-// Declared only, so that node_options.h and these classes' headers can include this one.
-struct NodeOptions;
-class GroupTable;
-class ObjectStore;
 
 // Owned by Node. It and its referents outlive every service.
 struct NodeContext {

@@ -10,6 +10,7 @@ constexpr Duration kDefaultRecomputeCost = 10min;
 constexpr uint64_t kMinLargeValueBytes = 256 * kKiB;
 
 double GetRecomputeSeconds(std::string_view extension) {
+  if (extension.empty()) return ToSeconds(kDefaultRecomputeCost);
   const Duration cost = ParseRecordExtension(extension).recompute_cost;
   return ToSeconds(cost > 0s ? cost : kDefaultRecomputeCost);
 }

@@ -14,11 +14,11 @@ namespace {
 // sees the gets of about half of them.
 constexpr double kSamplesPerVictim = 96;
 constexpr size_t kRetainedCandidateCount = 16;
-constexpr size_t kMaxVictimCount = 64;
+constexpr size_t kMaxVictimCount = 32;
 constexpr size_t kMaxUnobservedCount = 192;
 constexpr size_t kNomineesPerVictim = 48;
 constexpr int kMaxResampleCount = 16;
-constexpr Duration kSampleCost = 200ns;
+constexpr Duration kSampleCost = 400ns;
 
 // Keeps the `max_count` least valuable candidates, in that order and without repetitions.
 void RankCandidates(std::vector<EvictionCandidate>& candidates, size_t max_count) {
