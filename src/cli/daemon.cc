@@ -121,6 +121,7 @@ Result<std::unique_ptr<ClusterDaemon>> ClusterDaemon::Start(const ClusterDaemonO
   ASSIGN_OR_RETURN(daemon->loop_, EventLoop::Create(std::move(loop_options)));
   EventLoop& loop = *daemon->loop_;
   if (!options.isolation_file.empty()) {
+    loop.SetIsolated(access(options.isolation_file.c_str(), F_OK) == 0);
     loop.HandleSignal(SIGUSR1, [&loop, path = options.isolation_file] {
       const bool is_isolated = access(path.c_str(), F_OK) == 0;
       loop.SetIsolated(is_isolated);
@@ -134,6 +135,7 @@ Result<std::unique_ptr<ClusterDaemon>> ClusterDaemon::Start(const ClusterDaemonO
   const Result<Address> bound_address =
       loop.Listen(listen_address, std::bind_front(&ClusterDaemon::HandleRequest, daemon.get()));
   if (!bound_address.IsOk()) return MakeOptionError("--listen", bound_address.GetStatus());
+  daemon->listen_address_ = *bound_address;
   if (advertised_address.port == 0) advertised_address.port = bound_address->port;
   spdlog::info("stripecache {} is listening on {}, advertised as {}", GetReleaseVersion(),
                FormatAddress(*bound_address), FormatAddress(advertised_address));

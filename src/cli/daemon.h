@@ -52,6 +52,8 @@ class ClusterDaemon {
                                                       EventLoopOptions loop_options);
 
   EventLoop& GetLoop() { return *loop_; }
+  const Address& GetListenAddress() const { return listen_address_; }
+  const Credentials& GetCredentials() const { return credentials_; }
   const Address& GetAdvertisedAddress() const { return advertised_address_; }
 
   // Runs the loop until `is_done`. All three callbacks run on the calling thread.
@@ -66,6 +68,7 @@ class ClusterDaemon {
 
   ClusterDaemonOptions options_;
   Credentials credentials_;
+  Address listen_address_;
   Address advertised_address_;
   Dispatcher dispatcher_;
   RequestCallback request_callback_;

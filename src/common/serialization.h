@@ -1,6 +1,6 @@
 // The binary encoding of message bodies.
 //
-// Integers, enumerations and durations (nanoseconds) are little-endian with their declared width.
+// Numbers, enumerations and times (nanoseconds) are little-endian with their declared width.
 // A bool is one byte. A string or vector is a 32-bit count and the elements, an optional is a bool
 // and the value if present, and an array or a struct is its elements in order.
 #pragma once
@@ -41,7 +41,8 @@ inline constexpr AppendedFieldsMarker kAppended;
 static_assert(std::endian::native == std::endian::little);
 
 template <typename T>
-concept FixedWidthValue = std::is_integral_v<T> || std::is_enum_v<T> || std::is_same_v<T, Duration>;
+concept FixedWidthValue = std::is_integral_v<T> || std::is_enum_v<T> ||
+    std::is_same_v<T, Duration> || std::is_same_v<T, TimePoint> || std::is_floating_point_v<T>;
 
 class ByteWriter {
  public:

@@ -33,12 +33,16 @@ void PopulatePages(MutableByteSpan bytes) {
 
 Arena::Arena(uint64_t capacity_bytes, uint64_t region_bytes, uint64_t alignment,
              uint64_t min_usable_bytes)
-    : region_bytes_(region_bytes),
-      alignment_(alignment),
-      min_usable_bytes_(min_usable_bytes),
-      capacity_bytes_(std::min(capacity_bytes, Extent::kMaxOffset) / region_bytes * region_bytes),
-      mapping_(mmap(nullptr, capacity_bytes_ + region_bytes, PROT_READ | PROT_WRITE,
-                    MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0)) {
+    : alignment_(alignment), min_usable_bytes_(min_usable_bytes) {
+  ReserveAddresses(capacity_bytes, region_bytes);
+}
+
+void Arena::ReserveAddresses(uint64_t capacity_bytes, uint64_t region_bytes) {
+  if (mapping_ != nullptr) munmap(mapping_, capacity_bytes_ + region_bytes_);
+  region_bytes_ = region_bytes;
+  capacity_bytes_ = std::min(capacity_bytes, Extent::kMaxOffset) / region_bytes * region_bytes;
+  mapping_ = mmap(nullptr, capacity_bytes_ + region_bytes, PROT_READ | PROT_WRITE,
+                  MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
   CHECK(mapping_ != MAP_FAILED, "{} bytes: {}", capacity_bytes_,
         MakeSystemError("mmap").GetMessage());
   const auto address = reinterpret_cast<uintptr_t>(mapping_);
@@ -67,6 +71,7 @@ std::optional<ExtentList> Arena::Allocate(uint64_t size, uint64_t min_extent_byt
     }
     const Extent extent(hole->GetOffset(), std::min(size, hole->GetSize()));
     const uint64_t padded_size = RoundUp(extent.GetSize(), alignment_);
+    LoadRegion(extent);
     RemoveHole(*hole);
     if (padded_size < hole->GetSize()) {
       AddHole({hole->GetOffset() + padded_size, hole->GetSize() - padded_size});
@@ -99,7 +104,7 @@ void Arena::Free(Extent extent) {
     RemoveHole(next);
     end = next.GetEnd();
   }
-  if (region.is_evacuating && region.allocated_bytes == 0) {
+  if (region.is_evacuating && region.allocated_bytes == 0 && !is_adopting_) {
     ReleaseRegion({start, end - start});
   } else {
     AddHole({start, end - start});
@@ -234,6 +239,7 @@ void Arena::CommitRegion() {
 }
 
 void Arena::ReleaseRegion(Extent region) {
+  DiscardAbsentRegion(region);
   DiscardPages(GetBytes(region));
   if (std::exchange(GetRegion(region).is_evacuating, false)) --evacuating_region_count_;
   released_regions_.push_back(region);

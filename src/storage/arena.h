@@ -6,11 +6,13 @@
 
 #include <cstdint>
 #include <deque>
+#include <memory>
 #include <optional>
 #include <vector>
 
 #include "common/bytes.h"
 #include "common/serialization.h"
+#include "storage/previous_memory.h"
 
 namespace stripecache {
 
@@ -43,6 +45,14 @@ class Extent {
 };
 
 using ExtentList = absl::InlinedVector<Extent, 4>;
+
+struct ArenaLayout {
+  uint64_t base_address = 0;
+  uint64_t region_bytes = 0;
+  uint64_t region_count = 0;
+
+  STRIPECACHE_FIELDS(base_address, region_bytes, region_count)
+};
 
 // An allocation fills the holes that earlier frees left, in several extents if necessary. To return
 // holes to the operating system, the owner evacuates the emptiest regions: it moves their extents
@@ -90,6 +100,22 @@ class Arena {
   // method, which continues them. Returns false if nothing remained.
   bool ContinueRegionUpdate();
 
+  // A new arena takes over the extents of a previous process, at the same offsets: StartAdoption,
+  // ClaimExtent for each, and FinishAdoption. The first two fail for an invalid argument.
+  ArenaLayout GetLayout() const;
+  [[nodiscard]] bool StartAdoption(const ArenaLayout& layout,
+                                   std::shared_ptr<PreviousMemory> memory);
+  [[nodiscard]] bool ClaimExtent(Extent extent);
+  void FinishAdoption();
+  // An adopted region counts as committed, but is absent until it is loaded. Call this before using
+  // the bytes of a claimed extent.
+  void LoadRegion(Extent extent) {
+    if (absent_region_count_ > 0) LoadAbsentRegion(extent);
+  }
+  // Returns false if no region is absent.
+  bool LoadNextRegion();
+  uint64_t GetAbsentBytes() const { return absent_region_count_ * region_bytes_; }
+
   uint64_t GetRegionBytes() const { return region_bytes_; }
   uint64_t GetCommittedBytes() const { return committed_bytes_; }
   uint64_t GetAllocatedBytes() const { return allocated_bytes_; }  // With alignment padding.
@@ -100,6 +126,7 @@ class Arena {
   struct Region {
     uint32_t allocated_bytes = 0;
     bool is_evacuating = false;
+    bool is_absent = false;
     uint8_t split_retry_count = 0;  // Positive while the region is in `regions_to_split_`.
   };
   // A pass over the regions that starts or finishes an evacuation.
@@ -126,13 +153,18 @@ class Arena {
   size_t SetEvacuating(size_t region_index, bool is_evacuating);
   void CommitRegion();
   void ReleaseRegion(Extent region);
+  // Replaces the mapping, which must be unused.
+  void ReserveAddresses(uint64_t capacity_bytes, uint64_t region_bytes);
+  void LoadAbsentRegion(Extent extent);
+  void DiscardAbsentRegion(Extent region);
+  void MarkPresent(Extent region);
 
-  const uint64_t region_bytes_;
+  uint64_t region_bytes_ = 0;
   const uint64_t alignment_;
   const uint64_t min_usable_bytes_;
-  const uint64_t capacity_bytes_;
-  void* mapping_;
-  std::byte* base_;
+  uint64_t capacity_bytes_ = 0;
+  void* mapping_ = nullptr;
+  std::byte* base_ = nullptr;
   uint64_t committed_bytes_ = 0;
   uint64_t allocated_bytes_ = 0;
   uint64_t fragment_bytes_ = 0;
@@ -143,6 +175,12 @@ class Arena {
   size_t evacuating_region_count_ = 0;
   absl::btree_set<Extent> holes_;
   absl::btree_set<Extent, OrderBySize> usable_holes_;  // Those outside evacuating regions.
+
+  bool is_adopting_ = false;
+  std::shared_ptr<PreviousMemory> previous_memory_;  // While a region is absent.
+  uint64_t previous_base_address_ = 0;
+  size_t absent_region_count_ = 0;
+  size_t next_absent_index_ = 0;
 };
 
 }  // namespace stripecache

@@ -58,6 +58,7 @@ MemoryPool::MemoryPool(uint64_t capacity_bytes)
 MemoryUsage MemoryPool::GetUsage() const {
   const std::lock_guard lock(mutex_);
   return {.committed_bytes = small_.arena.GetCommittedBytes() + large_.arena.GetCommittedBytes(),
+          .absent_bytes = small_.arena.GetAbsentBytes() + large_.arena.GetAbsentBytes(),
           .allocated_bytes = small_.arena.GetAllocatedBytes() + large_.arena.GetAllocatedBytes(),
           .fragment_bytes = small_.arena.GetFragmentBytes(),
           .buffer_bytes = buffer_bytes_,
@@ -250,6 +251,7 @@ bool MemoryPool::RelocateChunk(const ChunkAllocation& source,
       continue;
     }
     originals.extents.push_back(original);
+    arena.LoadRegion(original);
     const std::byte* bytes = arena.GetBytes(original).data();
     for (const Extent piece : *pieces) {
       std::memcpy(arena.GetBytes(piece).data(), bytes, piece.GetSize());
@@ -373,7 +375,8 @@ std::shared_ptr<ChunkBuffer> MemoryPool::CreateBuffer(const ChunkAllocation& chu
     std::shared_ptr<MemoryPool> pool;
     ~PinningBuffer() { pool->ReleaseBuffer(*this); }
   };
-  const Tier& tier = GetTier(chunk.GetSize());
+  Tier& tier = GetTier(chunk.GetSize());
+  for (const Extent extent : chunk.extents) tier.arena.LoadRegion(extent);
   References& references = references_[GetAddress(chunk)];
   ++references.buffer_count;
   if (&tier == &large_ && !references.zero_copy_count) {

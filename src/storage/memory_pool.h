@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/functional/function_ref.h>
 
+#include <array>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -27,6 +28,7 @@ struct ChunkAllocation {
 
 struct MemoryUsage {
   uint64_t committed_bytes = 0;
+  uint64_t absent_bytes = 0;  // Committed, but still in the memory of the previous process.
   uint64_t allocated_bytes = 0;
   uint64_t fragment_bytes = 0;  // Of holes that are too small for most rows and chunks.
   // Of buffers that are not stored chunks: uploads, hot replicas, and freed chunks still pinned.
@@ -36,6 +38,8 @@ struct MemoryUsage {
 
   uint64_t GetOccupiedBytes() const { return allocated_bytes + fragment_bytes; }
 };
+
+using PoolLayout = std::array<ArenaLayout, 2>;  // The small tier and the large one.
 
 // Keeps large chunks in an arena of huge pages, and packs small chunks and rows into a second one.
 // Must be owned by a std::shared_ptr, which each buffer shares. Only the release of a buffer may
@@ -94,6 +98,18 @@ class MemoryPool : public std::enable_shared_from_this<MemoryPool> {
                      absl::FunctionRef<bool(const ChunkAllocation&)> store_location);
   MutableByteSpan RelocateRow(MutableByteSpan row);
   void FinishCompaction();
+
+  // These two take no lock, so they work after the pool's threads have been killed.
+  PoolLayout GetLayout() const;
+  Extent GetRowExtent(ByteSpan row) const { return small_.arena.GetExtent(row); }
+  // See Arena::StartAdoption. A failed claim has no effect.
+  [[nodiscard]] bool StartAdoption(const PoolLayout& layout,
+                                   const std::shared_ptr<PreviousMemory>& memory);
+  std::optional<MutableByteSpan> ClaimRow(Extent extent);
+  [[nodiscard]] bool ClaimChunk(const ChunkAllocation& chunk);
+  void FinishAdoption();
+  // Loads at most 2 MiB of absent regions, and returns whether there were any.
+  bool LoadNextRegions();
 
  private:
   struct Tier {

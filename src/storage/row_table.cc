@@ -89,4 +89,18 @@ void RowTable::RelocateRow(std::string_view key) {
   row->data = pool_.RelocateRow(row->GetBytes()).data();
 }
 
+void RowTable::VisitRowBytes(absl::FunctionRef<void(ByteSpan)> visit) const {
+  for (const Row& row : rows_) visit(row.GetBytes());
+}
+
+std::pair<std::string_view, std::string_view> RowTable::ParseRow(MutableByteSpan bytes) {
+  const Row row{bytes.data()};
+  if (bytes.size() < sizeof(RowHeader) || row.GetBytes().size() != bytes.size()) return {};
+  return {row.GetKey(), row.GetValue()};
+}
+
+bool RowTable::AdoptRow(MutableByteSpan bytes) {
+  return rows_.insert(rows_.end(), Row{bytes.data()})->data == bytes.data();
+}
+
 }  // namespace stripecache

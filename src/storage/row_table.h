@@ -34,6 +34,13 @@ class RowTable {
   // Applies MemoryPool::RelocateRow to the row of `key`, which must exist.
   void RelocateRow(std::string_view key);
 
+  // Passes each row with its header. Does not allocate.
+  void VisitRowBytes(absl::FunctionRef<void(ByteSpan)> visit) const;
+  // Returns the key and the value in such bytes, or two empty views if they are malformed.
+  static std::pair<std::string_view, std::string_view> ParseRow(MutableByteSpan bytes);
+  // Takes ownership of a well-formed row from MemoryPool::ClaimRow, unless its key has a row.
+  [[nodiscard]] bool AdoptRow(MutableByteSpan bytes);
+
  private:
   // Points to a header, the key and the value.
   struct Row {

@@ -5,6 +5,7 @@ import http.client
 import json
 import os
 import re
+import signal
 import socket
 import subprocess
 import time
@@ -157,11 +158,18 @@ class Daemon(subprocess.Popen):
         with open(log_path, "wb") as log:
             command = [executable, *map(str, arguments)]
             super().__init__(
-                command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, cwd=log_path.parent
+                command,
+                stdin=subprocess.DEVNULL,
+                stdout=log,
+                stderr=log,
+                cwd=log_path.parent,
+                process_group=0,
             )
 
     def __exit__(self, *exception):
-        self.kill()
+        # The group includes a node's memory keeper.
+        with contextlib.suppress(ProcessLookupError):
+            os.killpg(self.pid, signal.SIGKILL)
         self.wait()
         print(f"--- {self.args}\n{self.read_log()[-2000:]}")
         assert_no_crash_report(self.read_log(), self.args)

@@ -75,7 +75,9 @@ SimulatedProcess& SimulatedNetwork::AddProcess(Role role) {
 
 SimulatedProcess& SimulatedNetwork::RestartProcess(SimulatedProcess& process) {
   process.Crash();
-  return AddProcessAt(process.address_, process.role_);
+  SimulatedProcess& successor = AddProcessAt(process.address_, process.role_);
+  successor.clock_offset_ = process.clock_offset_;  // The monotonic clock belongs to the machine.
+  return successor;
 }
 
 SimulatedProcess& SimulatedNetwork::AddProcessAt(const Address& address, Role role) {

@@ -304,7 +304,7 @@ class SimulatedProcess final : public Environment {
   SimulatedNetwork& network_;
   const Address address_;
   const Role role_;
-  const Duration clock_offset_;
+  Duration clock_offset_;
   Duration wall_clock_offset_{0};
   LinkOptions link_options_;
   SimulatedLink incoming_link_;

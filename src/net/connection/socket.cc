@@ -1,5 +1,6 @@
 #include "net/connection/socket.h"
 
+#include <fcntl.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <sys/socket.h>
@@ -56,9 +57,18 @@ Result<Listener> OpenListener(const Address& address) {
   SetOption(socket.Get(), IPPROTO_TCP, TCP_KEEPCNT, kKeepaliveProbeCount);
   const std::string operation = "cannot listen on " + FormatAddress(address);
   // The kernel lowers the backlog to net.core.somaxconn.
-  if (bind(socket.Get(), socket_address, size) != 0 || listen(socket.Get(), INT_MAX) != 0 ||
-      getsockname(socket.Get(), socket_address, &size) != 0) {
+  if (bind(socket.Get(), socket_address, size) != 0 || listen(socket.Get(), INT_MAX) != 0) {
     return MakeSystemError(operation);
+  }
+  return AdoptListener(std::move(socket));
+}
+
+Result<Listener> AdoptListener(FileDescriptor socket) {
+  sockaddr_storage storage{};
+  socklen_t size = sizeof storage;
+  if (getsockname(socket.Get(), reinterpret_cast<sockaddr*>(&storage), &size) != 0 ||
+      fcntl(socket.Get(), F_SETFD, FD_CLOEXEC) != 0) {
+    return MakeSystemError("cannot use the listening socket");
   }
   return Listener{std::move(socket), FromSocketAddress(storage)};
 }

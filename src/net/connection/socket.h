@@ -15,6 +15,8 @@ struct Listener {
 // Port 0 selects a free port. The error names the address and the cause, such as a port in use.
 // Accepted sockets inherit TCP_NODELAY and keepalive probes.
 Result<Listener> OpenListener(const Address& address);
+// Takes over a socket that OpenListener created before an exec.
+Result<Listener> AdoptListener(FileDescriptor socket);
 
 // Returns an invalid descriptor if no connection is waiting. Fails if the process is out of
 // descriptors or memory; the listener then stays readable, so wait before the next attempt.

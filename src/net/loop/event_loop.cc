@@ -83,6 +83,7 @@ class EpollEventLoop final : public EventLoop {
   }
 
   Result<Address> Listen(const Address& address, RequestCallback callback) override;
+  int GetListenerDescriptor() const override { return listener_descriptor_; }
   void RunUntil(const std::function<bool()>& is_done) override;
   void EndIteration() override { context_.is_iteration_ended = true; }
   void Poll() override;
@@ -120,6 +121,7 @@ class EpollEventLoop final : public EventLoop {
                                 const IncomingMessage& message);
 
   const Duration stall_timeout_;
+  int listener_descriptor_;
   const Duration added_round_trip_;
   CloseOnForkDescriptor epoll_;
   std::mt19937_64 random_;
@@ -162,6 +164,7 @@ class SocketReplyChannel final : public ReplyChannel {
 EpollEventLoop::EpollEventLoop(EventLoopOptions options, FileDescriptor epoll,
                                FileDescriptor callback_queue_event)
     : stall_timeout_(options.stall_timeout),
+      listener_descriptor_(options.listener_descriptor),
       added_round_trip_(options.added_round_trip),
       epoll_(std::move(epoll)),
       connections_(context_, options.max_buffered_bytes,
@@ -216,7 +219,10 @@ void EpollEventLoop::ScheduleProgressCheck() {
 Result<Address> EpollEventLoop::Listen(const Address& address, RequestCallback callback) {
   CHECK(!listener_);
   RETURN_IF_ERROR(context_.credentials.ValidateListenAddress(address));
-  ASSIGN_OR_RETURN(Listener listener, OpenListener(address));
+  ASSIGN_OR_RETURN(Listener listener, listener_descriptor_ < 0
+                                          ? OpenListener(address)
+                                          : AdoptListener(FileDescriptor(listener_descriptor_)));
+  listener_descriptor_ = listener.socket.Get();
   SetDeliveryTimeout(listener.socket.Get(), kIncomingDeliveryTimeout);
   RETURN_IF_ERROR(WatchDescriptor(listener.socket.Get(), &listener_));
   listener_.emplace(std::move(listener.socket));

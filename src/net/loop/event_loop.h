@@ -35,6 +35,8 @@ struct EventLoopOptions {
   Duration stall_timeout = 10s;
   // While GetBufferedBytes() exceeds this, the connection with the largest buffers is closed.
   uint64_t max_buffered_bytes = 256 * kMiB;
+  // If not negative, Listen takes over this listening socket instead of opening one.
+  int listener_descriptor = -1;
   // Fault injection: delays every reply of this loop.
   Duration added_round_trip{0};
 };
@@ -57,6 +59,8 @@ class EventLoop : public Environment {
   // the port is in use, or if the address is not loopback and the credentials require no token.
   // Without authentication every peer has Role::kNode.
   virtual Result<Address> Listen(const Address& address, RequestCallback callback) = 0;
+  // Requires Listen. The loop keeps the ownership.
+  virtual int GetListenerDescriptor() const = 0;
 
   // Handles events until `is_done` returns true, which is evaluated before each wait. Queued
   // messages are passed to the kernel before it returns, as far as that needs no waiting.

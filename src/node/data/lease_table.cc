@@ -68,6 +68,24 @@ void LeaseTable::InvalidatePrefix(GroupIndex group, const std::string& prefix) {
   }
 }
 
+void LeaseTable::WriteSnapshot(ByteWriter& writer) const {
+  writer.WriteFields(last_grant_id_, static_cast<uint32_t>(grants_.size()));
+  for (const auto& [name, grant] : grants_) writer.WriteFields(name.first, name.second, grant);
+}
+
+bool LeaseTable::RestoreSnapshot(ByteReader& reader) {
+  uint32_t grant_count = 0;
+  if (!reader.ReadFields(last_grant_id_, grant_count)) return false;
+  for (; grant_count > 0; --grant_count) {
+    GrantMap::key_type name;
+    if (!reader.ReadFields(name.first, name.second) || !reader.ReadFields(grants_[name]))
+      return false;
+    size_bytes_ += kGrantOverheadBytes + name.second.size();
+  }
+  ScheduleSweep();
+  return true;
+}
+
 Result<LeaseReply> LeaseTable::HandleLease(const LeaseRequest& request) {
   RETURN_IF_ERROR(ValidateLeaseRequest(request));
   RETURN_IF_ERROR(context_.groups.ValidateKey(request.header.group, request.key));

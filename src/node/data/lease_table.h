@@ -32,6 +32,9 @@ class LeaseTable {
   // list, but its result must not appear after the delete.
   void InvalidatePrefix(GroupIndex group, const std::string& prefix);
 
+  void WriteSnapshot(ByteWriter& writer) const;
+  [[nodiscard]] bool RestoreSnapshot(ByteReader& reader);
+
  private:
   struct Grant {
     uint64_t lease_id = 0;  // 0 in an entry that remains only for unstorable_result_time.
@@ -50,6 +53,10 @@ class LeaseTable {
     // The latest member set, and the most members that a quorum could omit since the grant.
     uint64_t member_set_number = 0;
     size_t max_omitted_member_count = 0;
+
+    STRIPECACHE_SIZED_FIELDS(lease_id, grant_id, expiry, is_holder, is_witness, is_invalidated,
+                             unstorable_result_time, join_epoch, generation, member_set_number,
+                             max_omitted_member_count)
   };
   using GrantMap = std::map<std::pair<GroupIndex, std::string>, Grant>;
 

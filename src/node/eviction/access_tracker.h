@@ -27,6 +27,9 @@ class AccessTracker {
   // Returns the recompute time that the value saves per byte and per unit of time in memory.
   double ComputeRetentionValue(const Entry& entry) const;
 
+  void WriteSnapshot(ByteWriter& writer) const { writer.WriteFields(policy_); }
+  [[nodiscard]] bool RestoreSnapshot(ByteReader& reader) { return reader.ReadFields(policy_); }
+
  private:
   ObjectUsage GetUsage(const EntryHeader& header) const;
 

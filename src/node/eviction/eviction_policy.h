@@ -44,6 +44,10 @@ class EvictionPolicy {
   // length of time.
   double GetSavingRate(ObjectUsage usage, double recompute_cost) const;
 
+  // Carries the model across a reload. The read counts of evicted keys start empty.
+  STRIPECACHE_SIZED_FIELDS(clock_, update_time_, object_count_, weighted_log_cost_, written_bytes_,
+                           classes_)
+
  private:
   static constexpr size_t kClassCount = 44;
   static constexpr size_t kAgeBinCount = 80;
@@ -54,6 +58,8 @@ class EvictionPolicy {
     float deferred_exposure = 0;  // Counts from the next hit on.
     float hit_rate = 1;
     float demotion_factor = 1;
+
+    STRIPECACHE_FIELDS(hit_count, exposure, deferred_exposure, hit_rate, demotion_factor)
   };
   using AgeBins = std::array<AgeBin, kAgeBinCount>;
 

@@ -4,16 +4,22 @@
 
 #include "common/text.h"
 #include "node/maintenance/page_scan.h"
-#include "node/membership/group_table.h"
 #include "node/node_options.h"
 
 namespace stripecache {
 
 Scrubber::Scrubber(NodeContext& context) : context_(context) { ScheduleStep(); }
 
+void Scrubber::StartFastCycle() {
+  is_fast_cycle_ = true;
+  next_group_ = 0;
+  start_after_.clear();
+  ScheduleStep();
+}
+
 void Scrubber::ScheduleStep() {
-  timer_ = context_.environment.StartTimer(context_.options.maintenance.scrub_interval,
-                                           [this] { RunStep(); });
+  timer_ = context_.environment.StartTimer(
+      is_fast_cycle_ ? 1ms : context_.options.maintenance.scrub_interval, [this] { RunStep(); });
 }
 
 void Scrubber::RunStep() {
@@ -37,14 +43,15 @@ void Scrubber::RunStep() {
 }
 
 bool Scrubber::ListNextChunks() {
-  const auto& groups = context_.groups.GetHeldGroups();
+  const GroupStoreMap& groups = context_.store.GetGroups();
   const auto group = groups.lower_bound(next_group_);
-  if (group == groups.end() || *group != next_group_) start_after_.clear();
+  if (group == groups.end() || group->first != next_group_) start_after_.clear();
   if (group == groups.end()) {
     next_group_ = 0;
+    is_fast_cycle_ = false;
     return false;
   }
-  group_ = *group;
+  group_ = group->first;
   const PageScan scan{context_.store, group_, context_.options.maintenance.page_key_count};
   const KeyRange range = scan.VisitNextPage(start_after_, [&](const EntryView& entry) {
     for (const ChunkView& chunk : entry.chunks)

@@ -14,6 +14,9 @@ class Scrubber {
  public:
   explicit Scrubber(NodeContext& context);
 
+  // Verifies every chunk once more, with the steps in quick succession.
+  void StartFastCycle();
+
  private:
   void ScheduleStep();
   void RunStep();
@@ -23,6 +26,7 @@ class Scrubber {
   uint64_t VerifyNextBlock();
 
   NodeContext& context_;
+  bool is_fast_cycle_ = false;
   GroupIndex next_group_ = 0;
   std::string start_after_;
   // Chunks of `group_` that remain to be verified. The last one is verified up to block_index_.

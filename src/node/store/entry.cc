@@ -29,31 +29,32 @@ void TransferHeader(Flags flags, auto& header, uint32_t& size_bytes, const auto&
   if (flags.has_discard_count) transfer(header.discard_count);
 }
 
-void ReadFields(ByteReader& reader, auto&... fields) {
-  const bool is_valid = reader.ReadFields(fields...);
-  CHECK(is_valid);
-}
+struct RowReader {
+  ByteReader bytes;
+  bool is_valid = true;
 
-EntryHeader ReadHeader(ByteReader& reader) {
-  uint8_t flag_bits = 0;
-  ReadFields(reader, flag_bits);
-  const auto flags = std::bit_cast<Flags>(flag_bits);
-  EntryHeader header{.version = {.is_evicted = flags.is_evicted}, .kind = RecordKind{flags.kind}};
-  if (flags.has_expiry) header.expiry.emplace();
-  if (flags.has_chunk) header.chunk_index.emplace();
-  uint32_t size_bytes = 0;
-  TransferHeader(flags, header, size_bytes,
-                 [&](auto&... fields) { ReadFields(reader, fields...); });
-  header.stripe.size_bytes = size_bytes;
-  return header;
-}
+  void ReadFields(auto&... fields) { is_valid &= bytes.ReadFields(fields...); }
 
-void ReadList(ByteReader& reader, auto& elements) {
-  uint16_t count = 0;
-  ReadFields(reader, count);
-  elements.resize(count);
-  for (auto& element : elements) ReadFields(reader, element);
-}
+  EntryHeader ReadHeader() {
+    uint8_t flag_bits = 0;
+    ReadFields(flag_bits);
+    const auto flags = std::bit_cast<Flags>(flag_bits);
+    EntryHeader header{.version = {.is_evicted = flags.is_evicted}, .kind = RecordKind{flags.kind}};
+    if (flags.has_expiry) header.expiry.emplace();
+    if (flags.has_chunk) header.chunk_index.emplace();
+    uint32_t size_bytes = 0;
+    TransferHeader(flags, header, size_bytes, [this](auto&... fields) { ReadFields(fields...); });
+    header.stripe.size_bytes = size_bytes;
+    return header;
+  }
+
+  void ReadList(auto& elements) {
+    uint16_t count = 0;
+    ReadFields(count);
+    elements.resize(count);
+    for (auto& element : elements) ReadFields(element);
+  }
+};
 
 }  // namespace
 
@@ -86,29 +87,40 @@ std::string EncodeEntry(const Entry& entry) {
   return row;
 }
 
-Entry DecodeEntry(std::string_view row) {
-  ByteReader reader(row);
-  Entry entry{ReadHeader(reader)};
-  if (entry.header.chunk_index) {
-    ReadList(reader, entry.chunk.extents);
-    ReadList(reader, entry.chunk.block_checksums);
+std::optional<Entry> ParseEntry(std::string_view row) {
+  RowReader reader{ByteReader(row)};
+  std::optional<Entry> entry(std::in_place);
+  entry->header = reader.ReadHeader();
+  if (entry->header.chunk_index) {
+    reader.ReadList(entry->chunk.extents);
+    reader.ReadList(entry->chunk.block_checksums);
   }
   uint8_t zero_count = 0;
-  ReadFields(reader, zero_count);
-  entry.extension = row.substr(row.size() - reader.GetRemainingSize());
-  entry.extension.append(zero_count, '\0');
+  reader.ReadFields(zero_count);
+  entry->extension = row.substr(row.size() - reader.bytes.GetRemainingSize());
+  entry->extension.append(zero_count, '\0');
+  if (!reader.is_valid) entry.reset();
   return entry;
 }
 
+Entry DecodeEntry(std::string_view row) {
+  std::optional<Entry> entry = ParseEntry(row);
+  CHECK(entry.has_value());
+  return *std::move(entry);
+}
+
 EntryHeader DecodeEntryHeader(std::string_view row) {
-  ByteReader reader(row);
-  return ReadHeader(reader);
+  RowReader reader{ByteReader(row)};
+  const EntryHeader header = reader.ReadHeader();
+  CHECK(reader.is_valid);
+  return header;
 }
 
 ChunkAllocation DecodeChunkExtents(std::string_view row) {
-  ByteReader reader(row);
+  RowReader reader{ByteReader(row)};
   ChunkAllocation chunk;
-  if (ReadHeader(reader).chunk_index) ReadList(reader, chunk.extents);
+  if (reader.ReadHeader().chunk_index) reader.ReadList(chunk.extents);
+  CHECK(reader.is_valid);
   return chunk;
 }
 

@@ -33,8 +33,11 @@ struct Entry {
   ChunkAllocation chunk;  // Empty without header.chunk_index.
 };
 
-// Omits absent fields, because every member of a group pays for every byte.
+// Omits absent fields, because every member of a group pays for every byte. Rows pass to
+// the next program at a reload, so a change needs a new kHandoverFormat.
 std::string EncodeEntry(const Entry& entry);
+// Returns nothing if `row` is malformed. The functions below require that it is not.
+std::optional<Entry> ParseEntry(std::string_view row);
 Entry DecodeEntry(std::string_view row);
 // Does not allocate.
 EntryHeader DecodeEntryHeader(std::string_view row);

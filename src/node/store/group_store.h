@@ -23,6 +23,8 @@
 
 namespace stripecache {
 
+class InventoryWriter;
+
 struct GroupVersions {
   Version clock;
   Version fence;
@@ -134,6 +136,10 @@ class GroupStore {
   // Moves the rows and chunks of a range out of the regions that the pool is compacting.
   bool RelocateRange(size_t range_index, WorkBudget& budget);
 
+  // See ObjectStore. AdoptInventory fails if `reader` is malformed, and counts what it skips.
+  void WriteInventory(const InventoryWriter& writer) const;
+  [[nodiscard]] bool AdoptInventory(ByteReader& reader, size_t& invalid_count);
+
  private:
   struct UnreferencedChunk {
     ChunkView view;
@@ -150,6 +156,7 @@ class GroupStore {
   }
   // Returns true for every value while `slot_` is unknown.
   bool IsMisplaced(std::string_view key, const EntryHeader& header) const;
+  bool AdoptRow(Extent extent);
   // Unlike FindEntry, also returns a row whose record was discarded.
   std::optional<Entry> FindRow(std::string_view key) const;
   // Returns the first key above `start_after` that has a row, or an empty string.

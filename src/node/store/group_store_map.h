@@ -33,6 +33,7 @@ class GroupStoreMap {
   size_t size() const { return groups_.size(); }
   auto begin() const { return groups_.begin(); }
   auto end() const { return groups_.end(); }
+  auto lower_bound(GroupIndex group) const { return groups_.lower_bound(group); }
   // Both return null if the group was never written.
   GroupStore* FindGroup(GroupIndex group) const;
   std::unique_ptr<GroupStore> ExtractGroup(GroupIndex group);

@@ -39,8 +39,9 @@ MemoryBudget::MemoryBudget(const NodeOptions& options, MemoryPool& pool, const S
 }
 
 uint64_t MemoryBudget::GetResidentBytes() const {
-  return options_.storage.read_resident_bytes ? options_.storage.read_resident_bytes()
-                                              : pool_.GetUsage().committed_bytes;
+  return options_.storage.read_resident_bytes
+             ? options_.storage.read_resident_bytes() + pool_.GetUsage().absent_bytes
+             : pool_.GetUsage().committed_bytes;
 }
 
 bool MemoryBudget::UpdateLimit(TimePoint now) {

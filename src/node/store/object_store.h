@@ -129,6 +129,14 @@ class ObjectStore {
   // Fails with kOverloaded if the key has no record and the group has too many tombstones.
   Status AdmitWrite(GroupIndex group, std::string_view key) const;
 
+  // Lists the versions, and the locations of the rows and chunks. Neither allocates nor locks.
+  void WriteInventory(const InventoryWriter& writer) const;
+  // Fills an empty store from such a list, which may be corrupt. Returns whether all was valid.
+  [[nodiscard]] bool AdoptInventory(ByteReader& reader,
+                                    const std::shared_ptr<PreviousMemory>& memory);
+  // Call it after AdoptInventory until it returns false.
+  bool LoadNextRegions() { return pool_->LoadNextRegions(); }
+
   // The remaining methods serve eviction and maintenance.
 
   // `listener` runs after a change that leaves GetDeficit() positive. It must not change the store.

@@ -1,0 +1,131 @@
+// The methods that list where a store's rows and chunks are, and that rebuild a store from the
+// list.
+
+#include "node/store/inventory_writer.h"
+#include "node/store/object_store.h"
+
+namespace stripecache {
+namespace {
+
+bool HasSize(const ChunkAllocation& chunk, uint64_t size_bytes) {
+  return chunk.GetSize() == size_bytes && chunk.block_checksums.size() == GetBlockCount(size_bytes);
+}
+
+bool IsValidEntry(const Entry& entry) {
+  const EntryHeader& header = entry.header;
+  return header.kind <= RecordKind::kNoRecord &&
+         (!header.HasStripe() || ValidateStripe(header.stripe).IsOk()) &&
+         (!header.chunk_index || HasSize(entry.chunk, header.stripe.GetChunkSize()));
+}
+
+}  // namespace
+
+void GroupStore::WriteInventory(const InventoryWriter& writer) const {
+  for (const Version& version : {versions_.clock, versions_.fence, versions_.floor}) {
+    writer.WriteVersion(version);
+  }
+  writer.WriteValues(discard_count_, removed_discard_count_, summary_.objects.evicted_object_count);
+  rows_.VisitRowBytes([&](ByteSpan row) {
+    writer.WriteValues(true, std::bit_cast<uint64_t>(pool_.GetRowExtent(row)));
+  });
+  writer.WriteValues(false);
+  for (const auto& [key, chunks] : unreferenced_chunks_) {
+    for (const UnreferencedChunk& chunk : chunks) {
+      if (chunk.is_superseded) continue;
+      writer.WriteValues(true);
+      writer.WriteList(key);
+      writer.WriteVersion(chunk.view.version);
+      writer.WriteValues(chunk.view.id.stripe_id, chunk.view.id.index, chunk.view.size_bytes,
+                         chunk.has_lost_record);
+      writer.WriteList(chunk.allocation.extents);
+      writer.WriteList(chunk.allocation.block_checksums);
+    }
+  }
+  writer.WriteValues(false);
+}
+
+bool GroupStore::AdoptInventory(ByteReader& reader, size_t& invalid_count) {
+  if (!reader.ReadFields(versions_, discard_count_, removed_discard_count_,
+                         summary_.objects.evicted_object_count)) {
+    return false;
+  }
+  for (std::optional<Extent> row;; invalid_count += !AdoptRow(*row)) {
+    if (!reader.ReadFields(row)) return false;
+    if (!row) break;
+  }
+  for (std::optional<std::string> key; reader.ReadFields(key);) {
+    if (!key) return true;
+    UnreferencedChunk chunk;
+    std::vector<Extent> extents;
+    if (!reader.ReadFields(chunk.view.version, chunk.view.id, chunk.view.size_bytes,
+                           chunk.has_lost_record, extents, chunk.allocation.block_checksums)) {
+      break;
+    }
+    chunk.allocation.extents.assign(extents.begin(), extents.end());
+    if (ValidateKey(*key).IsOk() && chunk.view.id.index < kMaxChunkCount &&
+        HasSize(chunk.allocation, chunk.view.size_bytes) && pool_.ClaimChunk(chunk.allocation)) {
+      AddUnreferencedChunk(*key, std::move(chunk));
+    } else {
+      ++invalid_count;
+    }
+  }
+  return false;
+}
+
+bool GroupStore::AdoptRow(Extent extent) {
+  const std::optional<MutableByteSpan> row = pool_.ClaimRow(extent);
+  if (!row) return false;
+  const auto [key, value] = RowTable::ParseRow(*row);
+  const std::optional<Entry> entry = ParseEntry(value);
+  // A corrupt count must not become the group's at a later discard, which would revive the record.
+  const auto is_past_count = [this](uint8_t count) {
+    return static_cast<uint8_t>(discard_count_ - count) <=
+           static_cast<uint8_t>(discard_count_ - removed_discard_count_);
+  };
+  if (!ValidateKey(key).IsOk() || !entry || !IsValidEntry(*entry) ||
+      (entry->header.kind != RecordKind::kNoRecord &&
+       !is_past_count(entry->header.discard_count)) ||
+      !rows_.AdoptRow(*row)) {
+    pool_.ResizeRow(*row, 0);
+    return false;
+  }
+  if (!pool_.ClaimChunk(entry->chunk)) {
+    rows_.EraseRow(key);
+    return false;
+  }
+  CountChange(key, nullptr, &entry->header);
+  return true;
+}
+
+void ObjectStore::WriteInventory(const InventoryWriter& writer) const {
+  for (const ArenaLayout& arena : pool_->GetLayout()) {
+    writer.WriteValues(arena.base_address, arena.region_bytes, arena.region_count);
+  }
+  writer.WriteValues(turnovers_, sent_bytes_, totals_.modification_count);
+  for (const auto& [group, store] : groups_) {
+    if (store == nullptr) continue;
+    writer.WriteValues(true, group);
+    store->WriteInventory(writer);
+  }
+  writer.WriteValues(false);
+}
+
+bool ObjectStore::AdoptInventory(ByteReader& reader,
+                                 const std::shared_ptr<PreviousMemory>& memory) {
+  PoolLayout layout;
+  size_t invalid_count = 0;
+  bool is_valid = reader.ReadFields(layout, turnovers_, sent_bytes_, totals_.modification_count) &&
+                  pool_->StartAdoption(layout, memory);
+  if (!(turnovers_ >= 0 && turnovers_ < 1e12)) turnovers_ = 0;
+  for (std::optional<GroupIndex> group; is_valid;) {
+    is_valid = reader.ReadFields(group);
+    if (!is_valid || !group) break;
+    is_valid = groups_.FindGroup(*group) == nullptr &&
+               groups_.GetOrCreateGroup(*group).AdoptInventory(reader, invalid_count);
+    compactor_.ScheduleRecordRemoval(*group);
+  }
+  pool_->FinishAdoption();
+  return is_valid && invalid_count == 0 && !memory->HasFailed();
+}
+
+}  // namespace stripecache
