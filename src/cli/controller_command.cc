@@ -13,9 +13,12 @@
 #include "controller/etcd_state_store.h"
 #include "controller/file_state_store.h"
 #include "metrics/controller_metrics.h"
+#include "net/name_resolver.h"
 
 namespace stripecache {
 namespace {
+
+constexpr Duration kNameRefreshInterval = 5s;
 
 struct FormationArguments {
   FormClusterRequest request;
@@ -50,10 +53,22 @@ Result<std::unique_ptr<StateStore>> OpenStateStore(EventLoop& loop,
   return OpenEtcdStateStore(loop, options);
 }
 
-Result<std::vector<Address>> ResolveControllers(const ControllerArguments& arguments,
-                                                const Address& own_address) {
-  if (arguments.daemon.controller_addresses.empty()) return std::vector{own_address};
-  ASSIGN_OR_RETURN(auto controllers, ResolveAddressList(arguments.daemon.controller_addresses));
+// Returns one address for each controller.
+std::vector<Address> ChooseAddresses(const std::vector<ResolvedName>& names,
+                                     const Address& own_address) {
+  std::vector<Address> chosen;
+  for (const auto& [text, addresses] : names) {
+    if (addresses.empty()) continue;
+    chosen.push_back(std::ranges::count(addresses, own_address) > 0 ? own_address : addresses[0]);
+  }
+  return chosen;
+}
+
+Result<std::vector<ResolvedName>> ResolveControllers(const ControllerArguments& arguments,
+                                                     const Address& own_address) {
+  const std::string& text = arguments.daemon.controller_addresses;
+  ASSIGN_OR_RETURN(auto names, ResolveNameList(text.empty() ? FormatAddress(own_address) : text));
+  const std::vector<Address> controllers = ChooseAddresses(names, own_address);
   if (std::find(controllers.begin(), controllers.end(), own_address) == controllers.end()) {
     return MakeError(StatusCode::kInvalidArgument,
                      "--controllers must include this controller's advertised address, {}",
@@ -63,7 +78,7 @@ Result<std::vector<Address>> ResolveControllers(const ControllerArguments& argum
     return MakeError(StatusCode::kInvalidArgument,
                      "{} controllers require --etcd to elect a leader", controllers.size());
   }
-  return controllers;
+  return names;
 }
 
 Status RunController(const ControllerArguments& arguments) {
@@ -71,12 +86,23 @@ Status RunController(const ControllerArguments& arguments) {
   if (arguments.formation.request.node_count > 0)
     options.formation = arguments.formation.BuildRequest();
   ASSIGN_OR_RETURN(const auto daemon, ClusterDaemon::Start(arguments.daemon, {}));
-  ASSIGN_OR_RETURN(options.controllers,
-                   ResolveControllers(arguments, daemon->GetAdvertisedAddress()));
+  const Address& own_address = daemon->GetAdvertisedAddress();
+  ASSIGN_OR_RETURN(const auto names, ResolveControllers(arguments, own_address));
+  options.controllers = ChooseAddresses(names, own_address);
   RETURN_IF_ERROR(ValidateControllerOptions(options));
   EventLoop& loop = daemon->GetLoop();
   ASSIGN_OR_RETURN(const auto store, OpenStateStore(loop, arguments));
   Controller controller(loop, *store, std::move(options));
+
+  const NameResolver resolver(names);
+  Handle refresh_timer;
+  const std::function<void()> refresh_controllers = [&] {
+    std::vector<Address> controllers = ChooseAddresses(resolver.GetNames(), own_address);
+    if (std::ranges::count(controllers, own_address) == 0) controllers.push_back(own_address);
+    controller.SetControllers(std::move(controllers));
+    refresh_timer = loop.StartTimer(kNameRefreshInterval, refresh_controllers);
+  };
+  refresh_controllers();
 
   bool is_done = false;
   for (const int signal_number : {SIGINT, SIGTERM}) {

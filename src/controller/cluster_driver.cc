@@ -128,6 +128,7 @@ void ClusterDriver::AdvanceGroups(bool may_start_changes) {
     QueueRequests(group);
   }
   SendQueuedRequests();
+  publisher_.PublishControllers(options_.controllers);
   publisher_.PublishNodes(registry_.ListCurrentNodes());
 
   if (std::exchange(holders_revision_, publisher_.GetGroupRevision()) !=

@@ -29,6 +29,11 @@ class Controller {
   PayloadReceiver HandleRequest(const IncomingMessage& message,
                                 std::shared_ptr<ReplyChannel> channel);
 
+  // Replaces ControllerOptions::controllers.
+  void SetControllers(std::vector<Address> addresses) {
+    options_.controllers = std::move(addresses);
+  }
+
   bool IsLeader() const;
   // Empty unless IsLeader().
   ClusterStatus GetStatus() const;

@@ -57,6 +57,10 @@ void MapPublisher::PublishNodes(std::vector<NodeInfo> nodes) {
   node_revisions_ = std::move(revisions);
 }
 
+void MapPublisher::PublishControllers(const std::vector<Address>& controllers) {
+  if (std::exchange(map_.controllers, controllers) != controllers) StartRevision();
+}
+
 void MapPublisher::PublishConfiguration(const GroupConfiguration& configuration) {
   if (configuration.epoch == map_.groups[configuration.group].epoch) return;
   map_.groups[configuration.group] = configuration;

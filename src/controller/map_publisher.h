@@ -24,6 +24,7 @@ class MapPublisher {
 
   // `nodes` is sorted by node_id.
   void PublishNodes(std::vector<NodeInfo> nodes);
+  void PublishControllers(const std::vector<Address>& controllers);
   // Does nothing if the map has this epoch.
   void PublishConfiguration(const GroupConfiguration& configuration);
   // Does nothing unless `level` exceeds that of the map.
