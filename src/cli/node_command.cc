@@ -31,7 +31,7 @@ struct NodeArguments {
   ClusterDaemonOptions daemon;
   NodeOptions node;
   std::string state_file;
-  Duration drain_timeout = 5min;
+  Duration drain_timeout = kDefaultDrainTimeout;
 };
 
 Status ValidateName(std::string_view option, const std::string& name) {
@@ -55,7 +55,8 @@ class ShutdownHandler {
       if (std::exchange(is_draining_, true)) return node_.GetMembership().EndDrain();
       spdlog::info("draining for at most {}", FormatDuration(drain_timeout));
       drain_timer_ = loop.StartTimer(drain_timeout, [this] { node_.GetMembership().EndDrain(); });
-      node_.GetMembership().StartDrain([this](const Status& status) { FinishDrain(status); });
+      node_.GetMembership().StartDrain([this](const Status& status) { FinishDrain(status); },
+                                       drain_timeout);
     });
     node.GetContext().dispatcher.RegisterHandler<ShutdownRequest>(
         [this, &loop](const ShutdownRequest& request, const Responder<ShutdownRequest>& responder) {

@@ -69,7 +69,7 @@ PlannerInput ChangeScheduler::BuildPlannerInput() const {
       // A small cluster keeps N for a while, in case the node is only restarting.
       counts_toward_slots = !node.is_superseded && !node.is_quarantined &&
                             node.suspicion < options_.failure_detection.replacement_timeout;
-    } else if (node.IsLeaving() && can_drain) {
+    } else if ((node.is_draining || node.has_drain_turn) && can_drain) {
       planned.disposition = NodeDisposition::kDraining;
       counts_toward_slots = false;
     }
@@ -181,7 +181,9 @@ std::optional<Proposal> ChangeScheduler::BuildProposal(GroupIndex group, NodeCou
   const bool have_all_reported = absl::c_all_of(proposal.members, has_reported);
   const auto admit_change = [&](const SlotChange& change) {
     if (driver.IsBound()) return false;
-    if (change.added && !(IsReachable(*change.added) && has_reported(*change.added))) return false;
+    if (change.added &&
+        !(IsReachable(*change.added) && registry_.GetNode(change.added->incarnation).has_map))
+      return false;
     if (change.reason == ChangeReason::kFailure) return true;
     // With at most m new members, the old ones are a quorum during the state transfer.
     if (change.reason == ChangeReason::kGrowth) {

@@ -52,6 +52,16 @@ TEST_F(FailureDetectionTest, ReplacesRestartedNodeWithinOneSecond) {
   EXPECT_EQ(GetStatus().nodes.size(), 24);
 }
 
+TEST_F(FailureDetectionTest, NodeGetsNoSlotUntilItHasTheMap) {
+  const Address address = AddNode().GetMember().address;
+  network.SetMessageFilter([address](const SentMessage& message) {
+    return MessageFault{.is_dropped = message.is_reply && message.destination == address};
+  });
+  network.RunFor(10s);
+  EXPECT_EQ(GetState(nodes.back()), NodeState::kJoining);
+  EXPECT_EQ(GetChangeCount(), 0);
+}
+
 TEST_F(FailureDetectionTest, SilentNodeIsAChunkSourceUntilItIsProvenDead) {
   options.failure_detection.dead_timeout = 30s;
   StartController(stored_state);

@@ -104,13 +104,14 @@ void NodeDiagnostics::UpdateHistories(std::span<RegisteredNode> nodes) {
 // A node that pauses answers its peers when it answers the controller, so within this time.
 bool NodeDiagnostics::IsUnreachableByPeers(const RegisteredNode& node) const {
   const FailureDetectionOptions& timeouts = options_.failure_detection;
-  return node.responsiveness.GetDelay() > timeouts.probe_delay + timeouts.replacement_timeout;
+  return node.IsReachable() &&
+         node.responsiveness.GetDelay() > timeouts.probe_delay + timeouts.replacement_timeout;
 }
 
 std::optional<NodeProblem> NodeDiagnostics::ChooseProblem(const RegisteredNode& node) const {
   if (node.is_superseded) return std::nullopt;
   if (node.is_unstable) return NodeProblem::kUnstable;
-  if (node.HasFailed(options_.failure_detection)) return std::nullopt;
+  if (node.HasFailed(options_.failure_detection) && !node.is_quarantined) return std::nullopt;
   if (node.responsiveness.IsSlow()) {
     return IsUnreachableByPeers(node) ? NodeProblem::kUnreachableByPeers : NodeProblem::kSlow;
   }

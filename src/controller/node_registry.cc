@@ -10,6 +10,9 @@ namespace {
 
 constexpr int kDeadRefusalCount = 3;
 constexpr size_t kMaxNameBytes = 255;
+// The inverse of the fraction of the nodes that drain at once after SIGTERM. A full cache evicts
+// that fraction of its objects, and no more if the nodes restart.
+constexpr size_t kDrainTurnDivisor = 8;
 
 }  // namespace
 
@@ -124,10 +127,24 @@ void NodeRegistry::RecordLiveness(RegisteredNode& node, const SelfReport& report
   node.refusal_count = 0;
   node.needs_probe = false;
   node.has_reported = true;
+  node.has_map |= report.cluster_id != ClusterId{};
   node.is_stopping |= report.is_stopping;
+  if (report.is_stopping && !node.has_drain_turn) {
+    node.has_drain_turn = !report.can_await_turn || IsDrainTurnFree();
+  }
   node.max_stripe_chunk_count = report.max_stripe_chunk_count;
   node.peer_delays = report.peer_delays;
   UpdateState(node);
+}
+
+bool NodeRegistry::IsDrainTurnFree() const {
+  size_t reachable_count = 0;
+  size_t turn_count = 0;
+  for (const RegisteredNode& node : nodes_) {
+    reachable_count += node.IsReachable();
+    turn_count += node.IsReachable() && node.has_drain_turn;
+  }
+  return turn_count * kDrainTurnDivisor < reachable_count;
 }
 
 void NodeRegistry::RecordCallFailure(IncarnationId incarnation) {

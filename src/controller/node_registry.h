@@ -72,6 +72,7 @@ class NodeRegistry {
   RegisteredNode* FindMutableNode(IncarnationId incarnation);
   Status ValidateNewNode(const NodeInfo& info) const;
   void RecordLiveness(RegisteredNode& node, const SelfReport& report);
+  bool IsDrainTurnFree() const;
   void MarkProvenDead(RegisteredNode& node);
   void StartProbe(const Address& address);
   void HandleProbeResponse(const Address& address, const Response<IdentifyRequest>& response);

@@ -18,8 +18,10 @@ struct RegisteredNode : StoredNode {
   // A call to the node failed, so its heartbeats count only after it has answered a probe.
   bool needs_probe = false;
   bool has_reported = false;  // In this term. Until then, its stored state may be outdated.
+  bool has_map = false;       // Only then can it complete a state transfer without the controller.
   bool is_joining = false;    // It has not yet received its share of the slots.
   bool is_stopping = false;
+  bool has_drain_turn = false;    // It is stopping, and its drain may proceed.
   bool is_declared_dead = false;  // By an operator, in this term.
   // A running or later incarnation has its node_id, so the map does not list it.
   bool is_superseded = false;

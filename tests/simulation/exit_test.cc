@@ -11,7 +11,8 @@ class ExitTest : public PopulatedClusterFixture {
   void StopNodes(size_t count, Duration interval = 0s) {
     for (size_t index = 0; index < count; ++index) {
       GetNode(index).node->GetMembership().StartDrain(
-          [this, index](const Status& status) { outcomes[index] = status.GetCode(); });
+          [this, index](const Status& status) { outcomes[index] = status.GetCode(); },
+          drain_timeout);
       GetNetwork().RunFor(interval);
     }
   }
@@ -23,6 +24,8 @@ class ExitTest : public PopulatedClusterFixture {
         exit_codes.push_back(code);
         restarts_nodes ? cluster->RestartNode(GetNode(index)) : GetNode(index).Crash();
       }
+      max_slot_count = std::max<uint32_t>(
+          max_slot_count, cluster->GetNodes().back().GetGroups().GetHeldGroups().size());
       return exit_codes.size() >= count;
     };
     WaitUntil(apply_exits, timeout);
@@ -35,6 +38,8 @@ class ExitTest : public PopulatedClusterFixture {
     RunExits(count, /*restarts_nodes=*/false, 2100ms);
   }
 
+  Duration drain_timeout = kDefaultDrainTimeout;
+  uint32_t max_slot_count = 0;  // Of the last node, during RunExits.
   std::map<size_t, StatusCode> outcomes;
   std::vector<StatusCode> exit_codes;
 };
@@ -49,6 +54,19 @@ TEST_F(ExitTest, RestartOfEveryNodeAtOnceLosesNothing) {
       EXPECT_EQ(exit_codes, std::vector(node_count, StatusCode::kOk));
       EXPECT_EQ(CountUnreadableObjects(), 0);
     }
+  }
+}
+
+TEST_F(ExitTest, DrainsTakeTurnsUnlessTheTimeoutIsShort) {
+  for (const Duration timeout : {5min, 0min}) {
+    drain_timeout = timeout;
+    exit_codes.clear();
+    StartCluster(40, /*group_count=*/30);
+    StopNodes(20);
+    RunExits(20, /*restarts_nodes=*/true);
+    EXPECT_EQ(exit_codes, std::vector(20, StatusCode::kOk));
+    // It starts with 12 slots, and has 24 without any of the stopping nodes.
+    EXPECT_EQ(max_slot_count <= 16, timeout > 0s) << max_slot_count;
   }
 }
 

@@ -46,7 +46,11 @@ void DrawMembership(Chooser& chooser, ControllerOptions& controller, MembershipO
       .probe_delay = 350ms,
       .unreachable_timeout = 200ms,
       .replacement_timeout = chooser.ChooseValue<Duration>({200ms, 200ms, 1s}),
-      .dead_timeout = chooser.ChooseValue<Duration>({1s, 4s})};
+      .dead_timeout = chooser.ChooseValue<Duration>({1s, 4s}),
+      .slow_timeout = 400ms,
+      .quarantine_timeout = chooser.ChooseValue<Duration>({600ms, 2s}),
+      .short_run_limit = 6s,
+      .min_stable_run = 1s};
   controller.tick_interval = 50ms;
   controller.call_timeout = 500ms;
   controller.store_interval = 100ms;
@@ -57,6 +61,7 @@ void DrawMembership(Chooser& chooser, ControllerOptions& controller, MembershipO
   node.heartbeat_interval = 200ms;
   node.drain_stall_timeout = chooser.ChooseValue<Duration>({500ms, 3s});
   node.retry_interval = 100ms;
+  node.ping_interval = chooser.ChooseValue<Duration>({400ms, 2s, 2s});
   node.heartbeat_timeout = 400ms;
   node.transfer_page_key_count = chooser.ChooseValue({1, 512});
 }

@@ -5,8 +5,10 @@
 #include <algorithm>
 
 #include "common/units.h"
+#include "node/maintenance/repair_queue.h"
 #include "node/membership/group_table.h"
 #include "node/node_options.h"
+#include "node/store/object_store.h"
 
 namespace stripecache {
 
@@ -17,7 +19,9 @@ ExitDrain::ExitDrain(NodeContext& context) : context_(context) {
       });
 }
 
-void ExitDrain::StartDrain(std::function<void(Status)> on_finished) {
+void ExitDrain::StartDrain(std::function<void(Status)> on_finished, Duration timeout) {
+  timeout_ = timeout;
+  deadline_ = context_.environment.GetTime() + timeout;
   has_started_ = true;
   on_finished_ = std::move(on_finished);
   RestartControllerTimer();
@@ -37,17 +41,31 @@ void ExitDrain::EndDrain() {
   });
 }
 
+bool ExitDrain::CanAwaitTurn() const {
+  if (!IsRunning()) return false;
+  constexpr int kCopyTimeMargin = 3;
+  Duration copy_time{0};
+  for (const GroupIndex group : context_.groups.GetHeldGroups()) {
+    const GroupSummary summary = context_.store.GetSummary(group);
+    if (summary.chunk_count == 0) continue;
+    copy_time += GetRepairCost(context_.options, 1, summary.chunk_bytes / summary.chunk_count) *
+                 static_cast<int64_t>(summary.chunk_count);
+  }
+  return deadline_ - context_.environment.GetTime() >
+         std::max(timeout_ / 2, kCopyTimeMargin * copy_time);
+}
+
 void ExitDrain::HandleHeartbeatReply(const HeartbeatReply& reply) {
   if (!IsRunning() || has_timed_out_) return;
   // A controller with an old or empty store may not know the node's groups yet.
   if (reply.is_drained && context_.groups.GetHeldGroups().empty()) return FinishDrain({});
   RestartControllerTimer();
-  if (reply.drain_refusal) return AwaitTurn(*reply.drain_refusal);
+  if (reply.drain_refusal) return StartChecks(*reply.drain_refusal);
   CancelChecks();
   has_claim_ = false;
 }
 
-void ExitDrain::AwaitTurn(std::string_view reason) {
+void ExitDrain::StartChecks(std::string_view reason) {
   if (check_) return;
   spdlog::warn("cannot drain: {}", reason);
   StartCheck();
@@ -104,7 +122,7 @@ void ExitDrain::ScheduleCheck(const std::string& obstacle) {
 void ExitDrain::RestartControllerTimer() {
   const Duration timeout = context_.options.membership.drain_stall_timeout;
   controller_timer_ = context_.environment.StartTimer(timeout, [this, timeout] {
-    AwaitTurn(fmt::format("no controller has answered for {}", FormatDuration(timeout)));
+    StartChecks(fmt::format("no controller has answered for {}", FormatDuration(timeout)));
   });
 }
 

@@ -23,16 +23,18 @@ class ExitDrain {
   explicit ExitDrain(NodeContext& context);
 
   // See the methods of MembershipService that have these names.
-  void StartDrain(std::function<void(Status)> on_finished);
+  void StartDrain(std::function<void(Status)> on_finished, Duration timeout);
   void EndDrain();
 
   bool HasStarted() const { return has_started_; }
   bool IsRunning() const { return on_finished_ != nullptr; }
+  // Whether a drain that starts later could still finish well within the timeout.
+  bool CanAwaitTurn() const;
   void HandleHeartbeatReply(const HeartbeatReply& reply);
 
  private:
   // Starts the checks for an exit without a drain, unless they are running.
-  void AwaitTurn(std::string_view reason);
+  void StartChecks(std::string_view reason);
   void StartCheck();
   void HandlePeerStates(const std::vector<ExitState>& peers);
   void HandleSurvey(const Result<RedundancySummary>& summary);
@@ -43,6 +45,8 @@ class ExitDrain {
 
   NodeContext& context_;
   std::function<void(Status)> on_finished_;
+  Duration timeout_{0};
+  TimePoint deadline_;
   bool has_started_ = false;
   bool has_timed_out_ = false;
   bool has_claim_ = false;

@@ -36,8 +36,8 @@ bool MembershipService::IsReady() const {
          });
 }
 
-void MembershipService::StartDrain(std::function<void(Status)> on_finished) {
-  drain_.StartDrain(std::move(on_finished));
+void MembershipService::StartDrain(std::function<void(Status)> on_finished, Duration timeout) {
+  drain_.StartDrain(std::move(on_finished), timeout);
   if (!context_.options.controllers.empty()) SendHeartbeat();
 }
 
@@ -58,7 +58,8 @@ SelfReport MembershipService::BuildReport() const {
           .max_stripe_chunk_count = static_cast<uint8_t>(context_.store.GetMaxStripeChunkCount()),
           .max_feature_level = kMaxFeatureLevel,
           .feature_level = context_.groups.GetFeatureLevel(),
-          .peer_delays = peers_.GetDelays()};
+          .peer_delays = peers_.GetDelays(),
+          .can_await_turn = drain_.CanAwaitTurn()};
 }
 
 const Address& MembershipService::GetControllerAddress() const {
@@ -72,9 +73,11 @@ void MembershipService::ScheduleHeartbeat(Duration delay) {
 void MembershipService::SendHeartbeat() {
   heartbeat_call_ = StartCall(
       context_.environment, GetControllerAddress(), HeartbeatRequest{BuildReport()},
-      [this](Response<HeartbeatRequest> response) {
+      [this, had_map = context_.groups.HasMap()](Response<HeartbeatRequest> response) {
         FinishHeartbeat(response.status.IsOk() ? ApplyHeartbeatReply(std::move(response.reply))
                                                : response.status);
+        // The controller assigns no slot until it knows that the node has the map.
+        if (!had_map && context_.groups.HasMap()) ScheduleHeartbeat(0s);
       });
   heartbeat_timer_ =
       context_.environment.StartTimer(context_.options.membership.heartbeat_timeout, [this] {

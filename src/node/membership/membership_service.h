@@ -13,6 +13,8 @@
 
 namespace stripecache {
 
+inline constexpr Duration kDefaultDrainTimeout = 5min;
+
 // Sends no heartbeats if NodeOptions::controllers is empty.
 class MembershipService {
  public:
@@ -23,8 +25,8 @@ class MembershipService {
 
   // Asks the controller to move the node's slots and chunks to other nodes, because the process is
   // about to exit. `on_finished` gets OK once the exit leaves every object readable, which may be
-  // inside this call. Call at most once.
-  void StartDrain(std::function<void(Status)> on_finished);
+  // inside this call. `timeout` is the time until the caller will call EndDrain. Call at most once.
+  void StartDrain(std::function<void(Status)> on_finished, Duration timeout = kDefaultDrainTimeout);
   // Makes `on_finished` run within two call timeouts, with kUnavailable if the exit may make an
   // object unreadable.
   void EndDrain() { drain_.EndDrain(); }
