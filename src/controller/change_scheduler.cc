@@ -187,7 +187,8 @@ std::optional<Proposal> ChangeScheduler::BuildProposal(GroupIndex group, NodeCou
     if (change.reason == ChangeReason::kFailure) return true;
     // With at most m new members, the old ones are a quorum during the state transfer.
     if (change.reason == ChangeReason::kGrowth) {
-      return !driver.IsChanging() && proposal.change_count < parameters_.parity_chunk_count;
+      return !driver.IsChanging() && proposal.change_count < parameters_.parity_chunk_count &&
+             absl::c_all_of(proposal.members, std::bind_front(&ChangeScheduler::IsReachable, this));
     }
     // Other changes move chunks, which a group does for one slot at a time.
     return is_idle && have_all_reported && proposal.change_count == 0 &&

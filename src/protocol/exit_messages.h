@@ -2,9 +2,10 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
+#include <vector>
 
-#include "placement/cluster_map.h"
-#include "protocol/rpc.h"
+#include "protocol/membership_messages.h"
 
 namespace stripecache {
 
@@ -25,8 +26,10 @@ struct ExitState {
   bool is_stopping = false;
   // The node may exit without a drain at any moment.
   bool has_claim = false;
+  // The groups in which it votes, in ascending order. Present if the request asks for them.
+  std::optional<std::vector<GroupEpoch>> votes;
 
-  STRIPECACHE_FIELDS(incarnation, is_stopping, has_claim)
+  STRIPECACHE_FIELDS(incarnation, is_stopping, has_claim, votes)
 };
 
 // Node to node, before an exit without a drain.
@@ -35,7 +38,9 @@ struct GetExitStateRequest {
   static constexpr Role kRole = Role::kNode;
   using Reply = ExitState;
 
-  STRIPECACHE_FIELDS()
+  bool lists_votes = false;
+
+  STRIPECACHE_FIELDS(lists_votes)
 };
 
 }  // namespace stripecache

@@ -208,8 +208,11 @@ struct GetRedundancyRequest {
   using Reply = RedundancySummary;
 
   std::vector<GroupReachability> groups;
+  // A group counts as unsurveyed unless the node has the request's epoch, and has merged the
+  // members' records in it.
+  bool requires_same_epoch = false;
 
-  STRIPECACHE_FIELDS(groups)
+  STRIPECACHE_FIELDS(groups, kAppended, requires_same_epoch)
 };
 
 // Recent rates in bytes per second, multiplied by the cluster's scale_divisor.

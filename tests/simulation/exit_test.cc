@@ -106,6 +106,19 @@ TEST_F(ExitTest, ExitWaitsForPausedHolders) {
   EXPECT_EQ(exit_codes, std::vector(1, StatusCode::kOk));
 }
 
+TEST_F(ExitTest, ExitWaitsForObjectsThatNeedDeadNodes) {
+  StartCluster(16);
+  for (size_t index = 1; index <= 4; ++index) GetNode(index).Crash();
+  GetNetwork().RunFor(30s);
+  StopNodes(1);
+  RunExits(1, /*restarts_nodes=*/false, 2min);
+  EXPECT_TRUE(exit_codes.empty());
+  for (size_t index = 1; index <= 4; ++index)
+    CallController(DeclareDeadRequest{{GetNode(index).id}});
+  RunExits(1, /*restarts_nodes=*/false, 1min);
+  EXPECT_EQ(exit_codes, std::vector(1, StatusCode::kOk));
+}
+
 TEST_F(ExitTest, IncompleteDrainSucceedsOnlyIfNoObjectIsLost) {
   for (const size_t count : {3, 4}) {
     exit_codes.clear();

@@ -20,7 +20,8 @@ RedundancyReporter::RedundancyReporter(NodeContext& context, SummaryLookup get_l
           return responder.SendError(MakeError(
               StatusCode::kOverloaded, "{} redundancy queries are running", kMaxQueryCount));
         }
-        const auto query = queries_.insert(queries_.end(), {responder, std::move(request.groups)});
+        const auto query = queries_.insert(
+            queries_.end(), {responder, std::move(request.groups), request.requires_same_epoch});
         query->timer = context_.environment.StartTimer(context_.options.maintenance.status_timeout,
                                                        [this, query] { FinishQuery(query); });
         AdvanceQuery(query);
@@ -30,7 +31,11 @@ RedundancyReporter::RedundancyReporter(NodeContext& context, SummaryLookup get_l
 void RedundancyReporter::AdvanceQuery(QueryIterator query) {
   while (!query->remaining_groups.empty() && query->surveys.size() < kMaxSurveyCountPerQuery) {
     const GroupReachability& reachability = query->remaining_groups.back();
-    if (const std::optional<RedundancySummary> summary = GetKnownSummary(reachability)) {
+    if (query->requires_same_epoch &&
+        (!get_last_summary_(reachability.group) ||
+         reachability.epoch != context_.groups.GetEpoch(reachability.group))) {
+      ++query->total.unsurveyed_group_count;
+    } else if (const std::optional<RedundancySummary> summary = GetKnownSummary(reachability)) {
       query->total.Add(*summary);
     } else {
       StartSurvey(query, reachability);
@@ -68,8 +73,13 @@ void RedundancyReporter::StartSurvey(QueryIterator query, const GroupReachabilit
   query->surveys.try_emplace(
       group, context_, group, std::move(nodes),
       GroupSurvey::Options{.call_timeout = context_.options.maintenance.status_timeout * 3 / 4},
-      [this, query, group](const SurveyResult& result) {
-        query->total.Add(result.summary);
+      [this, query, group, epoch = configuration.epoch](const SurveyResult& result) {
+        // A node that has left the group has discarded the records that it was surveying.
+        const bool is_outdated =
+            !context_.groups.IsVoter(group) ||
+            (query->requires_same_epoch && epoch != context_.groups.GetEpoch(group));
+        query->total.Add(is_outdated ? RedundancySummary{.unsurveyed_group_count = 1}
+                                     : result.summary);
         query->surveys.erase(group);
         AdvanceQuery(query);
       });

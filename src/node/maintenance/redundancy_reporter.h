@@ -21,6 +21,7 @@ class RedundancyReporter {
   struct Query {
     Responder<GetRedundancyRequest> responder;
     std::vector<GroupReachability> remaining_groups;
+    bool requires_same_epoch = false;
     std::map<GroupIndex, GroupSurvey> surveys;
     RedundancySummary total;
     Handle timer;

@@ -54,6 +54,8 @@ StripePlan PlanStripe(const Stripe& stripe, std::span<const Holding> holdings) {
       if (assign_if_free((chunk_count + offset) % kMaxSlotCount, index)) break;
     }
   }
+  // A move between voters could take a chunk of a degraded stripe to a member that has just failed.
+  if (static_cast<int>(plan.reachable_indexes.count()) < chunk_count) return plan;
   for (int index = 0; index < chunk_count; ++index) assign_if_free(index, index);
   return plan;
 }

@@ -1,5 +1,6 @@
 #include "node/membership/exit_check.h"
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
@@ -9,6 +10,25 @@
 #include "node/store/object_store.h"
 
 namespace stripecache {
+namespace {
+
+std::vector<GroupEpoch> ListHeldEpochs(const GroupTable& groups) {
+  std::vector<GroupEpoch> epochs;
+  for (const GroupIndex group : groups.GetHeldGroups())
+    epochs.push_back({group, groups.GetEpoch(group)});
+  return epochs;
+}
+
+bool HasVote(const ExitState& peer, const GroupConfiguration& configuration,
+             bool requires_same_epoch) {
+  if (!peer.votes) return true;  // A node of feature level 1 does not tell.
+  const auto vote =
+      std::ranges::lower_bound(*peer.votes, configuration.group, {}, &GroupEpoch::group);
+  return vote != peer.votes->end() && vote->group == configuration.group &&
+         (vote->epoch == configuration.epoch || !requires_same_epoch);
+}
+
+}  // namespace
 
 template <typename Request, typename Callback>
 void ExitCheck::AddCall(const Address& address, const Request& request, Callback on_response) {
@@ -32,41 +52,48 @@ void ExitCheck::FinishCalls() {
   std::exchange(on_calls_done_, nullptr)();
 }
 
-void ExitCheck::PollPeers(std::function<void(std::vector<ExitState>)> on_done) {
+void ExitCheck::PollPeers(bool lists_votes, std::function<void(std::vector<ExitState>)> on_done) {
+  polled_epochs_ = ListHeldEpochs(context_.groups);
   absl::flat_hash_set<IncarnationId> polled = {context_.self.incarnation};
   for (const GroupIndex group : context_.groups.GetHeldGroups()) {
     for (const auto& [incarnation, address] :
          GetChunkHolders(*context_.groups.GetConfiguration(group))) {
       if (!polled.insert(incarnation).second) continue;
-      AddCall(address, GetExitStateRequest{}, [this, expected = incarnation](const auto& response) {
-        if (response.status.IsOk() && response.reply.incarnation == expected) {
-          peers_.push_back(response.reply);
-        } else if (response.status.GetCode() == StatusCode::kInvalidArgument) {
-          peers_.push_back({expected});  // A node of feature level 1.
-        }
-      });
+      AddCall(address, GetExitStateRequest{lists_votes},
+              [this, expected = incarnation](const auto& response) {
+                if (response.status.IsOk() && response.reply.incarnation == expected) {
+                  peers_.push_back(response.reply);
+                } else if (response.status.GetCode() == StatusCode::kInvalidArgument) {
+                  peers_.push_back({expected});  // A node of feature level 1.
+                }
+              });
     }
   }
+  polled_count_ = calls_.size();
   WaitForResponses([this, on_done = std::move(on_done)] { on_done(std::move(peers_)); });
 }
 
 void ExitCheck::SurveyGroups(const std::vector<ExitState>& peers,
                              std::function<void(Result<RedundancySummary>)> on_done) {
-  absl::flat_hash_set<IncarnationId> remaining;
-  for (const ExitState& peer : peers) remaining.insert(peer.incarnation);
+  absent_count_ = polled_count_ - peers.size();
+  absl::flat_hash_map<IncarnationId, const ExitState*> remaining;
+  for (const ExitState& peer : peers) remaining[peer.incarnation] = &peer;
   ClusterMap map;
   size_t inquorate_group_count = 0;
   for (const GroupIndex group : context_.groups.GetHeldGroups()) {
     map.groups.push_back(context_.groups.CopyConfiguration(group));
-    inquorate_group_count += !HasQuorum(
-        map.groups.back(), [&](IncarnationId member) { return remaining.contains(member); });
+    inquorate_group_count += !HasQuorum(map.groups.back(), [&](IncarnationId member) {
+      return remaining.contains(member) &&
+             HasVote(*remaining[member], map.groups.back(), RequiresSameEpochs());
+    });
   }
 
   // With this node included, the coordinator of a healthy group answers from its last survey.
-  std::vector<IncarnationId> reachable(remaining.begin(), remaining.end());
-  reachable.push_back(context_.self.incarnation);
+  std::vector<IncarnationId> reachable = {context_.self.incarnation};
+  for (const ExitState& peer : peers) reachable.push_back(peer.incarnation);
   summary_ = {.unsurveyed_group_count = static_cast<uint32_t>(map.groups.size())};
-  for (const auto& [address, request] : PlanRedundancyRequests(map, reachable)) {
+  for (auto& [address, request] : PlanRedundancyRequests(map, reachable)) {
+    request.requires_same_epoch = RequiresSameEpochs();
     AddCall(address, request, [this, group_count = request.groups.size()](const auto& response) {
       if (!response.status.IsOk()) return;
       summary_.Add(response.reply);
@@ -78,19 +105,33 @@ void ExitCheck::SurveyGroups(const std::vector<ExitState>& peers,
   });
 }
 
+bool ExitCheck::RequiresSameEpochs() const {
+  return !is_final_ || absent_count_ >= context_.groups.GetParameters().parity_chunk_count;
+}
+
+bool ExitCheck::HasObjects() const {
+  return summary_.min_redundancy ||
+         std::ranges::any_of(context_.groups.GetHeldGroups(), [&](GroupIndex group) {
+           const GroupSummary local = context_.store.GetSummary(group);
+           return local.objects.object_count + local.chunk_count > 0;
+         });
+}
+
 Result<RedundancySummary> ExitCheck::EvaluateSurvey(size_t inquorate_group_count) const {
-  const bool has_objects =
-      summary_.min_redundancy ||
-      std::ranges::any_of(context_.groups.GetHeldGroups(), [&](GroupIndex group) {
-        const GroupSummary local = context_.store.GetSummary(group);
-        return local.objects.object_count + local.chunk_count > 0;
-      });
-  if (has_objects && inquorate_group_count > 0) {
+  if (HasObjects() && inquorate_group_count > 0) {
     return MakeError(StatusCode::kUnavailable, "{} groups have no quorum without this node",
                      inquorate_group_count);
   }
   if (summary_.min_redundancy.value_or(1) < 1) {
     return Status(StatusCode::kUnavailable, "some objects cannot lose another chunk");
+  }
+  if (summary_.lost_object_count > 0) {
+    return Status(
+        StatusCode::kUnavailable,
+        "some objects need dead nodes and this one; run `declare-dead` if those are gone");
+  }
+  if (RequiresSameEpochs() && polled_epochs_ != ListHeldEpochs(context_.groups)) {
+    return Status(StatusCode::kUnavailable, "the node's groups changed during the survey");
   }
   if (summary_.unsurveyed_group_count > 0) {
     return MakeError(StatusCode::kUnavailable, "the redundancy of {} groups is unknown",

@@ -15,25 +15,39 @@ namespace stripecache {
 // callbacks may destroy this object.
 class ExitCheck {
  public:
-  explicit ExitCheck(NodeContext& context) : context_(context) {}
+  // With `is_final`, the node exits whatever the result, and the drain may still be changing its
+  // groups. Such changes then fail the check only if m other holders are absent.
+  explicit ExitCheck(NodeContext& context, bool is_final = false)
+      : context_(context), is_final_(is_final) {}
 
-  // Passes on the states of the other holders of this node's groups that answer.
-  void PollPeers(std::function<void(std::vector<ExitState>)> on_done);
+  // Passes on the states of the other holders of this node's groups that answer. SurveyGroups
+  // requires `lists_votes`.
+  void PollPeers(bool lists_votes, std::function<void(std::vector<ExitState>)> on_done);
 
   // Surveys this node's groups as if only this node and `peers` were running. The result is
   // kUnavailable unless every object is readable from `peers` alone.
   void SurveyGroups(const std::vector<ExitState>& peers,
                     std::function<void(Result<RedundancySummary>)> on_done);
 
+  // Whether a member or source is absent from a survey of groups that have objects. A recent set
+  // may have a chunk there, although the survey has not seen its record yet.
+  bool HasAbsentHolder() const { return absent_count_ > 0 && HasObjects(); }
+
  private:
   template <typename Request, typename Callback>
   void AddCall(const Address& address, const Request& request, Callback on_response);
   void WaitForResponses(std::function<void()> on_done);
   void FinishCalls();
+  bool HasObjects() const;
+  bool RequiresSameEpochs() const;
   Result<RedundancySummary> EvaluateSurvey(size_t inquorate_group_count) const;
 
   NodeContext& context_;
+  const bool is_final_;
   std::vector<ExitState> peers_;
+  std::vector<GroupEpoch> polled_epochs_;
+  size_t polled_count_ = 0;
+  size_t absent_count_ = 0;
   RedundancySummary summary_;
   std::vector<Handle> calls_;
   size_t response_count_ = 0;

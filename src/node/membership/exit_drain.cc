@@ -14,8 +14,16 @@ namespace stripecache {
 
 ExitDrain::ExitDrain(NodeContext& context) : context_(context) {
   context.dispatcher.RegisterHandler<GetExitStateRequest>(
-      [this](GetExitStateRequest, const Responder<GetExitStateRequest>& responder) {
-        responder.SendReply({context_.self.incarnation, has_started_, has_claim_});
+      [this](GetExitStateRequest request, const Responder<GetExitStateRequest>& responder) {
+        ExitState state{context_.self.incarnation, has_started_, has_claim_};
+        if (request.lists_votes) {
+          state.votes.emplace();
+          for (const GroupIndex group : context_.groups.GetHeldGroups()) {
+            if (context_.groups.IsVoter(group))
+              state.votes->push_back({group, context_.groups.GetEpoch(group)});
+          }
+        }
+        responder.SendReply(state);
       });
 }
 
@@ -32,7 +40,8 @@ void ExitDrain::EndDrain() {
   if (!IsRunning() || std::exchange(has_timed_out_, true)) return;
   CancelChecks();
   has_claim_ = true;
-  check_.emplace(context_).PollPeers([this](std::vector<ExitState> peers) {
+  check_.emplace(context_, /*is_final=*/true);
+  check_->PollPeers(/*lists_votes=*/true, [this](std::vector<ExitState> peers) {
     // Their timeouts probably end at the same moment.
     std::erase_if(peers, std::mem_fn(&ExitState::is_stopping));
     check_->SurveyGroups(peers, [this](const Result<RedundancySummary>& summary) {
@@ -72,7 +81,8 @@ void ExitDrain::StartChecks(std::string_view reason) {
 }
 
 void ExitDrain::StartCheck() {
-  check_.emplace(context_).PollPeers(std::bind_front(&ExitDrain::HandlePeerStates, this));
+  check_.emplace(context_).PollPeers(/*lists_votes=*/has_claim_,
+                                     std::bind_front(&ExitDrain::HandlePeerStates, this));
 }
 
 void ExitDrain::HandlePeerStates(const std::vector<ExitState>& peers) {
@@ -98,7 +108,7 @@ void ExitDrain::HandleSurvey(const Result<RedundancySummary>& summary) {
     context_.environment.CountEvent("membership.exit_blocked");
     return ScheduleCheck(summary.GetStatus().GetMessage());
   }
-  if (summary->degraded_object_count == 0) return FinishDrain({});
+  if (summary->degraded_object_count == 0 && !check_->HasAbsentHolder()) return FinishDrain({});
   const TimePoint now = context_.environment.GetTime();
   if (summary->repair_backlog_bytes < lowest_backlog_bytes_) {
     context_.environment.CountEvent("membership.exit_awaited_repair");
@@ -108,7 +118,7 @@ void ExitDrain::HandleSurvey(const Result<RedundancySummary>& summary) {
   if (now - progress_time_ >= context_.options.membership.drain_stall_timeout) {
     return FinishDrain({});
   }
-  ScheduleCheck("some objects are degraded");
+  ScheduleCheck("repair has not finished");
 }
 
 void ExitDrain::ScheduleCheck(const std::string& obstacle) {
