@@ -29,6 +29,24 @@ Duration ReadThreadCpuTime() {
   return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
 }
 
+struct CallbackTimes {
+  uint64_t count = 0;
+  uint64_t count_over_2_ms = 0;
+  uint64_t count_over_5_ms = 0;
+  Duration longest{0};
+
+  void AddTime(Duration time) {
+    ++count;
+    count_over_2_ms += time > 2ms ? 1 : 0;
+    count_over_5_ms += time > 5ms ? 1 : 0;
+    longest = std::max(longest, time);
+  }
+  std::string FormatSummary() const {
+    return fmt::format("{} callbacks, {} over 2 ms, {} over 5 ms, longest {:.2f} ms", count,
+                       count_over_2_ms, count_over_5_ms, 1000 * ToSeconds(longest));
+  }
+};
+
 class CallbackBenchmark {
  public:
   explicit CallbackBenchmark(const BenchmarkOptions& options)
@@ -39,11 +57,12 @@ class CallbackBenchmark {
                   .controller = {.max_slot_count = options.node_count}}) {}
 
   void RunPhases() {
+    // A real node runs tasks on other threads.
+    network_.SetTaskListener([this] { start_time_ = ReadThreadCpuTime(); });
     network_.RunFor(10s);
     FillNode();
     const TimePoint expiry_time = network_.GetTime() + kTimeToLive;
-    fmt::print(
-        "| phase | callbacks | over 2 ms | over 5 ms | longest, ms | keys after | GB after |\n");
+    fmt::print("The node has {} keys.\n", node_.node->GetStatistics().record_count);
     MeasurePhase("eviction", [&] { WriteObjects(); });
     MeasurePhase("prefix deletion", [&] {
       RunOperation<BulkDeleteOperation>(RunOperation<ListOperation>(std::string("deleted/")));
@@ -132,16 +151,20 @@ class CallbackBenchmark {
   }
 
   void RunUntil(absl::FunctionRef<bool()> condition, Duration timeout) {
-    Duration start = ReadThreadCpuTime();
+    start_time_ = ReadThreadCpuTime();
     network_.RunUntil(
         [&] {
           const Duration now = ReadThreadCpuTime();
-          const Duration time = now - std::exchange(start, now);
-          if (network_.GetLastEventTarget() != &client_.process) {
-            ++times_.count;
-            times_.count_over_2_ms += time > 2ms ? 1 : 0;
-            times_.count_over_5_ms += time > 5ms ? 1 : 0;
-            times_.longest = std::max(times_.longest, time);
+          const Duration time = now - std::exchange(start_time_, now);
+          const SimulatedProcess* process = network_.GetLastEventTarget();
+          if (process == node_.process) {
+            times_.AddTime(time);
+            // Runs are deterministic, so an event that is slow in only one of them was interrupted.
+            if (time > 5ms)
+              fmt::print("  event {} took {:.2f} ms\n", network_.GetEventCount(),
+                         1000 * ToSeconds(time));
+          } else if (process != &client_.process) {
+            other_times_.AddTime(time);
           }
           return condition();
         },
@@ -150,22 +173,15 @@ class CallbackBenchmark {
 
   // Includes the background work of the next 30 s.
   void MeasurePhase(std::string_view name, absl::FunctionRef<void()> start_phase) {
-    times_ = {};
+    times_ = other_times_ = {};
     start_phase();
     RunFor(30s);
     const NodeStatistics statistics = node_.node->GetStatistics();
-    fmt::print("| {} | {} | {} | {} | {:.2f} | {} | {:.2f} |\n", name, times_.count,
-               times_.count_over_2_ms, times_.count_over_5_ms, 1000 * ToSeconds(times_.longest),
-               statistics.record_count, static_cast<double>(statistics.resident_bytes) / 1e9);
+    fmt::print("{}: {}; then {} keys in {:.2f} GB\n  other daemons: {}\n", name,
+               times_.FormatSummary(), statistics.record_count,
+               static_cast<double>(statistics.resident_bytes) / 1e9, other_times_.FormatSummary());
     std::fflush(stdout);
   }
-
-  struct CallbackTimes {
-    uint64_t count = 0;
-    uint64_t count_over_2_ms = 0;
-    uint64_t count_over_5_ms = 0;
-    Duration longest{0};
-  };
 
   const BenchmarkOptions options_;
   SimulatedCluster cluster_;
@@ -173,6 +189,8 @@ class CallbackBenchmark {
   SimulatedNode& node_ = cluster_.GetNodes()[0];
   SimulatedClient& client_ = cluster_.AddClient();
   CallbackTimes times_;
+  CallbackTimes other_times_;
+  Duration start_time_{0};  // Of the current callback.
 };
 
 void AddRunCommand(Command& program) {

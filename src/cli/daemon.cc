@@ -174,6 +174,9 @@ Status ClusterDaemon::ServeRequests(RequestCallback request_callback,
     snapshot.AddGauge("connections", "Open connections", loop_->GetConnectionCount());
     snapshot.AddCounter("network_sent_bytes_total", "Bytes written to sockets",
                         loop_->GetSentBytes());
+    snapshot.AddGauge("longest_stall_seconds",
+                      "Longest time between two polls of the sockets in the last 90 s",
+                      ToSeconds(loop_->GetLongestStall()));
     snapshot.AddEventCounters(loop_->GetCounters());
     return snapshot;
   };

@@ -23,13 +23,12 @@ void DiscardPages(MutableByteSpan bytes) {
 // counts only that part. MADV_COLD splits each huge page of which `bytes` maps only a part.
 void SplitHugePages(MutableByteSpan bytes) { AdviseKernel(bytes, MADV_COLD); }
 
-// Populating at once keeps the committed size equal to the resident size.
+}  // namespace
+
 void PopulatePages(MutableByteSpan bytes) {
   const size_t page_bytes = getpagesize();
   for (size_t offset = 0; offset < bytes.size(); offset += page_bytes) bytes[offset] = {};
 }
-
-}  // namespace
 
 Arena::Arena(uint64_t capacity_bytes, uint64_t region_bytes, uint64_t alignment,
              uint64_t min_usable_bytes)
@@ -226,16 +225,30 @@ void Arena::RemoveHole(Extent hole) {
   usable_holes_.erase(hole);
 }
 
-void Arena::CommitRegion() {
+Extent Arena::TakeRegion() {
   if (released_regions_.empty()) {
     released_regions_.emplace_back(regions_.size() * region_bytes_, region_bytes_);
     regions_.emplace_back();
   }
   const Extent region = released_regions_.back();
-  PopulatePages(GetBytes(region));
   released_regions_.pop_back();
   committed_bytes_ += region_bytes_;
+  return region;
+}
+
+void Arena::CommitRegion() {
+  const Extent region = TakeRegion();
+  // Populating at once keeps the committed size equal to the resident size.
+  PopulatePages(GetBytes(region));
   AddHole(region);
+}
+
+MutableByteSpan Arena::ReserveRegion() {
+  return GetBytes(reserved_regions_.emplace_back(TakeRegion()));
+}
+
+void Arena::AddReservedRegions() {
+  for (const Extent region : std::exchange(reserved_regions_, {})) AddHole(region);
 }
 
 void Arena::ReleaseRegion(Extent region) {

@@ -24,6 +24,9 @@ inline uint64_t SubtractSaturating(uint64_t left, uint64_t right) {
   return left > right ? left - right : 0;
 }
 
+// Makes `bytes`, which must be unused, resident.
+void PopulatePages(MutableByteSpan bytes);
+
 // A byte range inside one region of an arena. Extents order by offset.
 class Extent {
  public:
@@ -86,6 +89,12 @@ class Arena {
     return {base_ + extent.GetOffset(), extent.GetSize()};
   }
   Extent GetExtent(ByteSpan bytes) const { return Extent(bytes.data() - base_, bytes.size()); }
+
+  // Commits a region without populating it. It takes no allocation until AddReservedRegions.
+  // Requires: the capacity allows it.
+  MutableByteSpan ReserveRegion();
+  void AddReservedRegions();
+  bool HasReservedRegions() const { return !reserved_regions_.empty(); }
 
   // Releases empty regions while more than `max_free_bytes` are free.
   void ReleaseEmptyRegions(uint64_t max_free_bytes);
@@ -151,6 +160,8 @@ class Arena {
   void RemoveHole(Extent hole);
   // Returns the number of the region's holes.
   size_t SetEvacuating(size_t region_index, bool is_evacuating);
+  // Counts a region as committed, and returns it.
+  Extent TakeRegion();
   void CommitRegion();
   void ReleaseRegion(Extent region);
   // Replaces the mapping, which must be unused.
@@ -170,6 +181,7 @@ class Arena {
   uint64_t fragment_bytes_ = 0;
   std::vector<Region> regions_;
   std::vector<Extent> released_regions_;
+  std::vector<Extent> reserved_regions_;
   std::deque<size_t> regions_to_split_;
   std::optional<RegionUpdate> region_update_;
   size_t evacuating_region_count_ = 0;

@@ -160,6 +160,35 @@ void MemoryPool::DecayAllocationRate() {
   }
 }
 
+std::vector<MutableByteSpan> MemoryPool::ReserveRegions() {
+  constexpr size_t kMaxRegionCount = 2;
+  constexpr uint64_t kMaxFreeBytes = 128 * kMiB;
+  const std::lock_guard lock(mutex_);
+  std::vector<MutableByteSpan> regions;
+  for (Tier* tier : {&small_, &large_}) {
+    Arena& arena = tier->arena;
+    const Tier& other = tier == &small_ ? large_ : small_;
+    const uint64_t other_bytes = std::max(GetClaimedBytes(other), other.arena.GetCommittedBytes());
+    while (regions.size() < kMaxRegionCount &&
+           arena.GetFreeBytes() + arena.GetRegionBytes() <=
+               std::min(GetSlackBytes(*tier), kMaxFreeBytes) &&
+           arena.GetCommittedBytes() + arena.GetRegionBytes() + other_bytes <= limit_bytes_) {
+      regions.push_back(arena.ReserveRegion());
+    }
+  }
+  return regions;
+}
+
+void MemoryPool::AddReservedRegions() {
+  const std::lock_guard lock(mutex_);
+  for (Tier* tier : {&small_, &large_}) tier->arena.AddReservedRegions();
+}
+
+bool MemoryPool::HasReservedRegions() const {
+  const std::lock_guard lock(mutex_);
+  return small_.arena.HasReservedRegions() || large_.arena.HasReservedRegions();
+}
+
 void MemoryPool::RetryHugePageSplits() {
   const std::lock_guard lock(mutex_);
   large_.arena.RetryHugePageSplits();
@@ -329,15 +358,19 @@ uint64_t MemoryPool::GetExcessBytes(const Tier& tier) const {
 
 // Holes that uploads will soon fill are not worth a compaction: 0.25% stay, and up to 2% more under
 // writes.
-uint64_t MemoryPool::GetRetainedFreeBytes(const Tier& tier) const {
+uint64_t MemoryPool::GetSlackBytes(const Tier& tier) const {
   const uint64_t allocated_bytes = tier.arena.GetAllocatedBytes();
+  return allocated_bytes / 400 +
+         std::min({tier.recently_allocated_bytes, allocated_bytes / 50, max_retained_bytes_});
+}
+
+uint64_t MemoryPool::GetRetainedFreeBytes(const Tier& tier) const {
   // What a compaction cannot fit into fragments needs new regions, for which a full pool has no
   // room.
   const uint64_t room_bytes =
       SubtractSaturating(limit_bytes_, GetClaimedBytes(small_) + GetClaimedBytes(large_));
   return std::min(
-      allocated_bytes / 400 + SubtractSaturating(tier.arena.GetFragmentBytes(), room_bytes / 4) +
-          std::min({tier.recently_allocated_bytes, allocated_bytes / 50, max_retained_bytes_}),
+      SubtractSaturating(tier.arena.GetFragmentBytes(), room_bytes / 4) + GetSlackBytes(tier),
       tier.arena.GetFreeBytes() - GetExcessBytes(tier));
 }
 

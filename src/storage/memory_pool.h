@@ -75,6 +75,11 @@ class MemoryPool : public std::enable_shared_from_this<MemoryPool> {
   void DecayAllocationRate();
   // Limits that free memory to `size_bytes` in each tier.
   void SetMaxRetainedBytes(uint64_t size_bytes) { max_retained_bytes_ = size_bytes; }
+  // Returns a few regions that the next allocations are likely to need. Any thread may populate
+  // them, after which the caller calls AddReservedRegions.
+  std::vector<MutableByteSpan> ReserveRegions();
+  void AddReservedRegions();
+  bool HasReservedRegions() const;
   // See Arena::RetryHugePageSplits.
   void RetryHugePageSplits();
   // Returns a bounded amount of surplus empty regions to the operating system, and whether any.
@@ -136,6 +141,8 @@ class MemoryPool : public std::enable_shared_from_this<MemoryPool> {
   uint64_t GetClaimedBytes(const Tier& tier) const;
   // What `tier` can and must release to satisfy the limit and the other tier's claim.
   uint64_t GetExcessBytes(const Tier& tier) const;
+  // The free memory that `tier` keeps for the next writes.
+  uint64_t GetSlackBytes(const Tier& tier) const;
   uint64_t GetRetainedFreeBytes(const Tier& tier) const;
   std::optional<ExtentList> AllocateExtents(Tier& tier, uint64_t size, uint64_t min_extent_bytes,
                                             uint64_t limit_bytes);

@@ -556,8 +556,9 @@ TimePoint SimulatedProcess::GetLastReceiveTime(const Address& address) {
 Handle SimulatedProcess::StartTasks(size_t task_count, std::function<void(size_t)> task,
                                     std::function<void()> on_done) {
   return StartTimer(network_.DrawDuration(0s, network_.options_.max_task_time),
-                    [task_count, task = std::move(task), on_done = std::move(on_done)] {
+                    [this, task_count, task = std::move(task), on_done = std::move(on_done)] {
                       for (size_t index = task_count; index > 0; --index) task(index - 1);
+                      if (network_.task_listener_) network_.task_listener_();
                       on_done();
                     });
 }

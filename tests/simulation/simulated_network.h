@@ -110,6 +110,8 @@ class SimulatedNetwork {
   uint64_t GetEventCount() const { return next_id_; }
   // Returns the process of the last event, if it had one.
   const SimulatedProcess* GetLastEventTarget() const { return last_event_target_; }
+  // `listener` runs between the tasks of each StartTasks call and its callback.
+  void SetTaskListener(std::function<void()> listener) { task_listener_ = std::move(listener); }
   NetworkOptions& GetOptions() { return options_; }
 
   uint64_t DrawInteger(uint64_t minimum, uint64_t maximum);  // Both bounds are inclusive.
@@ -222,6 +224,7 @@ class SimulatedNetwork {
   std::map<std::pair<Address, Address>, std::optional<ConnectionError>> blocked_links_;
   std::set<Address> isolated_addresses_;
   MessageFilter filter_;
+  std::function<void()> task_listener_;
 };
 
 // The outcome of SimulatedProcess::CallAndWait.

@@ -19,6 +19,7 @@
 #include "net/loop/call_table.h"
 #include "net/loop/callback_queue.h"
 #include "net/loop/job_table.h"
+#include "net/loop/stall_meter.h"
 #include "net/loop/timer_queue.h"
 
 namespace stripecache {
@@ -101,6 +102,7 @@ class EpollEventLoop final : public EventLoop {
     return {counters_.begin(), counters_.end()};
   }
   uint64_t GetSentBytes() const override { return context_.sent_bytes; }
+  Duration GetLongestStall() const override { return stalls_.GetLongestStall(); }
   uint64_t GetBufferedBytes() const override { return context_.buffered_bytes; }
   size_t GetConnectionCount() const override { return connections_.GetConnectionCount(); }
 
@@ -129,6 +131,7 @@ class EpollEventLoop final : public EventLoop {
   absl::flat_hash_map<std::string_view, uint64_t> counters_;  // Guarded by counter_mutex_.
   uint64_t last_id_ = kNoticeId;
   TimerQueue timers_;
+  StallMeter stalls_;
   ConnectionContext context_;
   ConnectionTable connections_;
   CallTable calls_;
@@ -274,11 +277,13 @@ void EpollEventLoop::HandleSocketEvents(Duration timeout) {
   std::array<epoll_event, kMaxEventsPerWait> events;
   timespec wait_time = ToTimespec(timeout);
   int event_count = 0;
+  stalls_.RecordPoll(GetTime());
   while ((event_count =
               epoll_pwait2(epoll_.Get(), events.data(), events.size(), &wait_time, nullptr)) < 0) {
     CHECK(errno == EINTR, "{}", MakeSystemError("epoll_pwait2").GetMessage());
     wait_time = {};
   }
+  stalls_.RecordWakeup(GetTime());
   size_t connection_event_count = 0;
   for (const epoll_event& event : std::span(events).first(event_count)) {
     if (event.data.ptr == &callback_queue_) {

@@ -91,6 +91,8 @@ class EventLoop : public Environment {
   virtual std::map<std::string, uint64_t> GetCounters() const = 0;
   // Returns the bytes written to all sockets.
   virtual uint64_t GetSentBytes() const = 0;
+  // See StallMeter.
+  virtual Duration GetLongestStall() const = 0;
   // Returns the heap memory of all connections and their queues. Payloads are borrowed and are not
   // included.
   virtual uint64_t GetBufferedBytes() const = 0;

@@ -134,6 +134,7 @@ Result<std::shared_ptr<ChunkBuffer>> ObjectStore::AllocateChunk(uint64_t size_by
     buffer = pool_->AllocateBuffer(size_bytes);
   }
   if (!buffer) budget_.RecordRejection(size_bytes);
+  prefaulter_.ReplenishPool();
   ReclaimMemory();
   if (buffer) return buffer;
   environment_.CountEvent("store.chunk_rejected");

@@ -14,6 +14,7 @@
 #include "node/store/grace_queue.h"
 #include "node/store/group_store_map.h"
 #include "node/store/memory_budget.h"
+#include "node/store/prefaulter.h"
 #include "protocol/record.h"
 #include "protocol/storage_messages.h"
 #include "storage/chunk_buffer.h"
@@ -168,6 +169,7 @@ class ObjectStore {
   GroupStoreMap groups_{*pool_, totals_};
   MemoryBudget budget_{options_, *pool_, totals_};
   Compactor compactor_{environment_, *pool_, groups_, budget_};
+  Prefaulter prefaulter_{environment_, *pool_, budget_};
   GraceQueue grace_queue_;
   std::function<void()> on_deficit_;
   double turnovers_ = 0;
