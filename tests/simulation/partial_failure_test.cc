@@ -103,6 +103,15 @@ TEST_F(PartialFailureTest, NodeThatIsMostlyPausedIsNamedAndReplaced) {
   }
 }
 
+TEST_F(PartialFailureTest, LongPausesAreNamedInAnyPhaseOfThePings) {
+  for (seed = 1; seed <= 30; ++seed) {
+    SCOPED_TRACE(seed);
+    StartCluster(8, /*group_count=*/1);
+    PauseRepeatedly(7s, 15s);
+    ExpectProblemOfFirstNode(NodeProblem::kSlow);
+  }
+}
+
 TEST_F(PartialFailureTest, NodeWithShortDelaysIsOnlyNamed) {
   StartCluster(20);
   PauseRepeatedly(100ms, 15s);

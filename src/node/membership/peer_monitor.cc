@@ -11,7 +11,8 @@ namespace {
 constexpr size_t kObserverCount = 5;
 // Unreachable successors are pinged too, but do not count as the observers of later ones.
 constexpr size_t kMaxPeerCount = 2 * kObserverCount;
-// A slow peer is pinged this much more often, so that the end of a pause shows soon.
+// A recently slow peer is pinged this much more often, so that the end of a pause and the start of
+// the next one show soon.
 constexpr int kSlowPeerRateFactor = 8;
 
 }  // namespace
@@ -76,11 +77,13 @@ void PeerMonitor::SendPing(Peer& peer) {
         if (!response.status.IsOk() && response.status.GetCode() != StatusCode::kInvalidArgument) {
           return;
         }
+        const TimePoint now = context_.environment.GetTime();
         peer.round_trips[peer.reply_count++ % peer.round_trips.size()] =
-            context_.environment.GetTime() - *std::exchange(peer.unanswered_since, std::nullopt);
+            now - *std::exchange(peer.unanswered_since, std::nullopt);
         if (std::ranges::max(peer.round_trips) >= kMinSlowDelay) {
-          SchedulePing(peer, interval / kSlowPeerRateFactor);
+          peer.frequent_ping_end_time = now + interval;
         }
+        if (now < peer.frequent_ping_end_time) SchedulePing(peer, interval / kSlowPeerRateFactor);
       });
 }
 

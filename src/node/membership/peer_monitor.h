@@ -27,6 +27,7 @@ class PeerMonitor {
     Address address;
     std::array<Duration, 3> round_trips{};
     size_t reply_count = 0;
+    TimePoint frequent_ping_end_time;
     std::optional<TimePoint> unanswered_since;
     Handle call;
     Handle timer;
