@@ -88,7 +88,8 @@ INSTANTIATE_TEST_SUITE_P(ConnectionErrors, PartitionTest,
 
 TEST_F(OutageTest, PauseBeyondEveryTimeoutLosesNothingAndCausesNoSurveys) {
   for (size_t index = 0; index < kAbsentCount; ++index) GetNode(index).process->Pause();
-  GetNetwork().RunFor(3min);
+  // With N lowered, the chunks reach their new positions in up to 26 rounds.
+  GetNetwork().RunFor(8min);
   const size_t unreadable_count = CountUnreadableObjects();
   EXPECT_GT(unreadable_count, 0);
   EXPECT_EQ(SumRedundancy().degraded_object_count, unreadable_count);
