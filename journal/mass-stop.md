@@ -17,6 +17,23 @@ three drained in 34 s. None of 6,917 gets missed.
 A turn lasts as long as the repair of one node. With much data, `--drain-timeout` can therefore end before
 all turns have, and the remaining nodes exit with 3.
 
+## Defects of the first check
+
+50,000 simulator seeds found that the check accepted lossy exits in three ways:
+
+- The surveying member left the group during the survey, and reported its now empty store.
+- Objects that waited for `dead` nodes were ignored, although those nodes were only paused or firewalled.
+- A member counted toward the quorum while its state transfer was still running.
+
+After the fixes, 20,000 seeds lost no object.
+
+## Drains that are possible
+
+Draining 20 of 40 nodes at once doubles the slots of the others, so a full cache evicts half of its
+objects, even if the 20 are only restarting. With turns of an eighth of the nodes, `ExitTest` sees a
+remaining node go from 12 groups to at most 16. Turns alone would be worse for large nodes, whose drain
+takes most of the timeout, so a node stops waiting in time.
+
 ## Stopping everything
 
 Treating SIGTERM of all nodes as a request to discard the cache was rejected: a configuration tool that
