@@ -76,7 +76,8 @@ void AddGrowthCommand(Command& parent, const std::shared_ptr<ClusterArguments>& 
 void AddFaultCommand(Command& parent, const std::shared_ptr<ClusterArguments>& arguments) {
   Command command = AddDirectoryCommand(parent, "fault", "Inject or end a fault", *arguments);
   command
-      .AddOption("ACTION", &arguments->fault_name, "pause, resume, kill, restart, isolate or heal")
+      .AddOption("ACTION", &arguments->fault_name,
+                 "pause, resume, kill, restart, isolate, heal, reload or crash")
       .SetRequired();
   const Option node = command.AddOption("--node", &arguments->daemon_index, "Index of the node")
                           .SetValueName("INDEX");

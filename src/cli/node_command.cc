@@ -5,6 +5,7 @@
 #include <csignal>
 
 #include "cli/daemon.h"
+#include "cli/node_reloader.h"
 #include "cli/subcommands.h"
 #include "common/text.h"
 #include "common/units.h"
@@ -31,6 +32,7 @@ struct NodeArguments {
   ClusterDaemonOptions daemon;
   NodeOptions node;
   std::string state_file;
+  Duration crash_retention = 1min;
   Duration drain_timeout = kDefaultDrainTimeout;
 };
 
@@ -93,7 +95,19 @@ class ShutdownHandler {
   Handle exit_timer_;
 };
 
+// Checks the last step of a start that can fail. The running node has the present metrics port.
+Status FinishReloadTrial(const ReloadRequest& reload, const DaemonOptions& options,
+                         const ClusterDaemon& daemon) {
+  if (options.metrics_address != reload.options.metrics_address) {
+    RETURN_IF_ERROR(StartMetricsServer(options, daemon.GetCredentials(), [] {
+                      return Status(StatusCode::kNotReady, "the node is reloading");
+                    }).GetStatus());
+  }
+  return ConfirmReloadTrial();
+}
+
 Status RunNode(const NodeArguments& arguments) {
+  ASSIGN_OR_RETURN(std::optional<ReloadRequest> reload, ReceiveReloadRequest());
   NodeOptions options = arguments.node;
   RETURN_IF_ERROR(ValidateName("--id", options.node_id));
   RETURN_IF_ERROR(ValidateName("--rack", options.rack));
@@ -106,6 +120,7 @@ Status RunNode(const NodeArguments& arguments) {
   options.controllers = controllers.GetAddresses();
   options.membership.resolve_controllers = [&controllers] { return controllers.GetAddresses(); };
   EventLoopOptions loop_options;
+  if (reload) loop_options.listener_descriptor = reload->listener_descriptor;
   loop_options.max_buffered_bytes =
       std::min(loop_options.max_buffered_bytes, options.memory_bytes / kTransportMemoryDivisor);
   ASSIGN_OR_RETURN(const auto daemon, ClusterDaemon::Start(arguments.daemon, loop_options));
@@ -117,14 +132,25 @@ Status RunNode(const NodeArguments& arguments) {
   options.storage.read_resident_bytes = ReadResidentBytes;
   spdlog::info("node {} in rack {} has a memory limit of {}", options.node_id, options.rack,
                FormatSize(options.memory_bytes));
-  ASSIGN_OR_RETURN(
-      const auto state_store,
-      OpenNodeStateFile(daemon->GetLoop(),
-                        arguments.state_file.empty()
-                            ? fmt::format("stripecache-node-{}.membership", address_text)
-                            : arguments.state_file));
+  const ReloadedOptions reloaded_options{
+      options.node_id, arguments.daemon.listen_address, address_text,
+      arguments.state_file.empty() ? fmt::format("stripecache-node-{}.membership", address_text)
+                                   : arguments.state_file,
+      arguments.daemon.metrics_address};
+  ASSIGN_OR_RETURN(const auto state_store,
+                   OpenNodeStateFile(daemon->GetLoop(), reloaded_options.state_file));
   options.membership.state_store = state_store.get();
-  Node node(daemon->GetLoop(), std::move(options));
+  if (reload) RETURN_IF_ERROR(ValidateReloadedOptions(reload->options, reloaded_options));
+  if (reload && reload->is_trial) return FinishReloadTrial(*reload, arguments.daemon, *daemon);
+
+  Predecessor predecessor = ConnectToPredecessor(daemon->GetListenAddress());
+  if (reload) predecessor.snapshot = std::move(reload->snapshot);
+  Node node(daemon->GetLoop(), std::move(options), std::exchange(predecessor, {}));
+  MemoryKeeper keeper(daemon->GetListenAddress(), arguments.crash_retention,
+                      std::bind_front(&Node::WriteInventory, &node));
+  if (const Status status = keeper.StartProcess(); !status.IsOk()) {
+    spdlog::warn("a crash will lose this node's chunks: {}", status.GetMessage());
+  }
 
   RequestCallback handle_request = std::bind_front(&Node::HandleRequest, &node);
   NodeMetrics metrics(node);
@@ -132,6 +158,7 @@ Status RunNode(const NodeArguments& arguments) {
     handle_request = std::bind_front(&NodeMetrics::HandleTimedRequest, &metrics);
   }
   ShutdownHandler shutdown(daemon->GetLoop(), node, arguments.drain_timeout);
+  NodeReloader reloader(daemon->GetLoop(), node, keeper, reloaded_options, reload);
   RETURN_IF_ERROR(daemon->ServeRequests(
       std::move(handle_request), [&metrics] { return metrics.CollectSnapshot(); },
       [&shutdown] { return shutdown.GetOutcome().has_value(); }));
@@ -155,6 +182,8 @@ void AddNodeCommand(Command& program) {
       .AddOption("--state-file", &arguments->state_file,
                  "Where the node keeps its membership; default stripecache-node-ADDRESS.membership")
       .SetValueName("FILE");
+  command.AddOption("--crash-retention", &arguments->crash_retention,
+                    "How long the memory of a crashed node waits for its restart");
   command.AddOption("--drain-timeout", &arguments->drain_timeout,
                     "Limit on the drain after SIGTERM; 0 stops without a drain");
   command.AddSizeOption(

@@ -84,6 +84,22 @@ PlannerInput ChangeScheduler::BuildPlannerInput() const {
   return input;
 }
 
+SlotPlan ChangeScheduler::PlanInheritedSlots(std::vector<std::vector<Member>>& groups) const {
+  SlotPlan plan(groups.size());
+  for (GroupIndex group = 0; group < groups.size(); ++group) {
+    for (Member& member : groups[group]) {
+      const std::optional<Member> owner = registry_.FindChunkOwner(member);
+      if (!owner || owner == member || absl::c_linear_search(groups[group], *owner)) continue;
+      const RegisteredNode& node = registry_.GetNode(owner->incarnation);
+      if (node.has_reported && node.IsReachable() && !node.IsLeaving() && !node.is_unstable &&
+          !registry_.NeedsReplacement(owner->incarnation)) {
+        plan[group].push_back({ChangeReason::kFailure, std::exchange(member, *owner), owner});
+      }
+    }
+  }
+  return plan;
+}
+
 void ChangeScheduler::UpdatePlan() {
   PlannerInput input = BuildPlannerInput();
   if (input == planned_input_) return;
@@ -91,7 +107,11 @@ void ChangeScheduler::UpdatePlan() {
   groups.reserve(drivers_.size());
   for (const GroupDriver& driver : drivers_)
     groups.push_back(ListMembers(driver.GetTargetMembers()));
+  const SlotPlan inherited = PlanInheritedSlots(groups);
   plan_ = PlanSlotChanges(input, groups, environment_.GetRandom());
+  for (GroupIndex group = 0; group < plan_.size(); ++group) {
+    plan_[group].insert(plan_[group].begin(), inherited[group].begin(), inherited[group].end());
+  }
   planned_input_ = std::move(input);
   pending_slot_counts_.clear();
   for (const std::vector<SlotChange>& changes : plan_) {

@@ -48,6 +48,8 @@ class ChangeScheduler {
   using NodeCounts = absl::flat_hash_map<IncarnationId, int>;
 
   PlannerInput BuildPlannerInput() const;
+  // Gives the slots of dead members to the nodes that have their chunks, also in `groups`.
+  SlotPlan PlanInheritedSlots(std::vector<std::vector<Member>>& groups) const;
   // Returns how many more slots each node may start to receive for rebalancing.
   NodeCounts ComputeRebalanceQuotas() const;
   // Returns how many more slots each draining node may start to give up.

@@ -102,8 +102,10 @@ void ClusterDriver::AdoptConfigurations(std::vector<GroupConfiguration> configur
 void ClusterDriver::ReleaseChunkSources(const ReleaseSourcesNotice& notice) {
   const GroupIndex group = notice.group.group;
   if (group < drivers_.size() && drivers_[group].GetConfiguration().epoch == notice.group.epoch &&
-      drivers_[group].RemoveChunkSources(
-          [&](IncarnationId source) { return absl::c_linear_search(notice.sources, source); })) {
+      drivers_[group].UpdateChunkSources([&](const Member& source) {
+        return absl::c_linear_search(notice.sources, source.incarnation) ? std::nullopt
+                                                                         : std::optional(source);
+      })) {
     environment_.CountEvent("controller.source_released");
     QueueRequests(group);
     SendQueuedRequests();
@@ -143,7 +145,7 @@ void ClusterDriver::AdvanceGroups(bool may_start_changes) {
 }
 
 void ClusterDriver::StartChanges() {
-  const auto is_dead = std::bind_front(&NodeRegistry::IsProvenDead, &registry_);
+  const auto find_owner = std::bind_front(&NodeRegistry::FindChunkOwner, &registry_);
   scheduler_.UpdatePlan();
   for (const Proposal& proposal : scheduler_.TakeProposals()) {
     GroupDriver& driver = drivers_[proposal.group];
@@ -152,11 +154,11 @@ void ClusterDriver::StartChanges() {
     if (driver.HasInheritedChange()) environment_.CountEvent("controller.change_inherited");
     if (driver.IsBound()) environment_.CountEvent("controller.accepted_change_inherited");
     driver.ProposeMembers(proposal.members, ChooseQuorumSize(proposal.members.size(), parameters_),
-                          is_dead);
+                          find_owner);
     RegisterHolders(driver.GetConfiguration());
   }
   for (GroupDriver& driver : drivers_) {
-    if (driver.RemoveChunkSources(is_dead))
+    if (driver.UpdateChunkSources(find_owner))
       environment_.CountEvent("controller.dead_source_removed");
   }
   scheduler_.UpdatePlan();
@@ -176,8 +178,8 @@ void ClusterDriver::AdvanceGroup(GroupIndex group, bool must_await_failed_member
     return (!must_await_failed_members && has_failed(member)) ||
            CountMembers(current, has_failed) >= GetIntersectionSize(current);
   };
-  while (
-      driver.AdvanceChange(is_exempt, std::bind_front(&NodeRegistry::IsProvenDead, &registry_))) {
+  while (driver.AdvanceChange(is_exempt, std::bind_front(&NodeRegistry::IsProvenDead, &registry_),
+                              std::bind_front(&NodeRegistry::FindChunkOwner, &registry_))) {
     if (driver.IsPublishable()) {
       publisher_.PublishConfiguration(driver.GetConfiguration());
     } else {

@@ -92,8 +92,8 @@ bool GroupDriver::HaveEnoughMerged(IncarnationPredicate is_proven_dead) const {
                                             merged_count + dead_count >= next.quorum_size);
 }
 
-bool GroupDriver::AdvanceChange(IncarnationPredicate is_exempt,
-                                IncarnationPredicate is_proven_dead) {
+bool GroupDriver::AdvanceChange(IncarnationPredicate is_exempt, IncarnationPredicate is_proven_dead,
+                                ChunkOwnerFinder find_owner) {
   const MemberSet& current = configuration_.current;
   const size_t intersection_size = GetIntersectionSize(current);
   if (!is_publishable_) {
@@ -117,7 +117,7 @@ bool GroupDriver::AdvanceChange(IncarnationPredicate is_exempt,
 
   GroupConfiguration successor{configuration_.group, GetDecisionEpoch(), configuration_.generation,
                                next};
-  CarryOverChunkSources(successor, is_proven_dead);
+  CarryOverChunkSources(successor, find_owner);
   // A quorum of `next` has promised this term. If the proposal is this term's own, no lower term
   // has known it as chosen, so those promises already cover the next change.
   is_promised_ = !is_bound_;
@@ -136,7 +136,7 @@ Epoch GroupDriver::GetDecisionEpoch() const {
 }
 
 void GroupDriver::ProposeMembers(const std::vector<Member>& members, uint8_t quorum_size,
-                                 IncarnationPredicate is_dead) {
+                                 ChunkOwnerFinder find_owner) {
   CHECK(CanPropose() && (!is_bound_ || members == ListMembers(*configuration_.next)), "group {}",
         configuration_.group);
   GroupConfiguration successor{configuration_.group, GetAmendmentEpoch(), configuration_.generation,
@@ -147,19 +147,19 @@ void GroupDriver::ProposeMembers(const std::vector<Member>& members, uint8_t quo
     successor.next->slots.push_back(retained != nullptr ? *retained
                                                         : Slot{member, successor.epoch});
   }
-  CarryOverChunkSources(successor, is_dead);
+  CarryOverChunkSources(successor, find_owner);
   StartEpoch(std::move(successor));
 }
 
-bool GroupDriver::RemoveChunkSources(IncarnationPredicate is_removed) {
-  const auto matches = [&](const Member& source) { return is_removed(source.incarnation); };
+bool GroupDriver::UpdateChunkSources(ChunkOwnerFinder find_owner) {
+  const auto is_unchanged = [&](const Member& source) { return find_owner(source) == source; };
   if (!is_promised_ || configuration_.next ||
-      absl::c_none_of(configuration_.chunk_sources, matches)) {
+      absl::c_all_of(configuration_.chunk_sources, is_unchanged)) {
     return false;
   }
-  GroupConfiguration successor = configuration_;
-  successor.epoch = GetAmendmentEpoch();
-  std::erase_if(successor.chunk_sources, matches);
+  GroupConfiguration successor{configuration_.group, GetAmendmentEpoch(), configuration_.generation,
+                               configuration_.current};
+  CarryOverChunkSources(successor, find_owner);
   StartEpoch(std::move(successor));
   return true;
 }
@@ -185,10 +185,13 @@ void GroupDriver::StartReset(GroupConfiguration reset) {
 }
 
 void GroupDriver::CarryOverChunkSources(GroupConfiguration& successor,
-                                        IncarnationPredicate is_dead) const {
+                                        ChunkOwnerFinder find_owner) const {
   for (const Member& holder : GetChunkHolders(configuration_)) {
-    if (FindSlot(successor, holder.incarnation) == nullptr && !is_dead(holder.incarnation)) {
-      successor.chunk_sources.push_back(holder);
+    if (FindSlot(successor, holder.incarnation) != nullptr) continue;
+    const std::optional<Member> owner = find_owner(holder);
+    if (owner && FindSlot(successor, owner->incarnation) == nullptr &&
+        !absl::c_linear_search(successor.chunk_sources, *owner)) {
+      successor.chunk_sources.push_back(*owner);
     }
   }
 }

@@ -12,6 +12,9 @@ namespace stripecache {
 
 using IncarnationPredicate = absl::FunctionRef<bool(IncarnationId)>;
 
+// Returns the node that has the chunks of a member or chunk source, unless they are gone.
+using ChunkOwnerFinder = absl::FunctionRef<std::optional<Member>(const Member&)>;
+
 // The members of `current` choose their successors by single-decree Paxos: Q of them promise the
 // term, and S accept the proposal. Performs no I/O: the caller sends the configuration to each node
 // for which NeedsRequest holds, and passes on the reports.
@@ -50,14 +53,16 @@ class GroupDriver {
   void RecordWitnessPromises(IncarnationPredicate has_witness);
   // Takes the next step that the reports allow, and returns whether there was one. A change waits
   // for the state transfer of each new member that does not satisfy `is_exempt`.
-  bool AdvanceChange(IncarnationPredicate is_exempt, IncarnationPredicate is_proven_dead);
+  bool AdvanceChange(IncarnationPredicate is_exempt, IncarnationPredicate is_proven_dead,
+                     ChunkOwnerFinder find_owner);
 
   // Publishes a joint configuration, superseding any earlier one. Requires CanPropose, and the
   // members of `next` if IsBound.
   void ProposeMembers(const std::vector<Member>& members, uint8_t quorum_size,
-                      IncarnationPredicate is_dead);
-  // Returns whether it started an epoch without the chunk sources that satisfy `is_removed`.
-  bool RemoveChunkSources(IncarnationPredicate is_removed);
+                      ChunkOwnerFinder find_owner);
+  // Returns whether it started an epoch in which `find_owner` has replaced or removed chunk
+  // sources.
+  bool UpdateChunkSources(ChunkOwnerFinder find_owner);
   // Returns an empty generation on `members`, whose join epochs it sets.
   GroupConfiguration BuildReset(MemberSet members, WallTime now, uint64_t random) const;
   // Requires that the witnesses of the present configuration have accepted `reset`.
@@ -72,7 +77,7 @@ class GroupDriver {
   Epoch GetAmendmentEpoch() const;
   Epoch GetDecisionEpoch() const;
   // Lists the present voters and chunk sources that have no slot in `successor` as its sources.
-  void CarryOverChunkSources(GroupConfiguration& successor, IncarnationPredicate is_dead) const;
+  void CarryOverChunkSources(GroupConfiguration& successor, ChunkOwnerFinder find_owner) const;
   void StartEpoch(GroupConfiguration successor);
 
   GroupConfiguration configuration_;

@@ -47,6 +47,17 @@ bool NodeRegistry::NeedsReplacement(IncarnationId incarnation) const {
   return HasFailed(incarnation) || GetNode(incarnation).is_quarantined;
 }
 
+std::optional<Member> NodeRegistry::FindChunkOwner(const Member& holder) const {
+  if (!IsProvenDead(holder.incarnation)) return holder;
+  for (const RegisteredNode& node : nodes_) {
+    if (node.may_have_inherited_chunks && !node.is_proven_dead &&
+        node.info.member.address == holder.address) {
+      return node.info.member;
+    }
+  }
+  return std::nullopt;
+}
+
 bool NodeRegistry::IsGroupChanging(const GroupConfiguration& configuration) const {
   return configuration.next ||
          absl::c_any_of(configuration.chunk_sources, [&](const Member& source) {
@@ -127,6 +138,7 @@ void NodeRegistry::RecordLiveness(RegisteredNode& node, const SelfReport& report
   node.refusal_count = 0;
   node.needs_probe = false;
   node.has_reported = true;
+  node.may_have_inherited_chunks = report.has_inherited_chunks;
   node.has_map |= report.cluster_id != ClusterId{};
   node.is_stopping |= report.is_stopping;
   if (report.is_stopping && !node.has_drain_turn) {

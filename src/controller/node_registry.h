@@ -36,6 +36,9 @@ class NodeRegistry {
   // Whether the node has failed or is quarantined.
   bool NeedsReplacement(IncarnationId incarnation) const;
   bool IsProvenDead(IncarnationId incarnation) const { return GetNode(incarnation).is_proven_dead; }
+  // Returns `holder` unless it is proven dead, and otherwise any node that has inherited its
+  // chunks.
+  std::optional<Member> FindChunkOwner(const Member& holder) const;
   // Whether the group is joint or has a working chunk source. The other sources can stay for an
   // unlimited time, so nothing may wait for their release.
   bool IsGroupChanging(const GroupConfiguration& configuration) const;

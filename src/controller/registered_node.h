@@ -21,8 +21,9 @@ struct RegisteredNode : StoredNode {
   bool has_map = false;       // Only then can it complete a state transfer without the controller.
   bool is_joining = false;    // It has not yet received its share of the slots.
   bool is_stopping = false;
-  bool has_drain_turn = false;    // It is stopping, and its drain may proceed.
-  bool is_declared_dead = false;  // By an operator, in this term.
+  bool may_have_inherited_chunks = true;  // From its last report.
+  bool has_drain_turn = false;            // It is stopping, and its drain may proceed.
+  bool is_declared_dead = false;          // By an operator, in this term.
   // A running or later incarnation has its node_id, so the map does not list it.
   bool is_superseded = false;
   uint8_t max_stripe_chunk_count = 0;

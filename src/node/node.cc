@@ -12,23 +12,27 @@
 #include "node/maintenance/maintenance_service.h"
 #include "node/membership/group_table.h"
 #include "node/membership/membership_service.h"
+#include "node/reload/memory_handover.h"
 #include "node/store/object_store.h"
 
 namespace stripecache {
 
 struct Node::Components {
-  Components(Environment& environment, NodeOptions node_options)
+  Components(Environment& environment, NodeOptions node_options, const Predecessor& predecessor)
       : options(std::move(node_options)),
-        self{IncarnationId{std::max<uint64_t>(environment.GetRandom(), 1)},
-             options.advertised_address},
         store(environment, options),
+        handover(environment, store, predecessor, [this] { maintenance.VerifyAllChunks(); }),
+        self{handover.IsReload() ? *Deserialize<IncarnationId>(predecessor.snapshot)
+                                 : IncarnationId{std::max<uint64_t>(environment.GetRandom(), 1)},
+             options.advertised_address},
         context{environment, options, self, dispatcher, groups, store} {}
 
   const NodeOptions options;
+  ObjectStore store;
+  MemoryHandover handover;
   const Member self;
   Dispatcher dispatcher;
   GroupTable groups{self};
-  ObjectStore store;
   NodeContext context;
   uint64_t request_count = 0;
 
@@ -45,8 +49,18 @@ struct Node::Components {
       context, uploads, std::bind_front(&MembershipService::ReportReleasableSources, &membership)};
 };
 
-Node::Node(Environment& environment, NodeOptions options)
-    : components_(std::make_unique<Components>(environment, std::move(options))) {
+Node::Node(Environment& environment, NodeOptions options, const Predecessor& predecessor)
+    : components_(std::make_unique<Components>(environment, std::move(options), predecessor)) {
+  ConfigurationService& configurations = components_->membership.GetConfigurations();
+  if (components_->handover.IsReload()) {
+    ByteReader reader(std::string_view(predecessor.snapshot).substr(sizeof(IncarnationId)));
+    const bool is_valid = configurations.RestoreSnapshot(reader) &&
+                          components_->leases.RestoreSnapshot(reader) &&
+                          components_->accesses.RestoreSnapshot(reader);
+    CHECK(is_valid, "the snapshot does not have handover format {}", kHandoverFormat);
+  } else {
+    configurations.InheritGroups(components_->handover.GetClusterId());
+  }
   components_->dispatcher.RegisterHandler<GetStatisticsRequest>(
       [this](GetStatisticsRequest, const Responder<GetStatisticsRequest>& responder) {
         responder.SendReply(GetStatistics());
@@ -71,6 +85,23 @@ MembershipService& Node::GetMembership() { return components_->membership; }
 MaintenanceService& Node::GetMaintenance() { return components_->maintenance; }
 
 const UploadTracker& Node::GetUploads() const { return components_->uploads; }
+
+void Node::WriteInventory(const InventoryWriter& writer) const {
+  MemoryHandover::WriteInventory(
+      writer, components_->membership.GetConfigurations().GetInheritedGroups().GetClusterId(),
+      components_->store);
+}
+
+std::string Node::EncodeSnapshot() const {
+  ByteWriter writer;
+  writer.WriteFields(components_->self.incarnation);
+  components_->membership.GetConfigurations().WriteSnapshot(writer);
+  components_->leases.WriteSnapshot(writer);
+  components_->accesses.WriteSnapshot(writer);
+  return writer.TakeBytes();
+}
+
+bool Node::HasAllMemory() const { return components_->handover.IsFinished(); }
 
 NodeStatistics Node::GetStatistics() const {
   const GroupTable& groups = components_->groups;

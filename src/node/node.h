@@ -6,19 +6,22 @@
 #include "net/environment.h"
 #include "node/node_context.h"
 #include "node/node_options.h"
+#include "node/reload/predecessor.h"
 #include "protocol/storage_messages.h"
 
 namespace stripecache {
 
+class InventoryWriter;
 class MaintenanceService;
 class MembershipService;
 class UploadTracker;
 
-// Each instance is a new incarnation. Only the thread that runs `environment` may use it.
+// A new incarnation, unless it continues from a snapshot.
+// Only the thread that runs `environment` may use it.
 class Node {
  public:
   // Starts the services. `environment` must outlive the node.
-  Node(Environment& environment, NodeOptions options);
+  Node(Environment& environment, NodeOptions options, const Predecessor& predecessor = {});
   ~Node();
 
   // The RequestCallback of the node's listener.
@@ -30,6 +33,13 @@ class Node {
   MembershipService& GetMembership();
   const UploadTracker& GetUploads() const;
   NodeStatistics GetStatistics() const;
+
+  // These two produce the next process's Predecessor. WriteInventory neither allocates nor locks.
+  void WriteInventory(const InventoryWriter& writer) const;
+  // Requires HasAllMemory.
+  std::string EncodeSnapshot() const;
+  // False while some chunks are still in the predecessor's memory.
+  bool HasAllMemory() const;
 
  private:
   struct Components;

@@ -50,12 +50,14 @@ struct SelfReport {
   FeatureLevel max_feature_level = FeatureLevel::kLevel1;  // The highest that it implements.
   FeatureLevel feature_level = FeatureLevel::kLevel1;      // Of its map.
   std::vector<PeerDelay> peer_delays;
+  // It has chunks from the previous incarnation at its address, in groups that do not yet name it.
+  bool has_inherited_chunks = false;
   // A stopping node has the time to wait until others have drained.
   bool can_await_turn = false;
 
   STRIPECACHE_FIELDS(node, cluster_id, promised_term, map_version, is_stopping,
                      max_stripe_chunk_count, kAppended, max_feature_level, feature_level,
-                     peer_delays, can_await_turn)
+                     peer_delays, can_await_turn, has_inherited_chunks)
 };
 
 struct HeartbeatReply {

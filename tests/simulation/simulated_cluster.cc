@@ -1,6 +1,7 @@
 #include "simulation/simulated_cluster.h"
 
 #include "placement/configuration.h"
+#include "simulation/simulated_predecessor.h"
 
 namespace stripecache {
 
@@ -13,6 +14,11 @@ bool SimulatedNode::IsChunkIntact(GroupIndex group, const ChunkInfo& chunk) cons
 void SimulatedNode::Crash() {
   process->Crash();
   node.reset();
+}
+
+Predecessor SimulatedNode::StopWithMemory(bool is_reload) {
+  process->Crash();
+  return MakePredecessor(std::move(node), is_reload);
 }
 
 void SimulatedController::Crash() {
@@ -89,20 +95,20 @@ SimulatedNode& SimulatedCluster::AddNode() {
   return nodes_.back();
 }
 
-void SimulatedCluster::RestartNode(SimulatedNode& node) {
+void SimulatedCluster::RestartNode(SimulatedNode& node, const Predecessor& predecessor) {
   node.Crash();
   node.process = &network_.RestartProcess(*node.process);
-  StartNode(node);
+  StartNode(node, predecessor);
 }
 
-void SimulatedCluster::StartNode(SimulatedNode& node) {
+void SimulatedCluster::StartNode(SimulatedNode& node, const Predecessor& predecessor) {
   NodeOptions options = options_.node;
   options.node_id = node.id;
   options.rack = node.rack;
   options.advertised_address = node.process->GetAddress();
   options.membership.state_store = &node.state_file;
   node.state_file.process = node.process;
-  node.node = std::make_unique<Node>(*node.process, std::move(options));
+  node.node = std::make_unique<Node>(*node.process, std::move(options), predecessor);
   node.member = node.node->GetContext().self;
   node.process->ServeRequests(*node.node);
 }

@@ -47,6 +47,8 @@ struct SimulatedNode {
   GroupPage ReadGroup(GroupIndex group) const { return GetStore().ReadPage(group, "", SIZE_MAX); }
   bool IsChunkIntact(GroupIndex group, const ChunkInfo& chunk) const;
   void Crash();
+  // Crashes the process, and returns the argument for RestartNode. A reload requires HasAllMemory.
+  Predecessor StopWithMemory(bool is_reload);
 };
 
 // The latest controller at one address.
@@ -104,7 +106,7 @@ class SimulatedCluster {
   void LogStores() const;
 
   SimulatedNode& AddNode();
-  void RestartNode(SimulatedNode& node);
+  void RestartNode(SimulatedNode& node, const Predecessor& predecessor = {});
   // Returns null unless the incarnation is running or paused.
   SimulatedNode* FindNode(IncarnationId incarnation);
   // The new controller never forms a cluster.
@@ -126,7 +128,7 @@ class SimulatedCluster {
   }
 
  private:
-  void StartNode(SimulatedNode& node);
+  void StartNode(SimulatedNode& node, const Predecessor& predecessor = {});
   void StartController(SimulatedController& controller, bool is_elected);
 
   SimulatedClusterOptions options_;

@@ -92,7 +92,8 @@ Status KillDaemons(const std::vector<LocalDaemon>& daemons) {
   std::vector<ProcessId> processes(daemons.size());
   std::transform(daemons.begin(), daemons.end(), processes.begin(),
                  [](const LocalDaemon& daemon) { return daemon.process; });
-  return KillProcesses(processes);
+  RETURN_IF_ERROR(KillProcesses(processes));
+  return KillProcesses(FindSessionProcesses(processes, "memory-keeper"));
 }
 
 // The wait is short, because the init process of some containers never reaps.
@@ -213,6 +214,7 @@ Status SignalDaemon(const ClusterDirectory& directory, const LocalDaemon& daemon
   if (fault == Fault::kHeal) unlink(directory.GetIsolationPath(daemon).c_str());
   const int signal_number = fault == Fault::kPause    ? SIGSTOP
                             : fault == Fault::kResume ? SIGCONT
+                            : fault == Fault::kReload ? SIGHUP
                                                       : SIGUSR1;
   const Status status = SendSignal(daemon.process, signal_number);
   return status.IsOk() ? status
@@ -222,13 +224,14 @@ Status SignalDaemon(const ClusterDirectory& directory, const LocalDaemon& daemon
 }  // namespace
 
 Result<Fault> ParseFault(std::string_view name) {
-  static constexpr auto kNames =
-      std::to_array<std::string_view>({"pause", "resume", "kill", "restart", "isolate", "heal"});
+  static constexpr auto kNames = std::to_array<std::string_view>(
+      {"pause", "resume", "kill", "restart", "isolate", "heal", "reload", "crash"});
   const auto* match = std::find(kNames.begin(), kNames.end(), name);
   if (match != kNames.end()) return static_cast<Fault>(match - kNames.begin());
-  return MakeError(StatusCode::kInvalidArgument,
-                   "{} is not a fault: expected pause, resume, kill, restart, isolate or heal",
-                   QuoteText(name));
+  return MakeError(
+      StatusCode::kInvalidArgument,
+      "{} is not a fault: expected pause, resume, kill, restart, isolate, heal, reload or crash",
+      QuoteText(name));
 }
 
 LocalCluster::LocalCluster(ClusterDirectory directory, ClusterDescription description)
@@ -322,10 +325,15 @@ Status LocalCluster::InjectFault(Fault fault, bool is_node, int index) {
         ValidateRange(is_node ? "the node index" : "the controller index", index, 0, count - 1));
     daemon = select_daemon(description_);
   }
-  if (fault != Fault::kRestart) return SignalDaemon(directory_, daemon, fault);
+  if (fault == Fault::kReload && !is_node) {
+    return {StatusCode::kInvalidArgument, "only a node can reload; restart the controller instead"};
+  }
+  if (fault != Fault::kRestart && fault != Fault::kCrash)
+    return SignalDaemon(directory_, daemon, fault);
 
   return UpdateDescription([&](ClusterDescription& description) -> Status {
-    RETURN_IF_ERROR(KillDaemons({select_daemon(description)}));
+    RETURN_IF_ERROR(fault == Fault::kCrash ? KillProcesses({&select_daemon(description).process, 1})
+                                           : KillDaemons({select_daemon(description)}));
     unlink(directory_.GetIsolationPath(daemon).c_str());
     // Another process on the port would be mistaken for the daemon.
     ASSIGN_OR_RETURN(const Address address, ResolveAddress(daemon.address));

@@ -16,13 +16,15 @@ namespace stripecache {
 enum class Fault {
   kPause,    // SIGSTOP.
   kResume,   // SIGCONT.
-  kKill,     // SIGKILL. Returns when the process has exited.
+  kKill,     // SIGKILL. Returns when the process has exited and its memory is free.
   kRestart,  // Kills the process if it runs, and returns when a new one listens on its address.
   kIsolate,  // The process keeps running, but no message reaches it or leaves it.
   kHeal,     // Ends isolation.
+  kReload,   // SIGHUP, for a node.
+  kCrash,    // Like kRestart, but the new process of a node inherits the chunks.
 };
 
-// Parses "pause", "resume", "kill", "restart", "isolate" or "heal".
+// Parses the lower-case name of a fault, such as "pause".
 Result<Fault> ParseFault(std::string_view name);
 
 // Thread-safe, and several processes may open one directory. The daemons outlive this object and

@@ -1,6 +1,7 @@
 #include "local_cluster/process.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <poll.h>
@@ -11,6 +12,7 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <set>
 
 #include "common/file.h"
 #include "common/file_descriptor.h"
@@ -134,6 +136,28 @@ std::optional<int> WaitForExitCode(const ProcessId& process, Duration timeout) {
 
 bool IsProcessReaped(const ProcessId& process) {
   return process.start_stamp.empty() || ReadStartStamp(process.pid) != process.start_stamp;
+}
+
+std::vector<ProcessId> FindSessionProcesses(std::span<const ProcessId> leaders,
+                                            std::string_view name) {
+  std::set<pid_t> sessions;
+  for (const ProcessId& leader : leaders) {
+    const std::string stamp = ReadStartStamp(leader.pid);
+    if (leader.pid > 0 && (stamp.empty() || stamp == leader.start_stamp))
+      sessions.insert(leader.pid);
+  }
+  std::vector<ProcessId> processes;
+  for (const auto& entry : std::filesystem::directory_iterator("/proc")) {
+    pid_t pid = 0;
+    if (!absl::SimpleAtoi(entry.path().filename().native(), &pid) ||
+        !sessions.contains(getsid(pid))) {
+      continue;
+    }
+    const Result<std::string> command = ReadFile(entry.path() / "comm");
+    if (command.IsOk() && TrimWhitespace(*command) == name)
+      processes.push_back({pid, ReadStartStamp(pid)});
+  }
+  return processes;
 }
 
 Status KillProcesses(std::span<const ProcessId> processes) {

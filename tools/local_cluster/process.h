@@ -51,6 +51,11 @@ std::optional<int> WaitForExitCode(const ProcessId& process, Duration timeout);
 // it.
 bool IsProcessReaped(const ProcessId& process);
 
+// Returns the processes called `name` in the sessions that `leaders` started, which may have
+// exited.
+std::vector<ProcessId> FindSessionProcesses(std::span<const ProcessId> leaders,
+                                            std::string_view name);
+
 // Sends SIGKILL to those of `processes` that are running, and waits until all have exited.
 Status KillProcesses(std::span<const ProcessId> processes);
 

@@ -46,6 +46,7 @@ Status ConfigurationService::ApplyMapUpdate(MapUpdate update) {
     RETURN_IF_ERROR(ValidateClusterParameters(update.parameters));
     table_.SetParameters(update.parameters);
     durable_.JoinCluster(update.parameters.cluster_id);
+    inherited_.JoinCluster(update.parameters.cluster_id, context_.store);
   } else if (update.parameters != table_.GetParameters()) {
     return {StatusCode::kNotMember, "the controller sent the map of another cluster"};
   }
@@ -185,6 +186,10 @@ void ConfigurationService::InstallConfiguration(GroupConfiguration configuration
   if (!table_.HasGroup(group) || configuration.epoch <= table_.GetEpoch(group)) return;
   encoded_map_.clear();
   transfers_.erase(group);
+  // The map of an old store may be from before the predecessor had its slot.
+  if (!FindNewerConfiguration({group, configuration.epoch})) {
+    inherited_.ApplyConfiguration(configuration, context_);
+  }
   durable_.RecordConfiguration(configuration);
   // Once S members have accepted a proposal, every later term repeats it. A different proposal
   // therefore proves that the accepted one was not chosen.

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "node/membership/durable_state.h"
+#include "node/membership/inherited_groups.h"
 #include "node/membership/state_transfer.h"
 #include "node/node_context.h"
 #include "protocol/membership_messages.h"
@@ -27,6 +28,13 @@ class ConfigurationService {
 
   // Fails with kNotMember if `update` is from another cluster, or with kInvalidArgument.
   Status ApplyMapUpdate(MapUpdate update);
+
+  const InheritedGroups& GetInheritedGroups() const { return inherited_; }
+  // Call at most one of these, directly after construction.
+  void InheritGroups(ClusterId cluster_id) { inherited_ = {cluster_id, context_.store}; }
+  [[nodiscard]] bool RestoreSnapshot(ByteReader& reader);
+
+  void WriteSnapshot(ByteWriter& writer) const;
 
  private:
   struct Fetch {
@@ -64,6 +72,7 @@ class ConfigurationService {
   NodeContext& context_;
   GroupTable& table_;
   DurableState durable_;
+  InheritedGroups inherited_;
   uint64_t sealed_term_ = 0;
   absl::flat_hash_set<GroupIndex> accepted_groups_;
   std::map<GroupIndex, StateTransfer> transfers_;

@@ -33,19 +33,18 @@ struct DurableState::Contents {
 
 DurableState::DurableState(NodeContext& context) : context_(context) {
   if (NodeStateStore* store = context.options.membership.state_store) {
-    if (Result<Contents> contents = kEnvelope.DecodeState<Contents>(store->LoadState());
-        contents.IsOk()) {
-      RestoreContents(*std::move(contents));
-    } else {
-      spdlog::warn("ignoring the state file: {}", contents.GetStatus().GetMessage());
-    }
+    const Status status = RestoreContents(store->LoadState());
+    if (!status.IsOk()) spdlog::warn("ignoring the state file: {}", status.GetMessage());
   }
   ForgetOldIncarnations();
   incarnations_.push_back({context.self.incarnation});
   MarkChanged(/*is_required=*/true);
 }
 
-void DurableState::RestoreContents(Contents contents) {
+Status DurableState::RestoreContents(std::string_view bytes) {
+  ASSIGN_OR_RETURN(Contents contents, kEnvelope.DecodeState<Contents>(bytes));
+  configurations_.clear();
+  accepted_resets_.clear();
   promised_term_ = contents.promised_term;
   stored_feature_level_ = contents.feature_level;
   incarnations_ = std::move(contents.incarnations);
@@ -56,6 +55,7 @@ void DurableState::RestoreContents(Contents contents) {
   for (const AcceptedReset& reset : contents.accepted_resets) {
     accepted_resets_[reset.configuration.group] = reset;
   }
+  return {};
 }
 
 void DurableState::ForgetOldIncarnations() {
@@ -148,13 +148,17 @@ void DurableState::ScheduleSave(Duration delay) {
   save_timer_ = context_.environment.StartTimer(delay, [this] { StartSave(); });
 }
 
-void DurableState::StartSave() {
+std::string DurableState::EncodeContents() const {
   Contents contents{promised_term_, GetFeatureLevel(), incarnations_};
   for (const auto& entry : configurations_) contents.groups.configurations.push_back(entry.second);
   for (const auto& entry : accepted_resets_) contents.accepted_resets.push_back(entry.second);
+  return kEnvelope.EncodeState(contents);
+}
+
+void DurableState::StartSave() {
   is_saving_ = true;
   context_.options.membership.state_store->SaveState(
-      kEnvelope.EncodeState(contents), std::bind_front(&DurableState::FinishSave, this, revision_));
+      EncodeContents(), std::bind_front(&DurableState::FinishSave, this, revision_));
 }
 
 void DurableState::FinishSave(uint64_t revision, const Status& status) {

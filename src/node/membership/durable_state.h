@@ -39,6 +39,10 @@ class DurableState {
   // call, which may be inside the call. While the store is stalled, the oldest replies are dropped.
   void ReplyWhenSaved(std::function<void()> send_reply);
 
+  // The bytes of the store. A reload passes them on, since the last write may be unfinished.
+  std::string EncodeContents() const;
+  Status RestoreContents(std::string_view bytes);
+
  private:
   struct Incarnation {
     IncarnationId id{};
@@ -52,7 +56,6 @@ class DurableState {
     std::function<void()> send_reply;
   };
 
-  void RestoreContents(Contents contents);
   void ForgetOldIncarnations();
   // Replies wait for a change that `is_required`.
   void MarkChanged(bool is_required);

@@ -59,6 +59,7 @@ SelfReport MembershipService::BuildReport() const {
           .max_feature_level = kMaxFeatureLevel,
           .feature_level = context_.groups.GetFeatureLevel(),
           .peer_delays = peers_.GetDelays(),
+          .has_inherited_chunks = !configurations_.GetInheritedGroups().IsEmpty(),
           .can_await_turn = drain_.CanAwaitTurn()};
 }
 

@@ -22,6 +22,8 @@ class MembershipService {
 
   // Whether the node has the map, has the state of all its groups, and is not about to exit.
   bool IsReady() const;
+  bool IsStopping() const { return drain_.HasStarted(); }
+  ConfigurationService& GetConfigurations() { return configurations_; }
 
   // Asks the controller to move the node's slots and chunks to other nodes, because the process is
   // about to exit. `on_finished` gets OK once the exit leaves every object readable, which may be

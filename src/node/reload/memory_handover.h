@@ -1,0 +1,42 @@
+// Fills a new node's store from the memory of its predecessor.
+#pragma once
+
+#include <functional>
+
+#include "node/reload/predecessor.h"
+#include "node/store/inventory_writer.h"
+#include "node/store/object_store.h"
+
+namespace stripecache {
+
+// The rows move during construction. A chunk moves when it is first used, or else in the
+// background.
+class MemoryHandover {
+ public:
+  static void WriteInventory(const InventoryWriter& writer, ClusterId cluster_id,
+                             const ObjectStore& store);
+
+  // `store` must be empty. Its records are discarded unless IsReload. `verify_chunks` runs once all
+  // chunks have moved, if any of them may be corrupt.
+  MemoryHandover(Environment& environment, ObjectStore& store, const Predecessor& predecessor,
+                 std::function<void()> verify_chunks);
+
+  // Whether the store is exactly that of the predecessor's snapshot, so the incarnation continues.
+  bool IsReload() const { return is_reload_; }
+  bool IsFinished() const { return memory_ == nullptr; }
+  // Of the chunks.
+  ClusterId GetClusterId() const { return cluster_id_; }
+
+ private:
+  void MoveNextRegion();
+
+  Environment& environment_;
+  ObjectStore& store_;
+  std::shared_ptr<PreviousMemory> memory_;
+  const std::function<void()> verify_chunks_;
+  ClusterId cluster_id_{};
+  bool is_reload_ = false;
+  Handle timer_;
+};
+
+}  // namespace stripecache
