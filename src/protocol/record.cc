@@ -19,8 +19,18 @@ std::string_view GetRecordKindName(RecordKind kind) {
 }
 
 RecordExtension ParseRecordExtension(std::string_view extension) {
-  Result<RecordExtension> parsed = Deserialize<RecordExtension>(extension);
-  return parsed.IsOk() ? *std::move(parsed) : RecordExtension();
+  RecordExtension parsed;
+  if (!ByteReader(extension).ReadFields(parsed)) parsed = {};
+  return parsed;
+}
+
+bool IsCompressed(const Record& record) {
+  return ParseRecordExtension(record.extension).uncompressed_bytes != 0;
+}
+
+uint64_t GetValueSize(const Record& record) {
+  const uint64_t uncompressed_bytes = ParseRecordExtension(record.extension).uncompressed_bytes;
+  return uncompressed_bytes != 0 ? uncompressed_bytes : record.stripe.size_bytes;
 }
 
 Status ValidateKey(std::string_view key) {
@@ -63,7 +73,9 @@ Status ValidateRecord(const Record& record) {
     return MakeError(StatusCode::kInvalidArgument, "ttl of {} s is not between 0 and 100 years",
                      ToSeconds(*record.time_to_live));
   }
-  return record.IsValue() ? ValidateStripe(record.stripe) : Status();
+  if (!record.IsValue()) return {};
+  RETURN_IF_ERROR(ValidateStripe(record.stripe));
+  return ValidateValueSize(GetValueSize(record));
 }
 
 }  // namespace stripecache

@@ -38,7 +38,7 @@ std::string_view GetRecordKindName(RecordKind kind);
 
 struct Stripe {
   StripeId id{};
-  uint64_t size_bytes = 0;  // Of the value.
+  uint64_t size_bytes = 0;  // Of the stored bytes, which are the value unless it is compressed.
   uint8_t data_chunk_count = 0;
   uint8_t parity_chunk_count = 0;
   uint64_t checksum = 0;  // See ExtendObjectChecksum.
@@ -76,12 +76,17 @@ struct RecordExtension {
   Duration creation_time{0};  // Since the Unix epoch.
   Duration recompute_cost{0};
   std::string content_type;
+  uint32_t uncompressed_bytes = 0;  // 0 unless the value is compressed.
 
-  STRIPECACHE_FIELDS(creation_time, recompute_cost, content_type)
+  STRIPECACHE_FIELDS(creation_time, recompute_cost, content_type, kAppended, uncompressed_bytes)
 };
 
 // Returns the defaults if `extension` is empty or malformed.
 RecordExtension ParseRecordExtension(std::string_view extension);
+
+bool IsCompressed(const Record& record);
+// Returns the size that the writer passed and readers receive.
+uint64_t GetValueSize(const Record& record);
 
 // Each fails with kInvalidArgument and names the field that is out of range.
 Status ValidateKey(std::string_view key);

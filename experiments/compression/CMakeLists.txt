@@ -1,0 +1,2 @@
+add_executable(compression_designs compression_designs_main.cc)
+target_link_libraries(compression_designs PRIVATE stripecache_compression blosc)

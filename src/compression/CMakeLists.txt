@@ -1,0 +1,1 @@
+stripecache_add_component(compression DEPENDENCIES stripecache_common lz4 zstd)
