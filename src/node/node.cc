@@ -114,6 +114,7 @@ NodeStatistics Node::GetStatistics() const {
   for (const GroupIndex group : groups.GetHeldGroups()) {
     if (groups.IsVoter(group)) {
       statistics.groups.push_back({group, groups.GetEpoch(group), store.GetSummary(group).objects});
+      statistics.group_stored_bytes.push_back(statistics.groups.back().objects.stored_bytes);
     }
   }
   return statistics;

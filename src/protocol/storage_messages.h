@@ -20,6 +20,8 @@ struct ObjectTotals {
   uint64_t logical_bytes = 0;
   uint64_t coded_bytes = 0;
   uint64_t evicted_object_count = 0;  // Since the member joined the group.
+  // After compression and before coding. On the wire it is in NodeStatistics::group_stored_bytes.
+  uint64_t stored_bytes = 0;
 
   STRIPECACHE_FIELDS(object_count, logical_bytes, coded_bytes, evicted_object_count)
 };
@@ -49,11 +51,13 @@ struct NodeStatistics {
   // Gets whose permutation starts at this node, indexed by the RecordKind of its reply: hits at
   // kValue, misses by reason elsewhere. The sum over the nodes counts each get once.
   ReadCounts read_counts{};
-  std::vector<GroupStatistics> groups;  // Those in which the node votes.
+  std::vector<GroupStatistics> groups;       // Those in which the node votes.
+  std::vector<uint64_t> group_stored_bytes;  // Parallel to `groups`.
 
   STRIPECACHE_FIELDS(incarnation, memory_bytes, resident_bytes, used_bytes, chunk_bytes,
                      chunk_count, unreferenced_chunk_bytes, record_count, sent_bytes,
-                     eviction_count, eviction_age, read_counts, groups)
+                     eviction_count, eviction_age, read_counts, groups, kAppended,
+                     group_stored_bytes)
 };
 
 struct GetStatisticsRequest {

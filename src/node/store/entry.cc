@@ -15,6 +15,9 @@ struct Flags {
   bool has_discard_count : 1;
 };
 
+// Set in the stored size of a row that also has uncompressed_bytes.
+constexpr uint32_t kCompressedBit = 1U << 31;
+
 // Passes the fields that `flags` selects to `transfer`, in the order of the row.
 void TransferHeader(Flags flags, auto& header, uint32_t& size_bytes, const auto& transfer) {
   transfer(header.version.counter, header.version.writer_id);
@@ -23,6 +26,7 @@ void TransferHeader(Flags flags, auto& header, uint32_t& size_bytes, const auto&
     auto& stripe = header.stripe;
     transfer(stripe.id, size_bytes, stripe.data_chunk_count, stripe.parity_chunk_count,
              stripe.checksum, header.history, header.access_time_seconds);
+    if ((size_bytes & kCompressedBit) != 0) transfer(header.uncompressed_bytes);
   }
   if (flags.has_expiry) transfer(*header.expiry);
   if (flags.has_chunk) transfer(*header.chunk_index);
@@ -44,7 +48,7 @@ struct RowReader {
     if (flags.has_chunk) header.chunk_index.emplace();
     uint32_t size_bytes = 0;
     TransferHeader(flags, header, size_bytes, [this](auto&... fields) { ReadFields(fields...); });
-    header.stripe.size_bytes = size_bytes;
+    header.stripe.size_bytes = size_bytes & ~kCompressedBit;
     return header;
   }
 
@@ -66,6 +70,7 @@ std::string EncodeEntry(const Entry& entry) {
   ByteWriter writer;
   writer.WriteFields(std::bit_cast<uint8_t>(flags));
   auto size_bytes = static_cast<uint32_t>(header.stripe.size_bytes);
+  if (header.uncompressed_bytes != 0) size_bytes |= kCompressedBit;
   TransferHeader(flags, header, size_bytes,
                  [&](const auto&... fields) { writer.WriteFields(fields...); });
   if (flags.has_chunk) {

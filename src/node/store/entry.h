@@ -16,6 +16,7 @@ struct EntryHeader {
   Version version;
   RecordKind kind = RecordKind::kNoRecord;
   Stripe stripe;
+  uint32_t uncompressed_bytes = 0;     // As in the extension, for the totals.
   std::optional<Duration> expiry;      // Since the epoch of TimePoint.
   std::optional<uint8_t> chunk_index;  // Of the chunk of `stripe` that this node holds.
   AccessHistory history;

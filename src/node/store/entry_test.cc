@@ -19,6 +19,7 @@ TEST(EntryTest, RoundTripsEveryFieldAndExtension) {
   const Entry value{{{7, UINT64_MAX, 9},
                      RecordKind::kValue,
                      {StripeId{5}, kGiB, 10, 3, 77},
+                     3000,
                      5s,
                      12,
                      {3, 255, true},

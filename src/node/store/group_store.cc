@@ -57,6 +57,7 @@ bool GroupStore::ReplaceEntry(std::string_view key, std::optional<Entry> previou
   }
   Entry entry{header, std::move(extension)};
   entry.header.discard_count = discard_count_;
+  entry.header.uncompressed_bytes = ParseRecordExtension(entry.extension).uncompressed_bytes;
   if (previous && previous->header.chunk_index &&
       IsNamedBy(GetChunkView(previous->header), header)) {
     // The record was discarded, and returns to its chunk.
@@ -393,7 +394,10 @@ void GroupStore::CountRow(std::string_view key, const EntryHeader& header, bool 
   if (!HasRecord(header)) return;
   if (header.kind == RecordKind::kValue) {
     AdjustCount(summary_.objects.object_count, 1, is_added);
-    AdjustCount(summary_.objects.logical_bytes, stripe.size_bytes, is_added);
+    AdjustCount(summary_.objects.logical_bytes,
+                header.uncompressed_bytes != 0 ? header.uncompressed_bytes : stripe.size_bytes,
+                is_added);
+    AdjustCount(summary_.objects.stored_bytes, stripe.size_bytes, is_added);
     AdjustCount(summary_.objects.coded_bytes, stripe.GetChunkSize() * stripe.GetChunkCount(),
                 is_added);
   } else {
