@@ -60,6 +60,48 @@ that pandas 2.2 renamed, and time zones without `pytz`.
 - Polars 1.17 exports an `Enum` as a plain dictionary, so the schema metadata now has the categories.
 - Polars exports a sliced struct column with nulls as an invalid array, so it is gathered first.
 
+## Arrow's conversion of pandas frames
+
+Through `Table.from_pandas` and `to_pandas` (PyArrow 25, pandas 3.0), 9 of the 25 column kinds in the
+tests fail or change: complex numbers, interval categories, `string[python]`, and six kinds of object
+column. Where it is exact, `to_pandas` copies 64 MiB in 6 ms, and the reader needs PyArrow, which Debian
+lacks. So Arrow stores the columns that pandas already holds as Arrow arrays, and no others.
+
+## Plain values and object columns
+
+48 MB of `bytes` cells went through base64 in one `json` call, which held the GIL for 650 ms.
+
+| option | outcome |
+| --- | --- |
+| An unpickler that allows no classes | Rejected: its safety depends on every opcode, in every later Python |
+| Tagged JSON for everything | A Python call for each element that JSON lacks, and arrays are copied |
+| Batches of 16,384 values, split by type, with containers as lengths and flattened elements | Chosen. 64 MiB of `bytes` cells encode in 55 ms and decode in 67 ms, and hold the GIL for 7 ms |
+
+- Object columns of JSON scalars, and short ones, stay JSON so that release 0.1 reads them. Line breaks
+  split the array for the parser: 7 ms of GIL for 64 MiB of strings.
+- New kinds of value use the pandas content type. That is the only way to make release 0.1 raise, and
+  its error quotes the description, which names the required version.
+- Dates as ordinals instead of text: encoding 3.7 million fell from 1,450 to 460 ms. Joining the object
+  arrays of a Parquet list column: decoding 1 million fell from 1,800 to 520 ms (one run each).
+- Aware datetimes were first restored with `astimezone`, which moved a time inside a daylight saving
+  gap and overflowed at `datetime.max`.
+
+## Keys of memoized calls
+
+Hashing the stored bytes would make equal arguments differ by memory order, `dict` order or categorical
+codes. A recursive hasher with a Python call for each element took 510 ms for 1 MiB of dates. A subclass
+of the batch encoder, which sorts containers and replaces each region by its SHA-256, takes 10 ms.
+
+The name of a function does not identify it: every notebook is `__main__`, and one definition makes
+many closures. The key therefore includes its source and its closure. Bytecode would differ between
+Python versions, so it stands in only where there is no source.
+
+## Receive buffers
+
+Each `get_object` received into a new `bytearray`. With the C++ client's buffer pool, a 64 MiB array on
+loopback takes 15.1 ms instead of 21.2, and 35 ms of CPU instead of 61 (medians of three alternating
+runs on a loaded machine; worst 15.2 and 28.4 ms). The pool keeps up to 256 MiB after objects are freed.
+
 ## A result that cannot be stored
 
 Raising `TypeError` for an unsupported result of `get_or_compute` would discard a finished 10-minute

@@ -5,11 +5,12 @@
 
 #include <string_view>
 
+#include "client/runtime/buffer_pool.h"
+#include "errors.h"
+
 namespace stripecache {
 namespace py = pybind11;
 namespace {
-
-constexpr size_t kAlignmentBytes = 64;
 
 // `format` has the syntax of PEP 3118, in which colons enclose field names.
 bool HasPointerFields(std::string_view format) {
@@ -99,13 +100,16 @@ AllocatedBuffer AllocateBytesObject(size_t size_bytes) {
 }
 
 AllocatedBuffer AllocateAlignedView(size_t size_bytes) {
-  const py::object storage = TakeNewObject(PyByteArray_FromStringAndSize(
-      nullptr, static_cast<Py_ssize_t>(size_bytes + kAlignmentBytes)));
-  char* const data = PyByteArray_AsString(storage.ptr());
-  const auto start = static_cast<py::ssize_t>(GetAlignmentPadding(data, kAlignmentBytes));
-  return {
-      py::memoryview(storage)[py::slice(start, start + static_cast<py::ssize_t>(size_bytes), 1)],
-      PrepareForReceiving(data + start, size_bytes)};
+  static BufferPool pool;
+  const Buffer buffer = GetValueOrRaise(pool.AllocateBuffer(size_bytes));
+  return {py::memoryview(py::cast(buffer)), buffer.bytes};
+}
+
+void DefineBufferClass(py::module_& module) {
+  py::class_<Buffer>(module, "Buffer", py::buffer_protocol()).def_buffer([](Buffer& buffer) {
+    return py::buffer_info(reinterpret_cast<uint8_t*>(buffer.bytes.data()),
+                           static_cast<py::ssize_t>(buffer.bytes.size()));
+  });
 }
 
 }  // namespace stripecache

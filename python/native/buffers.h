@@ -47,7 +47,9 @@ struct AllocatedBuffer {
 };
 
 AllocatedBuffer AllocateBytesObject(size_t size_bytes);
-// The object is a writable memoryview, aligned to 64 bytes.
+// The object is a writable memoryview, aligned to 64 bytes. Its memory is later reused.
 AllocatedBuffer AllocateAlignedView(size_t size_bytes);
+// Defines the class that owns the memory of those views.
+void DefineBufferClass(pybind11::module_& module);
 
 }  // namespace stripecache

@@ -297,6 +297,7 @@ void DefineCall(py::class_<Self>& type, const std::string& name,
 }  // namespace
 
 PYBIND11_MODULE(_native, module) {
+  DefineBufferClass(module);
   py::class_<SetOptions>(module, "SetOptions").def(py::init(&MakeSetOptions));
   py::class_<CallHandle>(module, "Call").def("cancel", &CallHandle::Cancel);
   py::class_<CompletionQueue, std::shared_ptr<CompletionQueue>>(module, "CompletionQueue")

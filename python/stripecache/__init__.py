@@ -1,5 +1,6 @@
 """Client for stripecache, an erasure-coded in-memory cache for large objects."""
 
+from stripecache._async_client import AsyncClient
 from stripecache._client import Client
 from stripecache._errors import (
     AuthenticationError,
@@ -15,6 +16,7 @@ from stripecache._object_info import ObjectInfo
 __version__ = "0.2.0"
 
 __all__ = [
+    "AsyncClient",
     "AuthenticationError",
     "Client",
     "DecodeError",

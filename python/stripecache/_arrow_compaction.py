@@ -254,7 +254,7 @@ def compact_table(table: pa.Table) -> list[pa.RecordBatch]:
         bounds = zip(starts, [*starts[1:], len(column)], strict=True)
         try:
             chunks = [compact_array(concatenate_chunks(column[start:end])) for start, end in bounds]
-        except (TypeError, pa.ArrowNotImplementedError) as error:
+        except (TypeError, pa.ArrowInvalid, pa.ArrowNotImplementedError) as error:
             raise TypeError(f"column {field.name!r}: {error}") from None
         columns.append(pa.chunked_array(chunks))
     # A table without rows has no batch, and would lose its dictionaries.

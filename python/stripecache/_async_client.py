@@ -5,20 +5,40 @@ They may therefore use only the members of ClientBase, and must not call each ot
 
 from __future__ import annotations
 
-from collections.abc import Awaitable, Callable
+import asyncio
+import inspect
+from collections.abc import Awaitable, Callable, Coroutine, Iterable, Mapping
 from datetime import UTC, datetime, timedelta
-from typing import Any, TypeVar, overload
+from typing import Any, Self, TypeVar, overload
 
 from stripecache._arguments import Key, Seconds, encode_key, make_set_options
+from stripecache._batches import raise_if_any_failed, read_values
 from stripecache._computation import read_or_compute
+from stripecache._event_loop import await_native_call
 from stripecache._memoize import MemoizingClient
-from stripecache._object_calls import decode_typed_value, encode_typed_value
+from stripecache._object_calls import decode_typed_value, decode_typed_values, encode_typed_value
 from stripecache._object_info import ObjectInfo
 
 T = TypeVar("T")
+K = TypeVar("K", bound=Key)
 
 
 class AsyncClient(MemoizingClient):
+    """A Client for asyncio, with the same arguments. Usable from any event loop.
+
+    A cancelled call no longer uses its buffers. A cancelled write may still take effect.
+    """
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *exception_info: object) -> None:
+        await self.close()
+
+    async def close(self) -> None:
+        """Closes the connections once running calls return. Later calls raise ValueError."""
+        self._native_client = None
+
     async def set(
         self, key: Key, value: object, ttl: Seconds | None = None, *, recompute_cost: Seconds = 0
     ) -> None:
@@ -39,6 +59,24 @@ class AsyncClient(MemoizingClient):
         Raises ValueError, with the required size, if `buffer` is too short.
         """
         return await self._call("get_into", encode_key(key), buffer)
+
+    async def get_many(self, keys: Iterable[Key]) -> list[bytes | None]:
+        """Gets all `keys` concurrently. Returns their values in order, with None for a miss.
+
+        If some keys fail, the exception names them, and its `errors` maps each to its own.
+        """
+        return await read_values(self, keys, is_typed=False)
+
+    async def set_many(
+        self, values: Mapping[K, object], ttl: Seconds | None = None, *, recompute_cost: Seconds = 0
+    ) -> None:
+        """Sets all `values` concurrently, and not atomically. Fails as get_many does."""
+        if not isinstance(values, Mapping):
+            raise TypeError(f"values must map keys to buffers, but is a {type(values).__name__}")
+        options = make_set_options(ttl, recompute_cost, "")
+        keys = list(values)
+        items = [(encode_key(key), values[key], options) for key in keys]
+        raise_if_any_failed(keys, await self._call("set_many", items))
 
     async def stat(self, key: Key) -> ObjectInfo | None:
         """Returns the metadata without transferring the value, or None on a miss."""
@@ -92,7 +130,11 @@ class AsyncClient(MemoizingClient):
         await self._call("set", encode_key(key), parts, options)
 
     async def get_object(
-        self, key: Key, *, default: object = None, allow_pickle: bool = False
+        self,
+        key: Key,
+        *,
+        default: object = None,
+        allow_pickle: bool = False,
     ) -> Any:
         """Returns a value of the type that was stored, or `default` on a miss.
 
@@ -103,6 +145,13 @@ class AsyncClient(MemoizingClient):
         if typed_value is None:
             return default
         return await decode_typed_value(self, typed_value, allow_pickle)
+
+    async def get_objects(
+        self, keys: Iterable[Key], *, default: object = None, allow_pickle: bool = False
+    ) -> list[Any]:
+        """Like get_many, but returns what get_object would for each key."""
+        values = await read_values(self, keys, is_typed=True)
+        return await decode_typed_values(self, values, default, allow_pickle)
 
     async def get_or_compute(
         self,
@@ -121,3 +170,18 @@ class AsyncClient(MemoizingClient):
         is still returned, and the logger "stripecache" gets a warning with the reason.
         """
         return await read_or_compute(self, key, compute, ttl, wait_timeout, allow_pickle)
+
+    async def _call_method(self, target: object, method: str, *arguments: object) -> Any:
+        return await await_native_call(getattr(target, f"start_{method}"), *arguments)
+
+    async def _run_function(
+        self, is_quick: bool, function: Callable[..., T], *arguments: object
+    ) -> T:
+        return function(*arguments) if is_quick else await asyncio.to_thread(function, *arguments)
+
+    async def _run_computation(self, compute: Callable[[], object]) -> object:
+        value = await self._run_function(inspect.iscoroutinefunction(compute), compute)
+        return await value if inspect.isawaitable(value) else value
+
+    def _adapt_function(self, function: Callable[..., Coroutine[Any, Any, Any]]) -> Any:
+        return function

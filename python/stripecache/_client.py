@@ -59,11 +59,14 @@ class Client(MemoizingClient):
     set = make_blocking(AsyncClient.set)
     get = make_blocking(AsyncClient.get)
     get_into = make_blocking(AsyncClient.get_into)
+    get_many = make_blocking(AsyncClient.get_many)
+    set_many = make_blocking(AsyncClient.set_many)
     stat = make_blocking(AsyncClient.stat)
     delete = make_blocking(AsyncClient.delete)
     delete_prefix = make_blocking(AsyncClient.delete_prefix)
     set_object = make_blocking(AsyncClient.set_object)
     get_object = make_blocking(AsyncClient.get_object)
+    get_objects = make_blocking(AsyncClient.get_objects)
     get_or_compute = make_blocking(AsyncClient.get_or_compute)
 
     @overload
@@ -79,7 +82,9 @@ class Client(MemoizingClient):
     async def _call_method(self, target: object, method: str, *arguments: object) -> Any:
         return getattr(target, method)(*arguments)
 
-    async def _run_codec(self, is_quick: bool, function: Callable[..., T], *arguments: object) -> T:
+    async def _run_function(
+        self, is_quick: bool, function: Callable[..., T], *arguments: object
+    ) -> T:
         return function(*arguments)
 
     async def _run_computation(self, compute: Callable[[], object]) -> object:

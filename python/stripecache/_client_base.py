@@ -59,8 +59,10 @@ class ClientBase(abc.ABC):
         """Calls a method of the native client or of a lease."""
 
     @abc.abstractmethod
-    async def _run_codec(self, is_quick: bool, function: Callable[..., T], *arguments: object) -> T:
-        """Calls a function that encodes, decodes or hashes an object."""
+    async def _run_function(
+        self, is_quick: bool, function: Callable[..., T], *arguments: object
+    ) -> T:
+        """Calls a function that would block an event loop, unless `is_quick`."""
 
     @abc.abstractmethod
     async def _run_computation(self, compute: Callable[[], object]) -> object:

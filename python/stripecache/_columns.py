@@ -25,9 +25,8 @@ def find_columns(labels: Iterable[Hashable], columns: Columns) -> list[int]:
 class SparseBuffer:
     """Has the size of a whole value, but occupies memory only for the ranges that are written."""
 
-    def __init__(self, size: int, prefix: bytes) -> None:
-        memory = mmap.mmap(-1, size, mmap.MAP_PRIVATE)
-        self.data = memoryview(memory)
+    def __init__(self, size: int, prefix: memoryview) -> None:
+        self.data = memoryview(mmap.mmap(-1, max(size, 1), mmap.MAP_PRIVATE))[:size]
         self.data[: len(prefix)] = prefix
         self.prefix_size = len(prefix)
 

@@ -91,7 +91,7 @@ async def read_or_compute(
     token = enclosing_computations.set((*enclosing_computations.get(), computation))
     try:
         value = await client._run_computation(compute)
-        value = await client._run_codec(is_small_scalar(value), fetch_query_result, value)
+        value = await client._run_function(is_small_scalar(value), fetch_query_result, value)
         try:
             content_type, parts = await encode_typed_value(client, value, allow_pickle)
             await client._call_method(

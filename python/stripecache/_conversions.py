@@ -37,21 +37,31 @@ class Conversion(NamedTuple):
     decode_payload: Callable[[Any], object]
 
 
-def format_naive_time(value: datetime.datetime | datetime.time) -> str:
-    if value.tzinfo is not None:
-        raise TypeError(f"{value!r} has a time zone, which is not supported here")
+def format_time(value: datetime.datetime | datetime.time) -> str:
+    if not datetime.MINYEAR <= getattr(value, "year", 1) <= datetime.MAXYEAR:
+        raise TypeError(f"the year of {value!r} is supported only in a datetime64 column")
     return value.isoformat()
 
 
+def format_naive_time(value: datetime.datetime | datetime.time) -> str:
+    if value.tzinfo is not None:
+        raise TypeError(f"{value!r} has a time zone, which is not supported here")
+    return format_time(value)
+
+
 def encode_datetime(value: datetime.datetime) -> object:
-    text = value.isoformat()
-    return text if value.tzinfo is None else [text, *describe_time_zone(value.tzinfo)]
+    text = format_time(value)
+    return text if value.tzinfo is None else [text, value.fold, describe_time_zone(value.tzinfo)]
 
 
 def decode_datetime(parse_text: Callable[[str], Any], payload: Any) -> object:
     if isinstance(payload, str):
         return parse_text(payload)
-    return parse_text(payload[0]).astimezone(parse_time_zone(*payload[1:]))
+    value, fold, zone = parse_text(payload[0]), payload[1], parse_time_zone(*payload[2])
+    # astimezone would move a local time that daylight saving time skips.
+    if type(value) is datetime.datetime and payload[2][0] == "zoneinfo":
+        return value.replace(tzinfo=zone, fold=fold)
+    return value if value.tzinfo == zone else value.astimezone(zone)
 
 
 def parse_timestamp(text: str) -> object:
@@ -159,7 +169,13 @@ JSON_CONVERSIONS = {
     ),
 }
 
-CONVERSIONS = JSON_CONVERSIONS | {
+# The first match applies.
+CONVERSIONS = {
+    # As an array, this scalar would lose its trailing zeros.
+    "numpy_bytes": Conversion(
+        Types("numpy", "bytes_"), bytes, lambda data: import_module("numpy").bytes_(data)
+    ),
+    **JSON_CONVERSIONS,
     **{
         tag: Conversion(
             JSON_CONVERSIONS[tag].types,

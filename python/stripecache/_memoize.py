@@ -139,7 +139,9 @@ class MemoizingClient(ClientBase):
 
             async def call_function(*arguments: object, **options: object) -> object:
                 is_quick = all(map(is_small_scalar, (*arguments, *options.values())))
-                key = await self._run_codec(is_quick, lambda: keys.get_key(*arguments, **options))
+                key = await self._run_function(
+                    is_quick, lambda: keys.get_key(*arguments, **options)
+                )
                 compute = functools.partial(function, *arguments, **options)
                 return await read_or_compute(self, key, compute, ttl, wait_timeout, allow_pickle)
 

@@ -21,10 +21,20 @@ async def encode_typed_value(
     client: ClientBase, value: object, allow_pickle: bool
 ) -> tuple[str, list[Any]]:
     is_quick = isinstance(value, bytes) or is_small_scalar(value)
-    return await client._run_codec(is_quick, encode_object, value, allow_pickle)
+    return await client._run_function(is_quick, encode_object, value, allow_pickle)
 
 
 async def decode_typed_value(client: ClientBase, value: TypedValue, allow_pickle: bool) -> Any:
     content_type, data = value
     is_quick = not content_type or len(data) <= MAX_QUICK_SIZE
-    return await client._run_codec(is_quick, decode_object, content_type, data, allow_pickle)
+    return await client._run_function(is_quick, decode_object, content_type, data, allow_pickle)
+
+
+async def decode_typed_values(
+    client: ClientBase, values: list[TypedValue | None], default: object, allow_pickle: bool
+) -> list[Any]:
+    def decode_values() -> list[Any]:
+        return [decode_object(*value, allow_pickle) if value else default for value in values]
+
+    is_quick = sum(len(value[1]) for value in values if value) <= MAX_QUICK_SIZE
+    return await client._run_function(is_quick, decode_values)

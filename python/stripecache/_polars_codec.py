@@ -57,14 +57,18 @@ def encode_value(frame: pl.DataFrame) -> list[memoryview]:
                 descriptions[name] = description
         except TypeError as error:
             raise TypeError(f"column {name!r}: {error}") from None
+    schema = frame.schema
     frame = frame.rechunk()
+    # Polars interprets some names as patterns.
+    frame.columns = [str(index) for index in range(frame.width)]
     for column in filter(needs_copy_for_export, frame.get_columns()):
         frame = frame.with_columns(column.gather(pl.int_range(len(column), eager=True)))
     try:
         # This level has no string views, whose buffers are shared with other frames.
-        table = frame.to_arrow(compat_level=pl.CompatLevel.oldest())
+        table = frame.to_arrow(compat_level=pl.CompatLevel.oldest()).rename_columns(schema.names())
+        table.validate()
     except (pa.ArrowInvalid, pl.exceptions.PanicException) as error:
-        raise TypeError(f"{frame.schema} has no Arrow representation: {error}") from None
+        raise TypeError(f"{schema} has no Arrow representation: {error}") from None
     metadata = {DTYPES_METADATA_KEY: json.dumps(descriptions)}
     return _pyarrow_codec.encode_value(table.replace_schema_metadata(metadata))
 

@@ -195,6 +195,7 @@ SCALARS += [
 SCALARS += [datetime.date.max, datetime.time(1, 2), datetime.timedelta(-1, 2, 3)]
 SCALARS += [
     datetime.datetime(2027, 10, 31, 2, 30),
+    datetime.datetime(2027, 3, 28, 2, 30, tzinfo=zoneinfo.ZoneInfo("Europe/Berlin")),
     datetime.datetime(2027, 10, 31, 2, 30, tzinfo=datetime.UTC),
     datetime.datetime(2027, 10, 31, 2, 30, tzinfo=zoneinfo.ZoneInfo("Europe/Berlin"), fold=1),
 ]

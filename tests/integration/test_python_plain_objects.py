@@ -18,7 +18,8 @@ def test_nested_values_keep_their_types():
     for seed in range(1000):
         expected = make_plain_value(Random(seed))
         assert repr(run_round_trip(expected)) == repr(expected), seed
-    assert run_round_trip(10**5000) == 10**5000
+    for expected in 10**5000, [np.bytes_(b"a\0")]:
+        assert run_round_trip(expected) == expected
 
 
 @pytest.mark.parametrize(
@@ -52,6 +53,7 @@ def test_arrays_and_frames_in_containers_are_aligned_writable_and_not_copied():
         [np.float32(1.5), np.int64(2), np.bool_(True), np.str_("a"), np.datetime64("2027-01")],
         [pd.NA, pd.NaT, pd.Timedelta(1), pd.Timestamp(1, tz="Africa/Cairo"), bytearray(b"a")],
         pd.Index([3, 1], name="id"),
+        list(np.arange(100, dtype="u1")),
         np.array([["a", None], [1, 2.5]], object),
         np.ma.masked_array([1, 2], [True, False]),
         [np.arange(index % 4, dtype=">f4") for index in range(100)],
