@@ -30,7 +30,7 @@ After the fixes, 20,000 seeds lost no object.
 ## Drains that are possible
 
 Draining 20 of 40 nodes at once doubles the slots of the others, so a full cache evicts half of its
-objects, even if the 20 are only restarting. With turns of an eighth of the nodes, `ExitTest` sees a
+objects, even if the 20 are only restarting. With one turn for eight staying nodes, `ExitTest` sees a
 remaining node go from 12 groups to at most 16. Turns alone would be worse for large nodes, whose drain
 takes most of the timeout, so a node stops waiting in time.
 

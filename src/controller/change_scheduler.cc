@@ -73,9 +73,10 @@ PlannerInput ChangeScheduler::BuildPlannerInput() const {
       planned.disposition = NodeDisposition::kDraining;
       counts_toward_slots = false;
     }
-    if (node.is_unstable && can_drain) {
+    // A stopping node gets no slot in any case, since it may have exited a moment ago.
+    if (node.is_stopping || (node.is_unstable && can_drain)) {
       planned.memory_bytes = 0;
-      counts_toward_slots = false;
+      counts_toward_slots &= !can_drain;
     }
     input.slot_count += counts_toward_slots;
   }

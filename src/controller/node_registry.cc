@@ -10,8 +10,8 @@ namespace {
 
 constexpr int kDeadRefusalCount = 3;
 constexpr size_t kMaxNameBytes = 255;
-// The inverse of the fraction of the nodes that drain at once after SIGTERM. A full cache evicts
-// that fraction of its objects, and no more if the nodes restart.
+// After SIGTERM, one node drains at a time for this many that stay. That bounds what a full cache
+// evicts while the nodes restart.
 constexpr size_t kDrainTurnDivisor = 8;
 
 }  // namespace
@@ -150,13 +150,13 @@ void NodeRegistry::RecordLiveness(RegisteredNode& node, const SelfReport& report
 }
 
 bool NodeRegistry::IsDrainTurnFree() const {
-  size_t reachable_count = 0;
+  size_t staying_count = 0;
   size_t turn_count = 0;
   for (const RegisteredNode& node : nodes_) {
-    reachable_count += node.IsReachable();
+    staying_count += node.IsReachable() && !node.IsLeaving();
     turn_count += node.IsReachable() && node.has_drain_turn;
   }
-  return turn_count * kDrainTurnDivisor < reachable_count;
+  return turn_count * kDrainTurnDivisor < staying_count;
 }
 
 void NodeRegistry::RecordCallFailure(IncarnationId incarnation) {

@@ -95,6 +95,15 @@ TEST_F(ExitTest, NodesTakeTurnsWithoutAController) {
   EXPECT_EQ(CountUnreadableObjects(), 0);
 }
 
+TEST_F(ExitTest, StoppingNodeDoesNotReplaceAFailedOne) {
+  StartCluster(8);
+  StopNodes(1);
+  ASSERT_TRUE(WaitUntil([&] { return !outcomes.empty(); }, 1min));
+  GetNode(1).Crash();
+  GetNetwork().RunFor(20s);
+  EXPECT_TRUE(GetNodeStatus(0).IsDrained());
+}
+
 TEST_F(ExitTest, ExitWaitsForPausedHolders) {
   StartCluster(7);
   for (size_t index = 4; index < 7; ++index) GetNode(index).process->Pause();
