@@ -14,13 +14,14 @@ constexpr double kUnfilteredBias = 0.82;
 // No filter helps bytes that are this close to uniform.
 constexpr double kMinRandomFraction = 0.99;
 
+const auto kWeightedLogarithms = [] {
+  std::array<float, kSampleBytes + 1> table{};
+  for (size_t count = 1; count < table.size(); ++count) table[count] = count * std::log2f(count);
+  return table;
+}();
+
 // Returns the size of `plane` under an ideal code for single bytes.
 double ComputeEntropyBytes(ByteSpan plane) {
-  static const auto kWeightedLogarithms = [] {
-    std::array<float, kSampleBytes + 1> table{};
-    for (size_t count = 1; count < table.size(); ++count) table[count] = count * std::log2f(count);
-    return table;
-  }();
   std::array<uint16_t, 256> counts{};
   for (const std::byte byte : plane) ++counts[static_cast<uint8_t>(byte)];
   float bits = kWeightedLogarithms[plane.size()];

@@ -12,6 +12,11 @@ std::optional<ClusterParameters> ClusterView::GetParameters() const {
   return parameters_;
 }
 
+FeatureLevel ClusterView::GetFeatureLevel() const {
+  const std::lock_guard lock(mutex_);
+  return feature_level_;
+}
+
 ConfigurationPointer ClusterView::GetConfiguration(GroupIndex group) const {
   const std::lock_guard lock(mutex_);
   return groups_[group];
@@ -53,6 +58,7 @@ void ClusterView::ReplaceCluster(ClusterId previous_cluster_id, ClusterMap map) 
 
 void ClusterView::AdoptMap(ClusterMap map, std::optional<GroupIndex> failing_group) {
   const bool is_new_cluster = std::exchange(parameters_, map.parameters) != map.parameters;
+  feature_level_ = is_new_cluster ? map.feature_level : std::max(feature_level_, map.feature_level);
   controllers_ = std::move(map.controllers);
   nodes_ = std::move(map.nodes);
   groups_.resize(std::max(groups_.size(), map.groups.size()));

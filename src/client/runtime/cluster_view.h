@@ -18,6 +18,7 @@ class ClusterView {
  public:
   // Returns nothing until the first MergeMap.
   std::optional<ClusterParameters> GetParameters() const;
+  FeatureLevel GetFeatureLevel() const;
   // Requires a map.
   ConfigurationPointer GetConfiguration(GroupIndex group) const;
   // Returns the address of `member` if the map does not list its incarnation.
@@ -41,6 +42,7 @@ class ClusterView {
 
   mutable std::mutex mutex_;  // Guards all members.
   std::optional<ClusterParameters> parameters_;
+  FeatureLevel feature_level_ = FeatureLevel::kLevel1;
   std::vector<Address> controllers_;
   std::vector<NodeInfo> nodes_;
   std::vector<ConfigurationPointer> groups_;

@@ -34,6 +34,9 @@ Status ValidateWrite(const Write& write) {
 
 // Bytes that are sent again and again to overloaded members are not progress.
 uint64_t WriteOperation::GetTransferredBytes() const {
+  // Waiting for this process's own workers is not a timeout.
+  if (compressor_ && write_.codec != Compression::kNone)
+    return environment_.GetTime().time_since_epoch().count();
   if (!writer_) return 0;
   return std::min<uint64_t>(*sent_byte_count_,
                             2 * record_.stripe.GetChunkSize() * record_.stripe.GetChunkCount());
@@ -57,7 +60,28 @@ void WriteOperation::Abort(const Status& cause) {
              : MakeError(StatusCode::kRefused, "the write was refused: {}", cause.GetMessage()));
 }
 
+void WriteOperation::CompressValue() {
+  const uint64_t value_bytes = GetTotalSize(*write_.value);
+  Result<Buffer> output =
+      state_.buffers.AllocateBuffer(ValueEncoder::GetMaxStoredSize(value_bytes));
+  if (!output.IsOk()) return Abort(output.GetStatus());
+  compressor_.emplace(environment_, *write_.value, write_.codec, *std::move(output),
+                      [this, value_bytes](std::optional<Segments> stored) {
+                        if (IsDone()) return;
+                        if (stored) {
+                          environment_.CountEvent("set.compressed");
+                          write_.value = std::move(stored);
+                          uncompressed_bytes_ = value_bytes;
+                        }
+                        write_.codec = Compression::kNone;
+                        RecordProgress();
+                        StartRequests();
+                      });
+}
+
 void WriteOperation::StartRequests() {
+  if (write_.codec != Compression::kNone && state_.view.GetFeatureLevel() >= FeatureLevel::kLevel2)
+    return CompressValue();
   group_ = GetGroupIndex(write_.key, parameters_.group_count);
   const int64_t wall_microseconds = environment_.GetWallTime().time_since_epoch() / 1us;
   record_.version = {state_.view.GetConfiguration(group_)->generation,
@@ -153,9 +177,9 @@ void WriteOperation::HandleUpload(const Status& status) {
     state_.hedge_policy.RecordTransfer(record_.stripe.size_bytes);
     record_.kind = RecordKind::kValue;
     record_.time_to_live = write_.options.time_to_live;
-    record_.extension =
-        Serialize(RecordExtension{environment_.GetWallTime().time_since_epoch(),
-                                  write_.options.recompute_cost, write_.options.content_type});
+    record_.extension = Serialize(RecordExtension{
+        environment_.GetWallTime().time_since_epoch(), write_.options.recompute_cost,
+        write_.options.content_type, uncompressed_bytes_});
     return CommitRecord();
   }
   Duration delay = backoff_.GetNextDelay();

@@ -9,6 +9,7 @@
 #include "client/runtime/operation.h"
 #include "client/runtime/quorum_call.h"
 #include "client/write/stripe_writer.h"
+#include "client/write/value_compressor.h"
 #include "stripecache/client.h"
 
 namespace stripecache {
@@ -20,6 +21,7 @@ struct Write {
   SetOptions options;
   // If not zero, the write is refused unless a quorum reports this lease as valid.
   uint64_t lease_id = 0;
+  Compression codec = Compression::kNone;  // The result of ChooseCodec for `options`.
 };
 
 // Fails with kInvalidArgument if the key, the value or an option is out of range.
@@ -42,6 +44,7 @@ class WriteOperation final : public Operation<Result<Version>> {
   void StartRequests() override;
   uint64_t GetTransferredBytes() const override;
 
+  void CompressValue();
   void ReserveVersion(bool is_second_round);
   void HandleReservation(const std::vector<ReserveReply>& replies, bool is_second_round);
   int ChooseDataChunkCount(const GroupConfiguration& configuration) const;
@@ -50,7 +53,9 @@ class WriteOperation final : public Operation<Result<Version>> {
   void CommitRecord();
   void SendSavedNotices();
 
-  const Write write_;
+  Write write_;  // Compression replaces the value by its stored bytes.
+  uint32_t uncompressed_bytes_ = 0;
+  std::optional<ValueCompressor> compressor_;
   GroupIndex group_ = 0;
   Record record_;
   TimePoint reserve_time_;
