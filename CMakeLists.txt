@@ -41,7 +41,8 @@ include(cmake/component.cmake)
 
 set(component_patterns src/* tools/* python)
 if(STRIPECACHE_CLIENT_ONLY)
-  set(component_patterns src/client src/coding src/common src/net src/placement src/protocol python)
+  set(component_patterns src/client src/coding src/common src/compression src/net src/placement
+                         src/protocol python)
 elseif(STRIPECACHE_BUILD_TESTS)
   list(APPEND component_patterns tests/* experiments/* benchmarks)
 endif()

@@ -14,6 +14,7 @@
 #include <vector>
 
 #include "stripecache/call.h"
+#include "stripecache/compression.h"
 #include "stripecache/status.h"
 
 namespace stripecache {
@@ -48,6 +49,7 @@ struct SetOptions {
   std::chrono::nanoseconds recompute_cost{0};
   // Returned to readers in ObjectInfo. At most kMaxContentTypeBytes.
   std::string content_type;
+  Compression compression = Compression::kAuto;
 };
 
 struct ObjectInfo {
@@ -63,6 +65,8 @@ struct ObjectInfo {
   // Time remaining until expiry.
   std::optional<std::chrono::nanoseconds> time_to_live;
   std::chrono::nanoseconds recompute_cost{0};
+  // After compression and before coding.
+  uint64_t stored_size_bytes = 0;
 };
 
 // A value that Client::Get returned. `bytes` is writable, 64-byte aligned, and valid as long as a

@@ -22,6 +22,7 @@ struct ObjectArguments {
   std::string prefix;
   std::string path{kStandardStreamPath};
   SetOptions set_options;
+  std::string compression = "auto";
   bool is_json = false;
 };
 
@@ -43,7 +44,9 @@ Status MakeMissError(std::string_view key, std::string_view reason) {
 
 Status SetObject(const Client& client, const ObjectArguments& arguments) {
   ASSIGN_OR_RETURN(const InputValue value, ReadInputValue(arguments.path));
-  return client.Set(arguments.key, value.bytes, arguments.set_options);
+  SetOptions options = arguments.set_options;
+  ASSIGN_OR_RETURN(options.compression, ParseCompression(arguments.compression));
+  return client.Set(arguments.key, value.bytes, options);
 }
 
 Status GetObject(const Client& client, const ObjectArguments& arguments) {
@@ -86,6 +89,7 @@ std::string FormatInspectionAsJson(const Inspection& inspection) {
   Json json = {{"miss_reason", inspection.miss_reason}};
   if (const auto& info = inspection.info) {
     json = {{"size", info->size_bytes},
+            {"stored_size", info->stored_size_bytes},
             {"version", info->version},
             {"k", info->data_chunk_count},
             {"m", info->parity_chunk_count},
@@ -110,6 +114,7 @@ std::string FormatInspectionAsText(const Inspection& inspection) {
   };
   if (const auto& info = inspection.info) {
     add_row("size", fmt::format("{} ({} bytes)", FormatSize(info->size_bytes), info->size_bytes));
+    add_row("stored size", FormatSize(info->stored_size_bytes));
     add_row("version", info->version);
     add_row("coding", fmt::format("k={} m={}", info->data_chunk_count, info->parity_chunk_count));
     add_row("created", FormatWallTime(info->creation_time));
@@ -146,6 +151,8 @@ void AddSetCommand(Command& program) {
   command.AddOption("--ttl", &arguments->set_options.time_to_live, "Time until the object expires");
   command.AddOption("--recompute-cost", &arguments->set_options.recompute_cost,
                     "Time needed to recompute the value, which eviction weighs");
+  command.AddOption("--compression", &arguments->compression, "The codec, if the value shrinks")
+      .SetChoices({"auto", "none", "lz4", "zstd"});
   SetObjectAction(command, arguments, SetObject);
 }
 

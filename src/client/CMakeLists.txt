@@ -1,2 +1,2 @@
-stripecache_add_component(client DEPENDENCIES stripecache_protocol
+stripecache_add_component(client DEPENDENCIES stripecache_compression stripecache_protocol
                           TEST_DEPENDENCIES stripecache_simulation)
