@@ -7,7 +7,8 @@
  * A request is one atomic step of its receiver. The new members of a change act as one node, which
  * does not restart. reconfiguration.pml has the details of a change. A declaration of death and a
  * rolled-back state file are outside the model, since each can assert something false.
- * THIRD_CONTROLLER adds a term. Every other macro that is tested with #ifdef removes one rule.
+ * THIRD_CONTROLLER adds a term, and loses no file, which keeps the search within the memory limit.
+ * Every other macro that is tested with #ifdef removes one rule.
  */
 
 #define Q 3
@@ -58,11 +59,13 @@ inline restart_node(node) {
 #endif
     if
     :: skip
+#ifndef THIRD_CONTROLLER
     :: files[node].promised_term = 0;
        files[node].change = 0; files[node].change_term = 0;
        files[node].reset = 0; files[node].reset_term = 0;
 #ifndef WITNESS_WITHOUT_FILE
        REMOVE(witnesses, node)
+#endif
 #endif
     fi
   }

@@ -126,6 +126,8 @@ Status RunNode(const NodeArguments& arguments) {
   ASSIGN_OR_RETURN(const auto daemon, ClusterDaemon::Start(arguments.daemon, loop_options));
 
   options.advertised_address = daemon->GetAdvertisedAddress();
+  if (reload && options.advertised_address.port == 0)
+    options.advertised_address.port = reload->advertised_port;
   const std::string address_text = FormatAddress(options.advertised_address);
   if (options.node_id.empty()) options.node_id = address_text;
   if (options.rack.empty()) options.rack = address_text.substr(0, address_text.rfind(':'));

@@ -144,8 +144,12 @@ void NodeReloader::AdvanceReload() {
 }
 
 Status NodeReloader::StartTrial() {
-  const int listener = loop_.GetListenerDescriptor();
-  ASSIGN_OR_RETURN(Invocation invocation, PrepareInvocation({true, options_, listener}));
+  const FileDescriptor unbound_socket(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  const int listener = unbound_socket.Get();
+  if (listener < 0) return MakeSystemError("socket");
+  ASSIGN_OR_RETURN(
+      Invocation invocation,
+      PrepareInvocation({true, options_, node_.GetContext().self.address.port, listener}));
   trial_output_ = FileDescriptor(memfd_create("reload-output", MFD_CLOEXEC));
   if (!trial_output_.IsValid()) return MakeSystemError("memfd_create");
   posix_spawn_file_actions_t actions;
@@ -188,7 +192,8 @@ Status NodeReloader::ExecuteProgram() {
   RETURN_IF_ERROR(keeper_.StartProcess());
   const int listener = loop_.GetListenerDescriptor();
   ASSIGN_OR_RETURN(Invocation invocation,
-                   PrepareInvocation({false, options_, listener, keeper_.GetPid(),
+                   PrepareInvocation({false, options_, node_.GetContext().self.address.port,
+                                      listener, keeper_.GetPid(),
                                       loop_.GetTime().time_since_epoch(), node_.EncodeSnapshot()}));
   // Libraries open some descriptors without the flag.
   if (close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_CLOEXEC) != 0) {

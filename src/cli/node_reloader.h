@@ -30,12 +30,15 @@ struct ReloadRequest {
   // The program must only check that it could start, while the node continues to serve.
   bool is_trial = false;
   ReloadedOptions options;
+  uint16_t advertised_port = 0;
+  // A trial gets an unbound socket, so that it never holds the port after a crash of the node.
   int listener_descriptor = -1;
   pid_t keeper_pid = 0;
   Duration pause_start_time{0};  // Since the epoch of TimePoint.
   std::string snapshot;
 
-  STRIPECACHE_FIELDS(is_trial, options, listener_descriptor, keeper_pid, pause_start_time, snapshot)
+  STRIPECACHE_FIELDS(is_trial, options, advertised_port, listener_descriptor, keeper_pid,
+                     pause_start_time, snapshot)
 };
 
 // Returns nothing unless a reload started this process. Call once, before any thread starts.

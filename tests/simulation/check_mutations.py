@@ -219,9 +219,9 @@ MUTATIONS = [
     ),
     Mutation(
         "release-silent-source",
-        "src/controller/cluster_driver.cc",
-        "is_dead = std::bind_front(&NodeRegistry::IsProvenDead,",
-        "is_dead = std::bind_front(&NodeRegistry::HasFailed,",
+        "src/controller/node_registry.cc",
+        "if (!IsProvenDead(holder.incarnation))",
+        "if (!HasFailed(holder.incarnation))",
     ),
     Mutation(
         "unconfirmed-loss",

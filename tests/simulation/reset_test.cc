@@ -83,6 +83,17 @@ TEST_F(ResetTest, SurvivorsKeepTheGroupWhenTheOtherMembersRestartWithTheControll
   ExpectValueAfterResume("v1");
 }
 
+TEST_F(ResetTest, InheritedChangeCompletesWithoutItsDeadMembers) {
+  StartCluster(/*slot_count=*/4, /*node_count=*/5);
+  AddRule<ReadStateRequest>(kDrop);
+  CallController(DrainRequest{{members[0]->id}});
+  WaitUntil([&] { return other_nodes[0]->GetGroups().GetRole(0) == GroupRole::kJoining; });
+  for (SimulatedNode* node : std::span(members).last(2)) cluster->RestartNode(*node);
+  cluster->RestartController(cluster->GetControllers()[0]);
+  ClearRules();
+  ExpectValueAfterResume("v1");
+}
+
 TEST_F(ResetTest, SurvivorsThatMissedAChangeDoNotKeepTheGroup) {
   StartClusterWithBackup(4, 6);
   for (SimulatedNode* node : members) node->state_file.max_write_time = 2s;
