@@ -341,8 +341,14 @@ ChunkAllocation MemoryPool::GetAllocation(const ChunkBuffer& buffer) {
 
 uint64_t MemoryPool::GetClaimedBytes(const Tier& tier) const {
   const Arena& arena = tier.arena;
-  const uint64_t free_bytes =
+  uint64_t free_bytes =
       tier.largest_recent_bytes > 0 ? tier.largest_recent_bytes + limit_bytes_ / 512 : 0;
+  if (&tier == &large_) {
+    // Half of what eviction keeps free stays out of the small tier's holes, which only a compaction
+    // could turn into room for a large chunk.
+    const uint64_t region_count = limit_bytes_ / 256 / arena.GetRegionBytes();
+    free_bytes = std::max(free_bytes, region_count * arena.GetRegionBytes());
+  }
   return RoundUp(arena.GetAllocatedBytes() + arena.GetFragmentBytes() + free_bytes,
                  arena.GetRegionBytes());
 }
@@ -394,9 +400,14 @@ std::optional<ExtentList> MemoryPool::AllocateExtents(Tier& tier, uint64_t size,
 
 std::optional<ExtentList> MemoryPool::AllocateScattered(Tier& tier, uint64_t size,
                                                         uint64_t limit_bytes) {
-  std::optional<ExtentList> extents = AllocateExtents(
-      tier, size, std::max(tier.min_extent_bytes, size / kMaxExtentCount), limit_bytes);
-  if (extents || &tier == &large_) return extents;
+  const uint64_t min_extent_bytes = std::max(tier.min_extent_bytes, size / kMaxExtentCount);
+  if (&tier == &large_) return AllocateExtents(tier, size, min_extent_bytes, limit_bytes);
+  // A small chunk fills shorter holes before it takes what the large tier claims.
+  std::optional<ExtentList> extents = tier.arena.Allocate(
+      size, min_extent_bytes,
+      SubtractSaturating(limit_bytes,
+                         std::max(GetClaimedBytes(large_), large_.arena.GetCommittedBytes())));
+  if (extents) return extents;
   // The row that lists the extents must itself fit into one of the remaining holes.
   constexpr uint64_t kMaxShortExtentCount = 16;
   return AllocateExtents(tier, size, std::max(kMinUsableHoleBytes, size / kMaxShortExtentCount),

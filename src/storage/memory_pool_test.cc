@@ -70,6 +70,15 @@ TEST_F(MemoryPoolTest, LargeChunksLeaveRoomForSmallOnesAndYieldTheirHoles) {
   EXPECT_TRUE(pool->StartCompaction());
 }
 
+TEST_F(MemoryPoolTest, SmallTierYieldsHolesBeforeFirstLargeChunk) {
+  pool = std::make_shared<MemoryPool>(512 * kMiB);
+  std::vector<std::shared_ptr<ChunkBuffer>> buffers;
+  while (auto buffer = pool->AllocateBuffer(64 * kKiB)) buffers.push_back(buffer);
+  EXPECT_FALSE(pool->IsCompactionUrgent());
+  for (size_t index = 0; index < buffers.size(); index += 128) buffers[index].reset();
+  EXPECT_TRUE(pool->IsCompactionUrgent());
+}
+
 TEST_F(MemoryPoolTest, RowsMayUseReserveOfFullPool) {
   OverwriteFreeMemory();
   uint64_t row_bytes = 0;

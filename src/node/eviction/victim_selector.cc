@@ -13,12 +13,13 @@ namespace {
 // Each victim is the least valuable of this many new samples and of the best earlier ones. The node
 // sees the gets of about half of them.
 constexpr double kSamplesPerVictim = 96;
+constexpr double kMinSamplesPerVictim = 32;
 constexpr size_t kRetainedCandidateCount = 16;
 constexpr size_t kMaxVictimCount = 32;
-constexpr size_t kMaxUnobservedCount = 192;
+constexpr size_t kMaxUnobservedCount = 96;
 constexpr size_t kNomineesPerVictim = 48;
 constexpr int kMaxResampleCount = 16;
-constexpr Duration kSampleCost = 400ns;
+constexpr Duration kSampleCost = 300ns;
 
 // Keeps the `max_count` least valuable candidates, in that order and without repetitions.
 void RankCandidates(std::vector<EvictionCandidate>& candidates, size_t max_count) {
@@ -102,7 +103,11 @@ double VictimSelector::SampleSizeClass(size_t size_class, double memory_share, u
   const SizeClassTotals& totals = store_.GetTotals().size_classes[size_class];
   const auto victim_count = static_cast<double>(std::clamp<uint64_t>(
       size_bytes / (totals.holder_bytes / totals.value_count), 1, kMaxVictimCount));
-  const double samples_per_victim = kSamplesPerVictim * memory_share;
+  // To evict a large share of the memory, the holders together need to sample it only about twice.
+  const double samples_per_victim =
+      std::clamp(2.0 * static_cast<double>(totals.holder_bytes) /
+                     static_cast<double>(size_bytes * kMaxSlotCount),
+                 kMinSamplesPerVictim * memory_share, kSamplesPerVictim * memory_share);
   const size_t max_unobserved_count =
       unobserved.size() +
       static_cast<size_t>(std::ceil(

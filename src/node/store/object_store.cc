@@ -267,8 +267,13 @@ uint32_t ObjectStore::GetTimeSeconds() const {
 
 void ObjectStore::ReclaimMemory() {
   grace_queue_.ScheduleRelease();
-  if (on_deficit_ && GetDeficit() > 0) on_deficit_();
-  if (pool_->IsCompactionUrgent()) compactor_.ScheduleCompaction();
+  const uint64_t deficit_bytes = GetDeficit();
+  if (on_deficit_ && deficit_bytes > 0) on_deficit_();
+  // A compaction releases only the holes that exist at its start, and reads every row.
+  const bool awaits_eviction =
+      deficit_bytes > budget_.GetLimit() / 256 &&
+      pool_->GetUsage().committed_bytes <= budget_.GetLimit() + MemoryPool::kReserveBytes;
+  if (!awaits_eviction && pool_->IsCompactionUrgent()) compactor_.ScheduleCompaction();
 }
 
 void ObjectStore::HandleTick() {

@@ -9,8 +9,8 @@ namespace stripecache {
 
 // CPU time with 5 million keys, at which most accesses miss the processor's caches.
 inline constexpr Duration kRangeSkipCost = 20ns;
-inline constexpr Duration kRowVisitCost = 100ns;
-inline constexpr Duration kRowWriteCost = 3us;  // Also of freeing a small chunk.
+inline constexpr Duration kRowVisitCost = 150ns;
+inline constexpr Duration kRowWriteCost = 4us;  // Also of freeing a small chunk.
 inline constexpr Duration kByteCopyCost = 1ns;
 
 // A large chunk has many extents, whose pages may have to be replaced.
