@@ -25,9 +25,12 @@ void SplitHugePages(MutableByteSpan bytes) { AdviseKernel(bytes, MADV_COLD); }
 
 }  // namespace
 
-void PopulatePages(MutableByteSpan bytes) {
+// The exchange never changes a byte, so its race with a plain store loses nothing.
+[[gnu::no_sanitize("thread")]] void PopulatePages(MutableByteSpan bytes) {
   const size_t page_bytes = getpagesize();
-  for (size_t offset = 0; offset < bytes.size(); offset += page_bytes) bytes[offset] = {};
+  for (size_t offset = 0; offset < bytes.size(); offset += page_bytes) {
+    __sync_bool_compare_and_swap(reinterpret_cast<volatile uint8_t*>(&bytes[offset]), 0, 0);
+  }
 }
 
 Arena::Arena(uint64_t capacity_bytes, uint64_t region_bytes, uint64_t alignment,
@@ -103,7 +106,8 @@ void Arena::Free(Extent extent) {
     RemoveHole(next);
     end = next.GetEnd();
   }
-  if (region.is_evacuating && region.allocated_bytes == 0 && !is_adopting_) {
+  if (region.is_evacuating && region.allocated_bytes == 0 && !is_adopting_ &&
+      !IsPopulating({start, end - start})) {
     ReleaseRegion({start, end - start});
   } else {
     AddHole({start, end - start});
@@ -144,7 +148,7 @@ void Arena::RetryHugePageSplits() {
 void Arena::ReleaseEmptyRegions(uint64_t max_free_bytes) {
   while (GetFreeBytes() > max_free_bytes) {
     const std::optional<Extent> region = FindHole(region_bytes_, region_bytes_);
-    if (!region) return;
+    if (!region || IsPopulating(*region)) return;
     RemoveHole(*region);
     ReleaseRegion(*region);
   }
@@ -237,22 +241,34 @@ Extent Arena::TakeRegion() {
 }
 
 void Arena::CommitRegion() {
+  if (region_bytes_ == kHugePageBytes) return CommitUnpopulatedRegion();
   const Extent region = TakeRegion();
-  // Populating at once keeps the committed size equal to the resident size.
   PopulatePages(GetBytes(region));
   AddHole(region);
 }
 
-MutableByteSpan Arena::ReserveRegion() {
-  return GetBytes(reserved_regions_.emplace_back(TakeRegion()));
+void Arena::CommitUnpopulatedRegion() { AddHole(unpopulated_regions_.emplace_back(TakeRegion())); }
+
+std::vector<MutableByteSpan> Arena::StartPopulation(size_t max_count) {
+  std::vector<MutableByteSpan> regions;
+  while (populating_count_ < std::min(max_count, unpopulated_regions_.size())) {
+    regions.push_back(GetBytes(unpopulated_regions_[populating_count_++]));
+  }
+  return regions;
 }
 
-void Arena::AddReservedRegions() {
-  for (const Extent region : std::exchange(reserved_regions_, {})) AddHole(region);
+void Arena::FinishPopulation() {
+  for (; populating_count_ > 0; --populating_count_) unpopulated_regions_.pop_front();
+}
+
+bool Arena::IsPopulating(Extent region) const {
+  const auto end = unpopulated_regions_.begin() + static_cast<ptrdiff_t>(populating_count_);
+  return std::find(unpopulated_regions_.begin(), end, region) != end;
 }
 
 void Arena::ReleaseRegion(Extent region) {
   DiscardAbsentRegion(region);
+  std::erase(unpopulated_regions_, region);
   DiscardPages(GetBytes(region));
   if (std::exchange(GetRegion(region).is_evacuating, false)) --evacuating_region_count_;
   released_regions_.push_back(region);

@@ -24,7 +24,7 @@ inline uint64_t SubtractSaturating(uint64_t left, uint64_t right) {
   return left > right ? left - right : 0;
 }
 
-// Makes `bytes`, which must be unused, resident.
+// Makes `bytes` resident without changing them, even if another thread is writing them.
 void PopulatePages(MutableByteSpan bytes);
 
 // A byte range inside one region of an arena. Extents order by offset.
@@ -90,11 +90,14 @@ class Arena {
   }
   Extent GetExtent(ByteSpan bytes) const { return Extent(bytes.data() - base_, bytes.size()); }
 
-  // Commits a region without populating it. It takes no allocation until AddReservedRegions.
-  // Requires: the capacity allows it.
-  MutableByteSpan ReserveRegion();
-  void AddReservedRegions();
-  bool HasReservedRegions() const { return !reserved_regions_.empty(); }
+  // Commits an empty region without populating it, as Allocate does for huge pages. Requires: the
+  // capacity allows it.
+  void CommitUnpopulatedRegion();
+  // Returns up to `max_count` such regions, for PopulatePages. None of them is released before
+  // FinishPopulation, but allocations may use them.
+  std::vector<MutableByteSpan> StartPopulation(size_t max_count);
+  void FinishPopulation();
+  bool HasUnpopulatedRegions() const { return !unpopulated_regions_.empty(); }
 
   // Releases empty regions while more than `max_free_bytes` are free.
   void ReleaseEmptyRegions(uint64_t max_free_bytes);
@@ -163,6 +166,7 @@ class Arena {
   // Counts a region as committed, and returns it.
   Extent TakeRegion();
   void CommitRegion();
+  bool IsPopulating(Extent region) const;
   void ReleaseRegion(Extent region);
   // Replaces the mapping, which must be unused.
   void ReserveAddresses(uint64_t capacity_bytes, uint64_t region_bytes);
@@ -181,7 +185,8 @@ class Arena {
   uint64_t fragment_bytes_ = 0;
   std::vector<Region> regions_;
   std::vector<Extent> released_regions_;
-  std::vector<Extent> reserved_regions_;
+  std::deque<Extent> unpopulated_regions_;
+  size_t populating_count_ = 0;  // The first of them, which StartPopulation has returned.
   std::deque<size_t> regions_to_split_;
   std::optional<RegionUpdate> region_update_;
   size_t evacuating_region_count_ = 0;

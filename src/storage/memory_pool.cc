@@ -160,33 +160,35 @@ void MemoryPool::DecayAllocationRate() {
   }
 }
 
-std::vector<MutableByteSpan> MemoryPool::ReserveRegions() {
+std::vector<MutableByteSpan> MemoryPool::StartPopulation() {
   constexpr size_t kMaxRegionCount = 2;
   constexpr uint64_t kMaxFreeBytes = 128 * kMiB;
   const std::lock_guard lock(mutex_);
-  std::vector<MutableByteSpan> regions;
   for (Tier* tier : {&small_, &large_}) {
     Arena& arena = tier->arena;
     const Tier& other = tier == &small_ ? large_ : small_;
     const uint64_t other_bytes = std::max(GetClaimedBytes(other), other.arena.GetCommittedBytes());
-    while (regions.size() < kMaxRegionCount &&
-           arena.GetFreeBytes() + arena.GetRegionBytes() <=
-               std::min(GetSlackBytes(*tier), kMaxFreeBytes) &&
-           arena.GetCommittedBytes() + arena.GetRegionBytes() + other_bytes <= limit_bytes_) {
-      regions.push_back(arena.ReserveRegion());
+    for (size_t count = 0;
+         count < kMaxRegionCount &&
+         arena.GetFreeBytes() + arena.GetRegionBytes() <=
+             std::min(GetSlackBytes(*tier), kMaxFreeBytes) &&
+         arena.GetCommittedBytes() + arena.GetRegionBytes() + other_bytes <= limit_bytes_;
+         ++count) {
+      arena.CommitUnpopulatedRegion();
     }
   }
-  return regions;
+  return (large_.arena.HasUnpopulatedRegions() ? large_ : small_)
+      .arena.StartPopulation(kMaxRegionCount);
 }
 
-void MemoryPool::AddReservedRegions() {
+void MemoryPool::FinishPopulation() {
   const std::lock_guard lock(mutex_);
-  for (Tier* tier : {&small_, &large_}) tier->arena.AddReservedRegions();
+  for (Tier* tier : {&small_, &large_}) tier->arena.FinishPopulation();
 }
 
-bool MemoryPool::HasReservedRegions() const {
+bool MemoryPool::HasUnpopulatedRegions() const {
   const std::lock_guard lock(mutex_);
-  return small_.arena.HasReservedRegions() || large_.arena.HasReservedRegions();
+  return small_.arena.HasUnpopulatedRegions() || large_.arena.HasUnpopulatedRegions();
 }
 
 void MemoryPool::RetryHugePageSplits() {

@@ -75,11 +75,13 @@ class MemoryPool : public std::enable_shared_from_this<MemoryPool> {
   void DecayAllocationRate();
   // Limits that free memory to `size_bytes` in each tier.
   void SetMaxRetainedBytes(uint64_t size_bytes) { max_retained_bytes_ = size_bytes; }
-  // Returns a few regions that the next allocations are likely to need. Any thread may populate
-  // them, after which the caller calls AddReservedRegions.
-  std::vector<MutableByteSpan> ReserveRegions();
-  void AddReservedRegions();
-  bool HasReservedRegions() const;
+  // Commits the regions that the next allocations are likely to need, and returns a few that are
+  // not resident yet. Any thread may pass them to PopulatePages, after which the caller calls
+  // FinishPopulation.
+  std::vector<MutableByteSpan> StartPopulation();
+  void FinishPopulation();
+  // If not, all committed memory is resident.
+  bool HasUnpopulatedRegions() const;
   // See Arena::RetryHugePageSplits.
   void RetryHugePageSplits();
   // Returns a bounded amount of surplus empty regions to the operating system, and whether any.

@@ -8,7 +8,9 @@ namespace {
 
 PageScan MakeScan(const NodeContext& context, GroupIndex group,
                   std::optional<Version> changed_since) {
-  return {context.store, group, context.options.maintenance.page_key_count, changed_since};
+  // Dropping a tombstone and its chunk takes far longer than surveying a key.
+  const size_t page_key_count = (context.options.maintenance.page_key_count + 1) / 2;
+  return {context.store, group, page_key_count, changed_since};
 }
 
 bool IsCollected(const EntryView& entry, const Version& base) {

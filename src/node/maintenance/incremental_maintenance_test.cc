@@ -10,7 +10,7 @@ namespace {
 class IncrementalMaintenanceTest : public MaintenanceTest {
  protected:
   void SetUp() override {
-    options.maintenance.page_key_count = 150;
+    options.maintenance.page_key_count = 300;
     StartNodes(kMemberCount);
     for (const auto& node : nodes) node->GetContext().groups.SetFeatureLevel(FeatureLevel::kLevel2);
     objects = SaveObjects(1500);

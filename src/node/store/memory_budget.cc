@@ -45,8 +45,8 @@ uint64_t MemoryBudget::GetResidentBytes() const {
 }
 
 bool MemoryBudget::UpdateLimit(TimePoint now) {
-  // An unknown part of a reserved region is resident.
-  if (now < next_measurement_time_ || pool_.HasReservedRegions()) return false;
+  // An unknown part of an unpopulated region is resident.
+  if (now < next_measurement_time_ || pool_.HasUnpopulatedRegions()) return false;
   next_measurement_time_ = now + kMeasurementInterval;
   limit_bytes_ = options_.memory_bytes;
   if (LimitsProcess(options_)) {

@@ -134,7 +134,7 @@ Result<std::shared_ptr<ChunkBuffer>> ObjectStore::AllocateChunk(uint64_t size_by
     buffer = pool_->AllocateBuffer(size_bytes);
   }
   if (!buffer) budget_.RecordRejection(size_bytes);
-  prefaulter_.ReplenishPool();
+  prefaulter_.PopulateRegions();
   ReclaimMemory();
   if (buffer) return buffer;
   environment_.CountEvent("store.chunk_rejected");
@@ -194,6 +194,7 @@ void ObjectStore::FreeSupersededChunks(GroupIndex group, std::string_view key,
 }
 
 void ObjectStore::MeasureProcess() {
+  if (pool_->HasUnpopulatedRegions()) prefaulter_.PopulateRegions();
   if (budget_.UpdateLimit(environment_.GetTime())) ReclaimMemory();
 }
 

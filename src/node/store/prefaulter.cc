@@ -2,17 +2,17 @@
 
 namespace stripecache {
 
-void Prefaulter::ReplenishPool() {
+void Prefaulter::PopulateRegions() {
   if (!regions_.empty()) return;
-  regions_ = pool_.ReserveRegions();
+  regions_ = pool_.StartPopulation();
   if (regions_.empty()) return;
   tasks_ = environment_.StartTasks(
       regions_.size(), [this](size_t index) { PopulatePages(regions_[index]); },
       [this] {
         regions_.clear();
-        pool_.AddReservedRegions();
+        pool_.FinishPopulation();
         budget_.UpdateLimit(environment_.GetTime());
-        ReplenishPool();
+        PopulateRegions();
       });
 }
 

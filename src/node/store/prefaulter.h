@@ -1,4 +1,4 @@
-// Commits memory ahead of a growing pool on worker threads. The first access to a huge page can
+// Makes the new memory of a pool resident on worker threads. The first access to a huge page can
 // take milliseconds, if the kernel has to compact memory or a hypervisor has to supply it.
 #pragma once
 
@@ -14,8 +14,8 @@ class Prefaulter {
   Prefaulter(Environment& environment, MemoryPool& pool, MemoryBudget& budget)
       : environment_(environment), pool_(pool), budget_(budget) {}
 
-  // Call after an allocation.
-  void ReplenishPool();
+  // Call after an allocation, and regularly for those of compaction.
+  void PopulateRegions();
 
  private:
   Environment& environment_;
