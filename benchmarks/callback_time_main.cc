@@ -53,7 +53,9 @@ class CallbackBenchmark {
       : options_(options),
         cluster_({.node_count = options.node_count,
                   .parameters = {.group_count = options.group_count, .parity_chunk_count = 1},
-                  .node = {.memory_bytes = options.memory_bytes},
+                  // A node that measures its process also trims the heap.
+                  .node = {.memory_bytes = options.memory_bytes,
+                           .storage = {.read_resident_bytes = [] { return 0; }}},
                   .controller = {.max_slot_count = options.node_count}}) {}
 
   void RunPhases() {
@@ -67,6 +69,8 @@ class CallbackBenchmark {
     MeasurePhase("prefix deletion", [&] {
       RunOperation<BulkDeleteOperation>(RunOperation<ListOperation>(std::string("deleted/")));
     });
+    // Destroying the node would fill the heap, which all nodes share here, with free blocks.
+    killed_node_ = std::move(cluster_.GetNodes()[1].node);
     MeasurePhase("repair", [&] { cluster_.RestartNode(cluster_.GetNodes()[1]); });
     MeasurePhase("mass expiry", [&] { RunFor(expiry_time - network_.GetTime()); });
     MeasurePhase("drain", [&] {
@@ -179,12 +183,13 @@ class CallbackBenchmark {
     const NodeStatistics statistics = node_.node->GetStatistics();
     fmt::print("{}: {}; then {} keys in {:.2f} GB\n  other daemons: {}\n", name,
                times_.FormatSummary(), statistics.record_count,
-               static_cast<double>(statistics.resident_bytes) / 1e9, other_times_.FormatSummary());
+               static_cast<double>(statistics.used_bytes) / 1e9, other_times_.FormatSummary());
     std::fflush(stdout);
   }
 
   const BenchmarkOptions options_;
   SimulatedCluster cluster_;
+  std::unique_ptr<Node> killed_node_;
   SimulatedNetwork& network_ = cluster_.GetNetwork();
   SimulatedNode& node_ = cluster_.GetNodes()[0];
   SimulatedClient& client_ = cluster_.AddClient();
