@@ -64,6 +64,7 @@ class CallbackBenchmark {
     network_.RunFor(10s);
     FillNode();
     const TimePoint expiry_time = network_.GetTime() + kTimeToLive;
+    network_.RunFor(3s);  // Makes the chunks resident, which FillNode does not write.
     fmt::print("The node has {} keys.\n", node_.node->GetStatistics().record_count);
     MeasurePhase("eviction", [&] { WriteObjects(); });
     MeasurePhase("prefix deletion", [&] {

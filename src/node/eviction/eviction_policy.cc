@@ -93,6 +93,7 @@ bool EvictionPolicy::SetClock(double turnovers) {
 }
 
 void EvictionPolicy::UpdateModel(std::span<const Sample> samples) {
+  const bool is_first_update = update_time_ == 0;
   const double elapsed = clock_ - std::exchange(update_time_, clock_);
   const bool has_hits = std::exchange(has_hit_since_update_, false);
   const auto weight = static_cast<float>(std::exp2(-elapsed / kHalfLife));
@@ -102,6 +103,7 @@ void EvictionPolicy::UpdateModel(std::span<const Sample> samples) {
       bin.deferred_exposure *= weight;
       bin.hit_count *= weight;
       bin.exposure *= weight;
+      bin.demotion_factor = 1;
     }
   }
   const double cost_weight = std::exp2(-elapsed / kCostHalfLife);
@@ -116,7 +118,9 @@ void EvictionPolicy::UpdateModel(std::span<const Sample> samples) {
     (history.is_read && history.read_count > 1 ? bin.deferred_exposure : bin.exposure) +=
         static_cast<float>(elapsed * object_count);
   }
-  for (size_t index = 0; index < kClassCount; ++index) ComputeHitRates(index);
+  for (size_t index = 0; index < kClassCount; ++index) {
+    if (is_first_update || observed_classes_[index]) ComputeHitRates(index);
+  }
   DemoteAgesWithoutHits(has_hits);
 }
 
@@ -137,6 +141,7 @@ double EvictionPolicy::GetSavingRate(ObjectUsage usage, double recompute_cost) c
 }
 
 EvictionPolicy::AgeBin& EvictionPolicy::GetAgeBin(ObjectUsage usage) {
+  observed_classes_.set(GetClassIndex(usage));
   return classes_[GetClassIndex(usage)][GetAgeBinIndex(GetAge(usage.history))];
 }
 
@@ -178,7 +183,6 @@ void EvictionPolicy::ComputeHitRates(size_t class_index) {
     }
     later_stays.push_back(stay);
     bins[first].hit_rate = static_cast<float>(stay.GetRate());
-    bins[first].demotion_factor = 1;
   }
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <bitset>
 #include <cstdint>
 #include <deque>
 #include <span>
@@ -83,6 +84,8 @@ class EvictionPolicy {
   double weighted_log_cost_ = 0;
   double written_bytes_ = 0;
   std::array<AgeBins, kClassCount> classes_{};
+  // Most workloads leave most classes empty, whose rates then need only one computation.
+  std::bitset<kClassCount> observed_classes_;
   // Read counts that outlive eviction: a direct-mapped table of fingerprints and counts, which
   // grows by linear hashing.
   std::deque<uint16_t> ghosts_ = std::deque<uint16_t>(256);

@@ -52,7 +52,13 @@ bool MemoryBudget::UpdateLimit(TimePoint now) {
   if (LimitsProcess(options_)) {
     if (now >= next_heap_trim_time_) {
       next_heap_trim_time_ = now + kHeapTrimInterval;
-      malloc_trim(0);
+      // A trim visits every free block of the heap, and a large index leaves many.
+      constexpr uint64_t kMinLargeIndexRecordCount = 500'000;
+      constexpr uint64_t kMaxIndexBytesPerRecord = 64;
+      if (totals_.record_count < kMinLargeIndexRecordCount ||
+          private_bytes_ > kMaxIndexBytesPerRecord * totals_.record_count) {
+        malloc_trim(0);
+      }
       file_bytes_ = ReadFileResidentBytes();
     }
     const uint64_t other_bytes =
