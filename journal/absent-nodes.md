@@ -41,4 +41,4 @@ One run each on real processes, with 2,000 objects of 32 KiB and k = 10.
 | 4 of 16 nodes paused for 70 s | 2,000 |
 | no route from the controller to 8 of 20 nodes for 25 s | 2,000 |
 
-`OutageTest` simulates outages of up to 2 hours, with overwrites, deletes and drains meanwhile.
+`OutageTest` simulates outages beyond every timeout, with overwrites, deletes and drains meanwhile.

@@ -273,6 +273,10 @@ ClusterReport BuildClusterReport(const ClusterObservation& observation) {
                        .nodes = ListNodes(observation),
                        .objects = ComputeClusterTotals(observation.statistics).objects,
                        .redundancy = observation.redundancy};
+  ObjectTotals& objects = report.objects;
+  objects.object_count -= std::min(objects.object_count, report.redundancy.lost_object_count);
+  objects.logical_bytes -= std::min(objects.logical_bytes, report.redundancy.lost_logical_bytes);
+  objects.coded_bytes -= std::min(objects.coded_bytes, report.redundancy.lost_coded_bytes);
   AnalyzeGroups(observation, report);
   if (const auto& status = observation.leader_status) {
     report.changing_group_count =

@@ -16,6 +16,8 @@ void RedundancySummary::Add(const RedundancySummary& other) {
   move_backlog_bytes += other.move_backlog_bytes;
   unsurveyed_group_count += other.unsurveyed_group_count;
   lost_object_count += other.lost_object_count;
+  lost_logical_bytes += other.lost_logical_bytes;
+  lost_coded_bytes += other.lost_coded_bytes;
 }
 
 MemberList GetCoordinatorOrder(const GroupConfiguration& configuration) {

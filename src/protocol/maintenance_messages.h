@@ -185,11 +185,14 @@ struct RedundancySummary {
   uint64_t move_backlog_bytes = 0;    // Of chunks that wait to be copied to another node.
   // Groups whose survey did not finish in time. All their objects count as degraded.
   uint32_t unsurveyed_group_count = 0;
-  // Objects that are unreadable unless a dead node returns. The other fields exclude them.
+  // Objects that are unreadable unless a dead node returns. The fields above exclude them.
   uint64_t lost_object_count = 0;
+  uint64_t lost_logical_bytes = 0;
+  uint64_t lost_coded_bytes = 0;
 
   STRIPECACHE_FIELDS(degraded_object_count, min_redundancy, repair_backlog_bytes,
-                     move_backlog_bytes, unsurveyed_group_count, kAppended, lost_object_count)
+                     move_backlog_bytes, unsurveyed_group_count, kAppended, lost_object_count,
+                     lost_logical_bytes, lost_coded_bytes)
   void Add(const RedundancySummary& other);
 };
 

@@ -92,6 +92,26 @@ def test_object_with_four_dead_holders_is_removed_and_can_be_set_again(start_clu
     assert cluster.get_value("key") == b"new"
 
 
+def test_declare_dead_frees_the_remaining_chunks_of_a_lost_object(start_cluster):
+    cluster = start_cluster(nodes=20, memory="256MB", groups=32)
+    cluster.set_value("key", bytes(3_000_000))
+    wait_until_settled(cluster, ["key"])
+    holders = cluster.get_holder_indexes("key")[:4]
+    cluster.inject_fault("pause", 0, role="controller")
+    for index in holders:
+        cluster.inject_fault("kill", index)
+    cluster.inject_fault("resume", 0, role="controller")
+
+    def count_chunks():
+        return sum(node["chunk_count"] for node in cluster.get_status()["nodes"])
+
+    wait_until(lambda: cluster.get_status()["lost_object_count"] == 1, "the object is lost")
+    assert count_chunks() > 0
+    cluster.run_command("declare-dead", *(f"node-{index}" for index in holders))
+    wait_until(lambda: count_chunks() == 0, "the chunks are freed")
+    assert cluster.run_command("list").stdout == b""
+
+
 def test_growth_moves_chunks_to_new_nodes_and_leaves_no_duplicate(start_cluster):
     cluster = start_cluster(nodes=16, memory="256MB", groups=32)
     values = store_values(cluster)

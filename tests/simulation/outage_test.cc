@@ -87,6 +87,9 @@ INSTANTIATE_TEST_SUITE_P(ConnectionErrors, PartitionTest,
                          [](const auto& info) { return kErrorNames.at(info.index); });
 
 TEST_F(OutageTest, PauseBeyondEveryTimeoutLosesNothingAndCausesNoSurveys) {
+  // With this many silent nodes, dead_timeout takes four times as long.
+  controller_options.failure_detection = {.dead_timeout = 210s, .removal_timeout = 5min};
+  StartCluster(kNodeCount);
   for (size_t index = 0; index < kAbsentCount; ++index) GetNode(index).process->Pause();
   // With N lowered, the chunks reach their new positions in up to 26 rounds.
   GetNetwork().RunFor(8min);
@@ -94,11 +97,11 @@ TEST_F(OutageTest, PauseBeyondEveryTimeoutLosesNothingAndCausesNoSurveys) {
   EXPECT_GT(unreadable_count, 0);
   EXPECT_EQ(SumRedundancy().degraded_object_count, unreadable_count);
   const uint64_t survey_count = GetNetwork().GetCounter("repair.survey");
-  GetNetwork().RunFor(10min);
+  GetNetwork().RunFor(2min);
   EXPECT_EQ(GetNetwork().GetCounter("repair.survey"), survey_count);
 
-  GetNetwork().RunFor(2h);
-  EXPECT_EQ(GetNodeStatus(0).node.state, NodeState::kDead);
+  ASSERT_TRUE(WaitUntil([&] { return GetNodeStatus(0).node.state == NodeState::kDead; }, 5min));
+  GetNetwork().RunFor(1min);
   EXPECT_EQ(SumRedundancy().lost_object_count, unreadable_count);
   for (size_t index = 0; index < kAbsentCount; ++index) GetNode(index).process->Resume();
   HealAndExpectNoLoss();

@@ -20,8 +20,10 @@ class PopulatedClusterFixture : public testing::Test {
   }
 
   void StartCluster(uint32_t node_count, uint32_t group_count = 4) {
-    cluster.emplace(SimulatedClusterOptions{
-        .seed = seed, .node_count = node_count, .parameters = {.group_count = group_count}});
+    cluster.emplace(SimulatedClusterOptions{.seed = seed,
+                                            .node_count = node_count,
+                                            .parameters = {.group_count = group_count},
+                                            .controller = controller_options});
     ExpectConvergence();
     client = &cluster->AddClient(10s, {.data_chunk_count = node_count >= 13 ? 10 : 4});
     for (size_t index = 0; index < kObjectCount; ++index) WriteObject(index, "first");
@@ -76,6 +78,7 @@ class PopulatedClusterFixture : public testing::Test {
   }
 
   uint64_t seed = 1;
+  ControllerOptions controller_options;
   std::optional<SimulatedCluster> cluster;
   SimulatedClient* client = nullptr;
 

@@ -134,7 +134,9 @@ void GroupSurvey::EvaluateStripe(const EntryView& entry, size_t row) {
   const auto missing_count = static_cast<uint64_t>(stripe.GetChunkCount() - reachable_count);
   const int redundancy = reachable_count - stripe.data_chunk_count;
   if (redundancy < 0 && AreDeadNodesNeeded(result_.nodes, -redundancy)) {
-    ++result_.summary.lost_object_count;
+    result_.summary.Add({.lost_object_count = 1,
+                         .lost_logical_bytes = stripe.size_bytes,
+                         .lost_coded_bytes = stripe.GetChunkSize() * stripe.GetChunkCount()});
   } else {
     result_.summary.Add({.degraded_object_count = missing_count > 0 ? 1U : 0U,
                          .min_redundancy = redundancy,
