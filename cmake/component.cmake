@@ -20,3 +20,15 @@ function(stripecache_add_component name)
     gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60)
   endif()
 endfunction()
+
+# Builds NAME.cc as a libFuzzer program in a fuzzing build. Other builds only compile it, so that it
+# stays current and the linter covers it.
+function(stripecache_add_fuzzer name library)
+  add_library(${name}_objects OBJECT ${name}.cc)
+  target_link_libraries(${name}_objects PUBLIC ${library})
+  if(STRIPECACHE_SANITIZERS MATCHES "fuzzer-no-link")
+    add_executable(${name})
+    target_link_libraries(${name} PRIVATE ${name}_objects)
+    target_link_options(${name} PRIVATE -fsanitize=fuzzer)
+  endif()
+endfunction()

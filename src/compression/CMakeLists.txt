@@ -1,1 +1,2 @@
 stripecache_add_component(compression DEPENDENCIES stripecache_common lz4 zstd)
+stripecache_add_fuzzer(compression_fuzzer stripecache_compression)

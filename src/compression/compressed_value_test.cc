@@ -5,12 +5,11 @@
 #include <cstring>
 #include <random>
 
-#include "compression/block_codec.h"
+#include "compression/codec_test_support.h"
 
 namespace stripecache {
 namespace {
 
-using Bytes = std::vector<std::byte>;
 constexpr std::array kModes = {Compression::kLz4, Compression::kZstd};
 
 // Returns columns of random widths and lengths: constant, sorted, of small numbers, or random.
@@ -28,32 +27,6 @@ Bytes MakeColumns(size_t size_bytes, std::mt19937_64& generator) {
   }
   bytes.resize(size_bytes);
   return bytes;
-}
-
-std::optional<Bytes> EncodeValue(const Segments& value, Compression compression) {
-  Bytes output(ValueEncoder::GetMaxStoredSize(GetTotalSize(value)));
-  ValueEncoder encoder(value, compression, output);
-  for (size_t index = encoder.GetTaskCount(); index-- > 0;) encoder.RunTask(index);
-  const std::optional<Segments> segments = encoder.FinishValue();
-  if (!segments) return std::nullopt;
-  Bytes stored;
-  for (const ByteSpan segment : *segments)
-    stored.insert(stored.end(), segment.begin(), segment.end());
-  return stored;
-}
-
-std::optional<Bytes> DecodeValue(ByteSpan stored, size_t value_bytes) {
-  const Result<BlockIndex> index = BlockIndex::Parse(stored, value_bytes);
-  if (!index.IsOk()) return std::nullopt;
-  Bytes value;
-  for (size_t block = 0; value.size() < value_bytes; ++block) {
-    Bytes decoded(std::min<size_t>(value_bytes - value.size(), kCompressionBlockBytes));
-    if (!BlockDecoder().DecodeBlock(stored.subspan(index->GetOffset(block), index->GetSize(block)),
-                                    decoded))
-      return std::nullopt;
-    value.insert(value.end(), decoded.begin(), decoded.end());
-  }
-  return value;
 }
 
 TEST(CompressedValueTest, RestoresBlocksOfEveryFilterAndLength) {

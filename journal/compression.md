@@ -1,0 +1,72 @@
+# Compression: block size, filters and codecs
+
+## Problem
+
+A 64 MiB get takes 54 ms on a 10 Gbit/s link from any cache, and users store tables that shrink
+several times. Compression had to win on the link and in memory, and leave range reads cheap.
+
+`experiments/compression` ran each design on one value of about 15 MB from each of eight tuning files
+(`benchmarks/data_sets.py`). The held-out files were first used after all choices below. Ratios are for
+a mix with equal bytes of each file, so the least compressible ones dominate. Speeds are for one core
+of a machine with a load average of 26, and vary by about 30% between runs.
+
+## Filters and codecs
+
+Blocks have 128 KiB. "Best" encodes each block with every filter, so it is a bound, not a design.
+
+| design | tuning | flights table | held-out | encode, decode (GB/s, tuning) |
+| --- | --- | --- | --- | --- |
+| LZ4 | 2.08 | 2.42 | 2.22 | 0.82, 3.1 |
+| LZ4, best byte shuffle | 2.59 | 4.63 | 2.68 | |
+| LZ4, best shuffle or delta | 2.64 | 5.84 | 2.78 | |
+| **LZ4, filter from a sample** | 2.62 | 5.74 | 2.70 | 0.72, 3.5 |
+| zstd 1 | 2.88 | 5.47 | 2.72 | 0.36, 1.05 |
+| zstd, best byte shuffle | 3.30 | 7.46 | 3.11 | |
+| zstd, best shuffle or delta | 3.36 | 8.50 | 3.34 | |
+| **zstd, filter from a sample** | 3.32 | 8.37 | 3.27 | 0.30, 1.06 |
+| c-blosc 1.21, LZ4, byte shuffle | 2.53 | 3.76 | 2.61 | 0.55, 2.3 |
+| c-blosc, zstd, byte shuffle | 3.22 | 6.55 | 3.02 | 0.38, 1.1 |
+| c-blosc, LZ4, bit shuffle | 2.12 | 4.91 | 2.03 | 0.67, 1.4 |
+| c-blosc, zstd, bit shuffle | 2.43 | 6.28 | 2.24 | 0.31, 0.62 |
+
+c-blosc got its element size from the same sample. It lost for lack of a delta filter, which turns
+Arrow's string offsets and sorted times into constants. The compiler vectorizes a plain shuffle loop,
+so the product links LZ4 and zstd directly. A sample comes within 2% of the best filter, so column
+types are not passed down from Python.
+
+## Block size
+
+| zstd, sampled | 32 KiB | 64 KiB | **128 KiB** | 256 KiB | 1 MiB |
+| --- | --- | --- | --- | --- | --- |
+| ratio | 3.23 | 3.28 | 3.32 | 3.38 | 3.36 |
+| encode (GB/s) | 0.20 | 0.26 | 0.30 | 0.36 | 0.50 |
+
+256 KiB is slightly better here. But a 1 MiB range would then read 1.25 times its bytes before checksum
+alignment, and a 1 MiB value would use only four cores. Large blocks also mix the columns of small
+tables: a 1.6 MB table shrank 6.6x at 32 KiB, 4.4x at 128 KiB and 3.4x at 1 MiB.
+
+## What failed
+
+- **The element size from byte repetition at distances 2, 4 and 8** needs three trials instead of seven.
+  It took small signed 64-bit numbers for 16-bit ones, which cost 15% on the flights table.
+- **Unbiased samples** chose a shuffle for float images with few distinct values (2.38x instead of
+  2.92x), because a 4 KiB sample underrates long-distance matches. Multiplying the unfiltered estimate by
+  1, 0.8, 0.65 and 0.5 gave 3.22, 3.31, 3.27 and 3.26.
+- **LZ4 first, and zstd only for planes where it saves 8% more** was the first `auto`. It chose zstd
+  nearly everywhere: 3.19x against 3.22x, with the same decoding speed and a quarter slower encoding.
+- **A minimum match of 7 bytes in shuffled planes** changed neither the ratio (3.22 against 3.21) nor
+  the speed.
+
+## The default codec
+
+An uncompressed set moves 0.96 GB/s of values over 10 Gbit/s, parity included. zstd matches that from
+about four cores, and LZ4 from two. `auto` therefore uses zstd from four usable cores. Its better ratio
+lasts as long as the value is cached, and each value is read about eight times.
+
+## Not built
+
+- **Overlap of one value's compression with its own upload.** Chunks are contiguous parts of the stored
+  bytes, so their size must be known first. An estimate with padding would cost memory for every value,
+  and a restart for every underestimate. Compression overlaps other calls' uploads instead.
+- **The index in the record.** It would save a range read's first round trip, but all 16 members would
+  store 2 KiB for each 64 MiB value, and send it with every reply.
