@@ -34,7 +34,7 @@ struct Payload {
   // first, and decrements it only when the peer confirms that it has consumed the bytes. While the
   // count is positive the pages must not be overwritten, even after `owner` is released: unmap
   // them or discard them with MADV_DONTNEED instead. The payload of a request may be overwritten
-  // once its call is cancelled: that resets the connection if TCP could still transmit the pages,
+  // once its call is cancelled: it is passed by reference only to a loopback address,
   // so only a server on the same machine can see the new bytes, which fail its checksums.
   std::shared_ptr<std::atomic<uint32_t>> zero_copy_reference_count;
   // If set, the transport adds the payload bytes that it has passed to the network.

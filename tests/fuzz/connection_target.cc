@@ -75,7 +75,6 @@ size_t FuzzConnection(std::string_view input) {
   size_t message_count = 0;
   ConnectionContext context{&network.AddProcess(), kEpoll.Get()};
   if (has_credentials) context.credentials = kCredentials;
-  context.cluster_id = 1;
   context.on_message = [&](Connection& source, uint64_t call_id, const IncomingMessage& message) {
     CHECK(!has_credentials, "a message of an unauthenticated peer was delivered");
     ++message_count;

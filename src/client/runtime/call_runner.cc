@@ -19,8 +19,9 @@ struct RuntimeRegistry {
     std::map<std::vector<Address>, std::weak_ptr<ClientState>> states_by_seeds;
   };
 
+  // Half of the descriptors are left to the host program.
   const std::shared_ptr<ConnectionLimit> connection_limit =
-      CreateConnectionLimit(GetDefaultMaxConnectionCount());
+      CreateConnectionLimit(sysconf(_SC_OPEN_MAX) / 2);
   std::mutex mutex;
   std::map<Key, Entry> entries;  // Guarded by `mutex`.
 };

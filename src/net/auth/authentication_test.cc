@@ -28,7 +28,7 @@ class AuthenticationTest : public LoopbackTest {
 
   static Result<std::string> DeliverFrame(Handshake& receiver, std::string_view frame,
                                           const Credentials& credentials) {
-    return receiver.HandleFrame(**FrameParser().ParseFrame(frame, 0), credentials, 0);
+    return receiver.HandleFrame(**FrameParser().ParseFrame(frame, 0), credentials);
   }
 
   const TemporaryFile read_file{kReadToken};
@@ -96,13 +96,13 @@ TEST_F(AuthenticationTest, ClientSendsNoRequestToServerWithoutTheToken) {
   StartServer({});
   UseTokenFile(node_file);
   EXPECT_THAT(CallServer(), IsError(StatusCode::kUnauthenticated, "without authentication"));
-  EXPECT_EQ(client->GetSentBytes(), Handshake().StartClient(server_credentials, 0).size());
+  EXPECT_EQ(client->GetSentBytes(), Handshake().StartClient(server_credentials).size());
 }
 
 TEST_F(AuthenticationTest, RecordedHandshakeIsUselessInBothDirections) {
   Handshake first_client;
   Handshake first_server;
-  const std::string hello = first_client.StartClient(server_credentials, 0);
+  const std::string hello = first_client.StartClient(server_credentials);
   const std::string welcome = *DeliverFrame(first_server, hello, server_credentials);
   const std::string proof = *DeliverFrame(first_client, welcome, server_credentials);
   ASSERT_TRUE(DeliverFrame(first_server, proof, server_credentials).IsOk());
@@ -114,7 +114,7 @@ TEST_F(AuthenticationTest, RecordedHandshakeIsUselessInBothDirections) {
   EXPECT_THAT(DeliverFrame(second_server, proof, server_credentials).GetStatus(),
               IsError(StatusCode::kUnauthenticated, "the client did not prove"));
   Handshake second_client;
-  second_client.StartClient(server_credentials, 0);
+  second_client.StartClient(server_credentials);
   EXPECT_THAT(DeliverFrame(second_client, welcome, server_credentials).GetStatus(),
               IsError(StatusCode::kUnauthenticated, "the server did not prove"));
 }

@@ -34,7 +34,7 @@ Result<Body> ParseBody(std::string_view bytes) {
   return MakeError(StatusCode::kCorrupt, "malformed handshake: {}", body.GetStatus().GetMessage());
 }
 
-Status ValidatePeer(const PeerDescription& peer, uint16_t max_version, uint64_t cluster_id) {
+Status ValidatePeer(const PeerDescription& peer, uint16_t max_version) {
   if (peer.magic != kProtocolMagic) {
     return MakeError(StatusCode::kCorrupt, "malformed handshake: magic is {:#x}, expected {:#x}",
                      peer.magic, kProtocolMagic);
@@ -42,9 +42,6 @@ Status ValidatePeer(const PeerDescription& peer, uint16_t max_version, uint64_t 
   if (peer.version < kProtocolVersion || peer.version > max_version) {
     return MakeError(StatusCode::kCorrupt, "protocol version {} is not supported, expected {}",
                      peer.version, kProtocolVersion);
-  }
-  if (peer.cluster_id != 0 && cluster_id != 0 && peer.cluster_id != cluster_id) {
-    return {StatusCode::kNotMember, "the client and the server belong to different clusters"};
   }
   return {};
 }
@@ -76,10 +73,9 @@ Nonce GenerateNonce() {
   return nonce;
 }
 
-std::string Handshake::StartClient(const Credentials& credentials, uint64_t cluster_id) {
+std::string Handshake::StartClient(const Credentials& credentials) {
   presented_tokens_ = credentials.GetPresentedTokens();
-  HelloBody hello{.client = {.cluster_id = cluster_id, .nonce = GenerateNonce()},
-                  .release = GetOwnRelease()};
+  HelloBody hello{.client = {.nonce = GenerateNonce()}, .release = GetOwnRelease()};
   transcript_ = Serialize(hello.client);
   for (const std::string& token : presented_tokens_) {
     hello.token_ids.push_back(ComputeDigest(token, kTokenIdLabel, transcript_));
@@ -88,23 +84,21 @@ std::string Handshake::StartClient(const Credentials& credentials, uint64_t clus
   return EncodeFrame(FrameKind::kHello, 0, Serialize(hello));
 }
 
-Result<std::string> Handshake::HandleFrame(const Frame& frame, const Credentials& credentials,
-                                           uint64_t cluster_id) {
+Result<std::string> Handshake::HandleFrame(const Frame& frame, const Credentials& credentials) {
   if (frame.header.kind != expected_kind_) {
     return MakeError(StatusCode::kCorrupt, "malformed handshake: frame has kind {}, expected {}",
                      static_cast<int>(frame.header.kind), static_cast<int>(expected_kind_));
   }
-  if (expected_kind_ == FrameKind::kHello) return HandleHello(frame.body, credentials, cluster_id);
-  if (expected_kind_ == FrameKind::kWelcome) return HandleWelcome(frame.body, cluster_id);
+  if (expected_kind_ == FrameKind::kHello) return HandleHello(frame.body, credentials);
+  if (expected_kind_ == FrameKind::kWelcome) return HandleWelcome(frame.body);
   return HandleProof(frame.body);
 }
 
-Result<std::string> Handshake::HandleHello(std::string_view body, const Credentials& credentials,
-                                           uint64_t cluster_id) {
+Result<std::string> Handshake::HandleHello(std::string_view body, const Credentials& credentials) {
   ASSIGN_OR_RETURN(const HelloBody hello, ParseBody<HelloBody>(body));
-  RETURN_IF_ERROR(ValidatePeer(hello.client, UINT16_MAX, cluster_id));
+  RETURN_IF_ERROR(ValidatePeer(hello.client, UINT16_MAX));
   peer_release_ = hello.release;
-  WelcomeBody welcome{{.cluster_id = cluster_id, .nonce = GenerateNonce()}};
+  WelcomeBody welcome{{.nonce = GenerateNonce()}};
   if (credentials.IsAuthenticationRequired() || !hello.token_ids.empty()) {
     ASSIGN_OR_RETURN(peer_token_, FindPresentedToken(hello, credentials));
     transcript_ = Serialize(hello.client) + Serialize(welcome.server);
@@ -117,9 +111,9 @@ Result<std::string> Handshake::HandleHello(std::string_view body, const Credenti
   return EncodeFrame(FrameKind::kWelcome, 0, Serialize(welcome));
 }
 
-Result<std::string> Handshake::HandleWelcome(std::string_view body, uint64_t cluster_id) {
+Result<std::string> Handshake::HandleWelcome(std::string_view body) {
   ASSIGN_OR_RETURN(const WelcomeBody welcome, ParseBody<WelcomeBody>(body));
-  RETURN_IF_ERROR(ValidatePeer(welcome.server, kProtocolVersion, cluster_id));
+  RETURN_IF_ERROR(ValidatePeer(welcome.server, kProtocolVersion));
   transcript_ += Serialize(welcome.server);
   std::string response;
   for (const std::string& token : presented_tokens_) {

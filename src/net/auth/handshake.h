@@ -26,10 +26,10 @@ struct PeerDescription {
   // The client's highest version, or the version that the server selected.
   uint16_t version = kProtocolVersion;
   uint64_t feature_bits = 0;  // A feature applies if both ends set it. None is defined yet.
-  uint64_t cluster_id = 0;
+  uint64_t reserved = 0;
   Nonce nonce{};
 
-  STRIPECACHE_FIELDS(magic, version, feature_bits, cluster_id, nonce)
+  STRIPECACHE_FIELDS(magic, version, feature_bits, reserved, nonce)
 };
 
 struct HelloBody {
@@ -51,12 +51,11 @@ struct WelcomeBody {
 class Handshake {
  public:
   // Returns the kHello frame.
-  std::string StartClient(const Credentials& credentials, uint64_t cluster_id);
+  std::string StartClient(const Credentials& credentials);
 
-  // Returns the frame to send in response, which may be empty. Fails with kUnauthenticated,
-  // kNotMember or kCorrupt. Requires !IsComplete().
-  Result<std::string> HandleFrame(const Frame& frame, const Credentials& credentials,
-                                  uint64_t cluster_id);
+  // Returns the frame to send in response, which may be empty. Fails with kUnauthenticated
+  // or kCorrupt. Requires !IsComplete().
+  Result<std::string> HandleFrame(const Frame& frame, const Credentials& credentials);
 
   bool IsComplete() const { return expected_kind_ == FrameKind::kMessage; }
   // On a server, after completion: what the client proved. Without authentication the secret is
@@ -65,9 +64,8 @@ class Handshake {
   const Release& GetPeerRelease() const { return peer_release_; }
 
  private:
-  Result<std::string> HandleHello(std::string_view body, const Credentials& credentials,
-                                  uint64_t cluster_id);
-  Result<std::string> HandleWelcome(std::string_view body, uint64_t cluster_id);
+  Result<std::string> HandleHello(std::string_view body, const Credentials& credentials);
+  Result<std::string> HandleWelcome(std::string_view body);
   Result<std::string> HandleProof(std::string_view body);
 
   FrameKind expected_kind_ = FrameKind::kHello;

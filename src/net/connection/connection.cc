@@ -3,7 +3,6 @@
 
 #include <poll.h>
 #include <sys/epoll.h>
-#include <sys/socket.h>
 
 #include "net/connection/socket.h"
 
@@ -22,9 +21,10 @@ Connection::Connection(ConnectionContext& context, FileDescriptor socket,
       handshake_(std::make_unique<Handshake>()) {
   socket_.emplace(std::move(socket), context.epoll,
                   IsOutgoing() ? context.connection_limit.get() : nullptr);
+  // The caller of a cancelled request may overwrite its payload, which must not reach the network.
+  stream_ = CreateTcpStream(socket_->Get(), !IsOutgoing() || IsLoopbackAddress(*server_address));
   if (IsOutgoing()) {
-    send_queue_.EnqueueHandshakeFrame(
-        handshake_->StartClient(context.credentials, context.cluster_id));
+    send_queue_.EnqueueHandshakeFrame(handshake_->StartClient(context.credentials));
     // With a token, nothing is sent to a server that has not proved that it knows the token.
     send_queue_.SetSuspended(!context.credentials.GetPresentedTokens().empty());
   }
@@ -45,15 +45,6 @@ void Connection::RecordPayloadStart(uint64_t payload_size) {
 }
 
 void Connection::CancelCall(uint64_t call_id) {
-  // The caller may now reuse the memory, and what it writes there must not reach the network.
-  if (send_queue_.HasZeroCopyReferences() && AcquireSocket()) {
-    ScheduleFlush();
-    if (send_queue_.HasPagesInFlight(socket_->Get(), call_id)) {
-      context_.environment->CountEvent("net.zero_copy_reset");
-      ResetConnection(socket_->Get());
-      Fail({StatusCode::kInterrupted, "reset to cancel another call"});
-    }
-  }
   bool is_unfinished = send_queue_.CancelPayload(call_id, /*must_release=*/true);
   if (IncomingPayload* payload = FindIncomingPayload(call_id)) {
     is_unfinished |= payload->remaining_bytes > 0;
@@ -100,7 +91,8 @@ void Connection::Flush() {
   // WriteLargePayload may already have had this connection's turn.
   const bool has_written = send_queue_.GetSentBytes() > reported_sent_bytes_;
   if (!has_written) WriteQueuedBytes();
-  if (is_input_paused_ && !IsBackedUp()) {
+  if (!deferred_requests_.empty() && !IsBackedUp()) {
+    HandleDeferredRequests();
     ParseInput({});
     ReportPayloadProgress();
   }
@@ -108,8 +100,7 @@ void Connection::Flush() {
                           (send_queue_.HasSendableBytes() ? uint32_t{EPOLLOUT} : 0);
   if (!socket_->WatchEvents(events, this)) Fail(MakeSystemError("epoll_ctl"));
   UpdateStatistics();
-  if (expected_reply_count_ == 0 && incoming_payloads_.empty() && !send_queue_.HasSendableBytes() &&
-      !send_queue_.HasPagesInFlight(socket_->Get())) {
+  if (expected_reply_count_ == 0 && incoming_payloads_.empty() && !send_queue_.HasSendableBytes()) {
     socket_->MarkIdle();
   }
 }
@@ -133,8 +124,7 @@ bool Connection::IsSocketReady(int16_t events) const {
 bool Connection::WriteQueuedBytes() {
   if (!send_error_.IsOk()) return false;
   const uint64_t start_offset = send_queue_.GetSentBytes();
-  send_error_ = send_queue_.WriteToSocket(socket_->Get(), kMaxBytesPerFlush);
-  if (!send_error_.IsOk()) shutdown(socket_->Get(), SHUT_RDWR);  // Ends the input.
+  send_error_ = send_queue_.WriteToStream(*stream_, kMaxBytesPerFlush);
   return send_queue_.GetSentBytes() - start_offset >= kMaxBytesPerFlush;
 }
 
@@ -143,6 +133,7 @@ void Connection::UpdateStatistics() {
   context_.sent_bytes += sent_bytes - std::exchange(reported_sent_bytes_, sent_bytes);
   context_.buffered_bytes -= buffered_bytes_;
   buffered_bytes_ = sizeof *this + send_queue_.GetAllocatedBytes() + unparsed_input_.capacity() +
+                    deferred_requests_.capacity() +
                     incoming_payloads_.capacity() * sizeof(IncomingPayload);
   context_.buffered_bytes += buffered_bytes_;
 }
@@ -212,6 +203,9 @@ void Connection::Close(bool should_run_callbacks) {
       const ErrorFrameBody error{failure_.GetCode(), failure_.GetMessage()};
       send_queue_.EnqueueFrame(EncodeFrame(FrameKind::kError, 0, Serialize(error)));
       WriteQueuedBytes();
+    } else if (!HasFailed() && is_acknowledgement_due_) {
+      send_queue_.EnqueueFrame(EncodeFrame(FrameKind::kAcknowledge, received_bytes_));
+      WriteQueuedBytes();
     }
     // Otherwise the kernel would keep the send buffer, and its pages, for a peer that does not
     // read.
@@ -223,6 +217,7 @@ void Connection::Close(bool should_run_callbacks) {
   Fail({StatusCode::kUnavailable, "closed"});
   context_.buffered_bytes -= std::exchange(buffered_bytes_, 0);
   std::string().swap(unparsed_input_);
+  std::string().swap(deferred_requests_);
   std::exchange(send_queue_, {});
   while (!incoming_payloads_.empty()) {
     const PayloadReceiver receiver = RemoveIncomingPayload(incoming_payloads_.front());

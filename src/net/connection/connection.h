@@ -26,7 +26,6 @@ struct ConnectionContext {
   int epoll = -1;
   bool use_transfer_threads = false;
   Credentials credentials;
-  uint64_t cluster_id = 0;
   std::shared_ptr<ConnectionLimit> connection_limit;
   // Receives requests from incoming connections, and replies from outgoing ones.
   std::function<PayloadReceiver(Connection&, uint64_t call_id, const IncomingMessage&)> on_message;
@@ -95,7 +94,6 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void Close(bool should_run_callbacks);
 
   bool HasFailed() const { return !failure_.IsOk(); }
-  bool WasResetByCancellation() const { return failure_.GetCode() == StatusCode::kInterrupted; }
   // Returns the failure as a caller sees it: kUnavailable, kUnauthenticated or kNotMember.
   Status GetFailure() const;
   bool IsEstablished() const { return handshake_ == nullptr; }
@@ -143,12 +141,13 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool IsAtLargePayload();
   Status ParseNextHeader(std::string_view bytes);
   // Returns the count of bytes read, and sets receive_error_ if the input has ended.
-  size_t CheckReadResult(ssize_t result);
+  size_t CheckReadResult(const Result<size_t>& result);
   void ParseInput(std::string_view new_bytes);
   size_t GetMaxMessageBodyBytes() const;
   Status HandleFrame(const Frame& frame);
   Status HandleHandshakeFrame(const Frame& frame);
   Status HandleMessageFrame(const Frame& frame);
+  void HandleDeferredRequests();
   Status HandleDataFrame(const Frame& frame);
   void HandleCancelFrame(uint64_t call_id);
   IncomingPayload* FindIncomingPayload(uint64_t call_id);
@@ -157,7 +156,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   ConnectionContext& context_;
   const std::optional<Address> server_address_;
-  std::optional<PolledSocket> socket_;    // Absent after Close.
+  std::optional<PolledSocket> socket_;  // Absent after Close.
+  std::unique_ptr<ByteStream> stream_;
   std::unique_ptr<Handshake> handshake_;  // Null once it is complete.
   AcceptedToken peer_token_;
   Release peer_release_;
@@ -170,6 +170,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   FrameParser parser_;
   std::string unparsed_input_;
+  // The frames of requests that wait for room in the send queue. Reading on lets kCancel frames
+  // free that room.
+  std::string deferred_requests_;
   std::vector<IncomingPayload> incoming_payloads_;
   uint64_t received_bytes_ = 0;
   uint64_t reported_received_bytes_ = 0;

@@ -1,15 +1,11 @@
 // The receive path of a Connection.
 #include <sys/epoll.h>
-#include <sys/socket.h>
-#include <sys/syscall.h>
 
 #include <algorithm>
-#include <cerrno>
 #include <cstring>
 
 #include "common/text.h"
 #include "net/connection/connection.h"
-#include "net/connection/socket.h"
 
 namespace stripecache {
 namespace {
@@ -20,6 +16,8 @@ constexpr uint64_t kMaxBytesPerReceive = 512 * kKiB;
 constexpr size_t kMaxBytesPerRead = 512 * kKiB;
 // A smaller payload is sent whole before a cancellation could arrive.
 constexpr uint64_t kMinCancelledBytes = 64 * kKiB;
+// Holds a request from each of the calls that a client runs at once.
+constexpr size_t kMaxDeferredBytes = 256 * kKiB;
 
 }  // namespace
 
@@ -70,30 +68,28 @@ void Connection::FinishReceive() {
   ReportPayloadProgress();
 }
 
-size_t Connection::CheckReadResult(ssize_t result) {
-  if (result > 0) {
-    received_bytes_ += result;
-    last_receive_time_ = std::chrono::steady_clock::now();
-    return result;
+size_t Connection::CheckReadResult(const Result<size_t>& result) {
+  if (result.IsOk()) {
+    received_bytes_ += *result;
+    if (*result > 0) last_receive_time_ = std::chrono::steady_clock::now();
+    return *result;
   }
-  if (result < 0 && errno == EAGAIN) return 0;
   if (!send_error_.IsOk()) {
     receive_error_ = send_error_;
-  } else if (result < 0) {
-    receive_error_ = MakeSocketError("receive");
-  } else if (IsReceiving()) {
+  } else if (result.GetCode() == StatusCode::kUnavailable && IsReceiving()) {
     receive_error_ =
         MakeError(StatusCode::kCorrupt, "truncated frame or payload: the input ends at offset {}",
                   received_bytes_);
   } else {
-    receive_error_ = {StatusCode::kUnavailable, "closed by the peer"};
+    receive_error_ = result.GetStatus();
   }
   return 0;
 }
 
 bool Connection::ReadFrames() {
   auto& buffer = context_.receive_buffer;
-  const size_t size = CheckReadResult(recv(socket_->Get(), buffer.data(), buffer.size(), 0));
+  iovec vector{buffer.data(), buffer.size()};
+  const size_t size = CheckReadResult(stream_->ReadBytes({&vector, 1}));
   ParseInput({buffer.data(), size});
   return size == buffer.size();
 }
@@ -103,10 +99,7 @@ bool Connection::ReadDataFrame() {
   is_acknowledgement_due_ |= (frame.flags & kZeroCopyFlag) != 0;
   IncomingPayload* payload = FindIncomingPayload(frame.id);
   if (payload == nullptr) {
-    // MSG_TRUNC discards without a copy. The sanitizers' wrappers of recv reject the null buffer.
-    const size_t size =
-        CheckReadResult(syscall(SYS_recvfrom, socket_->Get(), nullptr, size_t{frame.body_size},
-                                MSG_TRUNC, nullptr, nullptr));
+    const size_t size = CheckReadResult(stream_->DiscardBytes(frame.body_size));
     parser_.SkipDataBytes(size);
     return size == frame.body_size;
   }
@@ -121,8 +114,7 @@ bool Connection::ReadDataFrame() {
   std::array vectors = {
       iovec{buffer.data(), data_size},
       iovec{next_header.data(), data_size == frame.body_size ? next_header.size() : 0}};
-  msghdr message{.msg_iov = vectors.data(), .msg_iovlen = vectors.size()};
-  const size_t size = CheckReadResult(recvmsg(socket_->Get(), &message, 0));
+  const size_t size = CheckReadResult(stream_->ReadBytes(vectors));
   parser_.SkipDataBytes(std::min(size, data_size));
   payload->CommitBytes(std::min(size, data_size));
   if (size > data_size) receive_error_ = ParseNextHeader({next_header.data(), size - data_size});
@@ -131,7 +123,8 @@ bool Connection::ReadDataFrame() {
 
 bool Connection::ReadNextHeader() {
   std::array<char, sizeof(FrameHeader)> header{};
-  const size_t size = CheckReadResult(recv(socket_->Get(), header.data(), header.size(), 0));
+  iovec vector{header.data(), header.size()};
+  const size_t size = CheckReadResult(stream_->ReadBytes({&vector, 1}));
   if (size > 0) receive_error_ = ParseNextHeader({header.data(), size});
   return size == header.size();
 }
@@ -156,13 +149,13 @@ void Connection::IncomingPayload::CommitBytes(size_t size) {
 void Connection::ParseInput(std::string_view new_bytes) {
   const bool is_buffered = !unparsed_input_.empty();
   std::string_view input = is_buffered ? unparsed_input_.append(new_bytes) : new_bytes;
-  while (!input.empty() && !HasFailed() && !IsBackedUp()) {
+  while (!input.empty() && !HasFailed() && deferred_requests_.size() < kMaxDeferredBytes) {
     const Result<std::optional<Frame>> frame = parser_.ParseFrame(input, GetMaxMessageBodyBytes());
     if (frame.IsOk() && !frame->has_value()) break;
     Status status = frame.IsOk() ? HandleFrame(**frame) : frame.GetStatus();
     if (!status.IsOk()) Fail(std::move(status));
   }
-  is_input_paused_ = IsBackedUp();
+  is_input_paused_ = deferred_requests_.size() >= kMaxDeferredBytes;
   if (is_input_paused_) context_.environment->CountEvent("net.input_paused");
   if (!is_buffered || input.size() < unparsed_input_.size()) {
     std::string(input).swap(unparsed_input_);
@@ -199,7 +192,7 @@ Status Connection::HandleFrame(const Frame& frame) {
 
 Status Connection::HandleHandshakeFrame(const Frame& frame) {
   ASSIGN_OR_RETURN(const std::string response,
-                   handshake_->HandleFrame(frame, context_.credentials, context_.cluster_id));
+                   handshake_->HandleFrame(frame, context_.credentials));
   send_queue_.EnqueueHandshakeFrame(response);
   if (handshake_->IsComplete()) {
     peer_token_ = handshake_->GetPeerToken();
@@ -215,6 +208,10 @@ Status Connection::HandleMessageFrame(const Frame& frame) {
   IncomingMessage message{frame.header.message_type, frame.body.substr(sizeof(uint64_t))};
   message.sender_release = peer_release_;
   std::memcpy(&message.payload_size, frame.body.data(), sizeof(uint64_t));
+  if (message.payload_size == 0 && IsBackedUp()) {
+    AppendMessageFrame(deferred_requests_, call_id, message.type, message.body, 0);
+    return {};
+  }
   if (message.payload_size > 0) {
     if (call_id == kNoticeId || FindIncomingPayload(call_id) != nullptr) {
       return MakeError(StatusCode::kCorrupt,
@@ -236,6 +233,15 @@ Status Connection::HandleMessageFrame(const Frame& frame) {
     receiver.on_complete({});
   }
   return {};
+}
+
+void Connection::HandleDeferredRequests() {
+  std::string_view input = deferred_requests_;
+  while (!input.empty() && !HasFailed() && !IsBackedUp()) {
+    Status status = HandleMessageFrame(**FrameParser().ParseFrame(input, kMaxMessageBodyBytes));
+    if (!status.IsOk()) Fail(std::move(status));
+  }
+  std::string(input).swap(deferred_requests_);
 }
 
 Status Connection::HandleDataFrame(const Frame& frame) {

@@ -12,6 +12,7 @@ namespace {
 
 constexpr int kMaxAcceptsPerEvent = 32;
 constexpr Duration kCredentialReloadInterval = 1s;
+constexpr Duration kReceiveTimeRetention = 10min;
 
 }  // namespace
 
@@ -21,13 +22,14 @@ ConnectionTable::ConnectionTable(ConnectionContext& context, uint64_t max_buffer
       max_buffered_bytes_(max_buffered_bytes),
       on_failure_(std::move(on_failure)) {}
 
-std::shared_ptr<Connection> ConnectionTable::FindConnection(const Address& address) {
-  const auto entry = outgoing_connections_.find(address);
+std::shared_ptr<Connection> ConnectionTable::FindConnection(const Route& route) {
+  const auto entry = outgoing_connections_.find(route);
   if (entry == outgoing_connections_.end()) return nullptr;
   return entry->second->AcquireSocket() && !entry->second->HasFailed() ? entry->second : nullptr;
 }
 
-Result<std::shared_ptr<Connection>> ConnectionTable::OpenConnection(const Address& address) {
+Result<std::shared_ptr<Connection>> ConnectionTable::OpenConnection(const Route& route) {
+  const Address& address = route.first;
   RefreshCredentials();
   Result<FileDescriptor> socket = StartConnection(address);
   // The host program may have used up the descriptors below the connection limit.
@@ -41,7 +43,7 @@ Result<std::shared_ptr<Connection>> ConnectionTable::OpenConnection(const Addres
   }
   context_.environment->CountEvent("net.connection_opened");
   std::shared_ptr<Connection> connection = AddConnection(*std::move(socket), address);
-  outgoing_connections_[address] = connection;
+  outgoing_connections_[route] = connection;
   return connection;
 }
 
@@ -117,9 +119,12 @@ void ConnectionTable::RemoveConnection(const std::shared_ptr<Connection>& connec
   if (connections_.erase(connection) == 0) return;
   const std::optional<Address>& address = connection->GetServerAddress();
   if (address) {
-    const auto entry = outgoing_connections_.find(*address);
-    if (entry != outgoing_connections_.end() && entry->second == connection) {
-      outgoing_connections_.erase(entry);
+    last_receive_times_[*address] = GetLastReceiveTime(*address);
+    for (const Lane lane : {Lane::kRequests, Lane::kUploads}) {
+      const auto entry = outgoing_connections_.find(Route(*address, lane));
+      if (entry != outgoing_connections_.end() && entry->second == connection) {
+        outgoing_connections_.erase(entry);
+      }
     }
   }
   connection->Close(/*should_run_callbacks=*/true);
@@ -147,6 +152,8 @@ void ConnectionTable::EnforceMemoryLimit() {
 void ConnectionTable::CheckProgress() {
   if (context_.credentials.IsAuthenticationRequired()) RefreshCredentials();
   for (const auto& connection : connections_) connection->CheckProgress();
+  const TimePoint cutoff = context_.environment->GetTime() - kReceiveTimeRetention;
+  absl::erase_if(last_receive_times_, [&](const auto& entry) { return entry.second < cutoff; });
 }
 
 void ConnectionTable::CloseAllConnections() {
@@ -170,8 +177,14 @@ void ConnectionTable::RefreshCredentials() {
 }
 
 TimePoint ConnectionTable::GetLastReceiveTime(const Address& address) const {
-  const auto entry = outgoing_connections_.find(address);
-  return entry == outgoing_connections_.end() ? TimePoint() : entry->second->GetLastReceiveTime();
+  const auto closed = last_receive_times_.find(address);
+  TimePoint time = closed == last_receive_times_.end() ? TimePoint() : closed->second;
+  for (const Lane lane : {Lane::kRequests, Lane::kUploads}) {
+    const auto entry = outgoing_connections_.find(Route(address, lane));
+    if (entry == outgoing_connections_.end()) continue;
+    time = std::max(time, entry->second->GetLastReceiveTime());
+  }
+  return time;
 }
 
 }  // namespace stripecache

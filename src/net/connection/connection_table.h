@@ -14,16 +14,22 @@
 
 namespace stripecache {
 
+// Large request payloads have their own connection, so that no other request waits behind them.
+enum class Lane : uint8_t { kRequests, kUploads };
+using Route = std::pair<Address, Lane>;
+
 class ConnectionTable {
  public:
   // `on_failure` runs after a failed outgoing connection has been closed.
   ConnectionTable(ConnectionContext& context, uint64_t max_buffered_bytes,
                   std::function<void(Connection&)> on_failure);
 
-  // Returns the open connection to `address` with its socket acquired, or null.
-  std::shared_ptr<Connection> FindConnection(const Address& address);
+  // Returns the open connection of `route` with its socket acquired, or null.
+  std::shared_ptr<Connection> FindConnection(const Route& route);
+  // Returns false if the connection limit is reached and no connection is idle.
+  bool MakeRoomForConnection() { return context_.connection_limit->MakeRoom(); }
   // Fails with kUnavailable.
-  Result<std::shared_ptr<Connection>> OpenConnection(const Address& address);
+  Result<std::shared_ptr<Connection>> OpenConnection(const Route& route);
   // Fails like AcceptConnection.
   Status AcceptConnections(int listener);
 
@@ -53,7 +59,9 @@ class ConnectionTable {
   const uint64_t max_buffered_bytes_;
   const std::function<void(Connection&)> on_failure_;
   absl::flat_hash_set<std::shared_ptr<Connection>> connections_;
-  absl::flat_hash_map<Address, std::shared_ptr<Connection>> outgoing_connections_;
+  absl::flat_hash_map<Route, std::shared_ptr<Connection>> outgoing_connections_;
+  // Of recently closed connections, so that reaching the limit does not make a node look silent.
+  absl::flat_hash_map<Address, TimePoint> last_receive_times_;
   std::vector<std::shared_ptr<Connection>> flush_batch_;
   TimePoint credential_load_time_;
   std::string credential_error_;

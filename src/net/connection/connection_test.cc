@@ -2,6 +2,7 @@
 #include <sys/socket.h>
 
 #include "net/auth/handshake.h"
+#include "net/connection/send_queue.h"
 #include "net/connection/socket.h"
 #include "net/loopback_test_fixture.h"
 
@@ -47,7 +48,7 @@ class ConnectionTest : public LoopbackTest {
     };
   }
 
-  const std::string hello = Handshake().StartClient({}, 0);
+  const std::string hello = Handshake().StartClient({});
   std::optional<Status> upload_status;
 };
 
@@ -63,8 +64,8 @@ TEST_F(ConnectionTest, ConcurrentPayloadsOfAnySizeArriveIntact) {
     EXPECT_TRUE(calls[index]->body == MakeRandomBytes(sizes[index]));
     EXPECT_TRUE(calls[index]->sink->GetBytes() == MakeRandomBytes(sizes[index], sizes[index]));
   }
-  EXPECT_EQ(server->GetConnectionCount(), 1);
-  EXPECT_LT(server->GetBufferedBytes(), kKiB);
+  EXPECT_EQ(server->GetConnectionCount(), 2);
+  EXPECT_LT(server->GetBufferedBytes(), 2 * kKiB);
 }
 
 TEST_F(ConnectionTest, SendsMoreSegmentsThanOneSystemCallTakes) {
@@ -88,8 +89,8 @@ TEST_F(ConnectionTest, SmallReplyOvertakesLargePayload) {
 }
 
 TEST_F(ConnectionTest, BackgroundPayloadWaitsForForegroundPayload) {
-  const auto background =
-      StartCall(*client, address, {1, "", MakePayload("x"), /*is_background=*/true});
+  const auto background = StartCall(
+      *client, address, {1, "", MakePayload(std::string(64 * kKiB, 'x')), /*is_background=*/true});
   const auto foreground = StartCall("", MakePayload(std::string(8 * kMiB, 'y')));
   ASSERT_THAT(WaitForCall(*background), IsOk());
   EXPECT_GT(client->GetSentBytes(), 8 * kMiB);
@@ -124,7 +125,7 @@ TEST_F(ConnectionTest, CancelledUploadReleasesItsPayloadAtOnce) {
   PollUntil([&] { return upload_status.has_value(); });
   EXPECT_THAT(*upload_status, IsError(StatusCode::kUnavailable, "cancelled"));
   handler = EchoRequest;
-  EXPECT_THAT(CallServer(), IsOk());
+  EXPECT_THAT(WaitForCall(*StartCall("", MakePayload(std::string(kMiB, 'x')))), IsOk());
   EXPECT_EQ(GetCounter(*client, "net.connection_opened"), 1);
 }
 
@@ -195,6 +196,41 @@ TEST_F(ConnectionTest, PeerThatDoesNotReadCausesBoundedReplies) {
   EXPECT_LT(request_count, kCallCount);
   EXPECT_LT(server->GetBufferedBytes(), 512 * kKiB);
   for (const auto& call : calls) ASSERT_THAT(WaitForCall(*call), IsOk());
+}
+
+TEST_F(ConnectionTest, BackedUpServerStillReadsCancelFrames) {
+  const Payload payload = MakePayload(std::string(kLargeBytes, 'x'));
+  handler = [&](const IncomingMessage&, const auto& channel) {
+    channel->SendReply({0, "", payload});
+    return PayloadReceiver();
+  };
+  constexpr int kCallCount = 100;
+  std::string input = hello;
+  for (int id = 1; id <= kCallCount; ++id) input += EncodeRequest(id, "", 0);
+  for (int id = 1; id <= kCallCount / 2; ++id) input += EncodeFrame(FrameKind::kCancel, id);
+  const FileDescriptor unread_socket = SendRawBytes(input);
+  PollUntil([&] { return request_count == kCallCount; });
+  EXPECT_LT(server->GetSentBytes(), kLargeBytes);
+}
+
+TEST_F(ConnectionTest, LastWriteOfAFlushPromisesNoFurtherBytes) {
+  struct RecordingStream final : ByteStream {
+    Result<size_t> ReadBytes(std::span<iovec> /*buffers*/) override { return 0; }
+    Result<size_t> DiscardBytes(size_t /*size*/) override { return 0; }
+    Result<size_t> WriteBytes(std::span<iovec> buffers, WriteOptions options) override {
+      has_more = options.has_more;
+      return buffers.front().iov_len + buffers.back().iov_len;
+    }
+    bool CanWriteByReference() const override { return false; }
+
+    bool has_more = true;
+  } stream;
+  SendQueue queue;
+  for (const uint64_t id : {1, 2}) {
+    ASSERT_THAT(queue.EnqueueMessage(id, {1, "", MakePayload(std::string(kMiB, 'x'))}), IsOk());
+  }
+  ASSERT_THAT(queue.WriteToStream(stream, kMiB), IsOk());
+  EXPECT_FALSE(stream.has_more);
 }
 
 TEST_F(ConnectionTest, BufferLimitClosesTheLargestConnection) {

@@ -1,15 +1,9 @@
 #include "net/connection/send_queue.h"
 
-#include <linux/sockios.h>
-#include <sys/ioctl.h>
-#include <sys/socket.h>
-
 #include <algorithm>
-#include <cerrno>
 #include <climits>
 
 #include "net/connection/frame.h"
-#include "net/connection/socket.h"
 #include "net/connection/zero_copy.h"
 
 namespace stripecache {
@@ -56,6 +50,7 @@ Status SendQueue::EnqueueMessage(uint64_t call_id, const OutgoingMessage& messag
   }
   if (queued_frames_.empty()) queued_frames_.reserve(message.body.size() + 4 * sizeof(FrameHeader));
   AppendMessageFrame(queued_frames_, call_id, message.type, message.body, payload_size);
+  if (!pipe_retention_ && payload_size >= kMinZeroCopyBytes) pipe_retention_ = RetainPipes();
   if (payload_size > 0) {
     payloads_.insert(payloads_.end() - (payloads_.empty() ? 0 : 1),
                      {call_id, message.payload, 0, payload_size, message.is_background});
@@ -77,13 +72,15 @@ bool SendQueue::CancelPayload(uint64_t call_id, bool must_release) {
   return true;
 }
 
-Status SendQueue::WriteToSocket(int socket, uint64_t max_bytes) {
+Status SendQueue::WriteToStream(ByteStream& stream, uint64_t max_bytes) {
   const uint64_t start_offset = sent_bytes_;
   while (HasSendableBytes() && sent_bytes_ - start_offset < max_bytes) {
-    if (remaining_data_bytes_ == 0 && batch_offset_ == 0 && !is_suspended_) StartBatch();
-    ASSIGN_OR_RETURN(const bool has_space, SendBatch(socket));
+    if (remaining_data_bytes_ == 0 && batch_offset_ == 0 && !is_suspended_) StartBatch(stream);
+    ASSIGN_OR_RETURN(const bool has_space,
+                     SendBatch(stream, start_offset + max_bytes - sent_bytes_));
     if (!has_space) break;
   }
+  if (payloads_.empty()) pipe_retention_ = nullptr;
   return {};
 }
 
@@ -108,7 +105,7 @@ uint64_t SendQueue::GetAllocatedBytes() const {
          zero_copy_references_.capacity() * sizeof(ZeroCopyReference);
 }
 
-void SendQueue::StartBatch() {
+void SendQueue::StartBatch(const ByteStream& stream) {
   if (batch_.empty()) {
     batch_.swap(queued_frames_);
   } else {
@@ -120,7 +117,8 @@ void SendQueue::StartBatch() {
   std::rotate(next, next + 1, payloads_.end());
   const OutgoingPayload& current = payloads_.back();
   remaining_data_bytes_ = std::min(kDataFrameBytes, current.end_offset - current.offset);
-  is_frame_zero_copy_ = remaining_data_bytes_ >= kMinZeroCopyBytes && AddZeroCopyReference();
+  is_frame_zero_copy_ = remaining_data_bytes_ >= kMinZeroCopyBytes &&
+                        stream.CanWriteByReference() && AddZeroCopyReference();
   AppendFrameHeader(batch_, {.kind = FrameKind::kData,
                              .flags = is_frame_zero_copy_ ? kZeroCopyFlag : uint8_t{0},
                              .body_size = static_cast<uint32_t>(remaining_data_bytes_),
@@ -156,25 +154,13 @@ Status SendQueue::HandleAcknowledgement(uint64_t consumed_bytes) {
   return {};
 }
 
-bool SendQueue::HasPagesInFlight(int socket, std::optional<uint64_t> call_id) const {
-  uint64_t end_offset = 0;
-  for (const ZeroCopyReference& reference : zero_copy_references_) {
-    if (!call_id || call_id == reference.call_id)
-      end_offset = std::max(end_offset, reference.end_offset);
-  }
-  if (end_offset == 0) return false;
-  int unacknowledged_bytes = 0;
-  return ioctl(socket, SIOCOUTQ, &unacknowledged_bytes) != 0 ||
-         sent_bytes_ - unacknowledged_bytes < std::min(end_offset, sent_bytes_);
-}
-
 Segments SendQueue::GetFrameSegments() const {
   if (remaining_data_bytes_ == 0) return {};
   const OutgoingPayload& current = payloads_.back();
   return SliceSegments(current.payload.segments, current.offset, remaining_data_bytes_);
 }
 
-Result<bool> SendQueue::SendBatch(int socket) {
+Result<bool> SendQueue::SendBatch(ByteStream& stream, uint64_t max_bytes) {
   const bool is_zero_copy = is_frame_zero_copy_ && remaining_data_bytes_ > 0;
   // batch_ is freed after the call, so it is always copied.
   const bool is_batch_only = is_zero_copy && !batch_.empty();
@@ -183,18 +169,15 @@ Result<bool> SendQueue::SendBatch(int socket) {
   if (!is_batch_only) {
     for (const ByteSpan segment : GetFrameSegments()) AppendIoVector(vectors, segment);
   }
-  std::optional<ssize_t> size;
-  if (is_zero_copy && !is_batch_only) {
-    size = SendByReference(socket, vectors, payloads_.back().end_offset - payloads_.back().offset);
-  }
-  if (!size) {
-    const msghdr message{.msg_iov = vectors.data(), .msg_iovlen = vectors.size()};
-    const bool has_more = is_batch_only || (remaining_data_bytes_ > 0 && payloads_.size() > 1);
-    size = sendmsg(socket, &message, MSG_NOSIGNAL | (has_more ? MSG_MORE : 0));
-  }
-  if (*size < 0) return errno == EAGAIN ? Result<bool>(false) : MakeSocketError("send");
-  ConsumeSentBytes(*size);
-  return static_cast<size_t>(*size) == GetIoVectorBytes(vectors);
+  // TCP holds back a short segment for 200 ms if the promised bytes never come. The next payload
+  // can be cancelled between two calls of WriteToStream, so it counts only within this one.
+  const size_t requested_size = GetIoVectorBytes(vectors);
+  const bool has_more = is_batch_only || (remaining_data_bytes_ > 0 && payloads_.size() > 1 &&
+                                          requested_size < max_bytes);
+  ASSIGN_OR_RETURN(const size_t size,
+                   stream.WriteBytes(vectors, {has_more, is_zero_copy && !is_batch_only}));
+  ConsumeSentBytes(size);
+  return size == requested_size;
 }
 
 void SendQueue::ConsumeSentBytes(size_t size) {

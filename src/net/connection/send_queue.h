@@ -7,6 +7,7 @@
 #include <string_view>
 #include <vector>
 
+#include "net/connection/byte_stream.h"
 #include "net/environment.h"
 
 namespace stripecache {
@@ -27,15 +28,12 @@ class SendQueue {
   bool CancelPayload(uint64_t call_id, bool must_release);
 
   // Writes until the queue is empty, the socket is full, or at least `max_bytes` are written.
-  Status WriteToSocket(int socket, uint64_t max_bytes);
+  Status WriteToStream(ByteStream& stream, uint64_t max_bytes);
 
   // Drops the zero-copy references to the first `consumed_bytes` of the stream. References that are
   // never acknowledged are never dropped, because the kernel may keep the pages after close().
   Status HandleAcknowledgement(uint64_t consumed_bytes);
   bool HasZeroCopyReferences() const { return !zero_copy_references_.empty(); }
-  // Returns true if TCP may still transmit pages that the payload of `call_id`, or else of any
-  // call, passed by reference.
-  bool HasPagesInFlight(int socket, std::optional<uint64_t> call_id = std::nullopt) const;
 
   bool HasSendableBytes() const;
   uint64_t GetSendablePayloadBytes() const;
@@ -60,13 +58,13 @@ class SendQueue {
   };
 
   size_t GetQueuedFrameBytes() const { return batch_.size() + queued_frames_.size(); }
-  void StartBatch();
+  void StartBatch(const ByteStream& stream);
   // Covers the data frame that StartBatch is about to add. Returns false if it must be copied.
   bool AddZeroCopyReference();
   // Returns the unsent bytes of the current data frame.
   Segments GetFrameSegments() const;
   // Returns false if the socket took only a part.
-  Result<bool> SendBatch(int socket);
+  Result<bool> SendBatch(ByteStream& stream, uint64_t max_bytes);
   void ConsumeSentBytes(size_t size);
 
   // The bytes whose order is fixed: whole frames, then possibly the header of a data frame, whose
@@ -79,6 +77,7 @@ class SendQueue {
   std::string queued_frames_;
   std::vector<OutgoingPayload> payloads_;
   std::vector<ZeroCopyReference> zero_copy_references_;
+  std::shared_ptr<void> pipe_retention_;  // Held while a zero-copy payload is being sent.
   uint64_t sent_bytes_ = 0;
   bool is_suspended_ = false;
 };

@@ -15,7 +15,7 @@
 namespace stripecache {
 namespace {
 
-// Even an empty pipe counts toward its user's limit, which is 64 MiB by default.
+// The default limit of a user is 64 MiB.
 constexpr int kPipeBytes = 512 * kKiB;
 constexpr size_t kMaxIdlePipeCount = 2;
 
@@ -50,12 +50,19 @@ class PipePool {
 
   void ReturnPipe(std::unique_ptr<Pipe> pipe) {
     const std::lock_guard lock(mutex_);
-    if (pipes_.size() < kMaxIdlePipeCount) pipes_.push_back(std::move(pipe));
+    if (user_count_ > 0 && pipes_.size() < kMaxIdlePipeCount) pipes_.push_back(std::move(pipe));
+  }
+
+  void AddUsers(int count) {
+    const std::lock_guard lock(mutex_);
+    user_count_ += count;
+    if (user_count_ == 0) pipes_.clear();
   }
 
  private:
-  std::mutex mutex_;
-  std::vector<std::unique_ptr<Pipe>> pipes_;  // Guarded by mutex_.
+  std::mutex mutex_;  // Guards the members below.
+  int user_count_ = 0;
+  std::vector<std::unique_ptr<Pipe>> pipes_;
 };
 
 // splice has no MSG_NOSIGNAL, and a library must not change how its host handles SIGPIPE.
@@ -79,8 +86,15 @@ ssize_t SpliceWithoutSignal(int pipe, int socket, size_t size, unsigned flags) {
 
 }  // namespace
 
-std::optional<ssize_t> SendByReference(int socket, std::span<const iovec> vectors,
-                                       uint64_t remaining_bytes) {
+std::shared_ptr<void> RetainPipes() {
+  auto& pool = GetProcessInstance<PipePool>();
+  pool.AddUsers(1);
+  return {&pool, [](PipePool* retained) { retained->AddUsers(-1); }};
+}
+
+std::optional<ssize_t> SendByReference(int socket, std::span<const iovec> vectors, bool has_more) {
+  size_t size = 0;
+  for (const iovec& vector : vectors) size += vector.iov_len;
   auto& pool = GetProcessInstance<PipePool>();
   std::unique_ptr<Pipe> pipe = pool.TakePipe();
   if (pipe == nullptr) return std::nullopt;
@@ -89,7 +103,7 @@ std::optional<ssize_t> SendByReference(int socket, std::span<const iovec> vector
   if (piped_size <= 0) return std::nullopt;
   const ssize_t result = SpliceWithoutSignal(
       pipe->read_end.Get(), socket, piped_size,
-      SPLICE_F_NONBLOCK | (std::cmp_less(piped_size, remaining_bytes) ? SPLICE_F_MORE : 0));
+      SPLICE_F_NONBLOCK | (has_more || std::cmp_less(piped_size, size) ? SPLICE_F_MORE : 0));
   const int saved_errno = errno;
   const ssize_t unsent_size = piped_size - std::max<ssize_t>(result, 0);
   if (unsent_size == 0 || splice(pipe->read_end.Get(), nullptr, pipe->null_device.Get(), nullptr,

@@ -4,6 +4,7 @@
 #include <sys/uio.h>
 
 #include <cstddef>
+#include <memory>
 #include <optional>
 #include <span>
 
@@ -17,9 +18,11 @@ inline constexpr size_t kMinZeroCopyBytes = 64 * kKiB;
 // Like a non-blocking writev: returns the count of bytes that the socket took, or -1 with errno.
 // The kernel reads the pages until the peer has consumed the bytes, which on loopback is later than
 // the TCP acknowledgement. Returns nothing, and sends nothing, if no pipe is available or the
-// memory cannot be passed by reference. Thread-safe, and raises no SIGPIPE. `remaining_bytes` is
-// the unsent size of the payload, `vectors` included; only its end is sent as a short TCP segment.
-std::optional<ssize_t> SendByReference(int socket, std::span<const iovec> vectors,
-                                       uint64_t remaining_bytes);
+// memory cannot be passed by reference. Thread-safe, and raises no SIGPIPE.
+std::optional<ssize_t> SendByReference(int socket, std::span<const iovec> vectors, bool has_more);
+
+// Even an empty pipe counts toward its user's limit, so SendByReference keeps its pipes for reuse
+// only while a copy of the result exists.
+std::shared_ptr<void> RetainPipes();
 
 }  // namespace stripecache

@@ -76,25 +76,23 @@ TEST_F(ZeroCopyTest, UploadLargerThanTheSocketBufferArrivesIntactAndIsAcknowledg
   EXPECT_TRUE(call->sink->GetBytes() == bytes);
   EXPECT_EQ(*reference_count, 0);
   EXPECT_EQ(*sent_byte_count, bytes.size());
-  call->handle = {};
-  EXPECT_EQ(GetCounter(*client, "net.zero_copy_reset"), 0);
 }
 
-TEST_F(ZeroCopyTest, CancelledUploadResetsTheConnectionAndOtherCallsSurvive) {
+TEST_F(ZeroCopyTest, CancelledUploadDoesNotAffectOtherCalls) {
   const auto other_call = StartCall("", MakePayload(std::string(16 * kMiB, 'x')));
   auto call = StartCall("", MakeZeroCopyPayload(kLargeBytes));
   for (int count = 0; count < 100; ++count) client->Poll();
   ASSERT_EQ(*reference_count, 1);
   call.reset();
-  EXPECT_EQ(GetCounter(*client, "net.zero_copy_reset"), 1);
   EXPECT_THAT(WaitForCall(*other_call), IsOk());
+  EXPECT_EQ(GetCounter(*client, "net.connection_opened"), 1);
 }
 
 TEST_F(ZeroCopyTest, SendToClosedSocketRaisesNoSignal) {
   const FileDescriptor socket = *StartConnection(address);
   shutdown(socket.Get(), SHUT_RDWR);
   const std::array vectors = {iovec{pages, kChunkBytes}};
-  EXPECT_EQ(SendByReference(socket.Get(), vectors, vectors[0].iov_len), -1);
+  EXPECT_EQ(SendByReference(socket.Get(), vectors, /*has_more=*/false), -1);
   EXPECT_EQ(errno, EPIPE);
 }
 

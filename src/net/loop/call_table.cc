@@ -4,6 +4,13 @@
 #include <vector>
 
 namespace stripecache {
+namespace {
+
+constexpr uint64_t kMinUploadLaneBytes = 64 * kKiB;
+// The connection that becomes idle may belong to another loop, so there is no event to wait for.
+constexpr Duration kConnectionRetryDelay = 500us;
+
+}  // namespace
 
 void CallTable::StartCall(uint64_t id, const Address& address, OutgoingMessage request,
                           ReplyCallback callback) {
@@ -15,22 +22,35 @@ void CallTable::StartCall(uint64_t id, const Address& address, OutgoingMessage r
 
 void CallTable::SendNotice(const Address& address, const OutgoingMessage& notice) {
   bool is_reused = false;
-  const auto connection = GetConnection(address, is_reused);
-  if (!connection.IsOk() || !(*connection)->SendMessage(kNoticeId, notice).IsOk()) {
+  const auto connection = GetConnection({address, Lane::kRequests}, is_reused);
+  if (!connection.IsOk() || *connection == nullptr ||
+      !(*connection)->SendMessage(kNoticeId, notice).IsOk()) {
     environment_.CountEvent("net.notice_dropped");
   }
 }
 
-Result<std::shared_ptr<Connection>> CallTable::GetConnection(const Address& address,
-                                                             bool& is_reused) {
-  std::shared_ptr<Connection> connection = connections_.FindConnection(address);
+Result<std::shared_ptr<Connection>> CallTable::GetConnection(const Route& route, bool& is_reused) {
+  std::shared_ptr<Connection> connection = connections_.FindConnection(route);
   is_reused = connection != nullptr;
-  if (is_reused) return connection;
-  return connections_.OpenConnection(address);
+  if (is_reused || !waiting_calls_.empty() || !connections_.MakeRoomForConnection())
+    return connection;
+  return connections_.OpenConnection(route);
 }
 
 void CallTable::SendRequest(uint64_t id, Call& call, const Address& address) {
-  auto connection = GetConnection(address, call.is_connection_reused);
+  const bool is_upload = GetTotalSize(call.request.payload.segments) >= kMinUploadLaneBytes;
+  auto connection = GetConnection({address, is_upload ? Lane::kUploads : Lane::kRequests},
+                                  call.is_connection_reused);
+  if (connection.IsOk() && *connection == nullptr) {
+    call.connection = nullptr;
+    if (waiting_calls_.empty()) {
+      environment_.CountEvent("net.connection_wait");
+      retry_timer_ =
+          environment_.StartTimer(kConnectionRetryDelay, [this] { SendWaitingRequests(); });
+    }
+    waiting_calls_.emplace_back(id, address);
+    return;
+  }
   Status status =
       connection.IsOk() ? (*connection)->SendMessage(id, call.request) : connection.GetStatus();
   if (status.IsOk()) {
@@ -41,6 +61,12 @@ void CallTable::SendRequest(uint64_t id, Call& call, const Address& address) {
   call.connection = nullptr;
   call.failure_timer = environment_.StartTimer(
       0s, [this, &call, status = std::move(status)] { RunCallback(call, status); });
+}
+
+void CallTable::SendWaitingRequests() {
+  for (const auto& [id, address] : std::exchange(waiting_calls_, {})) {
+    if (Call* call = FindUnansweredCall(id)) SendRequest(id, *call, address);
+  }
 }
 
 bool CallTable::RemoveCall(uint64_t id) {
@@ -90,7 +116,7 @@ void CallTable::HandleConnectionFailure(Connection& connection) {
     if (call == nullptr) continue;
     // The connection may have broken long before the call, unnoticed by a loop that was not
     // running.
-    if (call->is_connection_reused || connection.WasResetByCancellation()) {
+    if (call->is_connection_reused) {
       environment_.CountEvent("net.request_resent");
       SendRequest(id, *call, *connection.GetServerAddress());
       call->is_connection_reused = false;

@@ -34,14 +34,18 @@ class CallTable {
     Handle failure_timer;
   };
 
-  Result<std::shared_ptr<Connection>> GetConnection(const Address& address, bool& is_reused);
+  // Returns null if a new connection has to wait for the connection limit.
+  Result<std::shared_ptr<Connection>> GetConnection(const Route& route, bool& is_reused);
   void SendRequest(uint64_t id, Call& call, const Address& address);
+  void SendWaitingRequests();
   PayloadReceiver RunCallback(Call& call, Result<IncomingMessage> result);
   Call* FindUnansweredCall(uint64_t id);
 
   Environment& environment_;
   ConnectionTable& connections_;
   absl::flat_hash_map<uint64_t, std::unique_ptr<Call>> calls_;
+  std::vector<std::pair<uint64_t, Address>> waiting_calls_;  // For the connection limit.
+  Handle retry_timer_;
 };
 
 }  // namespace stripecache

@@ -16,6 +16,7 @@
 
 #include "net/connection/connection_table.h"
 #include "net/connection/socket.h"
+#include "net/connection/zero_copy.h"
 #include "net/loop/call_table.h"
 #include "net/loop/callback_queue.h"
 #include "net/loop/job_table.h"
@@ -95,7 +96,6 @@ class EpollEventLoop final : public EventLoop {
   void HandleSignal(int signal_number, std::function<void()> callback) override {
     callback_queue_.HandleSignal(signal_number, std::move(callback));
   }
-  void SetClusterId(uint64_t cluster_id) override { context_.cluster_id = cluster_id; }
   void SetIsolated(bool is_isolated) override { is_isolated_ = is_isolated; }
   std::map<std::string, uint64_t> GetCounters() const override {
     const std::lock_guard lock(counter_mutex_);
@@ -139,6 +139,7 @@ class EpollEventLoop final : public EventLoop {
   JobTable jobs_;
   std::optional<CloseOnForkDescriptor> listener_;
   RequestCallback request_callback_;
+  std::shared_ptr<void> pipe_retention_;  // Only a server keeps its pipes while it is idle.
   TimePoint next_accept_warning_time_;
   bool is_isolated_ = false;
   bool is_running_ = false;
@@ -230,6 +231,7 @@ Result<Address> EpollEventLoop::Listen(const Address& address, RequestCallback c
   RETURN_IF_ERROR(WatchDescriptor(listener.socket.Get(), &listener_));
   listener_.emplace(std::move(listener.socket));
   request_callback_ = std::move(callback);
+  pipe_retention_ = RetainPipes();
   return listener.address;
 }
 

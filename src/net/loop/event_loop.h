@@ -19,8 +19,8 @@ size_t GetDefaultMaxConnectionCount();
 
 // Returns a limit on the outgoing connections of all loops that share it. At the limit, a new
 // connection closes the least recently used idle one, in whichever loop. Connections with calls in
-// progress are never closed, so they alone can exceed it. A child process must not use its parent's
-// instance.
+// progress are never closed: beyond 32 of them, further calls wait. A child process must not use
+// its parent's instance.
 std::shared_ptr<ConnectionLimit> CreateConnectionLimit(size_t max_connection_count);
 
 struct EventLoopOptions {
@@ -79,9 +79,6 @@ class EventLoop : public Environment {
   // Runs `callback` on the loop's thread after the process receives the signal, on any thread. At
   // most one loop of a process handles signals.
   virtual void HandleSignal(int signal_number, std::function<void()> callback) = 0;
-
-  // Later handshakes fail with kNotMember if both ends have an id and the ids differ. 0 is no id.
-  virtual void SetClusterId(uint64_t cluster_id) = 0;
 
   // Fault injection: while isolated, the loop sends and receives nothing, and peers see no error.
   // Timers, signals and Post still work. As after a partition, queued bytes arrive afterwards.

@@ -91,13 +91,22 @@ TEST_F(EventLoopTest, ReplyChannelMayOutliveItsLoop) {
   EXPECT_THAT(WaitForCall(*call), IsError(StatusCode::kUnavailable, "closed by the peer"));
 }
 
-TEST_F(EventLoopTest, HandshakeRejectsAnotherCluster) {
-  server->SetClusterId(1);
-  client->SetClusterId(2);
-  EXPECT_THAT(CallServer(), IsError(StatusCode::kNotMember, "different clusters"));
-  EXPECT_EQ(request_count, 0);
-  client->SetClusterId(0);
-  EXPECT_THAT(CallServer(), IsOk());
+TEST_F(EventLoopTest, CallsWaitWhileAllAllowedConnectionsAreBusy) {
+  constexpr size_t kLimit = 32;
+  StartClient({.connection_limit = CreateConnectionLimit(kLimit)});
+  std::vector<std::unique_ptr<EventLoop>> servers(kLimit + 8);
+  std::vector<EventLoop*> loops = {client.get()};
+  std::vector<std::unique_ptr<TestCall>> calls;
+  for (auto& loop : servers) {
+    loop = CreateLoop();
+    loops.push_back(loop.get());
+    calls.push_back(StartCall(*client, ListenOnFreePort(*loop), {}));
+  }
+  EXPECT_EQ(client->GetConnectionCount(), kLimit);
+  for (const auto& call : calls) {
+    PollUntil(loops, [&] { return call->status.has_value(); });
+    EXPECT_THAT(*call->status, IsOk());
+  }
 }
 
 TEST_F(EventLoopTest, AddedRoundTripDelaysReplies) {

@@ -1,8 +1,23 @@
 #include "net/loop/polled_socket.h"
 
 #include <sys/epoll.h>
+#include <unistd.h>
+
+#include <algorithm>
 
 namespace stripecache {
+namespace {
+
+// One operation can have a call to every old and new member of a group, whatever the limit.
+constexpr size_t kMinBusySocketCount = 32;
+
+}  // namespace
+
+bool ConnectionLimit::MakeRoom() {
+  const std::lock_guard lock(mutex_);
+  return sockets_.size() < std::max(allowed_socket_count_, kMinBusySocketCount) ||
+         EvictIdleSocketLocked();
+}
 
 bool ConnectionLimit::EvictIdleSocket() {
   const std::lock_guard lock(mutex_);
@@ -12,7 +27,12 @@ bool ConnectionLimit::EvictIdleSocket() {
 void ConnectionLimit::AddSocket(PolledSocket* socket) {
   const std::lock_guard lock(mutex_);
   sockets_.push_back(socket);
-  while (sockets_.size() > max_socket_count_ && EvictIdleSocketLocked()) {
+  // The kernel assigns the lowest free descriptor, so a high one shows that few remain.
+  const bool is_scarce = socket->Get() >= sysconf(_SC_OPEN_MAX) / 4 * 3;
+  allowed_socket_count_ =
+      std::min(max_socket_count_, is_scarce ? std::max(sockets_.size() / 8 * 7, kMinBusySocketCount)
+                                            : allowed_socket_count_ + 1);
+  while (sockets_.size() > allowed_socket_count_ && EvictIdleSocketLocked()) {
   }
 }
 

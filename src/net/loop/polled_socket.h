@@ -20,6 +20,8 @@ class ConnectionLimit {
 
   // Closes the least recently used idle socket. Returns false if none is idle.
   bool EvictIdleSocket();
+  // Returns whether another socket may open, and closes an idle one if that is necessary.
+  bool MakeRoom();
 
  private:
   friend class PolledSocket;
@@ -29,8 +31,10 @@ class ConnectionLimit {
   bool EvictIdleSocketLocked();
 
   const size_t max_socket_count_;
-  std::mutex mutex_;
-  std::vector<PolledSocket*> sockets_;  // Guarded by mutex_.
+  std::mutex mutex_;  // Guards the members below.
+  // Below max_socket_count_ while the host program needs the descriptors.
+  size_t allowed_socket_count_ = max_socket_count_;
+  std::vector<PolledSocket*> sockets_;
 };
 
 // Belongs to one loop. While it is marked idle, the thread of any loop that shares its limit may

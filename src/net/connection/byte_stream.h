@@ -1,0 +1,40 @@
+// The non-blocking byte stream under a Connection.
+#pragma once
+
+#include <sys/uio.h>
+
+#include <cstddef>
+#include <memory>
+#include <span>
+
+#include "common/status.h"
+
+namespace stripecache {
+
+struct WriteOptions {
+  // More bytes follow at once, so the stream may hold back a short segment.
+  bool has_more = false;
+  // The stream may keep reading the pages after it returns, until the peer has consumed the bytes.
+  bool is_by_reference = false;
+};
+
+// Each transfer returns its byte count, which is 0 if the stream would block. After a short
+// count the caller waits for the socket. One thread at a time uses an instance, and that thread may
+// change.
+class ByteStream {
+ public:
+  virtual ~ByteStream() = default;
+
+  // Both fail with kUnavailable at the end of the input, and otherwise like MakeSocketError.
+  virtual Result<size_t> ReadBytes(std::span<iovec> buffers) = 0;
+  virtual Result<size_t> DiscardBytes(size_t size) = 0;
+
+  // Raises no SIGPIPE. A failure also ends the input.
+  virtual Result<size_t> WriteBytes(std::span<iovec> buffers, WriteOptions options) = 0;
+  virtual bool CanWriteByReference() const = 0;
+};
+
+// `socket` must outlive the stream.
+std::unique_ptr<ByteStream> CreateTcpStream(int socket, bool can_write_by_reference);
+
+}  // namespace stripecache
