@@ -171,7 +171,7 @@ std::vector<MutableByteSpan> MemoryPool::StartPopulation() {
     for (size_t count = 0;
          count < kMaxRegionCount &&
          arena.GetFreeBytes() + arena.GetRegionBytes() <=
-             std::min(GetSlackBytes(*tier), kMaxFreeBytes) &&
+             std::min(GetSlackBytes(*tier) / 2, kMaxFreeBytes) &&
          arena.GetCommittedBytes() + arena.GetRegionBytes() + other_bytes <= limit_bytes_;
          ++count) {
       arena.CommitUnpopulatedRegion();

@@ -39,6 +39,12 @@ DurableState::DurableState(NodeContext& context) : context_(context) {
   ForgetOldIncarnations();
   incarnations_.push_back({context.self.incarnation});
   MarkChanged(/*is_required=*/true);
+  // A second copy of each configuration would cost a small node 1% of its memory.
+  context.groups.AddListener([this](GroupIndex group) {
+    const auto entry = configurations_.find(group);
+    const auto installed = context_.groups.ShareConfiguration(group);
+    if (entry != configurations_.end() && *entry->second == *installed) entry->second = installed;
+  });
 }
 
 Status DurableState::RestoreContents(std::string_view bytes) {
@@ -50,7 +56,7 @@ Status DurableState::RestoreContents(std::string_view bytes) {
   incarnations_ = std::move(contents.incarnations);
   for (GroupConfiguration& configuration : contents.groups.configurations) {
     const GroupIndex group = configuration.group;
-    configurations_[group] = std::move(configuration);
+    configurations_[group] = std::make_shared<GroupConfiguration>(std::move(configuration));
   }
   for (const AcceptedReset& reset : contents.accepted_resets) {
     accepted_resets_[reset.configuration.group] = reset;
@@ -62,7 +68,7 @@ void DurableState::ForgetOldIncarnations() {
   if (incarnations_.size() <= kRecentIncarnationCount) return;
   const auto is_unnamed = [this](const Incarnation& incarnation) {
     return absl::c_none_of(configurations_, [&](const auto& entry) {
-      return FindSlot(entry.second, incarnation.id) != nullptr;
+      return FindSlot(*entry.second, incarnation.id) != nullptr;
     });
   };
   const auto old_end = incarnations_.end() - kRecentIncarnationCount;
@@ -82,7 +88,7 @@ std::vector<IncarnationId> DurableState::ListIncarnations() const {
 
 const GroupConfiguration* DurableState::FindConfiguration(GroupIndex group) const {
   const auto entry = configurations_.find(group);
-  return entry == configurations_.end() ? nullptr : &entry->second;
+  return entry == configurations_.end() ? nullptr : entry->second.get();
 }
 
 const AcceptedReset* DurableState::FindAcceptedReset(GroupIndex group) const {
@@ -119,7 +125,7 @@ void DurableState::RecordConfiguration(const GroupConfiguration& configuration) 
   if (reset != nullptr && reset->configuration.epoch <= configuration.epoch) {
     accepted_resets_.erase(group);
   }
-  configurations_[group] = configuration;
+  configurations_[group] = std::make_shared<GroupConfiguration>(configuration);
   // Every other configuration follows from a saved joint one or a saved reset, with its members.
   MarkChanged(/*is_required=*/is_member && configuration.next);
 }
@@ -150,7 +156,7 @@ void DurableState::ScheduleSave(Duration delay) {
 
 std::string DurableState::EncodeContents() const {
   Contents contents{promised_term_, GetFeatureLevel(), incarnations_};
-  for (const auto& entry : configurations_) contents.groups.configurations.push_back(entry.second);
+  for (const auto& entry : configurations_) contents.groups.configurations.push_back(*entry.second);
   for (const auto& entry : accepted_resets_) contents.accepted_resets.push_back(entry.second);
   return kEnvelope.EncodeState(contents);
 }

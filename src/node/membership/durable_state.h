@@ -5,6 +5,7 @@
 #include <deque>
 #include <functional>
 #include <map>
+#include <memory>
 #include <string_view>
 #include <vector>
 
@@ -67,7 +68,7 @@ class DurableState {
   uint64_t promised_term_ = 0;
   FeatureLevel stored_feature_level_ = FeatureLevel::kLevel1;
   std::vector<Incarnation> incarnations_;  // From the oldest to the present one.
-  std::map<GroupIndex, GroupConfiguration> configurations_;
+  std::map<GroupIndex, std::shared_ptr<const GroupConfiguration>> configurations_;
   std::map<GroupIndex, AcceptedReset> accepted_resets_;
 
   uint64_t revision_ = 0;

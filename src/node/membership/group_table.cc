@@ -20,7 +20,7 @@ GroupRole GroupTable::GetRole(GroupIndex group) const {
 }
 
 const GroupConfiguration* GroupTable::GetConfiguration(GroupIndex group) const {
-  return GetRole(group) == GroupRole::kNone ? nullptr : &groups_[group].configuration;
+  return GetRole(group) == GroupRole::kNone ? nullptr : groups_[group].configuration.get();
 }
 
 Status GroupTable::ValidateReceiver(ClusterId cluster_id, IncarnationId receiver) const {
@@ -79,7 +79,7 @@ void GroupTable::AddListener(std::function<void(GroupIndex)> listener) {
 void GroupTable::SetParameters(const ClusterParameters& parameters) {
   CHECK(!HasMap());
   parameters_ = parameters;
-  groups_.resize(parameters.group_count);
+  groups_.resize(parameters.group_count, {.configuration = std::make_shared<GroupConfiguration>()});
 }
 
 void GroupTable::UpdateNode(NodeInfo node) {
@@ -101,7 +101,7 @@ void GroupTable::InstallConfiguration(GroupConfiguration configuration, bool has
   } else if (absl::c_linear_search(configuration.chunk_sources, self_)) {
     role = GroupRole::kChunkSource;
   }
-  groups_[index] = {role, std::move(configuration)};
+  groups_[index] = {role, std::make_shared<GroupConfiguration>(std::move(configuration))};
   if (role != GroupRole::kNone) {
     held_groups_.insert(index);
   } else if (held_groups_.erase(index) == 0) {
@@ -111,7 +111,7 @@ void GroupTable::InstallConfiguration(GroupConfiguration configuration, bool has
 }
 
 GroupConfiguration GroupTable::CopyConfiguration(GroupIndex group) const {
-  return groups_[group].configuration;
+  return *groups_[group].configuration;
 }
 
 void GroupTable::SetNewerEpochCallback(std::function<void(GroupIndex, const Epoch&)> callback) {

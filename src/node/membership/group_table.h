@@ -4,6 +4,7 @@
 #include <absl/container/btree_set.h>
 
 #include <functional>
+#include <memory>
 #include <optional>
 #include <vector>
 
@@ -89,15 +90,18 @@ class GroupTable {
   // Replaces the group's configuration. A member is kVoter if `has_state`, and else kJoining.
   void InstallConfiguration(GroupConfiguration configuration, bool has_state = true);
   // These require group < group_count, and also cover groups that the node does not hold.
-  const Epoch& GetEpoch(GroupIndex group) const { return groups_[group].configuration.epoch; }
+  const Epoch& GetEpoch(GroupIndex group) const { return groups_[group].configuration->epoch; }
   GroupConfiguration CopyConfiguration(GroupIndex group) const;
+  std::shared_ptr<const GroupConfiguration> ShareConfiguration(GroupIndex group) const {
+    return groups_[group].configuration;
+  }
   // `callback` runs when a request has a newer epoch than the table.
   void SetNewerEpochCallback(std::function<void(GroupIndex, const Epoch&)> callback);
 
  private:
   struct Group {
     GroupRole role = GroupRole::kNone;
-    GroupConfiguration configuration;
+    std::shared_ptr<const GroupConfiguration> configuration;
   };
 
   const Member self_;
