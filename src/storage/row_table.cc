@@ -84,9 +84,10 @@ void RowTable::VisitRows(std::string_view start_after,
   for (; row != rows_.end() && visit(row->GetKey(), row->GetValue()); ++row) prefetch_row();
 }
 
-void RowTable::RelocateRow(std::string_view key) {
+bool RowTable::RelocateRow(std::string_view key) {
   const auto row = rows_.find(key);
-  row->data = pool_.RelocateRow(row->GetBytes()).data();
+  std::byte* data = pool_.RelocateRow(row->GetBytes()).data();
+  return std::exchange(row->data, data) != data;
 }
 
 void RowTable::VisitRowBytes(absl::FunctionRef<void(ByteSpan)> visit) const {

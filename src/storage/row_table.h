@@ -31,8 +31,9 @@ class RowTable {
   // `visit` must not change the table.
   void VisitRows(std::string_view start_after,
                  absl::FunctionRef<bool(std::string_view, std::string_view)> visit) const;
-  // Applies MemoryPool::RelocateRow to the row of `key`, which must exist.
-  void RelocateRow(std::string_view key);
+  // Applies MemoryPool::RelocateRow to the row of `key`, which must exist. Returns whether it
+  // moved.
+  bool RelocateRow(std::string_view key);
 
   // Passes each row with its header. Does not allocate.
   void VisitRowBytes(absl::FunctionRef<void(ByteSpan)> visit) const;

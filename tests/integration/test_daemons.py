@@ -135,6 +135,7 @@ def test_metrics_count_hits_misses_and_requests(manual_cluster):
     manual_cluster.run_command("set", "key", input=b"value")
     assert manual_cluster.sum_metric('request_duration_seconds_count{request="upload"}') >= 2
     assert manual_cluster.sum_metric('nodes{state="up"}') == 3
+    assert manual_cluster.sum_metric("longest_stall_seconds") > 0
 
     # A client that exits after a quorum has replied may not have reached the node that counts.
     def read_keys():

@@ -331,22 +331,32 @@ bool GroupStore::RelocateRange(size_t range_index, WorkBudget& budget) {
     if (pool_.NeedsRelocation(AsBytes(row))) row_keys.emplace_back(key);
     if (pool_.NeedsRelocation(DecodeChunkExtents(row))) chunk_keys.emplace_back(key);
   });
+  // The last moves of a compaction each release a region.
+  auto add_move_cost = [&, previous = pool_.GetUsage()]() mutable {
+    const MemoryUsage usage = pool_.GetUsage();
+    budget.AddCost(kByteCopyCost, usage.relocated_bytes - previous.relocated_bytes);
+    budget.AddCost(
+        GetChunkReleaseCost(SubtractSaturating(previous.committed_bytes, usage.committed_bytes)));
+    previous = usage;
+  };
   for (const std::string& key : chunk_keys) {
     Entry entry = *FindRow(key);
     const auto store_location = [&](const ChunkAllocation& target) {
       entry.chunk = target;
       return rows_.PutRow(key, EncodeEntry(entry));
     };
-    budget.AddCost(kRowWriteCost);
-    for (uint64_t relocated_bytes = pool_.GetUsage().relocated_bytes;
-         pool_.RelocateChunk(ChunkAllocation(entry.chunk), store_location);
-         relocated_bytes = pool_.GetUsage().relocated_bytes) {
-      budget.AddCost(kByteCopyCost, pool_.GetUsage().relocated_bytes - relocated_bytes);
+    while (pool_.RelocateChunk(ChunkAllocation(entry.chunk), store_location)) {
+      add_move_cost();
       if (budget.IsExhausted()) return false;
     }
+    budget.AddCost(kRowWriteCost);
   }
-  for (const std::string& key : row_keys) rows_.RelocateRow(key);
-  budget.AddCost(kRowWriteCost, row_keys.size());
+  for (const std::string& key : row_keys) {
+    const bool has_moved = rows_.RelocateRow(key);
+    add_move_cost();
+    // The next step starts the range again, so only a move may end this one.
+    if (has_moved && budget.IsExhausted()) return false;
+  }
   return true;
 }
 

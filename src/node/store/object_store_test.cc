@@ -232,16 +232,16 @@ TEST_F(ObjectStoreTest, GrowingStoreCommitsMemoryAheadAndReturnsItWhenIdle) {
   const NodeOptions large_options{.memory_bytes = 256 * kMiB};
   ObjectStore large_store(network.AddProcess(), large_options);
   const auto get_committed_bytes = [&] { return large_store.GetStatistics().resident_bytes; };
-  for (uint64_t counter = 1; counter <= 200; ++counter) {
+  for (uint64_t counter = 1; counter <= 240; ++counter) {
     const uint64_t free_bytes = get_committed_bytes() - large_store.GetStatistics().used_bytes;
-    ASSERT_TRUE(counter < 150 || free_bytes >= kMiB);
+    ASSERT_TRUE(counter < 200 || free_bytes >= kMiB);
     ASSERT_TRUE(
         large_store.InsertChunk(0, "key", {}, {StripeId{counter}}, *large_store.AllocateChunk(kMiB))
             .IsOk());
     network.RunFor(50ms);
   }
   network.RunFor(30s);
-  EXPECT_LE(get_committed_bytes(), 200 * kMiB);
+  EXPECT_LE(get_committed_bytes(), 240 * kMiB);
 }
 
 TEST_F(ObjectStoreTest, TombstoneLimitRefusesOnlyNewKeysOfBlockedGroup) {
