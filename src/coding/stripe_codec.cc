@@ -25,37 +25,6 @@ void ForEachBlock(uint64_t begin, uint64_t end, TaskRunner run_tasks,
   });
 }
 
-// Decodes from `begin` to the next offset at which a source ends, and returns that offset.
-uint64_t DecodeRange(StripeId stripe_id, size_t data_chunk_count, std::vector<PartialChunk>& chunks,
-                     uint64_t begin, TaskRunner run_tasks) {
-  std::vector<SourceChunk> sources;
-  std::vector<TargetChunk> targets;
-  sources.reserve(data_chunk_count);
-  uint64_t end = UINT64_MAX;
-  for (size_t index = 0; index < chunks.size() && sources.size() < data_chunk_count; ++index) {
-    const PartialChunk& chunk = chunks[index];
-    if (chunk.begin_offset <= begin && begin < chunk.end_offset) {
-      sources.push_back({static_cast<int>(index), AsConstSegments(chunk.bytes)});
-      end = std::min(end, chunk.end_offset);
-    } else if (index < data_chunk_count) {
-      targets.push_back({static_cast<int>(index), chunk.bytes});
-    }
-  }
-  CHECK(sources.size() == data_chunk_count, "{} chunks cover offset {}", sources.size(), begin);
-  if (targets.empty()) return end;
-
-  const ChunkReconstructor reconstructor(std::move(sources), targets);
-  ForEachBlock(begin, end, run_tasks, [&](uint64_t block_index, uint64_t offset, uint64_t size) {
-    reconstructor.ReconstructRange(offset, size);
-    for (const TargetChunk& target : targets) {
-      chunks[target.index].block_checksums[block_index] =
-          ComputeBlockChecksum({stripe_id, static_cast<uint8_t>(target.index)},
-                               AsConstSegments(target.bytes), block_index);
-    }
-  });
-  return end;
-}
-
 }  // namespace
 
 EncodedStripe EncodeStripe(StripeId stripe_id, const Segments& value, int data_chunk_count,
@@ -94,21 +63,6 @@ EncodedStripe EncodeStripe(StripeId stripe_id, const Segments& value, int data_c
         ExtendObjectChecksum(stripe.object_checksum, stripe.chunks[index].block_checksums);
   }
   return stripe;
-}
-
-uint64_t DecodeStripe(StripeId stripe_id, int data_chunk_count, std::vector<PartialChunk> chunks,
-                      TaskRunner run_tasks) {
-  const uint64_t chunk_size = GetTotalSize(chunks.front().bytes);
-  const std::span<PartialChunk> data_chunks = std::span(chunks).first(data_chunk_count);
-  for (PartialChunk& chunk : data_chunks) chunk.block_checksums.resize(GetBlockCount(chunk_size));
-  for (uint64_t offset = 0; offset < chunk_size;) {
-    offset = DecodeRange(stripe_id, data_chunk_count, chunks, offset, run_tasks);
-  }
-  uint64_t checksum = 0;
-  for (const PartialChunk& chunk : data_chunks) {
-    checksum = ExtendObjectChecksum(checksum, chunk.block_checksums);
-  }
-  return checksum;
 }
 
 }  // namespace stripecache

@@ -1,4 +1,4 @@
-// Encodes a value into a stripe and decodes it, with each block checksummed while it is in cache.
+// Encodes a value into a stripe, with each block checksummed while it is in cache.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -31,19 +31,5 @@ struct EncodedStripe {
 EncodedStripe EncodeStripe(StripeId stripe_id, const Segments& value, int data_chunk_count,
                            int parity_chunk_count, MutableByteSpan parity_buffer,
                            TaskRunner run_tasks);
-
-// A chunk buffer of which the bytes [begin_offset, end_offset) are received and verified. Both are
-// block boundaries, and begin_offset is 0 in a data chunk.
-struct PartialChunk {
-  MutableSegments bytes;  // May be empty in a parity chunk with an empty range.
-  uint64_t begin_offset = 0;
-  uint64_t end_offset = 0;
-  std::vector<uint64_t> block_checksums;  // Of the whole chunk. May be empty with an empty range.
-};
-
-// Completes the data chunks, and returns the object checksum of the result. `chunks` is ordered by
-// index. Requires: every offset is in the range of at least data_chunk_count chunks.
-uint64_t DecodeStripe(StripeId stripe_id, int data_chunk_count, std::vector<PartialChunk> chunks,
-                      TaskRunner run_tasks);
 
 }  // namespace stripecache

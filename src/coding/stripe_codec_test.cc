@@ -5,6 +5,8 @@
 #include <bit>
 #include <random>
 
+#include "coding/row_decoder.h"
+
 namespace stripecache {
 namespace {
 
@@ -30,23 +32,38 @@ class TestStripe {
 
   uint64_t GetChunkBytes() const { return chunk_size_; }
 
-  // Returns whether the given range of each chunk decodes to the value and its checksum.
-  bool DecodesFrom(const std::vector<std::pair<uint64_t, uint64_t>>& ranges) const {
+  // Returns whether the given range of each chunk decodes to the value and its checksums. Uses k+1
+  // sources where it can, and inverts one byte of chunk `wrong_index`.
+  bool DecodesFrom(const std::vector<std::pair<uint64_t, uint64_t>>& ranges,
+                   int wrong_index = -1) const {
     std::vector<std::byte> memory(ranges.size() * chunk_size_, std::byte{0xee});
-    std::vector<PartialChunk> chunks;
-    for (size_t index = 0; index < ranges.size(); ++index) {
-      const auto [begin, end] = ranges[index];
-      const auto buffer = MutableByteSpan(memory).subspan(index * chunk_size_, chunk_size_);
-      auto output = buffer.subspan(begin).begin();
-      for (ByteSpan segment : SliceSegments(encoded_.chunks[index].bytes, begin, end - begin)) {
-        output = std::copy(segment.begin(), segment.end(), output);
+    for (uint32_t row = 0; row < GetBlockCount(chunk_size_); ++row) {
+      const uint64_t offset = row * kBlockBytes;
+      RowDecoder decoder(kStripeId, k_, row);
+      for (int index = 0, source_count = 0; index < std::ssize(ranges) && source_count <= k_;
+           ++index) {
+        const auto block = MutableByteSpan(memory).subspan(
+            index * chunk_size_ + offset, std::min(kBlockBytes, chunk_size_ - offset));
+        if (offset < ranges[index].first || offset >= ranges[index].second) {
+          if (index < k_) decoder.AddTarget(index, block);
+          continue;
+        }
+        auto output = block.begin();
+        for (ByteSpan segment : SliceSegments(encoded_.chunks[index].bytes, offset, kBlockBytes)) {
+          output = std::copy(segment.begin(), segment.end(), output);
+        }
+        if (index == wrong_index) block.back() = ~block.back();
+        decoder.AddSource(index, block);
+        ++source_count;
       }
-      chunks.push_back(
-          {{buffer.first(chunk_size_ / 3), buffer.subspan(chunk_size_ / 3)}, begin, end});
-      if (end > begin) chunks.back().block_checksums = encoded_.chunks[index].block_checksums;
+      decoder.DecodeBlocks();
+      if (!decoder.IsConsistent()) return false;
+      for (const RowDecoder::Target& target : decoder.GetTargets()) {
+        EXPECT_EQ(target.checksum, encoded_.chunks[target.chunk_index].block_checksums[row]);
+      }
     }
-    return DecodeStripe(kStripeId, k_, chunks, RunTasksInReverse) == encoded_.object_checksum &&
-           std::equal(value_.begin(), value_.end(), memory.begin());
+    EXPECT_TRUE(std::equal(value_.begin(), value_.end(), memory.begin()));
+    return true;
   }
 
  private:
@@ -90,6 +107,15 @@ TEST(StripeCodecTest, DecodesWhenParityReplacesTheEndsOfDataChunks) {
     }
     ASSERT_TRUE(stripe.DecodesFrom(ranges)) << "trial " << trial;
   }
+}
+
+TEST(StripeCodecTest, OneExtraSourceDetectsAnyWrongBlock) {
+  std::mt19937_64 random(3);
+  const TestStripe stripe(1000, 4, 2, random);
+  std::vector<std::pair<uint64_t, uint64_t>> ranges(6, {0, stripe.GetChunkBytes()});
+  ranges[1].second = 0;
+  EXPECT_TRUE(stripe.DecodesFrom(ranges));
+  for (const int index : {0, 2, 3, 4, 5}) EXPECT_FALSE(stripe.DecodesFrom(ranges, index)) << index;
 }
 
 TEST(ChecksumTest, DependsOnStripeIndexAndOffset) {

@@ -11,38 +11,40 @@ ChunkSink::ChunkSink(ChunkId chunk, MutableSegments buffer, std::vector<uint64_t
                      uint64_t offset, std::shared_ptr<void> owner)
     : chunk_(chunk),
       buffer_(std::move(buffer)),
-      chunk_size_(GetTotalSize(buffer_)),
+      begin_offset_(offset),
+      end_offset_(offset + GetTotalSize(buffer_)),
       block_checksums_(std::move(block_checksums)),
       owner_(std::move(owner)),
       offset_(offset),
       verified_offset_(offset) {
-  CHECK(block_checksums_.size() == GetBlockCount(chunk_size_) && offset % kBlockBytes == 0,
-        "{} checksums, chunk size {}, offset {}", block_checksums_.size(), chunk_size_, offset);
+  CHECK(block_checksums_.size() == GetBlockCount(end_offset_ - offset) && offset % kBlockBytes == 0,
+        "{} checksums for the offsets {} to {}", block_checksums_.size(), offset, end_offset_);
 }
 
 MutableByteSpan ChunkSink::GetBuffer() {
-  const MutableByteSpan destination = GetContiguousBytes(buffer_, offset_);
-  if (!ShouldStagePayload(chunk_size_)) return destination;
+  const MutableByteSpan destination = GetContiguousBytes(buffer_, GetReceivedBytes());
+  if (!ShouldStagePayload(end_offset_ - begin_offset_)) return destination;
   const MutableByteSpan staging_buffer = GetStagingBuffer();
   return staging_buffer.first(std::min(staging_buffer.size(), destination.size()));
 }
 
 void ChunkSink::CommitBytes(size_t size) {
   ByteSpan bytes = GetBuffer().first(size);
-  if (ShouldStagePayload(chunk_size_)) {
-    CopyNonTemporal(bytes, GetContiguousBytes(buffer_, offset_).data());
+  if (ShouldStagePayload(end_offset_ - begin_offset_)) {
+    CopyNonTemporal(bytes, GetContiguousBytes(buffer_, GetReceivedBytes()).data());
   }
+  uint64_t offset = offset_.fetch_add(size);
   while (!bytes.empty()) {
-    const uint64_t block_index = offset_ / kBlockBytes;
-    const uint64_t block_end = std::min(chunk_size_, (block_index + 1) * kBlockBytes);
-    const size_t step = std::min<uint64_t>(bytes.size(), block_end - offset_);
-    if (offset_ % kBlockBytes == 0) partial_checksum_ = GetChecksumSeed(chunk_, offset_);
+    const uint64_t block_index = offset / kBlockBytes;
+    const uint64_t block_end = std::min(end_offset_, (block_index + 1) * kBlockBytes);
+    const size_t step = std::min<uint64_t>(bytes.size(), block_end - offset);
+    if (offset % kBlockBytes == 0) partial_checksum_ = GetChecksumSeed(chunk_, offset);
     partial_checksum_ = ExtendChecksum(partial_checksum_, bytes.first(step));
     bytes = bytes.subspan(step);
-    offset_ += step;
-    if (offset_ == block_end) {
-      if (partial_checksum_ != block_checksums_[block_index]) is_corrupt_ = true;
-      if (!is_corrupt_) verified_offset_ = offset_;
+    offset += step;
+    if (offset == block_end) {
+      if (partial_checksum_ != GetBlockChecksum(block_index)) is_corrupt_ = true;
+      if (!is_corrupt_) verified_offset_ = offset;
     }
   }
 }

@@ -3,6 +3,7 @@
 // A request struct names its wire type, the role that it requires and its reply struct.
 #pragma once
 
+#include <algorithm>
 #include <bit>
 #include <cstdint>
 #include <optional>
@@ -48,12 +49,18 @@ struct ChunkSelection {
 
   STRIPECACHE_FIELDS(unavailable_index_mask, extra_chunk_count, extra_chunk_max_bytes)
 
+  // Returns the number of available chunks below `index`.
+  int GetRank(int index) const {
+    return index - std::popcount(unavailable_index_mask & ((1U << index) - 1));
+  }
   bool IsChunkSelected(const Stripe& stripe, int index) const {
-    const int available_below = index - std::popcount(unavailable_index_mask & ((1U << index) - 1));
     const int extra = stripe.GetChunkSize() <= extra_chunk_max_bytes ? extra_chunk_count : 0;
-    return available_below < stripe.data_chunk_count + extra;
+    return GetRank(index) < stripe.data_chunk_count + extra;
   }
 };
+
+// What the reader will request of the value.
+enum class ReadAccess : uint8_t { kNone, kWholeValue, kRanges };
 
 struct ReadReply {
   // Present if the member answered in a newer epoch than the request's.
@@ -62,7 +69,7 @@ struct ReadReply {
   std::optional<Record> record;
   // Every complete chunk that the node holds for the key, pending and superseded ones included.
   std::vector<ChunkId> held_chunks;
-  // Present if the payload is the node's whole chunk of record->stripe.
+  // Present if the payload is a prefix of the node's chunk of record->stripe.
   std::optional<std::vector<uint64_t>> block_checksums;
   // Present instead of the payload if the selected chunk is hot: read it from this replica.
   std::optional<Address> replica;
@@ -79,15 +86,35 @@ struct ReadRequest {
 
   GroupHeader header;
   std::string key;
-  // Absent: send no chunk, and do not count the read as an access for eviction.
+  // Absent: send no chunk.
   std::optional<ChunkSelection> selection;
+  // A selection implies kWholeValue. Anything but kNone counts as an access for eviction.
+  ReadAccess access = ReadAccess::kNone;
+  // The selected holders together attach this much, rounded up to a block. The first release
+  // ignores it, and attaches whole chunks.
+  uint64_t prefix_bytes = UINT64_MAX;
 
-  STRIPECACHE_FIELDS(header, key, selection)
+  STRIPECACHE_FIELDS(header, key, selection, kAppended, access, prefix_bytes)
+
+  ReadAccess GetAccess() const { return selection ? ReadAccess::kWholeValue : access; }
+
+  // Returns how many bytes of chunk `index` its holder attaches.
+  uint64_t GetPrefixSize(const Stripe& stripe, int index) const {
+    if (!selection || !selection->IsChunkSelected(stripe, index)) return 0;
+    const uint64_t chunk_size = stripe.GetChunkSize();
+    const uint64_t chunk_count = stripe.data_chunk_count;
+    const uint64_t rank = selection->GetRank(index);
+    if (std::max(chunk_count, rank + 1) * chunk_size <= prefix_bytes) return chunk_size;
+    if (rank >= chunk_count) return 0;
+    const uint64_t block_size = std::min(chunk_size, kBlockBytes);
+    const uint64_t block_count = (prefix_bytes + block_size - 1) / block_size;
+    return std::min(chunk_size, (block_count + chunk_count - 1 - rank) / chunk_count * block_size);
+  }
 };
 
 // The payload is the requested range.
 struct ReadChunkReply {
-  std::vector<uint64_t> block_checksums;  // Of the whole chunk, whatever the range.
+  std::vector<uint64_t> block_checksums;  // Of the whole chunk, whatever the range, or none.
 
   STRIPECACHE_FIELDS(block_checksums)
 };
@@ -104,11 +131,12 @@ struct ReadChunkRequest {
   uint64_t offset = 0;         // A multiple of kBlockBytes.
   uint64_t size = UINT64_MAX;  // Truncated at the end of the chunk.
   bool is_background = false;
+  bool omits_checksums = false;  // The reader has them from an earlier reply.
 
-  STRIPECACHE_FIELDS(group, key, chunk, offset, size, is_background)
+  STRIPECACHE_FIELDS(group, key, chunk, offset, size, is_background, kAppended, omits_checksums)
 };
 
-// Reads a whole hot chunk from a replica, which first copies it from `holder` if necessary.
+// Reads a hot chunk from a replica, which first copies it from `holder` if necessary.
 struct ReadReplicaRequest {
   static constexpr uint16_t kType = 19;
   static constexpr Role kRole = Role::kRead;
@@ -118,8 +146,11 @@ struct ReadReplicaRequest {
   std::string key;
   ChunkId chunk;
   IncarnationId holder{};
+  // Truncated at the end of the chunk. The first release ignores both, and sends the whole chunk.
+  uint64_t offset = 0;
+  uint64_t size = UINT64_MAX;
 
-  STRIPECACHE_FIELDS(group, key, chunk, holder)
+  STRIPECACHE_FIELDS(group, key, chunk, holder, kAppended, offset, size)
 };
 
 struct ReserveReply {

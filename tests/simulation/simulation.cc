@@ -48,7 +48,8 @@ class Simulation {
  private:
   void AddClient(bool may_be_read_only) {
     ClientTuning tuning;
-    if (network_.DrawBoolean(0.3)) tuning.read_policy = ReadPolicy::kReplyHedge;
+    tuning.detect_loopback = network_.DrawBoolean(0.3);
+    if (network_.DrawBoolean(0.2)) tuning.fixed_window_bytes = 32 * kKiB;
     if (network_.DrawBoolean(0.3)) tuning.extra_member_count = 0;
     if (network_.DrawBoolean(0.4)) tuning.data_chunk_count = network_.DrawInteger(1, 3);
     const bool is_read_only = may_be_read_only && network_.DrawBoolean(0.3);

@@ -49,12 +49,16 @@ void GetOperation::StartSteps() {
 }
 
 void GetOperation::StartRead() {
+  // The allocator of a lone call answers before the prefix arrives. Other prefixes need a copy.
+  constexpr uint64_t kMaxCopiedPrefixBytes = 2 * kMiB;
+  if (allocator_ && context_.state.scheduler.GetOutstandingBytes() > 0) {
+    options_.max_prefix_bytes = kMaxCopiedPrefixBytes;
+  }
   read_.emplace(context_, key_, options_);
   read_->Start([this](const Result<ReadOutcome>& outcome) { HandleOutcome(outcome); });
 }
 
 void GetOperation::HandleOutcome(const Result<ReadOutcome>& outcome) {
-  if (outcome.GetCode() == StatusCode::kNotReady) return SuspendRead();
   if (!outcome.IsOk()) return Finish(outcome.GetStatus());
   const Record& record = outcome->record;
   if (!record.IsValue()) {
@@ -104,8 +108,7 @@ void GetOperation::ResumeRead() {
     const std::lock_guard lock(allocation_->mutex);
     allocation_->is_deferred = false;
   }
-  SuspendRead();
-  StartSteps();
+  read_ ? read_->RetryAllocation() : StartSteps();
 }
 
 }  // namespace stripecache

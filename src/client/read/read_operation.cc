@@ -1,10 +1,7 @@
 #include "client/read/read_operation.h"
 
 #include <algorithm>
-#include <tuple>
 #include <utility>
-
-#include "protocol/maintenance_messages.h"
 
 namespace stripecache {
 namespace {
@@ -12,398 +9,234 @@ namespace {
 // How long locate_chunks waits for a silent node.
 constexpr Duration kLocateTimeout = 500ms;
 
-// A floor tombstone wins a tie.
-bool IsNewer(const Record& left, const Record& right) {
-  return std::tuple(left.version, left.kind == RecordKind::kNoRecord) >
-         std::tuple(right.version, right.kind == RecordKind::kNoRecord);
-}
-
-std::optional<int> FindChunkIndex(const std::vector<ChunkId>& chunks, const Stripe& stripe) {
-  for (const ChunkId& chunk : chunks) {
-    if (chunk.stripe_id == stripe.id && chunk.index < stripe.GetChunkCount()) return chunk.index;
-  }
-  return std::nullopt;
+// Two extra chunks hide two slow holders, which is worth their bytes where the round trip
+// dominates: each takes at most a twentieth of it on a 10 Gbit/s link, and a twentieth of the
+// window. See journal/straggler-policy.md.
+ChunkSelection ChooseExtraChunks(const ReceiveWindow& window) {
+  constexpr double kBytesPerSecond = 1.25e9;
+  const double size_bytes = std::min(ToSeconds(window.GetRoundTripTime()) * kBytesPerSecond,
+                                     static_cast<double>(window.GetSize())) /
+                            20;
+  return {0, 2, static_cast<uint32_t>(std::clamp<double>(size_bytes, 32 * kKiB, 128 * kKiB))};
 }
 
 }  // namespace
 
 uint64_t ReadOperation::GetTransferredBytes() const {
-  return reader_ ? reader_->GetVerifiedBytes() : 0;
+  if (transfer_) return transfer_->GetProgress();
+  return sharing_ ? sharing_->GetLeaderProgress() : 0;
 }
 
 void ReadOperation::StartRequests() {
+  TransferScheduler& scheduler = state_.scheduler;
   start_time_ = environment_.GetTime();
+  arrival_position_ = scheduler.GetDeliveredBytes();
   group_ = GetGroupIndex(key_, parameters_.group_count);
-  configuration_ = state_.view.GetConfiguration(group_);
-  peers_.reserve(kMaxSlotCount);
-  for (const Member& member : GetPermutedMembers(key_, configuration_->current)) {
-    peers_.push_back({member});
-  }
-
-  std::optional<ChunkSelection> selection;
-  if (options_.allocate_buffer) selection = state_.hedge_policy.GetChunkSelection();
-  int remaining_count =
-      configuration_->current.quorum_size + state_.hedge_policy.GetExtraMemberCount();
-  // A member that is leaving counts toward only one of the two quorums.
-  if (configuration_->next) remaining_count = kMaxSlotCount;
-  std::vector<size_t> probed_indexes;
-  for (size_t index = 0; index < peers_.size() && remaining_count > 0; ++index) {
-    const Address& address = peers_[index].member.address;
-    if (!state_.tuning.remember_slow_nodes || !state_.health.IsSuspected(environment_, address)) {
-      AskPeer(index, selection);
-      --remaining_count;
-      continue;
+  quorum_.emplace(
+      *this, group_, key_,
+      RecordQuorum::Callbacks{[this](const auto& answer) { return HandleAnswer(answer); },
+                              [this] { AdvanceState(); }});
+  ReadRequest request;
+  if (options_.select_ranges) request.access = ReadAccess::kRanges;
+  if (options_.allocate_buffer) {
+    request.access = ReadAccess::kWholeValue;
+    uint64_t max_prefix_bytes = options_.max_prefix_bytes;
+    if (state_.tuning.share_transfers) {
+      sharing_.emplace(
+          environment_, state_.shared_transfers, key_,
+          SharedTransfer::Callbacks{.get_progress = [this] { return GetTransferredBytes(); },
+                                    .on_copied = [this] { HandleCopiedValue(); },
+                                    .on_leader_left =
+                                        [this] {
+                                          StartTransfer();
+                                          AdvanceState();
+                                        },
+                                    .on_followers_left = [this] { AdvanceState(); }});
+      if (sharing_->HasConcurrentGet())
+        max_prefix_bytes = std::min(max_prefix_bytes, kMinSharedValueBytes);
     }
-    if (selection) selection->unavailable_index_mask |= 1U << index;
-    if (state_.health.ClaimProbe(address, start_time_)) probed_indexes.push_back(index);
-  }
-  // A probe of a dead node needs a new connection, which must not delay the other requests.
-  if (!probed_indexes.empty()) {
-    probe_timer_ =
-        environment_.StartTimer(0s, [this, probed_indexes] { ProbePeers(probed_indexes); });
-  }
-  StartHedgeTimer();
-}
-
-void ReadOperation::ProbePeers(const std::vector<size_t>& peer_indexes) {
-  for (const size_t index : peer_indexes) {
-    if (IsDone() || peers_[index].state != Peer::State::kUnasked) continue;
-    AskPeer(index, std::nullopt);
-    peers_[index].state = Peer::State::kLate;
-  }
-}
-
-void ReadOperation::AskPeer(size_t peer_index, const std::optional<ChunkSelection>& selection) {
-  Peer& peer = peers_[peer_index];
-  peer.state = Peer::State::kPending;
-  peer.selection = selection;
-  peer.request_time = environment_.GetTime();
-  peer.request_configuration = configuration_;
-  peer.call = StartCall(environment_, peer.member.address,
-                        ReadRequest{MakeHeader(*configuration_, peer.member), key_, selection},
-                        [this, peer_index](Response<ReadRequest> response) {
-                          return HandleResponse(peers_[peer_index], response);
-                        });
-}
-
-void ReadOperation::AdoptLatestConfiguration() {
-  if (auto latest = state_.view.GetConfiguration(group_); latest != configuration_) {
-    environment_.CountEvent("get.epoch_change");
-    configuration_ = std::move(latest);
-  }
-}
-
-void ReadOperation::AskRemainingPeers() {
-  AdoptLatestConfiguration();
-  for (const Member& member : GetChunkHolders(*configuration_)) {
-    if (std::none_of(peers_.begin(), peers_.end(),
-                     [&](const Peer& peer) { return peer.member == member; })) {
-      peers_.push_back({member});
+    request.prefix_bytes = scheduler.GrantPrefix(prefix_grant_, max_prefix_bytes);
+    // A node of the first release answers a selection with its whole chunk.
+    if (request.prefix_bytes > 0) {
+      request.selection = ChooseExtraChunks(scheduler.GetWindow());
     }
   }
-  bool has_asked = false;
-  for (size_t index = 0; index < peers_.size(); ++index) {
-    if (peers_[index].state != Peer::State::kUnasked) continue;
-    // Small chunks are worth sending unseen, since a later request costs a round trip.
-    std::optional<ChunkSelection> selection = state_.hedge_policy.GetChunkSelection();
-    selection->extra_chunk_count = kMaxChunkCount;
-    AskPeer(index, options_.allocate_buffer ? selection : std::nullopt);
-    has_asked = true;
-  }
-  if (has_asked) {
-    environment_.CountEvent("get.ask_all_members");
-    StartHedgeTimer();
-  }
+  quorum_->SendFirstRequests(std::move(request));
 }
 
-void ReadOperation::StartHedgeTimer() { hedge_timer_.Start(state_.hedge_policy.GetHedgeDelay()); }
-
-void ReadOperation::MarkLatePeers() {
-  if (IsDone()) return;
-  const auto count_peers = [this](Peer::State state) {
-    return std::count_if(peers_.begin(), peers_.end(),
-                         [state](const Peer& peer) { return peer.state == state; });
-  };
-  // A peer is late relative to the others. If most are silent, the cause is probably common to all.
-  const TimePoint now = environment_.GetTime();
-  if (count_peers(Peer::State::kPending) > count_peers(Peer::State::kAnswered) &&
-      now - start_time_ < std::min(kRefreshInterval / 2, state_.timeout / 8)) {
-    return StartHedgeTimer();
+PayloadReceiver ReadOperation::HandleAnswer(const RecordQuorum::Answer& answer) {
+  ReadReply& reply = answer.reply;
+  if (!quorum_->GetRecord() && reply.record &&
+      (!followed_record_ || reply.record->version > followed_record_->version)) {
+    FollowRecord(*reply.record);
   }
-  for (Peer& peer : peers_) {
-    if (peer.state != Peer::State::kPending) continue;
-    environment_.CountEvent("get.late_reply");
-    peer.state = Peer::State::kLate;
-    state_.health.SuspectNode(peer.member.address, now);
-  }
-  AdvanceState();
-}
-
-PayloadReceiver ReadOperation::HandleResponse(Peer& peer, Response<ReadRequest>& response) {
-  if (IsDone()) return {};
-  ++response_count_;
-  ReadReply& reply = response.reply;
-  ConfigurationPointer configuration = std::move(peer.request_configuration);
-  if (reply.newer_configuration) {
-    configuration = state_.view.MergeConfiguration(*std::move(reply.newer_configuration));
-    AdoptLatestConfiguration();
-  }
-  if (!configuration || (reply.record && !ValidateRecord(*reply.record).IsOk())) {
-    response.status = {StatusCode::kCorrupt, "the reply has an invalid record or configuration"};
-  }
-
-  PayloadReceiver receiver;
-  peer.failure = response.status;
-  const StatusCode code = response.status.GetCode();
-  peer.answered_request_time.reset();
-  if (code == StatusCode::kOk || code == StatusCode::kNotMember) {
-    peer.answered_request_time = peer.request_time;
-  }
-  if (response.status.IsOk()) {
-    const Duration reply_time = environment_.GetTime() - peer.request_time;
-    if (!first_reply_time_) first_reply_time_ = reply_time;
-    last_reply_time_ = std::max(last_reply_time_, reply_time);
-    peer.state = Peer::State::kAnswered;
-    peer.configuration = std::move(configuration);
-    peer.record = std::move(reply.record);
-    peer.held_chunks = std::move(reply.held_chunks);
-    receiver = CollectChunks(peer, response);
-  } else {
-    peer.state = Peer::State::kFailed;
-    RecordFailure(peer.member.address, response);
-  }
-  AdvanceState();
-  return receiver;
-}
-
-PayloadReceiver ReadOperation::CollectChunks(Peer& peer, Response<ReadRequest>& response) {
-  if (!record_ && peer.record && peer.record->version > reader_version_)
-    PrepareReader(*peer.record);
-  if (!reader_) return {};
-  const std::optional<int> index = FindChunkIndex(peer.held_chunks, reader_->GetStripe());
+  if (!transfer_) return {};
+  const std::optional<int> index = FindChunkIndex(reply.held_chunks, transfer_->GetStripe());
   if (!index) return {};
   // The payload and the replica belong to the stripe of the peer's own record.
-  const bool is_same_stripe = peer.record && peer.record->stripe == reader_->GetStripe();
-  reader_->AddHolder(*index, peer.member, is_same_stripe ? response.reply.replica : std::nullopt);
-  if (!is_same_stripe || !response.reply.block_checksums) return {};
-  return reader_->AcceptChunk(*index, peer.member, peer.call, peer.request_time,
-                              *std::move(response.reply.block_checksums), response.payload_size);
+  const bool is_same_stripe = reply.record && reply.record->stripe == transfer_->GetStripe();
+  transfer_->AddHolder(*index, answer.member, is_same_stripe ? reply.replica : std::nullopt);
+  if (!is_same_stripe || !reply.block_checksums) return {};
+  return transfer_->AcceptPrefix(*index, answer.member, answer.call, answer.request_time,
+                                 *std::move(reply.block_checksums), answer.payload_size);
 }
 
-void ReadOperation::PrepareReader(const Record& record) {
-  if (!options_.allocate_buffer || (reader_ && reader_->GetStripe() == record.stripe)) return;
-  if (reader_) environment_.CountEvent("get.version_switch");
-  reader_.reset();
-  reader_version_ = record.version;
-  allocation_status_ = {};
-  if (!record.IsValue()) return;
-  const Result<MutableByteSpan> buffer = options_.allocate_buffer(record);
-  allocation_status_ = buffer.GetStatus();
-  if (buffer.IsOk() && buffer->size() < record.stripe.size_bytes) {
-    allocation_status_ = MakeError(StatusCode::kInvalidArgument,
-                                   "buffer of {} bytes is too short: the value requires {} bytes",
-                                   buffer->size(), record.stripe.size_bytes);
+void ReadOperation::FollowRecord(const Record& record) {
+  const bool is_same_stripe = followed_record_ && followed_record_->stripe == record.stripe;
+  followed_record_ = record;
+  if (is_same_stripe) return;
+  if (transfer_) environment_.CountEvent("get.version_switch");
+  StartTransfer();
+}
+
+void ReadOperation::StartTransfer() {
+  const Record& record = *followed_record_;
+  loss_detector_.reset();
+  transfer_.reset();
+  if (sharing_) sharing_->LeaveStripe();
+  destination_status_ = {};
+  if (!record.IsValue() || (!options_.allocate_buffer && !options_.select_ranges)) return;
+  if (options_.allocate_buffer) state_.scheduler.RecordValueSize(record.stripe.size_bytes);
+  transfer_.emplace(*this,
+                    StripeTransfer::Options{.group = group_,
+                                            .key = key_,
+                                            .stripe = record.stripe,
+                                            .arrival_position = arrival_position_,
+                                            .is_whole_value = options_.allocate_buffer != nullptr,
+                                            .on_range_final = options_.on_range_final,
+                                            .on_expected_chunks_late =
+                                                [this] {
+                                                  quorum_->SuspectUnansweredMembers();
+                                                  prefix_grant_.SetSize(0);
+                                                },
+                                            .on_change = [this] { AdvanceState(); }});
+  for (const HeldChunk& chunk : quorum_->GetHeldChunks(record.stripe)) {
+    transfer_->AddHolder(chunk.index, chunk.holder);
   }
-  if (!allocation_status_.IsOk()) return;
-  reader_.emplace(*this, group_, key_, record.stripe, buffer->first(record.stripe.size_bytes),
-                  [this] { AdvanceState(); });
-  for (const HeldChunk& chunk : GetHeldChunks(record.stripe)) {
-    reader_->AddHolder(chunk.index, chunk.holder);
+  AssignDestinations();
+}
+
+void ReadOperation::RetryAllocation() {
+  if (!transfer_ || transfer_->HasRanges()) return;
+  AssignDestinations();
+  AdvanceState();
+}
+
+void ReadOperation::AssignDestinations() {
+  Result<std::vector<ValueRange>> ranges = GetDestinations(*followed_record_);
+  if (options_.allocate_buffer && ranges.GetCode() == StatusCode::kNotReady) return;
+  destination_status_ = ranges.GetStatus();
+  if (!ranges.IsOk()) return transfer_.reset();
+  if (sharing_ && followed_record_->stripe.size_bytes > kMinSharedValueBytes) {
+    sharing_->JoinStripe(followed_record_->stripe, ranges->front().destination);
+    if (sharing_->IsFollower()) return transfer_.reset();
   }
+  transfer_->SetRanges(*std::move(ranges));
+}
+
+void ReadOperation::HandleCopiedValue() {
+  const uint64_t size_bytes = followed_record_->stripe.size_bytes;
+  for (uint64_t offset = 0; offset < size_bytes && options_.on_range_final; offset += kBlockBytes) {
+    options_.on_range_final(offset, std::min(kBlockBytes, size_bytes - offset));
+  }
+  AdvanceState();
+}
+
+std::optional<Status> ReadOperation::CompleteValue() {
+  if (sharing_ && sharing_->IsFollower() && !sharing_->HasCopy()) return std::nullopt;
+  if (!transfer_) return destination_status_;
+  const std::optional<Status>& result = transfer_->GetResult();
+  if (result && result->IsOk() && sharing_ && !sharing_->PublishValue()) return std::nullopt;
+  return result;
+}
+
+Result<std::vector<ValueRange>> ReadOperation::GetDestinations(const Record& record) const {
+  const uint64_t size_bytes = record.stripe.size_bytes;
+  if (options_.select_ranges) {
+    ASSIGN_OR_RETURN(std::vector<ValueRange> ranges, options_.select_ranges(record));
+    for (auto& [offset, destination] : ranges) {
+      offset = std::min(offset, size_bytes);
+      destination = destination.first(std::min<uint64_t>(destination.size(), size_bytes - offset));
+    }
+    return ranges;
+  }
+  ASSIGN_OR_RETURN(const MutableByteSpan buffer, options_.allocate_buffer(record));
+  if (buffer.size() < size_bytes) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "buffer of {} bytes is too short: the value requires {} bytes", buffer.size(),
+                     size_bytes);
+  }
+  return std::vector<ValueRange>{{0, buffer.first(size_bytes)}};
+}
+
+bool ReadOperation::ContinueTransfer() {
+  // A get that has had no answer at all must not occupy the window until its timeout.
+  const uint64_t expected_bytes =
+      transfer_ ? quorum_->GetExpectedPrefixBytes(transfer_->GetStripe()) : 0;
+  prefix_grant_.SetSize(expected_bytes);
+  if (!transfer_) {
+    state_.scheduler.IssueGrants();
+    return true;
+  }
+  transfer_->SetExpectedChunks(quorum_->GetUnansweredPositions(), start_time_);
+  transfer_->ContinueTransfer();
+  return transfer_->HasEnoughSources();
 }
 
 void ReadOperation::AdvanceState() {
   if (IsDone()) return;
-  if (!record_) SelectRecord();
-  bool lacks_chunks = !RequestMissingChunks();
+  const std::optional<Record>& record = quorum_->GetRecord();
+  if (!record && quorum_->SelectRecord()) FollowRecord(*record);
+  bool lacks_chunks = !ContinueTransfer();
   // A newer version replaces the selected one only now, so that overwrites cannot starve a get.
-  if (lacks_chunks && record_ && SelectRecord()) {
+  if (lacks_chunks && record && quorum_->SelectRecord()) {
     environment_.CountEvent("get.superseded");
-    lacks_chunks = !RequestMissingChunks();
+    FollowRecord(*record);
+    lacks_chunks = !ContinueTransfer();
   }
-  if (record_ && !is_certified_) CertifyRecord();
-  if (!lacks_chunks) loss_detector_.reset();
-
   const bool is_locating =
       options_.locate_chunks && environment_.GetTime() - start_time_ < kLocateTimeout;
-  const bool lacks_quorum =
-      !record_ && !HasQuorumAmong(peers_, *configuration_, [this](const Peer& peer) {
-        return peer.state == Peer::State::kPending || peer.HasVoteIn(*configuration_);
-      });
-  if (lacks_chunks || lacks_quorum || is_locating) {
-    AskRemainingPeers();
-    if (!std::exchange(is_retry_scheduled_, true)) {
-      retry_timer_ = environment_.StartTimer(backoff_.GetNextDelay(), [this] { RetryPeers(); });
-    }
-  }
-  if (lacks_chunks && is_certified_ && IsStripeLost()) {
+  quorum_->ContinueRead(lacks_chunks || is_locating);
+  if (!lacks_chunks) loss_detector_.reset();
+  const std::optional<Status> status = CompleteValue();
+  if (!quorum_->IsCertified() || (is_locating && quorum_->IsWaitingForPeers())) return;
+
+  if (lacks_chunks && IsStripeLost()) {
     environment_.CountEvent("get.lost");
-    return Finish(ReadOutcome{{record_->version, RecordKind::kLost}});
+    return FinishRead(ReadOutcome{{record->version, RecordKind::kLost}});
   }
-  if (is_locating && std::any_of(peers_.begin(), peers_.end(), std::mem_fn(&Peer::IsWaiting)))
-    return;
-  if (is_certified_ && (!reader_ || reader_->IsComplete())) FinishRead();
-}
-
-bool ReadOperation::SelectRecord() {
-  const Peer* newest = nullptr;
-  const GroupConfiguration* checked_configuration = nullptr;
-  bool has_quorum = false;
-  for (const Peer& peer : peers_) {
-    if (!peer.record) continue;
-    if (const GroupConfiguration* configuration = peer.configuration.get();
-        std::exchange(checked_configuration, configuration) != configuration) {
-      has_quorum = HasQuorumAmong(peers_, *configuration, [&](const Peer& other) {
-        return other.HasVoteIn(*configuration);
-      });
-    }
-    if (has_quorum && (newest == nullptr || IsNewer(*peer.record, *newest->record))) newest = &peer;
-  }
-  if (newest == nullptr || (record_ && !IsNewer(*newest->record, *record_))) return false;
-  record_ = newest->record;
-  record_configuration_ = newest->configuration;
-  is_certified_ = false;
-  write_back_.reset();
-  loss_detector_.reset();
-  PrepareReader(*record_);
-  return true;
-}
-
-void ReadOperation::CertifyRecord() {
-  const auto has_record = [this](const Peer& peer) {
-    return peer.HasVoteIn(*record_configuration_) && peer.record->version == record_->version;
-  };
-  is_certified_ = record_->kind == RecordKind::kNoRecord ||
-                  HasQuorumAmong(peers_, *record_configuration_, has_record);
-  if (is_certified_ || write_back_) return;
-
-  // The write-back stays in the epoch of the read: a later epoch may have omitted the record from
-  // its state transfer, and then dropped its chunks.
-  environment_.CountEvent("get.write_back");
-  write_back_.emplace(
-      *this, group_, WriteBackRequest{{}, key_, *record_},
-      [this](const auto& replies) {
-        if (replies.GetCode() == StatusCode::kFenced ||
-            replies.GetCode() == StatusCode::kStaleEpoch) {
-          return RestartQuorum("get.rejected_write_back");
-        }
-        if (!replies.IsOk()) return Abort(replies.GetStatus());
-        // A member that missed an overwrite can evict the old version, and the others accept that
-        // tombstone because they have a newer record. Only a second read tells the cases apart.
-        if (record_->version.is_evicted &&
-            std::exchange(written_back_eviction_, record_->version) != record_->version) {
-          return RestartQuorum("get.eviction_reread");
-        }
-        is_certified_ = true;
-        AdvanceState();
-      },
-      [](const ResponseBase& response) {
-        return response.status.GetCode() == StatusCode::kFenced ? Vote::kAbort
-                                                                : GetDefaultVote(response);
-      },
-      record_configuration_);
-}
-
-void ReadOperation::RestartQuorum(std::string_view event_name) {
-  if (is_certified_) return;
-  environment_.CountEvent(event_name);
-  record_.reset();
-  for (Peer& peer : peers_) peer = {peer.member};
-  AdvanceState();
-}
-
-bool ReadOperation::RequestMissingChunks() {
-  if (!reader_) return true;
-  const Stripe& stripe = reader_->GetStripe();
-  uint32_t expected_mask = 0;
-  uint32_t late_mask = 0;
-  for (int index = 0; index < std::min<int>(stripe.GetChunkCount(), std::ssize(peers_)); ++index) {
-    const Peer& peer = peers_[index];
-    if (peer.IsWaiting() && peer.selection && peer.selection->IsChunkSelected(stripe, index)) {
-      (peer.state == Peer::State::kPending ? expected_mask : late_mask) |= 1U << index;
-    }
-  }
-  return reader_->RequestMissingChunks(expected_mask, late_mask);
-}
-
-std::vector<HeldChunk> ReadOperation::GetHeldChunks(const Stripe& stripe) const {
-  std::vector<HeldChunk> chunks;
-  for (const Peer& peer : peers_) {
-    if (peer.state != Peer::State::kAnswered) continue;
-    if (reader_ && reader_->IsCorruptHolder(peer.member)) continue;
-    if (const auto index = FindChunkIndex(peer.held_chunks, stripe)) {
-      chunks.push_back({*index, peer.member});
-    }
-  }
-  return chunks;
-}
-
-void ReadOperation::FinishRead() {
-  const Status status = reader_ ? reader_->FinishValue() : allocation_status_;
-  if (!status.IsOk()) return Finish(status);
-  state_.hedge_policy.RecordRoundTrip(*first_reply_time_);
-  state_.hedge_policy.RecordReplyTime(last_reply_time_);
-  if (reader_) state_.hedge_policy.RecordTransfer(record_->stripe.size_bytes);
-  ReadOutcome outcome{*record_};
-  if (options_.locate_chunks) outcome.chunks = GetHeldChunks(record_->stripe);
-  Finish(std::move(outcome));
-}
-
-void ReadOperation::RetryPeers() {
-  is_retry_scheduled_ = false;
-  if (IsDone()) return;
-  const auto is_rejection = [](const Peer& peer) {
-    return GetDefaultVote({peer.failure}) == Vote::kReject;
-  };
-  AskRemainingPeers();
-  if (!HasQuorumAmong(peers_, *configuration_, std::not_fn(is_rejection))) {
-    return Abort(std::find_if(peers_.begin(), peers_.end(), is_rejection)->failure);
-  }
-  const bool lacks_chunks = !RequestMissingChunks();
-  if (lacks_chunks || !record_) {
-    environment_.CountEvent("get.retry");
-    const TimePoint now = environment_.GetTime();
-    for (size_t index = 0; index < peers_.size(); ++index) {
-      Peer& peer = peers_[index];
-      if (!peer.IsWaiting() && (lacks_chunks || !peer.HasVoteIn(*configuration_) ||
-                                now - peer.request_time >= kRefreshInterval)) {
-        AskPeer(index, std::nullopt);
-        peer.state = Peer::State::kLate;
-      }
-    }
-  }
-  AdvanceState();
+  if (!status) return;
+  if (!status->IsOk()) return FinishRead(*status);
+  quorum_->RecordReplyTime();
+  ReadOutcome outcome{*record};
+  if (options_.locate_chunks) outcome.chunks = quorum_->GetHeldChunks(record->stripe);
+  FinishRead(std::move(outcome));
 }
 
 bool ReadOperation::IsStripeLost() {
-  const TimePoint now = environment_.GetTime();
-  const auto has_answer = [now](const Peer& peer) {
-    return peer.answered_request_time &&
-           (!peer.IsWaiting() || now - peer.request_time < kRefreshInterval);
-  };
-  // Without a quorum in this survey, it is the client that is cut off, or its map that is old.
-  if (!HasQuorumAmong(peers_, *configuration_, [&](const Peer& peer) {
-        return has_answer(peer) && peer.failure.IsOk() && peer.HasVoteIn(*configuration_);
-      })) {
+  const Stripe& stripe = transfer_->GetStripe();
+  const std::optional<ChunkSurvey> survey = quorum_->GetSurvey(stripe);
+  if (!survey) {
+    loss_detector_.reset();
     return false;
   }
-  ChunkSurvey survey{.configuration = configuration_, .start_time = now};
-  const MemberList members = GetChunkHolders(*configuration_);
-  for (const Peer& peer : peers_) {
-    if (!has_answer(peer)) {
-      if (std::ranges::count(members, peer.member) > 0) {
-        survey.silent_nodes.push_back(peer.member.incarnation);
-      }
-      continue;
-    }
-    survey.start_time = std::min(survey.start_time, *peer.answered_request_time);
-    const auto index = FindChunkIndex(peer.held_chunks, record_->stripe);
-    if (index && peer.failure.IsOk()) survey.chunks.push_back({*index, peer.member});
-  }
   if (!loss_detector_) {
-    loss_detector_.emplace(*this, key_, record_->stripe.data_chunk_count, [this] { RetryPeers(); });
+    loss_detector_.emplace(*this, key_, stripe.data_chunk_count,
+                           [this] { quorum_->RepeatSurvey(); });
   }
-  return loss_detector_->EvaluateSurvey(survey);
+  return loss_detector_->EvaluateSurvey(*survey);
+}
+
+void ReadOperation::FinishRead(Result<ReadOutcome> outcome) {
+  ReleaseTransfer();
+  Finish(std::move(outcome));
+}
+
+void ReadOperation::ReleaseTransfer() {
+  prefix_grant_.SetSize(0);
+  transfer_.reset();
+  sharing_.reset();
+  state_.scheduler.IssueGrants();
 }
 
 }  // namespace stripecache

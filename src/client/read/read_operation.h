@@ -1,15 +1,16 @@
-// The state machine of get, stat and inspect: a quorum read of the record, with write-back.
+// The state machine of get, range reads, stat and inspect.
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
 
 #include "client/read/loss_detector.h"
-#include "client/read/stripe_reader.h"
-#include "client/runtime/idle_timer.h"
+#include "client/read/record_quorum.h"
+#include "client/read/shared_transfer.h"
+#include "client/read/stripe_transfer.h"
 #include "client/runtime/operation.h"
-#include "client/runtime/quorum_call.h"
 
 namespace stripecache {
 
@@ -20,101 +21,74 @@ struct ReadOutcome {
   std::vector<HeldChunk> chunks;
 };
 
+// Offsets and sizes are those of the stored bytes. Set at most one of allocate_buffer and
+// select_ranges; with neither, only the record is read. That function runs again whenever the read
+// moves to another version, and its earlier destinations are then no longer in use. Its error ends
+// the read only if the record turns out to be the current one.
 struct ReadOptions {
-  // Returns the buffer for the value, as BufferAllocator does. Null: read only the record.
+  // Returns the buffer for the whole value. kNotReady defers it until RetryAllocation.
   std::function<Result<MutableByteSpan>(const Record&)> allocate_buffer;
   bool locate_chunks = false;
+  // Returns the ranges to read, in any order. They may overlap, but their destinations may not.
+  // Those that pass the end of the value are truncated.
+  std::function<Result<std::vector<ValueRange>>(const Record&)> select_ranges;
+  // Reports each byte of the latest destinations once, in parts of at most one block and in no
+  // particular order, when the read will not write it again. The read may still read it, and may
+  // still fail or move to another version. Must not call or destroy the operation.
+  RangeCallback on_range_final;
+  // Limits the bytes that can arrive before allocate_buffer has returned, and so need a copy.
+  uint64_t max_prefix_bytes = UINT64_MAX;
 };
 
-// Fails with kUnavailable, kUnauthenticated, or the error of allocate_buffer.
+// A line of steps: RecordQuorum selects the version, and StripeTransfer plans, requests and decodes
+// its blocks. They overlap, so the transfer follows the highest version so far. Only a shortage of
+// chunks leads back: to a newer version, or to LossDetector.
+//
+// Fails with kUnavailable, kUnauthenticated, kCorrupt, or the error of a function in ReadOptions.
 class ReadOperation final : public Operation<Result<ReadOutcome>> {
  public:
   // Requires a valid key.
   ReadOperation(ClientContext context, std::string key, ReadOptions options = {})
       : Operation(context), key_(std::move(key)), options_(std::move(options)) {}
+  ~ReadOperation() override { ReleaseTransfer(); }
+
+  void Abort(const Status& cause) override { FinishRead(cause); }
+  // Calls allocate_buffer again if it last returned kNotReady.
+  void RetryAllocation();
 
  private:
-  // A member or chunk source of any configuration that the operation has seen.
-  struct Peer {
-    enum class State : uint8_t { kUnasked, kPending, kLate, kAnswered, kFailed };
-
-    Member member;
-    State state = State::kUnasked;
-    // Of the latest request.
-    std::optional<ChunkSelection> selection;
-    ConfigurationPointer request_configuration;
-    TimePoint request_time;
-    // Of the latest call that has ended, if that brought a definite answer.
-    std::optional<TimePoint> answered_request_time;
-    Status failure;  // Of the latest call.
-    // From the latest reply. `configuration` is that of the epoch in which the peer answered.
-    ConfigurationPointer configuration;
-    std::optional<Record> record;
-    std::vector<ChunkId> held_chunks;
-    Handle call;
-
-    bool IsWaiting() const { return state == State::kPending || state == State::kLate; }
-    bool HasVoteIn(const GroupConfiguration& other) const {
-      return record && configuration->epoch == other.epoch;
-    }
-  };
-
   void StartRequests() override;
   uint64_t GetTransferredBytes() const override;
 
-  void AskPeer(size_t peer_index, const std::optional<ChunkSelection>& selection);
-  void ProbePeers(const std::vector<size_t>& peer_indexes);
-  void AdoptLatestConfiguration();
-  void AskRemainingPeers();
-  void StartHedgeTimer();
-  void MarkLatePeers();
-  PayloadReceiver HandleResponse(Peer& peer, Response<ReadRequest>& response);
-  PayloadReceiver CollectChunks(Peer& peer, Response<ReadRequest>& response);
-
+  PayloadReceiver HandleAnswer(const RecordQuorum::Answer& answer);
   // Takes every step that the replies so far allow.
   void AdvanceState();
-  // Selects the highest version of a quorum. Returns whether that changed record_.
-  bool SelectRecord();
-  void CertifyRecord();
-  void RestartQuorum(std::string_view event_name);
-  void PrepareReader(const Record& record);
-  // Returns false if the reader needs more chunks than the known holders can supply.
-  bool RequestMissingChunks();
-  std::vector<HeldChunk> GetHeldChunks(const Stripe& stripe) const;
-  void FinishRead();
-
-  // Runs while the quorum or the chunks are incomplete although every peer has been asked.
-  void RetryPeers();
+  void FollowRecord(const Record& record);
+  void StartTransfer();
+  void HandleCopiedValue();
+  void AssignDestinations();
+  Result<std::vector<ValueRange>> GetDestinations(const Record& record) const;
+  // Returns false if the transfer needs more chunks than the known holders can supply.
+  bool ContinueTransfer();
+  // Returns nothing while the value is incomplete, or other gets are copying it.
+  std::optional<Status> CompleteValue();
   bool IsStripeLost();
+  void FinishRead(Result<ReadOutcome> outcome);
+  void ReleaseTransfer();
 
   const std::string key_;
   const ReadOptions options_;
   GroupIndex group_ = 0;
-  ConfigurationPointer configuration_;  // In which new requests are sent.
-  std::vector<Peer> peers_;             // Starts with the key's permutation.
   TimePoint start_time_;
-  std::optional<Duration> first_reply_time_;
-  Duration last_reply_time_{0};
-
-  std::optional<Record> record_;
-  ConfigurationPointer record_configuration_;
-  bool is_certified_ = false;  // Whether a quorum has record_ or a higher version.
-  std::optional<QuorumCall<WriteBackRequest>> write_back_;
-  std::optional<Version> written_back_eviction_;
-
-  // Chunks arrive before the quorum is complete, so the reader follows the highest version so far.
-  std::optional<Version> reader_version_;
-  Status allocation_status_;
-  std::optional<StripeReader> reader_;
-
-  std::optional<LossDetector> loss_detector_;  // For record_.
-  Backoff backoff_;
-  bool is_retry_scheduled_ = false;
-  Handle retry_timer_;
-  Handle probe_timer_;
-  uint64_t response_count_ = 0;
-  IdleTimer hedge_timer_{environment_, [this] { return response_count_ + GetTransferredBytes(); },
-                         [this] { MarkLatePeers(); }};
+  uint64_t arrival_position_ = 0;
+  // For the prefixes whose replies have not started.
+  TransferScheduler::Grant prefix_grant_{state_.scheduler, environment_};
+  std::optional<RecordQuorum> quorum_;
+  std::optional<Record> followed_record_;
+  Status destination_status_;
+  std::optional<StripeTransfer> transfer_;
+  std::optional<SharedTransfer> sharing_;  // A follower has no transfer_.
+  std::optional<LossDetector> loss_detector_;
 };
 
 }  // namespace stripecache

@@ -64,28 +64,12 @@ TEST_F(ReadOperationTest, StopsDecodingAfterAHolderResumes) {
   EXPECT_EQ(network_.GetCounter("get.decode"), 1);
 }
 
-TEST_F(ReadOperationTest, OnlySpeculativeRequestsDelayLaterHedges) {
-  const std::string value = StoreValue(kLargeSize);
-  SimulatedClient& client = AddWarmClient({.remember_slow_nodes = false});
-  const auto read_repeatedly = [&] {
-    for (int count = 0; count < 60; ++count) ASSERT_EQ(ReadValue(client, value), "hit");
-  };
-  for (const size_t position : {0, 1, 2}) GetMember(position).Pause();
-  read_repeatedly();
-  const Duration raised_delay = client.state.hedge_policy.GetHedgeDelay();
-  EXPECT_GT(raised_delay, 2ms);
-
-  for (const size_t position : {0, 1, 2}) GetMember(position).Crash();
-  read_repeatedly();
-  EXPECT_LT(client.state.hedge_policy.GetHedgeDelay(), raised_delay);
-}
-
 TEST_F(ReadOperationTest, ReplacesOnlyTheRestOfAStalledChunk) {
   const std::string value = StoreValue(kLargeSize);
   SetReplyFault(3, {.stall_offset = 5 * kBlockBytes + 100});
   EXPECT_EQ(ReadValue(AddWarmClient(), value), "hit");
   EXPECT_LT(latency_, 6ms);
-  EXPECT_EQ(network_.GetCounter("get.ranged_hedge"), 1);
+  EXPECT_EQ(network_.GetCounter("get.block_request"), 1);
 }
 
 TEST_F(ReadOperationTest, HitsWhenThreeChunksStallAtAnyOffsets) {
@@ -209,13 +193,24 @@ TEST_F(ReadOperationTest, ShortBufferNamesTheRequiredSize) {
             "buffer of 0 bytes is too short: the value requires 1000 bytes");
 }
 
-TEST_F(ReadOperationTest, EveryPolicyHitsWithMPausedHolders) {
-  const std::string value = StoreValue(kSmallSize);
-  for (const size_t position : {0, 4, 10}) GetMember(position).Pause();
-  for (const std::string name :
-       {"adaptive", "k", "k+1", "k+2", "all", "timer_hedge", "reply_hedge"}) {
-    const ClientTuning tuning = *ParseClientTuning("remember_slow_nodes=0,read_policy=" + name);
-    EXPECT_EQ(ReadValue(cluster_.AddClient(10s, tuning), value), "hit") << name;
+TEST_F(ReadOperationTest, DeferredAllocationKeepsThePrefix) {
+  for (const uint64_t size_bytes : {uint64_t{0}, kSmallSize, kLargeSize}) {
+    const std::string value = StoreValue(size_bytes);
+    std::optional<std::string> buffer;
+    const auto allocate_buffer = [&](const Record&) -> Result<MutableByteSpan> {
+      if (!buffer) return Status(StatusCode::kNotReady, "pending");
+      return std::as_writable_bytes(std::span(*buffer));
+    };
+    ReadOperation get(client_.GetContext(), kKey,
+                      {.allocate_buffer = allocate_buffer, .max_prefix_bytes = kMiB});
+    get.Start();
+    network_.RunFor(10ms);
+    EXPECT_FALSE(get.IsDone());
+    EXPECT_EQ(network_.GetCounter("get.block_request"), 0);
+    buffer.emplace(size_bytes, '\0');
+    get.RetryAllocation();
+    ASSERT_TRUE(network_.RunUntil([&] { return get.IsDone(); }));
+    EXPECT_TRUE(get.TakeOutcome().IsOk() && buffer == value) << size_bytes;
   }
 }
 

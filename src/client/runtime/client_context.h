@@ -5,6 +5,8 @@
 #include <vector>
 
 #include "client/read/hedge_policy.h"
+#include "client/read/shared_transfer.h"
+#include "client/read/transfer_scheduler.h"
 #include "client/runtime/admission_queue.h"
 #include "client/runtime/buffer_pool.h"
 #include "client/runtime/cluster_view.h"
@@ -19,7 +21,7 @@ class ClientRuntime;
 // Belongs to one Environment, and must not outlive it.
 struct ClientState {
   ClientState(std::vector<Address> seeds, Duration timeout, const ClientTuning& tuning = {})
-      : seeds(std::move(seeds)), timeout(timeout), tuning(tuning), hedge_policy(tuning, timeout) {}
+      : seeds(std::move(seeds)), timeout(timeout), tuning(tuning), hedge_policy(timeout) {}
 
   const std::vector<Address> seeds;  // Not empty.
   const Duration timeout;
@@ -27,6 +29,8 @@ struct ClientState {
   ClusterView view;
   NodeHealth health;
   HedgePolicy hedge_policy;
+  TransferScheduler scheduler{seeds, tuning};
+  SharedTransferTable shared_transfers;
   BufferPool buffers;
   // Bounds the requests that wait in connections, where their time counts toward the timeout.
   AdmissionQueue read_admission{1024};

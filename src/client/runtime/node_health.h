@@ -1,17 +1,17 @@
-// The nodes that a client suspects of being paused, dead or unreachable.
+// The nodes that a client suspects of being paused, dead, unreachable or slow.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
 
-#include <mutex>
 #include <optional>
 
 #include "net/environment.h"
 
 namespace stripecache {
 
-// Thread-safe. Suspicion only decides whom to ask first, so a wrong one costs time at most. It
-// ends when any byte arrives from the node.
+// Its opinions only decide whom to ask first, so a wrong one costs time at most. A suspicion ends
+// when any byte arrives from the node. A lossy, distant or overloaded node does send bytes, so a
+// node that is late repeatedly also counts as slow, for a time that grows with each repetition.
 class NodeHealth {
  public:
   void SuspectNode(const Address& address, TimePoint now);
@@ -25,13 +25,25 @@ class NodeHealth {
   // Returns whether to send the suspected node a small request now, and if so records it.
   bool ClaimProbe(const Address& address, TimePoint now);
 
+  // Suspects the node, and counts toward its being slow. Requests that were outstanding together
+  // count once, and it returns false for all but the first.
+  bool RecordLateRequest(const Address& address, TimePoint request_time, TimePoint now);
+  void RecordTimelyTransfer(const Address& address);
+  bool IsSlow(const Address& address, TimePoint now) const;
+
  private:
   struct Suspicion {
     TimePoint start_time;
     TimePoint last_probe_time;
   };
 
-  std::mutex mutex_;  // Guards suspicions_.
+  struct Lateness {
+    int score = 0;  // Raised by a late request, and lowered by a timely one.
+    TimePoint last_late_time;
+    TimePoint slow_end_time;
+  };
+
+  absl::flat_hash_map<Address, Lateness> lateness_;
   absl::flat_hash_map<Address, Suspicion> suspicions_;
 };
 

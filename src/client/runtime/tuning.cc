@@ -4,23 +4,12 @@
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
-#include <algorithm>
-#include <array>
 #include <string>
+
+#include "common/bytes.h"
 
 namespace stripecache {
 namespace {
-
-Result<ReadPolicy> ParseReadPolicy(std::string_view name) {
-  static constexpr auto kNames = std::to_array<std::string_view>(
-      {"adaptive", "k", "k+1", "k+2", "all", "timer_hedge", "reply_hedge"});
-  const auto* match = std::find(kNames.begin(), kNames.end(), name);
-  if (match == kNames.end()) {
-    return MakeError(StatusCode::kInvalidArgument, "read_policy \"{}\" is not one of: {}", name,
-                     fmt::join(kNames, ", "));
-  }
-  return static_cast<ReadPolicy>(match - kNames.begin());
-}
 
 Result<int> ParseCount(const std::string& name, const std::string& value, int minimum,
                        int maximum) {
@@ -39,8 +28,15 @@ Result<ClientTuning> ParseClientTuning(std::string_view text) {
   for (const auto entry : absl::StrSplit(std::string(text), ',', absl::SkipEmpty())) {
     const std::pair<std::string, std::string> assignment = absl::StrSplit(entry, '=');
     const auto& [name, value] = assignment;
-    if (name == "read_policy") {
-      ASSIGN_OR_RETURN(tuning.read_policy, ParseReadPolicy(value));
+    if (name == "aging_percent") {
+      ASSIGN_OR_RETURN(tuning.aging_percent, ParseCount(name, value, 0, 100'000));
+    } else if (name == "window_kib") {
+      ASSIGN_OR_RETURN(const int size_kib, ParseCount(name, value, 1, 1 << 30));
+      tuning.fixed_window_bytes = size_kib * kKiB;
+    } else if (name == "detect_loopback") {
+      ASSIGN_OR_RETURN(tuning.detect_loopback, ParseCount(name, value, 0, 1));
+    } else if (name == "share_transfers") {
+      ASSIGN_OR_RETURN(tuning.share_transfers, ParseCount(name, value, 0, 1));
     } else if (name == "extra_members") {
       ASSIGN_OR_RETURN(tuning.extra_member_count, ParseCount(name, value, 0, 16));
     } else if (name == "k") {

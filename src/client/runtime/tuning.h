@@ -10,22 +10,19 @@
 
 namespace stripecache {
 
-// How a get avoids slow holders. The policies other than kAdaptive exist for comparison: each has
-// a worse tail or reads more bytes. See journal/straggler-policy.md.
-enum class ReadPolicy : uint8_t {
-  kAdaptive,    // Two extra chunks where the round trip dominates, and kReplyHedge.
-  kExact,       // k chunks; replaces only those that fail.
-  kOneExtra,    // k+1 chunks.
-  kTwoExtra,    // k+2 chunks.
-  kAll,         // k+m chunks.
-  kTimerHedge,  // k chunks; replaces one that is incomplete after a fixed delay.
-  kReplyHedge,  // k chunks; replaces one whose reply or bytes lag behind the others.
-};
-
 struct ClientTuning {
-  ReadPolicy read_policy = ReadPolicy::kAdaptive;
-  // Members that a get asks at first, beyond a quorum. Unset: chosen by the policy.
-  std::optional<int> extra_member_count;
+  // Members that a get asks at first, beyond a quorum.
+  int extra_member_count = 2;
+  // A waiting get counts as shorter by this share of the bytes that arrive meanwhile. 0 is shortest
+  // remaining first, and a large value is first come, first served. See
+  // journal/transfer-scheduling.md, also for the next two.
+  int aging_percent = 10;
+  // Unset: learned. No fixed window suits more than one link, so it is only for comparisons.
+  std::optional<uint64_t> fixed_window_bytes;
+  // Whether a client whose seeds are loopback addresses uses kLoopbackWindowParameters.
+  bool detect_loopback = true;
+  // Whether concurrent gets of one version share a transfer.
+  bool share_transfers = true;
   // k of new stripes. Unset: chosen by size, see journal/stripe-width.md.
   std::optional<int> data_chunk_count;
   // Whether an operation avoids the nodes that were late in earlier operations. Without it, every

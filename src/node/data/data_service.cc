@@ -70,7 +70,7 @@ void DataService::HandleRead(const ReadRequest& request, const Responder<ReadReq
   }
   if (groups.IsVoter(group)) reply.record = context_.store.GetRecord(group, request.key);
   Payload payload;
-  if (reply.record && request.selection) {
+  if (reply.record && request.GetAccess() != ReadAccess::kNone) {
     const KeyPosition position =
         GetKeyPosition(request.key, *groups.GetConfiguration(group), context_.self);
     if (position.is_first) ++read_counts_[static_cast<size_t>(reply.record->kind)];
@@ -84,21 +84,25 @@ Payload DataService::SelectChunk(const ReadRequest& request, ReadReply& reply) {
   const Stripe& stripe = reply.record->stripe;
   const auto chunk = std::find_if(reply.held_chunks.begin(), reply.held_chunks.end(),
                                   [&](ChunkId id) { return id.stripe_id == stripe.id; });
-  if (chunk == reply.held_chunks.end() ||
-      !request.selection->IsChunkSelected(stripe, chunk->index)) {
+  if (chunk == reply.held_chunks.end() || request.GetAccess() != ReadAccess::kWholeValue ||
+      !request.selection.value_or(ChunkSelection()).IsChunkSelected(stripe, chunk->index)) {
     return {};
   }
   reply.replica = replica_router_.SelectReplica(request, stripe, chunk->index);
   if (reply.replica) return {};
+  const uint64_t prefix_size = request.GetPrefixSize(stripe, chunk->index);
+  if (prefix_size < stripe.GetChunkSize()) readers_.AddReader(*chunk);
+  if (prefix_size == 0) return {};
   auto buffer = context_.store.PinChunk(request.header.group, request.key, *chunk);
   reply.block_checksums = buffer->block_checksums;
-  context_.store.CountSentBytes(stripe.GetChunkSize());
-  return MakePayload(std::move(buffer));
+  context_.store.CountSentBytes(prefix_size);
+  return MakePayload(std::move(buffer), 0, prefix_size);
 }
 
 void DataService::HandleReadChunk(const ReadChunkRequest& request,
                                   const Responder<ReadChunkRequest>& responder) {
-  const auto buffer = context_.store.PinChunk(request.group, request.key, request.chunk);
+  auto buffer = context_.store.PinChunk(request.group, request.key, request.chunk);
+  if (!buffer) buffer = readers_.FindChunk(request.chunk);
   if (!buffer) {
     return responder.SendError(MakeError(StatusCode::kNotFound,
                                          "the node does not hold chunk {} of the stripe",
@@ -111,8 +115,14 @@ void DataService::HandleReadChunk(const ReadChunkRequest& request,
                                          request.offset, kBlockBytes, size_bytes));
   }
   Payload payload = MakePayload(buffer, request.offset, request.size);
-  context_.store.CountSentBytes(GetTotalSize(payload.segments));
-  responder.SendReply({buffer->block_checksums}, std::move(payload), request.is_background);
+  const uint64_t payload_size = GetTotalSize(payload.segments);
+  context_.store.CountSentBytes(payload_size);
+  if (payload_size > 0 && !request.is_background) {
+    readers_.RecordRequest(request.chunk, request.offset + payload_size == size_bytes);
+  }
+  ReadChunkReply reply;
+  if (!request.omits_checksums) reply.block_checksums = buffer->block_checksums;
+  responder.SendReply(reply, std::move(payload), request.is_background);
 }
 
 PayloadReceiver DataService::HandleUpload(UploadRequest request,
@@ -220,6 +230,7 @@ void DataService::HandleSaved(const SavedNotice& notice, const Responder<SavedNo
   if (versions_.IsInGeneration(notice.group, notice.version) &&
       (responder.GetPeerRole() == Role::kNode ||
        IsStoredAtOrAbove(context_.store.GetRecord(notice.group, notice.key), notice.version))) {
+    readers_.PinSupersededChunks(notice.group, notice.key, notice.version);
     context_.store.FreeSupersededChunks(notice.group, notice.key, notice.version);
   }
   responder.SendReply({});

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "node/data/absence_service.h"
+#include "node/data/reader_table.h"
 #include "node/data/version_validator.h"
 #include "node/hot_replicas/replica_cache.h"
 #include "node/hot_replicas/replica_router.h"
@@ -31,7 +32,7 @@ class DataService {
   void RegisterHandler(Result<typename Request::Reply> (DataService::*handler)(const Request&));
 
   void HandleRead(const ReadRequest& request, const Responder<ReadRequest>& responder);
-  // Returns the chunk to send, if any, and describes it in `reply`.
+  // Returns the prefix of the chunk to send, if any, and describes it in `reply`.
   Payload SelectChunk(const ReadRequest& request, ReadReply& reply);
   void HandleReadChunk(const ReadChunkRequest& request,
                        const Responder<ReadChunkRequest>& responder);
@@ -54,6 +55,7 @@ class DataService {
   AccessTracker& accesses_;
   UploadTracker& uploads_;
   AbsenceService absence_service_{context_};
+  ReaderTable readers_{context_};
   VersionValidator versions_{context_};
   ReplicaCache replica_cache_{context_};
   ReplicaRouter replica_router_{context_, replica_cache_};

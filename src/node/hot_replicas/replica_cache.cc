@@ -48,12 +48,13 @@ void ReplicaCache::HandleRead(const ReadReplicaRequest& request,
   }
   Replica& replica = replicas_.at(request.chunk);
   replica.is_read_since_sweep = true;
-  if (replica.fill_status) return AnswerRead(replica, responder);
+  const Read read{responder, request.offset, request.size};
+  if (replica.fill_status) return AnswerRead(replica, read);
   if (waiter_count_ == kMaxWaiterCount) {
     return responder.SendError(
         MakeError(StatusCode::kOverloaded, "{} reads wait for replicas to fill", kMaxWaiterCount));
   }
-  replica.waiters.push_back(responder);
+  replica.waiters.push_back(read);
   ++waiter_count_;
 }
 
@@ -131,15 +132,16 @@ void ReplicaCache::FinishFill(Replica& replica, const Status& status) {
     ReleaseBuffer(replica);
   }
   waiter_count_ -= replica.waiters.size();
-  for (const ReplicaResponder& waiter : std::exchange(replica.waiters, {})) {
+  for (const Read& waiter : std::exchange(replica.waiters, {})) {
     AnswerRead(replica, waiter);
   }
 }
 
-void ReplicaCache::AnswerRead(const Replica& replica, const ReplicaResponder& responder) {
-  if (!replica.buffer) return responder.SendError(*replica.fill_status);
-  context_.store.CountSentBytes(GetTotalSize(replica.buffer->segments));
-  responder.SendReply({replica.buffer->block_checksums}, MakePayload(replica.buffer));
+void ReplicaCache::AnswerRead(const Replica& replica, const Read& read) {
+  if (!replica.buffer) return read.responder.SendError(*replica.fill_status);
+  Payload payload = MakePayload(replica.buffer, read.offset, read.size);
+  context_.store.CountSentBytes(GetTotalSize(payload.segments));
+  read.responder.SendReply({replica.buffer->block_checksums}, std::move(payload));
 }
 
 void ReplicaCache::ReleaseBuffer(Replica& replica) {

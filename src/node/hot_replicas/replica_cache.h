@@ -31,11 +31,17 @@ class ReplicaCache {
  private:
   using ReplicaResponder = Responder<ReadReplicaRequest>;
 
+  struct Read {
+    ReplicaResponder responder;
+    uint64_t offset = 0;
+    uint64_t size = 0;
+  };
+
   struct Replica {
     std::shared_ptr<ChunkBuffer> buffer;
     // Absent during the fill. An error stays until the next sweep, so readers cause no refill.
     std::optional<Status> fill_status;
-    std::vector<ReplicaResponder> waiters;
+    std::vector<Read> waiters;
     bool is_read_since_sweep = true;
     Handle fill_call;
     Handle fill_timer;
@@ -48,7 +54,7 @@ class ReplicaCache {
                                       Response<ReadChunkRequest> response);
   void RestartFillTimer(Replica& replica);
   void FinishFill(Replica& replica, const Status& status);
-  void AnswerRead(const Replica& replica, const ReplicaResponder& responder);
+  void AnswerRead(const Replica& replica, const Read& read);
   void ReleaseBuffer(Replica& replica);
   void ScheduleSweep();
 

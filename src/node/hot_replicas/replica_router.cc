@@ -142,7 +142,7 @@ std::vector<Address> ReplicaRouter::ListReplicas(const ReadRequest& request, con
 
   // The chunks that a get reads take the candidates in turn, from an offset that the random stripe
   // id sets. Independent choices would give some nodes several chunks and others none.
-  ChunkSelection selection = *request.selection;
+  ChunkSelection selection = request.selection.value_or(ChunkSelection());
   selection.unavailable_index_mask = 0;
   int stride = stripe.data_chunk_count;
   while (stride < stripe.GetChunkCount() && selection.IsChunkSelected(stripe, stride)) ++stride;

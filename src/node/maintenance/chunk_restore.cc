@@ -9,21 +9,6 @@
 #include "node/store/object_store.h"
 
 namespace stripecache {
-namespace {
-
-// Unlike ChunkSink, it needs no buffer for the rest of the chunk.
-class WindowSink final : public PayloadSink {
- public:
-  explicit WindowSink(MutableSegments window) : window_(std::move(window)) {}
-  MutableByteSpan GetBuffer() override { return GetContiguousBytes(window_, offset_); }
-  void CommitBytes(size_t size) override { offset_ += size; }
-
- private:
-  const MutableSegments window_;
-  uint64_t offset_ = 0;
-};
-
-}  // namespace
 
 ChunkRestore::ChunkRestore(NodeContext& context, GroupIndex group, RestoreTask task,
                            Callbacks callbacks)
@@ -97,8 +82,11 @@ PayloadReceiver ChunkRestore::HandleReadReply(size_t source_index,
     HandleWindowReceived(source_index, response.status);
     return {};
   }
-  return {std::make_shared<WindowSink>(source.window),
-          std::bind_front(&ChunkRestore::HandleWindowReceived, this, source_index)};
+  const auto checksums = std::span(source.block_checksums)
+                             .subspan(offset_ / kBlockBytes, GetBlockCount(GetWindowSize()));
+  source.sink = std::make_shared<ChunkSink>(
+      source.id, source.window, std::vector(checksums.begin(), checksums.end()), offset_);
+  return {source.sink, std::bind_front(&ChunkRestore::HandleWindowReceived, this, source_index)};
 }
 
 void ChunkRestore::HandleWindowReceived(size_t source_index, const Status& status) {
@@ -108,9 +96,7 @@ void ChunkRestore::HandleWindowReceived(size_t source_index, const Status& statu
   if (!status.IsOk()) return FinishRestore("repair.read_failed", {address});
 
   context_.environment.AddToCounter("repair.read_bytes", GetWindowSize());
-  const std::vector<uint64_t> checksums = ComputeWindowChecksums(source);
-  if (!std::equal(checksums.begin(), checksums.end(),
-                  std::span(source.block_checksums).subspan(offset_ / kBlockBytes).begin())) {
+  if (!source.sink->IsComplete()) {
     SendNotice(context_.environment, address, CorruptChunkNotice{group_, task_.key, source.id});
     return FinishRestore("repair.corrupt_source");
   }

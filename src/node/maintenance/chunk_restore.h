@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "node/node_context.h"
+#include "protocol/chunk_sink.h"
 #include "protocol/maintenance_messages.h"
 #include "storage/chunk_buffer.h"
 
@@ -39,6 +40,7 @@ class ChunkRestore {
     std::vector<uint64_t> block_checksums;
     MutableSegments window;
     std::vector<std::byte> scratch;  // Backs `window`, unless this is the restored chunk.
+    std::shared_ptr<ChunkSink> sink;
     Handle call;
     bool is_pending = false;
   };

@@ -1,0 +1,72 @@
+#include "client/read/receive_window.h"
+
+#include <algorithm>
+
+namespace stripecache {
+namespace {
+
+constexpr double kMinWindowBytes = 32 * kKiB;
+// Each process adds this much in each round, which equalizes their windows.
+constexpr double kAdditiveBytes = 16 * kKiB;
+// A round that is shorter in both respects would measure a burst instead of the rate.
+constexpr uint64_t kMinRoundBytes = 256 * kKiB;
+constexpr Duration kMinRoundTime = 50ms;
+
+}  // namespace
+
+Duration ReceiveWindow::GetTransferTime(uint64_t size_bytes) const {
+  const double rate = std::ranges::max(recent_rates_);
+  if (rate == 0) return 0s;
+  return std::chrono::duration_cast<Duration>(static_cast<double>(size_bytes) / rate * 1s);
+}
+
+void ReceiveWindow::RecordReplyDelay(Duration delay) {
+  round_.min_reply_delay = std::min(round_.min_reply_delay, delay);
+  if (round_trip_time_ == 0s || delay < round_trip_time_) round_trip_time_ = delay;
+}
+
+// The minimum rises slowly and only here, so that a standing queue does not count as distance.
+void ReceiveWindow::RecordIdleRoundTrip(Duration delay) {
+  round_trip_time_ += round_trip_time_ / 64;
+  RecordReplyDelay(delay);
+}
+
+void ReceiveWindow::RecordDelivery(uint64_t size_bytes, Duration busy_time) {
+  round_.delivered_bytes += size_bytes;
+  round_.busy_time += busy_time;
+  if (size_bytes == 0 || round_.busy_time == 0s) return;
+  if (round_.delivered_bytes >= std::max(size_bytes_, kMinRoundBytes) ||
+      round_.busy_time >= std::max(2 * round_trip_time_, kMinRoundTime)) {
+    EndRound();
+  }
+}
+
+void ReceiveWindow::EndRound() {
+  const bool has_reply = round_.min_reply_delay != Duration::max();
+  const Duration target_delay = round_trip_time_ * 9 / 8 + parameters_.target_queue_delay;
+  // Only the minimum tells a queue on the link from a busy node or a late wakeup.
+  const bool has_queue = has_reply && round_.min_reply_delay > target_delay;
+
+  const double rate = static_cast<double>(round_.delivered_bytes) / ToSeconds(round_.busy_time);
+  const double previous_max_rate = std::ranges::max(recent_rates_);
+  // A low rate says nothing about the link if the client had nothing more to request.
+  if (rate > previous_max_rate || round_.has_backlog || has_queue) {
+    recent_rates_[rate_count_++ % recent_rates_.size()] = rate;
+  }
+  const double max_rate = std::ranges::max(recent_rates_);
+  const double gain = rate > 1.15 * previous_max_rate ? 2 : 1.25;
+  const double max_size =
+      gain * max_rate * ToSeconds(round_trip_time_) +
+      std::clamp(max_rate * ToSeconds(parameters_.max_queue_delay), 4 * kMinWindowBytes,
+                 static_cast<double>(parameters_.max_queue_bytes));
+
+  auto size = static_cast<double>(size_bytes_);
+  if (has_reply) {
+    const double ratio = ToSeconds(target_delay) / ToSeconds(round_.min_reply_delay + 1ns);
+    size = size * std::max(ratio, has_queue ? 0.5 : 2.0) + kAdditiveBytes;
+  }
+  size_bytes_ = static_cast<uint64_t>(std::max(std::min(size, max_size), kMinWindowBytes));
+  round_ = {};
+}
+
+}  // namespace stripecache

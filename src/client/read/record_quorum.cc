@@ -1,0 +1,362 @@
+#include "client/read/record_quorum.h"
+
+#include <algorithm>
+#include <bit>
+#include <tuple>
+#include <utility>
+
+#include "protocol/maintenance_messages.h"
+
+namespace stripecache {
+namespace {
+
+// A floor tombstone wins a tie.
+bool IsNewer(const Record& left, const Record& right) {
+  return std::tuple(left.version, left.kind == RecordKind::kNoRecord) >
+         std::tuple(right.version, right.kind == RecordKind::kNoRecord);
+}
+
+}  // namespace
+
+std::optional<int> FindChunkIndex(const std::vector<ChunkId>& chunks, const Stripe& stripe) {
+  for (const ChunkId& chunk : chunks) {
+    if (chunk.stripe_id == stripe.id && chunk.index < stripe.GetChunkCount()) return chunk.index;
+  }
+  return std::nullopt;
+}
+
+RecordQuorum::RecordQuorum(OperationBase& owner, GroupIndex group, const std::string& key,
+                           Callbacks callbacks)
+    : owner_(owner),
+      environment_(owner.GetContext().environment),
+      state_(owner.GetContext().state),
+      group_(group),
+      key_(key),
+      callbacks_(std::move(callbacks)),
+      start_time_(environment_.GetTime()),
+      is_link_idle_(state_.scheduler.GetOutstandingBytes() == 0),
+      configuration_(state_.view.GetConfiguration(group)) {
+  peers_.reserve(kMaxSlotCount);
+  for (const Member& member : GetPermutedMembers(key_, configuration_->current)) {
+    peers_.push_back({member});
+  }
+}
+
+void RecordQuorum::SendFirstRequests(ReadRequest request) {
+  first_request_ = std::move(request);
+  int remaining_count = configuration_->current.quorum_size + state_.tuning.extra_member_count;
+  // A member that is leaving counts toward only one of the two quorums.
+  if (configuration_->next) remaining_count = kMaxSlotCount;
+  std::vector<size_t> probed_indexes;
+  for (size_t index = 0; index < peers_.size() && remaining_count > 0; ++index) {
+    const Address& address = peers_[index].member.address;
+    const bool is_suspected = state_.health.IsSuspected(environment_, address);
+    const bool is_slow = first_request_.access == ReadAccess::kWholeValue &&
+                         state_.health.IsSlow(address, start_time_);
+    if (!state_.tuning.remember_slow_nodes || (!is_suspected && !is_slow)) {
+      AskPeer(index, Peer::State::kPending, first_request_);
+      unanswered_positions_ |= 1U << index;
+      --remaining_count;
+      continue;
+    }
+    if (first_request_.selection) first_request_.selection->unavailable_index_mask |= 1U << index;
+    // A slow member is still asked for its record, in case its chunk is needed after all.
+    if (!is_suspected || state_.health.ClaimProbe(address, start_time_))
+      probed_indexes.push_back(index);
+  }
+  StartLatenessTimer();
+  if (probed_indexes.empty()) return;
+  // A probe of a dead node needs a new connection, which must not delay the other requests.
+  probe_timer_ = environment_.StartTimer(0s, [this, probed_indexes] {
+    for (const size_t index : probed_indexes) {
+      if (!owner_.IsDone() && peers_[index].state == Peer::State::kUnasked) {
+        AskPeer(index, Peer::State::kLate, {.access = first_request_.access});
+      }
+    }
+  });
+}
+
+void RecordQuorum::AskPeer(size_t peer_index, Peer::State state, ReadRequest request) {
+  Peer& peer = peers_[peer_index];
+  peer.state = state;
+  peer.request_time = environment_.GetTime();
+  peer.request_configuration = configuration_;
+  request.header = owner_.MakeHeader(*configuration_, peer.member);
+  request.key = key_;
+  peer.call = StartCall(environment_, peer.member.address, request,
+                        [this, peer_index](Response<ReadRequest> response) {
+                          return HandleResponse(peer_index, response);
+                        });
+}
+
+void RecordQuorum::AdoptLatestConfiguration() {
+  if (auto latest = state_.view.GetConfiguration(group_); latest != configuration_) {
+    environment_.CountEvent("get.epoch_change");
+    configuration_ = std::move(latest);
+  }
+}
+
+void RecordQuorum::AskRemainingPeers() {
+  AdoptLatestConfiguration();
+  for (const Member& member : GetChunkHolders(*configuration_)) {
+    if (std::none_of(peers_.begin(), peers_.end(),
+                     [&](const Peer& peer) { return peer.member == member; })) {
+      peers_.push_back({member});
+    }
+  }
+  bool has_asked = false;
+  for (size_t index = 0; index < peers_.size(); ++index) {
+    if (peers_[index].state != Peer::State::kUnasked) continue;
+    AskPeer(index, Peer::State::kPending, {.access = first_request_.access});
+    has_asked = true;
+  }
+  if (has_asked) {
+    environment_.CountEvent("get.ask_all_members");
+    StartLatenessTimer();
+  }
+}
+
+void RecordQuorum::StartLatenessTimer() {
+  lateness_timer_.Start(state_.hedge_policy.GetReplyTimeout());
+}
+
+void RecordQuorum::MarkLatePeers() {
+  if (owner_.IsDone()) return;
+  // A peer is late relative to the others. If most are silent, the cause is probably common to all.
+  const TimePoint now = environment_.GetTime();
+  if (std::ranges::count(peers_, Peer::State::kPending, &Peer::state) >
+          std::ranges::count(peers_, Peer::State::kAnswered, &Peer::state) &&
+      now - start_time_ < std::min(kRefreshInterval / 2, owner_.GetTimeout() / 8)) {
+    return StartLatenessTimer();
+  }
+  for (Peer& peer : peers_) {
+    if (peer.state != Peer::State::kPending) continue;
+    environment_.CountEvent("get.late_reply");
+    peer.state = Peer::State::kLate;
+    // In a get, a suspicion moves bytes, so it needs the proof that StripeTransfer obtains.
+    if (first_request_.access == ReadAccess::kNone)
+      state_.health.SuspectNode(peer.member.address, now);
+  }
+  callbacks_.on_change();
+}
+
+void RecordQuorum::SuspectUnansweredMembers() {
+  for (; unanswered_positions_ != 0; unanswered_positions_ &= unanswered_positions_ - 1) {
+    const Peer& peer = peers_[std::countr_zero(unanswered_positions_)];
+    state_.health.RecordLateRequest(peer.member.address, peer.request_time, environment_.GetTime());
+  }
+}
+
+PayloadReceiver RecordQuorum::HandleResponse(size_t peer_index, Response<ReadRequest>& response) {
+  if (owner_.IsDone()) return {};
+  Peer& peer = peers_[peer_index];
+  if (peer_index < kMaxSlotCount) unanswered_positions_ &= ~(1U << peer_index);
+  peer.response_time = environment_.GetTime();
+  ++response_count_;
+  ReadReply& reply = response.reply;
+  ConfigurationPointer configuration = std::move(peer.request_configuration);
+  if (reply.newer_configuration) {
+    configuration = state_.view.MergeConfiguration(*std::move(reply.newer_configuration));
+    AdoptLatestConfiguration();
+  }
+  if (!configuration || (reply.record && !ValidateRecord(*reply.record).IsOk())) {
+    response.status = {StatusCode::kCorrupt, "the reply has an invalid record or configuration"};
+  }
+
+  PayloadReceiver receiver;
+  peer.failure = response.status;
+  const StatusCode code = response.status.GetCode();
+  peer.answered_request_time.reset();
+  if (code == StatusCode::kOk || code == StatusCode::kNotMember) {
+    peer.answered_request_time = peer.request_time;
+  }
+  if (response.status.IsOk()) {
+    state_.scheduler.RecordReply(peer.request_time, peer.response_time,
+                                 std::exchange(is_link_idle_, false));
+    if (!state_.health.IsSlow(peer.member.address, peer.response_time)) {
+      max_reply_time_ = std::max(max_reply_time_, peer.response_time - peer.request_time);
+    }
+    peer.state = Peer::State::kAnswered;
+    peer.configuration = std::move(configuration);
+    receiver = callbacks_.on_answer(
+        {peer.member, reply, response.payload_size, peer.request_time, peer.call});
+    peer.record = std::move(reply.record);
+    peer.held_chunks = std::move(reply.held_chunks);
+  } else {
+    peer.state = Peer::State::kFailed;
+    owner_.RecordFailure(peer.member.address, response);
+  }
+  callbacks_.on_change();
+  return receiver;
+}
+
+void RecordQuorum::ContinueRead(bool needs_survey) {
+  needs_survey_ = needs_survey;
+  if (record_ && !is_certified_) CertifyRecord();
+  const bool lacks_quorum =
+      !record_ && !HasQuorumAmong(peers_, *configuration_, [this](const Peer& peer) {
+        return peer.state == Peer::State::kPending || peer.HasVoteIn(*configuration_);
+      });
+  if (!needs_survey && !lacks_quorum) return;
+  AskRemainingPeers();
+  if (!std::exchange(is_retry_scheduled_, true)) {
+    retry_timer_ = environment_.StartTimer(backoff_.GetNextDelay(), [this] { RetryPeers(); });
+  }
+}
+
+bool RecordQuorum::SelectRecord() {
+  const Peer* newest = nullptr;
+  const GroupConfiguration* checked_configuration = nullptr;
+  bool has_quorum = false;
+  for (const Peer& peer : peers_) {
+    if (!peer.record) continue;
+    if (const GroupConfiguration* configuration = peer.configuration.get();
+        std::exchange(checked_configuration, configuration) != configuration) {
+      has_quorum = HasQuorumAmong(peers_, *configuration, [&](const Peer& other) {
+        return other.HasVoteIn(*configuration);
+      });
+    }
+    if (has_quorum && (newest == nullptr || IsNewer(*peer.record, *newest->record))) newest = &peer;
+  }
+  if (newest == nullptr || (record_ && !IsNewer(*newest->record, *record_))) return false;
+  record_ = newest->record;
+  record_configuration_ = newest->configuration;
+  is_certified_ = false;
+  write_back_.reset();
+  return true;
+}
+
+void RecordQuorum::CertifyRecord() {
+  const auto has_record = [this](const Peer& peer) {
+    return peer.HasVoteIn(*record_configuration_) && peer.record->version == record_->version;
+  };
+  is_certified_ = record_->kind == RecordKind::kNoRecord ||
+                  HasQuorumAmong(peers_, *record_configuration_, has_record);
+  if (is_certified_ || write_back_) return;
+
+  // The write-back stays in the epoch of the read: a later epoch may have omitted the record from
+  // its state transfer, and then dropped its chunks.
+  environment_.CountEvent("get.write_back");
+  write_back_.emplace(
+      owner_, group_, WriteBackRequest{{}, key_, *record_},
+      [this](const auto& replies) {
+        if (replies.GetCode() == StatusCode::kFenced ||
+            replies.GetCode() == StatusCode::kStaleEpoch) {
+          return RestartQuorum("get.rejected_write_back");
+        }
+        if (!replies.IsOk()) return owner_.Abort(replies.GetStatus());
+        // A member that missed an overwrite can evict the old version, and the others accept that
+        // tombstone because they have a newer record. Only a second read tells the cases apart.
+        if (record_->version.is_evicted &&
+            std::exchange(written_back_eviction_, record_->version) != record_->version) {
+          return RestartQuorum("get.eviction_reread");
+        }
+        is_certified_ = true;
+        callbacks_.on_change();
+      },
+      [](const ResponseBase& response) {
+        return response.status.GetCode() == StatusCode::kFenced ? Vote::kAbort
+                                                                : GetDefaultVote(response);
+      },
+      record_configuration_);
+}
+
+void RecordQuorum::RestartQuorum(std::string_view event_name) {
+  if (is_certified_) return;
+  environment_.CountEvent(event_name);
+  record_.reset();
+  unanswered_positions_ = 0;
+  for (Peer& peer : peers_) peer = {peer.member};
+  callbacks_.on_change();
+}
+
+void RecordQuorum::RetryPeers() {
+  is_retry_scheduled_ = false;
+  if (owner_.IsDone()) return;
+  const auto is_rejection = [](const Peer& peer) {
+    return GetDefaultVote({peer.failure}) == Vote::kReject;
+  };
+  AskRemainingPeers();
+  if (!HasQuorumAmong(peers_, *configuration_, std::not_fn(is_rejection))) {
+    return owner_.Abort(std::find_if(peers_.begin(), peers_.end(), is_rejection)->failure);
+  }
+  if (needs_survey_ || !record_) {
+    environment_.CountEvent("get.retry");
+    const TimePoint now = environment_.GetTime();
+    for (size_t index = 0; index < peers_.size(); ++index) {
+      const Peer& peer = peers_[index];
+      // Slow replies mean a congested link, which prompt retries would keep congested.
+      const Duration min_interval =
+          std::min(peer.response_time - peer.request_time, kRefreshInterval);
+      if (peer.IsWaiting() || now - peer.response_time < min_interval) continue;
+      if (needs_survey_ || !peer.HasVoteIn(*configuration_) ||
+          now - peer.request_time >= kRefreshInterval) {
+        AskPeer(index, Peer::State::kLate);
+      }
+    }
+  }
+  callbacks_.on_change();
+}
+
+void RecordQuorum::RepeatSurvey() {
+  for (size_t index = 0; index < peers_.size(); ++index) {
+    if (!peers_[index].IsWaiting()) AskPeer(index, Peer::State::kLate);
+  }
+}
+
+std::vector<HeldChunk> RecordQuorum::GetHeldChunks(const Stripe& stripe) const {
+  std::vector<HeldChunk> chunks;
+  for (const Peer& peer : peers_) {
+    const std::optional<int> index = FindChunkIndex(peer.held_chunks, stripe);
+    if (index && peer.failure.IsOk()) chunks.push_back({*index, peer.member});
+  }
+  return chunks;
+}
+
+uint64_t RecordQuorum::GetExpectedPrefixBytes(const Stripe& stripe) const {
+  uint64_t size_bytes = 0;
+  for (ChunkMask positions = unanswered_positions_; positions != 0; positions &= positions - 1) {
+    const int position = std::countr_zero(positions);
+    if (position < stripe.GetChunkCount())
+      size_bytes += first_request_.GetPrefixSize(stripe, position);
+  }
+  return size_bytes;
+}
+
+bool RecordQuorum::IsWaitingForPeers() const {
+  return std::ranges::any_of(peers_, &Peer::IsWaiting);
+}
+
+std::optional<ChunkSurvey> RecordQuorum::GetSurvey(const Stripe& stripe) const {
+  const TimePoint now = environment_.GetTime();
+  const auto has_answer = [now](const Peer& peer) {
+    return peer.answered_request_time &&
+           (!peer.IsWaiting() || now - peer.request_time < kRefreshInterval);
+  };
+  // Without a quorum in this survey, it is the client that is cut off, or its map that is old.
+  if (!HasQuorumAmong(peers_, *configuration_, [&](const Peer& peer) {
+        return has_answer(peer) && peer.failure.IsOk() && peer.HasVoteIn(*configuration_);
+      })) {
+    return std::nullopt;
+  }
+  ChunkSurvey survey{.configuration = configuration_, .start_time = now};
+  const MemberList members = GetChunkHolders(*configuration_);
+  for (const Peer& peer : peers_) {
+    if (!has_answer(peer)) {
+      if (std::ranges::count(members, peer.member) > 0) {
+        survey.silent_nodes.push_back(peer.member.incarnation);
+      }
+      continue;
+    }
+    survey.start_time = std::min(survey.start_time, *peer.answered_request_time);
+    const auto index = FindChunkIndex(peer.held_chunks, stripe);
+    if (index && peer.failure.IsOk()) survey.chunks.push_back({*index, peer.member});
+  }
+  return survey;
+}
+
+void RecordQuorum::RecordReplyTime() const {
+  if (max_reply_time_ > 0s) state_.hedge_policy.RecordReplyTime(max_reply_time_);
+}
+
+}  // namespace stripecache

@@ -1,0 +1,172 @@
+#include "client/read/stripe_assembler.h"
+
+#include <algorithm>
+#include <cstring>
+
+namespace stripecache {
+
+StripeAssembler::StripeAssembler(ClientContext context, const Stripe& stripe,
+                                 RangeCallback on_range_final,
+                                 std::function<void(Status)> on_decoded)
+    : context_(context),
+      stripe_(stripe),
+      chunk_size_(stripe.GetChunkSize()),
+      on_range_final_(std::move(on_range_final)),
+      on_decoded_(std::move(on_decoded)),
+      data_block_checksums_(stripe.data_chunk_count * GetBlockCount(chunk_size_)),
+      scratch_by_row_(GetBlockCount(chunk_size_)) {}
+
+void StripeAssembler::SetRanges(std::vector<ValueRange> ranges, const BlockPlan& plan) {
+  has_ranges_ = true;
+  ranges_ = std::move(ranges);
+  std::ranges::sort(ranges_, {}, &ValueRange::offset);
+  uint64_t max_end = 0;
+  for (const ValueRange& range : ranges_) {
+    max_end = std::max(max_end, range.offset + range.destination.size());
+    max_range_ends_.push_back(max_end);
+  }
+  for (uint32_t row = 0; row < scratch_by_row_.size(); ++row) {
+    for (const auto& [chunk_index, buffer] : scratch_by_row_[row]) {
+      if ((plan.GetPresentChunks(row) & (1U << chunk_index)) != 0) {
+        DeliverBlock(chunk_index, row, buffer.bytes);
+      }
+    }
+    if (plan.IsRowComplete(row)) ReleaseRow(row);
+  }
+}
+
+uint64_t StripeAssembler::GetBlockSize(uint32_t row) const {
+  return std::min(kBlockBytes, chunk_size_ - row * kBlockBytes);
+}
+
+uint64_t StripeAssembler::GetValueOffset(int chunk_index, uint32_t row) const {
+  return chunk_index * chunk_size_ + row * kBlockBytes;
+}
+
+// A parity block has an offset past the end of the value, so no range covers it.
+void StripeAssembler::VisitDestinations(
+    int chunk_index, uint32_t row, absl::FunctionRef<void(uint64_t, MutableByteSpan)> visit) const {
+  const uint64_t block_begin = GetValueOffset(chunk_index, row);
+  const uint64_t block_end = block_begin + GetBlockSize(row);
+  size_t index = std::ranges::upper_bound(max_range_ends_, block_begin) - max_range_ends_.begin();
+  for (; index < ranges_.size() && ranges_[index].offset < block_end; ++index) {
+    const auto& [offset, destination] = ranges_[index];
+    const uint64_t begin = std::max(block_begin, offset);
+    const uint64_t end = std::min(block_end, offset + destination.size());
+    if (begin < end) visit(begin, destination.subspan(begin - offset, end - begin));
+  }
+}
+
+MutableByteSpan StripeAssembler::FindDestination(int chunk_index, uint32_t row) const {
+  MutableByteSpan result;
+  VisitDestinations(chunk_index, row, [&](uint64_t /*offset*/, MutableByteSpan destination) {
+    if (destination.size() == GetBlockSize(row)) result = destination;
+  });
+  return result;
+}
+
+MutableByteSpan StripeAssembler::GetBlockBytes(int chunk_index, uint32_t row) const {
+  const std::vector<ScratchBlock>& scratch = scratch_by_row_[row];
+  const auto block = std::ranges::find(scratch, chunk_index, &ScratchBlock::chunk_index);
+  return block != scratch.end() ? block->buffer.bytes : FindDestination(chunk_index, row);
+}
+
+Result<StripeAssembler::RunBuffer> StripeAssembler::AllocateRun(const BlockRun& run) {
+  uint64_t scratch_size = 0;
+  for (uint32_t row = run.first_row; row < run.end_row; ++row) {
+    if (FindDestination(run.chunk_index, row).empty()) scratch_size += GetBlockSize(row);
+  }
+  Buffer scratch;
+  if (scratch_size > 0) {
+    ASSIGN_OR_RETURN(scratch, context_.state.buffers.AllocateBuffer(scratch_size));
+  }
+  RunBuffer buffer{.scratch_owner = scratch.owner};
+  for (uint32_t row = run.first_row; row < run.end_row; ++row) {
+    std::erase_if(scratch_by_row_[row],
+                  [&](const ScratchBlock& block) { return block.chunk_index == run.chunk_index; });
+    MutableByteSpan block = FindDestination(run.chunk_index, row);
+    if (block.empty()) {
+      block = scratch.bytes.first(GetBlockSize(row));
+      scratch.bytes = scratch.bytes.subspan(block.size());
+      scratch_by_row_[row].push_back({run.chunk_index, {block, scratch.owner}});
+    }
+    if (!buffer.bytes.empty() && std::to_address(buffer.bytes.back().end()) == block.data()) {
+      buffer.bytes.back() = {buffer.bytes.back().data(), buffer.bytes.back().size() + block.size()};
+    } else {
+      buffer.bytes.push_back(block);
+    }
+  }
+  return buffer;
+}
+
+void StripeAssembler::AcceptBlock(int chunk_index, uint32_t row, uint64_t checksum) {
+  if (chunk_index >= stripe_.data_chunk_count) return;
+  data_block_checksums_[chunk_index * scratch_by_row_.size() + row] = checksum;
+  DeliverBlock(chunk_index, row, GetBlockBytes(chunk_index, row));
+}
+
+void StripeAssembler::DeliverBlock(int chunk_index, uint32_t row, ByteSpan bytes) {
+  VisitDestinations(chunk_index, row, [&](uint64_t offset, MutableByteSpan destination) {
+    const std::byte* source = bytes.subspan(offset - GetValueOffset(chunk_index, row)).data();
+    if (source != destination.data()) std::memcpy(destination.data(), source, destination.size());
+    if (on_range_final_) on_range_final_(offset, destination.size());
+  });
+}
+
+void StripeAssembler::ReleaseRow(uint32_t row) {
+  if (has_ranges_) scratch_by_row_[row].clear();
+}
+
+Status StripeAssembler::QueueDecoding(uint32_t row, ChunkMask present, bool is_checked) {
+  RowDecoder decoder(stripe_.id, stripe_.data_chunk_count, row);
+  int source_count = 0;
+  for (int index = 0; source_count < stripe_.data_chunk_count + (is_checked ? 1 : 0); ++index) {
+    if ((present & (1U << index)) != 0) {
+      decoder.AddSource(index, GetBlockBytes(index, row));
+      ++source_count;
+    } else if (index < stripe_.data_chunk_count) {
+      ASSIGN_OR_RETURN(const RunBuffer buffer, AllocateRun({index, row, row + 1}));
+      decoder.AddTarget(index, buffer.bytes.front());
+    }
+  }
+  queued_rows_.push_back({std::move(decoder), std::exchange(scratch_by_row_[row], {})});
+  return {};
+}
+
+Status StripeAssembler::StartDecoding() {
+  if (queued_rows_.empty() || !running_rows_.empty()) return {};
+  running_rows_.swap(queued_rows_);
+  // For a small value, the handoff to another thread would take longer than the work.
+  if (chunk_size_ <= kBlockBytes) {
+    running_rows_.front().decoder.DecodeBlocks();
+    return FinishRunningRows();
+  }
+  tasks_ = context_.environment.StartTasks(
+      running_rows_.size(), [this](size_t index) { running_rows_[index].decoder.DecodeBlocks(); },
+      [this] { std::function<void(Status)>{on_decoded_}(FinishRunningRows()); });
+  return {};
+}
+
+Status StripeAssembler::FinishRunningRows() {
+  for (const auto& [decoder, scratch] : std::exchange(running_rows_, {})) {
+    const uint32_t row = decoder.GetRow();
+    if (!decoder.IsConsistent()) {
+      return MakeError(StatusCode::kCorrupt, "the chunks contradict each other at offset {}",
+                       row * kBlockBytes);
+    }
+    for (const RowDecoder::Target& target : decoder.GetTargets()) {
+      data_block_checksums_[target.chunk_index * scratch_by_row_.size() + row] = target.checksum;
+      DeliverBlock(target.chunk_index, row, target.bytes);
+    }
+  }
+  return {};
+}
+
+Status StripeAssembler::VerifyObjectChecksum() const {
+  const uint64_t checksum = ExtendObjectChecksum(0, data_block_checksums_);
+  if (checksum == stripe_.checksum) return {};
+  return MakeError(StatusCode::kCorrupt, "the value has checksum {:016x}, but its record {:016x}",
+                   checksum, stripe_.checksum);
+}
+
+}  // namespace stripecache

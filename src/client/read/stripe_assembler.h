@@ -1,0 +1,92 @@
+// Places the verified blocks of a stripe in the caller's buffers, and decodes the missing ones.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "client/read/block_plan.h"
+#include "client/runtime/client_context.h"
+#include "coding/row_decoder.h"
+#include "stripecache/value_range.h"
+
+namespace stripecache {
+
+// Receives the offset in the value and the size of bytes that have reached their destination.
+using RangeCallback = std::function<void(uint64_t offset, uint64_t size_bytes)>;
+
+// A data block that lies within one range is received or decoded in place. Any other block is in
+// scratch memory until its row is complete.
+class StripeAssembler {
+ public:
+  struct RunBuffer {
+    MutableSegments bytes;
+    std::shared_ptr<void> scratch_owner;
+  };
+
+  // `on_decoded` runs after rows have been decoded, and may destroy the assembler.
+  StripeAssembler(ClientContext context, const Stripe& stripe, RangeCallback on_range_final,
+                  std::function<void(Status)> on_decoded);
+
+  // Call once. `ranges` are within the value, and may overlap. Blocks that `plan` already has are
+  // copied from scratch memory.
+  void SetRanges(std::vector<ValueRange> ranges, const BlockPlan& plan);
+  bool HasRanges() const { return has_ranges_; }
+
+  // Returns the memory for the blocks of `run`, of which none is present.
+  Result<RunBuffer> AllocateRun(const BlockRun& run);
+  // Records that the block has arrived in that memory, and has `checksum`.
+  void AcceptBlock(int chunk_index, uint32_t row, uint64_t checksum);
+  // Frees the scratch memory of a complete row.
+  void ReleaseRow(uint32_t row);
+
+  // Queues the decoding of the data blocks that are not `present`, to which nothing else may write.
+  // With `is_checked`, one present block beyond k verifies the result. Requires HasRanges.
+  Status QueueDecoding(uint32_t row, ChunkMask present, bool is_checked);
+  // Starts on the queued rows. The only row of a small value is decoded before it returns.
+  Status StartDecoding();
+  bool IsDecoding() const { return !queued_rows_.empty() || !running_rows_.empty(); }
+
+  // Fails with kCorrupt. Requires every data block.
+  Status VerifyObjectChecksum() const;
+
+ private:
+  struct ScratchBlock {
+    int chunk_index = 0;
+    Buffer buffer;
+  };
+
+  struct DecodedRow {
+    RowDecoder decoder;
+    std::vector<ScratchBlock> scratch;
+  };
+
+  uint64_t GetBlockSize(uint32_t row) const;
+  uint64_t GetValueOffset(int chunk_index, uint32_t row) const;
+  // Calls `visit` with the offset in the value and the destination of each part of the block that
+  // a range covers.
+  void VisitDestinations(int chunk_index, uint32_t row,
+                         absl::FunctionRef<void(uint64_t, MutableByteSpan)> visit) const;
+  // Returns a destination that takes the whole block, or an empty span.
+  MutableByteSpan FindDestination(int chunk_index, uint32_t row) const;
+  MutableByteSpan GetBlockBytes(int chunk_index, uint32_t row) const;
+  void DeliverBlock(int chunk_index, uint32_t row, ByteSpan bytes);
+  Status FinishRunningRows();
+
+  const ClientContext context_;
+  const Stripe stripe_;
+  const uint64_t chunk_size_;
+  const RangeCallback on_range_final_;
+  const std::function<void(Status)> on_decoded_;
+  bool has_ranges_ = false;
+  std::vector<ValueRange> ranges_;              // Sorted by offset.
+  std::vector<uint64_t> max_range_ends_;        // Element i covers ranges_[0] to ranges_[i].
+  std::vector<uint64_t> data_block_checksums_;  // By chunk, and then by row.
+  std::vector<std::vector<ScratchBlock>> scratch_by_row_;
+  std::vector<DecodedRow> queued_rows_;
+  std::vector<DecodedRow> running_rows_;
+  Handle tasks_;
+};
+
+}  // namespace stripecache

@@ -1,0 +1,305 @@
+#include "client/read/stripe_transfer.h"
+
+#include <algorithm>
+#include <bit>
+#include <utility>
+
+namespace stripecache {
+namespace {
+
+// How long a range read looks for a chunk beyond k before it reads the whole stripe instead.
+constexpr Duration kCheckChunkTimeout = 100ms;
+
+}  // namespace
+
+StripeTransfer::StripeTransfer(OperationBase& owner, Options options)
+    : ScheduledTransfer(options.arrival_position),
+      owner_(owner),
+      context_(owner.GetContext()),
+      environment_(context_.environment),
+      scheduler_(context_.state.scheduler),
+      options_(std::move(options)),
+      chunk_size_(options_.stripe.GetChunkSize()),
+      sources_(context_),
+      plan_(options_.stripe),
+      assembler_(context_, options_.stripe, options_.on_range_final, [this](const Status& status) {
+        RecordError(status);
+        ContinueAndNotify();
+      }) {
+  if (options_.is_whole_value) plan_.RequireWholeStripe();
+}
+
+StripeTransfer::~StripeTransfer() {
+  scheduler_.RemoveTransfer(*this);
+  requests_.clear();
+  scheduler_.IssueGrants();
+}
+
+void StripeTransfer::SetRanges(std::vector<ValueRange> ranges) {
+  for (const auto& [offset, destination] : ranges) {
+    if (plan_.IsWholeStripe()) break;
+    destination.size() == options_.stripe.size_bytes
+        ? plan_.RequireWholeStripe()
+        : plan_.RequireRange(offset, destination.size());
+  }
+  assembler_.SetRanges(std::move(ranges), plan_);
+  DecodeRows(0, GetBlockCount(chunk_size_));
+}
+
+void StripeTransfer::SetExpectedChunks(ChunkMask chunks, TimePoint request_time) {
+  const ChunkMask all_chunks = (1U << options_.stripe.GetChunkCount()) - 1;
+  expected_chunks_ = chunks & all_chunks;
+  expectation_time_ = request_time;
+}
+
+ChunkId StripeTransfer::GetChunkId(int chunk_index) const {
+  return {options_.stripe.id, static_cast<uint8_t>(chunk_index)};
+}
+
+// Decoding a range takes k+1 times its bytes, so a range read first tries even a slow holder.
+ChunkAvailability StripeTransfer::GetAvailability() const {
+  ChunkAvailability availability = sources_.GetAvailability(plan_.IsWholeStripe());
+  availability.preferred |= expected_chunks_ & ~availability.requestable;
+  return availability;
+}
+
+uint64_t StripeTransfer::GetProgress() const {
+  const bool is_waiting = TransferScheduler::IsQueued(*this) && HasEnoughSources();
+  return received_bytes_ + (is_waiting ? scheduler_.GetDeliveredBytes() : 0);
+}
+
+uint64_t StripeTransfer::GetUnrequestedBytes() const {
+  return plan_.GetUnrequestedBlockCount() * std::min(kBlockBytes, chunk_size_);
+}
+
+void StripeTransfer::ContinueTransfer() {
+  if (!plan_.IsWholeStripe() && !HasEnoughSources()) {
+    const TimePoint now = environment_.GetTime();
+    if (!shortage_start_time_) shortage_start_time_ = now;
+    // With exactly k chunks, only the object's checksum can verify decoded bytes.
+    if (now - *shortage_start_time_ >= kCheckChunkTimeout &&
+        std::popcount(GetAvailability().requestable) >= options_.stripe.data_chunk_count) {
+      environment_.CountEvent("get.range_reads_whole_stripe");
+      plan_.RequireWholeStripe();
+      DecodeRows(0, GetBlockCount(chunk_size_));
+    }
+  } else {
+    shortage_start_time_.reset();
+  }
+  if (!result_) RecordError(assembler_.StartDecoding());
+  if (!result_ && HasRanges() && plan_.IsComplete() && !assembler_.IsDecoding()) {
+    result_ = plan_.IsWholeStripe() ? assembler_.VerifyObjectChecksum() : Status();
+  }
+  if (result_) {
+    requests_.clear();
+    lateness_timer_ = {};
+    probes_.clear();
+  } else if (!is_lateness_check_scheduled_ && (expected_chunks_ != 0 || !requests_.empty())) {
+    ScheduleLatenessCheck(
+        std::max<Duration>(expectation_time_ + GetSilenceMargin() - environment_.GetTime(), 0s));
+  }
+  if (!result_ && HasRanges() && plan_.GetUnrequestedBlockCount() > 0) {
+    scheduler_.EnqueueTransfer(*this);
+  } else {
+    scheduler_.RemoveTransfer(*this);
+  }
+  scheduler_.IssueGrants();
+}
+
+void StripeTransfer::ContinueAndNotify() {
+  ContinueTransfer();
+  // The callback is copied, because it may destroy the transfer.
+  if (result_ || !HasEnoughSources()) std::function<void()>{options_.on_change}();
+}
+
+void StripeTransfer::RecordError(const Status& status) {
+  if (!status.IsOk() && !result_) result_ = status;
+}
+
+bool StripeTransfer::SendNextRequest(uint64_t max_bytes) {
+  const std::optional<BlockRun> run = plan_.ChooseRun(GetAvailability(), max_bytes / kBlockBytes);
+  if (!run) return false;
+  const size_t source_index = sources_.ChooseSource(run->chunk_index);
+  // Another source of the chunk may have a late request for the same memory.
+  CancelRequests(1U << run->chunk_index, run->first_row, run->end_row);
+  const auto request = AddRequest(source_index, *run, environment_.GetTime());
+
+  const ChunkSource& source = sources_[source_index];
+  const ChunkId chunk = GetChunkId(run->chunk_index);
+  const uint64_t offset = run->first_row * kBlockBytes;
+  const auto handle_reply = [this, request](auto response) {
+    return HandleReply(request, response, std::move(response.reply.block_checksums));
+  };
+  environment_.CountEvent(source.replica ? "get.replica_read" : "get.block_request");
+  if (source.replica) {
+    request->call =
+        StartCall(environment_, *source.replica,
+                  ReadReplicaRequest{options_.group, options_.key, chunk, source.holder.incarnation,
+                                     offset, request->size_bytes},
+                  handle_reply);
+  } else {
+    request->call = StartCall(environment_, source.holder.address,
+                              ReadChunkRequest{.group = options_.group,
+                                               .key = options_.key,
+                                               .chunk = chunk,
+                                               .offset = offset,
+                                               .size = request->size_bytes,
+                                               .omits_checksums = !source.block_checksums.empty()},
+                              handle_reply);
+  }
+  if (!is_lateness_check_scheduled_) ScheduleLatenessCheck(GetSilenceMargin());
+  return true;
+}
+
+StripeTransfer::RequestIterator StripeTransfer::AddRequest(size_t source_index, const BlockRun& run,
+                                                           TimePoint request_time) {
+  const auto request = requests_.emplace(requests_.end(), context_, source_index, request_time);
+  request->run = run;
+  request->size_bytes =
+      std::min(run.end_row * kBlockBytes, chunk_size_) - run.first_row * kBlockBytes;
+  request->grant.SetSize(request->size_bytes);
+  plan_.SetRequested(run, true);
+  return request;
+}
+
+PayloadReceiver StripeTransfer::AcceptPrefix(int chunk_index, const Member& holder, Handle& call,
+                                             TimePoint request_time,
+                                             std::vector<uint64_t> block_checksums,
+                                             uint64_t payload_size) {
+  const bool is_valid = block_checksums.size() == GetBlockCount(chunk_size_) && payload_size > 0 &&
+                        (payload_size == chunk_size_ ||
+                         (payload_size < chunk_size_ && payload_size % kBlockBytes == 0));
+  if (result_ || !is_valid) return {};
+  const BlockRun run{chunk_index, 0, static_cast<uint32_t>(GetBlockCount(payload_size))};
+  const size_t source_index = sources_.AddHolder(chunk_index, holder, std::nullopt);
+  if (!plan_.IsUnrequested(run) || sources_[source_index].has_failed) return {};
+  CancelRequests(1U << chunk_index, 0, run.end_row);
+  sources_[source_index].block_checksums = std::move(block_checksums);
+  const auto request = AddRequest(source_index, run, request_time);
+  request->call = std::move(call);
+  return ReceivePayload(request);
+}
+
+PayloadReceiver StripeTransfer::HandleReply(RequestIterator request, ResponseBase& response,
+                                            std::vector<uint64_t> block_checksums) {
+  ChunkSource& source = sources_[request->source_index];
+  if (response.status.IsOk()) {
+    scheduler_.RecordReply(request->request_time, environment_.GetTime());
+    if (block_checksums.size() == GetBlockCount(chunk_size_)) {
+      source.block_checksums = std::move(block_checksums);
+    }
+    // A replica of the first release ignores the range, and so fails here.
+    if (source.block_checksums.empty() || response.payload_size != request->size_bytes) {
+      response.status = MakeError(
+          StatusCode::kCorrupt, "the reply to a request for {} bytes has {} bytes and {} checksums",
+          request->size_bytes, response.payload_size, source.block_checksums.size());
+    }
+  }
+  if (!response.status.IsOk()) {
+    FailRequest(request, std::move(response.status));
+  } else if (PayloadReceiver receiver = ReceivePayload(request); receiver.sink) {
+    return receiver;
+  }
+  ContinueAndNotify();
+  return {};
+}
+
+PayloadReceiver StripeTransfer::ReceivePayload(RequestIterator request) {
+  const BlockRun& run = request->run;
+  Result<StripeAssembler::RunBuffer> buffer = assembler_.AllocateRun(run);
+  RecordError(buffer.GetStatus());
+  if (!buffer.IsOk()) return {};
+  const auto checksums = sources_[request->source_index].block_checksums.begin();
+  request->progress_time = environment_.GetTime();
+  request->sink =
+      std::make_shared<ChunkSink>(GetChunkId(run.chunk_index), std::move(buffer->bytes),
+                                  std::vector(checksums + run.first_row, checksums + run.end_row),
+                                  run.first_row * kBlockBytes, std::move(buffer->scratch_owner));
+  return {request->sink,
+          [this, request](Status status) { HandleProgress(request, std::move(status)); },
+          [this, request] { HandleProgress(request, std::nullopt); }};
+}
+
+void StripeTransfer::HandleProgress(RequestIterator request, std::optional<Status> final_status) {
+  const ChunkSink& sink = *request->sink;
+  const uint64_t new_bytes = sink.GetReceivedBytes() - request->received_bytes;
+  request->received_bytes += new_bytes;
+  received_bytes_ += new_bytes;
+  request->progress_time = environment_.GetTime();
+  request->grant.SetSize(request->is_late ? 0 : request->size_bytes - request->received_bytes,
+                         new_bytes);
+
+  const int chunk_index = request->run.chunk_index;
+  const auto end_row = static_cast<uint32_t>(GetBlockCount(sink.GetVerifiedOffset()));
+  const uint32_t first_row = std::exchange(request->run.first_row, end_row);
+  for (uint32_t row = first_row; row < end_row; ++row) {
+    // The row's scratch memory may be gone.
+    if (plan_.IsRowComplete(row)) {
+      plan_.SetRequested({chunk_index, row, row + 1}, false);
+      continue;
+    }
+    assembler_.AcceptBlock(chunk_index, row, sink.GetBlockChecksum(row));
+    plan_.MarkPresent(row, 1U << chunk_index);
+    // A range read keeps its blocks, since it may yet have to decode the whole stripe.
+    if (plan_.IsWholeStripe() && plan_.IsRowComplete(row)) assembler_.ReleaseRow(row);
+  }
+
+  if (sink.IsCorrupt()) {
+    environment_.CountEvent("get.corrupt_chunk");
+    ChunkSource& source = sources_[request->source_index];
+    ++source.corrupt_reply_count;
+    SendNotice(environment_, source.GetAddress(),
+               CorruptChunkNotice{options_.group, options_.key, GetChunkId(chunk_index)});
+    FailRequest(request,
+                MakeError(StatusCode::kCorrupt, "block {} of chunk {} has a wrong checksum",
+                          end_row, chunk_index));
+  } else if (final_status && !final_status->IsOk()) {
+    FailRequest(request, *std::move(final_status));
+  } else if (final_status) {
+    if (!request->is_late) RecordCompletion(*request);
+    RemoveRequest(request);
+  }
+  DecodeRows(first_row, end_row);
+  ContinueAndNotify();
+}
+
+void StripeTransfer::FailRequest(RequestIterator request, Status status) {
+  environment_.CountEvent("get.failed_transfer");
+  ChunkSource& source = sources_[request->source_index];
+  source.has_failed = true;
+  ResponseBase failure{std::move(status)};
+  owner_.RecordFailure(source.GetAddress(), failure);
+  RemoveRequest(request);
+}
+
+void StripeTransfer::RemoveRequest(RequestIterator request) {
+  if (request->is_late) {
+    --sources_[request->source_index].late_request_count;
+  } else {
+    plan_.SetRequested(request->run, false);
+  }
+  requests_.erase(request);
+}
+
+void StripeTransfer::CancelRequests(ChunkMask chunks, uint32_t first_row, uint32_t end_row) {
+  for (auto next = requests_.begin(); next != requests_.end();) {
+    const auto request = next++;
+    const BlockRun& run = request->run;
+    if ((chunks & (1U << run.chunk_index)) != 0 &&
+        std::max(run.first_row, first_row) < std::min(run.end_row, end_row)) {
+      RemoveRequest(request);
+    }
+  }
+}
+
+void StripeTransfer::DecodeRows(uint32_t first_row, uint32_t end_row) {
+  for (uint32_t row = first_row; row < end_row && HasRanges(); ++row) {
+    if (!plan_.IsRowDecodable(row)) continue;
+    if (!std::exchange(has_decoded_, true)) environment_.CountEvent("get.decode");
+    CancelRequests(plan_.GetDataChunks(), row, row + 1);
+    RecordError(assembler_.QueueDecoding(row, plan_.GetPresentChunks(row), !plan_.IsWholeStripe()));
+    plan_.MarkPresent(row, plan_.GetDataChunks());
+  }
+}
+
+}  // namespace stripecache

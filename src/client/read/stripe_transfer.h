@@ -1,0 +1,142 @@
+// Requests the blocks of one stripe as the scheduler grants them, and replaces late requests.
+#pragma once
+
+#include <functional>
+#include <list>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "client/read/block_plan.h"
+#include "client/read/chunk_sources.h"
+#include "client/read/stripe_assembler.h"
+#include "client/read/transfer_scheduler.h"
+#include "client/runtime/operation.h"
+#include "protocol/chunk_sink.h"
+
+namespace stripecache {
+
+// Destroying it cancels its requests, and ends all access to the destinations.
+class StripeTransfer final : public ScheduledTransfer {
+ public:
+  struct Options {
+    GroupIndex group = 0;
+    const std::string& key;  // Must outlive the transfer.
+    Stripe stripe;
+    uint64_t arrival_position = 0;  // See ScheduledTransfer.
+    bool is_whole_value = true;
+    RangeCallback on_range_final;
+    std::function<void()> on_expected_chunks_late;
+    // Runs when the transfer has ended or lacks sources, but never inside one of its methods. It
+    // may destroy the transfer.
+    std::function<void()> on_change;
+  };
+
+  StripeTransfer(OperationBase& owner, Options options);
+  ~StripeTransfer() override;
+
+  const Stripe& GetStripe() const { return options_.stripe; }
+
+  // Call once. `ranges` are within the value. Until then the transfer accepts only prefixes.
+  void SetRanges(std::vector<ValueRange> ranges);
+  bool HasRanges() const { return assembler_.HasRanges(); }
+
+  // Records that `holder`, and `replica` if present, can supply chunk `chunk_index`.
+  void AddHolder(int chunk_index, const Member& holder,
+                 const std::optional<Address>& replica = {}) {
+    sources_.AddHolder(chunk_index, holder, replica);
+  }
+  // Names the chunks whose probable holders were asked at `request_time`, and have yet to answer.
+  // The transfer replaces them only once they are late.
+  void SetExpectedChunks(ChunkMask chunks, TimePoint request_time);
+  // Takes over `call`, whose reply carries the start of a chunk, unless that is not needed.
+  PayloadReceiver AcceptPrefix(int chunk_index, const Member& holder, Handle& call,
+                               TimePoint request_time, std::vector<uint64_t> block_checksums,
+                               uint64_t payload_size);
+  // Takes the steps that the preceding calls allow.
+  void ContinueTransfer();
+
+  // Returns the result once the transfer has ended.
+  const std::optional<Status>& GetResult() const { return result_; }
+  bool HasEnoughSources() const { return result_ || plan_.CanComplete(GetAvailability()); }
+  // Returns a number that changes as bytes arrive, for this transfer or for those ahead of it.
+  uint64_t GetProgress() const;
+
+ private:
+  struct Request {
+    Request(ClientContext context, size_t source_index, TimePoint request_time)
+        : source_index(source_index),
+          request_time(request_time),
+          progress_time(request_time),
+          grant(context.state.scheduler, context.environment) {}
+
+    const size_t source_index;
+    const TimePoint request_time;
+    TimePoint progress_time;  // Of the latest bytes.
+    BlockRun run;             // The blocks that have not been verified yet.
+    uint64_t size_bytes = 0;
+    uint64_t received_bytes = 0;
+    // A late request continues, but neither the plan nor the window counts on it.
+    bool is_late = false;
+    TransferScheduler::Grant grant;
+    std::shared_ptr<ChunkSink> sink;
+    Handle call;
+  };
+  using RequestIterator = std::list<Request>::iterator;
+
+  uint64_t GetUnrequestedBytes() const override;
+  bool SendNextRequest(uint64_t max_bytes) override;
+
+  ChunkId GetChunkId(int chunk_index) const;
+  ChunkAvailability GetAvailability() const;
+  RequestIterator AddRequest(size_t source_index, const BlockRun& run, TimePoint request_time);
+  PayloadReceiver HandleReply(RequestIterator request, ResponseBase& response,
+                              std::vector<uint64_t> block_checksums);
+  PayloadReceiver ReceivePayload(RequestIterator request);
+  void HandleProgress(RequestIterator request, std::optional<Status> final_status);
+  void FailRequest(RequestIterator request, Status status);
+  void RemoveRequest(RequestIterator request);
+  // Cancels the requests that could still write to the blocks of `chunks` in the given rows.
+  void CancelRequests(ChunkMask chunks, uint32_t first_row, uint32_t end_row);
+  void DecodeRows(uint32_t first_row, uint32_t end_row);
+  void RecordError(const Status& status);
+  void ContinueAndNotify();
+
+  // Defined in stripe_transfer_lateness.cc.
+  Duration GetSilenceMargin() const;
+  TimePoint GetLastActivityTime(const Request& request);
+  TimePoint GetDeadline(const Request& request, Duration margin);
+  void RecordCompletion(const Request& request);
+  void ScheduleLatenessCheck(Duration delay);
+  void DetectLateRequests();
+  void MarkLate(Request& request);
+  void ProbeLink(ChunkMask overdue_chunks);
+
+  OperationBase& owner_;
+  const ClientContext context_;
+  Environment& environment_;
+  TransferScheduler& scheduler_;
+  const Options options_;
+  const uint64_t chunk_size_;
+  ChunkSources sources_;
+  BlockPlan plan_;
+  StripeAssembler assembler_;
+  std::list<Request> requests_;
+  std::optional<Status> result_;
+  uint64_t received_bytes_ = 0;
+  bool has_decoded_ = false;
+
+  ChunkMask expected_chunks_ = 0;
+  TimePoint expectation_time_;
+  // The durations of the latest requests that completed in time, each for one block.
+  absl::InlinedVector<Duration, kMaxChunkCount> block_durations_;
+  std::optional<TimePoint> shortage_start_time_;  // Since when the sources have not sufficed.
+  bool is_lateness_check_scheduled_ = false;
+  Handle lateness_timer_;
+  TimePoint probe_time_;
+  int unanswered_probe_count_ = 0;
+  std::vector<Handle> probes_;
+};
+
+}  // namespace stripecache

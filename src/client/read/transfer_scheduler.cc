@@ -1,0 +1,110 @@
+#include "client/read/transfer_scheduler.h"
+
+#include <algorithm>
+
+#include "coding/checksum.h"
+
+namespace stripecache {
+namespace {
+
+// The link stays busy while one of this many requests is being replaced by the next.
+constexpr uint64_t kRequestsPerWindow = 4;
+constexpr uint64_t kMaxRequestBytes = 8 * kMiB;
+
+constexpr Duration kMinSilenceMargin = 500us;
+constexpr double kMaxMarginFactor = 32;
+
+const WindowParameters& ChooseWindowParameters(const std::vector<Address>& seeds,
+                                               const ClientTuning& tuning) {
+  static constexpr WindowParameters kLinkParameters;
+  const bool is_loopback = tuning.detect_loopback && std::ranges::all_of(seeds, IsLoopbackAddress);
+  return is_loopback ? kLoopbackWindowParameters : kLinkParameters;
+}
+
+}  // namespace
+
+void TransferScheduler::Grant::SetSize(uint64_t size_bytes, uint64_t delivered_bytes) {
+  if (size_bytes == size_bytes_ && delivered_bytes == 0) return;
+  const TimePoint now = environment_.GetTime();
+  const Duration elapsed_time = now - std::exchange(scheduler_.last_change_time_, now);
+  if (scheduler_.outstanding_bytes_ > 0) {
+    scheduler_.window_.RecordDelivery(delivered_bytes, elapsed_time);
+  }
+  scheduler_.delivered_bytes_ += delivered_bytes;
+  scheduler_.outstanding_bytes_ += size_bytes;
+  scheduler_.outstanding_bytes_ -= std::exchange(size_bytes_, size_bytes);
+}
+
+TransferScheduler::TransferScheduler(const std::vector<Address>& seeds, const ClientTuning& tuning)
+    : aging_percent_(tuning.aging_percent),
+      fixed_window_bytes_(tuning.fixed_window_bytes),
+      window_(ChooseWindowParameters(seeds, tuning)) {}
+
+// A new get is usually shorter than the transfers in progress, so it may exceed the window by half.
+uint64_t TransferScheduler::GrantPrefix(Grant& grant, uint64_t max_bytes) {
+  const uint64_t window_bytes = GetWindowSize();
+  const uint64_t probable_bytes = large_value_bytes_.value_or(window_bytes);
+  uint64_t size_bytes = std::min(window_bytes, max_bytes);
+  if (outstanding_bytes_ > 0) {
+    const uint64_t limit_bytes = std::max(window_bytes * 3 / 2, outstanding_bytes_);
+    size_bytes = std::min({size_bytes, limit_bytes - outstanding_bytes_, 2 * probable_bytes});
+  }
+  grant.SetSize(std::min(size_bytes, probable_bytes));
+  return size_bytes;
+}
+
+void TransferScheduler::RecordValueSize(uint64_t size_bytes) {
+  large_value_bytes_ = std::max(size_bytes, large_value_bytes_.value_or(0) / 32 * 31);
+}
+
+void TransferScheduler::EnqueueTransfer(ScheduledTransfer& transfer) {
+  RemoveTransfer(transfer);
+  // All transfers age at the same rate, so a penalty for a late arrival gives the same order.
+  const uint64_t priority =
+      transfer.GetUnrequestedBytes() + transfer.arrival_position_ / 100 * aging_percent_;
+  transfer.queue_key_ = {priority, enqueue_count_++};
+  queue_.emplace(*transfer.queue_key_, &transfer);
+}
+
+void TransferScheduler::RemoveTransfer(ScheduledTransfer& transfer) {
+  if (transfer.queue_key_) queue_.erase(*std::exchange(transfer.queue_key_, std::nullopt));
+}
+
+void TransferScheduler::IssueGrants() {
+  while (!queue_.empty()) {
+    window_.RecordBacklog();
+    const uint64_t window_bytes = GetWindowSize();
+    const uint64_t request_bytes =
+        std::clamp(window_bytes / kRequestsPerWindow / kBlockBytes * kBlockBytes, kBlockBytes,
+                   kMaxRequestBytes);
+    if (outstanding_bytes_ + request_bytes >= window_bytes + kBlockBytes) return;
+    ScheduledTransfer& transfer = *queue_.begin()->second;
+    if (transfer.SendNextRequest(request_bytes)) {
+      EnqueueTransfer(transfer);
+    } else {
+      RemoveTransfer(transfer);
+    }
+  }
+}
+
+void TransferScheduler::RecordReply(TimePoint request_time, TimePoint now,
+                                    bool is_idle_round_trip) {
+  const Duration delay = now - request_time;
+  is_idle_round_trip ? window_.RecordIdleRoundTrip(delay) : window_.RecordReplyDelay(delay);
+  if (request_time < latest_answered_request_time_) return;
+  latest_answered_request_time_ = request_time;
+  latest_reply_delay_ = delay;
+}
+
+// TCP repairs a lost packet within about two round trips, queueing included.
+Duration TransferScheduler::GetSilenceMargin(Duration reply_timeout) const {
+  const Duration queue_delay = latest_reply_delay_ - window_.GetRoundTripTime();
+  return std::chrono::duration_cast<Duration>(
+      margin_factor_ * std::max({reply_timeout, 3 * queue_delay, kMinSilenceMargin}));
+}
+
+void TransferScheduler::RecordRequestOutcome(bool is_late) {
+  margin_factor_ = std::clamp(margin_factor_ * (is_late ? 1.25 : 0.9966), 1.0, kMaxMarginFactor);
+}
+
+}  // namespace stripecache

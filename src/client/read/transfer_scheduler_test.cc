@@ -1,0 +1,157 @@
+#include "client/read/read_test_fixture.h"
+
+namespace stripecache {
+namespace {
+
+class TransferSchedulerTest : public LinkReadTest {
+ protected:
+  static constexpr LinkOptions kSlowLink{.bytes_per_second = 50 * kBytesPerSecondPerMbit};
+  static constexpr LinkOptions kGigabitLink{.bytes_per_second = 1000 * kBytesPerSecondPerMbit};
+
+  static double GetLinkSeconds(const LinkOptions& link, uint64_t size_bytes) {
+    return static_cast<double>(size_bytes) / static_cast<double>(link.bytes_per_second);
+  }
+};
+
+TEST_F(TransferSchedulerTest, GetsThatQueueBeyondTheTimeoutFillTheLinkWithoutWaste) {
+  const std::string value = StoreValue(kMiB);
+  constexpr int kGetCount = 70;
+  for (const Duration delay : {0ms, 15ms}) {
+    LinkOptions link = kSlowLink;
+    link.delay = delay;
+    SimulatedClient& client = AddLinkClient(link);
+    gets_.clear();
+    for (int count = 0; count < kGetCount; ++count) StartGet(client);
+    Duration max_latency{0};
+    for (const Get& get : gets_) {
+      ASSERT_TRUE(WaitForValue(get, value));
+      max_latency = std::max(max_latency, get.latency);
+    }
+    EXPECT_GT(max_latency, 10s);
+    EXPECT_LT(ToSeconds(max_latency), 1.1 * GetLinkSeconds(link, kGetCount * kMiB));
+    EXPECT_LT(client.process.GetIncomingLink().GetByteCount(), kGetCount * kMiB * 103 / 100);
+    EXPECT_EQ(client.state.scheduler.GetOutstandingBytes(), 0);
+  }
+}
+
+TEST_F(TransferSchedulerTest, ShortGetPassesLongOnes) {
+  const std::string long_value = StoreValue(kLargeSize);
+  const std::string short_value = MakeValue(kMiB);
+  ASSERT_TRUE(
+      cluster_.RunOperation<WriteOperation>(client_, Write{"short", Segments{AsBytes(short_value)}})
+          .IsOk());
+  SimulatedClient& client = AddLinkClient(kGigabitLink);
+  for (int count = 0; count < 4; ++count) StartGet(client);
+  network_.RunFor(15ms);
+  const Get& short_get = StartGet(client, "short");
+  ASSERT_TRUE(WaitForValue(short_get, short_value));
+  EXPECT_LT(ToSeconds(short_get.latency), 2 * GetLinkSeconds(kGigabitLink, kMiB));
+  EXPECT_TRUE(WaitForValue(gets_.front(), long_value));
+}
+
+TEST_F(TransferSchedulerTest, ShortGetsCannotStarveALongOne) {
+  const std::string long_value = StoreValue(2 * kMiB);
+  const std::string short_value = MakeValue(512 * kKiB);
+  ASSERT_TRUE(
+      cluster_.RunOperation<WriteOperation>(client_, Write{"short", Segments{AsBytes(short_value)}})
+          .IsOk());
+  SimulatedClient& client = AddLinkClient(kGigabitLink);
+  const Get& long_get = StartGet(client);
+  for (int count = 0; count < 4; ++count) StartGet(client, "short");
+  for (int count = 0; count < 100 && !long_get.status; ++count) {
+    ASSERT_TRUE(WaitForValue(*std::next(gets_.begin()), short_value));
+    gets_.erase(std::next(gets_.begin()));
+    StartGet(client, "short");
+  }
+  EXPECT_TRUE(long_get.status && long_get.buffer == long_value);
+}
+
+TEST_F(TransferSchedulerTest, CancelledGetReturnsItsGrants) {
+  const std::string value = StoreValue(kLargeSize);
+  SimulatedClient& client = AddLinkClient(kGigabitLink);
+  Get& cancelled_get = StartGet(client);
+  const Get& get = StartGet(client);
+  network_.RunFor(10ms);
+  cancelled_get.operation.reset();
+  EXPECT_TRUE(WaitForValue(get, value));
+  EXPECT_LT(ToSeconds(get.latency), 1.5 * GetLinkSeconds(kGigabitLink, kLargeSize));
+}
+
+TEST_F(TransferSchedulerTest, QueuedGetsFailTogetherWhenTheClusterStops) {
+  StoreValue(kMiB);
+  SimulatedClient& client = AddLinkClient(kSlowLink);
+  for (int count = 0; count < 20; ++count) StartGet(client);
+  network_.RunFor(20ms);
+  for (SimulatedNode& node : cluster_.GetNodes()) node.process->Pause();
+  network_.RunFor(14s);
+  for (const Get& get : gets_) {
+    EXPECT_TRUE(get.status && get.status->GetCode() == StatusCode::kUnavailable);
+  }
+}
+
+TEST_F(TransferSchedulerTest, AvoidsDistantAndSlowHolders) {
+  const std::string value = StoreValue(2 * kMiB);
+  for (const MessageFault& fault :
+       {MessageFault{.extra_delay = 100ms},
+        MessageFault{.max_piece_bytes = 4 * kKiB, .piece_interval = 2ms}}) {
+    SimulatedClient& client = AddLinkClient(kGigabitLink);
+    network_.SetMessageFilter(
+        [address = GetMember(2).GetAddress(), fault](const SentMessage& message) {
+          return message.source == address ? fault : MessageFault();
+        });
+    int slow_get_count = 0;
+    for (int count = 0; count < 60; ++count) {
+      ASSERT_EQ(ReadValue(client, value), "hit");
+      EXPECT_LT(latency_, 60ms);
+      if (ToSeconds(latency_) > 1.2 * GetLinkSeconds(kGigabitLink, value.size())) ++slow_get_count;
+      network_.RunFor(200ms);
+    }
+    EXPECT_LE(slow_get_count, 6);
+  }
+}
+
+TEST_F(TransferSchedulerTest, OverwritesDoNotRestartASlowGet) {
+  const std::string value = StoreValue(kLargeSize);
+  const Get& get = StartGet(AddLinkClient({.bytes_per_second = 10 * kBytesPerSecondPerMbit}));
+  network_.RunFor(10ms);
+  StoreValue(kLargeSize);
+  EXPECT_TRUE(WaitForValue(get, value));
+  EXPECT_GT(get.latency, 4s);
+}
+
+TEST_F(TransferSchedulerTest, ConcurrentGetsOfOneVersionShareATransfer) {
+  const std::string value = StoreValue(kLargeSize);
+  SimulatedClient& client = AddLinkClient(kGigabitLink, {});
+  for (int count = 0; count < 5; ++count) StartGet(client);
+  for (const Get& get : gets_) EXPECT_TRUE(WaitForValue(get, value));
+  EXPECT_EQ(network_.GetCounter("get.shared_transfer"), 4);
+  EXPECT_LT(client.process.GetIncomingLink().GetByteCount(), kLargeSize * 5 / 4);
+  EXPECT_TRUE(client.state.shared_transfers.empty());
+}
+
+TEST_F(TransferSchedulerTest, SharingSurvivesTheCancellationOfEitherGet) {
+  const std::string value = StoreValue(kLargeSize);
+  SimulatedClient& client = AddLinkClient(kGigabitLink, {});
+  for (int count = 0; count < 4; ++count) {
+    StartGet(client);
+    network_.RunFor(6ms);
+  }
+  gets_.pop_front();
+  gets_.pop_back();
+  for (const Get& get : gets_) EXPECT_TRUE(WaitForValue(get, value));
+  EXPECT_EQ(network_.GetCounter("get.shared_transfer"), 1);
+}
+
+TEST_F(TransferSchedulerTest, GetAfterAnOverwriteDoesNotShareTheOlderTransfer) {
+  const std::string old_value = StoreValue(kLargeSize);
+  SimulatedClient& client = AddLinkClient(kSlowLink, {});
+  const Get& old_get = StartGet(client);
+  network_.RunFor(100ms);
+  const std::string new_value = StoreValue(kLargeSize);
+  ASSERT_FALSE(old_get.status);
+  EXPECT_TRUE(WaitForValue(StartGet(client), new_value));
+  EXPECT_TRUE(WaitForValue(old_get, old_value));
+}
+
+}  // namespace
+}  // namespace stripecache
