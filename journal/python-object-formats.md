@@ -96,6 +96,18 @@ The name of a function does not identify it: every notebook is `__main__`, and o
 many closures. The key therefore includes its source and its closure. Bytecode would differ between
 Python versions, so it stands in only where there is no source.
 
+## Column reads
+
+| option | outcome |
+| --- | --- |
+| A key for each column | Rejected: the columns could come from different versions, and be evicted apart |
+| The Arrow file format | Rejected: release 0.1 cannot read it, and its footer locates batches, not columns |
+| An index in the padding of the stream's schema message, and column offsets in the pandas description | Chosen. Other readers ignore both |
+
+The ranges are written at their own offsets into an anonymous mapping of the value's size, so the
+ordinary decoder runs on it and untouched pages cost nothing. The writer joins chunks so that a column
+is one range, and transposes a wide row-order frame (18 ms for 64 MiB).
+
 ## Receive buffers
 
 Each `get_object` received into a new `bytearray`. With the C++ client's buffer pool, a 64 MiB array on

@@ -17,3 +17,10 @@ file(MAKE_DIRECTORY ${package_directory})
 foreach(package_file ${package_files})
   configure_file(${package_file} ${package_directory} COPYONLY)
 endforeach()
+
+# With the entry point of pyproject.toml, fsspec finds the file system in an uninstalled build.
+set(metadata_directory ${CMAKE_CURRENT_BINARY_DIR}/stripecache.dist-info)
+file(WRITE ${metadata_directory}/METADATA
+     "Metadata-Version: 2.1\nName: stripecache\nVersion: ${PROJECT_VERSION}\n")
+file(WRITE ${metadata_directory}/entry_points.txt
+     "[fsspec.specs]\nstripecache = stripecache.filesystem:StripecacheFileSystem\n")

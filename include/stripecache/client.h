@@ -104,6 +104,12 @@ using BufferCallback = std::function<void(Result<std::span<std::byte>>)>;
 using AsyncBufferAllocator =
     std::function<void(const ObjectInfo& info, BufferCallback provide_buffer)>;
 
+// The bytes of a value from `offset`, as many as `buffer` holds.
+struct ByteRange {
+  uint64_t offset = 0;
+  std::span<std::byte> buffer;
+};
+
 struct GetEntry {
   std::string key;
   AsyncBufferAllocator allocator;
@@ -148,6 +154,11 @@ class Client {
   Result<ObjectInfo> GetInto(std::string_view key, std::span<std::byte> buffer) const;
   // On success, the value is in the buffer that `allocator` returned last.
   Result<ObjectInfo> GetWithAllocator(std::string_view key, const BufferAllocator& allocator) const;
+  // Reads all `ranges` from one version. They may overlap, but their buffers may not. Each ends at
+  // the value's size_bytes at the latest. If `version` is not empty, fails with kConflict unless
+  // the key has a value with that ObjectInfo::version.
+  Result<ObjectInfo> GetRanges(std::string_view key, std::span<const ByteRange> ranges,
+                               std::string_view version = {}) const;
 
   // Reads the metadata without transferring the value.
   Result<ObjectInfo> Stat(std::string_view key) const;
@@ -181,6 +192,8 @@ class Client {
                              Callback<Result<ObjectInfo>> on_done) const;
   Call GetManyWithAllocatorsAsync(std::span<const GetEntry> entries,
                                   Callback<std::vector<Result<ObjectInfo>>> on_done) const;
+  Call GetRangesAsync(std::string_view key, std::span<const ByteRange> ranges,
+                      std::string_view version, Callback<Result<ObjectInfo>> on_done) const;
   Call StatAsync(std::string_view key, Callback<Result<ObjectInfo>> on_done) const;
   Call InspectAsync(std::string_view key, Callback<Result<Inspection>> on_done) const;
   Call DeleteAsync(std::string_view key, Callback<Status> on_done) const;

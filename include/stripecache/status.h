@@ -21,7 +21,7 @@ enum class StatusCode : uint8_t {
   kInterrupted = 7,      // Call::Cancel or ClientOptions::is_interrupted ended the call.
   kCorrupt = 8,          // A checksum did not match, or a message or file is malformed.
   kSystemError = 9,      // A system call or an allocation failed.
-  // The remaining codes pass between processes. Client methods do not return them.
+  // The remaining codes pass between processes. Of them, only GetRanges returns one: kConflict.
   kStaleEpoch = 10,  // The member knows a newer configuration of the group.
   kNotReady = 11,    // The member cannot serve this group or epoch yet. Retry shortly.
   kNotMember = 12,   // The request names another incarnation or another cluster.

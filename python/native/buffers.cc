@@ -99,6 +99,12 @@ AllocatedBuffer AllocateBytesObject(size_t size_bytes) {
   return {bytes, PrepareForReceiving(PyBytes_AsString(bytes.ptr()), size_bytes)};
 }
 
+py::object TruncateBytesObject(py::object bytes, size_t size_bytes) {
+  PyObject* object = bytes.release().ptr();
+  _PyBytes_Resize(&object, static_cast<Py_ssize_t>(size_bytes));
+  return TakeNewObject(object);
+}
+
 AllocatedBuffer AllocateAlignedView(size_t size_bytes) {
   static BufferPool pool;
   const Buffer buffer = GetValueOrRaise(pool.AllocateBuffer(size_bytes));

@@ -47,6 +47,9 @@ struct AllocatedBuffer {
 };
 
 AllocatedBuffer AllocateBytesObject(size_t size_bytes);
+
+// Requires that `bytes` is the only reference to its object.
+pybind11::object TruncateBytesObject(pybind11::object bytes, size_t size_bytes);
 // The object is a writable memoryview, aligned to 64 bytes. Its memory is later reused.
 AllocatedBuffer AllocateAlignedView(size_t size_bytes);
 // Defines the class that owns the memory of those views.

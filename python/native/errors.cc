@@ -17,6 +17,8 @@ py::object GetExceptionType(StatusCode code) {
       return errors.attr("UnavailableError");
     case StatusCode::kUnauthenticated:
       return errors.attr("AuthenticationError");
+    case StatusCode::kConflict:
+      return errors.attr("VersionChangedError");
     default:
       return errors.attr("Error");
   }

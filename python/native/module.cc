@@ -91,8 +91,9 @@ Client CreateClient(const std::string& address, int64_t timeout_ns, const std::s
 }
 
 SetOptions MakeSetOptions(std::optional<int64_t> ttl_ns, int64_t recompute_cost_ns,
-                          std::string content_type) {
-  return {std::optional<Duration>(ttl_ns), Duration(recompute_cost_ns), std::move(content_type)};
+                          std::string content_type, const std::string& compression) {
+  return {std::optional<Duration>(ttl_ns), Duration(recompute_cost_ns), std::move(content_type),
+          GetValueOrRaise(ParseCompression(compression))};
 }
 
 CallStarter PrepareSet(PythonCall& call, const Client& client, const std::string& key,
@@ -169,7 +170,37 @@ py::object ConvertObjectInfo(const Result<ObjectInfo>& info) {
   return py::make_tuple(
       info->size_bytes, info->version, ToSeconds(info->creation_time.time_since_epoch()),
       info->time_to_live ? std::optional(ToSeconds(*info->time_to_live)) : std::nullopt,
-      DecodeText(info->content_type), ToSeconds(info->recompute_cost));
+      DecodeText(info->content_type), ToSeconds(info->recompute_cost), info->stored_size_bytes);
+}
+
+CallStarter PrepareGetRanges(PythonCall& call, const Client& client, const std::string& key,
+                             const std::vector<std::pair<uint64_t, py::object>>& buffers,
+                             const std::string& version) {
+  auto& ranges = call.CreateResource<std::vector<ByteRange>>();
+  for (const auto& [offset, buffer] : buffers) {
+    ranges.push_back({offset, call.CreateResource<BorrowedBuffer>(buffer).GetMutableBytes()});
+  }
+  return [&] {
+    return client.GetRangesAsync(key, ranges, version,
+                                 call.MakeCallback<Result<ObjectInfo>>(ConvertObjectInfo));
+  };
+}
+
+// The pages after the end of the value are never touched, so a large `length` costs no memory.
+CallStarter PrepareGetRange(PythonCall& call, const Client& client, const std::string& key,
+                            const uint64_t& offset, const uint64_t& length,
+                            const std::string& version) {
+  auto& buffer = call.CreateResource<AllocatedBuffer>(AllocateBytesObject(length));
+  const auto convert = [&buffer, offset, length](const Result<ObjectInfo>& info) -> py::object {
+    if (!CheckHit(info)) return py::none();
+    const uint64_t remaining_bytes = info->size_bytes - std::min(offset, info->size_bytes);
+    return TruncateBytesObject(std::move(buffer.object), std::min(length, remaining_bytes));
+  };
+  return [&, convert] {
+    const ByteRange range{offset, buffer.bytes};
+    return client.GetRangesAsync(key, {&range, 1}, version,
+                                 call.MakeCallback<Result<ObjectInfo>>(convert));
+  };
 }
 
 CallStarter PrepareStat(PythonCall& call, const Client& client, const std::string& key) {
@@ -320,6 +351,8 @@ PYBIND11_MODULE(_native, module) {
   DefineCall(client, "get_many", PrepareGetMany);
   DefineCall(client, "get_into", PrepareGetInto);
   DefineCall(client, "read_or_acquire_lease", PrepareReadOrAcquire);
+  DefineCall(client, "get_range", PrepareGetRange);
+  DefineCall(client, "get_ranges", PrepareGetRanges);
   DefineCall(client, "stat", PrepareStat);
   DefineCall(client, "delete", PrepareDelete);
   DefineCall(client, "list_keys", PrepareListKeys);

@@ -9,6 +9,7 @@ from stripecache._errors import (
     OutcomeUnknownError,
     RefusedError,
     UnavailableError,
+    VersionChangedError,
     WaitTimeoutError,
 )
 from stripecache._object_info import ObjectInfo
@@ -25,5 +26,6 @@ __all__ = [
     "OutcomeUnknownError",
     "RefusedError",
     "UnavailableError",
+    "VersionChangedError",
     "WaitTimeoutError",
 ]

@@ -1,13 +1,18 @@
 """Validates arguments, and converts them for the C++ client."""
 
 import numbers
+import operator
 from datetime import timedelta
+from typing import Literal
 
 from stripecache import _native
 
+Compression = Literal["auto", "none", "lz4", "zstd"]
 Key = str | bytes
 Seconds = float | timedelta
 
+MAX_KEY_SIZE = 1024
+MAX_VALUE_SIZE = 2**30
 MAX_SECONDS = 100 * 365 * 24 * 3600
 
 
@@ -18,6 +23,15 @@ def encode_key(key: Key) -> bytes:
     if isinstance(key, bytes):
         return key
     raise TypeError(f"a key or prefix must be str or bytes, not {type(key).__name__}")
+
+
+def convert_byte_count(name: str, count: int) -> int:
+    """Returns the argument called `name`, limited to the size of the largest value."""
+    if not isinstance(count, numbers.Integral) or isinstance(count, bool):
+        raise TypeError(f"{name} must be an integer, not {type(count).__name__}")
+    if count < 0:
+        raise ValueError(f"{name} must not be negative, but is {count}")
+    return min(operator.index(count), MAX_VALUE_SIZE)
 
 
 def convert_duration(name: str, duration: Seconds, *, allow_zero: bool = False) -> int:
@@ -41,7 +55,9 @@ def convert_ttl(ttl: Seconds | None) -> int | None:
 
 
 def make_set_options(
-    ttl: Seconds | None, recompute_cost: Seconds, content_type: str
+    ttl: Seconds | None, recompute_cost: Seconds, compression: Compression, content_type: str = ""
 ) -> _native.SetOptions:
+    if not isinstance(compression, str):
+        raise TypeError(f"compression must be a str such as 'none', not {compression!r}")
     cost_ns = convert_duration("recompute_cost", recompute_cost, allow_zero=True)
-    return _native.SetOptions(convert_ttl(ttl), cost_ns, content_type)
+    return _native.SetOptions(convert_ttl(ttl), cost_ns, content_type, compression)

@@ -7,12 +7,20 @@ from __future__ import annotations
 
 import asyncio
 import inspect
-from collections.abc import Awaitable, Callable, Coroutine, Iterable, Mapping
+from collections.abc import Awaitable, Callable, Coroutine, Hashable, Iterable, Mapping
 from datetime import UTC, datetime, timedelta
 from typing import Any, Self, TypeVar, overload
 
-from stripecache._arguments import Key, Seconds, encode_key, make_set_options
+from stripecache._arguments import (
+    Compression,
+    Key,
+    Seconds,
+    convert_byte_count,
+    encode_key,
+    make_set_options,
+)
 from stripecache._batches import raise_if_any_failed, read_values
+from stripecache._column_reads import read_columns
 from stripecache._computation import read_or_compute
 from stripecache._event_loop import await_native_call
 from stripecache._memoize import MemoizingClient
@@ -40,14 +48,22 @@ class AsyncClient(MemoizingClient):
         self._native_client = None
 
     async def set(
-        self, key: Key, value: object, ttl: Seconds | None = None, *, recompute_cost: Seconds = 0
+        self,
+        key: Key,
+        value: object,
+        ttl: Seconds | None = None,
+        *,
+        recompute_cost: Seconds = 0,
+        compression: Compression = "auto",
     ) -> None:
         """Stores a C-contiguous buffer, or the concatenation of a list of them.
 
         The value expires after `ttl`. Eviction prefers to keep values with a high
         `recompute_cost`. Other threads must not modify `value` during the call.
         """
-        await self._call("set", encode_key(key), value, make_set_options(ttl, recompute_cost, ""))
+        await self._call(
+            "set", encode_key(key), value, make_set_options(ttl, recompute_cost, compression)
+        )
 
     async def get(self, key: Key) -> bytes | None:
         """Returns the value, or None on a miss."""
@@ -60,6 +76,16 @@ class AsyncClient(MemoizingClient):
         """
         return await self._call("get_into", encode_key(key), buffer)
 
+    async def get_range(
+        self, key: Key, offset: int, length: int, *, version: str | None = None
+    ) -> bytes | None:
+        """Returns `length` bytes of one version, fewer at its end, or None on a miss.
+
+        With a `version` from stat, raises VersionChangedError if that is no longer the key's value.
+        """
+        offset, length = convert_byte_count("offset", offset), convert_byte_count("length", length)
+        return await self._call("get_range", encode_key(key), offset, length, version or "")
+
     async def get_many(self, keys: Iterable[Key]) -> list[bytes | None]:
         """Gets all `keys` concurrently. Returns their values in order, with None for a miss.
 
@@ -68,12 +94,17 @@ class AsyncClient(MemoizingClient):
         return await read_values(self, keys, is_typed=False)
 
     async def set_many(
-        self, values: Mapping[K, object], ttl: Seconds | None = None, *, recompute_cost: Seconds = 0
+        self,
+        values: Mapping[K, object],
+        ttl: Seconds | None = None,
+        *,
+        recompute_cost: Seconds = 0,
+        compression: Compression = "auto",
     ) -> None:
         """Sets all `values` concurrently, and not atomically. Fails as get_many does."""
         if not isinstance(values, Mapping):
             raise TypeError(f"values must map keys to buffers, but is a {type(values).__name__}")
-        options = make_set_options(ttl, recompute_cost, "")
+        options = make_set_options(ttl, recompute_cost, compression)
         keys = list(values)
         items = [(encode_key(key), values[key], options) for key in keys]
         raise_if_any_failed(keys, await self._call("set_many", items))
@@ -83,10 +114,12 @@ class AsyncClient(MemoizingClient):
         fields = await self._call("stat", encode_key(key))
         if fields is None:
             return None
-        size, version, creation_timestamp, ttl, content_type, cost = fields
+        size, version, creation_timestamp, ttl, content_type, cost, stored_size = fields
         creation_time = datetime.fromtimestamp(creation_timestamp, UTC)
         expiry_time = None if ttl is None else datetime.now(UTC) + timedelta(seconds=ttl)
-        return ObjectInfo(size, version, creation_time, expiry_time, ttl, content_type, cost)
+        return ObjectInfo(
+            size, version, creation_time, expiry_time, ttl, content_type, cost, stored_size
+        )
 
     async def delete(self, key: Key) -> None:
         """Deletes the value. Succeeds whether or not the key has one."""
@@ -118,6 +151,7 @@ class AsyncClient(MemoizingClient):
         ttl: Seconds | None = None,
         *,
         recompute_cost: Seconds = 0,
+        compression: Compression = "auto",
         allow_pickle: bool = False,
     ) -> None:
         """Stores an array, a table, a plain Python value, or containers of those.
@@ -126,21 +160,25 @@ class AsyncClient(MemoizingClient):
         is true. The other arguments are those of `set`.
         """
         content_type, parts = await encode_typed_value(self, value, allow_pickle)
-        options = make_set_options(ttl, recompute_cost, content_type)
+        options = make_set_options(ttl, recompute_cost, compression, content_type)
         await self._call("set", encode_key(key), parts, options)
 
     async def get_object(
         self,
         key: Key,
         *,
+        columns: Iterable[Hashable] | None = None,
         default: object = None,
         allow_pickle: bool = False,
     ) -> Any:
         """Returns a value of the type that was stored, or `default` on a miss.
 
+        With `columns`, transfers and returns only those columns of a table, in that order.
         A pickled value raises DecodeError unless `allow_pickle` is true, because unpickling lets
         any writer run code in this process.
         """
+        if columns is not None:
+            return await read_columns(self, encode_key(key), columns, default, allow_pickle)
         typed_value = await self._call("get_typed", encode_key(key))
         if typed_value is None:
             return default
@@ -160,6 +198,7 @@ class AsyncClient(MemoizingClient):
         ttl: Seconds | None = None,
         *,
         wait_timeout: Seconds | None = None,
+        compression: Compression = "auto",
         allow_pickle: bool = False,
     ) -> T:
         """Returns the stored object, or calls `compute`, stores its result and returns it.
@@ -169,7 +208,9 @@ class AsyncClient(MemoizingClient):
         never replaces a set or delete made during the computation. A result that cannot be stored
         is still returned, and the logger "stripecache" gets a warning with the reason.
         """
-        return await read_or_compute(self, key, compute, ttl, wait_timeout, allow_pickle)
+        return await read_or_compute(
+            self, key, compute, ttl, wait_timeout, compression, allow_pickle
+        )
 
     async def _call_method(self, target: object, method: str, *arguments: object) -> Any:
         return await await_native_call(getattr(target, f"start_{method}"), *arguments)

@@ -59,6 +59,7 @@ class Client(MemoizingClient):
     set = make_blocking(AsyncClient.set)
     get = make_blocking(AsyncClient.get)
     get_into = make_blocking(AsyncClient.get_into)
+    get_range = make_blocking(AsyncClient.get_range)
     get_many = make_blocking(AsyncClient.get_many)
     set_many = make_blocking(AsyncClient.set_many)
     stat = make_blocking(AsyncClient.stat)

@@ -9,10 +9,10 @@ from typing import Any
 
 from stripecache import _native
 from stripecache._arguments import (
+    Compression,
     Key,
     Seconds,
     convert_duration,
-    convert_ttl,
     encode_key,
     make_set_options,
 )
@@ -74,6 +74,7 @@ async def read_or_compute(
     compute: Callable[[], object],
     ttl: Seconds | None,
     wait_timeout: Seconds | None,
+    compression: Compression,
     allow_pickle: bool,
 ) -> Any:
     if not callable(compute):
@@ -81,7 +82,7 @@ async def read_or_compute(
     computation = (os.getpid(), client._address, encode_key(key))
     if computation in enclosing_computations.get():
         raise ValueError(f"the computation of {key!r} would wait for its own result")
-    convert_ttl(ttl)
+    make_set_options(ttl, 0, compression)  # Validates them before the computation.
     wait_timeout_ns = None
     if wait_timeout is not None:
         wait_timeout_ns = convert_duration("wait_timeout", wait_timeout, allow_zero=True)
@@ -95,7 +96,7 @@ async def read_or_compute(
         try:
             content_type, parts = await encode_typed_value(client, value, allow_pickle)
             await client._call_method(
-                outcome, "store", parts, make_set_options(ttl, 0, content_type)
+                outcome, "store", parts, make_set_options(ttl, 0, compression, content_type)
             )
         except Exception as error:  # No failure to store may cost the caller its result.
             logger.warning("the computed value of %r was not saved: %s", key, error)

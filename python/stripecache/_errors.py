@@ -25,5 +25,9 @@ class DecodeError(Error, ValueError):
     """This process cannot convert the stored bytes to an object."""
 
 
+class VersionChangedError(Error, OSError):
+    """The version that the caller was reading is no longer the key's value."""
+
+
 class WaitTimeoutError(UnavailableError, TimeoutError):
     """Another caller of get_or_compute was still computing when wait_timeout expired."""

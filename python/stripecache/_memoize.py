@@ -10,7 +10,7 @@ from collections.abc import Callable, Collection, Coroutine
 from types import CodeType
 from typing import Any, TypeVar, overload
 
-from stripecache._arguments import Seconds, convert_ttl
+from stripecache._arguments import Compression, Seconds, make_set_options
 from stripecache._client_base import ClientBase
 from stripecache._computation import read_or_compute
 from stripecache._content_hash import compute_digest
@@ -105,6 +105,7 @@ class MemoizingClient(ClientBase):
         prefix: str = "memoize/",
         ignore: Collection[str] = (),
         wait_timeout: Seconds | None = None,
+        compression: Compression = "auto",
         allow_pickle: bool = False,
     ) -> Callable[[F], F]: ...
 
@@ -116,6 +117,7 @@ class MemoizingClient(ClientBase):
         prefix: str = "memoize/",
         ignore: Collection[str] = (),
         wait_timeout: Seconds | None = None,
+        compression: Compression = "auto",
         allow_pickle: bool = False,
     ) -> Any:
         """Returns a decorator that passes each call of a function through get_or_compute.
@@ -130,9 +132,10 @@ class MemoizingClient(ClientBase):
                 prefix=prefix,
                 ignore=ignore,
                 wait_timeout=wait_timeout,
+                compression=compression,
                 allow_pickle=allow_pickle,
             )(ttl)
-        convert_ttl(ttl)
+        make_set_options(ttl, 0, compression)  # Validates them.
 
         def decorate_function(function: Callable[..., object]) -> object:
             keys = CallKeys(function, prefix, version, ignore)
@@ -143,7 +146,9 @@ class MemoizingClient(ClientBase):
                     is_quick, lambda: keys.get_key(*arguments, **options)
                 )
                 compute = functools.partial(function, *arguments, **options)
-                return await read_or_compute(self, key, compute, ttl, wait_timeout, allow_pickle)
+                return await read_or_compute(
+                    self, key, compute, ttl, wait_timeout, compression, allow_pickle
+                )
 
             wrapper: Any = functools.wraps(function)(self._adapt_function(call_function))
             wrapper.get_key = keys.get_key

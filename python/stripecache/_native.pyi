@@ -4,11 +4,12 @@ from typing import TypeAlias, TypeVar
 _T = TypeVar("_T")
 _Callback: TypeAlias = Callable[[_T | BaseException], object]
 _TypedValue: TypeAlias = tuple[str, bytes | memoryview]
+_Info: TypeAlias = tuple[int, str, float, float | None, str, float, int]
 _Values: TypeAlias = list[bytes | _TypedValue | Exception | None]
 
 class SetOptions:
     def __init__(
-        self, ttl_ns: int | None, recompute_cost_ns: int, content_type: str, /
+        self, ttl_ns: int | None, recompute_cost_ns: int, content_type: str, compression: str, /
     ) -> None: ...
 
 class Call:
@@ -96,11 +97,34 @@ class Client:
         wait_timeout_ns: int | None,
         /,
     ) -> Call: ...
-    def stat(self, key: bytes, /) -> tuple[int, str, float, float | None, str, float] | None: ...
+    def get_range(self, key: bytes, offset: int, length: int, version: str, /) -> bytes | None: ...
+    def start_get_range(
+        self,
+        queue: CompletionQueue,
+        on_done: _Callback[bytes | None],
+        key: bytes,
+        offset: int,
+        length: int,
+        version: str,
+        /,
+    ) -> Call: ...
+    def get_ranges(
+        self, key: bytes, buffers: Sequence[tuple[int, object]], version: str, /
+    ) -> _Info | None: ...
+    def start_get_ranges(
+        self,
+        queue: CompletionQueue,
+        on_done: _Callback[_Info | None],
+        key: bytes,
+        buffers: Sequence[tuple[int, object]],
+        version: str,
+        /,
+    ) -> Call: ...
+    def stat(self, key: bytes, /) -> _Info | None: ...
     def start_stat(
         self,
         queue: CompletionQueue,
-        on_done: _Callback[tuple[int, str, float, float | None, str, float] | None],
+        on_done: _Callback[_Info | None],
         key: bytes,
         /,
     ) -> Call: ...

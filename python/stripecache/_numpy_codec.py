@@ -9,7 +9,7 @@ import numpy as np
 from numpy.lib.format import descr_to_dtype
 from numpy.typing import NDArray
 
-from stripecache._parts import get_padding_size, set_element_width
+from stripecache._parts import get_padding_size
 
 MAGIC = b"\x93NUMPY\x02\x00"
 PREFIX = struct.Struct("<8sI")  # MAGIC and the header size.
@@ -61,7 +61,7 @@ def get_element_bytes(array: NDArray[Any]) -> memoryview:
     # Padding contains uninitialized memory, or the fields that a view omits.
     if array.dtype.char in "VgG" and not (mask := get_value_mask(array.dtype)).all():
         data = (data.reshape(-1, mask.size) & mask).reshape(-1)
-    return set_element_width(data.data, array.dtype.alignment)
+    return data.data
 
 
 def encode_value(array: NDArray[Any]) -> list[bytes | memoryview]:

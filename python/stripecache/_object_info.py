@@ -23,3 +23,5 @@ class ObjectInfo:
     """The format that set_object chose. Empty for raw bytes."""
     recompute_cost: float
     """Seconds needed to compute the value again. 0 if unknown."""
+    stored_size: int
+    """In bytes, after compression and before coding."""

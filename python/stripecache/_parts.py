@@ -9,12 +9,6 @@ def get_padding_size(offset: int) -> int:
     return -offset % ALIGNMENT_BYTES
 
 
-def set_element_width(view: memoryview, width: int) -> memoryview:
-    """Returns the bytes of `view` with the itemsize by which the compressor should shuffle them."""
-    code: Any = {2: "H", 4: "I", 8: "Q", 16: "Q"}.get(width)
-    return view.cast(code) if code and view.nbytes and view.nbytes % width == 0 else view
-
-
 class AlignedParts:
     def __init__(self) -> None:
         self.parts: list[memoryview] = []

@@ -12,11 +12,11 @@ import json
 import struct
 from collections import deque
 from collections.abc import Iterator
+from typing import Any
 
 import pyarrow as pa
 
 from stripecache._arrow_compaction import (
-    BINARY_TYPES,
     VIEW_REPLACEMENT_TYPES,
     compact_table,
     get_dictionaries,
@@ -30,7 +30,7 @@ from stripecache._arrow_ipc import (
     MessageMetadata,
 )
 from stripecache._columns import ByteRanges, Columns, find_columns
-from stripecache._parts import AlignedParts, get_padding_size, set_element_width
+from stripecache._parts import AlignedParts, get_padding_size
 
 INDEX_MAGIC = b"COLUMNS1"
 INDEX_TRAILER = struct.Struct("<Q8s")  # The size of the JSON text, and INDEX_MAGIC.
@@ -65,20 +65,12 @@ class BufferQueue:
         return MessageMetadata(bytearray().join(self.take_views(size))) if size else None
 
 
-def get_buffer_widths(array: pa.Array) -> list[int]:
-    """Returns the element width of each IPC buffer of `array`, without those of its children."""
-    if isinstance(array, (pa.NullArray, pa.RunEndEncodedArray)):
-        return []
-    if isinstance(array, pa.UnionArray):
-        return [1, 4] if array.type.mode == "dense" else [1]
-    if isinstance(array, (pa.StructArray, pa.FixedSizeListArray)):
-        return [1]
+def count_buffers(array: pa.Array) -> int:
+    """Returns the number of IPC buffers of `array`, without those of its children."""
     if array.type.id in VIEW_REPLACEMENT_TYPES:
-        return [1, 16] + [1] * (len(array.buffers()) - 2)
-    if array.type.id in BINARY_TYPES:
-        return [1, 4 if BINARY_TYPES[array.type.id] == pa.binary() else 8, 1]
-    element_type = array.offsets.type if array.type.num_fields else array.type
-    return [1, *[element_type.bit_width // 8] * (array.type.num_buffers - 1)]
+        return len(array.buffers())
+    lacks_validity = isinstance(array, (pa.NullArray, pa.RunEndEncodedArray, pa.UnionArray))
+    return int(array.type.num_buffers) - lacks_validity
 
 
 def count_dictionaries(array: pa.Array) -> int:
@@ -106,8 +98,8 @@ class StreamAligner:
             start = ranges.pop()[0]
         ranges.append([start, self.output.size])
 
-    def move_message(self, metadata: MessageMetadata, layout: list[tuple[int, int]]) -> None:
-        """`layout` has the column index and the element width of each buffer."""
+    def move_message(self, metadata: MessageMetadata, column_indexes: list[int]) -> None:
+        """`column_indexes` has the column of each buffer."""
         buffers = []
         consumed_size = aligned_size = 0
         for position in metadata.get_buffer_positions():
@@ -121,9 +113,8 @@ class StreamAligner:
         metadata.set_body_size(aligned_size)
 
         self.append_region(self.shared_ranges, frame_metadata(metadata))
-        for views, (column_index, width) in zip(buffers, layout, strict=True):
-            typed_views = [set_element_width(view, width) for view in views]
-            self.append_region(self.column_ranges[column_index], *typed_views)
+        for views, column_index in zip(buffers, column_indexes, strict=True):
+            self.append_region(self.column_ranges[column_index], *views)
 
     def move_messages(self, batches: deque[pa.RecordBatch]) -> None:
         # The writer numbers the dictionaries in the order of the schema.
@@ -135,15 +126,14 @@ class StreamAligner:
         while metadata := self.stream.take_metadata():
             if metadata.tag == DICTIONARY_BATCH_TAG:
                 column_index = dictionary_columns[metadata.get_dictionary_id()]
-                layout = [(column_index, 1)] * len(metadata.get_buffer_positions())
+                column_indexes = [column_index] * len(metadata.get_buffer_positions())
             else:
-                layout = [
-                    (index, width)
+                column_indexes = [
+                    index
                     for index, column in enumerate(batches.popleft().columns)
-                    for array in walk_array(column)
-                    for width in get_buffer_widths(array)
+                    for _ in range(sum(map(count_buffers, walk_array(column))))
                 ]
-            self.move_message(metadata, layout)
+            self.move_message(metadata, column_indexes)
 
 
 def encode_value(table: pa.Table) -> list[memoryview]:
@@ -158,42 +148,64 @@ def encode_value(table: pa.Table) -> list[memoryview]:
     assert schema is not None
     aligner = StreamAligner(stream, table.num_columns)
     aligner.move_messages(deque(batches))
-    ranges = {"shared": aligner.shared_ranges, "columns": aligner.column_ranges}
+    ranges = {
+        "names": table.column_names,
+        "shared": aligner.shared_ranges,
+        "columns": aligner.column_ranges,
+    }
     index = json.dumps(ranges, separators=(",", ":")).encode()
     header = frame_metadata(schema, index + INDEX_TRAILER.pack(len(index), INDEX_MAGIC))
     end_marker = MESSAGE_PREFIX.pack(CONTINUATION_MARKER, 0)
     return [memoryview(header), *aligner.output.parts, memoryview(end_marker)]
 
 
-def find_fields(data: memoryview, columns: Columns) -> tuple[list[int], list[int]]:
+def get_header_size(data: memoryview) -> int:
+    return MESSAGE_PREFIX.size + int(MESSAGE_PREFIX.unpack_from(data)[1])
+
+
+def read_index(data: memoryview) -> Any:
+    """Returns None if release 0.1 or another program wrote the value."""
+    index_end = get_header_size(data) - INDEX_TRAILER.size
+    index_size, magic = INDEX_TRAILER.unpack_from(data, index_end)
+    return (
+        json.loads(bytes(data[index_end - index_size : index_end]))
+        if magic == INDEX_MAGIC
+        else None
+    )
+
+
+def find_fields(names: list[str], columns: Columns) -> tuple[list[int], list[int]]:
     """Returns the field index of each column, and the sorted indexes of the fields to read."""
-    names = pa.ipc.read_schema(pa.py_buffer(data)).names
     indexes = find_columns(names, columns)
     # To the IPC reader, an empty list means all fields.
     return indexes, sorted(set(indexes)) or [0][: len(names)]
 
 
 def plan_column_read(data: memoryview, columns: Columns) -> Iterator[ByteRanges]:
-    offset = MESSAGE_PREFIX.size + MESSAGE_PREFIX.unpack_from(data)[1]
+    offset = get_header_size(data)
     yield [(0, offset)]
-    index_end = offset - INDEX_TRAILER.size
-    index_size, magic = INDEX_TRAILER.unpack_from(data, index_end)
-    if magic != INDEX_MAGIC:  # Release 0.1 or another program wrote the value.
+    index = read_index(data)
+    if index is None:
         yield [(0, len(data))]
         return
-    index = json.loads(bytes(data[index_end - index_size : index_end]))
     ranges = index["shared"]
-    for field_index in find_fields(data, columns)[1]:
+    for field_index in find_fields(index["names"], columns)[1]:
         ranges += index["columns"][field_index]
     # The end marker is not needed, because zeros also end a stream.
     yield [(offset + start, offset + end) for start, end in ranges]
 
 
-def decode_value(data: memoryview, columns: Columns | None = None) -> pa.Table:
-    indexes, included = (None, None) if columns is None else find_fields(data, columns)
-    options = pa.ipc.IpcReadOptions(included_fields=included)
+def read_table(data: memoryview, included_fields: list[int] | None = None) -> pa.Table:
+    options = pa.ipc.IpcReadOptions(included_fields=included_fields)
     table = pa.ipc.open_stream(pa.py_buffer(data), options=options).read_all()
     table.validate()
-    if indexes is None or included is None:
-        return table
-    return table.select([bisect.bisect_left(included, index) for index in indexes])
+    return table
+
+
+def decode_value(data: memoryview, columns: Columns | None = None) -> pa.Table:
+    if columns is None:
+        return read_table(data)
+    index = read_index(data)
+    names = index["names"] if index else pa.ipc.read_schema(pa.py_buffer(data)).names
+    fields, included = find_fields(names, columns)
+    return read_table(data, included).select([bisect.bisect_left(included, x) for x in fields])

@@ -66,6 +66,11 @@ std::vector<Result<Value>> Client::GetMany(std::span<const std::string> keys) co
   return RunBatch<Result<Value>>(*this, &Client::GetManyAsync, keys);
 }
 
+Result<ObjectInfo> Client::GetRanges(std::string_view key, std::span<const ByteRange> ranges,
+                                     std::string_view version) const {
+  return RunBlocking<Result<ObjectInfo>>(*this, &Client::GetRangesAsync, key, ranges, version);
+}
+
 Result<ObjectInfo> Client::Stat(std::string_view key) const {
   return RunBlocking<Result<ObjectInfo>>(*this, &Client::StatAsync, key);
 }

@@ -7,6 +7,7 @@
 #include "client/runtime/call_runner.h"
 #include "client/write/delete_prefix_operation.h"
 #include "client/write/write_call.h"
+#include "common/text.h"
 #include "stripecache/client.h"
 
 namespace stripecache {
@@ -108,6 +109,28 @@ Call Client::GetManyWithAllocatorsAsync(std::span<const GetEntry> entries,
     return GetWithAllocatorAsync(entries[index].key, entries[index].allocator, std::move(callback));
   };
   return StartBatch(*runner_, entries.size(), start_call, std::move(on_done));
+}
+
+Call Client::GetRangesAsync(std::string_view key, std::span<const ByteRange> ranges,
+                            std::string_view version, Callback<Result<ObjectInfo>> on_done) const {
+  const Status conflict =
+      version.empty() ? Status()
+                      : MakeError(StatusCode::kConflict, "version {} of {} was replaced or removed",
+                                  QuoteText(version), QuoteText(key));
+  std::vector<ValueRange> value_ranges;
+  for (const ByteRange& range : ranges) value_ranges.push_back({range.offset, range.buffer});
+  ReadOptions options;
+  options.select_ranges =
+      [value_ranges = std::move(value_ranges), conflict,
+       version = std::string(version)](const Record& record) -> Result<std::vector<ValueRange>> {
+    if (!version.empty() && version != FormatVersion(record.version)) return conflict;
+    return value_ranges;
+  };
+  return StartRead(*runner_, key, std::move(options),
+                   [conflict, on_done = std::move(on_done)](Result<ObjectInfo> info) {
+                     if (info.GetCode() == StatusCode::kMiss && !conflict.IsOk()) info = conflict;
+                     on_done(std::move(info));
+                   });
 }
 
 Call Client::StatAsync(std::string_view key, Callback<Result<ObjectInfo>> on_done) const {

@@ -40,6 +40,7 @@ async def test_each_method(cache):
         await cache.set("each/bytes", value, ttl=3600)
         await cache.set_object("each/array", np.arange(100_000))
         assert await cache.get("each/bytes") == value
+        assert await cache.get_range("each/bytes", 5, 7) == value[5:12]
         assert await cache.get_into("each/bytes", buffer) == len(value) and buffer[:-1] == value
         assert (await cache.stat("each/bytes")).size == len(value)
         assert (await cache.get_object("each/array"))[-1] == 99_999

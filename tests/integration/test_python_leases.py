@@ -228,7 +228,7 @@ def test_waiters_compute_together_after_a_result_that_cannot_be_stored(cache, ma
 
 @pytest.mark.parametrize("content_type", [*FORMATS, PICKLE_CONTENT_TYPE])
 def test_value_that_cannot_be_decoded_is_computed_again(cache, caplog, content_type):
-    options = make_set_options(None, 0, content_type)
+    options = make_set_options(None, 0, "auto", content_type)
     cache._get_native().set(b"undecodable", b"truncated", options)
     with pytest.raises(stripecache.DecodeError):
         cache.get_object("undecodable")
