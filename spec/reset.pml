@@ -43,6 +43,8 @@ inline check_one_successor() { assert(COUNT(serving_changes) + COUNT(serving_res
 
 inline restart_node(node) {
   atomic {
+    /* The nodes are symmetric, so their first restarts can be in the order of their numbers. */
+    CONTAINS(restarted << 1 | 1, node) ->
     INSERT(restarted, node);
     REMOVE(voters, node);
     REMOVE(polled_incarnations[1], node);
