@@ -15,7 +15,7 @@ struct WindowParameters {
   Duration target_queue_delay = 1ms;
   // Limits on the part of the window that exceeds the bandwidth-delay product. The switch has to
   // buffer that part when a transfer starts.
-  Duration max_queue_delay = 5ms;
+  Duration max_queue_delay = 2500us;
   uint64_t max_queue_bytes = kMiB;
 };
 

@@ -64,8 +64,10 @@ ChunkAvailability StripeTransfer::GetAvailability() const {
 }
 
 uint64_t StripeTransfer::GetProgress() const {
-  const bool is_waiting = TransferScheduler::IsQueued(*this) && HasEnoughSources();
-  return received_bytes_ + (is_waiting ? scheduler_.GetDeliveredBytes() : 0);
+  const uint64_t position = scheduler_.GetDeliveredBytes();
+  const uint64_t new_bytes = position - std::exchange(sampled_position_, position);
+  if (TransferScheduler::IsQueued(*this) && HasEnoughSources()) awaited_bytes_ += new_bytes;
+  return received_bytes_ + awaited_bytes_;
 }
 
 uint64_t StripeTransfer::GetUnrequestedBytes() const {

@@ -125,6 +125,9 @@ class StripeTransfer final : public ScheduledTransfer {
   std::list<Request> requests_;
   std::optional<Status> result_;
   uint64_t received_bytes_ = 0;
+  // GetProgress adds up the bytes that other transfers receive while this one is in the queue.
+  mutable uint64_t awaited_bytes_ = 0;
+  mutable uint64_t sampled_position_ = scheduler_.GetDeliveredBytes();
   bool has_decoded_ = false;
 
   ChunkMask expected_chunks_ = 0;
