@@ -57,3 +57,23 @@ built: a get that restarts on a newer version could then only close the connecti
 
 redis-benchmark reported 2 ms for a 64 MiB get from Valkey, because its latency ends at the first byte
 of the reply. The comparison uses a raw socket instead.
+
+## Sharing the memory limit
+
+Eight pipelines of 24 GET and SET pairs of 16 MiB deadlocked: each had queued a part of its input, the
+budget was full, and none could free anything before all of its input had arrived. 32 readers of
+64 MiB at 1 MB/s held the whole default budget for a minute.
+
+| option | result |
+| --- | --- |
+| Spill pipelines to a temporary file | Not built: values would reach the disk. |
+| Two pipeline slots of a quarter of the budget each | Chosen. The eight pipelines finish in 0.8 to 3.1 s. |
+| Stream every reply in ranges of one version | Not built: every overwrite could close a reader's connection. |
+| Stream only a reply that is slow while others wait for memory | Chosen. |
+
+The queue holds parsed requests instead of bytes. That saves a copy, and lets the gateway count the
+commands beyond the limit and answer each with an error. Closing the connection hid the cause, because
+the client was still sending.
+
+Queueing starts only with 32 KiB of unread input. Otherwise two slow readers with short pipelines,
+which cannot deadlock, would hold both slots.

@@ -8,6 +8,7 @@
 
 #include "cli/subcommands.h"
 #include "cli/value_io.h"
+#include "client/runtime/buffer_pool.h"
 #include "common/text.h"
 #include "common/units.h"
 
@@ -23,6 +24,8 @@ struct ObjectArguments {
   std::string path{kStandardStreamPath};
   SetOptions set_options;
   std::string compression = "auto";
+  uint64_t offset = 0;
+  uint64_t length = kMaxValueBytes;
   bool is_json = false;
 };
 
@@ -49,8 +52,20 @@ Status SetObject(const Client& client, const ObjectArguments& arguments) {
   return client.Set(arguments.key, value.bytes, options);
 }
 
+Result<Value> ReadValue(const Client& client, const ObjectArguments& arguments) {
+  if (arguments.offset == 0 && arguments.length >= kMaxValueBytes) return client.Get(arguments.key);
+  // Only the pages that the range fills become resident.
+  ASSIGN_OR_RETURN(Buffer buffer,
+                   BufferPool().AllocateBuffer(std::min(arguments.length, kMaxValueBytes)));
+  const ByteRange range{arguments.offset, buffer.bytes};
+  ASSIGN_OR_RETURN(ObjectInfo info, client.GetRanges(arguments.key, {&range, 1}));
+  const uint64_t size =
+      std::min(arguments.length, info.size_bytes - std::min(arguments.offset, info.size_bytes));
+  return Value{std::move(info), buffer.bytes.first(size), std::move(buffer.owner)};
+}
+
 Status GetObject(const Client& client, const ObjectArguments& arguments) {
-  const Result<Value> value = client.Get(arguments.key);
+  const Result<Value> value = ReadValue(client, arguments);
   if (value.GetCode() == StatusCode::kMiss) {
     return MakeMissError(arguments.key, value.GetStatus().GetMessage());
   }
@@ -162,6 +177,8 @@ void AddGetCommand(Command& program) {
   AddKeyArgument(command, *arguments).SetRequired();
   command.AddOption("-o,--output", &arguments->path, "Replaced on a hit; - is standard output")
       .SetValueName("FILE");
+  command.AddSizeOption("--offset", &arguments->offset, "The first byte to read");
+  command.AddSizeOption("--length", &arguments->length, "The most bytes to read");
   SetObjectAction(command, arguments, GetObject);
 }
 

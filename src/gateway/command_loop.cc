@@ -30,7 +30,8 @@ Status RunRequest(RedisSession& session, const RespRequest& request) {
     return {StatusCode::kInvalidArgument,
             "the command was not executed, because MULTI is not supported; send DISCARD"};
   }
-  const RedisCommand* command = FindCommand(GetKeyCommands(), name);
+  const RedisCommand* command = FindCommand(GetValueCommands(), name);
+  if (command == nullptr) command = FindCommand(GetKeyCommands(), name);
   if (command != nullptr) {
     RETURN_IF_ERROR(session.database_status);
   } else {

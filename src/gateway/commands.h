@@ -41,10 +41,16 @@ struct RedisCommand {
   Status (*run)(RedisSession& session, RedisArguments arguments);
 };
 
-// The commands that access the cluster.
+// The commands that return values.
+std::span<const RedisCommand> GetValueCommands();
+// The other commands that access the cluster.
 std::span<const RedisCommand> GetKeyCommands();
 // The commands that concern only the connection or the gateway.
 std::span<const RedisCommand> GetSessionCommands();
+
+Result<int64_t> ParseBoundedInteger(std::string_view name, std::string_view text, int64_t minimum,
+                                    int64_t maximum);
+Status ValidateKeys(RedisArguments keys);
 
 // `keyword` is in upper case, and `argument` in any case.
 inline bool IsKeyword(std::string_view argument, std::string_view keyword) {

@@ -1,8 +1,7 @@
-#include "client/read/list_operation.h"
-#include "client/runtime/session_pool.h"
 #include "common/text.h"
 #include "gateway/commands.h"
 #include "gateway/glob.h"
+#include "protocol/record.h"
 
 namespace stripecache {
 namespace {
@@ -11,90 +10,12 @@ namespace {
 constexpr int64_t kMinScanGroupCount = 64;
 constexpr size_t kMaxPatternBytes = 2 * kMaxKeyBytes;
 
-Result<int64_t> ParseBoundedInteger(std::string_view name, std::string_view text, int64_t minimum,
-                                    int64_t maximum) {
-  const std::optional<int64_t> value = ParseRespInteger(text);
-  if (value && *value >= minimum && *value <= maximum) return *value;
-  return MakeError(StatusCode::kInvalidArgument, "invalid {} {}: expected an integer from {} to {}",
-                   name, QuoteText(text), minimum, maximum);
-}
-
-Status ValidateKeys(RedisArguments keys) {
-  for (const std::string_view key : keys) RETURN_IF_ERROR(ValidateKey(key));
-  return {};
-}
-
 // Returns nullopt for a miss.
 Result<std::optional<ObjectInfo>> FindObject(const RedisSession& session, std::string_view key) {
   Result<ObjectInfo> info = session.gateway.client.Stat(key);
   if (info.GetCode() == StatusCode::kMiss) return std::optional<ObjectInfo>();
   RETURN_IF_ERROR(info.GetStatus());
   return std::optional(*std::move(info));
-}
-
-// Waits for memory between attempts, not inside one, where it would stall the holders.
-Result<Buffer> FetchValue(GatewayContext& gateway, std::string_view key,
-                          MutableByteSpan small_buffer, Duration memory_timeout) {
-  Buffer buffer{small_buffer};
-  for (;;) {
-    uint64_t size_bytes = 0;
-    const auto allocate = [&](const ObjectInfo& info) -> Result<MutableByteSpan> {
-      size_bytes = info.size_bytes;
-      if (buffer.bytes.size() < size_bytes) {
-        buffer = {};
-        ASSIGN_OR_RETURN(buffer, gateway.budget.AllocateBuffer(size_bytes, 0s));
-      }
-      return buffer.bytes;
-    };
-    const Result<ObjectInfo> info = gateway.client.GetWithAllocator(key, allocate);
-    if (info.IsOk()) return Buffer{buffer.bytes.first(info->size_bytes), std::move(buffer.owner)};
-    if (info.GetCode() != StatusCode::kOverloaded) return info.GetStatus();
-    ASSIGN_OR_RETURN(buffer, gateway.budget.AllocateBuffer(size_bytes, memory_timeout));
-  }
-}
-
-bool IsHitOrMiss(const Result<Buffer>& value) {
-  return value.IsOk() || value.GetCode() == StatusCode::kMiss;
-}
-
-// Requires IsHitOrMiss(value).
-void WriteValue(RedisSession& session, const Result<Buffer>& value) {
-  GatewayCounters& counters = session.gateway.counters;
-  ++(value.IsOk() ? counters.hit_count : counters.miss_count);
-  if (!value.IsOk()) return session.reply.WriteNull();
-  session.reply.StartBulkString(value->bytes.size()).MoveBytes(value->bytes, [] { return false; });
-  session.reply.FinishBulkString();
-}
-
-Status RunGet(RedisSession& session, RedisArguments arguments) {
-  std::array<std::byte, kSmallRequestBytes> small_buffer;
-  const Result<Buffer> value = FetchValue(session.gateway, arguments[0], small_buffer,
-                                          session.gateway.options.stall_timeout);
-  if (!IsHitOrMiss(value)) return value.GetStatus();
-  WriteValue(session, value);
-  return {};
-}
-
-// Clients return an error inside an array as if it were a value, so the values are fetched before
-// the reply starts. Those that do not fit in memory follow one at a time, and a failure among them
-// closes the connection.
-Status RunMultiGet(RedisSession& session, RedisArguments keys) {
-  RETURN_IF_ERROR(ValidateKeys(keys));
-  std::deque<Result<Buffer>> values;
-  for (const std::string_view key : keys) {
-    const Duration memory_timeout = values.empty() ? session.gateway.options.stall_timeout : 0s;
-    Result<Buffer> value = FetchValue(session.gateway, key, {}, memory_timeout);
-    if (value.GetCode() == StatusCode::kOverloaded && !values.empty()) break;
-    if (!IsHitOrMiss(value)) return value.GetStatus();
-    values.push_back(std::move(value));
-  }
-  session.reply.WriteArrayHeader(keys.size());
-  size_t index = values.size();
-  for (; !values.empty(); values.pop_front()) WriteValue(session, values.front());
-  for (; index < keys.size() && !session.is_closing; ++index) {
-    session.is_closing = !RunGet(session, keys.subspan(index, 1)).IsOk();
-  }
-  return {};
 }
 
 Status StoreValue(RedisSession& session, std::string_view key, std::string_view value,
@@ -186,18 +107,17 @@ Status RunTimeToLive(RedisSession& session, RedisArguments arguments) {
   return {};
 }
 
-Result<std::vector<std::string>> ListMatchingKeys(const Client& client, std::string_view pattern,
-                                                  GroupIndex first_group, GroupIndex end_group) {
+Result<KeyPage> ListMatchingKeys(const Client& client, std::string_view pattern, uint32_t cursor,
+                                 uint32_t group_count) {
   if (pattern.size() > kMaxPatternBytes) {
     return MakeError(StatusCode::kInvalidArgument, "pattern of {} bytes exceeds the limit of {}",
                      pattern.size(), kMaxPatternBytes);
   }
   const GlobPattern glob(pattern);
-  ASSIGN_OR_RETURN(std::vector<std::string> keys,
-                   client.GetSessionPool().RunOperation<ListOperation>(
-                       glob.GetLiteralPrefix().substr(0, kMaxKeyBytes), first_group, end_group));
-  std::erase_if(keys, [&](const std::string& key) { return !glob.MatchesKey(key); });
-  return keys;
+  ASSIGN_OR_RETURN(KeyPage page, client.ScanKeys(glob.GetLiteralPrefix().substr(0, kMaxKeyBytes),
+                                                 cursor, group_count));
+  std::erase_if(page.keys, [&](const std::string& key) { return !glob.MatchesKey(key); });
+  return page;
 }
 
 void WriteKeys(ReplyWriter& reply, const std::vector<std::string>& keys) {
@@ -206,9 +126,9 @@ void WriteKeys(ReplyWriter& reply, const std::vector<std::string>& keys) {
 }
 
 Status RunKeys(RedisSession& session, RedisArguments arguments) {
-  ASSIGN_OR_RETURN(const auto keys,
+  ASSIGN_OR_RETURN(const KeyPage page,
                    ListMatchingKeys(session.gateway.client, arguments[0], 0, UINT32_MAX));
-  WriteKeys(session.reply, keys);
+  WriteKeys(session.reply, page.keys);
   return {};
 }
 
@@ -231,23 +151,19 @@ Status RunScan(RedisSession& session, RedisArguments arguments) {
                        QuoteText(arguments[index]));
     }
   }
-  const Client& client = session.gateway.client;
-  const GroupIndex end_group = cursor + std::max(count, kMinScanGroupCount);
-  ASSIGN_OR_RETURN(auto keys, ListMatchingKeys(client, pattern, cursor, end_group));
-  if (!includes_strings) keys.clear();
-  const uint32_t group_count = client.GetSessionPool().GetState().view.GetParameters()->group_count;
+  ASSIGN_OR_RETURN(KeyPage page, ListMatchingKeys(session.gateway.client, pattern, cursor,
+                                                  std::max(count, kMinScanGroupCount)));
+  if (!includes_strings) page.keys.clear();
   session.reply.WriteArrayHeader(2);
-  session.reply.WriteBulkString(std::to_string(end_group < group_count ? end_group : 0));
-  WriteKeys(session.reply, keys);
+  session.reply.WriteBulkString(std::to_string(page.next_cursor));
+  WriteKeys(session.reply, page.keys);
   return {};
 }
 
 constexpr auto kCommands = std::to_array<RedisCommand>({
-    {"GET", 1, 1, Role::kRead, RunGet},
     {"SET", 2, kMaxArgumentCount, Role::kWrite, RunSet},
     {"SETEX", 3, 3, Role::kWrite, RunSetWithExpiry<std::chrono::seconds>},
     {"PSETEX", 3, 3, Role::kWrite, RunSetWithExpiry<std::chrono::milliseconds>},
-    {"MGET", 1, kMaxArgumentCount, Role::kRead, RunMultiGet},
     {"DEL", 1, kMaxArgumentCount, Role::kWrite, RunDelete},
     {"UNLINK", 1, kMaxArgumentCount, Role::kWrite, RunDelete},
     {"EXISTS", 1, kMaxArgumentCount, Role::kRead, RunExists},

@@ -177,3 +177,16 @@ def test_unreachable_cluster_is_unavailable_and_not_a_miss(reserve_address, argu
         *arguments, "--address", address, "--timeout", "300ms", input=b"", expected_exit_code=3
     )
     assert address in result.stderr
+
+
+def test_get_reads_a_range(shared_cluster):
+    value = os.urandom(3_000_000)
+    shared_cluster.set_value("ranged", value)
+    for options, expected in [
+        (["--offset=1MB", "--length=1MiB"], value[1_000_000:][: 2**20]),
+        (["--offset=2999999"], value[-1:]),
+        (["--length=0"], b""),
+        (["--offset=2GiB", "--length=5"], b""),
+    ]:
+        assert shared_cluster.run_command("get", "ranged", *options).stdout == expected
+    shared_cluster.run_command("get", "never-set", "--length=5", expected_exit_code=1)

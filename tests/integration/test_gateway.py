@@ -4,6 +4,7 @@ import concurrent.futures
 import os
 import re
 import secrets
+import select
 import socket
 import subprocess
 import urllib.request
@@ -87,6 +88,16 @@ def test_redis_py(gateway, shared_cluster, options):
     assert client.client_getname() in ("analyst", b"analyst")
     assert client.info()["keyspace_hits"] >= 3
     assert client.info("persistence") == {"loading": 0}
+
+
+@pytest.mark.parametrize("is_compressible", [False, True])
+def test_getrange(gateway, is_compressible):
+    client = gateway.create_client()
+    value = os.urandom(3 * MIB).hex().encode() if is_compressible else os.urandom(6 * MIB)
+    client.set("ranged", value)
+    for first, last in [(0, 0), (5, MIB), (0, -1), (-100, -3), (MIB, 2**62), (9, 3), (2**40, -1)]:
+        assert client.getrange("ranged", first, last) == value[first : last + 1 or None]
+    assert client.getrange("absent", 0, -1) == b""
 
 
 def test_scan_returns_each_matching_key_once(gateway):
@@ -239,7 +250,7 @@ def test_value_beyond_the_memory_limit_is_refused(start_gateway, shared_cluster)
 
 
 @pytest.mark.release_only
-def test_stalled_readers_wait_for_memory(start_gateway, exit_stack):
+def test_stalled_readers_block_nobody_and_stay_within_the_limit(start_gateway, exit_stack):
     gateway = start_gateway("--memory", "32MiB")
     client = gateway.create_client()
     value = os.urandom(16 * MIB)
@@ -247,13 +258,14 @@ def test_stalled_readers_wait_for_memory(start_gateway, exit_stack):
     readers = [exit_stack.enter_context(gateway.open_socket()) for _ in range(30)]
     for reader in readers:
         reader.sendall(b"GET stalled\r\nQUIT\r\n")
-    wait_until(lambda: client.info()["used_memory"] > 16 * MIB, "the memory limit is reached")
+    # Only one reply fits, so each of these requires that a stalled one has given up its buffer.
+    wait_until(lambda: len(select.select(readers, [], [], 0)[0]) >= 3, "three replies start")
 
     expected = b"$%d\r\n%s\r\n+OK\r\n" % (len(value), value)
     with concurrent.futures.ThreadPoolExecutor(len(readers)) as pool:
         assert all(pool.map(lambda reader: reader.makefile("rb").read() == expected, readers))
     status = Path(f"/proc/{gateway.process.pid}/status").read_text()
-    assert int(re.search(r"VmHWM:\s*(\d+) kB", status)[1]) * 1024 < 160 * MIB
+    assert int(re.search(r"VmHWM:\s*(\d+) kB", status)[1]) * 1024 < 96 * MIB
 
 
 def test_paused_reader_is_unaffected_by_reuse_of_its_buffer(gateway):

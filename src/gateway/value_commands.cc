@@ -1,0 +1,204 @@
+// GET, GETRANGE and MGET.
+
+#include <future>
+
+#include "gateway/commands.h"
+
+namespace stripecache {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+// A reply that has taken this long gives up its buffer when another command waits for memory.
+constexpr Duration kSlowReplyTime = 1s;
+constexpr uint64_t kMinPieceBytes = 64 * kKiB;
+constexpr uint64_t kMaxPieceBytes = 2 * kMiB;
+constexpr size_t kMaxConcurrentGetCount = 256;
+
+// The bytes of one version from `offset` on.
+struct ValueReply {
+  Buffer buffer;
+  std::string version;
+  uint64_t offset = 0;
+};
+
+bool IsHitOrMiss(const Result<ValueReply>& value) {
+  return value.IsOk() || value.GetCode() == StatusCode::kMiss;
+}
+
+Status ReadRange(const GatewayContext& gateway, std::string_view key, const ValueReply& value) {
+  const ByteRange range{value.offset, value.buffer.bytes};
+  return gateway.client.GetRanges(key, {&range, 1}, value.version).GetStatus();
+}
+
+// After a slow reply has given up its buffer, it reads the rest of its version in pieces. If that
+// version is gone, it can only close the connection.
+void WriteBulkValue(RedisSession& session, std::string_view key, ValueReply value) {
+  GatewayContext& gateway = session.gateway;
+  const uint64_t end = value.offset + value.buffer.bytes.size();
+  const TimePoint slow_time = Clock::now() + kSlowReplyTime;
+  const auto get_piece_size = [&] {
+    return std::clamp(
+        gateway.options.memory_bytes / (4 * gateway.counters.open_connection_count + 4),
+        kMinPieceBytes, kMaxPieceBytes);
+  };
+  SocketStream& stream = session.reply.StartBulkString(end - value.offset);
+  for (;;) {
+    value.offset += stream.MoveBytes(value.buffer.bytes, [&] {
+      return value.buffer.bytes.size() > get_piece_size() && Clock::now() > slow_time &&
+             gateway.budget.HasWaiters();
+    });
+    value.buffer = {};
+    if (value.offset == end || stream.HasOutputFailed()) return session.reply.FinishBulkString();
+    Result<Buffer> piece = gateway.budget.AllocateBuffer(
+        std::min(end - value.offset, get_piece_size()), gateway.options.stall_timeout);
+    const bool is_allocated = piece.IsOk();
+    if (is_allocated) value.buffer = *std::move(piece);
+    session.is_closing = !is_allocated || !ReadRange(gateway, key, value).IsOk();
+    if (session.is_closing) return;
+  }
+}
+
+// Writes nothing if it returns an error.
+Status WriteValue(RedisSession& session, std::string_view key, Result<ValueReply> value) {
+  if (!IsHitOrMiss(value)) return value.GetStatus();
+  GatewayCounters& counters = session.gateway.counters;
+  ++(value.IsOk() ? counters.hit_count : counters.miss_count);
+  value.IsOk() ? WriteBulkValue(session, key, *std::move(value)) : session.reply.WriteNull();
+  return {};
+}
+
+Result<MutableByteSpan> ProvideBuffer(BufferBudget& budget, Buffer& buffer, uint64_t size_bytes,
+                                      Duration timeout) {
+  if (buffer.bytes.size() < size_bytes) {
+    buffer = {};
+    ASSIGN_OR_RETURN(buffer, budget.AllocateBuffer(size_bytes, timeout));
+  }
+  return buffer.bytes;
+}
+
+Result<ValueReply> MakeReply(Buffer buffer, const Result<ObjectInfo>& info) {
+  RETURN_IF_ERROR(info.GetStatus());
+  buffer.bytes = buffer.bytes.first(info->size_bytes);
+  return ValueReply{std::move(buffer), info->version};
+}
+
+// Waits for memory between attempts, because the allocator's thread may be serving other calls too.
+Status RunGet(RedisSession& session, RedisArguments arguments) {
+  GatewayContext& gateway = session.gateway;
+  std::array<std::byte, kSmallRequestBytes> small_buffer;
+  Buffer buffer{small_buffer};
+  for (;;) {
+    uint64_t size_bytes = 0;
+    const Result<ObjectInfo> info =
+        gateway.client.GetWithAllocator(arguments[0], [&](const ObjectInfo& found) {
+          size_bytes = found.size_bytes;
+          return ProvideBuffer(gateway.budget, buffer, size_bytes, 0s);
+        });
+    if (info.GetCode() != StatusCode::kOverloaded)
+      return WriteValue(session, arguments[0], MakeReply(std::move(buffer), info));
+    RETURN_IF_ERROR(ProvideBuffer(gateway.budget, buffer, size_bytes, gateway.options.stall_timeout)
+                        .GetStatus());
+  }
+}
+
+// `first` and `last` are inclusive, and count from the end if negative.
+Result<ValueReply> FetchRange(GatewayContext& gateway, std::string_view key, int64_t first,
+                              int64_t last) {
+  const auto resolve_range = [=](int64_t size) {
+    const int64_t start = std::clamp<int64_t>(first < 0 ? size + first : first, 0, size);
+    const int64_t end = last < 0 ? size + last + 1 : std::min(last, size) + 1;
+    return std::pair<uint64_t, uint64_t>(start, std::clamp(end, start, size) - start);
+  };
+  // Unless the range is short and counts from the start, the first read only finds the size.
+  const bool is_fixed =
+      first >= 0 && last >= first && static_cast<uint64_t>(last - first) < kMaxPieceBytes;
+  auto [offset, size_bytes] = resolve_range(is_fixed ? kMaxValueBytes : 0);
+  const TimePoint deadline = Clock::now() + gateway.options.stall_timeout;
+  for (Buffer buffer; Clock::now() < deadline;) {
+    ASSIGN_OR_RETURN(const MutableByteSpan bytes, ProvideBuffer(gateway.budget, buffer, size_bytes,
+                                                                gateway.options.stall_timeout));
+    const ByteRange range{offset, bytes};
+    ASSIGN_OR_RETURN(const ObjectInfo info, gateway.client.GetRanges(key, {&range, 1}));
+    std::tie(offset, size_bytes) = resolve_range(info.size_bytes);
+    if (size_bytes == 0 || (offset == range.offset && size_bytes <= bytes.size())) {
+      buffer.bytes = bytes.first(size_bytes);
+      return ValueReply{std::move(buffer), info.version, offset};
+    }
+  }
+  return Status(StatusCode::kUnavailable,
+                "the size of the value changes faster than its range can be read");
+}
+
+Status RunGetRange(RedisSession& session, RedisArguments arguments) {
+  ASSIGN_OR_RETURN(const int64_t first,
+                   ParseBoundedInteger("start", arguments[1], INT64_MIN, INT64_MAX));
+  ASSIGN_OR_RETURN(const int64_t last,
+                   ParseBoundedInteger("end", arguments[2], INT64_MIN, INT64_MAX));
+  Result<ValueReply> value = FetchRange(session.gateway, arguments[0], first, last);
+  if (value.GetCode() != StatusCode::kMiss)
+    return WriteValue(session, arguments[0], std::move(value));
+  ++session.gateway.counters.miss_count;
+  session.reply.WriteBulkString("");
+  return {};
+}
+
+// Appends the values of `keys`, up to the first for which no memory is free.
+Status FetchValues(GatewayContext& gateway, RedisArguments keys,
+                   std::vector<Result<ValueReply>>& values) {
+  std::vector<Buffer> buffers(keys.size());
+  std::vector<GetEntry> entries;
+  entries.reserve(keys.size());
+  for (size_t index = 0; index < keys.size(); ++index) {
+    entries.push_back({std::string(keys[index]),
+                       [&, index](const ObjectInfo& info, const BufferCallback& provide_buffer) {
+                         provide_buffer(
+                             ProvideBuffer(gateway.budget, buffers[index], info.size_bytes, 0s));
+                       }});
+  }
+  const auto promise = std::make_shared<std::promise<std::vector<Result<ObjectInfo>>>>();
+  auto future = promise->get_future();
+  gateway.client.GetManyWithAllocatorsAsync(
+      entries, [promise](auto infos) { promise->set_value(std::move(infos)); });
+  const std::vector<Result<ObjectInfo>> infos = future.get();
+  for (size_t index = 0; index < keys.size(); ++index) {
+    Result<ValueReply> value = MakeReply(std::move(buffers[index]), infos[index]);
+    if (!IsHitOrMiss(value)) return value.GetStatus();
+    values.push_back(std::move(value));
+  }
+  return {};
+}
+
+// Clients return an error inside an array as if it were a value, so the values are fetched before
+// the reply starts. Those that do not fit in memory follow one at a time, and a failure among them
+// closes the connection.
+Status RunMultiGet(RedisSession& session, RedisArguments keys) {
+  RETURN_IF_ERROR(ValidateKeys(keys));
+  std::vector<Result<ValueReply>> values;
+  while (values.size() < keys.size()) {
+    const size_t count = std::min(keys.size() - values.size(), kMaxConcurrentGetCount);
+    const Status status = FetchValues(session.gateway, keys.subspan(values.size(), count), values);
+    if (status.GetCode() == StatusCode::kOverloaded) break;
+    RETURN_IF_ERROR(status);
+  }
+  session.reply.WriteArrayHeader(keys.size());
+  for (size_t index = 0; index < keys.size() && !session.is_closing; ++index) {
+    const Status status = index < values.size()
+                              ? WriteValue(session, keys[index], std::move(values[index]))
+                              : RunGet(session, keys.subspan(index, 1));
+    session.is_closing |= !status.IsOk();
+  }
+  return {};
+}
+
+constexpr auto kCommands = std::to_array<RedisCommand>({
+    {"GET", 1, 1, Role::kRead, RunGet},
+    {"GETRANGE", 3, 3, Role::kRead, RunGetRange},
+    {"MGET", 1, kMaxArgumentCount, Role::kRead, RunMultiGet},
+});
+
+}  // namespace
+
+std::span<const RedisCommand> GetValueCommands() { return kCommands; }
+
+}  // namespace stripecache
