@@ -158,8 +158,9 @@ void ClusterDriver::StartChanges() {
     RegisterHolders(driver.GetConfiguration());
   }
   for (GroupDriver& driver : drivers_) {
-    if (driver.UpdateChunkSources(find_owner))
-      environment_.CountEvent("controller.dead_source_removed");
+    if (!driver.UpdateChunkSources(find_owner)) continue;
+    environment_.CountEvent("controller.dead_source_removed");
+    RegisterHolders(driver.GetConfiguration());
   }
   scheduler_.UpdatePlan();
   for (const RegisteredNode& node : registry_.GetNodes()) {
@@ -180,6 +181,8 @@ void ClusterDriver::AdvanceGroup(GroupIndex group, bool must_await_failed_member
   };
   while (driver.AdvanceChange(is_exempt, std::bind_front(&NodeRegistry::IsProvenDead, &registry_),
                               std::bind_front(&NodeRegistry::FindChunkOwner, &registry_))) {
+    // A step can name the new owner of a dead source's chunks before anything is published.
+    RegisterHolders(driver.GetConfiguration());
     if (driver.IsPublishable()) {
       publisher_.PublishConfiguration(driver.GetConfiguration());
     } else {

@@ -55,6 +55,7 @@ Node::Node(Environment& environment, NodeOptions options, const Predecessor& pre
   if (components_->handover.IsReload()) {
     ByteReader reader(std::string_view(predecessor.snapshot).substr(sizeof(IncarnationId)));
     const bool is_valid = configurations.RestoreSnapshot(reader) &&
+                          components_->membership.RestoreSnapshot(reader) &&
                           components_->leases.RestoreSnapshot(reader) &&
                           components_->accesses.RestoreSnapshot(reader);
     CHECK(is_valid, "the snapshot does not have handover format {}", kHandoverFormat);
@@ -96,6 +97,7 @@ std::string Node::EncodeSnapshot() const {
   ByteWriter writer;
   writer.WriteFields(components_->self.incarnation);
   components_->membership.GetConfigurations().WriteSnapshot(writer);
+  components_->membership.WriteSnapshot(writer);
   components_->leases.WriteSnapshot(writer);
   components_->accesses.WriteSnapshot(writer);
   return writer.TakeBytes();

@@ -38,6 +38,10 @@ class MembershipService {
   void ReportReleasableSources(GroupIndex group, const Epoch& epoch,
                                std::vector<IncarnationId> sources);
 
+  // A controller with an empty store fetches the map from the node with the highest version.
+  void WriteSnapshot(ByteWriter& writer) const { writer.WriteFields(map_version_); }
+  bool RestoreSnapshot(ByteReader& reader) { return reader.ReadFields(map_version_); }
+
  private:
   SelfReport BuildReport() const;
   const Address& GetControllerAddress() const;
