@@ -7,10 +7,11 @@ namespace stripecache {
 namespace {
 
 // A step delays requests by up to 1 ms, so steps are rare unless memory is needed or free bytes
-// exceed 1/kMaxFreeBytesDivisor of the allocated bytes.
+// exceed half of what P5 allows, within these fractions of the allocated bytes.
 constexpr Duration kStepInterval = 20ms;
 constexpr Duration kRemovalStepInterval = 4ms;
 constexpr Duration kUrgentStepInterval = 250us;
+constexpr uint64_t kMinFreeBytesDivisor = 100;
 constexpr uint64_t kMaxFreeBytesDivisor = 32;
 // Pinned chunks may have defeated a compaction, and would defeat an immediate repetition.
 constexpr Duration kMinCompactionInterval = 10ms;
@@ -45,8 +46,10 @@ void Compactor::ScheduleStep() {
   // The holes of the regions that are being emptied take no chunk, and a full node has no others.
   const bool is_full = usage.committed_bytes + pool_.GetRequiredFreeBytes() > budget_.GetLimit();
   const uint64_t free_bytes = usage.committed_bytes - usage.allocated_bytes + dropped_chunk_bytes_;
-  const bool is_urgent = is_full || pool_.IsCompactionUrgent() ||
-                         free_bytes > usage.allocated_bytes / kMaxFreeBytesDivisor;
+  const uint64_t max_free_bytes =
+      std::clamp(budget_.GetOverheadAllowance() / 2, usage.allocated_bytes / kMinFreeBytesDivisor,
+                 usage.allocated_bytes / kMaxFreeBytesDivisor);
+  const bool is_urgent = is_full || pool_.IsCompactionUrgent() || free_bytes > max_free_bytes;
   const Duration interval =
       dropped_groups_.empty() && discarding_groups_.empty() ? kStepInterval : kRemovalStepInterval;
   timer_ =

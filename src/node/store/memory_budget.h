@@ -33,13 +33,13 @@ class MemoryBudget {
   // Whether the next uploads would not fit, even after a compaction.
   bool LacksFreeMemory() const;
 
+  // What P5 leaves for optional uses of memory, after the chunks, the rows and the process.
+  uint64_t GetOverheadAllowance() const;
   // The shares of GetOverheadAllowance for hot replicas and for superseded chunks.
   uint64_t GetReplicaLimit() const;
   uint64_t GetGraceLimit() const;
 
  private:
-  // What P5 leaves for optional uses of memory, after the chunks, the rows and the process.
-  uint64_t GetOverheadAllowance() const;
   // What eviction, or the end of a rebalancing, can free.
   uint64_t GetObjectBytes() const;
   // Of uploads, pending chunks, hot replicas and the pins of freed chunks.
