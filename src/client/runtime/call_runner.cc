@@ -45,20 +45,19 @@ Result<std::shared_ptr<CallRunner>> CallRunner::Create(ClientOptions options) {
     return MakeError(StatusCode::kInvalidArgument, "timeout of {:g} s is not positive",
                      ToSeconds(options.timeout));
   }
-  ASSIGN_OR_RETURN(std::vector<Address> seeds, ResolveAddressList(options.address));
-  std::sort(seeds.begin(), seeds.end());
+  ASSIGN_OR_RETURN(std::vector<ResolvedName> seed_names, ResolveNameList(options.address));
   ASSIGN_OR_RETURN(const ClientTuning tuning, ParseClientTuning(options.tuning));
   ASSIGN_OR_RETURN(Credentials credentials, Credentials::LoadForClient(options.token_file));
   std::shared_ptr<CallRunner> runner(
-      new CallRunner(std::move(options), std::move(seeds), tuning, std::move(credentials)));
+      new CallRunner(std::move(options), std::move(seed_names), tuning, std::move(credentials)));
   RETURN_IF_ERROR(runner->GetProcessState().GetStatus());
   return runner;
 }
 
-CallRunner::CallRunner(ClientOptions options, std::vector<Address> seeds, ClientTuning tuning,
-                       Credentials credentials)
+CallRunner::CallRunner(ClientOptions options, std::vector<ResolvedName> seed_names,
+                       ClientTuning tuning, Credentials credentials)
     : options_(std::move(options)),
-      seeds_(std::move(seeds)),
+      seed_names_(std::move(seed_names)),
       tuning_(tuning),
       credentials_(std::move(credentials)) {}
 
@@ -98,11 +97,14 @@ Result<std::unique_ptr<CallRunner::ProcessState>> CallRunner::CreateProcessState
                                         .use_transfer_threads = tuning_.use_transfer_threads}));
     entry.runtime = runtime = std::make_shared<ClientRuntime>(std::move(loop));
   }
+  std::vector<Address> seeds = ListAddresses(seed_names_);
+  std::sort(seeds.begin(), seeds.end());
   std::erase_if(entry.states_by_seeds, [](const auto& other) { return other.second.expired(); });
-  std::shared_ptr<ClientState> state = entry.states_by_seeds[seeds_].lock();
+  std::shared_ptr<ClientState> state = entry.states_by_seeds[seeds].lock();
   if (state == nullptr) {
-    entry.states_by_seeds[seeds_] = state =
-        AttachState(std::make_unique<ClientState>(seeds_, options_.timeout, tuning_), runtime);
+    entry.states_by_seeds[seeds] = state =
+        AttachState(std::make_unique<ClientState>(seeds, options_.timeout, tuning_), runtime);
+    state->map_refresher.SetSeedNames(seed_names_);
   }
   return std::make_unique<ProcessState>(ProcessState{std::move(runtime), std::move(state)});
 }

@@ -62,14 +62,14 @@ class CallRunner {
   template <typename OperationType>
   struct OperationCall;
 
-  CallRunner(ClientOptions options, std::vector<Address> seeds, ClientTuning tuning,
+  CallRunner(ClientOptions options, std::vector<ResolvedName> seed_names, ClientTuning tuning,
              Credentials credentials);
 
   Result<const ProcessState*> GetProcessState();
   Result<std::unique_ptr<ProcessState>> CreateProcessState() const;
 
   const ClientOptions options_;
-  const std::vector<Address> seeds_;  // Sorted.
+  const std::vector<ResolvedName> seed_names_;
   const ClientTuning tuning_;
   const Credentials credentials_;
   // Owned. A forked child leaks its parent's, whose locks other threads may have held.

@@ -10,7 +10,9 @@
 #include "client/runtime/admission_queue.h"
 #include "client/runtime/buffer_pool.h"
 #include "client/runtime/cluster_view.h"
+#include "client/runtime/map_refresher.h"
 #include "client/runtime/node_health.h"
+#include "client/runtime/outage_monitor.h"
 #include "client/runtime/tuning.h"
 #include "net/environment.h"
 
@@ -35,6 +37,8 @@ struct ClientState {
   // Bounds the requests that wait in connections, where their time counts toward the timeout.
   AdmissionQueue read_admission{1024};
   std::weak_ptr<ClientRuntime> runtime;  // Empty in the simulator.
+  MapRefresher map_refresher;
+  OutageMonitor outages;
 };
 
 // Both referents must outlive the operations that use the context.

@@ -102,4 +102,9 @@ void ClientRuntime::WakeBackgroundThread() {
   if (StartBackgroundThread().IsOk()) wakeup_->Signal();
 }
 
+std::shared_ptr<void> RetainLoop(const std::weak_ptr<ClientRuntime>& runtime) {
+  const std::shared_ptr<ClientRuntime> locked = runtime.lock();
+  return locked ? locked->RetainLoop() : nullptr;
+}
+
 }  // namespace stripecache

@@ -51,4 +51,7 @@ class ClientRuntime : public std::enable_shared_from_this<ClientRuntime> {
   std::shared_ptr<Wakeup> wakeup_;  // Null until the background thread starts.
 };
 
+// Returns null if `runtime` is empty.
+std::shared_ptr<void> RetainLoop(const std::weak_ptr<ClientRuntime>& runtime);
+
 }  // namespace stripecache

@@ -7,23 +7,15 @@
 
 namespace stripecache {
 
-std::optional<ClusterParameters> ClusterView::GetParameters() const {
-  const std::lock_guard lock(mutex_);
-  return parameters_;
-}
+std::optional<ClusterParameters> ClusterView::GetParameters() const { return parameters_; }
 
-FeatureLevel ClusterView::GetFeatureLevel() const {
-  const std::lock_guard lock(mutex_);
-  return feature_level_;
-}
+FeatureLevel ClusterView::GetFeatureLevel() const { return feature_level_; }
 
 ConfigurationPointer ClusterView::GetConfiguration(GroupIndex group) const {
-  const std::lock_guard lock(mutex_);
   return groups_[group];
 }
 
 std::string ClusterView::GetNodeId(const Member& member) const {
-  const std::lock_guard lock(mutex_);
   for (const NodeInfo& node : nodes_) {
     if (node.member == member) return node.node_id;
   }
@@ -32,7 +24,6 @@ std::string ClusterView::GetNodeId(const Member& member) const {
 
 std::vector<Address> ClusterView::SampleMapSources(uint64_t random) const {
   constexpr size_t kNodeCount = 4;
-  const std::lock_guard lock(mutex_);
   std::vector<Address> sources = controllers_;
   for (size_t index = 0; index < std::min(kNodeCount, nodes_.size()); ++index) {
     sources.push_back(nodes_[(random + index) % nodes_.size()].member.address);
@@ -40,39 +31,41 @@ std::vector<Address> ClusterView::SampleMapSources(uint64_t random) const {
   return sources;
 }
 
-Status ClusterView::MergeMap(ClusterMap map, std::optional<GroupIndex> failing_group) {
-  const std::lock_guard lock(mutex_);
+Result<bool> ClusterView::MergeMap(ClusterMap map,
+                                   const std::map<GroupIndex, Epoch>& failing_epochs) {
   if (parameters_ && *parameters_ != map.parameters) {
-    return {StatusCode::kNotMember, "the address belongs to another cluster"};
+    return Status(StatusCode::kNotMember, "the address belongs to another cluster");
   }
-  AdoptMap(std::move(map), failing_group);
-  return {};
+  return AdoptMap(std::move(map), failing_epochs);
 }
 
 void ClusterView::ReplaceCluster(ClusterId previous_cluster_id, ClusterMap map) {
-  const std::lock_guard lock(mutex_);
   if (parameters_ && parameters_->cluster_id == previous_cluster_id) {
-    AdoptMap(std::move(map), std::nullopt);
+    AdoptMap(std::move(map), {});
   }
 }
 
-void ClusterView::AdoptMap(ClusterMap map, std::optional<GroupIndex> failing_group) {
+bool ClusterView::AdoptMap(ClusterMap map, const std::map<GroupIndex, Epoch>& failing_epochs) {
   const bool is_new_cluster = std::exchange(parameters_, map.parameters) != map.parameters;
   feature_level_ = is_new_cluster ? map.feature_level : std::max(feature_level_, map.feature_level);
   controllers_ = std::move(map.controllers);
   nodes_ = std::move(map.nodes);
   groups_.resize(std::max(groups_.size(), map.groups.size()));
+  bool has_changed = false;
   for (GroupConfiguration& configuration : map.groups) {
     ConfigurationPointer& known = groups_[configuration.group];
+    const auto failing = failing_epochs.find(configuration.group);
     if (is_new_cluster || known->epoch < configuration.epoch ||
-        (configuration.group == failing_group && *known != configuration)) {
+        (failing != failing_epochs.end() && failing->second == known->epoch &&
+         *known != configuration)) {
       known = std::make_shared<GroupConfiguration>(std::move(configuration));
+      has_changed = true;
     }
   }
+  return has_changed;
 }
 
 ConfigurationPointer ClusterView::MergeConfiguration(GroupConfiguration configuration) {
-  const std::lock_guard lock(mutex_);
   if (!IsValidConfiguration(configuration) || configuration.group >= groups_.size()) return nullptr;
   ConfigurationPointer& known = groups_[configuration.group];
   if (known->epoch == configuration.epoch) return known;

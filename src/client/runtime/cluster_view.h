@@ -1,8 +1,8 @@
 // A client's copy of the cluster map.
 #pragma once
 
+#include <map>
 #include <memory>
-#include <mutex>
 #include <optional>
 #include <string>
 #include <vector>
@@ -13,7 +13,7 @@ namespace stripecache {
 
 using ConfigurationPointer = std::shared_ptr<const GroupConfiguration>;
 
-// Thread-safe. An outdated view is safe, because members reject or correct an old epoch.
+// An outdated view is safe, because members reject or correct an old epoch.
 class ClusterView {
  public:
   // Returns nothing until the first MergeMap.
@@ -23,13 +23,14 @@ class ClusterView {
   ConfigurationPointer GetConfiguration(GroupIndex group) const;
   // Returns the address of `member` if the map does not list its incarnation.
   std::string GetNodeId(const Member& member) const;
+  const std::vector<Address>& GetControllers() const { return controllers_; }
   // Returns the controllers and a few nodes that `random` selects, or nothing without a map.
   std::vector<Address> SampleMapSources(uint64_t random) const;
 
   // Fails if `map` belongs to another cluster than the view.
-  // Adopts the newer configurations, and that of `failing_group` even if it is older: the only node
-  // that had the known epoch may have died.
-  Status MergeMap(ClusterMap map, std::optional<GroupIndex> failing_group = std::nullopt);
+  // Adopts the newer configurations, and even an older one in place of one of `failing_epochs`: the
+  // only node that had that epoch may have died. Returns whether a configuration changed.
+  Result<bool> MergeMap(ClusterMap map, const std::map<GroupIndex, Epoch>& failing_epochs = {});
   // Moves the view to the cluster of `map`, unless it has already left `previous_cluster_id`. The
   // previous group indexes stay valid, and the new members reject the operations in progress.
   void ReplaceCluster(ClusterId previous_cluster_id, ClusterMap map);
@@ -37,10 +38,8 @@ class ClusterView {
   ConfigurationPointer MergeConfiguration(GroupConfiguration configuration);
 
  private:
-  // Requires mutex_.
-  void AdoptMap(ClusterMap map, std::optional<GroupIndex> failing_group);
+  bool AdoptMap(ClusterMap map, const std::map<GroupIndex, Epoch>& failing_epochs);
 
-  mutable std::mutex mutex_;  // Guards all members.
   std::optional<ClusterParameters> parameters_;
   FeatureLevel feature_level_ = FeatureLevel::kLevel1;
   std::vector<Address> controllers_;

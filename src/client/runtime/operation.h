@@ -3,8 +3,8 @@
 
 #include <algorithm>
 #include <functional>
+#include <memory>
 #include <optional>
-#include <set>
 #include <string>
 #include <utility>
 #include <vector>
@@ -18,12 +18,19 @@ namespace stripecache {
 // never repeated: that would discard a slow reply, and the transport reports a lost one.
 inline constexpr Duration kRefreshInterval = 250ms;
 
-// Delays that double from 1 ms to 128 ms.
+inline constexpr Duration kMaxRetryDelay = 128ms;
+inline constexpr Duration kNoTimeout = Duration::max();
+
+// Delays that double from 1 ms.
 class Backoff {
  public:
-  Duration GetNextDelay() { return std::exchange(delay_, std::min<Duration>(2 * delay_, 128ms)); }
+  Backoff() = default;
+  explicit Backoff(Duration max_delay) : max_delay_(max_delay) {}
+
+  Duration GetNextDelay() { return std::exchange(delay_, std::min(2 * delay_, max_delay_)); }
 
  private:
+  Duration max_delay_ = kMaxRetryDelay;
   Duration delay_ = 1ms;
 };
 
@@ -52,13 +59,17 @@ class OperationBase {
   // Learns from a failed call: a newer configuration, a suspect, and the cause for a timeout.
   void RecordFailure(const Address& address, ResponseBase& response);
   // Restarts the timeout.
-  void RecordProgress() { last_progress_time_ = environment_.GetTime(); }
+  void RecordProgress() {
+    last_progress_time_ = environment_.GetTime();
+    has_progress_ = true;
+  }
+  virtual Duration GetMaxRetryDelay() const { return kMaxRetryDelay; }
 
  protected:
   // Fetches the map if the client has none, and then calls StartRequests.
   void StartWithMap();
   virtual void StartRequests() = 0;
-  // Returns a number that changes whenever payload bytes move.
+  // Returns a number that rises whenever payload bytes move.
   virtual uint64_t GetTransferredBytes() const { return 0; }
   void MarkDone();
 
@@ -69,14 +80,12 @@ class OperationBase {
 
  private:
   void CheckProgress();
-  std::vector<Address> ListMapSources();
-  void FetchMap();
-  // `tried_epoch` is last_epoch_ at the time of the map request.
-  void HandleMap(const Address& address, const Epoch& tried_epoch,
-                 Response<GetMapRequest> response);
-  // Moves the client to the cluster of `map`, unless a map source still serves the present one.
-  void StartClusterReplacement(ClusterMap map);
+  void StartProgressTimer(Duration delay);
+  // Returns true if the group has had no quorum for a whole timeout, counting earlier calls.
+  bool CheckOutage(TimePoint now);
+  void AbortAtTimeout(bool is_known_outage);
 
+  bool has_progress_ = false;
   bool has_started_requests_ = false;
   bool is_cluster_replaced_ = false;
   bool is_done_ = false;
@@ -85,16 +94,9 @@ class OperationBase {
   uint64_t transferred_bytes_ = 0;
   std::string last_failure_;
   Handle progress_timer_;
-  std::vector<Handle> map_calls_;
-  TimePoint last_map_request_time_;
-  bool is_map_pending_ = false;
-  std::vector<Address> untried_map_sources_;
-  std::set<Address> failed_sources_;
+  std::shared_ptr<MapRefresher::Waiter> map_waiter_;
   std::optional<GroupIndex> last_group_;  // These two are those of the latest request.
   Epoch last_epoch_;
-  Status authentication_failure_;
-  std::vector<Handle> replacement_calls_;
-  Handle replacement_timer_;
 };
 
 // OutcomeType is Status or a Result.

@@ -71,10 +71,14 @@ class QuorumCall {
   QuorumCall(const QuorumCall&) = delete;
   QuorumCall& operator=(const QuorumCall&) = delete;
 
+  // Returns how long the latest reply took, without the retries before it.
+  Duration GetReplyTime() const { return reply_time_; }
+
  private:
   struct Voter {
     Member member;
     std::optional<Vote> vote = Vote::kRetry;  // Absent while a request is pending.
+    TimePoint request_time;
     Handle call;
   };
 
@@ -97,6 +101,7 @@ class QuorumCall {
     for (Voter& voter : voters_) {
       if (voter.vote != Vote::kRetry) continue;
       voter.vote.reset();
+      voter.request_time = context_.environment.GetTime();
       request_.header = owner_.MakeHeader(*configuration_, voter.member);
       voter.call = StartCall(
           context_.environment, voter.member.address, request_,
@@ -108,6 +113,7 @@ class QuorumCall {
 
   void HandleResponse(Voter& voter, Response<Request>& response) {
     if (owner_.IsDone()) return;
+    reply_time_ = context_.environment.GetTime() - voter.request_time;
     voter.vote = get_vote_(response);
     if (!response.status.IsOk()) owner_.RecordFailure(voter.member.address, response);
     if (voter.vote == Vote::kAccept) {
@@ -147,7 +153,8 @@ class QuorumCall {
   ConfigurationPointer configuration_;
   std::vector<Voter> voters_;
   Replies replies_;
-  Backoff backoff_;
+  Duration reply_time_{0};
+  Backoff backoff_{owner_.GetMaxRetryDelay()};
   bool is_retry_scheduled_ = false;
   Handle timer_;
 };

@@ -115,7 +115,7 @@ void WriteOperation::ReserveVersion(bool is_second_round) {
 void WriteOperation::HandleReservation(const std::vector<ReserveReply>& replies,
                                        bool is_second_round) {
   if (!is_second_round) {
-    state_.hedge_policy.RecordReplyTime(environment_.GetTime() - reserve_time_);
+    state_.hedge_policy.RecordReplyTime(reservation_->GetReplyTime());
     Version highest_clock;
     for (const ReserveReply& reply : replies) {
       highest_clock = std::max(highest_clock, reply.previous_clock);

@@ -1,0 +1,184 @@
+#include "client/runtime/map_refresher.h"
+
+#include <algorithm>
+
+#include "client/runtime/client_context.h"
+#include "client/runtime/client_runtime.h"
+
+namespace stripecache {
+namespace {
+
+constexpr Duration kMinInterval = 50ms;
+constexpr Duration kMaxInterval = 1s;
+constexpr Duration kFeatureLevelPollInterval = 1min;
+constexpr size_t kMaxCallCount = 16;
+// How long the client's cluster has to answer after a seed has served another cluster.
+constexpr Duration kClusterReplacementDelay = 1s;
+
+}  // namespace
+
+std::string DescribeFailure(const Address& address, const Status& status) {
+  const std::string address_text = FormatAddress(address);
+  if (status.GetMessage().find(address_text) != std::string::npos) return status.GetMessage();
+  return fmt::format("{}: {}", address_text, status.GetMessage());
+}
+
+void MapRefresher::AwaitFirstMap(const ClientContext& context,
+                                 const std::shared_ptr<Waiter>& waiter) {
+  while (!waiters_.empty() && waiters_.back().expired()) waiters_.pop_back();
+  waiters_.push_back(waiter);
+  if (waiters_.size() > 1) return;
+  untried_sources_.clear();
+  failed_sources_.clear();
+  authentication_failure_ = {};
+  calls_.clear();
+  unanswered_count_ = 0;
+  FetchMap(context);
+}
+
+void MapRefresher::RequestRefresh(const ClientContext& context) {
+  const Duration elapsed = context.environment.GetTime() - last_event_time_;
+  if (elapsed > 4 * kMaxInterval) unchanged_count_ = 0;
+  Duration interval = kMinInterval * (1 << std::min(unchanged_count_, 5));
+  // Without a map nothing else uses the link, so a silent seed delays the next one only briefly.
+  if (context.state.view.GetParameters() || untried_sources_.empty()) {
+    interval += unanswered_count_ * kMaxInterval / 4;
+  }
+  interval = std::min({interval, kMaxInterval, context.timeout / 4});
+  if (elapsed >= std::max(interval, std::min(2 * fetch_duration_, context.timeout / 4))) {
+    FetchMap(context);
+  }
+}
+
+void MapRefresher::CheckForRecovery(const ClientContext& context) {
+  const TimePoint now = context.environment.GetTime();
+  if (now - recovery_check_time_ < std::max(kMinInterval, 2 * fetch_duration_)) return;
+  recovery_check_time_ = now;
+  for (const Address& controller : context.state.view.GetControllers()) {
+    FetchMapFrom(context, controller);
+  }
+}
+
+bool MapRefresher::MayHaveChangedSince(TimePoint time) const {
+  const TimePoint recent_time = time - 2 * kMaxInterval;
+  return last_change_time_ >= recent_time ||
+         (last_map_request_time_ >= recent_time && last_map_request_time_ < time - kMinInterval);
+}
+
+void MapRefresher::PollFeatureLevel(const ClientContext& context) {
+  if (context.state.view.GetFeatureLevel() < kMaxFeatureLevel &&
+      context.environment.GetTime() - last_event_time_ >= kFeatureLevelPollInterval) {
+    FetchMap(context);
+  }
+}
+
+std::vector<Address> MapRefresher::GetSeeds(const ClientContext& context) const {
+  return seed_names_ ? seed_names_->GetAddresses() : context.state.seeds;
+}
+
+std::vector<Address> MapRefresher::ListSources(const ClientContext& context) const {
+  auto sources = context.state.view.SampleMapSources(context.environment.GetRandom());
+  std::ranges::copy(GetSeeds(context), std::back_inserter(sources));
+  return sources;
+}
+
+void MapRefresher::FetchMap(const ClientContext& context) {
+  Environment& environment = context.environment;
+  if (untried_sources_.empty()) untried_sources_ = ListSources(context);
+  std::swap(untried_sources_[environment.GetRandom() % untried_sources_.size()],
+            untried_sources_.back());
+  const auto unsuspected =
+      std::find_if(untried_sources_.rbegin(), untried_sources_.rend(), [&](const Address& address) {
+        return !context.state.health.IsSuspected(environment, address);
+      });
+  if (unsuspected != untried_sources_.rend()) std::swap(*unsuspected, untried_sources_.back());
+  const Address source = untried_sources_.back();
+  untried_sources_.pop_back();
+  last_event_time_ = environment.GetTime();
+  ++unanswered_count_;
+  FetchMapFrom(context, source);
+}
+
+void MapRefresher::FetchMapFrom(const ClientContext& context, const Address& source) {
+  Environment& environment = context.environment;
+  environment.CountEvent("client.map_fetch");
+  if (calls_.size() == kMaxCallCount) calls_.pop_front();
+  // A stale map may replace only a configuration that had failed before the request.
+  calls_.push_back(
+      StartCall(environment, source, GetMapRequest(),
+                [this, context, source, failing_epochs = failing_epochs_,
+                 start_time = environment.GetTime()](Response<GetMapRequest> response) {
+                  last_event_time_ = context.environment.GetTime();
+                  if (response.status.IsOk()) fetch_duration_ = last_event_time_ - start_time;
+                  HandleMap(context, source, failing_epochs, std::move(response));
+                }));
+}
+
+void MapRefresher::HandleMap(const ClientContext& context, const Address& source,
+                             const FailingEpochs& failing_epochs,
+                             Response<GetMapRequest> response) {
+  unanswered_count_ = std::max(unanswered_count_ - 1, 0);
+  if (!response.status.IsOk()) return HandleFailure(context, source, response.status);
+  ClusterView& view = context.state.view;
+  // The seeds define the user's cluster. Any other address may have been reused by a foreign one.
+  if (!replacement_ && view.GetParameters() && view.GetParameters() != response.reply.parameters &&
+      std::ranges::count(GetSeeds(context), source) > 0) {
+    StartClusterReplacement(context, response.reply);
+  }
+  const Result<bool> has_changed = view.MergeMap(std::move(response.reply), failing_epochs);
+  if (!has_changed.IsOk()) return HandleFailure(context, source, has_changed.GetStatus());
+  if (*has_changed) last_change_time_ = last_event_time_;
+  unchanged_count_ = *has_changed ? 0 : unchanged_count_ + 1;
+  unanswered_count_ = 0;
+  failing_epochs_.clear();
+  last_failure_.clear();
+  NotifyWaiters({});
+}
+
+void MapRefresher::HandleFailure(const ClientContext& context, const Address& source,
+                                 const Status& status) {
+  last_failure_ = DescribeFailure(source, status);
+  const StatusCode code = status.GetCode();
+  if (code == StatusCode::kUnauthenticated) authentication_failure_ = {code, last_failure_};
+  // A wrong address or token fails at once. A seed that is still starting gets the whole timeout.
+  if (!waiters_.empty() && code != StatusCode::kNotReady && code != StatusCode::kOverloaded) {
+    failed_sources_.insert(source);
+  }
+  if (!untried_sources_.empty()) return FetchMap(context);
+  if (std::ranges::all_of(GetSeeds(context),
+                          [this](const Address& seed) { return failed_sources_.contains(seed); })) {
+    NotifyWaiters(
+        authentication_failure_.IsOk()
+            ? MakeError(StatusCode::kUnavailable, "no seed address is reachable: {}", last_failure_)
+            : authentication_failure_);
+  }
+}
+
+void MapRefresher::NotifyWaiters(const Status& status) {
+  for (const std::weak_ptr<Waiter>& weak_waiter : std::exchange(waiters_, {})) {
+    if (const auto waiter = weak_waiter.lock()) (*waiter)(status);
+  }
+}
+
+void MapRefresher::StartClusterReplacement(const ClientContext& context, ClusterMap map) {
+  const ClusterParameters parameters = *context.state.view.GetParameters();
+  replacement_ = Replacement{.loop_retention = RetainLoop(context.state.runtime)};
+  for (const Address& source : ListSources(context)) {
+    replacement_->handles.push_back(
+        StartCall(context.environment, source, GetMapRequest(),
+                  [this, parameters](const Response<GetMapRequest>& response) {
+                    if (response.status.IsOk() && response.reply.parameters == parameters) {
+                      replacement_.reset();
+                    }
+                  }));
+  }
+  replacement_->handles.push_back(context.environment.StartTimer(
+      std::min(kClusterReplacementDelay, context.timeout / 4),
+      [this, context, parameters, map = std::move(map)] {
+        context.environment.CountEvent("client.cluster_replaced");
+        context.state.view.ReplaceCluster(parameters.cluster_id, map);
+        replacement_.reset();
+      }));
+}
+
+}  // namespace stripecache

@@ -1,0 +1,83 @@
+// Fetches the cluster map for all operations of a client.
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "net/name_resolver.h"
+#include "protocol/data_messages.h"
+
+namespace stripecache {
+
+struct ClientContext;
+
+// A map is large, so on a slow link frequent fetches would cause the delays that trigger them. The
+// refresher therefore waits for a pending fetch, and backs off while fetches bring nothing new.
+class MapRefresher {
+ public:
+  using Waiter = std::function<void(const Status&)>;
+
+  // Replaces ClientState::seeds by the current addresses of `names`.
+  void SetSeedNames(std::vector<ResolvedName> names) { seed_names_.emplace(std::move(names)); }
+
+  // Runs `waiter`, if it still exists, when the first map arrives or every seed has failed.
+  void AwaitFirstMap(const ClientContext& context, const std::shared_ptr<Waiter>& waiter);
+  // Fetches the map unless a fetch is pending or recent. Call repeatedly while it may be outdated.
+  void RequestRefresh(const ClientContext& context);
+  // Lets the next map replace this configuration even with an older one.
+  void ReportFailingEpoch(GroupIndex group, const Epoch& epoch) { failing_epochs_[group] = epoch; }
+  // Fetches the map about once a minute while its feature level can still rise.
+  void PollFeatureLevel(const ClientContext& context);
+  // Asks the controllers at once, because an outage can end with entirely new members.
+  void CheckForRecovery(const ClientContext& context);
+  // Returns true if maps changed around `time`, or came shortly before it but not yet after it.
+  bool MayHaveChangedSince(TimePoint time) const;
+
+  const std::string& GetLastFailure() const { return last_failure_; }
+
+ private:
+  using FailingEpochs = std::map<GroupIndex, Epoch>;
+
+  std::vector<Address> GetSeeds(const ClientContext& context) const;
+  std::vector<Address> ListSources(const ClientContext& context) const;
+  void FetchMap(const ClientContext& context);
+  void FetchMapFrom(const ClientContext& context, const Address& source);
+  void HandleMap(const ClientContext& context, const Address& source,
+                 const FailingEpochs& failing_epochs, Response<GetMapRequest> response);
+  void HandleFailure(const ClientContext& context, const Address& source, const Status& status);
+  void NotifyWaiters(const Status& status);
+  // Moves the client to the cluster of `map`, unless a map source still serves the present one.
+  void StartClusterReplacement(const ClientContext& context, ClusterMap map);
+
+  struct Replacement {
+    std::vector<Handle> handles;
+    std::shared_ptr<void> loop_retention;
+  };
+
+  std::optional<NameResolver> seed_names_;
+  std::vector<std::weak_ptr<Waiter>> waiters_;
+  std::vector<Address> untried_sources_;
+  std::set<Address> failed_sources_;
+  FailingEpochs failing_epochs_;
+  std::deque<Handle> calls_;
+  int unanswered_count_ = 0;         // Consecutive fetches without a response.
+  int unchanged_count_ = 0;          // Consecutive maps without a new configuration.
+  TimePoint last_event_time_;        // Of the latest request or response.
+  TimePoint last_map_request_time_;  // Of the latest fetch that succeeded.
+  TimePoint last_change_time_;
+  TimePoint recovery_check_time_;
+  Duration fetch_duration_{0};
+  std::string last_failure_;
+  Status authentication_failure_;
+  std::optional<Replacement> replacement_;
+};
+
+// Returns the message of `status`, with `address` unless it already names it.
+std::string DescribeFailure(const Address& address, const Status& status);
+
+}  // namespace stripecache

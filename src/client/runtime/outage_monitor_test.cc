@@ -1,0 +1,40 @@
+#include "client/client_test_fixture.h"
+
+namespace stripecache {
+namespace {
+
+using OutageTest = ClientTest;
+
+TEST_F(OutageTest, CallsAfterTheFirstFailQuicklyUntilTheClusterReturns) {
+  const std::string value = StoreValue(kSmallSize);
+  for (SimulatedNode& node : cluster_.GetNodes()) node.process->Pause();
+  SimulatedClient& client_without_map = cluster_.AddClient();
+  for (SimulatedClient* client : {&client_, &client_without_map}) {
+    EXPECT_EQ(ReadValue(*client, value), "unavailable");
+    EXPECT_GE(latency_, 10s);
+    EXPECT_EQ(ReadValue(*client, value), "unavailable");
+    EXPECT_LT(latency_, 100ms);
+  }
+  network_.RunFor(10min);
+  EXPECT_EQ(SetValue("new").GetCode(), StatusCode::kRefused);
+  EXPECT_LT(latency_, 100ms);
+
+  for (SimulatedNode& node : cluster_.GetNodes()) node.process->Resume();
+  EXPECT_EQ(ReadValue(client_, value), "hit");
+  network_.RunFor(1s);
+  network_.GetOptions().min_delay = network_.GetOptions().max_delay = 200ms;
+  EXPECT_EQ(ReadValue(client_without_map, value), "hit");
+}
+
+TEST_F(OutageTest, StalledCallsShareFewMapFetches) {
+  for (size_t position = 0; position < 8; ++position) GetMember(position).Pause();
+  GetMember(8).Crash();
+  const uint64_t initial_count = client_.process.GetCounter("client.map_fetch");
+  std::deque<ReadOperation> reads;
+  for (int count = 0; count < 50; ++count) reads.emplace_back(client_.GetContext(), kKey).Start();
+  network_.RunFor(9s);
+  EXPECT_LT(client_.process.GetCounter("client.map_fetch") - initial_count, 20);
+}
+
+}  // namespace
+}  // namespace stripecache
