@@ -87,6 +87,8 @@ class ReplyChannel {
  public:
   virtual ~ReplyChannel() = default;
   virtual Role GetPeerRole() const = 0;
+  // Returns false once the connection is known to be closed.
+  virtual bool IsConnected() const { return true; }
   // Call at most once.
   virtual void SendReply(OutgoingMessage reply) = 0;
 };

@@ -176,20 +176,31 @@ struct ReserveRequest {
   STRIPECACHE_FIELDS(header, key, version, lease_id, chunk_bytes)
 };
 
+struct UploadReply {
+  bool is_incomplete = false;  // The member lacks other parts of the chunk.
+
+  STRIPECACHE_FIELDS(kAppended, is_incomplete)
+};
+
 // Stores the payload as a pending chunk. Repeating it succeeds. Fails with kFenced, kOverloaded,
 // kCorrupt, or kConflict if the node has another index of the stripe.
 struct UploadRequest {
   static constexpr uint16_t kType = 21;
   static constexpr Role kRole = Role::kWrite;
-  using Reply = EmptyReply;
+  using Reply = UploadReply;
 
   GroupHeader header;
   std::string key;
   Version version;
   ChunkId chunk;
-  std::vector<uint64_t> block_checksums;
+  std::vector<uint64_t> block_checksums;  // Of the payload.
+  // From FeatureLevel::kLevel2, the payload may be any whole blocks of the chunk, or none.
+  uint64_t chunk_bytes = 0;  // 0 means the size of the payload.
+  uint64_t offset = 0;
+  uint32_t attempt = 0;  // A higher one discards the parts of the earlier ones.
 
-  STRIPECACHE_FIELDS(header, key, version, chunk, block_checksums)
+  STRIPECACHE_FIELDS(header, key, version, chunk, block_checksums, kAppended, chunk_bytes, offset,
+                     attempt)
 };
 
 struct CommitReply {

@@ -96,6 +96,7 @@ class Responder {
       : channel_(std::move(channel)), payload_size_(payload_size) {}
 
   Role GetPeerRole() const { return channel_->GetPeerRole(); }
+  bool IsConnected() const { return channel_->IsConnected(); }
   uint64_t GetRequestPayloadSize() const { return payload_size_; }
 
   void SendReply(const typename Request::Reply& reply, Payload payload = {},

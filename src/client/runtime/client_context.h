@@ -1,6 +1,7 @@
 // What the operations of one process share for one cluster.
 #pragma once
 
+#include <algorithm>
 #include <utility>
 #include <vector>
 
@@ -14,6 +15,7 @@
 #include "client/runtime/node_health.h"
 #include "client/runtime/outage_monitor.h"
 #include "client/runtime/tuning.h"
+#include "client/write/upload_scheduler.h"
 #include "net/environment.h"
 
 namespace stripecache {
@@ -33,6 +35,7 @@ struct ClientState {
   HedgePolicy hedge_policy;
   TransferScheduler scheduler{seeds, tuning};
   SharedTransferTable shared_transfers;
+  UploadScheduler uploads{tuning.detect_loopback && std::ranges::all_of(seeds, IsLoopbackAddress)};
   BufferPool buffers;
   // Bounds the requests that wait in connections, where their time counts toward the timeout.
   AdmissionQueue read_admission{1024};

@@ -11,6 +11,7 @@ namespace {
 constexpr Duration kMinInterval = 50ms;
 constexpr Duration kMaxInterval = 1s;
 constexpr Duration kFeatureLevelPollInterval = 1min;
+constexpr Duration kRecoveryCheckInterval = 20ms;
 constexpr size_t kMaxCallCount = 16;
 // How long the client's cluster has to answer after a seed has served another cluster.
 constexpr Duration kClusterReplacementDelay = 1s;
@@ -52,7 +53,7 @@ void MapRefresher::RequestRefresh(const ClientContext& context) {
 
 void MapRefresher::CheckForRecovery(const ClientContext& context) {
   const TimePoint now = context.environment.GetTime();
-  if (now - recovery_check_time_ < std::max(kMinInterval, 2 * fetch_duration_)) return;
+  if (now - recovery_check_time_ < kRecoveryCheckInterval) return;
   recovery_check_time_ = now;
   for (const Address& controller : context.state.view.GetControllers()) {
     FetchMapFrom(context, controller);
@@ -62,7 +63,8 @@ void MapRefresher::CheckForRecovery(const ClientContext& context) {
 bool MapRefresher::MayHaveChangedSince(TimePoint time) const {
   const TimePoint recent_time = time - 2 * kMaxInterval;
   return last_change_time_ >= recent_time ||
-         (last_map_request_time_ >= recent_time && last_map_request_time_ < time - kMinInterval);
+         (last_map_request_time_ >= recent_time &&
+          last_map_request_time_ < time - kRecoveryCheckInterval);
 }
 
 void MapRefresher::PollFeatureLevel(const ClientContext& context) {
@@ -109,7 +111,10 @@ void MapRefresher::FetchMapFrom(const ClientContext& context, const Address& sou
                 [this, context, source, failing_epochs = failing_epochs_,
                  start_time = environment.GetTime()](Response<GetMapRequest> response) {
                   last_event_time_ = context.environment.GetTime();
-                  if (response.status.IsOk()) fetch_duration_ = last_event_time_ - start_time;
+                  if (response.status.IsOk()) {
+                    fetch_duration_ = last_event_time_ - start_time;
+                    last_map_request_time_ = std::max(last_map_request_time_, start_time);
+                  }
                   HandleMap(context, source, failing_epochs, std::move(response));
                 }));
 }

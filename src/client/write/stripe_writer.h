@@ -1,4 +1,4 @@
-// Uploads the chunks of one stripe to distinct members, using spares for slow ones.
+// Encodes one stripe while it uploads the chunks to distinct members, using spares for slow ones.
 #pragma once
 
 #include <atomic>
@@ -10,7 +10,7 @@
 
 #include "client/runtime/idle_timer.h"
 #include "client/runtime/operation.h"
-#include "coding/stripe_codec.h"
+#include "client/write/chunk_upload.h"
 
 namespace stripecache {
 
@@ -23,19 +23,20 @@ class StripeWriter {
     GroupIndex group = 0;
     std::string key;
     Version version;
-    StripeId stripe_id{};
-    std::vector<EncodedChunk> chunks;
+    Stripe stripe;  // Without its checksum.
+    Segments value;
+    Buffer parity_buffer;
     // When the reservation was sent. A member that has sent nothing since then is late.
     TimePoint reserve_time;
-    // Increased as the transport sends chunk bytes.
-    std::shared_ptr<std::atomic<uint64_t>> sent_byte_count;
   };
 
   // `on_done` runs once, never inside the constructor, and may destroy the writer. Its status is
   // OK when every chunk is acknowledged, kFenced if the version is too old, kUnavailable if too few
   // members are reachable for this k, kOverloaded if members stay out of memory, or a member's
   // permanent error.
-  StripeWriter(OperationBase& owner, Upload upload, std::function<void(Status)> on_done);
+  StripeWriter(OperationBase& owner, UploadScheduler::Entry& entry, Upload upload,
+               std::function<void(Status)> on_done);
+  ~StripeWriter() { entry_.SetSender(nullptr); }
 
   // Cancels the uploads, and tells the members to free the chunks. Requires that no commit of the
   // stripe was or will be sent.
@@ -43,6 +44,10 @@ class StripeWriter {
 
   // Returns how many distinct chunks the members hold or could still take.
   int GetUsableMemberCount() const;
+  // Returns a number that grows as bytes are encoded, sent and acknowledged.
+  uint64_t GetProgress() const;
+  // Requires that every chunk is acknowledged.
+  uint64_t ComputeObjectChecksum() const { return encoder_.ComputeObjectChecksum(); }
 
  private:
   struct Target {
@@ -59,8 +64,8 @@ class StripeWriter {
     State state = State::kIdle;
     // Set once the member may hold a chunk. A member accepts only one index of a stripe.
     std::optional<int> chunk_index;
-    TimePoint request_time;
-    Handle call;
+    std::unique_ptr<ChunkUpload> upload;  // In kUploading and kLate.
+    std::optional<Duration> part_delay;   // In kAcknowledged.
   };
 
   void UpdateTargets();
@@ -68,29 +73,49 @@ class StripeWriter {
   // Returns the best idle target for the chunk, or nothing.
   std::optional<size_t> ChooseTarget(int chunk_index) const;
   void AssignChunks();
-  void SendChunk(size_t target_index, int chunk_index);
+  void StartUpload(size_t target_index, int chunk_index);
+  void EncodeNextRows();
+  // Returns whether the rest of the target's chunk should go to this target.
+  bool IsPreferredTarget(const Target& target) const;
+  bool SendNextPart(uint64_t max_bytes);
+  void SendPart(Target& target, uint64_t size_bytes);
   void HandleResponse(Target& target, ResponseBase& response);
+  // Returns the median, once half of the chunks have an acknowledged part.
+  std::optional<Duration> GetTypicalPartDelay() const;
+  bool IsUploadSlow(const ChunkUpload& upload) const;
+  void CheckTarget(Target& target);
   void CheckTargets();
+  void CancelWork();
   void Finish(Status status);
 
   OperationBase& owner_;
   Environment& environment_;
   ClientState& state_;
+  UploadScheduler::Entry& entry_;
   const Upload upload_;
+  const uint64_t chunk_bytes_ = upload_.stripe.GetChunkSize();
+  const bool can_send_parts_ = state_.view.GetFeatureLevel() >= FeatureLevel::kLevel2;
+  // Fixed, so that replacing one failed member does not delay the replacement of the next.
+  const int64_t lateness_factor_ = state_.uploads.GetLatenessFactor();
   const int chunk_count_;
   const TimePoint start_time_;
   std::function<void(Status)> on_done_;
+  StripeEncoder encoder_;
+  uint64_t encoded_bytes_ = 0;  // Of each chunk.
+  Handle encoding_;
   ConfigurationPointer configuration_;
   std::vector<Target> targets_;  // Starts with the key's permutation.
   uint32_t acknowledged_mask_ = 0;
-  std::optional<Duration> median_upload_time_;
-  uint64_t observed_sent_bytes_ = 0;
-  TimePoint send_time_ = start_time_;  // When observed_sent_bytes_ last changed.
+  uint32_t upload_count_ = 0;
+  const std::shared_ptr<std::atomic<uint64_t>> progress_count_ =
+      std::make_shared<std::atomic<uint64_t>>(0);
+  uint64_t observed_progress_ = 0;
+  TimePoint progress_time_ = start_time_;  // When observed_progress_ last changed.
   Status rejection_;
   Status overload_;
   Backoff backoff_;
   TimePoint retry_time_;
-  IdleTimer timer_{environment_, [this] { return *upload_.sent_byte_count + acknowledged_mask_; },
+  IdleTimer timer_{environment_, [this] { return *progress_count_ + acknowledged_mask_; },
                    [this] { CheckTargets(); }};
 };
 

@@ -32,14 +32,11 @@ Status ValidateWrite(const Write& write) {
   return write.value ? ValidateValueSize(GetTotalSize(*write.value)) : Status();
 }
 
-// Bytes that are sent again and again to overloaded members are not progress.
 uint64_t WriteOperation::GetTransferredBytes() const {
   // Waiting for this process's own workers is not a timeout.
   if (compressor_ && write_.codec != Compression::kNone)
     return environment_.GetTime().time_since_epoch().count();
-  if (!writer_) return 0;
-  return std::min<uint64_t>(*sent_byte_count_,
-                            2 * record_.stripe.GetChunkSize() * record_.stripe.GetChunkCount());
+  return (entry_ ? entry_->GetQueueProgress() : 0) + (writer_ ? writer_->GetProgress() : 0);
 }
 
 void WriteOperation::Abort(const Status& cause) {
@@ -80,8 +77,17 @@ void WriteOperation::CompressValue() {
 }
 
 void WriteOperation::StartRequests() {
-  if (write_.codec != Compression::kNone && state_.view.GetFeatureLevel() >= FeatureLevel::kLevel2)
-    return CompressValue();
+  if (!entry_)
+    entry_.emplace(state_.uploads, environment_, write_.value ? GetTotalSize(*write_.value) : 0);
+  const bool needs_compression =
+      write_.codec != Compression::kNone && state_.view.GetFeatureLevel() >= FeatureLevel::kLevel2;
+  entry_->AwaitTurn(needs_compression, [this, needs_compression] {
+    if (IsDone()) return;
+    needs_compression ? CompressValue() : ProposeVersion();
+  });
+}
+
+void WriteOperation::ProposeVersion() {
   group_ = GetGroupIndex(write_.key, parameters_.group_count);
   const int64_t wall_microseconds = environment_.GetWallTime().time_since_epoch() / 1us;
   record_.version = {state_.view.GetConfiguration(group_)->generation,
@@ -116,6 +122,7 @@ void WriteOperation::HandleReservation(const std::vector<ReserveReply>& replies,
                                        bool is_second_round) {
   if (!is_second_round) {
     state_.hedge_policy.RecordReplyTime(reservation_->GetReplyTime());
+    state_.uploads.RecordRoundTrip(reservation_->GetReplyTime());
     Version highest_clock;
     for (const ReserveReply& reply : replies) {
       highest_clock = std::max(highest_clock, reply.previous_clock);
@@ -129,6 +136,7 @@ void WriteOperation::HandleReservation(const std::vector<ReserveReply>& replies,
     }
   }
   RecordProgress();
+  entry_->RecordProgress();
   if (write_.value) return UploadStripe();
   record_.kind = RecordKind::kDeleted;
   CommitRecord();
@@ -158,23 +166,16 @@ void WriteOperation::UploadStripe() {
   Result<Buffer> buffer =
       state_.buffers.AllocateBuffer(stripe.GetChunkSize() * stripe.parity_chunk_count);
   if (!buffer.IsOk()) return Abort(buffer.GetStatus());
-  parity_buffer_ = *std::move(buffer);
-  EncodedStripe encoded =
-      EncodeStripe(stripe.id, *write_.value, stripe.data_chunk_count, stripe.parity_chunk_count,
-                   parity_buffer_.bytes, std::bind_front(&Environment::RunParallel, &environment_));
-  stripe.checksum = encoded.object_checksum;
-  RecordProgress();
-  *sent_byte_count_ = 0;
-  writer_.emplace(*this,
-                  StripeWriter::Upload{group_, write_.key, record_.version, stripe.id,
-                                       std::move(encoded.chunks), reserve_time_, sent_byte_count_},
+  writer_.emplace(*this, *entry_,
+                  StripeWriter::Upload{group_, write_.key, record_.version, stripe, *write_.value,
+                                       *std::move(buffer), reserve_time_},
                   [this](const Status& status) { HandleUpload(status); });
 }
 
 void WriteOperation::HandleUpload(const Status& status) {
   if (status.IsOk()) {
     RecordProgress();
-    state_.hedge_policy.RecordTransfer(record_.stripe.size_bytes);
+    record_.stripe.checksum = writer_->ComputeObjectChecksum();
     record_.kind = RecordKind::kValue;
     record_.time_to_live = write_.options.time_to_live;
     record_.extension = Serialize(RecordExtension{
@@ -212,6 +213,8 @@ void WriteOperation::HandleUpload(const Status& status) {
 
 // A fenced commit is retried: it succeeds if a checkpoint spreads the record from another member.
 void WriteOperation::CommitRecord() {
+  writer_.reset();
+  entry_.reset();
   commit_.emplace(*this, group_, CommitRequest{{}, write_.key, record_},
                   [this](const auto& replies) {
                     if (!replies.IsOk()) return Abort(replies.GetStatus());

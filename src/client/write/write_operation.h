@@ -1,8 +1,6 @@
 // The state machine of set and delete: reserve a version, upload the chunks, commit the record.
 #pragma once
 
-#include <atomic>
-#include <memory>
 #include <optional>
 #include <string>
 
@@ -45,6 +43,7 @@ class WriteOperation final : public Operation<Result<Version>> {
   uint64_t GetTransferredBytes() const override;
 
   void CompressValue();
+  void ProposeVersion();
   void ReserveVersion(bool is_second_round);
   void HandleReservation(const std::vector<ReserveReply>& replies, bool is_second_round);
   int ChooseDataChunkCount(const GroupConfiguration& configuration) const;
@@ -62,9 +61,7 @@ class WriteOperation final : public Operation<Result<Version>> {
   int failed_attempt_count_ = 0;
   std::optional<TimePoint> overload_start_time_;
   int max_chunk_count_ = kMaxChunkCount;  // Lowered by an attempt that found too few members.
-  Buffer parity_buffer_;
-  std::shared_ptr<std::atomic<uint64_t>> sent_byte_count_ =
-      std::make_shared<std::atomic<uint64_t>>(0);
+  std::optional<UploadScheduler::Entry> entry_;
   std::optional<QuorumCall<ReserveRequest>> reservation_;
   std::optional<StripeWriter> writer_;
   std::optional<QuorumCall<CommitRequest>> commit_;

@@ -152,6 +152,7 @@ class SocketReplyChannel final : public ReplyChannel {
       : loop_(loop), connection_(std::move(connection)), call_id_(call_id) {}
 
   Role GetPeerRole() const override { return connection_->GetPeerRole(); }
+  bool IsConnected() const override { return !connection_->HasFailed(); }
   void SendReply(OutgoingMessage reply) override {
     // After the loop is destroyed, every connection has failed.
     if (call_id_ != kNoticeId && !connection_->HasFailed()) {

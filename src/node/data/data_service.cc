@@ -128,18 +128,36 @@ void DataService::HandleReadChunk(const ReadChunkRequest& request,
 PayloadReceiver DataService::HandleUpload(UploadRequest request,
                                           Responder<UploadRequest> responder) {
   if (!context_.groups.AdmitOrReject(request.header, responder)) return {};
-  const auto prepared = PrepareUpload(request, responder.GetRequestPayloadSize());
+  const uint64_t size_bytes = responder.GetRequestPayloadSize();
+  if (request.chunk_bytes == 0) request.chunk_bytes = size_bytes;
+  const auto prepared = PrepareUpload(request, size_bytes);
   if (!prepared.IsOk() || *prepared == nullptr) {
     prepared.IsOk() ? responder.SendReply({}) : responder.SendError(prepared.GetStatus());
     return {};
   }
-  const std::shared_ptr<ChunkBuffer>& buffer = *prepared;
-  buffer->block_checksums = std::move(request.block_checksums);
-  auto sink = std::make_shared<ChunkSink>(request.chunk, buffer->segments, buffer->block_checksums,
-                                          /*offset=*/0, buffer);
-  auto registration = uploads_.RegisterUpload(request.header.group, request.version);
-  auto on_complete = [this, request = std::move(request), responder = std::move(responder), buffer,
-                      sink, registration](const Status& transfer_status) {
+  using enum PartialChunk::BlockState;
+  const std::shared_ptr<PartialChunk>& chunk = *prepared;
+  const size_t first_block = request.offset / kBlockBytes;
+  const auto blocks = std::span(chunk->blocks).subspan(first_block, GetBlockCount(size_bytes));
+  if (std::ranges::count(blocks, kMissing) < std::ssize(blocks)) {
+    std::ranges::count(blocks, kVerified) == std::ssize(blocks)
+        ? responder.SendReply({.is_incomplete = true})
+        : responder.SendError({StatusCode::kNotReady, "another copy of the part is arriving"});
+    return {};
+  }
+  std::ranges::fill(blocks, kReceiving);
+  std::ranges::copy(request.block_checksums, chunk->buffer->block_checksums.data() + first_block);
+  std::function<void()> on_progress;
+  if (size_bytes < request.chunk_bytes) {
+    partial_chunks_.KeepChunk(chunk, responder);
+    on_progress = [this, id = request.chunk.stripe_id] { partial_chunks_.RestartTimeout(id); };
+  }
+  auto sink = std::make_shared<ChunkSink>(
+      request.chunk, SliceSegments(chunk->buffer->segments, request.offset, size_bytes),
+      std::move(request.block_checksums), request.offset, chunk->buffer);
+  auto on_complete = [this, request = std::move(request), responder = std::move(responder), chunk,
+                      blocks, sink](const Status& transfer_status) {
+    std::ranges::fill(blocks, transfer_status.IsOk() && sink->IsComplete() ? kVerified : kMissing);
     if (!transfer_status.IsOk()) {
       context_.environment.CountEvent("data.upload_interrupted");
       return responder.SendError(transfer_status);
@@ -150,18 +168,29 @@ PayloadReceiver DataService::HandleUpload(UploadRequest request,
                                            "the uploaded block at offset {} has a wrong checksum",
                                            sink->GetVerifiedOffset()));
     }
+    if (std::ranges::count(chunk->blocks, kVerified) < std::ssize(chunk->blocks)) {
+      return responder.SendReply({.is_incomplete = true});
+    }
+    partial_chunks_.RemoveChunk(request.chunk.stripe_id);
     // The epoch and the fence may have changed during the transfer.
     if (!context_.groups.AdmitOrReject(request.header, responder)) return;
-    const Status status = StoreUpload(request, buffer);
+    const Status status = StoreUpload(request, chunk->buffer);
     status.IsOk() ? responder.SendReply({}) : responder.SendError(status);
   };
-  return {sink, std::move(on_complete)};
+  return {sink, std::move(on_complete), std::move(on_progress)};
 }
 
-Result<std::shared_ptr<ChunkBuffer>> DataService::PrepareUpload(const UploadRequest& request,
-                                                                uint64_t size_bytes) {
+Result<std::shared_ptr<PartialChunk>> DataService::PrepareUpload(const UploadRequest& request,
+                                                                 uint64_t size_bytes) {
   RETURN_IF_ERROR(context_.groups.ValidateKey(request.header.group, request.key));
-  RETURN_IF_ERROR(ValidateValueSize(size_bytes));
+  RETURN_IF_ERROR(ValidateValueSize(request.chunk_bytes));
+  if (request.offset % kBlockBytes != 0 || request.offset > request.chunk_bytes ||
+      size_bytes > request.chunk_bytes - request.offset ||
+      (size_bytes % kBlockBytes != 0 && request.offset + size_bytes != request.chunk_bytes)) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "{} bytes at offset {} are not whole blocks of a chunk of {} bytes",
+                     size_bytes, request.offset, request.chunk_bytes);
+  }
   if (request.chunk.index >= kMaxChunkCount) {
     return MakeError(StatusCode::kInvalidArgument, "chunk index {} is not below {}",
                      request.chunk.index, kMaxChunkCount);
@@ -173,9 +202,16 @@ Result<std::shared_ptr<ChunkBuffer>> DataService::PrepareUpload(const UploadRequ
   RETURN_IF_ERROR(CheckFence(request.header.group, request.version));
   ASSIGN_OR_RETURN(const bool is_stored,
                    context_.store.HasChunk(request.header.group, request.key, request.chunk));
-  if (is_stored) return std::shared_ptr<ChunkBuffer>();
+  if (is_stored) return std::shared_ptr<PartialChunk>();
+  ASSIGN_OR_RETURN(auto chunk, partial_chunks_.FindChunk(request));
+  if (chunk != nullptr) return chunk;
   uploads_.ReleaseAdmission(request.version.writer_id);
-  return context_.store.AllocateChunk(size_bytes);
+  ASSIGN_OR_RETURN(auto buffer, context_.store.AllocateChunk(request.chunk_bytes));
+  const size_t block_count = GetBlockCount(request.chunk_bytes);
+  buffer->block_checksums.resize(block_count);
+  return std::make_shared<PartialChunk>(
+      PartialChunk{request, std::move(buffer), std::vector<PartialChunk::BlockState>(block_count),
+                   uploads_.RegisterUpload(request.header.group, request.version)});
 }
 
 Status DataService::StoreUpload(const UploadRequest& request,
@@ -214,6 +250,7 @@ Result<CommitReply> DataService::HandleCommit(const CommitRequest& request) {
   const GroupIndex group = request.header.group;
   RETURN_IF_ERROR(context_.groups.ValidateKey(group, request.key));
   uploads_.ReleaseAdmission(request.record.version.writer_id);
+  partial_chunks_.RemoveChunk(request.record.stripe.id);
   leases_.HandleCommit(request);
   if (!IsStoredAtOrAbove(context_.store.GetRecord(group, request.key), request.record.version)) {
     RETURN_IF_ERROR(CheckFence(group, request.record.version));
@@ -241,6 +278,7 @@ Result<EmptyReply> DataService::HandleAbandon(const AbandonNotice& notice) {
       record.IsValue() && record.stripe.id == notice.stripe_id) {
     return Status(StatusCode::kInvalidArgument, "a committed stripe cannot be abandoned");
   }
+  partial_chunks_.CloseStripe(notice.stripe_id);
   for (const ChunkInfo& chunk : context_.store.GetChunks(notice.group, notice.key)) {
     // Repair may rely on a fenced chunk, so a late notice leaves that to the checkpoint.
     if (chunk.id.stripe_id == notice.stripe_id &&

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "node/data/absence_service.h"
+#include "node/data/partial_chunk_table.h"
 #include "node/data/reader_table.h"
 #include "node/data/version_validator.h"
 #include "node/hot_replicas/replica_cache.h"
@@ -38,8 +39,8 @@ class DataService {
                        const Responder<ReadChunkRequest>& responder);
   PayloadReceiver HandleUpload(UploadRequest request, Responder<UploadRequest> responder);
   // Returns null if the chunk is already stored.
-  Result<std::shared_ptr<ChunkBuffer>> PrepareUpload(const UploadRequest& request,
-                                                     uint64_t size_bytes);
+  Result<std::shared_ptr<PartialChunk>> PrepareUpload(const UploadRequest& request,
+                                                      uint64_t size_bytes);
   Status StoreUpload(const UploadRequest& request, const std::shared_ptr<ChunkBuffer>& buffer);
   Status CheckFence(GroupIndex group, const Version& version);
 
@@ -59,6 +60,7 @@ class DataService {
   VersionValidator versions_{context_};
   ReplicaCache replica_cache_{context_};
   ReplicaRouter replica_router_{context_, replica_cache_};
+  PartialChunkTable partial_chunks_{context_.environment};
   ReadCounts read_counts_{};
   TimePoint next_verification_time_;
 };

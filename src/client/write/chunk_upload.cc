@@ -1,0 +1,67 @@
+#include "client/write/chunk_upload.h"
+
+namespace stripecache {
+
+ChunkUpload::ChunkUpload(const ClientContext& context, UploadScheduler::Entry& entry,
+                         const Address& address, UploadRequest request, const EncodedChunk& chunk,
+                         std::function<void(ResponseBase&)> on_done)
+    : environment_(context.environment),
+      scheduler_(context.state.uploads),
+      entry_(entry),
+      address_(address),
+      request_(std::move(request)),
+      chunk_(chunk),
+      on_done_(std::move(on_done)) {
+  entry_.RequestGrants();
+}
+
+void ChunkUpload::SendPart(const GroupHeader& header, uint64_t size_bytes,
+                           const std::shared_ptr<std::atomic<uint64_t>>& progress_count) {
+  last_request_time_ = environment_.GetTime();
+  const auto checksums = std::span(chunk_.block_checksums)
+                             .subspan(request_.offset / kBlockBytes, GetBlockCount(size_bytes));
+  request_.header = header;
+  request_.block_checksums.assign(checksums.begin(), checksums.end());
+  const auto part = parts_.emplace(parts_.end(), entry_, size_bytes, *last_request_time_);
+  part->call = StartCall(environment_, address_, request_,
+                         [this, part, progress_count](Response<UploadRequest> response) {
+                           if (response.status.IsOk()) *progress_count += part->size_bytes;
+                           HandleResponse(part, response);
+                         },
+                         {.segments = SliceSegments(chunk_.bytes, request_.offset, size_bytes),
+                          .zero_copy_reference_count = std::make_shared<std::atomic<uint32_t>>(0),
+                          .sent_byte_count = progress_count});
+  request_.offset += size_bytes;
+}
+
+void ChunkUpload::HandleResponse(std::list<Part>::iterator part,
+                                 Response<UploadRequest>& response) {
+  if (response.status.IsOk() && part->size_bytes > 0) {
+    const TimePoint now = environment_.GetTime();
+    scheduler_.RecordAcknowledgement(part->size_bytes, part->request_time, now);
+    entry_.RecordProgress();
+    acknowledged_bytes_ += part->size_bytes;
+    part_delay_ = now - part->request_time;
+  }
+  parts_.erase(part);
+  entry_.RequestGrants();
+  if (response.status.IsOk() && response.reply.is_incomplete) {
+    if (HasUnsentPart() || !parts_.empty()) return;
+    response.status = {StatusCode::kNotReady,
+                       "the member has discarded earlier parts of the chunk"};
+  }
+  std::exchange(on_done_, nullptr)(response);
+}
+
+void ChunkUpload::ReleaseOverdueParts(Duration margin) {
+  const TimePoint cutoff = environment_.GetTime() - 2 * scheduler_.GetLatestDelay() - margin;
+  for (Part& part : parts_) {
+    if (part.request_time <= cutoff) part.grant.Release();
+  }
+}
+
+std::optional<TimePoint> ChunkUpload::GetWaitStartTime() const {
+  return parts_.empty() ? std::nullopt : std::optional(parts_.front().request_time);
+}
+
+}  // namespace stripecache

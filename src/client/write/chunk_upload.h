@@ -1,0 +1,67 @@
+// Sends one chunk to one member, in parts.
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <list>
+#include <memory>
+#include <optional>
+
+#include "client/runtime/client_context.h"
+#include "coding/stripe_codec.h"
+
+namespace stripecache {
+
+// Destruction cancels the parts in flight.
+class ChunkUpload {
+ public:
+  // `request` lacks only the header and the fields of a part. `on_done` runs as a callback when the
+  // member has stored the chunk or a part has failed, and must destroy the upload.
+  ChunkUpload(const ClientContext& context, UploadScheduler::Entry& entry, const Address& address,
+              UploadRequest request, const EncodedChunk& chunk,
+              std::function<void(ResponseBase&)> on_done);
+
+  // Sends the next `size_bytes`. A part of 0 bytes keeps the upload open on the member.
+  void SendPart(const GroupHeader& header, uint64_t size_bytes,
+                const std::shared_ptr<std::atomic<uint64_t>>& progress_count);
+  // Frees the window of the parts that are `margin` older than twice the latest delay.
+  void ReleaseOverdueParts(Duration margin);
+
+  uint64_t GetSentBytes() const { return request_.offset; }
+  uint64_t GetAcknowledgedBytes() const { return acknowledged_bytes_; }
+  bool HasUnsentPart() const {
+    return !last_request_time_ || GetSentBytes() < request_.chunk_bytes;
+  }
+  std::optional<TimePoint> GetLastRequestTime() const { return last_request_time_; }
+  // Returns when the oldest unacknowledged part was sent.
+  std::optional<TimePoint> GetWaitStartTime() const;
+  // Returns how long the latest acknowledged part took.
+  std::optional<Duration> GetPartDelay() const { return part_delay_; }
+
+ private:
+  struct Part {
+    Part(UploadScheduler::Entry& entry, uint64_t size_bytes, TimePoint request_time)
+        : size_bytes(size_bytes), request_time(request_time), grant(entry, size_bytes) {}
+
+    uint64_t size_bytes;
+    TimePoint request_time;
+    UploadScheduler::Grant grant;
+    Handle call;
+  };
+
+  void HandleResponse(std::list<Part>::iterator part, Response<UploadRequest>& response);
+
+  Environment& environment_;
+  UploadScheduler& scheduler_;
+  UploadScheduler::Entry& entry_;
+  const Address address_;
+  UploadRequest request_;
+  const EncodedChunk& chunk_;
+  std::function<void(ResponseBase&)> on_done_;
+  std::list<Part> parts_;
+  uint64_t acknowledged_bytes_ = 0;
+  std::optional<TimePoint> last_request_time_;
+  std::optional<Duration> part_delay_;
+};
+
+}  // namespace stripecache

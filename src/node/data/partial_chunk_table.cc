@@ -1,0 +1,64 @@
+#include "node/data/partial_chunk_table.h"
+
+namespace stripecache {
+namespace {
+
+// Counting checks keeps a pause of this process from looking like a stall of the writers.
+constexpr Duration kCheckInterval = 1s;
+constexpr int kMaxIdleCheckCount = 10;
+constexpr size_t kMaxEntryCountForClosing = 4096;
+
+}  // namespace
+
+Result<std::shared_ptr<PartialChunk>> PartialChunkTable::FindChunk(const UploadRequest& request) {
+  const auto entry = entries_.find(request.chunk.stripe_id);
+  if (entry == entries_.end()) return std::shared_ptr<PartialChunk>();
+  if (const std::shared_ptr<PartialChunk>& chunk = entry->second.chunk) {
+    const UploadRequest& first = chunk->first_request;
+    if (request.attempt > first.attempt) {
+      entries_.erase(entry);
+      return std::shared_ptr<PartialChunk>();
+    }
+    const auto get_identity = [](const UploadRequest& part) {
+      return std::tie(part.key, part.version, part.chunk, part.chunk_bytes, part.attempt);
+    };
+    if (get_identity(request) == get_identity(first)) return chunk;
+  }
+  return Status(StatusCode::kConflict, "the part does not belong to an upload in progress");
+}
+
+void PartialChunkTable::KeepChunk(std::shared_ptr<PartialChunk> chunk,
+                                  const Responder<UploadRequest>& sender) {
+  const StripeId stripe_id = chunk->first_request.chunk.stripe_id;
+  SetEntry(stripe_id, {std::move(chunk), sender});
+}
+
+void PartialChunkTable::RestartTimeout(StripeId stripe_id) {
+  const auto entry = entries_.find(stripe_id);
+  if (entry != entries_.end()) entry->second.idle_check_count = 0;
+}
+
+void PartialChunkTable::CloseStripe(StripeId stripe_id) {
+  RemoveChunk(stripe_id);
+  if (entries_.size() < kMaxEntryCountForClosing) SetEntry(stripe_id, {});
+}
+
+void PartialChunkTable::SetEntry(StripeId stripe_id, Entry entry) {
+  if (entries_.empty()) ScheduleCheck();
+  entries_[stripe_id] = std::move(entry);
+}
+
+void PartialChunkTable::ScheduleCheck() {
+  timer_ = environment_.StartTimer(kCheckInterval, [this] {
+    for (auto position = entries_.begin(); position != entries_.end();) {
+      Entry& entry = position->second;
+      const bool is_expired = ++entry.idle_check_count > kMaxIdleCheckCount ||
+                              (entry.sender && !entry.sender->IsConnected());
+      if (is_expired && entry.chunk) environment_.CountEvent("data.partial_chunk_expired");
+      position = is_expired ? entries_.erase(position) : std::next(position);
+    }
+    if (!entries_.empty()) ScheduleCheck();
+  });
+}
+
+}  // namespace stripecache

@@ -1,0 +1,54 @@
+// The chunks of which a node has received only some parts.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "protocol/data_messages.h"
+#include "storage/chunk_buffer.h"
+
+namespace stripecache {
+
+// One attempt to upload a chunk. At most one part at a time writes a block, and none once the block
+// is verified, so a repeated part cannot damage a stored chunk.
+struct PartialChunk {
+  enum class BlockState : uint8_t { kMissing, kReceiving, kVerified };
+
+  UploadRequest first_request;
+  std::shared_ptr<ChunkBuffer> buffer;
+  std::vector<BlockState> blocks;
+  std::shared_ptr<const void> registration;  // With the UploadTracker.
+};
+
+// An entry ends when its chunk is complete, or when its writer disconnects or stops sending.
+class PartialChunkTable {
+ public:
+  explicit PartialChunkTable(Environment& environment) : environment_(environment) {}
+
+  // Returns null if `request` starts an attempt. Fails with kConflict if it belongs to an earlier
+  // attempt or a closed stripe, or contradicts the earlier parts.
+  Result<std::shared_ptr<PartialChunk>> FindChunk(const UploadRequest& request);
+  // Adds `chunk`, or restarts its timeout.
+  void KeepChunk(std::shared_ptr<PartialChunk> chunk, const Responder<UploadRequest>& sender);
+  void RestartTimeout(StripeId stripe_id);
+  void RemoveChunk(StripeId stripe_id) { entries_.erase(stripe_id); }
+  // Like RemoveChunk, and also rejects the parts that are still on their way.
+  void CloseStripe(StripeId stripe_id);
+
+ private:
+  struct Entry {
+    std::shared_ptr<PartialChunk> chunk;  // Null for a closed stripe.
+    std::optional<Responder<UploadRequest>> sender;
+    int idle_check_count = 0;
+  };
+
+  void SetEntry(StripeId stripe_id, Entry entry);
+  void ScheduleCheck();
+
+  Environment& environment_;
+  std::map<StripeId, Entry> entries_;
+  Handle timer_;
+};
+
+}  // namespace stripecache
