@@ -62,6 +62,14 @@ struct ChunkSelection {
 // What the reader will request of the value.
 enum class ReadAccess : uint8_t { kNone, kWholeValue, kRanges };
 
+// The highest feature level that the sender of a request implements.
+struct SenderLevel {
+  FeatureLevel level = FeatureLevel::kLevel1;
+
+  void WriteTo(ByteWriter& writer) const { writer.WriteFields(kMaxFeatureLevel); }
+  bool ReadFrom(ByteReader& reader) { return reader.ReadFields(level); }
+};
+
 struct ReadReply {
   // Present if the member answered in a newer epoch than the request's.
   std::optional<GroupConfiguration> newer_configuration;
@@ -93,8 +101,9 @@ struct ReadRequest {
   // The selected holders together attach this much, rounded up to a block. The first release
   // ignores it, and attaches whole chunks.
   uint64_t prefix_bytes = UINT64_MAX;
+  SenderLevel sender;
 
-  STRIPECACHE_FIELDS(header, key, selection, kAppended, access, prefix_bytes)
+  STRIPECACHE_FIELDS(header, key, selection, kAppended, access, prefix_bytes, sender)
 
   ReadAccess GetAccess() const { return selection ? ReadAccess::kWholeValue : access; }
 

@@ -14,14 +14,15 @@ struct GetOperation::Allocation {
 
 ObjectInfo DescribeObject(const Record& record) {
   RecordExtension extension = ParseRecordExtension(record.extension);
-  return {.size_bytes = record.stripe.size_bytes,
+  return {.size_bytes = GetValueSize(record),
           .version = FormatVersion(record.version),
           .data_chunk_count = record.stripe.data_chunk_count,
           .parity_chunk_count = record.stripe.parity_chunk_count,
           .content_type = std::move(extension.content_type),
           .creation_time = WallTime(extension.creation_time),
           .time_to_live = record.time_to_live,
-          .recompute_cost = extension.recompute_cost};
+          .recompute_cost = extension.recompute_cost,
+          .stored_size_bytes = record.stripe.size_bytes};
 }
 
 GetOperation::GetOperation(ClientContext context, std::string key, ReadOptions options)
@@ -31,8 +32,7 @@ GetOperation::GetOperation(ClientContext context, std::string key, PooledBuffer)
     : GetOperation(context, std::move(key), ReadOptions()) {
   options_.allocate_buffer = [this](const Record& record) -> Result<MutableByteSpan> {
     pooled_buffer_ = {};
-    ASSIGN_OR_RETURN(pooled_buffer_,
-                     context_.state.buffers.AllocateBuffer(record.stripe.size_bytes));
+    ASSIGN_OR_RETURN(pooled_buffer_, context_.state.buffers.AllocateBuffer(GetValueSize(record)));
     return pooled_buffer_.bytes;
   };
 }

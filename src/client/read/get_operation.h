@@ -4,7 +4,7 @@
 #include <optional>
 #include <string>
 
-#include "client/read/read_operation.h"
+#include "client/read/value_read_operation.h"
 #include "client/runtime/composite_operation.h"
 #include "stripecache/client.h"
 
@@ -46,7 +46,7 @@ class GetOperation final : public CompositeOperation<Result<Value>> {
   Handle suspension_timer_;
   Buffer pooled_buffer_;
   std::optional<AdmissionQueue::Ticket> ticket_;
-  std::optional<ReadOperation> read_;
+  std::optional<ValueReadOperation> read_;
 };
 
 }  // namespace stripecache

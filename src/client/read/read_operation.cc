@@ -22,6 +22,13 @@ ChunkSelection ChooseExtraChunks(const ReceiveWindow& window) {
 
 }  // namespace
 
+Status ValidateBufferSize(ByteSpan buffer, uint64_t value_bytes) {
+  if (buffer.size() >= value_bytes) return {};
+  return MakeError(StatusCode::kInvalidArgument,
+                   "buffer of {} bytes is too short: the value requires {} bytes", buffer.size(),
+                   value_bytes);
+}
+
 uint64_t ReadOperation::GetTransferredBytes() const {
   if (transfer_) return transfer_->GetProgress();
   return sharing_ ? sharing_->GetLeaderProgress() : 0;
@@ -161,11 +168,7 @@ Result<std::vector<ValueRange>> ReadOperation::GetDestinations(const Record& rec
     return ranges;
   }
   ASSIGN_OR_RETURN(const MutableByteSpan buffer, options_.allocate_buffer(record));
-  if (buffer.size() < size_bytes) {
-    return MakeError(StatusCode::kInvalidArgument,
-                     "buffer of {} bytes is too short: the value requires {} bytes", buffer.size(),
-                     size_bytes);
-  }
+  RETURN_IF_ERROR(ValidateBufferSize(buffer, size_bytes));
   return std::vector<ValueRange>{{0, buffer.first(size_bytes)}};
 }
 

@@ -40,6 +40,9 @@ struct ReadOptions {
   uint64_t max_prefix_bytes = UINT64_MAX;
 };
 
+// Fails with kInvalidArgument, naming the required size.
+Status ValidateBufferSize(ByteSpan buffer, uint64_t value_bytes);
+
 // A line of steps: RecordQuorum selects the version, and StripeTransfer plans, requests and decodes
 // its blocks. They overlap, so the transfer follows the highest version so far. Only a shortage of
 // chunks leads back: to a newer version, or to LossDetector.

@@ -5,6 +5,7 @@
 #include <utility>
 #include <vector>
 
+#include "client/read/block_index_cache.h"
 #include "client/read/hedge_policy.h"
 #include "client/read/shared_transfer.h"
 #include "client/read/transfer_scheduler.h"
@@ -37,6 +38,7 @@ struct ClientState {
   SharedTransferTable shared_transfers;
   UploadScheduler uploads{tuning.detect_loopback && std::ranges::all_of(seeds, IsLoopbackAddress)};
   BufferPool buffers;
+  BlockIndexCache block_indexes;
   // Bounds the requests that wait in connections, where their time counts toward the timeout.
   AdmissionQueue read_admission{1024};
   std::weak_ptr<ClientRuntime> runtime;  // Empty in the simulator.

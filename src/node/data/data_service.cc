@@ -69,6 +69,11 @@ void DataService::HandleRead(const ReadRequest& request, const Responder<ReadReq
     reply.held_chunks.push_back(chunk.id);
   }
   if (groups.IsVoter(group)) reply.record = context_.store.GetRecord(group, request.key);
+  if (request.sender.level < FeatureLevel::kLevel2 && reply.record && IsCompressed(*reply.record)) {
+    return responder.SendError(
+        {StatusCode::kInvalidArgument,
+         "the value is compressed; upgrade this client to release 0.2.0 or later"});
+  }
   Payload payload;
   if (reply.record && request.GetAccess() != ReadAccess::kNone) {
     const KeyPosition position =

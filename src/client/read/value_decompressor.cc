@@ -1,0 +1,127 @@
+#include "client/read/value_decompressor.h"
+
+#include <cstring>
+
+#include "compression/block_codec.h"
+
+namespace stripecache {
+
+ValueDecompressor::ValueDecompressor(Environment& environment, Buffer stored, uint64_t value_bytes,
+                                     const std::vector<ValueRange>& ranges)
+    : environment_(environment),
+      stored_(std::move(stored)),
+      value_bytes_(value_bytes),
+      blocks_(BlockIndex::GetBlockCount(value_bytes)) {
+  for (auto [offset, destination] : ranges) {
+    while (!destination.empty() && offset < value_bytes) {
+      const uint64_t block_offset = offset % kCompressionBlockBytes;
+      const uint64_t size = std::min(
+          {destination.size(), kCompressionBlockBytes - block_offset, value_bytes - offset});
+      Block& block = blocks_[offset / kCompressionBlockBytes];
+      if (block.outputs.empty()) ++remaining_block_count_;
+      block.outputs.push_back({block_offset, destination.first(size)});
+      destination = destination.subspan(size);
+      offset += size;
+    }
+  }
+}
+
+MutableByteSpan ValueDecompressor::GetIndexBuffer() const {
+  return stored_.bytes.first(
+      std::min(stored_.bytes.size(), BlockIndex::GetEncodedSize(value_bytes_)));
+}
+
+Result<std::vector<ValueRange>> ValueDecompressor::ListStoredRanges() const {
+  RETURN_IF_ERROR(index_.GetStatus());
+  std::vector<ValueRange> ranges;
+  for (size_t block = 0; block < blocks_.size(); ++block) {
+    if (blocks_[block].outputs.empty()) continue;
+    const uint64_t offset = index_->GetOffset(block);
+    while (block < blocks_.size() && !blocks_[block].outputs.empty()) ++block;
+    ranges.push_back({offset, stored_.bytes.subspan(offset, index_->GetOffset(block) - offset)});
+  }
+  return ranges;
+}
+
+void ValueDecompressor::AddStoredBytes(uint64_t offset, uint64_t size) {
+  const uint64_t index_bytes = GetIndexBuffer().size();
+  uncounted_ranges_.emplace_back(std::max(offset, index_bytes), offset + size);
+  if (offset < index_bytes) {
+    missing_index_bytes_ -= std::min(size, index_bytes - offset);
+    if (missing_index_bytes_ == 0) index_ = BlockIndex::Parse(stored_.bytes, value_bytes_);
+  }
+  if (!index_.IsOk()) return;
+  for (const auto& [start, end] : uncounted_ranges_) CountBlockBytes(start, end);
+  uncounted_ranges_.clear();
+}
+
+void ValueDecompressor::CountBlockBytes(uint64_t offset, uint64_t end) {
+  for (size_t block_index = index_->FindBlock(offset); offset < end; ++block_index) {
+    Block& block = blocks_[block_index];
+    const uint64_t size = std::min(end, index_->GetOffset(block_index + 1)) - offset;
+    block.arrived_bytes += size;
+    offset += size;
+    if (block.outputs.empty() || block.arrived_bytes < index_->GetSize(block_index)) continue;
+    if (ready_blocks_.empty())
+      start_timer_ = environment_.StartTimer(0s, [this] { StartReadyBlocks(); });
+    ready_blocks_.push_back(block_index);
+  }
+}
+
+void ValueDecompressor::StartReadyBlocks() {
+  const size_t block_count = ready_blocks_.size();
+  // A handoff to a worker takes as long as one block.
+  if (remaining_block_count_ == 1) {
+    DecompressBlock(ready_blocks_.front());
+    remaining_block_count_ = 0;
+    return ReportCompletion();
+  }
+  const auto job = jobs_.emplace(jobs_.end());
+  *job = environment_.StartTasks(
+      block_count,
+      [this, blocks = std::exchange(ready_blocks_, {})](size_t index) {
+        DecompressBlock(blocks[index]);
+      },
+      [this, job, block_count] {
+        remaining_block_count_ -= block_count;
+        jobs_.erase(job);
+        ReportCompletion();
+      });
+}
+
+void ValueDecompressor::DecompressBlock(size_t block_index) {
+  const auto& outputs = blocks_[block_index].outputs;
+  const size_t size =
+      std::min(kCompressionBlockBytes, value_bytes_ - block_index * kCompressionBlockBytes);
+  MutableByteSpan block = outputs.front().destination;
+  std::vector<std::byte> buffer(block.size() == size ? 0 : size);
+  if (!buffer.empty()) block = buffer;
+  if (!BlockDecoder().DecodeBlock(
+          stored_.bytes.subspan(index_->GetOffset(block_index), index_->GetSize(block_index)),
+          block)) {
+    corrupt_block_ = block_index;
+    return;
+  }
+  for (const auto& [offset, destination] : outputs) {
+    if (destination.data() != block.data())
+      std::memcpy(destination.data(), &block[offset], destination.size());
+  }
+}
+
+void ValueDecompressor::FinishValue(std::function<void(Status)> on_done) {
+  on_done_ = std::move(on_done);
+  ReportCompletion();
+}
+
+void ValueDecompressor::ReportCompletion() {
+  if (!on_done_ || (index_.IsOk() && remaining_block_count_ > 0)) return;
+  Status status = index_.GetStatus();
+  if (corrupt_block_ != SIZE_MAX) {
+    status = MakeError(StatusCode::kCorrupt,
+                       "block {} of the compressed value is invalid or has the wrong size",
+                       corrupt_block_.load());
+  }
+  std::exchange(on_done_, nullptr)(std::move(status));
+}
+
+}  // namespace stripecache

@@ -1,0 +1,83 @@
+#include "client/read/value_read_operation.h"
+
+namespace stripecache {
+
+void ValueReadOperation::StartSteps() {
+  ReadOptions options = options_;
+  if (options.allocate_buffer)
+    options.allocate_buffer = [this](const Record& record) { return AllocateStoredBuffer(record); };
+  if (options.select_ranges)
+    options.select_ranges = [this](const Record& record) { return SelectStoredRanges(record); };
+  options.on_range_final = [this](uint64_t offset, uint64_t size) {
+    if (decompressor_) decompressor_->AddStoredBytes(offset, size);
+  };
+  read_.emplace(context_, key_, std::move(options));
+  read_->Start([this](Result<ReadOutcome> outcome) { HandleOutcome(std::move(outcome)); });
+}
+
+void ValueReadOperation::RetryAllocation() {
+  if (read_) read_->RetryAllocation();
+}
+
+Result<MutableByteSpan> ValueReadOperation::AllocateStoredBuffer(const Record& record) {
+  decompressor_.reset();
+  ASSIGN_OR_RETURN(const MutableByteSpan buffer, options_.allocate_buffer(record));
+  if (!IsCompressed(record)) return buffer;
+  RETURN_IF_ERROR(ValidateBufferSize(buffer, GetValueSize(record)));
+  RETURN_IF_ERROR(CreateDecompressor(record, {{0, buffer}}));
+  return decompressor_->GetStoredBuffer();
+}
+
+Result<std::vector<ValueRange>> ValueReadOperation::SelectStoredRanges(const Record& record) {
+  decompressor_.reset();
+  is_reading_index_ = false;
+  ASSIGN_OR_RETURN(std::vector<ValueRange> ranges, options_.select_ranges(record));
+  if (!IsCompressed(record)) return ranges;
+  RETURN_IF_ERROR(CreateDecompressor(record, ranges));
+  const MutableByteSpan index_buffer = decompressor_->GetIndexBuffer();
+  const ByteSpan index = context_.state.block_indexes.FindIndex(record.stripe.id);
+  if (index.size() == index_buffer.size()) {
+    std::ranges::copy(index, index_buffer.begin());
+    decompressor_->AddStoredBytes(0, index.size());
+    return decompressor_->ListStoredRanges();
+  }
+  // After an overwrite between the two reads, one read takes everything, so that overwrites cannot
+  // starve it.
+  is_reading_index_ = !has_read_index_ && !decompressor_->NeedsMostBlocks() &&
+                      record.stripe.size_bytes > kCompressionBlockBytes;
+  return std::vector<ValueRange>{
+      {0, is_reading_index_ ? index_buffer : decompressor_->GetStoredBuffer()}};
+}
+
+Status ValueReadOperation::CreateDecompressor(const Record& record,
+                                              const std::vector<ValueRange>& ranges) {
+  ASSIGN_OR_RETURN(Buffer stored, context_.state.buffers.AllocateBuffer(record.stripe.size_bytes));
+  decompressor_.emplace(context_.environment, std::move(stored), GetValueSize(record), ranges);
+  return {};
+}
+
+void ValueReadOperation::HandleOutcome(Result<ReadOutcome> outcome) {
+  is_cluster_replaced_ = read_->IsClusterReplaced();
+  read_.reset();
+  if (!decompressor_ || !outcome.IsOk() || !outcome->record.IsValue())
+    return FinishRead(std::move(outcome));
+  if (is_reading_index_) {
+    context_.environment.CountEvent("get.block_index_read");
+    context_.state.block_indexes.AddIndex(outcome->record.stripe.id,
+                                          decompressor_->GetIndexBuffer());
+    has_read_index_ = true;
+    return StartSteps();
+  }
+  context_.environment.CountEvent("get.decompressed");
+  decompressor_->FinishValue([this, outcome = std::move(outcome)](const Status& status) {
+    FinishRead(status.IsOk() ? outcome : status);
+  });
+}
+
+void ValueReadOperation::FinishRead(Result<ReadOutcome> outcome) {
+  read_.reset();
+  decompressor_.reset();
+  Finish(std::move(outcome));
+}
+
+}  // namespace stripecache
