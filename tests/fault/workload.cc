@@ -23,8 +23,11 @@ constexpr double kDeleteProbability = 0.01;
 constexpr double kCancelProbability = 0.02;
 constexpr double kBatchProbability = 0.01;
 constexpr int kBatchKeyCount = 4;
+constexpr double kRangeProbability = 0.1;
 constexpr double kTimeToLiveProbability = 0.03;
 constexpr Duration kTimeToLive = 2s;
+constexpr std::array kCompressions = {Compression::kAuto, Compression::kNone, Compression::kLz4,
+                                      Compression::kZstd};
 constexpr std::byte kUnusedByte{0x5a};
 constexpr Duration kProgressInterval = 10s;
 
@@ -79,6 +82,8 @@ class Workload::Worker {
     const uint64_t key_index = key_distribution(random_);
     if (DrawFraction() < kCancelProbability) {
       RunCancelledGet(key_index);
+    } else if (DrawFraction() < kRangeProbability) {
+      RunRangeRead(key_index);
     } else if (DrawFraction() < kBatchProbability) {
       RunBatchedGets(key_distribution);
     } else if ((key_index + 1) % kStableKeyInterval == 0) {
@@ -100,13 +105,12 @@ class Workload::Worker {
   }
 
   void RunSet(uint64_t key_index) {
-    const auto min_bytes = static_cast<double>(options_.min_value_bytes);
-    const auto max_bytes = static_cast<double>(options_.max_value_bytes);
-    value_.resize(static_cast<size_t>(min_bytes * std::pow(max_bytes / min_bytes, DrawFraction())));
+    value_.resize(DrawValueSize());
     RecordedCall call{.type = CallType::kSet, .value_id = random_() | 1};
     FillTestValue(call.value_id, value_);
     call.start_time = GetTime();
-    SetOptions set_options;
+    SetOptions set_options{.content_type = std::to_string(call.value_id),
+                           .compression = kCompressions[random_() % kCompressions.size()]};
     if (DrawFraction() < kTimeToLiveProbability) {
       set_options.time_to_live = kTimeToLive;
       call.earliest_loss_time = call.start_time + kTimeToLive;
@@ -157,6 +161,25 @@ class Workload::Worker {
     std::ranges::fill(get_buffer_, kUnusedByte);
   }
 
+  // The ranges may overlap, and pass the end of the value.
+  void RunRangeRead(uint64_t key_index) {
+    std::vector<std::vector<std::byte>> buffers(1 + random_() % 3);
+    std::vector<ByteRange> ranges;
+    for (std::vector<std::byte>& buffer : buffers) {
+      buffer.resize(random_() % DrawValueSize());
+      ranges.push_back({random_() % DrawValueSize(), buffer});
+    }
+    RecordedCall call{.type = CallType::kGet, .start_time = GetTime()};
+    const Result<ObjectInfo> info = client_.GetRanges(GetKey(options_, key_index), ranges);
+    if (info.IsOk()) {
+      call.value_id = std::stoull(info->content_type);
+      for (const auto& [offset, buffer] : ranges) {
+        if (!MatchesTestValue(call.value_id, info->size_bytes, offset, buffer)) call.value_id = 0;
+      }
+    }
+    RecordCall(key_index, call, info.GetStatus(), /*value_bytes=*/0);
+  }
+
   void RunBatchedGets(std::discrete_distribution<uint64_t>& key_distribution) {
     std::vector<uint64_t> key_indexes;
     std::vector<std::string> keys;
@@ -196,6 +219,11 @@ class Workload::Worker {
   }
 
   Duration GetTime() const { return steady_clock::now() - time_origin_; }
+  size_t DrawValueSize() {
+    const auto min_bytes = static_cast<double>(options_.min_value_bytes);
+    const auto max_bytes = static_cast<double>(options_.max_value_bytes);
+    return static_cast<size_t>(min_bytes * std::pow(max_bytes / min_bytes, DrawFraction()));
+  }
   double DrawFraction() { return std::uniform_real_distribution<>()(random_); }
 
   const WorkloadOptions& options_;

@@ -48,8 +48,8 @@ void FillTestValue(uint64_t value_id, MutableByteSpan value) {
 }
 
 bool MatchesTestValue(uint64_t value_id, uint64_t value_size, uint64_t offset, ByteSpan range) {
-  bool is_equal = offset + range.size() <= value_size;
-  GenerateRange(value_id, value_size, offset, offset + range.size(),
+  bool is_equal = true;
+  GenerateRange(value_id, value_size, offset, std::min(value_size, offset + range.size()),
                 [&](uint64_t batch_offset, ByteSpan bytes) {
                   is_equal &= std::memcmp(range.data() + (batch_offset - offset), bytes.data(),
                                           bytes.size()) == 0;

@@ -66,11 +66,36 @@ void RandomClient::StartRandomCall() {
   }
 }
 
+// The ranges may overlap, and pass the end of the value.
+ReadOptions RandomClient::DrawRanges() {
+  const uint64_t max_bytes = scenario_.max_value_bytes >> network_.DrawInteger(1, 4);
+  const uint64_t range_count = network_.DrawInteger(1, 3);
+  value_.resize(range_count * max_bytes);
+  for (uint64_t index = 0; index < range_count; ++index) {
+    const MutableByteSpan buffer =
+        std::as_writable_bytes(std::span(value_))
+            .subspan(index * max_bytes, network_.DrawInteger(0, max_bytes));
+    ranges_.push_back({network_.DrawInteger(0, max_bytes), buffer});
+  }
+  return {.select_ranges = [this](const Record&) { return ranges_; }};
+}
+
+std::optional<uint64_t> RandomClient::IdentifyValue(const Record& record) const {
+  if (ranges_.empty()) return IdentifyTestValue(AsBytes(value_));
+  const uint64_t value_id = std::stoull(ParseRecordExtension(record.extension).content_type);
+  for (const auto& [offset, buffer] : ranges_) {
+    if (!MatchesTestValue(value_id, GetValueSize(record), offset, buffer)) return std::nullopt;
+  }
+  return value_id;
+}
+
 void RandomClient::StartRead(bool transfers_value) {
   value_.clear();
   chunks_at_start_ = checker_.GetChunkLedger().TakeSnapshot(key_);
-  read_.emplace(client_.GetContext(), key_,
-                transfers_value ? MakeGetOptions(value_) : ReadOptions());
+  ranges_.clear();
+  ReadOptions options;
+  if (transfers_value) options = network_.DrawBoolean(0.25) ? DrawRanges() : MakeGetOptions(value_);
+  read_.emplace(client_.GetContext(), key_, std::move(options));
   read_->Start([=, this](const auto& outcome) { FinishRead(outcome, transfers_value); });
 }
 
@@ -80,7 +105,7 @@ void RandomClient::FinishRead(const Result<ReadOutcome>& outcome, bool transfers
   if (outcome.IsOk()) {
     call_.code = outcome->record.IsValue() ? StatusCode::kOk : StatusCode::kMiss;
     if (outcome->record.IsValue() && transfers_value) {
-      call_.value_id = IdentifyTestValue(AsBytes(value_)).value_or(0);
+      call_.value_id = IdentifyValue(outcome->record).value_or(0);
       if (call_.value_id == 0) {
         checker_.ReportViolation("wrong_answer", "a get returned wrong bytes of " + key_);
       }
@@ -105,6 +130,7 @@ void RandomClient::StartWrite(CallType type, uint64_t lease_id) {
     value_.resize(network_.DrawInteger(kMinTestValueBytes, max_bytes));
     FillTestValue(call_.value_id, std::as_writable_bytes(std::span(value_)));
     write.value.emplace(1, AsBytes(value_));
+    write.options.content_type = std::to_string(call_.value_id);
     if (!is_stable_key_ && network_.DrawBoolean(scenario_.time_to_live_probability)) {
       write.options.time_to_live = network_.DrawDuration(1ms, 4 * scenario_.max_call_interval);
       call_.earliest_loss_time = call_.start_time + *write.options.time_to_live;

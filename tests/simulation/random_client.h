@@ -31,6 +31,8 @@ class RandomClient {
   void BeginCall(int key_index, bool must_succeed);
   void EndCall();
   void StartRandomCall();
+  ReadOptions DrawRanges();
+  std::optional<uint64_t> IdentifyValue(const Record& record) const;
   void StartRead(bool transfers_value);
   void FinishRead(const Result<ReadOutcome>& outcome, bool transfers_value);
   void StartWrite(CallType type, uint64_t lease_id = 0);
@@ -53,6 +55,7 @@ class RandomClient {
   RecordedCall call_;
   bool must_succeed_ = false;
   std::string value_;
+  std::vector<ValueRange> ranges_;  // Of a range read, with their destinations in value_.
   ChunkLedger::Snapshot chunks_at_start_;
   std::optional<LeaseGrant> lease_;
   Duration computation_start_time_{0};
