@@ -22,8 +22,15 @@ FaultInjector::FaultInjector(LocalCluster& cluster, int failed_node_limit, Durat
   const FaultKind kill{"kill", Fault::kKill, Fault::kRestart, 0s, 8s, true};
   const FaultKind long_pause{"long pause", Fault::kPause, Fault::kResume, 5s, 15s, true};
   const FaultKind long_isolation{"long isolation", Fault::kIsolate, Fault::kHeal, 5s, 15s, true};
+  const FaultKind crash{"crash with memory", Fault::kCrash, Fault::kResume, 0s, 1ms, true};
+  const FaultKind crash_in_reload{
+      "crash in a reload", Fault::kReload, Fault::kCrash, 0s, 200ms, true};
+  const FaultKind kill_in_reload{
+      "kill in a reload", Fault::kReload, Fault::kRestart, 0s, 200ms, true};
   const std::vector<std::vector<FaultKind>> kinds_by_thread = {
-      {kill}, {pause, isolation}, {pause, isolation, kill, long_pause, long_isolation}};
+      {kill},
+      {pause, isolation},
+      {pause, isolation, kill, long_pause, long_isolation, crash, crash_in_reload, kill_in_reload}};
 
   const auto start_thread = [this](const std::vector<FaultKind>& kinds) {
     threads_.emplace_back(std::bind_front(&FaultInjector::InjectFaults, this), kinds);
@@ -31,6 +38,7 @@ FaultInjector::FaultInjector(LocalCluster& cluster, int failed_node_limit, Durat
   for (int index = 0; index < failed_node_limit; ++index) {
     start_thread(kinds_by_thread[index % kinds_by_thread.size()]);
   }
+  start_thread({{"reload", Fault::kReload, Fault::kResume, 500ms, 3s}});
   start_thread({{"controller pause", Fault::kPause, Fault::kResume, 1s, 5s, true, true},
                 {"controller isolation", Fault::kIsolate, Fault::kHeal, 1s, 10s, true, true},
                 {"controller kill", Fault::kKill, Fault::kRestart, 0s, 3s, true, true}});

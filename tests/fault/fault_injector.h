@@ -15,7 +15,8 @@
 namespace stripecache {
 
 // At most `failed_node_limit` nodes are failed at a time. A node that was killed, or was silent for
-// long enough to be replaced, counts as failed for `repair_time` more. The controller also fails.
+// long enough to be replaced, counts as failed for `repair_time` more. The controller also fails,
+// and other nodes reload.
 class FaultInjector {
  public:
   FaultInjector(LocalCluster& cluster, int failed_node_limit, Duration repair_time, uint64_t seed);

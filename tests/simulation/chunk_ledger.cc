@@ -35,6 +35,12 @@ std::vector<ChunkLedger::IntactCopy> ChunkLedger::ListCopies(
   const MemberSet members = cluster_.GetLatestConfiguration(group).current;
   std::vector<IntactCopy> copies;
   for (const SimulatedNode& node : cluster_.GetNodes()) {
+    if (const auto entry = retained_chunks_.find(node.member.address);
+        entry != retained_chunks_.end()) {
+      for (const ChunkInfo& chunk : entry->second) {
+        if (chunk.key == key) copies.push_back({chunk.id, node.member});
+      }
+    }
     if (!node.node || &node == excluded_node) continue;
     for (const ChunkInfo& chunk : node.GetStore().GetChunks(group, key)) {
       const auto damage = damage_.find(chunk.id.stripe_id);
@@ -51,6 +57,23 @@ std::vector<ChunkLedger::IntactCopy> ChunkLedger::ListCopies(
 void ChunkLedger::RecordCrash(const SimulatedNode& node) {
   ObserveRepairs();
   for (const ChunkInfo& chunk : ListChunks(node)) {
+    damage_[chunk.id.stripe_id].last_crash_time = cluster_.GetElapsedTime();
+    RecordDestroyedCopy(chunk, &node);
+  }
+}
+
+void ChunkLedger::RecordCrashWithMemory(const SimulatedNode& node) {
+  ObserveRepairs();
+  for (const ChunkInfo& chunk : ListChunks(node)) {
+    damage_[chunk.id.stripe_id].last_crash_time = cluster_.GetElapsedTime();
+    if (node.IsChunkIntact(cluster_.GetGroup(chunk.key), chunk))
+      retained_chunks_[node.member.address].push_back(chunk);
+  }
+  crash_outage_indexes_.push_back(StartOutage({node.member.address}));
+}
+
+void ChunkLedger::RecordMemoryLoss(const SimulatedNode& node) {
+  for (const ChunkInfo& chunk : std::exchange(retained_chunks_[node.member.address], {})) {
     damage_[chunk.id.stripe_id].last_crash_time = cluster_.GetElapsedTime();
     RecordDestroyedCopy(chunk, &node);
   }
@@ -112,6 +135,9 @@ void ChunkLedger::UpdateDamage(StripeId stripe_id, const std::vector<IntactCopy>
 }
 
 void ChunkLedger::ObserveRepairs(bool has_converged) {
+  if (has_converged) {
+    for (const size_t index : std::exchange(crash_outage_indexes_, {})) EndOutage(index);
+  }
   for (auto& [stripe_id, damage] : damage_) {
     if (damage.duplicate_holders.empty()) continue;
     UpdateDamage(stripe_id, ListCopies(damage.key), has_converged, damage);

@@ -36,6 +36,11 @@ class ChunkLedger {
   // after a SIGTERM at `signal_time`, which explains no loss that it could have foreseen.
   void RecordCrash(const SimulatedNode& node);
   void RecordExit(const SimulatedNode& node, Duration signal_time);
+  // Like RecordCrash, but the next process inherits the chunks. They count as unreachable until
+  // the next convergence, unless RecordMemoryLoss comes before RecordRestart.
+  void RecordCrashWithMemory(const SimulatedNode& node);
+  void RecordMemoryLoss(const SimulatedNode& node);
+  void RecordRestart(const SimulatedNode& node) { retained_chunks_.erase(node.member.address); }
   // Call it after the bytes have changed.
   void RecordCorruption(const ChunkInfo& chunk);
   // Removes the entries of the chunks that repair has restored. Call it before each fault.
@@ -73,6 +78,8 @@ class ChunkLedger {
 
   SimulatedCluster& cluster_;
   std::vector<Outage> outages_;
+  std::vector<size_t> crash_outage_indexes_;
+  std::map<Address, std::vector<ChunkInfo>> retained_chunks_;
   std::map<StripeId, StripeDamage> damage_;
 };
 

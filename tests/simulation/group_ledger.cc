@@ -115,6 +115,10 @@ bool GroupLedger::MayNeedOperator(const std::set<Address>& silent_addresses) con
   for (const auto& [id, configuration] : configurations_) {
     if (lacks_files(configuration.next.value_or(configuration.current))) return true;
   }
+  // An accepted reset binds later terms, even if no member has installed it.
+  for (const auto& [id, members] : proposed_resets_) {
+    if (lacks_files(members)) return true;
+  }
   const auto is_dependent = [&](GroupIndex group, const MemberSet& members) {
     size_t copy_count = 0;
     size_t absent_count = 0;

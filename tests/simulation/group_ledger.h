@@ -25,6 +25,9 @@ class GroupLedger {
   void RecordCrash() { last_crash_time_ = cluster_.GetElapsedTime(); }
   void RecordExit(const SimulatedNode& node, Duration signal_time);
 
+  void RecordProposedReset(const GroupConfiguration& reset) {
+    proposed_resets_[{reset.group, reset.epoch}] = reset.current;
+  }
   // No state file at `address` speaks for the incarnations that have run there.
   void RecordStateFileLoss(const Address& address);
 
@@ -61,6 +64,7 @@ class GroupLedger {
   SimulatedCluster& cluster_;
   const ViolationCallback on_violation_;
   std::map<std::pair<GroupIndex, Epoch>, GroupConfiguration> configurations_;
+  std::map<std::pair<GroupIndex, Epoch>, MemberSet> proposed_resets_;
   // The latest configuration that each incarnation has installed.
   std::map<std::pair<GroupIndex, IncarnationId>, const GroupConfiguration*> installed_;
   std::set<std::pair<GroupIndex, IncarnationId>> voters_;  // In those configurations.

@@ -22,6 +22,10 @@ void PromiseChecker::ObserveMessage(const SentMessage& message) {
         record.stripe) {
       ReportViolation("wrong_answer", "two stripes have version " + FormatVersion(record.version));
     }
+  } else if (message.IsRequest<SealRequest>()) {
+    const auto request = Deserialize<SealRequest>(message.body);
+    for (const GroupConfiguration& reset : request->resets.configurations)
+      groups_.RecordProposedReset(reset);
   } else if (message.IsRequest<WriteBackRequest>()) {
     ObserveRecord(Deserialize<WriteBackRequest>(message.body)->record);
   } else if (message.IsRequest<InstallRecordsRequest>()) {

@@ -27,7 +27,7 @@ std::vector<RandomFaults::FaultFunction> RandomFaults::DrawFaultKinds() {
       &RandomFaults::CrashController,   &RandomFaults::PauseController,
       &RandomFaults::IsolateController, &RandomFaults::BlockControllerLinks,
       &RandomFaults::ChangeLeadership,  &RandomFaults::JumpWallClock,
-      &RandomFaults::CongestClient};
+      &RandomFaults::CongestClient,     &RandomFaults::ReloadNodes};
   if (scenario_.has_early_fences) faults.push_back(&RandomFaults::PauseClient);
   if (scenario_.has_unlimited_faults) {
     faults.insert(faults.end(), 3, &RandomFaults::DelayMessageType);

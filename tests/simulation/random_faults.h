@@ -55,7 +55,8 @@ class RandomFaults {
   void KillAndRestartNode(SimulatedNode& node);
   void LoseStateFile(const SimulatedNode& node);
   bool MayRollBackStateFile(const SimulatedNode& node) const;
-  void ScheduleRestart(std::string_view name, SimulatedNode& node);
+  void ScheduleRestart(std::string_view name, SimulatedNode& node,
+                       const Predecessor& predecessor = {});
   void SendTerminationSignal(SimulatedNode& node);
   void ExitDrainedNodes();
   template <typename Request>
@@ -83,6 +84,7 @@ class RandomFaults {
   void DelayMessageType();
   void PartitionNetwork();
   void CrashManyNodes();
+  void ReloadNodes();
   void SlowDownDisk();
   void RestartCluster();
   void TerminateNode();
@@ -107,9 +109,12 @@ class RandomFaults {
   // The value is false if the node reports an error after its drain timeout, and so may lose data.
   std::map<IncarnationId, bool> exit_requests_;
   std::multiset<Address> unreliable_addresses_;
+  std::map<std::pair<Address, Address>, int> link_fault_counts_;
   std::multiset<uint16_t> delayed_types_;
   std::set<std::string> destroyed_node_ids_;
   std::set<std::string> drained_node_ids_;
+  const double memory_retention_probability_ =
+      0.5 * static_cast<double>(network_.DrawInteger(0, 3) % 3);
   const bool loses_state_files_ = network_.DrawBoolean(0.25);
   bool has_lost_state_file_ = false;
   std::map<std::string, std::string> old_state_files_;  // By node id.

@@ -92,6 +92,7 @@ std::function<void()> RandomFaults::BlockLinks(const std::set<Address>& side,
                                                          : "has no route for",
                     std::array{"from", "to", "from and to"}[direction], hosts);
   for (const auto& [source, destination] : links) {
+    ++link_fault_counts_[{source, destination}];
     if (error) {
       network_.RejectLink(source, destination, *error);
     } else {
@@ -99,7 +100,9 @@ std::function<void()> RandomFaults::BlockLinks(const std::set<Address>& side,
     }
   }
   return [this, links] {
-    for (const auto& [source, destination] : links) network_.HealLink(source, destination);
+    for (const auto& link : links) {
+      if (--link_fault_counts_[link] == 0) network_.HealLink(link.first, link.second);
+    }
   };
 }
 

@@ -13,23 +13,31 @@ constexpr size_t kMaxAddedNodeCount = 4;
 void RandomFaults::AddNode() { groups_.WatchNode(cluster_.AddNode()); }
 
 void RandomFaults::KillNode(SimulatedNode& node) {
-  if (!node.node) return;
+  if (!node.node) return chunks_.RecordMemoryLoss(node);
   chunks_.RecordCrash(node);
   groups_.RecordCrash();
   signal_times_.erase(node.member.incarnation);
   node.Crash();
 }
 
-void RandomFaults::ScheduleRestart(std::string_view name, SimulatedNode& node) {
-  ScheduleUndo(name, {node.member.address}, [this, &node] {
+void RandomFaults::ScheduleRestart(std::string_view name, SimulatedNode& node,
+                                   const Predecessor& predecessor) {
+  ScheduleUndo(name, {node.member.address}, [this, &node, predecessor] {
     if (destroyed_node_ids_.contains(node.id)) return;
-    cluster_.RestartNode(node);
+    cluster_.RestartNode(node, predecessor);
+    chunks_.RecordRestart(node);
     groups_.WatchNode(node);
   });
 }
 
 void RandomFaults::KillAndRestartNode(SimulatedNode& node) {
   if (!node.node || !MayCrashNode()) return;
+  if (network_.DrawBoolean(memory_retention_probability_) && node.node->HasAllMemory()) {
+    chunks_.RecordCrashWithMemory(node);
+    groups_.RecordCrash();
+    signal_times_.erase(node.member.incarnation);
+    return ScheduleRestart("crash with memory", node, node.StopWithMemory(/*is_reload=*/false));
+  }
   const std::string& old_file = old_state_files_[node.id];
   KillNode(node);
   if (loses_state_files_ && network_.DrawBoolean(0.5)) {
@@ -57,6 +65,21 @@ bool RandomFaults::MayRollBackStateFile(const SimulatedNode& node) const {
   return scenario_.cluster.parameters.parity_chunk_count >= 2 && !loses_state_files_ &&
          destroyed_node_ids_.empty() &&
          (rolled_back_node_ == nullptr || rolled_back_node_ == &node);
+}
+
+// A reload is not a failure, so it may cover any number of nodes.
+void RandomFaults::ReloadNodes() {
+  const double probability = network_.DrawBoolean(0.8) ? 0.25 : 1;
+  for (SimulatedNode& node : cluster_.GetNodes()) {
+    if (!network_.DrawBoolean(probability) || !node.node || node.process->IsPaused() ||
+        signal_times_.contains(node.member.incarnation) || !node.node->HasAllMemory()) {
+      continue;
+    }
+    cluster_.LogEvent("fault: reload {}", node.member.address.ip.back());
+    operator_process_.CountEvent("simulation.reload");
+    cluster_.RestartNode(node, node.StopWithMemory(/*is_reload=*/true));
+    groups_.WatchNode(node);
+  }
 }
 
 void RandomFaults::SlowDownDisk() {
