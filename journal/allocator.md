@@ -97,5 +97,26 @@ settles in 18 to 25 s rather than 13 s, at the same 0.7%. The exception for a fu
 measured: the holes of a region that is being emptied take no upload. The 64-node `scaled` churn ran
 without it.
 
-Each compaction still scans the whole index. In a profile of that churn, with 150,000 records on a node,
+Each compaction of the small arena scans the whole index. In a profile of that churn, with 150,000 records on a node,
 `RowTable::VisitRows`, which serves every scan of the index, took 38% of the nodes' CPU.
+
+## Exceeded bounds
+
+| case | cause | change | before | after |
+| --- | --- | --- | --- | --- |
+| a draining node with 200,000 small values | each chunk without a record moved to a heap map | it keeps its row | 1.33 of `--memory` | under 1, and 0.93 to 0.95 in the drain |
+| readers that exit after one get | they confirm no bytes, so their chunks' pages are replaced, and a partly unmapped huge page stays allocated | `MADV_COLD` splits it first, with retries while a send pins it | 1.40 of `--memory` in page frames | 0.98 |
+| overwrites on nodes with 78 MB of `scaled` chunks | the limit on superseded chunks was a share of `--memory`, and holes and replicas had limits of their own | they share what P5 leaves of the stored bytes | 12.8% | 9.6% |
+| small sets in a cache full of 100 B to 10 kB values | holes under 512 bytes took no chunk, but counted as free | a full pool uses holes from 128 bytes, and smaller ones count as used | p99 1.9 s, some refused | p99 3.4 ms |
+
+`MADV_COLLAPSE` would restore the huge page, but needs Linux 6.1 and also fails while a send pins it.
+Copying the region to a new huge page needs all of its chunks to be idle. Neither was built.
+
+At first fragments counted as used on every node, so that no compaction removed them: 10.4% during
+overwrites instead of 9.1%. They now do so only near the limit. Later, a second copy of the group
+configurations, 0.9 MB, and committing all the permitted free memory ahead of writes gave 11.3%. The
+configurations are now shared, and half of that memory is committed ahead.
+
+After deleting half of a full cache on 16 nodes, the overhead above (k+m)/k was 14.7% at once, 10.1% after
+9 s and 9.0% after 33 s. The heap stayed at 6.7 MB on a node with 170 MB of chunks, of which the index and
+the configurations explain about 3 MB. Fragmentation by the B-trees of holes is the likely cause.

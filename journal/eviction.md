@@ -15,20 +15,24 @@ footprint, and delays are in bytes written, both relative to the capacity.
 
 | trace | LRU | S3-FIFO | GDSF | learned hit rate |
 | --- | --- | --- | --- | --- |
-| zipf, 4x capacity | 30.96 (31.5) | 27.03 (27.6) | 19.03 (36.4) | 17.79 (37.4) |
-| zipf 4x, write scans | 34.02 (34.4) | 26.72 (27.5) | 20.99 (38.6) | 17.90 (37.6) |
-| zipf 4x, read scans | 40.02 (40.3) | 33.38 (34.1) | 28.17 (44.1) | 26.83 (43.5) |
-| zipf 2x, write scans | 22.10 (22.3) | 15.78 (16.4) | 11.34 (25.9) | 9.04 (25.2) |
-| zipf 16x, write scans | 51.74 (51.7) | 42.44 (43.1) | 39.13 (54.8) | 35.58 (52.6) |
+| zipf, 4x capacity | 30.96 (31.5) | 27.03 (27.6) | 19.03 (36.4) | 17.82 (37.4) |
+| zipf 4x, write scans | 34.02 (34.4) | 26.72 (27.5) | 20.99 (38.6) | 17.90 (37.9) |
+| zipf 4x, read scans | 40.02 (40.3) | 33.38 (34.1) | 28.17 (44.1) | 26.88 (43.6) |
+| zipf 2x, write scans | 22.10 (22.3) | 15.78 (16.4) | 11.34 (25.9) | 9.07 (25.0) |
+| zipf 16x, write scans | 51.74 (51.7) | 42.44 (43.1) | 39.13 (54.8) | 35.63 (52.7) |
 | zipf 1x, one scan of 5x | 20.12 (19.8) | 14.42 (14.7) | 16.39 (19.8) | 13.44 (14.7) |
-| zipf 4x, changing | 32.86 (30.3) | 31.87 (29.6) | 26.69 (38.7) | 25.30 (37.8) |
-| zipf 4x, costs 1-100 | 32.27 (34.7) | 27.75 (30.0) | 13.89 (43.3) | 13.32 (45.0) |
+| zipf 4x, changing | 32.86 (30.3) | 31.87 (29.6) | 26.69 (38.7) | 25.31 (38.0) |
+| zipf 4x, costs 1-100 | 32.27 (34.7) | 27.75 (30.0) | 13.89 (43.3) | 13.24 (44.8) |
+| changing, costs 1-100 | 32.94 (28.1) | 32.04 (27.4) | 22.42 (39.1) | 21.64 (37.8) |
 | 1 read at 0-0.5 | 0.00 (0.0) | 72.65 (73.8) | 14.59 (60.6) | 0.00 (0.0) |
 | 1 read at 0.4 | 0.00 (0.0) | 93.51 (93.6) | 26.53 (92.7) | 0.00 (0.0) |
 | 1-4 reads at 0-0.5 | 0.00 (0.0) | 22.02 (22.0) | 10.05 (40.5) | 0.00 (0.0) |
 | 1-15 reads at 0-0.7 | 0.90 (0.9) | 7.62 (7.6) | 10.51 (38.7) | 0.00 (0.0) |
-| 1-4 reads at 0-2 | 54.80 (54.5) | 62.62 (63.3) | 34.02 (81.0) | 15.86 (76.4) |
-| zipf 4x, 1 read at 0-1 | 32.46 (32.6) | 44.95 (45.7) | 25.64 (50.7) | 15.55 (32.5) |
+| 1-4 reads, costs 1-100 | 0.00 (0.0) | 22.23 (22.7) | 5.66 (50.6) | 0.00 (0.0) |
+| 1-15 reads, costs 1-100 | 0.85 (0.8) | 7.57 (7.6) | 5.84 (50.5) | 0.02 (0.7) |
+| 1-4 reads at 0-2 | 54.80 (54.5) | 62.62 (63.3) | 34.02 (81.0) | 15.90 (76.2) |
+| zipf 4x, 1 read at 0-1 | 32.46 (32.6) | 44.95 (45.7) | 25.64 (50.7) | 15.55 (32.7) |
+| idle during backfill | 3.62 (3.0) | 0.00 (0.0) | 0.00 (0.0) | 0.00 (0.0) |
 
 S3-FIFO and GDSF both fail on read-after-write: the first gives a new object a tenth of the cache, and
 the second evicts a large one at once. The chosen policy learns the rate of hits by read count and
@@ -107,6 +111,35 @@ gets, which evicts one if it is worth less than the sender's victim: 2,637 (2,68
 All nodes fill at about the same time, and an eviction frees memory on k+m of them. If each evicted its
 whole deficit, the cluster would free 13 times too much. A node therefore has only a sixteenth of its
 deficit in flight.
+
+## Mixed sizes
+
+With 200,000 small keys and 800 large objects on seven nodes, 100 hot large objects missed 115 times in
+two minutes, and the small keys 7% of the time. A sample of 48 rows rarely had a large object, and never
+two to compare, so any large object that appeared in one was evicted.
+
+| option | result |
+| --- | --- |
+| one sample for every S bytes of a scan | not built: it reads all the small rows between two samples |
+| an index for each size class | not built: 10 bytes for each key, and [12 had already broken P5](repair-pacing.md) |
+| **a cursor for each size class, over [summaries of key ranges](bounded-callbacks.md)** | 0 misses of either kind, in two runs |
+
+Samples follow each class's share of the bytes. Values under 256 KiB also have hit rates of their own, so
+that their number does not decide those of large objects. The two were measured only together.
+
+A sample is one range of adjacent keys, and a test with 100 valuable keys in a row lost some of them: the
+other nodes had evicted the retained candidates, and the new sample had nothing else. A selection whose
+best candidate is worth more than twice the upper quartile of recent victims now samples up to 16 more times.
+
+## Costly idle objects
+
+The demotion of ages without hits multiplies by 0.4 in each bin, so it outweighs a cost ratio of 600 once
+an object is twice as old as another. On "idle during backfill" the policy missed 3.61%, as LRU does.
+
+A floor on the demotion was rejected on paper: at equal costs, idle objects could then fill the cache, and
+new objects would never live long enough for the model to see their first reads. Instead the cost scales
+the age, as in Greedy-Dual, relative to the geometric mean of recent writes. At equal costs nothing
+changes. The trace now misses 0.00%, and "1-15 reads, costs 1-100" pays for it with 0.02% instead of 0.00%.
 
 ## Backpressure
 
