@@ -206,7 +206,7 @@ def measure_single_gets(cluster: MeasuredCluster) -> Figures:
     with stripecache.Client(cluster.address) as cache:
         for _ in range(6):
             for _, key, size in cluster.generate_sets(cluster.capacity / 2, 1, 8):
-                cache.set(key, bytes(size))
+                cache.set(key, os.urandom(size))
                 process = multiprocessing.Process(target=get_and_exit, args=(key,))
                 process.start()
                 process.join()
