@@ -65,7 +65,7 @@ def test_expired_object_is_freed_without_read(memory, start_cluster):
     cluster = start_cluster(nodes=7, memory="64MB")
     measured = memory.MeasuredCluster(cluster.directory)
     initial_bytes = measured.measure_memory()["pss_bytes"]
-    cluster.set_value("key", bytes(64 * memory.MIB), "--ttl=1s")
+    cluster.set_value("key", os.urandom(64 * memory.MIB), "--ttl=1s")
     wait_until(
         lambda: measured.measure_memory()["pss_bytes"] < initial_bytes + 16 * memory.MIB,
         "the memory is returned",
@@ -76,6 +76,6 @@ def test_expired_object_is_freed_without_read(memory, start_cluster):
 def test_value_that_can_never_fit_is_rejected_and_evicts_nothing(start_cluster):
     cluster = start_cluster(nodes=7, memory="32MB")
     cluster.set_value("key", b"old")
-    result = cluster.run_command("set", "key", input=bytes(128_000_000), expected_exit_code=2)
+    result = cluster.run_command("set", "key", input=os.urandom(128_000_000), expected_exit_code=2)
     assert "too large for this cluster" in result.stderr
     assert cluster.get_value("key") == b"old"
