@@ -21,7 +21,7 @@ import pandas as pd
 import polars as pl
 import pyarrow as pa
 from compare_interfaces import time_calls
-from python_values import VALUE_FACTORIES, make_floats
+from python_values import VALUE_FACTORIES
 from runner import format_median_and_worst, format_table, start_cluster
 
 import stripecache
@@ -72,7 +72,7 @@ def time_objects(address: str, size: int, count: int) -> Timings:
 
 def time_byte_calls(address: str, size: int, count: int) -> Timings:
     cache, filesystem = stripecache.Client(address), StripecacheFileSystem(address)
-    array = make_floats(size)
+    array = np.frombuffer(np.random.default_rng(0).bytes(size), np.int64)
     value = array.tobytes()
     parts = {f"{KEY}/{index}": part.tobytes() for index, part in enumerate(np.split(array, 16))}
     yield "set", time_calls(lambda: cache.set(KEY, value), count)

@@ -151,3 +151,18 @@ async def test_error_names_the_keys_that_failed(cache, reserve_address):
         await unreachable.get_many(["a", "b"])
     with pytest.raises(stripecache.RefusedError, match="'a', 'b'"):
         await unreachable.set_many({"a": b"", "b": b""})
+
+
+@pytest.mark.parametrize("compression", ["auto", "none", "lz4", "zstd"])
+@run_on_event_loop
+async def test_every_write_applies_its_compression(cache, compression):
+    value, prefix = bytes(1_000_000), f"compression/{compression}/"
+    await cache.set(f"{prefix}set", value, compression=compression)
+    await cache.set_many({f"{prefix}many": value}, compression=compression)
+    await cache.set_object(f"{prefix}object", [value], compression=compression)
+    await cache.get_or_compute(f"{prefix}computed", lambda: value, compression=compression)
+    await cache.memoize(prefix=prefix, compression=compression)(lambda: value)()
+    infos = [await cache.stat(key) for key in await cache.list_keys(prefix)]
+    assert [info.stored_size == info.size for info in infos] == [compression == "none"] * 5
+    with pytest.raises(ValueError, match="gzip"):
+        await cache.get_or_compute("invalid", pytest.fail, compression="gzip")
