@@ -27,6 +27,10 @@ all turns have, and the remaining nodes exit with 3.
 
 After the fixes, 20,000 seeds lost no object.
 
+A drained node that had just exited could also be chosen to replace a member. Denying slots to every stopping
+node was too broad: in about 1 of 3,000 seeds, the redundancy that the exits waited for needed such a node.
+It is now eligible while the drain is refused and a group still names it.
+
 ## Drains that are possible
 
 Draining 20 of 40 nodes at once doubles the slots of the others, so a full cache evicts half of its

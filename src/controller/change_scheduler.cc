@@ -18,6 +18,14 @@ constexpr double kUnlimitedDrainCount = 2;
 // Limits how long the joins of other nodes postpone the rebalancing to a node.
 constexpr int kMaxRebalanceDelayFactor = 5;
 
+bool IsChunkHolder(const std::vector<GroupDriver>& drivers, const Member& node) {
+  return absl::c_any_of(drivers, [&](const GroupDriver& driver) {
+    const GroupConfiguration& configuration = driver.GetConfiguration();
+    return FindSlot(configuration, node.incarnation) != nullptr ||
+           absl::c_linear_search(configuration.chunk_sources, node);
+  });
+}
+
 }  // namespace
 
 ChangeScheduler::ChangeScheduler(Environment& environment, const ControllerOptions& options,
@@ -73,8 +81,11 @@ PlannerInput ChangeScheduler::BuildPlannerInput() const {
       planned.disposition = NodeDisposition::kDraining;
       counts_toward_slots = false;
     }
-    // A stopping node gets no slot in any case, since it may have exited a moment ago.
-    if (node.is_stopping || (node.is_unstable && can_drain)) {
+    // A cluster that cannot drain needs its stopping and unstable nodes, or else the redundancy
+    // that their exits wait for never returns. One that no group names may have exited a moment
+    // ago.
+    if (can_drain ? node.is_stopping || node.is_unstable
+                  : node.is_stopping && !IsChunkHolder(drivers_, node.info.member)) {
       planned.memory_bytes = 0;
       counts_toward_slots &= !can_drain;
     }

@@ -95,13 +95,21 @@ TEST_F(ExitTest, NodesTakeTurnsWithoutAController) {
   EXPECT_EQ(CountUnreadableObjects(), 0);
 }
 
-TEST_F(ExitTest, StoppingNodeDoesNotReplaceAFailedOne) {
+TEST_F(ExitTest, DrainedNodeDoesNotReplaceAFailedOne) {
   StartCluster(8);
   StopNodes(1);
   ASSERT_TRUE(WaitUntil([&] { return !outcomes.empty(); }, 1min));
   GetNode(1).Crash();
   GetNetwork().RunFor(20s);
   EXPECT_TRUE(GetNodeStatus(0).IsDrained());
+}
+
+TEST_F(ExitTest, WaitingNodesReplaceThoseThatHaveExited) {
+  StartCluster(20, /*group_count=*/10);
+  StopNodes(19);
+  RunExits(10, /*restarts_nodes=*/false);
+  EXPECT_EQ(exit_codes, std::vector(10, StatusCode::kOk));
+  EXPECT_EQ(CountUnreadableObjects(), 0);
 }
 
 TEST_F(ExitTest, ExitWaitsForPausedHolders) {
