@@ -62,11 +62,9 @@ FAULT_TARGETS = [
     for metric, ratio in [(GET_P99, 1.25), (GET_P999, 2), (WORST_P99, 2), (SET_P99, 2)]
 ]
 
-PAUSES = "--paused-fraction=0.01"
-FAULTS = f"{PAUSES} --kill=1"
+FAULTS = "--paused-fraction=0.01 --kill=1"
 FULL_SIZE = "--profile=full-size"
 PEERS = ["valkey", "memcached"]
-READ_POLICIES = ["k", "k+1", "k+2", "all", "timer_hedge", "reply_hedge", "adaptive"]
 
 
 @dataclass
@@ -218,24 +216,6 @@ def create_overload_variants(_: ExitStack) -> Variants:
     }
 
 
-def compare_read_policies(create_variant: Callable[[str], Variant]) -> Variants:
-    """Without remember_slow_nodes, every get meets a paused node as a new client does."""
-    load = f"--duration=8s {PAUSES}"
-    return {
-        "no faults": create_variant("--duration=8s"),
-        "default": create_variant(load),
-        **{
-            policy: create_variant(f"{load} --tuning=remember_slow_nodes=0,read_policy={policy}")
-            for policy in READ_POLICIES
-        },
-    }
-
-
-def create_full_size_policy_variants(_: ExitStack) -> Variants:
-    load = f"{FULL_SIZE} --logical-bytes=8GB --rate={measure_saturation_rate() / 2:.0f}"
-    return compare_read_policies(lambda arguments: BenchVariant(f"{load} {arguments}"))
-
-
 def compare_arguments(common: str, arguments: dict[str, str]) -> Callable[[ExitStack], Variants]:
     return lambda _: {name: BenchVariant(f"{common} {text}") for name, text in arguments.items()}
 
@@ -293,18 +273,12 @@ HEADLINE_EXPERIMENTS = {
     ),
 }
 
-POLICY_METRICS = [GET_P50, GET_P99, GET_P999, READ_BYTES, CPU_PER_CALL, WRONG, FAILED_GETS]
-
 EXPERIMENTS = HEADLINE_EXPERIMENTS | {
     "reads-sparse-check": Experiment(
         partial(compare_backends, "--duration=5s --ratio=1:0 --sparse-check"),
         [GET_RATE, CPU_PER_GB, WRONG, FAILED_GETS],
         [Target(GET_RATE, "stripecache", PEERS, 2)],
     ),
-    "scaled-policies": Experiment(
-        lambda stack: compare_read_policies(start_scaled_cluster(stack, "4GB")), POLICY_METRICS
-    ),
-    "full-size-policies": Experiment(create_full_size_policy_variants, POLICY_METRICS),
     "growth": Experiment(
         create_growth_variants,
         [

@@ -8,9 +8,6 @@ followed by the worst round in parentheses.
 import argparse
 import dataclasses
 import json
-import os
-import sys
-import time
 from contextlib import ExitStack
 from pathlib import Path
 
@@ -23,7 +20,7 @@ from catalog import (
     BenchVariant,
     compare_arguments,
 )
-from experiment import Experiment, Metric, Results, Variants
+from experiment import Experiment, Metric, Results, Variants, run_rounds
 from runner import format_number
 
 
@@ -83,25 +80,10 @@ def select_variants(variants: Variants, options: argparse.Namespace) -> Variants
     return selected
 
 
-def read_steal_seconds() -> float:
-    """Returns the time for which a hypervisor has kept this machine's cores waiting."""
-    return int(Path("/proc/stat").read_text().split()[8]) / os.sysconf("SC_CLK_TCK")
-
-
 def run_experiment(name: str, experiment: Experiment, options: argparse.Namespace) -> Results:
     with ExitStack() as stack:
         variants = select_variants(experiment.create_variants(stack), options)
-        results: Results = {variant_name: [] for variant_name in variants}
-        for seed in range(1, options.rounds + 1):
-            for variant_name, run_variant in variants.items():
-                start_time = time.monotonic()
-                initial_steal_seconds = read_steal_seconds()
-                report = run_variant(seed)
-                seconds = time.monotonic() - start_time
-                report["stolen_cores"] = (read_steal_seconds() - initial_steal_seconds) / seconds
-                results[variant_name].append(report)
-                print(f"{name}, round {seed}, {variant_name}: {seconds:.0f} s", file=sys.stderr)
-    return results
+        return run_rounds(name, variants, options.rounds)
 
 
 def format_series(name: str, results: Results) -> str:

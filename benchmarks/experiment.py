@@ -1,9 +1,13 @@
-"""The description of an experiment, and the tables of its results."""
+"""The description of an experiment, its rounds, and the tables of its results."""
 
+import os
 import statistics
+import sys
+import time
 from collections.abc import Callable
 from contextlib import ExitStack
 from dataclasses import dataclass, field
+from pathlib import Path
 from typing import Any
 
 from runner import Report, format_median_and_worst, format_table
@@ -13,6 +17,26 @@ Variant = Callable[[int], Report]
 Variants = dict[str, Variant]
 # The reports of each variant, indexed by round.
 Results = dict[str, list[Report]]
+
+
+def read_steal_seconds() -> float:
+    """Returns the time for which a hypervisor has kept this machine's cores waiting."""
+    return int(Path("/proc/stat").read_text().split()[8]) / os.sysconf("SC_CLK_TCK")
+
+
+def run_rounds(name: str, variants: Variants, round_count: int) -> Results:
+    """Alternates the variants, and prints progress to standard error."""
+    results: Results = {variant_name: [] for variant_name in variants}
+    for seed in range(1, round_count + 1):
+        for variant_name, run_variant in variants.items():
+            start_time = time.monotonic()
+            initial_steal_seconds = read_steal_seconds()
+            report = run_variant(seed)
+            seconds = time.monotonic() - start_time
+            report["stolen_cores"] = (read_steal_seconds() - initial_steal_seconds) / seconds
+            results[variant_name].append(report)
+            print(f"{name}, round {seed}, {variant_name}: {seconds:.0f} s", file=sys.stderr)
+    return results
 
 
 @dataclass
@@ -43,29 +67,48 @@ class Metric:
         return format_median_and_worst(values, self.is_higher_better)
 
 
+def format_metrics(title: str, metrics: list[Metric], results: Results) -> str:
+    return format_table(
+        [title, *(metric.label for metric in metrics)],
+        (
+            [variant, *(metric.format_cell(reports) for metric in metrics)]
+            for variant, reports in results.items()
+        ),
+    )
+
+
 @dataclass
 class Target:
-    """A bound on a variant's metric, as a multiple of the best reference's in the same round."""
+    """A bound on a variant's metric, as a multiple of the best reference's in the same round.
+
+    Without references, `ratio` bounds the metric itself.
+    """
 
     metric: Metric
     variant: str
     references: list[str]
     ratio: float
 
-    def format_row(self, results: Results) -> list[str]:
-        is_higher_better = self.metric.is_higher_better
-        choose_best = max if is_higher_better else min
-        ratios = [
-            self.metric.read_value(report)
-            / choose_best(self.metric.read_value(results[name][index]) for name in self.references)
+    def compute_ratios(self, results: Results) -> list[float]:
+        choose_best = max if self.metric.is_higher_better else min
+        read_value = self.metric.read_value
+        return [
+            read_value(report)
+            / choose_best([read_value(results[name][index]) for name in self.references] or [1])
             for index, report in enumerate(results[self.variant])
         ]
-        median = statistics.median(ratios)
-        is_met = median >= self.ratio if is_higher_better else median <= self.ratio
+
+    def is_met(self, results: Results) -> bool:
+        median = statistics.median(self.compute_ratios(results))
+        return median >= self.ratio if self.metric.is_higher_better else median <= self.ratio
+
+    def format_row(self, results: Results) -> list[str]:
+        is_higher_better = self.metric.is_higher_better
+        outcome = "met" if self.is_met(results) else "MISSED"
         return [
             f"{self.metric.label}: {self.variant} / {', '.join(self.references)}",
-            format_median_and_worst(ratios, is_higher_better),
-            f"{'>=' if is_higher_better else '<='}{self.ratio:g} {'met' if is_met else 'MISSED'}",
+            format_median_and_worst(self.compute_ratios(results), is_higher_better),
+            f"{'>=' if is_higher_better else '<='}{self.ratio:.3g} {outcome}",
         ]
 
 
@@ -77,13 +120,7 @@ class Experiment:
     targets: list[Target] = field(default_factory=list)
 
     def format_results(self, name: str, results: Results) -> str:
-        text = format_table(
-            [name, *(metric.label for metric in self.metrics)],
-            (
-                [variant, *(metric.format_cell(reports) for metric in self.metrics)]
-                for variant, reports in results.items()
-            ),
-        )
+        text = format_metrics(name, self.metrics, results)
         rows = [
             target.format_row(results)
             for target in self.targets

@@ -3,6 +3,7 @@
 #include <sys/resource.h>
 
 #include "cli/subcommands.h"
+#include "cli/tool_launcher.h"
 
 namespace stripecache {
 namespace {
@@ -18,12 +19,12 @@ void RaiseFileDescriptorLimit() {
 // Stops once `selected_name` is declared, because CLI11 takes 0.5 ms to declare every command.
 void AddCommands(Command& program, std::string_view selected_name) {
   for (const auto add_commands :
-       {AddObjectCommands, AddStatusCommand, AddMembershipCommands, AddClusterCommand,
-        AddBenchCommand, AddNodeCommand, AddControllerCommand, AddInitCommand, AddUpgradeCommand,
-        AddGatewayCommand}) {
+       {AddObjectCommands, AddStatusCommand, AddMembershipCommands, AddNodeCommand,
+        AddControllerCommand, AddInitCommand, AddUpgradeCommand, AddGatewayCommand}) {
     add_commands(program);
     if (program.HasSubcommand(selected_name)) return;
   }
+  AddToolCommands(program);
 }
 
 }  // namespace
@@ -31,7 +32,9 @@ void AddCommands(Command& program, std::string_view selected_name) {
 
 int main(int argument_count, char** arguments) {
   stripecache::RaiseFileDescriptorLimit();
+  const std::string_view name = argument_count > 1 ? arguments[1] : "";
+  if (stripecache::IsToolCommand(name)) return stripecache::ExecuteTool(arguments);
   return stripecache::RunProgram(argument_count, arguments, [=](stripecache::Command& program) {
-    stripecache::AddCommands(program, argument_count > 1 ? arguments[1] : "");
+    stripecache::AddCommands(program, name);
   });
 }

@@ -8,12 +8,10 @@ namespace stripecache {
 void AddObjectCommands(Command& program);
 void AddStatusCommand(Command& program);
 void AddMembershipCommands(Command& program);
-void AddClusterCommand(Command& program);
 void AddNodeCommand(Command& program);
 void AddControllerCommand(Command& program);
 void AddInitCommand(Command& program);
 void AddUpgradeCommand(Command& program);
 void AddGatewayCommand(Command& program);
-void AddBenchCommand(Command& program);
 
 }  // namespace stripecache

@@ -143,10 +143,15 @@ def test_peer_with_three_copies_survives_a_pause_and_a_kill(programs, arguments)
     ("arguments", "message"),
     [
         (["--profile=huge"], "huge"),
-        (["--tuning=read_policy=fastest"], "fastest"),
+        (["--tuning=fastest=1"], "fastest"),
         (["--trace=absent"], "absent/trace.csv"),
         (["--trace=absent", "--profile=scaled"], "excludes"),
         (["--directory=absent"], "absent"),
+        (["--link-rate=1Gbit"], "require --profile network"),
+        (["--profile=network", "--link-rate=10GB"], '--link-rate: "10GB" is not a rate'),
+        (["--profile=network", "--link-load=0.5", "--saturate"], "--link-load excludes"),
+        (["--value-directory=absent"], "absent"),
+        (["--value-directory=."], "has no file"),
     ],
 )
 def test_invalid_usage_names_the_cause(tmp_path, arguments, message):

@@ -19,6 +19,12 @@ def test_program_starts_without_the_libraries_that_are_slow_to_load():
     assert [name for name in ("libabsl", "libcpp-httplib", "libcrypto") if name in libraries] == []
 
 
+def test_program_does_not_contain_the_benchmark_or_the_local_cluster():
+    symbols = run_tool("nm", "--demangle", EXECUTABLE)
+    assert "stripecache::ExecuteTool" in symbols
+    assert [name for name in ("RunBenchmark", "LocalCluster") if name in symbols] == []
+
+
 def test_outside_project_uses_the_installed_client(shared_cluster, tmp_path):
     prefix, build_directory = tmp_path / "prefix", tmp_path / "build"
     run_tool("cmake", "--install", BUILD_DIRECTORY, "--prefix", prefix)
@@ -44,6 +50,7 @@ def test_debian_package_has_the_program_its_dependencies_and_the_units(tmp_path)
     run_tool("dpkg-deb", "--extract", package, root)
     version = run_tool("dpkg-deb", "--field", package, "Version")
     assert run_tool(root / "usr/bin/stripecache", "--version") == f"stripecache {version}"
+    assert "--link-rate" in run_tool(root / "usr/bin/stripecache", "bench", "--help")
     # Only the module with the HTTP client can give this error.
     arguments = ["--listen=127.0.0.1:0", "--etcd=https://127.0.0.1:1", "--etcd-ca-file=/dev/null"]
     command = [root / "usr/bin/stripecache", "controller", *arguments]

@@ -29,6 +29,16 @@ TEST(ProfileTest, ShrinksToFitASmallMachineAndSaysSo) {
   }
 }
 
+TEST(ProfileTest, ShrinksTheNetworkOnlyOnASmallMachine) {
+  BenchOptions large{.profile = "network"};
+  BenchOptions small = large;
+  EXPECT_THAT(*ApplyProfile({32, 120 * kGiB}, large), testing::IsEmpty());
+  EXPECT_EQ(large.client_host_count, 4);
+  EXPECT_EQ(large.client_link.bits_per_second, 10'000'000'000);
+  EXPECT_THAT(*ApplyProfile(kSmallMachine, small),
+              testing::Contains(testing::HasSubstr("to 2 at 2.5 Gbit/s to fit 2 cores")));
+}
+
 TEST(ProfileTest, NeverChangesAnExplicitValue) {
   BenchOptions options{
       .node_count = 300, .node_memory_bytes = kGiB, .logical_bytes = 99 * kGiB, .rate = 9'000};

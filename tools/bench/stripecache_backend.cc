@@ -59,10 +59,13 @@ class StripecacheBackend : public Backend {
   StripecacheBackend(const BenchOptions& options, std::unique_ptr<LocalCluster> cluster)
       : options_(options),
         cluster_(std::move(cluster)),
-        client_options_{.address = cluster_ ? cluster_->GetDescription().address : options.address,
-                        .token_file = options.token_file,
-                        .timeout = options.timeout,
-                        .tuning = options.tuning} {}
+        client_options_{
+            .address = cluster_ ? cluster_->GetDescription().address : options.address,
+            .token_file = options.token_file,
+            .timeout = options.timeout,
+            // Every get must transfer its own bytes, as those of the peers do.
+            .tuning = "share_transfers=0" + (options.tuning.empty() ? "" : "," + options.tuning),
+            .shares_connections = false} {}
 
   ~StripecacheBackend() override {
     Status status;

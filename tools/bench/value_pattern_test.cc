@@ -1,6 +1,7 @@
 #include "bench/value_pattern.h"
 
 #include <gtest/gtest.h>
+#include <zstd.h>
 
 #include <string>
 
@@ -39,7 +40,7 @@ TEST_F(ValuePatternTest, ChecksValuesLargerThanItCanGenerate) {
 }
 
 TEST_F(ValuePatternTest, RejectsOneFlippedBit) {
-  for (const size_t index : {0, 65'520, 65'521, 200'000, 299'984, 299'985, 300'000}) {
+  for (const size_t index : {0, 65'343, 65'344, 200'000, 299'984, 299'985, 300'000}) {
     std::string bytes = GenerateBytes(kSize);
     bytes[index] ^= 4;
     EXPECT_EQ(CheckBytes(bytes), std::nullopt) << index;
@@ -64,6 +65,25 @@ TEST_F(ValuePatternTest, SparseCheckRejectsAPageOfAnotherVersion) {
   EXPECT_EQ(sparse_pattern.CheckValue("key", AsBytes(bytes)), std::nullopt);
 }
 
+TEST_F(ValuePatternTest, IsIncompressible) {
+  const std::string bytes = GenerateBytes(kSize);
+  std::string output(ZSTD_compressBound(kSize), '\0');
+  const size_t size = ZSTD_compress(output.data(), output.size(), bytes.data(), kSize, 3);
+  EXPECT_GE(size, kSize);
+  EXPECT_LE(size, output.size());
+}
+
+TEST_F(ValuePatternTest, KeepsAFileUnchangedAndIdentifiesItsVersion) {
+  const std::string contents(1000, 'x');
+  const ValuePattern pattern(1, false, {{"key", std::make_shared<ValueFile>(AsBytes(contents))}});
+  const GeneratedValue value = pattern.GenerateValue("key", 1000 + kTrailerBytes, kValueId);
+  EXPECT_EQ(AsText(value.body), contents);
+  std::string bytes = contents + std::string(AsText(value.GetParts()[1]));
+  EXPECT_EQ(pattern.CheckValue("key", AsBytes(bytes)), kValueId);
+  bytes[500] ^= 1;
+  EXPECT_EQ(pattern.CheckValue("key", AsBytes(bytes)), std::nullopt);
+}
+
 TEST_F(ValuePatternTest, RejectsSwappedBlocks) {
   std::string bytes = GenerateBytes(kSize);
   std::swap_ranges(bytes.begin(), bytes.begin() + 65'536, bytes.begin() + 65'536);
@@ -71,7 +91,7 @@ TEST_F(ValuePatternTest, RejectsSwappedBlocks) {
 }
 
 TEST_F(ValuePatternTest, RejectsAMissingPeriod) {
-  EXPECT_EQ(CheckBytes(GenerateBytes(kSize).substr(65'521)), std::nullopt);
+  EXPECT_EQ(CheckBytes(GenerateBytes(kSize).substr(65'344)), std::nullopt);
 }
 
 }  // namespace

@@ -35,6 +35,17 @@ TEST(WorkloadTest, HasTheRateRatioAndPopularityOfTheProfile) {
   EXPECT_TRUE(std::ranges::is_sorted(workload.operations, {}, &ScheduledOperation::time));
 }
 
+TEST(WorkloadTest, FillsTheChosenFractionOfEachClientLink) {
+  const Workload workload =
+      GenerateProfile({.profile = "network", .duration = 1000s, .warm_up = 0s, .link_load = 0.5});
+  std::array<double, 4> bits_by_host{};
+  for (const ScheduledOperation& operation : workload.operations) {
+    if (operation.type == OperationType::kGet)
+      bits_by_host.at(operation.host_index) += 8.0 * operation.size_bytes;
+  }
+  for (const double bit_count : bits_by_host) EXPECT_NEAR(bit_count / 1000 / 10e9, 0.5, 0.02);
+}
+
 TEST(WorkloadTest, HasLogUniformSizesThatSumToTheLogicalBytes) {
   const Workload workload = GenerateProfile({});
   uint64_t total_bytes = 0;

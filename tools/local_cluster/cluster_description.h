@@ -15,7 +15,7 @@
 namespace stripecache {
 
 struct LocalClusterOptions {
-  // The stripecache program. Empty selects the running executable.
+  // The stripecache program. Empty selects the one that belongs to the running stripecache-tools.
   std::string executable_path;
   int node_count = 16;
   uint64_t memory_bytes = 1'000'000'000;  // For each node.

@@ -44,8 +44,11 @@ Status CompleteOptions(LocalClusterOptions& options) {
     options.parity_chunk_count =
         std::min<int>(ClusterParameters().parity_chunk_count, (options.node_count - 1) / 2);
   }
-  if (options.executable_path.empty()) options.executable_path = "/proc/self/exe";
   std::error_code error;
+  if (options.executable_path.empty()) {
+    options.executable_path = std::filesystem::read_symlink("/proc/self/exe", error).parent_path() /
+                              "../../bin/stripecache";
+  }
   const auto executable_path = std::filesystem::canonical(options.executable_path, error);
   if (error) return MakeReadError(options.executable_path);
   options.executable_path = executable_path;

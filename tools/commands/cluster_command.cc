@@ -1,7 +1,7 @@
 // The subcommands that control a local cluster: cluster up, add, fault and down.
 
-#include "cli/subcommands.h"
 #include "cli/value_io.h"
+#include "commands/tool_commands.h"
 #include "common/text.h"
 #include "common/units.h"
 #include "local_cluster/local_cluster.h"
@@ -110,8 +110,7 @@ void AddDownCommand(Command& parent, const std::shared_ptr<ClusterArguments>& ar
 
 }  // namespace
 
-void AddClusterCommand(Command& program) {
-  Command command = program.AddSubcommand("cluster", "Run a cluster of processes on this machine");
+void DefineClusterCommand(Command command) {
   const auto arguments = std::make_shared<ClusterArguments>();
   AddUpCommand(command, arguments);
   AddGrowthCommand(command, arguments);

@@ -7,7 +7,7 @@
 
 #include "bench/bench.h"
 #include "bench/report.h"
-#include "cli/subcommands.h"
+#include "commands/tool_commands.h"
 #include "common/file.h"
 
 namespace stripecache {
@@ -206,14 +206,12 @@ void AddLoadOptions(Command& command, BenchOptions& options) {
   command.AddFlag("--sparse-check", &options.use_sparse_check,
                   "Compare only the trailer and 64 bytes of each 4 KiB of a value");
   command.AddOption("--timeout", &options.timeout, "Limit on a call's time without progress");
-  command.AddOption("--tuning", &options.tuning, "Client overrides, such as read_policy=all");
+  command.AddOption("--tuning", &options.tuning, "Client overrides, as comma-separated NAME=VALUE");
 }
 
 }  // namespace
 
-void AddBenchCommand(Command& program) {
-  Command command =
-      program.AddSubcommand("bench", "Measure latency and throughput, and check every answer");
+void DefineBenchCommand(Command command) {
   auto options = std::make_shared<BenchOptions>();
   auto print_json = std::make_shared<bool>();
   const Option trace =

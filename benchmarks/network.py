@@ -1,0 +1,162 @@
+#!/usr/bin/env python3
+"""Measures the targets for network links and compression. Requires root. See docs/bench.md.
+
+Prints the figures of each variant, and then a short summary of the targets. A figure is the median
+over the alternating rounds, followed by the worst round in parentheses.
+"""
+
+import argparse
+import fnmatch
+import json
+import shlex
+import statistics
+import subprocess
+import sys
+from functools import partial
+from pathlib import Path
+from string import Template
+
+from catalog import CPU_PER_GB, FAILURES, GET_MAX, GET_P99, GET_P999, SET_CALL, WORST_P99
+from experiment import Metric, Results, Target, format_metrics, run_rounds
+from network_rows import GET_P50, ROWS, SMALL_P99, WASTE, Row
+from runner import BUILD_DIRECTORY, EXECUTABLE, Report, run_bench
+
+SCRIPT_DIRECTORY = Path(__file__).resolve().parent
+MAX_SUMMARY_LENGTH = 1999
+METRICS = [
+    *(GET_P50, GET_P99, GET_P999, GET_MAX, SMALL_P99, WORST_P99, SET_CALL),
+    Metric("share in", "link.useful_share_in", is_higher_better=True),
+    Metric("share out", "link.useful_share_out", is_higher_better=True),
+    WASTE,
+    Metric("drops", "link.drops"),
+    CPU_PER_GB,
+    Metric("busy cores", "cpu.machine_busy_cores"),
+    *FAILURES,
+]
+
+
+def parse_options() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("rows", nargs="*", help=f"names or patterns of: {', '.join(ROWS)}")
+    parser.add_argument("--rounds", type=int, choices=range(1, 100), metavar="N", default=3)
+    parser.add_argument("--only", default="*", metavar="PATTERN", help="of the targets' variants")
+    parser.add_argument("--common", default="", help="bench arguments that replace the rows' own")
+    parser.add_argument("--executable", type=Path, default=EXECUTABLE)
+    parser.add_argument("--baseline", type=Path, help="the older program, for the loopback row")
+    parser.add_argument("--data-directory", type=Path, default=BUILD_DIRECTORY / "data")
+    parser.add_argument("--data-set", choices=["held-out", "tuning"], default="held-out")
+    parser.add_argument("--output", type=Path, help="write every report to this JSON file")
+    parser.add_argument("--list", action="store_true", help="only print the variants' arguments")
+    options = parser.parse_args()
+    if unknown := [pattern for pattern in options.rows if not fnmatch.filter(ROWS, pattern)]:
+        parser.error(f"no row matches {', '.join(unknown)}")
+    return options
+
+
+def select_rows(options: argparse.Namespace) -> dict[str, Row]:
+    rows = {}
+    for pattern in options.rows or ["*"]:
+        for name in fnmatch.filter(ROWS, pattern):
+            row = ROWS[name]
+            targets = [item for item in row.targets if fnmatch.fnmatch(item.variant, options.only)]
+            names = [name for target in targets for name in [target.variant, *target.references]]
+            if targets:
+                rows[name] = Row({name: row.variants[name] for name in names}, targets)
+    return rows
+
+
+def run_variant(options: argparse.Namespace, text: str, seed: int) -> Report:
+    """Returns an empty report after a failure, so that the other rows are still measured."""
+    data_directory = options.data_directory / options.data_set
+    probe = [sys.executable, str(SCRIPT_DIRECTORY / "network_probe.py"), str(data_directory)]
+    arguments = {
+        word.partition("=")[0]: Template(word).safe_substitute(
+            DATA=data_directory, PROBE=shlex.join(probe)
+        )
+        for word in shlex.split(f"{text} --seed={seed} {options.common}")
+    }
+    executable = options.baseline if arguments.pop("$BASELINE", None) else options.executable
+    try:
+        if executable is None:
+            raise RuntimeError("the loopback row requires --baseline")
+        report = run_bench(*arguments.values(), executable=executable)
+    except RuntimeError as error:
+        print(error, file=sys.stderr)
+        return {}
+    for size_class in report.get("get", {}).get("size_classes", []):
+        if size_class["max_size_bytes"] == 2**22:
+            report["small_get"] = size_class
+    return report
+
+
+def summarize_targets(targets: list[Target], results: Results, names_variant: bool) -> str:
+    """Describes the worst of `targets`, which have one metric and one bound."""
+    metric = targets[0].metric
+    choose_worst = min if metric.is_higher_better else max
+    try:
+        worst = choose_worst(
+            targets, key=lambda item: statistics.median(item.compute_ratios(results))
+        )
+    except (KeyError, ZeroDivisionError):
+        return f"{metric.label} NOT MEASURED"
+    text = f"{metric.label} {' '.join(worst.format_row(results)[1:])}"
+    if len(targets) > 1 and not worst.is_met(results):
+        text += f" {sum(not target.is_met(results) for target in targets)}/{len(targets)}"
+        text += f" {worst.variant.partition('@')[0]}" if names_variant else ""
+    return text
+
+
+def summarize_row(name: str, row: Row, results: Results, names_variants: bool) -> str:
+    targets_by_label: dict[str, list[Target]] = {}
+    for target in row.targets:
+        targets_by_label.setdefault(target.metric.label, []).append(target)
+    parts = [
+        summarize_targets(group, results, names_variants) for group in targets_by_label.values()
+    ]
+    failure_count = sum(
+        metric.read_value(report)
+        for variant in {target.variant for target in row.targets}
+        for report in results[variant]
+        for metric in FAILURES
+        if "get" in report
+    )
+    if failure_count > 0:
+        parts.append(f"{failure_count:.0f} FAILED CALLS")
+    return f"{name}: {'; '.join(parts)}"
+
+
+def format_summary(rows: dict[str, Row], results: Results) -> str:
+    """Omits the names of the worst variants, and spaces, if the summary is otherwise too long."""
+    text = "\n".join(summarize_row(name, row, results, True) for name, row in rows.items())
+    if len(text) <= MAX_SUMMARY_LENGTH:
+        return text
+    text = "\n".join(summarize_row(name, row, results, False) for name, row in rows.items())
+    return text.replace(" (", "(").replace(") ", ")").replace(" met", "")
+
+
+def main() -> None:
+    options = parse_options()
+    rows = select_rows(options)
+    arguments = {name: text for row in rows.values() for name, text in row.variants.items()}
+    if options.list:
+        print("\n".join(f"{name}: {text}" for name, text in arguments.items()))
+        return
+    needs_data = "get-object" in rows or any("$DATA" in text for text in arguments.values())
+    if needs_data and not options.data_directory.exists():
+        partial_directory = options.data_directory.with_suffix(".partial")
+        subprocess.check_call(
+            [sys.executable, SCRIPT_DIRECTORY / "data_sets.py", partial_directory]
+        )
+        partial_directory.rename(options.data_directory)
+    results = run_rounds(
+        "network",
+        {name: partial(run_variant, options, text) for name, text in arguments.items()},
+        options.rounds,
+    )
+    if options.output:
+        options.output.write_text(json.dumps(results))
+    print(format_metrics("variant", METRICS, results), format_summary(rows, results), sep="\n\n")
+
+
+if __name__ == "__main__":
+    main()

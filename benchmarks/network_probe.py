@@ -1,0 +1,154 @@
+"""Times calls that only the Python client has, and prints the ratios as JSON.
+
+network.py runs this on a client host with a link of 10 Gbit/s. Every result is compared with the
+stored value, outside the timed interval.
+"""
+
+import argparse
+import json
+import os
+import statistics
+import sys
+import time
+from collections.abc import Callable
+from dataclasses import dataclass
+from functools import partial
+from pathlib import Path
+from typing import Any
+
+from runner import BUILD_DIRECTORY
+
+sys.path.append(str(BUILD_DIRECTORY / "python"))
+import stripecache
+
+MIB = 2**20
+LINK_BYTES_PER_SECOND = 10e9 / 8
+HEADER_BYTES = 66
+REPETITION_COUNT = 15
+
+Ratios = dict[str, float]
+
+
+@dataclass
+class Cost:
+    seconds: float
+    received_bytes: float
+
+
+def read_received_bytes() -> int:
+    """Returns the TCP payload that this host has received."""
+    byte_count, packet_count = Path("/proc/net/dev").read_text().partition("eth0:")[2].split()[:2]
+    return int(byte_count) - HEADER_BYTES * int(packet_count)
+
+
+def measure_calls(*calls: tuple[Callable[[], object], object]) -> list[Cost]:
+    """Alternates pairs of a function and its expected result, and returns their median costs."""
+    costs: list[list[tuple[float, int]]] = [[] for _ in calls]
+    for _ in range(REPETITION_COUNT):
+        for (function, expected), samples in zip(calls, costs, strict=True):
+            initial_bytes = read_received_bytes()
+            start_time = time.perf_counter()
+            result = function()
+            samples.append(
+                (time.perf_counter() - start_time, read_received_bytes() - initial_bytes)
+            )
+            if result != expected:
+                raise AssertionError(f"{function} returned a wrong value")
+            del result
+    return [Cost(*map(statistics.median, zip(*samples, strict=True))) for samples in costs]
+
+
+def compare_part(part: Cost, whole: Cost, needed_bytes: int) -> Ratios:
+    return {
+        "time/whole": part.seconds / whole.seconds,
+        "bytes/needed": part.received_bytes / needed_bytes,
+    }
+
+
+def measure_get_many(cache: Any, _: Path) -> Ratios:
+    values = {f"partition/{index}": os.urandom(4 * MIB) for index in range(64)}
+    cache.set_many(values)
+    (cost,) = measure_calls((lambda: cache.get_many(list(values)), list(values.values())))
+    return {"time/link": cost.seconds * LINK_BYTES_PER_SECOND / sum(map(len, values.values()))}
+
+
+def measure_get_object(cache: Any, data_directory: Path) -> Ratios:
+    """The result is that of the slowest table of at least 50 MiB."""
+    import pyarrow as pa
+
+    ratios = {}
+    for path in (data_directory / "tables").iterdir():
+        if path.stat().st_size >= 50 * MIB:
+            table = pa.ipc.open_file(path).read_all()
+            cache.set_object(path.name, table)
+            (cost,) = measure_calls((partial(cache.get_object, path.name), table))
+            ratios[path.name] = cost.seconds * LINK_BYTES_PER_SECOND / path.stat().st_size
+    return ratios | {"time/link": max(ratios.values())}
+
+
+def measure_incompressible(cache: Any, _: Path) -> Ratios:
+    """Each result is the highest ratio of three sizes."""
+    modes = ["auto", "none"]
+    ratios = {"get/none": 0.0, "set/none": 0.0}
+    for size_mib in 1, 8, 64:
+        value = os.urandom(size_mib * MIB)
+        sets = [(partial(cache.set, mode, value, compression=mode), None) for mode in modes]
+        gets = [(partial(cache.get, mode), value) for mode in modes]
+        for name, (auto, none) in (
+            ("set/none", measure_calls(*sets)),
+            ("get/none", measure_calls(*gets)),
+        ):
+            ratios[name] = max(ratios[name], auto.seconds / none.seconds)
+    return ratios
+
+
+def measure_columns(cache: Any, _: Path) -> Ratios:
+    """The columns are incompressible, so that compression hides no unneeded bytes."""
+    import numpy as np
+    import pyarrow as pa
+
+    column_bytes = 64 * MIB // 200 // 8 * 8
+    table = pa.table(
+        {f"c{index}": np.frombuffer(os.urandom(column_bytes), np.int64) for index in range(200)}
+    )
+    names = ["c17", "c140"]
+    cache.set_object("table", table)
+    part, whole = measure_calls(
+        (lambda: cache.get_object("table", columns=names), table.select(names)),
+        (lambda: cache.get_object("table"), table),
+    )
+    return compare_part(part, whole, len(names) * column_bytes)
+
+
+def measure_range(cache: Any, _: Path) -> Ratios:
+    value = os.urandom(64 * MIB)
+    offset = 12_345_678
+    cache.set("value", value)
+    part, whole = measure_calls(
+        (lambda: cache.get_range("value", offset, MIB), value[offset : offset + MIB]),
+        (lambda: cache.get("value"), value),
+    )
+    return compare_part(part, whole, MIB)
+
+
+MEASUREMENTS = {
+    "get-many": measure_get_many,
+    "get-object": measure_get_object,
+    "incompressible": measure_incompressible,
+    "columns": measure_columns,
+    "range": measure_range,
+}
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("data_directory", type=Path)
+    parser.add_argument("measurement", choices=MEASUREMENTS)
+    options = parser.parse_args()
+    address, token_file = os.environ["STRIPECACHE_ADDRESS"], os.environ["STRIPECACHE_TOKEN_FILE"]
+    with stripecache.Client(address, token_file=token_file) as cache:
+        print(json.dumps(MEASUREMENTS[options.measurement](cache, options.data_directory)))
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,28 @@
+#include "cli/tool_launcher.h"
+
+#include <unistd.h>
+
+#include <filesystem>
+
+namespace stripecache {
+
+ToolCommands AddToolCommands(Command& program) {
+  return {program.AddSubcommand("cluster", "Run a cluster of processes on this machine"),
+          program.AddSubcommand("bench", "Measure latency and throughput, and check every answer")};
+}
+
+bool IsToolCommand(std::string_view name) { return name == "cluster" || name == "bench"; }
+
+int ExecuteTool(char** arguments) {
+  constexpr int kUnavailableExitCode = 3;
+  std::error_code ignored;
+  const std::filesystem::path path =
+      std::filesystem::read_symlink("/proc/self/exe", ignored).parent_path() /
+      "../lib/stripecache/stripecache-tools";
+  execv(path.c_str(), arguments);
+  fmt::print(stderr, "stripecache: {}\n",
+             MakeSystemError("cannot run " + path.native()).GetMessage());
+  return kUnavailableExitCode;
+}
+
+}  // namespace stripecache

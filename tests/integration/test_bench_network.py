@@ -1,0 +1,116 @@
+"""The network profile of `stripecache bench`, files as values, and servers that are running."""
+
+import json
+import os
+import shutil
+import signal
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+from test_bench import SMALL_LOAD, assert_every_call_succeeded, run_bench
+
+from harness import EXECUTABLE, run_stripecache, wait_until
+
+NETWORK = ["--profile=network", "--nodes=8", "--memory=200MB", "--max-size=256KiB"]
+NETWORK += ["--link-rate=20Mbit", "--client-hosts=2", *SMALL_LOAD]
+
+requires_namespaces = pytest.mark.skipif(
+    subprocess.run(["unshare", "--net", "true"], capture_output=True).returncode != 0
+    or not os.access("/dev/net/tun", os.W_OK),
+    reason="requires network namespaces and /dev/net/tun",
+)
+requires_memcached = pytest.mark.skipif(not shutil.which("memcached"), reason="requires memcached")
+
+
+@pytest.fixture
+def value_directory(tmp_path):
+    for index in range(1, 4):
+        (tmp_path / f"{index}.csv").write_text("a,b,c\n" * 10_000 * index)
+    return tmp_path
+
+
+@requires_namespaces
+def test_open_loop_with_faults_is_no_faster_than_the_link():
+    report = run_bench(*NETWORK, "--threads=8", "--paused-fraction=0.05", "--kill=1")
+    assert_every_call_succeeded(report)
+    assert report["faults"] == {"kill": 1, "pause": 2}
+    for name in "get", "set":
+        assert report["link"][name]["link_time_ms"]["p50"] == pytest.approx(104.86, abs=0.01)
+        assert report["link"][name]["over_link_time"]["p50"] > 0.9
+    assert report["link"]["payload_over_useful_bytes"] > 0.99
+    assert report["link"]["connections_per_server"] >= 1
+
+
+@requires_namespaces
+@requires_memcached
+def test_many_senders_overflow_the_switch_buffer():
+    load = ["--saturate", "--threads=32", "--ratio=1:0", "--node-link-rate=1Gbit"]
+    report = run_bench(*NETWORK, *load, "--backend=memcached", "--switch-buffer=128KiB")
+    assert_every_call_succeeded(report)
+    assert report["link"]["drops"] > 0
+    assert report["link"]["retransmitted_segments"] > 0
+    assert 0 < report["link"]["useful_share_in"] < 0.97
+
+
+@requires_namespaces
+@pytest.mark.parametrize("option", ["--slow-node-delay=300ms", "--slow-node-loss=1"])
+def test_command_runs_on_a_client_host_behind_the_slow_link(option, tmp_path):
+    script = tmp_path / "connect.py"
+    script.write_text(
+        "import json, os, socket\n"
+        "cluster = json.load(open(os.environ['BENCH_DIRECTORY'] + '/cluster.json'))\n"
+        "socket.create_connection(cluster['nodes'][0]['address'].split(':'), timeout=0.01)\n"
+    )
+    command = f"{EXECUTABLE} get bench/0 --timeout=60s | wc -c; {sys.executable} {script}"
+    result = run_stripecache("bench", *NETWORK, option, "--run", command, expected_exit_code=3)
+    assert int(result.stdout) == 256 * 1024
+    assert "TimeoutError" in result.stderr
+    assert "--run ended with exit code 1" in result.stderr
+
+
+def list_processes_with_variable(assignment):
+    def has_variable(path):
+        try:
+            return assignment.encode() in path.read_bytes().split(b"\0")
+        except OSError:
+            return False
+
+    return list(filter(has_variable, Path("/proc").glob("[0-9]*/environ")))
+
+
+@requires_namespaces
+def test_sigkill_leaves_no_process_or_file(tmp_path):
+    command = [EXECUTABLE, "bench", *NETWORK, "--round-trip=1ms", "--run=echo started; sleep 600"]
+    environment = os.environ | {"TMPDIR": str(tmp_path)}
+    with subprocess.Popen(command, env=environment, stdout=subprocess.PIPE) as process:
+        try:
+            assert process.stdout.readline() == b"started\n"
+            assert len(list_processes_with_variable(f"TMPDIR={tmp_path}")) > 12
+        finally:
+            process.send_signal(signal.SIGKILL)
+    wait_until(lambda: not list_processes_with_variable(f"TMPDIR={tmp_path}"), "all processes end")
+    assert list(tmp_path.iterdir()) == []
+
+
+def test_files_are_stored_unchanged_in_a_running_cluster(shared_cluster, value_directory):
+    arguments = ["--address", shared_cluster.address, "--key-prefix=files/", "--rate=50"]
+    arguments += ["--value-directory", value_directory, *SMALL_LOAD]
+    assert_every_call_succeeded(run_bench(*arguments))
+    assert shared_cluster.get_value("files/0")[:-16] == (value_directory / "2.csv").read_bytes()
+    result = run_stripecache("bench", *arguments, "--kill=1", expected_exit_code=2)
+    assert "cannot inject faults" in result.stderr
+
+
+@requires_memcached
+@pytest.mark.parametrize("codec", ["lz4", "zstd"])
+def test_client_of_a_running_peer_compresses_values(value_directory, codec):
+    command = (
+        f"{EXECUTABLE} bench --json --backend=memcached --address=$PEER_ADDRESS --rate=50 "
+        f"--peer-compression={codec} --value-directory={value_directory} {' '.join(SMALL_LOAD)}"
+    )
+    servers = ["--backend=memcached", "--nodes=2", *SMALL_LOAD]
+    report = json.loads(run_stripecache("bench", *servers, "--run", command).stdout)
+    assert_every_call_succeeded(report)
+    assert report["get"]["received_over_value_bytes"] < 0.1
