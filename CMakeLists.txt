@@ -59,6 +59,6 @@ endforeach()
 
 if(NOT STRIPECACHE_CLIENT_ONLY)
   include(cmake/packaging.cmake)
-  add_custom_target(product DEPENDS stripecache stripecache_shared
+  add_custom_target(product DEPENDS stripecache stripecache-tools stripecache_shared
                                     $<TARGET_NAME_IF_EXISTS:python_package>)
 endif()

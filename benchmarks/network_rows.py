@@ -59,7 +59,7 @@ def create_load_rows() -> dict[str, Row]:
     healthy = {"80%": NETWORK}
     faults = {"80%+faults": f"{NETWORK} {FAULTS}"}
     half_load = f"{NETWORK} --link-load=0.5"
-    hedged = {}
+    hedged: dict[str, str] = {}
     for delay in ["10ms", "50ms"]:
         arguments = f"{NETWORK} {FAULTS} --copies=3 --hedge-delay={delay}"
         hedged |= list_peers(f"-x3-{delay}", arguments, "memcached")
@@ -164,7 +164,7 @@ def create_loopback_row() -> Row:
 def create_compression_rows() -> dict[str, Row]:
     load = f"{NETWORK} {TABLES} --link-load=0.5"
     faults = {"tables+faults": f"{load} {FAULTS}"}
-    compressing_peers = {}
+    compressing_peers: dict[str, str] = {}
     for codec in ["lz4", "zstd"]:
         compressing_peers |= list_peers(f"-{codec}", f"{load} --peer-compression={codec}")
     large_table = f"{ONE_CALL} {TABLES} --min-size=50MiB"

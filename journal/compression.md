@@ -54,6 +54,9 @@ tables: a 1.6 MB table shrank 6.6x at 32 KiB, 4.4x at 128 KiB and 3.4x at 1 MiB.
   1, 0.8, 0.65 and 0.5 gave 3.22, 3.31, 3.27 and 3.26.
 - **LZ4 first, and zstd only for planes where it saves 8% more** was the first `auto`. It chose zstd
   nearly everywhere: 3.19x against 3.22x, with the same decoding speed and a quarter slower encoding.
+- **Compressing whatever shrinks by 10%** included random floats, at 0.85. A 64 MiB get then took 184 ms
+  of CPU instead of 31, was no faster at 10 Gbit/s, and two columns needed 1.58 times their bytes instead
+  of 1.30. `auto` now requires 20%.
 - **A minimum match of 7 bytes in shuffled planes** changed neither the ratio (3.22 against 3.21) nor
   the speed.
 

@@ -13,6 +13,8 @@ namespace {
 // Below this, records and chunk padding dominate a value's memory.
 constexpr uint64_t kMinCompressedValueBytes = 4 * kKiB;
 constexpr size_t kMaxSampleCount = 32;
+// Random floats shrink to about 0.85, which makes a get no faster and costs six times the CPU time.
+constexpr double kMaxSampledFraction = 0.8;
 
 // Copies `segments` to `buffer` unless they are contiguous.
 ByteSpan JoinSegments(const Segments& segments, std::vector<std::byte>& buffer) {
@@ -73,7 +75,7 @@ bool IsCompressible(const Segments& value, Compression compression) {
     const ByteSpan sample = JoinSegments(SliceSegments(value, offset, kSampleBytes), buffer);
     size_fraction += ChooseFilter(sample, compression).size_fraction / sample_count;
     const double max_size_fraction = size_fraction + 1 - (index + 1.0) / sample_count;
-    if (max_size_fraction * value_bytes <= ValueEncoder::GetMaxStoredSize(value_bytes)) return true;
+    if (max_size_fraction <= kMaxSampledFraction) return true;
   }
   return false;
 }

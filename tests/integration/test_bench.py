@@ -148,7 +148,7 @@ def test_peer_with_three_copies_survives_a_pause_and_a_kill(programs, arguments)
         (["--trace=absent", "--profile=scaled"], "excludes"),
         (["--directory=absent"], "absent"),
         (["--link-rate=1Gbit"], "require --profile network"),
-        (["--profile=network", "--link-rate=10GB"], '--link-rate: "10GB" is not a rate'),
+        (["--profile=network", "--link-rate=10GB"], "--link-rate: '10GB' is not a rate"),
         (["--profile=network", "--link-load=0.5", "--saturate"], "--link-load excludes"),
         (["--value-directory=absent"], "absent"),
         (["--value-directory=."], "has no file"),
