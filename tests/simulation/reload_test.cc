@@ -1,6 +1,7 @@
 // Nodes that reload, or that restart after a crash with the memory of their predecessors.
 
 #include "client/lease/lease_operations.h"
+#include "node/membership/membership_service.h"
 #include "protocol/membership_messages.h"
 #include "simulation/populated_cluster_fixture.h"
 
@@ -121,6 +122,33 @@ TEST_F(ReloadTest, CrashOfNineNodesAndTheControllerLosesNothing) {
   StartCluster(16);
   CrashAndRestart(9, [&] { cluster->RestartController(GetController()); });
   EXPECT_EQ(CountUnreadableObjects(), 0);
+}
+
+TEST_F(ReloadTest, StoppingNodeHandsOverInheritedChunksThatNoGroupNamesYet) {
+  StartCluster(20);
+  size_t exit_count = 0;
+  for (size_t index = 0; index < 6; ++index) {
+    SimulatedNode& node = GetNode(index);
+    cluster->RestartNode(node, node.StopWithMemory(/*is_reload=*/false));
+    node.node->GetMembership().StartDrain(
+        [&node, &exit_count](const Status& status) {
+          exit_count += status.IsOk();
+          node.process->Pause();
+        },
+        5min);
+  }
+  ASSERT_TRUE(WaitUntil([&] { return exit_count == 6; }, 5min));
+  for (size_t index = 0; index < 6; ++index) GetNode(index).Crash();
+  EXPECT_EQ(CountUnreadableObjects(), 0);
+}
+
+TEST_F(ReloadTest, ControllerWithAnEmptyStoreRecoversTheMapFromReloadedNodes) {
+  StartCluster(7);
+  GetController().Crash();
+  ReloadAllNodes();
+  cluster->GetStoredState().clear();
+  cluster->RestartController(GetController());
+  ExpectConvergence();
 }
 
 TEST_F(ReloadTest, ChunksThatTheClusterNoLongerNeedsAreFreed) {

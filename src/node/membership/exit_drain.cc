@@ -12,7 +12,15 @@
 
 namespace stripecache {
 
-ExitDrain::ExitDrain(NodeContext& context) : context_(context) {
+namespace {
+
+// A survey covers only the groups that name the node.
+constexpr const char* kInheritanceObstacle = "no group names the node's inherited chunks yet";
+
+}  // namespace
+
+ExitDrain::ExitDrain(NodeContext& context, const InheritedGroups& inherited)
+    : context_(context), inherited_(inherited) {
   context.dispatcher.RegisterHandler<GetExitStateRequest>(
       [this](GetExitStateRequest request, const Responder<GetExitStateRequest>& responder) {
         ExitState state{context_.self.incarnation, has_started_, has_claim_};
@@ -27,17 +35,22 @@ ExitDrain::ExitDrain(NodeContext& context) : context_(context) {
       });
 }
 
+bool ExitDrain::HasGroups() const {
+  return !context_.groups.GetHeldGroups().empty() || !inherited_.IsEmpty();
+}
+
 void ExitDrain::StartDrain(std::function<void(Status)> on_finished, Duration timeout) {
   timeout_ = timeout;
   deadline_ = context_.environment.GetTime() + timeout;
   has_started_ = true;
   on_finished_ = std::move(on_finished);
   RestartControllerTimer();
-  if (context_.groups.GetHeldGroups().empty()) FinishDrain({});
+  if (!HasGroups()) FinishDrain({});
 }
 
 void ExitDrain::EndDrain() {
   if (!IsRunning() || std::exchange(has_timed_out_, true)) return;
+  if (!inherited_.IsEmpty()) return FinishDrain({StatusCode::kUnavailable, kInheritanceObstacle});
   CancelChecks();
   has_claim_ = true;
   check_.emplace(context_, /*is_final=*/true);
@@ -67,7 +80,7 @@ bool ExitDrain::CanAwaitTurn() const {
 void ExitDrain::HandleHeartbeatReply(const HeartbeatReply& reply) {
   if (!IsRunning() || has_timed_out_) return;
   // A controller with an old or empty store may not know the node's groups yet.
-  if (reply.is_drained && context_.groups.GetHeldGroups().empty()) return FinishDrain({});
+  if (reply.is_drained && !HasGroups()) return FinishDrain({});
   RestartControllerTimer();
   if (reply.drain_refusal) return StartChecks(*reply.drain_refusal);
   CancelChecks();
@@ -86,6 +99,7 @@ void ExitDrain::StartCheck() {
 }
 
 void ExitDrain::HandlePeerStates(const std::vector<ExitState>& peers) {
+  if (!inherited_.IsEmpty()) return ScheduleCheck(kInheritanceObstacle);
   const bool is_contended = std::ranges::any_of(peers, &ExitState::has_claim);
   if (has_claim_ && !is_contended) {
     return check_->SurveyGroups(peers, std::bind_front(&ExitDrain::HandleSurvey, this));

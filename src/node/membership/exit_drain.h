@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "node/membership/exit_check.h"
+#include "node/membership/inherited_groups.h"
 #include "protocol/membership_messages.h"
 
 namespace stripecache {
@@ -20,7 +21,7 @@ namespace stripecache {
 // chunks.
 class ExitDrain {
  public:
-  explicit ExitDrain(NodeContext& context);
+  ExitDrain(NodeContext& context, const InheritedGroups& inherited);
 
   // See the methods of MembershipService that have these names.
   void StartDrain(std::function<void(Status)> on_finished, Duration timeout);
@@ -33,6 +34,7 @@ class ExitDrain {
   void HandleHeartbeatReply(const HeartbeatReply& reply);
 
  private:
+  bool HasGroups() const;
   // Starts the checks for an exit without a drain, unless they are running.
   void StartChecks(std::string_view reason);
   void StartCheck();
@@ -44,6 +46,7 @@ class ExitDrain {
   void FinishDrain(Status status);
 
   NodeContext& context_;
+  const InheritedGroups& inherited_;
   std::function<void(Status)> on_finished_;
   Duration timeout_{0};
   TimePoint deadline_;

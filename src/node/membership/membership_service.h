@@ -40,7 +40,10 @@ class MembershipService {
 
   // A controller with an empty store fetches the map from the node with the highest version.
   void WriteSnapshot(ByteWriter& writer) const { writer.WriteFields(map_version_); }
-  bool RestoreSnapshot(ByteReader& reader) { return reader.ReadFields(map_version_); }
+  bool RestoreSnapshot(ByteReader& reader) {
+    peers_.UpdatePeers();
+    return reader.ReadFields(map_version_);
+  }
 
  private:
   SelfReport BuildReport() const;
@@ -57,7 +60,7 @@ class MembershipService {
   std::vector<Address> controllers_;
   size_t controller_index_ = 0;
   TimePoint next_warning_time_;
-  ExitDrain drain_{context_};
+  ExitDrain drain_{context_, configurations_.GetInheritedGroups()};
   Handle heartbeat_call_;
   Handle heartbeat_timer_;  // The next heartbeat, or the timeout of the one in flight.
 };
