@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "coding/checksum.h"
+
 namespace stripecache {
 namespace {
 
@@ -13,6 +15,13 @@ constexpr uint64_t kMinRoundBytes = 256 * kKiB;
 constexpr Duration kMinRoundTime = 50ms;
 
 }  // namespace
+
+uint64_t ReceiveWindow::GetRequestSize(uint64_t window_bytes) const {
+  // The link stays busy while one of this many requests is being replaced by the next.
+  constexpr uint64_t kMinRequestsPerWindow = 4;
+  return std::clamp(window_bytes / kMinRequestsPerWindow / kBlockBytes * kBlockBytes, kBlockBytes,
+                    parameters_.max_request_bytes);
+}
 
 Duration ReceiveWindow::GetTransferTime(uint64_t size_bytes) const {
   const double rate = std::ranges::max(recent_rates_);
@@ -65,6 +74,9 @@ void ReceiveWindow::EndRound() {
     const double ratio = ToSeconds(target_delay) / ToSeconds(round_.min_reply_delay + 1ns);
     size = size * std::max(ratio, has_queue ? 0.5 : 2.0) + kAdditiveBytes;
   }
+  // Windows of this size add up to the target delay, however many processes share the link. A
+  // longer delay then has another cause, which a smaller window would not remove.
+  size = std::max(size, (rate + max_rate) / 2 * ToSeconds(target_delay));
   size_bytes_ = static_cast<uint64_t>(std::max(std::min(size, max_size), kMinWindowBytes));
   round_ = {};
 }

@@ -17,11 +17,14 @@ struct WindowParameters {
   // buffer that part when a transfer starts.
   Duration max_queue_delay = 2500us;
   uint64_t max_queue_bytes = kMiB;
+  // Larger requests arrive as bursts, and leave more of the window unused between them.
+  uint64_t max_request_bytes = 256 * kKiB;
 };
 
 // Loopback has no buffer to overflow, and its delays are waits for a core, which smaller requests
 // would only lengthen.
-inline constexpr WindowParameters kLoopbackWindowParameters{16 * kMiB, 100ms, 100ms, kGiB};
+inline constexpr WindowParameters kLoopbackWindowParameters{16 * kMiB, 100ms, 100ms, kGiB,
+                                                            8 * kMiB};
 
 // The window is about one bandwidth-delay product plus a short queue. It follows the queueing delay
 // rather than the link's rate, so processes that share a link converge without knowing of each
@@ -33,6 +36,8 @@ class ReceiveWindow {
       : parameters_(parameters), size_bytes_(parameters.initial_bytes) {}
 
   uint64_t GetSize() const { return size_bytes_; }
+  // Returns the size of one request, a positive multiple of the block size.
+  uint64_t GetRequestSize(uint64_t window_bytes) const;
   // Returns the round trip without queueing, or 0 before the first reply.
   Duration GetRoundTripTime() const { return round_trip_time_; }
   // Returns the time for `size_bytes` at the highest recent rate, or 0 before the first round.
@@ -61,7 +66,7 @@ class ReceiveWindow {
   uint64_t size_bytes_;
   Duration round_trip_time_{0};
   Round round_;
-  std::array<double, 8> recent_rates_{};  // In bytes per second.
+  std::array<double, 16> recent_rates_{};  // In bytes per second.
   size_t rate_count_ = 0;
 };
 

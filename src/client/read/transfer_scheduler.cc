@@ -7,10 +7,6 @@
 namespace stripecache {
 namespace {
 
-// The link stays busy while one of this many requests is being replaced by the next.
-constexpr uint64_t kRequestsPerWindow = 4;
-constexpr uint64_t kMaxRequestBytes = 8 * kMiB;
-
 constexpr Duration kMinSilenceMargin = 500us;
 constexpr double kMaxMarginFactor = 32;
 
@@ -26,10 +22,12 @@ const WindowParameters& ChooseWindowParameters(const std::vector<Address>& seeds
 void TransferScheduler::Grant::SetSize(uint64_t size_bytes, uint64_t delivered_bytes) {
   if (size_bytes == size_bytes_ && delivered_bytes == 0) return;
   const TimePoint now = environment_.GetTime();
-  const Duration elapsed_time = now - std::exchange(scheduler_.last_change_time_, now);
+  TimePoint& measured_until = scheduler_.measured_until_;
   if (scheduler_.outstanding_bytes_ > 0) {
-    scheduler_.window_.RecordDelivery(delivered_bytes, elapsed_time);
+    scheduler_.window_.RecordDelivery(delivered_bytes,
+                                      std::max<Duration>(now - measured_until, 0s));
   }
+  measured_until = std::max(measured_until, now);
   scheduler_.delivered_bytes_ += delivered_bytes;
   scheduler_.outstanding_bytes_ += size_bytes;
   scheduler_.outstanding_bytes_ -= std::exchange(size_bytes_, size_bytes);
@@ -49,7 +47,10 @@ uint64_t TransferScheduler::GrantPrefix(Grant& grant, uint64_t max_bytes) {
     const uint64_t limit_bytes = std::max(window_bytes * 3 / 2, outstanding_bytes_);
     size_bytes = std::min({size_bytes, limit_bytes - outstanding_bytes_, 2 * probable_bytes});
   }
+  const bool is_idle = outstanding_bytes_ == 0;
   grant.SetSize(std::min(size_bytes, probable_bytes));
+  // No window could fill the first round trip, so counting it would understate the link's rate.
+  if (is_idle) measured_until_ = grant.environment_.GetTime() + window_.GetRoundTripTime();
   return size_bytes;
 }
 
@@ -74,9 +75,7 @@ void TransferScheduler::IssueGrants() {
   while (!queue_.empty()) {
     window_.RecordBacklog();
     const uint64_t window_bytes = GetWindowSize();
-    const uint64_t request_bytes =
-        std::clamp(window_bytes / kRequestsPerWindow / kBlockBytes * kBlockBytes, kBlockBytes,
-                   kMaxRequestBytes);
+    const uint64_t request_bytes = window_.GetRequestSize(window_bytes);
     if (outstanding_bytes_ + request_bytes >= window_bytes + kBlockBytes) return;
     ScheduledTransfer& transfer = *queue_.begin()->second;
     if (transfer.SendNextRequest(request_bytes)) {

@@ -56,6 +56,8 @@ class TransferScheduler {
     void SetSize(uint64_t size_bytes, uint64_t delivered_bytes = 0);
 
    private:
+    friend class TransferScheduler;
+
     TransferScheduler& scheduler_;
     Environment& environment_;
     uint64_t size_bytes_ = 0;
@@ -102,7 +104,7 @@ class TransferScheduler {
   uint64_t enqueue_count_ = 0;
   uint64_t outstanding_bytes_ = 0;
   uint64_t delivered_bytes_ = 0;
-  TimePoint last_change_time_;                 // Of outstanding_bytes_.
+  TimePoint measured_until_;  // Earlier time has been reported to window_, or does not count.
   std::optional<uint64_t> large_value_bytes_;  // A decaying maximum of the recent values' sizes.
   TimePoint latest_answered_request_time_;
   Duration latest_reply_delay_{0};

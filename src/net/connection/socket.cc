@@ -23,13 +23,34 @@ void SetOption(int socket, int level, int name, int value) {
   setsockopt(socket, level, name, &value, sizeof value);
 }
 
+// The first call must pass a socket that still has the system's congestion control.
+bool IsBbrTheDefault(int socket) {
+  static const bool is_default = [socket] {
+    std::array<char, 16> name{};
+    socklen_t size = name.size() - 1;
+    getsockopt(socket, IPPROTO_TCP, TCP_CONGESTION, name.data(), &size);
+    return std::string_view(name.data()).starts_with("bbr");
+  }();
+  return is_default;
+}
+
+// CUBIC restarts slow start after idleness, which costs a distant reader several round trips in
+// each get, so that reader gets the system's BBR back (journal/transfer-scheduling.md).
+void RestoreBbrForDistantPeer(int socket) {
+  constexpr std::string_view kName = "bbr";
+  constexpr Duration kMinRoundTripTime = 1ms;
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  if (IsBbrTheDefault(socket) && getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size) == 0 &&
+      info.tcpi_rtt * 1us >= kMinRoundTripTime) {
+    setsockopt(socket, IPPROTO_TCP, TCP_CONGESTION, kName.data(), kName.size());
+  }
+}
+
 // BBR's pacing doubles the CPU time of a send and stalls some transfers (journal/transport.md). Any
 // other system default is kept. Linux allows Reno to every process, but CUBIC only if configured.
 void AvoidPacedCongestionControl(int socket) {
-  std::array<char, 16> current{};
-  socklen_t size = current.size() - 1;
-  getsockopt(socket, IPPROTO_TCP, TCP_CONGESTION, current.data(), &size);
-  if (!std::string_view(current.data()).starts_with("bbr")) return;
+  if (!IsBbrTheDefault(socket)) return;
   for (const std::string_view name : {"cubic", "reno"}) {
     if (setsockopt(socket, IPPROTO_TCP, TCP_CONGESTION, name.data(), name.size()) == 0) return;
   }
@@ -79,6 +100,7 @@ Result<FileDescriptor> AcceptConnection(int listener) {
       (errno == EMFILE || errno == ENFILE || errno == ENOBUFS || errno == ENOMEM)) {
     return MakeSystemError("cannot accept a connection");
   }
+  if (socket.IsValid()) RestoreBbrForDistantPeer(socket.Get());
   return socket;
 }
 
