@@ -104,7 +104,7 @@ MUTATIONS = [
     ),
     Mutation(
         "no-write-back",
-        "src/client/read/read_operation.cc",
+        "src/client/read/record_quorum.cc",
         "is_certified_ = record_->kind == RecordKind::kNoRecord ||",
         "is_certified_ = true ||",
     ),

@@ -130,6 +130,9 @@ void RandomClient::StartWrite(CallType type, uint64_t lease_id) {
     value_.resize(network_.DrawInteger(kMinTestValueBytes, max_bytes));
     FillTestValue(call_.value_id, std::as_writable_bytes(std::span(value_)));
     write.value.emplace(1, AsBytes(value_));
+    constexpr std::array kCompressions = {Compression::kNone, Compression::kLz4,
+                                          Compression::kZstd};
+    write.codec = ChooseCodec(*write.value, network_.DrawElement(kCompressions));
     write.options.content_type = std::to_string(call_.value_id);
     if (!is_stable_key_ && network_.DrawBoolean(scenario_.time_to_live_probability)) {
       write.options.time_to_live = network_.DrawDuration(1ms, 4 * scenario_.max_call_interval);

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "client/lease/lease_operations.h"
+#include "client/read/value_read_operation.h"
 #include "simulation/promise_checker.h"
 #include "simulation/scenario.h"
 
@@ -59,7 +60,7 @@ class RandomClient {
   ChunkLedger::Snapshot chunks_at_start_;
   std::optional<LeaseGrant> lease_;
   Duration computation_start_time_{0};
-  std::optional<ReadOperation> read_;
+  std::optional<ValueReadOperation> read_;
   std::optional<WriteOperation> write_;
   std::optional<AcquireLeaseOperation> lease_acquisition_;
   std::optional<RenewLeaseOperation> lease_renewal_;

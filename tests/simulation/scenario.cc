@@ -93,7 +93,7 @@ void DrawWorkload(Chooser& chooser, Scenario& scenario) {
   scenario.client_count = chooser.ChooseValue({2, 3, 4});
   scenario.max_thread_count = chooser.ChooseValue({2, 2, 2, 6});
   scenario.key_count = chooser.ChooseValue({1, 2, 4, 12});
-  scenario.max_value_bytes = chooser.ChooseValue({100, 4000});
+  scenario.max_value_bytes = chooser.ChooseValue({100, 4000, 30000});
   scenario.max_call_interval = chooser.ChooseValue<Duration>({200ms, 500ms, 2s});
   scenario.client_timeout = scenario.has_unlimited_faults && chooser.ChooseOneIn(2) ? 1s : 10s;
   scenario.set_probability = chooser.ChooseValue({0.05, 0.2, 0.5});

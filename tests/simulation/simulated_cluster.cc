@@ -42,7 +42,7 @@ std::string FormatConfiguration(const GroupConfiguration& configuration) {
 
 ReadOptions MakeGetOptions(std::string& buffer) {
   return {[&buffer](const Record& record) {
-    buffer.resize(record.stripe.size_bytes);
+    buffer.resize(GetValueSize(record));
     return std::as_writable_bytes(std::span(buffer));
   }};
 }
