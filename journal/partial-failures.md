@@ -11,7 +11,7 @@ cluster-wide delay.
 | --- | --- |
 | the coordinators' probes | They come every 10 s, from as few as one observer in a cluster with few groups. Not built. |
 | every node pings every other | 500,000 pings a second at 1,000 nodes. Not built. |
-| clients decide | A client cannot tell a node's fault from its own link's, and any reader could remove nodes. |
+| clients decide | A client cannot tell a node's fault from its own link's, and any reader could remove nodes. Their reports only name a node. |
 | each node pings its five successors on a ring of random incarnations | Chosen: 2.5 pings a second for each node, reported in the heartbeat. |
 
 With three observers, a partition that isolates a fifth of the nodes would also blame 10% of the others.

@@ -241,7 +241,9 @@ std::vector<std::string> ListWarnings(const ClusterObservation& observation,
 
 bool ClusterReport::IsHealthy() const {
   const auto is_stable = [](const NodeReport& entry) {
-    return (entry.node.state == NodeState::kUp && !entry.problem) ||
+    // The fault that clients report may be their own.
+    const bool has_problem = entry.problem && entry.problem != NodeProblem::kUnreachableByClients;
+    return (entry.node.state == NodeState::kUp && !has_problem) ||
            (entry.node.state != NodeState::kJoining && entry.slot_count == 0);
   };
   return leader_address && unavailable_group_count == 0 && !IsRebalancing() &&

@@ -114,6 +114,9 @@ void Controller::RegisterHandlers() {
   dispatcher_.RegisterHandler<ReleaseSourcesNotice>([this](const auto& notice, const auto&) {
     if (IsLeader()) leader_->ReleaseChunkSources(notice);
   });
+  dispatcher_.RegisterHandler<SilentNodesNotice>([this](const auto& notice, const auto&) {
+    if (IsLeader()) leader_->RecordClientReport(notice);
+  });
   dispatcher_.RegisterHandler<GetEncodedMapRequest>([this](auto, const auto& responder) {
     const std::string* map = leader_ ? leader_->GetEncodedMap() : &standby_map_;
     if (map != nullptr && !map->empty()) return responder.SendReply(*map);

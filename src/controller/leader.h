@@ -29,6 +29,7 @@ class Leader {
 
   Result<HeartbeatReply> HandleHeartbeat(const SelfReport& report);
   void ReleaseChunkSources(const ReleaseSourcesNotice& notice);
+  void RecordClientReport(const SilentNodesNotice& notice) { registry_.RecordClientReport(notice); }
   Status DrainNodes(const DrainRequest& request);
   Status DeclareNodesDead(const DeclareDeadRequest& request);
   Status RaiseFeatureLevel(const RaiseFeatureLevelRequest& request);

@@ -163,6 +163,13 @@ void NodeRegistry::RecordCallFailure(IncarnationId incarnation) {
   if (RegisteredNode* node = FindMutableNode(incarnation)) node->needs_probe = true;
 }
 
+void NodeRegistry::RecordClientReport(const SilentNodesNotice& notice) {
+  for (const IncarnationId incarnation : notice.nodes) {
+    if (RegisteredNode* node = FindMutableNode(incarnation))
+      diagnostics_.RecordClientReport(*node, notice.client_id);
+  }
+}
+
 void NodeRegistry::FinishJoin(IncarnationId incarnation) {
   RegisteredNode& node = *FindMutableNode(incarnation);
   node.is_joining = false;

@@ -51,6 +51,7 @@ class NodeRegistry {
   // reachable and that the heartbeat was not delayed. Until then this fails with kNotReady.
   Status RecordHeartbeat(const SelfReport& report);
   void RecordCallFailure(IncarnationId incarnation);
+  void RecordClientReport(const SilentNodesNotice& notice);
   void FinishJoin(IncarnationId incarnation);
 
   // Fails with kInvalidArgument if `node_ids` is empty or has an unknown id.

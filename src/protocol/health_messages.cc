@@ -17,6 +17,7 @@ const ProblemText& GetProblemText(NodeProblem problem) {
       {"slow", "answers much more slowly than the other nodes"},
       {"unstable", "keeps failing, so it gets no slots until it has stayed up for longer"},
       {"no_heartbeats", "runs, but its heartbeats do not arrive; check its --controllers"},
+      {"unreachable_by_clients", "answers the other nodes, but not some clients"},
       {"unknown", "has a problem that only a later release can describe"},
   });
   return kTexts[std::min(static_cast<size_t>(problem), kTexts.size() - 1)];

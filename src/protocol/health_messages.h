@@ -1,4 +1,5 @@
-// What processes observe of a node that is running, but does not serve well (message type 88).
+// What processes observe of a node that is running, but does not serve well (message types 88 and
+// 89).
 #pragma once
 
 #include <cstdint>
@@ -30,7 +31,27 @@ struct PeerDelay {
   STRIPECACHE_SIZED_FIELDS(peer, delay)
 };
 
-enum class NodeProblem : uint8_t { kUnreachableByPeers, kSlow, kUnstable, kNoHeartbeats };
+// Client to controller: `nodes` have not answered for kMinSilence, although other nodes have.
+struct SilentNodesNotice {
+  static constexpr uint16_t kType = 89;
+  static constexpr Role kRole = Role::kRead;
+  static constexpr Duration kMinSilence = 8s;
+  static constexpr Duration kMinInterval = 5s;
+  using Reply = EmptyReply;
+
+  uint64_t client_id = 0;
+  std::vector<IncarnationId> nodes;
+
+  STRIPECACHE_FIELDS(client_id, nodes)
+};
+
+enum class NodeProblem : uint8_t {
+  kUnreachableByPeers,
+  kSlow,
+  kUnstable,
+  kNoHeartbeats,
+  kUnreachableByClients
+};
 
 // Returns a lower-case name, such as "unreachable_by_peers".
 std::string_view GetNodeProblemName(NodeProblem problem);

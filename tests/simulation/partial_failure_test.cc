@@ -168,6 +168,31 @@ TEST_F(PartialFailureTest, ClusterThatNeedsAnUnstableNodeUsesIt) {
   }
 }
 
+TEST_F(PartialFailureTest, ReportsOfTwoClientsNameANodeButNeverRemoveIt) {
+  StartCluster(16);
+  const auto run_all_clients = [&](Duration duration) {
+    for (Duration elapsed{0}; elapsed < duration; elapsed += 1s) {
+      for (SimulatedClient& reader : cluster->GetClients()) {
+        client = &reader;
+        GetNetwork().BlockLink(reader.process.GetAddress(), GetNode(0).member.address);
+        // A get of a small value has spare chunks, and so never waits for the node.
+        for (size_t index = 0; index < 5; ++index) WriteObject(index, "second");
+        EXPECT_EQ(CountUnreadableObjects(), 0);
+      }
+      GetNetwork().RunFor(1s);
+    }
+  };
+  run_all_clients(20s);
+  EXPECT_THAT(GetProblems(), IsEmpty());
+  cluster->AddClient();
+  run_all_clients(12s);
+  ExpectProblemOfFirstNode(NodeProblem::kUnreachableByClients);
+  run_all_clients(40s);
+  EXPECT_EQ(GetChangeCount(), 0);
+  GetNetwork().RunFor(21s);
+  EXPECT_THAT(GetProblems(), IsEmpty());
+}
+
 TEST_F(PartialFailureTest, NodeWhoseHeartbeatsFailIsNamed) {
   StartCluster(7);
   GetNetwork().SetMessageFilter([&](const SentMessage& message) {

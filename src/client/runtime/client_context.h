@@ -15,6 +15,7 @@
 #include "client/runtime/map_refresher.h"
 #include "client/runtime/node_health.h"
 #include "client/runtime/outage_monitor.h"
+#include "client/runtime/silence_reporter.h"
 #include "client/runtime/tuning.h"
 #include "client/write/upload_scheduler.h"
 #include "net/environment.h"
@@ -33,6 +34,7 @@ struct ClientState {
   const ClientTuning tuning;
   ClusterView view;
   NodeHealth health;
+  SilenceReporter silence_reporter;
   HedgePolicy hedge_policy;
   TransferScheduler scheduler{seeds, tuning};
   SharedTransferTable shared_transfers;

@@ -35,6 +35,9 @@ void OperationBase::StartProgressTimer(Duration delay) {
 
 void OperationBase::MarkDone() {
   is_done_ = true;
+  if (last_group_) {
+    state_.silence_reporter.CheckGroup(environment_, state_.view, state_.health, *last_group_);
+  }
   progress_timer_ = {};
   map_waiter_ = nullptr;
 }
