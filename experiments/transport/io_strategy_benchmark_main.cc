@@ -26,7 +26,7 @@ void SendAllBytes(int socket, MutableByteSpan bytes) {
   while (!bytes.empty()) {
     const std::array vectors = {iovec{bytes.data(), bytes.size()}};
     const ssize_t size = bytes.size() >= kMinZeroCopyBytes
-                             ? SendByReference(socket, vectors, bytes.size()).value()
+                             ? SendByReference(socket, vectors, /*has_more=*/false).value()
                              : send(socket, bytes.data(), bytes.size(), 0);
     CHECK(size > 0);
     bytes = bytes.subspan(size);
