@@ -16,6 +16,7 @@
 #include "stripecache/call.h"
 #include "stripecache/compression.h"
 #include "stripecache/status.h"
+#include "stripecache/value_range.h"
 
 namespace stripecache {
 
@@ -104,12 +105,6 @@ using BufferCallback = std::function<void(Result<std::span<std::byte>>)>;
 using AsyncBufferAllocator =
     std::function<void(const ObjectInfo& info, BufferCallback provide_buffer)>;
 
-// The bytes of a value from `offset`, as many as `buffer` holds.
-struct ByteRange {
-  uint64_t offset = 0;
-  std::span<std::byte> buffer;
-};
-
 struct GetEntry {
   std::string key;
   AsyncBufferAllocator allocator;
@@ -127,7 +122,6 @@ struct KeyPage {
 };
 
 class CallRunner;
-class SessionPool;
 
 // A connection to one cluster. Thread-safe and usable after fork.
 //
@@ -157,7 +151,7 @@ class Client {
   // Reads all `ranges` from one version. They may overlap, but their buffers may not. Each ends at
   // the value's size_bytes at the latest. If `version` is not empty, fails with kConflict unless
   // the key has a value with that ObjectInfo::version.
-  Result<ObjectInfo> GetRanges(std::string_view key, std::span<const ByteRange> ranges,
+  Result<ObjectInfo> GetRanges(std::string_view key, std::span<const ValueRange> ranges,
                                std::string_view version = {}) const;
 
   // Reads the metadata without transferring the value.
@@ -192,7 +186,7 @@ class Client {
                              Callback<Result<ObjectInfo>> on_done) const;
   Call GetManyWithAllocatorsAsync(std::span<const GetEntry> entries,
                                   Callback<std::vector<Result<ObjectInfo>>> on_done) const;
-  Call GetRangesAsync(std::string_view key, std::span<const ByteRange> ranges,
+  Call GetRangesAsync(std::string_view key, std::span<const ValueRange> ranges,
                       std::string_view version, Callback<Result<ObjectInfo>> on_done) const;
   Call StatAsync(std::string_view key, Callback<Result<ObjectInfo>> on_done) const;
   Call InspectAsync(std::string_view key, Callback<Result<Inspection>> on_done) const;
@@ -209,7 +203,6 @@ class Client {
 
   // For the components of this project; CallRunner is not part of the public interface.
   CallRunner& GetCallRunner() const { return *runner_; }
-  SessionPool GetSessionPool() const;
 
  private:
   explicit Client(std::shared_ptr<CallRunner> runner) : runner_(std::move(runner)) {}

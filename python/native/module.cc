@@ -176,7 +176,7 @@ py::object ConvertObjectInfo(const Result<ObjectInfo>& info) {
 CallStarter PrepareGetRanges(PythonCall& call, const Client& client, const std::string& key,
                              const std::vector<std::pair<uint64_t, py::object>>& buffers,
                              const std::string& version) {
-  auto& ranges = call.CreateResource<std::vector<ByteRange>>();
+  auto& ranges = call.CreateResource<std::vector<ValueRange>>();
   for (const auto& [offset, buffer] : buffers) {
     ranges.push_back({offset, call.CreateResource<BorrowedBuffer>(buffer).GetMutableBytes()});
   }
@@ -197,7 +197,7 @@ CallStarter PrepareGetRange(PythonCall& call, const Client& client, const std::s
     return TruncateBytesObject(std::move(buffer.object), std::min(length, remaining_bytes));
   };
   return [&, convert] {
-    const ByteRange range{offset, buffer.bytes};
+    const ValueRange range{offset, buffer.bytes};
     return client.GetRangesAsync(key, {&range, 1}, version,
                                  call.MakeCallback<Result<ObjectInfo>>(convert));
   };

@@ -57,7 +57,7 @@ Result<Value> ReadValue(const Client& client, const ObjectArguments& arguments) 
   // Only the pages that the range fills become resident.
   ASSIGN_OR_RETURN(Buffer buffer,
                    BufferPool().AllocateBuffer(std::min(arguments.length, kMaxValueBytes)));
-  const ByteRange range{arguments.offset, buffer.bytes};
+  const ValueRange range{arguments.offset, buffer.bytes};
   ASSIGN_OR_RETURN(ObjectInfo info, client.GetRanges(arguments.key, {&range, 1}));
   const uint64_t size =
       std::min(arguments.length, info.size_bytes - std::min(arguments.offset, info.size_bytes));

@@ -66,7 +66,7 @@ std::vector<Result<Value>> Client::GetMany(std::span<const std::string> keys) co
   return RunBatch<Result<Value>>(*this, &Client::GetManyAsync, keys);
 }
 
-Result<ObjectInfo> Client::GetRanges(std::string_view key, std::span<const ByteRange> ranges,
+Result<ObjectInfo> Client::GetRanges(std::string_view key, std::span<const ValueRange> ranges,
                                      std::string_view version) const {
   return RunBlocking<Result<ObjectInfo>>(*this, &Client::GetRangesAsync, key, ranges, version);
 }

@@ -111,17 +111,15 @@ Call Client::GetManyWithAllocatorsAsync(std::span<const GetEntry> entries,
   return StartBatch(*runner_, entries.size(), start_call, std::move(on_done));
 }
 
-Call Client::GetRangesAsync(std::string_view key, std::span<const ByteRange> ranges,
+Call Client::GetRangesAsync(std::string_view key, std::span<const ValueRange> ranges,
                             std::string_view version, Callback<Result<ObjectInfo>> on_done) const {
   const Status conflict =
       version.empty() ? Status()
                       : MakeError(StatusCode::kConflict, "version {} of {} was replaced or removed",
                                   QuoteText(version), QuoteText(key));
-  std::vector<ValueRange> value_ranges;
-  for (const ByteRange& range : ranges) value_ranges.push_back({range.offset, range.buffer});
   ReadOptions options;
   options.select_ranges =
-      [value_ranges = std::move(value_ranges), conflict,
+      [value_ranges = std::vector(ranges.begin(), ranges.end()), conflict,
        version = std::string(version)](const Record& record) -> Result<std::vector<ValueRange>> {
     if (!version.empty() && version != FormatVersion(record.version)) return conflict;
     return value_ranges;

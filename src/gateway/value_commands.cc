@@ -27,7 +27,7 @@ bool IsHitOrMiss(const Result<ValueReply>& value) {
 }
 
 Status ReadRange(const GatewayContext& gateway, std::string_view key, const ValueReply& value) {
-  const ByteRange range{value.offset, value.buffer.bytes};
+  const ValueRange range{value.offset, value.buffer.bytes};
   return gateway.client.GetRanges(key, {&range, 1}, value.version).GetStatus();
 }
 
@@ -118,7 +118,7 @@ Result<ValueReply> FetchRange(GatewayContext& gateway, std::string_view key, int
   for (Buffer buffer; Clock::now() < deadline;) {
     ASSIGN_OR_RETURN(const MutableByteSpan bytes, ProvideBuffer(gateway.budget, buffer, size_bytes,
                                                                 gateway.options.stall_timeout));
-    const ByteRange range{offset, bytes};
+    const ValueRange range{offset, bytes};
     ASSIGN_OR_RETURN(const ObjectInfo info, gateway.client.GetRanges(key, {&range, 1}));
     std::tie(offset, size_bytes) = resolve_range(info.size_bytes);
     if (size_bytes == 0 || (offset == range.offset && size_bytes <= bytes.size())) {

@@ -164,7 +164,7 @@ class Workload::Worker {
   // The ranges may overlap, and pass the end of the value.
   void RunRangeRead(uint64_t key_index) {
     std::vector<std::vector<std::byte>> buffers(1 + random_() % 3);
-    std::vector<ByteRange> ranges;
+    std::vector<ValueRange> ranges;
     for (std::vector<std::byte>& buffer : buffers) {
       buffer.resize(random_() % DrawValueSize());
       ranges.push_back({random_() % DrawValueSize(), buffer});

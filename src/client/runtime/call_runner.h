@@ -52,7 +52,6 @@ class CallRunner {
   std::map<std::string, uint64_t> GetCounters();
 
  private:
-  friend class SessionPool;
   struct ProcessState {
     std::shared_ptr<ClientRuntime> runtime;
     std::shared_ptr<ClientState> state;
