@@ -83,9 +83,10 @@ PlannerInput ChangeScheduler::BuildPlannerInput() const {
     }
     // A cluster that cannot drain needs its stopping and unstable nodes, or else the redundancy
     // that their exits wait for never returns. One that no group names may have exited a moment
-    // ago.
+    // ago, unless it is waiting to hand over inherited chunks.
     if (can_drain ? node.is_stopping || node.is_unstable
-                  : node.is_stopping && !IsChunkHolder(drivers_, node.info.member)) {
+                  : node.is_stopping && !node.may_have_inherited_chunks &&
+                        !IsChunkHolder(drivers_, node.info.member)) {
       planned.memory_bytes = 0;
       counts_toward_slots &= !can_drain;
     }

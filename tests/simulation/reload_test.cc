@@ -142,6 +142,15 @@ TEST_F(ReloadTest, StoppingNodeHandsOverInheritedChunksThatNoGroupNamesYet) {
   EXPECT_EQ(CountUnreadableObjects(), 0);
 }
 
+TEST_F(ReloadTest, SmallestClusterGivesSlotsToAStoppingNodeWithInheritedChunks) {
+  StartCluster(7);
+  SimulatedNode& node = GetNode(0);
+  cluster->RestartNode(node, node.StopWithMemory(/*is_reload=*/false));
+  bool has_exited = false;
+  node.node->GetMembership().StartDrain([&](const Status& status) { has_exited = status.IsOk(); });
+  EXPECT_TRUE(WaitUntil([&] { return has_exited; }, 1min));
+}
+
 TEST_F(ReloadTest, ControllerWithAnEmptyStoreRecoversTheMapFromReloadedNodes) {
   StartCluster(7);
   GetController().Crash();
