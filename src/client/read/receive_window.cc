@@ -13,6 +13,7 @@ constexpr double kAdditiveBytes = 16 * kKiB;
 // A round that is shorter in both respects would measure a burst instead of the rate.
 constexpr uint64_t kMinRoundBytes = 256 * kKiB;
 constexpr Duration kMinRoundTime = 50ms;
+constexpr Duration kMaxDeliveryGap = 20ms;
 
 }  // namespace
 
@@ -43,6 +44,7 @@ void ReceiveWindow::RecordIdleRoundTrip(Duration delay) {
 void ReceiveWindow::RecordDelivery(uint64_t size_bytes, Duration busy_time) {
   round_.delivered_bytes += size_bytes;
   round_.busy_time += busy_time;
+  delivery_gap_ = std::clamp(busy_time, delivery_gap_, kMaxDeliveryGap);
   if (size_bytes == 0 || round_.busy_time == 0s) return;
   if (round_.delivered_bytes >= std::max(size_bytes_, kMinRoundBytes) ||
       round_.busy_time >= std::max(2 * round_trip_time_, kMinRoundTime)) {
@@ -52,7 +54,12 @@ void ReceiveWindow::RecordDelivery(uint64_t size_bytes, Duration busy_time) {
 
 void ReceiveWindow::EndRound() {
   const bool has_reply = round_.min_reply_delay != Duration::max();
-  const Duration target_delay = round_trip_time_ * 9 / 8 + parameters_.target_queue_delay;
+  // The queue must keep the link busy while the client or a node waits for a core.
+  const Duration stall_time = std::min(delivery_gap_, GetTransferTime(parameters_.max_queue_bytes));
+  delivery_gap_ -= delivery_gap_ / 32;
+  const Duration target_delay =
+      round_trip_time_ * 9 / 8 + std::max(parameters_.target_queue_delay, stall_time / 2);
+  const Duration max_queue_delay = std::max(parameters_.max_queue_delay, stall_time * 3 / 2);
   // Only the minimum tells a queue on the link from a busy node or a late wakeup.
   const bool has_queue = has_reply && round_.min_reply_delay > target_delay;
 
@@ -64,10 +71,9 @@ void ReceiveWindow::EndRound() {
   }
   const double max_rate = std::ranges::max(recent_rates_);
   const double gain = rate > 1.15 * previous_max_rate ? 2 : 1.25;
-  const double max_size =
-      gain * max_rate * ToSeconds(round_trip_time_) +
-      std::clamp(max_rate * ToSeconds(parameters_.max_queue_delay), 4 * kMinWindowBytes,
-                 static_cast<double>(parameters_.max_queue_bytes));
+  const double max_size = gain * max_rate * ToSeconds(round_trip_time_) +
+                          std::clamp(max_rate * ToSeconds(max_queue_delay), 2 * kMinWindowBytes,
+                                     static_cast<double>(parameters_.max_queue_bytes));
 
   auto size = static_cast<double>(size_bytes_);
   if (has_reply) {
@@ -77,6 +83,8 @@ void ReceiveWindow::EndRound() {
   // Windows of this size add up to the target delay, however many processes share the link. A
   // longer delay then has another cause, which a smaller window would not remove.
   size = std::max(size, (rate + max_rate) / 2 * ToSeconds(target_delay));
+  // The added bytes are requested at once.
+  size = std::min(size, static_cast<double>(size_bytes_ + parameters_.max_queue_bytes));
   size_bytes_ = static_cast<uint64_t>(std::max(std::min(size, max_size), kMinWindowBytes));
   round_ = {};
 }

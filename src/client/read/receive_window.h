@@ -11,7 +11,8 @@ namespace stripecache {
 
 struct WindowParameters {
   uint64_t initial_bytes = 512 * kKiB;
-  // The window shrinks while every reply waits longer than this in a queue.
+  // The window shrinks while every reply waits longer than this in a queue. Both delays grow on a
+  // host that is short of CPU time.
   Duration target_queue_delay = 1ms;
   // Limits on the part of the window that exceeds the bandwidth-delay product. The switch has to
   // buffer that part when a transfer starts.
@@ -36,6 +37,7 @@ class ReceiveWindow {
       : parameters_(parameters), size_bytes_(parameters.initial_bytes) {}
 
   uint64_t GetSize() const { return size_bytes_; }
+  uint64_t GetMaxBurstSize() const { return parameters_.max_queue_bytes; }
   // Returns the size of one request, a positive multiple of the block size.
   uint64_t GetRequestSize(uint64_t window_bytes) const;
   // Returns the round trip without queueing, or 0 before the first reply.
@@ -65,6 +67,7 @@ class ReceiveWindow {
   const WindowParameters parameters_;
   uint64_t size_bytes_;
   Duration round_trip_time_{0};
+  Duration delivery_gap_{0};  // A decaying maximum of the time for which no requested byte arrived.
   Round round_;
   std::array<double, 16> recent_rates_{};  // In bytes per second.
   size_t rate_count_ = 0;

@@ -38,14 +38,17 @@ TransferScheduler::TransferScheduler(const std::vector<Address>& seeds, const Cl
       fixed_window_bytes_(tuning.fixed_window_bytes),
       window_(ChooseWindowParameters(seeds, tuning)) {}
 
-// A new get is usually shorter than the transfers in progress, so it may exceed the window by half.
+// A new get is usually shorter than the transfers in progress, so it may exceed the window a
+// little.
 uint64_t TransferScheduler::GrantPrefix(Grant& grant, uint64_t max_bytes) {
   const uint64_t window_bytes = GetWindowSize();
   const uint64_t probable_bytes = large_value_bytes_.value_or(window_bytes);
   uint64_t size_bytes = std::min(window_bytes, max_bytes);
   if (outstanding_bytes_ > 0) {
-    const uint64_t limit_bytes = std::max(window_bytes * 3 / 2, outstanding_bytes_);
-    size_bytes = std::min({size_bytes, limit_bytes - outstanding_bytes_, 2 * probable_bytes});
+    const uint64_t burst_bytes = std::min(window_bytes, window_.GetMaxBurstSize());
+    const uint64_t limit_bytes = std::max(window_bytes + burst_bytes / 2, outstanding_bytes_);
+    size_bytes =
+        std::min({size_bytes, burst_bytes, limit_bytes - outstanding_bytes_, 2 * probable_bytes});
   }
   const bool is_idle = outstanding_bytes_ == 0;
   grant.SetSize(std::min(size_bytes, probable_bytes));
