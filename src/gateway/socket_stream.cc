@@ -137,7 +137,7 @@ size_t SocketStream::TrySendBytes(std::string_view bytes, bool is_by_reference) 
       {{output_.data(), output_.size()}, {const_cast<char*>(bytes.data()), bytes.size()}}};
   std::optional<ssize_t> size;
   if (is_by_reference && output_.empty())
-    size = SendByReference(socket_, {&vectors[1], 1}, bytes.size());
+    size = SendByReference(socket_, {&vectors[1], 1}, /*has_more=*/false);
   if (!size) {
     const msghdr message{.msg_iov = vectors.data(), .msg_iovlen = vectors.size()};
     size = sendmsg(socket_, &message, MSG_NOSIGNAL);
