@@ -79,6 +79,17 @@ void ChunkLedger::RecordMemoryLoss(const SimulatedNode& node) {
   }
 }
 
+void ChunkLedger::RecordRestart(const SimulatedNode& node, IncarnationId predecessor) {
+  // An inherited duplicate is not the work of repair.
+  for (const ChunkInfo& chunk : std::exchange(retained_chunks_[node.member.address], {})) {
+    auto& duplicate_holders = damage_[chunk.id.stripe_id].duplicate_holders;
+    const auto entry = duplicate_holders.find(chunk.id.index);
+    if (entry != duplicate_holders.end() && entry->second.contains(predecessor)) {
+      entry->second.insert(node.member.incarnation);
+    }
+  }
+}
+
 void ChunkLedger::RecordExit(const SimulatedNode& node, Duration signal_time) {
   ObserveRepairs();
   const size_t parity_chunk_count = cluster_.GetOptions().parameters.parity_chunk_count;
@@ -182,6 +193,9 @@ bool ChunkLedger::WasUnreadable(const Stripe& stripe, const Address& client, con
     for (const ChunkId chunk : snapshot->destroyed_chunks)
       count_failure(chunk, IncarnationId{chunk.index});
     for (const IntactCopy& copy : snapshot->copies) {
+      if (copy.chunk.stripe_id != stripe.id) continue;
+      cluster_.LogEvent("at {:.6f}, chunk {} was on {}", ToSeconds(snapshot->time),
+                        copy.chunk.index, copy.holder.address.ip.back());
       if (WasUnreachable(copy.holder.address, client, start.time)) {
         count_failure(copy.chunk, copy.holder.incarnation);
       }

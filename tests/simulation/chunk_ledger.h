@@ -40,7 +40,7 @@ class ChunkLedger {
   // the next convergence, unless RecordMemoryLoss comes before RecordRestart.
   void RecordCrashWithMemory(const SimulatedNode& node);
   void RecordMemoryLoss(const SimulatedNode& node);
-  void RecordRestart(const SimulatedNode& node) { retained_chunks_.erase(node.member.address); }
+  void RecordRestart(const SimulatedNode& node, IncarnationId predecessor);
   // Call it after the bytes have changed.
   void RecordCorruption(const ChunkInfo& chunk);
   // Removes the entries of the chunks that repair has restored. Call it before each fault.

@@ -74,6 +74,8 @@ bool GroupLedger::HasLostRecords(const GroupConfiguration& configuration,
     return std::ranges::count_if(members.slots, is_counted) >= members.quorum_size;
   };
   if (lacks_records(configuration.current)) return true;
+  // An exit is premature only if it leaves `current` with too few copies.
+  if (ending_member != IncarnationId{}) return false;
   // `next` may be the group by now, unless it never had a quorum and `current` can still prove so.
   return configuration.next && lacks_records(*configuration.next) &&
          (has_quorum(*configuration.next, is_filled) ||

@@ -24,8 +24,9 @@ void RandomFaults::ScheduleRestart(std::string_view name, SimulatedNode& node,
                                    const Predecessor& predecessor) {
   ScheduleUndo(name, {node.member.address}, [this, &node, predecessor] {
     if (destroyed_node_ids_.contains(node.id)) return;
+    const IncarnationId previous_incarnation = node.member.incarnation;
     cluster_.RestartNode(node, predecessor);
-    chunks_.RecordRestart(node);
+    chunks_.RecordRestart(node, previous_incarnation);
     groups_.WatchNode(node);
   });
 }
