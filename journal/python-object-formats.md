@@ -86,6 +86,26 @@ lacks. So Arrow stores the columns that pandas already holds as Arrow arrays, an
 - Aware datetimes were first restored with `astimezone`, which moved a time inside a daylight saving
   gap and overflowed at `datetime.max`.
 
+`benchmarks/python_calls.py --group objects` on loopback, with compression, at a load average of 50 to 120
+on 32 cores, which inflates every cell:
+
+|ms: median (worst)|set 1 KiB|set 1 MiB|set 64 MiB|get 1 KiB|get 1 MiB|get 64 MiB|longest pause of another thread|
+|-|-|-|-|-|-|-|-|
+|str|4.27 (4.95)|9.22 (11.6)|168 (266)|1.05 (1.25)|2.91 (3.07)|144 (278)|63.1 (134)|
+|list of floats|3.99 (6.67)|19.3 (21)|556 (793)|1.02 (1.33)|6.27 (6.95)|402 (660)|60.1 (82.4)|
+|list of dicts|3.77 (5.17)|19 (36.1)|991 (1230)|0.831 (1.35)|18.1 (20.8)|1100 (1140)|14.5 (54.2)|
+|dict of 8 arrays|3.66 (4.76)|8.74 (10.4)|87.9 (243)|1.35 (1.62)|2.73 (3.55)|19.9 (127)|8.26 (38.7)|
+|polars.Series|6.5 (7.96)|9.9 (12.6)|69.3 (225)|2.37 (4.82)|3.17 (3.73)|25.2 (55.9)|6.74 (15.5)|
+|Polars strings|5.83 (13.7)|7.16 (11.9)|82.1 (147)|2.34 (2.37)|2.83 (6.68)|17.6 (56.8)|9.97 (18.8)|
+|record batch|5.61 (6.32)|8.21 (12.1)|43.5 (237)|1.47 (2.05)|3.6 (4.18)|21.4 (70.4)|13.4 (71.3)|
+|table with nulls|4.28 (4.94)|10.1 (15.8)|92.6 (215)|0.934 (2.13)|3.07 (4.38)|28.8 (117)|9.18 (27.9)|
+|CSR matrix|5.02 (6.3)|5.83 (9.68)|33.4 (140)|2 (2.21)|2.65 (3.87)|20.8 (60.2)|4.42 (8.68)|
+|pandas, 128 columns in row order|4.34 (5.33)|10.8 (12.2)|76.8 (224)|2.02 (2.19)|2.74 (4.17)|17.3 (134)|9.3 (11.5)|
+|pandas, bytes cells|4.47 (7.42)|7.74 (14.3)|127 (187)|2.39 (2.52)|4.41 (6.53)|93.4 (213)|9.49 (25.8)|
+|pandas, str cells|2.67 (2.85)|15.8 (20)|706 (906)|1.34 (1.46)|6.45 (6.54)|480 (647)|24.5 (37)|
+|pandas, date cells|2.75 (3.85)|30.4 (34.2)|1370 (1380)|1.25 (1.86)|21.1 (23.1)|1340 (1750)|50.4 (58.2)|
+|pandas, lists of str|4.21 (17.1)|18.8 (22.3)|774 (1200)|2.42 (8.86)|16 (28.4)|898 (1060)|18.7 (27.3)|
+
 ## Keys of memoized calls
 
 Hashing the stored bytes would make equal arguments differ by memory order, `dict` order or categorical
@@ -107,6 +127,24 @@ Python versions, so it stands in only where there is no source.
 The ranges are written at their own offsets into an anonymous mapping of the value's size, so the
 ordinary decoder runs on it and untouched pages cost nothing. The writer joins chunks so that a column
 is one range, and transposes a wide row-order frame (18 ms for 64 MiB).
+
+The target is 15 times faster than the whole, for 2 of 200 columns of 64 MiB at 10 Gbit/s. All runs were
+on a machine with a load average of 17 to 49, and only one figure meets it:
+
+| run | Arrow | pandas | Polars |
+| --- | --- | --- | --- |
+| first version, 16 nodes | 14.4 | 10.8 | 14.5 |
+| column names in the index, which avoids parsing the schema twice; 32 nodes | 12.1 | 8.9 | 11.4 |
+| the same, compressed to 0.85 | 12.6 | 9.3 | 12.0 |
+| the same, not compressed | 22.2 | 11.5 | 13.8 |
+
+The link needs 0.7 ms, page faults in the mapping 0.4 ms, and Python 0.2 ms with warm caches. The rest
+varies with load, and is probably the round trips of two calls. With the header, the read receives 1.30
+times the columns' bytes, and 1.58 times from the compressed value.
+
+Passing each buffer's element width to the compressor was built and removed, because the compressor
+finds the widths from samples. A written file first went through one `BytesIO`; keeping large `bytes`
+objects instead cut 64 MiB from 149 to 78 ms, the time of a plain set.
 
 ## Receive buffers
 
