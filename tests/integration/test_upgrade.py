@@ -12,7 +12,7 @@ from harness import BUILD_DIRECTORY, run_stripecache, wait_until
 
 RELEASED_DIRECTORY = Path(os.environ.get("STRIPECACHE_RELEASED_BUILD_DIRECTORY", ""))
 RELEASED_EXECUTABLE = RELEASED_DIRECTORY / "bin" / "stripecache"
-NODE_COUNT = 9
+CLUSTER_SIZE = 9
 
 pytestmark = [
     pytest.mark.release_only,
@@ -42,7 +42,7 @@ def start_load(exit_stack):
     return start_process
 
 
-@pytest.mark.parametrize("controller_position", [0, NODE_COUNT // 2, NODE_COUNT])
+@pytest.mark.parametrize("controller_position", [0, CLUSTER_SIZE // 2, CLUSTER_SIZE])
 def test_rolling_upgrade_fails_no_call(
     controller_position, tmp_path, monkeypatch, start_daemon, reserve_address, start_load
 ):
@@ -54,7 +54,7 @@ def test_rolling_upgrade_fails_no_call(
             result = run_command("status", "--json", expected_exit_code=None)
             status = json.loads(result.stdout or "{}")
             states = [node["state"] for node in status.get("nodes", [])]
-            return states == ["up"] * NODE_COUNT and status["healthy"] and status
+            return states == ["up"] * CLUSTER_SIZE and status["healthy"] and status
 
         return wait_until(get_healthy_status, "the cluster is healthy")
 
@@ -67,10 +67,10 @@ def test_rolling_upgrade_fails_no_call(
 
     monkeypatch.chdir(tmp_path)
     address = reserve_address()
-    commands = [make_node_arguments() for _ in range(NODE_COUNT)]
+    commands = [make_node_arguments() for _ in range(CLUSTER_SIZE)]
     commands.insert(controller_position, ("controller", f"--listen={address}"))
     daemons = [start_daemon(*command, executable=RELEASED_EXECUTABLE) for command in commands]
-    run_command("init", f"--nodes={NODE_COUNT}", "--groups=8", "--timeout=60s")
+    run_command("init", f"--nodes={CLUSTER_SIZE}", "--groups=8", "--timeout=60s")
     wait_for_healthy_status()
     loads = [
         start_load(RELEASED_DIRECTORY, address, "released"),
