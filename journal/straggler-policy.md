@@ -6,7 +6,7 @@ With 1% of nodes paused, one get of ten data chunks in ten meets a paused holder
 
 ## Options
 
-All are values of `read_policy` (`src/client/read/hedge_policy.cc`). They stay in the product because each is a few lines on the same reader. `benchmarks/compare.py scaled-policies full-size-policies` runs them with pauses of 0.5 s and with `remember_slow_nodes=0`, so that every get meets a paused node as a new client does.
+At commit f0a8c11 all were values of `read_policy`; [experiments/read_policies](../experiments/read_policies) builds that commit and repeats the comparison. The runs below were made with pauses of 0.5 s and with `remember_slow_nodes=0`, so that every get meets a paused node as a new client does.
 
 ### Small chunks
 
@@ -46,7 +46,7 @@ Extra chunks now cost more latency than they save. Remembering slow nodes gained
 
 ## Decision
 
-The default reads k+2 chunks where a chunk is cheap next to a round trip, and hedges on late replies and stalled transfers everywhere. [docs/client.md](../docs/client.md#slow-nodes) has the rules.
+The default reads k+2 chunks where a chunk is cheap next to a round trip, and hedges on late replies and stalled transfers everywhere. [docs/reads.md](../docs/reads.md#slow-nodes) has the present rules, and [transfer-scheduling.md](transfer-scheduling.md) explains how real links changed them.
 
 ## What went wrong first
 

@@ -1,0 +1,25 @@
+# Loss confirmation
+
+## Problem
+
+A get reported `lost` when more than m holders had been silent for half its timeout while a quorum answered. A congested client meets exactly that condition: with 32 threads on a 100 Mbit/s link, 16 of 101 gets from a healthy cluster returned a miss. A true loss behind silent nodes took 5 s to report.
+
+## Options
+
+Only the last was built; each of the others has a counterexample.
+
+| evidence | why not |
+| --- | --- |
+| a longer client timeout | Congestion has no upper bound, and true misses get slower. |
+| refused connections at the client | A firewall that rejects looks the same as a dead process. |
+| the node states in the map | A node that only the controller cannot reach is `unreachable`, and serves its chunks. |
+| one member probes the holders | That member may be on the client's side of a partition. |
+| a quorum of members each probe the group | Chosen. It costs about N² small messages, so the client asks only after its survey has been unchanged for 10 ms. |
+
+The map only selects how long a member waits for a silent holder: 30 ms if the controller misses its heartbeats too, and otherwise 2 s, because waiting out a short pause is cheaper than a recompute.
+
+## Result
+
+With this change alone, the same 32 threads made 99 gets in 20 s with no miss and no failure (one run). In the simulator, a get reports crashed holders, or paused ones that the map lists as unreachable, within 100 ms.
+
+Nodes of the first release cannot confirm. Until a quorum of a group is upgraded, a new client reports `unavailable` where silent holders would give `lost`.
