@@ -2,21 +2,38 @@
 
 ## Problem
 
-A get fans out to 12 nodes and must use several cores for a 64 MiB value. The library also runs inside Python processes that fork, and in programs with 1,024 file descriptors.
+A get fans out to 12 nodes and must use several cores for a 64 MiB value. The library also runs inside Python processes that fork, and in programs with 1,024 file descriptors. To schedule its link, one part of a process must see all its transfers.
 
 ## Options
 
 | option | assessment |
 | --- | --- |
-| Background I/O threads that own all connections | Fewest connections, but two thread handoffs for each call, and a forked child inherits locked state. Not built. |
 | One blocking thread for each chunk | A paused holder blocks a thread, and cancelling needs a closed connection. Not built. |
-| The caller drives a pooled event loop | No handoff. A forked child leaks the pool and starts a new one. Connections grow with concurrent calls. Built. |
+| Each caller drives a pooled event loop | Release 0.1.0. No handoff, and it scales with threads. But 32 threads and 400 other files exhausted 1,024 descriptors, and calls competed blindly for the link. |
+| One loop on a background thread | Two handoffs for each call. Not built, so the handoff's cost is unmeasured. |
+| One loop, driven by a blocked caller if it is free | No handoff for a lone call. Built. |
 
-The first two were rejected by reasoning, not by measurement.
+With the caller's thread alone, one 64 MiB get took 23.3 ms, no better than memcached's 21.2 ms, because one core copies every byte. With worker threads and zero-copy sends it took 5.9 ms in the same run. [transport.md](transport.md) separates those gains.
 
-With the caller's thread alone, one 64 MiB get took 23.3 ms (the `baseline` commit), no better than memcached's 21.2 ms, because one core copies every byte. With transfer threads and zero-copy sends it took 5.9 ms in the same run. [transport.md](transport.md) separates those gains.
+## What one loop costs on loopback
+
+`bench --profile full-size --saturate`, 32 nodes on an idle 32-core machine, medians of three alternating runs of 1.5 s. The shared loop had 31 workers, and includes the get and upload schedulers.
+
+| workload | pooled loops | shared loop |
+| --- | --- | --- |
+| One 1 MiB get, ms | 0.56 | 0.54 |
+| One 64 MiB get, ms | 9.1 | 9.7 |
+| One 1 MiB set, ms | 2.26 | 1.91 |
+| Gets of 32 processes, GB/s | 29.8 | 27.8 |
+| Sets of 32 processes, GB/s | 16.3 | 14.4 |
+| Gets of 32 threads in one process, GB/s | 30.7 | 8.8 |
+| Sets of 32 threads in one process, GB/s | 13.8 | 6.4 |
+
+One process is limited by its loop, which handles every message and waits for each round of the workers. That is still above a 25 Gbit/s link. Giving the workers payloads from 32 KiB, and full rounds, while more than 13 connections are ready raised its gets from 5.6 to 8.8 GB/s. Its sets measured 5.6 GB/s after that change and the backoff below, in a separate run. A receive window of 512 MiB changed nothing.
 
 ## Consequences
 
-- Nothing reads the sockets between calls. A late reply is therefore seen by the next call, which is why suspicion ends on "any byte received" and needs no background probe.
-- `GetCounters` first skipped the sessions that were running a call. The benchmark's first snapshot then missed the warm-up's bytes, and reported 25 to 46% extra bytes read. That was wrongly attributed to hedging until a run showed 87% extra bytes with 16 hedges in 674 gets.
+- Workers are no longer gated by `/proc/loadavg`, which describes the host and not a container. At a load average of 97, one process then read only 0.65 GB/s, presumably because each round waited for a worker without a core. The loop now works alone after such waits; that gain was not measured.
+- An allocator may block, or wait for Python's GIL, so the caller leaves the loop to run it.
+- Nothing reads the sockets between calls. A late reply is therefore seen by the next call, which is why suspicion ends on "any byte received".
+- An early `GetCounters` skipped the loops that were running a call. The benchmark's first snapshot then missed the warm-up's bytes, and reported 25 to 46% extra bytes read. That was wrongly attributed to hedging until a run showed 87% extra bytes with 16 hedges in 674 gets.

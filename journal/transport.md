@@ -156,6 +156,12 @@ exceeded 1.1%. Only fewer messages reduce it.
   expected. After loopback was down for 70 s in a network namespace, a busy client's gets succeeded
   again after 0.86 s, and an idle client's first get took 6 ms.
 
+- **Shared connections ended the reset on cancellation**, which would fail unrelated calls. Clients now
+  send by reference only to loopback addresses.
+- **`MSG_MORE` could delay a payload's tail.** It was set whenever another payload was queued, and that
+  one could be cancelled before the next write. On a bare socket pair the held bytes arrived after
+  208 ms, also when a frame arrived in the other direction. The last write of a flush now omits the flag.
+
 ## Fuzzing
 
 Under ASan and UBSan, `connection_fuzzer` ran 685,292 inputs in 12.0 CPU-minutes, and `message_fuzzer`

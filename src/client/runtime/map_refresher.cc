@@ -12,6 +12,7 @@ constexpr Duration kMinInterval = 50ms;
 constexpr Duration kMaxInterval = 1s;
 constexpr Duration kFeatureLevelPollInterval = 1min;
 constexpr Duration kRecoveryCheckInterval = 20ms;
+constexpr int kQuickRetryCount = 8;
 constexpr size_t kMaxCallCount = 16;
 // How long the client's cluster has to answer after a seed has served another cluster.
 constexpr Duration kClusterReplacementDelay = 1s;
@@ -44,6 +45,10 @@ void MapRefresher::RequestRefresh(const ClientContext& context) {
   // Without a map nothing else uses the link, so a silent seed delays the next one only briefly.
   if (context.state.view.GetParameters() || untried_sources_.empty()) {
     interval += unanswered_count_ * kMaxInterval / 4;
+  }
+  // Where a map normally arrives quickly, silence means a dead source and not a busy link.
+  if (unanswered_count_ > 0 && unanswered_count_ <= kQuickRetryCount) {
+    interval = std::min(interval, std::max(kMinInterval, 4 * unanswered_count_ * fetch_duration_));
   }
   interval = std::min({interval, kMaxInterval, context.timeout / 4});
   if (elapsed >= std::max(interval, std::min(2 * fetch_duration_, context.timeout / 4))) {

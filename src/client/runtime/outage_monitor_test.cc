@@ -26,14 +26,20 @@ TEST_F(OutageTest, CallsAfterTheFirstFailQuicklyUntilTheClusterReturns) {
   EXPECT_EQ(ReadValue(client_without_map, value), "hit");
 }
 
-TEST_F(OutageTest, StalledCallsShareFewMapFetches) {
+TEST_F(OutageTest, StalledCallsShareFewMapTransfers) {
   for (size_t position = 0; position < 8; ++position) GetMember(position).Pause();
   GetMember(8).Crash();
-  const uint64_t initial_count = client_.process.GetCounter("client.map_fetch");
+  int map_count = 0;
+  network_.SetMessageFilter([&](const SentMessage& message) {
+    if (message.IsReplyTo<GetMapRequest>() && message.destination == client_.process.GetAddress())
+      ++map_count;
+    return MessageFault();
+  });
   std::deque<ReadOperation> reads;
   for (int count = 0; count < 50; ++count) reads.emplace_back(client_.GetContext(), kKey).Start();
   network_.RunFor(9s);
-  EXPECT_LT(client_.process.GetCounter("client.map_fetch") - initial_count, 20);
+  EXPECT_GT(map_count, 0);
+  EXPECT_LT(map_count, 15);
 }
 
 }  // namespace

@@ -106,8 +106,8 @@ void Connection::Flush() {
 }
 
 bool Connection::PrepareLargeWrite() {
-  return send_queue_.GetSendablePayloadBytes() >= kLargePayloadBytes && AcquireSocket() &&
-         !HasFailed();
+  const uint64_t min_bytes = context_.is_saturated ? 64 * kKiB : kLargePayloadBytes;
+  return send_queue_.GetSendablePayloadBytes() >= min_bytes && AcquireSocket() && !HasFailed();
 }
 
 TransferState Connection::WriteLargePayload() {

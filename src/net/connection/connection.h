@@ -33,6 +33,9 @@ struct ConnectionContext {
   std::vector<std::shared_ptr<Connection>> flush_queue;
   bool is_iteration_ended = false;  // See EventLoop::EndIteration.
   TimePoint payload_start_time;     // Of the latest large payload, in either direction.
+  // Whether the latest poll found more ready connections than one stripe has. The loop's thread is
+  // then the bottleneck, so it leaves more to the workers.
+  bool is_saturated = false;
   uint64_t sent_bytes = 0;
   uint64_t buffered_bytes = 0;
   std::array<char, 32 * kKiB> receive_buffer;

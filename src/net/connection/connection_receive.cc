@@ -29,7 +29,8 @@ bool Connection::IsReceiving() const {
 bool Connection::IsAtLargePayload() {
   const FrameHeader& frame = parser_.GetRemainingData();
   const IncomingPayload* payload = frame.body_size > 0 ? FindIncomingPayload(frame.id) : nullptr;
-  return payload != nullptr && payload->remaining_bytes >= kLargePayloadBytes;
+  return payload != nullptr &&
+         payload->remaining_bytes >= (context_.is_saturated ? 32 * kKiB : kLargePayloadBytes);
 }
 
 bool Connection::StartReceive(uint32_t events) {

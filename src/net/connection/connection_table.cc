@@ -10,6 +10,7 @@
 namespace stripecache {
 namespace {
 
+constexpr size_t kStripeConnectionCount = 13;
 constexpr int kMaxAcceptsPerEvent = 32;
 constexpr Duration kCredentialReloadInterval = 1s;
 constexpr Duration kReceiveTimeRetention = 10min;
@@ -77,6 +78,7 @@ std::shared_ptr<Connection> ConnectionTable::AddConnection(FileDescriptor socket
 void ConnectionTable::HandleEvents(std::span<const epoll_event> events) {
   ConnectionList large_readers;
   context_.is_iteration_ended = false;
+  context_.is_saturated = context_.use_transfer_threads && events.size() > kStripeConnectionCount;
   for (const epoll_event& event : events) {
     if (context_.is_iteration_ended) break;
     auto* connection = static_cast<Connection*>(event.data.ptr);

@@ -30,6 +30,9 @@ constexpr size_t kMaxEventsPerWait = 64;
 constexpr Duration kMaxWaitTime = 1h;
 // Frees a reply that fits in the socket's buffer but is never read, which stall_timeout cannot see.
 constexpr Duration kIncomingDeliveryTimeout = 12s;
+constexpr Duration kMaxWorkerWait = 1500us;
+constexpr int kWorkerBackoffFactor = 20;
+constexpr Duration kWorkerBackoffTolerance = 200ms;
 constexpr Duration kAcceptRetryDelay = 100ms;
 constexpr Duration kAcceptWarningInterval = 1min;
 
@@ -73,12 +76,7 @@ class EpollEventLoop final : public EventLoop {
     jobs_.AddJob(++last_id_, task_count, std::move(task), std::move(on_done), runs_tasks_);
     return {this, last_id_};
   }
-  void RunParallel(size_t task_count, const std::function<void(size_t)>& task) override {
-    Job job(task_count, std::cref(task));
-    if (context_.use_transfer_threads && task_count > 1) job.OfferTasks(task_count - 1);
-    while (job.RunNextTask()) {
-    }
-  }
+  void RunParallel(size_t task_count, const std::function<void(size_t)>& task) override;
   void AddToCounter(std::string_view name, uint64_t amount) override {
     const std::lock_guard lock(counter_mutex_);
     counters_[name] += amount;
@@ -140,6 +138,7 @@ class EpollEventLoop final : public EventLoop {
   std::optional<CloseOnForkDescriptor> listener_;
   RequestCallback request_callback_;
   std::shared_ptr<void> pipe_retention_;  // Only a server keeps its pipes while it is idle.
+  TimePoint worker_backoff_end_time_;
   TimePoint next_accept_warning_time_;
   bool is_isolated_ = false;
   bool is_running_ = false;
@@ -197,6 +196,24 @@ EpollEventLoop::~EpollEventLoop() {
   timers_.RemoveAllTimers();
   calls_.RemoveAllCalls();
   connections_.CloseAllConnections();
+}
+
+// On a busy machine, a worker that loses its core stops the loop for a time slice. The loop then
+// works alone for long enough that such waits stay a small share of its time.
+void EpollEventLoop::RunParallel(size_t task_count, const std::function<void(size_t)>& task) {
+  std::optional<Job> job(std::in_place, task_count, std::cref(task));
+  if (context_.use_transfer_threads && task_count > 1 &&
+      GetTime() + kWorkerBackoffTolerance >= worker_backoff_end_time_) {
+    job->OfferTasks(task_count - 1);
+  }
+  while (job->RunNextTask()) {
+  }
+  const TimePoint join_time = GetTime();
+  job.reset();
+  if (const Duration wait_time = GetTime() - join_time; wait_time > kMaxWorkerWait) {
+    worker_backoff_end_time_ = std::max(worker_backoff_end_time_, join_time) +
+                               std::min<Duration>(kWorkerBackoffFactor * wait_time, 1s);
+  }
 }
 
 uint64_t EpollEventLoop::AddTimer(Duration delay, std::function<void()> callback) {

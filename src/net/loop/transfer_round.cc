@@ -62,7 +62,9 @@ void RunTransferRound(const ConnectionContext& context, std::span<Connection* co
   if (context.use_transfer_threads && connections.size() > 1) {
     // The first rounds are short, so that the other chunks of a stripe can join soon.
     const TimePoint now = context.environment->GetTime();
-    deadline = now + std::min(now - context.payload_start_time, kMaxRoundTime);
+    deadline =
+        now + (context.is_saturated ? kMaxRoundTime
+                                    : std::min(now - context.payload_start_time, kMaxRoundTime));
   }
   TransferRound round(connections.size(), direction, deadline);
   context.environment->RunParallel(

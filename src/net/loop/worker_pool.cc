@@ -19,7 +19,7 @@ namespace stripecache {
 namespace {
 
 // journal/transport.md has the measurements behind these values.
-constexpr size_t kMaxWorkerCount = 31;
+constexpr size_t kMaxWorkerCount = 15;
 constexpr Duration kSpinTime = 200us;
 
 // The rounds of one transfer are only microseconds apart, which is less than a wakeup takes.
