@@ -8,7 +8,7 @@ import sys
 
 import pytest
 
-from harness import BUILD_DIRECTORY, IS_SANITIZED, Cluster, Daemon, EtcdServer
+from harness import BUILD_DIRECTORY, IS_SANITIZED, Cluster, Daemon, EtcdServer, ManualCluster
 
 # Tests must never reach a cluster that the developer's shell is configured for.
 os.environ.pop("STRIPECACHE_ADDRESS", None)
@@ -55,6 +55,11 @@ def start_daemon(tmp_path, exit_stack):
     return lambda *arguments, **options: exit_stack.enter_context(
         Daemon(next(log_paths), *arguments, **options)
     )
+
+
+@pytest.fixture
+def manual_cluster(start_daemon, reserve_address, tmp_path):
+    return ManualCluster(start_daemon, reserve_address, tmp_path)
 
 
 @pytest.fixture

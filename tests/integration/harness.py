@@ -178,6 +178,51 @@ class Daemon(subprocess.Popen):
         return self.log_path.read_text(errors="replace")
 
 
+class ManualCluster:
+    """A controller and three nodes that were started one by one, each with a metrics endpoint."""
+
+    def __init__(self, start_daemon, reserve_address, directory):
+        self.address = reserve_address()
+        self.metrics_addresses = [reserve_address() for _ in range(4)]
+        (directory / "controller.conf").write_text(
+            f"listen = {self.address}\nmetrics-listen = {self.metrics_addresses[0]}\n"
+            f"state-file = {directory}/state\ninitial-nodes = 3\nparity = 1\ngroups = 16\n"
+        )
+        self.controller = start_daemon("controller", "--config", directory / "controller.conf")
+        self.start_daemon = start_daemon
+        self.nodes = []
+
+    def start_node(self, *arguments):
+        metrics_address = self.metrics_addresses[len(self.nodes) + 1]
+        self.nodes.append(
+            self.start_daemon(
+                "node",
+                "--listen=127.0.0.1:0",
+                f"--controllers={self.address}",
+                f"--metrics-listen={metrics_address}",
+                *arguments,
+            )
+        )
+        wait_until(lambda: is_listening(metrics_address), "the node serves metrics")
+
+    def complete_formation(self):
+        while len(self.nodes) < 3:
+            self.start_node()
+        self.run_command("status", "--wait")
+
+    def run_command(self, *arguments, **options):
+        return run_stripecache(*arguments, "--address", self.address, **options)
+
+    def fetch_metrics(self):
+        return [fetch_http(address, "/metrics")[1] for address in self.metrics_addresses]
+
+    def sum_metric(self, name):
+        samples = [
+            line.rsplit(" ", 1) for text in self.fetch_metrics() for line in text.splitlines()
+        ]
+        return sum(float(value) for key, value in samples if key == f"stripecache_{name}")
+
+
 class EtcdServer:
     def __init__(self, directory, url, peer_address, *arguments):
         self.url = url
