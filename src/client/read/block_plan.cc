@@ -59,7 +59,8 @@ std::optional<ChunkMask> BlockPlan::ChooseBlocks(const Row& row,
 std::optional<BlockRun> BlockPlan::ChooseRun(const ChunkAvailability& availability,
                                              uint32_t max_row_count) {
   const auto choose_blocks = [&](uint32_t row) {
-    return ChooseBlocks(rows_[row], availability).value_or(0) & availability.requestable;
+    return ChooseBlocks(rows_[row], availability).value_or(0) & availability.requestable &
+           ~availability.postponed;
   };
   while (first_open_row_ < rows_.size() && CountUnrequestedBlocks(rows_[first_open_row_]) == 0) {
     ++first_open_row_;

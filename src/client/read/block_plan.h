@@ -23,6 +23,7 @@ struct BlockRun {
 struct ChunkAvailability {
   ChunkMask requestable = 0;  // Those with a known holder.
   ChunkMask preferred = 0;    // Those whose holder, known or about to answer, is not slow.
+  ChunkMask postponed = 0;    // Those that should get no further request yet.
 };
 
 // Performs no I/O. Each row is independent: it is complete once its needed data blocks are present,

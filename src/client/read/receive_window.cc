@@ -55,11 +55,12 @@ void ReceiveWindow::RecordDelivery(uint64_t size_bytes, Duration busy_time) {
 void ReceiveWindow::EndRound() {
   const bool has_reply = round_.min_reply_delay != Duration::max();
   // The queue must keep the link busy while the client or a node waits for a core.
-  const Duration stall_time = std::min(delivery_gap_, GetTransferTime(parameters_.max_queue_bytes));
+  const Duration stall_time =
+      std::min(delivery_gap_ / 2, GetTransferTime(parameters_.max_queue_bytes));
   delivery_gap_ -= delivery_gap_ / 32;
   const Duration target_delay =
-      round_trip_time_ * 9 / 8 + std::max(parameters_.target_queue_delay, stall_time / 2);
-  const Duration max_queue_delay = std::max(parameters_.max_queue_delay, stall_time * 3 / 2);
+      round_trip_time_ * 9 / 8 + std::max(parameters_.target_queue_delay, stall_time);
+  const Duration max_queue_delay = std::max(parameters_.max_queue_delay, 3 * stall_time);
   // Only the minimum tells a queue on the link from a busy node or a late wakeup.
   const bool has_queue = has_reply && round_.min_reply_delay > target_delay;
 

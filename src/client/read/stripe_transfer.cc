@@ -100,6 +100,9 @@ void StripeTransfer::ContinueTransfer() {
     ScheduleLatenessCheck(
         std::max<Duration>(expectation_time_ + GetSilenceMargin() - environment_.GetTime(), 0s));
   }
+  for (Request& request : requests_) {
+    if (IsOvertaken(request)) request.grant.SetSize(0);
+  }
   if (!result_ && HasRanges() && plan_.GetUnrequestedBlockCount() > 0) {
     scheduler_.EnqueueTransfer(*this);
   } else {
@@ -119,7 +122,12 @@ void StripeTransfer::RecordError(const Status& status) {
 }
 
 bool StripeTransfer::SendNextRequest(uint64_t max_bytes) {
-  const std::optional<BlockRun> run = plan_.ChooseRun(GetAvailability(), max_bytes / kBlockBytes);
+  ChunkAvailability availability = GetAvailability();
+  for (const Request& request : requests_) {
+    if (!request.is_late && IsOvertaken(request))
+      availability.postponed |= 1U << request.run.chunk_index;
+  }
+  const std::optional<BlockRun> run = plan_.ChooseRun(availability, max_bytes / kBlockBytes);
   if (!run) return false;
   const size_t source_index = sources_.ChooseSource(run->chunk_index);
   // Another source of the chunk may have a late request for the same memory.

@@ -104,6 +104,7 @@ class StripeTransfer final : public ScheduledTransfer {
   void ContinueAndNotify();
 
   // Defined in stripe_transfer_lateness.cc.
+  bool IsOvertaken(const Request& request);
   Duration GetSilenceMargin() const;
   TimePoint GetLastActivityTime(const Request& request);
   TimePoint GetDeadline(const Request& request, Duration margin);

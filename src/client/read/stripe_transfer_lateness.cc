@@ -15,11 +15,20 @@ namespace {
 constexpr int kMaxSlowdown = 3;
 // A range read waits at least this long before it reads k+1 times the bytes from other holders.
 constexpr Duration kMinRangeMargin = 20ms;
+constexpr Duration kReorderingMargin = 300us;
 // One of the probed holders may be the slow one.
 constexpr int kProbedHolderCount = 2;
 constexpr int kMaxUnansweredProbeCount = 6;
 
 }  // namespace
+
+// The holder of such a request is probably waiting for a core. That is not worth a replacement yet,
+// but its requests would soon fill the window while the link is idle.
+bool StripeTransfer::IsOvertaken(const Request& request) {
+  const Duration margin = kReorderingMargin + scheduler_.GetWindow().GetRoundTripTime();
+  return !request.sink &&
+         scheduler_.GetLatestAnsweredRequestTime() > GetLastActivityTime(request) + margin;
+}
 
 Duration StripeTransfer::GetSilenceMargin() const {
   Duration margin = scheduler_.GetSilenceMargin(context_.state.hedge_policy.GetReplyTimeout());
