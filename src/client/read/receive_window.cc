@@ -14,6 +14,7 @@ constexpr double kAdditiveBytes = 16 * kKiB;
 constexpr uint64_t kMinRoundBytes = 256 * kKiB;
 constexpr Duration kMinRoundTime = 50ms;
 constexpr Duration kMaxDeliveryGap = 20ms;
+constexpr Duration kMaxPathJitter = 8ms;
 
 }  // namespace
 
@@ -55,8 +56,10 @@ void ReceiveWindow::RecordDelivery(uint64_t size_bytes, Duration busy_time) {
 void ReceiveWindow::EndRound() {
   const bool has_reply = round_.min_reply_delay != Duration::max();
   // The queue must keep the link busy while the client or a node waits for a core.
-  const Duration stall_time =
-      std::min(delivery_gap_ / 2, GetTransferTime(parameters_.max_queue_bytes));
+  // The delay of a longer path also varies more, whatever the client requests.
+  const Duration path_jitter = std::min(4 * round_trip_time_, kMaxPathJitter);
+  const Duration stall_time = std::min(std::max(delivery_gap_ / 2, path_jitter),
+                                       GetTransferTime(parameters_.max_queue_bytes));
   delivery_gap_ -= delivery_gap_ / 32;
   const Duration target_delay =
       round_trip_time_ * 9 / 8 + std::max(parameters_.target_queue_delay, stall_time);
