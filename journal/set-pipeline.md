@@ -29,9 +29,11 @@ The first three were rejected by reasoning. Admission, the window and the overla
 | 1 Gbit/s | 64 processes | 1 to 8 | busy | 93% | 2.0% |
 | 1 Gbit/s, 30 ms | 8 | 1 to 16 | busy | 74% | 1.6% |
 | 400 Mbit/s | 8 | 64 | busy | 95% | 0.5% |
-| 50 Mbit/s, 30 ms | 64 processes | 1 | busy | 95% | 1.0% |
+| 50 Mbit/s, 30 ms | 64 processes | 1 | busy | 94% | 1.6% |
 
-The last run was shorter than one of its sets, so it shows only the link's use. The shortfall at 1 Gbit/s and 30 ms was not investigated.
+The last row is the worse of two runs of 25 s. The other rows predate this change: the window first started at four parts and never fell below two. 64 processes then offered 16 MB to a 2 MB buffer, three commits timed out, and 4.4% of the bytes were wasted. It now starts at one part.
+
+At a load average above 70, the 400 Mbit/s row fell to 73%, and 33 sets, 32 at once, took 74 s without a failure. The shortfall at 1 Gbit/s and 30 ms was not investigated.
 
 One 64 MiB set takes 76.9 ms at 10 Gbit/s, 1.43 times the value's own time. Parity and packet headers alone make that 1.36.
 

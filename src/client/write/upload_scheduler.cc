@@ -7,7 +7,8 @@
 namespace stripecache {
 namespace {
 
-constexpr uint64_t kMinWindowBytes = 2 * kBlockBytes;
+// Allows one part, also at the start, because many processes may share the buffer of a slow link.
+constexpr uint64_t kMinWindowBytes = kBlockBytes / 2;
 // Delays on loopback are waits for a core, which smaller parts would only lengthen.
 constexpr uint64_t kMinLoopbackWindowBytes = 64 * kMiB;
 constexpr uint64_t kMaxWindowBytes = 256 * kMiB;
