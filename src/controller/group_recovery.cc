@@ -85,7 +85,9 @@ GroupRecovery::Evidence GroupRecovery::GetEvidence(const SealRound& round,
       // A declaration covers every dead incarnation of a node, also those that its file has.
       may_more_answer |= uses_state_files_ && IsAnswerOutstanding(slot.member.address);
     } else {
-      may_more_answer |= !poll_->HasAnswerFrom(slot.member.address);
+      // A member that restarted during the poll gets its witness in the next one.
+      may_more_answer |= !dead_before_poll_.contains(slot.member.incarnation) ||
+                         !poll_->HasAnswerFrom(slot.member.address);
     }
   }
   // S state files name any successor, so one witness among them is enough, unless its file was
