@@ -37,7 +37,7 @@ uint64_t ReadOperation::GetTransferredBytes() const {
 void ReadOperation::StartRequests() {
   TransferScheduler& scheduler = state_.scheduler;
   start_time_ = environment_.GetTime();
-  arrival_position_ = scheduler.GetDeliveredBytes();
+  arrival_position_ = scheduler.GetAgingPosition();
   group_ = GetGroupIndex(key_, parameters_.group_count);
   quorum_.emplace(
       *this, group_, key_,

@@ -83,7 +83,7 @@ class ReadOperation final : public Operation<Result<ReadOutcome>> {
   const ReadOptions options_;
   GroupIndex group_ = 0;
   TimePoint start_time_;
-  uint64_t arrival_position_ = 0;
+  double arrival_position_ = 0;
   // For the prefixes whose replies have not started.
   TransferScheduler::Grant prefix_grant_{state_.scheduler, environment_};
   std::optional<RecordQuorum> quorum_;

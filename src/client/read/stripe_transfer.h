@@ -24,7 +24,7 @@ class StripeTransfer final : public ScheduledTransfer {
     GroupIndex group = 0;
     const std::string& key;  // Must outlive the transfer.
     Stripe stripe;
-    uint64_t arrival_position = 0;  // See ScheduledTransfer.
+    double arrival_position = 0;  // See ScheduledTransfer.
     bool is_whole_value = true;
     RangeCallback on_range_final;
     std::function<void()> on_expected_chunks_late;

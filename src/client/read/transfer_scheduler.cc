@@ -1,12 +1,14 @@
 #include "client/read/transfer_scheduler.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "coding/checksum.h"
 
 namespace stripecache {
 namespace {
 
+constexpr uint64_t kLargeValuesPerHalfLife = 4;
 constexpr Duration kMinSilenceMargin = 500us;
 constexpr double kMaxMarginFactor = 32;
 
@@ -29,6 +31,10 @@ void TransferScheduler::Grant::SetSize(uint64_t size_bytes, uint64_t delivered_b
   }
   measured_until = std::max(measured_until, now);
   scheduler_.delivered_bytes_ += delivered_bytes;
+  const uint64_t half_life_bytes =
+      kLargeValuesPerHalfLife * std::max(scheduler_.large_value_bytes_.value_or(0), kMiB);
+  scheduler_.aging_position_ +=
+      static_cast<double>(delivered_bytes) / static_cast<double>(half_life_bytes);
   scheduler_.outstanding_bytes_ += size_bytes;
   scheduler_.outstanding_bytes_ -= std::exchange(size_bytes_, size_bytes);
 }
@@ -64,8 +70,8 @@ void TransferScheduler::RecordValueSize(uint64_t size_bytes) {
 void TransferScheduler::EnqueueTransfer(ScheduledTransfer& transfer) {
   RemoveTransfer(transfer);
   // All transfers age at the same rate, so a penalty for a late arrival gives the same order.
-  const uint64_t priority =
-      transfer.GetUnrequestedBytes() + transfer.arrival_position_ / 100 * aging_percent_;
+  const double priority = std::log2(transfer.GetUnrequestedBytes() + 1) +
+                          transfer.arrival_position_ * aging_percent_ / 100;
   transfer.queue_key_ = {priority, enqueue_count_++};
   queue_.emplace(*transfer.queue_key_, &transfer);
 }

@@ -25,21 +25,21 @@ class ScheduledTransfer {
   virtual bool SendNextRequest(uint64_t max_bytes) = 0;
 
  protected:
-  // `arrival_position` is TransferScheduler::GetDeliveredBytes at the start of the get.
-  explicit ScheduledTransfer(uint64_t arrival_position) : arrival_position_(arrival_position) {}
+  // `arrival_position` is TransferScheduler::GetAgingPosition at the start of the get.
+  explicit ScheduledTransfer(double arrival_position) : arrival_position_(arrival_position) {}
 
  private:
   friend class TransferScheduler;
-  using QueueKey = std::pair<uint64_t, uint64_t>;  // The priority and a sequence number.
+  using QueueKey = std::pair<double, uint64_t>;  // The priority and a sequence number.
 
-  const uint64_t arrival_position_;
+  const double arrival_position_;
   std::optional<QueueKey> queue_key_;
 };
 
 // Keeps one ReceiveWindow of requested bytes outstanding, so that transfers wait in the client,
 // where a short one can pass a long one, and not in a switch, where they would cause packet loss.
-// The next request is that of the transfer with the fewest unrequested bytes, less a credit for its
-// age. All gets of one Environment share an instance.
+// The next request is that of the transfer with the fewest unrequested bytes, halved for each
+// half-life of its age. All gets of one Environment share an instance.
 class TransferScheduler {
  public:
   // Counts requested bytes as outstanding until they arrive or the grant is destroyed.
@@ -68,6 +68,8 @@ class TransferScheduler {
   const ReceiveWindow& GetWindow() const { return window_; }
   uint64_t GetOutstandingBytes() const { return outstanding_bytes_; }
   uint64_t GetDeliveredBytes() const { return delivered_bytes_; }
+  // Returns the number of half-lives so far. One is the delivery of four large values.
+  double GetAgingPosition() const { return aging_position_; }
 
   // Returns how many bytes the holders may attach to their records in a get that starts now, and
   // sets `grant` to the number that they probably will.
@@ -104,6 +106,7 @@ class TransferScheduler {
   uint64_t enqueue_count_ = 0;
   uint64_t outstanding_bytes_ = 0;
   uint64_t delivered_bytes_ = 0;
+  double aging_position_ = 0;
   TimePoint measured_until_;  // Earlier time has been reported to window_, or does not count.
   std::optional<uint64_t> large_value_bytes_;  // A decaying maximum of the recent values' sizes.
   TimePoint latest_answered_request_time_;

@@ -13,10 +13,9 @@ namespace stripecache {
 struct ClientTuning {
   // Members that a get asks at first, beyond a quorum.
   int extra_member_count = 2;
-  // A waiting get counts as shorter by this share of the bytes that arrive meanwhile. 0 is shortest
-  // remaining first, and a large value is first come, first served. See
-  // journal/transfer-scheduling.md, also for the next two.
-  int aging_percent = 10;
+  // Scales how fast a waiting get gains priority. 0 is shortest remaining first, and a large value
+  // is first come, first served. See journal/transfer-scheduling.md, also for the next two.
+  int aging_percent = 100;
   // Unset: learned. No fixed window suits more than one link, so it is only for comparisons.
   std::optional<uint64_t> fixed_window_bytes;
   // Whether a client whose seeds are loopback addresses uses kLoopbackWindowParameters.
