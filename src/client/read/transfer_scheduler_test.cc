@@ -45,7 +45,8 @@ TEST_F(TransferSchedulerTest, ShortGetPassesLongOnes) {
   network_.RunFor(15ms);
   const Get& short_get = StartGet(client, "short");
   ASSERT_TRUE(WaitForValue(short_get, short_value));
-  EXPECT_LT(ToSeconds(short_get.latency), 2 * GetLinkSeconds(kGigabitLink, kMiB));
+  // It waits for two round trips and for the queue on the link, which is at most 1 MiB.
+  EXPECT_LT(ToSeconds(short_get.latency - 2ms), GetLinkSeconds(kGigabitLink, 2 * kMiB));
   EXPECT_TRUE(WaitForValue(gets_.front(), long_value));
 }
 
