@@ -90,9 +90,9 @@ groups:
 
       - alert: StripecacheFrequentHedges
         expr: >-
-          sum(rate(stripecache_request_duration_seconds_count{request="read_chunk"}[5m]))
-          > sum(rate(stripecache_hits_total[5m])) > 10
+          sum(rate(stripecache_events_total{event="get.hedge"}[5m]))
+          > sum(rate(stripecache_gateway_hits_total[5m])) > 10
         for: 30m
         labels: {severity: warning}
         annotations:
-          summary: "Gets ask for chunks again more than once each, so some nodes or links are slow."
+          summary: "Gateways hedge more than once for each get, so some nodes or links are slow."

@@ -19,7 +19,9 @@ tests:
       - {series: stripecache_memory_resident_bytes, values: 98+0x70}
       - {series: stripecache_chunk_bytes, values: 96+0x70}
       - {series: stripecache_hits_total, values: 0+6000x70}
-      - {series: 'stripecache_request_duration_seconds_count{request="read_chunk"}', values: 0+600x70}
+      - {series: 'stripecache_request_duration_seconds_count{request="read_chunk"}', values: 0+60000x70}
+      - {series: stripecache_gateway_hits_total, values: 0+6000x70}
+      - {series: 'stripecache_events_total{event="get.hedge"}', values: 0+600x70}
     promql_expr_test:
       - {expr: ALERTS, eval_time: 65m, exp_samples: []}
 
@@ -41,8 +43,8 @@ tests:
       - {series: stripecache_memory_limit_bytes, values: 100+0x70}
       - {series: stripecache_memory_resident_bytes, values: 98+0x70}
       - {series: stripecache_chunk_bytes, values: 70+0x70}
-      - {series: stripecache_hits_total, values: 0+6000x70}
-      - {series: 'stripecache_request_duration_seconds_count{request="read_chunk"}', values: 0+9000x70}
+      - {series: stripecache_gateway_hits_total, values: 0+6000x70}
+      - {series: 'stripecache_events_total{event="get.hedge"}', values: 0+9000x70}
     promql_expr_test:
       - expr: count(ALERTS{alertstate="firing"})
         eval_time: 65m

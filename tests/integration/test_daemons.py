@@ -99,9 +99,19 @@ def test_metrics_count_hits_misses_and_requests(manual_cluster):
 
 
 @requires_promtool
-def test_metrics_are_valid_and_include_those_that_alerts_use(manual_cluster):
+def test_metrics_are_valid_and_include_those_that_alerts_use(
+    manual_cluster, start_daemon, reserve_address
+):
     manual_cluster.complete_formation()
-    texts = manual_cluster.fetch_metrics()
+    metrics_address = reserve_address()
+    start_daemon(
+        "gateway",
+        f"--listen={reserve_address()}",
+        f"--address={manual_cluster.address}",
+        f"--metrics-listen={metrics_address}",
+    )
+    wait_until(lambda: is_listening(metrics_address), "the gateway serves metrics")
+    texts = [*manual_cluster.fetch_metrics(), fetch_http(metrics_address, "/metrics")[1]]
     for text in texts:
         subprocess.run(["promtool", "check", "metrics"], input=text, text=True, check=True)
     name_pattern = re.compile(r"stripecache_\w+")
