@@ -57,3 +57,13 @@ core, and 0.1 to 0.2 CPU-s/GB when all cores saturate the memory bus.
 
 A table of current versions would need a lock in every call, shared between client processes. Each
 call instead appends one 56-byte sample to shared memory, and the value ids are checked after the run.
+
+## Incompressible values and files
+
+A sequence with a period of 64 KiB is compressible, which would favor any backend that compresses. Each
+repetition is now XORed with its own 64-bit mask. The check still reads only one cached period, with a
+vector loop instead of `memcmp`; the speeds above were not measured again.
+
+With `--value-directory`, the body is an unchanged file, checked by size and CRC-64, and the trailer
+identifies the version. All versions of a key share the body, so such a run finds stale and corrupt
+values, but can miss chunks of mixed versions.

@@ -26,3 +26,22 @@ Results at 10 Gbit/s need an otherwise idle machine.
 
 At 80% load with two client hosts on a busy machine, the client that gave each call its own
 connections had a p50 of 863 ms and a p99 of 4,130 ms. memcached had 36 ms and 465 ms (one run each).
+
+| the same runs, 8 s each | p99 up to 4 MiB | worst second's p99 | wasted bytes | drops | CPU s/GB |
+| --- | --- | --- | --- | --- | --- |
+| connections for each call | 2,058 ms | 4,675 ms | 4.8% | 41,069 | 4.1 |
+| memcached, CUBIC | 67 ms | 526 ms | 0.5% | 1,687 | 1.6 |
+
+## Checks of the model
+
+One memcached get at a time, 239 gets at 10 Gbit/s on a busy machine:
+
+| property | result |
+| --- | --- |
+| rate | The median get took 1.068 times the link's time. Headers at MTU 1,500 account for 1.046. |
+| drops | None, but 660 segments (0.03%) were retransmitted, probably after reordering between cores. |
+| CPU | 1.1 s/GB for the client and the servers together |
+
+The switch routes instead of bridging. A bridged packet should stay charged to its sender's socket,
+which would stop the sender before the buffer overflows. The two were not compared. The buffer's depth,
+the accuracy of delay and loss, and the highest rate of the forwarding process were not measured.
