@@ -170,6 +170,12 @@ MUTATIONS = [
         "intersection_size - 1",
     ),
     Mutation(
+        "ignore-death-during-poll",
+        "src/controller/group_recovery.cc",
+        "!dead_before_poll_.contains(slot.member.incarnation) ||",
+        "",
+    ),
+    Mutation(
         "no-reset-adoption",
         "src/controller/group_recovery.cc",
         "reset.configuration.epoch > known.epoch",

@@ -117,8 +117,8 @@ bool GroupLedger::MayNeedOperator(const std::set<Address>& silent_addresses) con
   for (const auto& [id, configuration] : configurations_) {
     if (lacks_files(configuration.next.value_or(configuration.current))) return true;
   }
-  // An accepted reset binds later terms, even if no member has installed it.
-  for (const auto& [id, members] : proposed_resets_) {
+  // The controller cannot tell whether members that have died since received a proposal.
+  for (const auto& [id, members] : proposals_) {
     if (lacks_files(members)) return true;
   }
   const auto is_dependent = [&](GroupIndex group, const MemberSet& members) {

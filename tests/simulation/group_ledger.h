@@ -25,8 +25,8 @@ class GroupLedger {
   void RecordCrash() { last_crash_time_ = cluster_.GetElapsedTime(); }
   void RecordExit(const SimulatedNode& node, Duration signal_time);
 
-  void RecordProposedReset(const GroupConfiguration& reset) {
-    proposed_resets_[{reset.group, reset.epoch}] = reset.current;
+  void RecordProposal(const GroupConfiguration& proposal) {
+    proposals_[{proposal.group, proposal.epoch}] = proposal.next.value_or(proposal.current);
   }
   // No state file at `address` speaks for the incarnations that have run there.
   void RecordStateFileLoss(const Address& address);
@@ -64,7 +64,7 @@ class GroupLedger {
   SimulatedCluster& cluster_;
   const ViolationCallback on_violation_;
   std::map<std::pair<GroupIndex, Epoch>, GroupConfiguration> configurations_;
-  std::map<std::pair<GroupIndex, Epoch>, MemberSet> proposed_resets_;
+  std::map<std::pair<GroupIndex, Epoch>, MemberSet> proposals_;
   // The latest configuration that each incarnation has installed.
   std::map<std::pair<GroupIndex, IncarnationId>, const GroupConfiguration*> installed_;
   std::set<std::pair<GroupIndex, IncarnationId>> voters_;  // In those configurations.

@@ -22,10 +22,13 @@ void PromiseChecker::ObserveMessage(const SentMessage& message) {
         record.stripe) {
       ReportViolation("wrong_answer", "two stripes have version " + FormatVersion(record.version));
     }
+  } else if (message.IsRequest<ConfigureRequest>()) {
+    const auto request = Deserialize<ConfigureRequest>(message.body);
+    for (const auto& proposal : request->groups.configurations) groups_.RecordProposal(proposal);
   } else if (message.IsRequest<SealRequest>()) {
     const auto request = Deserialize<SealRequest>(message.body);
     for (const GroupConfiguration& reset : request->resets.configurations)
-      groups_.RecordProposedReset(reset);
+      groups_.RecordProposal(reset);
   } else if (message.IsRequest<WriteBackRequest>()) {
     ObserveRecord(Deserialize<WriteBackRequest>(message.body)->record);
   } else if (message.IsRequest<InstallRecordsRequest>()) {

@@ -83,6 +83,18 @@ TEST_F(ResetTest, SurvivorsKeepTheGroupWhenTheOtherMembersRestartWithTheControll
   ExpectValueAfterResume("v1");
 }
 
+TEST_F(ResetTest, DeclarationWaitsForTheWitnessOfAMemberThatRestartsDuringThePoll) {
+  StartCluster(/*slot_count=*/4, /*node_count=*/4);
+  members[2]->process->Pause();
+  members[3]->Crash();
+  cluster->RestartController(cluster->GetControllers()[0]);
+  GetNetwork().RunFor(10s);
+  CallController(DeclareDeadRequest{{members[3]->id}});
+  GetNetwork().RunFor(200ms);
+  cluster->RestartNode(*members[2]);
+  ExpectValueAfterResume("v1");
+}
+
 TEST_F(ResetTest, InheritedChangeCompletesWithoutItsDeadMembers) {
   StartCluster(/*slot_count=*/4, /*node_count=*/5);
   AddRule<ReadStateRequest>(kDrop);
