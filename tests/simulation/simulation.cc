@@ -37,7 +37,7 @@ class Simulation {
       faults_.RunRound();
       for (RandomClient& client : clients_) client.StopCalls();
       WaitForClients();
-      if (faults_.HasTolerableLosses()) VerifyServiceWithoutOperator();
+      VerifyServiceWithoutOperator();
       VerifyRecovery();
     }
     for (RandomClient& client : clients_) client.AbandonWrite();
@@ -74,7 +74,8 @@ class Simulation {
     };
     const TimePoint deadline = network_.GetTime() + kRecoveryTimeout;
     do {
-      if (checker_.HasViolation()) return;
+      // A reset that was accepted during the faults can start after them, on members that are gone.
+      if (checker_.HasViolation() || !faults_.HasTolerableLosses()) return;
       if (network_.GetTime() >= deadline) {
         return checker_.ReportViolation("blocked_group", "a group waits for an operator");
       }
