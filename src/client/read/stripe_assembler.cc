@@ -1,5 +1,8 @@
 #include "client/read/stripe_assembler.h"
 
+#include <sys/mman.h>
+#include <unistd.h>
+
 #include <algorithm>
 #include <cstring>
 
@@ -33,6 +36,38 @@ void StripeAssembler::SetRanges(std::vector<ValueRange> ranges, const BlockPlan&
     }
     if (plan.IsRowComplete(row)) ReleaseRow(row);
   }
+}
+
+void StripeAssembler::PopulateDestinations() {
+  if (population_tasks_) return;
+  population_tasks_.emplace();
+  std::vector<ValueRange> parts;
+  for (auto [offset, bytes] : ranges_) {
+    if (bytes.size() < kHugePageBytes) continue;
+    while (!bytes.empty()) {
+      const size_t size = std::min<size_t>(
+          bytes.size(),
+          kHugePageBytes - reinterpret_cast<uintptr_t>(bytes.data()) % kHugePageBytes);
+      // madvise takes only the start of a page.
+      const size_t skipped_size = -reinterpret_cast<uintptr_t>(bytes.data()) % getpagesize();
+      if (skipped_size < size) parts.push_back({offset, bytes.first(size).subspan(skipped_size)});
+      offset += size;
+      bytes = bytes.subspan(size);
+    }
+  }
+  if (parts.empty()) return;
+  // The chunks fill side by side.
+  std::ranges::sort(parts, {}, [this](const ValueRange& part) {
+    return (part.offset + part.destination.size() - 1) % chunk_size_;
+  });
+  const size_t part_count = parts.size();
+  population_tasks_ = context_.environment.StartTasks(
+      part_count,
+      [parts = std::move(parts)](size_t index) {
+        madvise(parts[index].destination.data(), parts[index].destination.size(),
+                MADV_POPULATE_WRITE);
+      },
+      [] {});
 }
 
 uint64_t StripeAssembler::GetBlockSize(uint32_t row) const {

@@ -34,6 +34,10 @@ class StripeAssembler {
   void SetRanges(std::vector<ValueRange> ranges, const BlockPlan& plan);
   bool HasRanges() const { return has_ranges_; }
 
+  // Has worker threads take the page faults of large destinations, which would otherwise stall
+  // every transfer of the loop. Only the first call has an effect.
+  void PopulateDestinations();
+
   // Returns the memory for the blocks of `run`, of which none is present.
   Result<RunBuffer> AllocateRun(const BlockRun& run);
   // Records that the block has arrived in that memory, and has `checksum`.
@@ -87,6 +91,7 @@ class StripeAssembler {
   std::vector<DecodedRow> queued_rows_;
   std::vector<DecodedRow> running_rows_;
   Handle tasks_;
+  std::optional<Handle> population_tasks_;
 };
 
 }  // namespace stripecache

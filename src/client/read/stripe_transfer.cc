@@ -129,6 +129,7 @@ bool StripeTransfer::SendNextRequest(uint64_t max_bytes) {
   }
   const std::optional<BlockRun> run = plan_.ChooseRun(availability, max_bytes / kBlockBytes);
   if (!run) return false;
+  assembler_.PopulateDestinations();
   const size_t source_index = sources_.ChooseSource(run->chunk_index);
   // Another source of the chunk may have a late request for the same memory.
   CancelRequests(1U << run->chunk_index, run->first_row, run->end_row);
