@@ -82,3 +82,10 @@ The first version of that ordering was unsound. It could put an unobserved set b
 unknown outcome that had ended before the set began. It wrongly accepted 319 of 100,000 random
 histories; the versions before and after it agree with the exhaustive search on all of them. The
 existing comparison missed this because all its sets had a loss time, which disables the ordering.
+
+## A corrupt copy outlived its intact duplicate
+
+In 1 of 96,000 seeds, a stripe had exactly k chunks, one of them twice. The copy at the preferred position
+was corrupt, and repair freed the other. Keeping all duplicates of such a stripe would not do: in that
+seed the duplicate occupied the only member that could take a decoded chunk. Its holder now has the
+surviving copy verified first. Stripes with redundancy skip that step, since they can be decoded again.

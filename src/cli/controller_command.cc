@@ -187,7 +187,7 @@ void AddControllerCommand(Command& program) {
   command.AddOption("--replacement-timeout", &detection.replacement_timeout,
                     "Time until other nodes take over from a silent one");
   command.AddOption("--dead-timeout", &detection.dead_timeout,
-                    "Time until the chunks on a silent node count as lost");
+                    "Time until a silent node is shown as dead");
   command.SetAction([arguments] { return RunController(*arguments); });
 }
 

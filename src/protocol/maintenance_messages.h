@@ -162,6 +162,20 @@ struct KeyedChunk {
   STRIPECACHE_FIELDS(key, chunk)
 };
 
+// Succeeds if the node has an intact copy. Otherwise it frees its copy, and fails with kNotFound.
+struct VerifyChunkRequest : CorruptChunkNotice {
+  static constexpr uint16_t kType = 143;
+  static constexpr Role kRole = Role::kNode;
+};
+
+// A duplicate in a stripe that a corrupt surviving copy would make unreadable.
+struct CriticalDuplicate {
+  KeyedChunk duplicate;
+  Address surviving_holder;
+
+  STRIPECACHE_SIZED_FIELDS(duplicate, surviving_holder)
+};
+
 // Replaces the member's queued tasks for the group.
 struct RepairNotice {
   static constexpr uint16_t kType = 117;
@@ -172,8 +186,10 @@ struct RepairNotice {
   std::vector<RestoreTask> tasks;
   // Chunks to free: a preferred holder has confirmed its copy in this epoch.
   std::vector<KeyedChunk> duplicates;
+  // Chunks to free once VerifyChunkRequest has succeeded on that holder.
+  std::vector<CriticalDuplicate> critical_duplicates;
 
-  STRIPECACHE_FIELDS(header, tasks, duplicates)
+  STRIPECACHE_FIELDS(header, tasks, duplicates, kAppended, critical_duplicates)
 };
 
 struct RedundancySummary {

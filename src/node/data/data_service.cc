@@ -31,6 +31,7 @@ DataService::DataService(NodeContext& context, LeaseTable& leases, AccessTracker
   RegisterHandler(&DataService::HandleCommit);
   RegisterHandler(&DataService::HandleAbandon);
   RegisterHandler(&DataService::HandleCorruptChunk);
+  RegisterHandler(&DataService::HandleVerifyChunk);
   RegisterHandler(&DataService::HandleList);
 }
 
@@ -300,13 +301,21 @@ Result<EmptyReply> DataService::HandleCorruptChunk(const CorruptChunkNotice& not
   const TimePoint now = context_.environment.GetTime();
   const auto buffer = context_.store.PinChunk(notice.group, notice.key, notice.chunk);
   if (!buffer || now < next_verification_time_) return EmptyReply();
-  const Segments bytes = AsConstSegments(buffer->segments);
-  next_verification_time_ = now + GetTotalSize(bytes) * kVerificationTimePerByte;
-  if (ComputeBlockChecksums(notice.chunk, bytes) != buffer->block_checksums) {
-    context_.environment.CountEvent("data.corrupt_chunk_discarded");
-    context_.store.FreeChunk(notice.group, notice.key, notice.chunk);
-  }
+  next_verification_time_ = now + GetTotalSize(buffer->segments) * kVerificationTimePerByte;
+  std::ignore = HandleVerifyChunk({notice});
   return EmptyReply();
+}
+
+Result<EmptyReply> DataService::HandleVerifyChunk(const VerifyChunkRequest& request) {
+  if (const auto buffer = context_.store.PinChunk(request.group, request.key, request.chunk)) {
+    if (ComputeBlockChecksums(request.chunk, AsConstSegments(buffer->segments)) ==
+        buffer->block_checksums)
+      return EmptyReply();
+    context_.environment.CountEvent("data.corrupt_chunk_discarded");
+    context_.store.FreeChunk(request.group, request.key, request.chunk);
+  }
+  return MakeError(StatusCode::kNotFound, "the node has no intact chunk {} of the stripe",
+                   request.chunk.index);
 }
 
 Result<ListReply> DataService::HandleList(const ListRequest& request) {

@@ -11,6 +11,7 @@
 #include "node/hot_replicas/replica_router.h"
 #include "node/node_context.h"
 #include "protocol/data_messages.h"
+#include "protocol/maintenance_messages.h"
 #include "protocol/storage_messages.h"
 #include "storage/chunk_buffer.h"
 
@@ -48,6 +49,7 @@ class DataService {
   Result<CommitReply> HandleCommit(const CommitRequest& request);
   void HandleSaved(const SavedNotice& notice, const Responder<SavedNotice>& responder);
   Result<EmptyReply> HandleAbandon(const AbandonNotice& notice);
+  Result<EmptyReply> HandleVerifyChunk(const VerifyChunkRequest& request);
   Result<EmptyReply> HandleCorruptChunk(const CorruptChunkNotice& notice);
   Result<ListReply> HandleList(const ListRequest& request);
 

@@ -157,10 +157,17 @@ void GroupSurvey::EvaluateStripe(const EntryView& entry, size_t row) {
     result_.unreadable_stripes.push_back(std::move(unreadable));
   }
   for (const size_t position : plan.duplicate_positions) {
-    std::vector<KeyedChunk>& duplicates = get_node(position).work.duplicates;
-    if (duplicates.size() == options_.max_task_count) continue;
-    duplicates.push_back(
-        {std::string(entry.key), {stripe.id, static_cast<uint8_t>(holdings[position].index)}});
+    RepairNotice& work = get_node(position).work;
+    if (work.duplicates.size() + work.critical_duplicates.size() == options_.max_task_count)
+      continue;
+    const int index = holdings[position].index;
+    KeyedChunk duplicate{std::string(entry.key), {stripe.id, static_cast<uint8_t>(index)}};
+    if (redundancy > 0) {
+      work.duplicates.push_back(std::move(duplicate));
+    } else {
+      work.critical_duplicates.push_back(
+          {std::move(duplicate), get_node(plan.surviving_positions[index]).member.address});
+    }
   }
   for (const StripePlan::Restore& restore : plan.restores) {
     const bool is_copy = plan.reachable_indexes[restore.index];

@@ -40,11 +40,22 @@ RepairQueue::RepairQueue(NodeContext& context) : context_(context) {
       });
 }
 
+void RepairQueue::FreeDuplicate(const GroupHeader& header, const KeyedChunk& duplicate) {
+  if (!context_.groups.AdmitRequest(header).IsOk()) return;
+  context_.store.FreeChunk(header.group, duplicate.key, duplicate.chunk);
+  context_.environment.CountEvent("repair.freed_duplicate");
+}
+
 void RepairQueue::HandleNotice(RepairNotice notice) {
   const GroupIndex group = notice.header.group;
-  for (const auto& [key, chunk] : notice.duplicates) {
-    context_.store.FreeChunk(group, key, chunk);
-    context_.environment.CountEvent("repair.freed_duplicate");
+  for (const KeyedChunk& duplicate : notice.duplicates) FreeDuplicate(notice.header, duplicate);
+  verifications_.erase(group);
+  for (const auto& [duplicate, holder] : notice.critical_duplicates) {
+    verifications_[group].push_back(StartCall(
+        context_.environment, holder, VerifyChunkRequest{{group, duplicate.key, duplicate.chunk}},
+        [this, header = notice.header, duplicate = duplicate](const auto& response) {
+          if (response.status.IsOk()) FreeDuplicate(header, duplicate);
+        }));
   }
   std::erase_if(queue_, [&](const auto& entry) { return entry.second.group == group; });
   for (RestoreTask& task : notice.tasks) {

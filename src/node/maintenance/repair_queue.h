@@ -26,6 +26,7 @@ class RepairQueue {
   };
 
   void HandleNotice(RepairNotice notice);
+  void FreeDuplicate(const GroupHeader& header, const KeyedChunk& duplicate);
   void StartTasks();
   bool CanStartTask() const;
   bool IsTaskNeeded(GroupIndex group, const RestoreTask& task) const;
@@ -36,6 +37,7 @@ class RepairQueue {
   NodeContext& context_;
   std::multimap<int8_t, QueuedTask> queue_;  // By redundancy, then by arrival.
   std::map<StripeId, ChunkRestore> running_;
+  std::map<GroupIndex, std::vector<Handle>> verifications_;
   // Holders that failed a read, and when they may be tried again.
   std::map<Address, TimePoint> avoided_holders_;
   TimePoint next_read_time_;

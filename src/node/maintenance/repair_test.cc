@@ -293,6 +293,19 @@ TEST_F(RepairTest, CorruptSourceIsRebuiltInsteadOfDecoded) {
   EXPECT_EQ(network.GetCounter("repair.corrupt_source"), 1);
 }
 
+TEST_F(RepairTest, KeepsTheIntactDuplicateOfACorruptChunkWithoutRedundancy) {
+  options.maintenance.scrub_interval = 1h;
+  StartNodes();
+  const TestObject object = ReserveObject("key");
+  for (size_t index = 0; index < 4; ++index) {
+    ASSERT_TRUE(UploadChunk(object, index, FindNode(object, index)).IsOk());
+  }
+  ASSERT_TRUE(UploadChunk(object, 0, FindNode(object, 15)).IsOk());
+  StoreRecord("key", object.record);
+  CorruptChunk(object, 0);
+  EXPECT_TRUE(WaitUntilInPosition({object}, 60s));
+}
+
 TEST_F(RepairTest, DiscardsDecodedChunkThatContradictsTheRecord) {
   StartNodes();
   TestObject object = ReserveObject("key");

@@ -22,6 +22,8 @@ StripePlan PlanStripe(const Stripe& stripe, std::span<const Holding> holdings) {
     if (is_in_position ? position != static_cast<size_t>(index)
                        : plan.indexes_on_voters.test(index)) {
       plan.duplicate_positions.push_back(position);
+    } else {
+      plan.surviving_positions[index] = position;
     }
     plan.indexes_on_voters.set(index);
   }

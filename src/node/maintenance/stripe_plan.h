@@ -3,6 +3,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <array>
 #include <bitset>
 #include <cstddef>
 #include <cstdint>
@@ -36,6 +37,7 @@ struct StripePlan {
   // At distinct positions that hold no chunk. Only copies if fewer than k indexes are reachable.
   absl::InlinedVector<Restore, 4> restores;
   absl::InlinedVector<size_t, 4> duplicate_positions;
+  std::array<uint8_t, kMaxChunkCount> surviving_positions{};  // For each of indexes_on_voters.
 };
 
 // `holdings` has the members in the order of the key's permutation, then the chunk sources.
