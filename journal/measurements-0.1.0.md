@@ -267,3 +267,65 @@ These runs of the [fuzzers](../docs/security.md#fuzzing) found nothing.
 | `connection_fuzzer` | 13 | 843,000 |
 | `message_fuzzer` | 27 | 13,900 |
 | `resp_fuzzer` | 13 | 841,000 |
+
+## Separate machines
+
+Each machine is a VM with 2 AMD EPYC cores and 8 GiB. It runs one node (`--memory 5GB`, 10 racks,
+tokens on) and one client process. The controller has its own VM. Traffic passes through software
+tunnels that use the same two cores, with an MTU of 60,000 and a round trip of about 3 ms. Processor
+speeds differ by up to 2x between VMs. The figures therefore show scaling and correctness, and not what
+a 25 Gbit/s link delivers.
+
+```sh
+# On each machine, with its own INDEX:
+fault_check record --address SEEDS --token-file FILE --output INDEX.history --calls 0 \
+    --first-key "$((INDEX * 100))" --keys 32 --min-size 1MiB --max-size 64MiB --threads 3 --duration 20s
+# Then on one machine:
+fault_check check *.history
+```
+
+Sizes are log-uniform, popularity is Zipf 0.9 within each machine's keys, and there are 8 gets for each
+set. Every byte is checked, and every history below was linearizable.
+
+### Throughput
+
+One saturated run for each size, over the 10 to 16 s in which all clients were active. No call failed.
+
+| nodes | gets, total | for each node | against 25 nodes |
+| --- | --- | --- | --- |
+| 25 | 2.8 GB/s | 113 MB/s | 100% |
+| 50 | 5.7 GB/s | 113 MB/s | 100% |
+| 100 | 11.4 GB/s | 114 MB/s | 101% |
+| 200 | 21.9 GB/s | 110 MB/s | 97% |
+
+### Tail latency at 200 nodes
+
+These runs use an open loop (`--threads 8 --rate CALLS`) and measure from the scheduled start. Runs
+without and with faults alternate. With faults, each node is paused for 0.5 s at random, 1% of the
+time, and one node is killed. No call failed, and no fault caused a miss.
+
+Each cell has the get latency in ms without faults, then with faults, then their ratio.
+
+| load | p50 | p99 | p99.9 | worst one-second p99 |
+| --- | --- | --- | --- | --- |
+| half of saturation (`--rate 4`) | 155, 173: 1.12 | 1,592, 1,551: 0.97 | 3,217, 3,716: 1.16 | 3,245, 2,572: 0.79 |
+| | 143, 169: 1.18 | 1,427, 1,677: 1.18 | 2,659, 3,263: 1.23 | 1,765, 2,607: 1.48 |
+| | 133, 172: 1.29 | 1,341, 1,414: 1.05 | 2,428, 2,426: 1.00 | 1,904, 1,692: 0.89 |
+
+On this network the p99 without faults is longer than a pause, so these ratios would miss a delay that
+the [single-machine benchmark](../docs/benchmarks.md) detects.
+
+### History under faults at 200 nodes
+
+For three minutes, one node after another was paused for up to 1.5 s, 90 in all. Meanwhile two machines
+were partitioned from the rest for 15 s, one machine was destroyed, the clock of one machine jumped
+forward by an hour, and the controller's clock jumped back by an hour.
+
+| workload | calls | keys, all linearizable | failed on the two partitioned machines | failed elsewhere |
+| --- | --- | --- | --- | --- |
+| 199 surviving clients of 16 threads, each with its own keys, values up to 64 KiB | 10,920,371 | 199,000 | 32 | 1 |
+| 40 clients on shared keys, 1 to 64 MiB, `--max-clock-error 50ms` | 11,807 | 60 | 2 | 0 |
+
+The first workload saturated the cores, and continued for a few minutes after the faults. Its one other
+failure was a set that a [checkpoint](../docs/repair.md#checkpoints) fenced before its commit, so its outcome
+was unknown.
