@@ -42,6 +42,7 @@ def start_with_hosts_file(tmp_path):
         yield start_process
 
 
+@pytest.mark.release_only
 def test_nodes_and_clients_find_the_second_new_address_of_a_name(
     start_with_hosts_file, start_daemon, reserve_address, tmp_path
 ):

@@ -133,7 +133,7 @@ def test_hot_object_is_served_outside_its_group_and_never_stale(start_cluster):
     with stripecache.Client(cluster.address) as client:
         # A node's replicas are limited to a fraction of its own chunks.
         for index in range(1000):
-            client.set(f"cold/{index}", bytes(256 * 1024))
+            client.set(f"cold/{index}", generator.randbytes(256 * 1024))
 
         def overwrite_and_read():
             value = generator.randbytes(256 * 1024)
