@@ -57,6 +57,21 @@ The first fixes passed their scripted tests and 2,499 of 2,500 seeds. 50,000 see
 | `declare-dead` took effect before a running witness had answered. | A group was reset although S members had its records. |
 | Slow calls fetched the map 55 times a second. | The replies filled a slow link, and a set was refused. |
 
+Later batches of 80,000 to 100,000 seeds, with reloads, compression and range reads:
+
+| defect | effect |
+| --- | --- |
+| A node that had just exited replaced a member that only the controller could not reach. | The group had no quorum. |
+| The first fix of that gave no slot to any stopping node. | In a small cluster, no node could exit before its drain timeout. |
+| A reload forgot the map version. | A controller with an empty store never recovered the map. |
+| The controller forgot an incarnation that had just become a chunk source. | It aborted. Two scripts failed to reproduce this, so only seeds cover it: about 1 in 2,000. |
+| A node with inherited chunks that no group named yet exited at once on SIGTERM. | Its exit destroyed objects. |
+| A member that restarted during a recovery poll counted as having no state file. | A group was reset although S members had its records. |
+| Repair freed an intact duplicate in favor of a corrupt copy. | A stripe with k chunks was lost. |
+
+No batch of that size has been free of failures yet. `docs/testing.md` lists those of the latest one. The fault
+check on real processes found none of these defects: each needs a coincidence within a fraction of a second.
+
 ## Corrections of the checks
 
 | false result | cause |
@@ -64,3 +79,7 @@ The first fixes passed their scripted tests and 2,499 of 2,500 seeds. 50,000 see
 | failed calls in rounds with only SIGTERM | The nodes of an empty cache exit at once, on purpose. Such rounds now have a permanent object in every group. |
 | a group waited for an operator, with one machine away | That machine had the S-th copy of the records, so a reset would have discarded data that might return. |
 | the same | One machine had two slots of the group, as two incarnations. The rule now counts slots. |
+| the same | The missing machines were members of a change or reset that no running node had installed, or that started after the faults. |
+| a false miss in a partition | The end of one link fault had healed links of another. Faults of a link are now counted. |
+| a false miss after a crash | A duplicate that the next process inherited counted as a repaired chunk. |
+| a discarded group | An exit counted as premature although the current members kept S copies of the records. |
