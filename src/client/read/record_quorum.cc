@@ -291,7 +291,8 @@ void RecordQuorum::RetryPeers() {
       if (peer.IsWaiting() || now - peer.response_time < min_interval) continue;
       if (needs_survey_ || !peer.HasVoteIn(*configuration_) ||
           now - peer.request_time >= kRefreshInterval) {
-        AskPeer(index, Peer::State::kLate);
+        // The access makes a holder keep the newer version that this request may find.
+        AskPeer(index, Peer::State::kLate, {.access = first_request_.access});
       }
     }
   }

@@ -261,6 +261,8 @@ Result<CommitReply> DataService::HandleCommit(const CommitRequest& request) {
   if (!IsStoredAtOrAbove(context_.store.GetRecord(group, request.key), request.record.version)) {
     RETURN_IF_ERROR(CheckFence(group, request.record.version));
     RETURN_IF_ERROR(context_.store.MergeRecord(group, request.key, request.record));
+    // A checkpoint can free the previous chunk before any SavedNotice arrives.
+    readers_.PinSupersededChunks(group, request.key, request.record.version);
     accesses_.RecordCommit(group, request.key, request.record);
   }
   return CommitReply{std::ranges::any_of(

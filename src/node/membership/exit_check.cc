@@ -133,6 +133,12 @@ Result<RedundancySummary> ExitCheck::EvaluateSurvey(size_t inquorate_group_count
   if (RequiresSameEpochs() && polled_epochs_ != ListHeldEpochs(context_.groups)) {
     return Status(StatusCode::kUnavailable, "the node's groups changed during the survey");
   }
+  if (is_final_ && RequiresSameEpochs() && HasObjects()) {
+    return MakeError(
+        StatusCode::kUnavailable,
+        "{} other holders are absent or stopping, so a set in progress may need this node",
+        absent_count_);
+  }
   if (summary_.unsurveyed_group_count > 0) {
     return MakeError(StatusCode::kUnavailable, "the redundancy of {} groups is unknown",
                      summary_.unsurveyed_group_count);
