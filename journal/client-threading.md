@@ -31,6 +31,25 @@ With the caller's thread alone, one 64 MiB get took 23.3 ms, no better than memc
 
 One process is limited by its loop, which handles every message and waits for each round of the workers. That is still above a 25 Gbit/s link. Giving the workers payloads from 32 KiB, and full rounds, while more than 13 connections are ready raised its gets from 5.6 to 8.8 GB/s. Its sets measured 5.6 GB/s after that change and the backoff below, in a separate run. A receive window of 512 MiB changed nothing.
 
+## A second loop for sets
+
+Receiving 80% of a 10 Gbit/s veth link takes about three quarters of the loop's core, so an upload on the
+same loop delays gets. These are concurrent 4 s runs of the `network` profile with one client host.
+Each cell has the get p50, p99 and p99 under 4 MiB, in ms.
+
+| seed | one loop | second loop for sets | memcached |
+| --- | --- | --- | --- |
+| 1 | 25, 705, 181 | 15, 636, 66 | 40, 879, 232 |
+| 1 | 20, 754, 155 | 18, 662, 85 | 46, 879, 92 |
+| 2 | 155, 991, 122 | 90, 859, 40 | 57, 796, 226 |
+| 3 | 32, 682, 44 | 21, 592, 30 | 41, 729, 69 |
+
+Earlier runs on the same virtual machine collapsed: 0.45 to 0.65 of the link and a p50 of 0.9 to 2.5 s with
+one loop, and 0.63 to 0.66 with two, while memcached kept up. Neither a fixed 2 MiB window nor disabling the
+workers helped. Two processes, 16 threads, or no sets did. The probable cause is the first touch of memory
+that the hypervisor had to supply: the benchmark commits only 16 buffers, and the loop pays for further
+ones serially. That is not confirmed by a profile. Several receiving threads would add the missing margin.
+
 ## Consequences
 
 - Workers are no longer gated by `/proc/loadavg`, which describes the host and not a container. At a load average of 97, one process then read only 0.65 GB/s, presumably because each round waited for a worker without a core. The loop now works alone after such waits; that gain was not measured.

@@ -6,6 +6,9 @@
 namespace stripecache {
 namespace {
 
+// Smaller sets do not justify the connections of a second loop.
+constexpr uint64_t kMinSecondLoopBytes = kMiB;
+
 template <typename Outcome, typename Method, typename... Arguments>
 Outcome RunBlocking(const Client& client, Method method, const Arguments&... arguments) {
   return client.GetCallRunner().RunCall<Outcome>(
@@ -32,7 +35,11 @@ Status Client::Set(std::string_view key, ByteSpan value, const SetOptions& optio
 
 Status Client::SetParts(std::string_view key, std::span<const ByteSpan> parts,
                         const SetOptions& options) const {
-  return RunBlocking<Status>(*this, &Client::SetPartsAsync, key, parts, options);
+  RETURN_IF_ERROR(runner_->GetRuntimeForWaiting().GetStatus());
+  auto upload_runner =
+      GetTotalSize(parts) >= kMinSecondLoopBytes ? runner_->SelectUploadRunner() : nullptr;
+  return RunBlocking<Status>(upload_runner ? Client(std::move(upload_runner)) : *this,
+                             &Client::SetPartsAsync, key, parts, options);
 }
 
 std::vector<Status> Client::SetMany(std::span<const SetEntry> entries) const {

@@ -50,6 +50,9 @@ class CallRunner {
   // Fails with kInvalidArgument in a callback, where waiting would stop the loop forever.
   Result<std::shared_ptr<ClientRuntime>> GetRuntimeForWaiting();
   std::map<std::string, uint64_t> GetCounters();
+  // Returns the runner of a second loop once calls have overlapped, and until then null. At 10
+  // Gbit/s, each direction needs most of a core. See journal/client-threading.md.
+  std::shared_ptr<CallRunner> SelectUploadRunner();
 
  private:
   struct ProcessState {
@@ -71,6 +74,7 @@ class CallRunner {
   const std::vector<ResolvedName> seed_names_;
   const ClientTuning tuning_;
   const Credentials credentials_;
+  std::shared_ptr<CallRunner> upload_runner_;  // Null in the upload runner itself.
   // Owned. A forked child leaks its parent's, whose locks other threads may have held.
   std::atomic<const ProcessState*> process_ = nullptr;
 };

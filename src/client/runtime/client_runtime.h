@@ -26,6 +26,7 @@ class ClientRuntime : public std::enable_shared_from_this<ClientRuntime> {
   void Post(std::function<void()> callback);
   // The loop keeps running while a copy of the result exists.
   std::shared_ptr<void> RetainLoop();
+  bool HasWork() const { return work_count_ > 0; }
   // Fails with kSystemError if the loop needs the background thread and that cannot start.
   Status EnsureDriver();
 
