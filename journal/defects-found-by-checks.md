@@ -89,3 +89,14 @@ In 1 of 96,000 seeds, a stripe had exactly k chunks, one of them twice. The copy
 was corrupt, and repair freed the other. Keeping all duplicates of such a stripe would not do: in that
 seed the duplicate occupied the only member that could take a decoded chunk. Its holder now has the
 surviving copy verified first. Stripes with redundancy skip that step, since they can be decoded again.
+
+## Five seeds of 100,000 at `ef2596d`
+
+| seeds | cause | outcome |
+| --- | --- | --- |
+| 7072746, 7090673 | On a link of under 30 kB/s, each version of a frequently overwritten key was freed before the get had requested its blocks. | A retried Read counts as an access, and Commit pins the superseding version. |
+| 7009577 | A node reported a successful exit although a set that committed during its last survey needed its chunk. | The final check fails when m holders are absent. |
+| 7038438 | Just after a reset, most of a client's map sources were silent. | Passes at `a266464`, which may only be a changed schedule. |
+| 7069933 | During a known outage, the standby controller answered with an old map, and the leader's new one took more than the 80 ms that a call waits. | Open. Waiting for every controller would make calls slow whenever one is paused. |
+
+These have no scripted test yet.
