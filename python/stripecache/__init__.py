@@ -14,7 +14,7 @@ from stripecache._errors import (
 )
 from stripecache._object_info import ObjectInfo
 
-__version__ = "0.2.0"
+__version__ = "0.3.0"
 
 __all__ = [
     "AsyncClient",
