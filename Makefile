@@ -26,7 +26,7 @@ SERVER_DIRECTORY = $(CURDIR)/build-tools/servers
 CONDA_DIRECTORY ?= $(CURDIR)/build-tools/conda
 # Debian 12 lacks these, or has a much older release.
 CONDA_PACKAGES = python=3.11 ruff=0.16 mypy=2.3 pytest numpy=2 pandas=3 pyarrow polars redis-py \
-	hiredis valkey-server scipy python-duckdb fsspec dask-core
+	hiredis valkey-server scipy python-duckdb fsspec dask-core distributed zarr xarray joblib ipython
 # The oldest supported libraries, except for Debian's pandas 1.5.
 OLD_CONDA_DIRECTORY ?= $(CURDIR)/build-tools/conda-old
 OLD_CONDA_PACKAGES = python=3.11 pytest numpy=1.26 pandas=2.2 pyarrow=16 polars=1.17 scipy
@@ -98,8 +98,7 @@ lint-cpp: configure
 
 # The remaining targets require micromamba.
 conda-tools:
-	test -x "$(CONDA_DIRECTORY)/bin/ruff" || micromamba create --yes --quiet \
-		--prefix "$(CONDA_DIRECTORY)" --override-channels --channel conda-forge $(CONDA_PACKAGES)
+	@scripts/install-conda-packages.sh "$(CONDA_DIRECTORY)" $(CONDA_PACKAGES)
 
 lint-tools: conda-tools
 	@scripts/install-packages.sh $(LINT_PACKAGES)
@@ -113,9 +112,7 @@ lint-scripts: lint-tools
 # Runs the Python and gateway tests with pyarrow, Polars and the current pandas and redis-py.
 # Stored objects also pass between those versions, older ones and Debian's.
 test-conda: conda-tools test-tools build
-	test -x "$(OLD_CONDA_DIRECTORY)/bin/pytest" || micromamba create --yes --quiet \
-		--prefix "$(OLD_CONDA_DIRECTORY)" --override-channels --channel conda-forge \
-		$(OLD_CONDA_PACKAGES)
+	@scripts/install-conda-packages.sh "$(OLD_CONDA_DIRECTORY)" $(OLD_CONDA_PACKAGES)
 	$(TEST_ENVIRONMENT) "$(OLD_CONDA_DIRECTORY)/bin/python" -m pytest \
 		tests/integration/test_python_*objects.py
 	$(TEST_ENVIRONMENT) STRIPECACHE_TEST_INTERPRETERS="$(PYTHON) $(OLD_CONDA_DIRECTORY)/bin/python" \

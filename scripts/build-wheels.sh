@@ -11,10 +11,6 @@ libraries=(fmt isa-l libabseil-static lz4-c nettle openssl pybind11 spdlog xxhas
 tools=(auditwheel cmake gxx_linux-64=14 jq ninja patchelf pkg-config sysroot_linux-64=2.28 wheel)
 toolchain=$work_directory/toolchain
 
-create_environment() {
-  micromamba create --yes --quiet --override-channels --channel conda-forge --prefix "$@"
-}
-
 run_in_toolchain() {
   micromamba run --prefix "$toolchain" "$@"
 }
@@ -30,7 +26,7 @@ copy_licenses() {
 }
 
 # These versions are the closest to Debian 12's.
-create_environment "$toolchain" "${tools[@]}" "${libraries[@]}" fmt=9 spdlog=1.11
+scripts/install-conda-packages.sh "$toolchain" "${tools[@]}" "${libraries[@]}" fmt=9 spdlog=1.11
 
 # auditwheel bundles the C libraries. C++ libraries are linked statically, because shared ones would
 # need a newer libstdc++ than manylinux guarantees.
@@ -50,7 +46,8 @@ END
 
 for version in "$@"; do
   rm -rf "$staging" "$work_directory/cmake/CMakeCache.txt"
-  create_environment "$work_directory/python-$version" "python=$version" pip setuptools
+  scripts/install-conda-packages.sh "$work_directory/python-$version" "python=$version" pip \
+    setuptools
   run_in_toolchain "$work_directory/python-$version/bin/python" -m pip wheel --no-index \
     --no-build-isolation --wheel-dir "$staging" .
   run_in_toolchain wheel unpack --dest "$staging/unpacked" "$staging"/*.whl
