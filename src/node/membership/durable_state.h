@@ -29,6 +29,8 @@ class DurableState {
   // Returns the latest configuration, or null if the node has never had a part in the group.
   const GroupConfiguration* FindConfiguration(GroupIndex group) const;
   const AcceptedReset* FindAcceptedReset(GroupIndex group) const;
+  // The outcome of the latest write to the store. A failed write is repeated until it succeeds.
+  const Status& GetWriteStatus() const { return write_status_; }
 
   // Forgets the state of any other cluster.
   void JoinCluster(ClusterId cluster_id);
@@ -75,6 +77,7 @@ class DurableState {
   uint64_t required_revision_ = 0;
   uint64_t saved_revision_ = 0;
   bool is_saving_ = false;
+  Status write_status_;
   Handle save_timer_;
   std::deque<PendingReply> pending_replies_;
 };
