@@ -105,6 +105,7 @@ void SimulatedCluster::StartNode(SimulatedNode& node, const Predecessor& predece
   NodeOptions options = options_.node;
   options.node_id = node.id;
   options.rack = node.rack;
+  options.memory_bytes = node.memory_bytes.value_or(options.memory_bytes);
   options.advertised_address = node.process->GetAddress();
   options.membership.state_store = &node.state_file;
   node.state_file.process = node.process;

@@ -41,6 +41,8 @@ struct SimulatedNode {
   Member member;
   std::unique_ptr<Node> node;  // Null after a crash.
   SimulatedStateFile state_file;
+  // Replaces NodeOptions::memory_bytes from the next restart or reload.
+  std::optional<uint64_t> memory_bytes;
 
   GroupTable& GetGroups() const { return node->GetContext().groups; }
   ObjectStore& GetStore() const { return node->GetContext().store; }
