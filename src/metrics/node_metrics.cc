@@ -108,6 +108,9 @@ MetricsSnapshot NodeMetrics::CollectSnapshot() const {
   MetricsSnapshot snapshot(node_.GetMembership().IsReady());
   AddStorageMetrics(node_.GetStatistics(), snapshot);
   AddRedundancyMetrics(node_.GetMaintenance().GetRedundancy(), snapshot);
+  const DurableState& state = node_.GetMembership().GetConfigurations().GetDurableState();
+  snapshot.AddGauge("state_file_unwritable", "1 while the node cannot write its state file",
+                    state.GetWriteStatus().IsOk() ? 0 : 1);
   if (const GroupTable& groups = node_.GetContext().groups; groups.HasMap()) {
     snapshot.AddGauge("parity_chunks", "Parity chunks for each object (m)",
                       groups.GetParameters().parity_chunk_count);

@@ -169,10 +169,13 @@ void DurableState::StartSave() {
 
 void DurableState::FinishSave(uint64_t revision, const Status& status) {
   is_saving_ = false;
-  if (!status.IsOk()) {
+  write_status_ =
+      status.IsOk() ? context_.options.membership.state_store->GetWriteStatus() : status;
+  if (!write_status_.IsOk()) {
     context_.environment.CountEvent("membership.state_file_error");
-    return ScheduleSave(kSaveRetryDelay);
+    ScheduleSave(kSaveRetryDelay);
   }
+  if (!status.IsOk()) return;
   saved_revision_ = revision;
   if (revision_ > revision) ScheduleSave(required_revision_ > revision ? 0s : kOptionalSaveDelay);
   while (!pending_replies_.empty() && pending_replies_.front().revision <= revision) {

@@ -28,11 +28,16 @@ class NodeStateFile final : public NodeStateStore {
                         });
   }
 
+  Status GetWriteStatus() const override { return write_status_; }
+
  private:
   Status WriteOrRemove(const std::string& state) {
     const Status status = WriteFileAtomically(path_, state);
-    if (!std::exchange(has_failed_, !status.IsOk()) && !status.IsOk()) {
+    const bool had_failed = !std::exchange(write_status_, status).IsOk();
+    if (!had_failed && !status.IsOk()) {
       spdlog::error("{}; set --state-file to a writable path", status.GetMessage());
+    } else if (had_failed && status.IsOk()) {
+      spdlog::info("restored the state file {}", QuoteText(path_.native()));
     }
     return status.IsOk() ? status : RemoveFileDurably(path_);
   }
@@ -40,7 +45,7 @@ class NodeStateFile final : public NodeStateStore {
   EventLoop& loop_;
   const std::filesystem::path path_;
   std::string initial_contents_;
-  bool has_failed_ = false;
+  Status write_status_;
   std::future<void> write_;  // Its destructor joins the thread, so it is declared last.
 };
 

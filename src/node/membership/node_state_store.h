@@ -17,6 +17,8 @@ class NodeStateStore {
   // One call runs at a time. `callback` runs on the node's thread, never inside the call. Success
   // means that no later process can load an earlier state: it loads `state`, or nothing.
   virtual void SaveState(std::string state, std::function<void(Status)> callback) = 0;
+  // Returns why the store lacks the latest `state`. Call it only from the `callback` of SaveState.
+  virtual Status GetWriteStatus() const { return {}; }
 };
 
 }  // namespace stripecache
