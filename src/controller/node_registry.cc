@@ -10,8 +10,8 @@ namespace {
 
 constexpr int kDeadRefusalCount = 3;
 constexpr size_t kMaxNameBytes = 255;
-// After SIGTERM, one node drains at a time for this many that stay. That bounds what a full cache
-// evicts while the nodes restart.
+// After SIGTERM, one node drains at a time for this many that stay. That bounds the chunks that
+// move while the nodes restart.
 constexpr size_t kDrainTurnDivisor = 8;
 
 }  // namespace
@@ -141,7 +141,9 @@ void NodeRegistry::RecordLiveness(RegisteredNode& node, const SelfReport& report
   node.may_have_inherited_chunks = report.has_inherited_chunks;
   node.has_map |= report.cluster_id != ClusterId{};
   node.is_stopping |= report.is_stopping;
-  if (report.is_stopping && !node.has_drain_turn) {
+  if (report.keeps_slots) {
+    node.has_drain_turn = false;
+  } else if (report.is_stopping && !node.has_drain_turn) {
     node.has_drain_turn = !report.can_await_turn || IsDrainTurnFree();
   }
   node.max_stripe_chunk_count = report.max_stripe_chunk_count;

@@ -54,10 +54,12 @@ struct SelfReport {
   bool has_inherited_chunks = false;
   // A stopping node has the time to wait until others have drained.
   bool can_await_turn = false;
+  // A stopping node asks not to be drained, because other nodes may lack the memory for its chunks.
+  bool keeps_slots = false;
 
   STRIPECACHE_FIELDS(node, cluster_id, promised_term, map_version, is_stopping,
                      max_stripe_chunk_count, kAppended, max_feature_level, feature_level,
-                     peer_delays, can_await_turn, has_inherited_chunks)
+                     peer_delays, can_await_turn, has_inherited_chunks, keeps_slots)
 };
 
 struct HeartbeatReply {

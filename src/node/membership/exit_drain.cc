@@ -63,7 +63,7 @@ void ExitDrain::EndDrain() {
   });
 }
 
-bool ExitDrain::CanAwaitTurn() const {
+bool ExitDrain::CanPostponeDrain() const {
   if (!IsRunning()) return false;
   constexpr int kCopyTimeMargin = 3;
   Duration copy_time{0};

@@ -12,9 +12,9 @@
 
 namespace stripecache {
 
-// If the cluster is too small to drain the node, or no controller answers, the exit costs each
-// stripe a chunk. Such nodes exit one at a time, each after repair has finished or stalled, and
-// only if every object stays readable.
+// If a drain lacks nodes, free memory, time or a controller, the exit costs each stripe a chunk
+// until the node returns. Such nodes exit one at a time, each after the previous one has returned
+// or repair has finished or stalled, and only if every object stays readable.
 //
 // A node sets its claim before it polls its peers, and proceeds only if none of them has one. Of
 // two nodes, the later one therefore sees the other's claim, or does not count on the other's
@@ -30,11 +30,19 @@ class ExitDrain {
   bool HasStarted() const { return has_started_; }
   bool IsRunning() const { return on_finished_ != nullptr; }
   // Whether a drain that starts later could still finish well within the timeout.
-  bool CanAwaitTurn() const;
+  bool CanPostponeDrain() const;
+  bool KeepsSlots() const { return keeps_slots_; }
   void HandleHeartbeatReply(const HeartbeatReply& reply);
 
  private:
   bool HasGroups() const;
+  Duration EstimateCopyTime() const;
+  // Whether the chunks of all stopping nodes fit on the others, if those are as full as this one.
+  // The counts are of this node and its peers.
+  bool HasMemoryForDrain(size_t stopping_count, size_t staying_count) const;
+  // Repeats until the node gives up the drain, since further nodes can get their signal later.
+  void ScheduleDrainEstimate();
+  void EstimateDrain(const std::vector<ExitState>& peers);
   // Starts the checks for an exit without a drain, unless they are running.
   void StartChecks(std::string_view reason);
   void StartCheck();
@@ -53,6 +61,10 @@ class ExitDrain {
   bool has_started_ = false;
   bool has_timed_out_ = false;
   bool has_claim_ = false;
+  bool keeps_slots_ = false;
+  bool is_drain_infeasible_ = false;  // It lacks memory or time, whatever the controller replies.
+  std::optional<ExitCheck> estimate_poll_;
+  Handle estimate_timer_;
   std::optional<ExitCheck> check_;  // Present while the node waits for its turn.
   std::string logged_obstacle_;
   // Since the node has had the only claim.

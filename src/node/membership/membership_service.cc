@@ -60,7 +60,8 @@ SelfReport MembershipService::BuildReport() const {
           .feature_level = context_.groups.GetFeatureLevel(),
           .peer_delays = peers_.GetDelays(),
           .has_inherited_chunks = !configurations_.GetInheritedGroups().IsEmpty(),
-          .can_await_turn = drain_.CanAwaitTurn()};
+          .can_await_turn = drain_.CanPostponeDrain(),
+          .keeps_slots = drain_.KeepsSlots()};
 }
 
 const Address& MembershipService::GetControllerAddress() const {
