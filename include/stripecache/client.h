@@ -46,8 +46,8 @@ struct ClientOptions {
 struct SetOptions {
   // The object expires this long after the set. Must be positive.
   std::optional<std::chrono::nanoseconds> time_to_live;
-  // Time needed to recompute the value, which eviction weighs. 0 means unknown.
-  std::chrono::nanoseconds recompute_cost{0};
+  // Time needed to recompute the value, which eviction weighs. Unknown by default.
+  std::optional<std::chrono::nanoseconds> recompute_cost;
   // Returned to readers in ObjectInfo. At most kMaxContentTypeBytes.
   std::string content_type;
   Compression compression = Compression::kAuto;
@@ -65,7 +65,8 @@ struct ObjectInfo {
   std::chrono::system_clock::time_point creation_time;
   // Time remaining until expiry.
   std::optional<std::chrono::nanoseconds> time_to_live;
-  std::chrono::nanoseconds recompute_cost{0};
+  // Empty if unknown.
+  std::optional<std::chrono::nanoseconds> recompute_cost;
   // After compression and before coding.
   uint64_t stored_size_bytes = 0;
 };

@@ -30,7 +30,7 @@ class Lease {
   virtual ~Lease() = default;
 
   // Like Client::SetParts, but fails with kRefused if the key was set or deleted since the lease
-  // was acquired, or if another client took over. A recompute_cost of 0 becomes the time since the
+  // was acquired, or if another client took over. recompute_cost defaults to the time since the
   // acquisition. Releases the lease: after a failure, as ReportUnstorableResult does.
   virtual Status StoreResult(std::span<const std::span<const std::byte>> parts,
                              SetOptions options = {}) = 0;

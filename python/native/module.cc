@@ -90,10 +90,10 @@ Client CreateClient(const std::string& address, int64_t timeout_ns, const std::s
   }));
 }
 
-SetOptions MakeSetOptions(std::optional<int64_t> ttl_ns, int64_t recompute_cost_ns,
+SetOptions MakeSetOptions(std::optional<int64_t> ttl_ns, std::optional<int64_t> recompute_cost_ns,
                           std::string content_type, const std::string& compression) {
-  return {std::optional<Duration>(ttl_ns), Duration(recompute_cost_ns), std::move(content_type),
-          GetValueOrRaise(ParseCompression(compression))};
+  return {std::optional<Duration>(ttl_ns), std::optional<Duration>(recompute_cost_ns),
+          std::move(content_type), GetValueOrRaise(ParseCompression(compression))};
 }
 
 CallStarter PrepareSet(PythonCall& call, const Client& client, const std::string& key,
@@ -170,7 +170,9 @@ py::object ConvertObjectInfo(const Result<ObjectInfo>& info) {
   return py::make_tuple(
       info->size_bytes, info->version, ToSeconds(info->creation_time.time_since_epoch()),
       info->time_to_live ? std::optional(ToSeconds(*info->time_to_live)) : std::nullopt,
-      DecodeText(info->content_type), ToSeconds(info->recompute_cost), info->stored_size_bytes);
+      DecodeText(info->content_type),
+      info->recompute_cost ? std::optional(ToSeconds(*info->recompute_cost)) : std::nullopt,
+      info->stored_size_bytes);
 }
 
 CallStarter PrepareGetRanges(PythonCall& call, const Client& client, const std::string& key,

@@ -55,9 +55,14 @@ def convert_ttl(ttl: Seconds | None) -> int | None:
 
 
 def make_set_options(
-    ttl: Seconds | None, recompute_cost: Seconds, compression: Compression, content_type: str = ""
+    ttl: Seconds | None,
+    recompute_cost: Seconds | None,
+    compression: Compression,
+    content_type: str = "",
 ) -> _native.SetOptions:
     if not isinstance(compression, str):
         raise TypeError(f"compression must be a str such as 'none', not {compression!r}")
-    cost_ns = convert_duration("recompute_cost", recompute_cost, allow_zero=True)
+    cost_ns = None
+    if recompute_cost is not None:
+        cost_ns = convert_duration("recompute_cost", recompute_cost, allow_zero=True)
     return _native.SetOptions(convert_ttl(ttl), cost_ns, content_type, compression)

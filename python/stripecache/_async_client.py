@@ -53,13 +53,14 @@ class AsyncClient(MemoizingClient):
         value: object,
         ttl: Seconds | None = None,
         *,
-        recompute_cost: Seconds = 0,
+        recompute_cost: Seconds | None = None,
         compression: Compression = "auto",
     ) -> None:
         """Stores a C-contiguous buffer, or the concatenation of a list of them.
 
         The value expires after `ttl`. Eviction prefers to keep values with a high
-        `recompute_cost`. Other threads must not modify `value` during the call.
+        `recompute_cost`, which is unknown by default. Other threads must not modify `value` during
+        the call.
         """
         await self._call(
             "set", encode_key(key), value, make_set_options(ttl, recompute_cost, compression)
@@ -98,7 +99,7 @@ class AsyncClient(MemoizingClient):
         values: Mapping[K, object],
         ttl: Seconds | None = None,
         *,
-        recompute_cost: Seconds = 0,
+        recompute_cost: Seconds | None = None,
         compression: Compression = "auto",
     ) -> None:
         """Sets all `values` concurrently, and not atomically. Fails as get_many does."""
@@ -150,7 +151,7 @@ class AsyncClient(MemoizingClient):
         value: object,
         ttl: Seconds | None = None,
         *,
-        recompute_cost: Seconds = 0,
+        recompute_cost: Seconds | None = None,
         compression: Compression = "auto",
         allow_pickle: bool = False,
     ) -> None:

@@ -82,7 +82,7 @@ async def read_or_compute(
     computation = (os.getpid(), client._address, encode_key(key))
     if computation in enclosing_computations.get():
         raise ValueError(f"the computation of {key!r} would wait for its own result")
-    make_set_options(ttl, 0, compression)  # Validates them before the computation.
+    make_set_options(ttl, None, compression)  # Validates them before the computation.
     wait_timeout_ns = None
     if wait_timeout is not None:
         wait_timeout_ns = convert_duration("wait_timeout", wait_timeout, allow_zero=True)
@@ -96,7 +96,7 @@ async def read_or_compute(
         try:
             content_type, parts = await encode_typed_value(client, value, allow_pickle)
             await client._call_method(
-                outcome, "store", parts, make_set_options(ttl, 0, compression, content_type)
+                outcome, "store", parts, make_set_options(ttl, None, compression, content_type)
             )
         except Exception as error:  # No failure to store may cost the caller its result.
             logger.warning("the computed value of %r was not saved: %s", key, error)

@@ -4,12 +4,17 @@ from typing import TypeAlias, TypeVar
 _T = TypeVar("_T")
 _Callback: TypeAlias = Callable[[_T | BaseException], object]
 _TypedValue: TypeAlias = tuple[str, bytes | memoryview]
-_Info: TypeAlias = tuple[int, str, float, float | None, str, float, int]
+_Info: TypeAlias = tuple[int, str, float, float | None, str, float | None, int]
 _Values: TypeAlias = list[bytes | _TypedValue | Exception | None]
 
 class SetOptions:
     def __init__(
-        self, ttl_ns: int | None, recompute_cost_ns: int, content_type: str, compression: str, /
+        self,
+        ttl_ns: int | None,
+        recompute_cost_ns: int | None,
+        content_type: str,
+        compression: str,
+        /,
     ) -> None: ...
 
 class Call:

@@ -21,7 +21,7 @@ class ObjectInfo:
     """Seconds until expiry_time."""
     content_type: str
     """The format that set_object chose. Empty for raw bytes."""
-    recompute_cost: float
-    """Seconds needed to compute the value again. 0 if unknown."""
+    recompute_cost: float | None
+    """Seconds needed to compute the value again. None if unknown."""
     stored_size: int
     """In bytes, after compression and before coding."""

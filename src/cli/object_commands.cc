@@ -111,7 +111,8 @@ std::string FormatInspectionAsJson(const Inspection& inspection) {
             {"content_type", EscapeText(info->content_type)},
             {"creation_time", FormatWallTime(info->creation_time)},
             {"ttl_seconds", info->time_to_live ? Json(ToSeconds(*info->time_to_live)) : Json()},
-            {"recompute_cost_seconds", ToSeconds(info->recompute_cost)}};
+            {"recompute_cost_seconds",
+             info->recompute_cost ? Json(ToSeconds(*info->recompute_cost)) : Json()}};
   }
   json["group"] = inspection.group;
   json["members"] = inspection.member_node_ids;
@@ -135,7 +136,7 @@ std::string FormatInspectionAsText(const Inspection& inspection) {
     add_row("created", FormatWallTime(info->creation_time));
     if (!info->content_type.empty()) add_row("content type", info->content_type);
     if (info->time_to_live) add_row("expires in", FormatDuration(*info->time_to_live));
-    if (info->recompute_cost > 0s) add_row("recompute cost", FormatDuration(info->recompute_cost));
+    if (info->recompute_cost) add_row("recompute cost", FormatDuration(*info->recompute_cost));
   } else {
     add_row("miss reason", inspection.miss_reason);
   }
@@ -164,8 +165,9 @@ void AddSetCommand(Command& program) {
   AddKeyArgument(command, *arguments).SetRequired();
   command.AddOption("FILE", &arguments->path, "The value, at most 1 GiB; - is standard input");
   command.AddOption("--ttl", &arguments->set_options.time_to_live, "Time until the object expires");
-  command.AddOption("--recompute-cost", &arguments->set_options.recompute_cost,
-                    "Time needed to recompute the value, which eviction weighs");
+  command.AddOption(
+      "--recompute-cost", &arguments->set_options.recompute_cost,
+      "Time needed to recompute the value, which eviction weighs; unknown by default");
   command.AddOption("--compression", &arguments->compression, "The codec, if the value shrinks")
       .SetChoices({"auto", "none", "lz4", "zstd"});
   SetObjectAction(command, arguments, SetObject);

@@ -295,3 +295,9 @@ def test_calls_to_a_paused_cluster_time_out_or_are_interrupted(start_cluster):
                 print(method.__name__)
     """
     assert run_script(cluster, script).split() == ["get", "set", "get_or_compute"]
+
+
+@pytest.mark.parametrize("options", [{}, {"recompute_cost": 0}, {"recompute_cost": 120}])
+def test_recompute_cost_of_zero_differs_from_unknown(cache, options):
+    cache.set("cost", b"value", **options)
+    assert cache.stat("cost").recompute_cost == options.get("recompute_cost")

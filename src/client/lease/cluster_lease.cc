@@ -112,7 +112,7 @@ class ClusterLease final : public Lease {
                     grant_.IsOk() ? "it was released" : grant_.GetStatus().GetMessage())));
       return {};
     }
-    if (options.recompute_cost == 0s) {
+    if (!options.recompute_cost) {
       options.recompute_cost = std::chrono::steady_clock::now() - start_time_;
     }
     return StartWrite(

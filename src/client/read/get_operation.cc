@@ -2,6 +2,8 @@
 
 #include <mutex>
 
+#include "client/recompute_cost.h"
+
 namespace stripecache {
 
 // One run of the allocator, which may answer on any thread.
@@ -21,7 +23,7 @@ ObjectInfo DescribeObject(const Record& record) {
           .content_type = std::move(extension.content_type),
           .creation_time = WallTime(extension.creation_time),
           .time_to_live = record.time_to_live,
-          .recompute_cost = extension.recompute_cost,
+          .recompute_cost = DecodeRecomputeCost(extension.recompute_cost),
           .stored_size_bytes = record.stripe.size_bytes};
 }
 

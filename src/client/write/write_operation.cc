@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "client/recompute_cost.h"
+
 namespace stripecache {
 namespace {
 
@@ -20,9 +22,9 @@ Status ValidateWrite(const Write& write) {
                      "ttl of {:g} s must be positive and at most 100 years",
                      ToSeconds(*options.time_to_live));
   }
-  if (options.recompute_cost < 0s) {
+  if (options.recompute_cost && *options.recompute_cost < 0s) {
     return MakeError(StatusCode::kInvalidArgument, "recompute_cost of {:g} s is negative",
-                     ToSeconds(options.recompute_cost));
+                     ToSeconds(*options.recompute_cost));
   }
   if (options.content_type.size() > kMaxContentTypeBytes) {
     return MakeError(StatusCode::kInvalidArgument,
@@ -178,9 +180,10 @@ void WriteOperation::HandleUpload(const Status& status) {
     record_.stripe.checksum = writer_->ComputeObjectChecksum();
     record_.kind = RecordKind::kValue;
     record_.time_to_live = write_.options.time_to_live;
-    record_.extension = Serialize(RecordExtension{
-        environment_.GetWallTime().time_since_epoch(), write_.options.recompute_cost,
-        write_.options.content_type, uncompressed_bytes_});
+    record_.extension =
+        Serialize(RecordExtension{environment_.GetWallTime().time_since_epoch(),
+                                  EncodeRecomputeCost(write_.options.recompute_cost),
+                                  write_.options.content_type, uncompressed_bytes_});
     return CommitRecord();
   }
   Duration delay = backoff_.GetNextDelay();

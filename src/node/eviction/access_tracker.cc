@@ -5,14 +5,13 @@
 namespace stripecache {
 namespace {
 
-constexpr Duration kDefaultRecomputeCost = 10min;
 // Smaller values, at full scale, are usually not results but their metadata.
 constexpr uint64_t kMinLargeValueBytes = 256 * kKiB;
 
-double GetRecomputeSeconds(std::string_view extension) {
-  if (extension.empty()) return ToSeconds(kDefaultRecomputeCost);
+std::optional<double> GetRecomputeSeconds(std::string_view extension) {
+  if (extension.empty()) return std::nullopt;
   const Duration cost = ParseRecordExtension(extension).recompute_cost;
-  return ToSeconds(cost > 0s ? cost : kDefaultRecomputeCost);
+  return cost > 0s ? std::optional(ToSeconds(cost)) : std::nullopt;
 }
 
 double GetCodedBytes(const Stripe& stripe) {

@@ -16,6 +16,8 @@ namespace {
 constexpr double kHalfLife = 4;
 // The same for the recompute costs of writes.
 constexpr double kCostHalfLife = 0.125;
+// Any miss costs this many seconds.
+constexpr double kMinCost = 0.001;
 // The prior estimate of each age bin weighs as much as this many hits.
 constexpr double kPriorHitCount = 2;
 // Hits whose total weight has decayed below this count as none.
@@ -60,8 +62,14 @@ uint16_t GetFingerprint(uint64_t hash) { return hash >> (48 + kGhostCountBitCoun
 
 }  // namespace
 
-void EvictionPolicy::RecordWrite(double recompute_cost, double size_bytes) {
-  weighted_log_cost_ += size_bytes * std::log(recompute_cost);
+void EvictionPolicy::RecordWrite(std::optional<double> recompute_cost, double size_bytes) {
+  // Values that cost nothing are left out, so that they always rank below those of unknown cost.
+  if (recompute_cost && *recompute_cost > kMinCost && size_bytes > 0) {
+    known_cost_bytes_ += size_bytes;
+    typical_known_cost_ *=
+        std::pow(*recompute_cost / typical_known_cost_, size_bytes / known_cost_bytes_);
+  }
+  weighted_log_cost_ += size_bytes * std::log(EstimateCost(recompute_cost));
   written_bytes_ += size_bytes;
   // An index is the low bits of a hash, so an entry stays valid in one of its two copies.
   constexpr int kMaxGrowthCount = 16;
@@ -109,6 +117,7 @@ void EvictionPolicy::UpdateModel(std::span<const Sample> samples) {
   const double cost_weight = std::exp2(-elapsed / kCostHalfLife);
   weighted_log_cost_ *= cost_weight;
   written_bytes_ *= cost_weight;
+  known_cost_bytes_ *= weight;
   object_count_ = 0;
   for (const auto& [usage, object_count] : samples) {
     const AccessHistory history = usage.history;
@@ -124,19 +133,26 @@ void EvictionPolicy::UpdateModel(std::span<const Sample> samples) {
   DemoteAgesWithoutHits(has_hits);
 }
 
-double EvictionPolicy::GetSavingRate(ObjectUsage usage, double recompute_cost) const {
+double EvictionPolicy::EstimateCost(std::optional<double> recompute_cost) const {
+  return std::max(kMinCost,
+                  recompute_cost.value_or(std::min(typical_known_cost_, kMaxUnknownCost)));
+}
+
+double EvictionPolicy::GetSavingRate(ObjectUsage usage,
+                                     std::optional<double> recompute_cost) const {
+  const double cost = EstimateCost(recompute_cost);
   const uint32_t age = GetAge(usage.history);
   if (!usage.history.is_read && age < kProtectedTickCount) {
-    return recompute_cost * kProtectedHitRate / (age + 1);
+    return cost * kProtectedHitRate / (age + 1);
   }
   // Demotion outweighs any factor within a few turnovers. As in Greedy-Dual, a reused object that
   // costs n times as much as those that displace it therefore ages n times more slowly.
   double cost_ratio = 1;
   if (usage.history.read_count > 1 && written_bytes_ > 0) {
-    cost_ratio = std::max(1.0, recompute_cost / std::exp(weighted_log_cost_ / written_bytes_));
+    cost_ratio = std::max(1.0, cost / std::exp(weighted_log_cost_ / written_bytes_));
   }
   const AgeBins& bins = classes_[GetClassIndex(usage)];
-  return recompute_cost * bins[GetAgeBinIndex(age)].hit_rate *
+  return cost * bins[GetAgeBinIndex(age)].hit_rate *
          bins[GetAgeBinIndex(std::lround(age / cost_ratio))].demotion_factor;
 }
 

@@ -5,6 +5,7 @@
 #include <bitset>
 #include <cstdint>
 #include <deque>
+#include <optional>
 #include <span>
 #include <string_view>
 
@@ -28,7 +29,8 @@ class EvictionPolicy {
     double object_count = 1;  // That the sample stands for.
   };
 
-  void RecordWrite(double recompute_cost, double size_bytes);
+  // Recompute costs are in seconds. An unknown one counts as the typical known one.
+  void RecordWrite(std::optional<double> recompute_cost, double size_bytes);
   // Returns the read count of a key's earlier values and misses, with which a new value starts.
   uint8_t GetGhostCount(std::string_view key) const;
   // Returns the new history.
@@ -43,15 +45,18 @@ class EvictionPolicy {
 
   // Returns the recompute cost per turnover that the object's hits save, if it is kept for the best
   // length of time.
-  double GetSavingRate(ObjectUsage usage, double recompute_cost) const;
+  double GetSavingRate(ObjectUsage usage, std::optional<double> recompute_cost) const;
 
   // Carries the model across a reload. The read counts of evicted keys start empty.
   STRIPECACHE_SIZED_FIELDS(clock_, update_time_, object_count_, weighted_log_cost_, written_bytes_,
-                           classes_)
+                           classes_, kAppended, typical_known_cost_, known_cost_bytes_)
 
  private:
   static constexpr size_t kClassCount = 44;
   static constexpr size_t kAgeBinCount = 80;
+  // Without this limit, stating a cost only for exceptionally expensive values would have no
+  // effect.
+  static constexpr double kMaxUnknownCost = 600;
 
   struct AgeBin {
     float hit_count = 0;
@@ -67,6 +72,7 @@ class EvictionPolicy {
   uint32_t GetAge(AccessHistory history) const {
     return ConvertToTick(clock_) - history.access_tick;
   }
+  double EstimateCost(std::optional<double> recompute_cost) const;
   static size_t GetAgeBinIndex(uint32_t age);
   AgeBin& GetAgeBin(ObjectUsage usage);
   void ComputeHitRates(size_t class_index);
@@ -83,6 +89,9 @@ class EvictionPolicy {
   // Sums over recent writes, whose quotient is the logarithm of their typical recompute cost.
   double weighted_log_cost_ = 0;
   double written_bytes_ = 0;
+  // The geometric mean of the costs that writers have stated, and the bytes that it represents.
+  double typical_known_cost_ = kMaxUnknownCost;
+  double known_cost_bytes_ = 0;
   std::array<AgeBins, kClassCount> classes_{};
   // Most workloads leave most classes empty, whose rates then need only one computation.
   std::bitset<kClassCount> observed_classes_;

@@ -93,6 +93,27 @@ TEST(EvictionPolicyTest, ReadCountSurvivesEvictionAndGrowthOfGhostTable) {
   EXPECT_EQ(policy.GetGhostCount("other"), 0);
 }
 
+double GetUnknownCost(const EvictionPolicy& policy) {
+  return policy.GetSavingRate({}, std::nullopt) / policy.GetSavingRate({}, 1);
+}
+
+TEST(EvictionPolicyTest, UnknownCostCountsAsTypicalKnownCost) {
+  EvictionPolicy policy;
+  policy.RecordWrite(30, 1000);
+  policy.RecordWrite(120, 1000);
+  policy.RecordWrite(std::nullopt, 1'000'000);
+  EXPECT_NEAR(GetUnknownCost(policy), 60, 0.001);
+}
+
+TEST(EvictionPolicyTest, UnknownCostRanksBetweenZeroAndExceptionalCosts) {
+  EvictionPolicy policy;
+  policy.RecordWrite(0, 1000);
+  EXPECT_GT(policy.GetSavingRate({}, 0), 0);
+  EXPECT_GT(policy.GetSavingRate({}, std::nullopt), kSizeRatio * policy.GetSavingRate({}, 0));
+  policy.RecordWrite(36'000, 1000);
+  EXPECT_NEAR(GetUnknownCost(policy), 600, 0.001);
+}
+
 TEST(EvictionPolicyTest, HitsOfSmallValuesDoNotRaiseRateOfLargeOnes) {
   EvictionPolicy policy;
   for (int tick = 1; tick <= 32; ++tick) {
