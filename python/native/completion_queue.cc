@@ -52,13 +52,17 @@ void CompletionQueue::MarkReady(uint64_t id) {
 
 void CompletionQueue::CancelCall(uint64_t id) {
   if (IsInherited() || !entries_.contains(id)) return;
-  const std::shared_ptr<Entry> entry = entries_[id];
-  entry->call.Cancel();
-  RunWithoutGil(
-      [&] { entry->python_call.GetWaiter().RunCall([&] { return entry->call; }, nullptr); });
+  const std::shared_ptr<Entry> entry = std::move(entries_.extract(id).mapped());
+  RunWithoutGil([&] {
+    entry->call.Cancel();
+    entry->python_call.GetWaiter().RunCall([&] { return entry->call; }, nullptr);
+  });
+  // Only as a Python object does a lease end without blocking.
+  GetResultOrException([&] { return entry->python_call.GetResult(); });
 }
 
 void CompletionQueue::CancelAllCalls() {
+  if (IsInherited()) return;
   const auto entries = entries_;
   for (const auto& [id, entry] : entries) entry->call.Cancel();
   for (const auto& [id, entry] : entries) CancelCall(id);
@@ -86,11 +90,6 @@ void CompletionQueue::RunCallbacks() {
       throw;
     }
   }
-}
-
-void CompletionQueue::Close() {
-  CancelAllCalls();
-  RunCallbacks();
 }
 
 }  // namespace stripecache

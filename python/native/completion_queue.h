@@ -25,17 +25,15 @@ class CompletionQueue {
   // Calls `start`, and returns an id for CancelCall. `on_done` later receives the result or the
   // exception.
   uint64_t StartCall(const std::function<Call(PythonCall&)>& start, pybind11::function on_done);
-  // Returns when the call has stopped using its buffers. RunCallbacks still reports it.
+  // Returns when the call has stopped using its buffers. Its `on_done` never runs.
   void CancelCall(uint64_t id);
+  void CancelAllCalls();
   void RunCallbacks();
-  // Cancels all calls and runs their callbacks.
-  void Close();
 
  private:
   struct Entry;
 
   bool IsInherited() const;
-  void CancelAllCalls();
   void MarkReady(uint64_t id);
 
   const uint64_t fork_count_;

@@ -21,7 +21,8 @@ namespace {
 struct PythonLease {
   PythonLease(Client client, std::unique_ptr<Lease> lease)
       : client(std::move(client)), lease(std::move(lease)) {}
-  ~PythonLease() { lease->ReleaseAsync(/*is_result_unstorable=*/false, nullptr); }
+  ~PythonLease() { ReleaseInBackground(); }
+  void ReleaseInBackground() const { lease->ReleaseAsync(/*is_result_unstorable=*/false, nullptr); }
   CallRunner& GetCallRunner() const { return client.GetCallRunner(); }
 
   const Client client;
@@ -337,9 +338,10 @@ PYBIND11_MODULE(_native, module) {
       .def(py::init())
       .def("fileno", &CompletionQueue::GetDescriptor)
       .def("run_callbacks", &CompletionQueue::RunCallbacks)
-      .def("close", &CompletionQueue::Close);
+      .def("cancel_all_calls", &CompletionQueue::CancelAllCalls);
 
   py::class_<PythonLease> lease(module, "Lease");
+  lease.def("release_in_background", &PythonLease::ReleaseInBackground);
   DefineCall(lease, "store", PrepareStore);
   DefineCall(lease, "report_unstorable_result", PrepareRelease<true>);
   DefineCall(lease, "release", PrepareRelease<false>);

@@ -6,8 +6,9 @@ They may therefore use only the members of ClientBase, and must not call each ot
 from __future__ import annotations
 
 import asyncio
+import contextvars
 import inspect
-from collections.abc import Awaitable, Callable, Coroutine, Hashable, Iterable, Mapping
+from collections.abc import Awaitable, Callable, Coroutine, Hashable, Iterable, Mapping, MutableSet
 from datetime import UTC, datetime, timedelta
 from typing import Any, Self, TypeVar, overload
 
@@ -22,7 +23,7 @@ from stripecache._arguments import (
 from stripecache._batches import raise_if_any_failed, read_values
 from stripecache._column_reads import read_columns
 from stripecache._computation import read_or_compute
-from stripecache._event_loop import await_native_call
+from stripecache._event_loop import await_native_call, get_loop_resources
 from stripecache._memoize import MemoizingClient
 from stripecache._object_calls import decode_typed_value, decode_typed_values, encode_typed_value
 from stripecache._object_info import ObjectInfo
@@ -34,7 +35,7 @@ K = TypeVar("K", bound=Key)
 class AsyncClient(MemoizingClient):
     """A Client for asyncio, with the same arguments. Usable from any event loop.
 
-    A cancelled call no longer uses its buffers. A cancelled write may still take effect.
+    Once cancel() returns, the call no longer uses its buffers. A cancelled write may take effect.
     """
 
     async def __aenter__(self) -> Self:
@@ -217,12 +218,27 @@ class AsyncClient(MemoizingClient):
         return await await_native_call(getattr(target, f"start_{method}"), *arguments)
 
     async def _run_function(
-        self, is_quick: bool, function: Callable[..., T], *arguments: object
+        self, runs_inline: bool, function: Callable[..., T], *arguments: object
     ) -> T:
-        return function(*arguments) if is_quick else await asyncio.to_thread(function, *arguments)
+        if runs_inline:
+            return function(*arguments)
+        resources = get_loop_resources()
+        return await resources.loop.run_in_executor(
+            resources.conversion_executor, contextvars.copy_context().run, function, *arguments
+        )
+
+    def _get_close_callbacks(self) -> MutableSet[Callable[[], None]]:
+        return get_loop_resources().close_callbacks
 
     async def _run_computation(self, compute: Callable[[], object]) -> object:
-        value = await self._run_function(inspect.iscoroutinefunction(compute), compute)
+        def run_blocking() -> object:
+            try:
+                return compute()
+            except StopIteration as error:  # An asyncio future would never complete with it.
+                raise RuntimeError("compute raised StopIteration") from error
+
+        is_async = inspect.iscoroutinefunction(compute)
+        value = compute() if is_async else await asyncio.to_thread(run_blocking)
         return await value if inspect.isawaitable(value) else value
 
     def _adapt_function(self, function: Callable[..., Coroutine[Any, Any, Any]]) -> Any:

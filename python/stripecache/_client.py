@@ -7,24 +7,11 @@ from typing import Any, Concatenate, ParamSpec, Self, TypeVar, overload
 
 from stripecache._arguments import Key
 from stripecache._async_client import AsyncClient
+from stripecache._blocking import run_coroutine
 from stripecache._memoize import MemoizingClient
 
 T = TypeVar("T")
 P = ParamSpec("P")
-
-
-def run_coroutine(coroutine: Coroutine[Any, Any, T]) -> T:
-    """Runs a coroutine that never suspends."""
-    try:
-        coroutine.send(None)
-    except StopIteration as stop:
-        return stop.value
-    except RuntimeError as error:
-        # Python replaces a StopIteration from the caller's `compute` as it leaves a coroutine.
-        if str(error) == "coroutine raised StopIteration" and error.__cause__:
-            raise error.__cause__ from None
-        raise
-    raise AssertionError("a blocking call suspended")
 
 
 def make_blocking(
@@ -79,14 +66,6 @@ class Client(MemoizingClient):
     def list_keys(self, prefix: Key = "") -> list[str] | list[bytes]:
         """Returns the keys that start with `prefix`, sorted bytewise, in the type of `prefix`."""
         return run_coroutine(AsyncClient.list_keys(self, prefix))  # type: ignore[call-overload]
-
-    async def _call_method(self, target: object, method: str, *arguments: object) -> Any:
-        return getattr(target, method)(*arguments)
-
-    async def _run_function(
-        self, is_quick: bool, function: Callable[..., T], *arguments: object
-    ) -> T:
-        return function(*arguments)
 
     async def _run_computation(self, compute: Callable[[], object]) -> object:
         value = compute()

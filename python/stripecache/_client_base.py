@@ -3,16 +3,15 @@
 import abc
 import functools
 import os
-from collections.abc import Callable
-from typing import Any, Self, TypeVar
+from collections.abc import Callable, MutableSet
+from typing import Any, Self
 
 from stripecache import _native
 from stripecache._arguments import Seconds, convert_duration
+from stripecache._blocking import StepRunner
 
-T = TypeVar("T")
 
-
-class ClientBase(abc.ABC):
+class ClientBase(StepRunner, abc.ABC):
     """Subclasses decide how to wait. The coroutines of a blocking client never suspend."""
 
     def __init__(
@@ -54,15 +53,9 @@ class ClientBase(abc.ABC):
     async def _call(self, method: str, *arguments: object) -> Any:
         return await self._call_method(self._get_native(), method, *arguments)
 
-    @abc.abstractmethod
-    async def _call_method(self, target: object, method: str, *arguments: object) -> Any:
-        """Calls a method of the native client or of a lease."""
-
-    @abc.abstractmethod
-    async def _run_function(
-        self, is_quick: bool, function: Callable[..., T], *arguments: object
-    ) -> T:
-        """Calls a function that would block an event loop, unless `is_quick`."""
+    def _get_close_callbacks(self) -> MutableSet[Callable[[], None]]:
+        """Returns the functions to call if the caller's event loop closes."""
+        return set()
 
     @abc.abstractmethod
     async def _run_computation(self, compute: Callable[[], object]) -> object:

@@ -5,7 +5,7 @@ from collections.abc import Hashable, Iterable
 from stripecache._client_base import ClientBase
 from stripecache._columns import Columns, SparseBuffer
 from stripecache._errors import VersionChangedError
-from stripecache._object_calls import MAX_QUICK_SIZE, TypedValue
+from stripecache._object_calls import MAX_INLINE_SIZE, TypedValue
 from stripecache._objects import decode_columns, plan_column_read
 
 # One checksum block, which holds the header of a table with several hundred columns.
@@ -40,5 +40,5 @@ async def read_columns(
         value = await client._call("get_typed", key)
     if value is None:
         return default
-    is_quick = len(value[1]) <= MAX_QUICK_SIZE
-    return await client._run_function(is_quick, decode_columns, *value, allow_pickle, labels)
+    runs_inline = len(value[1]) <= MAX_INLINE_SIZE
+    return await client._run_function(runs_inline, decode_columns, *value, allow_pickle, labels)

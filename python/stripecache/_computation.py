@@ -1,6 +1,7 @@
 """get_or_compute: reads an object, or computes and stores it under a lease."""
 
 import contextlib
+import functools
 import logging
 import os
 from collections.abc import Callable
@@ -17,14 +18,9 @@ from stripecache._arguments import (
     make_set_options,
 )
 from stripecache._client_base import ClientBase
-from stripecache._conversions import fetch_query_result
 from stripecache._errors import DecodeError, UnavailableError, WaitTimeoutError
-from stripecache._object_calls import (
-    TypedValue,
-    decode_typed_value,
-    encode_typed_value,
-    is_small_scalar,
-)
+from stripecache._leased_computation import LeasedComputation
+from stripecache._object_calls import TypedValue, decode_typed_value
 from stripecache._objects import decode_object
 
 logger = logging.getLogger("stripecache")
@@ -82,26 +78,19 @@ async def read_or_compute(
     computation = (os.getpid(), client._address, encode_key(key))
     if computation in enclosing_computations.get():
         raise ValueError(f"the computation of {key!r} would wait for its own result")
-    make_set_options(ttl, None, compression)  # Validates them before the computation.
+    make_options = functools.partial(make_set_options, ttl, None, compression)
+    make_options()  # Validates them before the computation.
     wait_timeout_ns = None
     if wait_timeout is not None:
         wait_timeout_ns = convert_duration("wait_timeout", wait_timeout, allow_zero=True)
     outcome = await read_or_acquire_lease(client, key, wait_timeout_ns, allow_pickle)
     if not isinstance(outcome, _native.Lease):
         return outcome
+    leased_computation = LeasedComputation(outcome, key, compute, make_options, allow_pickle)
     token = enclosing_computations.set((*enclosing_computations.get(), computation))
     try:
-        value = await client._run_computation(compute)
-        value = await client._run_function(is_small_scalar(value), fetch_query_result, value)
-        try:
-            content_type, parts = await encode_typed_value(client, value, allow_pickle)
-            await client._call_method(
-                outcome, "store", parts, make_set_options(ttl, None, compression, content_type)
-            )
-        except Exception as error:  # No failure to store may cost the caller its result.
-            logger.warning("the computed value of %r was not saved: %s", key, error)
-            await client._call_method(outcome, "report_unstorable_result")
-        return value
+        return await leased_computation.compute_result(client)
     finally:
-        enclosing_computations.reset(token)
-        await client._call_method(outcome, "release")
+        # The garbage collector destroys an unfinished coroutine in another context.
+        with contextlib.suppress(ValueError):
+            enclosing_computations.reset(token)

@@ -29,6 +29,10 @@ class ReadOrAcquireOperation final : public CompositeOperation<LeaseOutcome> {
 
   // A read must end first, because it may use the caller's buffers.
   void Abort(const Status& cause) override {
+    if (const auto grant = acquisition_ ? acquisition_->GetPartialGrant() : std::nullopt) {
+      client_.GetCallRunner().StartOperation<ReleaseLeaseOperation>(
+          {}, [](const Status&) {}, *grant);
+    }
     if (!read_call_) return Finish(cause);
     abort_cause_ = cause;
     read_call_->Cancel();

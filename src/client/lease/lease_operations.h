@@ -19,6 +19,11 @@ class AcquireLeaseOperation final : public Operation<Result<LeaseGrant>> {
   AcquireLeaseOperation(ClientContext context, std::string key)
       : Operation(context), grant_{std::move(key)} {}
 
+  // Returns what a caller that abandons the operation must release, if any request was sent.
+  std::optional<LeaseGrant> GetPartialGrant() const {
+    return round_ && !IsDone() ? std::optional(grant_) : std::nullopt;
+  }
+
  private:
   void StartRequests() override;
   void CollectWitnesses(int remaining_attempt_count);

@@ -1,0 +1,81 @@
+"""Computes and stores one value under a lease, and releases the lease when neither needs it."""
+
+import inspect
+import logging
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from stripecache import _native
+from stripecache._arguments import Key
+from stripecache._blocking import StepRunner, run_coroutine
+from stripecache._client_base import ClientBase
+from stripecache._conversions import fetch_query_result
+from stripecache._object_calls import encode_typed_value, is_small_scalar
+
+logger = logging.getLogger("stripecache")
+
+
+@dataclass(eq=False)
+class LeasedComputation:
+    """A cancellation cannot stop a blocking `compute`, so its thread also stores the result.
+
+    The caller and that thread each change their own flag before they read the other's, so the last
+    to leave releases the lease.
+    """
+
+    lease: _native.Lease
+    key: Key
+    compute: Callable[[], object]
+    make_options: Callable[[str], _native.SetOptions]  # Takes the content type.
+    allow_pickle: bool
+    has_caller: bool = True
+    has_thread: bool = False
+    needs_store: bool = True
+
+    async def compute_result(self, client: ClientBase) -> object:
+        close_callbacks = client._get_close_callbacks()
+        close_callbacks.add(self.detach_caller)
+        try:
+            is_async = inspect.iscoroutinefunction(self.compute)
+            value = await client._run_computation(self.compute if is_async else self.run_blocking)
+            return await self.store_result(client, value) if self.needs_store else value
+        except GeneratorExit:
+            self.detach_caller()  # A coroutine that is being destroyed cannot wait.
+            raise
+        finally:
+            close_callbacks.discard(self.detach_caller)
+            can_wait, self.has_caller = self.has_caller, False
+            if can_wait and not self.has_thread:
+                await client._call_method(self.lease, "release")
+
+    def detach_caller(self) -> None:
+        self.has_caller = False
+        if not self.has_thread:
+            self.lease.release_in_background()
+
+    def run_blocking(self) -> object:
+        try:
+            self.has_thread = True
+            if not self.has_caller:
+                return None
+            value = self.compute()
+            if not inspect.isawaitable(value):
+                self.needs_store = False
+                return run_coroutine(self.store_result(StepRunner(), value))
+            if inspect.iscoroutine(value) and not self.has_caller:
+                value.close()
+            return value
+        finally:
+            self.has_thread = False
+            if not self.has_caller:
+                self.lease.release_in_background()
+
+    async def store_result(self, runner: StepRunner, value: object) -> object:
+        value = await runner._run_function(is_small_scalar(value), fetch_query_result, value)
+        try:
+            content_type, parts = await encode_typed_value(runner, value, self.allow_pickle)
+            await runner._call_method(self.lease, "store", parts, self.make_options(content_type))
+        except Exception as error:  # No failure to store may cost the caller its result.
+            logger.warning("the computed value of %r was not saved: %s", self.key, error)
+            await runner._call_method(self.lease, "report_unstorable_result")
+        return value
