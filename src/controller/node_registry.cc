@@ -148,6 +148,7 @@ void NodeRegistry::RecordLiveness(RegisteredNode& node, const SelfReport& report
   }
   node.max_stripe_chunk_count = report.max_stripe_chunk_count;
   node.peer_delays = report.peer_delays;
+  node.memory = report.memory;
   UpdateState(node);
 }
 

@@ -7,6 +7,7 @@
 
 #include "controller/responsiveness.h"
 #include "controller/stored_state.h"
+#include "protocol/capacity_messages.h"
 
 namespace stripecache {
 
@@ -30,6 +31,7 @@ struct RegisteredNode : StoredNode {
   uint8_t max_stripe_chunk_count = 0;
   TimePoint join_time;
   std::vector<PeerDelay> peer_delays;  // From its last report.
+  MemoryReport memory;                 // From its last report.
 
   Responsiveness responsiveness;
   Duration time_without_heartbeat{0};  // While it answers probes.

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "placement/cluster_map.h"
+#include "protocol/capacity_messages.h"
 #include "protocol/data_messages.h"
 #include "protocol/health_messages.h"
 
@@ -56,10 +57,12 @@ struct SelfReport {
   bool can_await_turn = false;
   // A stopping node asks not to be drained, because other nodes may lack the memory for its chunks.
   bool keeps_slots = false;
+  MemoryReport memory;
 
   STRIPECACHE_FIELDS(node, cluster_id, promised_term, map_version, is_stopping,
                      max_stripe_chunk_count, kAppended, max_feature_level, feature_level,
-                     peer_delays, can_await_turn, has_inherited_chunks, keeps_slots)
+                     peer_delays, can_await_turn, has_inherited_chunks, kAppended, keeps_slots,
+                     memory)
 };
 
 struct HeartbeatReply {
@@ -69,8 +72,10 @@ struct HeartbeatReply {
   bool is_drained = false;
   std::optional<std::string> drain_refusal;
   FeatureLevel feature_level = FeatureLevel::kLevel1;
+  CapacityState capacity;
 
-  STRIPECACHE_FIELDS(map_version, map_update, is_drained, drain_refusal, kAppended, feature_level)
+  STRIPECACHE_FIELDS(map_version, map_update, is_drained, drain_refusal, kAppended, feature_level,
+                     kAppended, capacity)
 };
 
 // Node to controller. Fails with kNotReady if the controller is not the leader, with kNotMember if

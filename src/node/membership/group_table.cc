@@ -107,6 +107,7 @@ void GroupTable::InstallConfiguration(GroupConfiguration configuration, bool has
   } else if (held_groups_.erase(index) == 0) {
     return;
   }
+  capacity_.are_slots_permanent = false;
   for (const auto& listener : listeners_) listener(index);
 }
 

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "placement/cluster_map.h"
+#include "protocol/capacity_messages.h"
 #include "protocol/data_messages.h"
 
 namespace stripecache {
@@ -32,6 +33,8 @@ class GroupTable {
   FeatureLevel GetFeatureLevel() const { return feature_level_; }
   // Sorted by node_id. The states lag the controller's by up to one heartbeat interval.
   const std::vector<NodeInfo>& GetNodes() const { return nodes_; }
+  // From the last heartbeat reply. Any later change of a held group clears are_slots_permanent.
+  const CapacityState& GetCapacityState() const { return capacity_; }
   // The groups in which the role is not kNone.
   const absl::btree_set<GroupIndex>& GetHeldGroups() const { return held_groups_; }
   // Requires HasMap. The result has no controllers.
@@ -84,6 +87,7 @@ class GroupTable {
   // Call once, before InstallConfiguration.
   void SetParameters(const ClusterParameters& parameters);
   void SetFeatureLevel(FeatureLevel level) { feature_level_ = level; }
+  void SetCapacityState(CapacityState state) { capacity_ = std::move(state); }
   void SetNodes(std::vector<NodeInfo> nodes) { nodes_ = std::move(nodes); }
   // Adds `node`, or replaces the entry that has its node_id.
   void UpdateNode(NodeInfo node);
@@ -108,6 +112,7 @@ class GroupTable {
   ClusterParameters parameters_;
   FeatureLevel feature_level_ = FeatureLevel::kLevel1;
   std::vector<NodeInfo> nodes_;
+  CapacityState capacity_;
   std::vector<Group> groups_;
   absl::btree_set<GroupIndex> held_groups_;
   std::vector<std::function<void(GroupIndex)>> listeners_;

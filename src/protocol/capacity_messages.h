@@ -1,0 +1,29 @@
+// The parts of a heartbeat and its reply that keep repair from evicting for a temporary fault.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "placement/cluster_map.h"
+#include "placement/former_slot.h"
+
+namespace stripecache {
+
+struct MemoryReport {
+  bool is_full = false;  // Repair finds no free memory on the node.
+  std::vector<FormerSlot> former_slots;
+
+  STRIPECACHE_SIZED_FIELDS(is_full, former_slots)
+};
+
+// What the controller knows of capacity that will not return.
+struct CapacityState {
+  // The receiver gives up no slot, and has no more than its share if every absent node returns.
+  bool are_slots_permanent = false;
+  // The nodes that an operator drains or declared dead, or that exceeded dead_timeout.
+  std::vector<IncarnationId> removed_nodes;
+
+  STRIPECACHE_SIZED_FIELDS(are_slots_permanent, removed_nodes)
+};
+
+}  // namespace stripecache
