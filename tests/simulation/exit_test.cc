@@ -1,7 +1,10 @@
 // Nodes that receive SIGTERM together, and cannot all be drained.
 
+#include <gmock/gmock.h>
+
 #include "node/membership/membership_service.h"
 #include "simulation/populated_cluster_fixture.h"
+#include "simulation/scripted_test_fixture.h"
 
 namespace stripecache {
 namespace {
@@ -145,6 +148,130 @@ TEST_F(ExitTest, IncompleteDrainSucceedsOnlyIfNoObjectIsLost) {
     EXPECT_EQ(exit_codes,
               std::vector(count, count == 3 ? StatusCode::kOk : StatusCode::kUnavailable));
     EXPECT_EQ(CountUnreadableObjects() == 0, count == 3);
+  }
+}
+
+// Nodes that are 85% full, and copy 1/256 of their memory per second.
+class LoadedExitTest : public ExitTest {
+ protected:
+  static constexpr uint32_t kNodeCount = 32;
+  static constexpr uint64_t kMemoryBytes = 4 * kMiB;
+
+  void StartLoadedCluster(uint64_t used_percent = 85) {
+    SimulatedClusterOptions options{.node_count = kNodeCount, .parameters = {.group_count = 32}};
+    options.node.memory_bytes = kMemoryBytes;
+    options.node.maintenance.repair_bytes_per_second = kMemoryBytes / 256;
+    cluster.emplace(options);
+    ExpectConvergence();
+    client = &cluster->AddClient(10s, {.data_chunk_count = 10});
+    const auto is_loaded = [&](const SimulatedNode& node) {
+      return node.GetStore().GetStatistics().used_bytes * 100 >= kMemoryBytes * used_percent;
+    };
+    for (object_count_ = 0; std::ranges::none_of(cluster->GetNodes(), is_loaded); ++object_count_) {
+      Write write{.key = std::to_string(object_count_)};
+      write.options.compression = Compression::kNone;
+      write.value.emplace(1, AsBytes(value_));
+      ASSERT_TRUE(cluster->RunOperation<WriteOperation>(*client, std::move(write)).IsOk());
+    }
+  }
+
+  // Restarts each node with its memory, 0.5 s after its exit.
+  void RunRestarts(size_t count) {
+    exit_codes.clear();
+    while (exit_codes.size() < count) {
+      ASSERT_TRUE(WaitUntil([&] { return !outcomes.empty(); }, drain_timeout));
+      ASSERT_EQ(outcomes.size(), 1);
+      SimulatedNode& node = GetNode(outcomes.begin()->first);
+      exit_codes.push_back(std::exchange(outcomes, {}).begin()->second);
+      const Predecessor predecessor = node.StopWithMemory(/*is_reload=*/false);
+      GetNetwork().RunFor(500ms);
+      ASSERT_TRUE(outcomes.empty());
+      cluster->RestartNode(node, predecessor);
+    }
+  }
+
+  void ExpectAllObjects() {
+    for (size_t index = 0; index < object_count_; ++index) {
+      std::string value;
+      ASSERT_TRUE(
+          cluster
+              ->RunOperation<ReadOperation>(*client, std::to_string(index), MakeGetOptions(value))
+              .IsOk());
+      ASSERT_TRUE(value == value_) << index;
+    }
+  }
+
+ private:
+  const std::string value_ = std::string(100'000, 'x');
+  size_t object_count_ = 0;
+};
+
+TEST_F(LoadedExitTest, RestartOfManyNodesTakesTurnsAndCostsNoObject) {
+  for (const size_t count : {kNodeCount / 2, kNodeCount}) {
+    StartLoadedCluster();
+    const Duration deadline = cluster->GetElapsedTime() + drain_timeout;
+    StopNodes(count, 10ms);
+    RunRestarts(count);
+    EXPECT_LT(cluster->GetElapsedTime(), deadline);
+    EXPECT_EQ(exit_codes, std::vector(count, StatusCode::kOk));
+    ExpectAllObjects();
+  }
+}
+
+TEST_F(LoadedExitTest, NodesThatDoNotReturnLeaveEveryObjectReadableUntilTheTimeout) {
+  StartLoadedCluster();
+  StopNodes(16);
+  RunExits(16, /*restarts_nodes=*/false, drain_timeout);
+  ExpectAllObjects();
+  std::vector expected(exit_codes.size(), StatusCode::kOk);
+  expected.resize(16, StatusCode::kUnavailable);
+  EndDrains(16);
+  EXPECT_EQ(exit_codes, expected);
+  EXPECT_EQ(exit_codes.front(), StatusCode::kOk);
+  EXPECT_EQ(exit_codes.back(), StatusCode::kUnavailable);
+}
+
+TEST_F(LoadedExitTest, OneNodeDrainsIntoFreeMemory) {
+  StartLoadedCluster(70);
+  StopNodes(1);
+  ASSERT_TRUE(WaitUntil([&] { return !outcomes.empty(); }, drain_timeout));
+  EXPECT_TRUE(GetNodeStatus(0).IsDrained());
+}
+
+TEST_F(LoadedExitTest, DrainsThatLackTimeEndOneAtATime) {
+  StartLoadedCluster(50);
+  drain_timeout = 1min;
+  const Duration deadline = cluster->GetElapsedTime() + drain_timeout;
+  StopNodes(5);
+  RunRestarts(5);
+  EXPECT_LT(cluster->GetElapsedTime(), deadline);
+  EXPECT_EQ(GetNetwork().GetCounter("membership.drain_lacked_memory"), 0);
+  ExpectAllObjects();
+}
+
+using FinalExitCheckTest = ScriptedTestFixture;
+
+TEST_F(FinalExitCheckTest, FailsIfASetThatCommitsAfterTheSurveyNeedsTheNode) {
+  StartCluster(/*slot_count=*/7);
+  ASSERT_EQ(DeleteKey(), StatusCode::kOk);
+  ExpectConvergence();
+  AddRule<CommitRequest>(kHold);
+  WriteOperation& write = StartWrite("v2");
+  WaitUntil([&] { return held_count == 7; });
+
+  // Each has one of the three chunks, of which a get needs two. No survey can see the record.
+  std::vector<Status> outcomes;
+  for (SimulatedNode* node : {members[0], members[1]}) {
+    ASSERT_EQ(node->GetStore().GetChunks(0, kKey).size(), 1);
+    node->node->GetMembership().StartDrain(
+        [&](const Status& status) { outcomes.push_back(status); });
+    node->node->GetMembership().EndDrain();
+  }
+  WaitUntil([&] { return outcomes.size() == 2; });
+  ReleaseMessages();
+  EXPECT_EQ(FinishWrite(write), StatusCode::kOk);
+  for (const Status& outcome : outcomes) {
+    EXPECT_THAT(outcome.GetMessage(), testing::HasSubstr("a set in progress may need this node"));
   }
 }
 

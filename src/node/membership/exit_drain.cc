@@ -16,6 +16,11 @@ namespace {
 
 // A survey covers only the groups that name the node.
 constexpr const char* kInheritanceObstacle = "no group names the node's inherited chunks yet";
+constexpr int kCopyTimeMargin = 3;
+// The last part of the timeout, in which nodes that are still draining exit one at a time.
+constexpr int kExitTimeDivisor = 5;
+// The part of a node's memory that a drain cannot count on, because nodes fill unevenly.
+constexpr uint64_t kMemoryMarginDivisor = 20;
 
 }  // namespace
 
@@ -44,6 +49,8 @@ void ExitDrain::StartDrain(std::function<void(Status)> on_finished, Duration tim
   deadline_ = context_.environment.GetTime() + timeout;
   has_started_ = true;
   on_finished_ = std::move(on_finished);
+  keeps_slots_ = true;  // Until the first estimate.
+  ScheduleDrainEstimate();
   RestartControllerTimer();
   if (!HasGroups()) FinishDrain({});
 }
@@ -52,6 +59,7 @@ void ExitDrain::EndDrain() {
   if (!IsRunning() || std::exchange(has_timed_out_, true)) return;
   if (!inherited_.IsEmpty()) return FinishDrain({StatusCode::kUnavailable, kInheritanceObstacle});
   CancelChecks();
+  CancelDrainMonitoring();
   has_claim_ = true;
   check_.emplace(context_, /*is_final=*/true);
   check_->PollPeers(/*lists_votes=*/true, [this](std::vector<ExitState> peers) {
@@ -63,9 +71,7 @@ void ExitDrain::EndDrain() {
   });
 }
 
-bool ExitDrain::CanPostponeDrain() const {
-  if (!IsRunning()) return false;
-  constexpr int kCopyTimeMargin = 3;
+Duration ExitDrain::EstimateCopyTime() const {
   Duration copy_time{0};
   for (const GroupIndex group : context_.groups.GetHeldGroups()) {
     const GroupSummary summary = context_.store.GetSummary(group);
@@ -73,8 +79,51 @@ bool ExitDrain::CanPostponeDrain() const {
     copy_time += GetRepairCost(context_.options, 1, summary.chunk_bytes / summary.chunk_count) *
                  static_cast<int64_t>(summary.chunk_count);
   }
-  return deadline_ - context_.environment.GetTime() >
-         std::max(timeout_ / 2, kCopyTimeMargin * copy_time);
+  return copy_time;
+}
+
+bool ExitDrain::CanPostponeDrain() const {
+  return IsRunning() && deadline_ - context_.environment.GetTime() >
+                            std::max(timeout_ / 2, kCopyTimeMargin * EstimateCopyTime());
+}
+
+bool ExitDrain::HasMemoryForDrain(size_t stopping_count, size_t staying_count) const {
+  const size_t slot_count = context_.groups.GetHeldGroups().size();
+  if (slot_count == 0) return true;
+  const size_t received_slot_count =
+      (slot_count * stopping_count - 1) / std::max<size_t>(staying_count, 1) + 1;
+  const uint64_t used_bytes = context_.store.GetStatistics().used_bytes;
+  const uint64_t limit_bytes = context_.store.GetBudget().GetLimit();
+  return used_bytes + used_bytes / slot_count * received_slot_count <=
+         limit_bytes - limit_bytes / kMemoryMarginDivisor;
+}
+
+void ExitDrain::ScheduleDrainEstimate() {
+  estimate_timer_ =
+      context_.environment.StartTimer(context_.options.membership.heartbeat_interval, [this] {
+        estimate_poll_.emplace(context_).PollPeers(
+            /*lists_votes=*/false, std::bind_front(&ExitDrain::EstimateDrain, this));
+      });
+}
+
+void ExitDrain::EstimateDrain(const std::vector<ExitState>& peers) {
+  const size_t stopping_peer_count = std::ranges::count_if(peers, &ExitState::is_stopping);
+  // Without parity, the only chunks that survive an exit are those that a drain has copied.
+  keeps_slots_ = context_.groups.GetParameters().parity_chunk_count > 0 &&
+                 !HasMemoryForDrain(stopping_peer_count + 1, peers.size() - stopping_peer_count);
+  if (keeps_slots_) {
+    context_.environment.CountEvent("membership.drain_lacked_memory");
+    is_drain_infeasible_ = true;
+    return StartChecks("the other nodes lack the free memory for the stopping nodes' chunks");
+  }
+  ScheduleDrainEstimate();
+  // Nodes that drained until their timeouts would all exit at the same moment.
+  if (stopping_peer_count > 0 &&
+      (EstimateCopyTime() > timeout_ ||
+       deadline_ - context_.environment.GetTime() < timeout_ / kExitTimeDivisor)) {
+    is_drain_infeasible_ = true;
+    StartChecks("the chunks may not be copied within --drain-timeout");
+  }
 }
 
 void ExitDrain::HandleHeartbeatReply(const HeartbeatReply& reply) {
@@ -83,6 +132,7 @@ void ExitDrain::HandleHeartbeatReply(const HeartbeatReply& reply) {
   if (reply.is_drained && !HasGroups()) return FinishDrain({});
   RestartControllerTimer();
   if (reply.drain_refusal) return StartChecks(*reply.drain_refusal);
+  if (is_drain_infeasible_) return;
   CancelChecks();
   has_claim_ = false;
 }
@@ -139,8 +189,13 @@ void ExitDrain::ScheduleCheck(const std::string& obstacle) {
   if (std::exchange(logged_obstacle_, obstacle) != obstacle) {
     spdlog::info("postponing the exit: {}", obstacle);
   }
-  check_timer_ = context_.environment.StartTimer(context_.options.membership.heartbeat_interval,
-                                                 [this] { StartCheck(); });
+  // All other stopping nodes wait for the one with the claim. Their jitter lets one of them see its
+  // exit early.
+  const MembershipOptions& options = context_.options.membership;
+  const int percent = 50 + static_cast<int>(context_.environment.GetRandom() % 100);
+  check_timer_ = context_.environment.StartTimer(
+      has_claim_ ? options.retry_interval : options.heartbeat_interval * percent / 100,
+      [this] { StartCheck(); });
 }
 
 void ExitDrain::RestartControllerTimer() {
@@ -155,9 +210,15 @@ void ExitDrain::CancelChecks() {
   check_timer_ = {};
 }
 
+void ExitDrain::CancelDrainMonitoring() {
+  estimate_poll_.reset();
+  estimate_timer_ = {};
+  controller_timer_ = {};
+}
+
 void ExitDrain::FinishDrain(Status status) {
   CancelChecks();
-  controller_timer_ = {};
+  CancelDrainMonitoring();
   std::exchange(on_finished_, nullptr)(std::move(status));
 }
 

@@ -51,6 +51,7 @@ class ExitDrain {
   void ScheduleCheck(const std::string& obstacle);
   void RestartControllerTimer();
   void CancelChecks();
+  void CancelDrainMonitoring();
   void FinishDrain(Status status);
 
   NodeContext& context_;
