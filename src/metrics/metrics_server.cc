@@ -7,6 +7,7 @@
 #include <event2/listener.h>
 #include <sys/eventfd.h>
 
+#include "common/time.h"
 #include "net/connection/socket.h"
 
 namespace stripecache {
@@ -16,6 +17,7 @@ constexpr size_t kMaxRequestBytes = 16384;
 constexpr int kIdleTimeoutSeconds = 2;
 // Each connection counts at least twice: for its socket and for its timeout.
 constexpr int kMaxEventCount = 32;
+constexpr Duration kAcceptRetryDelay = 50ms;
 
 void SendResponse(evhttp_request* request, int status_code, std::string_view body) {
   evkeyvalq* headers = evhttp_request_get_output_headers(request);
@@ -34,6 +36,8 @@ void HandleHttpRequest(evhttp_request* request, void* collector) {
     return SendResponse(request, HTTP_NOTFOUND, "the paths are /metrics and /ready\n");
   }
   const Result<MetricsSnapshot> snapshot = (*static_cast<MetricsServer::Collector*>(collector))();
+  // Otherwise the idle timeout of the reply would count from before the collection.
+  event_base_update_cache_time(evhttp_connection_get_base(evhttp_request_get_connection(request)));
   if (!snapshot.IsOk())
     return SendResponse(request, HTTP_SERVUNAVAIL, snapshot.GetStatus().GetMessage());
   if (path == "/metrics") return SendResponse(request, HTTP_OK, snapshot->FormatText());
@@ -84,6 +88,10 @@ Result<std::unique_ptr<MetricsServer>> MetricsServer::Start(const Address& addre
   }
   if (bound_socket == nullptr) return MakeSystemError("cannot start the HTTP server");
   state->listener = evhttp_bound_socket_get_listener(bound_socket);
+  // At the descriptor limit accept fails, and the listener stays readable.
+  evconnlistener_set_error_cb(state->listener, [](evconnlistener*, void*) {
+    std::this_thread::sleep_for(kAcceptRetryDelay);
+  });
   evhttp_set_max_headers_size(http, kMaxRequestBytes);
   evhttp_set_max_body_size(http, 0);
   evhttp_set_timeout(http, kIdleTimeoutSeconds);
