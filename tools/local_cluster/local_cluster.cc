@@ -69,6 +69,18 @@ Result<int> CreateDirectories(const std::filesystem::path& path) {
                    QuoteText(path.native()), error.message());
 }
 
+Status KillDaemons(const ClusterDirectory& directory, const std::vector<LocalDaemon>& daemons) {
+  std::vector<ProcessId> processes(daemons.size());
+  std::transform(daemons.begin(), daemons.end(), processes.begin(),
+                 [](const LocalDaemon& daemon) { return daemon.process; });
+  RETURN_IF_ERROR(KillProcesses(processes));
+  // The keepers of a node's earlier processes also have its command line.
+  std::set<std::string> isolation_paths;
+  for (const LocalDaemon& daemon : daemons)
+    isolation_paths.insert(directory.GetIsolationPath(daemon));
+  return KillProcesses(FindProcesses("memory-keeper", isolation_paths));
+}
+
 // Removes the files of a cluster whose processes have all exited, as after a reboot. The
 // directories that it created pass to `successor`.
 Status RemoveStoppedCluster(const ClusterDirectory& directory, ClusterDescription& successor) {
@@ -81,6 +93,7 @@ Status RemoveStoppedCluster(const ClusterDirectory& directory, ClusterDescriptio
                        QuoteText(directory.GetPath().native()));
     }
   }
+  RETURN_IF_ERROR(KillDaemons(directory, ListDaemons(description)));  // Keepers may remain.
   successor.created_directory_count = std::exchange(description.created_directory_count, 0);
   return directory.RemoveContents(description);
 }
@@ -89,14 +102,6 @@ std::string TakeAddress(const NetworkHost& host, PortReservation& reservation) {
   const uint16_t port = reservation.ports.front();
   reservation.ports.erase(reservation.ports.begin());
   return fmt::format("{}:{}", host.ip, port);
-}
-
-Status KillDaemons(const std::vector<LocalDaemon>& daemons) {
-  std::vector<ProcessId> processes(daemons.size());
-  std::transform(daemons.begin(), daemons.end(), processes.begin(),
-                 [](const LocalDaemon& daemon) { return daemon.process; });
-  RETURN_IF_ERROR(KillProcesses(processes));
-  return KillProcesses(FindSessionProcesses(processes, "memory-keeper"));
 }
 
 // The wait is short, because the init process of some containers never reaps.
@@ -210,7 +215,7 @@ Status StartDaemons(const ClusterDirectory& directory, ClusterDescription& descr
 }
 
 Status SignalDaemon(const ClusterDirectory& directory, const LocalDaemon& daemon, Fault fault) {
-  if (fault == Fault::kKill) return KillDaemons({daemon});
+  if (fault == Fault::kKill) return KillDaemons(directory, {daemon});
   // The state is in a file, because two signals that are pending at once have no defined order.
   if (fault == Fault::kIsolate)
     RETURN_IF_ERROR(ReplaceFile(directory.GetIsolationPath(daemon), "", 0666));
@@ -251,7 +256,7 @@ Result<std::unique_ptr<LocalCluster>> LocalCluster::Start(const std::filesystem:
   RETURN_IF_ERROR(RemoveStoppedCluster(directory, description));
   RETURN_IF_ERROR(directory.CreateSubdirectories());
   if (const Status status = StartDaemons(directory, description); !status.IsOk()) {
-    RETURN_IF_ERROR(KillDaemons(ListDaemons(description)));
+    RETURN_IF_ERROR(KillDaemons(directory, ListDaemons(description)));
     RETURN_IF_ERROR(directory.RemoveContents(description));
     return status;
   }
@@ -310,7 +315,7 @@ Status LocalCluster::InjectControllerFault(Fault fault, int controller_index) {
 Status LocalCluster::Stop() {
   ASSIGN_OR_RETURN(const FileDescriptor lock, directory_.AcquireLock());
   ASSIGN_OR_RETURN(const auto description, ReadClusterDescription(directory_.GetDescriptionPath()));
-  RETURN_IF_ERROR(KillDaemons(ListDaemons(description)));
+  RETURN_IF_ERROR(KillDaemons(directory_, ListDaemons(description)));
   WaitUntilReaped(ListDaemons(description));
   return directory_.RemoveContents(description);
 }
@@ -336,7 +341,7 @@ Status LocalCluster::InjectFault(Fault fault, bool is_node, int index) {
 
   return UpdateDescription([&](ClusterDescription& description) -> Status {
     RETURN_IF_ERROR(fault == Fault::kCrash ? KillProcesses({&select_daemon(description).process, 1})
-                                           : KillDaemons({select_daemon(description)}));
+                                           : KillDaemons(directory_, {select_daemon(description)}));
     unlink(directory_.GetIsolationPath(daemon).c_str());
     // Another process on the port would be mistaken for the daemon.
     ASSIGN_OR_RETURN(const Address address, ResolveAddress(daemon.address));
@@ -370,7 +375,7 @@ Status LocalCluster::UpdateDescription(const std::function<Status(ClusterDescrip
     std::erase_if(unrecorded_daemons, [&](const LocalDaemon& daemon) {
       return recorded_processes.contains(daemon.process);
     });
-    RETURN_IF_ERROR(KillDaemons(unrecorded_daemons));
+    RETURN_IF_ERROR(KillDaemons(directory_, unrecorded_daemons));
     for (const LocalNode& node : std::span(description.nodes).subspan(recorded_node_count)) {
       unlink(directory_.GetLogPath(node).c_str());
     }

@@ -12,7 +12,6 @@
 #include <unistd.h>
 
 #include <csignal>
-#include <set>
 
 #include "common/file.h"
 #include "common/file_descriptor.h"
@@ -46,6 +45,21 @@ FileDescriptor OpenProcess(const ProcessId& process) {
   FileDescriptor descriptor(static_cast<int>(syscall(SYS_pidfd_open, process.pid, 0)));
   if (IsProcessReaped(process)) return {};
   return descriptor;
+}
+
+// Reads the command line through each thread, because one that has exited has none.
+bool HasAnyArgument(const std::filesystem::path& process_directory,
+                    const std::set<std::string>& arguments) {
+  std::error_code error;
+  for (std::filesystem::directory_iterator thread(process_directory / "task", error), end;
+       thread != end; thread.increment(error)) {
+    const Result<std::string> command_line = ReadFile(thread->path() / "cmdline");
+    if (!command_line.IsOk()) continue;
+    for (const auto argument : absl::StrSplit(*command_line, '\0')) {
+      if (arguments.contains(std::string(argument))) return true;
+    }
+  }
+  return false;
 }
 
 }  // namespace
@@ -138,24 +152,16 @@ bool IsProcessReaped(const ProcessId& process) {
   return process.start_stamp.empty() || ReadStartStamp(process.pid) != process.start_stamp;
 }
 
-std::vector<ProcessId> FindSessionProcesses(std::span<const ProcessId> leaders,
-                                            std::string_view name) {
-  std::set<pid_t> sessions;
-  for (const ProcessId& leader : leaders) {
-    const std::string stamp = ReadStartStamp(leader.pid);
-    if (leader.pid > 0 && (stamp.empty() || stamp == leader.start_stamp))
-      sessions.insert(leader.pid);
-  }
+std::vector<ProcessId> FindProcesses(std::string_view name,
+                                     const std::set<std::string>& arguments) {
   std::vector<ProcessId> processes;
   for (const auto& entry : std::filesystem::directory_iterator("/proc")) {
     pid_t pid = 0;
-    if (!absl::SimpleAtoi(entry.path().filename().native(), &pid) ||
-        !sessions.contains(getsid(pid))) {
-      continue;
-    }
+    if (!absl::SimpleAtoi(entry.path().filename().native(), &pid)) continue;
     const Result<std::string> command = ReadFile(entry.path() / "comm");
-    if (command.IsOk() && TrimWhitespace(*command) == name)
-      processes.push_back({pid, ReadStartStamp(pid)});
+    if (!command.IsOk() || TrimWhitespace(*command) != name) continue;
+    ProcessId process{pid, ReadStartStamp(pid)};
+    if (HasAnyArgument(entry.path(), arguments)) processes.push_back(std::move(process));
   }
   return processes;
 }

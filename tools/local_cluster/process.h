@@ -5,6 +5,7 @@
 
 #include <filesystem>
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -51,10 +52,8 @@ std::optional<int> WaitForExitCode(const ProcessId& process, Duration timeout);
 // it.
 bool IsProcessReaped(const ProcessId& process);
 
-// Returns the processes called `name` in the sessions that `leaders` started, which may have
-// exited.
-std::vector<ProcessId> FindSessionProcesses(std::span<const ProcessId> leaders,
-                                            std::string_view name);
+// Returns the processes called `name` that have one of `arguments` on their command lines.
+std::vector<ProcessId> FindProcesses(std::string_view name, const std::set<std::string>& arguments);
 
 // Sends SIGKILL to those of `processes` that are running, and waits until all have exited.
 Status KillProcesses(std::span<const ProcessId> processes);
