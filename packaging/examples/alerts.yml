@@ -44,6 +44,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has an invalid token file, so revoked tokens stay valid."
 
+      - alert: StripecacheStateFileUnwritable
+        expr: stripecache_state_file_unwritable == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Node {{ $labels.instance }} cannot write its state file."
+
       - alert: StripecacheRepairStalled
         expr: sum(stripecache_repair_backlog_bytes) > 0
         for: 15m

@@ -38,6 +38,7 @@ class AdminClient {
   Status FormCluster(const FormClusterRequest& request);
 
   EventLoop& GetLoop() { return *loop_; }
+  Duration GetTimeout() const { return timeout_; }
 
  private:
   AdminClient(std::unique_ptr<EventLoop> loop, std::vector<Address> seeds, Duration timeout)

@@ -36,6 +36,11 @@ void CollectStatistics(EventLoop& loop, ClusterObservation& observation) {
     if (node.state == NodeState::kDead || !called_addresses.insert(node.member.address).second)
       return;
     describe_daemon(node.member.address);
+    batch.AddCall(node.member.address, GetProcessStateRequest(),
+                  [&, id = node.node_id](auto response) {
+                    if (response.status.IsOk())
+                      observation.processes[id] = std::move(response.reply);
+                  });
     batch.AddCall(node.member.address, GetStatisticsRequest(), [&](auto response) {
       if (response.status.IsOk()) observation.statistics.push_back(std::move(response.reply));
     });
@@ -166,28 +171,50 @@ std::string DescribeUnevenRacks(const ClusterReport& report, size_t required_rac
                      QuoteText(largest->first), FormatSize(largest->second));
 }
 
-std::vector<std::string> ListTokenFileWarnings(const ClusterObservation& observation) {
-  std::map<std::string, std::vector<Address>> addresses_by_error;
+// Appends one warning for all daemons in `errors_by_name`, with the error of the first.
+void AppendDaemonWarning(std::string_view problem, std::string_view consequence,
+                         std::map<std::string, std::string> errors_by_name,
+                         std::vector<std::string>& warnings) {
+  std::erase_if(errors_by_name, [](const auto& entry) { return entry.second.empty(); });
+  if (errors_by_name.empty()) return;
+  const auto& [name, error] = *errors_by_name.begin();
+  const size_t other_count = errors_by_name.size() - 1;
+  warnings.push_back(
+      fmt::format("{} on {}{}, so {}: {}", problem, name,
+                  other_count > 0 ? fmt::format(" and {} more daemons", other_count) : "",
+                  consequence, EscapeText(error)));
+}
+
+std::vector<std::string> ListDaemonWarnings(const ClusterObservation& observation) {
+  std::map<std::string, std::string> token_file_errors;
+  std::map<std::string, std::string> gateway_errors;
   for (const auto& [address, daemon] : observation.daemons) {
-    if (!daemon.token_file_error.empty())
-      addresses_by_error[daemon.token_file_error].push_back(address);
+    token_file_errors[FormatAddress(address)] = daemon.token_file_error;
+    for (const auto& [name, error] : daemon.gateway_errors)
+      gateway_errors["gateway " + QuoteText(name)] = error;
+  }
+  std::map<std::string, std::string> keeper_errors;
+  std::map<std::string, std::string> state_file_errors;
+  for (const auto& [node_id, process] : observation.processes) {
+    keeper_errors["node " + QuoteText(node_id)] = process.keeper_error;
+    state_file_errors["node " + QuoteText(node_id)] = process.state_file_error;
   }
   std::vector<std::string> warnings;
-  warnings.reserve(addresses_by_error.size());
-  for (const auto& [error, addresses] : addresses_by_error) {
-    warnings.push_back(fmt::format(
-        "a token file is invalid on {}{}, so its previous tokens stay valid, revoked ones "
-        "included: {}",
-        FormatAddress(addresses.front()),
-        addresses.size() > 1 ? fmt::format(" and {} more daemons", addresses.size() - 1) : "",
-        EscapeText(error)));
+  for (const auto& errors : {token_file_errors, gateway_errors}) {
+    AppendDaemonWarning("a token file is invalid",
+                        "its previous tokens stay valid, revoked ones included", errors, warnings);
   }
+  AppendDaemonWarning("no memory keeper is running", "a crash or restart loses the memory",
+                      keeper_errors, warnings);
+  AppendDaemonWarning("the state file cannot be written",
+                      "groups may need `declare-dead` after a mass failure", state_file_errors,
+                      warnings);
   return warnings;
 }
 
 std::vector<std::string> ListWarnings(const ClusterObservation& observation,
                                       const ClusterReport& report) {
-  std::vector<std::string> warnings = ListTokenFileWarnings(observation);
+  std::vector<std::string> warnings = ListDaemonWarnings(observation);
   if (report.unavailable_group_count > 0) {
     warnings.push_back(fmt::format("{} of {} groups have no quorum, so their keys are unavailable",
                                    report.unavailable_group_count, report.parameters.group_count));

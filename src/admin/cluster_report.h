@@ -11,6 +11,7 @@
 #include "admin/admin_client.h"
 #include "protocol/daemon_messages.h"
 #include "protocol/maintenance_messages.h"
+#include "protocol/reload_messages.h"
 #include "protocol/storage_messages.h"
 
 namespace stripecache {
@@ -27,7 +28,8 @@ struct ClusterObservation {
   std::vector<Address> unreachable_controllers;
   std::vector<NodeStatistics> statistics;  // Of the nodes that answered.
   RedundancySummary redundancy;
-  std::map<Address, DaemonDescription> daemons;  // The nodes and controllers that answered.
+  std::map<Address, DaemonDescription> daemons;       // The nodes and controllers that answered.
+  std::map<std::string, NodeProcessState> processes;  // By node_id.
 };
 
 struct NodeReport : NodeStatus {

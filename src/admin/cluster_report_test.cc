@@ -84,6 +84,14 @@ TEST(ClusterReportTest, DeadChunkSourceCausesAWarningButNoRebalancing) {
   EXPECT_THAT(report.warnings, ElementsAre(HasSubstr("5 objects are lost")));
 }
 
+TEST(ClusterReportTest, WarnsOnceAboutAllNodesWithoutAKeeper) {
+  ClusterObservation observation = MakeHealthyObservation();
+  observation.processes["node-0"] = {};
+  for (const char* id : {"node-1", "node-2"}) observation.processes[id].keeper_error = "no memory";
+  EXPECT_THAT(BuildClusterReport(observation).warnings,
+              ElementsAre(HasSubstr("no memory keeper is running on node 'node-1' and 1 more")));
+}
+
 TEST(ClusterReportTest, WarnsAboutAGroupWithoutQuorum) {
   ClusterObservation observation = MakeHealthyObservation();
   SilenceFirstNodes(observation, 4);

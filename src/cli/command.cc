@@ -7,7 +7,7 @@
 #include <cmath>
 #include <set>
 
-#include "common/file.h"
+#include "cli/config_file.h"
 #include "common/release.h"
 #include "common/text.h"
 #include "common/units.h"
@@ -63,27 +63,18 @@ CLI::Option* AddParsedOption(CLI::App& app, const std::string& name, T* value,
 }
 
 Status ApplyConfigFile(CLI::App& app, const std::string& path) {
-  ASSIGN_OR_RETURN(const std::vector<TextLine> lines, ReadTextLines(path, kMiB));
+  ASSIGN_OR_RETURN(const std::vector<ConfigSetting> settings, ReadConfigFile(path));
   std::set<std::string> seen_names;
-  for (const TextLine& line : lines) {
-    if (line.text.starts_with('#')) continue;
-    // The message omits the line, because a file given by mistake may contain secrets.
-    const auto make_error = [&](std::string_view problem) {
-      return MakeError(StatusCode::kInvalidArgument, "{}:{}: {}", EscapeText(path),
-                       line.line_number, problem);
-    };
-    const std::string_view text = line.text;
-    const size_t separator = text.find('=');
-    if (separator == std::string_view::npos) return make_error("expected `name = value`");
-    const std::string name(TrimWhitespace(text.substr(0, separator)));
-    const std::string_view value = ParseSettingValue(text.substr(separator + 1));
+  for (const auto& [line_number, name, value] : settings) {
     CLI::Option* option = app.get_option_no_throw("--" + name);
     if (option == nullptr || !option->get_configurable()) {
-      return make_error(
+      return MakeConfigError(
+          path, line_number,
           fmt::format("the name is not an option of `stripecache {}`", app.get_name()));
     }
-    if (!seen_names.insert(name).second) return make_error(name + " is set twice");
-    if (option->count() == 0) option->add_result(std::string(value));
+    if (!seen_names.insert(name).second)
+      return MakeConfigError(path, line_number, name + " is set twice");
+    if (option->count() == 0) option->add_result(value);
   }
   return {};
 }

@@ -15,6 +15,9 @@ namespace {
 // A loop that does not answer within this time is reported as not ready.
 constexpr Duration kCollectionTimeout = 5s;
 constexpr size_t kMaxClientReleaseCount = 64;
+// Further gateways are not recorded, and longer names and errors are truncated.
+constexpr size_t kMaxGatewayReportCount = 16;
+constexpr size_t kMaxGatewayTextBytes = 512;
 
 Result<Address> ResolveOption(std::string_view name, const std::string& text) {
   Result<Address> address = ResolveAddress(text);
@@ -132,6 +135,11 @@ Result<std::unique_ptr<ClusterDaemon>> ClusterDaemon::Start(const ClusterDaemonO
       [self = daemon.get()](auto, const auto& responder) {
         responder.SendReply(self->DescribeDaemon());
       });
+  daemon->dispatcher_.RegisterHandler<ReportGatewayErrorRequest>(
+      [self = daemon.get()](const auto& request, const auto& responder) {
+        self->RecordGatewayError(request.error);
+        responder.SendReply({});
+      });
   const Result<Address> bound_address =
       loop.Listen(listen_address, std::bind_front(&ClusterDaemon::HandleRequest, daemon.get()));
   if (!bound_address.IsOk()) return MakeOptionError("--listen", bound_address.GetStatus());
@@ -144,8 +152,10 @@ Result<std::unique_ptr<ClusterDaemon>> ClusterDaemon::Start(const ClusterDaemonO
 
 PayloadReceiver ClusterDaemon::HandleRequest(const IncomingMessage& message,
                                              std::shared_ptr<ReplyChannel> channel) {
-  if (message.type == DescribeDaemonRequest::kType)
+  if (message.type == DescribeDaemonRequest::kType ||
+      message.type == ReportGatewayErrorRequest::kType) {
     return dispatcher_.HandleRequest(message, std::move(channel));
+  }
   if (message.type == ReadRequest::kType || message.type == ReserveRequest::kType) {
     client_request_times_[message.sender_release] = loop_->GetTime();
     // The lowest releases are those that an operator looks for.
@@ -162,7 +172,22 @@ DaemonDescription ClusterDaemon::DescribeDaemon() const {
   for (const auto& [release, request_time] : client_request_times_) {
     description.clients.push_back({release, loop_->GetTime() - request_time});
   }
+  for (const auto& [name, report] : gateway_reports_) {
+    if (loop_->GetTime() < report.expiry_time)
+      description.gateway_errors.push_back({name, report.token_file_error});
+  }
   return description;
+}
+
+void ClusterDaemon::RecordGatewayError(const GatewayError& error) {
+  const TimePoint now = loop_->GetTime();
+  const std::string name = error.gateway_name.substr(0, kMaxGatewayTextBytes);
+  std::erase_if(gateway_reports_, [&](const auto& entry) {
+    return entry.first == name || entry.second.expiry_time <= now;
+  });
+  if (gateway_reports_.size() == kMaxGatewayReportCount) return;
+  gateway_reports_[name] = {error.token_file_error.substr(0, kMaxGatewayTextBytes),
+                            now + kGatewayErrorLifetime};
 }
 
 Status ClusterDaemon::ServeRequests(RequestCallback request_callback,

@@ -13,6 +13,7 @@
 namespace stripecache {
 
 inline constexpr std::string_view kDefaultControllerAddress = "127.0.0.1:7400";
+inline constexpr std::string_view kDefaultNodeAddress = "127.0.0.1:7401";
 
 // The options of every daemon.
 struct DaemonOptions {
@@ -62,9 +63,15 @@ class ClusterDaemon {
                        const std::function<bool()>& is_done);
 
  private:
+  struct GatewayReport {
+    std::string token_file_error;
+    TimePoint expiry_time;
+  };
+
   PayloadReceiver HandleRequest(const IncomingMessage& message,
                                 std::shared_ptr<ReplyChannel> channel);
   DaemonDescription DescribeDaemon() const;
+  void RecordGatewayError(const GatewayError& error);
 
   ClusterDaemonOptions options_;
   Credentials credentials_;
@@ -72,7 +79,8 @@ class ClusterDaemon {
   Address advertised_address_;
   Dispatcher dispatcher_;
   RequestCallback request_callback_;
-  std::map<Release, TimePoint> client_request_times_;  // The latest of each release.
+  std::map<Release, TimePoint> client_request_times_;     // The latest of each release.
+  std::map<std::string, GatewayReport> gateway_reports_;  // By gateway_name.
   std::unique_ptr<EventLoop> loop_;
 };
 

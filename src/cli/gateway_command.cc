@@ -2,10 +2,12 @@
 
 #include <malloc.h>
 #include <spdlog/spdlog.h>
+#include <sys/utsname.h>
 
 #include <atomic>
 #include <csignal>
 
+#include "admin/token_file_reporter.h"
 #include "cli/daemon.h"
 #include "cli/subcommands.h"
 #include "gateway/gateway_server.h"
@@ -72,6 +74,12 @@ Status RunGateway(const GatewayCommandOptions& options) {
   const auto collect_metrics = [&] { return CollectGatewayMetrics(gateway, probe_client); };
   ASSIGN_OR_RETURN(const auto metrics_server,
                    StartMetricsServer(options.daemon, credentials, collect_metrics));
+  utsname host{};
+  uname(&host);
+  ASSIGN_OR_RETURN(const std::jthread reporter,
+                   StartTokenFileReporter(
+                       options.client, credentials,
+                       fmt::format("{} on {}", FormatAddress(listener->address), host.nodename)));
   spdlog::info("the gateway is listening on {}", FormatAddress(listener->address));
   RunGatewayServer(gateway, listener->socket.Get(), [] { return is_stop_requested.load(); });
   spdlog::info("stopping");

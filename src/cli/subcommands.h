@@ -11,6 +11,7 @@ void AddMembershipCommands(Command& program);
 void AddNodeCommand(Command& program);
 void AddControllerCommand(Command& program);
 void AddInitCommand(Command& program);
+void AddReloadCommand(Command& program);
 void AddUpgradeCommand(Command& program);
 void AddGatewayCommand(Command& program);
 

@@ -1,4 +1,4 @@
-// The request that describes the process of a node or a controller (message type 69).
+// The requests that describe the processes of daemons (message types 69 and 147).
 #pragma once
 
 #include <string>
@@ -16,6 +16,13 @@ struct ClientActivity {
   STRIPECACHE_SIZED_FIELDS(release, idle_time)
 };
 
+struct GatewayError {
+  std::string gateway_name;
+  std::string token_file_error;
+
+  STRIPECACHE_SIZED_FIELDS(gateway_name, token_file_error)
+};
+
 // The default describes a daemon of the first release, which does not serve the request.
 struct DaemonDescription {
   Release release;
@@ -23,8 +30,10 @@ struct DaemonDescription {
   // Why a token file is invalid, so that its previous tokens still apply. Empty if all are valid.
   std::string token_file_error;
   std::vector<ClientActivity> clients;
+  std::vector<GatewayError> gateway_errors;  // Reported within kGatewayErrorLifetime.
 
-  STRIPECACHE_FIELDS(release, max_feature_level, token_file_error, clients)
+  STRIPECACHE_FIELDS(release, max_feature_level, token_file_error, clients, kAppended,
+                     gateway_errors)
 };
 
 struct DescribeDaemonRequest {
@@ -33,6 +42,19 @@ struct DescribeDaemonRequest {
   using Reply = DaemonDescription;
 
   STRIPECACHE_FIELDS()
+};
+
+inline constexpr Duration kGatewayErrorLifetime = 5s;
+
+// Gateway to its seeds, repeatedly while the error lasts.
+struct ReportGatewayErrorRequest {
+  static constexpr uint16_t kType = 147;
+  static constexpr Role kRole = Role::kRead;
+  using Reply = EmptyReply;
+
+  GatewayError error;
+
+  STRIPECACHE_FIELDS(error)
 };
 
 }  // namespace stripecache

@@ -5,6 +5,7 @@ tests:
     input_series:
       - {series: stripecache_controller_leader, values: 1+0x70}
       - {series: stripecache_token_file_invalid, values: 0+0x70}
+      - {series: stripecache_state_file_unwritable, values: 0+0x70}
       - {series: 'stripecache_events_total{event="controller.store_error"}', values: 3+0x70}
       - {series: stripecache_unavailable_groups, values: 0+0x70}
       - {series: stripecache_min_redundancy, values: 3+0x70}
@@ -29,6 +30,7 @@ tests:
     input_series:
       - {series: stripecache_controller_leader, values: 0+0x70}
       - {series: stripecache_token_file_invalid, values: 1+0x70}
+      - {series: stripecache_state_file_unwritable, values: 1+0x70}
       - {series: 'stripecache_events_total{event="controller.store_error"}', values: 0+9x70}
       - {series: stripecache_unavailable_groups, values: 2+0x70}
       - {series: stripecache_min_redundancy, values: 0+0x70}
@@ -48,4 +50,4 @@ tests:
     promql_expr_test:
       - expr: count(ALERTS{alertstate="firing"})
         eval_time: 65m
-        exp_samples: [{labels: "{}", value: 13}]
+        exp_samples: [{labels: "{}", value: 14}]

@@ -64,6 +64,10 @@ class SecuredCluster:
     def set_value(self, token_name, value):
         return self.run_command(token_name, "set", "key", input=value)
 
+    def list_token_warnings(self):
+        status = json.loads(self.run_command("admin", "status", "--json").stdout)
+        return [warning for warning in status["warnings"] if "token file" in warning]
+
     def count_accepting_daemons(self, token):
         count = 0
         for address in self.daemons:
@@ -166,22 +170,37 @@ def test_quotes_and_comments_are_not_part_of_a_token(cluster):
 
 
 def test_invalid_token_file_is_reported_and_does_not_delay_other_revocations(cluster):
-    def list_token_warnings():
-        status = json.loads(cluster.run_command("admin", "status", "--json").stdout)
-        return [warning for warning in status["warnings"] if "token file" in warning]
-
     metrics_address = cluster.reserve_address()
     cluster.start_node(f"--metrics-listen={metrics_address}", *cluster.token_options)
     wait_until(lambda: is_listening(metrics_address), "the node serves metrics")
-    assert list_token_warnings() == []
+    assert cluster.list_token_warnings() == []
 
     cluster.write_tokens("read", b"# revoked")
     cluster.write_tokens("write", cluster.tokens["wrong"])
     wait_until(lambda: cluster.count_accepting_daemons(cluster.tokens["write"]) == 0, "it ends")
-    [warning] = wait_until(list_token_warnings, "status warns")
+    [warning] = wait_until(cluster.list_token_warnings, "status warns")
     assert f"{cluster.directory / 'read'} has 0 tokens" in warning
     assert "\nstripecache_token_file_invalid 1\n" in fetch_http(metrics_address, "/metrics")[1]
 
     cluster.write_tokens("read", secrets.token_hex(16).encode())
     wait_until(lambda: cluster.count_accepting_daemons(cluster.tokens["read"]) == 0, "it ends")
-    assert list_token_warnings() == []
+    assert cluster.list_token_warnings() == []
+
+
+def test_status_warns_while_the_token_file_of_a_gateway_is_invalid(cluster):
+    address, path = cluster.reserve_address(), cluster.directory / "gateway"
+    cluster.write_tokens("gateway", cluster.tokens["read"])
+    gateway = cluster.start_daemon(
+        "gateway",
+        f"--listen={address}",
+        f"--address={cluster.address}",
+        f"--token-file={path}",
+        f"--read-token-file={path}",
+    )
+    wait_until(lambda: "is listening" in gateway.read_log(), "the gateway has started")
+    cluster.write_tokens("gateway", b"# revoked")
+    [warning] = wait_until(cluster.list_token_warnings, "status warns")
+    assert f"gateway '{address} on " in warning and f"{path} has 0 tokens" in warning
+
+    cluster.write_tokens("gateway", cluster.tokens["read"])
+    wait_until(lambda: not cluster.list_token_warnings(), "the warning ends")

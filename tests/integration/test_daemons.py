@@ -3,6 +3,7 @@
 import contextlib
 import json
 import re
+import resource
 import shutil
 import signal
 import socket
@@ -62,6 +63,36 @@ def test_metrics_endpoint_limits_connections_and_request_size(manual_cluster):
             assert b"200 OK" not in connections[0].recv(100)
         assert len(list(Path(f"/proc/{manual_cluster.controller.pid}/fd").iterdir())) < 60
     assert fetch_http(address, "/metrics")[0] == 200
+
+
+@pytest.mark.release_only  # UBSan needs descriptors of its own.
+def test_metrics_endpoint_waits_at_the_descriptor_limit(manual_cluster):
+    address, controller = manual_cluster.metrics_addresses[0], manual_cluster.controller
+    wait_until(lambda: is_listening(address), "the controller serves metrics")
+    limits = resource.prlimit(controller.pid, resource.RLIMIT_NOFILE)
+    resource.prlimit(controller.pid, resource.RLIMIT_NOFILE, (3, limits[1]))
+    with socket.create_connection(address.split(":"), timeout=1) as connection:
+        connection.sendall(b"GET /metrics HTTP/1.0\r\n\r\n")
+        with pytest.raises(TimeoutError):
+            connection.recv(100)
+        resource.prlimit(controller.pid, resource.RLIMIT_NOFILE, limits)
+        connection.settimeout(120)
+        assert b"200 OK" in connection.recv(100)
+    assert controller.read_log().count("accept") < 100
+
+
+def test_gateway_serves_metrics_while_its_cluster_is_silent(start_daemon, reserve_address):
+    address = reserve_address()
+    with socket.create_server(("127.0.0.1", 0)) as silent_seed:
+        start_daemon(
+            "gateway",
+            f"--listen={reserve_address()}",
+            f"--metrics-listen={address}",
+            f"--address=127.0.0.1:{silent_seed.getsockname()[1]}",
+        )
+        wait_until(lambda: is_listening(address), "the gateway serves metrics")
+        assert fetch_http(address, "/ready")[0] == 503
+        assert "stripecache_ready 0" in fetch_http(address, "/metrics")[1]
 
 
 def test_status_and_metrics_name_a_node_that_is_mostly_stopped(manual_cluster):
@@ -143,6 +174,15 @@ def test_config_file_sets_options_and_flags_override_it(manual_cluster, tmp_path
     status = json.loads(manual_cluster.run_command("status", "--json").stdout)
     nodes = {node["id"]: (node["rack"], node["memory_bytes"]) for node in status["nodes"]}
     assert nodes["from-file"] == ("from-flag", 64_000_000)
+
+
+def test_configuration_names_may_have_upper_case_and_underscores(manual_cluster, tmp_path):
+    path = tmp_path / "node.conf"
+    path.write_text("ID = Cache-A\nRack = R1\nDRAIN_TIMEOUT = 1s\n")
+    manual_cluster.start_node("--config", path)
+    assert "node Cache-A in rack R1" in manual_cluster.nodes[0].read_log()
+    path.write_text("id = a\nID = b\n")
+    assert "set twice" in run_stripecache("node", "--config", path, expected_exit_code=2).stderr
 
 
 def test_signals_stop_the_daemons_with_exit_code_zero(manual_cluster):
