@@ -23,3 +23,19 @@ The map only selects how long a member waits for a silent holder: 30 ms if the c
 With this change alone, the same 32 threads made 99 gets in 20 s with no miss and no failure (one run). In the simulator, a get reports crashed holders, or paused ones that the map lists as unreachable, within 100 ms.
 
 Nodes of the first release cannot confirm. Until a quorum of a group is upgraded, a new client reports `unavailable` where silent holders would give `lost`.
+
+## Misses after a heal
+
+In `fault_check outage`, a get missed 1.3 s after a 10-minute outage had ended. The 30 ms rule assumes that a node answers as soon as it is reachable. Reading the code gave two reasons why it does not:
+
+- Every miss made each member send each silent holder a probe. A paused process finds all of them in its sockets, ahead of the probe that matters.
+- Behind a partition, the probe waits for TCP's next retransmission, which is up to 2 s away.
+
+| option | verdict |
+| --- | --- |
+| wait 2 s for every silent node | Every miss during an outage takes 2 s, and the target is 100 ms. |
+| wait 2 s if the node's kernel acknowledges packets | The same for paused nodes. |
+| a new connection for each probe | It fills the accept queue of a paused node, which lengthens the backlog. |
+| one shared probe for each suspect; a new connection only if packets are unacknowledged; any recent byte from the node refutes | Chosen. |
+
+A member reconnects at most once per silence interval, so that concurrent checks cannot keep a connection from completing. A check can therefore wait for up to two intervals. `HealTest` requires every miss within 100 ms.

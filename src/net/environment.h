@@ -145,6 +145,11 @@ class Environment {
   // calls included, or TimePoint() if that is unknown.
   virtual TimePoint GetLastReceiveTime(const Address& address) = 0;
 
+  // Closes the connection for requests to `address` if that host has not acknowledged all of its
+  // packets, and returns whether it did. The next call then reconnects at once, instead of waiting
+  // for TCP's retransmission backoff. The calls in flight are sent again or fail.
+  virtual bool CloseUnacknowledgedConnection(const Address& address) = 0;
+
   // Runs task(0) to task(task_count - 1) on worker threads, which start them in this order, and
   // then `on_done` as a callback. Cancellation skips the tasks that have not started and waits for
   // the others, so each should take at most a millisecond. Tasks must not use the Environment.

@@ -295,6 +295,8 @@ class SimulatedProcess final : public Environment {
                    ReplyCallback callback) override;
   void SendNotice(const Address& address, OutgoingMessage notice) override;
   TimePoint GetLastReceiveTime(const Address& address) override;
+  // A healed link delivers its messages with no backoff, so there is no connection to close.
+  bool CloseUnacknowledgedConnection(const Address& /*address*/) override { return false; }
   Handle StartTasks(size_t task_count, std::function<void(size_t)> task,
                     std::function<void()> on_done) override;
   void RunParallel(size_t task_count, const std::function<void(size_t)>& task) override;

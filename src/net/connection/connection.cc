@@ -185,6 +185,15 @@ void Connection::Fail(Status status) {
   ScheduleFlush();
 }
 
+bool Connection::FailIfUnacknowledged() {
+  ScheduleFlush();  // Releases the socket.
+  if (!HasUnacknowledgedPackets(socket_->Get())) return false;
+  context_.environment->CountEvent("net.unacknowledged_connection_closed");
+  ResetOnClose(socket_->Get());
+  Fail({StatusCode::kUnavailable, "the host does not acknowledge packets"});
+  return true;
+}
+
 StatusCode Connection::GetCallerStatusCode(StatusCode code) {
   const bool is_rejection = code == StatusCode::kUnauthenticated || code == StatusCode::kNotMember;
   return is_rejection ? code : StatusCode::kUnavailable;

@@ -93,6 +93,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   // Keeps the first `status`. A server sends it to the client before it closes the socket.
   void Fail(Status status);
+  // Returns whether it failed the connection for HasUnacknowledgedPackets. Requires AcquireSocket.
+  bool FailIfUnacknowledged();
   // Releases the socket, the queues and the sinks.
   void Close(bool should_run_callbacks);
 

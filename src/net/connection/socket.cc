@@ -23,6 +23,14 @@ void SetOption(int socket, int level, int name, int value) {
   setsockopt(socket, level, name, &value, sizeof value);
 }
 
+// Returns zeros if the socket has no TCP state.
+tcp_info GetTcpInfo(int socket) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
+  return info;
+}
+
 // The first call must pass a socket that still has the system's congestion control.
 bool IsBbrTheDefault(int socket) {
   static const bool is_default = [socket] {
@@ -39,10 +47,7 @@ bool IsBbrTheDefault(int socket) {
 void RestoreBbrForDistantPeer(int socket) {
   constexpr std::string_view kName = "bbr";
   constexpr Duration kMinRoundTripTime = 1ms;
-  tcp_info info{};
-  socklen_t size = sizeof info;
-  if (IsBbrTheDefault(socket) && getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size) == 0 &&
-      info.tcpi_rtt * 1us >= kMinRoundTripTime) {
+  if (IsBbrTheDefault(socket) && GetTcpInfo(socket).tcpi_rtt * 1us >= kMinRoundTripTime) {
     setsockopt(socket, IPPROTO_TCP, TCP_CONGESTION, kName.data(), kName.size());
   }
 }
@@ -125,6 +130,8 @@ Status MakeSocketError(std::string_view operation) {
 void SetDeliveryTimeout(int socket, Duration timeout) {
   SetOption(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, static_cast<int>(timeout / 1ms));
 }
+
+bool HasUnacknowledgedPackets(int socket) { return GetTcpInfo(socket).tcpi_unacked > 0; }
 
 void ResetOnClose(int socket) {
   const linger option{.l_onoff = 1, .l_linger = 0};

@@ -35,6 +35,9 @@ Status MakeSocketError(std::string_view operation);
 // healed. Accepted sockets inherit it from their listener, and StartConnection sets 5 seconds.
 void SetDeliveryTimeout(int socket, Duration timeout);
 
+// Returns whether the peer's kernel has yet to acknowledge a sent packet, which may be the SYN.
+bool HasUnacknowledgedPackets(int socket);
+
 // Makes close() discard unsent bytes and reset the connection.
 void ResetOnClose(int socket);
 

@@ -71,6 +71,10 @@ class EpollEventLoop final : public EventLoop {
   TimePoint GetLastReceiveTime(const Address& address) override {
     return connections_.GetLastReceiveTime(address);
   }
+  bool CloseUnacknowledgedConnection(const Address& address) override {
+    const auto connection = connections_.FindConnection({address, Lane::kRequests});
+    return connection != nullptr && connection->FailIfUnacknowledged();
+  }
   Handle StartTasks(size_t task_count, std::function<void(size_t)> task,
                     std::function<void()> on_done) override {
     jobs_.AddJob(++last_id_, task_count, std::move(task), std::move(on_done), runs_tasks_);
