@@ -20,8 +20,10 @@ class Call {
   Call() = default;
   explicit Call(std::function<void()> cancel) : cancel_(std::move(cancel)) {}
 
-  // Makes the call end soon with kInterrupted, unless it has another outcome first. Does not wait,
-  // and affects no other call. A cancelled write may or may not take effect.
+  // Makes the call end soon with kInterrupted, unless it has another outcome first. It affects no
+  // other call, and waits for no callback. Once it returns, the call neither reads nor writes its
+  // buffers, but they must stay allocated until the callback. A cancelled write may or may not take
+  // effect, and never overrides a write that starts later.
   void Cancel() const {
     if (cancel_) cancel_();
   }

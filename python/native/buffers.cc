@@ -106,8 +106,7 @@ py::object TruncateBytesObject(py::object bytes, size_t size_bytes) {
 }
 
 AllocatedBuffer AllocateAlignedView(size_t size_bytes) {
-  static BufferPool pool;
-  const Buffer buffer = GetValueOrRaise(pool.AllocateBuffer(size_bytes));
+  const Buffer buffer = GetValueOrRaise(AllocatePooledBuffer(size_bytes));
   return {py::memoryview(py::cast(buffer)), buffer.bytes};
 }
 

@@ -55,8 +55,7 @@ Status SetObject(const Client& client, const ObjectArguments& arguments) {
 Result<Value> ReadValue(const Client& client, const ObjectArguments& arguments) {
   if (arguments.offset == 0 && arguments.length >= kMaxValueBytes) return client.Get(arguments.key);
   // Only the pages that the range fills become resident.
-  ASSIGN_OR_RETURN(Buffer buffer,
-                   BufferPool().AllocateBuffer(std::min(arguments.length, kMaxValueBytes)));
+  ASSIGN_OR_RETURN(Buffer buffer, AllocatePooledBuffer(std::min(arguments.length, kMaxValueBytes)));
   const ValueRange range{arguments.offset, buffer.bytes};
   ASSIGN_OR_RETURN(ObjectInfo info, client.GetRanges(arguments.key, {&range, 1}));
   const uint64_t size =

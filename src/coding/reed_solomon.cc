@@ -74,6 +74,20 @@ void ChunkReconstructor::ReconstructRange(uint64_t offset, uint64_t size) const 
   }
 }
 
+void ChunkReconstructor::ReconstructRangeFromCopies(uint64_t offset, ByteSpan source_copies) const {
+  if (targets_.empty()) return;
+  const size_t size = source_copies.size() / sources_.size();
+  std::array<unsigned char*, kMaxChunkCount> pointers{};
+  size_t count = 0;
+  for (; count < sources_.size(); ++count)
+    pointers[count] = ToLibraryPointer(&source_copies[count * size]);
+  for (const TargetChunk& target : targets_)
+    pointers[count++] = ToLibraryPointer(&target.bytes.front()[offset]);
+  ec_encode_data(static_cast<int>(size), static_cast<int>(sources_.size()),
+                 static_cast<int>(targets_.size()), ToLibraryPointer(tables_.data()),
+                 pointers.data(), &pointers[sources_.size()]);
+}
+
 // The processor's own prefetcher does not keep up with k streams, so this halves the time for
 // chunks that are not in the cache. See journal/coding.md.
 void ChunkReconstructor::ReconstructContiguousBytes(std::span<unsigned char*> pointers,

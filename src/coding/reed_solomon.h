@@ -36,6 +36,9 @@ class ChunkReconstructor {
 
   // Writes bytes [offset, offset + size) of each target. Disjoint ranges may run concurrently.
   void ReconstructRange(uint64_t offset, uint64_t size) const;
+  // The same, but reads that range of the sources from `source_copies`, which has one after the
+  // other. Requires contiguous targets.
+  void ReconstructRangeFromCopies(uint64_t offset, ByteSpan source_copies) const;
 
  private:
   // Advances `pointers`, which has the sources and then the targets.

@@ -8,6 +8,8 @@ namespace {
 
 // Padding is shorter than 64 bytes for each data chunk.
 constexpr std::array<std::byte, size_t{64} * kMaxChunkCount> kPadding{};
+// The copies of all data chunks together stay in the core's cache.
+constexpr uint64_t kCopiedBytesPerChunk = 4 * kKiB;
 
 }  // namespace
 
@@ -37,12 +39,30 @@ StripeEncoder::StripeEncoder(StripeId stripe_id, const Segments& value, int data
 }
 
 void StripeEncoder::EncodeRow(uint64_t block_index) {
-  const uint64_t offset = block_index * kBlockBytes;
-  reconstructor_->ReconstructRange(offset, std::min(kBlockBytes, chunk_size_ - offset));
+  const uint64_t begin = block_index * kBlockBytes;
+  const uint64_t end = std::min(begin + kBlockBytes, chunk_size_);
+  std::array<uint64_t, kMaxChunkCount> checksums{};
   for (size_t index = 0; index < chunks_.size(); ++index) {
-    EncodedChunk& chunk = chunks_[index];
-    chunk.block_checksums[block_index] =
-        ComputeBlockChecksum({stripe_id_, static_cast<uint8_t>(index)}, chunk.bytes, block_index);
+    checksums[index] = GetChecksumSeed({stripe_id_, static_cast<uint8_t>(index)}, begin);
+  }
+  alignas(64) std::array<std::byte, kMaxChunkCount * kCopiedBytesPerChunk> copies;
+  for (uint64_t offset = begin; offset < end; offset += kCopiedBytesPerChunk) {
+    const uint64_t size = std::min(kCopiedBytesPerChunk, end - offset);
+    std::byte* copy_end = copies.data();
+    for (int index = 0; index < data_chunk_count_; ++index) {
+      for (const ByteSpan segment : SliceSegments(chunks_[index].bytes, offset, size)) {
+        copy_end = std::ranges::copy(segment, copy_end).out;
+      }
+      checksums[index] = ExtendChecksum(checksums[index], {copy_end - size, size});
+    }
+    reconstructor_->ReconstructRangeFromCopies(offset, {copies.data(), copy_end});
+    for (size_t index = data_chunk_count_; index < chunks_.size(); ++index) {
+      checksums[index] =
+          ExtendChecksum(checksums[index], chunks_[index].bytes.front().subspan(offset, size));
+    }
+  }
+  for (size_t index = 0; index < chunks_.size(); ++index) {
+    chunks_[index].block_checksums[block_index] = checksums[index];
   }
 }
 

@@ -34,6 +34,7 @@ class StripeEncoder {
                 int parity_chunk_count, MutableByteSpan parity_buffer);
 
   // Computes the parity and checksums of one block of every chunk. Rows may run concurrently.
+  // It reads each byte of the value once, so the two agree even if the value changes meanwhile.
   void EncodeRow(uint64_t block_index);
   const std::vector<EncodedChunk>& GetChunks() const { return chunks_; }
   // Requires that every row is encoded.

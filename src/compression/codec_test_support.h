@@ -21,7 +21,7 @@ inline std::optional<Bytes> EncodeValue(const Segments& value, Compression compr
 }
 
 inline std::optional<Bytes> DecodeValue(ByteSpan stored, size_t value_bytes) {
-  const Result<BlockIndex> index = BlockIndex::Parse(stored, value_bytes);
+  const Result<BlockIndex> index = BlockIndex::Parse(stored, stored.size(), value_bytes);
   if (!index.IsOk()) return std::nullopt;
   Bytes value;
   for (size_t block = 0; value.size() < value_bytes; ++block) {

@@ -16,9 +16,8 @@ constexpr size_t kMaxSampleCount = 32;
 // Random floats shrink to about 0.85, which makes a get no faster and costs six times the CPU time.
 constexpr double kMaxSampledFraction = 0.8;
 
-// Copies `segments` to `buffer` unless they are contiguous.
-ByteSpan JoinSegments(const Segments& segments, std::vector<std::byte>& buffer) {
-  if (segments.size() == 1) return segments.front();
+// A codec reads its input repeatedly, so bytes that change meanwhile would corrupt other bytes.
+ByteSpan CopySegments(const Segments& segments, std::vector<std::byte>& buffer) {
   buffer.clear();
   for (const ByteSpan segment : segments)
     buffer.insert(buffer.end(), segment.begin(), segment.end());
@@ -36,24 +35,25 @@ Result<Compression> ParseCompression(std::string_view name) {
                    "compression is {}, expected auto, none, lz4 or zstd", QuoteText(name));
 }
 
-Result<BlockIndex> BlockIndex::Parse(ByteSpan stored, uint64_t value_bytes) {
+Result<BlockIndex> BlockIndex::Parse(ByteSpan encoded, uint64_t stored_bytes,
+                                     uint64_t value_bytes) {
   const auto make_error = [&] {
     return MakeError(
         StatusCode::kCorrupt,
         "the block index of a compressed value of {} bytes does not describe its {} stored bytes",
-        value_bytes, stored.size());
+        value_bytes, stored_bytes);
   };
   uint64_t offset = GetEncodedSize(value_bytes);
-  if (offset > stored.size()) return make_error();
+  if (offset > encoded.size()) return make_error();
   BlockIndex index;
   index.offsets_.push_back(offset);
   for (size_t block = 0; block < GetBlockCount(value_bytes); ++block) {
     uint32_t size = 0;
-    std::memcpy(&size, &stored[block * sizeof size], sizeof size);
+    std::memcpy(&size, &encoded[block * sizeof size], sizeof size);
     if (size == 0 || size > kCompressionBlockBytes + kMaxBlockOverheadBytes) return make_error();
     index.offsets_.push_back(offset += size);
   }
-  if (offset != stored.size()) return make_error();
+  if (offset != stored_bytes) return make_error();
   return index;
 }
 
@@ -72,7 +72,7 @@ bool IsCompressible(const Segments& value, Compression compression) {
   for (size_t index = 0; index < sample_count; ++index) {
     const uint64_t offset =
         value_bytes * (2 * index + 1) / (2 * sample_count) / kSampleBytes * kSampleBytes;
-    const ByteSpan sample = JoinSegments(SliceSegments(value, offset, kSampleBytes), buffer);
+    const ByteSpan sample = CopySegments(SliceSegments(value, offset, kSampleBytes), buffer);
     size_fraction += ChooseFilter(sample, compression).size_fraction / sample_count;
     const double max_size_fraction = size_fraction + 1 - (index + 1.0) / sample_count;
     if (max_size_fraction <= kMaxSampledFraction) return true;
@@ -99,7 +99,7 @@ ValueEncoder::ValueEncoder(const Segments& value, Compression compression, Mutab
 
 void ValueEncoder::RunTask(size_t index) {
   std::vector<std::byte> buffer;
-  const ByteSpan input = JoinSegments(blocks_[index].input, buffer);
+  const ByteSpan input = CopySegments(blocks_[index].input, buffer);
   std::vector<std::byte> encoded(input.size() + kMaxBlockOverheadBytes);
   const size_t size = BlockEncoder(compression_)
                           .EncodeBlock(input, ChooseFilter(input, compression_).filter, encoded);

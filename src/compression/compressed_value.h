@@ -22,8 +22,8 @@ class BlockIndex {
     return GetBlockCount(value_bytes) * sizeof(uint32_t);
   }
 
-  // Reads only the first GetEncodedSize(value_bytes) of `stored`. Fails with kCorrupt.
-  static Result<BlockIndex> Parse(ByteSpan stored, uint64_t value_bytes);
+  // Reads only the first GetEncodedSize(value_bytes) of `encoded`. Fails with kCorrupt.
+  static Result<BlockIndex> Parse(ByteSpan encoded, uint64_t stored_bytes, uint64_t value_bytes);
 
   // `block` may be the block count, whose offset is the stored size.
   uint64_t GetOffset(size_t block) const { return offsets_[block]; }

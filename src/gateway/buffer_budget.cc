@@ -1,29 +1,62 @@
 #include "gateway/buffer_budget.h"
 
 namespace stripecache {
+namespace {
 
-Result<Buffer> BufferBudget::AllocateBuffer(uint64_t size_bytes, Duration timeout) {
-  // A client's buffer from malloc starts a few bytes into a page. On AMD family 25, the kernel's
-  // copy into it is much slower if the value starts on a page.
-  const uint64_t offset = size_bytes > kHugePageBytes ? 2 * kKiB : 0;
-  const uint64_t required_bytes =
-      std::min<uint64_t>(BufferPool::ComputeCapacity(offset + size_bytes), limit_bytes_);
-  std::unique_lock lock(mutex_);
+// A client's buffer from malloc starts a few bytes into a page. On AMD family 25, the kernel's copy
+// into it is much slower if the value starts on a page.
+constexpr uint64_t kValueOffset = 2 * kKiB;
+
+}  // namespace
+
+// A value that fits in the limit is served even if its working memory does not.
+uint64_t BufferBudget::ClampWorkingBytes(uint64_t size_bytes, uint64_t working_bytes) const {
+  return std::min(
+      working_bytes,
+      limit_bytes_ - std::min(2 * ComputeBufferCapacity(size_bytes + kValueOffset), limit_bytes_));
+}
+
+Status BufferBudget::WaitForFreeBytes(std::unique_lock<std::mutex>& lock, uint64_t size_bytes,
+                                      Duration timeout) {
   ++waiter_count_;
-  const bool has_room = size_bytes <= limit_bytes_ && bytes_released_.wait_for(lock, timeout, [&] {
-    return used_bytes_ + required_bytes <= limit_bytes_;
+  const bool is_free = size_bytes <= limit_bytes_ && bytes_released_.wait_for(lock, timeout, [&] {
+    return used_bytes_ + size_bytes <= limit_bytes_;
   });
   --waiter_count_;
-  if (!has_room) {
-    return MakeError(StatusCode::kOverloaded,
-                     "the gateway cannot buffer {} bytes: {} of its --memory of {} are in use",
-                     size_bytes, used_bytes_, limit_bytes_);
-  }
-  ASSIGN_OR_RETURN(Buffer buffer, pool_.AllocateBuffer(offset + size_bytes));
+  if (is_free) return {};
+  return MakeError(StatusCode::kOverloaded,
+                   "the gateway cannot buffer {} bytes: {} of its --memory of {} are in use",
+                   size_bytes, used_bytes_, limit_bytes_);
+}
+
+Result<std::shared_ptr<void>> BufferBudget::ReserveWorkingMemory(uint64_t size_bytes,
+                                                                 uint64_t working_bytes,
+                                                                 Duration timeout) {
+  const uint64_t charged_bytes = ClampWorkingBytes(size_bytes, working_bytes);
+  std::unique_lock lock(mutex_);
+  RETURN_IF_ERROR(WaitForFreeBytes(lock, charged_bytes, timeout));
+  used_bytes_ += charged_bytes;
+  TrimBufferPool(limit_bytes_ - used_bytes_);
+  return std::shared_ptr<void>(this, [this, charged_bytes](void*) {
+    const std::lock_guard release_lock(mutex_);
+    used_bytes_ -= charged_bytes;
+    bytes_released_.notify_all();
+  });
+}
+
+Result<Buffer> BufferBudget::AllocateBuffer(uint64_t size_bytes, uint64_t working_bytes,
+                                            Duration timeout) {
+  const uint64_t offset = size_bytes > kHugePageBytes ? kValueOffset : 0;
+  const uint64_t required_bytes = std::max(
+      size_bytes, std::min<uint64_t>(ComputeBufferCapacity(offset + size_bytes), limit_bytes_));
+  std::unique_lock lock(mutex_);
+  RETURN_IF_ERROR(WaitForFreeBytes(
+      lock, required_bytes + ClampWorkingBytes(size_bytes, working_bytes), timeout));
+  ASSIGN_OR_RETURN(Buffer buffer, AllocatePooledBuffer(offset + size_bytes));
   const uint64_t charged_bytes =
       std::min<uint64_t>(buffer.capacity_bytes, limit_bytes_ - used_bytes_);
   used_bytes_ += charged_bytes;
-  pool_.TrimFreeBuffers(limit_bytes_ - used_bytes_);
+  TrimBufferPool(limit_bytes_ - used_bytes_);
   auto release = [this, charged_bytes, memory = std::move(buffer.owner)](void*) mutable {
     const std::lock_guard release_lock(mutex_);
     memory.reset();

@@ -1,3 +1,4 @@
+#include "client/write/write_call.h"
 #include "common/text.h"
 #include "gateway/commands.h"
 #include "gateway/glob.h"
@@ -18,9 +19,26 @@ Result<std::optional<ObjectInfo>> FindObject(const RedisSession& session, std::s
   return std::optional(*std::move(info));
 }
 
+// A client that has timed out may make a newer write on another connection, which this one must not
+// override. `reply_prefix` is the start of the reply to a success.
+Status RunWrite(RedisSession& session, Write write, std::string_view reply_prefix) {
+  write.check_caller = [&] { return session.reply.GetStream().CheckPeerIsWaiting(reply_prefix); };
+  CallRunner& runner = session.gateway.client.GetCallRunner();
+  return runner.RunCall<Status>([&](const auto& on_done, CallWaiter&) {
+    return StartWrite(runner, std::move(write), on_done);
+  });
+}
+
 Status StoreValue(RedisSession& session, std::string_view key, std::string_view value,
                   std::optional<Duration> time_to_live) {
-  RETURN_IF_ERROR(session.gateway.client.Set(key, AsBytes(value), {time_to_live}));
+  GatewayContext& gateway = session.gateway;
+  const uint64_t working_bytes =
+      value.size() > kSmallRequestBytes ? GetSetWorkingBytes(value.size()) : 0;
+  ASSIGN_OR_RETURN(const auto working_memory,
+                   gateway.budget.ReserveWorkingMemory(value.size(), working_bytes,
+                                                       gateway.options.stall_timeout));
+  RETURN_IF_ERROR(
+      RunWrite(session, {std::string(key), Segments{AsBytes(value)}, {time_to_live}}, "+OK\r"));
   session.reply.WriteSimpleString("OK");
   return {};
 }
@@ -60,7 +78,8 @@ Status RunDelete(RedisSession& session, RedisArguments keys) {
   int64_t deleted_count = 0;
   for (size_t index = 0; index < keys.size(); ++index) {
     const auto info = FindObject(session, keys[index]);
-    Status status = info.IsOk() ? session.gateway.client.Delete(keys[index]) : info.GetStatus();
+    Status status =
+        info.IsOk() ? RunWrite(session, {std::string(keys[index])}, ":") : info.GetStatus();
     if (!status.IsOk()) {
       if (index == 0) return status;
       return MakeError(StatusCode::kOutcomeUnknown, "only the first {} deletes are confirmed: {}",

@@ -13,6 +13,7 @@ class ReplyWriter {
  public:
   explicit ReplyWriter(SocketStream& stream) : stream_(stream) {}
 
+  SocketStream& GetStream() { return stream_; }
   int GetProtocolVersion() const { return protocol_version_; }
   void SetProtocolVersion(int version) { protocol_version_ = version; }
 

@@ -47,8 +47,8 @@ class RequestAllocator {
                       MakeError(StatusCode::kInvalidArgument,
                                 "argument of {} bytes exceeds the limit of {} bytes (1 GiB)", size,
                                 kMaxValueBytes)};
-    } else if (Result<Buffer> buffer =
-                   budget_->AllocateBuffer(std::max<size_t>(size, kKiB), timeout_);
+    } else if (Result<Buffer> buffer = budget_->AllocateBuffer(std::max<size_t>(size, kKiB),
+                                                               GetSetWorkingBytes(size), timeout_);
                buffer.IsOk()) {
       request_.owners.push_back(std::move(buffer->owner));
       block_ = buffer->bytes;

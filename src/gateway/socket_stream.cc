@@ -1,5 +1,6 @@
 #include "gateway/socket_stream.h"
 
+#include <linux/sockios.h>
 #include <poll.h>
 #include <sys/ioctl.h>
 #include <sys/mman.h>
@@ -61,7 +62,31 @@ size_t SocketStream::GetPendingInputBytes() const {
 
 bool SocketStream::IsWritable() const { return PollSocket(socket_, POLLOUT, 0); }
 
+Status SocketStream::CheckPeerIsWaiting(std::string_view reply_prefix) {
+  if (!PollSocket(socket_, POLLRDHUP, 0)) return {};
+  if (!is_early_byte_unacknowledged_ && early_reply_bytes_.size() < reply_prefix.size()) {
+    early_reply_bytes_ += reply_prefix[early_reply_bytes_.size()];
+    output_ += early_reply_bytes_.back();
+    is_early_byte_unacknowledged_ = true;
+  }
+  if (!output_.empty()) TrySendBytes({}, /*is_by_reference=*/false);
+  int unacknowledged_bytes = 0;
+  ioctl(socket_, SIOCOUTQ, &unacknowledged_bytes);
+  if (HasOutputFailed() || PollSocket(socket_, POLLHUP, 0)) {
+    output_status_ = {StatusCode::kUnavailable, "the client has closed the connection"};
+    return output_status_;
+  }
+  is_early_byte_unacknowledged_ = unacknowledged_bytes > 0 || !output_.empty();
+  if (!is_early_byte_unacknowledged_) return {};
+  return {StatusCode::kNotReady, "the client may have closed the connection"};
+}
+
 void SocketStream::WriteBytes(std::string_view bytes) {
+  if (!bytes.starts_with(early_reply_bytes_)) {
+    output_status_ = {StatusCode::kUnavailable, "the write failed after the start of its reply"};
+    return;
+  }
+  bytes.remove_prefix(std::exchange(early_reply_bytes_, {}).size());
   if (output_.size() + bytes.size() <= kMaxBufferedOutputBytes) {
     output_ += bytes;
   } else {

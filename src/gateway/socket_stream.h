@@ -45,6 +45,11 @@ class SocketStream final : public ByteSource {
   // was sent. The contents of `bytes`, which must be anonymous private memory, are then
   // unspecified.
   size_t MoveBytes(MutableByteSpan bytes, absl::FunctionRef<bool()> should_stop);
+  // Checks, without waiting, that the peer still awaits a reply that starts with `reply_prefix`.
+  // After the end of the input, only sent bytes tell a half-closed connection from a closed one, so
+  // it then sends one byte of that reply early, and fails with kNotReady until the peer has
+  // acknowledged the byte. The output fails if a different reply follows.
+  Status CheckPeerIsWaiting(std::string_view reply_prefix);
   // Flushes and ends the output. Then briefly discards input, because closing a socket with unread
   // input resets the connection, and the peer may lose the last reply.
   void FinishOutput();
@@ -67,6 +72,8 @@ class SocketStream final : public ByteSource {
   std::function<bool(Duration)> on_blocked_output_;
   Status output_status_;
   std::string output_;
+  std::string early_reply_bytes_;  // Those of the next reply that have been sent.
+  bool is_early_byte_unacknowledged_ = false;
   std::array<std::byte, kSmallRequestBytes> input_block_;
   MutableByteSpan input_;  // The unconsumed part of input_block_.
 };

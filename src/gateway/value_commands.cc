@@ -14,6 +14,8 @@ constexpr Duration kSlowReplyTime = 1s;
 constexpr uint64_t kMinPieceBytes = 64 * kKiB;
 constexpr uint64_t kMaxPieceBytes = 2 * kMiB;
 constexpr size_t kMaxConcurrentGetCount = 256;
+// The client reads whole blocks at both ends of a range, of the chunks and of the compressed value.
+constexpr uint64_t kPartialBlockBytes = 512 * kKiB;
 
 // The bytes of one version from `offset` on.
 struct ValueReply {
@@ -26,9 +28,17 @@ bool IsHitOrMiss(const Result<ValueReply>& value) {
   return value.IsOk() || value.GetCode() == StatusCode::kMiss;
 }
 
-Status ReadRange(const GatewayContext& gateway, std::string_view key, const ValueReply& value) {
+// Reads `size_bytes` at value.offset into a new value.buffer.
+Result<ObjectInfo> ReadRange(GatewayContext& gateway, std::string_view key, uint64_t size_bytes,
+                             ValueReply& value) {
+  const uint64_t working_bytes = size_bytes + kPartialBlockBytes;
+  const Duration timeout = gateway.options.stall_timeout;
+  value.buffer = {};
+  ASSIGN_OR_RETURN(value.buffer, gateway.budget.AllocateBuffer(size_bytes, working_bytes, timeout));
+  ASSIGN_OR_RETURN(const auto working_memory,
+                   gateway.budget.ReserveWorkingMemory(size_bytes, working_bytes, timeout));
   const ValueRange range{value.offset, value.buffer.bytes};
-  return gateway.client.GetRanges(key, {&range, 1}, value.version).GetStatus();
+  return gateway.client.GetRanges(key, {&range, 1}, value.version);
 }
 
 // After a slow reply has given up its buffer, it reads the rest of its version in pieces. If that
@@ -50,11 +60,8 @@ void WriteBulkValue(RedisSession& session, std::string_view key, ValueReply valu
     });
     value.buffer = {};
     if (value.offset == end || stream.HasOutputFailed()) return session.reply.FinishBulkString();
-    Result<Buffer> piece = gateway.budget.AllocateBuffer(
-        std::min(end - value.offset, get_piece_size()), gateway.options.stall_timeout);
-    const bool is_allocated = piece.IsOk();
-    if (is_allocated) value.buffer = *std::move(piece);
-    session.is_closing = !is_allocated || !ReadRange(gateway, key, value).IsOk();
+    session.is_closing =
+        !ReadRange(gateway, key, std::min(end - value.offset, get_piece_size()), value).IsOk();
     if (session.is_closing) return;
   }
 }
@@ -68,13 +75,27 @@ Status WriteValue(RedisSession& session, std::string_view key, Result<ValueReply
   return {};
 }
 
-Result<MutableByteSpan> ProvideBuffer(BufferBudget& budget, Buffer& buffer, uint64_t size_bytes,
-                                      Duration timeout) {
-  if (buffer.bytes.size() < size_bytes) {
-    buffer = {};
-    ASSIGN_OR_RETURN(buffer, budget.AllocateBuffer(size_bytes, timeout));
+// The memory of one get.
+struct GetMemory {
+  Buffer buffer;
+  std::shared_ptr<void> working_memory;
+};
+
+Result<MutableByteSpan> ProvideBuffer(BufferBudget& budget, GetMemory& memory,
+                                      const ObjectInfo& info, Duration timeout) {
+  const uint64_t size_bytes = info.size_bytes;
+  const uint64_t working_bytes =
+      info.stored_size_bytes < size_bytes && size_bytes > kSmallRequestBytes
+          ? ComputeBufferCapacity(info.stored_size_bytes)
+          : 0;
+  memory.working_memory = nullptr;
+  if (memory.buffer.bytes.size() < size_bytes) {
+    memory.buffer = {};
+    ASSIGN_OR_RETURN(memory.buffer, budget.AllocateBuffer(size_bytes, working_bytes, timeout));
   }
-  return buffer.bytes;
+  ASSIGN_OR_RETURN(memory.working_memory,
+                   budget.ReserveWorkingMemory(size_bytes, working_bytes, timeout));
+  return memory.buffer.bytes;
 }
 
 Result<ValueReply> MakeReply(Buffer buffer, const Result<ObjectInfo>& info) {
@@ -87,18 +108,21 @@ Result<ValueReply> MakeReply(Buffer buffer, const Result<ObjectInfo>& info) {
 Status RunGet(RedisSession& session, RedisArguments arguments) {
   GatewayContext& gateway = session.gateway;
   std::array<std::byte, kSmallRequestBytes> small_buffer;
-  Buffer buffer{small_buffer};
+  GetMemory memory{{small_buffer}};
   for (;;) {
-    uint64_t size_bytes = 0;
+    ObjectInfo latest_info;
     const Result<ObjectInfo> info =
         gateway.client.GetWithAllocator(arguments[0], [&](const ObjectInfo& found) {
-          size_bytes = found.size_bytes;
-          return ProvideBuffer(gateway.budget, buffer, size_bytes, 0s);
+          latest_info = found;
+          return ProvideBuffer(gateway.budget, memory, found, 0s);
         });
-    if (info.GetCode() != StatusCode::kOverloaded)
-      return WriteValue(session, arguments[0], MakeReply(std::move(buffer), info));
-    RETURN_IF_ERROR(ProvideBuffer(gateway.budget, buffer, size_bytes, gateway.options.stall_timeout)
-                        .GetStatus());
+    if (info.GetCode() != StatusCode::kOverloaded) {
+      memory.working_memory = nullptr;
+      return WriteValue(session, arguments[0], MakeReply(std::move(memory.buffer), info));
+    }
+    RETURN_IF_ERROR(
+        ProvideBuffer(gateway.budget, memory, latest_info, gateway.options.stall_timeout)
+            .GetStatus());
   }
 }
 
@@ -115,15 +139,13 @@ Result<ValueReply> FetchRange(GatewayContext& gateway, std::string_view key, int
       first >= 0 && last >= first && static_cast<uint64_t>(last - first) < kMaxPieceBytes;
   auto [offset, size_bytes] = resolve_range(is_fixed ? kMaxValueBytes : 0);
   const TimePoint deadline = Clock::now() + gateway.options.stall_timeout;
-  for (Buffer buffer; Clock::now() < deadline;) {
-    ASSIGN_OR_RETURN(const MutableByteSpan bytes, ProvideBuffer(gateway.budget, buffer, size_bytes,
-                                                                gateway.options.stall_timeout));
-    const ValueRange range{offset, bytes};
-    ASSIGN_OR_RETURN(const ObjectInfo info, gateway.client.GetRanges(key, {&range, 1}));
+  while (Clock::now() < deadline) {
+    ValueReply value{.offset = offset};
+    ASSIGN_OR_RETURN(const ObjectInfo info, ReadRange(gateway, key, size_bytes, value));
     std::tie(offset, size_bytes) = resolve_range(info.size_bytes);
-    if (size_bytes == 0 || (offset == range.offset && size_bytes <= bytes.size())) {
-      buffer.bytes = bytes.first(size_bytes);
-      return ValueReply{std::move(buffer), info.version, offset};
+    if (size_bytes == 0 || (offset == value.offset && size_bytes <= value.buffer.bytes.size())) {
+      value.buffer.bytes = value.buffer.bytes.first(size_bytes);
+      return ValueReply{std::move(value.buffer), info.version, offset};
     }
   }
   return Status(StatusCode::kUnavailable,
@@ -146,14 +168,13 @@ Status RunGetRange(RedisSession& session, RedisArguments arguments) {
 // Appends the values of `keys`, up to the first for which no memory is free.
 Status FetchValues(GatewayContext& gateway, RedisArguments keys,
                    std::vector<Result<ValueReply>>& values) {
-  std::vector<Buffer> buffers(keys.size());
+  std::vector<GetMemory> memories(keys.size());
   std::vector<GetEntry> entries;
   entries.reserve(keys.size());
   for (size_t index = 0; index < keys.size(); ++index) {
     entries.push_back({std::string(keys[index]),
                        [&, index](const ObjectInfo& info, const BufferCallback& provide_buffer) {
-                         provide_buffer(
-                             ProvideBuffer(gateway.budget, buffers[index], info.size_bytes, 0s));
+                         provide_buffer(ProvideBuffer(gateway.budget, memories[index], info, 0s));
                        }});
   }
   const auto promise = std::make_shared<std::promise<std::vector<Result<ObjectInfo>>>>();
@@ -162,7 +183,7 @@ Status FetchValues(GatewayContext& gateway, RedisArguments keys,
       entries, [promise](auto infos) { promise->set_value(std::move(infos)); });
   const std::vector<Result<ObjectInfo>> infos = future.get();
   for (size_t index = 0; index < keys.size(); ++index) {
-    Result<ValueReply> value = MakeReply(std::move(buffers[index]), infos[index]);
+    Result<ValueReply> value = MakeReply(std::move(memories[index].buffer), infos[index]);
     if (!IsHitOrMiss(value)) return value.GetStatus();
     values.push_back(std::move(value));
   }

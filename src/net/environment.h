@@ -13,6 +13,7 @@
 #include <string_view>
 #include <utility>
 
+#include "common/buffer_guard.h"
 #include "common/bytes.h"
 #include "common/release.h"
 #include "common/status.h"
@@ -39,6 +40,8 @@ struct Payload {
   std::shared_ptr<std::atomic<uint32_t>> zero_copy_reference_count;
   // If set, the transport adds the payload bytes that it has passed to the network.
   std::shared_ptr<std::atomic<uint64_t>> sent_byte_count;
+  // Once this is revoked, the transport sends zeros instead of `segments`.
+  BufferGuard* guard = nullptr;
 };
 
 struct OutgoingMessage {
@@ -76,6 +79,8 @@ struct PayloadReceiver {
   std::function<void(Status)> on_complete;
   // Optional. Runs after more bytes have arrived; consecutive arrivals may share one call.
   std::function<void()> on_progress;
+  // Once this is revoked, the transport discards the remaining bytes.
+  BufferGuard* guard = nullptr;
 };
 
 // Receives the reply to a call, or a transport error: kRefused if the connection was refused,

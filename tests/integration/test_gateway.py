@@ -5,6 +5,7 @@ import os
 import re
 import secrets
 import select
+import signal
 import socket
 import subprocess
 import urllib.request
@@ -35,6 +36,10 @@ class Gateway:
             connection.sendall(request.encode())
             connection.shutdown(socket.SHUT_WR)
             return replies.read().decode().splitlines()
+
+    def read_peak_memory(self):
+        status = Path(f"/proc/{self.process.pid}/status").read_text()
+        return int(re.search(r"VmHWM:\s*(\d+) kB", status)[1]) * 1024
 
     def run_tool(self, name, *arguments, **options):
         command = [name, "-h", self.host, "-p", self.port, *arguments]
@@ -232,6 +237,45 @@ def test_pipeline_beyond_its_limit_gets_an_error_for_each_skipped_command(start_
     assert errors and all("its pipeline exceeds" in str(error) for error in errors)
 
 
+@pytest.mark.parametrize("command", [b"SET abandoned older", b"DEL abandoned"])
+def test_write_of_a_disconnected_client_never_overrides_a_later_one(
+    gateway, shared_cluster, command
+):
+    client = gateway.create_client()
+    with gateway.open_socket() as connection:
+        connection.sendall(b"PING\r\n")
+        assert connection.recv(100) == b"+PONG\r\n"
+        gateway.process.send_signal(signal.SIGSTOP)
+        os.waitpid(gateway.process.pid, os.WUNTRACED)
+        connection.sendall(command + b"\r\n")
+    shared_cluster.set_value("abandoned", b"newer")
+    gateway.process.send_signal(signal.SIGCONT)
+    wait_until(lambda: client.info()["connected_clients"] == 1, "the first connection has ended")
+    assert client.get("abandoned") == b"newer"
+
+
+def test_writes_of_a_half_closed_connection_take_effect(gateway):
+    requests = "SET half/a 1\r\nSET half/b 2\r\nGET half/b\r\nDEL half/a half/b\r\nGET half/b\r\n"
+    assert gateway.exchange_bytes(requests) == ["+OK", "+OK", "$1", "2", ":2", "$-1"]
+
+
+@pytest.mark.release_only
+def test_memory_limit_covers_the_buffers_of_the_client(start_gateway):
+    gateway = start_gateway("--memory", "64MiB")
+    value = os.urandom(6 * MIB).hex().encode()
+    gateway.create_client().set("covered", value)
+
+    def run_commands(index):
+        client = gateway.create_client()
+        offset = index * 100_000
+        assert client.getrange("covered", offset, offset + 4095) == value[offset : offset + 4096]
+        assert client.get("covered") == value if index % 4 else client.set("covered/2", value)
+
+    with concurrent.futures.ThreadPoolExecutor(100) as pool:
+        list(pool.map(run_commands, range(100)))
+    assert gateway.read_peak_memory() < 100 * MIB
+
+
 def test_mget_beyond_the_memory_limit_returns_every_value(start_gateway):
     client = start_gateway("--memory", "4MiB").create_client()
     value = os.urandom(MIB)
@@ -264,8 +308,7 @@ def test_stalled_readers_block_nobody_and_stay_within_the_limit(start_gateway, e
     expected = b"$%d\r\n%s\r\n+OK\r\n" % (len(value), value)
     with concurrent.futures.ThreadPoolExecutor(len(readers)) as pool:
         assert all(pool.map(lambda reader: reader.makefile("rb").read() == expected, readers))
-    status = Path(f"/proc/{gateway.process.pid}/status").read_text()
-    assert int(re.search(r"VmHWM:\s*(\d+) kB", status)[1]) * 1024 < 96 * MIB
+    assert gateway.read_peak_memory() < 96 * MIB
 
 
 def test_paused_reader_is_unaffected_by_reuse_of_its_buffer(gateway):

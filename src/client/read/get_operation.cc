@@ -34,7 +34,7 @@ GetOperation::GetOperation(ClientContext context, std::string key, PooledBuffer)
     : GetOperation(context, std::move(key), ReadOptions()) {
   options_.allocate_buffer = [this](const Record& record) -> Result<MutableByteSpan> {
     pooled_buffer_ = {};
-    ASSIGN_OR_RETURN(pooled_buffer_, context_.state.buffers.AllocateBuffer(GetValueSize(record)));
+    ASSIGN_OR_RETURN(pooled_buffer_, AllocatePooledBuffer(GetValueSize(record)));
     return pooled_buffer_.bytes;
   };
 }
@@ -61,6 +61,9 @@ void GetOperation::StartRead() {
 }
 
 void GetOperation::HandleOutcome(const Result<ReadOutcome>& outcome) {
+  // A cancelled read skips its writes to the buffer.
+  if (Status status = context_.CheckCancellation(); !status.IsOk())
+    return Finish(std::move(status));
   if (!outcome.IsOk()) return Finish(outcome.GetStatus());
   const Record& record = outcome->record;
   if (!record.IsValue()) {

@@ -30,8 +30,8 @@ Status ValidateBufferSize(ByteSpan buffer, uint64_t value_bytes) {
 }
 
 uint64_t ReadOperation::GetTransferredBytes() const {
-  if (transfer_) return transfer_->GetProgress();
-  return sharing_ ? sharing_->GetLeaderProgress() : 0;
+  return (transfer_ ? transfer_->GetProgress() : 0) +
+         (sharing_ ? sharing_->GetLeaderProgress() : 0);
 }
 
 void ReadOperation::StartRequests() {
@@ -49,16 +49,7 @@ void ReadOperation::StartRequests() {
     request.access = ReadAccess::kWholeValue;
     uint64_t max_prefix_bytes = options_.max_prefix_bytes;
     if (state_.tuning.share_transfers) {
-      sharing_.emplace(
-          environment_, state_.shared_transfers, key_,
-          SharedTransfer::Callbacks{.get_progress = [this] { return GetTransferredBytes(); },
-                                    .on_copied = [this] { HandleCopiedValue(); },
-                                    .on_leader_left =
-                                        [this] {
-                                          StartTransfer();
-                                          AdvanceState();
-                                        },
-                                    .on_followers_left = [this] { AdvanceState(); }});
+      sharing_.emplace(GetContext(), key_, [this] { AdvanceState(); });
       if (sharing_->HasConcurrentGet())
         max_prefix_bytes = std::min(max_prefix_bytes, kMinSharedValueBytes);
     }
@@ -99,18 +90,28 @@ void ReadOperation::FollowRecord(const Record& record) {
 void ReadOperation::StartTransfer() {
   const Record& record = *followed_record_;
   loss_detector_.reset();
-  transfer_.reset();
   if (sharing_) sharing_->LeaveStripe();
+  transfer_.reset();
   destination_status_ = {};
   if (!record.IsValue() || (!options_.allocate_buffer && !options_.select_ranges)) return;
   if (options_.allocate_buffer) state_.scheduler.RecordValueSize(record.stripe.size_bytes);
+  CreateTransfer();
+  AssignDestinations();
+}
+
+void ReadOperation::CreateTransfer() {
+  const Record& record = *followed_record_;
+  const auto report_range = [this](uint64_t offset, uint64_t size_bytes) {
+    if (sharing_) sharing_->NotifyFollowers();
+    if (options_.on_range_final) options_.on_range_final(offset, size_bytes);
+  };
   transfer_.emplace(*this,
                     StripeTransfer::Options{.group = group_,
                                             .key = key_,
                                             .stripe = record.stripe,
                                             .arrival_position = arrival_position_,
                                             .is_whole_value = options_.allocate_buffer != nullptr,
-                                            .on_range_final = options_.on_range_final,
+                                            .on_range_final = report_range,
                                             .on_expected_chunks_late =
                                                 [this] {
                                                   quorum_->SuspectUnansweredMembers();
@@ -120,7 +121,6 @@ void ReadOperation::StartTransfer() {
   for (const HeldChunk& chunk : quorum_->GetHeldChunks(record.stripe)) {
     transfer_->AddHolder(chunk.index, chunk.holder);
   }
-  AssignDestinations();
 }
 
 void ReadOperation::RetryAllocation() {
@@ -135,25 +135,17 @@ void ReadOperation::AssignDestinations() {
   destination_status_ = ranges.GetStatus();
   if (!ranges.IsOk()) return transfer_.reset();
   if (sharing_ && followed_record_->stripe.size_bytes > kMinSharedValueBytes) {
-    sharing_->JoinStripe(followed_record_->stripe, ranges->front().destination);
-    if (sharing_->IsFollower()) return transfer_.reset();
+    // A follower discards its prefix.
+    if (sharing_->HasLeader(followed_record_->stripe)) CreateTransfer();
+    sharing_->JoinStripe(*transfer_, ranges->front().destination);
   }
   transfer_->SetRanges(*std::move(ranges));
 }
 
-void ReadOperation::HandleCopiedValue() {
-  const uint64_t size_bytes = followed_record_->stripe.size_bytes;
-  for (uint64_t offset = 0; offset < size_bytes && options_.on_range_final; offset += kBlockBytes) {
-    options_.on_range_final(offset, std::min(kBlockBytes, size_bytes - offset));
-  }
-  AdvanceState();
-}
-
 std::optional<Status> ReadOperation::CompleteValue() {
-  if (sharing_ && sharing_->IsFollower() && !sharing_->HasCopy()) return std::nullopt;
   if (!transfer_) return destination_status_;
   const std::optional<Status>& result = transfer_->GetResult();
-  if (result && result->IsOk() && sharing_ && !sharing_->PublishValue()) return std::nullopt;
+  if (result && result->IsOk() && sharing_ && !sharing_->FinishValue()) return std::nullopt;
   return result;
 }
 
@@ -183,6 +175,14 @@ bool ReadOperation::ContinueTransfer() {
   }
   transfer_->SetExpectedChunks(quorum_->GetUnansweredPositions(), start_time_);
   transfer_->ContinueTransfer();
+  if (const auto& result = transfer_->GetResult();
+      result && !result->IsOk() && sharing_ && sharing_->HasCopiedBlocks()) {
+    // The leader's caller may have written to its buffer, so this get starts again by itself.
+    environment_.CountEvent("get.rejected_copy");
+    sharing_.reset();
+    StartTransfer();
+    return ContinueTransfer();
+  }
   return transfer_->HasEnoughSources();
 }
 
@@ -237,8 +237,8 @@ void ReadOperation::FinishRead(Result<ReadOutcome> outcome) {
 
 void ReadOperation::ReleaseTransfer() {
   prefix_grant_.SetSize(0);
-  transfer_.reset();
   sharing_.reset();
+  transfer_.reset();
   state_.scheduler.IssueGrants();
 }
 

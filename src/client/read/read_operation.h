@@ -68,7 +68,7 @@ class ReadOperation final : public Operation<Result<ReadOutcome>> {
   void AdvanceState();
   void FollowRecord(const Record& record);
   void StartTransfer();
-  void HandleCopiedValue();
+  void CreateTransfer();
   void AssignDestinations();
   Result<std::vector<ValueRange>> GetDestinations(const Record& record) const;
   // Returns false if the transfer needs more chunks than the known holders can supply.
@@ -90,7 +90,7 @@ class ReadOperation final : public Operation<Result<ReadOutcome>> {
   std::optional<Record> followed_record_;
   Status destination_status_;
   std::optional<StripeTransfer> transfer_;
-  std::optional<SharedTransfer> sharing_;  // A follower has no transfer_.
+  std::optional<SharedTransfer> sharing_;
   std::optional<LossDetector> loss_detector_;
 };
 

@@ -16,61 +16,64 @@ namespace stripecache {
 inline constexpr uint64_t kMinSharedValueBytes = 256 * kKiB;
 
 class SharedTransfer;
+class StripeTransfer;
+struct ClientContext;
 
 // The gets in progress, by key.
 using SharedTransferTable = absl::node_hash_map<std::string, std::vector<SharedTransfer*>>;
 
 // One get's part in the sharing. The first get of a stripe leads: it transfers the value into its
-// own buffer. The others follow, and copy that buffer before the leader returns it. Each get still
-// selects its stripe from its own quorum, and stripes are immutable, so sharing changes no answer.
+// own buffer. The others follow, and copy each block as it arrives, so that one of them can
+// continue if the leader leaves. The leader's buffer belongs to another caller, so a follower
+// computes the checksums of its own copy. Each get still selects its stripe from its own quorum.
 class SharedTransfer {
  public:
-  struct Callbacks {
-    std::function<uint64_t()> get_progress;  // Of the leader's transfer.
-    // These run from timers or tasks, and may destroy the instance.
-    std::function<void()> on_copied;          // A follower has the value.
-    std::function<void()> on_leader_left;     // A follower must start again.
-    std::function<void()> on_followers_left;  // The leader may return its buffer.
-  };
-
-  // `key` must outlive the instance.
-  SharedTransfer(Environment& environment, SharedTransferTable& table, const std::string& key,
-                 Callbacks callbacks);
+  // `key` must outlive the instance. `on_change` runs as a callback when the get has copied blocks,
+  // has become the leader or has lost its last follower. It may destroy the instance.
+  SharedTransfer(const ClientContext& context, const std::string& key,
+                 std::function<void()> on_change);
   SharedTransfer(const SharedTransfer&) = delete;
   SharedTransfer& operator=(const SharedTransfer&) = delete;
   ~SharedTransfer();
 
   bool HasConcurrentGet() const { return gets_.size() > 1; }
+  bool HasLeader(const Stripe& stripe) const { return FindLeader(stripe) != nullptr; }
 
-  // Follows a get that is transferring `stripe`, or else leads. `buffer` has the value's size.
-  void JoinStripe(const Stripe& stripe, MutableByteSpan buffer);
-  // Ends all access to the buffer.
+  // Follows the leader of the transfer's stripe, which requires that `transfer` has made no
+  // request, or else leads. `buffer` is its destination.
+  void JoinStripe(StripeTransfer& transfer, ByteSpan buffer);
+  // Ends all access to the transfer and the buffer.
   void LeaveStripe();
 
-  bool IsFollower() const { return role_ == Role::kFollower || HasCopy(); }
-  bool HasCopy() const { return role_ == Role::kFinishedFollower; }
-  uint64_t GetLeaderProgress() const { return leader_ ? leader_->callbacks_.get_progress() : 0; }
-
-  // The buffer has the verified value. Returns false while followers are copying it.
-  bool PublishValue();
+  // Call when the transfer has delivered blocks.
+  void NotifyFollowers();
+  // Call when the transfer has succeeded. Returns false while followers are copying the buffer.
+  bool FinishValue();
+  bool HasCopiedBlocks() const { return has_copied_blocks_; }
+  uint64_t GetLeaderProgress() const;
 
  private:
-  enum class Role : uint8_t { kNone, kLeader, kFinishedLeader, kFollower, kFinishedFollower };
-
-  void StartCopy();
+  SharedTransfer* FindLeader(const Stripe& stripe) const;
+  // A null `leader` makes this get the leader.
+  void FollowLeader(SharedTransfer* leader);
   void LeaveLeader();
+  void ScheduleCopy();
+  void CopyDeliveredBlocks();
 
   Environment& environment_;
+  BufferGuard* const guard_;
   SharedTransferTable& table_;
   const std::string& key_;
   std::vector<SharedTransfer*>& gets_;  // Of the key, this one included.
-  const Callbacks callbacks_;
-  Role role_ = Role::kNone;
-  Stripe stripe_;
-  MutableByteSpan buffer_;
+  const std::function<void()> on_change_;
+  StripeTransfer* transfer_ = nullptr;
+  ByteSpan buffer_;
   SharedTransfer* leader_ = nullptr;
-  std::vector<SharedTransfer*> followers_;
-  Handle pending_step_;  // A copy, or the timer of a callback.
+  std::vector<SharedTransfer*> followers_;  // Oldest first.
+  size_t visited_block_count_ = 0;          // Of the leader's delivered blocks.
+  bool is_copy_pending_ = false;
+  bool has_copied_blocks_ = false;
+  Handle pending_step_;  // A copy, or a timer.
 };
 
 }  // namespace stripecache

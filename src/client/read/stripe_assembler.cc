@@ -113,7 +113,7 @@ Result<StripeAssembler::RunBuffer> StripeAssembler::AllocateRun(const BlockRun& 
   }
   Buffer scratch;
   if (scratch_size > 0) {
-    ASSIGN_OR_RETURN(scratch, context_.state.buffers.AllocateBuffer(scratch_size));
+    ASSIGN_OR_RETURN(scratch, AllocatePooledBuffer(scratch_size));
   }
   RunBuffer buffer{.scratch_owner = scratch.owner};
   for (uint32_t row = run.first_row; row < run.end_row; ++row) {
@@ -141,9 +141,13 @@ void StripeAssembler::AcceptBlock(int chunk_index, uint32_t row, uint64_t checks
 }
 
 void StripeAssembler::DeliverBlock(int chunk_index, uint32_t row, ByteSpan bytes) {
+  if (has_ranges_) delivered_blocks_.push_back({chunk_index, row});
   VisitDestinations(chunk_index, row, [&](uint64_t offset, MutableByteSpan destination) {
     const std::byte* source = bytes.subspan(offset - GetValueOffset(chunk_index, row)).data();
-    if (source != destination.data()) std::memcpy(destination.data(), source, destination.size());
+    if (source != destination.data()) {
+      const BufferAccess access(context_.buffer_guard);
+      if (access.IsAllowed()) std::memcpy(destination.data(), source, destination.size());
+    }
     if (on_range_final_) on_range_final_(offset, destination.size());
   });
 }
@@ -173,13 +177,18 @@ Status StripeAssembler::StartDecoding() {
   running_rows_.swap(queued_rows_);
   // For a small value, the handoff to another thread would take longer than the work.
   if (chunk_size_ <= kBlockBytes) {
-    running_rows_.front().decoder.DecodeBlocks();
+    DecodeRunningRow(0);
     return FinishRunningRows();
   }
   tasks_ = context_.environment.StartTasks(
-      running_rows_.size(), [this](size_t index) { running_rows_[index].decoder.DecodeBlocks(); },
+      running_rows_.size(), [this](size_t index) { DecodeRunningRow(index); },
       [this] { std::function<void(Status)>{on_decoded_}(FinishRunningRows()); });
   return {};
+}
+
+void StripeAssembler::DecodeRunningRow(size_t index) {
+  const BufferAccess access(context_.buffer_guard);
+  if (access.IsAllowed()) running_rows_[index].decoder.DecodeBlocks();
 }
 
 Status StripeAssembler::FinishRunningRows() {

@@ -25,6 +25,11 @@ class StripeAssembler {
     std::shared_ptr<void> scratch_owner;
   };
 
+  struct BlockPosition {
+    int chunk_index = 0;
+    uint32_t row = 0;
+  };
+
   // `on_decoded` runs after rows have been decoded, and may destroy the assembler.
   StripeAssembler(ClientContext context, const Stripe& stripe, RangeCallback on_range_final,
                   std::function<void(Status)> on_decoded);
@@ -42,6 +47,8 @@ class StripeAssembler {
   Result<RunBuffer> AllocateRun(const BlockRun& run);
   // Records that the block has arrived in that memory, and has `checksum`.
   void AcceptBlock(int chunk_index, uint32_t row, uint64_t checksum);
+  // Returns the data blocks that have reached their destinations, in that order.
+  const std::vector<BlockPosition>& GetDeliveredBlocks() const { return delivered_blocks_; }
   // Frees the scratch memory of a complete row.
   void ReleaseRow(uint32_t row);
 
@@ -76,6 +83,8 @@ class StripeAssembler {
   MutableByteSpan FindDestination(int chunk_index, uint32_t row) const;
   MutableByteSpan GetBlockBytes(int chunk_index, uint32_t row) const;
   void DeliverBlock(int chunk_index, uint32_t row, ByteSpan bytes);
+  // Thread-safe.
+  void DecodeRunningRow(size_t index);
   Status FinishRunningRows();
 
   const ClientContext context_;
@@ -88,6 +97,7 @@ class StripeAssembler {
   std::vector<uint64_t> max_range_ends_;        // Element i covers ranges_[0] to ranges_[i].
   std::vector<uint64_t> data_block_checksums_;  // By chunk, and then by row.
   std::vector<std::vector<ScratchBlock>> scratch_by_row_;
+  std::vector<BlockPosition> delivered_blocks_;
   std::vector<DecodedRow> queued_rows_;
   std::vector<DecodedRow> running_rows_;
   Handle tasks_;

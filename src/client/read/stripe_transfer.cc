@@ -52,6 +52,19 @@ void StripeTransfer::SetExpectedChunks(ChunkMask chunks, TimePoint request_time)
   expectation_time_ = request_time;
 }
 
+MutableByteSpan StripeTransfer::AllocateCopiedBlock(int chunk_index, uint32_t row) {
+  if (!plan_.IsUnrequested({chunk_index, row, row + 1})) return {};
+  const Result<StripeAssembler::RunBuffer> buffer =
+      assembler_.AllocateRun({chunk_index, row, row + 1});
+  RecordError(buffer.GetStatus());
+  return buffer.IsOk() ? buffer->bytes.front() : MutableByteSpan();
+}
+
+void StripeTransfer::AcceptCopiedBlock(int chunk_index, uint32_t row, uint64_t checksum) {
+  assembler_.AcceptBlock(chunk_index, row, checksum);
+  plan_.MarkPresent(row, 1U << chunk_index);
+}
+
 ChunkId StripeTransfer::GetChunkId(int chunk_index) const {
   return {options_.stripe.id, static_cast<uint8_t>(chunk_index)};
 }
@@ -103,7 +116,7 @@ void StripeTransfer::ContinueTransfer() {
   for (Request& request : requests_) {
     if (IsOvertaken(request)) request.grant.SetSize(0);
   }
-  if (!result_ && HasRanges() && plan_.GetUnrequestedBlockCount() > 0) {
+  if (!result_ && !is_copying_ && HasRanges() && plan_.GetUnrequestedBlockCount() > 0) {
     scheduler_.EnqueueTransfer(*this);
   } else {
     scheduler_.RemoveTransfer(*this);
@@ -180,7 +193,7 @@ PayloadReceiver StripeTransfer::AcceptPrefix(int chunk_index, const Member& hold
   const bool is_valid = block_checksums.size() == GetBlockCount(chunk_size_) && payload_size > 0 &&
                         (payload_size == chunk_size_ ||
                          (payload_size < chunk_size_ && payload_size % kBlockBytes == 0));
-  if (result_ || !is_valid) return {};
+  if (result_ || is_copying_ || !is_valid) return {};
   const BlockRun run{chunk_index, 0, static_cast<uint32_t>(GetBlockCount(payload_size))};
   const size_t source_index = sources_.AddHolder(chunk_index, holder, std::nullopt);
   if (!plan_.IsUnrequested(run) || sources_[source_index].has_failed) return {};
@@ -228,7 +241,7 @@ PayloadReceiver StripeTransfer::ReceivePayload(RequestIterator request) {
                                   run.first_row * kBlockBytes, std::move(buffer->scratch_owner));
   return {request->sink,
           [this, request](Status status) { HandleProgress(request, std::move(status)); },
-          [this, request] { HandleProgress(request, std::nullopt); }};
+          [this, request] { HandleProgress(request, std::nullopt); }, context_.buffer_guard};
 }
 
 void StripeTransfer::HandleProgress(RequestIterator request, std::optional<Status> final_status) {

@@ -57,9 +57,20 @@ class StripeTransfer final : public ScheduledTransfer {
   // Takes the steps that the preceding calls allow.
   void ContinueTransfer();
 
+  // While `is_copying`, the transfer requests nothing, and its owner supplies the data blocks.
+  // Requires that it has made no request yet.
+  void SetCopying(bool is_copying) { is_copying_ = is_copying; }
+  // Returns the memory for a data block, or an empty span if the block is present.
+  MutableByteSpan AllocateCopiedBlock(int chunk_index, uint32_t row);
+  // `checksum` is that of the bytes in this memory. The object's checksum verifies it at the end.
+  void AcceptCopiedBlock(int chunk_index, uint32_t row, uint64_t checksum);
+  const auto& GetDeliveredBlocks() const { return assembler_.GetDeliveredBlocks(); }
+
   // Returns the result once the transfer has ended.
   const std::optional<Status>& GetResult() const { return result_; }
-  bool HasEnoughSources() const { return result_ || plan_.CanComplete(GetAvailability()); }
+  bool HasEnoughSources() const {
+    return result_ || is_copying_ || plan_.CanComplete(GetAvailability());
+  }
   // Returns a number that changes as bytes arrive, for this transfer or for those ahead of it.
   uint64_t GetProgress() const;
 
@@ -130,6 +141,7 @@ class StripeTransfer final : public ScheduledTransfer {
   mutable uint64_t awaited_bytes_ = 0;
   mutable uint64_t sampled_position_ = scheduler_.GetDeliveredBytes();
   bool has_decoded_ = false;
+  bool is_copying_ = false;
 
   ChunkMask expected_chunks_ = 0;
   TimePoint expectation_time_;

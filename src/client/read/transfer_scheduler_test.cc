@@ -143,6 +143,31 @@ TEST_F(TransferSchedulerTest, SharingSurvivesTheCancellationOfEitherGet) {
   EXPECT_EQ(network_.GetCounter("get.shared_transfer"), 1);
 }
 
+TEST_F(TransferSchedulerTest, FollowerKeepsTheProgressOfACancelledLeader) {
+  const std::string value = StoreValue(kLargeSize);
+  SimulatedClient& client = AddLinkClient(kGigabitLink, {});
+  StartGet(client);
+  StartGet(client);
+  // The transfer takes 42 ms, and each get is cancelled 30 ms after its start.
+  for (int count = 0; count < 10 && !gets_.front().status; ++count) {
+    gets_.pop_front();
+    StartGet(client);
+    network_.RunFor(15ms);
+  }
+  ASSERT_TRUE(gets_.front().status);
+  for (const Get& get : gets_) EXPECT_TRUE(WaitForValue(get, value));
+}
+
+TEST_F(TransferSchedulerTest, FollowerIgnoresWhatTheLeadersCallerWritesToItsBuffer) {
+  const std::string value = StoreValue(kLargeSize);
+  SimulatedClient& client = AddLinkClient(kGigabitLink, {});
+  Get& leader = StartGet(client);
+  network_.RunFor(20ms);
+  leader.buffer[5] ^= 1;
+  EXPECT_TRUE(WaitForValue(StartGet(client), value));
+  EXPECT_EQ(network_.GetCounter("get.rejected_copy"), 1);
+}
+
 TEST_F(TransferSchedulerTest, GetAfterAnOverwriteDoesNotShareTheOlderTransfer) {
   const std::string old_value = StoreValue(kLargeSize);
   SimulatedClient& client = AddLinkClient(kSlowLink, {});

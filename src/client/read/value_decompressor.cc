@@ -6,10 +6,11 @@
 
 namespace stripecache {
 
-ValueDecompressor::ValueDecompressor(Environment& environment, Buffer stored, uint64_t value_bytes,
-                                     const std::vector<ValueRange>& ranges)
-    : environment_(environment),
-      stored_(std::move(stored)),
+ValueDecompressor::ValueDecompressor(const ClientContext& context, uint64_t stored_bytes,
+                                     uint64_t value_bytes, const std::vector<ValueRange>& ranges)
+    : environment_(context.environment),
+      guard_(context.buffer_guard),
+      stored_bytes_(stored_bytes),
       value_bytes_(value_bytes),
       blocks_(BlockIndex::GetBlockCount(value_bytes)) {
   for (auto [offset, destination] : ranges) {
@@ -26,29 +27,40 @@ ValueDecompressor::ValueDecompressor(Environment& environment, Buffer stored, ui
   }
 }
 
-MutableByteSpan ValueDecompressor::GetIndexBuffer() const {
-  return stored_.bytes.first(
-      std::min(stored_.bytes.size(), BlockIndex::GetEncodedSize(value_bytes_)));
+Result<ValueRange> ValueDecompressor::AllocatePrefix(uint64_t size_bytes) {
+  ASSIGN_OR_RETURN(buffer_, AllocatePooledBuffer(size_bytes));
+  return ValueRange{0, buffer_.bytes};
 }
 
-Result<std::vector<ValueRange>> ValueDecompressor::ListStoredRanges() const {
+Result<std::vector<ValueRange>> ValueDecompressor::AllocateNeededBlocks(ByteSpan encoded_index) {
+  index_ = BlockIndex::Parse(encoded_index, stored_bytes_, value_bytes_);
   RETURN_IF_ERROR(index_.GetStatus());
+  uint64_t size_bytes = 0;
+  for (size_t block = 0; block < blocks_.size(); ++block) {
+    blocks_[block].buffer_offset = size_bytes;
+    if (!blocks_[block].outputs.empty()) size_bytes += index_->GetSize(block);
+  }
+  ASSIGN_OR_RETURN(buffer_, AllocatePooledBuffer(size_bytes));
   std::vector<ValueRange> ranges;
   for (size_t block = 0; block < blocks_.size(); ++block) {
     if (blocks_[block].outputs.empty()) continue;
     const uint64_t offset = index_->GetOffset(block);
+    const MutableByteSpan bytes = buffer_.bytes.subspan(blocks_[block].buffer_offset);
     while (block < blocks_.size() && !blocks_[block].outputs.empty()) ++block;
-    ranges.push_back({offset, stored_.bytes.subspan(offset, index_->GetOffset(block) - offset)});
+    ranges.push_back({offset, bytes.first(index_->GetOffset(block) - offset)});
   }
   return ranges;
 }
 
 void ValueDecompressor::AddStoredBytes(uint64_t offset, uint64_t size) {
-  const uint64_t index_bytes = GetIndexBuffer().size();
-  uncounted_ranges_.emplace_back(std::max(offset, index_bytes), offset + size);
-  if (offset < index_bytes) {
-    missing_index_bytes_ -= std::min(size, index_bytes - offset);
-    if (missing_index_bytes_ == 0) index_ = BlockIndex::Parse(stored_.bytes, value_bytes_);
+  uncounted_ranges_.emplace_back(std::max(offset, index_bytes_), offset + size);
+  if (offset < index_bytes_) {
+    missing_index_bytes_ -= std::min(size, index_bytes_ - offset);
+    if (missing_index_bytes_ == 0)
+      index_ = BlockIndex::Parse(buffer_.bytes, stored_bytes_, value_bytes_);
+    for (size_t block = 0; index_.IsOk() && block < blocks_.size(); ++block) {
+      blocks_[block].buffer_offset = index_->GetOffset(block);
+    }
   }
   if (!index_.IsOk()) return;
   for (const auto& [start, end] : uncounted_ranges_) CountBlockBytes(start, end);
@@ -90,6 +102,8 @@ void ValueDecompressor::StartReadyBlocks() {
 }
 
 void ValueDecompressor::DecompressBlock(size_t block_index) {
+  const BufferAccess access(guard_);
+  if (!access.IsAllowed()) return;
   const auto& outputs = blocks_[block_index].outputs;
   const size_t size =
       std::min(kCompressionBlockBytes, value_bytes_ - block_index * kCompressionBlockBytes);
@@ -97,7 +111,7 @@ void ValueDecompressor::DecompressBlock(size_t block_index) {
   std::vector<std::byte> buffer(block.size() == size ? 0 : size);
   if (!buffer.empty()) block = buffer;
   if (!BlockDecoder().DecodeBlock(
-          stored_.bytes.subspan(index_->GetOffset(block_index), index_->GetSize(block_index)),
+          buffer_.bytes.subspan(blocks_[block_index].buffer_offset, index_->GetSize(block_index)),
           block)) {
     corrupt_block_ = block_index;
     return;

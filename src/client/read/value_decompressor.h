@@ -15,18 +15,19 @@ namespace stripecache {
 // Destruction ends all access to the destinations.
 class ValueDecompressor {
  public:
-  // `stored` has the stored size. `ranges` are in the uncompressed value, and are truncated at its
-  // end.
-  ValueDecompressor(Environment& environment, Buffer stored, uint64_t value_bytes,
+  // `ranges` are in the uncompressed value, and are truncated at its end.
+  ValueDecompressor(const ClientContext& context, uint64_t stored_bytes, uint64_t value_bytes,
                     const std::vector<ValueRange>& ranges);
 
-  MutableByteSpan GetStoredBuffer() const { return stored_.bytes; }
-  MutableByteSpan GetIndexBuffer() const;
   // Returns whether the ranges need at least half of the blocks.
   bool NeedsMostBlocks() const { return 2 * remaining_block_count_ >= blocks_.size(); }
-  // Returns the parts of the stored buffer that the ranges need. Requires that the index has
-  // arrived.
-  Result<std::vector<ValueRange>> ListStoredRanges() const;
+
+  // Call one of these once. Each returns the stored bytes to read, and the memory for them.
+  Result<ValueRange> AllocateWholeValue() { return AllocatePrefix(stored_bytes_); }
+  Result<ValueRange> AllocateIndex() { return AllocatePrefix(index_bytes_); }
+  Result<std::vector<ValueRange>> AllocateNeededBlocks(ByteSpan encoded_index);
+  // Requires AllocateIndex.
+  ByteSpan GetEncodedIndex() const { return buffer_.bytes; }
 
   // Reports that these stored bytes have arrived. Call at most once for each byte.
   void AddStoredBytes(uint64_t offset, uint64_t size);
@@ -38,9 +39,11 @@ class ValueDecompressor {
   struct Block {
     // The parts of the ranges in this block, with offsets from its start.
     absl::InlinedVector<ValueRange, 1> outputs;
+    uint64_t buffer_offset = 0;  // Of the encoded block. Valid once the index is.
     uint64_t arrived_bytes = 0;
   };
 
+  Result<ValueRange> AllocatePrefix(uint64_t size_bytes);
   void CountBlockBytes(uint64_t offset, uint64_t end);
   void StartReadyBlocks();
   // Thread-safe.
@@ -48,11 +51,14 @@ class ValueDecompressor {
   void ReportCompletion();
 
   Environment& environment_;
-  const Buffer stored_;
+  BufferGuard* const guard_;
+  const uint64_t stored_bytes_;
   const uint64_t value_bytes_;
+  const uint64_t index_bytes_ = std::min(stored_bytes_, BlockIndex::GetEncodedSize(value_bytes_));
+  Buffer buffer_;
   std::vector<Block> blocks_;
   size_t remaining_block_count_ = 0;
-  uint64_t missing_index_bytes_ = GetIndexBuffer().size();
+  uint64_t missing_index_bytes_ = index_bytes_;
   std::vector<std::pair<uint64_t, uint64_t>> uncounted_ranges_;  // Those that preceded the index.
   Result<BlockIndex> index_ =
       Status(StatusCode::kCorrupt, "the compressed value has no block index");

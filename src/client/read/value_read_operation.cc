@@ -24,8 +24,9 @@ Result<MutableByteSpan> ValueReadOperation::AllocateStoredBuffer(const Record& r
   ASSIGN_OR_RETURN(const MutableByteSpan buffer, options_.allocate_buffer(record));
   if (!IsCompressed(record)) return buffer;
   RETURN_IF_ERROR(ValidateBufferSize(buffer, GetValueSize(record)));
-  RETURN_IF_ERROR(CreateDecompressor(record, {{0, buffer}}));
-  return decompressor_->GetStoredBuffer();
+  CreateDecompressor(record, {{0, buffer}});
+  ASSIGN_OR_RETURN(const ValueRange stored, decompressor_->AllocateWholeValue());
+  return stored.destination;
 }
 
 Result<std::vector<ValueRange>> ValueReadOperation::SelectStoredRanges(const Record& record) {
@@ -33,27 +34,22 @@ Result<std::vector<ValueRange>> ValueReadOperation::SelectStoredRanges(const Rec
   is_reading_index_ = false;
   ASSIGN_OR_RETURN(std::vector<ValueRange> ranges, options_.select_ranges(record));
   if (!IsCompressed(record)) return ranges;
-  RETURN_IF_ERROR(CreateDecompressor(record, ranges));
-  const MutableByteSpan index_buffer = decompressor_->GetIndexBuffer();
+  CreateDecompressor(record, ranges);
   const ByteSpan index = context_.state.block_indexes.FindIndex(record.stripe.id);
-  if (index.size() == index_buffer.size()) {
-    std::ranges::copy(index, index_buffer.begin());
-    decompressor_->AddStoredBytes(0, index.size());
-    return decompressor_->ListStoredRanges();
-  }
+  if (!index.empty()) return decompressor_->AllocateNeededBlocks(index);
   // After an overwrite between the two reads, one read takes everything, so that overwrites cannot
   // starve it.
   is_reading_index_ = !has_read_index_ && !decompressor_->NeedsMostBlocks() &&
                       record.stripe.size_bytes > kCompressionBlockBytes;
-  return std::vector<ValueRange>{
-      {0, is_reading_index_ ? index_buffer : decompressor_->GetStoredBuffer()}};
+  ASSIGN_OR_RETURN(const ValueRange stored, is_reading_index_
+                                                ? decompressor_->AllocateIndex()
+                                                : decompressor_->AllocateWholeValue());
+  return std::vector{stored};
 }
 
-Status ValueReadOperation::CreateDecompressor(const Record& record,
-                                              const std::vector<ValueRange>& ranges) {
-  ASSIGN_OR_RETURN(Buffer stored, context_.state.buffers.AllocateBuffer(record.stripe.size_bytes));
-  decompressor_.emplace(context_.environment, std::move(stored), GetValueSize(record), ranges);
-  return {};
+void ValueReadOperation::CreateDecompressor(const Record& record,
+                                            const std::vector<ValueRange>& ranges) {
+  decompressor_.emplace(context_, record.stripe.size_bytes, GetValueSize(record), ranges);
 }
 
 void ValueReadOperation::HandleOutcome(Result<ReadOutcome> outcome) {
@@ -64,7 +60,7 @@ void ValueReadOperation::HandleOutcome(Result<ReadOutcome> outcome) {
   if (is_reading_index_) {
     context_.environment.CountEvent("get.block_index_read");
     context_.state.block_indexes.AddIndex(outcome->record.stripe.id,
-                                          decompressor_->GetIndexBuffer());
+                                          decompressor_->GetEncodedIndex());
     has_read_index_ = true;
     return StartSteps();
   }

@@ -25,7 +25,7 @@ class ValueReadOperation final : public CompositeOperation<Result<ReadOutcome>> 
   void StartSteps() override;
   Result<MutableByteSpan> AllocateStoredBuffer(const Record& record);
   Result<std::vector<ValueRange>> SelectStoredRanges(const Record& record);
-  Status CreateDecompressor(const Record& record, const std::vector<ValueRange>& ranges);
+  void CreateDecompressor(const Record& record, const std::vector<ValueRange>& ranges);
   void HandleOutcome(Result<ReadOutcome> outcome);
   void FinishRead(Result<ReadOutcome> outcome);
 

@@ -75,8 +75,9 @@ TEST_F(CompressedReadTest, ReportsAnInvalidIndexOrBlock) {
   for (const uint8_t block_size : {3, 4}) {
     auto stored = std::to_array<uint8_t>({block_size, 0, 0, 0, 1, 2, 3, 4});
     std::vector<std::byte> value(5000);
-    ValueDecompressor decompressor(client_.process, {std::as_writable_bytes(std::span(stored))},
-                                   value.size(), {{0, value}});
+    ValueDecompressor decompressor(client_.GetContext(), stored.size(), value.size(), {{0, value}});
+    std::ranges::copy(std::as_bytes(std::span(stored)),
+                      decompressor.AllocateWholeValue()->destination.begin());
     decompressor.AddStoredBytes(0, stored.size());
     Status status;
     decompressor.FinishValue([&](const Status& result) { status = result; });

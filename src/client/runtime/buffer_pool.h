@@ -1,10 +1,8 @@
-// Allocates the buffers of values and parity chunks.
+// Allocates the buffers of values and parity chunks. All functions are thread-safe.
 #pragma once
 
 #include <cstddef>
 #include <memory>
-#include <mutex>
-#include <vector>
 
 #include "common/bytes.h"
 #include "common/status.h"
@@ -18,22 +16,12 @@ struct Buffer {
   size_t capacity_bytes = 0;  // The memory that `owner` holds.
 };
 
-// Thread-safe. Large buffers use huge pages and are reused, because the first write to new memory
-// costs as much as the transfer. A Buffer may outlive the pool.
-class BufferPool {
- public:
-  BufferPool();
-
-  Result<Buffer> AllocateBuffer(size_t size_bytes);
-  // Returns the capacity of a new buffer. That of a reused one is up to twice as large.
-  static size_t ComputeCapacity(size_t size_bytes);
-  // Frees the least recently used buffers until at most `max_free_bytes` are kept for reuse.
-  void TrimFreeBuffers(size_t max_free_bytes);
-
- private:
-  class FreeList;
-
-  std::shared_ptr<FreeList> free_list_;
-};
+// Large buffers use huge pages and are reused throughout the process, because the first write to
+// new memory costs as much as the transfer.
+Result<Buffer> AllocatePooledBuffer(size_t size_bytes);
+// Returns the capacity of a new buffer. That of a reused one is up to twice as large.
+size_t ComputeBufferCapacity(size_t size_bytes);
+// Frees the least recently used buffers until at most `max_free_bytes` are kept for reuse.
+void TrimBufferPool(size_t max_free_bytes);
 
 }  // namespace stripecache

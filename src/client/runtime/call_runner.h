@@ -92,7 +92,7 @@ struct CallRunner::OperationCall : std::enable_shared_from_this<OperationCall<Op
   }
 
   void Finish(Outcome outcome) {
-    if (operation->IsClusterReplaced() && !is_cancelled &&
+    if (operation->IsClusterReplaced() && !buffer_guard.IsRevoked() &&
         outcome.GetCode() != StatusCode::kOutcomeUnknown) {
       return Start();
     }
@@ -103,16 +103,15 @@ struct CallRunner::OperationCall : std::enable_shared_from_this<OperationCall<Op
   }
 
   void Cancel() {
-    is_cancelled = true;
     if (operation) operation->Abort({StatusCode::kInterrupted, "the call was interrupted"});
   }
 
+  BufferGuard buffer_guard;
   std::shared_ptr<ClientRuntime> runtime;
   std::shared_ptr<void> retention;
   std::function<std::unique_ptr<OperationType>()> create_operation;
   Callback<Outcome> on_done;
   std::unique_ptr<OperationType> operation;
-  bool is_cancelled = false;
 };
 
 template <typename OperationType, typename... Arguments>
@@ -135,14 +134,17 @@ Call CallRunner::StartOperation(Status validation,
   call->retention = runtime.RetainLoop();
   call->on_done = std::move(on_done);
   call->create_operation = [&runtime, state = (*process)->state, timeout = options_.timeout,
-                            ... arguments = std::move(arguments)] {
-    return std::make_unique<OperationType>(ClientContext{runtime.GetLoop(), *state, timeout},
+                            guard = &call->buffer_guard, ... arguments = std::move(arguments)] {
+    return std::make_unique<OperationType>(ClientContext{runtime.GetLoop(), *state, timeout, guard},
                                            arguments...);
   };
   runtime.GetLoop().Post([call] { call->Start(); });
   return Call([weak_call = std::weak_ptr(call), fork_count = (*process)->fork_count] {
     if (fork_count != EventLoop::GetForkCount()) return;
-    if (const auto target = weak_call.lock()) target->runtime->Post([target] { target->Cancel(); });
+    const auto target = weak_call.lock();
+    if (target == nullptr) return;
+    target->buffer_guard.RevokeAccess();
+    target->runtime->Post([target] { target->Cancel(); });
   });
 }
 

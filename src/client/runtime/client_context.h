@@ -39,7 +39,6 @@ struct ClientState {
   TransferScheduler scheduler{seeds, tuning};
   SharedTransferTable shared_transfers;
   UploadScheduler uploads{tuning.detect_loopback && std::ranges::all_of(seeds, IsLoopbackAddress)};
-  BufferPool buffers;
   BlockIndexCache block_indexes;
   // Bounds the requests that wait in connections, where their time counts toward the timeout.
   AdmissionQueue read_admission{1024};
@@ -48,11 +47,18 @@ struct ClientState {
   OutageMonitor outages;
 };
 
-// Both referents must outlive the operations that use the context.
+// The referents must outlive the operations that use the context.
 struct ClientContext {
   Environment& environment;
   ClientState& state;
   Duration timeout = state.timeout;
+  BufferGuard* buffer_guard = nullptr;  // Of the caller's buffers.
+
+  // Fails with kInterrupted once the call is cancelled, even before its operation is aborted.
+  Status CheckCancellation() const {
+    if (buffer_guard == nullptr || !buffer_guard->IsRevoked()) return {};
+    return {StatusCode::kInterrupted, "the call was interrupted"};
+  }
 };
 
 }  // namespace stripecache

@@ -61,6 +61,7 @@ void MapRefresher::CheckForRecovery(const ClientContext& context) {
   if (now - recovery_check_time_ < kRecoveryCheckInterval) return;
   recovery_check_time_ = now;
   for (const Address& controller : context.state.view.GetControllers()) {
+    unanswered_check_times_.try_emplace(controller, now);
     FetchMapFrom(context, controller);
   }
 }
@@ -68,6 +69,9 @@ void MapRefresher::CheckForRecovery(const ClientContext& context) {
 bool MapRefresher::MayHaveChangedSince(TimePoint time) const {
   const TimePoint recent_time = time - 2 * kMaxInterval;
   return last_change_time_ >= recent_time ||
+         std::ranges::any_of(
+             unanswered_check_times_,
+             [&](const auto& check) { return check.second >= time - kMaxInterval; }) ||
          (last_map_request_time_ >= recent_time &&
           last_map_request_time_ < time - kRecoveryCheckInterval);
 }
@@ -117,6 +121,7 @@ void MapRefresher::FetchMapFrom(const ClientContext& context, const Address& sou
                  start_time = environment.GetTime()](Response<GetMapRequest> response) {
                   last_event_time_ = context.environment.GetTime();
                   if (response.status.IsOk()) {
+                    unanswered_check_times_.erase(source);
                     fetch_duration_ = last_event_time_ - start_time;
                     last_map_request_time_ = std::max(last_map_request_time_, start_time);
                   }

@@ -35,7 +35,8 @@ class MapRefresher {
   void PollFeatureLevel(const ClientContext& context);
   // Asks the controllers at once, because an outage can end with entirely new members.
   void CheckForRecovery(const ClientContext& context);
-  // Returns true if maps changed around `time`, or came shortly before it but not yet after it.
+  // Returns true if maps changed around `time`, or came shortly before it but not yet after it,
+  // or if a controller that was not silent before then has yet to answer.
   bool MayHaveChangedSince(TimePoint time) const;
 
   const std::string& GetLastFailure() const { return last_failure_; }
@@ -71,6 +72,8 @@ class MapRefresher {
   TimePoint last_map_request_time_;  // Of the latest fetch that succeeded.
   TimePoint last_change_time_;
   TimePoint recovery_check_time_;
+  // When each controller got the first of the recovery checks that it has not answered.
+  std::map<Address, TimePoint> unanswered_check_times_;
   Duration fetch_duration_{0};
   std::string last_failure_;
   Status authentication_failure_;

@@ -38,7 +38,10 @@ class Backoff {
 class OperationBase {
  public:
   explicit OperationBase(ClientContext context)
-      : environment_(context.environment), state_(context.state), timeout_(context.timeout) {}
+      : environment_(context.environment),
+        state_(context.state),
+        timeout_(context.timeout),
+        buffer_guard_(context.buffer_guard) {}
   OperationBase(const OperationBase&) = delete;
   OperationBase& operator=(const OperationBase&) = delete;
   virtual ~OperationBase() = default;
@@ -49,7 +52,7 @@ class OperationBase {
   // Ends the operation with the error `cause`, unless it is done.
   virtual void Abort(const Status& cause) = 0;
 
-  ClientContext GetContext() const { return {environment_, state_, timeout_}; }
+  ClientContext GetContext() const { return {environment_, state_, timeout_, buffer_guard_}; }
   Duration GetTimeout() const { return timeout_; }
   GroupHeader MakeHeader(const GroupConfiguration& configuration, const Member& receiver) {
     last_group_ = configuration.group;
@@ -76,6 +79,7 @@ class OperationBase {
   Environment& environment_;
   ClientState& state_;
   const Duration timeout_;
+  BufferGuard* const buffer_guard_;
   ClusterParameters parameters_;  // Valid from StartRequests on.
 
  private:

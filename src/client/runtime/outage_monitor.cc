@@ -44,6 +44,8 @@ void OutageMonitor::ReportStall(const ClientContext& context, GroupIndex group,
                                 TimePoint start_time) {
   if (probes_.empty()) {
     first_group_ = group;
+    // Later calls then know which controllers are silent too.
+    context.state.map_refresher.CheckForRecovery(context);
     const auto parameters = context.state.view.GetParameters();
     for (int count = 0; parameters && count < kRandomGroupCount; ++count) {
       StartProbe(context, context.environment.GetRandom() % parameters->group_count, start_time);

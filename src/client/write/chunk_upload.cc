@@ -4,13 +4,14 @@ namespace stripecache {
 
 ChunkUpload::ChunkUpload(const ClientContext& context, UploadScheduler::Entry& entry,
                          const Address& address, UploadRequest request, const EncodedChunk& chunk,
-                         std::function<void(ResponseBase&)> on_done)
+                         BufferGuard* guard, std::function<void(ResponseBase&)> on_done)
     : environment_(context.environment),
       scheduler_(context.state.uploads),
       entry_(entry),
       address_(address),
       request_(std::move(request)),
       chunk_(chunk),
+      guard_(guard),
       on_done_(std::move(on_done)) {
   entry_.RequestGrants();
 }
@@ -23,14 +24,20 @@ void ChunkUpload::SendPart(const GroupHeader& header, uint64_t size_bytes,
   request_.header = header;
   request_.block_checksums.assign(checksums.begin(), checksums.end());
   const auto part = parts_.emplace(parts_.end(), entry_, size_bytes, *last_request_time_);
-  part->call = StartCall(environment_, address_, request_,
-                         [this, part, progress_count](Response<UploadRequest> response) {
-                           if (response.status.IsOk()) *progress_count += part->size_bytes;
-                           HandleResponse(part, response);
-                         },
-                         {.segments = SliceSegments(chunk_.bytes, request_.offset, size_bytes),
-                          .zero_copy_reference_count = std::make_shared<std::atomic<uint32_t>>(0),
-                          .sent_byte_count = progress_count});
+  part->offset = request_.offset;
+  Payload payload{.segments = SliceSegments(chunk_.bytes, request_.offset, size_bytes),
+                  .sent_byte_count = progress_count,
+                  .guard = guard_};
+  // The guard cannot stop the kernel from reading pages that it has by reference.
+  if (guard_ == nullptr)
+    payload.zero_copy_reference_count = std::make_shared<std::atomic<uint32_t>>(0);
+  part->call = StartCall(
+      environment_, address_, request_,
+      [this, part, progress_count](Response<UploadRequest> response) {
+        if (response.status.IsOk()) *progress_count += part->size_bytes;
+        HandleResponse(part, response);
+      },
+      std::move(payload));
   request_.offset += size_bytes;
 }
 
@@ -43,6 +50,7 @@ void ChunkUpload::HandleResponse(std::list<Part>::iterator part,
     acknowledged_bytes_ += part->size_bytes;
     part_delay_ = now - part->request_time;
   }
+  has_source_changed_ = response.status.GetCode() == StatusCode::kCorrupt && HasPartChanged(*part);
   parts_.erase(part);
   entry_.RequestGrants();
   if (response.status.IsOk() && response.reply.is_incomplete) {
@@ -51,6 +59,16 @@ void ChunkUpload::HandleResponse(std::list<Part>::iterator part,
                        "the member has discarded earlier parts of the chunk"};
   }
   std::exchange(on_done_, nullptr)(response);
+}
+
+bool ChunkUpload::HasPartChanged(const Part& part) const {
+  const BufferAccess access(guard_);
+  for (uint64_t block = part.offset / kBlockBytes;
+       access.IsAllowed() && block < GetBlockCount(part.offset + part.size_bytes); ++block) {
+    if (ComputeBlockChecksum(request_.chunk, chunk_.bytes, block) != chunk_.block_checksums[block])
+      return true;
+  }
+  return false;
 }
 
 void ChunkUpload::ReleaseOverdueParts(Duration margin) {

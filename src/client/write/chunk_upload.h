@@ -16,9 +16,10 @@ namespace stripecache {
 class ChunkUpload {
  public:
   // `request` lacks only the header and the fields of a part. `on_done` runs as a callback when the
-  // member has stored the chunk or a part has failed, and must destroy the upload.
+  // member has stored the chunk or a part has failed, and must destroy the upload. `guard` is null
+  // unless the chunk is in the caller's memory.
   ChunkUpload(const ClientContext& context, UploadScheduler::Entry& entry, const Address& address,
-              UploadRequest request, const EncodedChunk& chunk,
+              UploadRequest request, const EncodedChunk& chunk, BufferGuard* guard,
               std::function<void(ResponseBase&)> on_done);
 
   // Sends the next `size_bytes`. A part of 0 bytes keeps the upload open on the member.
@@ -37,12 +38,15 @@ class ChunkUpload {
   std::optional<TimePoint> GetWaitStartTime() const;
   // Returns how long the latest acknowledged part took.
   std::optional<Duration> GetPartDelay() const { return part_delay_; }
+  // Returns whether a part has failed because the chunk no longer matches its checksums.
+  bool HasSourceChanged() const { return has_source_changed_; }
 
  private:
   struct Part {
     Part(UploadScheduler::Entry& entry, uint64_t size_bytes, TimePoint request_time)
         : size_bytes(size_bytes), request_time(request_time), grant(entry, size_bytes) {}
 
+    uint64_t offset = 0;
     uint64_t size_bytes;
     TimePoint request_time;
     UploadScheduler::Grant grant;
@@ -50,6 +54,7 @@ class ChunkUpload {
   };
 
   void HandleResponse(std::list<Part>::iterator part, Response<UploadRequest>& response);
+  bool HasPartChanged(const Part& part) const;
 
   Environment& environment_;
   UploadScheduler& scheduler_;
@@ -57,9 +62,11 @@ class ChunkUpload {
   const Address address_;
   UploadRequest request_;
   const EncodedChunk& chunk_;
+  BufferGuard* const guard_;
   std::function<void(ResponseBase&)> on_done_;
   std::list<Part> parts_;
   uint64_t acknowledged_bytes_ = 0;
+  bool has_source_changed_ = false;
   std::optional<TimePoint> last_request_time_;
   std::optional<Duration> part_delay_;
 };

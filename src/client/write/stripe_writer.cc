@@ -108,7 +108,9 @@ void StripeWriter::StartUpload(size_t target_index, int chunk_index) {
                     .chunk = {upload_.stripe.id, static_cast<uint8_t>(chunk_index)},
                     .chunk_bytes = chunk_bytes_,
                     .attempt = ++upload_count_},
-      encoder_.GetChunks()[chunk_index], [this, target_index](ResponseBase& response) {
+      encoder_.GetChunks()[chunk_index],
+      chunk_index < upload_.stripe.data_chunk_count ? upload_.value_guard : nullptr,
+      [this, target_index](ResponseBase& response) {
         HandleResponse(targets_[target_index], response);
       });
 }
@@ -117,7 +119,9 @@ void StripeWriter::EncodeNextRows() {
   const uint64_t first_row = encoded_bytes_ / kBlockBytes;
   const uint64_t end = std::min(chunk_bytes_, 2 * encoded_bytes_ + kFirstBatchBytes);
   const auto encode_row = [this, first_row](size_t index) {
-    encoder_.EncodeRow(first_row + index);
+    // A row that is skipped has no valid checksums, so no member accepts it.
+    if (const BufferAccess access(upload_.value_guard); access.IsAllowed())
+      encoder_.EncodeRow(first_row + index);
   };
   const auto publish_rows = [this, end] {
     encoded_bytes_ = end;
@@ -198,6 +202,10 @@ void StripeWriter::HandleResponse(Target& target, ResponseBase& response) {
   owner_.RecordFailure(target.member.address, response);
   const StatusCode code = response.status.GetCode();
   if (code == StatusCode::kFenced) return Finish(response.status);
+  if (upload->HasSourceChanged()) {
+    environment_.CountEvent("set.source_changed");
+    return Finish({StatusCode::kConflict, "the bytes of the value changed during the set"});
+  }
   if (GetDefaultVote(response) == Vote::kReject) {
     rejection_ = response.status;
     target.state = Target::State::kRejected;

@@ -28,12 +28,13 @@ class StripeWriter {
     Buffer parity_buffer;
     // When the reservation was sent. A member that has sent nothing since then is late.
     TimePoint reserve_time;
+    BufferGuard* value_guard = nullptr;  // Null unless `value` is the caller's memory.
   };
 
   // `on_done` runs once, never inside the constructor, and may destroy the writer. Its status is
   // OK when every chunk is acknowledged, kFenced if the version is too old, kUnavailable if too few
-  // members are reachable for this k, kOverloaded if members stay out of memory, or a member's
-  // permanent error.
+  // members are reachable for this k, kOverloaded if members stay out of memory, kConflict if the
+  // value changes, or a member's permanent error.
   StripeWriter(OperationBase& owner, UploadScheduler::Entry& entry, Upload upload,
                std::function<void(Status)> on_done);
   ~StripeWriter() { entry_.SetSender(nullptr); }

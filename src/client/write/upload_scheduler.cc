@@ -47,6 +47,12 @@ void UploadScheduler::Entry::AwaitTurn(bool is_preparation, std::function<void()
   RequestGrants();
 }
 
+void UploadScheduler::Entry::SetSender(std::function<bool(uint64_t)> send_part) {
+  send_part_ = std::move(send_part);
+  std::erase(scheduler_.sending_entries_, this);
+  if (send_part_) scheduler_.sending_entries_.push_back(this);
+}
+
 void UploadScheduler::Entry::RecordProgress() {
   ++progress_count_;
   ++scheduler_.progress_count_;
@@ -111,9 +117,16 @@ void UploadScheduler::ScheduleRun(Environment& environment) {
   });
 }
 
-void UploadScheduler::RunEntries(TimePoint now) {
+void UploadScheduler::SendParts(Entry& entry, TimePoint now) {
   const uint64_t part_bytes = std::clamp(
       window_bytes_ / kPartsPerWindow / kBlockBytes * kBlockBytes, kBlockBytes, kMaxPartBytes);
+  while (entry.send_part_ && (IsWindowFull() || entry.send_part_(part_bytes))) {
+    entry.active_time_ = now;
+    if (IsWindowFull()) break;
+  }
+}
+
+void UploadScheduler::RunEntries(TimePoint now) {
   uint64_t earlier_bytes = 0;
   uint64_t largest_earlier_bytes = 0;
   size_t count = 0;
@@ -124,15 +137,14 @@ void UploadScheduler::RunEntries(TimePoint now) {
       entry->active_time_ = now;
       std::exchange(entry->step_, nullptr)();
     }
-    while (entry->send_part_ && (IsWindowFull() || entry->send_part_(part_bytes))) {
-      entry->active_time_ = now;
-      if (IsWindowFull()) break;
-    }
+    SendParts(*entry, now);
     if (entry->step_ || now - entry->active_time_ < kInactivityTimeout + 2 * latest_delay_) {
       earlier_bytes += entry->unsent_bytes_ + kMessageBytesPerWrite;
       largest_earlier_bytes = std::max(largest_earlier_bytes, entry->unsent_bytes_);
     }
   }
+  // Any number of smaller writes may have passed one that has started.
+  for (Entry* entry : sending_entries_) SendParts(*entry, now);
 }
 
 }  // namespace stripecache

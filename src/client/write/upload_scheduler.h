@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <functional>
 #include <map>
+#include <vector>
 
 #include "net/environment.h"
 
@@ -28,7 +29,7 @@ class UploadScheduler {
     void AwaitTurn(bool is_preparation, std::function<void()> step);
     // `send_part(max_bytes)` runs while the window has room, until it returns false. It may be
     // null.
-    void SetSender(std::function<bool(uint64_t)> send_part) { send_part_ = std::move(send_part); }
+    void SetSender(std::function<bool(uint64_t)> send_part);
     void SetUnsentBytes(uint64_t size_bytes) { unsent_bytes_ = size_bytes; }
     // Call when the sender may have more to send.
     void RequestGrants() { scheduler_.ScheduleRun(environment_); }
@@ -86,6 +87,7 @@ class UploadScheduler {
  private:
   void ScheduleRun(Environment& environment);
   void RunEntries(TimePoint now);
+  void SendParts(Entry& entry, TimePoint now);
   bool IsWindowFull() const { return outstanding_bytes_ >= window_bytes_; }
 
   const uint64_t min_window_bytes_;
@@ -99,6 +101,7 @@ class UploadScheduler {
   TimePoint latest_delivered_request_time_;
   TimePoint window_full_time_;
   std::multimap<uint64_t, Entry*> entries_;
+  std::vector<Entry*> sending_entries_;
   bool is_run_scheduled_ = false;
   Handle timer_;
 };

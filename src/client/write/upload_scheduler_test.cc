@@ -46,6 +46,29 @@ TEST_F(UploadSchedulerTest, SmallSetPassesALargeOne) {
   ExpectSaved(large);
 }
 
+TEST_F(UploadSchedulerTest, StartedSetSurvivesALongBatchOfSmallerOnes) {
+  const std::string small_value = MakeValue(100);
+  WriteOperation& large = StartSet("large", value_);
+  network_.RunFor(100ms);
+  network_.SetMessageFilter([](const SentMessage& message) {
+    return MessageFault{.extra_delay = message.IsRequest<ReserveRequest>() ? 500ms : 0ms};
+  });
+  for (int index = 0; index < 3000; ++index) StartSet(fmt::format("small/{}", index), small_value);
+  ExpectSaved(large);
+}
+
+TEST_F(UploadSchedulerTest, RefusesAValueThatChangesAfterItsEncoding) {
+  const std::string old_value = StoreValue(kSmallSize);
+  std::string value = value_;
+  WriteOperation& write = StartSet(kKey, value);
+  network_.RunFor(500ms);
+  value.back() ^= 1;
+  ASSERT_TRUE(network_.RunUntil([&] { return write.IsDone(); }));
+  EXPECT_EQ(write.TakeOutcome().GetStatus().GetMessage(),
+            "the write was refused: the bytes of the value changed during the set");
+  EXPECT_EQ(ReadValue(client_, old_value), "hit");
+}
+
 TEST_F(UploadSchedulerTest, SparesReplaceHoldersThatFailBetweenParts) {
   WriteOperation& write = StartSet(kKey, value_);
   network_.RunFor(1s);

@@ -20,13 +20,16 @@ Compression ChooseCodec(const Segments& value, Compression compression) {
   return core_count >= kMinZstdCoreCount ? Compression::kZstd : Compression::kLz4;
 }
 
-ValueCompressor::ValueCompressor(Environment& environment, const Segments& value, Compression codec,
-                                 Buffer output,
+ValueCompressor::ValueCompressor(const ClientContext& context, const Segments& value,
+                                 Compression codec, Buffer output,
                                  std::function<void(std::optional<Segments>)> on_done)
     : output_(std::move(output)),
       encoder_(value, codec, output_.bytes),
-      tasks_(environment.StartTasks(
-          encoder_.GetTaskCount(), [this](size_t index) { encoder_.RunTask(index); },
+      tasks_(context.environment.StartTasks(
+          encoder_.GetTaskCount(),
+          [this, guard = context.buffer_guard](size_t index) {
+            if (const BufferAccess access(guard); access.IsAllowed()) encoder_.RunTask(index);
+          },
           [this, on_done = std::move(on_done)] { on_done(encoder_.FinishValue()); })) {}
 
 }  // namespace stripecache

@@ -4,9 +4,8 @@
 #include <functional>
 #include <optional>
 
-#include "client/runtime/buffer_pool.h"
+#include "client/runtime/client_context.h"
 #include "compression/compressed_value.h"
-#include "net/environment.h"
 
 namespace stripecache {
 
@@ -17,9 +16,10 @@ Compression ChooseCodec(const Segments& value, Compression compression);
 class ValueCompressor {
  public:
   // `output` has ValueEncoder::GetMaxStoredSize bytes. `on_done` runs as a callback, and receives
-  // the stored bytes, or nothing if the value did not shrink enough.
-  ValueCompressor(Environment& environment, const Segments& value, Compression codec, Buffer output,
-                  std::function<void(std::optional<Segments>)> on_done);
+  // the stored bytes, or nothing if the value did not shrink enough. They are incomplete if the
+  // call has been cancelled.
+  ValueCompressor(const ClientContext& context, const Segments& value, Compression codec,
+                  Buffer output, std::function<void(std::optional<Segments>)> on_done);
 
  private:
   const Buffer output_;

@@ -61,10 +61,9 @@ void WriteOperation::Abort(const Status& cause) {
 
 void WriteOperation::CompressValue() {
   const uint64_t value_bytes = GetTotalSize(*write_.value);
-  Result<Buffer> output =
-      state_.buffers.AllocateBuffer(ValueEncoder::GetMaxStoredSize(value_bytes));
+  Result<Buffer> output = AllocatePooledBuffer(ValueEncoder::GetMaxStoredSize(value_bytes));
   if (!output.IsOk()) return Abort(output.GetStatus());
-  compressor_.emplace(environment_, *write_.value, write_.codec, *std::move(output),
+  compressor_.emplace(GetContext(), *write_.value, write_.codec, *std::move(output),
                       [this, value_bytes](std::optional<Segments> stored) {
                         if (IsDone()) return;
                         if (stored) {
@@ -139,6 +138,19 @@ void WriteOperation::HandleReservation(const std::vector<ReserveReply>& replies,
   }
   RecordProgress();
   entry_->RecordProgress();
+  CheckCaller();
+}
+
+// A caller that gave up before the reservation may since have made a write with a lower version.
+void WriteOperation::CheckCaller() {
+  if (IsDone()) return;
+  Status status = GetContext().CheckCancellation();
+  if (status.IsOk() && write_.check_caller) status = write_.check_caller();
+  if (status.GetCode() == StatusCode::kNotReady) {
+    retry_timer_ = environment_.StartTimer(backoff_.GetNextDelay(), [this] { CheckCaller(); });
+    return;
+  }
+  if (!status.IsOk()) return Abort(status);
   if (write_.value) return UploadStripe();
   record_.kind = RecordKind::kDeleted;
   CommitRecord();
@@ -165,12 +177,12 @@ void WriteOperation::UploadStripe() {
   stripe = {StripeId{environment_.GetRandom()}, GetTotalSize(*write_.value),
             static_cast<uint8_t>(ChooseDataChunkCount(*state_.view.GetConfiguration(group_))),
             parameters_.parity_chunk_count};
-  Result<Buffer> buffer =
-      state_.buffers.AllocateBuffer(stripe.GetChunkSize() * stripe.parity_chunk_count);
+  Result<Buffer> buffer = AllocatePooledBuffer(stripe.GetChunkSize() * stripe.parity_chunk_count);
   if (!buffer.IsOk()) return Abort(buffer.GetStatus());
   writer_.emplace(*this, *entry_,
                   StripeWriter::Upload{group_, write_.key, record_.version, stripe, *write_.value,
-                                       *std::move(buffer), reserve_time_},
+                                       *std::move(buffer), reserve_time_,
+                                       uncompressed_bytes_ > 0 ? nullptr : buffer_guard_},
                   [this](const Status& status) { HandleUpload(status); });
 }
 

@@ -20,6 +20,9 @@ struct Write {
   // If not zero, the write is refused unless a quorum reports this lease as valid.
   uint64_t lease_id = 0;
   Compression codec = Compression::kNone;  // The result of ChooseCodec for `options`.
+  // Runs as a callback after each reservation. A write that starts afterwards gets a higher
+  // version. kNotReady makes it run again shortly, and any other error refuses the write.
+  std::function<Status()> check_caller;
 };
 
 // Fails with kInvalidArgument if the key, the value or an option is out of range.
@@ -46,6 +49,7 @@ class WriteOperation final : public Operation<Result<Version>> {
   void ProposeVersion();
   void ReserveVersion(bool is_second_round);
   void HandleReservation(const std::vector<ReserveReply>& replies, bool is_second_round);
+  void CheckCaller();
   int ChooseDataChunkCount(const GroupConfiguration& configuration) const;
   void UploadStripe();
   void HandleUpload(const Status& status);

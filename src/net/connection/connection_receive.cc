@@ -99,7 +99,8 @@ bool Connection::ReadDataFrame() {
   const FrameHeader frame = parser_.GetRemainingData();
   is_acknowledgement_due_ |= (frame.flags & kZeroCopyFlag) != 0;
   IncomingPayload* payload = FindIncomingPayload(frame.id);
-  if (payload == nullptr) {
+  const BufferAccess access(payload != nullptr ? payload->receiver.guard : nullptr);
+  if (payload == nullptr || !access.IsAllowed()) {
     const size_t size = CheckReadResult(stream_->DiscardBytes(frame.body_size));
     parser_.SkipDataBytes(size);
     return size == frame.body_size;
@@ -254,7 +255,8 @@ Status Connection::HandleDataFrame(const Frame& frame) {
                      "malformed frame: {} data bytes exceed the remaining payload size {}",
                      frame.header.body_size, payload->remaining_bytes);
   }
-  for (std::string_view bytes = frame.body; !bytes.empty();) {
+  const BufferAccess access(payload->receiver.guard);
+  for (std::string_view bytes = frame.body; access.IsAllowed() && !bytes.empty();) {
     const MutableByteSpan buffer = payload->receiver.sink->GetBuffer();
     if (buffer.empty()) return {StatusCode::kCorrupt, "the payload is larger than its buffer"};
     const size_t size = std::min(buffer.size(), bytes.size());

@@ -129,6 +129,32 @@ TEST_F(ConnectionTest, CancelledUploadReleasesItsPayloadAtOnce) {
   EXPECT_EQ(GetCounter(*client, "net.connection_opened"), 1);
 }
 
+TEST_F(ConnectionTest, RevokedPayloadIsNotRead) {
+  std::string source(kLargeBytes, 'x');
+  BufferGuard guard;
+  const auto call = StartCall("", {.segments = {AsBytes(source)}, .guard = &guard});
+  PollUntil([&] { return request_count > 0; });
+  guard.RevokeAccess();
+  std::ranges::fill(source, 'y');
+  ASSERT_THAT(WaitForCall(*call), IsOk());
+  EXPECT_EQ(call->sink->GetBytes().find('y'), std::string::npos);
+}
+
+TEST_F(ConnectionTest, RevokedSinkIsNotWritten) {
+  Payload payload = MakePayload(std::string(kLargeBytes, 'x'));
+  const std::weak_ptr<const void> owner = payload.owner;
+  ServePayload(std::move(payload));
+  BufferGuard guard;
+  guard.RevokeAccess();
+  const auto sink = std::make_shared<StringSink>(kLargeBytes);
+  const Handle handle = client->StartCall(address, {1, "payload"}, [&](const auto&) {
+    return PayloadReceiver{.sink = sink, .guard = &guard};
+  });
+  PollUntil([&] { return owner.expired(); });
+  EXPECT_THAT(CallServer(), IsOk());
+  EXPECT_EQ(sink->GetBytes().size(), 0);
+}
+
 TEST_F(ConnectionTest, RejectedUploadStopsTheClientAndStillGetsItsReply) {
   ServePayload(MakePayload(std::string(2 * kMiB, 'r')));
   Payload payload = MakePayload(std::string(kLargeBytes, 'x'));

@@ -1,6 +1,7 @@
 #include "net/connection/send_queue.h"
 
 #include <algorithm>
+#include <array>
 #include <climits>
 
 #include "net/connection/frame.h"
@@ -64,7 +65,8 @@ bool SendQueue::CancelPayload(uint64_t call_id, bool must_release) {
   if (remaining_data_bytes_ > 0 && payload + 1 == payloads_.end()) {
     payload->end_offset = payload->offset + remaining_data_bytes_;
     if (!must_release) return true;
-    for (const ByteSpan segment : GetFrameSegments()) batch_.append(AsText(segment));
+    const BufferAccess access(payload->payload.guard);
+    for (const ByteSpan segment : GetFrameSegments(access)) batch_.append(AsText(segment));
     remaining_data_bytes_ = 0;
   }
   const Payload released = std::move(payload->payload);  // Its owner may enqueue a message.
@@ -154,8 +156,10 @@ Status SendQueue::HandleAcknowledgement(uint64_t consumed_bytes) {
   return {};
 }
 
-Segments SendQueue::GetFrameSegments() const {
+Segments SendQueue::GetFrameSegments(const BufferAccess& access) const {
+  static constinit std::array<std::byte, kDataFrameBytes> zeros{};
   if (remaining_data_bytes_ == 0) return {};
+  if (!access.IsAllowed()) return {ByteSpan(zeros).first(remaining_data_bytes_)};
   const OutgoingPayload& current = payloads_.back();
   return SliceSegments(current.payload.segments, current.offset, remaining_data_bytes_);
 }
@@ -166,8 +170,10 @@ Result<bool> SendQueue::SendBatch(ByteStream& stream, uint64_t max_bytes) {
   const bool is_batch_only = is_zero_copy && !batch_.empty();
   IoVectors vectors;
   AppendIoVector(vectors, AsBytes(batch_).subspan(batch_offset_));
-  if (!is_batch_only) {
-    for (const ByteSpan segment : GetFrameSegments()) AppendIoVector(vectors, segment);
+  std::optional<BufferAccess> access;
+  if (!is_batch_only && remaining_data_bytes_ > 0) {
+    access.emplace(payloads_.back().payload.guard);
+    for (const ByteSpan segment : GetFrameSegments(*access)) AppendIoVector(vectors, segment);
   }
   // TCP holds back a short segment for 200 ms if the promised bytes never come. The next payload
   // can be cancelled between two calls of WriteToStream, so it counts only within this one.
@@ -176,6 +182,7 @@ Result<bool> SendQueue::SendBatch(ByteStream& stream, uint64_t max_bytes) {
                                           requested_size < max_bytes);
   ASSIGN_OR_RETURN(const size_t size,
                    stream.WriteBytes(vectors, {has_more, is_zero_copy && !is_batch_only}));
+  access.reset();
   ConsumeSentBytes(size);
   return size == requested_size;
 }

@@ -62,7 +62,7 @@ class SendQueue {
   // Covers the data frame that StartBatch is about to add. Returns false if it must be copied.
   bool AddZeroCopyReference();
   // Returns the unsent bytes of the current data frame.
-  Segments GetFrameSegments() const;
+  Segments GetFrameSegments(const BufferAccess& access) const;
   // Returns false if the socket took only a part.
   Result<bool> SendBatch(ByteStream& stream, uint64_t max_bytes);
   void ConsumeSentBytes(size_t size);

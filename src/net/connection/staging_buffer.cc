@@ -9,6 +9,13 @@
 #endif
 
 namespace stripecache {
+namespace {
+
+thread_local std::shared_ptr<void> thread_buffer;
+
+}  // namespace
+
+void SwapStagingBuffer(std::shared_ptr<void>& buffer) { buffer.swap(thread_buffer); }
 
 MutableByteSpan GetStagingBuffer() {
   // On AMD family 25, the kernel's copy is much slower into a buffer that starts 16 bytes into a
@@ -16,8 +23,8 @@ MutableByteSpan GetStagingBuffer() {
   struct alignas(4 * kKiB) AlignedBuffer {
     std::array<std::byte, 256 * kKiB> bytes;
   };
-  thread_local const auto buffer = std::make_unique<AlignedBuffer>();
-  return buffer->bytes;
+  if (!thread_buffer) thread_buffer = std::make_unique<AlignedBuffer>();
+  return static_cast<AlignedBuffer*>(thread_buffer.get())->bytes;
 }
 
 #ifdef __SSE2__

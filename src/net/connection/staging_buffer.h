@@ -5,6 +5,8 @@
 // busy. See journal/transport.md.
 #pragma once
 
+#include <memory>
+
 #include "common/bytes.h"
 
 namespace stripecache {
@@ -15,6 +17,9 @@ bool ShouldStagePayload(uint64_t size_bytes);
 
 // Returns the calling thread's buffer of 256 KiB.
 MutableByteSpan GetStagingBuffer();
+// Exchanges that buffer with `buffer`, which starts out null. A loop lends its own to the thread
+// that drives it, so that a program's many threads do not each keep one.
+void SwapStagingBuffer(std::shared_ptr<void>& buffer);
 
 // Like memcpy, but the stores bypass the caches. They precede all later stores of this thread.
 void CopyNonTemporal(ByteSpan source, std::byte* destination);

@@ -16,6 +16,7 @@
 
 #include "net/connection/connection_table.h"
 #include "net/connection/socket.h"
+#include "net/connection/staging_buffer.h"
 #include "net/connection/zero_copy.h"
 #include "net/loop/call_table.h"
 #include "net/loop/callback_queue.h"
@@ -142,6 +143,7 @@ class EpollEventLoop final : public EventLoop {
   std::optional<CloseOnForkDescriptor> listener_;
   RequestCallback request_callback_;
   std::shared_ptr<void> pipe_retention_;  // Only a server keeps its pipes while it is idle.
+  std::shared_ptr<void> staging_buffer_;
   TimePoint worker_backoff_end_time_;
   TimePoint next_accept_warning_time_;
   bool is_isolated_ = false;
@@ -261,11 +263,13 @@ void EpollEventLoop::RunUntil(const std::function<bool()>& is_done) {
   CHECK(!std::exchange(is_running_, true), "a callback called RunUntil or Poll");
   // The default timer slack of a thread would add up to 50 us to each delayed reply.
   if (added_round_trip_ > 0s) prctl(PR_SET_TIMERSLACK, 1);
+  SwapStagingBuffer(staging_buffer_);
   FlushConnections();
   while (!is_done()) {
     HandleEvents(context_.flush_queue.empty() || is_isolated_ ? kMaxWaitTime : 0s);
   }
   FlushConnections();
+  SwapStagingBuffer(staging_buffer_);
   is_running_ = false;
 }
 
