@@ -7,6 +7,7 @@
 #include <csignal>
 #include <future>
 
+#include "cli/core_dumps.h"
 #include "protocol/data_messages.h"
 
 namespace stripecache {
@@ -19,13 +20,13 @@ constexpr size_t kMaxClientReleaseCount = 64;
 constexpr size_t kMaxGatewayReportCount = 16;
 constexpr size_t kMaxGatewayTextBytes = 512;
 
+}  // namespace
+
 Result<Address> ResolveOption(std::string_view name, const std::string& text) {
   Result<Address> address = ResolveAddress(text);
   if (address.IsOk()) return address;
   return MakeOptionError(name, address.GetStatus());
 }
-
-}  // namespace
 
 void AddDaemonOptions(Command& command, DaemonOptions* options) {
   command.AddConfigFileOption();
@@ -52,6 +53,7 @@ void InitializeDaemonProcess(const DaemonOptions& options) {
   spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%eZ %l %v", spdlog::pattern_time_type::utc);
   spdlog::set_level(spdlog::level::from_str(options.log_level));
   std::signal(SIGPIPE, SIG_IGN);
+  DisableCoreDumps();
 }
 
 Result<std::unique_ptr<MetricsServer>> StartMetricsServer(const DaemonOptions& options,
@@ -192,7 +194,8 @@ void ClusterDaemon::RecordGatewayError(const GatewayError& error) {
 
 Status ClusterDaemon::ServeRequests(RequestCallback request_callback,
                                     std::function<MetricsSnapshot()> collect_metrics,
-                                    const std::function<bool()>& is_done) {
+                                    const std::function<bool()>& is_done,
+                                    const std::function<Status()>& on_start) {
   request_callback_ = std::move(request_callback);
   const auto collect_on_loop = [this, collect_metrics = std::move(collect_metrics)] {
     MetricsSnapshot snapshot = collect_metrics();
@@ -214,6 +217,7 @@ Status ClusterDaemon::ServeRequests(RequestCallback request_callback,
   };
   ASSIGN_OR_RETURN(const auto metrics_server,
                    StartMetricsServer(options_, credentials_, collect_from_thread));
+  if (on_start) RETURN_IF_ERROR(on_start());
   loop_->RunUntil(is_done);
   spdlog::info("stopping");
   return {};

@@ -28,7 +28,10 @@ struct DaemonOptions {
 // Adds --config, --listen, the three client token files, --metrics-listen and --log-level.
 void AddDaemonOptions(Command& command, DaemonOptions* options);
 
-// Sends the log to standard error, and ignores SIGPIPE.
+// Resolves `text`, the value of the option `name`.
+Result<Address> ResolveOption(std::string_view name, const std::string& text);
+
+// Sends the log to standard error, ignores SIGPIPE, and disables core dumps.
 void InitializeDaemonProcess(const DaemonOptions& options);
 
 // Returns null if options.metrics_address is empty.
@@ -57,10 +60,12 @@ class ClusterDaemon {
   const Credentials& GetCredentials() const { return credentials_; }
   const Address& GetAdvertisedAddress() const { return advertised_address_; }
 
-  // Runs the loop until `is_done`. All three callbacks run on the calling thread.
+  // Runs the loop until `is_done`. All callbacks run on the calling thread. `on_start` is the last
+  // step before the loop, which does not run if it fails.
   Status ServeRequests(RequestCallback request_callback,
                        std::function<MetricsSnapshot()> collect_metrics,
-                       const std::function<bool()>& is_done);
+                       const std::function<bool()>& is_done,
+                       const std::function<Status()>& on_start = {});
 
  private:
   struct GatewayReport {

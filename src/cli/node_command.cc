@@ -5,7 +5,6 @@
 #include <csignal>
 
 #include "cli/daemon.h"
-#include "cli/node_reloader.h"
 #include "cli/subcommands.h"
 #include "common/text.h"
 #include "common/units.h"
@@ -14,7 +13,7 @@
 #include "node/membership/group_table.h"
 #include "node/membership/membership_service.h"
 #include "node/membership/node_state_file.h"
-#include "node/node.h"
+#include "node/reload/node_reloader.h"
 #include "protocol/exit_messages.h"
 #include "storage/process_memory.h"
 
@@ -52,7 +51,10 @@ Status ValidateName(std::string_view option, const std::string& name) {
 class ShutdownHandler {
  public:
   ShutdownHandler(EventLoop& loop, Node& node, Duration drain_timeout) : node_(node) {
-    loop.HandleSignal(SIGINT, [this] { outcome_.emplace(); });
+    loop.HandleSignal(SIGINT, [this] {
+      is_final_ = true;
+      outcome_.emplace();
+    });
     loop.HandleSignal(SIGTERM, [this, &loop, drain_timeout] {
       if (std::exchange(is_draining_, true)) return node_.GetMembership().EndDrain();
       spdlog::info("draining for at most {}", FormatDuration(drain_timeout));
@@ -67,12 +69,15 @@ class ShutdownHandler {
           if (!status.IsOk()) return responder.SendError(status);
           spdlog::info("an operator is shutting down the cluster");
           responder.SendReply({});
+          is_final_ = true;
           exit_timer_ = loop.StartTimer(kShutdownReplyDelay, [this] { outcome_.emplace(); });
         });
   }
 
   // Present once the process must exit.
   const std::optional<Status>& GetOutcome() const { return outcome_; }
+  // Whether the exit ends a drain, and neither SIGINT nor `stripecache shutdown` has arrived.
+  bool MayRestart() const { return !is_final_; }
 
  private:
   void FinishDrain(const Status& status) {
@@ -90,81 +95,188 @@ class ShutdownHandler {
 
   Node& node_;
   bool is_draining_ = false;
+  bool is_final_ = false;
   std::optional<Status> outcome_;
   Handle drain_timer_;
   Handle exit_timer_;
 };
 
-// Checks the last step of a start that can fail. The running node has the present metrics port.
-Status FinishReloadTrial(const ReloadRequest& reload, const DaemonOptions& options,
-                         const ClusterDaemon& daemon) {
-  if (options.metrics_address != reload.options.metrics_address) {
-    RETURN_IF_ERROR(StartMetricsServer(options, daemon.GetCredentials(), [] {
-                      return Status(StatusCode::kNotReady, "the node is reloading");
-                    }).GetStatus());
+// The results of all name lookups of a start. A reload takes them from its trial, so that no lookup
+// is part of its pause.
+struct ResolvedOptions {
+  struct Controller : ResolvedName {
+    STRIPECACHE_FIELDS(text, addresses)
+  };
+
+  std::vector<Controller> controllers;
+  // Numeric, or empty if the option is.
+  std::string listen_address;
+  std::string advertised_address;
+  std::string metrics_address;
+
+  STRIPECACHE_FIELDS(controllers, listen_address, advertised_address, metrics_address)
+};
+
+Result<ResolvedOptions> ResolveOptions(const ClusterDaemonOptions& options) {
+  ResolvedOptions resolved{
+      {}, options.listen_address, options.advertised_address, options.metrics_address};
+  ASSIGN_OR_RETURN(const auto names, ResolveNameList(options.controller_addresses));
+  for (const ResolvedName& name : names) resolved.controllers.push_back({name});
+  for (const auto& [option, text] : {std::pair("--listen", &resolved.listen_address),
+                                     {"--advertise", &resolved.advertised_address},
+                                     {"--metrics-listen", &resolved.metrics_address}}) {
+    if (text->empty()) continue;
+    ASSIGN_OR_RETURN(const Address address, ResolveOption(option, *text));
+    *text = FormatAddress(address);
   }
-  return ConfirmReloadTrial();
+  return resolved;
 }
 
-Status RunNode(const NodeArguments& arguments) {
-  ASSIGN_OR_RETURN(std::optional<ReloadRequest> reload, ReceiveReloadRequest());
-  NodeOptions options = arguments.node;
+Status ValidateNodeOptions(const NodeOptions& options) {
   RETURN_IF_ERROR(ValidateName("--id", options.node_id));
   RETURN_IF_ERROR(ValidateName("--rack", options.rack));
-  if (options.memory_bytes < kMinMemoryBytes) {
-    return MakeError(StatusCode::kInvalidArgument, "--memory is {}, but must be at least {}",
-                     FormatSize(options.memory_bytes), FormatSize(kMinMemoryBytes));
-  }
-  ASSIGN_OR_RETURN(auto controller_names, ResolveNameList(arguments.daemon.controller_addresses));
-  const NameResolver controllers(std::move(controller_names));
-  options.controllers = controllers.GetAddresses();
-  options.membership.resolve_controllers = [&controllers] { return controllers.GetAddresses(); };
-  EventLoopOptions loop_options;
-  if (reload) loop_options.listener_descriptor = reload->listener_descriptor;
-  loop_options.max_buffered_bytes =
-      std::min(loop_options.max_buffered_bytes, options.memory_bytes / kTransportMemoryDivisor);
-  ASSIGN_OR_RETURN(const auto daemon, ClusterDaemon::Start(arguments.daemon, loop_options));
+  if (options.memory_bytes >= kMinMemoryBytes) return {};
+  return MakeError(StatusCode::kInvalidArgument, "--memory is {}, but must be at least {}",
+                   FormatSize(options.memory_bytes), FormatSize(kMinMemoryBytes));
+}
 
-  options.advertised_address = daemon->GetAdvertisedAddress();
-  if (reload && options.advertised_address.port == 0)
-    options.advertised_address.port = reload->advertised_port;
-  const std::string address_text = FormatAddress(options.advertised_address);
-  if (options.node_id.empty()) options.node_id = address_text;
-  if (options.rack.empty()) options.rack = address_text.substr(0, address_text.rfind(':'));
-  options.storage.read_resident_bytes = ReadResidentBytes;
-  spdlog::info("node {} in rack {} has a memory limit of {}", options.node_id, options.rack,
-               FormatSize(options.memory_bytes));
-  const ReloadedOptions reloaded_options{
-      options.node_id, arguments.daemon.listen_address, address_text,
-      arguments.state_file.empty() ? fmt::format("stripecache-node-{}.membership", address_text)
-                                   : arguments.state_file,
-      arguments.daemon.metrics_address};
-  ASSIGN_OR_RETURN(const auto state_store,
-                   OpenNodeStateFile(daemon->GetLoop(), reloaded_options.state_file));
-  options.membership.state_store = state_store.get();
-  if (reload) RETURN_IF_ERROR(ValidateReloadedOptions(reload->options, reloaded_options));
-  if (reload && reload->is_trial) return FinishReloadTrial(*reload, arguments.daemon, *daemon);
+// Its destruction frees the node's memory, which otherwise outlives the process.
+class NodeProcess {
+ public:
+  NodeProcess(NodeArguments arguments, std::optional<ReloadRequest> reload)
+      : arguments_(std::move(arguments)), reload_(std::move(reload)) {}
 
-  Predecessor predecessor = ConnectToPredecessor(daemon->GetListenAddress());
-  if (reload) predecessor.snapshot = std::move(reload->snapshot);
-  Node node(daemon->GetLoop(), std::move(options), std::exchange(predecessor, {}));
-  MemoryKeeper keeper(daemon->GetListenAddress(), arguments.crash_retention,
-                      std::bind_front(&Node::WriteInventory, &node));
-  if (const Status status = keeper.StartProcess(); !status.IsOk()) {
-    spdlog::warn("a crash will lose this node's chunks: {}", status.GetMessage());
+  Status Run() {
+    RETURN_IF_ERROR(ValidateNodeOptions(arguments_.node));
+    ASSIGN_OR_RETURN(const ResolvedOptions resolved,
+                     reload_ && !reload_->trial_result.empty()
+                         ? Deserialize<ResolvedOptions>(reload_->trial_result)
+                         : ResolveOptions(arguments_.daemon));
+    RETURN_IF_ERROR(StartDaemon(resolved));
+    NodeOptions options = BuildNodeOptions(resolved);
+    const std::string address = FormatAddress(options.advertised_address);
+    const ReloadedOptions reloaded_options{
+        options.node_id, arguments_.daemon.listen_address, address,
+        arguments_.state_file.empty() ? fmt::format("stripecache-node-{}.membership", address)
+                                      : arguments_.state_file,
+        arguments_.daemon.metrics_address};
+    ASSIGN_OR_RETURN(const auto state_store,
+                     OpenNodeStateFile(daemon_->GetLoop(), reloaded_options.state_file));
+    options.membership.state_store = state_store.get();
+    if (reload_) RETURN_IF_ERROR(ValidateReloadedOptions(reload_->options, reloaded_options));
+    if (reload_ && reload_->is_trial) return RunTrial(std::move(options), resolved);
+
+    keeps_memory_ = true;
+    node_.emplace(daemon_->GetLoop(), daemon_->GetListenAddress(), reloaded_options,
+                  arguments_.crash_retention);
+    RETURN_IF_ERROR(node_->CreateNode(std::move(options), reload_));
+    return ServeRequests(/*has_fixed_port=*/!resolved.listen_address.ends_with(":0"));
   }
 
-  RequestCallback handle_request = std::bind_front(&Node::HandleRequest, &node);
-  NodeMetrics metrics(node);
-  if (!arguments.daemon.metrics_address.empty()) {
-    handle_request = std::bind_front(&NodeMetrics::HandleTimedRequest, &metrics);
+  // Whether the next process may need the memory. The loop must not run again after Run.
+  bool KeepsMemory() const { return keeps_memory_; }
+
+ private:
+  Status StartDaemon(const ResolvedOptions& resolved) {
+    ClusterDaemonOptions options = arguments_.daemon;
+    options.listen_address = resolved.listen_address;
+    options.advertised_address = resolved.advertised_address;
+    options.metrics_address = resolved.metrics_address;
+    // The output of a trial is the error message of its reload.
+    if (reload_ && reload_->is_trial) options.log_level = "error";
+    EventLoopOptions loop_options;
+    if (reload_) loop_options.listener_descriptor = reload_->listener_descriptor;
+    loop_options.max_buffered_bytes = std::min(
+        loop_options.max_buffered_bytes, arguments_.node.memory_bytes / kTransportMemoryDivisor);
+    ASSIGN_OR_RETURN(daemon_, ClusterDaemon::Start(options, loop_options));
+    return {};
   }
-  ShutdownHandler shutdown(daemon->GetLoop(), node, arguments.drain_timeout);
-  NodeReloader reloader(daemon->GetLoop(), node, keeper, reloaded_options, reload);
-  RETURN_IF_ERROR(daemon->ServeRequests(
-      std::move(handle_request), [&metrics] { return metrics.CollectSnapshot(); },
-      [&shutdown] { return shutdown.GetOutcome().has_value(); }));
-  return *shutdown.GetOutcome();
+
+  NodeOptions BuildNodeOptions(const ResolvedOptions& resolved) const {
+    NodeOptions options = arguments_.node;
+    const NameResolver controllers({resolved.controllers.begin(), resolved.controllers.end()});
+    options.controllers = controllers.GetAddresses();
+    options.membership.resolve_controllers = [controllers] { return controllers.GetAddresses(); };
+    options.advertised_address = daemon_->GetAdvertisedAddress();
+    if (reload_ && options.advertised_address.port == 0) {
+      options.advertised_address.port = reload_->advertised_port;
+    }
+    const std::string address = FormatAddress(options.advertised_address);
+    if (options.node_id.empty()) options.node_id = address;
+    if (options.rack.empty()) options.rack = address.substr(0, address.rfind(':'));
+    options.storage.read_resident_bytes = ReadResidentBytes;
+    spdlog::info("node {} in rack {} has a memory limit of {}", options.node_id, options.rack,
+                 FormatSize(options.memory_bytes));
+    return options;
+  }
+
+  // Takes the remaining steps of a start. The loop never runs, so the node sends and saves nothing.
+  Status RunTrial(NodeOptions options, const ResolvedOptions& resolved) {
+    const Node node(daemon_->GetLoop(), std::move(options));
+    // The running node has the present metrics port.
+    if (arguments_.daemon.metrics_address != reload_->options.metrics_address) {
+      const auto collect = [] { return Status(StatusCode::kNotReady, "the node is reloading"); };
+      RETURN_IF_ERROR(StartMetricsServer({.metrics_address = resolved.metrics_address},
+                                         daemon_->GetCredentials(), collect)
+                          .GetStatus());
+    }
+    return ConfirmReloadTrial(*reload_, Serialize(resolved));
+  }
+
+  // Without `has_fixed_port`, a restart could not find the memory.
+  Status ServeRequests(bool has_fixed_port) {
+    Node& node = node_->GetNode();
+    RequestCallback handle_request = std::bind_front(&Node::HandleRequest, &node);
+    NodeMetrics metrics(node);
+    if (!arguments_.daemon.metrics_address.empty()) {
+      handle_request = std::bind_front(&NodeMetrics::HandleTimedRequest, &metrics);
+    }
+    const auto collect_metrics = [&] {
+      MetricsSnapshot snapshot = metrics.CollectSnapshot();
+      snapshot.AddGauge("memory_keeper_missing",
+                        "1 while no memory keeper can start, so that a restart loses the memory",
+                        node_->RestoreKeeper().IsOk() ? 0 : 1);
+      return snapshot;
+    };
+    ShutdownHandler shutdown(daemon_->GetLoop(), node, arguments_.drain_timeout);
+    NodeReloader reloader(daemon_->GetLoop(), *node_, std::exchange(reload_, {}));
+    RETURN_IF_ERROR(daemon_->ServeRequests(
+        std::move(handle_request), collect_metrics,
+        [&shutdown] { return shutdown.GetOutcome().has_value(); },
+        [this] {
+          SetNodeSignalsBlocked(false);
+          return node_->StartServing();
+        }));
+    keeps_memory_ = has_fixed_port && shutdown.MayRestart() && HasGroups(node);
+    if (keeps_memory_) {
+      RETURN_IF_ERROR(node_->PublishSnapshot(SnapshotCause::kStop));
+      spdlog::info("keeping the memory for a restart within {}",
+                   FormatDuration(arguments_.crash_retention));
+    }
+    return *shutdown.GetOutcome();
+  }
+
+  static bool HasGroups(Node& node) {
+    return !node.GetContext().groups.GetHeldGroups().empty() ||
+           !node.GetMembership().GetConfigurations().GetInheritedGroups().IsEmpty();
+  }
+
+  const NodeArguments arguments_;
+  std::optional<ReloadRequest> reload_;
+  std::unique_ptr<ClusterDaemon> daemon_;
+  std::optional<RestartableNode> node_;
+  bool keeps_memory_ = false;
+};
+
+Status RunNode(const NodeArguments& arguments) {
+  // Until the node serves, and in every thread that starts before that.
+  SetNodeSignalsBlocked(true);
+  ASSIGN_OR_RETURN(std::optional<ReloadRequest> reload, ReceiveReloadRequest());
+  // The memory keeper reads the object after the exit, so no exit or exception may destroy it.
+  static auto* const process = new NodeProcess(arguments, std::move(reload));
+  Status status = process->Run();
+  if (!process->KeepsMemory()) delete process;
+  return status;
 }
 
 }  // namespace
@@ -185,7 +297,7 @@ void AddNodeCommand(Command& program) {
                  "Where the node keeps its membership; default stripecache-node-ADDRESS.membership")
       .SetValueName("FILE");
   command.AddOption("--crash-retention", &arguments->crash_retention,
-                    "How long the memory of a crashed node waits for its restart");
+                    "How long the memory waits for a restart after a crash or SIGTERM");
   command.AddOption("--drain-timeout", &arguments->drain_timeout,
                     "Limit on the drain after SIGTERM; 0 stops without a drain");
   command.AddSizeOption(

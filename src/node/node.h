@@ -36,7 +36,6 @@ class Node {
 
   // These two produce the next process's Predecessor. WriteInventory neither allocates nor locks.
   void WriteInventory(const InventoryWriter& writer) const;
-  // Requires HasAllMemory.
   std::string EncodeSnapshot() const;
   // False while some chunks are still in the predecessor's memory.
   bool HasAllMemory() const;

@@ -226,7 +226,7 @@ void Arena::AddHole(Extent hole) {
 void Arena::RemoveHole(Extent hole) {
   if (hole.GetSize() < min_usable_bytes_) fragment_bytes_ -= hole.GetSize();
   holes_.erase(hole);
-  usable_holes_.erase(hole);
+  if (!IsEvacuating(hole)) usable_holes_.erase(hole);
 }
 
 Extent Arena::TakeRegion() {
@@ -236,6 +236,7 @@ Extent Arena::TakeRegion() {
   }
   const Extent region = released_regions_.back();
   released_regions_.pop_back();
+  SetState(region, RegionState::kPresent);
   committed_bytes_ += region_bytes_;
   return region;
 }
@@ -267,7 +268,7 @@ bool Arena::IsPopulating(Extent region) const {
 }
 
 void Arena::ReleaseRegion(Extent region) {
-  DiscardAbsentRegion(region);
+  SetState(region, RegionState::kReleased);
   std::erase(unpopulated_regions_, region);
   DiscardPages(GetBytes(region));
   if (std::exchange(GetRegion(region).is_evacuating, false)) --evacuating_region_count_;

@@ -89,6 +89,10 @@ class Arena {
     return {base_ + extent.GetOffset(), extent.GetSize()};
   }
   Extent GetExtent(ByteSpan bytes) const { return Extent(bytes.data() - base_, bytes.size()); }
+  bool Contains(const std::byte* address) const {
+    return reinterpret_cast<uintptr_t>(address) - reinterpret_cast<uintptr_t>(base_) <
+           capacity_bytes_;
+  }
 
   // Commits an empty region without populating it, as Allocate does for huge pages. Requires: the
   // capacity allows it.
@@ -112,13 +116,20 @@ class Arena {
   // method, which continues them. Returns false if nothing remained.
   bool ContinueRegionUpdate();
 
-  // A new arena takes over the extents of a previous process, at the same offsets: StartAdoption,
-  // ClaimExtent for each, and FinishAdoption. The first two fail for an invalid argument.
   ArenaLayout GetLayout() const;
-  [[nodiscard]] bool StartAdoption(const ArenaLayout& layout,
-                                   std::shared_ptr<PreviousMemory> memory);
+  RegionState GetState(Extent extent) const { return GetRegion(extent).state; }
+  // See MemoryPool::SurrenderRegion. Ignores an `address` outside the arena.
+  void SurrenderRegion(uint64_t address);
+
+  // A new arena takes over the extents of a previous process, at the same offsets: StartAdoption,
+  // AddSource from the newest process to the oldest, ClaimExtent for each extent, and
+  // FinishAdoption. ClaimExtent fails if the extent is invalid or no source has its region.
+  [[nodiscard]] bool StartAdoption(const ArenaLayout& layout);
+  void AddSource(const std::shared_ptr<PreviousMemory>& memory, const RegionList& list);
   [[nodiscard]] bool ClaimExtent(Extent extent);
   void FinishAdoption();
+  // Copies at most PreviousMemory::kMaxRangeCount claimed extents without loading their regions.
+  void CopyExtents(std::span<const Extent> extents, std::span<const MutableByteSpan> copies);
   // An adopted region counts as committed, but is absent until it is loaded. Call this before using
   // the bytes of a claimed extent.
   void LoadRegion(Extent extent) {
@@ -127,6 +138,11 @@ class Arena {
   // Returns false if no region is absent.
   bool LoadNextRegion();
   uint64_t GetAbsentBytes() const { return absent_region_count_ * region_bytes_; }
+  // Counts the sources that still have an absent region.
+  size_t GetSourceCount() const;
+  // See the methods of MemoryPool that have these names.
+  bool DetectLostRegions();
+  void ReuseLostRegions();
 
   uint64_t GetRegionBytes() const { return region_bytes_; }
   uint64_t GetCommittedBytes() const { return committed_bytes_; }
@@ -138,8 +154,15 @@ class Arena {
   struct Region {
     uint32_t allocated_bytes = 0;
     bool is_evacuating = false;
-    bool is_absent = false;
+    RegionState state = RegionState::kReleased;
+    uint8_t source_index = 0;       // In `sources_`, while the region is absent.
     uint8_t split_retry_count = 0;  // Positive while the region is in `regions_to_split_`.
+  };
+  struct Source {
+    std::shared_ptr<PreviousMemory> memory;  // Null once `region_count` is 0.
+    uint64_t base_address = 0;
+    size_t region_count = 0;
+    size_t next_index = 0;  // None of its regions has a lower index.
   };
   // A pass over the regions that starts or finishes an evacuation.
   struct RegionUpdate {
@@ -171,8 +194,9 @@ class Arena {
   // Replaces the mapping, which must be unused.
   void ReserveAddresses(uint64_t capacity_bytes, uint64_t region_bytes);
   void LoadAbsentRegion(Extent extent);
-  void DiscardAbsentRegion(Extent region);
-  void MarkPresent(Extent region);
+  // If `region` was absent, also frees it in its source.
+  void SetState(Extent region, RegionState state);
+  void RemoveFailedSource(size_t source_index);
 
   uint64_t region_bytes_ = 0;
   const uint64_t alignment_;
@@ -194,10 +218,9 @@ class Arena {
   absl::btree_set<Extent, OrderBySize> usable_holes_;  // Those outside evacuating regions.
 
   bool is_adopting_ = false;
-  std::shared_ptr<PreviousMemory> previous_memory_;  // While a region is absent.
-  uint64_t previous_base_address_ = 0;
+  bool has_lost_regions_ = false;
+  std::vector<Source> sources_;
   size_t absent_region_count_ = 0;
-  size_t next_absent_index_ = 0;
 };
 
 }  // namespace stripecache

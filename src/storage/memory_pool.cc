@@ -57,7 +57,8 @@ MemoryPool::MemoryPool(uint64_t capacity_bytes)
 
 MemoryUsage MemoryPool::GetUsage() const {
   const std::lock_guard lock(mutex_);
-  return {.committed_bytes = small_.arena.GetCommittedBytes() + large_.arena.GetCommittedBytes(),
+  return {.committed_bytes =
+              small_.arena.GetCommittedBytes() + large_.arena.GetCommittedBytes() + row_copy_bytes_,
           .absent_bytes = small_.arena.GetAbsentBytes() + large_.arena.GetAbsentBytes(),
           .allocated_bytes = small_.arena.GetAllocatedBytes() + large_.arena.GetAllocatedBytes(),
           .fragment_bytes = small_.arena.GetFragmentBytes(),
@@ -135,18 +136,21 @@ void MemoryPool::FreeChunk(const ChunkAllocation& chunk) {
 }
 
 std::optional<MutableByteSpan> MemoryPool::ResizeRow(MutableByteSpan row, uint64_t size) {
-  if (size == row.size()) return row;
+  if (size == row.size() && !IsRowCopy(row)) return row;
   const std::lock_guard lock(mutex_);
   Arena& arena = small_.arena;
   if (size > arena.GetRegionBytes()) return {};
-  if (size < row.size()) {
+  if (size <= row.size()) {
+    const Extent extent = GetRowExtent(row);
+    if (size > 0) arena.LoadRegion(extent);
+    row_copy_count_ -= IsRowCopy(row);
     row_bytes_ -= row.size() - size;
-    return arena.GetBytes(arena.Shrink(arena.GetExtent(row), size));
+    return arena.GetBytes(arena.Shrink(extent, size));
   }
   small_.largest_recent_bytes = std::max(small_.largest_recent_bytes, size);
   const auto extents = AllocateExtents(small_, size, size, limit_bytes_ + kReserveBytes);
   if (!extents) return {};
-  if (!row.empty()) arena.Free(arena.GetExtent(row));
+  if (!row.empty()) FreeRow(row);
   row_bytes_ += size - row.size();
   return arena.GetBytes(extents->front());
 }
@@ -199,6 +203,7 @@ void MemoryPool::RetryHugePageSplits() {
 bool MemoryPool::ReleaseEmptyRegions() {
   constexpr uint64_t kMaxRegionCount = 8;
   const std::lock_guard lock(mutex_);
+  FreeUnusedRowCopies();
   bool has_released = false;
   for (Tier* tier : {&small_, &large_}) {
     Arena& arena = tier->arena;
@@ -247,6 +252,8 @@ bool MemoryPool::IsCompactingLargeTier() const {
 
 bool MemoryPool::NeedsRelocation(ByteSpan row) const {
   const std::lock_guard lock(mutex_);
+  // Only a whole copy identifies its original, so RelocateRow decides.
+  if (IsRowCopy(row)) return small_.arena.HasEvacuatingRegions();
   return small_.arena.IsEvacuating(small_.arena.GetExtent(row));
 }
 
@@ -294,7 +301,7 @@ bool MemoryPool::RelocateChunk(const ChunkAllocation& source,
   if (copies.empty()) return false;
 
   lock.unlock();
-  const bool is_stored = store_location(target);
+  const bool is_stored = !IsLost(source) && store_location(target);
   lock.lock();
   if (!is_stored) {
     for (const Extent copy : copies) arena.Free(copy);
@@ -313,13 +320,13 @@ bool MemoryPool::RelocateChunk(const ChunkAllocation& source,
 MutableByteSpan MemoryPool::RelocateRow(MutableByteSpan row) {
   const std::lock_guard lock(mutex_);
   Arena& arena = small_.arena;
-  if (!arena.IsEvacuating(arena.GetExtent(row))) return row;
+  if (!arena.IsEvacuating(GetRowExtent(row))) return row;
   const auto extents =
       AllocateExtents(small_, row.size(), row.size(), limit_bytes_ + kReserveBytes);
   if (!extents) return row;
   const MutableByteSpan target = arena.GetBytes(extents->front());
   std::memcpy(target.data(), row.data(), row.size());
-  arena.Free(arena.GetExtent(row));
+  FreeRow(row);
   relocated_bytes_ += row.size();
   return target;
 }
@@ -327,6 +334,11 @@ MutableByteSpan MemoryPool::RelocateRow(MutableByteSpan row) {
 void MemoryPool::FinishCompaction() {
   const std::lock_guard lock(mutex_);
   for (Tier* tier : {&small_, &large_}) tier->arena.FinishEvacuation();
+}
+
+void MemoryPool::FreeRow(ByteSpan row) {
+  row_copy_count_ -= IsRowCopy(row);
+  small_.arena.Free(GetRowExtent(row));
 }
 
 const std::byte* MemoryPool::GetAddress(const ChunkAllocation& chunk) {

@@ -27,8 +27,8 @@ struct ChunkAllocation {
 };
 
 struct MemoryUsage {
-  uint64_t committed_bytes = 0;
-  uint64_t absent_bytes = 0;  // Committed, but still in the memory of the previous process.
+  uint64_t committed_bytes = 0;  // Of regions and row copies.
+  uint64_t absent_bytes = 0;     // Committed, but still in the memory of the previous process.
   uint64_t allocated_bytes = 0;
   uint64_t fragment_bytes = 0;  // Of holes that are too small for most rows and chunks.
   // Of buffers that are not stored chunks: uploads, hot replicas, and freed chunks still pinned.
@@ -106,17 +106,29 @@ class MemoryPool : public std::enable_shared_from_this<MemoryPool> {
   MutableByteSpan RelocateRow(MutableByteSpan row);
   void FinishCompaction();
 
-  // These two take no lock, so they work after the pool's threads have been killed.
-  PoolLayout GetLayout() const;
-  Extent GetRowExtent(ByteSpan row) const { return small_.arena.GetExtent(row); }
-  // See Arena::StartAdoption. A failed claim has no effect.
-  [[nodiscard]] bool StartAdoption(const PoolLayout& layout,
-                                   const std::shared_ptr<PreviousMemory>& memory);
-  std::optional<MutableByteSpan> ClaimRow(Extent extent);
+  // These three take no lock, so they work after the pool's threads have been killed.
+  std::array<const Arena*, 2> GetArenas() const { return {&small_.arena, &large_.arena}; }
+  Extent GetRowExtent(ByteSpan row) const;
+  // Frees the pages of the region at `address`, which the next process has copied or does not need.
+  void SurrenderRegion(uint64_t address);
+
+  // See Arena::StartAdoption. `sources` start with the newest. A failed claim has no effect.
+  [[nodiscard]] bool StartAdoption(const PoolLayout& layout, std::span<const RegionSource> sources);
+  // Returns the rows of the valid `extents`, which are at most PreviousMemory::kMaxRangeCount.
+  // While rows are a small part of the memory, these are read-only copies on the heap, so that the
+  // chunks in their regions can stay absent. Every method that takes a row accepts a copy.
+  std::vector<MutableByteSpan> ClaimRows(std::vector<Extent> extents);
   [[nodiscard]] bool ClaimChunk(const ChunkAllocation& chunk);
   void FinishAdoption();
   // Loads at most 2 MiB of absent regions, and returns whether there were any.
   bool LoadNextRegions();
+  // Returns what replaces `row`: the original of a copy, unless its region is absent.
+  MutableByteSpan RestoreRow(MutableByteSpan row);
+  // Returns whether a source has failed before its regions were loaded. If so, the caller restores
+  // every row, frees each chunk that IsLost, and calls ReuseLostRegions.
+  bool DetectLostRegions();
+  bool IsLost(const ChunkAllocation& chunk);
+  void ReuseLostRegions();
 
  private:
   struct Tier {
@@ -132,6 +144,8 @@ class MemoryPool : public std::enable_shared_from_this<MemoryPool> {
     bool is_stored = true;
     std::shared_ptr<std::atomic<uint32_t>> zero_copy_count;
   };
+
+  bool IsRowCopy(ByteSpan row) const { return !row.empty() && !small_.arena.Contains(row.data()); }
 
   // All require `mutex_`, except ReleaseBuffer.
   Tier& GetTier(uint64_t chunk_size_bytes) {
@@ -152,6 +166,9 @@ class MemoryPool : public std::enable_shared_from_this<MemoryPool> {
   std::shared_ptr<ChunkBuffer> CreateBuffer(const ChunkAllocation& chunk);
   void ReleaseBuffer(const ChunkBuffer& buffer);
   void FreeIfUnreferenced(const ChunkAllocation& chunk);
+  void FreeRow(ByteSpan row);
+  std::vector<MutableByteSpan> CopyRows(std::span<const Extent> extents, uint64_t copy_bytes);
+  void FreeUnusedRowCopies();
 
   uint64_t limit_bytes_;
   uint64_t max_retained_bytes_ = UINT64_MAX;
@@ -162,6 +179,9 @@ class MemoryPool : public std::enable_shared_from_this<MemoryPool> {
   uint64_t buffer_bytes_ = 0;
   uint64_t row_bytes_ = 0;
   uint64_t relocated_bytes_ = 0;
+  std::vector<std::vector<std::byte>> row_copies_;  // Each row follows the Extent of its original.
+  uint64_t row_copy_bytes_ = 0;
+  size_t row_copy_count_ = 0;  // Of the copies in use.
 };
 
 }  // namespace stripecache

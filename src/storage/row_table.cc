@@ -104,4 +104,8 @@ bool RowTable::AdoptRow(MutableByteSpan bytes) {
   return rows_.insert(rows_.end(), Row{bytes.data()})->data == bytes.data();
 }
 
+void RowTable::RestoreRows() {
+  for (const Row& row : rows_) row.data = pool_.RestoreRow(row.GetBytes()).data();
+}
+
 }  // namespace stripecache

@@ -39,8 +39,10 @@ class RowTable {
   void VisitRowBytes(absl::FunctionRef<void(ByteSpan)> visit) const;
   // Returns the key and the value in such bytes, or two empty views if they are malformed.
   static std::pair<std::string_view, std::string_view> ParseRow(MutableByteSpan bytes);
-  // Takes ownership of a well-formed row from MemoryPool::ClaimRow, unless its key has a row.
+  // Takes ownership of a well-formed row from MemoryPool::ClaimRows, unless its key has a row.
   [[nodiscard]] bool AdoptRow(MutableByteSpan bytes);
+  // Applies MemoryPool::RestoreRow to every row.
+  void RestoreRows();
 
  private:
   // Points to a header, the key and the value.

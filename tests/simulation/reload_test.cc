@@ -4,6 +4,7 @@
 #include "node/membership/membership_service.h"
 #include "protocol/membership_messages.h"
 #include "simulation/populated_cluster_fixture.h"
+#include "simulation/simulated_predecessor.h"
 
 namespace stripecache {
 namespace {
@@ -31,6 +32,16 @@ class ReloadTest : public PopulatedClusterFixture {
     ExpectConvergence();
   }
 
+  // Gives each of 7 nodes several regions of small chunks and of large ones.
+  void WriteLargerObjects(char fill) {
+    for (size_t index = 0; index < kObjectCount; ++index) {
+      WriteObject(index, std::string(index % 4 == 0 ? 600'000 : 100'000, fill));
+    }
+  }
+
+  MemoryUsage GetMemoryUsage(size_t index) {
+    return GetNode(index).GetStore().GetPool()->GetUsage();
+  }
   uint64_t GetRepairedBytes() { return GetNetwork().GetCounter("repair.read_bytes"); }
 };
 
@@ -169,19 +180,97 @@ TEST_F(ReloadTest, ChunksThatTheClusterNoLongerNeedsAreFreed) {
   EXPECT_EQ(GetNode(0).node->GetStatistics().used_bytes, 0);
 }
 
+TEST_F(ReloadTest, ReloadMovesNoRegionBeforeItServesAndLaterFreesItsRowCopies) {
+  StartCluster(7);
+  WriteLargerObjects('a');
+  GetNetwork().RunFor(1min);
+  const MemoryUsage before = GetMemoryUsage(0);
+  ReloadAllNodes();
+  EXPECT_GE(GetMemoryUsage(0).absent_bytes, before.allocated_bytes);
+  const uint64_t region_bytes = GetMemoryUsage(0).absent_bytes;
+  EXPECT_LE(GetMemoryUsage(0).committed_bytes, region_bytes + 2 * before.row_bytes);
+  GetNetwork().RunFor(5s);
+  EXPECT_EQ(GetMemoryUsage(0).absent_bytes, 0);
+  EXPECT_LE(GetMemoryUsage(0).committed_bytes, region_bytes);
+  EXPECT_EQ(CountUnreadableObjects(), 0);
+}
+
+TEST_F(ReloadTest, StopsWhileMemoryIsMovingKeepEveryRecordAndChunk) {
+  StartCluster(7);
+  WriteLargerObjects('a');
+  const IncarnationId incarnation = GetNode(0).member.incarnation;
+  const uint64_t repaired_bytes = GetRepairedBytes();
+  size_t unfinished_count = 0;
+  for (size_t round = 0; round < 30; ++round) {
+    ReloadAllNodes();
+    if (round % 3 == 0) WriteObject(round, std::string(round % 2 * 50'000, 'b'));
+    GetNetwork().RunFor(round % 4 * 1ms);
+    unfinished_count += !GetNode(0).node->HasAllMemory();
+  }
+  EXPECT_GE(unfinished_count, 10);
+  EXPECT_EQ(CountUnreadableObjects(), 0);
+  ExpectConvergence();
+  EXPECT_EQ(GetNode(0).member.incarnation, incarnation);
+  EXPECT_EQ(GetRepairedBytes(), repaired_bytes);
+}
+
+TEST_F(ReloadTest, CrashesWhileMemoryIsMovingKeepEveryChunk) {
+  StartCluster(7);
+  WriteLargerObjects('a');
+  ExpectConvergence();
+  SimulatedNode& node = GetNode(0);
+  const uint64_t chunk_bytes = node.node->GetStatistics().chunk_bytes;
+  const uint64_t repaired_bytes = GetRepairedBytes();
+  ReloadNode(0);
+  for (int round = 0; round < 20; ++round) {
+    GetNetwork().RunFor(round % 4 * 1ms);
+    ASSERT_FALSE(node.node->HasAllMemory());
+    cluster->RestartNode(node, node.StopWithMemory(/*is_reload=*/false));
+    ASSERT_EQ(node.node->GetStatistics().chunk_bytes, chunk_bytes);
+  }
+  GetNetwork().RunFor(5s);
+  ExpectConvergence();
+  EXPECT_EQ(GetRepairedBytes(), repaired_bytes);
+  EXPECT_TRUE(std::ranges::all_of(node.keepers, &std::weak_ptr<SimulatedKeeper>::expired));
+}
+
+TEST_F(ReloadTest, ChunksOfAFailedKeeperAreNotCountedAndAreRebuilt) {
+  for (const bool has_crash : {false, true}) {
+    SCOPED_TRACE(has_crash);
+    StartCluster(7);
+    WriteLargerObjects('a');
+    ExpectConvergence();
+    SimulatedNode& node = GetNode(0);
+    ReloadNode(0);
+    node.keepers[0].lock()->node.reset();
+    if (has_crash) {
+      cluster->RestartNode(node, node.StopWithMemory(/*is_reload=*/false));
+    } else {
+      GetNetwork().RunFor(3ms);
+      EXPECT_EQ(node.node->GetStatistics().record_count, kObjectCount);
+    }
+    EXPECT_EQ(node.node->GetStatistics().chunk_count, 0);
+    GetNetwork().RunFor(5s);
+    ExpectConvergence();
+    EXPECT_EQ(node.node->GetStatistics().chunk_count, kObjectCount);
+    EXPECT_EQ(CountUnreadableObjects(), 0);
+  }
+}
+
 class CorruptingMemory final : public PreviousMemory {
  public:
   CorruptingMemory(SimulatedNetwork& network, std::shared_ptr<PreviousMemory> memory)
       : network_(network), memory_(std::move(memory)) {}
 
-  void MoveBytes(uint64_t address, MutableByteSpan destination) override {
-    memory_->MoveBytes(address, destination);
+  bool ReadBytes(std::span<const AddressRange> ranges, MutableByteSpan destination) override {
+    if (!memory_->ReadBytes(ranges, destination)) return false;
     for (size_t count = 0; count < destination.size() / 500; ++count) {
       destination[network_.DrawInteger(0, destination.size() - 1)] ^=
           static_cast<std::byte>(1 << network_.DrawInteger(0, 7));
     }
+    return true;
   }
-  void DiscardBytes(uint64_t, uint64_t) override {}
+  void FreeRegion(AddressRange region) override { memory_->FreeRegion(region); }
   bool HasFailed() const override { return false; }
 
  private:
@@ -196,7 +285,8 @@ TEST_F(ReloadTest, CorruptMemoryAndInventoryOfACrashedNodeGiveNoWrongAnswer) {
   for (int round = 0; round < 20; ++round) {
     SimulatedNode& node = GetNode(round % 16);
     Predecessor predecessor = node.StopWithMemory(/*is_reload=*/false);
-    predecessor.memory = std::make_shared<CorruptingMemory>(GetNetwork(), predecessor.memory);
+    std::shared_ptr<PreviousMemory>& memory = predecessor.sources[0].memory;
+    memory = std::make_shared<CorruptingMemory>(GetNetwork(), memory);
     predecessor.inventory[GetNetwork().DrawInteger(kLayoutEnd, predecessor.inventory.size() - 1)]++;
     cluster->RestartNode(node, predecessor);
     EXPECT_EQ(node.node->GetStatistics().record_count, 0);

@@ -18,7 +18,7 @@ void SimulatedNode::Crash() {
 
 Predecessor SimulatedNode::StopWithMemory(bool is_reload) {
   process->Crash();
-  return MakePredecessor(std::move(node), is_reload);
+  return MakePredecessor(std::move(node), is_reload, keepers);
 }
 
 void SimulatedController::Crash() {

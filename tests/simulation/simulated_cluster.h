@@ -33,6 +33,8 @@ struct SimulatedClusterOptions {
   ControllerOptions controller;
 };
 
+struct SimulatedKeeper;
+
 // The latest incarnation at one address.
 struct SimulatedNode {
   std::string id;
@@ -43,13 +45,14 @@ struct SimulatedNode {
   SimulatedStateFile state_file;
   // Replaces NodeOptions::memory_bytes from the next restart or reload.
   std::optional<uint64_t> memory_bytes;
+  std::vector<std::weak_ptr<SimulatedKeeper>> keepers;  // Of earlier processes, the newest first.
 
   GroupTable& GetGroups() const { return node->GetContext().groups; }
   ObjectStore& GetStore() const { return node->GetContext().store; }
   GroupPage ReadGroup(GroupIndex group) const { return GetStore().ReadPage(group, "", SIZE_MAX); }
   bool IsChunkIntact(GroupIndex group, const ChunkInfo& chunk) const;
   void Crash();
-  // Crashes the process, and returns the argument for RestartNode. A reload requires HasAllMemory.
+  // Crashes the process, and returns the argument for RestartNode.
   Predecessor StopWithMemory(bool is_reload);
 };
 

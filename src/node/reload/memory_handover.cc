@@ -21,13 +21,12 @@ void MemoryHandover::WriteInventory(const InventoryWriter& writer, ClusterId clu
 MemoryHandover::MemoryHandover(Environment& environment, ObjectStore& store,
                                const Predecessor& predecessor, std::function<void()> verify_chunks)
     : environment_(environment), store_(store), verify_chunks_(std::move(verify_chunks)) {
+  if (predecessor.on_pool_created) predecessor.on_pool_created(store.GetPool());
   ByteReader reader(predecessor.inventory);
   uint32_t format = 0;
-  if (!predecessor.memory || !reader.ReadFields(format, cluster_id_) || format != kHandoverFormat) {
-    return;
-  }
-  memory_ = predecessor.memory;
-  const bool is_complete = store.AdoptInventory(reader, memory_);
+  if (!reader.ReadFields(format, cluster_id_) || format != kHandoverFormat) return;
+  is_finished_ = false;
+  const bool is_complete = store.AdoptInventory(reader, predecessor.sources);
   if (!is_complete) spdlog::warn("a part of the previous process's memory is invalid");
   is_reload_ = is_complete && !predecessor.snapshot.empty();
   if (!is_reload_) {
@@ -36,18 +35,48 @@ MemoryHandover::MemoryHandover(Environment& environment, ObjectStore& store,
   const uint64_t chunk_bytes = store.GetTotals().chunk_bytes;
   environment.AddToCounter("handover.inherited_bytes", chunk_bytes);
   spdlog::info("inherited {} of chunks from the previous process", FormatSize(chunk_bytes));
-  timer_ = environment.StartTimer(kRegionInterval, [this] { MoveNextRegion(); });
+  if (store.GetPool()->DetectLostRegions()) FreeLostChunks();
+  timer_ = environment.StartTimer(kRegionInterval, [this] { RunStep(); });
 }
 
-void MemoryHandover::MoveNextRegion() {
-  if (store_.LoadNextRegions()) {
-    timer_ = environment_.StartTimer(kRegionInterval, [this] { MoveNextRegion(); });
+void MemoryHandover::RunStep() {
+  const bool has_loaded = store_.GetPool()->LoadNextRegions();
+  if (store_.GetPool()->DetectLostRegions()) FreeLostChunks();
+  if (has_loaded || RestoreNextRows()) {
+    timer_ = environment_.StartTimer(kRegionInterval, [this] { RunStep(); });
     return;
   }
-  const bool has_failed = std::exchange(memory_, nullptr)->HasFailed();
+  is_finished_ = true;
   spdlog::info("the memory of the previous process {}",
-               has_failed ? "was partly lost" : "has moved");
-  if (has_failed || !is_reload_) verify_chunks_();
+               has_lost_chunks_ ? "was partly lost" : "has moved");
+  if (has_lost_chunks_ || !is_reload_) verify_chunks_();
+}
+
+// All groups are in one step, so that no survey counts a chunk whose loss is known.
+void MemoryHandover::FreeLostChunks() {
+  const uint64_t previous_bytes = store_.GetTotals().chunk_bytes;
+  for (const auto& entry : store_.GetGroups()) {
+    entry.second->RestoreRows();
+    entry.second->FreeLostChunks();
+  }
+  store_.GetPool()->ReuseLostRegions();
+  has_lost_chunks_ = true;
+  const uint64_t lost_bytes = previous_bytes - store_.GetTotals().chunk_bytes;
+  environment_.AddToCounter("handover.lost_bytes", lost_bytes);
+  spdlog::warn("the memory keeper of a previous process failed, so repair must rebuild {}",
+               FormatSize(lost_bytes));
+}
+
+bool MemoryHandover::RestoreNextRows() {
+  const GroupStoreMap& groups = store_.GetGroups();
+  auto entry = groups.lower_bound(next_group_);
+  for (WorkBudget work; entry != groups.end() && !work.IsExhausted(); ++entry) {
+    entry->second->RestoreRows();
+    work.AddCost(kRowVisitCost, entry->second->GetSummary().chunk_count);
+  }
+  if (entry == groups.end()) return false;
+  next_group_ = entry->first;
+  return true;
 }
 
 }  // namespace stripecache

@@ -9,7 +9,7 @@
 
 namespace stripecache {
 
-// The rows move during construction. A chunk moves when it is first used, or else in the
+// The rows are read during construction. A region moves when it is first used, or else in the
 // background.
 class MemoryHandover {
  public:
@@ -23,19 +23,24 @@ class MemoryHandover {
 
   // Whether the store is exactly that of the predecessor's snapshot, so the incarnation continues.
   bool IsReload() const { return is_reload_; }
-  bool IsFinished() const { return memory_ == nullptr; }
+  bool IsFinished() const { return is_finished_; }
   // Of the chunks.
   ClusterId GetClusterId() const { return cluster_id_; }
 
  private:
-  void MoveNextRegion();
+  void RunStep();
+  void FreeLostChunks();
+  // Returns false if the rows of all groups have been restored.
+  bool RestoreNextRows();
 
   Environment& environment_;
   ObjectStore& store_;
-  std::shared_ptr<PreviousMemory> memory_;
   const std::function<void()> verify_chunks_;
   ClusterId cluster_id_{};
   bool is_reload_ = false;
+  bool is_finished_ = true;
+  bool has_lost_chunks_ = false;
+  GroupIndex next_group_ = 0;  // For RestoreNextRows.
   Handle timer_;
 };
 

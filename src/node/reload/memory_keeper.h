@@ -3,56 +3,49 @@
 
 #include <sys/types.h>
 
-#include <atomic>
-#include <functional>
 #include <memory>
+#include <string>
 
 #include "common/file_descriptor.h"
 #include "net/address.h"
-#include "node/reload/predecessor.h"
-#include "node/store/inventory_writer.h"
+#include "node/reload/keeper_server.h"
 
 namespace stripecache {
 
+// See keeper_protocol.h.
+enum class KeeperProtocol : uint8_t { kManySuccessors, kSingleSuccessor };
+
 // The keeper is a child process that shares the node's address space (CLONE_VM), so it uses no
-// memory of its own. It sleeps until the node is gone, serves the memory to one successor of the
-// same user over an abstract Unix socket, and exits. journal/reload.md compares the alternatives.
+// memory of its own. It sleeps until the node is gone, and then runs ServeSuccessors.
+// journal/reload.md compares the alternatives.
 class MemoryKeeper {
  public:
-  // `write_inventory` runs in the keeper, on data that may be in mid-update. It must neither
-  // allocate nor lock. Without a successor, the keeper exits `retention` after the node.
-  MemoryKeeper(const Address& listen_address, Duration retention,
-               std::function<void(const InventoryWriter&)> write_inventory);
+  // `state` must outlive the object.
+  MemoryKeeper(const Address& listen_address, Duration retention, const KeptState& state);
   MemoryKeeper(const MemoryKeeper&) = delete;
   MemoryKeeper& operator=(const MemoryKeeper&) = delete;
-  // Kills the keeper, so that an orderly exit frees the memory.
-  ~MemoryKeeper();
+  // Kills the keeper, so that the exit of the node frees the memory.
+  ~MemoryKeeper() { StopProcess(); }
 
-  // Starts the keeper unless it is running. Call it on the main thread.
-  Status StartProcess();
-  // Returns the previous value.
-  Duration ExchangeRetention(Duration retention) { return retention_.exchange(retention); }
+  // Replaces the keeper if one is running. Call it on the main thread.
+  Status StartProcess(KeeperProtocol protocol = KeeperProtocol::kManySuccessors);
+  // Reaps the keeper if it has exited, and returns whether it is still running.
+  bool PollProcess();
+  void StopProcess();
   pid_t GetPid() const { return pid_; }
 
  private:
   static int RunKeeper(void* keeper);
   static int RunKeeperThread(void* keeper);
-  void ServeSuccessor() const;
 
-  const Address listen_address_;
-  std::atomic<Duration> retention_;
-  const std::function<void(const InventoryWriter&)> write_inventory_;
+  const std::string base_name_;
+  const KeptState& state_;
+  KeeperServerOptions server_options_;
   const std::unique_ptr<std::byte[]> stack_;  // NOLINT(*-avoid-c-arrays)
   std::byte* const thread_stack_;             // The top of the lower half of `stack_`.
   pid_t pid_ = 0;
   FileDescriptor exit_pipe_writer_;  // Closes when the node ends or calls exec.
-  // These two are open only in the keeper.
-  int exit_pipe_reader_ = -1;
-  int listener_ = -1;
+  int exit_pipe_reader_ = -1;        // Open only in the keeper.
 };
-
-// Connects to the keeper of the node that listened on `listen_address`, which must have ended.
-// Returns no memory if there is none. The keeper exits when the memory is destroyed.
-Predecessor ConnectToPredecessor(const Address& listen_address);
 
 }  // namespace stripecache

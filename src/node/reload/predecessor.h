@@ -1,24 +1,33 @@
-// What a node receives from the process that ran at its address before it.
+// What a node receives from the processes that ran at its address before it.
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "storage/previous_memory.h"
 
 namespace stripecache {
+
+class MemoryPool;
 
 // Covers the inventory, the snapshot, and the encoding of rows and extents. A program that changes
 // one of them must raise the number, and still read the previous format to allow a reload.
 inline constexpr uint32_t kHandoverFormat = 1;
 
 struct Predecessor {
-  std::shared_ptr<PreviousMemory> memory;  // Null if there is no predecessor.
-  std::string inventory;                   // From Node::WriteInventory.
-  // From Node::EncodeSnapshot, and empty after a crash. Valid only if the predecessor ran no
-  // callback after encoding it, and only for one successor.
+  // From the newest process to the oldest. There are several if a process ended before all regions
+  // had moved to it.
+  std::vector<RegionSource> sources;
+  // From Node::WriteInventory of the last process that served. Empty if there is no predecessor.
+  std::string inventory;
+  // From its Node::EncodeSnapshot, and empty after a crash. Valid only if that process ran no
+  // callback after encoding it, and only until a successor runs one.
   std::string snapshot;
+  // If set, receives the new node's pool before any region moves into it.
+  std::function<void(std::shared_ptr<MemoryPool>)> on_pool_created;
 };
 
 }  // namespace stripecache

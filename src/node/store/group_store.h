@@ -139,6 +139,10 @@ class GroupStore {
   // See ObjectStore. AdoptInventory fails if `reader` is malformed, and counts what it skips.
   void WriteInventory(const InventoryWriter& writer) const;
   [[nodiscard]] bool AdoptInventory(ByteReader& reader, size_t& invalid_count);
+  // See MemoryPool::RestoreRow.
+  void RestoreRows() { rows_.RestoreRows(); }
+  // See MemoryPool::DetectLostRegions.
+  void FreeLostChunks();
 
  private:
   struct UnreferencedChunk {
@@ -156,7 +160,7 @@ class GroupStore {
   }
   // Returns true for every value while `slot_` is unknown.
   bool IsMisplaced(std::string_view key, const EntryHeader& header) const;
-  bool AdoptRow(Extent extent);
+  bool AdoptRow(MutableByteSpan row);
   // Unlike FindEntry, also returns a row whose record was discarded.
   std::optional<Entry> FindRow(std::string_view key) const;
   // Returns the first key above `start_after` that has a row, or an empty string.

@@ -49,9 +49,16 @@ bool GroupStore::AdoptInventory(ByteReader& reader, size_t& invalid_count) {
                          summary_.objects.evicted_object_count)) {
     return false;
   }
-  for (std::optional<Extent> row;; invalid_count += !AdoptRow(*row)) {
-    if (!reader.ReadFields(row)) return false;
-    if (!row) break;
+  for (std::optional<Extent> extent(std::in_place); extent;) {
+    std::vector<Extent> extents;
+    while (extent && extents.size() < PreviousMemory::kMaxRangeCount) {
+      if (!reader.ReadFields(extent)) return false;
+      if (extent) extents.push_back(*extent);
+    }
+    invalid_count += extents.size();
+    for (const MutableByteSpan row : pool_.ClaimRows(std::move(extents))) {
+      invalid_count -= AdoptRow(row);
+    }
   }
   for (std::optional<std::string> key; reader.ReadFields(key);) {
     if (!key) return true;
@@ -72,10 +79,8 @@ bool GroupStore::AdoptInventory(ByteReader& reader, size_t& invalid_count) {
   return false;
 }
 
-bool GroupStore::AdoptRow(Extent extent) {
-  const std::optional<MutableByteSpan> row = pool_.ClaimRow(extent);
-  if (!row) return false;
-  const auto [key, value] = RowTable::ParseRow(*row);
+bool GroupStore::AdoptRow(MutableByteSpan row) {
+  const auto [key, value] = RowTable::ParseRow(row);
   const std::optional<Entry> entry = ParseEntry(value);
   // A corrupt count must not become the group's at a later discard, which would revive the record.
   const auto is_past_count = [this](uint8_t count) {
@@ -85,8 +90,8 @@ bool GroupStore::AdoptRow(Extent extent) {
   if (!ValidateKey(key).IsOk() || !entry || !IsValidEntry(*entry) ||
       (entry->header.kind != RecordKind::kNoRecord &&
        !is_past_count(entry->header.discard_count)) ||
-      !rows_.AdoptRow(*row)) {
-    pool_.ResizeRow(*row, 0);
+      !rows_.AdoptRow(row)) {
+    pool_.ResizeRow(row, 0);
     return false;
   }
   if (!pool_.ClaimChunk(entry->chunk)) {
@@ -97,9 +102,37 @@ bool GroupStore::AdoptRow(Extent extent) {
   return true;
 }
 
+void GroupStore::FreeLostChunks() {
+  std::vector<std::pair<std::string, ChunkId>> lost_chunks;
+  rows_.VisitRows("", [&](std::string_view key, std::string_view row) {
+    if (pool_.IsLost(DecodeChunkExtents(row))) {
+      const EntryHeader header = DecodeEntryHeader(row);
+      lost_chunks.emplace_back(key, ChunkId{header.stripe.id, *header.chunk_index});
+    }
+    return true;
+  });
+  for (const auto& [key, chunks] : unreferenced_chunks_) {
+    for (const UnreferencedChunk& chunk : chunks) {
+      if (pool_.IsLost(chunk.allocation)) lost_chunks.emplace_back(key, chunk.view.id);
+    }
+  }
+  for (const auto& [key, id] : lost_chunks) FreeChunk(key, id);
+}
+
+void InventoryWriter::WriteRegions(const MemoryPool& pool) const {
+  for (const Arena* arena : pool.GetArenas()) {
+    const ArenaLayout layout = arena->GetLayout();
+    WriteValues(layout.base_address, static_cast<uint32_t>(layout.region_count));
+    for (uint64_t index = 0; index < layout.region_count; ++index) {
+      WriteValues(arena->GetState({index * layout.region_bytes, 0}));
+    }
+  }
+}
+
 void ObjectStore::WriteInventory(const InventoryWriter& writer) const {
-  for (const ArenaLayout& arena : pool_->GetLayout()) {
-    writer.WriteValues(arena.base_address, arena.region_bytes, arena.region_count);
+  for (const Arena* arena : pool_->GetArenas()) {
+    const ArenaLayout layout = arena->GetLayout();
+    writer.WriteValues(layout.base_address, layout.region_bytes, layout.region_count);
   }
   writer.WriteValues(turnovers_, sent_bytes_, totals_.modification_count);
   for (const auto& [group, store] : groups_) {
@@ -110,12 +143,11 @@ void ObjectStore::WriteInventory(const InventoryWriter& writer) const {
   writer.WriteValues(false);
 }
 
-bool ObjectStore::AdoptInventory(ByteReader& reader,
-                                 const std::shared_ptr<PreviousMemory>& memory) {
+bool ObjectStore::AdoptInventory(ByteReader& reader, std::span<const RegionSource> sources) {
   PoolLayout layout;
   size_t invalid_count = 0;
   bool is_valid = reader.ReadFields(layout, turnovers_, sent_bytes_, totals_.modification_count) &&
-                  pool_->StartAdoption(layout, memory);
+                  pool_->StartAdoption(layout, sources);
   if (!(turnovers_ >= 0 && turnovers_ < 1e12)) turnovers_ = 0;
   for (std::optional<GroupIndex> group; is_valid;) {
     is_valid = reader.ReadFields(group);
@@ -125,7 +157,7 @@ bool ObjectStore::AdoptInventory(ByteReader& reader,
     compactor_.ScheduleRecordRemoval(*group);
   }
   pool_->FinishAdoption();
-  return is_valid && invalid_count == 0 && !memory->HasFailed();
+  return is_valid && invalid_count == 0 && !pool_->DetectLostRegions();
 }
 
 }  // namespace stripecache

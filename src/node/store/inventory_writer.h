@@ -10,6 +10,8 @@
 
 namespace stripecache {
 
+class MemoryPool;
+
 // Produces the encoding of ByteWriter, but never allocates. It runs after the process has ended at
 // an arbitrary instruction, when the allocator may be locked.
 class InventoryWriter {
@@ -29,6 +31,8 @@ class InventoryWriter {
     WriteValues(static_cast<uint32_t>(elements.size()));
     write_bytes_(std::as_bytes(std::span(elements.data(), elements.size())));
   }
+  // Produces the encoding of PoolRegions.
+  void WriteRegions(const MemoryPool& pool) const;
 
  private:
   absl::FunctionRef<void(ByteSpan)> write_bytes_;

@@ -133,10 +133,8 @@ class ObjectStore {
   // Lists the versions, and the locations of the rows and chunks. Neither allocates nor locks.
   void WriteInventory(const InventoryWriter& writer) const;
   // Fills an empty store from such a list, which may be corrupt. Returns whether all was valid.
-  [[nodiscard]] bool AdoptInventory(ByteReader& reader,
-                                    const std::shared_ptr<PreviousMemory>& memory);
-  // Call it after AdoptInventory until it returns false.
-  bool LoadNextRegions() { return pool_->LoadNextRegions(); }
+  [[nodiscard]] bool AdoptInventory(ByteReader& reader, std::span<const RegionSource> sources);
+  const std::shared_ptr<MemoryPool>& GetPool() { return pool_; }
 
   // The remaining methods serve eviction and maintenance.
 

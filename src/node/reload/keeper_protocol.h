@@ -1,0 +1,48 @@
+// What a memory keeper and a successor exchange over the keeper's abstract Unix socket.
+//
+// The keeper first sends three sections: the inventory, the snapshot and the PoolRegions. A section
+// consists of blocks with a 32-bit size, the last of which is empty. The successor then sends
+// KeeperRequests.
+//
+// The keepers of release 0.2 use the single-successor variant. Their socket has the base name,
+// they send only the inventory, and they exit when their first successor disconnects.
+#pragma once
+
+#include <sys/socket.h>
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "common/bytes.h"
+#include "net/address.h"
+
+namespace stripecache {
+
+// A keeper that is silent for this long has failed.
+inline constexpr timeval kKeeperTimeout{.tv_sec = 30};
+
+// Asks for `sent_bytes` at `address`, or to free the region there.
+struct KeeperRequest {
+  uint64_t address = 0;
+  uint64_t freed_bytes = 0;
+  uint64_t sent_bytes = 0;
+
+  bool operator==(const KeeperRequest&) const = default;
+};
+
+// The successor is about to serve, so no later one may receive the inventory or the snapshot.
+inline constexpr KeeperRequest kDiscardStateRequest{.address = 1};
+inline constexpr KeeperRequest kExitRequest{.address = 2};
+
+// The prefix of the socket names of all keepers of the node at `listen_address`.
+std::string GetKeeperBaseName(const Address& listen_address);
+
+// Passes the abstract `name` to `attach`, which is bind or connect.
+bool AttachSocket(decltype(&connect) attach, int socket, std::string_view name);
+bool IsPeerSameUser(int socket);
+// Neither allocates.
+bool SendBytes(int socket, ByteSpan bytes);
+bool ReceiveBytes(int socket, MutableByteSpan bytes);
+
+}  // namespace stripecache

@@ -1,0 +1,189 @@
+#include "node/reload/keeper_server.h"
+
+#include <poll.h>
+#include <sys/mman.h>
+#include <sys/prctl.h>
+#include <sys/sendfile.h>
+#include <unistd.h>
+
+#include <array>
+#include <csignal>
+#include <cstring>
+
+#include "common/file_descriptor.h"
+#include "node/node.h"
+#include "node/reload/keeper_protocol.h"
+#include "node/store/inventory_writer.h"
+#include "storage/memory_pool.h"
+
+namespace stripecache {
+namespace {
+
+// How long the program that the node has executed may take to connect.
+constexpr Duration kStartupTimeout = 5min;
+constexpr int kPollIntervalMs = 50;
+
+// Combines short writes. Drops all bytes after a failure.
+class BufferedWriter {
+ public:
+  explicit BufferedWriter(int descriptor) : descriptor_(descriptor) {}
+
+  void WriteBytes(ByteSpan bytes) {
+    if (size_ + bytes.size() > buffer_.size()) Flush();
+    if (bytes.empty() || bytes.size() > buffer_.size()) return WriteUnbuffered(bytes);
+    std::memcpy(&buffer_[size_], bytes.data(), bytes.size());
+    size_ += bytes.size();
+  }
+  void Flush() { WriteUnbuffered({buffer_.data(), std::exchange(size_, 0)}); }
+
+ private:
+  void WriteUnbuffered(ByteSpan bytes) {
+    while (!bytes.empty() && !has_failed_) {
+      const ssize_t count = TEMP_FAILURE_RETRY(write(descriptor_, bytes.data(), bytes.size()));
+      has_failed_ = count <= 0;
+      if (!has_failed_) bytes = bytes.subspan(count);
+    }
+  }
+
+  const int descriptor_;
+  std::array<std::byte, 64 * kKiB> buffer_{};
+  size_t size_ = 0;
+  bool has_failed_ = false;
+};
+
+FileDescriptor CreateSection(absl::FunctionRef<void(const InventoryWriter&)> write_contents) {
+  FileDescriptor file(memfd_create("keeper-section", 0));
+  BufferedWriter output(file.Get());
+  const auto write_bytes = [&](ByteSpan bytes) { output.WriteBytes(bytes); };
+  // A structure that was in mid-update may have a cycle.
+  alarm(kKeeperTimeout.tv_sec);
+  write_contents(InventoryWriter(write_bytes));
+  alarm(0);
+  output.Flush();
+  return file;
+}
+
+// An invalid `file` is an empty section.
+void SendSection(int socket, const FileDescriptor& file) {
+  const auto send_size = [&](uint32_t size) {
+    return SendBytes(socket, std::as_bytes(std::span(&size, 1)));
+  };
+  const off_t size = file.IsValid() ? lseek(file.Get(), 0, SEEK_END) : 0;
+  if (size > 0 && size <= UINT32_MAX && send_size(size)) {
+    for (off_t offset = 0; offset < size;) {
+      if (TEMP_FAILURE_RETRY(sendfile(socket, file.Get(), &offset, size - offset)) <= 0) return;
+    }
+  }
+  send_size(0);
+}
+
+FileDescriptor AcceptSuccessor(const KeeperServerOptions& options) {
+  const TimePoint start_time = std::chrono::steady_clock::now();
+  for (TimePoint exit_time = start_time;;) {
+    const TimePoint now = std::chrono::steady_clock::now();
+    if (getppid() == options.node_pid && now - start_time < kStartupTimeout) exit_time = now;
+    if (now - exit_time > options.retention) return {};
+    pollfd event{.fd = options.listener, .events = POLLIN};
+    if (poll(&event, 1, kPollIntervalMs) != 1) continue;
+    FileDescriptor socket(accept(options.listener, nullptr, nullptr));
+    if (IsPeerSameUser(socket.Get())) return socket;
+  }
+}
+
+// Returns the requests that have arrived, or none once the successor has disconnected.
+std::span<KeeperRequest> ReceiveRequests(int socket, std::span<KeeperRequest> buffer) {
+  const MutableByteSpan bytes = std::as_writable_bytes(buffer);
+  const ssize_t size = TEMP_FAILURE_RETRY(recv(socket, bytes.data(), bytes.size(), 0));
+  if (size <= 0) return {};
+  const size_t complete_size = RoundUp(size, sizeof(KeeperRequest));
+  if (!ReceiveBytes(socket, bytes.subspan(size, complete_size - size))) return {};
+  return buffer.first(complete_size / sizeof(KeeperRequest));
+}
+
+class KeeperServer {
+ public:
+  // Stores the inventory at once, because it reads rows whose regions a successor may free.
+  explicit KeeperServer(const KeptState& state) : pool_(*state.pool) {
+    if (const Node* node = state.node) {
+      inventory_ = CreateSection([&](const auto& writer) { node->WriteInventory(writer); });
+    }
+    if (const std::string* snapshot = state.snapshot) {
+      snapshot_ = CreateSection([&](const auto& writer) { writer.WriteList(*snapshot); });
+    }
+  }
+
+  bool IsEmpty() const {
+    for (const Arena* arena : pool_.GetArenas()) {
+      const ArenaLayout layout = arena->GetLayout();
+      for (uint64_t index = 0; index < layout.region_count; ++index) {
+        if (arena->GetState({index * layout.region_bytes, 0}) == RegionState::kPresent)
+          return false;
+      }
+    }
+    return !inventory_.IsValid();
+  }
+
+  void SendInventory(int socket) const { SendSection(socket, inventory_); }
+
+  void SendAllSections(int socket) const {
+    SendInventory(socket);
+    SendSection(socket, snapshot_);
+    SendSection(socket, CreateSection([&](const auto& writer) { writer.WriteRegions(pool_); }));
+  }
+
+  // Returns false after kExitRequest. Handles all that a successor has sent even if it has ended
+  // since, so kDiscardStateRequest needs no reply.
+  bool HandleRequests(int socket) {
+    std::array<KeeperRequest, PreviousMemory::kMaxRangeCount> buffer;
+    for (BufferedWriter output(socket);; output.Flush()) {
+      const std::span<KeeperRequest> requests = ReceiveRequests(socket, buffer);
+      if (requests.empty()) return true;
+      for (const KeeperRequest& request : requests) {
+        if (request == kExitRequest) return false;
+        if (request == kDiscardStateRequest) {
+          inventory_ = {};
+          snapshot_ = {};
+        }
+        // NOLINTNEXTLINE(performance-no-int-to-ptr)
+        output.WriteBytes({reinterpret_cast<std::byte*>(request.address), request.sent_bytes});
+        if (request.freed_bytes > 0) pool_.SurrenderRegion(request.address);
+      }
+    }
+  }
+
+ private:
+  MemoryPool& pool_;
+  FileDescriptor inventory_;
+  FileDescriptor snapshot_;
+};
+
+}  // namespace
+
+[[gnu::noinline]] void ServeSuccessors(const KeptState& state, const KeeperServerOptions& options) {
+  if (state.pool == nullptr) return;
+  // The inventory of a crashed node can fault, and the node's signal handlers are blocked here.
+  prctl(PR_SET_DUMPABLE, 0);
+  sigset_t signals;
+  sigemptyset(&signals);
+  for (const int signal_number : {SIGTERM, SIGALRM}) {
+    // Discards a SIGTERM that was sent to the node's whole process group.
+    std::signal(signal_number, SIG_IGN);
+    std::signal(signal_number, SIG_DFL);
+    sigaddset(&signals, signal_number);
+  }
+  pthread_sigmask(SIG_UNBLOCK, &signals, nullptr);
+
+  for (KeeperServer server(state); !server.IsEmpty();) {
+    const FileDescriptor socket = AcceptSuccessor(options);
+    if (!socket.IsValid()) return;
+    if (options.has_single_successor) {
+      close(options.listener);  // The successor's own keeper needs the name.
+      server.SendInventory(socket.Get());
+    } else {
+      server.SendAllSections(socket.Get());
+    }
+    if (!server.HandleRequests(socket.Get()) || options.has_single_successor) return;
+  }
+}
+
+}  // namespace stripecache

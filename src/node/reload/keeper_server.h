@@ -1,0 +1,38 @@
+// What a memory keeper does once its node has ended or called exec.
+#pragma once
+
+#include <sys/types.h>
+
+#include <atomic>
+#include <string>
+
+#include "common/time.h"
+
+namespace stripecache {
+
+class MemoryPool;
+class Node;
+
+// What a node shares with its keeper. Each pointer is null until its target is complete.
+struct KeptState {
+  std::atomic<MemoryPool*> pool = nullptr;
+  // Set when the node starts to serve. Until then, the inventory of its predecessor applies.
+  std::atomic<const Node*> node = nullptr;
+  // Set after the node's last callback.
+  std::atomic<const std::string*> snapshot = nullptr;
+};
+
+struct KeeperServerOptions {
+  pid_t node_pid = 0;
+  Duration retention{0};
+  int listener = -1;
+  bool has_single_successor = false;
+};
+
+// Serves `state` to one process of the same user after another. Returns when nothing is left, when
+// a successor asks for that, or when neither the node nor a successor has run for
+// options.retention. Neither allocates nor locks, because the node may have ended at any
+// instruction.
+void ServeSuccessors(const KeptState& state, const KeeperServerOptions& options);
+
+}  // namespace stripecache

@@ -1,0 +1,173 @@
+#include "node/reload/node_reloader.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <absl/strings/match.h>
+#include <absl/strings/str_join.h>
+#include <absl/strings/str_split.h>
+#include <spdlog/spdlog.h>
+#include <sys/mman.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <csignal>
+
+#include "common/text.h"
+#include "node/membership/membership_service.h"
+
+namespace stripecache {
+namespace {
+
+constexpr Duration kTrialTimeout = 30s;
+constexpr Duration kPollInterval = 10ms;
+
+}  // namespace
+
+NodeReloader::NodeReloader(EventLoop& loop, RestartableNode& node,
+                           const std::optional<ReloadRequest>& request)
+    : loop_(loop), node_(node), execution_id_(std::max<uint64_t>(loop.GetRandom(), 1)) {
+  loop.HandleSignal(SIGHUP, [this] { RequestReload(); });
+  Dispatcher& dispatcher = node.GetNode().GetContext().dispatcher;
+  dispatcher.RegisterHandler<StartReloadRequest>(
+      [this](StartReloadRequest start, const Responder<StartReloadRequest>& responder) {
+        if (start.execution_id == execution_id_ && !is_running_) RequestReload();
+        responder.SendReply({});
+      });
+  dispatcher.RegisterHandler<GetProcessStateRequest>(
+      [this](GetProcessStateRequest, const Responder<GetProcessStateRequest>& responder) {
+        responder.SendReply(GetProcessState());
+      });
+  if (request) {
+    loop.CountEvent("reload.completed");
+    spdlog::info("reloaded, with a pause of {} ms",
+                 (std::chrono::steady_clock::now() - TimePoint(request->pause_start_time)) / 1ms);
+    previous_keeper_pid_ = request->keeper_pid;
+    AdvanceReload();
+  } else if (node.GetSnapshotCause() == SnapshotCause::kReload) {
+    FailReload({StatusCode::kRefused, "the program passed its trial, but exited during startup"});
+  }
+}
+
+NodeReloader::~NodeReloader() {
+  if (trial_pid_ == 0) return;
+  kill(trial_pid_, SIGKILL);
+  TEMP_FAILURE_RETRY(waitpid(trial_pid_, nullptr, 0));
+}
+
+NodeProcessState NodeReloader::GetProcessState() {
+  Node& node = node_.GetNode();
+  const DurableState& durable_state = node.GetMembership().GetConfigurations().GetDurableState();
+  const bool is_reloading = is_requested_ || is_running_;
+  return {.incarnation = node.GetContext().self.incarnation,
+          .execution_id = execution_id_,
+          .is_reloading = is_reloading,
+          .reload_error = is_reloading ? "" : error_message_,
+          .has_all_memory = node.HasAllMemory(),
+          .keeper_error = node_.RestoreKeeper().GetMessage(),
+          .state_file_error = durable_state.GetWriteStatus().GetMessage()};
+}
+
+void NodeReloader::RequestReload() {
+  is_requested_ = true;
+  AdvanceReload();
+}
+
+void NodeReloader::AdvanceReload() {
+  if (previous_keeper_pid_ != 0 && waitpid(previous_keeper_pid_, nullptr, WNOHANG) != 0) {
+    previous_keeper_pid_ = 0;
+  }
+  if (trial_pid_ != 0) {
+    PollTrial();
+  } else if (!is_running_ && node_.GetNode().HasAllMemory() &&
+             std::exchange(is_requested_, false)) {
+    is_running_ = true;
+    if (const Status status = StartTrial(); !status.IsOk()) FailReload(status);
+  }
+  if (is_requested_ || trial_pid_ != 0 || previous_keeper_pid_ != 0) {
+    timer_ = loop_.StartTimer(kPollInterval, [this] { AdvanceReload(); });
+  }
+}
+
+Status NodeReloader::StartTrial() {
+  const FileDescriptor unbound_socket(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  if (!unbound_socket.IsValid()) return MakeSystemError("socket");
+  for (FileDescriptor* file : {&trial_output_, &trial_result_}) {
+    *file = FileDescriptor(memfd_create("reload-trial", MFD_CLOEXEC));
+    if (!file->IsValid()) return MakeSystemError("memfd_create");
+  }
+  const ReloadRequest request{.is_trial = true,
+                              .options = node_.GetOptions(),
+                              .advertised_port = node_.GetNode().GetContext().self.address.port,
+                              .listener_descriptor = unbound_socket.Get(),
+                              .trial_result_descriptor = trial_result_.Get()};
+  ASSIGN_OR_RETURN(ReloadInvocation invocation, ReloadInvocation::Create(request));
+  ASSIGN_OR_RETURN(trial_pid_, invocation.SpawnProgram(trial_output_.Get()));
+  trial_deadline_ = loop_.GetTime() + kTrialTimeout;
+  return {};
+}
+
+void NodeReloader::PollTrial() {
+  int wait_status = 0;
+  if (waitpid(trial_pid_, &wait_status, WNOHANG) == 0) {
+    if (loop_.GetTime() >= trial_deadline_) kill(trial_pid_, SIGKILL);
+    return;
+  }
+  trial_pid_ = 0;
+  const Result<std::string> result = ReadTrialResult(wait_status);
+  if (!result.IsOk()) return FailReload(result.GetStatus());
+  // From here on, a signal stays pending for the next program. One that has already arrived is in
+  // the loop's queue, which exec would discard, so a whole iteration of the loop runs first.
+  SetNodeSignalsBlocked(true);
+  loop_.Post([this, result = *result] {
+    loop_.Post([this, result] {
+      FailReload(ExecuteProgram(result));
+      SetNodeSignalsBlocked(false);
+    });
+  });
+}
+
+Result<std::string> NodeReloader::ReadTrialResult(int wait_status) const {
+  ASSIGN_OR_RETURN(const std::string output, ReadDescriptor(trial_output_.Get()));
+  if (wait_status == 0 && output.ends_with(kTrialConfirmation)) {
+    return ReadDescriptor(trial_result_.Get());
+  }
+  const auto is_message = [](absl::string_view line) {
+    return !line.empty() && !absl::StrContains(line, ")[0x");  // Not a frame of a stack trace.
+  };
+  return MakeError(StatusCode::kRefused, "the installed program cannot take over{}: {}",
+                   WIFSIGNALED(wait_status) ? ", as it crashed or timed out" : "",
+                   EscapeText(absl::StrJoin(absl::StrSplit(output, '\n', is_message), "; ")));
+}
+
+Status NodeReloader::ExecuteProgram(const std::string& trial_result) {
+  Node& node = node_.GetNode();
+  if (node.GetMembership().IsStopping()) return {StatusCode::kRefused, "the node is stopping"};
+  ReloadRequest request{.options = node_.GetOptions(),
+                        .advertised_port = node.GetContext().self.address.port,
+                        .listener_descriptor = loop_.GetListenerDescriptor(),
+                        .pause_start_time = loop_.GetTime().time_since_epoch(),
+                        .trial_result = trial_result};
+  // Only the trial of release 0.2 has no result.
+  const bool has_single_successor = trial_result.empty();
+  const absl::Cleanup undo = [&] {
+    has_single_successor ? node_.GetKeeper().StopProcess() : node_.WithdrawSnapshot();
+  };
+  if (has_single_successor) {
+    RETURN_IF_ERROR(node_.GetKeeper().StartProcess(KeeperProtocol::kSingleSuccessor));
+    request.snapshot = node.EncodeSnapshot();
+  } else {
+    RETURN_IF_ERROR(node_.PublishSnapshot(SnapshotCause::kReload));
+  }
+  request.keeper_pid = node_.GetKeeper().GetPid();
+  ASSIGN_OR_RETURN(ReloadInvocation invocation, ReloadInvocation::Create(request));
+  if (std::exchange(is_requested_, false)) raise(SIGHUP);
+  return invocation.ExecuteProgram();
+}
+
+void NodeReloader::FailReload(const Status& status) {
+  is_running_ = false;
+  error_message_ = status.GetMessage();
+  loop_.CountEvent("reload.failed");
+  spdlog::error("the reload failed, and the node continues unchanged: {}", error_message_);
+}
+
+}  // namespace stripecache

@@ -1,0 +1,52 @@
+// Replaces a running node with the installed program and its current configuration, on SIGHUP or a
+// StartReloadRequest.
+#pragma once
+
+#include <sys/types.h>
+
+#include <optional>
+#include <string>
+
+#include "common/file_descriptor.h"
+#include "net/loop/event_loop.h"
+#include "node/reload/restartable_node.h"
+#include "protocol/reload_messages.h"
+
+namespace stripecache {
+
+// Runs the program as a trial in a child process, and then calls exec, so the process id stays.
+class NodeReloader {
+ public:
+  // The references must outlive the object. Every thread but that of `loop` must block the node's
+  // signals. `request` is the one that started this program.
+  NodeReloader(EventLoop& loop, RestartableNode& node, const std::optional<ReloadRequest>& request);
+  NodeReloader(const NodeReloader&) = delete;
+  NodeReloader& operator=(const NodeReloader&) = delete;
+  ~NodeReloader();
+
+ private:
+  NodeProcessState GetProcessState();
+  void RequestReload();
+  void AdvanceReload();
+  Status StartTrial();
+  void PollTrial();
+  Result<std::string> ReadTrialResult(int wait_status) const;
+  // Returns only after a failure.
+  Status ExecuteProgram(const std::string& trial_result);
+  void FailReload(const Status& status);
+
+  EventLoop& loop_;
+  RestartableNode& node_;
+  const uint64_t execution_id_;
+  bool is_requested_ = false;
+  bool is_running_ = false;  // From the start of the trial until a failure.
+  std::string error_message_;
+  pid_t previous_keeper_pid_ = 0;  // Until it has exited.
+  pid_t trial_pid_ = 0;
+  TimePoint trial_deadline_;
+  FileDescriptor trial_output_;
+  FileDescriptor trial_result_;
+  Handle timer_;
+};
+
+}  // namespace stripecache

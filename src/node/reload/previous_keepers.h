@@ -1,0 +1,30 @@
+// A starting node's connections to the memory keepers of its previous processes.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "common/status.h"
+#include "net/address.h"
+#include "node/reload/predecessor.h"
+
+namespace stripecache {
+
+// A keeper exits once neither this object nor a RegionSource refers to it. If the process ends
+// before that, the keeper waits for the next one.
+class PreviousKeepers {
+ public:
+  // Connects to this user's keepers for `listen_address`, on which the process must be listening.
+  // Call it once, before the process starts a keeper of its own.
+  Result<Predecessor> FetchPredecessor(const Address& listen_address);
+  // Makes the keepers discard their inventories and snapshots, and drops the references to them.
+  // The node must not serve unless this has succeeded.
+  Status DiscardStates();
+
+ private:
+  class KeeperConnection;
+
+  std::vector<std::shared_ptr<KeeperConnection>> connections_;
+};
+
+}  // namespace stripecache

@@ -1,0 +1,80 @@
+// What a reloading node and the next program pass to each other.
+#pragma once
+
+#include <sys/types.h>
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/file_descriptor.h"
+#include "net/address.h"
+
+namespace stripecache {
+
+// The options that the next program compares with its own.
+struct ReloadedOptions {
+  std::string node_id;
+  std::string listen_address;
+  std::string advertised_address;
+  std::string state_file;
+  std::string metrics_address;
+
+  STRIPECACHE_SIZED_FIELDS(node_id, listen_address, advertised_address, state_file, metrics_address)
+};
+
+struct ReloadRequest {
+  // The program must only check that it could start, while the node continues to serve.
+  bool is_trial = false;
+  ReloadedOptions options;
+  uint16_t advertised_port = 0;
+  // A trial gets an unbound socket, so that it never holds the port after a crash of the node.
+  int listener_descriptor = -1;
+  pid_t keeper_pid = 0;
+  Duration pause_start_time{0};  // Since the epoch of TimePoint.
+  // Only with KeeperProtocol::kSingleSuccessor. Otherwise the keeper has the snapshot.
+  std::string snapshot;
+  // The file for the trial's result, and that result, which only the next program interprets.
+  int trial_result_descriptor = -1;
+  std::string trial_result;
+
+  STRIPECACHE_FIELDS(is_trial, options, advertised_port, listener_descriptor, keeper_pid,
+                     pause_start_time, snapshot, kAppended, trial_result_descriptor, trial_result)
+};
+
+// The end of the output of a successful trial.
+inline constexpr std::string_view kTrialConfirmation = "the reload can proceed\n";
+
+// This process's program, command line and environment, with a request.
+class ReloadInvocation {
+ public:
+  static Result<ReloadInvocation> Create(const ReloadRequest& request);
+
+  // Starts a child process that writes its standard output and error to `output_descriptor`.
+  Result<pid_t> SpawnProgram(int output_descriptor);
+  // Returns only after a failure.
+  Status ExecuteProgram();
+
+ private:
+  std::vector<std::string> arguments_;
+  std::vector<std::string> environment_;
+  FileDescriptor request_file_;
+  std::vector<int> inherited_descriptors_;
+};
+
+// Applies to the signals that a node handles. While blocked they stay pending, also across exec.
+void SetNodeSignalsBlocked(bool is_blocked);
+
+// Reads the whole file that `descriptor` refers to.
+Result<std::string> ReadDescriptor(int descriptor);
+
+// Returns nothing unless a reload started this process. Call once, before any thread starts.
+Result<std::optional<ReloadRequest>> ReceiveReloadRequest();
+
+// Fails with kInvalidArgument if an option has changed that identifies the node.
+Status ValidateReloadedOptions(const ReloadedOptions& previous, const ReloadedOptions& current);
+
+// Tells the running node that the trial has succeeded. `result` must not be empty.
+Status ConfirmReloadTrial(const ReloadRequest& request, std::string_view result);
+
+}  // namespace stripecache

@@ -1,0 +1,109 @@
+#include "node/reload/restartable_node.h"
+
+#include <spdlog/spdlog.h>
+
+#include <filesystem>
+
+#include "protocol/state_envelope.h"
+
+namespace stripecache {
+namespace {
+
+constexpr StateEnvelope kEnvelope{"stripecache snapshot\n", kHandoverFormat, "node snapshot"};
+constexpr Duration kMonitorInterval = 1s;
+
+struct KeptSnapshot {
+  SnapshotCause cause = SnapshotCause::kStop;
+  ReloadedOptions options;
+  std::string node_snapshot;
+
+  STRIPECACHE_FIELDS(cause, options, node_snapshot)
+};
+
+// Unlike a reload, a restart can have another working directory.
+ReloadedOptions MakePathsAbsolute(ReloadedOptions options) {
+  std::error_code error;
+  options.state_file = std::filesystem::absolute(options.state_file, error);
+  return options;
+}
+
+Result<KeptSnapshot> DecodeSnapshot(std::string_view bytes, const ReloadedOptions& options) {
+  ASSIGN_OR_RETURN(KeptSnapshot snapshot, kEnvelope.DecodeState<KeptSnapshot>(bytes));
+  RETURN_IF_ERROR(ValidateReloadedOptions(snapshot.options, MakePathsAbsolute(options)));
+  return snapshot;
+}
+
+}  // namespace
+
+RestartableNode::RestartableNode(Environment& environment, const Address& listen_address,
+                                 ReloadedOptions options, Duration retention)
+    : environment_(environment),
+      listen_address_(listen_address),
+      options_(std::move(options)),
+      keeper_(listen_address, retention, kept_state_) {}
+
+Status RestartableNode::CreateNode(NodeOptions options,
+                                   const std::optional<ReloadRequest>& reload) {
+  ASSIGN_OR_RETURN(Predecessor predecessor, previous_keepers_.FetchPredecessor(listen_address_));
+  if (reload && !reload->snapshot.empty()) {
+    // It matches only the inventory of the single-successor keeper, which lists no regions.
+    const bool has_keeper = !predecessor.sources.empty() && !predecessor.sources[0].regions;
+    predecessor.snapshot = has_keeper ? reload->snapshot : "";
+  } else if (!predecessor.snapshot.empty()) {
+    Result<KeptSnapshot> snapshot =
+        DecodeSnapshot(std::exchange(predecessor.snapshot, {}), options_);
+    if (snapshot.IsOk()) {
+      snapshot_cause_ = snapshot->cause;
+      predecessor.snapshot = std::move(snapshot->node_snapshot);
+    } else {
+      spdlog::warn("starting a new incarnation: {}", snapshot.GetStatus().GetMessage());
+    }
+  }
+  predecessor.on_pool_created = [this](std::shared_ptr<MemoryPool> pool) {
+    pool_ = std::move(pool);
+    kept_state_.pool = pool_.get();
+  };
+  MonitorKeeper();
+  node_.emplace(environment_, std::move(options), predecessor);
+  return {};
+}
+
+Status RestartableNode::StartServing() {
+  // In this order, some keeper has an inventory at every instant.
+  kept_state_.node = &*node_;
+  return previous_keepers_.DiscardStates();
+}
+
+Status RestartableNode::RestoreKeeper() {
+  const pid_t pid = keeper_.GetPid();
+  if (keeper_.PollProcess()) return {};
+  if (pid != 0) {
+    environment_.CountEvent("keeper.exited");
+    spdlog::warn("the memory keeper with pid {} has exited; starting another", pid);
+  }
+  Status status = keeper_.StartProcess();
+  if (!std::exchange(has_keeper_error_, !status.IsOk()) && !status.IsOk()) {
+    spdlog::error("a restart would lose this node's memory: {}", status.GetMessage());
+  }
+  return status;
+}
+
+void RestartableNode::MonitorKeeper() {
+  if (!RestoreKeeper().IsOk()) environment_.CountEvent("keeper.start_failed");
+  monitor_timer_ = environment_.StartTimer(kMonitorInterval, [this] { MonitorKeeper(); });
+}
+
+Status RestartableNode::PublishSnapshot(SnapshotCause cause) {
+  RETURN_IF_ERROR(RestoreKeeper());
+  snapshot_ = kEnvelope.EncodeState(
+      KeptSnapshot{cause, MakePathsAbsolute(options_), node_->EncodeSnapshot()});
+  kept_state_.snapshot = &snapshot_;
+  return {};
+}
+
+void RestartableNode::WithdrawSnapshot() {
+  kept_state_.snapshot = nullptr;
+  snapshot_ = std::string();
+}
+
+}  // namespace stripecache
