@@ -35,6 +35,7 @@ OLD_CONDA_PACKAGES = python=3.11 pytest numpy=1.26 pandas=2.2 pyarrow=16 polars=
 RELEASED_COMMIT = f0a8c11
 RELEASED_DIRECTORY = $(CURDIR)/build-tools/released-$(RELEASED_COMMIT)
 WHEEL_PYTHON_VERSIONS ?= 3.11 3.12 3.13 3.14 3.15
+WHEEL_INTERPRETERS = $(WHEEL_PYTHON_VERSIONS:%=$(CURDIR)/build-tools/wheels/python-%/bin/python)
 WHEEL_TEST_ROOTS = build-tools/roots/bookworm build-tools/roots/trixie
 
 # A shell starts background jobs with SIGINT ignored, but some tests send it.
@@ -44,7 +45,8 @@ TEST_ENVIRONMENT = env --default-signal=INT \
 list_files = git ls-files -z --cached --others --exclude-standard
 
 .PHONY: build build-all clean conda-tools configure deb demo lint lint-cpp lint-format \
-	lint-scripts lint-tools test test-conda test-tools test-upgrade test-wheels wheels
+	lint-scripts lint-tools test test-conda test-tools test-upgrade test-built-wheels \
+	test-wheels wheels
 
 build: configure
 	cmake --build $(BUILD_DIRECTORY) --parallel $(JOBS) --target product
@@ -122,10 +124,14 @@ wheels:
 	CMAKE_BUILD_PARALLEL_LEVEL=$(JOBS) scripts/build-wheels.sh build-tools/wheels \
 		$(WHEEL_PYTHON_VERSIONS)
 
-# Requires root.
-test-wheels: wheels test-tools build $(WHEEL_TEST_ROOTS)
-	$(TEST_ENVIRONMENT) STRIPECACHE_TEST_ROOTS="$(WHEEL_TEST_ROOTS)" $(PYTHON) -m pytest \
+# Installs each wheel of an earlier `make wheels` in a new virtual environment.
+test-built-wheels: test-tools build
+	$(TEST_ENVIRONMENT) STRIPECACHE_WHEEL_INTERPRETERS="$(WHEEL_INTERPRETERS)" $(PYTHON) -m pytest \
 		tests/integration/test_wheel.py
+
+# Also uses minimal Debian roots, which requires root.
+test-wheels: wheels $(WHEEL_TEST_ROOTS)
+	STRIPECACHE_TEST_ROOTS="$(WHEEL_TEST_ROOTS)" $(MAKE) test-built-wheels
 
 build-tools/roots/%:
 	@scripts/install-packages.sh debootstrap

@@ -1,4 +1,4 @@
-// The system call wrappers that glibc 2.28 lacks. The wheel build includes this in every file.
+// The functions and constants that glibc 2.28 lacks. The wheel build includes this in every file.
 #pragma once
 
 #include <sys/epoll.h>
@@ -6,6 +6,8 @@
 #include <unistd.h>
 
 #include <csignal>
+
+#define MADV_POPULATE_WRITE 23
 
 inline pid_t gettid() { return static_cast<pid_t>(syscall(SYS_gettid)); }
 

@@ -1,4 +1,4 @@
-"""Runs the manylinux wheels in minimal Debian roots. `make test-wheels` builds both."""
+"""Runs the manylinux wheels outside the checkout. See `make test-wheels`."""
 
 import os
 import shutil
@@ -10,6 +10,7 @@ import pytest
 from harness import SOURCE_DIRECTORY
 
 ROOT_DIRECTORIES = os.environ.get("STRIPECACHE_TEST_ROOTS", "").split()
+INTERPRETERS = os.environ.get("STRIPECACHE_WHEEL_INTERPRETERS", "").split()
 EXAMPLE = """
 import sys
 import stripecache
@@ -20,6 +21,17 @@ with stripecache.Client(sys.argv[1]) as cache:
     assert cache.get_object("features/today") == frame
     assert cache.get_or_compute("query/42", lambda: frame) == cache.get_object("query/42")
 """
+
+
+@pytest.mark.parametrize("interpreter", INTERPRETERS)
+def test_wheel_works_in_a_new_environment(start_cluster, tmp_path, interpreter):
+    def run_program(*command):
+        subprocess.run(command, cwd=tmp_path, env={}, check=True)
+
+    wheels = f"--find-links={SOURCE_DIRECTORY / 'dist'}"
+    run_program(interpreter, "-m", "venv", "venv")
+    run_program("venv/bin/pip", "install", "--no-index", wheels, "stripecache")
+    run_program("venv/bin/python", "-c", EXAMPLE, start_cluster(nodes=7).address)
 
 
 @pytest.mark.parametrize("root", ROOT_DIRECTORIES)
