@@ -41,6 +41,9 @@ VALUE_FACTORIES: dict[str, Callable[[int], Any]] = {
         {"x": pa.array(x := make_floats(size), mask=x < 0.1)}
     ),
     "CSR matrix": lambda size: scipy.sparse.csr_array(make_floats(size * 2 // 3).reshape(1, -1)),
+    "pandas, 1 integer and 2,000 float columns": lambda size: pd.DataFrame(
+        make_floats(max(size // 16_000, 1) * 16_000).reshape(2000, -1).T
+    ).assign(integer=1),
     "pandas, 128 columns in row order": lambda size: pd.DataFrame(
         make_floats(size).reshape(-1, 128), copy=False
     ),

@@ -16,6 +16,9 @@ from typing import Any, NamedTuple
 
 from stripecache._time_zones import describe_time_zone, parse_time_zone
 
+# Replaces the T of ISO 8601 in the second occurrence of a repeated local time.
+FOLD_SEPARATOR = "F"
+
 
 class Types(NamedTuple):
     """Classes of a module that may not be imported or installed."""
@@ -40,6 +43,8 @@ class Conversion(NamedTuple):
 def format_time(value: datetime.datetime | datetime.time) -> str:
     if not datetime.MINYEAR <= getattr(value, "year", 1) <= datetime.MAXYEAR:
         raise TypeError(f"the year of {value!r} is supported only in a datetime64 column")
+    if type(value) is datetime.datetime and value.fold:
+        return value.isoformat(FOLD_SEPARATOR)
     return value.isoformat()
 
 
@@ -49,9 +54,22 @@ def format_naive_time(value: datetime.datetime | datetime.time) -> str:
     return format_time(value)
 
 
+def parse_datetime(text: str) -> datetime.datetime:
+    value = datetime.datetime.fromisoformat(text)
+    return value.replace(fold=1) if FOLD_SEPARATOR in text else value
+
+
 def encode_datetime(value: datetime.datetime) -> object:
-    text = format_time(value)
-    return text if value.tzinfo is None else [text, value.fold, describe_time_zone(value.tzinfo)]
+    if value.tzinfo is None:
+        return format_time(value)
+    zone = describe_time_zone(value.tzinfo)
+    # pandas cannot parse an offset with seconds, which many zones had before 1972.
+    is_timestamp = type(value) is not datetime.datetime
+    return [
+        format_time(value.astimezone(datetime.UTC) if is_timestamp else value),
+        value.fold,
+        zone,
+    ]
 
 
 def decode_datetime(parse_text: Callable[[str], Any], payload: Any) -> object:
@@ -59,13 +77,13 @@ def decode_datetime(parse_text: Callable[[str], Any], payload: Any) -> object:
         return parse_text(payload)
     value, fold, zone = parse_text(payload[0]), payload[1], parse_time_zone(*payload[2])
     # astimezone would move a local time that daylight saving time skips.
-    if type(value) is datetime.datetime and payload[2][0] == "zoneinfo":
+    if parse_text is parse_datetime and payload[2][0] != "pytz":
         return value.replace(tzinfo=zone, fold=fold)
-    return value if value.tzinfo == zone else value.astimezone(zone)
+    return value.astimezone(zone)
 
 
 def parse_timestamp(text: str) -> object:
-    return import_module("pandas").Timestamp(text)
+    return import_module("stripecache._pandas_versions").parse_timestamp(text)
 
 
 def encode_array(value: Any) -> bytes:
@@ -141,9 +159,7 @@ JSON_CONVERSIONS = {
     "uuid": Conversion(Types("uuid", "UUID"), str, uuid.UUID),
     "date": Conversion(Types("datetime", "date"), str, datetime.date.fromisoformat),
     "time": Conversion(Types("datetime", "time"), format_naive_time, datetime.time.fromisoformat),
-    "datetime": Conversion(
-        Types("datetime", "datetime"), format_naive_time, datetime.datetime.fromisoformat
-    ),
+    "datetime": Conversion(Types("datetime", "datetime"), format_naive_time, parse_datetime),
     "timestamp": Conversion(Types("pandas", "Timestamp"), format_naive_time, parse_timestamp),
     "timedelta": Conversion(
         Types("datetime", "timedelta"),

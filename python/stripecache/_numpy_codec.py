@@ -17,15 +17,22 @@ X87_MANTISSA_BITS = 63
 X87_VALUE_BYTES = 10
 
 
+def convert_to_literal(value: object) -> object:
+    """Field names may be NumPy strings, and titles and metadata may be any object."""
+    if isinstance(value, (list, tuple)):
+        return (list if isinstance(value, list) else tuple)(map(convert_to_literal, value))
+    return "".join(value) if isinstance(value, str) else ast.literal_eval(ascii(value))
+
+
 def describe_dtype(dtype: np.dtype[Any]) -> object:
     """Returns a literal for parse_dtype, or raises TypeError."""
     if dtype.hasobject:
         raise TypeError(f"dtype {dtype} holds pointers to Python objects")
     try:
-        description = dtype.str if dtype.names is None else dtype.descr
+        description = dtype.str if dtype.names is None else convert_to_literal(dtype.descr)
         if parse_dtype(description) == dtype:
             return description
-    except ValueError as error:
+    except (SyntaxError, ValueError) as error:
         raise TypeError(f"dtype {dtype} has no NPY representation: {error}") from None
     raise TypeError(f"dtype {dtype} has no NPY representation")
 

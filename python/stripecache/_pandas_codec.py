@@ -7,7 +7,7 @@ Arrow would copy them or return read-only ones, and would change labels, frequen
 import contextlib
 import sys
 from collections.abc import Iterator
-from itertools import chain
+from itertools import chain, pairwise
 from typing import Any
 
 import numpy as np
@@ -22,11 +22,14 @@ from stripecache._packed_values import BATCH_SIZE, PACKED_VALUES_TAG, ValueDecod
 from stripecache._pandas_versions import (
     HAS_PYARROW,
     convert_time_unit,
+    create_frame,
     get_string_dtype,
+    has_dtype,
+    localize_times,
     parse_period_dtype,
     set_frequency,
 )
-from stripecache._parts import AlignedParts, get_region
+from stripecache._parts import AlignedParts, get_padding_size, get_region
 from stripecache._tagged_json import (
     JSON_SCALAR_TYPES,
     decode_json,
@@ -87,6 +90,14 @@ def is_wide_matrix(frame: pd.DataFrame) -> bool:
     return not other_dtypes and isinstance(dtype, np.dtype) and dtype.kind in "biufc"
 
 
+def choose_column_order(dtypes: list[Any]) -> list[int] | None:
+    """Returns the positions sorted by dtype, or None if the reader gets few blocks without that."""
+    names = [dtype.str if isinstance(dtype, np.dtype) else "" for dtype in dtypes]
+    if sum(left != right for left, right in pairwise(names)) < MAX_BLOCK_COUNT // 2:
+        return None
+    return sorted(range(len(names)), key=names.__getitem__)
+
+
 def get_frequency_name(index: pd.Index) -> str | None:
     if not isinstance(index, (pd.DatetimeIndex, pd.TimedeltaIndex)) or index.freq is None:
         return None
@@ -116,6 +127,7 @@ class FrameEncoder:
         # The offset of each column's first region, and the end of the last column.
         # A matrix counts as one column.
         self.column_bounds: list[int] = []
+        self.column_order: list[int] | None = None
 
     def encode_objects(self, cells: Any) -> list[object]:
         if is_suited_to_json(cells):
@@ -172,13 +184,18 @@ class FrameEncoder:
             location = self.add_region(*_numpy_codec.encode_value(matrix))
             self.column_bounds = [sum(location) - matrix.nbytes, sum(location)]
             return ["matrix", location]
-        columns = []
+        # Before pandas 3, items() looks up each label, which may match several columns.
+        numbered = frame.copy(deep=False)
+        numbered.columns = pd.RangeIndex(len(frame.columns))
+        series = [column for _, column in numbered.items()]
+        self.column_order = choose_column_order([column.dtype for column in series])
+        columns: list[object] = [None] * len(series)
         self.column_bounds = [self.regions.size]
-        for label, column in frame.items():
+        for position in self.column_order or range(len(series)):
             try:
-                columns.append(self.encode_column(column))
+                columns[position] = self.encode_column(series[position])
             except TypeError as error:
-                raise TypeError(f"column {label!r}: {error}") from None
+                raise TypeError(f"column {frame.columns[position]!r}: {error}") from None
             self.column_bounds.append(self.regions.size)
         return ["separate", len(frame), columns]
 
@@ -232,9 +249,8 @@ class FrameDecoder:
                 array_type = pd.api.types.pandas_dtype(name).construct_array_type()
                 return array_type(self.decode_column(values), self.decode_column(mask))
             case ["datetime_tz", unit, zone, ticks]:
-                times = convert_time_unit(self.decode_column(ticks).view(f"M8[{unit}]"))
-                dtype = pd.DatetimeTZDtype(np.datetime_data(times.dtype)[0], parse_time_zone(*zone))
-                return pd.DatetimeIndex(times.view("i8"), dtype=dtype, copy=False).array
+                times = self.decode_column(ticks).view(f"M8[{unit}]")
+                return localize_times(times, parse_time_zone(*zone))
             case ["period", name, ordinals]:
                 dtype = parse_period_dtype(name)
                 return pd.arrays.PeriodArray(self.decode_column(ordinals), dtype=dtype)
@@ -256,7 +272,12 @@ class FrameDecoder:
             case ["multi", names, levels, codes]:
                 levels = [self.decode_index(level) for level in levels]
                 codes = [self.decode_column(level_codes) for level_codes in codes]
-                return pd.MultiIndex(levels, codes, names=names)
+                if any(
+                    ((x < -1) | (x >= len(y))).any() for x, y in zip(codes, levels, strict=True)
+                ):
+                    raise ValueError("a stored MultiIndex code is out of range for its level")
+                # pandas produces repeated and missing labels, which its check rejects or changes.
+                return pd.MultiIndex(levels, codes, names=names, verify_integrity=False)
             case ["flat", name, column, frequency]:
                 array = self.decode_column(column)
                 index = pd.Index(array, array.dtype, copy=False, name=name, tupleize_cols=False)
@@ -270,15 +291,37 @@ class FrameDecoder:
         # Without the dtype, pandas would infer strings or datetimes from an object column.
         return pd.Series(array, dtype=array.dtype, copy=False)
 
-    def decode_columns(self, description: Any, indexes: list[int] | None) -> pd.DataFrame:
+    def decode_blocks(self, columns: list[Any], row_count: int) -> Iterator[tuple[Any, Any]]:
+        """Yields the blocks for create_frame. Adjacent regions of one dtype become one matrix."""
+        runs: dict[tuple[str, int], tuple[int, list[int]]] = {}  # By dtype and end offset.
+        for position, column in enumerate(columns):
+            if column[0] == "raw" and isinstance(column[1], str) and has_dtype(column[1]):
+                _, dtype, (offset, size) = column
+                run = runs.pop((dtype, offset), None) or (offset, [])
+                run[1].append(position)
+                runs[dtype, offset + size + get_padding_size(size)] = run
+            else:
+                array = self.decode_column(column)
+                yield array[None] if isinstance(array, np.ndarray) else array, np.array([position])
+        for (name, end), (start, positions) in runs.items():
+            dtype, region = parse_dtype(name), get_region(self.regions, [start, end - start])
+            strides = len(region) // len(positions), dtype.itemsize
+            matrix = np.ndarray((len(positions), row_count), dtype, region, strides=strides)
+            yield matrix, np.array(positions)
+
+    def decode_frame(
+        self, description: Any, index: pd.Index, labels: pd.Index, positions: list[int] | None
+    ) -> pd.DataFrame:
+        """Returns the columns at `positions`, or all."""
+        labels = labels if positions is None else labels.take(positions)
         match description:
             case ["matrix", location]:
                 matrix = _numpy_codec.decode_value(get_region(self.regions, location))
-                return pd.DataFrame(matrix if indexes is None else matrix.T[indexes].T, copy=False)
+                matrix = matrix if positions is None else matrix.T[positions].T
+                return pd.DataFrame(matrix, index, labels, copy=False)
             case ["separate", row_count, columns]:
-                selected = columns if indexes is None else [columns[index] for index in indexes]
-                series = dict(enumerate(map(self.decode_series, selected)))
-                return pd.DataFrame(series, pd.RangeIndex(row_count), copy=False)
+                selected = columns if positions is None else [columns[x] for x in positions]
+                return create_frame(list(self.decode_blocks(selected, row_count)), index, labels)
         raise ValueError(f"the stored frame description {description!r} is not supported")
 
     def decode_labels(self, description: Any) -> pd.Index:
@@ -300,6 +343,9 @@ def encode_value(value: pd.DataFrame | pd.Series) -> list[memoryview]:
         "attrs": value.attrs,
         "allows_duplicate_labels": value.flags.allows_duplicate_labels,
     }
+    if encoder.column_order:
+        # Without "column_bounds", release 0.2 reads the whole value.
+        description["sorted_columns"] = [encoder.column_order, description.pop("column_bounds")]
     return prepend_description(description, encoder.regions)
 
 
@@ -307,31 +353,33 @@ def plan_column_read(data: memoryview, columns: Columns) -> Iterator[ByteRanges]
     offset = get_regions_offset(data)
     yield [(0, offset)]
     description, regions = split_description(data)
-    if "column_bounds" not in description:  # Release 0.1 wrote the value.
+    order, bounds = description.get("sorted_columns", (None, description.get("column_bounds")))
+    if bounds is None:  # Release 0.1 wrote the value.
         yield [(0, len(data))]
         return
     yield [(0, offset + description["labels_end"])]
     labels = FrameDecoder(regions).decode_labels(description)
-    bounds = [offset + bound for bound in description["column_bounds"]]
+    bounds = [offset + bound for bound in bounds]
     if description["data"][0] == "matrix":
         column_size = (bounds[1] - bounds[0]) // len(labels)
         bounds = [bounds[0] + index * column_size for index in range(len(labels) + 1)]
     indexes = find_columns(labels.tolist(), columns)
+    if order:
+        indexes = np.argsort(order)[indexes].tolist()
     yield [(0, bounds[0]), *(bounds[index : index + 2] for index in indexes)]
 
 
 def decode_value(data: memoryview, columns: Columns | None = None) -> pd.DataFrame | pd.Series:
     description, regions = split_description(data)
     decoder = FrameDecoder(regions)
+    index = decoder.decode_index(description["index"])
     if description["is_series"] and columns is None:
         value = decoder.decode_series(description["data"])
-        value.name = description["labels"]
+        value.name, value.index = description["labels"], index
     else:
         labels = decoder.decode_labels(description)
-        indexes = None if columns is None else find_columns(labels.tolist(), columns)
-        value = decoder.decode_columns(description["data"], indexes)
-        value.columns = labels if indexes is None else labels.take(indexes)
-    value.index = decoder.decode_index(description["index"])
+        positions = None if columns is None else find_columns(labels.tolist(), columns)
+        value = decoder.decode_frame(description["data"], index, labels, positions)
     value.attrs = description["attrs"]
     value.flags.allows_duplicate_labels = description["allows_duplicate_labels"]
     return value

@@ -11,6 +11,7 @@ from stripecache._columns import Columns
 
 # Polars versions mark Enum and Categorical columns differently in Arrow, and some not at all.
 DTYPES_METADATA_KEY = b"stripecache.polars_dtypes"
+OTHER_PLAIN_DTYPES = (pl.Binary, pl.Boolean, pl.Null, pl.String)
 
 
 def describe_dtype(dtype: Any) -> object:
@@ -23,7 +24,11 @@ def describe_dtype(dtype: Any) -> object:
         return dtype.ordering
     if isinstance(dtype, pl.Struct):
         return [describe_dtype(field.dtype) for field in dtype.fields]
-    return describe_dtype(dtype.inner) if isinstance(dtype, (pl.List, pl.Array)) else None
+    if isinstance(dtype, pl.List) or (isinstance(dtype, pl.Array) and dtype.size > 0):
+        return describe_dtype(dtype.inner)
+    if dtype.is_numeric() or dtype.is_temporal() or dtype in OTHER_PLAIN_DTYPES:
+        return None
+    raise TypeError(f"Polars does not restore the dtype {dtype} from Arrow")
 
 
 def restore_dtype(dtype: Any, description: Any) -> Any:

@@ -29,6 +29,11 @@ from stripecache._arrow_ipc import (
     MESSAGE_PREFIX,
     MessageMetadata,
 )
+from stripecache._arrow_types import (
+    lacks_validity_buffer,
+    register_extension_types,
+    validate_schema,
+)
 from stripecache._columns import ByteRanges, Columns, find_columns
 from stripecache._parts import AlignedParts, get_padding_size
 
@@ -69,8 +74,7 @@ def count_buffers(array: pa.Array) -> int:
     """Returns the number of IPC buffers of `array`, without those of its children."""
     if array.type.id in VIEW_REPLACEMENT_TYPES:
         return len(array.buffers())
-    lacks_validity = isinstance(array, (pa.NullArray, pa.RunEndEncodedArray, pa.UnionArray))
-    return int(array.type.num_buffers) - lacks_validity
+    return int(array.type.num_buffers) - lacks_validity_buffer(array.type)
 
 
 def count_dictionaries(array: pa.Array) -> int:
@@ -137,12 +141,16 @@ class StreamAligner:
 
 
 def encode_value(table: pa.Table) -> list[memoryview]:
+    validate_schema(table.schema)
     batches = compact_table(table)
     stream = BufferQueue()
     # Explicit options keep environment variables from selecting the legacy message prefix.
     with pa.ipc.new_stream(stream, table.schema, options=pa.ipc.IpcWriteOptions()) as writer:
         for batch in batches:
-            writer.write_batch(batch)
+            try:
+                writer.write_batch(batch)
+            except pa.ArrowInvalid as error:
+                raise TypeError(f"the table has no Arrow IPC representation: {error}") from None
 
     schema = stream.take_metadata()
     assert schema is not None
@@ -196,6 +204,7 @@ def plan_column_read(data: memoryview, columns: Columns) -> Iterator[ByteRanges]
 
 
 def read_table(data: memoryview, included_fields: list[int] | None = None) -> pa.Table:
+    register_extension_types(data[: get_header_size(data)])
     options = pa.ipc.IpcReadOptions(included_fields=included_fields)
     table = pa.ipc.open_stream(pa.py_buffer(data), options=options).read_all()
     table.validate()

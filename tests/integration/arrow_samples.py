@@ -1,5 +1,6 @@
 """Seeded random Arrow tables whose buffers also contain rows that the table does not show."""
 
+import contextlib
 import decimal
 from random import Random
 
@@ -102,3 +103,36 @@ def make_derived_arrow_table(seed, hidden_seed=0):
     ]
     table = pa.table({name: draw_column(random, row_randoms, is_masked) for name in "abc"})
     return pa.concat_tables([table.slice(rows.start, len(rows)) for rows in slices])
+
+
+class WrapperType(pa.ExtensionType):
+    def __init__(self, storage_type):
+        super().__init__(storage_type, "test.wrapper")
+
+    def __arrow_ext_serialize__(self):
+        return b""
+
+    @classmethod
+    def __arrow_ext_deserialize__(cls, storage_type, serialized):
+        return cls(storage_type)
+
+
+pa.register_extension_type(WrapperType(pa.null()))
+
+
+def make_layered_array(random):
+    """Nests encodings and extension types in any order, including those that IPC cannot store."""
+    data_type = draw_type(random, 1)
+    array = pa.array([draw_value(random, data_type) for _ in range(3)], data_type)
+    wrappers = [
+        lambda values: pa.ExtensionArray.from_storage(WrapperType(values.type), values),
+        lambda values: pa.DictionaryArray.from_arrays([2, 0, 1], values),
+        lambda values: pa.RunEndEncodedArray.from_arrays([1, 2, 3], values),
+        lambda values: pa.UnionArray.from_sparse(pa.array([0] * 3, pa.int8()), [values]),
+        lambda values: pa.ListArray.from_arrays([0, 2, 2, 3], values),
+        lambda values: pa.StructArray.from_arrays([values], ["x"]),
+    ]
+    for wrap_array in random.choices(wrappers, k=random.randint(1, 3)):
+        with contextlib.suppress(pa.ArrowInvalid):
+            array = wrap_array(array)
+    return array

@@ -4,6 +4,7 @@
 versions. `read` prints, as JSON, each sample that decodes to another summary or raises.
 """
 
+import datetime
 import importlib.util
 import json
 import pickle
@@ -19,7 +20,8 @@ from stripecache._objects import decode_object, encode_object
 
 import object_samples
 
-IS_RELEASED_PACKAGE = importlib.util.find_spec("stripecache._arrow_ipc") is None
+IS_RELEASE_0_1 = importlib.util.find_spec("stripecache._arrow_ipc") is None
+IS_CURRENT_PACKAGE = importlib.util.find_spec("stripecache._native") is not None
 HAS_ARROW = importlib.util.find_spec("pyarrow") is not None
 
 
@@ -29,8 +31,9 @@ def summarize_frequency(values):
 
 
 def summarize_cell(cell):
-    if isinstance(cell, pd.Timestamp):
-        return cell.isoformat(), getattr(cell.tz, "zone", None) or getattr(cell.tz, "key", "UTC")
+    if isinstance(cell, datetime.datetime) and cell is not pd.NaT:
+        zone = cell.tzinfo
+        return cell.isoformat(), getattr(zone, "zone", None) or getattr(zone, "key", "UTC")
     if isinstance(cell, pd.Period):
         return cell.ordinal, summarize_frequency(cell)
     return repr(cell.item() if isinstance(cell, np.generic) else cell)
@@ -54,8 +57,10 @@ def summarize_value(value):
     if isinstance(value, pd.Index):
         return value.name, summarize_frequency(value), summarize_values(value)
     if isinstance(value, pd.DataFrame):
-        columns = [summarize_values(column) for _, column in value.items()]
+        columns = [summarize_values(value.iloc[:, index]) for index in range(value.shape[1])]
         return summarize_value(value.index), summarize_value(value.columns), columns
+    if isinstance(value, pd.Series):
+        return list(map(summarize_cell, [*value.index, *value]))
     if isinstance(value, np.ndarray):
         return value.dtype.descr, value.shape, repr(value.tolist())
     if type(value).__module__.startswith("pyarrow"):
@@ -67,10 +72,30 @@ def summarize_value(value):
     return repr(value)
 
 
+def make_samples_that_earlier_releases_change():
+    """The series have dtypes or frequencies that some readers lack, so only their cells count."""
+    distant_times = pd.Series([datetime.datetime(9999, 12, 31), pd.NaT])
+    distant_utc_times = pd.Series([datetime.datetime(9999, 12, 31, tzinfo=datetime.UTC), pd.NaT])
+    yield from (distant_times, distant_times.astype(object), distant_utc_times)
+    if hasattr(pd.offsets, "HalfYearEnd"):
+        yield pd.Series(1, pd.date_range("2027", periods=3, freq=pd.offsets.HalfYearEnd()))
+    for seed in range(10):
+        yield object_samples.make_grouped_pandas_frame(Random(seed))
+    if HAS_ARROW:
+        import pyarrow as pa
+
+        yield pa.table(object_samples.FRAME[["period"]])
+
+
 def write_samples(path):
     samples = {f"numpy/{name}": array for name, array in object_samples.ARRAYS.items()}
     samples |= {f"pandas/{name}": frame for name, frame in object_samples.FRAMES.items()}
     samples["packed/dates"] = pd.DataFrame({"a": pd.date_range("2027", periods=2000).date})
+    if IS_CURRENT_PACKAGE:
+        for index, value in enumerate(make_samples_that_earlier_releases_change()):
+            samples[f"{type(value).__module__.partition('.')[0]}/current/{index}"] = value
+    for seed in range(4):
+        samples[f"pandas/wide/{seed}"] = object_samples.make_wide_pandas_frame(Random(seed))
     for seed in range(30):
         samples[f"pandas/{seed}"] = object_samples.make_derived_pandas_frame(Random(seed))
         samples[f"plain/{seed}"] = object_samples.make_plain_value(Random(seed))
@@ -84,17 +109,19 @@ def write_samples(path):
         try:
             content_type, parts = encode_object(value, False)
         except TypeError:
-            assert IS_RELEASED_PACKAGE, name
+            assert IS_RELEASE_0_1, name
             continue
         summary = json.dumps(summarize_value(value), default=str)
         entries.append((name, content_type, b"".join(parts), summary))
-    path.write_bytes(pickle.dumps((IS_RELEASED_PACKAGE, entries)))
+    path.write_bytes(pickle.dumps((IS_RELEASE_0_1, entries)))
 
 
 def find_failures(path):
-    is_released_writer, entries = pickle.loads(path.read_bytes())
+    is_writer_0_1, entries = pickle.loads(path.read_bytes())
     for name, content_type, data, expected in entries:
         if not HAS_ARROW and name.startswith(("pyarrow/", "polars/")):
+            continue
+        if not IS_CURRENT_PACKAGE and "/current/" in name:
             continue
         try:
             value = decode_object(content_type, object_samples.copy_to_aligned_view([data]), False)
@@ -102,7 +129,7 @@ def find_failures(path):
             yield {"writer": path.name, "sample": name, "error": repr(error)}
             continue
         actual = json.dumps(summarize_value(value), default=str)
-        if is_released_writer or IS_RELEASED_PACKAGE:
+        if is_writer_0_1 or IS_RELEASE_0_1:
             # Release 0.1 keeps an Enum dtype only if the Polars version marks it in Arrow.
             actual, expected = (
                 re.sub(r"Enum\(.*?\)", "Categorical", x) for x in (actual, expected)

@@ -145,6 +145,27 @@ def make_derived_pandas_frame(random):
     return frame
 
 
+def make_grouped_pandas_frame(random):
+    """Returns a frame whose index or labels may have levels with repeated or missing labels."""
+    rows = random.choices(range(len(FRAME)), k=random.choice(ROW_COUNTS[1:]))
+    frame = FRAME.iloc[rows].reset_index(drop=True)
+    keys = random.sample(["integer", "text", "datetime", "nullable_integer", "string"], 2)
+    numbers = frame[["boolean", "nullable_float", "boolean"]].astype(float)
+    groups = numbers.groupby([frame[key] for key in keys], dropna=False)
+    result = random.choice([groups.sum, groups.count])()
+    repeated = pd.MultiIndex([["a", "a", "b"], [0]], [range(3), [0] * 3], verify_integrity=False)
+    result = random.choice([result, result.set_axis(repeated, axis=1)])
+    return random.choice([result, result.T, result[1:]])
+
+
+def make_wide_pandas_frame(random):
+    """Returns 300 columns, with a few or with many changes of dtype."""
+    row_count, weight = random.choice(ROW_COUNTS[:6]), random.choice([1, 300])
+    dtypes = random.choices(["f8", "i8", "i1", "?", "M8[ns]", "O"], [weight, *[1] * 5], k=300)
+    cells = np.arange(len(dtypes) * row_count).reshape(len(dtypes), row_count)
+    return pd.DataFrame({f"c{x}": cells[x].astype(dtype) for x, dtype in enumerate(dtypes)})
+
+
 def make_derived_polars_frame(random):
     import polars as pl
 

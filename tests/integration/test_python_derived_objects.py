@@ -8,7 +8,13 @@ import pytest
 
 from stripecache._objects import encode_object
 
-from object_samples import make_derived_pandas_frame, make_derived_polars_frame, run_round_trip
+from object_samples import (
+    make_derived_pandas_frame,
+    make_derived_polars_frame,
+    make_grouped_pandas_frame,
+    make_wide_pandas_frame,
+    run_round_trip,
+)
 
 TEXTS = [f"confidential row {index}" for index in range(100_000)]
 TEXTS[7] = "the selected row's text"
@@ -40,6 +46,25 @@ def test_arrow_table_round_trips_and_its_bytes_do_not_depend_on_hidden_rows():
         )
 
 
+def test_layered_arrow_type_round_trips_or_is_refused():
+    # PyArrow 16 aborts while it constructs some of these arrays.
+    pa = pytest.importorskip("pyarrow", minversion="19")
+    from arrow_samples import make_layered_array
+
+    accepted_count = 0
+    for seed in range(2000):
+        table = pa.table({"a": make_layered_array(Random(seed)), "b": [1, 2, 3]})
+        expected = pa.concat_tables([table, table[1:]]) if seed % 2 else table
+        try:
+            actual = run_round_trip(expected)
+        except TypeError as error:
+            assert "column 'a'" in str(error), seed
+            continue
+        accepted_count += 1
+        assert actual.equals(expected), seed
+    assert accepted_count > 1500
+
+
 def test_arrow_dictionaries_stay_equal_if_all_entries_are_used_or_ordered():
     pa = pytest.importorskip("pyarrow")
     shared = pa.array(TEXTS[:1000]).dictionary_encode()
@@ -66,6 +91,23 @@ def test_pandas_frame_round_trips():
         for axis, labels in enumerate(expected.axes):
             if isinstance(labels, pd.MultiIndex):
                 expected = expected.set_axis(labels.remove_unused_levels(), axis=axis)
+        pd.testing.assert_frame_equal(actual, expected, check_exact=True, obj=f"seed {seed}")
+
+
+def test_grouped_pandas_frame_round_trips():
+    for seed in range(100):
+        expected = make_grouped_pandas_frame(Random(seed))
+        assert run_round_trip(expected).equals(expected), seed
+
+
+@pytest.mark.filterwarnings("error")
+def test_wide_pandas_frame_round_trips_without_fragmentation():
+    for seed in range(20):
+        expected = make_wide_pandas_frame(Random(seed)).copy()
+        actual = run_round_trip(expected)
+        for frame in actual, expected:
+            frame["new"] = frame["c1"]
+            frame.loc[:0, "c0"] = frame["c0"].array[-1:]
         pd.testing.assert_frame_equal(actual, expected, check_exact=True, obj=f"seed {seed}")
 
 

@@ -1,8 +1,11 @@
 """Round trips through the object formats. These tests need no cluster."""
 
 import collections
+import datetime
 import io
+import zoneinfo
 
+import dateutil.tz
 import numpy as np
 import pandas as pd
 import pytest
@@ -69,6 +72,9 @@ def test_stored_pointer_dtype_is_rejected():
             pd.Series(1, pd.bdate_range("2027-01-04", periods=3, freq="C", weekmask="Mon Tue")),
             "frequency",
         ),
+        (pd.Series(pd.date_range("2027", periods=2, tz=dateutil.tz.tzlocal())), "tzlocal"),
+        (datetime.datetime(2027, 1, 7, tzinfo=dateutil.tz.tzlocal()), "tzlocal"),
+        (np.zeros(1, [((int, "titled"), "i4")]), "no NPY representation"),
         ([{"a": range(2)}], "type range"),
         (collections.OrderedDict(a=1), "type OrderedDict"),
     ],
@@ -77,6 +83,35 @@ def test_inexact_value_needs_pickle(value, cause):
     with pytest.raises(TypeError, match=f"{cause}.*allow_pickle=True"):
         encode_object(value, False)
     assert repr(run_round_trip(value, allow_pickle=True)) == repr(value)
+
+
+@pytest.mark.parametrize(
+    "zone",
+    [
+        dateutil.tz.UTC,
+        dateutil.tz.tzoffset(None, -3600),
+        dateutil.tz.tzoffset("CET", 3600),
+        datetime.timezone(datetime.timedelta(hours=1), "CET"),
+        datetime.timezone(datetime.timedelta(seconds=61)),
+        zoneinfo.ZoneInfo("Europe/Berlin"),
+    ],
+)
+def test_time_zone_keeps_its_class_and_name(zone):
+    time = datetime.datetime(1880, 1, 7, tzinfo=zone)
+    for expected in time, pd.Timestamp(time), pd.DatetimeIndex([time]):
+        actual = run_round_trip(expected)
+        assert np.all(actual == expected) and repr(actual.tzinfo) == repr(zone)
+
+
+def test_repeated_local_time_keeps_its_fold():
+    time = datetime.datetime(2027, 10, 31, 2, 30, fold=1)
+    for cells in [time], pd.Series([time], dtype=object):
+        assert repr(run_round_trip(cells)[0]) == repr(time)
+
+
+def test_field_names_may_be_numpy_strings():
+    expected = np.ones(2, [(name, "i4") for name in np.array(["a", "b"])])
+    np.testing.assert_array_equal(run_round_trip(expected), expected)
 
 
 def test_reader_must_also_allow_pickle():
@@ -191,3 +226,15 @@ def test_polars_types_that_arrow_lacks_are_refused():
     for column in pl.Series([object()], dtype=pl.Object), pl.Series([1], dtype=pl.Int128):
         with pytest.raises(TypeError, match="allow_pickle"):
             encode_object(column.to_frame(), False)
+
+
+def test_polars_array_of_size_zero_is_refused():
+    pl = pytest.importorskip("polars")
+    with pytest.raises(TypeError, match=r"column 'a'.*Array"):
+        encode_object(pl.Series("a", [[]], pl.Array(pl.Int8, 0)), False)
+
+
+def test_arrow_type_that_older_readers_lack_is_refused():
+    pa = pytest.importorskip("pyarrow", minversion="19")
+    with pytest.raises(TypeError, match=r"column 'a'.*PyArrow 16.*decimal32"):
+        encode_object(pa.table({"a": pa.array([[1]], pa.list_(pa.decimal32(5, 2)))}), False)

@@ -10,7 +10,12 @@ import pytest
 
 import stripecache
 
-from object_samples import FRAME, make_derived_pandas_frame, make_derived_polars_frame
+from object_samples import (
+    FRAME,
+    make_derived_pandas_frame,
+    make_derived_polars_frame,
+    make_wide_pandas_frame,
+)
 
 
 @pytest.fixture
@@ -95,9 +100,10 @@ def test_columns_come_from_one_version_during_overwrites(cache, kind):
 
 
 @pytest.mark.filterwarnings("ignore:invalid value encountered")
-def test_columns_of_derived_pandas_frames(cache, short_prefix):
+@pytest.mark.parametrize("make_frame", [make_derived_pandas_frame, make_wide_pandas_frame])
+def test_columns_of_derived_pandas_frames(cache, short_prefix, make_frame):
     for random in map(Random, range(100)):
-        frame = make_derived_pandas_frame(random)
+        frame = make_frame(random)
         labels = frame.columns.unique().tolist()
         columns = random.sample(labels, min(len(labels), random.randrange(4)))
         cache.set_object("derived", frame)

@@ -1,4 +1,4 @@
-"""Stored objects pass between library versions, and between this package and release 0.1.
+"""Stored objects pass between library versions, and between this package and earlier releases.
 
 STRIPECACHE_TEST_INTERPRETERS lists further Python interpreters, separated by spaces.
 """
@@ -14,7 +14,7 @@ import stripecache
 
 from harness import SOURCE_DIRECTORY, run_stripecache
 
-RELEASED_COMMIT = "f0a8c11"
+RELEASED_COMMITS = {"0.1": "f0a8c11", "0.2": "e781e1f"}
 INTERPRETERS = [sys.executable, *os.environ.get("STRIPECACHE_TEST_INTERPRETERS", "").split()]
 CURRENT_PACKAGE_PATH = os.environ["PYTHONPATH"]
 
@@ -36,9 +36,14 @@ def find_failures(interpreter, package_path, *sample_paths):
     return json.loads(run_exchange(interpreter, package_path, "read", *sample_paths))
 
 
+@pytest.fixture(scope="module", params=RELEASED_COMMITS)
+def release(request):
+    return request.param
+
+
 @pytest.fixture(scope="module")
-def released_package_path(tmp_path_factory):
-    tree = f"{RELEASED_COMMIT}:python"
+def released_package_path(tmp_path_factory, release):
+    tree = f"{RELEASED_COMMITS[release]}:python"
     archive = subprocess.run(["git", "archive", tree], cwd=SOURCE_DIRECTORY, capture_output=True)
     if archive.returncode != 0:
         pytest.skip("requires the git history")
@@ -71,9 +76,10 @@ def test_values_of_the_released_package_come_back_equal(released_samples, reader
 
 @pytest.mark.parametrize("reader", INTERPRETERS)
 def test_released_package_reads_current_values_or_names_the_upgrade(
-    released_package_path, current_samples, reader
+    release, released_package_path, current_samples, reader
 ):
     for failure in find_failures(reader, released_package_path, current_samples[reader]):
+        assert release == "0.1", failure
         if failure["sample"].startswith(("plain/", "packed/")):
             assert "requires stripecache 0.2 or later" in failure["error"]
         else:
