@@ -156,3 +156,16 @@ uploads, so that repair into a full node never finished. They now count as objec
 
 A node that is full while others are not could redirect chunks to spares instead of evicting. That would
 help only nodes that hold a few dozen chunks, and a data chunk on a spare slows every get of its object.
+
+## Unknown costs
+
+A cost of 0 meant unknown and counted as 600 s, so every measured cost below that was evicted first.
+These options were compared on paper:
+
+| an unknown cost counts as | outcome |
+| --- | --- |
+| a smaller constant | Still wrong for every workload whose measured costs are far from it |
+| the geometric mean of the known costs | A user who marks only one very expensive value raises all others to its rank |
+| the lesser of that mean and 600 s | Chosen. Costs up to 1 ms are left out of the mean, so that 0 ranks below unknown |
+
+Records keep 0 for unknown, and store a cost of 0 as 1 ns, which release 0.2 also takes for cheap.

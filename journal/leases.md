@@ -70,3 +70,17 @@ has the lease.
   scripted test found it. Only a reservation without a lease id invalidates now.
 - A prefix delete listed no key for a computation in progress, so the stale result appeared
   afterwards. The listing now invalidates the leases under the prefix.
+
+## Asynchronous calls that end early
+
+- A cancellation between the claim and the confirmation left grants of 10 s. The release is now a call
+  of its own, so that `cancel()` does not block the event loop for a round trip.
+- A weak dictionary from loops to completion queues kept every loop with a pending call, through a
+  reference in C++ that the garbage collector cannot see. asyncio has no hook for `close()`. Polling
+  `is_closed()` needs a thread, and replacing the method does not work for loops written in C. A closing
+  loop drops its readers, so the reader's finalizer cancels the calls and releases the leases.
+- Releasing the lease of a blocking computation at its caller's timeout let each later caller start
+  another, and none stored a result. Shielding it in a task would lose the result when the loop ends, so
+  the computing thread stores it.
+- A thread for each computation would also keep hits fast, but would remove the limit that users set
+  through the default executor. The conversions moved to their own executor instead.

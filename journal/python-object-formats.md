@@ -156,3 +156,76 @@ runs on a loaded machine; worst 15.2 and 28.4 ms). The pool keeps up to 256 MiB 
 
 Raising `TypeError` for an unsupported result of `get_or_compute` would discard a finished 10-minute
 computation. The result is returned, and the reason is logged.
+
+## Stored but unreadable
+
+Five reported cases led to a list of about 400 odd values, each written and read under pandas 1.5, 2.2
+and 3.0, and to seeded generators for nested Arrow encodings and grouped frames.
+
+| finding | change |
+| --- | --- |
+| The `MultiIndex` constructor rejects repeated labels in a level, and rewrites the codes of missing labels, so the result of `groupby(dropna=False)` failed `equals` | The reader checks only the bounds of the codes |
+| `tzlocal()` reports a fixed offset on a machine without daylight saving time | Zones are accepted by class |
+| pandas cannot parse its own text of a `Timestamp` whose offset has seconds | The text is in UTC |
+| pandas 1.5 could not read the year 9999, a common sentinel | It returns objects. Refusing the value would hurt every newer writer |
+| Arrow IPC turns a dictionary of an extension type inside out | The writer passes each field through IPC, and refuses a changed type |
+| Arrow concatenates an extension array of string views into wrong bytes, and reorders a dictionary inside runs | Refused. Only the generator found these |
+| A period column of an Arrow table became `int64` in a reader that had not yet used pandas with Arrow | The reader registers pandas' types |
+| NumPy 2 prints a field name as `np.str_('a')`, which is no literal | Names become `str` |
+
+Decoding and comparing every value at the set was rejected without building it. It needs a contiguous
+copy of the parts, `equals` misses changed zones and units, and it says nothing about other versions.
+
+## Wide frames with mixed dtypes
+
+One integer column among 2,000 float columns made the reader build a `Series` for each column.
+
+| option | outcome |
+| --- | --- |
+| A new layout with one matrix for each dtype | Not built: release 0.2 could not read it |
+| `concat` of one frame for each dtype | Not built: restoring the order of the columns copies them before pandas 3 |
+| The same layout, with adjacent regions of one dtype viewed as a strided block | Chosen. It also speeds up existing values. The writer sorts the regions by dtype if they alternate often |
+
+Decoding 100 rows of 2,000 columns, in ms, best of 9 on a loaded machine:
+
+| frame | pandas 3.0 before | after | pandas 1.5 before | after |
+| --- | --- | --- | --- | --- |
+| all floats | 0.12 | 0.16 | 0.23 | 0.21 |
+| one integer column | 57.9 | 1.55 | 71.5 | 1.71 |
+| three dtypes in random order | 63.6 | 1.75 | 138 | 1.96 |
+
+Encoding the mixed frames still takes 20 to 50 ms.
+
+## Call times of release 0.2 on a loaded machine
+
+```sh
+PYTHONPATH=build/python build-tools/conda/bin/python benchmarks/python_calls.py \
+    --address ADDRESS --group calls --group columns
+```
+
+The cluster has 32 nodes behind a 10 Gbit/s `tbf` link with a 2 MB buffer, which needs 54 ms for 64 MiB.
+All run on one busy 32-core AMD EPYC virtual machine. The values are random, and are checked.
+
+|ms: median (worst)|1 KiB|1 MiB|64 MiB|
+|-|-|-|-|
+|set|1.85 (1.89)|3.21 (4.16)|77.7|
+|get|0.402 (0.408)|0.88 (1.03)|57.6 (159)|
+|get_range|0.602 (0.625)|1.27 (1.37)|57.4 (124)|
+|set_many, in 16 keys|6.07 (8)|8.3 (10.4)|89.1 (104)|
+|get_many, in 16 keys|3 (3.59)|3.03 (3.44)|63.7 (70.1)|
+|AsyncClient.set|2.17 (2.27)|3.58 (3.66)|77.3 (78.3)|
+|AsyncClient.get|0.605 (0.729)|1.05 (1.53)|73.4 (199)|
+|open, write and close|2.06 (2.6)|3.65 (4.11)|78 (78.5)|
+|open and read|1.17 (1.6)|1.95 (2.16)|58.7 (71.6)|
+|memoize hit, array argument|0.678 (1.36)|1.79 (1.95)|54 (56.4)|
+
+|ms: median (worst)|1 KiB|1 MiB|64 MiB|
+|-|-|-|-|
+|Arrow, 200 columns|1.13 (1.21)|0.979 (1.42)|57.2 (57.9)|
+|Arrow, 2 of them|1.57 (1.72)|1.82 (2)|2.58 (2.6)|
+|pandas, 200 columns|0.759 (1.39)|1.24 (1.37)|58 (58.4)|
+|pandas, 2 of them|1.67 (2.06)|3.41 (3.9)|5.06 (5.99)|
+|Polars, 200 columns|2.77 (3.75)|3.45 (4.55)|61 (62.1)|
+|Polars, 2 of them|1.85 (1.88)|2.91 (3.4)|4.43 (4.52)|
+
+`memoize` hashes its arguments at about 1.2 GB/s. `--group objects` times each kind of object.

@@ -22,3 +22,5 @@ A wheel built on Debian 12 needed six system libraries in Debian 12's versions, 
 - glibc 2.28 has no wrappers for `gettid` and `epoll_pwait2`. `packaging/manylinux.h` supplies them.
 - CMake's FindPython fails when a cached build directory gets another interpreter, so the script
   deletes the cache and keeps the objects.
+- A later use of `MADV_POPULATE_WRITE` broke the build unnoticed, because only Debian's headers were
+  checked. CI now builds one wheel beside its other stages, for about 11 minutes of CPU, and runs it.
