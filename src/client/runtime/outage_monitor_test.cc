@@ -26,6 +26,28 @@ TEST_F(OutageTest, CallsAfterTheFirstFailQuicklyUntilTheClusterReturns) {
   EXPECT_EQ(ReadValue(client_without_map, value), "hit");
 }
 
+TEST(KnownOutageTest, CallAwaitsAControllerThatAnswersLaterThanAnother) {
+  SimulatedCluster cluster({.node_count = 3, .controller_count = 2});
+  SimulatedNetwork& network = cluster.GetNetwork();
+  SimulatedClient& client = cluster.AddClient();
+  ASSERT_TRUE(cluster.RunOperation<WriteOperation>(client, Write{"key"}).IsOk());
+  network.RunFor(20s);
+  for (SimulatedNode& node : cluster.GetNodes()) node.process->Pause();
+  ASSERT_FALSE(cluster.RunOperation<ReadOperation>(client, "key").IsOk());
+  network.RunFor(20s);
+
+  network.SetMessageFilter([leader = cluster.GetControllers().front().process->GetAddress()](
+                               const SentMessage& message) {
+    return MessageFault{.extra_delay = message.source == leader ? 300ms : 0ms};
+  });
+  ReadOperation read(client.GetContext(), "key");
+  read.Start();
+  network.RunFor(250ms);
+  EXPECT_FALSE(read.IsDone());
+  network.RunFor(250ms);
+  EXPECT_TRUE(read.IsDone());
+}
+
 TEST_F(OutageTest, StalledCallsShareFewMapTransfers) {
   for (size_t position = 0; position < 8; ++position) GetMember(position).Pause();
   GetMember(8).Crash();
