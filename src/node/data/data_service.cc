@@ -59,15 +59,22 @@ void DataService::HandleRead(const ReadRequest& request, const Responder<ReadReq
   const GroupTable& groups = context_.groups;
   Status status = groups.AdmitRead(request.header);
   if (status.IsOk()) status = groups.ValidateKey(group, request.key);
-  if (!status.IsOk()) return groups.SendRejection(responder, group, status);
 
   ReadReply reply;
+  for (const ChunkInfo& chunk : context_.store.GetChunks(group, request.key)) {
+    reply.held_chunks.push_back(chunk.id);
+  }
+  if (status.GetCode() == StatusCode::kNotMember && groups.GetRole(group) == GroupRole::kNone &&
+      !reply.held_chunks.empty()) {
+    // The chunks are inherited, and the group still names an earlier incarnation. Without a record,
+    // the reply is no vote.
+    context_.environment.CountEvent("data.inherited_read");
+    return responder.SendReply(reply);
+  }
+  if (!status.IsOk()) return groups.SendRejection(responder, group, status);
   if (request.header.epoch != groups.GetEpoch(group)) {
     context_.environment.CountEvent("data.read_in_newer_epoch");
     reply.newer_configuration = groups.CopyConfiguration(group);
-  }
-  for (const ChunkInfo& chunk : context_.store.GetChunks(group, request.key)) {
-    reply.held_chunks.push_back(chunk.id);
   }
   if (groups.IsVoter(group)) reply.record = context_.store.GetRecord(group, request.key);
   if (request.sender.level < FeatureLevel::kLevel2 && reply.record && IsCompressed(*reply.record)) {
