@@ -18,6 +18,7 @@ const ProblemText& GetProblemText(NodeProblem problem) {
       {"unstable", "keeps failing, so it gets no slots until it has stayed up for longer"},
       {"no_heartbeats", "runs, but its heartbeats do not arrive; check its --controllers"},
       {"unreachable_by_clients", "answers the other nodes, but not some clients"},
+      {"unreachable_by_controller", "answers the controller only through other nodes"},
       {"unknown", "has a problem that only a later release can describe"},
   });
   return kTexts[std::min(static_cast<size_t>(problem), kTexts.size() - 1)];

@@ -50,7 +50,8 @@ enum class NodeProblem : uint8_t {
   kSlow,
   kUnstable,
   kNoHeartbeats,
-  kUnreachableByClients
+  kUnreachableByClients,
+  kUnreachableByController
 };
 
 // Returns a lower-case name, such as "unreachable_by_peers".

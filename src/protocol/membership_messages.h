@@ -58,11 +58,13 @@ struct SelfReport {
   // A stopping node asks not to be drained, because other nodes may lack the memory for its chunks.
   bool keeps_slots = false;
   MemoryReport memory;
+  // From its last HeartbeatReply. The map's kDraining also covers nodes that are only stopping.
+  bool is_draining = false;
 
   STRIPECACHE_FIELDS(node, cluster_id, promised_term, map_version, is_stopping,
                      max_stripe_chunk_count, kAppended, max_feature_level, feature_level,
                      peer_delays, can_await_turn, has_inherited_chunks, kAppended, keeps_slots,
-                     memory)
+                     memory, is_draining)
 };
 
 struct HeartbeatReply {
@@ -73,9 +75,10 @@ struct HeartbeatReply {
   std::optional<std::string> drain_refusal;
   FeatureLevel feature_level = FeatureLevel::kLevel1;
   CapacityState capacity;
+  bool is_draining = false;  // At an operator's request.
 
   STRIPECACHE_FIELDS(map_version, map_update, is_drained, drain_refusal, kAppended, feature_level,
-                     kAppended, capacity)
+                     kAppended, capacity, is_draining)
 };
 
 // Node to controller. Fails with kNotReady if the controller is not the leader, with kNotMember if
@@ -97,7 +100,10 @@ struct IdentifyRequest {
   static constexpr Role kRole = Role::kNode;
   using Reply = SelfReport;
 
-  STRIPECACHE_FIELDS()
+  // The node that relays this request. The receiver sends its heartbeats through it too.
+  std::optional<Address> relay;
+
+  STRIPECACHE_FIELDS(kAppended, relay)
 };
 
 // The receiver promises `term` for all its groups. If it has promised a higher term, it does
