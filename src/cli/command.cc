@@ -92,7 +92,7 @@ Option Option::SetRange(double minimum, double maximum) {
 }
 
 Option Option::SetChoices(const std::vector<std::string>& choices) {
-  return Option(option_->check(CLI::IsMember(choices)));
+  return Option(option_->transform(CLI::IsMember(choices, CLI::ignore_case)));
 }
 
 Option Option::SetValueName(const std::string& name) { return Option(option_->type_name(name)); }

@@ -1,6 +1,7 @@
 #include "cli/config_file.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
 
 #include <algorithm>
 
@@ -13,8 +14,10 @@ Result<std::vector<ConfigSetting>> ReadConfigFile(const std::string& path) {
   ASSIGN_OR_RETURN(const std::vector<TextLine> lines, ReadTextLines(path, kMiB));
   std::vector<ConfigSetting> settings;
   for (const TextLine& line : lines) {
-    if (line.text.starts_with('#')) continue;
-    const std::string_view text = line.text;
+    // Text from a web page has no-break spaces, which would be an invisible part of a value.
+    const std::string spaced_text = absl::StrReplaceAll(line.text, {{"\u00a0", " "}});
+    const std::string_view text = TrimWhitespace(spaced_text);
+    if (text.empty() || text.starts_with('#')) continue;
     const size_t separator = text.find('=');
     if (separator == std::string_view::npos)
       return MakeConfigError(path, line.line_number, "expected `name = value`");

@@ -176,9 +176,11 @@ def test_config_file_sets_options_and_flags_override_it(manual_cluster, tmp_path
     assert nodes["from-file"] == ("from-flag", 64_000_000)
 
 
-def test_configuration_names_may_have_upper_case_and_underscores(manual_cluster, tmp_path):
+def test_configuration_may_have_upper_case_underscores_and_no_break_spaces(
+    manual_cluster, tmp_path
+):
     path = tmp_path / "node.conf"
-    path.write_text("ID = Cache-A\nRack = R1\nDRAIN_TIMEOUT = 1s\n")
+    path.write_text("ID = Cache-A\nRack =\u00a0R1\nLOG_LEVEL = INFO\n", encoding="utf-8")
     manual_cluster.start_node("--config", path)
     assert "node Cache-A in rack R1" in manual_cluster.nodes[0].read_log()
     path.write_text("id = a\nID = b\n")
