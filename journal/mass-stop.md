@@ -43,3 +43,20 @@ takes most of the timeout, so a node stops waiting in time.
 Treating SIGTERM of all nodes as a request to discard the cache was rejected: a configuration tool that
 restarts every machine at once sends exactly that. `stripecache shutdown` goes directly to the nodes, so it
 works without a controller.
+
+## Drains that lack memory or time
+
+The turns above were only tested on nearly empty nodes. A node that is 85% full needs 218 s to copy its chunks.
+Three times that exceeds the 300 s timeout, so no node waited. A restart of 16 of 32 nodes drained all 16 into
+the other 16, which evicted 40% of the objects. Copies now use only free memory, and a node keeps its memory
+across a restart, but such a drain would stall, and all 16 would exit at the timeout.
+
+| option | result |
+| --- | --- |
+| never drain on SIGTERM | The simplest, but each reboot then costs redundancy, and many machines that stop for good wait for one repair each. Not built. |
+| always wait for a turn to drain | One round of drains fits in the timeout. Stopping 50 of 200 half-full nodes, which can all drain at once, would leave 31 undrained. Not built. |
+| drain, and give up on a stall | It first fills the other nodes and moves slots that must move back. A source also cannot see progress, since its groups are released at the end. Not built. |
+| estimate whether the chunks fit | Chosen. The node counts its stopping peers, and assumes that the others are as full as itself, so it needs no controller. |
+
+Giving up for lack of memory is final. Otherwise the last nodes of a mass restart would each start a drain of
+minutes, when their turn to exit is seconds away.

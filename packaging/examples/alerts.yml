@@ -51,6 +51,13 @@ groups:
         annotations:
           summary: "Node {{ $labels.instance }} cannot write its state file."
 
+      - alert: StripecacheMemoryKeeperMissing
+        expr: stripecache_memory_keeper_missing == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Node {{ $labels.instance }} has no keeper, so a restart loses its memory."
+
       - alert: StripecacheRepairStalled
         expr: sum(stripecache_repair_backlog_bytes) > 0
         for: 15m

@@ -125,6 +125,8 @@ Status ReloadMonitor::HandleState(CallBatch& batch, WatchedNode& watched,
                   });
     return {};
   }
+  // A supervisor has restarted a node whose new program failed at startup.
+  if (!state.reload_error.empty()) return {StatusCode::kRefused, state.reload_error};
   if (!watched.reload_time) watched.reload_time = watched.reply_time;
   if (!state.has_all_memory) {
     watched.obstacle = "its memory has not moved to the new program";

@@ -5,6 +5,7 @@ tests:
     input_series:
       - {series: stripecache_controller_leader, values: 1+0x70}
       - {series: stripecache_token_file_invalid, values: 0+0x70}
+      - {series: stripecache_memory_keeper_missing, values: 0+0x70}
       - {series: stripecache_state_file_unwritable, values: 0+0x70}
       - {series: 'stripecache_events_total{event="controller.store_error"}', values: 3+0x70}
       - {series: stripecache_unavailable_groups, values: 0+0x70}
@@ -30,6 +31,7 @@ tests:
     input_series:
       - {series: stripecache_controller_leader, values: 0+0x70}
       - {series: stripecache_token_file_invalid, values: 1+0x70}
+      - {series: stripecache_memory_keeper_missing, values: 1+0x70}
       - {series: stripecache_state_file_unwritable, values: 1+0x70}
       - {series: 'stripecache_events_total{event="controller.store_error"}', values: 0+9x70}
       - {series: stripecache_unavailable_groups, values: 2+0x70}
@@ -50,4 +52,4 @@ tests:
     promql_expr_test:
       - expr: count(ALERTS{alertstate="firing"})
         eval_time: 65m
-        exp_samples: [{labels: "{}", value: 14}]
+        exp_samples: [{labels: "{}", value: 15}]

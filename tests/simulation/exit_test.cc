@@ -183,7 +183,7 @@ class LoadedExitTest : public ExitTest {
       ASSERT_EQ(outcomes.size(), 1);
       SimulatedNode& node = GetNode(outcomes.begin()->first);
       exit_codes.push_back(std::exchange(outcomes, {}).begin()->second);
-      const Predecessor predecessor = node.StopWithMemory(/*is_reload=*/false);
+      const Predecessor predecessor = node.StopWithMemory(/*is_reload=*/true);
       GetNetwork().RunFor(500ms);
       ASSERT_TRUE(outcomes.empty());
       cluster->RestartNode(node, predecessor);
