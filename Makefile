@@ -32,7 +32,7 @@ OLD_CONDA_DIRECTORY ?= $(CURDIR)/build-tools/conda-old
 OLD_CONDA_PACKAGES = python=3.11 pytest numpy=1.26 pandas=2.2 pyarrow=16 polars=1.17 scipy
 
 # The previous release, from which `make test-upgrade` starts.
-RELEASED_COMMIT = f0a8c11
+RELEASED_COMMIT = e781e1f
 RELEASED_DIRECTORY = $(CURDIR)/build-tools/released-$(RELEASED_COMMIT)
 WHEEL_PYTHON_VERSIONS ?= 3.11 3.12 3.13 3.14 3.15
 WHEEL_INTERPRETERS = $(WHEEL_PYTHON_VERSIONS:%=$(CURDIR)/build-tools/wheels/python-%/bin/python)

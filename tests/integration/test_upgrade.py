@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import BUILD_DIRECTORY, run_stripecache, wait_until
+from harness import BUILD_DIRECTORY, EXECUTABLE, run_stripecache, wait_until
 
 RELEASED_DIRECTORY = Path(os.environ.get("STRIPECACHE_RELEASED_BUILD_DIRECTORY", ""))
 RELEASED_EXECUTABLE = RELEASED_DIRECTORY / "bin" / "stripecache"
@@ -59,17 +59,31 @@ def test_rolling_upgrade_fails_no_call(
         return wait_until(get_healthy_status, "the cluster is healthy")
 
     def make_node_arguments():
-        return ("node", f"--listen={reserve_address()}", f"--controllers={address}")
+        node_address = reserve_address()
+        path = tmp_path / f"{node_address}.conf"
+        path.write_text(f"listen = {node_address}\ncontrollers = {address}\n")
+        return ("node", "--config", path)
 
-    def get_with_released_client(key):
-        command = [RELEASED_EXECUTABLE, "get", key, f"--address={address}"]
-        return subprocess.run(command, capture_output=True)
+    def install_program(executable):
+        program_path.unlink(missing_ok=True)
+        program_path.symlink_to(executable)
+
+    def reload_node(node):
+        """Runs the unit's ExecReload, which sends SIGHUP to a released node."""
+        arguments = [f"--node-config={node.args[-1]}", f"--pid={node.pid}", "--timeout=120s"]
+        return run_stripecache("reload", "--observation-time=0s", *arguments)
+
+    def run_released_client(*arguments, **options):
+        command = [RELEASED_EXECUTABLE, *arguments, f"--address={address}"]
+        return subprocess.check_output(command, **options)
 
     monkeypatch.chdir(tmp_path)
     address = reserve_address()
     commands = [make_node_arguments() for _ in range(CLUSTER_SIZE)]
     commands.insert(controller_position, ("controller", f"--listen={address}"))
-    daemons = [start_daemon(*command, executable=RELEASED_EXECUTABLE) for command in commands]
+    program_path = tmp_path / "program"
+    install_program(RELEASED_EXECUTABLE)
+    daemons = [start_daemon(*command, executable=program_path) for command in commands]
     run_command("init", f"--nodes={CLUSTER_SIZE}", "--groups=8", "--timeout=60s")
     wait_for_healthy_status()
     loads = [
@@ -77,33 +91,36 @@ def test_rolling_upgrade_fails_no_call(
         start_load(BUILD_DIRECTORY, address, "current"),
     ]
 
+    assert "0.2.0 or older" in run_command("reload", expected_exit_code=3).stderr
+    compressible_value = b"0123456789" * 200_000
+    run_released_client("set", "before", input=compressible_value)
+
+    install_program(EXECUTABLE)
     for command, daemon in zip(commands, daemons, strict=True):
         if command == commands[-1]:
             assert "upgrade it" in run_command("upgrade", "finalize", expected_exit_code=3).stderr
-        daemon.terminate()
-        assert daemon.wait() == 0
-        assert "the drain is incomplete" not in daemon.read_log()
-        start_daemon(*command)
+        if command[0] == "node":
+            reload_node(daemon)
+            assert daemon.poll() is None
+            assert "previous process has moved" in daemon.read_log()
+        else:
+            daemon.terminate()
+            assert daemon.wait() == 0
+            start_daemon(*command)
         status = wait_for_healthy_status()
 
-    versions = [
-        read_version(RELEASED_EXECUTABLE),
-        read_version(BUILD_DIRECTORY / "bin/stripecache"),
-    ]
-    assert status["feature_level"] == 1
+    versions = [read_version(RELEASED_EXECUTABLE), read_version(EXECUTABLE)]
+    assert status["feature_level"] == 2
     assert list(status["daemon_versions"].values()) == versions[1:] * len(commands)
     assert [client["version"] for client in status["client_versions"]] == versions
-    compressible_value = b"0123456789" * 200_000
-    run_command("set", "before", input=compressible_value)
-    assert get_with_released_client("before").stdout == compressible_value
+    assert run_command("get", "before").stdout == compressible_value
 
     run_command("upgrade", "finalize")
-    assert wait_for_healthy_status()["feature_level"] == 2
+    assert wait_for_healthy_status()["feature_level"] == 3
     late_node = start_daemon(*make_node_arguments(), executable=RELEASED_EXECUTABLE)
     wait_until(lambda: "upgrade the node" in late_node.read_log(), "a released node is refused")
     run_command("set", "after", input=compressible_value)
-    result = get_with_released_client("after")
-    assert (result.returncode, result.stdout) in [(0, compressible_value), (2, b""), (3, b"")]
+    assert run_released_client("get", "after") == compressible_value
 
     for load in loads:
         iteration_count, _ = load.communicate()
