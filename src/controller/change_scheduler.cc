@@ -71,6 +71,16 @@ PlannerInput ChangeScheduler::BuildPlannerInput() const {
   for (const RegisteredNode& node : registry_.GetNodes()) {
     PlannerNode& planned = input.nodes.emplace_back(
         PlannerNode{node.info.member, node.info.rack, node.info.memory_bytes});
+    // The former slots of a node that has its share would only cause new plans.
+    if (capacity_.IsBelowShare(node.GetIncarnation())) {
+      absl::c_copy_if(node.memory.former_slots, std::back_inserter(planned.former_slots),
+                      [&](const FormerSlot& slot) {
+                        return slot.group < drivers_.size() &&
+                               absl::c_linear_search(
+                                   drivers_[slot.group].GetConfiguration().chunk_sources,
+                                   node.info.member);
+                      });
+    }
     bool counts_toward_slots = true;
     if (registry_.NeedsReplacement(node.GetIncarnation())) {
       planned.disposition = NodeDisposition::kFailed;
@@ -116,6 +126,11 @@ SlotPlan ChangeScheduler::PlanInheritedSlots(std::vector<std::vector<Member>>& g
 void ChangeScheduler::UpdatePlan() {
   PlannerInput input = BuildPlannerInput();
   if (input == planned_input_) return;
+  planned_input_ = input;
+  // Free memory changes too often to be a reason for a new plan.
+  for (PlannerNode& node : input.nodes) {
+    node.is_full = registry_.GetNode(node.member.incarnation).memory.is_full;
+  }
   std::vector<std::vector<Member>> groups;
   groups.reserve(drivers_.size());
   for (const GroupDriver& driver : drivers_)
@@ -125,7 +140,6 @@ void ChangeScheduler::UpdatePlan() {
   for (GroupIndex group = 0; group < plan_.size(); ++group) {
     plan_[group].insert(plan_[group].begin(), inherited[group].begin(), inherited[group].end());
   }
-  planned_input_ = std::move(input);
   pending_slot_counts_.clear();
   for (const std::vector<SlotChange>& changes : plan_) {
     for (const SlotChange& change : changes) {
@@ -219,7 +233,7 @@ std::optional<Proposal> ChangeScheduler::BuildProposal(GroupIndex group, NodeCou
       return false;
     if (change.reason == ChangeReason::kFailure) return true;
     // With at most m new members, the old ones are a quorum during the state transfer.
-    if (change.reason == ChangeReason::kGrowth) {
+    if (change.reason == ChangeReason::kGrowth || change.reason == ChangeReason::kReturn) {
       return !driver.IsChanging() && proposal.change_count < parameters_.parity_chunk_count &&
              absl::c_all_of(proposal.members, std::bind_front(&ChangeScheduler::IsReachable, this));
     }
@@ -251,6 +265,7 @@ std::optional<Proposal> ChangeScheduler::BuildProposal(GroupIndex group, NodeCou
 }
 
 std::vector<Proposal> ChangeScheduler::TakeProposals() {
+  capacity_.UpdateState(drivers_, plan_);
   NodeCounts quotas = ComputeRebalanceQuotas();
   for (const auto& [incarnation, quota] : ComputeDrainQuotas()) quotas[incarnation] = quota;
   std::vector<Proposal> proposals;

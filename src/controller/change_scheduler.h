@@ -6,6 +6,7 @@
 #include <optional>
 #include <vector>
 
+#include "controller/capacity_tracker.h"
 #include "controller/group_driver.h"
 #include "controller/node_registry.h"
 #include "placement/slot_planner.h"
@@ -43,6 +44,8 @@ class ChangeScheduler {
   const SlotPlan& GetPlan() const { return plan_; }
   // The slots that the plan has yet to give to `incarnation`.
   size_t GetPendingSlotCount(IncarnationId incarnation) const;
+  // Returns the state as of the last TakeProposals, for the reply to the node's heartbeat.
+  CapacityState GetCapacityState(const NodeInfo& node) const { return capacity_.GetState(node); }
 
  private:
   using NodeCounts = absl::flat_hash_map<IncarnationId, int>;
@@ -62,6 +65,7 @@ class ChangeScheduler {
   const ClusterParameters& parameters_;
   const NodeRegistry& registry_;
   const std::vector<GroupDriver>& drivers_;
+  CapacityTracker capacity_{options_.failure_detection, registry_};
   std::optional<PlannerInput> planned_input_;
   SlotPlan plan_;
   NodeCounts pending_slot_counts_;

@@ -117,6 +117,7 @@ Result<HeartbeatReply> Leader::HandleHeartbeat(const SelfReport& report) {
   const MapPublisher& publisher = cluster_->GetPublisher();
   HeartbeatReply reply{publisher.GetVersion(), publisher.BuildUpdate(report.map_version)};
   reply.feature_level = publisher.GetMap().feature_level;
+  reply.capacity = cluster_->GetScheduler().GetCapacityState(report.node);
   if (is_stopping && age_ >= options_.recovery_delay) {
     reply.is_drained = !cluster_->IsInGroup(incarnation);
     const Status status = cluster_->GetScheduler().ValidateDrain();

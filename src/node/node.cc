@@ -41,12 +41,15 @@ struct Node::Components {
   AccessTracker accesses{self, groups, store};
   ObjectRemover remover{context.environment, dispatcher, self, groups, store};
   ExpiryScanner expiry{context.environment, groups, store, remover};
-  EvictionService eviction{context.environment, dispatcher, groups, store, accesses, remover};
+  SubstituteTable substitutes{context};
+  EvictionService eviction{context.environment, dispatcher, groups, store, accesses, remover,
+                           substitutes};
   WriteBackService write_backs{context};
   UploadTracker uploads{store.GetBudget()};
   DataService data{context, leases, accesses, uploads};
   MaintenanceService maintenance{
-      context, uploads, std::bind_front(&MembershipService::ReportReleasableSources, &membership)};
+      context, uploads, substitutes,
+      std::bind_front(&MembershipService::ReportReleasableSources, &membership)};
 };
 
 Node::Node(Environment& environment, NodeOptions options, const Predecessor& predecessor)

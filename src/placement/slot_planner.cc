@@ -4,6 +4,7 @@
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
+#include <algorithm>
 #include <random>
 #include <tuple>
 
@@ -44,20 +45,31 @@ class Planner {
         failed_slot_count_ += HasFailed(node);
       }
     }
+    for (const NodeIndex node : eligible_nodes_) {
+      for (const auto& [group, index] : input.nodes[node].former_slots) {
+        const std::vector<NodeIndex>& members = groups_[group].members;
+        groups_[group].former_members.push_back(
+            {node, index < members.size() ? std::optional(members[index]) : std::nullopt});
+      }
+    }
   }
 
   SlotPlan ComputePlan() && {
     for (GroupIndex group = 0; group < groups_.size(); ++group) {
       RemoveMembers(group, NodeDisposition::kFailed, ChangeReason::kFailure);
     }
+    for (GroupIndex group = 0; group < groups_.size(); ++group) GrowGroup(group);
+    ReturnFormerSlots();
     for (GroupIndex group = 0; group < groups_.size(); ++group) {
-      GrowGroup(group);
       RemoveMembers(group, NodeDisposition::kDraining, ChangeReason::kDrain);
       RestoreRackLimit(group);
     }
     for (const NodeIndex node : eligible_nodes_) IndexLoad(node);
     std::vector<bool> is_rack_exhausted(rack_count_);
     while (MoveOneSlot(is_rack_exhausted)) {
+    }
+    for (std::vector<SlotChange>& changes : plan_) {
+      std::ranges::stable_sort(changes, {}, &SlotChange::reason);
     }
     return std::move(plan_);
   }
@@ -71,7 +83,13 @@ class Planner {
     std::vector<GroupIndex> movable_groups;  // Those that it had before this plan, and still has.
   };
 
+  struct FormerMember {
+    NodeIndex node = 0;
+    std::optional<NodeIndex> successor;  // In its slot, unless N was lowered.
+  };
+
   struct Group {
+    std::vector<FormerMember> former_members;
     std::vector<NodeIndex> members;
     std::vector<NodeIndex> removed_members;
   };
@@ -108,23 +126,42 @@ class Planner {
     return CountRackSlots(group, rack) + (frees_rack_slot ? 0 : 1);
   }
 
+  bool IsFormerMember(NodeIndex node, GroupIndex group) const {
+    return std::ranges::count(groups_[group].former_members, node, &FormerMember::node) > 0;
+  }
+
+  bool CanReplace(GroupIndex group, std::optional<NodeIndex> removed, NodeIndex added) const {
+    return CanJoinGroup(added, group) &&
+           PredictRackSlots(group, removed, added) <= rack_slot_limit_;
+  }
+
   std::optional<NodeIndex> ChooseReceiver(GroupIndex group, std::optional<NodeIndex> removed) {
+    // A new slot goes to any former member, but first to one whose own slot no longer exists.
+    std::optional<NodeIndex> former;
+    for (const auto& [node, successor] : groups_[group].former_members) {
+      if (!CanReplace(group, removed, node)) continue;
+      if (successor == removed) return node;
+      if (!removed) former = node;
+    }
+    if (former) return former;
+
     const bool is_rebuild = removed && HasFailed(*removed);
     const double rebuild_limit_per_byte =
         kMaxRebuildShareFactor * static_cast<double>(failed_slot_count_) / total_weight_;
     std::optional<NodeIndex> best;
-    std::tuple<size_t, bool, double, size_t, uint64_t> best_cost;
+    std::tuple<size_t, bool, double, bool, size_t, uint64_t> best_cost;
     for (const NodeIndex node : eligible_nodes_) {
       const bool is_saturated = is_rebuild && static_cast<double>(nodes_[node].rebuild_count) >=
                                                   rebuild_limit_per_byte * nodes_[node].weight;
       const double load = GetReceiverLoad(node);
       // Most nodes lose even with the most favorable rack, which saves counting its slots.
-      if (best && decltype(best_cost)(rack_slot_limit_, is_saturated, load, 0, 0) > best_cost) {
+      if (best &&
+          decltype(best_cost)(rack_slot_limit_, is_saturated, load, false, 0, 0) > best_cost) {
         continue;
       }
       const size_t rack_slots = PredictRackSlots(group, removed, node);
       const decltype(best_cost) cost(std::max(rack_slots, rack_slot_limit_), is_saturated, load,
-                                     rack_slots, random_());
+                                     input_.nodes[node].is_full, rack_slots, random_());
       if ((!best || cost < best_cost) && CanJoinGroup(node, group)) {
         best = node;
         best_cost = cost;
@@ -169,6 +206,29 @@ class Planner {
     }
   }
 
+  // Each return must improve the balance, or the two nodes would exchange the slot forever. The
+  // least loaded successors come first, while the former members still have fewer slots than they.
+  void ReturnFormerSlots() {
+    std::vector<std::tuple<double, GroupIndex, NodeIndex, NodeIndex>> candidates;
+    std::vector<size_t> returned_counts(nodes_.size());
+    for (GroupIndex group = 0; group < groups_.size(); ++group) {
+      for (const auto& [node, successor] : groups_[group].former_members) {
+        if (!successor) continue;
+        const double relief =
+            static_cast<double>(returned_counts[*successor]++) / nodes_[*successor].weight;
+        candidates.emplace_back(GetDonorLoad(*successor) - relief, group, *successor, node);
+      }
+    }
+    absl::c_sort(candidates);
+    for (const auto& [donor_load, group, donor, receiver] : candidates) {
+      if (GetReceiverLoad(receiver) < donor_load &&
+          absl::c_linear_search(nodes_[donor].movable_groups, group) &&
+          CanReplace(group, donor, receiver)) {
+        AddChange(group, ChangeReason::kReturn, donor, receiver);
+      }
+    }
+  }
+
   void RestoreRackLimit(GroupIndex group) {
     const auto exceeds_limit = [&](NodeIndex node) {
       return CountRackSlots(group, nodes_[node].rack) > rack_slot_limit_;
@@ -200,20 +260,24 @@ class Planner {
       receivers_.erase({GetReceiverLoad(node), node});
       donors_.erase({GetDonorLoad(node), node});
     }
-    AddChange(group, ChangeReason::kRebalance, donor, receiver);
+    AddChange(group,
+              IsFormerMember(receiver, group) ? ChangeReason::kReturn : ChangeReason::kRebalance,
+              donor, receiver);
     for (const NodeIndex node : {donor, receiver}) IndexLoad(node);
   }
 
-  // Returns the group with the fewest changes in which `receiver` can replace `donor`, because the
-  // changes of one group run in sequence. Sets `rack_has_room` if the rack limit allows any group.
+  // Returns a group in which `receiver` can replace `donor`: one whose chunks it has, or else the
+  // one with the fewest changes, because the changes of one group run in sequence. Sets
+  // `rack_has_room` if the rack limit allows any group.
   std::optional<GroupIndex> ChooseGroup(NodeIndex donor, NodeIndex receiver, bool& rack_has_room) {
     std::optional<GroupIndex> best;
-    std::tuple<size_t, size_t, uint64_t> best_cost;
+    std::tuple<bool, size_t, size_t, uint64_t> best_cost;
     for (const GroupIndex group : nodes_[donor].movable_groups) {
       const size_t rack_slots = PredictRackSlots(group, donor, receiver);
       if (rack_slots > rack_slot_limit_) continue;
       rack_has_room = true;
-      const decltype(best_cost) cost(plan_[group].size(), rack_slots, random_());
+      const decltype(best_cost) cost(!IsFormerMember(receiver, group), plan_[group].size(),
+                                     rack_slots, random_());
       if ((!best || cost < best_cost) && CanJoinGroup(receiver, group)) {
         best = group;
         best_cost = cost;

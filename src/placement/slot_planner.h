@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "placement/cluster_map.h"
+#include "placement/former_slot.h"
 
 namespace stripecache {
 
@@ -17,6 +18,9 @@ struct PlannerNode {
   std::string rack;
   uint64_t memory_bytes = 0;  // 0 if unknown: the node keeps its slots and gets no others.
   NodeDisposition disposition = NodeDisposition::kStaying;
+  // The slots whose chunks it still has as a chunk source. It gets those before any others.
+  std::vector<FormerSlot> former_slots;
+  bool is_full = false;  // Of equally loaded nodes, those with free memory get a slot first.
 
   bool operator==(const PlannerNode&) const = default;
   bool IsEligible() const { return disposition == NodeDisposition::kStaying && memory_bytes > 0; }
@@ -31,8 +35,8 @@ struct PlannerInput {
   bool operator==(const PlannerInput&) const = default;
 };
 
-// In order of urgency.
-enum class ChangeReason : uint8_t { kFailure, kGrowth, kDrain, kRebalance };
+// In order of urgency. kReturn is a rebalancing whose receiver has chunks of the group.
+enum class ChangeReason : uint8_t { kFailure, kGrowth, kReturn, kDrain, kRebalance };
 
 // A replacement, or with one of the members absent, a change of N.
 struct SlotChange {

@@ -38,9 +38,13 @@ struct ProbeReply {
   // From a voter, unless there are many: the values of which it does not hold exactly the chunk of
   // its position.
   std::optional<std::vector<std::string>> misplaced_keys;
+  uint64_t free_bytes = UINT64_MAX;  // For the group's restored chunks.
+  // The chunk sources that have the originals of substitutes which the node may have to free.
+  std::vector<Address> retained_sources;
 
   STRIPECACHE_FIELDS(is_voter, clock, oldest_upload, has_garbage, record_digest, modification_count,
-                     source_group_count, kAppended, misplaced_keys)
+                     source_group_count, kAppended, misplaced_keys, kAppended, free_bytes,
+                     retained_sources)
 };
 
 // Starts a maintenance round. The addressed incarnation answers in any epoch.
@@ -149,7 +153,9 @@ struct RestoreTask {
   std::string key;
   Stripe stripe;
   uint8_t index = 0;
-  int8_t redundancy = 0;  // Reachable chunks beyond k. Lower values run first.
+  // Reachable chunks beyond k. Lower values run first. Of the tasks that decode for a stripe with
+  // none, all but the first have 1, because only that one may evict.
+  int8_t redundancy = 0;
   std::vector<ChunkHolder> holders;
 
   STRIPECACHE_FIELDS(key, stripe, index, redundancy, holders)

@@ -3,6 +3,7 @@
 #include <bit>
 #include <map>
 
+#include "node/eviction/memory_shortage.h"
 #include "placement/configuration.h"
 #include "placement/key_placement.h"
 
@@ -16,12 +17,16 @@ constexpr Duration kRetryInterval = 100ms;
 
 EvictionService::EvictionService(Environment& environment, Dispatcher& dispatcher,
                                  const GroupTable& groups, ObjectStore& store,
-                                 AccessTracker& accesses, ObjectRemover& remover)
+                                 AccessTracker& accesses, ObjectRemover& remover,
+                                 SubstituteTable& substitutes)
     : environment_(environment),
       groups_(groups),
       store_(store),
       accesses_(accesses),
-      remover_(remover) {
+      remover_(remover),
+      substitutes_(substitutes) {
+  store_.GetBudget().StartOvercommit();
+  PollOvercommit();
   store_.SetDeficitListener([this] { ScheduleEviction(0s); });
   dispatcher.RegisterHandler<EvictionCandidatesNotice>(
       [this](const EvictionCandidatesNotice& notice, const auto& responder) {
@@ -31,6 +36,14 @@ EvictionService::EvictionService(Environment& environment, Dispatcher& dispatche
 }
 
 EvictionService::~EvictionService() { store_.SetDeficitListener({}); }
+
+void EvictionService::PollOvercommit() {
+  if (groups_.GetCapacityState().are_slots_permanent && !IsReleasingMemory(groups_, store_)) {
+    store_.GetBudget().EndOvercommit();
+  } else if (store_.GetBudget().IsOvercommitted()) {
+    overcommit_timer_ = environment_.StartTimer(kRetryInterval, [this] { PollOvercommit(); });
+  }
+}
 
 void EvictionService::ScheduleEviction(Duration delay) {
   const TimePoint time = environment_.GetTime() + delay;
@@ -45,6 +58,7 @@ void EvictionService::ScheduleEviction(Duration delay) {
 }
 
 Duration EvictionService::EvictObjects() {
+  if (substitutes_.FreeSubstitutes(store_.GetDeficit())) return kStepInterval;
   // Nodes fill together, and each eviction frees memory on up to kMaxSlotCount of them. A node
   // therefore evicts only that share of its deficit, and then looks at the deficit again.
   const uint64_t deficit_bytes =

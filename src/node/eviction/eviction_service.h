@@ -4,21 +4,26 @@
 #include <vector>
 
 #include "node/eviction/object_remover.h"
+#include "node/eviction/substitute_table.h"
 #include "node/eviction/victim_selector.h"
 
 namespace stripecache {
 
-// A node that is short of memory chooses victims among the objects of which it holds a chunk.
+// A node that is short of memory frees its substitutes, and then chooses victims among the objects
+// of which it holds a chunk.
 class EvictionService {
  public:
   // Registers the handler of EvictionCandidatesNotice.
   EvictionService(Environment& environment, Dispatcher& dispatcher, const GroupTable& groups,
-                  ObjectStore& store, AccessTracker& accesses, ObjectRemover& remover);
+                  ObjectStore& store, AccessTracker& accesses, ObjectRemover& remover,
+                  SubstituteTable& substitutes);
   EvictionService(const EvictionService&) = delete;
   EvictionService& operator=(const EvictionService&) = delete;
   ~EvictionService();
 
  private:
+  // Ends an overcommit once the controller moves no more chunks away from the node.
+  void PollOvercommit();
   void ScheduleEviction(Duration delay);
   // Returns the delay before the next step.
   Duration EvictObjects();
@@ -32,9 +37,11 @@ class EvictionService {
   ObjectStore& store_;
   AccessTracker& accesses_;
   ObjectRemover& remover_;
+  SubstituteTable& substitutes_;
   VictimSelector selector_{groups_, store_, accesses_};
   TimePoint eviction_time_ = TimePoint::max();
   Handle eviction_timer_;
+  Handle overcommit_timer_;
 };
 
 }  // namespace stripecache

@@ -99,7 +99,11 @@ Result<PayloadReceiver> ReplicaCache::ReceiveFill(ChunkId chunk, Replica& replic
                      "a replica of {} bytes does not fit: {} of {} bytes are in use", size_bytes,
                      used_bytes_, GetCapacity());
   }
-  ASSIGN_OR_RETURN(replica.buffer, context_.store.AllocateChunk(size_bytes));
+  replica.buffer = context_.store.AllocateFreeChunk(size_bytes);
+  if (!replica.buffer) {
+    return MakeError(StatusCode::kOverloaded,
+                     "the node has no free memory for a replica of {} bytes", size_bytes);
+  }
   used_bytes_ += size_bytes;
   replica.buffer->block_checksums = std::move(response.reply.block_checksums);
 

@@ -11,8 +11,12 @@
 namespace stripecache {
 
 ChunkRestore::ChunkRestore(NodeContext& context, GroupIndex group, RestoreTask task,
-                           Callbacks callbacks)
-    : context_(context), group_(group), task_(std::move(task)), callbacks_(std::move(callbacks)) {
+                           std::shared_ptr<ChunkBuffer> buffer, Callbacks callbacks)
+    : context_(context),
+      group_(group),
+      task_(std::move(task)),
+      callbacks_(std::move(callbacks)),
+      buffer_(std::move(buffer)) {
   const Stripe& stripe = task_.stripe;
   std::bitset<kMaxChunkCount> is_source;
   for (const ChunkHolder& holder : task_.holders) {
@@ -34,11 +38,6 @@ void ChunkRestore::ScheduleWindow() {
 }
 
 void ChunkRestore::ReadWindow() {
-  if (!buffer_) {
-    auto buffer = context_.store.AllocateChunk(task_.stripe.GetChunkSize());
-    if (!buffer.IsOk()) return FinishRestore("repair.out_of_memory");
-    buffer_ = *std::move(buffer);
-  }
   const uint64_t size = GetWindowSize();
   const auto assign_window = [&](Column& column) {
     if (column.id.index == task_.index) {
@@ -140,6 +139,7 @@ void ChunkRestore::StoreChunk() {
   const Status status = context_.store.InsertChunk(group_, task_.key, record.version,
                                                    {record.stripe.id, task_.index}, buffer_);
   if (!status.IsOk()) return FinishRestore("repair.insert_failed");
+  if (callbacks_.on_stored) callbacks_.on_stored();
   context_.environment.AddToCounter(is_copy ? "repair.copied_bytes" : "repair.decoded_bytes",
                                     record.stripe.GetChunkSize());
   FinishRestore(is_copy ? "repair.copied_chunk" : "repair.decoded_chunk");

@@ -22,14 +22,16 @@ class ChunkRestore {
     // Charges the start of `read_count` chunks and `size_bytes` to the rate limit. Returns how long
     // to wait before reading, which applies from the second window on.
     std::function<Duration(size_t read_count, uint64_t size_bytes)> reserve_reads;
+    std::function<void()> on_stored;
     // Runs once, after the constructor, with the holders that timed out or were unreachable. It may
     // destroy this object.
     std::function<void(const std::vector<Address>& failed_holders)> on_done;
   };
 
   // Requires: task.stripe is valid, and task.holders is either one holder of task.index, or
-  // k holders of distinct other indexes.
-  ChunkRestore(NodeContext& context, GroupIndex group, RestoreTask task, Callbacks callbacks);
+  // k holders of distinct other indexes. `buffer` has the size of a chunk.
+  ChunkRestore(NodeContext& context, GroupIndex group, RestoreTask task,
+               std::shared_ptr<ChunkBuffer> buffer, Callbacks callbacks);
 
   uint64_t GetMaxWindowSize() const { return std::min(kWindowBytes, task_.stripe.GetChunkSize()); }
 

@@ -180,8 +180,14 @@ void GroupCoordinator::StartSurvey() {
       node.state = HolderState::kGone;
     }
     survey_options.is_decoding_postponed |= is_source && IsSourceAwaited(peer);
-    if (peer.reply)
+    if (peer.reply) {
       source_group_count = std::max(source_group_count, peer.reply->source_group_count);
+      node.free_bytes = peer.reply->free_bytes;
+    }
+    node.is_needed = is_source && std::ranges::any_of(state_->peers, [&](const Peer& other) {
+                       return other.reply && std::ranges::count(other.reply->retained_sources,
+                                                                peer.member.address) > 0;
+                     });
     nodes.push_back(std::move(node));
   }
   state_->is_decoding_postponed = survey_options.is_decoding_postponed;
@@ -265,10 +271,12 @@ void GroupCoordinator::TombstoneLostStripes(
 Duration GroupCoordinator::EstimateWorkTime(const SurveyResult& result) const {
   Duration work_time = result.move_cost * state_->source_group_count;
   uint64_t assigned_bytes = 0;
+  bool does_task_fit = false;
   for (const SurveyedNode& node : result.nodes) {
     Duration node_time{0};
     for (const RestoreTask& task : node.work.tasks) {
       assigned_bytes += task.stripe.GetChunkSize();
+      does_task_fit |= task.stripe.GetChunkSize() <= node.free_bytes;
       const size_t read_count = std::min<size_t>(task.holders.size(), task.stripe.data_chunk_count);
       node_time +=
           GetRepairCost(context_.options, read_count, read_count * task.stripe.GetChunkSize());
@@ -282,6 +290,9 @@ Duration GroupCoordinator::EstimateWorkTime(const SurveyResult& result) const {
   };
   const uint64_t backlog_bytes = get_backlog(result.summary);
   const uint64_t previous_bytes = get_backlog(state_->summary.value_or(RedundancySummary()));
+  // Members without free memory may reject their tasks until an absent node returns.
+  if (previous_bytes == backlog_bytes && assigned_bytes > 0 && !does_task_fit)
+    return Duration::max();
   if (previous_bytes <= backlog_bytes) return work_time;
   // The interval at most doubles in each round, so a higher factor has no effect.
   const double factor = std::min(4.0, static_cast<double>(assigned_bytes) /
@@ -305,8 +316,9 @@ uint64_t GroupCoordinator::ComputeSignature() const {
     const bool is_gone = IsSilentFor(peer, context_.options.maintenance.silent_member_timeout);
     const bool is_dead =
         !peer.reply && GetNodeState(context_.groups, peer.member) == NodeState::kDead;
-    const std::array<uint64_t, 4> fields = {reply.modification_count, reply.is_voter ? 1U : 0U,
-                                            is_gone ? 1U : 0U, is_dead ? 1U : 0U};
+    const std::array<uint64_t, 6> fields = {
+        reply.modification_count, reply.is_voter ? 1U : 0U,         is_gone ? 1U : 0U,
+        is_dead ? 1U : 0U,        std::bit_floor(reply.free_bytes), reply.retained_sources.size()};
     signature = ExtendChecksum(signature, std::as_bytes(std::span(fields)));
   }
   return signature;

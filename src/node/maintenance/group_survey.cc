@@ -125,8 +125,9 @@ void GroupSurvey::EvaluateStripe(const EntryView& entry, size_t row) {
   Holdings holdings;
   for (const size_t node_index : node_indexes) {
     const int index = held_indexes_[row * result_.nodes.size() + node_index];
-    holdings.push_back(
-        {result_.nodes[node_index].state, index < stripe.GetChunkCount() ? index : kNoChunk});
+    const SurveyedNode& node = result_.nodes[node_index];
+    holdings.push_back({node.state, index < stripe.GetChunkCount() ? index : kNoChunk,
+                        node.free_bytes >= stripe.GetChunkSize()});
   }
   const StripePlan plan = PlanStripe(stripe, holdings);
 
@@ -169,6 +170,7 @@ void GroupSurvey::EvaluateStripe(const EntryView& entry, size_t row) {
           {std::move(duplicate), get_node(plan.surviving_positions[index]).member.address});
     }
   }
+  bool has_first_spare = false;
   for (const StripePlan::Restore& restore : plan.restores) {
     const bool is_copy = plan.reachable_indexes[restore.index];
     if (is_copy) result_.summary.move_backlog_bytes += stripe.GetChunkSize();
@@ -180,6 +182,7 @@ void GroupSurvey::EvaluateStripe(const EntryView& entry, size_t row) {
     }
     RestoreTask task{std::string(entry.key), stripe, static_cast<uint8_t>(restore.index),
                      static_cast<int8_t>(redundancy)};
+    if (!is_copy && redundancy == 0 && std::exchange(has_first_spare, true)) task.redundancy = 1;
     task.holders.reserve(is_copy ? 1 : reachable_count);
     for (size_t position = 0; position < holdings.size(); ++position) {
       const int index = holdings[position].index;

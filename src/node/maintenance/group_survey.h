@@ -20,6 +20,7 @@ struct SurveyedNode {
   // Inputs, which the survey lowers if the node stops answering or voting.
   bool is_reachable = true;
   HolderState state = HolderState::kVoter;
+  uint64_t free_bytes = UINT64_MAX;
   bool is_dead = false;  // In the cluster map. The survey sets it.
 
   RepairNotice work;  // Without a header. Has the most urgent tasks, in no order.

@@ -35,7 +35,8 @@ struct MaintenanceOptions {
   size_t max_queued_task_count = 2048;
   size_t max_running_task_count = 16;
   // Limits on what a node reads for repair and chunk movement, and on what a chunk source sends. 0
-  // bytes selects 1/256 of the node's memory per second, and at least 64 MB/s.
+  // bytes selects 1/256 of the node's memory per second, and at least 64 MB/s. The two counts
+  // rise to one for each 32 KiB of that rate, taken without the minimum.
   uint64_t repair_bytes_per_second = 0;
   uint64_t repair_chunk_reads_per_second = 1000;
   uint64_t restored_chunks_per_second = 250;

@@ -3,10 +3,12 @@
 namespace stripecache {
 
 MaintenanceService::MaintenanceService(NodeContext& context, const UploadTracker& uploads,
+                                       SubstituteTable& substitutes,
                                        SourceReleaseCallback release_sources)
     : context_(context),
       release_sources_(std::move(release_sources)),
-      repair_queue_(context),
+      allocator_(context, substitutes),
+      repair_queue_(context, allocator_, substitutes),
       scrubber_(context),
       reporter_(context, [this](GroupIndex group) {
         const auto coordinator = coordinators_.find(group);
@@ -15,10 +17,13 @@ MaintenanceService::MaintenanceService(NodeContext& context, const UploadTracker
       }) {
   RegisterCheckpointHandlers(context);
   context.dispatcher.RegisterHandler<ProbeRequest>(
-      [this, &uploads](const ProbeRequest& request, const Responder<ProbeRequest>& responder) {
+      [this, &uploads, &substitutes](const ProbeRequest& request,
+                                     const Responder<ProbeRequest>& responder) {
         const Status status = CheckReceiver(request.header);
         if (!status.IsOk()) return responder.SendError(status);
-        const ProbeReply reply = DescribeGroup(context_, uploads, request.header);
+        ProbeReply reply = DescribeGroup(context_, uploads, request.header);
+        reply.free_bytes = allocator_.GetFreeBytes(request.header.group);
+        reply.retained_sources = substitutes.ListRetainedSources(request.header.group);
         const auto coordinator = coordinators_.find(request.header.group);
         if (reply.is_voter && coordinator != coordinators_.end()) {
           coordinator->second.HandleProbe(request);

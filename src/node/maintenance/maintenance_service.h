@@ -16,7 +16,7 @@ class MaintenanceService {
   // Registers the handlers of maintenance_messages.h. `release_sources` must not change the group
   // table before it returns.
   MaintenanceService(NodeContext& context, const UploadTracker& uploads,
-                     SourceReleaseCallback release_sources);
+                     SubstituteTable& substitutes, SourceReleaseCallback release_sources);
 
   // Sums the last surveys of the groups that this node coordinates.
   RedundancySummary GetRedundancy() const;
@@ -30,6 +30,7 @@ class MaintenanceService {
   NodeContext& context_;
   const SourceReleaseCallback release_sources_;
   std::map<GroupIndex, GroupCoordinator> coordinators_;
+  RestoreAllocator allocator_;
   RepairQueue repair_queue_;
   Scrubber scrubber_;
   RedundancyReporter reporter_;

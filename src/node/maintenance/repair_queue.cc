@@ -19,18 +19,24 @@ bool IsTaskValid(const RestoreTask& task) {
 }  // namespace
 
 Duration GetRepairCost(const NodeOptions& options, size_t read_count, uint64_t size_bytes) {
-  uint64_t bytes_per_second = options.maintenance.repair_bytes_per_second;
-  if (bytes_per_second == 0) {
-    bytes_per_second = std::max<uint64_t>(options.memory_bytes / 256, 64'000'000);
-  }
+  // A node with a high rate reaches it with any chunks of at least this size.
+  constexpr uint64_t kMinChargedBytes = 32 * kKiB;
+  const MaintenanceOptions& limits = options.maintenance;
+  const bool is_default = limits.repair_bytes_per_second == 0;
+  const uint64_t nominal_rate =
+      is_default ? options.memory_bytes / 256 : limits.repair_bytes_per_second;
+  const uint64_t bytes_per_second = std::max<uint64_t>(nominal_rate, is_default ? 64'000'000 : 0);
+  const uint64_t chunk_rate = nominal_rate / kMinChargedBytes;
   constexpr uint64_t kSecond = Duration(1s).count();
-  return Duration(
-      std::max({read_count > 0 ? kSecond / options.maintenance.restored_chunks_per_second : 0,
-                kSecond * read_count / options.maintenance.repair_chunk_reads_per_second,
-                kSecond * size_bytes / bytes_per_second}));
+  return Duration(std::max(
+      {read_count > 0 ? kSecond / std::max(limits.restored_chunks_per_second, chunk_rate) : 0,
+       kSecond * read_count / std::max(limits.repair_chunk_reads_per_second, chunk_rate),
+       kSecond * size_bytes / bytes_per_second}));
 }
 
-RepairQueue::RepairQueue(NodeContext& context) : context_(context) {
+RepairQueue::RepairQueue(NodeContext& context, RestoreAllocator& allocator,
+                         SubstituteTable& substitutes)
+    : context_(context), allocator_(allocator), substitutes_(substitutes) {
   context.dispatcher.RegisterHandler<RepairNotice>(
       [this](RepairNotice notice, const Responder<RepairNotice>& responder) {
         // A duplicate's surviving copy is protected only within the epoch of the survey.
@@ -84,21 +90,33 @@ void RepairQueue::StartTasks() {
     }
     auto [group, task] = std::move(queue_.begin()->second);
     queue_.erase(queue_.begin());
-    if (!IsTaskNeeded(group, task) || !SelectHolders(task)) continue;
-
-    const StripeId stripe_id = task.stripe.id;
-    auto on_done = [this, stripe_id](const std::vector<Address>& failed_holders) {
-      for (const Address& address : failed_holders) {
-        avoided_holders_[address] =
-            context_.environment.GetTime() + 2 * context_.options.maintenance.call_timeout;
-      }
-      running_.erase(stripe_id);
-      StartTasks();
-    };
-    running_.try_emplace(
-        stripe_id, context_, group, std::move(task),
-        ChunkRestore::Callbacks{std::bind_front(&RepairQueue::ReserveReads, this), on_done});
+    if (IsTaskNeeded(group, task)) StartTask(group, std::move(task));
   }
+}
+
+void RepairQueue::StartTask(GroupIndex group, RestoreTask task) {
+  const RestorePurpose purpose = allocator_.ClassifyTask(group, task);
+  if (!SelectHolders(task)) return;
+  auto buffer = allocator_.AllocateChunk(group, purpose, task.stripe.GetChunkSize());
+  if (!buffer) return context_.environment.CountEvent("repair.out_of_memory");
+
+  const StripeId stripe_id = task.stripe.id;
+  ChunkRestore::Callbacks callbacks{std::bind_front(&RepairQueue::ReserveReads, this)};
+  if (purpose == RestorePurpose::kSubstitute) {
+    callbacks.on_stored =
+        std::bind_front(&SubstituteTable::AddSubstitute, &substitutes_, group,
+                        Substitute{task.key, {stripe_id, task.index}, task.redundancy});
+  }
+  callbacks.on_done = [this, stripe_id](const std::vector<Address>& failed_holders) {
+    for (const Address& address : failed_holders) {
+      avoided_holders_[address] =
+          context_.environment.GetTime() + 2 * context_.options.maintenance.call_timeout;
+    }
+    running_.erase(stripe_id);
+    StartTasks();
+  };
+  running_.try_emplace(stripe_id, context_, group, std::move(task), std::move(buffer),
+                       std::move(callbacks));
 }
 
 // The running tasks have at most two whole windows.

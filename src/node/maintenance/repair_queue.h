@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "node/maintenance/chunk_restore.h"
+#include "node/maintenance/restore_allocator.h"
 
 namespace stripecache {
 
@@ -17,7 +18,7 @@ Duration GetRepairCost(const NodeOptions& options, size_t read_count, uint64_t s
 class RepairQueue {
  public:
   // Registers the handler of RepairNotice.
-  explicit RepairQueue(NodeContext& context);
+  RepairQueue(NodeContext& context, RestoreAllocator& allocator, SubstituteTable& substitutes);
 
  private:
   struct QueuedTask {
@@ -28,6 +29,7 @@ class RepairQueue {
   void HandleNotice(RepairNotice notice);
   void FreeDuplicate(const GroupHeader& header, const KeyedChunk& duplicate);
   void StartTasks();
+  void StartTask(GroupIndex group, RestoreTask task);
   bool CanStartTask() const;
   bool IsTaskNeeded(GroupIndex group, const RestoreTask& task) const;
   // Reduces task.holders to those that ChunkRestore should read. Returns false if too few remain.
@@ -35,6 +37,8 @@ class RepairQueue {
   Duration ReserveReads(size_t read_count, uint64_t size_bytes);
 
   NodeContext& context_;
+  RestoreAllocator& allocator_;
+  SubstituteTable& substitutes_;
   std::multimap<int8_t, QueuedTask> queue_;  // By redundancy, then by arrival.
   std::map<StripeId, ChunkRestore> running_;
   std::map<GroupIndex, std::vector<Handle>> verifications_;

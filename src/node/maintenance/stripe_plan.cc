@@ -13,7 +13,7 @@ StripePlan PlanStripe(const Stripe& stripe, std::span<const Holding> holdings) {
   // is fixed within an epoch, so two coordinators never free each other's surviving copy.
   StripePlan plan;
   for (size_t position = 0; position < holdings.size(); ++position) {
-    const auto [state, index] = holdings[position];
+    const auto [state, index, has_room] = holdings[position];
     if (index == kNoChunk) continue;
     plan.reachable_indexes.set(index);
     if (state != HolderState::kVoter) continue;
@@ -31,34 +31,35 @@ StripePlan PlanStripe(const Stripe& stripe, std::span<const Holding> holdings) {
   // The chunks of an unreadable stripe still move, since its other holders may return.
   const bool can_decode = plan.reachable_indexes.count() >= stripe.data_chunk_count;
   std::bitset<kMaxSlotCount> is_assigned;
-  const auto assign_if_free = [&](size_t position, int index) {
-    if (!can_decode && !plan.reachable_indexes[index]) return false;
+  std::bitset<kMaxChunkCount> placed_indexes = plan.indexes_on_voters;
+  const auto assign_if_free = [&](size_t position, int index, bool requires_room) {
+    if (!can_decode && !plan.reachable_indexes[index]) return;
     const Holding holding = get_holding(position);
-    const bool is_free =
-        holding.state == HolderState::kVoter && holding.index == kNoChunk && !is_assigned[position];
-    if (is_free) {
+    if (holding.state == HolderState::kVoter && holding.index == kNoChunk &&
+        !is_assigned[position] && (holding.has_room || !requires_room)) {
       is_assigned.set(position);
+      placed_indexes.set(index);
       plan.restores.push_back({position, index});
     }
-    return is_free;
   };
-  // The indexes that no voter has choose first: their own positions, then any, spares first.
+  // The indexes that no voter has choose first: their own positions, then any, spares first. A
+  // member without room is the last resort, and decides itself whether it may evict.
   const int chunk_count = stripe.GetChunkCount();
-  absl::InlinedVector<int, 4> displaced_indexes;
-  for (int index = 0; index < chunk_count; ++index) {
-    if (!plan.indexes_on_voters[index] && !assign_if_free(index, index) &&
-        get_holding(index).state != HolderState::kUnavailable) {
-      displaced_indexes.push_back(index);
+  for (const bool requires_room : {true, false}) {
+    for (int index = 0; index < chunk_count; ++index) {
+      if (!placed_indexes[index]) assign_if_free(index, index, requires_room);
     }
-  }
-  for (const int index : displaced_indexes) {
-    for (size_t offset = 0; offset < kMaxSlotCount; ++offset) {
-      if (assign_if_free((chunk_count + offset) % kMaxSlotCount, index)) break;
+    for (int index = 0; index < chunk_count; ++index) {
+      if (get_holding(index).state == HolderState::kUnavailable) continue;
+      for (size_t offset = 0; offset < kMaxSlotCount && !placed_indexes[index]; ++offset) {
+        assign_if_free((chunk_count + offset) % kMaxSlotCount, index, requires_room);
+      }
     }
   }
   // A move between voters could take a chunk of a degraded stripe to a member that has just failed.
   if (static_cast<int>(plan.reachable_indexes.count()) < chunk_count) return plan;
-  for (int index = 0; index < chunk_count; ++index) assign_if_free(index, index);
+  for (int index = 0; index < chunk_count; ++index)
+    assign_if_free(index, index, /*requires_room=*/true);
   return plan;
 }
 

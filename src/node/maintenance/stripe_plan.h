@@ -24,6 +24,7 @@ enum class HolderState : uint8_t {
 struct Holding {
   HolderState state = HolderState::kVoter;
   int index = kNoChunk;  // The chunk that the node reported.
+  bool has_room = true;  // Whether a chunk of the stripe fits into its free memory.
 };
 
 struct StripePlan {
@@ -34,7 +35,8 @@ struct StripePlan {
 
   std::bitset<kMaxChunkCount> reachable_indexes;
   std::bitset<kMaxChunkCount> indexes_on_voters;
-  // At distinct positions that hold no chunk. Only copies if fewer than k indexes are reachable.
+  // At distinct positions that hold no chunk, first those with room. Only copies if fewer than k
+  // indexes are reachable.
   absl::InlinedVector<Restore, 4> restores;
   absl::InlinedVector<size_t, 4> duplicate_positions;
   std::array<uint8_t, kMaxChunkCount> surviving_positions{};  // For each of indexes_on_voters.

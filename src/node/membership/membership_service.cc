@@ -3,6 +3,7 @@
 #include <absl/algorithm/container.h>
 #include <spdlog/spdlog.h>
 
+#include "node/maintenance/memory_report.h"
 #include "node/membership/group_table.h"
 #include "node/node_options.h"
 
@@ -61,7 +62,8 @@ SelfReport MembershipService::BuildReport() const {
           .peer_delays = peers_.GetDelays(),
           .has_inherited_chunks = !configurations_.GetInheritedGroups().IsEmpty(),
           .can_await_turn = drain_.CanPostponeDrain(),
-          .keeps_slots = drain_.KeepsSlots()};
+          .keeps_slots = drain_.KeepsSlots(),
+          .memory = BuildMemoryReport(context_)};
 }
 
 const Address& MembershipService::GetControllerAddress() const {
@@ -101,6 +103,7 @@ Status MembershipService::ApplyHeartbeatReply(HeartbeatReply reply) {
     peers_.UpdatePeers();
     context_.groups.SetFeatureLevel(reply.feature_level);
   }
+  context_.groups.SetCapacityState(reply.capacity);
   drain_.HandleHeartbeatReply(reply);
   return {};
 }
@@ -112,6 +115,7 @@ void MembershipService::FinishHeartbeat(const Status& status) {
   if (status.IsOk()) {
     next_warning_time_ = now + options.heartbeat_timeout;
   } else {
+    context_.groups.SetCapacityState({});
     if (now >= next_warning_time_) {
       spdlog::warn("heartbeat to controller {} failed: {}", FormatAddress(GetControllerAddress()),
                    status.GetMessage());

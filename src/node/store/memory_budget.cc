@@ -67,10 +67,21 @@ bool MemoryBudget::UpdateLimit(TimePoint now) {
     const uint64_t margin_bytes = kMinMarginBytes + limit_bytes_ / 512;
     limit_bytes_ = SubtractSaturating(limit_bytes_, other_bytes + margin_bytes);
   }
+  if (GetObjectBytes() + GetHeadroom() <= limit_bytes_) EndOvercommit();
+  limit_bytes_ = std::max(limit_bytes_, overcommit_limit_bytes_);
   highest_limit_bytes_ = std::max(highest_limit_bytes_, limit_bytes_);
   pool_.SetLimit(limit_bytes_);
   pool_.SetMaxRetainedBytes(std::max(GetOverheadAllowance() / 4, totals_.chunk_bytes / 200));
   return true;
+}
+
+void MemoryBudget::StartOvercommit() {
+  const MemoryUsage usage = pool_.GetUsage();
+  if (usage.GetOccupiedBytes() <= limit_bytes_) return;
+  overcommit_limit_bytes_ =
+      std::max(usage.committed_bytes, usage.GetOccupiedBytes() + GetHeadroom());
+  highest_limit_bytes_ = limit_bytes_ = overcommit_limit_bytes_;
+  pool_.SetLimit(limit_bytes_);
 }
 
 Status MemoryBudget::ValidateChunkSize(uint64_t size_bytes) const {
@@ -92,6 +103,7 @@ Status MemoryBudget::CheckRoomForUpload(uint64_t chunk_bytes, uint64_t admitted_
 }
 
 void MemoryBudget::RecordRejection(uint64_t size_bytes) {
+  RecordDemand();
   const uint64_t surplus_bytes =
       SubtractSaturating(limit_bytes_, pool_.GetUsage().GetOccupiedBytes() + size_bytes);
   // Compaction usually resolves a rejection with a larger surplus, without evicting anything.
@@ -102,15 +114,29 @@ void MemoryBudget::RecordRejection(uint64_t size_bytes) {
 void MemoryBudget::DecayDemand() {
   highest_limit_bytes_ -= (highest_limit_bytes_ - limit_bytes_) / 8;
   unusable_bytes_ -= unusable_bytes_ / 4;
+  has_demand_ &= GetDeficit() > 0;
+  if (GetObjectBytes() < full_object_bytes_ - full_object_bytes_ / 16) full_object_bytes_ = 0;
 }
 
 // Superseded chunks are freed on demand, so they displace nothing.
 uint64_t MemoryBudget::GetDeficit() const {
-  const uint64_t headroom_bytes =
-      limit_bytes_ / 128 + unusable_bytes_ + pool_.GetRequiredFreeBytes();
+  const uint64_t headroom_bytes = has_demand_ ? GetHeadroom() : 0;
   return SubtractSaturating(
       GetObjectBytes() + std::min(GetTransientBytes(), GetTransientLimit()) + headroom_bytes,
       limit_bytes_);
+}
+
+uint64_t MemoryBudget::GetFreeBytes() const {
+  if (IsOvercommitted()) return 0;
+  return SubtractSaturating(limit_bytes_, GetObjectBytes() + GetTransientBytes() + GetHeadroom());
+}
+
+uint64_t MemoryBudget::GetSpareBytes() const {
+  return SubtractSaturating(GetFreeBytes(), std::min(limit_bytes_ / 32, 4 * kMiB));
+}
+
+uint64_t MemoryBudget::GetHeadroom() const {
+  return limit_bytes_ / 128 + unusable_bytes_ + pool_.GetRequiredFreeBytes();
 }
 
 bool MemoryBudget::LacksFreeMemory() const {

@@ -19,17 +19,32 @@ class MemoryBudget {
   uint64_t GetResidentBytes() const;
   // Measures the process. Returns false instead if it did so in the last few milliseconds.
   bool UpdateLimit(TimePoint now);
+  // If a predecessor with a higher limit has left more than fits, raises the limit to that size
+  // until the contents fit or EndOvercommit is called.
+  void StartOvercommit();
+  void EndOvercommit() { overcommit_limit_bytes_ = 0; }
+  bool IsOvercommitted() const { return overcommit_limit_bytes_ > 0; }
 
   // Fails with kInvalidArgument if evicting everything would not make room for the chunk.
   Status ValidateChunkSize(uint64_t size_bytes) const;
   // Fails with kOverloaded if unfinished calls and `admitted_bytes` use all that uploads can get.
   Status CheckRoomForUpload(uint64_t chunk_bytes, uint64_t admitted_bytes) const;
+  // Makes GetDeficit include the free memory for the next uploads, until that is available.
+  void RecordDemand() { has_demand_ = true; }
   void RecordRejection(uint64_t size_bytes);
+  // Call when any node has evicted an object of this node's groups.
+  void RecordEviction() { full_object_bytes_ = GetObjectBytes(); }
   // Call once a second.
   void DecayDemand();
 
   // Returns the bytes to evict so that the next uploads find free memory.
   uint64_t GetDeficit() const;
+  // Returns what can be stored without making the next upload evict.
+  uint64_t GetFreeBytes() const;
+  // GetFreeBytes, less a margin for the records and the heap that changes of membership need.
+  uint64_t GetSpareBytes() const;
+  // Whether objects have been evicted, and the node has stayed about as full as it was then.
+  bool IsCacheFull() const { return full_object_bytes_ > 0; }
   // Whether the next uploads would not fit, even after a compaction.
   bool LacksFreeMemory() const;
 
@@ -40,6 +55,8 @@ class MemoryBudget {
   uint64_t GetGraceLimit() const;
 
  private:
+  // The free memory that the next uploads need.
+  uint64_t GetHeadroom() const;
   // What eviction, or the end of a rebalancing, can free.
   uint64_t GetObjectBytes() const;
   // Of uploads, pending chunks, hot replicas and the pins of freed chunks.
@@ -57,6 +74,9 @@ class MemoryBudget {
   uint64_t private_bytes_ = 0;  // What the process uses outside the pool and its mapped files.
   uint64_t highest_limit_bytes_ = 0;  // Of the last seconds.
   uint64_t unusable_bytes_ = 0;       // Were free at a rejection, but in holes that did not fit.
+  uint64_t full_object_bytes_ = 0;    // GetObjectBytes at the last eviction, or 0.
+  uint64_t overcommit_limit_bytes_ = 0;
+  bool has_demand_ = false;
 };
 
 }  // namespace stripecache

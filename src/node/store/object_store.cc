@@ -100,6 +100,10 @@ Status ObjectStore::MergeRecord(GroupIndex group, std::string_view key, const Re
                      group);
   }
 
+  if (record.kind == RecordKind::kEvicted && previous &&
+      previous->header.kind == RecordKind::kValue) {
+    budget_.RecordEviction();
+  }
   EntryHeader header{.version = record.version, .kind = record.kind};
   if (record.IsValue()) {
     header.stripe = record.stripe;
@@ -129,17 +133,29 @@ void ObjectStore::DropTombstone(GroupIndex group, std::string_view key, const Ve
 
 Result<std::shared_ptr<ChunkBuffer>> ObjectStore::AllocateChunk(uint64_t size_bytes) {
   RETURN_IF_ERROR(budget_.ValidateChunkSize(size_bytes));
-  std::shared_ptr<ChunkBuffer> buffer = pool_->AllocateBuffer(size_bytes);
-  for (WorkBudget work; !buffer && grace_queue_.FreeOldestChunk(work);) {
-    buffer = pool_->AllocateBuffer(size_bytes);
-  }
+  budget_.RecordDemand();
+  std::shared_ptr<ChunkBuffer> buffer = AllocateBuffer(size_bytes);
   if (!buffer) budget_.RecordRejection(size_bytes);
-  prefaulter_.PopulateRegions();
   ReclaimMemory();
   if (buffer) return buffer;
   environment_.CountEvent("store.chunk_rejected");
   return MakeError(StatusCode::kOverloaded, "the node has no free memory for a chunk of {} bytes",
                    size_bytes);
+}
+
+std::shared_ptr<ChunkBuffer> ObjectStore::AllocateFreeChunk(uint64_t size_bytes) {
+  std::shared_ptr<ChunkBuffer> buffer = AllocateBuffer(size_bytes);
+  ReclaimMemory();
+  return buffer;
+}
+
+std::shared_ptr<ChunkBuffer> ObjectStore::AllocateBuffer(uint64_t size_bytes) {
+  std::shared_ptr<ChunkBuffer> buffer = pool_->AllocateBuffer(size_bytes);
+  for (WorkBudget work; !buffer && grace_queue_.FreeOldestChunk(work);) {
+    buffer = pool_->AllocateBuffer(size_bytes);
+  }
+  prefaulter_.PopulateRegions();
+  return buffer;
 }
 
 Status ObjectStore::InsertChunk(GroupIndex group, std::string_view key, const Version& version,

@@ -101,6 +101,8 @@ class ObjectStore {
   // fills the segments and sets block_checksums; a hot replica just keeps the pointer. Fails with
   // kOverloaded, after which eviction makes room, or with kInvalidArgument if it can never fit.
   Result<std::shared_ptr<ChunkBuffer>> AllocateChunk(uint64_t size_bytes);
+  // Like AllocateChunk, but causes no eviction, and returns null if the chunk does not fit.
+  std::shared_ptr<ChunkBuffer> AllocateFreeChunk(uint64_t size_bytes);
   // Stores a filled buffer. Ignores the fence and the floor. Succeeds without effect if the chunk
   // is stored. Fails with kConflict if another index of its stripe is, or with kOverloaded.
   Status InsertChunk(GroupIndex group, std::string_view key, const Version& version, ChunkId id,
@@ -126,6 +128,7 @@ class ObjectStore {
   // Returns the largest k+m among the stored records, or 0.
   int GetMaxStripeChunkCount() const;
 
+  MemoryBudget& GetBudget() { return budget_; }
   const MemoryBudget& GetBudget() const { return budget_; }
   // Fails with kOverloaded if the key has no record and the group has too many tombstones.
   Status AdmitWrite(GroupIndex group, std::string_view key) const;
@@ -154,6 +157,8 @@ class ObjectStore {
   void UpdateHistory(GroupIndex group, std::string_view key, Entry& entry, AccessHistory history);
 
  private:
+  // Ends grace periods if that makes room.
+  std::shared_ptr<ChunkBuffer> AllocateBuffer(uint64_t size_bytes);
   Record ConvertToRecord(Entry entry) const;
   uint32_t GetTimeSeconds() const;
   // If memory is short, ends grace periods and starts eviction and compaction.

@@ -1,0 +1,86 @@
+#include "controller/capacity_tracker.h"
+
+#include <absl/algorithm/container.h>
+
+#include <cmath>
+
+#include "placement/configuration.h"
+#include "placement/key_placement.h"
+
+namespace stripecache {
+namespace {
+
+// The time for a node that has returned to learn the map and report its former slots.
+constexpr Duration kReportTimeout = 5s;
+
+}  // namespace
+
+// A refused connection makes a node kDead at once, but so does every restart.
+bool CapacityTracker::IsRemoved(const RegisteredNode& node) const {
+  return node.is_draining || node.is_declared_dead ||
+         (node.IsDead() && node.silence >= timeouts_.dead_timeout);
+}
+
+void CapacityTracker::UpdateState(const std::vector<GroupDriver>& drivers, const SlotPlan& plan) {
+  loads_.clear();
+  size_t total_slot_count = 0;
+  for (const GroupDriver& driver : drivers) {
+    const GroupConfiguration& configuration = driver.GetConfiguration();
+    const bool awaits_source =
+        absl::c_any_of(configuration.chunk_sources, [&](const Member& source) {
+          const RegisteredNode& node = registry_.GetNode(source.incarnation);
+          return node.IsReachable() &&
+                 (node.is_quarantined || node.is_unstable || node.reachable_time < kReportTimeout);
+        });
+    for (const Member& voter : GetVoters(configuration)) {
+      NodeLoad& load = loads_[voter.incarnation];
+      ++load.slot_count;
+      load.final_slot_count +=
+          !configuration.next || FindSlot(*configuration.next, voter.incarnation) != nullptr;
+      load.awaits_source |= awaits_source;
+    }
+    for (const SlotChange& change : plan[configuration.group]) {
+      if (change.added) ++loads_[change.added->incarnation].final_slot_count;
+      if (change.removed) --loads_[change.removed->incarnation].final_slot_count;
+    }
+    total_slot_count += driver.GetTargetMembers().slots.size();
+  }
+
+  removed_nodes_.clear();
+  may_capacity_return_ = false;
+  double total_bytes = 0;
+  for (const RegisteredNode& node : registry_.GetNodes()) {
+    if (IsRemoved(node)) {
+      removed_nodes_.push_back(node.GetIncarnation());
+    } else if (!node.is_proven_dead && !node.is_superseded) {
+      total_bytes += static_cast<double>(node.info.memory_bytes);
+      may_capacity_return_ |= !node.IsReachable() || !node.has_reported || node.is_stopping ||
+                              node.is_quarantined || node.is_unstable;
+    }
+  }
+  for (const RegisteredNode& node : registry_.GetNodes()) {
+    NodeLoad& load = loads_[node.GetIncarnation()];
+    load.memory_bytes = node.info.memory_bytes;
+    load.slot_share = static_cast<double>(total_slot_count) *
+                      static_cast<double>(load.memory_bytes) / std::max(total_bytes, 1.0);
+  }
+}
+
+CapacityState CapacityTracker::GetState(const NodeInfo& node) const {
+  CapacityState state{.removed_nodes = removed_nodes_};
+  if (const auto entry = loads_.find(node.member.incarnation); entry != loads_.end()) {
+    const NodeLoad& load = entry->second;
+    state.are_slots_permanent =
+        load.memory_bytes == node.memory_bytes && !load.awaits_source &&
+        load.final_slot_count >= load.slot_count &&
+        (!may_capacity_return_ || load.slot_count <= std::ceil(load.slot_share));
+  }
+  return state;
+}
+
+bool CapacityTracker::IsBelowShare(IncarnationId incarnation) const {
+  const auto entry = loads_.find(incarnation);
+  return entry != loads_.end() && entry->second.slot_count < entry->second.slot_share;
+}
+
+}  // namespace stripecache

@@ -1,0 +1,22 @@
+#include "node/eviction/memory_shortage.h"
+
+#include <absl/algorithm/container.h>
+
+namespace stripecache {
+
+bool IsNodeRemoved(const GroupTable& groups, const Member& node) {
+  return absl::c_linear_search(groups.GetCapacityState().removed_nodes, node.incarnation);
+}
+
+bool IsReleasingMemory(const GroupTable& groups, const ObjectStore& store) {
+  uint64_t unreferenced_bytes = 0;
+  for (const auto& [group, contents] : store.GetGroups()) {
+    const GroupConfiguration* configuration = groups.GetConfiguration(group);
+    if (configuration != nullptr && configuration->next) return true;
+    unreferenced_bytes += contents->GetSummary().unreferenced_chunk_bytes;
+  }
+  const StoreTotals& totals = store.GetTotals();
+  return unreferenced_bytes > totals.pending_chunk_bytes + totals.superseded_chunk_bytes;
+}
+
+}  // namespace stripecache

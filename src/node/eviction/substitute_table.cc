@@ -1,0 +1,121 @@
+#include "node/eviction/substitute_table.h"
+
+#include <algorithm>
+
+#include "node/eviction/memory_shortage.h"
+#include "placement/configuration.h"
+#include "protocol/maintenance_messages.h"
+
+namespace stripecache {
+namespace {
+
+// The time for the controller to give a node that has returned its former slots.
+constexpr Duration kSlotReturnTimeout = 25s;
+
+}  // namespace
+
+SubstituteTable::SubstituteTable(NodeContext& context) : context_(context) {
+  context.groups.AddListener([this](GroupIndex group) { RemoveEndedOutages(group); });
+}
+
+void SubstituteTable::AddSubstitute(GroupIndex group, Substitute substitute) {
+  const NodeSet reachable = ListReachableNodes();
+  const auto [begin, end] = outages_.equal_range(group);
+  auto entry = std::find_if(
+      begin, end, [&](const auto& other) { return IsUnchanged(group, other.second, reachable); });
+  if (entry == end) {
+    Outage outage{ListAbsentHolders(group, reachable), {}, context_.environment.GetTime()};
+    if (outage.absent_holders.empty()) return;
+    for (const Member& member : GetVoters(*context_.groups.GetConfiguration(group))) {
+      if (reachable.contains(member.incarnation)) {
+        outage.present_members.push_back(member.incarnation);
+      }
+    }
+    entry = outages_.emplace(group, std::move(outage));
+  }
+  entry->second.substitutes.push_back(std::move(substitute));
+}
+
+bool SubstituteTable::FreeSubstitutes(uint64_t size_bytes) {
+  if (outages_.empty()) return false;
+  const NodeSet reachable = ListReachableNodes();
+  std::vector<std::pair<GroupIndex, std::vector<Substitute>*>> candidates;
+  for (auto& [group, outage] : outages_) {
+    if (!outage.substitutes.empty() && IsUnchanged(group, outage, reachable)) {
+      candidates.emplace_back(group, &outage.substitutes);
+    }
+  }
+  if (candidates.empty()) return false;
+  const uint64_t& stored_bytes = context_.store.GetTotals().chunk_bytes;
+  const uint64_t target_bytes = SubtractSaturating(stored_bytes, size_bytes);
+  for (WorkBudget work;
+       !candidates.empty() && stored_bytes > target_bytes && !work.IsExhausted();) {
+    const auto candidate = std::ranges::max_element(
+        candidates, {}, [](const auto& entry) { return entry.second->back().redundancy; });
+    const auto [group, substitutes] = *candidate;
+    const uint64_t previous_bytes = stored_bytes;
+    context_.store.FreeChunk(group, substitutes->back().key, substitutes->back().chunk);
+    if (stored_bytes < previous_bytes) context_.environment.CountEvent("repair.freed_substitute");
+    work.AddCost(GetChunkReleaseCost(previous_bytes - stored_bytes));
+    substitutes->pop_back();
+    if (substitutes->empty()) candidates.erase(candidate);
+  }
+  return true;
+}
+
+std::vector<Address> SubstituteTable::ListRetainedSources(GroupIndex group) {
+  RemoveEndedOutages(group);
+  const MemoryBudget& budget = context_.store.GetBudget();
+  if (budget.GetFreeBytes() > budget.GetLimit() / 4) return {};
+  AddressSet sources;
+  for (auto [entry, end] = outages_.equal_range(group); entry != end; ++entry) {
+    sources.insert(entry->second.absent_holders.begin(), entry->second.absent_holders.end());
+  }
+  return {sources.begin(), sources.end()};
+}
+
+SubstituteTable::NodeSet SubstituteTable::ListReachableNodes() const {
+  NodeSet reachable(context_.groups.GetNodes().size());
+  for (const NodeInfo& node : context_.groups.GetNodes()) {
+    if (node.state < NodeState::kUnreachable) reachable.insert(node.member.incarnation);
+  }
+  return reachable;
+}
+
+SubstituteTable::AddressSet SubstituteTable::ListAbsentHolders(GroupIndex group,
+                                                               const NodeSet& reachable) const {
+  AddressSet absent;
+  for (const Member& holder : GetChunkHolders(*context_.groups.GetConfiguration(group))) {
+    if (!reachable.contains(holder.incarnation) && !IsNodeRemoved(context_.groups, holder)) {
+      absent.insert(holder.address);
+    }
+  }
+  return absent;
+}
+
+bool SubstituteTable::IsUnchanged(GroupIndex group, const Outage& outage,
+                                  const NodeSet& reachable) const {
+  return outage.absent_holders == ListAbsentHolders(group, reachable) &&
+         std::ranges::all_of(outage.present_members,
+                             [&](IncarnationId member) { return reachable.contains(member); });
+}
+
+void SubstituteTable::RemoveEndedOutages(GroupIndex group) {
+  if (!context_.groups.IsVoter(group)) outages_.erase(group);
+  if (!outages_.contains(group)) return;
+  const TimePoint now = context_.environment.GetTime();
+  const AddressSet absent = ListAbsentHolders(group, ListReachableNodes());
+  AddressSet awaited = absent;
+  for (const Member& source : context_.groups.GetConfiguration(group)->chunk_sources) {
+    if (!IsNodeRemoved(context_.groups, source)) awaited.insert(source.address);
+  }
+  for (auto [entry, end] = outages_.equal_range(group); entry != end;) {
+    Outage& outage = entry->second;
+    if (std::ranges::includes(absent, outage.absent_holders)) outage.last_absence_time = now;
+    const bool has_ended = !std::ranges::includes(awaited, outage.absent_holders) ||
+                           now - outage.last_absence_time >= kSlotReturnTimeout;
+    entry = has_ended ? outages_.erase(entry) : std::next(entry);
+  }
+}
+
+}  // namespace stripecache

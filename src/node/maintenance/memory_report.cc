@@ -1,0 +1,47 @@
+#include "node/maintenance/memory_report.h"
+
+#include <algorithm>
+#include <array>
+
+#include "placement/key_placement.h"
+
+namespace stripecache {
+namespace {
+
+// Returns the slot in which most of a sample of the group's chunks are in position. The chunks are
+// the only evidence that survives the restarts of both the node and the controller.
+std::optional<uint8_t> InferSlotIndex(const NodeContext& context, GroupIndex group) {
+  constexpr size_t kSampleCount = 8;
+  const size_t min_slot_count = context.groups.GetConfiguration(group)->current.slots.size();
+  // By N, which may have been higher while the node was a member, and then by slot index.
+  std::array<uint8_t, (kMaxSlotCount + 1) * kMaxSlotCount> vote_counts{};
+  size_t sample_count = 0;
+  context.store.VisitEntries(group, "", [&](const EntryView& entry) {
+    for (size_t count = min_slot_count; count <= kMaxSlotCount && !entry.chunks.empty(); ++count) {
+      for (size_t index = 0; index < count; ++index) {
+        const SlotNumber slot{static_cast<uint8_t>(index), static_cast<uint8_t>(count)};
+        vote_counts[count * kMaxSlotCount + index] +=
+            GetPermutedPosition(entry.key, slot) == entry.chunks[0].id.index;
+      }
+    }
+    return ++sample_count < kSampleCount;
+  });
+  const auto* const best = std::ranges::max_element(vote_counts);
+  if (*best == 0) return {};
+  return (best - vote_counts.begin()) % kMaxSlotCount;
+}
+
+}  // namespace
+
+MemoryReport BuildMemoryReport(const NodeContext& context) {
+  MemoryReport report{.is_full = context.store.GetBudget().GetSpareBytes() == 0};
+  for (const GroupIndex group : context.groups.GetHeldGroups()) {
+    if (context.groups.GetRole(group) != GroupRole::kChunkSource) continue;
+    if (const std::optional<uint8_t> index = InferSlotIndex(context, group)) {
+      report.former_slots.push_back({group, *index});
+    }
+  }
+  return report;
+}
+
+}  // namespace stripecache

@@ -1,0 +1,78 @@
+#include "node/maintenance/restore_allocator.h"
+
+#include <algorithm>
+
+#include "node/eviction/memory_shortage.h"
+#include "node/maintenance/group_survey.h"
+#include "placement/configuration.h"
+
+namespace stripecache {
+namespace {
+
+// Full nodes that are each other's chunk sources would otherwise wait for their releases forever.
+constexpr Duration kReleaseTimeout = 2min;
+
+}  // namespace
+
+RestorePurpose RestoreAllocator::ClassifyTask(GroupIndex group, const RestoreTask& task) const {
+  using enum RestorePurpose;
+  const GroupTable& groups = context_.groups;
+  const GroupConfiguration& configuration = *groups.GetConfiguration(group);
+  const bool is_copy = std::ranges::count(task.holders, task.index, &ChunkHolder::index) > 0;
+  RestorePurpose purpose = kRebalance;
+  for (const Member& node : GetChunkHolders(configuration)) {
+    // The original of a copy is on a listed holder, and that of a decoded chunk on none of them.
+    if ((std::ranges::count(task.holders, node.address, &ChunkHolder::address) > 0) != is_copy) {
+      continue;
+    }
+    const bool is_member = FindSlot(configuration, node.incarnation) != nullptr;
+    if (is_copy && is_member) return kMove;
+    if (IsNodeRemoved(groups, node)) {
+      purpose = kRemoval;
+    } else if (is_copy) {
+      if (GetNodeState(groups, node) >= NodeState::kDraining) return kBackup;
+    } else if (!is_member || GetNodeState(groups, node) >= NodeState::kUnreachable) {
+      return task.redundancy > 0 ? kSubstitute : kFirstSpare;
+    }
+  }
+  const bool is_first_spare = !is_copy && task.redundancy == 0;
+  return is_first_spare && context_.store.GetBudget().IsCacheFull() ? kFirstSpare : purpose;
+}
+
+std::shared_ptr<ChunkBuffer> RestoreAllocator::AllocateChunk(GroupIndex group,
+                                                             RestorePurpose purpose,
+                                                             uint64_t size_bytes) {
+  const auto get_shortfall = [&] { return SubtractSaturating(size_bytes, GetFreeBytes(group)); };
+  ObjectStore& store = context_.store;
+  if (get_shortfall() == 0) return store.AllocateFreeChunk(size_bytes);
+  if (purpose <= RestorePurpose::kSubstitute) return nullptr;
+  const uint64_t stored_bytes = store.GetTotals().chunk_bytes;
+  if (substitutes_.FreeSubstitutes(size_bytes)) {
+    const bool has_room = store.GetTotals().chunk_bytes + size_bytes <= stored_bytes;
+    return has_room ? store.AllocateFreeChunk(size_bytes) : nullptr;
+  }
+  if (!AdmitEviction(purpose)) return nullptr;
+  auto buffer = store.AllocateChunk(size_bytes);
+  return buffer.IsOk() ? *std::move(buffer) : nullptr;
+}
+
+uint64_t RestoreAllocator::GetFreeBytes(GroupIndex group) const {
+  const GroupConfiguration* configuration = context_.groups.GetConfiguration(group);
+  const bool is_settled = context_.groups.GetCapacityState().are_slots_permanent &&
+                          configuration != nullptr && configuration->chunk_sources.empty();
+  const MemoryBudget& budget = context_.store.GetBudget();
+  return is_settled ? budget.GetFreeBytes() : budget.GetSpareBytes();
+}
+
+bool RestoreAllocator::AdmitEviction(RestorePurpose purpose) {
+  if (purpose == RestorePurpose::kFirstSpare) return context_.store.GetBudget().IsCacheFull();
+  if (purpose != RestorePurpose::kRebalance) return purpose == RestorePurpose::kRemoval;
+  if (!context_.groups.GetCapacityState().are_slots_permanent) return false;
+  const TimePoint now = context_.environment.GetTime();
+  if (now >= shortage_end_time_) shortage_start_time_ = now;
+  shortage_end_time_ = now + 3 * context_.options.maintenance.idle_round_interval;
+  return now - shortage_start_time_ >= kReleaseTimeout ||
+         !IsReleasingMemory(context_.groups, context_.store);
+}
+
+}  // namespace stripecache

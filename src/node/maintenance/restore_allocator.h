@@ -1,0 +1,43 @@
+// Decides which memory a restored chunk may take: free memory, that of substitutes, or of objects.
+#pragma once
+
+#include <memory>
+
+#include "node/eviction/substitute_table.h"
+#include "protocol/maintenance_messages.h"
+
+namespace stripecache {
+
+enum class RestorePurpose : uint8_t {
+  kMove,        // A copy from another member.
+  kSubstitute,  // Decodes a chunk whose original may return, for a stripe that has a spare chunk.
+  kFirstSpare,  // Decodes a chunk for a stripe with no redundancy.
+  kBackup,      // A copy from a node that is stopping or failing, but may return.
+  kRebalance,   // A copy from a healthy source, or the decoding of a chunk that no node has.
+  kRemoval,     // Replaces a chunk of a node whose capacity will not return.
+};
+
+class RestoreAllocator {
+ public:
+  RestoreAllocator(NodeContext& context, SubstituteTable& substitutes)
+      : context_(context), substitutes_(substitutes) {}
+
+  // Requires: the node votes in `group`, and task.holders is as the coordinator sent it.
+  RestorePurpose ClassifyTask(GroupIndex group, const RestoreTask& task) const;
+  // Returns null if the memory that `purpose` may take does not suffice yet.
+  std::shared_ptr<ChunkBuffer> AllocateChunk(GroupIndex group, RestorePurpose purpose,
+                                             uint64_t size_bytes);
+  // Returns what the chunks of `group` can take for any purpose.
+  uint64_t GetFreeBytes(GroupIndex group) const;
+
+ private:
+  bool AdmitEviction(RestorePurpose purpose);
+
+  NodeContext& context_;
+  SubstituteTable& substitutes_;
+  // Of the present series of kRebalance tasks that found no free memory.
+  TimePoint shortage_start_time_;
+  TimePoint shortage_end_time_;
+};
+
+}  // namespace stripecache
