@@ -27,8 +27,11 @@ class ExitTest : public PopulatedClusterFixture {
         exit_codes.push_back(code);
         restarts_nodes ? cluster->RestartNode(GetNode(index)) : GetNode(index).Crash();
       }
-      max_slot_count = std::max<uint32_t>(
-          max_slot_count, cluster->GetNodes().back().GetGroups().GetHeldGroups().size());
+      for (const SimulatedNode& node : cluster->GetNodes()) {
+        if (!node.node) continue;
+        max_slot_count =
+            std::max<uint32_t>(max_slot_count, node.GetGroups().GetHeldGroups().size());
+      }
       return exit_codes.size() >= count;
     };
     WaitUntil(apply_exits, timeout);
@@ -42,7 +45,7 @@ class ExitTest : public PopulatedClusterFixture {
   }
 
   Duration drain_timeout = kDefaultDrainTimeout;
-  uint32_t max_slot_count = 0;  // Of the last node, during RunExits.
+  uint32_t max_slot_count = 0;  // Of any node, during RunExits.
   std::map<size_t, StatusCode> outcomes;
   std::vector<StatusCode> exit_codes;
 };

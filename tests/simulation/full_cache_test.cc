@@ -1,0 +1,280 @@
+// Faults in caches that are 85% or 100% full, and whose repair rate is that of a 96 GB node.
+
+#include <gmock/gmock.h>
+#include <spdlog/cfg/env.h>
+
+#include <set>
+
+#include "node/membership/membership_service.h"
+#include "simulation/convergence.h"
+
+namespace stripecache {
+namespace {
+
+constexpr uint64_t kMemoryBytes = 2 * kMiB;
+constexpr uint64_t kChunkBytes = 4 * kKiB;
+constexpr int kDataChunkCount = 10;
+// The 13 chunks and 16 records of an object.
+constexpr uint64_t kObjectBytes = 13 * kChunkBytes + 16 * 100;
+
+class FullCacheTest : public testing::Test {
+ protected:
+  FullCacheTest() {
+    spdlog::set_level(spdlog::level::off);
+    spdlog::cfg::load_env_levels();
+  }
+
+  // Writes objects for `fill_fraction` of the memory.
+  void StartCluster(double fill_fraction, uint32_t node_count = 24, uint32_t rack_count = 6) {
+    cluster.emplace(SimulatedClusterOptions{
+        .node_count = node_count,
+        .rack_count = rack_count,
+        .parameters = {.group_count = 36},
+        .node = {.memory_bytes = kMemoryBytes,
+                 .maintenance = {.repair_bytes_per_second = kMemoryBytes / 256}}});
+    object_count = 0;
+    ExpectConvergence();
+    client = &cluster->AddClient(60s, {.data_chunk_count = kDataChunkCount});
+    WriteObjects(fill_fraction, 20s);
+    GetNetwork().RunFor(30s);
+    initial_eviction_count = GetNetwork().GetCounter("eviction.evicted");
+    ASSERT_EQ(initial_eviction_count > 0, fill_fraction > 1);
+  }
+
+  SimulatedNetwork& GetNetwork() { return cluster->GetNetwork(); }
+  SimulatedNode& GetNode(size_t index) { return cluster->GetNodes()[index]; }
+  uint64_t CountEvictions() {
+    return GetNetwork().GetCounter("eviction.evicted") - initial_eviction_count;
+  }
+  void ExpectConvergence(Duration timeout = 15min) {
+    EXPECT_EQ(WaitForConvergence(*cluster, timeout).GetMessage(), "");
+  }
+
+  static std::string MakeValue(size_t index) {
+    return fmt::format("{:-^{}}", index, kDataChunkCount * kChunkBytes);
+  }
+  void WriteObjects(double memory_fraction, Duration duration) {
+    const auto count = static_cast<int>(memory_fraction * kMemoryBytes / kObjectBytes *
+                                        cluster->GetOptions().node_count);
+    const Duration start_time = cluster->GetElapsedTime();
+    for (int index = 1; index <= count; ++index, ++object_count) {
+      const std::string value = MakeValue(object_count);
+      Write write{.key = std::to_string(object_count), .value = Segments(1, AsBytes(value))};
+      ASSERT_EQ(
+          cluster->RunOperation<WriteOperation>(*client, std::move(write)).GetStatus().GetMessage(),
+          "");
+      GetNetwork().RunFor(std::max<Duration>(
+          start_time + duration * index / count - cluster->GetElapsedTime(), 0s));
+    }
+  }
+
+  // Returns the keys that have fewer than k + `redundancy` chunks on the nodes that are running.
+  std::set<std::string> ListKeysBelow(size_t redundancy) {
+    std::map<std::string, std::set<int>> indexes;
+    for (const SimulatedNode& node : cluster->GetNodes()) {
+      if (!node.node || paused_nodes.contains(node.id)) continue;
+      for (const GroupIndex group : node.GetGroups().GetHeldGroups()) {
+        for (const ChunkInfo& chunk : node.ReadGroup(group).chunks) {
+          indexes[chunk.key].insert(chunk.id.index);
+        }
+      }
+    }
+    std::set<std::string> keys;
+    for (const auto& [key, held] : indexes) {
+      if (held.size() < kDataChunkCount + redundancy) keys.insert(key);
+    }
+    return keys;
+  }
+
+  void PauseRacks(size_t first_rack, size_t rack_count) {
+    for (SimulatedNode& node : cluster->GetNodes()) {
+      for (size_t index = first_rack; index < first_rack + rack_count; ++index) {
+        if (node.rack != GetNode(index).rack) continue;
+        node.process->Pause();
+        paused_nodes.insert(node.id);
+      }
+    }
+  }
+  void ResumeNodes() {
+    for (SimulatedNode& node : cluster->GetNodes()) {
+      if (paused_nodes.erase(node.id) > 0) node.process->Resume();
+    }
+  }
+  template <typename Request>
+  void CallController(const Request& request) {
+    const Address address = cluster->GetControllers()[0].process->GetAddress();
+    EXPECT_EQ(client->process.CallAndWait(address, request).status.GetMessage(), "");
+  }
+
+  // Expects full redundancy, even slots, and no miss other than of the objects that were evicted.
+  void ExpectRecovery(uint64_t max_eviction_count = 0, Duration timeout = 15min) {
+    ExpectConvergence(timeout);
+    EXPECT_LE(CountEvictions(), max_eviction_count);
+    size_t miss_count = 0;
+    for (size_t index = 0; index < object_count; ++index) {
+      std::string value;
+      const auto outcome = cluster->RunOperation<ReadOperation>(*client, std::to_string(index),
+                                                                MakeGetOptions(value));
+      miss_count += !outcome.IsOk() || !outcome->record.IsValue() || value != MakeValue(index);
+    }
+    EXPECT_LE(miss_count, initial_eviction_count + CountEvictions());
+  }
+
+  std::optional<SimulatedCluster> cluster;
+  SimulatedClient* client = nullptr;
+  std::set<std::string> paused_nodes;
+  size_t object_count = 0;
+  uint64_t initial_eviction_count = 0;
+};
+
+TEST_F(FullCacheTest, RackOutageUsesFreeMemoryAndEndsWithoutCopies) {
+  StartCluster(0.85);
+  PauseRacks(0, 1);
+  GetNetwork().RunFor(10min);
+  EXPECT_THAT(ListKeysBelow(1), testing::IsEmpty());
+  ResumeNodes();
+  const uint64_t copy_count = GetNetwork().GetCounter("repair.copied_chunk");
+  ExpectRecovery();
+  EXPECT_LT(GetNetwork().GetCounter("repair.copied_chunk") - copy_count, object_count / 4);
+}
+
+TEST_F(FullCacheTest, OutageOfManyRacksAndControllerRestartEvictNothing) {
+  StartCluster(0.85, 30, 10);
+  PauseRacks(0, 4);
+  GetNetwork().RunFor(4min);
+  cluster->GetStoredState().clear();
+  cluster->RestartController(cluster->GetControllers()[0]);
+  GetNetwork().RunFor(2min);
+  ResumeNodes();
+  ExpectRecovery();
+}
+
+TEST_F(FullCacheTest, OutageThatLowersTheSlotCountEvictsNothing) {
+  StartCluster(0.85, 18, 9);
+  PauseRacks(0, 2);
+  GetNetwork().RunFor(6min);
+  ResumeNodes();
+  ExpectRecovery();
+}
+
+TEST_F(FullCacheTest, RestartWithoutMemoryEvictsNothing) {
+  StartCluster(0.85);
+  for (size_t index = 0; index < 3; ++index) GetNode(index).Crash();
+  GetNetwork().RunFor(6min);
+  for (size_t index = 0; index < 3; ++index) {
+    cluster->RestartNode(GetNode(index));
+    GetNetwork().RunFor(1min);
+  }
+  ExpectRecovery();
+}
+
+TEST_F(FullCacheTest, SigtermOfHalfTheNodesEvictsNothing) {
+  StartCluster(0.85, 32, 32);
+  for (size_t index = 0; index < 16; ++index) {
+    GetNode(index).node->GetMembership().StartDrain([](const Status&) {}, 5min);
+  }
+  GetNetwork().RunFor(5min);
+  for (size_t index = 0; index < 16; ++index) {
+    cluster->RestartNode(GetNode(index), GetNode(index).StopWithMemory(/*is_reload=*/false));
+    // The records of a group survive only if most of its members keep running.
+    GetNetwork().RunFor(3s);
+  }
+  ExpectRecovery();
+}
+
+TEST_F(FullCacheTest, PauseOfOneNodeOfAFullCacheEvictsNothing) {
+  StartCluster(1.1, 24, 24);
+  PauseRacks(0, 1);
+  GetNetwork().RunFor(5min);
+  ResumeNodes();
+  ExpectRecovery();
+}
+
+TEST_F(FullCacheTest, WritesTakeTheMemoryOfSubstitutes) {
+  StartCluster(0.8, 24, 8);
+  PauseRacks(0, 1);
+  GetNetwork().RunFor(10min);
+  WriteObjects(0.06, 10s);
+  EXPECT_GT(GetNetwork().GetCounter("repair.freed_substitute"), 0);
+  EXPECT_THAT(ListKeysBelow(1), testing::IsEmpty());
+  ResumeNodes();
+  ExpectRecovery();
+}
+
+TEST_F(FullCacheTest, SubstitutesStayAfterASecondFailure) {
+  StartCluster(0.8, 24, 6);
+  PauseRacks(0, 1);
+  GetNetwork().RunFor(8min);
+  PauseRacks(1, 1);
+  GetNetwork().RunFor(5s);
+  const std::set<std::string> unreadable_keys = ListKeysBelow(0);
+  WriteObjects(0.05, 1s);
+  EXPECT_GT(CountEvictions(), 0);
+  GetNetwork().RunFor(2s);
+  EXPECT_THAT(ListKeysBelow(0), testing::IsSubsetOf(unreadable_keys));
+}
+
+TEST_F(FullCacheTest, FullCacheEvictsForOneSpareChunkOnly) {
+  StartCluster(1.1);
+  PauseRacks(0, 1);
+  GetNetwork().RunFor(8min);
+  EXPECT_THAT(ListKeysBelow(1), testing::IsEmpty());
+  ResumeNodes();
+  // A third of the stripes need a spare, which is a thirteenth of their size.
+  ExpectRecovery(object_count / 25);
+}
+
+TEST_F(FullCacheTest, RackOutageUnderWritesEvictsLittleMore) {
+  std::array<double, 2> eviction_counts{};
+  for (const size_t rack_count : {0, 1}) {
+    StartCluster(1.1);
+    PauseRacks(0, rack_count);
+    WriteObjects(0.2, 10min);  // The rate of 5 GB/s into 19.2 TB.
+    ResumeNodes();
+    ExpectRecovery(CountEvictions());
+    eviction_counts.at(rack_count) = static_cast<double>(CountEvictions());
+  }
+  EXPECT_LE(eviction_counts[1], 1.3 * eviction_counts[0]);
+}
+
+TEST_F(FullCacheTest, RemovedCapacityEvictsAboutItsSize) {
+  StartCluster(1.1);
+  CallController(DrainRequest{{GetNode(0).id}});
+  GetNode(1).Crash();
+  GetNetwork().RunFor(10s);
+  CallController(DeclareDeadRequest{{GetNode(1).id}});
+  ExpectRecovery(object_count * 3 / 24);
+  EXPECT_TRUE(GetNode(0).GetGroups().GetHeldGroups().empty());
+}
+
+TEST_F(FullCacheTest, CrashEvictsOnlyAfterDeadTimeout) {
+  StartCluster(1.1);
+  for (size_t index = 0; index < 2; ++index) GetNode(index).Crash();
+  GetNetwork().RunFor(29min);
+  EXPECT_EQ(CountEvictions(), 0);
+  ExpectRecovery(object_count * 3 / 24);
+}
+
+TEST_F(FullCacheTest, LowerMemoryLimitMovesSlotsInsteadOfEvicting) {
+  StartCluster(0.5);
+  GetNode(0).memory_bytes = kMemoryBytes / 4;
+  cluster->RestartNode(GetNode(0), GetNode(0).StopWithMemory(/*is_reload=*/true));
+  GetNetwork().RunFor(5s);
+  ExpectRecovery();
+  EXPECT_LE(GetNode(0).GetStore().GetStatistics().resident_bytes, kMemoryBytes / 4);
+}
+
+TEST_F(FullCacheTest, LowerMemoryLimitOfEveryNodeEvicts) {
+  StartCluster(0.85);
+  for (SimulatedNode& node : cluster->GetNodes()) {
+    node.memory_bytes = kMemoryBytes / 2;
+    cluster->RestartNode(node, node.StopWithMemory(/*is_reload=*/true));
+  }
+  GetNetwork().RunFor(10s);
+  for (const SimulatedNode& node : cluster->GetNodes()) {
+    EXPECT_LE(node.GetStore().GetStatistics().resident_bytes, kMemoryBytes / 2);
+  }
+}
+
+}  // namespace
+}  // namespace stripecache
