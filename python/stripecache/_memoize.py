@@ -1,95 +1,173 @@
-"""The memoize decorator, which derives the key of a call from the function and its arguments."""
+"""The memoize decorator, which stores the result of each call under a key from CallKeys."""
 
 import abc
-import contextlib
 import functools
 import inspect
-import re
-import textwrap
-from collections.abc import Callable, Collection, Coroutine
-from types import CodeType
-from typing import Any, TypeVar, overload
+import logging
+import math
+import time
+from collections.abc import Awaitable, Callable, Collection, Coroutine
+from typing import Any, NamedTuple, TypeVar, overload
 
-from stripecache._arguments import Compression, Seconds, make_set_options
+from stripecache._arguments import Compression, Seconds, convert_ttl, encode_key, make_set_options
+from stripecache._call_keys import Arguments, CallHasher, CallKeys
 from stripecache._client_base import ClientBase
 from stripecache._computation import read_or_compute
-from stripecache._content_hash import compute_digest
-from stripecache._object_calls import is_small_scalar
+from stripecache._conversions import fetch_query_result
+from stripecache._object_calls import encode_typed_value, is_small_scalar
 
 F = TypeVar("F", bound=Callable[..., object])
 
-DEFINITION_PATTERN = re.compile(r"^[ \t]*(async +)?def .*", re.MULTILINE | re.DOTALL)
+logger = logging.getLogger("stripecache")
+
+# An asynchronous client hashes on another thread if the previous call's key took longer.
+MAX_INLINE_HASH_SECONDS = 0.001
 
 
-def describe_bytecode(code: CodeType) -> object:
-    constants = [
-        describe_bytecode(value)
-        if isinstance(value, CodeType)
-        else sorted(map(repr, value))
-        if isinstance(value, frozenset)
-        else repr(value)
-        for value in code.co_consts
-    ]
-    return code.co_code, code.co_names, constants
+class StoreOptions(NamedTuple):
+    ttl: Seconds | None
+    wait_timeout: Seconds | None
+    compression: Compression
+    allow_pickle: bool
 
 
-def describe_code(code: CodeType) -> object:
-    """Prefers the source text, which is the same in every Python version."""
-    with contextlib.suppress(OSError):
-        # The source of a lambda is its whole line, which may contain others.
-        if code.co_name != "<lambda>" and (
-            match := DEFINITION_PATTERN.search(inspect.getsource(code))
-        ):
-            return textwrap.dedent(match[0])
-    return describe_bytecode(code)
+class InputChangedError(Exception):
+    """Carries a result that must not be stored.
+
+    If another thread changed the input, the result may not be that of the key. If the function did,
+    as by drawing from a random generator, a hit would omit an effect on which later calls depend.
+    """
+
+    def __init__(self, reason: str, result: object) -> None:
+        super().__init__(reason)
+        self.result = result
 
 
-def describe_function(function: Any, callers: tuple[object, ...] = ()) -> object:
-    """A name is not enough: notebooks reuse names, and one definition can make many closures."""
-    captured: dict[str, object] = {}
-    for name, cell in zip(function.__code__.co_freevars, function.__closure__ or (), strict=True):
-        # Like a global variable, a cell that is empty or cannot be hashed is not part of the key.
-        with contextlib.suppress(ValueError, TypeError):
-            value = cell.cell_contents
-            if not inspect.isfunction(value):
-                captured[name] = compute_digest(value)
-            elif value not in callers:
-                captured[name] = describe_function(value, (*callers, function))
-    with contextlib.suppress(TypeError):
-        captured[""] = compute_digest([function.__defaults__, function.__kwdefaults__])
-    return describe_code(function.__code__), captured
-
-
-class CallKeys:
-    """The keys of the calls of one function."""
+class MemoizedCalls(CallKeys):
+    """Runs the calls of one function."""
 
     def __init__(
-        self, function: Callable[..., object], prefix: str, version: object, ignore: Collection[str]
+        self,
+        client: ClientBase,
+        function: object,
+        prefix: str,
+        version: object,
+        ignore: Collection[str],
+        options: StoreOptions,
     ) -> None:
-        if not inspect.isfunction(function):
-            raise TypeError(f"memoize requires a def or a lambda, not {type(function).__name__}")
-        self.signature = inspect.signature(function)
-        self.ignored_names = {ignore} if isinstance(ignore, str) else set(ignore)
-        if unknown := sorted(self.ignored_names - set(self.signature.parameters)):
-            raise ValueError(f"ignore names {unknown}, which {function.__qualname__} does not take")
-        # multiprocessing imports the main module of a spawned process under another name.
-        module = str(function.__module__).replace("__mp_main__", "__main__")
-        self.prefix = prefix + f"{module}.{function.__qualname__}/"
-        self.function_digest = compute_digest([version, describe_function(function)])
+        super().__init__(client, function, prefix, (version, convert_ttl(options.ttl)), ignore)
+        self.options = options
+        self.last_hash_seconds = math.inf
 
-    def get_key(self, /, *arguments: object, **keyword_arguments: object) -> str:
-        call = self.signature.bind(*arguments, **keyword_arguments)
-        call.apply_defaults()
-        digests = [self.function_digest]
-        for name, value in call.arguments.items():
-            try:
-                digests.append(b"" if name in self.ignored_names else compute_digest(value))
-            except TypeError as error:
-                raise TypeError(
-                    f"argument {name!r} cannot be hashed by content: {error}; if the result does "
-                    f"not depend on it, pass ignore=[{name!r}] to memoize"
-                ) from None
-        return self.prefix + compute_digest(digests).hex()
+    async def hash_inputs(self, arguments: Arguments) -> CallHasher:
+        def hash_and_measure() -> CallHasher:
+            start_time = time.perf_counter()
+            hasher = self.hash_call(arguments)
+            self.last_hash_seconds = time.perf_counter() - start_time
+            return hasher
+
+        return await self.client._run_function(self.can_hash_inline(arguments), hash_and_measure)
+
+    def can_hash_inline(self, arguments: Arguments) -> bool:
+        is_small = all(map(is_small_scalar, (*arguments[0], *arguments[1].values())))
+        return is_small and self.last_hash_seconds < MAX_INLINE_HASH_SECONDS
+
+    def verify_result(self, result: object, arguments: Arguments, before: CallHasher) -> object:
+        """Returns `result`, or raises InputChangedError."""
+        result = fetch_query_result(result)
+        try:
+            after = self.hash_call(arguments, before)
+        except TypeError as error:
+            raise InputChangedError(f"after the call, {error}", result) from None
+        if after.get_digest() != before.get_digest():
+            raise InputChangedError(
+                f"{before.find_changed_name(after)} changed during the call; modify a copy, or "
+                "list it in memoize's `ignore` if the result does not depend on it",
+                result,
+            )
+        return result
+
+    def make_computation(self, arguments: Arguments, before: CallHasher) -> Callable[[], object]:
+        call = functools.partial(self.function, *arguments[0], **arguments[1])
+
+        async def await_result(pending: Awaitable[object] | None = None) -> object:
+            result = await (call() if pending is None else pending)
+            runs_inline = self.can_hash_inline(arguments) and is_small_scalar(result)
+            return await self.client._run_function(
+                runs_inline, self.verify_result, result, arguments, before
+            )
+
+        def compute_result() -> object:
+            result = call()
+            if not inspect.isawaitable(result):
+                return self.verify_result(result, arguments, before)
+            return await_result(result) if self.is_async else result
+
+        is_coroutine = self.is_async and inspect.iscoroutinefunction(self.function)
+        return await_result if is_coroutine else compute_result
+
+    async def read_or_compute(self, arguments: Arguments) -> object:
+        hasher = await self.hash_inputs(arguments)
+        key, compute = self.format_key(hasher), self.make_computation(arguments, hasher)
+        try:
+            return await read_or_compute(self.client, key, compute, *self.options)
+        except InputChangedError as error:
+            logger.warning("the computed value of %r was not saved: %s", key, error)
+            return error.result
+
+    async def refresh_result(self, arguments: Arguments) -> object:
+        hasher = await self.hash_inputs(arguments)
+        key, start_time = self.format_key(hasher), time.monotonic()
+        try:
+            result = await self.client._run_computation(self.make_computation(arguments, hasher))
+        except InputChangedError as error:
+            return await self.discard_stored_value(key, error.result, error)
+        cost = time.monotonic() - start_time
+        ttl, _, compression, allow_pickle = self.options
+        try:
+            content_type, parts = await encode_typed_value(self.client, result, allow_pickle)
+        except Exception as error:  # Pickling can raise any exception.
+            return await self.discard_stored_value(key, result, error)
+        options = make_set_options(ttl, cost, compression, content_type)
+        await self.client._call("set", encode_key(key), parts, options)
+        return result
+
+    async def discard_stored_value(self, key: str, result: object, error: Exception) -> object:
+        """After a refresh returns, no call may return the previous result."""
+        logger.warning("the computed value of %r was not saved: %s", key, error)
+        await self.client._call("delete", encode_key(key))
+        return result
+
+
+class BoundMethod(functools.partial[Any]):
+    """Binds `refresh` and `get_key` to the instance too, which types.MethodType does not.
+
+    As a partial object, it is a coroutine function to `inspect` if its function is one.
+    """
+
+    def __getattr__(self, name: str) -> Any:
+        if name in ("refresh", "get_key"):
+            return functools.partial(getattr(self.func, name), *self.args)
+        if name in ("__name__", "__qualname__"):
+            return getattr(self.func, name)
+        if name == "__wrapped__" and not self.args:
+            return self.func
+        raise AttributeError(f"a memoized method has no attribute {name!r}")
+
+
+class MemoizedMethod(BoundMethod):
+    def __get__(self, instance: object, owner: type | None = None) -> Any:
+        return self.func if instance is None else BoundMethod(self.func, instance)
+
+
+class MemoizedClassMethod(BoundMethod):
+    def __get__(self, instance: object, owner: type | None = None) -> Any:
+        return BoundMethod(self.func, owner or type(instance))
+
+
+def is_defined_in_class(function: Any) -> bool:
+    scope = function.__qualname__.rpartition(".")[0]
+    return bool(scope) and not scope.endswith(">")
 
 
 class MemoizingClient(ClientBase):
@@ -122,11 +200,12 @@ class MemoizingClient(ClientBase):
     ) -> Any:
         """Returns a decorator that passes each call of a function through get_or_compute.
 
-        The key is `prefix`, the function's name, and a digest of its code, of `version` and of the
-        contents of all arguments except those in `ignore`. The decorated function's `get_key`
-        returns it. Change `version` when anything else that the result depends on changes.
+        The key is `prefix`, the function's name, and a digest of `version`, `ttl`, the arguments,
+        the running code and all that it references, except the names in `ignore`. Change `version`
+        when a file or a database changes the result. The decorated function's `get_key` returns the
+        key of a call, and its `refresh` computes, stores and returns a new result.
         """
-        if callable(ttl):  # The decorator has no parentheses.
+        if callable(ttl) or isinstance(ttl, classmethod):  # The decorator has no parentheses.
             return self.memoize(
                 version=version,
                 prefix=prefix,
@@ -136,23 +215,29 @@ class MemoizingClient(ClientBase):
                 allow_pickle=allow_pickle,
             )(ttl)
         make_set_options(ttl, 0, compression)  # Validates them.
+        options = StoreOptions(ttl, wait_timeout, compression, allow_pickle)
 
-        def decorate_function(function: Callable[..., object]) -> object:
-            keys = CallKeys(function, prefix, version, ignore)
+        def wrap_function(function: Any) -> Any:
+            calls = MemoizedCalls(self, function, prefix, version, ignore, options)
 
-            async def call_function(*arguments: object, **options: object) -> object:
-                is_quick = all(map(is_small_scalar, (*arguments, *options.values())))
-                key = await self._run_function(
-                    is_quick, lambda: keys.get_key(*arguments, **options)
-                )
-                compute = functools.partial(function, *arguments, **options)
-                return await read_or_compute(
-                    self, key, compute, ttl, wait_timeout, compression, allow_pickle
-                )
+            async def call_function(*arguments: object, **keyword_arguments: object) -> object:
+                return await calls.read_or_compute((arguments, keyword_arguments))
+
+            async def refresh_result(*arguments: object, **keyword_arguments: object) -> object:
+                return await calls.refresh_result((arguments, keyword_arguments))
 
             wrapper: Any = functools.wraps(function)(self._adapt_function(call_function))
-            wrapper.get_key = keys.get_key
+            wrapper.get_key = calls.get_key
+            wrapper.refresh = self._adapt_function(refresh_result)
             return wrapper
+
+        def decorate_function(function: Any) -> object:
+            if isinstance(function, staticmethod):
+                return staticmethod(wrap_function(function.__func__))
+            if isinstance(function, classmethod):
+                return MemoizedClassMethod(wrap_function(function.__func__))
+            wrapper = wrap_function(function)
+            return MemoizedMethod(wrapper) if is_defined_in_class(function) else wrapper
 
         return decorate_function
 

@@ -85,14 +85,16 @@ def test_key_is_the_same_in_every_process():
 import stripecache, pandas
 @stripecache.Client("127.0.0.1:1").memoize()
 def is_known(name, *others): return name in {"a", "b", "c"}
-print(is_known.get_key({name: 1 for name in set("abcdef")}, set("abcdef"), pandas.Series(["a"])))
+print(is_known.get_key(set("abcdef"), {1, "a", ("b", None), int},  pandas.Series(["a"])))
 """
     command = [sys.executable, "-c", script]
     keys = {subprocess.check_output(command, env=os.environ | {"PYTHONHASHSEED": x}) for x in "12"}
     assert len(keys) == 1
 
 
-@pytest.mark.parametrize("argument", [object(), [len], iter([1]), pd.Series([object()])])
+@pytest.mark.parametrize(
+    "argument", [object(), [(x for x in ())], iter([1]), pd.Series([object()])]
+)
 def test_argument_without_known_content_is_refused(cache, argument):
     with pytest.raises(TypeError, match="argument 'source' cannot be hashed by content"):
         cache.memoize()(lambda source: pytest.fail())(argument)
@@ -124,6 +126,9 @@ def test_different_values_have_different_digests():
         ["ab", ""],
     ]
     values += [{"a": 1, "b": 2}, {"a": 2, "b": 1}, Options(1), Options(2), {"depth": 1}]
+    values += [{"b": 2, "a": 1}, len, min, int, float, np.mean, np.median, np.dtype("f4")]
+    pairs = pd.MultiIndex.from_arrays([[1, 2]])
+    values += [pd.Index([1]), pairs[:1], pairs[:1].remove_unused_levels()]
     values += [MATRIX, MATRIX.reshape(4, 3, 5), MATRIX.view("i8"), FRAME, FRAME[::-1]]
     values += [
         FRAME.rename(columns=str.upper),
@@ -151,16 +156,21 @@ def test_digest_does_not_depend_on_memory_layout():
     assert compute_digest(-np.array([np.nan])) == compute_digest(np.array([np.nan]))
     assert compute_digest(FRAME.iloc[[0, 1, 2]]) == compute_digest(FRAME)
     for frame in *FRAMES.values(), *(make_derived_pandas_frame(Random(x)) for x in range(20)):
+        if isinstance(frame.index, pd.MultiIndex):  # Storing it removes its unused labels.
+            frame = frame.set_axis(run_round_trip(frame.index))
         assert compute_digest(run_round_trip(frame)) == compute_digest(frame)
 
 
-def test_digest_of_a_table_depends_only_on_its_rows():
+def test_digest_of_a_table_depends_only_on_its_rows_and_categories():
     pl = pytest.importorskip("polars")
     from arrow_samples import make_derived_arrow_table
 
     for seed in range(30):
         table, frame = make_derived_arrow_table(seed), make_derived_polars_frame(Random(seed))
-        assert compute_digest(table) == compute_digest(make_derived_arrow_table(seed, 1))
+        tables = [table, make_derived_arrow_table(seed, 1)]
+        if "dictionary" in str(table.schema.types):  # Storing it removes its unused entries.
+            tables = list(map(run_round_trip, tables))
+        assert compute_digest(tables[0]) == compute_digest(tables[1])
         assert compute_digest(frame) == compute_digest(run_round_trip(frame))
         for value in filter(len, [table, frame]):
             assert compute_digest(value) != compute_digest(value[1:])

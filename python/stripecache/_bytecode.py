@@ -1,0 +1,211 @@
+"""Finds the variables, attributes and modules that a code object uses, and its digest."""
+
+import bisect
+import dataclasses
+import dis
+import enum
+import hashlib
+import weakref
+from collections.abc import Iterator
+from types import CodeType
+from typing import NamedTuple
+
+ATTRIBUTE_LOADS = ("LOAD_ATTR", "LOAD_METHOD")
+GLOBAL_LOADS = ("LOAD_GLOBAL", "LOAD_NAME", "LOAD_FROM_DICT_OR_GLOBALS")
+CONSTANT_LOADS = ("LOAD_CONST", "LOAD_SMALL_INT")
+LOCAL_OPCODES = frozenset(dis.haslocal + dis.hasfree)
+# These depend on line breaks, and on whether a function was compiled together with the imports of
+# its module, as in a script, or separately, as in a notebook.
+OMITTED_OPERATIONS = ("NOP", "EXTENDED_ARG", "PUSH_NULL")
+
+
+class Access(enum.IntEnum):
+    READ = enum.auto()
+    INCREMENT = enum.auto()  # count += 1
+    ITEM_UPDATE = enum.auto()  # counts[name] += size
+
+
+class Reference(NamedTuple):
+    """An expression such as `config.paths.root`."""
+
+    variable: str
+    attributes: tuple[str, ...] = ()
+    access: Access = Access.READ
+
+
+class Import(NamedTuple):
+    """Assigns `attributes` of the result of __import__ to `variable`."""
+
+    variable: str
+    module: str
+    from_names: tuple[str, ...]
+    level: int
+    attributes: tuple[str, ...]
+
+
+@dataclasses.dataclass
+class CodeAnalysis:
+    """Includes nested functions, classes and comprehensions. The dicts are ordered sets."""
+
+    digest: bytes = b""  # Independent of the file name and of line numbers.
+    global_references: dict[Reference, None] = dataclasses.field(default_factory=dict)
+    # By the name of a local or free variable.
+    local_references: dict[str, dict[Reference, None]] = dataclasses.field(default_factory=dict)
+    imports: list[Import] = dataclasses.field(default_factory=list)
+    names: set[str] = dataclasses.field(default_factory=set)  # Of globals and attributes.
+    assigned_names: set[str] = dataclasses.field(default_factory=set)
+    strings: list[str] = dataclasses.field(default_factory=list)
+    # Whether this is a decorator's wrapper that passes on its *args unchanged.
+    forwards_arguments: bool = False
+
+    def get_local_references(self, variable: str) -> dict[Reference, None]:
+        if variable not in self.local_references or "locals" in self.names or "vars" in self.names:
+            return {Reference(variable): None}
+        return self.local_references[variable]
+
+
+def describe_constant(value: object, analysis: CodeAnalysis) -> object:
+    if isinstance(value, CodeType):
+        return scan_code(value, analysis)
+    if isinstance(value, tuple):
+        return tuple(describe_constant(element, analysis) for element in value)
+    if isinstance(value, frozenset):
+        return sorted(ascii(describe_constant(element, analysis)) for element in value)
+    if isinstance(value, str):
+        analysis.strings.append(value)
+    return value
+
+
+def describe_instructions(
+    code: CodeType, instructions: list[dis.Instruction], constants: list[object]
+) -> Iterator[object]:
+    offsets = [instruction.offset for instruction in instructions]
+    for instruction, following in zip(
+        instructions, instructions[1:] + instructions[:1], strict=True
+    ):
+        if following.opname == "STORE_NAME" and following.argval == "__firstlineno__":
+            yield "line number"
+        elif instruction.opcode in dis.hasconst:
+            yield instruction.opname, constants[instruction.arg or 0]
+        elif instruction.opname in ATTRIBUTE_LOADS:
+            yield "LOAD_ATTR", instruction.argval
+        elif instruction.opname == "LOAD_GLOBAL":
+            yield instruction.opname, instruction.argval
+        elif instruction.opcode in dis.hasjrel:
+            yield instruction.opname, bisect.bisect_left(offsets, instruction.argval)
+        else:
+            yield instruction.opname, instruction.arg
+    for entry in dis.Bytecode(code).exception_entries:  # type: ignore[attr-defined]
+        bounds = [bisect.bisect_left(offsets, x) for x in (entry.start, entry.end, entry.target)]
+        yield bounds, entry.depth, entry.lasti
+
+
+def get_variables(instruction: dis.Instruction) -> tuple[str, ...]:
+    """Since Python 3.13, one instruction can access two local variables."""
+    return instruction.argval if isinstance(instruction.argval, tuple) else (instruction.argval,)
+
+
+def parse_reference(variable: str, instructions: list[dis.Instruction], start: int) -> Reference:
+    """`start` is the index after the instruction that loads `variable`."""
+    end = start
+    while instructions[end].opname in ATTRIBUTE_LOADS:
+        end += 1
+    attributes = tuple(instruction.argval for instruction in instructions[start:end])
+    match [(x.opname, x.argval) for x in instructions[end : end + 3]]:
+        case [(load, _), ("BINARY_OP", _), ("STORE_GLOBAL" | "STORE_DEREF", target)] if (
+            load in CONSTANT_LOADS and target == variable and not attributes
+        ):
+            return Reference(variable, attributes, Access.INCREMENT)
+        case [(load, str() | int()), ("COPY", 2), ("COPY", 2)] if load.startswith("LOAD_"):
+            return Reference(variable, attributes, Access.ITEM_UPDATE)
+    return Reference(variable, attributes)
+
+
+def find_references(
+    code: CodeType, instructions: list[dis.Instruction], analysis: CodeAnalysis
+) -> None:
+    cell_names = code.co_cellvars + code.co_freevars
+    for next_index, instruction in enumerate(instructions, 1):
+        operation = instruction.opname
+        if operation in GLOBAL_LOADS:
+            reference = parse_reference(instruction.argval, instructions, next_index)
+            analysis.global_references[reference] = None
+        elif operation in ("STORE_GLOBAL", "STORE_ATTR"):
+            analysis.assigned_names.add(instruction.argval)
+        elif instruction.opcode in LOCAL_OPCODES and "LOAD" in operation:
+            *others, last = get_variables(instruction)
+            references = [parse_reference(last, instructions, next_index)]
+            if operation.startswith("LOAD"):
+                references += map(Reference, others)
+            for reference in references:
+                # Any other load of a cell passes it to nested code, which is scanned too.
+                if "DEREF" in operation or reference.variable not in cell_names:
+                    analysis.local_references.setdefault(reference.variable, {})[reference] = None
+
+
+def find_imports(instructions: list[dis.Instruction]) -> Iterator[Import]:
+    for index, statement in enumerate(instructions):
+        if statement.opname != "IMPORT_NAME":
+            continue
+        level, from_names = instructions[index - 2].argval, instructions[index - 1].argval or ()
+        attributes: tuple[str, ...] = ()
+        remaining_count = len(from_names) or 1
+        for instruction in instructions[index + 1 :]:
+            if instruction.opname == "IMPORT_FROM":
+                attributes += (instruction.argval,)
+            elif instruction.opname.startswith("STORE_"):
+                variable = get_variables(instruction)[0]
+                yield Import(variable, statement.argval, from_names, level, attributes)
+                attributes = ()
+                remaining_count -= 1
+                if remaining_count == 0:
+                    break
+
+
+def is_forwarding_arguments(code: CodeType, instructions: list[dis.Instruction]) -> bool:
+    if code.co_argcount or len(code.co_varnames) <= code.co_kwonlyargcount:
+        return False
+    name = code.co_varnames[code.co_kwonlyargcount]
+    if any(x.opname.startswith("STORE_") and name in get_variables(x) for x in instructions):
+        return False
+    forwarding_count: int = sum(
+        callee.opname == "LOAD_DEREF"
+        and (load.opname.startswith("LOAD_FAST") and load.argval == name)
+        and following.opname in ("BUILD_MAP", "CALL_FUNCTION_EX")
+        for callee, load, following in zip(
+            instructions, instructions[1:], instructions[2:], strict=False
+        )
+    )
+    return 0 < forwarding_count == sum(x.opname == "CALL_FUNCTION_EX" for x in instructions)
+
+
+def scan_code(code: CodeType, analysis: CodeAnalysis) -> object:
+    """Adds what `code` uses to `analysis`, and returns a description of its behavior."""
+    constants = [describe_constant(value, analysis) for value in code.co_consts]
+    instructions = [x for x in dis.get_instructions(code) if x.opname not in OMITTED_OPERATIONS]
+    find_references(code, instructions, analysis)
+    analysis.imports += find_imports(instructions)
+    analysis.names.update(code.co_names)
+    analysis.forwards_arguments = is_forwarding_arguments(code, instructions)
+    return {
+        "signature": (code.co_argcount, code.co_posonlyargcount, code.co_kwonlyargcount),
+        "flags": code.co_flags,
+        "names": (code.co_name, code.co_names),
+        "variables": (code.co_varnames, code.co_cellvars, code.co_freevars),
+        "instructions": list(describe_instructions(code, instructions, constants)),
+    }
+
+
+# By id, because the hash of a code object is computed from its contents on each lookup.
+analyses: dict[int, CodeAnalysis] = {}
+
+
+def analyze_code(code: CodeType) -> CodeAnalysis:
+    """Returns a result that is cached for the lifetime of `code`, and must not be modified."""
+    analysis = analyses.get(id(code))
+    if analysis is None:
+        analysis = CodeAnalysis()
+        analysis.digest = hashlib.sha256(ascii(scan_code(code, analysis)).encode()).digest()
+        weakref.finalize(code, analyses.pop, id(code), None)
+        analyses[id(code)] = analysis
+    return analysis

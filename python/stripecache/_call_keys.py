@@ -1,0 +1,208 @@
+"""Derives the key of a memoized call from the function and its arguments."""
+
+import builtins
+import inspect
+import threading
+from collections.abc import Collection, Iterator
+from contextlib import AbstractAsyncContextManager
+from types import FunctionType
+from typing import Any, Self
+
+from stripecache._bytecode import analyze_code
+from stripecache._client_base import ClientBase
+from stripecache._content_hash import ContentHasher, normalize_module_name
+from stripecache._data_hash import UnhashableError
+from stripecache._definitions import read_defaults
+from stripecache._packages import STANDARD_LIBRARY, identify_export, identify_module, user_packages
+
+Arguments = tuple[tuple[object, ...], dict[str, object]]  # Positional and keyword arguments.
+
+
+def list_wrapped_functions(function: Any) -> list[Any]:
+    """Returns the wrapper of each decorator, and then the function that they decorate."""
+    functions = [function]
+    while (wrapped := getattr(functions[-1], "__wrapped__", function)) not in functions:
+        functions.append(wrapped)
+    return functions
+
+
+def get_own_signature(function: FunctionType) -> inspect.Signature:
+    """Disregards __wrapped__ and __signature__, because a decorator can change the arguments."""
+    copy = FunctionType(function.__code__, {}, None, function.__defaults__, function.__closure__)
+    copy.__kwdefaults__ = function.__kwdefaults__
+    return inspect.signature(copy)
+
+
+def find_user_package(function: Any) -> str | None:
+    """Returns the package that defines `function`, unless it is a library's public function."""
+    functions = list_wrapped_functions(function)
+    module, name = str(functions[-1].__module__), getattr(functions[-1], "__qualname__", "")
+    is_standard = identify_module(module) == STANDARD_LIBRARY
+    if is_standard or any(identify_export(x, module, name) for x in functions):
+        return None
+    return module.partition(".")[0] if inspect.isfunction(functions[-1]) else None
+
+
+class CallKeys:
+    """The keys of the calls of one function."""
+
+    def __init__(
+        self,
+        client: ClientBase,
+        function: object,
+        prefix: str,
+        settings: object,
+        ignore: Collection[str],
+    ) -> None:
+        """`settings` are the options of memoize that are part of each key."""
+        if not isinstance(function, FunctionType):
+            raise TypeError(f"memoize requires a def or a lambda, not {type(function).__name__}")
+        names = frozenset([ignore] if isinstance(ignore, str) else ignore)
+        if not all(isinstance(name, str) for name in names):
+            raise TypeError(f"ignore must contain names as str, but is {ignore!r}")
+        self.client = client
+        self.is_async = isinstance(client, AbstractAsyncContextManager)
+        self.function = function
+        self.user_package = find_user_package(function)
+        self.settings = settings
+        self.prefix = (
+            prefix + f"{normalize_module_name(function.__module__)}.{function.__qualname__}/"
+        )
+        self.cached_signature: tuple[object, inspect.Signature] = (None, inspect.Signature())
+        declared = inspect.signature(function).parameters
+        self.ignored_parameters = names & {*declared, *get_own_signature(function).parameters}
+        self.ignored_variables = names - self.ignored_parameters
+        # The names of the elements of a decorator's *args, if it is known to pass them on.
+        self.forwarded_names: list[str] = []
+        wrappers = list_wrapped_functions(function)[:-1]
+        if wrappers and all(
+            inspect.isfunction(x) and analyze_code(x.__code__).forwards_arguments for x in wrappers
+        ):
+            self.forwarded_names = [x.name for x in declared.values() if x.kind < x.VAR_POSITIONAL]
+        self.check_ignored_variables()
+        user_packages.add(self.user_package)
+
+    def check_ignored_variables(self) -> None:
+        """Any name can belong to a function that this one references, and that is defined later."""
+        code = self.function.__code__
+        analysis = analyze_code(code)
+        has_globals = any(not hasattr(builtins, x.variable) for x in analysis.global_references)
+        has_keywords = code.co_flags & inspect.CO_VARKEYWORDS
+        if has_globals or has_keywords or code.co_freevars or analysis.imports:
+            return
+        names = self.ignored_variables - self.function.__globals__.keys() - analysis.names
+        if unknown := sorted(filter(str.isidentifier, names)):
+            raise ValueError(
+                f"ignore names {unknown}, which {self.function.__qualname__} neither takes nor "
+                "references; write a global variable of another module as 'module.name'"
+            )
+
+    def bind_arguments(self, arguments: Arguments) -> Iterator[tuple[str, str, object]]:
+        """Yields the parameter, the name and the value of each argument or default."""
+        defaults = read_defaults(self.function)
+        definition = analyze_code(self.function.__code__).digest, tuple(defaults)
+        if self.cached_signature[0] != definition:  # %autoreload modifies functions in place.
+            self.cached_signature = definition, get_own_signature(self.function)
+        signature = self.cached_signature[1]
+        values = defaults | signature.bind(*arguments[0], **arguments[1]).arguments
+        for name, parameter in signature.parameters.items():
+            if parameter.kind is parameter.VAR_POSITIONAL:
+                names = iter(self.forwarded_names)
+                for index, value in enumerate(values.get(name, ())):
+                    yield name, next(names, f"{name}[{index}]"), value
+            elif parameter.kind is parameter.VAR_KEYWORD:
+                for keyword, value in values.get(name, {}).items():
+                    yield name, keyword, value
+            else:
+                yield name, name, values[name]
+
+    def hash_call(self, arguments: Arguments, previous: "CallHasher | None" = None) -> "CallHasher":
+        hasher = CallHasher(self, previous)
+        ignored_names = self.ignored_parameters | self.ignored_variables
+        name = ""
+        try:
+            hasher.write_value(self)
+            for parameter, name, value in self.bind_arguments(arguments):
+                if parameter not in ignored_names and name not in ignored_names:
+                    hasher.tokens.append(("argument", parameter))
+                    hasher.write_value(name)
+                    hasher.write_named(name, value)
+            name = ""
+            hasher.write_indirect_references()
+        except UnhashableError as error:
+            raise TypeError(self.explain_error(error, name)) from None
+        except RecursionError:
+            subject = f"argument {name!r}" if name else "a variable"
+            raise TypeError(
+                f"{subject} of {self.function.__qualname__} is nested too deeply to be hashed, at "
+                f"{hasher.last_named[0]:.80}; "
+                "if the result does not depend on it, list it in memoize's `ignore`"
+            ) from None
+        return hasher
+
+    def explain_error(self, error: UnhashableError, argument_name: str) -> str:
+        if not error.name:
+            return f"version cannot be hashed by content: {error}"
+        if error.function_name or not argument_name:
+            user = error.function_name or self.function.__qualname__
+            subject = f"{error.name!r}, which {user} references,"
+        elif error.name == argument_name:
+            subject = f"argument {argument_name!r}"
+        else:
+            subject = f"{error.name!r} in argument {argument_name!r}"
+        return (
+            f"{subject} cannot be hashed by content: {error}; if the result does not depend on it, "
+            f"or `version` identifies it, pass ignore=[{error.name!r}] to memoize"
+        )
+
+    def format_key(self, hasher: ContentHasher) -> str:
+        return self.prefix + hasher.get_digest().hex()
+
+    def get_key(self, /, *arguments: object, **keyword_arguments: object) -> str:
+        """Returns the key that a call with these arguments would use now."""
+        return self.format_key(self.hash_call((arguments, keyword_arguments)))
+
+
+class CallHasher(ContentHasher):
+    """Also hashes clients and memoized functions."""
+
+    def __init__(self, keys: CallKeys, previous: Self | None) -> None:
+        super().__init__(previous)
+        self.keys = keys
+        self.ignored_names = keys.ignored_variables
+        self.tokens.append(STANDARD_LIBRARY)
+
+    def write_object(self, value: Any) -> None:
+        bases = type(value).__mro__
+        if CallKeys in bases:
+            self.write_memoized_function(value)
+        elif ClientBase in bases:
+            # Processes can reach the cluster that stores the result through different seeds.
+            is_own_cluster = value._address == self.keys.client._address
+            self.tokens.append(("client", None if is_own_cluster else value._address))
+            self.write_value(type(value))
+        elif type(value) is threading.local and not self.keys.is_async:
+            # An AsyncClient may hash and compute on different threads.
+            self.write_attributes([self.get_name(value) or "local"], vars(value))
+        else:
+            super().write_object(value)
+
+    def write_memoized_function(self, keys: CallKeys) -> None:
+        """Its `ignore` also applies when another memoized function calls it."""
+        user_packages.add(keys.user_package)  # `keys` may have been unpickled.
+        outer_ignored_names = self.ignored_names
+        self.ignored_names |= keys.ignored_variables
+        if keys.ignored_parameters:
+            for function in filter(inspect.isfunction, list_wrapped_functions(keys.function)):
+                self.ignored_defaults[function] = keys.ignored_parameters
+        self.tokens.append(("memoized", *sorted(keys.ignored_parameters | keys.ignored_variables)))
+        self.write_value(keys.settings)
+        self.write_value(keys.function)
+        self.ignored_names = outer_ignored_names
+
+    def find_changed_name(self, other: Self) -> str:
+        """Returns the innermost variable or attribute with the first token that differs."""
+        pairs = enumerate(zip(self.tokens, other.tokens, strict=False))
+        index = next((index for index, (old, new) in pairs if ascii(old) != ascii(new)), -1)
+        ranges = [x for x in self.named_ranges + other.named_ranges if x[0] <= index < x[1]]
+        return max(ranges, key=lambda x: x[0])[2] if ranges else "a variable"

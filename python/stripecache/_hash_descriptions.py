@@ -1,0 +1,276 @@
+"""Reduces library objects to the simpler values that determine their behavior.
+
+These are the types whose pickled state is missing, or depends on the process or on memory layout.
+"""
+
+import dataclasses
+import functools
+import hashlib
+import io
+import operator
+import re
+import sys
+import types
+from collections.abc import Callable
+from importlib import import_module
+from typing import Any
+
+from stripecache._conversions import CONVERSIONS, Types, encode_sparse
+from stripecache._objects import encode_without_pickle
+
+# The protocol, the frame size and the first string of a pickled function.
+PICKLE_HEADER_PATTERN = re.compile(rb"\x80[\x04\x05]\x95...\x00{5}\x8c", re.DOTALL)
+
+
+def hash_buffers(*buffers: Any) -> bytes:
+    state = hashlib.sha256()
+    for buffer in buffers:
+        state.update(buffer)
+    return state.digest()
+
+
+def hash_stored_bytes(value: object) -> bytes:
+    return hash_buffers(*encode_without_pickle(value)[1])
+
+
+def describe_array(array: Any) -> object:
+    np = import_module("numpy")
+    if array.dtype.hasobject:
+        return repr(array.dtype), array.shape, tuple(array.ravel().tolist())
+    # Operations produce NaN with either sign.
+    if array.dtype.kind == "f" and (is_nan := np.isnan(array)).any():
+        array = array.copy()
+        array[is_nan] = np.nan
+    return hash_stored_bytes(np.asarray(array, order="C"))
+
+
+def describe_column(column: Any) -> object:
+    """`column` is a pandas Series or Index."""
+    pd, dtype, array = import_module("pandas"), column.dtype, column.array
+    if isinstance(dtype, import_module("numpy").dtype):
+        return describe_array(column.to_numpy())
+    if isinstance(dtype, pd.CategoricalDtype):
+        return dtype.ordered, describe_index(dtype.categories), describe_array(array.codes)
+    if isinstance(dtype, pd.DatetimeTZDtype):
+        return dtype.unit, dtype.tz, describe_array(array.asi8)
+    try:
+        return hash_stored_bytes(pd.Series(array, copy=False))
+    except TypeError:  # An extension type without a stored format is hashed by its pickled state.
+        return array.__reduce_ex__(4)[:3]
+
+
+def describe_index(index: Any) -> object:
+    if isinstance(index, import_module("pandas").MultiIndex):
+        levels = tuple(map(describe_index, index.levels))
+        return tuple(index.names), levels, tuple(map(describe_array, index.codes))
+    return index.name, getattr(index, "freq", None), describe_column(index)
+
+
+def describe_pandas_array(array: Any) -> object:
+    column = import_module("pandas").Series(array, dtype=array.dtype, copy=False)
+    return getattr(array, "freq", None), describe_column(column)
+
+
+def get_public_attributes(value: object, *omitted_names: str) -> dict[str, object]:
+    items = vars(value).items()
+    return {name: x for name, x in items if not name.startswith("_") and name not in omitted_names}
+
+
+def describe_metadata(value: Any) -> object:
+    """Includes the attributes that a user or a subclass has assigned to a pandas object."""
+    names = sorted(vars(value).keys() - value._internal_names_set - {"_attrs", "_index"})
+    return dict(value.attrs), {
+        x: vars(value)[x] for x in names if not hasattr(type(value), x) or x in value._metadata
+    }
+
+
+def describe_pandas_series(series: Any) -> object:
+    return (
+        series.name,
+        describe_metadata(series),
+        describe_index(series.index),
+        describe_column(series),
+    )
+
+
+def describe_pandas_frame(frame: Any) -> object:
+    columns = tuple(describe_column(column) for _, column in frame.items())
+    return (
+        describe_index(frame.columns),
+        describe_metadata(frame),
+        describe_index(frame.index),
+        columns,
+    )
+
+
+def describe_arrow_value(value: Any) -> object:
+    """The stored bytes omit unused dictionary entries, which pandas turns into categories."""
+    get_dictionaries = import_module("stripecache._arrow_compaction").get_dictionaries
+    dictionaries = (
+        describe_arrow_value(dictionary)
+        for column in getattr(value, "columns", [value])
+        for chunk in getattr(column, "chunks", [column])
+        for dictionary in get_dictionaries(chunk)
+    )
+    return hash_stored_bytes(value), *dictionaries
+
+
+def replace_categoricals(dtype: Any) -> Any:
+    """The codes of a Polars Categorical depend on what else the process has computed."""
+    pl = import_module("polars")
+    if isinstance(dtype, pl.List):
+        return pl.List(replace_categoricals(dtype.inner))
+    if isinstance(dtype, pl.Array):
+        return pl.Array(replace_categoricals(dtype.inner), dtype.size)
+    if isinstance(dtype, pl.Struct):
+        return pl.Struct({field.name: replace_categoricals(field.dtype) for field in dtype.fields})
+    return pl.String if dtype == pl.Categorical else dtype
+
+
+def describe_polars_frame(frame: Any) -> object:
+    columns = [column.cast(replace_categoricals(column.dtype)) for column in frame]
+    return str(frame.schema), hash_stored_bytes(frame.with_columns(columns))
+
+
+def describe_polars_plan(plan: Any) -> object:
+    state = plan.__getstate__()
+    if PICKLE_HEADER_PATTERN.search(state):
+        raise TypeError("it contains a Python function, whose code Polars does not expose")
+    return state
+
+
+def describe_stream(stream: Any) -> None:
+    if stream not in (sys.stdout, sys.stderr) and stream.readable():
+        raise TypeError("it is a file that is open for reading")
+
+
+def describe_pool(pool: object) -> object:
+    return getattr(pool, "_initializer", None), getattr(pool, "_initargs", ())
+
+
+def refuse_connection(connection: object) -> None:
+    raise TypeError("it is a database connection")
+
+
+def describe_random_state(generator: Any) -> object:
+    """NumPy's global generator, which SciPy's distributions refer to, is external like a clock."""
+    is_global = generator is import_module("numpy.random").get_state.__self__
+    return None if is_global else generator.get_state(legacy=False)
+
+
+def describe_context_variable(variable: Any) -> object:
+    try:
+        return variable.name, variable.get()
+    except LookupError:
+        return variable.name
+
+
+def describe_field(field: Any) -> object:
+    options = [getattr(field, name) for name in field.__slots__ if not name.startswith("_")]
+    return repr(field._field_type), [
+        () if type(x) is type(dataclasses.MISSING) else (x,) for x in options
+    ]
+
+
+def describe_xarray(value: Any) -> object:
+    if hasattr(type(value), "data_vars"):
+        return dict(value.variables), list(value.coords), value.attrs
+    if hasattr(type(value), "coords"):
+        return value.name, value.variable, dict(value.coords.variables)
+    return value.dims, value.data, value.attrs
+
+
+# These affect when and where code runs, or only receive its output.
+STATELESS_TYPES = {
+    "_thread": "LockType RLock",
+    "threading": "Condition Semaphore Barrier",
+    "asyncio": "Lock Condition Semaphore Barrier AbstractEventLoop",
+    "multiprocessing.synchronize": "SemLock Condition",
+    "multiprocessing.managers": "AcquirerProxy",
+    "logging": "Handler Manager",
+    "distributed": "Lock Semaphore",
+    "filelock": "BaseFileLock",
+    "loguru._logger": "Logger",
+    "structlog._config": "BoundLoggerLazyProxy",
+    "structlog": "BoundLoggerBase",
+}
+
+Describer = Callable[[Any], object]
+get_attributes = operator.attrgetter
+describe_descriptor = get_attributes("__objclass__", "__name__")
+
+BUILTIN_DESCRIBERS: dict[type, Describer] = {
+    bytearray: hash_buffers,
+    memoryview: lambda view: (view.format, view.shape, view.tobytes()),
+    property: get_attributes("fget", "fset", "fdel"),
+    staticmethod: get_attributes("__func__"),
+    classmethod: get_attributes("__func__"),
+    type({}.keys()): tuple,
+    type({}.values()): tuple,
+    type({}.items()): tuple,
+    types.MappingProxyType: dict,
+    types.EllipsisType: repr,
+    types.NotImplementedType: repr,
+    types.GetSetDescriptorType: describe_descriptor,
+    types.ClassMethodDescriptorType: describe_descriptor,
+    dataclasses.Field: describe_field,
+    functools.cached_property: get_attributes("func"),
+    functools.singledispatchmethod: get_attributes("dispatcher"),
+    io.BytesIO: lambda stream: (stream.getvalue(), stream.tell()),
+    io.StringIO: lambda stream: (stream.getvalue(), stream.tell()),
+}
+
+# The strings in these are data, which is not searched for the names of variables.
+ARRAY_DESCRIBERS: dict[Types, Describer] = {
+    Types("numpy", "ndarray memmap"): describe_array,
+    Types("pandas", "DataFrame", True): describe_pandas_frame,
+    Types("pandas", "Series", True): describe_pandas_series,
+    Types("pandas", "Index", True): describe_index,
+    Types("pandas.api.extensions", "ExtensionArray", True): describe_pandas_array,
+    Types("numpy.ma", "MaskedArray"): get_attributes("data", "mask", "fill_value", "hardmask"),
+    Types("polars", "DataFrame"): describe_polars_frame,
+    Types("polars", "Series"): lambda series: describe_polars_frame(series.to_frame()),
+    Types("pyarrow", "Table RecordBatch Array ChunkedArray", True): describe_arrow_value,
+    CONVERSIONS["sparse"].types: encode_sparse,
+}
+
+LIBRARY_DESCRIBERS: dict[Types, Describer] = {
+    **ARRAY_DESCRIBERS,
+    **{Types(module, names, True): lambda _: None for module, names in STATELESS_TYPES.items()},
+    Types("polars", "Expr LazyFrame", True): describe_polars_plan,
+    Types("xarray", "Dataset DataArray Variable IndexVariable"): describe_xarray,
+    Types("pandas", "Grouper", True): lambda grouper: get_public_attributes(
+        grouper, "binner", "grouper", "indexer", "obj"
+    ),
+    Types("numpy.random", "RandomState"): describe_random_state,
+    Types("dask.delayed", "DelayedLeaf"): get_attributes("_obj", "_pure", "_nout"),
+    Types("duckdb.sqltypes", "DuckDBPyType"): str,
+    Types("duckdb.typing", "DuckDBPyType"): str,
+    Types("multiprocessing.managers", "BaseProxy", True): lambda proxy: proxy._getvalue(),
+    Types("numpy", "vectorize"): get_attributes("pyfunc", "otypes", "excluded", "signature"),
+    Types("sqlalchemy.engine", "Engine Connection", True): refuse_connection,
+    Types("pydantic._internal._decorators", "Decorator"): get_attributes("func", "info"),
+    Types("multiprocessing.pool", "Pool", True): describe_pool,
+    Types("concurrent.futures", "Executor", True): describe_pool,
+    Types("tqdm", "tqdm", True): get_attributes("iterable"),
+    Types("struct", "Struct"): get_attributes("format"),
+    Types("logging", "Logger", True): get_attributes("name"),
+    Types("threading", "Event"): lambda event: event.is_set(),
+    Types("asyncio", "Event"): lambda event: event.is_set(),
+    Types("contextvars", "ContextVar"): describe_context_variable,
+    Types("weakref", "ref", True): lambda reference: reference(),
+    Types("weakref", "WeakKeyDictionary WeakValueDictionary"): dict,
+    Types("typing", "TypeVar ParamSpec TypeVarTuple NewType TypeAliasType ForwardRef"): repr,
+    Types("_io", "_IOBase", True): describe_stream,
+}
+
+
+@functools.lru_cache(maxsize=1024)
+def find_describer(value_type: type) -> tuple[Describer | None, bool]:
+    """Also returns whether `value_type` is an array or a table."""
+    if value_type in BUILTIN_DESCRIBERS:
+        return BUILTIN_DESCRIBERS[value_type], False
+    for candidates, describer in LIBRARY_DESCRIBERS.items():
+        if candidates.contains_type(value_type):
+            return describer, candidates in ARRAY_DESCRIBERS
+    return None, False
