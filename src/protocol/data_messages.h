@@ -295,12 +295,44 @@ struct ListedKey {
   STRIPECACHE_FIELDS(key, version, is_value)
 };
 
+struct ListedDetails {
+  RecordKind kind = RecordKind::kValue;
+  uint64_t size_bytes = 0;
+  Duration creation_time{0};  // Since the Unix epoch.
+
+  STRIPECACHE_FIELDS(kind, size_bytes, creation_time)
+};
+
+// The latest times at which values with a prefix may have been lost, not counting the keys that the
+// listing names. Each is since the Unix epoch, or 0 if there is no such loss.
+struct LossTimes {
+  Duration direct_time{0};  // For the keys without a slash after the prefix.
+  Duration nested_time{0};  // For the others.
+
+  STRIPECACHE_FIELDS(direct_time, nested_time)
+  void RaiseTimes(const LossTimes& other) {
+    direct_time = std::max(direct_time, other.direct_time);
+    nested_time = std::max(nested_time, other.nested_time);
+  }
+};
+
+enum class ListScope : uint8_t {
+  kKeys,
+  // Adds the appended fields of ListReply, and with version zero each key without a record whose
+  // last value was evicted, expired or lost.
+  kEntries,
+  kOneEntry,  // The same, for only the key that equals the prefix.
+};
+
 struct ListReply {
   Version floor;
   std::vector<ListedKey> keys;  // Sorted, tombstones included, at most kMaxListedKeyCount.
   bool has_more = false;
+  std::vector<ListedDetails> details;  // One for each of `keys`, or none.
+  LossTimes loss_times;
+  Duration reset_time{0};  // Of the group's last reset, since the Unix epoch, or 0.
 
-  STRIPECACHE_FIELDS(floor, keys, has_more)
+  STRIPECACHE_FIELDS(floor, keys, has_more, kAppended, details, loss_times, reset_time)
 };
 
 inline constexpr size_t kMaxListedKeyCount = 512;
@@ -316,8 +348,9 @@ struct ListRequest {
   std::string start_after;
   // Set by a prefix delete, to refuse the results of computations in progress. Needs Role::kWrite.
   bool invalidates_leases = false;
+  ListScope scope = ListScope::kKeys;
 
-  STRIPECACHE_FIELDS(header, prefix, start_after, invalidates_leases)
+  STRIPECACHE_FIELDS(header, prefix, start_after, invalidates_leases, kAppended, scope)
 };
 
 }  // namespace stripecache

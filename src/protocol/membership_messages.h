@@ -211,9 +211,10 @@ struct ReadStateReply {
   Version fence;
   Version floor;
   std::vector<KeyedRecord> records;
-  std::string last_key;  // The `start_after` of the next page. Empty in the last page.
+  std::string last_key;     // The `start_after` of the next page. Empty in the last page.
+  bool has_losses = false;  // The state continues with ReadLossesRequest.
 
-  STRIPECACHE_FIELDS(clock, fence, floor, records, last_key)
+  STRIPECACHE_FIELDS(clock, fence, floor, records, last_key, kAppended, has_losses)
 };
 
 // Node to voter: reads one page of a group's state.

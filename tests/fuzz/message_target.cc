@@ -1,5 +1,5 @@
 #include "client/lease/lease_operations.h"
-#include "client/read/list_operation.h"
+#include "client/read/entry_list_operation.h"
 #include "fuzz/fuzz_targets.h"
 #include "protocol/maintenance_messages.h"
 #include "simulation/scenario.h"
@@ -146,7 +146,8 @@ void RunClientOperations(SimulatedCluster& cluster, SimulatedClient& client) {
   std::ignore = cluster.RunOperation<WriteOperation>(client, Write{"b", value, {100ms}});
   std::ignore = cluster.RunOperation<WriteOperation>(client, Write{"c"});
   std::ignore = cluster.RunOperation<ReadOperation>(client, "a", options);
-  std::ignore = cluster.RunOperation<ListOperation>(client, "");
+  std::ignore =
+      cluster.RunOperation<EntryListOperation>(client, ListOptions{"", ListScope::kEntries});
 }
 
 }  // namespace

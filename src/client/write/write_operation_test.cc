@@ -1,7 +1,7 @@
 #include "client/write/write_operation.h"
 
 #include "client/client_test_fixture.h"
-#include "client/read/list_operation.h"
+#include "client/read/entry_list_operation.h"
 #include "client/write/bulk_delete_operation.h"
 
 namespace stripecache {
@@ -86,9 +86,15 @@ TEST_F(WriteOperationTest, ListsAndDeletesMoreKeysThanOnePageHolds) {
         cluster_.RunOperation<WriteOperation>(client_, Write{keys.back(), Segments()}).IsOk());
   }
   StoreValue(1);
-  EXPECT_EQ(*cluster_.RunOperation<ListOperation>(client_, "prefix/"), keys);
+  const auto list_keys = [&](const char* prefix) {
+    const auto listing = cluster_.RunOperation<EntryListOperation>(client_, ListOptions{prefix});
+    std::vector<std::string> listed_keys;
+    for (const ListEntry& entry : listing->entries) listed_keys.push_back(entry.key);
+    return listed_keys;
+  };
+  EXPECT_EQ(list_keys("prefix/"), keys);
   EXPECT_EQ(*cluster_.RunOperation<BulkDeleteOperation>(client_, keys), keys.size());
-  EXPECT_EQ(*cluster_.RunOperation<ListOperation>(client_, ""), std::vector<std::string>{kKey});
+  EXPECT_EQ(list_keys(""), std::vector<std::string>{kKey});
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "node/data/key_listing.h"
 #include "node/data/lease_table.h"
 #include "node/data/upload_tracker.h"
 #include "node/eviction/access_tracker.h"
@@ -33,6 +34,7 @@ DataService::DataService(NodeContext& context, LeaseTable& leases, AccessTracker
   RegisterHandler(&DataService::HandleCorruptChunk);
   RegisterHandler(&DataService::HandleVerifyChunk);
   RegisterHandler(&DataService::HandleList);
+  RegisterHandler(&DataService::HandleReadLosses);
 }
 
 template <typename Request>
@@ -330,21 +332,11 @@ Result<EmptyReply> DataService::HandleVerifyChunk(const VerifyChunkRequest& requ
 Result<ListReply> DataService::HandleList(const ListRequest& request) {
   const GroupIndex group = request.header.group;
   if (request.invalidates_leases) leases_.InvalidatePrefix(group, request.prefix);
-  ListReply reply{.floor = context_.store.GetVersions(group).floor};
-  const auto add_key = [&](std::string_view key) {
-    if (!key.starts_with(request.prefix)) return false;
-    reply.has_more = reply.keys.size() == kMaxListedKeyCount;
-    if (reply.has_more) return false;
-    if (const Record record = context_.store.GetRecord(group, key);
-        record.kind != RecordKind::kNoRecord) {
-      reply.keys.push_back({std::string(key), record.version, record.IsValue()});
-    }
-    return true;
-  };
-  if (request.prefix > request.start_after) add_key(request.prefix);
-  context_.store.VisitEntries(group, std::max(request.prefix, request.start_after),
-                              [&](const EntryView& entry) { return add_key(entry.key); });
-  return reply;
+  return BuildListReply(context_.store, request);
+}
+
+Result<LossPage> DataService::HandleReadLosses(const ReadLossesRequest& request) {
+  return context_.store.GetLosses().ReadPage(request.header.group, request.cursor);
 }
 
 }  // namespace stripecache

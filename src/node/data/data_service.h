@@ -11,6 +11,7 @@
 #include "node/hot_replicas/replica_router.h"
 #include "node/node_context.h"
 #include "protocol/data_messages.h"
+#include "protocol/loss_messages.h"
 #include "protocol/maintenance_messages.h"
 #include "protocol/storage_messages.h"
 #include "storage/chunk_buffer.h"
@@ -52,6 +53,7 @@ class DataService {
   Result<EmptyReply> HandleVerifyChunk(const VerifyChunkRequest& request);
   Result<EmptyReply> HandleCorruptChunk(const CorruptChunkNotice& notice);
   Result<ListReply> HandleList(const ListRequest& request);
+  Result<LossPage> HandleReadLosses(const ReadLossesRequest& request);
 
   NodeContext& context_;
   LeaseTable& leases_;

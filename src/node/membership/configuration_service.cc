@@ -165,7 +165,7 @@ void ConfigurationService::HandleReadState(const ReadStateRequest& request,
                                            context_.options.membership.transfer_page_key_count);
   const GroupVersions versions = context_.store.GetVersions(group);
   responder.SendReply({versions.clock, versions.fence, versions.floor, std::move(page.records),
-                       std::move(page.last_key)});
+                       std::move(page.last_key), !context_.store.GetLosses().empty()});
 }
 
 void ConfigurationService::HandleGetMap(const GetEncodedMapRequest& /*request*/,
@@ -232,6 +232,7 @@ bool ConfigurationService::PrepareStore(const GroupConfiguration& configuration)
     // Rejects delayed writes from before the reset.
     const Version start{.generation = configuration.generation};
     context_.store.RaiseVersions(group, {start, start, start});
+    context_.store.RecordReset(group);
   }
   return true;
 }

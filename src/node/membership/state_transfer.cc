@@ -36,6 +36,12 @@ void StateTransfer::StartNextSource() {
 void StateTransfer::RequestPage(Source& source) {
   const GroupHeader header{context_.groups.GetParameters().cluster_id, source.member.incarnation,
                            group_, epoch_};
+  if (source.loss_cursor) {
+    source.call = StartCall(
+        context_.environment, source.member.address, ReadLossesRequest{header, *source.loss_cursor},
+        std::bind_front(&StateTransfer::HandleLossPage, this, std::ref(source)));
+    return;
+  }
   source.call = StartCall(context_.environment, source.member.address,
                           ReadStateRequest{header, source.start_after},
                           std::bind_front(&StateTransfer::HandlePage, this, std::ref(source)));
@@ -53,6 +59,24 @@ void StateTransfer::HandlePage(Source& source, const Response<ReadStateRequest>&
     RequestPage(source);
     return;
   }
+  if (!response.reply.has_losses) return CompleteSource(source);
+  // The losses follow the records, because a checkpoint can turn a record into a loss.
+  source.loss_cursor.emplace();
+  RequestPage(source);
+}
+
+void StateTransfer::HandleLossPage(Source& source, const Response<ReadLossesRequest>& response) {
+  if (!response.status.IsOk()) {
+    if (started_count_ < sources_.size()) StartNextSource();
+    return;
+  }
+  StartHedgeTimer(context_.options.membership.transfer_hedge_delay);
+  context_.store.MergeLosses(group_, response.reply);
+  source.loss_cursor = response.reply.next_cursor;
+  source.loss_cursor ? RequestPage(source) : CompleteSource(source);
+}
+
+void StateTransfer::CompleteSource(Source& source) {
   source.is_complete = true;
   if (--remaining_count_ > 0) return;
   // The floor rises last, because it makes the store reject the records at or below it.

@@ -1,4 +1,4 @@
-// Merges a group's records, clock, fence and floor from S members into the local store.
+// Merges a group's records, clock, fence, floor and losses from S members into the local store.
 #pragma once
 
 #include <functional>
@@ -23,6 +23,7 @@ class StateTransfer {
   struct Source {
     Member member;
     std::string start_after;
+    std::optional<LossCursor> loss_cursor;  // Present once the records are complete.
     bool is_complete = false;
     Handle call;
   };
@@ -30,6 +31,8 @@ class StateTransfer {
   void StartNextSource();
   void RequestPage(Source& source);
   void HandlePage(Source& source, const Response<ReadStateRequest>& response);
+  void HandleLossPage(Source& source, const Response<ReadLossesRequest>& response);
+  void CompleteSource(Source& source);
   Status MergePage(const ReadStateReply& page);
   void StartHedgeTimer(Duration delay);
 

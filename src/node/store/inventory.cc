@@ -141,6 +141,7 @@ void ObjectStore::WriteInventory(const InventoryWriter& writer) const {
     store->WriteInventory(writer);
   }
   writer.WriteValues(false);
+  losses_.WriteInventory(writer);
 }
 
 bool ObjectStore::AdoptInventory(ByteReader& reader, std::span<const RegionSource> sources) {
@@ -156,6 +157,8 @@ bool ObjectStore::AdoptInventory(ByteReader& reader, std::span<const RegionSourc
                groups_.GetOrCreateGroup(*group).AdoptInventory(reader, invalid_count);
     compactor_.ScheduleRecordRemoval(*group);
   }
+  // The inventory of release 0.2.0 ends here.
+  if (is_valid && reader.GetRemainingSize() > 0) is_valid = losses_.AdoptInventory(reader);
   pool_->FinishAdoption();
   return is_valid && invalid_count == 0 && !pool_->DetectLostRegions();
 }

@@ -68,6 +68,7 @@ void ObjectStore::VisitEntries(GroupIndex group, std::string_view start_after,
 }
 
 void ObjectStore::DiscardRecords(GroupIndex group) {
+  losses_.RemoveGroup(group);
   if (GroupStore* state = groups_.FindGroup(group)) {
     state->DiscardRecords();
     compactor_.ScheduleRecordRemoval(group);
@@ -75,6 +76,7 @@ void ObjectStore::DiscardRecords(GroupIndex group) {
 }
 
 void ObjectStore::DropGroup(GroupIndex group) {
+  losses_.RemoveGroup(group);
   if (auto state = groups_.ExtractGroup(group)) compactor_.ScheduleGroupRelease(std::move(state));
 }
 
@@ -115,7 +117,7 @@ Status ObjectStore::MergeRecord(GroupIndex group, std::string_view key, const Re
     header.access_time_seconds = GetTimeSeconds();
   }
   const bool is_stored = state.ReplaceEntry(key, std::move(previous), header, record.extension);
-  if (!is_stored) budget_.RecordRejection(key.size());
+  is_stored ? losses_.RemoveKey(group, key) : budget_.RecordRejection(key.size());
   ReclaimMemory();
   if (is_stored) return {};
   environment_.CountEvent("store.record_rejected");
@@ -128,7 +130,22 @@ void ObjectStore::DropTombstone(GroupIndex group, std::string_view key, const Ve
   if (const Record record = ConvertToRecord(*entry);
       !record.IsValue() && record.version == version) {
     groups_.FindGroup(group)->EraseEntry(key, *std::move(entry));
+    if (record.kind == RecordKind::kDeleted) return;
+    losses_.AddKey(group, {std::string(key), record.kind, GetWallTime()});
+    ShrinkLossTable();
   }
+}
+
+void ObjectStore::MergeLosses(GroupIndex group, const LossPage& page) {
+  for (const LostKey& key : page.keys) {
+    if (!FindEntry(group, key.key)) losses_.AddKey(group, key);
+    ShrinkLossTable();
+  }
+  for (const LossMarker& marker : page.markers) {
+    losses_.GetMarkers().AddMarker(group, marker);
+    ShrinkLossTable();
+  }
+  if (page.reset_time > 0s) losses_.AddReset(group, page.reset_time);
 }
 
 Result<std::shared_ptr<ChunkBuffer>> ObjectStore::AllocateChunk(uint64_t size_bytes) {
@@ -282,6 +299,10 @@ uint32_t ObjectStore::GetTimeSeconds() const {
   return static_cast<uint32_t>(environment_.GetTime().time_since_epoch() / 1s);
 }
 
+void ObjectStore::ShrinkLossTable() {
+  losses_.ShrinkTowardLimit(LossTable::GetLimitBytes(totals_.chunk_bytes), GetWallTime());
+}
+
 void ObjectStore::ReclaimMemory() {
   grace_queue_.ScheduleRelease();
   const uint64_t deficit_bytes = GetDeficit();
@@ -296,6 +317,7 @@ void ObjectStore::ReclaimMemory() {
 void ObjectStore::HandleTick() {
   tick_timer_ = environment_.StartTimer(kTickInterval, [this] { HandleTick(); });
   MeasureProcess();
+  ShrinkLossTable();
   budget_.DecayDemand();
   pool_->DecayAllocationRate();
   pool_->RetryHugePageSplits();

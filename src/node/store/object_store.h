@@ -13,6 +13,7 @@
 #include "node/store/compactor.h"
 #include "node/store/grace_queue.h"
 #include "node/store/group_store_map.h"
+#include "node/store/loss_table.h"
 #include "node/store/memory_budget.h"
 #include "node/store/prefaulter.h"
 #include "protocol/record.h"
@@ -94,8 +95,15 @@ class ObjectStore {
   // merges the records before it raises the floor. Fails with kInvalidArgument for an invalid key
   // or record, and with kOverloaded if memory is exhausted.
   Status MergeRecord(GroupIndex group, std::string_view key, const Record& record);
-  // Removes the key's record if it is a tombstone of exactly `version`, at most the floor.
+  // Removes the key's record if it is a tombstone of exactly `version`, at most the floor. Unless
+  // it is that of a delete, the key moves to the LossTable until it has a record again.
   void DropTombstone(GroupIndex group, std::string_view key, const Version& version);
+
+  const LossTable& GetLosses() const { return losses_; }
+  // Adds another member's losses, except the keys that have a record here.
+  void MergeLosses(GroupIndex group, const LossPage& page);
+  // Records that the group starts a new generation without its keys.
+  void RecordReset(GroupIndex group) { losses_.AddReset(group, GetWallTime()); }
 
   // Returns memory for a chunk, which counts toward the limit until it is released. The caller
   // fills the segments and sets block_checksums; a hot replica just keeps the pointer. Fails with
@@ -161,6 +169,8 @@ class ObjectStore {
   std::shared_ptr<ChunkBuffer> AllocateBuffer(uint64_t size_bytes);
   Record ConvertToRecord(Entry entry) const;
   uint32_t GetTimeSeconds() const;
+  Duration GetWallTime() const { return environment_.GetWallTime().time_since_epoch(); }
+  void ShrinkLossTable();
   // If memory is short, ends grace periods and starts eviction and compaction.
   void ReclaimMemory();
   void HandleTick();
@@ -174,6 +184,7 @@ class ObjectStore {
   Compactor compactor_{environment_, *pool_, groups_, budget_};
   Prefaulter prefaulter_{environment_, *pool_, budget_};
   GraceQueue grace_queue_;
+  LossTable losses_;
   std::function<void()> on_deficit_;
   double turnovers_ = 0;
   uint64_t sent_bytes_ = 0;

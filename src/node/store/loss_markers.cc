@@ -1,0 +1,170 @@
+#include "node/store/loss_markers.h"
+
+#include <algorithm>
+
+#include "node/store/inventory_writer.h"
+
+namespace stripecache {
+namespace {
+
+// Limits on the markers that one call visits.
+constexpr size_t kMergeWindowCount = 1024;
+constexpr size_t kMaxQueryCount = 1024;
+constexpr size_t kMaxPageScanCount = 32768;
+
+uint64_t GetGroupBit(GroupIndex group) { return uint64_t{1} << group % 64; }
+
+// Includes the final slash. Empty for a key without one.
+std::string_view GetDirectory(std::string_view key) { return key.substr(0, key.rfind('/') + 1); }
+
+size_t GetCommonPrefixSize(std::string_view left, std::string_view right) {
+  return std::ranges::mismatch(left, right).in1 - left.begin();
+}
+
+}  // namespace
+
+void LossMarkers::AddKey(GroupIndex group, std::string_view key, Duration loss_time) {
+  InsertMarker(GetDirectory(key), {.directory_time = loss_time, .group_mask = GetGroupBit(group)});
+}
+
+void LossMarkers::AddMarker(GroupIndex group, const LossMarker& marker) {
+  InsertMarker(marker.prefix, {marker.directory_time, marker.subtree_time, GetGroupBit(group)});
+}
+
+bool LossMarkers::IsDirectoryMarked(std::string_view key) const {
+  return markers_.contains(GetDirectory(key));
+}
+
+void LossMarkers::MergeOldMarkers() {
+  if (markers_.empty()) return;
+  std::vector<PrefixedMarker> window;
+  auto position = markers_.lower_bound(next_merged_prefix_);
+  while (window.size() < std::min(kMergeWindowCount, markers_.size())) {
+    if (position == markers_.end()) position = markers_.begin();
+    window.emplace_back(*position++);
+  }
+  next_merged_prefix_ = window.back().first;
+
+  // A marker affects only datasets that are older than it, so an old one may cover more of them.
+  std::stable_sort(window.begin(), window.end(), [](const auto& left, const auto& right) {
+    return left.second.GetLatestTime() < right.second.GetLatestTime();
+  });
+  window.erase(window.begin() + std::ssize(window) / 2 + 1, window.end());
+  std::ranges::sort(window, {}, &PrefixedMarker::first);
+  for (const auto& [prefix, marker] : window) {
+    markers_.erase(prefix);
+    size_bytes_ -= GetLossEntryBytes(prefix);
+  }
+  InsertMergedMarkers(window, (window.size() + 1) / 2);
+}
+
+Duration LossMarkers::FindKeyLossTime(GroupIndex group, std::string_view key) const {
+  return FindEnclosingTimes(group, key).direct_time;
+}
+
+LossTimes LossMarkers::FindPrefixLossTimes(GroupIndex group, std::string_view prefix) const {
+  LossTimes times = FindEnclosingTimes(group, prefix);
+  size_t visited_count = 0;
+  for (auto position = markers_.upper_bound(prefix);
+       position != markers_.end() && position->first.starts_with(prefix); ++position) {
+    if (++visited_count > kMaxQueryCount) return {latest_time_, latest_time_};
+    const Marker& marker = position->second;
+    if ((marker.group_mask & GetGroupBit(group)) == 0) continue;
+    const bool is_nested = position->first.find('/', prefix.size()) != std::string::npos;
+    times.RaiseTimes({is_nested ? Duration(0) : marker.subtree_time, marker.GetLatestTime()});
+  }
+  return times;
+}
+
+std::optional<std::string> LossMarkers::ReadPage(GroupIndex group, std::string_view first_prefix,
+                                                 std::vector<LossMarker>& page) const {
+  size_t visited_count = 0;
+  for (auto position = markers_.lower_bound(first_prefix); position != markers_.end(); ++position) {
+    const auto& [prefix, marker] = *position;
+    if (++visited_count > kMaxPageScanCount || page.size() == kMaxListedKeyCount) return prefix;
+    if ((marker.group_mask & GetGroupBit(group)) != 0) {
+      page.push_back({prefix, marker.directory_time, marker.subtree_time});
+    }
+  }
+  return {};
+}
+
+void LossMarkers::WriteInventory(const InventoryWriter& writer) const {
+  for (const auto& [prefix, marker] : markers_) {
+    writer.WriteValues(true);
+    writer.WriteList(prefix);
+    writer.WriteValues(marker.directory_time, marker.subtree_time, marker.group_mask);
+  }
+  writer.WriteValues(false);
+}
+
+bool LossMarkers::AdoptInventory(ByteReader& reader) {
+  for (std::optional<std::string> prefix; reader.ReadFields(prefix);) {
+    if (!prefix) return true;
+    Marker marker;
+    if (!reader.ReadFields(marker.directory_time, marker.subtree_time, marker.group_mask)) break;
+    InsertMarker(*prefix, marker);
+  }
+  return false;
+}
+
+void LossMarkers::InsertMarker(std::string_view prefix, const Marker& marker) {
+  const auto [position, is_new] = markers_.try_emplace(std::string(prefix));
+  if (is_new) size_bytes_ += GetLossEntryBytes(prefix);
+  Marker& stored = position->second;
+  stored.directory_time = std::max(stored.directory_time, marker.directory_time);
+  stored.subtree_time = std::max(stored.subtree_time, marker.subtree_time);
+  stored.group_mask |= marker.group_mask;
+  latest_time_ = std::max(latest_time_, stored.GetLatestTime());
+}
+
+// Divides `max_count` among the branches of the prefix tree with max-min fairness, so that a job
+// with many directories coarsens only its own markers.
+void LossMarkers::InsertMergedMarkers(std::span<const PrefixedMarker> markers, size_t max_count) {
+  if (markers.size() <= max_count) {
+    for (const auto& [prefix, marker] : markers) InsertMarker(prefix, marker);
+    return;
+  }
+  const size_t common_size = GetCommonPrefixSize(markers.front().first, markers.back().first);
+  std::vector<std::span<const PrefixedMarker>> branches;
+  for (size_t first = 0, end = 1; end <= markers.size(); ++end) {
+    if (end == markers.size() ||
+        GetCommonPrefixSize(markers[first].first, markers[end].first) == common_size) {
+      branches.push_back(markers.subspan(first, end - first));
+      first = end;
+    }
+  }
+  if (branches.size() > max_count) {
+    Marker merged;
+    for (const auto& [prefix, marker] : markers) {
+      merged.subtree_time = std::max(merged.subtree_time, marker.GetLatestTime());
+      merged.group_mask |= marker.group_mask;
+    }
+    return InsertMarker(std::string_view(markers.front().first).substr(0, common_size), merged);
+  }
+  std::stable_sort(branches.begin(), branches.end(),
+                   [](auto left, auto right) { return left.size() < right.size(); });
+  for (size_t index = 0; index < branches.size(); ++index) {
+    const size_t count = std::min(branches[index].size(), max_count / (branches.size() - index));
+    InsertMergedMarkers(branches[index], count);
+    max_count -= count;
+  }
+}
+
+LossTimes LossMarkers::FindEnclosingTimes(GroupIndex group, std::string_view key) const {
+  LossTimes times;
+  const std::string_view directory = GetDirectory(key);
+  for (auto position = markers_.upper_bound(key); position != markers_.begin();) {
+    const auto& [prefix, marker] = *--position;
+    if (!key.starts_with(prefix)) {
+      // Any earlier marker that encloses `key` also encloses this one.
+      position = markers_.upper_bound(key.substr(0, GetCommonPrefixSize(key, prefix)));
+    } else if ((marker.group_mask & GetGroupBit(group)) != 0) {
+      times.RaiseTimes({prefix == directory ? marker.GetLatestTime() : marker.subtree_time,
+                        marker.subtree_time});
+    }
+  }
+  return times;
+}
+
+}  // namespace stripecache

@@ -1,0 +1,69 @@
+// The directories in which a node's groups have lost keys whose names it no longer stores.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+#include "protocol/loss_messages.h"
+
+namespace stripecache {
+
+class InventoryWriter;
+
+// The heap memory of a key in a B-tree whose nodes are two thirds full.
+inline uint64_t GetLossEntryBytes(std::string_view key) { return 104 + key.size(); }
+
+// The groups share the markers, because each has only a small part of any directory. Merging makes
+// a marker cover more keys, so a query may report a loss that did not occur, but never omits one.
+class LossMarkers {
+ public:
+  uint64_t GetSizeBytes() const { return size_bytes_; }
+
+  // Marks the directory of `key`.
+  void AddKey(GroupIndex group, std::string_view key, Duration loss_time);
+  void AddMarker(GroupIndex group, const LossMarker& marker);
+  bool IsDirectoryMarked(std::string_view key) const;
+  // Removes about a quarter of the next 1,024 markers, by merging the older ones.
+  void MergeOldMarkers();
+
+  // Returns the latest time at which `group` may have lost `key`, or 0.
+  Duration FindKeyLossTime(GroupIndex group, std::string_view key) const;
+  // The same for the keys that start with `prefix`.
+  LossTimes FindPrefixLossTimes(GroupIndex group, std::string_view prefix) const;
+
+  // Appends the next markers of `group`. Returns the `first_prefix` of the next page, if any.
+  std::optional<std::string> ReadPage(GroupIndex group, std::string_view first_prefix,
+                                      std::vector<LossMarker>& page) const;
+
+  void WriteInventory(const InventoryWriter& writer) const;
+  [[nodiscard]] bool AdoptInventory(ByteReader& reader);
+
+ private:
+  struct Marker {
+    Duration directory_time{0};
+    Duration subtree_time{0};
+    uint64_t group_mask = 0;  // Bit i stands for the groups that equal i modulo 64.
+
+    Duration GetLatestTime() const { return std::max(directory_time, subtree_time); }
+  };
+  using PrefixedMarker = std::pair<std::string, Marker>;
+
+  void InsertMarker(std::string_view prefix, const Marker& marker);
+  // Inserts at most `max_count` markers that cover the sorted `markers`.
+  void InsertMergedMarkers(std::span<const PrefixedMarker> markers, size_t max_count);
+  // Considers only the markers whose prefix is a prefix of `key`.
+  LossTimes FindEnclosingTimes(GroupIndex group, std::string_view key) const;
+
+  absl::btree_map<std::string, Marker, std::less<>> markers_;
+  std::string next_merged_prefix_;
+  Duration latest_time_{0};
+  uint64_t size_bytes_ = 0;
+};
+
+}  // namespace stripecache

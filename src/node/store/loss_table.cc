@@ -1,0 +1,138 @@
+#include "node/store/loss_table.h"
+
+#include <algorithm>
+
+#include "common/units.h"
+#include "node/store/inventory_writer.h"
+
+namespace stripecache {
+namespace {
+
+constexpr int kSampleCount = 16;
+// A key whose directory has a marker says little more than that marker, so it goes earlier.
+constexpr double kMarkedAgeFactor = 16;
+
+}  // namespace
+
+uint64_t LossTable::GetLimitBytes(uint64_t chunk_bytes) {
+  // A reload copies the table while the node is paused, hence the upper bound.
+  return std::clamp<uint64_t>(chunk_bytes / 256, 512 * kKiB, 32 * kMiB);
+}
+
+void LossTable::ShrinkTowardLimit(uint64_t limit_bytes, Duration now) {
+  // The longest key takes the memory of 11 short ones.
+  constexpr int kMaxStepCount = 32;
+  for (int step = 0; step < kMaxStepCount && GetSizeBytes() > limit_bytes; ++step) {
+    if (markers_.GetSizeBytes() > limit_bytes / 2) return markers_.MergeOldMarkers();
+    ReplaceOldKeyWithMarker(now);
+  }
+}
+
+void LossTable::AddKey(GroupIndex group, LostKey key) {
+  const uint64_t size_bytes = GetLossEntryBytes(key.key);
+  if (keys_.try_emplace({group, std::move(key.key)}, Loss{key.reason, key.loss_time}).second) {
+    key_bytes_ += size_bytes;
+  }
+}
+
+void LossTable::RemoveKey(GroupIndex group, std::string_view key) {
+  if (keys_.empty()) return;
+  if (const auto found = keys_.find({group, std::string(key)}); found != keys_.end()) {
+    EraseKey(found);
+  }
+}
+
+void LossTable::VisitKeys(GroupIndex group, std::string_view first_key,
+                          absl::FunctionRef<bool(LostKey)> visit) const {
+  for (auto position = keys_.lower_bound({group, std::string(first_key)});
+       position != keys_.end() && position->first.first == group; ++position) {
+    if (!visit({position->first.second, position->second.reason, position->second.time})) return;
+  }
+}
+
+void LossTable::AddReset(GroupIndex group, Duration time) {
+  Duration& stored_time = reset_times_.try_emplace(group, time).first->second;
+  stored_time = std::min(stored_time, time);
+}
+
+Duration LossTable::GetResetTime(GroupIndex group) const {
+  const auto found = reset_times_.find(group);
+  return found != reset_times_.end() ? found->second : Duration(0);
+}
+
+void LossTable::RemoveGroup(GroupIndex group) {
+  auto position = keys_.lower_bound({group, ""});
+  while (position != keys_.end() && position->first.first == group) position = EraseKey(position);
+  reset_times_.erase(group);
+}
+
+LossPage LossTable::ReadPage(GroupIndex group, LossCursor cursor) const {
+  LossPage page{.reset_time = GetResetTime(group)};
+  if (!cursor.is_at_markers) {
+    VisitKeys(group, std::exchange(cursor.first_key, ""), [&](LostKey key) {
+      if (page.keys.size() == kMaxListedKeyCount) {
+        page.next_cursor = {.first_key = std::move(key.key)};
+        return false;
+      }
+      page.keys.push_back(std::move(key));
+      return true;
+    });
+    if (page.next_cursor) return page;
+  }
+  if (auto next_prefix = markers_.ReadPage(group, cursor.first_key, page.markers)) {
+    page.next_cursor = {.is_at_markers = true, .first_key = *std::move(next_prefix)};
+  }
+  return page;
+}
+
+void LossTable::WriteInventory(const InventoryWriter& writer) const {
+  for (const auto& [key, loss] : keys_) {
+    writer.WriteValues(true, key.first);
+    writer.WriteList(key.second);
+    writer.WriteValues(loss.reason, loss.time);
+  }
+  writer.WriteValues(false);
+  for (const auto& [group, time] : reset_times_) writer.WriteValues(true, group, time);
+  writer.WriteValues(false);
+  markers_.WriteInventory(writer);
+}
+
+bool LossTable::AdoptInventory(ByteReader& reader) {
+  std::optional<GroupIndex> group;
+  while (reader.ReadFields(group) && group) {
+    LostKey key;
+    if (!reader.ReadFields(key)) return false;
+    AddKey(*group, std::move(key));
+  }
+  while (reader.ReadFields(group) && group) {
+    Duration time{0};
+    if (!reader.ReadFields(time)) return false;
+    AddReset(*group, time);
+  }
+  return markers_.AdoptInventory(reader);
+}
+
+void LossTable::ReplaceOldKeyWithMarker(Duration now) {
+  auto position = keys_.upper_bound(last_sampled_key_);
+  auto oldest = keys_.end();
+  double max_age = 0;
+  for (int count = 0; count < kSampleCount; ++count, ++position) {
+    if (position == keys_.end()) position = keys_.begin();
+    double age = ToSeconds(now - position->second.time);
+    if (markers_.IsDirectoryMarked(position->first.second)) age *= kMarkedAgeFactor;
+    if (count == 0 || age > max_age) {
+      max_age = age;
+      oldest = position;
+    }
+  }
+  last_sampled_key_ = std::prev(position)->first;
+  markers_.AddKey(oldest->first.first, oldest->first.second, oldest->second.time);
+  EraseKey(oldest);
+}
+
+LossTable::KeyMap::iterator LossTable::EraseKey(KeyMap::iterator position) {
+  key_bytes_ -= GetLossEntryBytes(position->first.second);
+  return keys_.erase(position);
+}
+
+}  // namespace stripecache

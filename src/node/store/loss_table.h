@@ -1,0 +1,68 @@
+// Remembers the keys whose values were evicted, expired or lost, after their tombstones are gone.
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/functional/function_ref.h>
+
+#include <string>
+#include <string_view>
+#include <utility>
+
+#include "node/store/loss_markers.h"
+
+namespace stripecache {
+
+// Listings use it to tell an incomplete dataset from a smaller one. It affects no get or write.
+// Keys that exceed the memory limit become LossMarkers. All times are wall clock readings. See
+// journal/dataset-losses.md.
+class LossTable {
+ public:
+  // Returns the memory limit for a node that stores `chunk_bytes`.
+  static uint64_t GetLimitBytes(uint64_t chunk_bytes);
+  uint64_t GetSizeBytes() const { return key_bytes_ + markers_.GetSizeBytes(); }
+  bool empty() const { return GetSizeBytes() == 0 && reset_times_.empty(); }
+  // Does a bounded amount of work, which exceeds what one AddKey makes necessary.
+  void ShrinkTowardLimit(uint64_t limit_bytes, Duration now);
+
+  void AddKey(GroupIndex group, LostKey key);
+  // Call it when the key gets a record, which then tells its state.
+  void RemoveKey(GroupIndex group, std::string_view key);
+  // Visits the keys from `first_key` on in order, while `visit` returns true.
+  void VisitKeys(GroupIndex group, std::string_view first_key,
+                 absl::FunctionRef<bool(LostKey)> visit) const;
+  LossMarkers& GetMarkers() { return markers_; }
+  const LossMarkers& GetMarkers() const { return markers_; }
+
+  // Records that the group lost all its keys no later than `time`. The earliest report counts,
+  // because a member may learn of the reset long after it.
+  void AddReset(GroupIndex group, Duration time);
+  // Returns 0 if no reset is known.
+  Duration GetResetTime(GroupIndex group) const;
+  // Removes the group's keys and its reset time.
+  void RemoveGroup(GroupIndex group);
+
+  LossPage ReadPage(GroupIndex group, LossCursor cursor) const;
+
+  // Neither allocates nor locks.
+  void WriteInventory(const InventoryWriter& writer) const;
+  [[nodiscard]] bool AdoptInventory(ByteReader& reader);
+
+ private:
+  struct Loss {
+    RecordKind reason = RecordKind::kEvicted;
+    Duration time{0};
+  };
+  using GroupKey = std::pair<GroupIndex, std::string>;
+  using KeyMap = absl::btree_map<GroupKey, Loss>;
+
+  void ReplaceOldKeyWithMarker(Duration now);
+  KeyMap::iterator EraseKey(KeyMap::iterator position);
+
+  KeyMap keys_;
+  uint64_t key_bytes_ = 0;
+  GroupKey last_sampled_key_;
+  LossMarkers markers_;
+  absl::btree_map<GroupIndex, Duration> reset_times_;
+};
+
+}  // namespace stripecache

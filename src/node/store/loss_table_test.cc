@@ -1,0 +1,99 @@
+#include "node/store/loss_table.h"
+
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "common/units.h"
+
+namespace stripecache {
+namespace {
+
+constexpr uint64_t kLimitBytes = 64 * kKiB;
+
+class LossTableTest : public testing::Test {
+ protected:
+  void LoseKey(GroupIndex group, std::string key) {
+    now += 1s;
+    table.AddKey(group, {std::move(key), RecordKind::kEvicted, now});
+    table.ShrinkTowardLimit(kLimitBytes, now);
+  }
+  static bool HasKey(const LossTable& table, GroupIndex group, std::string_view key) {
+    bool has_key = false;
+    table.VisitKeys(group, key, [&](const LostKey& lost) {
+      has_key = lost.key == key;
+      return false;
+    });
+    return has_key;
+  }
+  LossTimes FindLossTimes(std::string_view prefix) const {
+    return table.GetMarkers().FindPrefixLossTimes(0, prefix);
+  }
+
+  LossTable table;
+  Duration now{0};
+};
+
+TEST_F(LossTableTest, ReportsEveryLossWithinItsMemoryLimitAndAfterACopy) {
+  constexpr GroupIndex kGroupCount = 3;
+  std::mt19937 random(1);
+  std::vector<std::pair<GroupIndex, LostKey>> losses;
+  for (int index = 0; index < 5000; ++index) {
+    std::string key;
+    for (size_t size = random() % 20 == 0 ? 1000 : random() % 12; key.size() < size;) {
+      key += "ab/c\xff"[random() % 5];
+    }
+    key += std::to_string(index);
+    const GroupIndex group = random() % kGroupCount;
+    LoseKey(group, key);
+    losses.emplace_back(group, LostKey{.key = key, .loss_time = now});
+    ASSERT_LE(table.GetSizeBytes(), kLimitBytes + GetLossEntryBytes(key));
+  }
+
+  LossTable copy;
+  for (GroupIndex group = 0; group < kGroupCount; ++group) {
+    for (std::optional<LossCursor> cursor = LossCursor(); cursor;) {
+      const LossPage page = table.ReadPage(group, *cursor);
+      for (const LostKey& key : page.keys) copy.AddKey(group, key);
+      for (const LossMarker& marker : page.markers) copy.GetMarkers().AddMarker(group, marker);
+      cursor = page.next_cursor;
+    }
+  }
+  for (const LossTable* checked : {&table, &copy}) {
+    for (const auto& [group, lost] : losses) {
+      if (HasKey(*checked, group, lost.key)) continue;
+      const LossMarkers& markers = checked->GetMarkers();
+      ASSERT_GE(markers.FindKeyLossTime(group, lost.key), lost.loss_time) << lost.key;
+      const size_t prefix_size = random() % lost.key.size();
+      const LossTimes times = markers.FindPrefixLossTimes(group, lost.key.substr(0, prefix_size));
+      const bool is_nested = lost.key.find('/', prefix_size) != std::string::npos;
+      ASSERT_GE(is_nested ? times.nested_time : times.direct_time, lost.loss_time) << lost.key;
+    }
+  }
+}
+
+TEST_F(LossTableTest, DirectoryMarkerCoversNeitherSubdirectoriesNorSiblings) {
+  for (int index = 0; index < 2000; ++index) {
+    LoseKey(0, fmt::format("results/{}", index));
+    LoseKey(0, fmt::format("top-level-{}", index));
+  }
+  EXPECT_GT(FindLossTimes("results/").direct_time, 0s);
+  for (const char* prefix : {"results/table/", "table/"}) {
+    EXPECT_EQ(FindLossTimes(prefix).direct_time, 0s);
+    EXPECT_EQ(FindLossTimes(prefix).nested_time, 0s);
+  }
+}
+
+TEST_F(LossTableTest, JobWithManyDirectoriesCoarsensOnlyItsOwnMarkers) {
+  LoseKey(0, "warehouse/sales/2025/part");
+  LoseKey(0, "warehouse/sales/2027/part");
+  std::mt19937 random(1);
+  for (int index = 0; index < 20'000; ++index) LoseKey(0, fmt::format("work/{:x}/part", random()));
+  EXPECT_EQ(FindLossTimes("warehouse/sales/2025/").direct_time, 1s);
+  EXPECT_EQ(FindLossTimes("warehouse/sales/2026/").direct_time, 0s);
+  EXPECT_EQ(FindLossTimes("warehouse/").direct_time, 0s);
+  EXPECT_EQ(FindLossTimes("warehouse/").nested_time, 2s);
+}
+
+}  // namespace
+}  // namespace stripecache

@@ -1,0 +1,60 @@
+// The request with which a new member copies what a group remembers of its evicted, expired and
+// lost values (message type 32). Every time here is a wall clock reading since the Unix epoch.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "protocol/data_messages.h"
+
+namespace stripecache {
+
+struct LostKey {
+  std::string key;
+  RecordKind reason = RecordKind::kEvicted;
+  Duration loss_time{0};
+
+  STRIPECACHE_FIELDS(key, reason, loss_time)
+};
+
+// Stands for lost keys that start with `prefix`. A time of 0 means that there are none.
+struct LossMarker {
+  std::string prefix;
+  // The latest loss of a key with no slash after the prefix, which is then a directory.
+  Duration directory_time{0};
+  // The latest loss of a key of which only the prefix is known.
+  Duration subtree_time{0};
+
+  STRIPECACHE_FIELDS(prefix, directory_time, subtree_time)
+};
+
+// The keys precede the markers, because a key can turn into a marker between two pages.
+struct LossCursor {
+  bool is_at_markers = false;
+  std::string first_key;
+
+  STRIPECACHE_FIELDS(is_at_markers, first_key)
+};
+
+struct LossPage {
+  std::vector<LostKey> keys;
+  std::vector<LossMarker> markers;
+  Duration reset_time{0};
+  std::optional<LossCursor> next_cursor;
+
+  STRIPECACHE_FIELDS(keys, markers, reset_time, next_cursor)
+};
+
+struct ReadLossesRequest {
+  static constexpr uint16_t kType = 32;
+  static constexpr Role kRole = Role::kNode;
+  using Reply = LossPage;
+
+  GroupHeader header;
+  LossCursor cursor;
+
+  STRIPECACHE_FIELDS(header, cursor)
+};
+
+}  // namespace stripecache

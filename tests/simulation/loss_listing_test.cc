@@ -1,0 +1,97 @@
+// Listings that report the keys whose values expired or were lost, after their tombstones are gone.
+
+#include "client/read/entry_list_operation.h"
+#include "simulation/populated_cluster_fixture.h"
+
+namespace stripecache {
+namespace {
+
+class LossListingTest : public PopulatedClusterFixture {
+ protected:
+  using KindMap = std::map<std::string, RecordKind>;
+
+  void WriteKey(const std::string& key, RecordKind final_kind) {
+    Write write{.key = key};
+    if (final_kind != RecordKind::kDeleted) write.value.emplace();
+    if (final_kind == RecordKind::kExpired) write.options.time_to_live = 1s;
+    ASSERT_TRUE(cluster->RunOperation<WriteOperation>(*client, std::move(write)).IsOk());
+    expected_kinds[key] = final_kind;
+    if (final_kind == RecordKind::kDeleted) expected_kinds.erase(key);
+  }
+  void WriteDataset(size_t key_count) {
+    using enum RecordKind;
+    for (size_t index = 0; index < key_count; ++index) {
+      WriteKey(fmt::format("table/{}", index), std::array{kExpired, kValue, kDeleted}[index % 3]);
+    }
+    WaitForCheckpoints();
+  }
+  void WaitForCheckpoints() {
+    GetNetwork().RunFor(30s);
+    ExpectConvergence();
+  }
+
+  Listing ListDataset() {
+    return *cluster->RunOperation<EntryListOperation>(*client,
+                                                      ListOptions{"table/", ListScope::kEntries});
+  }
+  KindMap ListKinds() {
+    KindMap kinds;
+    for (const ListEntry& entry : ListDataset().entries) {
+      EXPECT_TRUE(kinds.emplace(entry.key, entry.kind).second);
+    }
+    return kinds;
+  }
+
+  KindMap expected_kinds;
+};
+
+TEST_F(LossListingTest, ListsSeveralPagesOfLossesUntilTheyAreWrittenOrDeleted) {
+  StartCluster(7, /*group_count=*/1);
+  WriteDataset(3 * kMaxListedKeyCount + 30);
+  ASSERT_EQ(GetNode(0).GetStore().GetTotals().tombstone_count, 0);
+  EXPECT_EQ(ListKinds(), expected_kinds);
+
+  GetNode(0).process->Pause();
+  WriteKey("table/0", RecordKind::kValue);
+  WriteKey("table/3", RecordKind::kDeleted);
+  GetNode(0).process->Resume();
+  EXPECT_EQ(ListKinds(), expected_kinds);
+  WaitForCheckpoints();
+  EXPECT_EQ(ListKinds(), expected_kinds);
+  EXPECT_EQ(ListDataset().loss_times.direct_time, 0s);
+}
+
+TEST_F(LossListingTest, LossesSurviveReloadsAndTheReplacementOfEveryMember) {
+  StartCluster(7);
+  WriteDataset(30);
+  for (SimulatedNode& node : cluster->GetNodes()) {
+    cluster->RestartNode(node, node.StopWithMemory(/*is_reload=*/true));
+  }
+  EXPECT_EQ(ListKinds(), expected_kinds);
+  for (SimulatedNode& node : cluster->GetNodes()) {
+    cluster->RestartNode(node);
+    WaitForCheckpoints();
+  }
+  EXPECT_EQ(ListKinds(), expected_kinds);
+  EXPECT_EQ(ListDataset().loss_times.direct_time, 0s);
+}
+
+TEST_F(LossListingTest, ResetCountsAsALossAtItsTimeEvenForLaterMembers) {
+  StartCluster(7);
+  const Duration start_time = client->process.GetWallTime().time_since_epoch();
+  for (SimulatedNode& node : cluster->GetNodes()) cluster->RestartNode(node);
+  WaitForCheckpoints();
+  ASSERT_GT(GetNetwork().GetCounter("controller.group_reset"), 0);
+  const Duration end_time = client->process.GetWallTime().time_since_epoch();
+  for (SimulatedNode& node : cluster->GetNodes()) {
+    cluster->RestartNode(node);
+    WaitForCheckpoints();
+  }
+  const LossTimes times = ListDataset().loss_times;
+  EXPECT_GE(times.direct_time, start_time);
+  EXPECT_LT(times.direct_time, end_time);
+  EXPECT_EQ(times.nested_time, times.direct_time);
+}
+
+}  // namespace
+}  // namespace stripecache
