@@ -7,6 +7,7 @@
 #include <string>
 
 #include "buffers.h"
+#include "client/read/entry_list_operation.h"
 #include "client/runtime/call_runner.h"
 #include "completion_queue.h"
 #include "errors.h"
@@ -225,6 +226,26 @@ CallStarter PrepareListKeys(PythonCall& call, const Client& client, const std::s
   return [&, convert] { return client.ListKeysAsync(prefix, call.MakeCallback<Keys>(convert)); };
 }
 
+py::object ConvertListing(Result<Listing> outcome) {
+  const Listing listing = GetValueOrRaise(std::move(outcome));
+  py::list entries;
+  for (const auto& [key, kind, version, details] : listing.entries) {
+    entries.append(py::make_tuple(py::bytes(key), GetRecordKindName(kind), FormatVersion(version),
+                                  details ? std::optional(details->size_bytes) : std::nullopt,
+                                  details ? ToSeconds(details->creation_time) : 0));
+  }
+  return py::make_tuple(entries, ToSeconds(listing.loss_times.direct_time),
+                        ToSeconds(listing.loss_times.nested_time));
+}
+
+template <ListScope kScope, bool kStopsAtFirstEntry>
+CallStarter PrepareListEntries(PythonCall& call, const Client& client, const std::string& prefix) {
+  return [&] {
+    return ListEntriesAsync(client, {prefix, kScope, kStopsAtFirstEntry},
+                            call.MakeCallback<Result<Listing>>(ConvertListing));
+  };
+}
+
 CallStarter PrepareDeletePrefix(PythonCall& call, const Client& client, const std::string& prefix) {
   const auto convert = [](const Result<uint64_t>& count) {
     return py::cast(GetValueOrRaise(count));
@@ -360,6 +381,9 @@ PYBIND11_MODULE(_native, module) {
   DefineCall(client, "stat", PrepareStat);
   DefineCall(client, "delete", PrepareDelete);
   DefineCall(client, "list_keys", PrepareListKeys);
+  DefineCall(client, "list_entries", PrepareListEntries<ListScope::kEntries, false>);
+  DefineCall(client, "list_first_entries", PrepareListEntries<ListScope::kEntries, true>);
+  DefineCall(client, "list_one_entry", PrepareListEntries<ListScope::kOneEntry, false>);
   DefineCall(client, "delete_prefix", PrepareDeletePrefix);
 }
 

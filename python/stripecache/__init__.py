@@ -4,6 +4,7 @@ from stripecache._async_client import AsyncClient
 from stripecache._client import Client
 from stripecache._errors import (
     AuthenticationError,
+    DataLostError,
     DecodeError,
     Error,
     OutcomeUnknownError,
@@ -20,6 +21,7 @@ __all__ = [
     "AsyncClient",
     "AuthenticationError",
     "Client",
+    "DataLostError",
     "DecodeError",
     "Error",
     "ObjectInfo",

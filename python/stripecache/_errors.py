@@ -29,5 +29,9 @@ class VersionChangedError(Error, OSError):
     """The version that the caller was reading is no longer the key's value."""
 
 
+class DataLostError(Error):
+    """A file was evicted, expired or lost. Not an OSError, which libraries take for absence."""
+
+
 class WaitTimeoutError(UnavailableError, TimeoutError):
     """Another caller of get_or_compute was still computing when wait_timeout expired."""

@@ -1,40 +1,71 @@
-"""An fsspec file system in which the path stripecache://KEY is the value of KEY.
-
-Directories are the key prefixes that end with a slash, as in an object store.
-"""
+"""An fsspec file system in which the path stripecache://KEY is the value of KEY."""
 
 import errno
 import functools
-import io
 import os
-from concurrent.futures import ThreadPoolExecutor
-from datetime import datetime
+from collections.abc import Callable
+from contextvars import ContextVar
+from dataclasses import dataclass
 from typing import Any
 
-from fsspec.spec import AbstractBufferedFile, AbstractFileSystem
+from fsspec.compression import compr
+from fsspec.core import get_compression
+from fsspec.spec import AbstractBufferedFile, make_instance
+from fsspec.utils import tokenize
 
-from stripecache._arguments import MAX_KEY_SIZE, MAX_VALUE_SIZE, Seconds, convert_ttl, encode_key
+from stripecache import _native
+from stripecache._arguments import Seconds, encode_key, make_set_options
+from stripecache._callers import find_calling_frame, get_package_name
 from stripecache._client import Client
+from stripecache._directory_tree import DirectoryTree, reuse_listings
+from stripecache._errors import RefusedError, VersionChangedError
+from stripecache._file_reader import ValueReader
+from stripecache._file_writer import CompressingWriter, ValueWriter
+from stripecache._listing import Details, describe_lost_file, describe_object
+from stripecache._losses import raise_if_lost
+from stripecache._version_guards import (
+    FooterGuard,
+    check_planned_version,
+    select_footer_guard,
+)
 
-MAX_READAHEAD_SIZE = 8 * 1024 * 1024
-# A written bytes object of this size is kept instead of copied.
-MIN_UNCOPIED_SIZE = 64 * 1024
-CONCURRENT_STAT_COUNT = 16
+# The options that fsspec defines for all file systems. They tune caches that this one lacks.
+GENERIC_OPTIONS = {
+    "asynchronous",
+    "loop",
+    "use_listings_cache",
+    "listings_expiry_time",
+    "max_paths",
+}
+GENERIC_OPEN_OPTIONS = {"block_size", "cache_type", "cache_options", "size"}
+WRITE_OPTIONS = {"ttl", "recompute_cost"}
+# A longer range is first limited to the file's size, because the read allocates its whole length.
+MAX_UNCHECKED_RANGE_SIZE = 8 * 1024 * 1024
 
 # Libraries create a file system for each path, and a new client would connect again.
 get_shared_client = functools.lru_cache(maxsize=16)(Client)
 
-
-def make_not_found_error(path: str) -> FileNotFoundError:
-    return FileNotFoundError(errno.ENOENT, "the cache has no such key", path)
-
-
-def describe_directory(path: str) -> dict[str, Any]:
-    return {"name": path, "size": 0, "type": "directory"}
+# While set, cp_file adds its source and target here instead of copying.
+planned_copies: ContextVar[list[tuple[str, str]] | None] = ContextVar("copies", default=None)
 
 
-class StripecacheFileSystem(AbstractFileSystem):
-    """Takes the arguments of Client, and the `ttl` of the files that it writes."""
+def reject_unknown_options(options: dict[str, Any], known_names: set[str]) -> None:
+    if unknown_names := sorted(options.keys() - known_names):
+        raise TypeError(f"the stripecache file system has no option {unknown_names[0]!r} here")
+
+
+@dataclass
+class DeferredChange:
+    """A write or delete in a transaction."""
+
+    commit: Callable[[], object]
+
+    def discard(self) -> None:
+        pass
+
+
+class StripecacheFileSystem(DirectoryTree):
+    """Takes the arguments of Client, and the `ttl` and `recompute_cost` of written files."""
 
     protocol = "stripecache"
     # fsspec's cache of instances would ignore a change of the environment variables.
@@ -47,16 +78,23 @@ class StripecacheFileSystem(AbstractFileSystem):
         *,
         token_file: str | os.PathLike[str] | None = None,
         ttl: Seconds | None = None,
+        recompute_cost: Seconds | None = None,
         **options: Any,
     ) -> None:
-        super().__init__(**options)
-        convert_ttl(ttl)
-        self.ttl = ttl
+        reject_unknown_options(options, GENERIC_OPTIONS)
+        make_set_options(ttl, recompute_cost, "auto")
+        self.ttl, self.recompute_cost = ttl, recompute_cost
         if address is None:
             address = os.environ.get("STRIPECACHE_ADDRESS")
         if token_file is None:
             token_file = os.environ.get("STRIPECACHE_TOKEN_FILE", "")
-        self.client = get_shared_client(address, timeout, token_file=os.fspath(token_file))
+        super().__init__(get_shared_client(address, timeout, token_file=os.fspath(token_file)))
+        self._footer_guard = FooterGuard()
+        # For cat_file, with which Zarr reads the index at the end of a shard.
+        self._index_guard = FooterGuard()
+        # Dask creates a file system for each collection.
+        self._is_owned_by_dask = get_package_name(find_calling_frame()) == "dask"
+        self._planned_versions: dict[str, str] = {}
 
     @classmethod
     def _strip_protocol(cls, path: Any) -> Any:
@@ -64,167 +102,213 @@ class StripecacheFileSystem(AbstractFileSystem):
         key = super()._strip_protocol(path)
         return key if isinstance(key, list) else key.lstrip("/")
 
-    def _describe_file(self, key: str) -> dict[str, Any] | None:
-        info = self.client.stat(key) if key else None
-        if info is None:
-            return None
+    def _get_resolved_options(self) -> dict[str, Any]:
         return {
-            "name": key,
-            "size": info.size,
-            "type": "file",
-            "version": info.version,
-            "mtime": info.creation_time.timestamp(),
+            "address": self.client._address,
+            "timeout": self.client._timeout,
+            "token_file": self.client._token_file or None,
+            "ttl": self.ttl,
+            "recompute_cost": self.recompute_cost,
         }
 
-    def _list_keys(self, directory: str) -> list[str]:
-        if len(encode_key(directory)) >= MAX_KEY_SIZE:
-            return []
-        keys = self.client.list_keys(f"{directory}/" if directory else "")
-        # A path has no empty component, and a directory with an empty name would contain itself.
-        return [key for key in keys if all(key[len(directory) + bool(directory) :].split("/"))]
+    @property
+    def _fs_token(self) -> Any:
+        return tokenize(self._get_resolved_options())
 
-    def info(self, path: str, **options: Any) -> dict[str, Any]:
-        key = self._strip_protocol(path)
-        if description := self._describe_file(key):
-            return description
-        if not key or self._list_keys(key):
-            return describe_directory(key)
-        raise make_not_found_error(path)
+    def __reduce__(self) -> tuple[Any, ...]:
+        state = {
+            "_is_owned_by_dask": self._is_owned_by_dask,
+            "_planned_versions": self._planned_versions.copy(),
+        }
+        return make_instance, (type(self), (), self._get_resolved_options()), state
 
-    def ls(self, path: str, detail: bool = True, **options: Any) -> list[Any]:
-        directory = self._strip_protocol(path)
-        keys = self._list_keys(directory)
-        if directory and not keys:
-            return [self.info(path) if detail else self.info(path)["name"]]
-        depth = directory.count("/") + 2 if directory else 1
-        names = sorted({"/".join(key.split("/")[:depth]) for key in keys})
-        if not detail:
-            return names
-        files = set(keys)
-        with ThreadPoolExecutor(CONCURRENT_STAT_COUNT) as pool:
-            entries = pool.map(
-                lambda x: self._describe_file(x) if x in files else describe_directory(x), names
-            )
-            return [entry for entry in entries if entry]
+    def info(self, path: str, **options: Any) -> Details:
+        details = super().info(path)
+        if self._is_owned_by_dask and "version" in details:
+            self._planned_versions.setdefault(details["name"], details["version"])
+        return details
 
-    # The inherited exists and isfile would report an unavailable cluster as a missing file.
-    def exists(self, path: str, **options: Any) -> bool:
+    def checksum(self, path: str) -> int:
+        """Dask calls this for each Parquet file that it plans to read."""
+        details = self.info(path)
+        if not self._is_owned_by_dask and "version" in details:
+            self._planned_versions[details["name"]] = details["version"]
+        return int(tokenize(details), 16)
+
+    def _read_version(self, file: Details, start: int, end: int) -> bytes:
+        key, length = file["name"], max(0, min(end, file["size"]) - start)
         try:
-            return bool(self.info(path))
-        except FileNotFoundError:
-            return False
-
-    def isfile(self, path: str) -> bool:
-        return self._describe_file(self._strip_protocol(path)) is not None
-
-    def modified(self, path: str) -> datetime:
-        info = self.client.stat(self._strip_protocol(path))
-        if info is None:
-            raise make_not_found_error(path)
-        return info.creation_time
-
-    created = modified
+            data = self.client.get_range(key, start, length, version=file["version"])
+        except VersionChangedError:
+            if current_file := self._find_file(key):
+                has_version = current_file.get("version") == file["version"]
+                raise_if_lost(describe_lost_file(key, "lost") if has_version else current_file)
+            raise
+        assert data is not None
+        return data
 
     def cat_file(
         self, path: str, start: int | None = None, end: int | None = None, **options: Any
-    ) -> Any:
-        key, offset = self._strip_protocol(path), start or 0
-        if offset < 0 or (end or 0) < 0:
-            with self.open(path) as file:
-                offset, end, _ = slice(start, end).indices(file.size)
-                file.seek(offset)
-                return file.read(max(0, end - offset))
-        data = self.client.get_range(
-            key, offset, MAX_VALUE_SIZE if end is None else max(0, end - offset)
-        )
-        if data is None:
-            raise make_not_found_error(path)
+    ) -> bytes:
+        key, start = self._strip_protocol(path), start or 0
+        if start == 0 and end is None:
+            data = self._read_or_raise(key, lambda: self.client.get(key))
+            self._index_guard.record_end_read(key, "", is_footer=False)
+            return data
+        if (
+            end is not None
+            and 0 <= start <= end <= start + MAX_UNCHECKED_RANGE_SIZE
+            and not self._index_guard.has_footer(key)
+        ):
+            length = end - start
+            return self._read_or_raise(key, lambda: self.client.get_range(key, start, length))
+        file = self._get_file(key)
+        offset, end, _ = slice(start, end).indices(file["size"])
+        if start >= 0:
+            self._index_guard.check_read(key, file["version"])
+        data = self._read_version(file, offset, end)
+        if start < 0:
+            self._index_guard.record_end_read(key, file["version"], is_footer=True)
         return data
 
+    def open(
+        self,
+        path: str,
+        mode: str = "rb",
+        block_size: int | None = None,
+        cache_options: Any = None,
+        compression: str | None = None,
+        **options: Any,
+    ) -> Any:
+        codec = get_compression(self._strip_protocol(path), compression)
+        if codec is None or mode not in ("wb", "xb"):
+            return super().open(path, mode, block_size, cache_options, codec, **options)
+        file = super().open(path, mode, block_size, cache_options, **options)
+        return CompressingWriter(compr[codec](file, mode="w"), file)
+
+    def _open(
+        self, path: str, mode: str = "rb", autocommit: bool = True, **options: Any
+    ) -> AbstractBufferedFile:
+        options = {name: options[name] for name in options.keys() - GENERIC_OPEN_OPTIONS}
+        if mode == "rb":
+            reject_unknown_options(options, set())
+            return self._open_reader(path)
+        if mode not in ("wb", "xb"):
+            raise NotImplementedError(
+                f"mode {mode!r} is not supported: a set replaces the whole value"
+            )
+        return ValueWriter(self, path, autocommit, self._prepare_write(path, mode == "xb", options))
+
+    def _open_reader(self, key: str) -> ValueReader:
+        file, caller = self._get_file(key), find_calling_frame()
+        if self._is_owned_by_dask:
+            self._planned_versions.setdefault(key, file["version"])
+        if self._is_owned_by_dask or get_package_name(caller) == "dask":
+            check_planned_version(self._planned_versions, key, file["version"])
+        return ValueReader(self, file, select_footer_guard(caller, self._footer_guard))
+
     def pipe_file(self, path: str, value: bytes, mode: str = "overwrite", **options: Any) -> None:
-        if mode != "overwrite":
-            raise NotImplementedError(f"mode {mode!r} is not supported: a set is unconditional")
-        self.client.set(self._strip_protocol(path), value, self.ttl)
+        if mode not in ("overwrite", "create"):
+            raise ValueError(f"mode must be 'overwrite' or 'create', not {mode!r}")
+        store_value = self._prepare_write(self._strip_protocol(path), mode == "create", options)
+        if self._intrans and type(value) is not bytes:
+            value = memoryview(value).tobytes()
+        self._apply_change(lambda: store_value(value))
+
+    def _apply_change(self, change: Callable[[], object]) -> None:
+        if self._intrans:
+            self.transaction.files.append(DeferredChange(change))
+        else:
+            change()
+
+    def _prepare_write(
+        self, key: str, is_exclusive: bool, options: dict[str, Any]
+    ) -> Callable[[object], None]:
+        """Validates the arguments, and returns the function that stores a value."""
+        reject_unknown_options(options, WRITE_OPTIONS)
+        options = {"ttl": self.ttl, "recompute_cost": self.recompute_cost, **options}
+        set_options = make_set_options(compression="auto", **options)
+        if is_exclusive and self.client.stat(key):
+            raise FileExistsError(errno.EEXIST, "the key has a value", key)
+        store = self._create_value if is_exclusive else self._set_value
+        return functools.partial(store, key, set_options)
+
+    def _set_value(self, key: str, options: _native.SetOptions, value: object) -> None:
+        self._record_change(key)
+        self.client._get_native().set(encode_key(key), value, options)
+
+    def _create_value(self, key: str, options: _native.SetOptions, value: object) -> None:
+        """Uses a lease, whose result never replaces a concurrent write."""
+        self._record_change(key)
+        native = self.client._get_native()
+        if lease := native.read_or_acquire_lease(encode_key(key), lambda *_: True, None):
+            try:
+                return lease.store(value, options)
+            except RefusedError:
+                if not self.client.stat(key):
+                    raise
+        raise FileExistsError(errno.EEXIST, "the key has a value", key)
+
+    def _record_change(self, key: str) -> None:
+        super()._record_change(key)
+        self._planned_versions.pop(key, None)
 
     def rm_file(self, path: str) -> None:
         if key := self._strip_protocol(path):
-            self.client.delete(key)
+            self._record_change(key)
+            self._apply_change(lambda: self.client.delete(key))
+
+    @reuse_listings
+    def rm(self, path: Any, recursive: bool = False, maxdepth: int | None = None) -> None:
+        """Also deletes lost files, and works on a dataset that may be incomplete."""
+        for key in self.expand_path(path, recursive, maxdepth, allows_incomplete=True):
+            self.rm_file(key)
 
     def cp_file(self, path1: str, path2: str, **options: Any) -> None:
-        if not self.isdir(path1):
-            self.pipe_file(path2, self.cat_file(path1))
+        """Keeps the content type, and by default the remaining `ttl` and the `recompute_cost`."""
+        reject_unknown_options(options, WRITE_OPTIONS)
+        source, target = self._strip_protocol(path1), self._strip_protocol(path2)
+        if self.isdir(source):
+            return
+        info = self._read_or_raise(source, lambda: self.client.stat(source))
+        if (copies := planned_copies.get()) is not None:
+            copies.append((source, target))
+            return
+        options = {"ttl": info.ttl or self.ttl, "recompute_cost": info.recompute_cost, **options}
+        set_options = make_set_options(
+            compression="auto", content_type=info.content_type, **options
+        )
+        value = self._read_version(describe_object(source, info), 0, info.size)
+        self._apply_change(lambda: self._set_value(target, set_options, value))
 
-    def _open(self, path: str, mode: str = "rb", **options: Any) -> AbstractBufferedFile:
-        if mode == "rb":
-            return ValueReader(self, path)
-        if mode == "wb":
-            return ValueWriter(self, path, options.get("autocommit", True))
-        raise NotImplementedError(f"mode {mode!r} is not supported: a set replaces the whole value")
+    def mv(
+        self,
+        path1: Any,
+        path2: Any,
+        recursive: bool = False,
+        maxdepth: int | None = None,
+        **options: Any,
+    ) -> None:
+        """Deletes exactly the files that it has copied to another key."""
+        if self._strip_protocol(path1) == self._strip_protocol(path2):
+            return
+        copies: list[tuple[str, str]] = []
+        token = planned_copies.set(copies)
+        try:
+            self.copy(path1, path2, recursive=recursive, maxdepth=maxdepth, on_error="raise")
+        finally:
+            planned_copies.reset(token)
+        occupied_keys = {source for source, _ in copies}
+        moves = [(source, target) for source, target in copies if source != target]
+        for source, target in moves:
+            if target in occupied_keys:
+                message = "the move would overwrite another of its files"
+                raise OSError(errno.EINVAL, message, source, None, target)
+            occupied_keys.add(target)
+        for source, target in moves:
+            self.cp_file(source, target, **options)
+        for source, _ in moves:
+            self.rm_file(source)
 
-
-class ValueReader(AbstractBufferedFile):
-    """Reads the version that was current when it was opened, or raises VersionChangedError."""
-
-    def __init__(self, fs: StripecacheFileSystem, path: str, details: Any = None) -> None:
-        self._details = details or fs._describe_file(path)
-        if self._details is None:
-            raise make_not_found_error(path)
-        super().__init__(fs, path, "rb", block_size=io.DEFAULT_BUFFER_SIZE, cache_type="none")
-        self._window_offset, self._window = 0, b""
-
-    def __reduce__(self) -> Any:
-        return type(self), (self.fs, self.path, self.details), {"loc": self.loc}
-
-    def _fetch_range(self, start: int, end: int) -> bytes:
-        """Reads ahead only while access is sequential, so that Parquet readers skip columns."""
-        end, index = min(end, self.size), start - self._window_offset
-        is_sequential = 0 <= index <= len(self._window)
-        buffered = self._window[index : index + end - start] if is_sequential else b""
-        offset = start + len(buffered)
-        if offset >= end:
-            return buffered
-        readahead_size = min(2 * len(self._window), MAX_READAHEAD_SIZE) if is_sequential else 0
-        length = max(end - offset, readahead_size)
-        data = self.fs.client.get_range(self.path, offset, length, version=self.details["version"])
-        self._window_offset, self._window = start, buffered + data
-        return self._window[: end - start]
-
-
-class ValueWriter(AbstractBufferedFile):
-    """Collects the value in memory, and sets it when the file is closed."""
-
-    def __init__(self, fs: StripecacheFileSystem, path: str, autocommit: bool) -> None:
-        super().__init__(fs, path, "wb", autocommit=autocommit)
-        self._parts: list[bytes] = []
-        self._is_discarded = False
-
-    def __exit__(self, exception_type: type[BaseException] | None, *details: object) -> None:
-        if exception_type is not None:
-            self.discard()
-        self.close()
-
-    def write(self, data: Any) -> Any:
-        if self.loc + memoryview(data).nbytes > MAX_VALUE_SIZE:
-            self.discard()
-            raise OSError(errno.EFBIG, f"a value has at most {MAX_VALUE_SIZE} bytes", self.path)
-        if not self.writable() or type(data) is not bytes or len(data) < MIN_UNCOPIED_SIZE:
-            return super().write(data)
-        self._upload_chunk()
-        self._parts.append(data)
-        self.loc += len(data)
-        return len(data)
-
-    def _upload_chunk(self, final: bool = False) -> None:
-        self._parts.append(self.buffer.getvalue())
-        self.buffer: io.BytesIO = io.BytesIO()
-        if final and self.autocommit:
-            self.commit()
-
-    def commit(self) -> None:
-        parts, self._parts = self._parts, []
-        if not self._is_discarded:
-            self._is_discarded = True
-            self.fs.client.set(self.path, parts, self.fs.ttl)
-
-    def discard(self) -> None:
-        self._is_discarded = True
+    copy = reuse_listings(DirectoryTree.copy)
+    get = reuse_listings(DirectoryTree.get)

@@ -1,7 +1,9 @@
 """The fsspec file system, with the libraries that use it."""
 
 import pickle
+import tracemalloc
 from random import Random
+from unittest.mock import Mock
 
 import numpy as np
 import pandas as pd
@@ -136,3 +138,101 @@ def test_duckdb(filesystem, extension):
                 connection.sql(f"copy (select {value} as x from range(1000)) to '{path}'")
             query = f"select sum(x) from 'stripecache://duckdb/*.{extension}'"
             assert connection.sql(query).fetchall() == [(2000 * value,)]
+
+
+def test_key_that_is_also_a_prefix(filesystem):
+    filesystem.pipe({"sales/2026": b"total", "sales/2026/01": b"month"})
+    for path in "sales", "sales/2026":
+        assert filesystem.find(path) == ["sales/2026", "sales/2026/01"]
+    filesystem.mv("sales", "archive", recursive=True)
+    assert filesystem.client.list_keys("archive/") == ["archive/2026", "archive/2026/01"]
+    filesystem.rm("archive", recursive=True)
+    assert filesystem.client.list_keys("sales/") == filesystem.client.list_keys("archive/") == []
+
+
+def test_move_never_destroys_one_of_its_files(filesystem):
+    files = {"out/a": b"1", "out/b/a": b"2"}
+    filesystem.pipe(files)
+    for source, target in ("stripecache://out/a", "out/a"), ("out/a", "out/"), ("out/*", "out/"):
+        filesystem.mv(source, target)
+    for targets in ["out/b/a", "out/a"], "flat/":
+        with pytest.raises(OSError, match="would overwrite"):
+            filesystem.mv(list(files), targets)
+    assert filesystem.cat(list(files)) == files
+
+
+@pytest.mark.parametrize("method", ["cp", "mv"])
+def test_copy_keeps_type_ttl_and_cost(filesystem, method):
+    filesystem.client.set_object("typed", np.arange(3), ttl=3600, recompute_cost=120)
+    getattr(filesystem, method)("typed", method)
+    assert filesystem.client.get_object(method).tolist() == [0, 1, 2]
+    info = filesystem.client.stat(method)
+    assert 3000 < info.ttl <= 3600 and info.recompute_cost == 120
+
+
+def test_options_take_effect_or_are_rejected(filesystem):
+    with filesystem.open("options", "w", ttl=3600, recompute_cost=5) as file:
+        file.write("text")
+    info = filesystem.client.stat("options")
+    assert 3000 < info.ttl <= 3600 and info.recompute_cost == 5
+    for call in (
+        lambda: fsspec.filesystem("stripecache", tll=1),
+        lambda: filesystem.open("options", "wb", tll=1),
+        lambda: filesystem.pipe("options", b"", tll=1),
+    ):
+        with pytest.raises(TypeError, match="'tll'"):
+            call()
+
+
+def test_transaction_defers_every_change(filesystem):
+    def change_files():
+        filesystem.pipe("transaction/piped", b"new")
+        filesystem.write_text("transaction/written", "new")
+        filesystem.mv("transaction/old", "transaction/moved")
+        assert filesystem.find("transaction") == ["transaction/old"]
+
+    filesystem.pipe("transaction/old", b"old")
+    with pytest.raises(ZeroDivisionError), filesystem.transaction:
+        change_files()
+        raise ZeroDivisionError
+    with filesystem.transaction:
+        change_files()
+    expected_keys = [f"transaction/{name}" for name in ("moved", "piped", "written")]
+    assert filesystem.find("transaction") == expected_keys
+
+
+def test_exclusive_write_loses_to_a_write_after_its_open(filesystem):
+    with pytest.raises(FileExistsError), filesystem.open("exclusive", "xb") as file:
+        file.write(b"second")
+        filesystem.pipe_file("exclusive", b"first", mode="create")
+    assert filesystem.cat("exclusive") == b"first"
+
+
+def test_pickle_keeps_the_address_from_the_environment(filesystem, monkeypatch):
+    filesystem.pipe("pickled", b"value")
+    monkeypatch.delenv("STRIPECACHE_ADDRESS")
+    copy = pickle.loads(pickle.dumps(filesystem))
+    assert copy == filesystem and copy.cat("pickled") == b"value"
+
+
+def test_small_read_allocates_little(filesystem, exit_stack):
+    filesystem.pipe("small", b"value")
+    tracemalloc.start()
+    exit_stack.callback(tracemalloc.stop)
+    for start, end in (None, None), (1, None), (1, 10**9):
+        assert filesystem.cat_file("small", start, end) == b"value"[start:end]
+    assert tracemalloc.get_traced_memory()[1] < 10**6
+
+
+def test_operations_on_a_tree_do_not_list_each_directory(filesystem, monkeypatch, tmp_path):
+    keys = sorted(f"events/day={day}/hour={hour}/part" for day in range(5) for hour in range(4))
+    filesystem.pipe(dict.fromkeys(keys, b"x"))
+    module = pytest.importorskip("stripecache._directory_tree")
+    fetch_listing = Mock(wraps=module.fetch_listing)
+    monkeypatch.setattr(module, "fetch_listing", fetch_listing)
+    assert filesystem.glob("events/**/part") == keys
+    assert sum(len(files) for _, _, files in filesystem.walk("events")) == len(keys)
+    assert filesystem.du("events") == len(keys)
+    filesystem.get("events", str(tmp_path), recursive=True)
+    filesystem.rm("events/*", recursive=True)
+    assert fetch_listing.call_count == 5

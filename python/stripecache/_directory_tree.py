@@ -1,0 +1,209 @@
+"""The methods of the fsspec file system that look up and list paths.
+
+Directories are the key prefixes that end with a slash, as in an object store.
+"""
+
+import errno
+import functools
+import re
+from collections.abc import Callable, Iterator
+from contextvars import ContextVar
+from datetime import datetime
+from typing import Any, TypeVar
+
+from fsspec.spec import AbstractFileSystem
+
+from stripecache._client import Client
+from stripecache._listing import (
+    Details,
+    Listing,
+    describe_directory,
+    describe_object,
+    fetch_listing,
+    get_directory_prefix,
+)
+from stripecache._losses import MissClassifier, raise_if_incomplete, raise_if_lost
+from stripecache._object_info import ObjectInfo
+from stripecache._partition_snapshot import PartitionSnapshot, get_dataset_prefix
+
+T = TypeVar("T")
+
+# The listings of the running method, if it has reuse_listings.
+reusable_listings: ContextVar[list[tuple[Client, Listing]]] = ContextVar("reusable_listings")
+
+
+def reuse_listings(method: Callable[..., T]) -> Callable[..., T]:
+    """For a method of fsspec that lists a tree, and then asks about each directory in it."""
+
+    @functools.wraps(method)
+    def call_method(*arguments: Any, **options: Any) -> T:
+        token = reusable_listings.set([])
+        try:
+            return method(*arguments, **options)
+        finally:
+            reusable_listings.reset(token)
+
+    return call_method
+
+
+def make_not_found_error(path: str) -> FileNotFoundError:
+    return FileNotFoundError(errno.ENOENT, "the cache has no such key", path)
+
+
+class DirectoryTree(AbstractFileSystem):
+    """A lost file is like a dangling link: it is listed, and cannot be read."""
+
+    def __init__(self, client: Client) -> None:
+        super().__init__()
+        self.client = client
+        self._misses = MissClassifier(client)
+        self._partitions: PartitionSnapshot | None = None
+
+    def _read_or_raise(self, key: str, read: Callable[[], T | None]) -> T:
+        result = self._misses.read_file(key, read) if key else None
+        if isinstance(result, dict):
+            raise_if_lost(result)
+        elif result is not None:
+            return result
+        raise make_not_found_error(key)
+
+    def _get_file(self, key: str) -> Details:
+        return describe_object(key, self._read_or_raise(key, lambda: self.client.stat(key)))
+
+    def _find_file(self, key: str) -> Details | None:
+        """Also describes a lost file."""
+        result = self._misses.read_file(key, lambda: self.client.stat(key)) if key else None
+        return describe_object(key, result) if isinstance(result, ObjectInfo) else result
+
+    def _find_reusable_listing(self, prefix: str) -> Listing | None:
+        listings = (x for client, x in reusable_listings.get([]) if client is self.client)
+        return next(filter(None, (x.select_prefix(prefix) for x in listings)), None)
+
+    def _get_listing(self, prefix: str) -> Listing:
+        if not (listing := self._find_reusable_listing(prefix)):
+            listing = fetch_listing(self.client, prefix)
+            reusable_listings.get([]).append((self.client, listing))
+        return listing
+
+    def _has_children(self, directory: str) -> bool:
+        if not directory:
+            return True
+        prefix = f"{directory}/"
+        listing = self._find_reusable_listing(prefix) or fetch_listing(
+            self.client, prefix, "list_first_entries"
+        )
+        if listing.files and not listing.list_paths(1, includes_directories=True):
+            listing = self._get_listing(prefix)  # The first keys were not valid paths.
+        return bool(listing.list_paths(1, includes_directories=True))
+
+    def _list_partition(self, directory: str) -> Listing | None:
+        partitions = self._partitions
+        return partitions.list_directory(directory) if partitions else None
+
+    def _record_change(self, key: str) -> None:
+        if partitions := self._partitions:
+            partitions.record_change(key)
+
+    def invalidate_cache(self, path: str | None = None) -> None:
+        self._partitions = None
+
+    def mkdir(self, path: str, create_parents: bool = True, **options: Any) -> None:
+        """Creates nothing, because a directory exists as long as it has a file."""
+        key, partitions = self._strip_protocol(path), self._partitions
+        if (prefix := get_dataset_prefix(key)) and not (partitions and partitions.covers_path(key)):
+            self._partitions = PartitionSnapshot(self.client, prefix)
+
+    def info(self, path: str, **options: Any) -> Details:
+        key = self._strip_protocol(path)
+        if file := self._find_file(key):
+            raise_if_lost(file)
+            return file
+        if self._has_children(key):
+            return describe_directory(key)
+        raise make_not_found_error(path)
+
+    # The inherited predicates would report an unavailable cluster as a missing file.
+    def exists(self, path: str, **options: Any) -> bool:
+        key = self._strip_protocol(path)
+        return bool(key and self.client.stat(key)) or self._has_children(key)
+
+    def lexists(self, path: str, **options: Any) -> bool:
+        return self.isfile(path) or self._has_children(self._strip_protocol(path))
+
+    def isfile(self, path: str) -> bool:
+        return self._find_file(self._strip_protocol(path)) is not None
+
+    def isdir(self, path: str) -> bool:
+        key = self._strip_protocol(path)
+        if listing := self._list_partition(key):
+            return bool(listing.files) and not self.client.stat(key)
+        return not (key and self.client.stat(key)) and self._has_children(key)
+
+    def modified(self, path: str) -> datetime:
+        key = self._strip_protocol(path)
+        return self._read_or_raise(key, lambda: self.client.stat(key)).creation_time
+
+    created = modified
+
+    def ls(
+        self, path: str, detail: bool = True, *, listing: Listing | None = None, **options: Any
+    ) -> list[Any]:
+        """Uses `listing`, of this directory or one above it, instead of asking the cluster."""
+        directory = self._strip_protocol(path)
+        prefix = get_directory_prefix(directory)
+        listing = (listing and listing.select_prefix(prefix)) or self._get_listing(prefix)
+        paths = listing.list_paths(1, includes_directories=True)
+        if directory and paths:
+            raise_if_incomplete(listing, 1)
+        elif file := self._find_file(directory):
+            paths = [file]
+        elif directory:
+            raise make_not_found_error(path)
+        return paths if detail else list(dict.fromkeys(x["name"] for x in paths))
+
+    def listdir(self, path: str, detail: bool = True, **options: Any) -> list[Any]:
+        """PyArrow calls this, without `detail`, to empty each partition that it writes."""
+        listing = None if detail else self._list_partition(self._strip_protocol(path))
+        return self.ls(path, detail, listing=listing)
+
+    def walk(
+        self, path: str, maxdepth: int | None = None, *arguments: Any, **options: Any
+    ) -> Iterator[Any]:
+        if "listing" not in options:
+            options["listing"] = self._get_listing(get_directory_prefix(self._strip_protocol(path)))
+            raise_if_incomplete(options["listing"], maxdepth)
+        yield from super().walk(path, maxdepth, *arguments, **options)
+
+    def find(
+        self,
+        path: str,
+        maxdepth: int | None = None,
+        withdirs: bool = False,
+        detail: bool = False,
+        *,
+        prefix: str = "",
+        allows_incomplete: bool = False,
+        **options: Any,
+    ) -> Any:
+        """Takes one listing. `prefix` selects the paths that continue with it after `path`."""
+        if maxdepth is not None and maxdepth < 1:
+            raise ValueError(f"maxdepth must be at least 1, but is {maxdepth}")
+        key = self._strip_protocol(path)
+        listing = self._get_listing(get_directory_prefix(key) + prefix)
+        if not allows_incomplete:
+            raise_if_incomplete(listing, maxdepth)
+        paths = listing.list_paths(maxdepth, includes_directories=withdirs)
+        if file := self._find_file(key):
+            paths.insert(0, file)
+        elif key and paths and withdirs:
+            paths.insert(0, describe_directory(key))
+        details = {x["name"]: x for x in paths}
+        return details if detail else list(details)
+
+    def glob(self, path: str, maxdepth: int | None = None, **options: Any) -> Any:
+        literal, *pattern = re.split(r"[*?[]", self._strip_protocol(path), maxsplit=1)
+        if not pattern and (file := self._find_file(literal)):
+            return {literal: file} if options.get("detail") else [literal]
+        return super().glob(path, maxdepth, prefix=literal.rpartition("/")[2], **options)
+
+    du = reuse_listings(AbstractFileSystem.du)

@@ -1,0 +1,140 @@
+"""The file object that collects a value, and sets it only if the writer completes."""
+
+import errno
+import io
+import logging
+import sys
+from collections.abc import Callable
+from typing import Any
+
+from fsspec.spec import AbstractFileSystem
+
+from stripecache._arguments import MAX_VALUE_SIZE
+from stripecache._callers import is_called_by_finalizer
+
+logger = logging.getLogger("stripecache")
+
+BUFFER_SIZE = 1024 * 1024
+
+
+class ValueParts(io.BytesIO):
+    """The raw stream of a ValueWriter. Uses BytesIO only for its native `tell` and `closed`."""
+
+    def __init__(self, name: str) -> None:
+        self.name, self.mode = name, "wb"
+        # None once the value is stored or discarded.
+        self.parts: list[bytes] | None = []
+
+    def write(self, data: Any) -> int:
+        # A failure discards the value, because native code can catch it and then close the file.
+        parts, self.parts = self.parts, None
+        if parts is not None:
+            if self.tell() + len(data) > MAX_VALUE_SIZE:
+                raise OSError(errno.EFBIG, f"a value has at most {MAX_VALUE_SIZE} bytes", self.name)
+            parts.append(bytes(data))
+        self.seek(len(data), io.SEEK_CUR)
+        self.parts = parts
+        return len(data)
+
+    def seekable(self) -> bool:
+        return False
+
+
+class ValueWriter(io.BufferedWriter):
+    """Passes the parts of the value to `store_parts` when the file is closed.
+
+    `write`, `tell` and `closed` must stay native, because PyArrow calls them very often from its
+    own threads. See journal/dataset-losses.md.
+    """
+
+    def __init__(
+        self,
+        fs: AbstractFileSystem,
+        path: str,
+        autocommit: bool,
+        store_parts: Callable[[list[bytes]], None],
+    ) -> None:
+        self.fs, self.path, self.autocommit = fs, path, autocommit
+        self._store_parts = store_parts
+        self._value = ValueParts(path)
+        self._exception_at_open = sys.exception()
+        self._is_opened_by_finalizer = is_called_by_finalizer()
+        super().__init__(self._value, BUFFER_SIZE)
+
+    def __del__(self) -> None:
+        self.close()
+
+    def __exit__(self, exception_type: type[BaseException] | None, *details: object) -> None:
+        if exception_type is not None:
+            self.discard()
+        self.close()
+
+    def flush(self, force: bool = False) -> None:
+        """As in fsspec, `force` ends the file."""
+        if force:
+            self.close()
+
+    def close(self) -> None:
+        """Discards the value if the caller is cleaning up after a failure, as libraries do."""
+        if self.closed:
+            return
+        exception = sys.exception()
+        is_end_of_input = isinstance(exception, StopIteration | StopAsyncIteration)
+        if exception not in (None, self._exception_at_open) and not is_end_of_input:
+            self._abandon_value(f"it was closed during the handling of {type(exception).__name__}")
+        elif is_called_by_finalizer() and not self._is_opened_by_finalizer:
+            self._abandon_value("it was never closed")
+        self._exception_at_open = None
+        try:
+            super().flush()
+        finally:
+            super().close()
+        if self.autocommit:
+            self.commit()
+
+    def _dealloc_warn(self, wrapper: object) -> None:
+        """The wrappers of the io module call this when their finalizer closes the file."""
+        self._abandon_value("it was never closed")
+
+    def _abandon_value(self, reason: str) -> None:
+        if self._value.parts is not None and not self.closed:
+            logger.warning("the file %r was not saved, because %s", self.path, reason)
+            self.discard()
+
+    def commit(self) -> None:
+        if not self.closed:
+            # The transaction ends before the file does, which a wrapper may not have flushed yet.
+            self.autocommit = True
+        elif (parts := self._value.parts) is not None:
+            self.discard()
+            self._store_parts(parts)
+
+    def discard(self) -> None:
+        self._value.parts = None
+
+
+class CompressingWriter(io.BufferedIOBase):
+    """Closes `file` after `compressor`, which itself leaves that to the garbage collector."""
+
+    def __init__(self, compressor: Any, file: ValueWriter) -> None:
+        self._compressor, self._file = compressor, file
+        self._dealloc_warn = file._dealloc_warn
+
+    def __del__(self) -> None:
+        self.close()
+
+    def writable(self) -> bool:
+        return True
+
+    def write(self, data: Any) -> Any:
+        return self._compressor.write(data)
+
+    def tell(self) -> Any:
+        return self._compressor.tell()
+
+    def close(self) -> None:
+        super().close()
+        try:
+            self._compressor.close()
+        finally:
+            self._file.close()

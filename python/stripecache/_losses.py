@@ -1,0 +1,95 @@
+"""Tells a file that the cache has lost from one that was deleted or never written."""
+
+from collections.abc import Callable
+from typing import TypeVar
+
+from stripecache._client import Client
+from stripecache._errors import DataLostError
+from stripecache._listing import (
+    Details,
+    Listing,
+    describe_lost_file,
+    fetch_listing,
+    list_ancestors,
+)
+
+T = TypeVar("T")
+
+ZARR_METADATA_NAMES = ("zarr.json", ".zarray", ".zgroup")
+# A listing can show a write before a read does, so one miss of a listed version proves nothing.
+MAX_MISS_COUNT = 3
+MAX_CACHED_HIERARCHY_COUNT = 1024
+
+
+def raise_if_lost(file: Details) -> None:
+    if "miss_reason" in file:
+        raise DataLostError(
+            f"the cache no longer has the file {file['name']!r} ({file['miss_reason']}): "
+            "write it again, or delete it or its dataset"
+        )
+
+
+def make_incomplete_error(prefix: str) -> DataLostError:
+    return DataLostError(
+        f"files that start with {prefix!r} may have been evicted, expired or lost, and their names "
+        "are no longer known: delete the dataset with rm(recursive=True), and write it again"
+    )
+
+
+def raise_if_incomplete(listing: Listing, max_depth: int | None) -> None:
+    """Raises unless `listing` names every lost file up to `max_depth`."""
+    if not listing.may_lack_files():
+        return
+    if max_depth == 1:
+        # A missing subdirectory matters if it is a Hive partition or a member of a Zarr group.
+        names = {file["name"][len(listing.prefix) :].partition("/")[0] for file in listing.files}
+        has_parts = any("=" in name or name in ZARR_METADATA_NAMES for name in names)
+        if not listing.may_lack_files(includes_nested=has_parts or "=" in listing.prefix):
+            return
+    raise make_incomplete_error(listing.prefix)
+
+
+class MissClassifier:
+    def __init__(self, client: Client) -> None:
+        self._client = client
+        # Lower bounds, by the directory of a Zarr array or group.
+        self._oldest_write_times: dict[str, float] = {}
+
+    def read_file(self, key: str, read: Callable[[], T | None]) -> T | Details | None:
+        """Returns the result of `read`. After a miss, describes the lost file or returns None."""
+        missed_versions: list[str] = []
+        while (result := read()) is None:
+            listing = fetch_listing(self._client, key, "list_one_entry")
+            if not listing.files:
+                if listing.direct_loss_time and self._is_in_older_zarr(
+                    key, listing.direct_loss_time
+                ):
+                    return describe_lost_file(key, "lost, or never written")
+                return None
+            file = listing.files[0]
+            if "miss_reason" in file:
+                return file
+            missed_versions.append(file["version"])
+            if missed_versions.count(file["version"]) == MAX_MISS_COUNT:
+                return describe_lost_file(key, "lost")
+        return result
+
+    def _is_in_older_zarr(self, key: str, loss_time: float) -> bool:
+        """Zarr never lists its chunks, and replaces a missing one with the fill value."""
+        for directory in list_ancestors(key):
+            for name in ZARR_METADATA_NAMES:
+                metadata = fetch_listing(self._client, f"{directory}/{name}", "list_one_entry")
+                if metadata.files:
+                    is_older = metadata.get_oldest_write_time() <= loss_time
+                    return is_older or self._has_older_file(directory, loss_time)
+        return False
+
+    def _has_older_file(self, directory: str, loss_time: float) -> bool:
+        if self._oldest_write_times.get(directory, 0) > loss_time:
+            return False
+        listing = fetch_listing(self._client, f"{directory}/")
+        if len(self._oldest_write_times) >= MAX_CACHED_HIERARCHY_COUNT:
+            self._oldest_write_times.clear()
+        if listing.files:
+            self._oldest_write_times[directory] = listing.get_oldest_write_time()
+        return listing.get_oldest_write_time() <= loss_time

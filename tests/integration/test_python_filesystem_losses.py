@@ -1,0 +1,217 @@
+"""Libraries return a whole dataset or raise, after eviction, expiry, pauses and resets."""
+
+import itertools
+import os
+import signal
+
+import numpy as np
+import pandas as pd
+import pytest
+
+from stripecache import DataLostError
+
+from harness import wait_until
+
+fsspec = pytest.importorskip("fsspec")
+dask_dataframe = pytest.importorskip("dask.dataframe")
+duckdb = pytest.importorskip("duckdb")
+parquet = pytest.importorskip("pyarrow.parquet")
+xarray = pytest.importorskip("xarray")
+zarr = pytest.importorskip("zarr")
+
+pytestmark = pytest.mark.filterwarnings("ignore:Consolidated metadata")
+
+PART_COUNT = 6
+VALUES = np.random.default_rng(0).integers(1, 2**40, (PART_COUNT, 40_000))
+FRAME = pd.DataFrame({"value": VALUES.ravel(), "day": np.arange(PART_COUNT).repeat(40_000)})
+PARTS = ["table/day=1/part-0.parquet", "text/1.csv", "array/c/1/0", "group/value/c/1/0"]
+
+
+def write_datasets(root, **options):
+    url = f"stripecache://{root}"
+    FRAME.to_parquet(
+        f"{url}/table",
+        partition_cols=["day"],
+        basename_template="part-{i}.parquet",
+        storage_options=options,
+    )
+    text = dask_dataframe.from_pandas(FRAME, npartitions=PART_COUNT)
+    text.to_csv(f"{url}/text/*.csv", index=False, storage_options=options)
+    zarr.create_array(
+        f"{url}/array", data=VALUES, chunks=(1, 40_000), overwrite=True, storage_options=options
+    )
+    group = xarray.Dataset({"value": (("x", "y"), VALUES), "other": ("x", VALUES[:, 0])})
+    group.chunk(x=1).to_zarr(f"{url}/group", mode="w", storage_options=options)
+
+
+def query_duckdb(pattern):
+    with duckdb.connect(config={"threads": 2}) as connection:
+        connection.register_filesystem(fsspec.filesystem("stripecache"))
+        return connection.sql(f"select value from '{pattern}'").fetchnumpy()["value"]
+
+
+READERS = {
+    "pandas": lambda url: pd.read_parquet(f"{url}/table")["value"],
+    "pyarrow": lambda url: parquet.read_table(
+        f"{url}/table".removeprefix("stripecache://"), filesystem=fsspec.filesystem("stripecache")
+    )["value"],
+    "dask": lambda url: dask_dataframe.read_parquet(f"{url}/table")["value"].compute(),
+    "dask csv": lambda url: dask_dataframe.read_csv(f"{url}/text/*.csv")["value"].compute(),
+    "duckdb": lambda url: query_duckdb(f"{url}/table/*/*.parquet"),
+    "duckdb csv": lambda url: query_duckdb(f"{url}/text/*.csv"),
+    "zarr": lambda url: zarr.open_array(f"{url}/array", mode="r")[:],
+    "xarray": lambda url: xarray.open_zarr(f"{url}/group")["value"],
+    "xarray listing": lambda url: xarray.open_zarr(f"{url}/group", consolidated=False)["value"],
+}
+
+
+def read_datasets(root):
+    """Returns the names of the readers that report a loss. The others must return all values."""
+    failed_names = set()
+    for name, read_values in READERS.items():
+        try:
+            values = np.asarray(read_values(f"stripecache://{root}"))
+        except (DataLostError, duckdb.Error) as error:
+            assert isinstance(error, DataLostError) or "DataLostError" in str(error)
+            failed_names.add(name)
+        else:
+            assert np.array_equal(np.sort(values, axis=None), np.sort(VALUES, axis=None)), name
+    return failed_names
+
+
+def connect_to_cluster(cluster, monkeypatch):
+    monkeypatch.setenv("STRIPECACHE_ADDRESS", cluster.address)
+    return fsspec.filesystem("stripecache")
+
+
+def wait_for_checkpoints(cluster, keys):
+    for key in keys:
+        wait_until(
+            lambda key=key: cluster.inspect_key(key).get("miss_reason") == "no_record",
+            f"the tombstone of {key} is dropped",
+        )
+
+
+def test_expired_parts_raise_until_they_are_rewritten_or_deleted(shared_cluster, monkeypatch):
+    filesystem = connect_to_cluster(shared_cluster, monkeypatch)
+    write_datasets("expiry")
+    assert not read_datasets("expiry")
+    parts = filesystem.cat([f"expiry/{part}" for part in PARTS])
+    filesystem.pipe(parts, ttl=0.001)
+    filesystem.pipe({f"deleted/{name}": b"" for name in ("a", "b", "c/d", "e/f")}, ttl=0.001)
+    assert read_datasets("expiry") == READERS.keys()
+    wait_for_checkpoints(shared_cluster, [*parts, *filesystem.find("deleted")])
+    assert read_datasets("expiry") == READERS.keys()
+    assert len(pd.read_parquet("stripecache://expiry/table", filters=[("day", "=", 2)])) == 40_000
+    with pytest.raises(DataLostError, match=r"'expiry/text/1.csv' \(expired\)"):
+        filesystem.cat("expiry/text/1.csv")
+    assert not filesystem.exists("expiry/text/1.csv")
+    with pytest.raises(DataLostError):
+        filesystem.mv("expiry", "moved", recursive=True)
+    filesystem.pipe(parts)
+    assert not read_datasets("expiry")
+
+    assert len(filesystem.find("deleted")) == 4
+    filesystem.rm("deleted/a")
+    filesystem.client.delete("deleted/b")
+    filesystem.rm("deleted/c", recursive=True)
+    assert filesystem.client.delete_prefix("deleted/e/") == 0
+    assert not filesystem.exists("deleted")
+
+
+def test_sparse_arrays_and_deleted_partitions_are_no_loss(shared_cluster, monkeypatch):
+    filesystem = connect_to_cluster(shared_cluster, monkeypatch)
+    array = zarr.create_array("stripecache://sparse", shape=(4,), chunks=(1,), dtype="i8")
+    array[1:3] = 7
+    array[2] = 0
+    assert zarr.open_array("stripecache://sparse")[:].tolist() == [0, 7, 0, 0]
+    FRAME.to_parquet("stripecache://days", partition_cols=["day"])
+    filesystem.rm("days/day=0", recursive=True)
+    filesystem.client.delete_prefix("days/day=1/")
+    assert set(pd.read_parquet("stripecache://days")["day"]) == {2, 3, 4, 5}
+
+
+def test_evicted_parts_raise(start_cluster, monkeypatch):
+    cluster = start_cluster(nodes=7, memory="64MB")
+    filesystem = connect_to_cluster(cluster, monkeypatch)
+    write_datasets("eviction", recompute_cost=10**7)
+    keys = [f"eviction/{part}" for part in PARTS]
+    filesystem.pipe(filesystem.cat(keys), recompute_cost=0.001)
+    indexes, value = itertools.count(), os.urandom(200_000)
+
+    def evict_parts():
+        filesystem.client.set_many({f"other/{next(indexes)}": value for _ in range(50)})
+        return not any(map(filesystem.exists, keys))
+
+    wait_until(evict_parts, "the parts are evicted")
+    assert read_datasets("eviction") == READERS.keys()
+    write_datasets("eviction")
+    assert not read_datasets("eviction")
+
+
+def test_parts_on_paused_nodes_raise_until_the_nodes_resume(start_cluster, monkeypatch):
+    cluster = start_cluster()
+    connect_to_cluster(cluster, monkeypatch)
+    write_datasets("pause")
+    for part, name in zip(PARTS, ["pandas", "dask csv", "zarr", "xarray"], strict=True):
+        wait_until(lambda: not cluster.get_status()["degraded_object_count"], "all nodes are back")
+        cluster.wait_for_exact_stripe(f"pause/{part}")
+        indexes = cluster.get_holder_indexes(f"pause/{part}")[:4]
+        for index in indexes:
+            cluster.inject_fault("pause", index)
+        assert name in read_datasets("pause")
+        for index in indexes:
+            cluster.inject_fault("resume", index)
+    wait_until(lambda: not read_datasets("pause"), "the datasets are readable")
+
+
+def test_losses_raise_after_the_nodes_have_dropped_their_names(start_cluster, monkeypatch):
+    cluster = start_cluster(nodes=7)
+    filesystem = connect_to_cluster(cluster, monkeypatch)
+    for root in "damaged", "intact":
+        write_datasets(root)
+    zarr.create_array("stripecache://sparse", shape=(2,), chunks=(1,), dtype="i8")[1] = 7
+    # The variable "value" disappears with its metadata.
+    keys = {f"damaged/{part}" for part in PARTS} | set(filesystem.find("damaged/group/value"))
+    filesystem.pipe(dict.fromkeys(keys, b""), ttl=0.001)
+    wait_for_checkpoints(cluster, keys)
+
+    def displace_names():
+        values = {f"jobs/{os.urandom(500).hex()}/part": b"" for _ in range(20)}
+        filesystem.client.set_many(values, ttl=0.001)
+        return keys.isdisjoint(filesystem.find("damaged", allows_incomplete=True))
+
+    wait_until(displace_names, "the names are dropped")
+    filesystem.pipe("damaged/array/zarr.json", filesystem.cat("damaged/array/zarr.json"))
+    assert read_datasets("damaged") == READERS.keys()
+    assert not read_datasets("intact")
+    assert zarr.open_array("stripecache://sparse")[:].tolist() == [0, 7]
+    filesystem.rm("damaged", recursive=True)
+    write_datasets("damaged")
+    assert not read_datasets("damaged")
+
+
+def test_datasets_raise_after_a_reset_of_some_groups(start_cluster, monkeypatch):
+    cluster = start_cluster(nodes=24, memory="64MB")
+    filesystem = connect_to_cluster(cluster, monkeypatch)
+    keys = {f"reset/day={index}/part" for index in range(200)}
+    filesystem.pipe(dict.fromkeys(keys, b"x"))
+    nodes = cluster.read_description()["nodes"]
+    # Six of this group's 16 members remain, which is too few to know its records.
+    member_ids = cluster.inspect_key(min(keys))["members"][:10]
+    for node in nodes:
+        if node["id"] in member_ids:
+            os.kill(node["pid"], signal.SIGKILL)
+    wait_until(
+        lambda: (
+            not cluster.run_command("declare-dead", *member_ids, expected_exit_code=None).returncode
+        ),
+        "the nodes are declared dead",
+    )
+    filesystem = fsspec.filesystem("stripecache", timeout=120)
+    assert set() < set(filesystem.find("reset", allows_incomplete=True)) < keys
+    for list_paths in filesystem.find, filesystem.ls, lambda x: filesystem.glob(f"{x}/*/part"):
+        with pytest.raises(DataLostError, match="no longer known"):
+            list_paths("reset")
+    filesystem.pipe(dict.fromkeys(keys, b"x"))
+    assert set(filesystem.find("reset")) == keys

@@ -1,0 +1,233 @@
+"""Interrupted writes keep the old file, and overwrites never make a reader mix two versions."""
+
+import contextlib
+import gc
+import gzip
+import itertools
+import pickle
+
+import numpy as np
+import pandas as pd
+import pytest
+
+from stripecache import VersionChangedError
+
+fsspec = pytest.importorskip("fsspec")
+dask_dataframe = pytest.importorskip("dask.dataframe")
+duckdb = pytest.importorskip("duckdb")
+pa = pytest.importorskip("pyarrow")
+arrow_dataset = pytest.importorskip("pyarrow.dataset")
+parquet = pytest.importorskip("pyarrow.parquet")
+xarray = pytest.importorskip("xarray")
+zarr = pytest.importorskip("zarr")
+
+KEY = "report/part-0.parquet"
+URL = f"stripecache://{KEY}"
+TABLE = pa.table({"a": [1]})
+ROWS_PER_VERSION = 20_000
+
+
+@pytest.fixture
+def filesystem(shared_cluster, monkeypatch):
+    monkeypatch.setenv("STRIPECACHE_ADDRESS", shared_cluster.address)
+    return fsspec.filesystem("stripecache")
+
+
+class InterruptingCell:
+    def __str__(self):
+        raise KeyboardInterrupt
+
+
+def fail_in_context(context, data):
+    with context as file:
+        fail_without_close(file, data)
+
+
+def fail_without_close(file, data):
+    file.write(data)
+    raise ZeroDivisionError
+
+
+def run_query(filesystem, query):
+    with duckdb.connect(config={"threads": 2}) as connection:
+        connection.register_filesystem(filesystem)
+        return connection.execute(query).df()
+
+
+def fail_in_duckdb(filesystem, file_format):
+    rows = "select if(range < 400000, range, error('failure')) from range(500000)"
+    run_query(filesystem, f"copy ({rows}) to '{URL}' (format {file_format})")
+
+
+def fail_in_dask():
+    frame = dask_dataframe.from_pandas(pd.DataFrame({"a": [1, 2]}), npartitions=1)
+    frame = frame.map_partitions(lambda x: x.assign(a=[{}, {}]), meta=frame)
+    frame.to_parquet("stripecache://report", name_function="part-{}.parquet".format, schema=None)
+
+
+def fail_in_write_dataset(filesystem):
+    def generate_batches():
+        for _ in range(2000):
+            yield from TABLE.to_batches()
+        raise ZeroDivisionError
+
+    arrow_dataset.write_dataset(
+        generate_batches(),
+        "report",
+        schema=TABLE.schema,
+        format="parquet",
+        filesystem=filesystem,
+        existing_data_behavior="overwrite_or_ignore",
+    )
+
+
+FAILING_WRITERS = {
+    "binary": lambda _: fail_in_context(fsspec.open(URL, "wb"), b"row"),
+    "text": lambda x: fail_in_context(x.open(URL, "w"), "row"),
+    "gzip": lambda x: fail_in_context(x.open(URL, "wb", compression="gzip"), b"row"),
+    "unclosed": lambda x: fail_without_close(x.open(URL, "wb"), b"row"),
+    "unclosed text": lambda x: fail_without_close(x.open(URL, "w"), "row"),
+    "unclosed gzip": lambda x: fail_without_close(x.open(URL, "w", compression="gzip"), "row"),
+    "to_csv": lambda _: pd.DataFrame({"a": [1, InterruptingCell()]}).to_csv(URL),
+    "to_parquet": lambda _: pd.DataFrame({"a": [{}]}).to_parquet(URL),
+    "to_feather": lambda _: pd.DataFrame({"a": [1, "x"]}).to_feather(URL),
+    "ParquetWriter": lambda x: fail_in_context(parquet.ParquetWriter(KEY, TABLE.schema, x), TABLE),
+    "unclosed ParquetWriter": lambda x: fail_without_close(
+        parquet.ParquetWriter(KEY, TABLE.schema, x), TABLE
+    ),
+    "write_dataset": fail_in_write_dataset,
+    "dask": lambda _: fail_in_dask(),
+    "duckdb csv": lambda x: fail_in_duckdb(x, "csv"),
+    "duckdb parquet": lambda x: fail_in_duckdb(x, "parquet"),
+}
+
+
+@pytest.mark.parametrize("old_files", [{KEY: b"old"}, {}], ids=["overwrite", "create"])
+@pytest.mark.parametrize("name", FAILING_WRITERS)
+def test_failed_write_changes_no_file(filesystem, name, old_files):
+    filesystem.client.delete_prefix("report/")
+    filesystem.pipe(old_files)
+    with pytest.raises((ZeroDivisionError, KeyboardInterrupt, pa.ArrowException, duckdb.Error)):
+        FAILING_WRITERS[name](filesystem)
+    gc.collect()
+    assert {key: filesystem.cat(key)[:9] for key in filesystem.find("report")} == old_files
+
+
+def test_failed_write_of_an_array_leaves_whole_chunks(filesystem):
+    def replace_block(block):
+        if block["x"][0] == 2:
+            raise ZeroDivisionError
+        return block + 1
+
+    group = xarray.Dataset({"value": ("x", [1] * 4)}, {"x": range(4)}).chunk(x=2)
+    group.to_zarr("stripecache://group", consolidated=False)
+    with pytest.raises(ZeroDivisionError):
+        changed_group = group.map_blocks(replace_block, template=group)
+        changed_group.to_zarr("stripecache://group", mode="r+", consolidated=False)
+    assert zarr.open_array("stripecache://group/value")[:].tolist() in ([1] * 4, [2, 2, 1, 1])
+
+
+def test_complete_writes_are_saved_during_the_handling_of_an_exception(filesystem):
+    try:
+        raise ZeroDivisionError
+    except ZeroDivisionError:
+        pd.DataFrame({"a": [1]}).to_csv(URL, index=False)
+        assert filesystem.cat(KEY) == b"a\n1\n"
+        with filesystem.open(KEY, "w", compression="gzip") as file:
+            file.write("text")
+        assert gzip.decompress(filesystem.cat(KEY)) == b"text"
+
+
+def test_discarded_write_is_logged(filesystem, caplog):
+    filesystem.open(KEY, "w").write("row")
+    assert f"{KEY!r} was not saved, because it was never closed" in caplog.text
+
+
+def encode_version(version, file_format="parquet"):
+    """The first row groups of all versions have the same offsets, so a mix decodes."""
+    frame = pd.DataFrame({"a": version, "b": [version] * (version * ROWS_PER_VERSION)})
+    if file_format == "csv":
+        return frame.to_csv(index=False).encode()
+    return frame.to_parquet(row_group_size=10_000, compression=None, use_dictionary=False)
+
+
+READERS = {
+    "pandas": lambda _: pd.read_parquet(URL),
+    "pandas csv": lambda _: pd.read_csv(URL),
+    "pyarrow": lambda x: parquet.read_table(KEY, filesystem=x).to_pandas(),
+    "dask": lambda _: dask_dataframe.read_parquet(URL, split_row_groups=2).compute(),
+    "dask with filesystem": lambda x: dask_dataframe.read_parquet(
+        KEY, split_row_groups=2, filesystem=x
+    ).compute(),
+    "dask csv": lambda _: pickle.loads(
+        pickle.dumps(dask_dataframe.read_csv(URL, blocksize=100_000))
+    ).compute(),
+    "duckdb": lambda x: run_query(x, f"from '{URL}'"),
+    "duckdb csv": lambda x: run_query(x, f"from read_csv('{URL}')"),
+}
+
+
+@contextlib.contextmanager
+def overwrite_before_call(client, call_index, values):
+    """Yields a list that is empty unless the client has made that many reads."""
+    indexes, overwrites = itertools.count(), []
+
+    def wrap_method(method):
+        def call_method(*arguments, **options):
+            if next(indexes) == call_index:
+                overwrites.append(client.set_many(values))
+            return method(*arguments, **options)
+
+        return call_method
+
+    with pytest.MonkeyPatch.context() as monkeypatch:
+        for name in "stat", "get", "get_range":
+            monkeypatch.setattr(client, name, wrap_method(getattr(client, name)))
+        yield overwrites
+
+
+@pytest.mark.parametrize("versions", [(2, 3), (3, 2)], ids=["longer", "shorter"])
+@pytest.mark.parametrize("name", READERS)
+def test_overwrite_at_any_point_of_a_read_gives_one_version_or_raises(filesystem, name, versions):
+    old_value, new_value = (encode_version(x, name.split()[-1]) for x in versions)
+    for call_index in itertools.count():
+        filesystem.client.set(KEY, old_value)
+        with overwrite_before_call(filesystem.client, call_index, {KEY: new_value}) as overwrites:
+            try:
+                frame = READERS[name](filesystem)
+            except (OSError, duckdb.Error):
+                assert overwrites
+                continue
+        assert np.unique(frame).tolist() == [len(frame) / ROWS_PER_VERSION], call_index
+        if not overwrites:
+            assert call_index > 0
+            break
+
+
+def test_pyarrow_dataset_raises_although_a_later_reader_has_the_new_footer(filesystem):
+    filesystem.pipe(KEY, encode_version(2))
+    dataset = arrow_dataset.dataset(KEY, filesystem=filesystem)
+    assert len(dataset.to_table()) == 2 * ROWS_PER_VERSION
+    filesystem.pipe(KEY, encode_version(3))
+    assert len(parquet.read_table(KEY, filesystem=filesystem)) == 3 * ROWS_PER_VERSION
+    with pytest.raises(VersionChangedError):
+        dataset.to_table()
+
+
+def test_zarr_never_applies_the_index_of_one_shard_to_another(filesystem):
+    array = zarr.create_array(
+        "stripecache://shards", shape=(4,), chunks=(1,), shards=(4,), dtype="i8", compressors=None
+    )
+    values = []
+    for cells in [0, 2, 3, 4], [5, 6, 7, 8]:
+        array[:] = cells
+        values.append(filesystem.cat(["shards/c/0"]))
+    for call_index in range(8):
+        filesystem.client.set_many(values[0])
+        with (
+            overwrite_before_call(filesystem.client, call_index, values[1]),
+            contextlib.suppress(VersionChangedError),
+        ):
+            assert array[1:3].tolist() in ([2, 3], [6, 7])
+    filesystem.client.set_many(values[1])
+    assert array[1:3].tolist() == [6, 7]
