@@ -43,3 +43,23 @@ also detects a wrong advertised address before the node gets a slot.
 The first three were rejected by reasoning. With the last, a simulated controller that is paused or cut
 off for 120 s changes no group. On real processes, killing 9 of 26 nodes blocked sets for at most 4.1 s
 in seven runs. Killing 30 of 200, which is below the threshold, blocked them for at most 3.2 s in eight.
+
+## When only the controller loses some nodes
+
+The slower suspicion only postponed the damage. A controller that lost 4 of 10 racks for 75 s replaced their nodes, although clients and peers reached them, and the copies evicted 27% of the objects.
+
+| option | problem |
+| --- | --- |
+| believe the ping delays that peers already report | A report is up to 4 s old, and a refusal must decide in 2 s. The node would keep its slots, but get no map and make no promise, so a group with 7 such members could not change in a new term. |
+| the node searches for a peer that reaches the controller | Every node searches whenever the controller is down. A restarted node has no map, and so no peers. |
+| the controller probes through peers, and the probe tells the node which peer worked | chosen |
+
+The first two were rejected by reasoning. Random relays, as in SWIM, would mostly be on the wrong side of a large partition. The nodes with the latest heartbeats are on the controller's side, because the first probe starts at least 0.5 s after the cut.
+
+A relay calls the node only after it has received the request, so its reply is as fresh a proof of death as a direct one. A refusal counts only once a relay has failed too. Otherwise a controller behind a rejecting firewall would plan replacements, and deliver them at the heal.
+
+`ControllerPartitionTest` cuts off 1, 8, 14, 19 and 20 of 20 nodes, with silence, missing routes and refusals. No group changes.
+
+## A stop that ends
+
+`is_stopping` was permanent, so that a delayed heartbeat could not give slots to a node that is about to exit. A restart after SIGTERM now keeps the incarnation. A counter of restarts would order the heartbeats, but would change the reload snapshot. The controller instead clears the flag when a probe that started during the stop finds the node running normally.

@@ -64,7 +64,7 @@ Later batches of 80,000 to 100,000 seeds, with reloads, compression and range re
 | A node that had just exited replaced a member that only the controller could not reach. | The group had no quorum. |
 | The first fix of that gave no slot to any stopping node. | In a small cluster, no node could exit before its drain timeout. |
 | A reload forgot the map version. | A controller with an empty store never recovered the map. |
-| The controller forgot an incarnation that had just become a chunk source. | It aborted. Two scripts failed to reproduce this, so only seeds cover it: about 1 in 2,000. |
+| The controller forgot an incarnation that had just become a chunk source. | It aborted. About 1 seed in 2,000 finds this. Two scripts failed to reproduce it. `UnpublishedSourceTest` does, by dropping the configuration that names the source, and restarting the node again. |
 | A node with inherited chunks that no group named yet exited at once on SIGTERM. | Its exit destroyed objects. |
 | A member that restarted during a recovery poll counted as having no state file. | A group was reset although S members had its records. |
 | Repair freed an intact duplicate in favor of a corrupt copy. | A stripe with k chunks was lost. |

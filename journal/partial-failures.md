@@ -47,3 +47,15 @@ One run each, with 20 nodes of 64 MB, a full cache, 120 gets and 15 sets per sec
 | one node restarts every second | Named and without slots at the first sample, after 30 s. A new node had its full 51 slots within 60 s. |
 
 `PartialFailureTest` checks in the simulator that such nodes are named within 15 s and replaced within 60 s.
+
+## A crash loop that keeps its chunks
+
+Once a restarted node inherited its chunks, holding it back was not enough. Each incarnation replaced the last as a chunk source, which changed the epoch of its 51 groups every second. The release of a source takes 3 s in one epoch, so none was released, and an added node stayed at 20 of 52 slots.
+
+| option | problem |
+| --- | --- |
+| drop an unstable node as a source | More than m such nodes lose objects. |
+| let a release span epochs that differ only in sources | It changes the rules that the models check. |
+| keep naming the dead incarnation until its successor has run for 10 s | chosen |
+
+The dead incarnation is an absent source, which blocks nothing. The successor answers reads in its name, with chunks and no vote. That also makes inherited chunks readable while no controller runs. Repair cannot copy from it during those 10 s, and decodes instead.

@@ -6,6 +6,7 @@
 #include "placement/configuration.h"
 #include "placement/key_placement.h"
 #include "protocol/maintenance_messages.h"
+#include "protocol/relay_messages.h"
 
 namespace stripecache {
 namespace {
@@ -222,9 +223,9 @@ void ClusterDriver::SendQueuedRequests() {
       continue;
     }
     channel.call_age = 0s;
-    channel.call =
-        StartCall(environment_, node->info.member.address, request,
-                  std::bind_front(&ClusterDriver::HandleConfigureResponse, this, incarnation));
+    channel.call = StartRoutedCall(
+        environment_, node->info.member.address, node->relay, request,
+        std::bind_front(&ClusterDriver::HandleConfigureResponse, this, incarnation));
   }
 }
 

@@ -34,7 +34,7 @@ TEST_F(FailureDetectionTest, ReplacesKilledNodeWithinThreeSeconds) {
 TEST_F(FailureDetectionTest, MissingRouteCountsAsSilence) {
   const Address controller = leader->process.GetAddress();
   network.RejectLink(controller, nodes[0].GetMember().address, ConnectionError::kNoRoute);
-  network.BlockLink(nodes[0].GetMember().address, controller);
+  network.IsolateAddress(nodes[0].GetMember().address);
   network.RunFor(7s);
   EXPECT_EQ(GetChangeCount(), 0);
   network.RunFor(120s);

@@ -5,6 +5,7 @@
 
 #include "common/text.h"
 #include "placement/configuration.h"
+#include "protocol/relay_messages.h"
 
 namespace stripecache {
 
@@ -79,22 +80,22 @@ Status Leader::ObserveReport(const SelfReport& report) {
   if (version.term < term_.GetNumber() && version > merged_map_version_ &&
       now >= next_map_fetch_time_) {
     next_map_fetch_time_ = now + options_.call_timeout;
-    map_call_ = StartCall(environment_, report.node.member.address, GetMapRequest{},
-                          [this, version](Response<GetMapRequest> response) {
-                            next_map_fetch_time_ = {};
-                            if (!response.status.IsOk()) return;
-                            merged_map_version_ = version;
-                            MergeMap(std::move(response.reply));
-                          });
+    const RegisteredNode* node = registry_.FindNode(report.node.member.incarnation);
+    map_call_ = StartRoutedCall(environment_, report.node.member.address,
+                                node != nullptr ? node->relay : std::nullopt, GetMapRequest{},
+                                [this, version](Response<GetMapRequest> response) {
+                                  next_map_fetch_time_ = {};
+                                  if (!response.status.IsOk()) return;
+                                  merged_map_version_ = version;
+                                  MergeMap(std::move(response.reply));
+                                });
   }
   return {};
 }
 
 void Leader::MergeMap(ClusterMap map) {
   if (cluster_ && map.parameters.cluster_id != cluster_->GetClusterId()) return;
-  for (const NodeInfo& node : map.nodes) {
-    registry_.AddStoredNode({node, node.state == NodeState::kDraining});
-  }
+  for (const NodeInfo& node : map.nodes) registry_.AddListedNode(node);
   if (cluster_) return cluster_->AdoptConfigurations(std::move(map.groups));
   if (has_seen_cluster_) {
     environment_.CountEvent("controller.map_recovered");
@@ -117,6 +118,7 @@ Result<HeartbeatReply> Leader::HandleHeartbeat(const SelfReport& report) {
   const MapPublisher& publisher = cluster_->GetPublisher();
   HeartbeatReply reply{publisher.GetVersion(), publisher.BuildUpdate(report.map_version)};
   reply.feature_level = publisher.GetMap().feature_level;
+  reply.is_draining = registry_.GetNode(incarnation).is_draining;
   reply.capacity = cluster_->GetScheduler().GetCapacityState(report.node);
   if (is_stopping && age_ >= options_.recovery_delay) {
     reply.is_drained = !cluster_->IsInGroup(incarnation);

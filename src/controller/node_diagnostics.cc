@@ -128,6 +128,7 @@ std::optional<NodeProblem> NodeDiagnostics::ChooseProblem(const RegisteredNode& 
   }
   if (node.time_without_heartbeat >= options_.failure_detection.slow_timeout)
     return NodeProblem::kNoHeartbeats;
+  if (node.relay && node.IsReachable()) return NodeProblem::kUnreachableByController;
   if (node.client_report_lifetimes.back() > 0s) return NodeProblem::kUnreachableByClients;
   return std::nullopt;
 }

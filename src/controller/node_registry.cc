@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "common/text.h"
+#include "protocol/relay_messages.h"
 
 namespace stripecache {
 namespace {
@@ -52,7 +53,9 @@ std::optional<Member> NodeRegistry::FindChunkOwner(const Member& holder) const {
   for (const RegisteredNode& node : nodes_) {
     if (node.may_have_inherited_chunks && !node.is_proven_dead &&
         node.info.member.address == holder.address) {
-      return node.info.member;
+      const bool is_in_crash_loop =
+          node.is_unstable && !node.is_stopping && node.reachable_time < timeouts_.min_stable_run;
+      return is_in_crash_loop ? holder : node.info.member;
     }
   }
   return std::nullopt;
@@ -84,6 +87,12 @@ void NodeRegistry::AddStoredNode(const StoredNode& stored) {
   if (node.IsDead()) node.suspicion = timeouts_.dead_timeout;
   node.info.state = ComputeState(node);
   ++revision_;
+}
+
+void NodeRegistry::AddListedNode(const NodeInfo& info) {
+  if (indexes_.contains(info.member.incarnation)) return;
+  AddStoredNode({info, info.state == NodeState::kDraining});
+  nodes_.back().is_drain_unconfirmed = nodes_.back().is_draining;
 }
 
 void NodeRegistry::AddMember(const Member& member) {
@@ -122,7 +131,8 @@ Status NodeRegistry::RecordHeartbeat(const SelfReport& report) {
                      FormatAddress(member.address));
   }
   node->time_without_heartbeat = 0s;
-  if (node->needs_probe || node->IsDead()) {
+  // A heartbeat that ends a stop is from a restarted node, or has been delayed.
+  if (node->needs_probe || node->IsDead() || (node->is_stopping && !report.is_stopping)) {
     StartProbe(member.address);
   } else {
     RecordLiveness(*node, report);
@@ -136,10 +146,15 @@ void NodeRegistry::RecordLiveness(RegisteredNode& node, const SelfReport& report
   node.info.state = state;
   node.silence = node.suspicion = 0s;
   node.refusal_count = 0;
+  node.has_indirect_probe_failed = false;
   node.needs_probe = false;
   node.has_reported = true;
   node.may_have_inherited_chunks = report.has_inherited_chunks;
   node.has_map |= report.cluster_id != ClusterId{};
+  if (std::exchange(node.is_drain_unconfirmed, false)) {
+    node.is_draining = report.is_draining;
+    ++revision_;
+  }
   node.is_stopping |= report.is_stopping;
   if (report.keeps_slots) {
     node.has_drain_turn = false;
@@ -198,6 +213,7 @@ void NodeRegistry::SetDraining(const std::vector<std::string>& node_ids, bool is
   for (RegisteredNode& node : nodes_) {
     if (!absl::c_linear_search(node_ids, node.info.node_id)) continue;
     node.is_draining = is_draining;
+    node.is_drain_unconfirmed = false;
     UpdateState(node);
   }
   ++revision_;
@@ -229,42 +245,80 @@ Status NodeRegistry::DeclareDead(const std::vector<std::string>& node_ids) {
   return {};
 }
 
+NodeRegistry::ProbeTarget NodeRegistry::DescribeTarget(const Address& address) const {
+  ProbeTarget target{address};
+  for (const RegisteredNode& node : nodes_) {
+    if (node.info.member.address != address) continue;
+    target.earlier_incarnations.push_back(node.GetIncarnation());
+    if (node.is_stopping) target.stopping_incarnations.push_back(node.GetIncarnation());
+  }
+  return target;
+}
+
 void NodeRegistry::StartProbe(const Address& address) {
   const auto [entry, is_new] = probes_.try_emplace(address);
-  if (!is_new && !entry->second.is_backing_off) return;
-  Probe& probe = entry->second = {};
-  for (const RegisteredNode& node : nodes_) {
-    if (node.info.member.address == address) {
-      probe.earlier_incarnations.push_back(node.GetIncarnation());
-    }
-  }
+  if (!is_new && !entry->second.is_backing_off) return StartIndirectProbe(address);
+  Probe& probe = entry->second = {DescribeTarget(address)};
   probe.call = StartCall(environment_, address, IdentifyRequest{},
                          std::bind_front(&NodeRegistry::HandleProbeResponse, this, address));
+}
+
+void NodeRegistry::StartIndirectProbe(const Address& address) {
+  if (indirect_prober_.HasProbe(address)) return;
+  indirect_prober_.StartProbe(
+      address, nodes_,
+      std::bind_front(&NodeRegistry::HandleIndirectResponse, this, DescribeTarget(address)));
 }
 
 void NodeRegistry::HandleProbeResponse(const Address& address,
                                        const Response<IdentifyRequest>& response) {
   const auto probe = probes_.find(address);
-  const SelfReport& report = response.reply;
-  const Member& member = report.node.member;
-  for (const IncarnationId incarnation : probe->second.earlier_incarnations) {
+  if (response.status.GetCode() != StatusCode::kUnavailable) {
+    const ProbeTarget target = std::move(probes_.extract(probe).mapped().target);
+    indirect_prober_.EndProbe(target.address);
+    if (response.status.IsOk()) ApplyProbeReply(target, response.reply, std::nullopt);
+    return;
+  }
+  StartIndirectProbe(address);
+  for (const IncarnationId incarnation : probe->second.target.earlier_incarnations) {
     RegisteredNode* node = FindMutableNode(incarnation);
     if (node == nullptr || node->is_proven_dead) continue;
-    if (response.status.GetCode() == StatusCode::kUnavailable) {
-      // Any other error, such as a missing route, says as little about the process as silence does.
-      if (response.is_connection_refused) {
-        node->refusal_count = std::min(node->refusal_count + 1, kDeadRefusalCount);
-      }
-      probe->second.is_backing_off =
-          node->refusal_count == kDeadRefusalCount || HasFailed(incarnation);
-    } else if (response.status.IsOk() && incarnation != member.incarnation) {
-      environment_.CountEvent("controller.incarnation_superseded");
-      MarkProvenDead(*node);
+    // Any other error, such as a missing route, says as little about the process as silence does.
+    if (response.is_connection_refused) {
+      node->refusal_count = std::min(node->refusal_count + 1, kDeadRefusalCount);
     }
+    probe->second.is_backing_off =
+        node->refusal_count == kDeadRefusalCount || node->relay || HasFailed(incarnation);
   }
-  const bool has_valid_reply = response.status.IsOk() && member.address == address;
   if (!probe->second.is_backing_off) probes_.erase(probe);
-  if (!has_valid_reply || !validate_report_(report).IsOk()) return;
+}
+
+void NodeRegistry::HandleIndirectResponse(const ProbeTarget& target, const Address& relay,
+                                          const Response<IdentifyRequest>& response) {
+  const StatusCode code = response.status.GetCode();
+  if (code == StatusCode::kOk && response.reply.node.member.address == target.address) {
+    indirect_prober_.EndProbe(target.address);
+    // The direct probe's reply could now be that of an earlier incarnation.
+    if (FindNode(response.reply.node.member.incarnation) == nullptr) probes_.erase(target.address);
+    return ApplyProbeReply(target, response.reply, relay);
+  }
+  // A node below feature level 3 cannot relay, which leaves only the controller's own evidence.
+  if (code != RelayRequest::kUnreachableCode && code != StatusCode::kInvalidArgument) return;
+  for (const IncarnationId incarnation : target.earlier_incarnations) {
+    if (RegisteredNode* node = FindMutableNode(incarnation)) node->has_indirect_probe_failed = true;
+  }
+}
+
+void NodeRegistry::ApplyProbeReply(const ProbeTarget& target, const SelfReport& report,
+                                   const std::optional<Address>& relay) {
+  const Member& member = report.node.member;
+  for (const IncarnationId incarnation : target.earlier_incarnations) {
+    RegisteredNode* node = FindMutableNode(incarnation);
+    if (node == nullptr || node->is_proven_dead || incarnation == member.incarnation) continue;
+    environment_.CountEvent("controller.incarnation_superseded");
+    MarkProvenDead(*node);
+  }
+  if (member.address != target.address || !validate_report_(report).IsOk()) return;
 
   if (FindNode(member.incarnation) == nullptr) {
     if (!ValidateNewNode(report.node).IsOk()) return;
@@ -281,14 +335,21 @@ void NodeRegistry::HandleProbeResponse(const Address& address,
     node.is_declared_dead = false;
     ++revision_;
   }
+  if (!report.is_stopping &&
+      absl::c_linear_search(target.stopping_incarnations, member.incarnation)) {
+    node.is_stopping = node.has_drain_turn = false;
+  }
+  node.relay = relay;
   RecordLiveness(node, report);
 }
 
 void NodeRegistry::ExpireProbes() {
+  indirect_prober_.ExpireProbes();
   for (auto& [address, probe] : probes_) {
+    if (probe.age == 0s && !probe.is_backing_off) StartIndirectProbe(address);
     probe.age += options_.tick_interval;
     if (probe.age < options_.call_timeout || probe.is_backing_off) continue;
-    for (const IncarnationId incarnation : probe.earlier_incarnations) {
+    for (const IncarnationId incarnation : probe.target.earlier_incarnations) {
       RegisteredNode* node = FindMutableNode(incarnation);
       if (node != nullptr && !node->IsDead()) node->refusal_count = 0;
     }
@@ -312,9 +373,10 @@ Duration NodeRegistry::ComputeSuspicionIncrement() const {
 }
 
 NodeState NodeRegistry::ComputeState(const RegisteredNode& node) const {
-  const Duration dead_timeout = node.refusal_count == kDeadRefusalCount
-                                    ? timeouts_.unreachable_timeout
-                                    : timeouts_.dead_timeout;
+  const Duration dead_timeout =
+      node.refusal_count == kDeadRefusalCount && node.has_indirect_probe_failed
+          ? timeouts_.unreachable_timeout
+          : timeouts_.dead_timeout;
   if (node.is_proven_dead || node.suspicion >= dead_timeout) return NodeState::kDead;
   if (node.silence >= timeouts_.probe_delay + timeouts_.unreachable_timeout) {
     return NodeState::kUnreachable;
@@ -350,10 +412,16 @@ void NodeRegistry::DetectFailures(absl::FunctionRef<bool(IncarnationId)> is_in_g
   ExpireProbes();
   const Duration suspicion_increment = ComputeSuspicionIncrement();
   for (RegisteredNode& node : nodes_) {
-    if (node.silence >= timeouts_.probe_delay) {
-      node.suspicion += suspicion_increment;
+    const bool is_silent = node.silence >= timeouts_.probe_delay;
+    if (is_silent) node.suspicion += suspicion_increment;
+    // The probes of a relayed node keep its relay current, and detect the end of the partition.
+    if (!node.is_proven_dead && (is_silent || node.relay)) {
       const Address& address = node.info.member.address;
-      if (!node.is_proven_dead && !probes_.contains(address)) StartProbe(address);
+      if (!probes_.contains(address)) {
+        StartProbe(address);
+      } else if (is_silent) {
+        StartIndirectProbe(address);
+      }
     }
     node.silence += options_.tick_interval;
     UpdateState(node);

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "controller/controller_options.h"
+#include "controller/indirect_prober.h"
 #include "controller/node_diagnostics.h"
 #include "protocol/membership_messages.h"
 
@@ -37,7 +38,9 @@ class NodeRegistry {
   bool NeedsReplacement(IncarnationId incarnation) const;
   bool IsProvenDead(IncarnationId incarnation) const { return GetNode(incarnation).is_proven_dead; }
   // Returns `holder` unless it is proven dead, and otherwise any node that has inherited its
-  // chunks.
+  // chunks. While that node is in a crash loop, the result remains `holder`, in whose name it
+  // serves reads: an epoch for each of its incarnations would keep repair from releasing any
+  // source.
   std::optional<Member> FindChunkOwner(const Member& holder) const;
   // Whether the group is joint or has a working chunk source. The other sources can stay for an
   // unlimited time, so nothing may wait for their release.
@@ -45,6 +48,7 @@ class NodeRegistry {
 
   // Each registers an incarnation that a store, map or configuration names, unless it is known.
   void AddStoredNode(const StoredNode& stored);
+  void AddListedNode(const NodeInfo& info);
   void AddMember(const Member& member);
 
   // A new incarnation is registered only after it has answered a probe, which shows that it is
@@ -64,9 +68,17 @@ class NodeRegistry {
   void DetectFailures(absl::FunctionRef<bool(IncarnationId)> is_in_group);
 
  private:
-  struct Probe {
-    // Those known at the address when the probe started. Another one's reply proves them dead.
+  // What was known when a probe started. Its reply cannot be older than that.
+  struct ProbeTarget {
+    Address address;
+    // The reply of another incarnation proves these dead.
     std::vector<IncarnationId> earlier_incarnations;
+    // The reply of one of these can prove that it has restarted with its memory.
+    std::vector<IncarnationId> stopping_incarnations;
+  };
+
+  struct Probe {
+    ProbeTarget target;
     Duration age{0};
     // The probe has failed, and its entry delays the next one until it expires.
     bool is_backing_off = false;
@@ -78,8 +90,15 @@ class NodeRegistry {
   void RecordLiveness(RegisteredNode& node, const SelfReport& report);
   bool IsDrainTurnFree() const;
   void MarkProvenDead(RegisteredNode& node);
+  ProbeTarget DescribeTarget(const Address& address) const;
+  // An indirect probe follows when the direct one fails, or has had no answer by the next tick.
   void StartProbe(const Address& address);
+  void StartIndirectProbe(const Address& address);
   void HandleProbeResponse(const Address& address, const Response<IdentifyRequest>& response);
+  void HandleIndirectResponse(const ProbeTarget& target, const Address& relay,
+                              const Response<IdentifyRequest>& response);
+  void ApplyProbeReply(const ProbeTarget& target, const SelfReport& report,
+                       const std::optional<Address>& relay);
   void ExpireProbes();
   Duration ComputeSuspicionIncrement() const;
   NodeState ComputeState(const RegisteredNode& node) const;
@@ -93,6 +112,7 @@ class NodeRegistry {
   std::vector<RegisteredNode> nodes_;
   absl::flat_hash_map<IncarnationId, size_t> indexes_;
   std::map<Address, Probe> probes_;
+  IndirectProber indirect_prober_{environment_, options_};
   NodeDiagnostics diagnostics_{environment_, options_};
   uint64_t revision_ = 0;
   TimePoint last_join_time_;

@@ -17,12 +17,17 @@ struct RegisteredNode : StoredNode {
   // The silence beyond probe_delay, discounted while many other nodes were silent too.
   Duration suspicion{0};
   int refusal_count = 0;  // Consecutive probes whose connection was refused.
+  // Since its last sign of life, a relay has failed to reach it. Only then do refusals count.
+  bool has_indirect_probe_failed = false;
+  // The node that carries the controller's calls, while this one answers only indirect probes.
+  std::optional<Address> relay;
   // A call to the node failed, so its heartbeats count only after it has answered a probe.
   bool needs_probe = false;
   bool has_reported = false;  // In this term. Until then, its stored state may be outdated.
   bool has_map = false;       // Only then can it complete a state transfer without the controller.
   bool is_joining = false;    // It has not yet received its share of the slots.
   bool is_stopping = false;
+  bool is_drain_unconfirmed = false;  // is_draining comes from a node's map, not from the store.
   bool may_have_inherited_chunks = true;  // From its last report.
   bool has_drain_turn = false;            // It is stopping, and its drain may proceed.
   bool is_declared_dead = false;          // By an operator, in this term.

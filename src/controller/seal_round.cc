@@ -1,5 +1,7 @@
 #include "controller/seal_round.h"
 
+#include "protocol/relay_messages.h"
+
 namespace stripecache {
 
 SealRound::SealRound(Environment& environment, const ControllerOptions& options,
@@ -24,8 +26,9 @@ bool SealRound::PollNodes() {
     call.retry_age = age_ + options_.call_timeout;
     SealRequest request = *shared_request;
     request.header.receiver = node.GetIncarnation();
-    call.handle = StartCall(environment_, node.info.member.address, request,
-                            std::bind_front(&SealRound::HandleResponse, this, node.info.member));
+    call.handle =
+        StartRoutedCall(environment_, node.info.member.address, node.relay, request,
+                        std::bind_front(&SealRound::HandleResponse, this, node.info.member));
   }
   return !is_waiting || age_ > options_.call_timeout;
 }

@@ -230,6 +230,18 @@ MUTATIONS = [
         "if (!HasFailed(holder.incarnation))",
     ),
     Mutation(
+        "forget-amended-source",
+        "src/controller/cluster_driver.cc",
+        'dead_source_removed"); RegisterHolders(driver.GetConfiguration());',
+        'dead_source_removed");',
+    ),
+    Mutation(
+        "forget-decided-source",
+        "src/controller/cluster_driver.cc",
+        "RegisterHolders(driver.GetConfiguration()); if (driver.IsPublishable())",
+        "if (driver.IsPublishable())",
+    ),
+    Mutation(
         "unconfirmed-loss",
         "src/client/read/loss_detector.cc",
         "first_survey_->silent_nodes.empty()",

@@ -76,7 +76,7 @@ TEST_P(PartitionTest, NodesThatOnlyTheControllerCannotReachKeepServingChunks) {
     GetNetwork().RunFor(5s);
     EXPECT_EQ(CountUnreadableObjects(), 0);
   }
-  EXPECT_TRUE(GetNodeStatus(0).IsDrained());
+  EXPECT_EQ(GetNetwork().GetCounter("controller.change_proposed"), 0);
   HealAndExpectNoLoss();
 }
 

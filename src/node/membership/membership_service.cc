@@ -6,6 +6,7 @@
 #include "node/maintenance/memory_report.h"
 #include "node/membership/group_table.h"
 #include "node/node_options.h"
+#include "protocol/relay_messages.h"
 
 namespace stripecache {
 namespace {
@@ -21,7 +22,8 @@ MembershipService::MembershipService(NodeContext& context)
       next_warning_time_(context.environment.GetTime() +
                          context.options.membership.heartbeat_timeout) {
   context.dispatcher.RegisterHandler<IdentifyRequest>(
-      [this](IdentifyRequest, const Responder<IdentifyRequest>& responder) {
+      [this](const IdentifyRequest& request, const Responder<IdentifyRequest>& responder) {
+        if (request.relay) relay_ = request.relay;
         // A node whose state file is stalled cannot take part in a change, so it must be replaced.
         configurations_.GetDurableState().ReplyWhenSaved(
             [this, responder] { responder.SendReply(BuildReport()); });
@@ -45,8 +47,11 @@ void MembershipService::StartDrain(std::function<void(Status)> on_finished, Dura
 void MembershipService::ReportReleasableSources(GroupIndex group, const Epoch& epoch,
                                                 std::vector<IncarnationId> sources) {
   if (context_.options.controllers.empty()) return;
-  SendNotice(context_.environment, GetControllerAddress(),
-             ReleaseSourcesNotice{{group, epoch}, std::move(sources)});
+  const ReleaseSourcesNotice notice{{group, epoch}, std::move(sources)};
+  SendNotice(context_.environment, GetControllerAddress(), notice);
+  if (relay_) {
+    SendNotice(context_.environment, *relay_, RelayedRequest(GetControllerAddress(), notice));
+  }
 }
 
 SelfReport MembershipService::BuildReport() const {
@@ -63,7 +68,8 @@ SelfReport MembershipService::BuildReport() const {
           .has_inherited_chunks = !configurations_.GetInheritedGroups().IsEmpty(),
           .can_await_turn = drain_.CanPostponeDrain(),
           .keeps_slots = drain_.KeepsSlots(),
-          .memory = BuildMemoryReport(context_)};
+          .memory = BuildMemoryReport(context_),
+          .is_draining = is_draining_};
 }
 
 const Address& MembershipService::GetControllerAddress() const {
@@ -75,18 +81,34 @@ void MembershipService::ScheduleHeartbeat(Duration delay) {
 }
 
 void MembershipService::SendHeartbeat() {
-  heartbeat_call_ = StartCall(
-      context_.environment, GetControllerAddress(), HeartbeatRequest{BuildReport()},
-      [this, had_map = context_.groups.HasMap()](Response<HeartbeatRequest> response) {
-        FinishHeartbeat(response.status.IsOk() ? ApplyHeartbeatReply(std::move(response.reply))
-                                               : response.status);
-        // The controller assigns no slot until it knows that the node has the map.
-        if (!had_map && context_.groups.HasMap()) ScheduleHeartbeat(0s);
-      });
+  const HeartbeatRequest request{BuildReport()};
+  const auto start_call = [&](const std::optional<Address>& relay) {
+    return StartRoutedCall(context_.environment, GetControllerAddress(), relay, request,
+                           std::bind_front(&MembershipService::HandleHeartbeatResponse, this,
+                                           relay.has_value(), context_.groups.HasMap()));
+  };
+  direct_heartbeat_call_ = start_call(std::nullopt);
+  if (relay_) relayed_heartbeat_call_ = start_call(relay_);
   heartbeat_timer_ =
       context_.environment.StartTimer(context_.options.membership.heartbeat_timeout, [this] {
         FinishHeartbeat({StatusCode::kUnavailable, "no reply within heartbeat_timeout"});
       });
+}
+
+void MembershipService::HandleHeartbeatResponse(bool is_relayed, bool had_map,
+                                                Response<HeartbeatRequest> response) {
+  (is_relayed ? relayed_heartbeat_call_ : direct_heartbeat_call_).reset();
+  const StatusCode code = response.status.GetCode();
+  // Of a relay's errors, only kNotReady is certain to be the controller's.
+  const bool has_route_failed = is_relayed
+                                    ? code != StatusCode::kOk && code != StatusCode::kNotReady
+                                    : code == StatusCode::kUnavailable;
+  if (has_route_failed && (direct_heartbeat_call_ || relayed_heartbeat_call_)) return;
+  if (!is_relayed && response.status.IsOk()) relay_.reset();
+  FinishHeartbeat(response.status.IsOk() ? ApplyHeartbeatReply(std::move(response.reply))
+                                         : response.status);
+  // The controller assigns no slot until it knows that the node has the map.
+  if (!had_map && context_.groups.HasMap()) ScheduleHeartbeat(0s);
 }
 
 Status MembershipService::ApplyHeartbeatReply(HeartbeatReply reply) {
@@ -104,6 +126,7 @@ Status MembershipService::ApplyHeartbeatReply(HeartbeatReply reply) {
     context_.groups.SetFeatureLevel(reply.feature_level);
   }
   context_.groups.SetCapacityState(reply.capacity);
+  is_draining_ = reply.is_draining;
   drain_.HandleHeartbeatReply(reply);
   return {};
 }
@@ -111,7 +134,8 @@ Status MembershipService::ApplyHeartbeatReply(HeartbeatReply reply) {
 void MembershipService::FinishHeartbeat(const Status& status) {
   const MembershipOptions& options = context_.options.membership;
   const TimePoint now = context_.environment.GetTime();
-  heartbeat_call_ = {};
+  direct_heartbeat_call_.reset();
+  relayed_heartbeat_call_.reset();
   if (status.IsOk()) {
     next_warning_time_ = now + options.heartbeat_timeout;
   } else {

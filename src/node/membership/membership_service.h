@@ -8,6 +8,7 @@
 #include "node/membership/configuration_service.h"
 #include "node/membership/exit_drain.h"
 #include "node/membership/peer_monitor.h"
+#include "node/membership/relay_service.h"
 #include "node/node_context.h"
 #include "protocol/membership_messages.h"
 
@@ -50,6 +51,7 @@ class MembershipService {
   const Address& GetControllerAddress() const;
   void ScheduleHeartbeat(Duration delay);
   void SendHeartbeat();
+  void HandleHeartbeatResponse(bool is_relayed, bool had_map, Response<HeartbeatRequest> response);
   Status ApplyHeartbeatReply(HeartbeatReply reply);
   void FinishHeartbeat(const Status& status);
 
@@ -57,11 +59,16 @@ class MembershipService {
   ConfigurationService configurations_;
   MapVersion map_version_;
   PeerMonitor peers_{context_};
+  RelayService relay_service_{context_};
   std::vector<Address> controllers_;
   size_t controller_index_ = 0;
+  // Messages to the controller also go through this node, until a direct heartbeat succeeds.
+  std::optional<Address> relay_;
+  bool is_draining_ = false;  // At an operator's request.
   TimePoint next_warning_time_;
   ExitDrain drain_{context_, configurations_.GetInheritedGroups()};
-  Handle heartbeat_call_;
+  std::optional<Handle> direct_heartbeat_call_;
+  std::optional<Handle> relayed_heartbeat_call_;
   Handle heartbeat_timer_;  // The next heartbeat, or the timeout of the one in flight.
 };
 

@@ -1,0 +1,44 @@
+#include "controller/indirect_prober.h"
+
+#include <algorithm>
+
+#include "protocol/relay_messages.h"
+
+namespace stripecache {
+namespace {
+
+constexpr ptrdiff_t kRelayCount = 3;
+
+}  // namespace
+
+void IndirectProber::StartProbe(const Address& address, std::span<const RegisteredNode> nodes,
+                                const Callback& callback) {
+  std::vector<const RegisteredNode*> relays;
+  for (const RegisteredNode& node : nodes) {
+    if (node.has_reported && node.silence < options_.failure_detection.probe_delay &&
+        !node.IsDead() && !node.relay && !node.needs_probe && node.info.member.address != address) {
+      relays.push_back(&node);
+    }
+  }
+  if (relays.empty()) return;
+  const auto end = relays.begin() + std::min(std::ssize(relays), kRelayCount);
+  const uint64_t salt = environment_.GetRandom();
+  std::ranges::partial_sort(relays, end, {}, [salt](const RegisteredNode* node) {
+    return std::tuple(node->problem.has_value(), node->silence,
+                      static_cast<uint64_t>(node->GetIncarnation()) ^ salt);
+  });
+  Probe& probe = probes_[address] = {};
+  for (const RegisteredNode* node : std::span(relays.begin(), end)) {
+    const Address& relay = node->info.member.address;
+    probe.calls.push_back(StartRoutedCall(environment_, address, relay, IdentifyRequest{relay},
+                                          std::bind_front(callback, relay)));
+  }
+}
+
+void IndirectProber::ExpireProbes() {
+  for (auto& [address, probe] : probes_) probe.age += options_.tick_interval;
+  std::erase_if(probes_,
+                [&](const auto& entry) { return entry.second.age >= options_.call_timeout; });
+}
+
+}  // namespace stripecache

@@ -1,0 +1,74 @@
+#include "node/membership/relay_service.h"
+
+#include "protocol/membership_messages.h"
+
+namespace stripecache {
+namespace {
+
+// Lets one node carry a heartbeat, a probe and a configuration for each of 1,000 others.
+constexpr size_t kMaxCallCount = 4096;
+
+template <typename Request>
+struct UnparsedRequest : RelayRequest::Body {
+  static constexpr uint16_t kType = Request::kType;
+  using Reply = RelayRequest::Body;
+};
+
+}  // namespace
+
+RelayService::RelayService(NodeContext& context) : context_(context) {
+  context.dispatcher.RegisterHandler<RelayRequest>(
+      std::bind_front(&RelayService::HandleRequest, this));
+}
+
+template <typename Request>
+void RelayService::ForwardCall(RelayRequest request, const Responder<RelayRequest>& responder) {
+  if (calls_.size() == kMaxCallCount) {
+    return responder.SendError(
+        MakeError(StatusCode::kOverloaded, "the node is already relaying {} calls", kMaxCallCount));
+  }
+  Environment& environment = context_.environment;
+  environment.CountEvent("membership.call_relayed");
+  const auto forwarded = calls_.emplace(calls_.end());
+  const auto finish_call = [this, forwarded,
+                            responder](const Response<UnparsedRequest<Request>>& response) {
+    if (response.status.IsOk()) {
+      responder.SendReply(response.reply);
+    } else if (response.status.GetCode() == StatusCode::kUnavailable) {
+      responder.SendError({RelayRequest::kUnreachableCode, response.status.GetMessage()});
+    } else {
+      responder.SendError(response.status);
+    }
+    calls_.erase(forwarded);
+  };
+  forwarded->call = StartCall(environment, request.destination,
+                              UnparsedRequest<Request>{{std::move(request.body)}}, finish_call);
+  forwarded->timeout =
+      environment.StartTimer(context_.options.membership.heartbeat_timeout, [finish_call] {
+        finish_call(
+            {{{StatusCode::kUnavailable, "the relay got no reply within heartbeat_timeout"}}});
+      });
+}
+
+void RelayService::HandleRequest(RelayRequest request, const Responder<RelayRequest>& responder) {
+  switch (request.type) {
+    case HeartbeatRequest::kType:
+      return ForwardCall<HeartbeatRequest>(std::move(request), responder);
+    case IdentifyRequest::kType:
+      return ForwardCall<IdentifyRequest>(std::move(request), responder);
+    case ConfigureRequest::kType:
+      return ForwardCall<ConfigureRequest>(std::move(request), responder);
+    case SealRequest::kType:
+      return ForwardCall<SealRequest>(std::move(request), responder);
+    case GetMapRequest::kType:
+      return ForwardCall<GetMapRequest>(std::move(request), responder);
+    case ReleaseSourcesNotice::kType:
+      return SendNotice(context_.environment, request.destination,
+                        UnparsedRequest<ReleaseSourcesNotice>{{std::move(request.body)}});
+    default:
+      responder.SendError(MakeError(StatusCode::kInvalidArgument,
+                                    "nodes do not relay message type {}", request.type));
+  }
+}
+
+}  // namespace stripecache
