@@ -1,5 +1,6 @@
 """The `cluster` subcommands: cluster.json, faults, growth and cleanup."""
 
+import glob
 import json
 import os
 import signal
@@ -10,10 +11,10 @@ import pytest
 from harness import Cluster, is_listening, run_stripecache, wait_until
 
 
-def find_daemon_pids(directory):
+def find_daemon_pids(directory, pattern="[0-9]*"):
     """Returns the running processes whose arguments name a file in the cluster's directory."""
     pids = []
-    for path in Path("/proc").glob("[0-9]*"):
+    for path in map(Path, glob.glob(f"/proc/{pattern}")):
         try:
             if bytes(directory / "state") in (path / "cmdline").read_bytes():
                 pids.append(int(path.name))
@@ -162,3 +163,18 @@ def test_invalid_fault_is_rejected(start_cluster):
             expected_exit_code=exit_code,
         )
         assert expected_message in result.stderr
+
+
+def test_restart_and_down_end_the_keepers_of_stopped_nodes(tmp_path):
+    with Cluster(tmp_path, "--node-argument=--drain-timeout=0s", nodes=7, groups=4) as cluster:
+        cluster.set_value("key", os.urandom(3_000_000))
+        for node in cluster.read_description()["nodes"][:2]:
+            os.kill(node["pid"], signal.SIGTERM)
+        wait_until(lambda: len(find_daemon_pids(tmp_path)) == 6, "the nodes exit")
+        log_path = tmp_path / "logs/node-0.log"
+        assert "keeping the memory" in log_path.read_text()
+        cluster.inject_fault("restart", 0)
+        wait_until(lambda: get_node_state(cluster, 0) in ("joining", "up"), "the node answers")
+        assert "inherited" not in log_path.read_text()
+    # Only the second thread of a keeper has a command line.
+    assert find_daemon_pids(tmp_path, pattern="[0-9]*/task/*") == []
