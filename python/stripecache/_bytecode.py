@@ -22,7 +22,8 @@ OMITTED_OPERATIONS = ("NOP", "EXTENDED_ARG", "PUSH_NULL")
 class Access(enum.IntEnum):
     READ = enum.auto()
     INCREMENT = enum.auto()  # count += 1
-    ITEM_UPDATE = enum.auto()  # counts[name] += size
+    ITEM_UPDATE = enum.auto()  # counts[name] += size, or sizes[name] = size
+    ITEM_APPEND = enum.auto()  # durations[name].append(duration)
 
 
 class Reference(NamedTuple):
@@ -105,20 +106,34 @@ def get_variables(instruction: dis.Instruction) -> tuple[str, ...]:
     return instruction.argval if isinstance(instruction.argval, tuple) else (instruction.argval,)
 
 
+def skip_attributes(instructions: list[dis.Instruction], index: int) -> int:
+    while instructions[index].opname in ATTRIBUTE_LOADS:
+        index += 1
+    return index
+
+
+def classify_access(target: str | None, instructions: list[dis.Instruction], index: int) -> Access:
+    """`index` follows the load of a value, and `target` is the variable that holds that value."""
+    operand = instructions[index]
+    if not operand.opname.startswith("LOAD_") or isinstance(operand.argval, tuple):
+        return Access.READ
+    index = skip_attributes(instructions, index + 1)
+    match [(x.opname, x.argval) for x in instructions[index : index + 2]]:
+        case [("BINARY_OP", _), ("STORE_GLOBAL" | "STORE_DEREF", name)] if name == target:
+            return Access.INCREMENT if operand.opname in CONSTANT_LOADS else Access.READ
+        case [("COPY", 2), ("COPY", 2)] | [("STORE_SUBSCR", _), _]:
+            return Access.ITEM_UPDATE
+        case [("BINARY_SUBSCR" | "BINARY_OP", _), ("LOAD_ATTR" | "LOAD_METHOD", "append")]:
+            return Access.ITEM_APPEND
+    return Access.READ
+
+
 def parse_reference(variable: str, instructions: list[dis.Instruction], start: int) -> Reference:
     """`start` is the index after the instruction that loads `variable`."""
-    end = start
-    while instructions[end].opname in ATTRIBUTE_LOADS:
-        end += 1
+    end = skip_attributes(instructions, start)
     attributes = tuple(instruction.argval for instruction in instructions[start:end])
-    match [(x.opname, x.argval) for x in instructions[end : end + 3]]:
-        case [(load, _), ("BINARY_OP", _), ("STORE_GLOBAL" | "STORE_DEREF", target)] if (
-            load in CONSTANT_LOADS and target == variable and not attributes
-        ):
-            return Reference(variable, attributes, Access.INCREMENT)
-        case [(load, str() | int()), ("COPY", 2), ("COPY", 2)] if load.startswith("LOAD_"):
-            return Reference(variable, attributes, Access.ITEM_UPDATE)
-    return Reference(variable, attributes)
+    access = classify_access(None if attributes else variable, instructions, end)
+    return Reference(variable, attributes, access)
 
 
 def find_references(

@@ -1,8 +1,10 @@
 """Derives the key of a memoized call from the function and its arguments."""
 
 import builtins
+import functools
 import inspect
 import threading
+import weakref
 from collections.abc import Collection, Iterator
 from contextlib import AbstractAsyncContextManager
 from types import FunctionType
@@ -16,6 +18,13 @@ from stripecache._definitions import read_defaults
 from stripecache._packages import STANDARD_LIBRARY, identify_export, identify_module, user_packages
 
 Arguments = tuple[tuple[object, ...], dict[str, object]]  # Positional and keyword arguments.
+
+LRU_CACHE_TYPE = type(functools.lru_cache(print))
+
+# For each lru_cache and set of ignored names, the digest of its function when it was filled.
+lru_cache_digests: weakref.WeakKeyDictionary[Any, dict[frozenset[str], bytes]] = (
+    weakref.WeakKeyDictionary()
+)
 
 
 def list_wrapped_functions(function: Any) -> list[Any]:
@@ -99,8 +108,14 @@ class CallKeys:
 
     def bind_arguments(self, arguments: Arguments) -> Iterator[tuple[str, str, object]]:
         """Yields the parameter, the name and the value of each argument or default."""
+        code = self.function.__code__
+        is_variadic = code.co_flags & (inspect.CO_VARARGS | inspect.CO_VARKEYWORDS)
+        has_keywords = arguments[1] or code.co_kwonlyargcount
+        if len(arguments[0]) == code.co_argcount and not is_variadic and not has_keywords:
+            yield from zip(code.co_varnames, code.co_varnames, arguments[0], strict=False)
+            return
         defaults = read_defaults(self.function)
-        definition = analyze_code(self.function.__code__).digest, tuple(defaults)
+        definition = analyze_code(code).digest, tuple(defaults)
         if self.cached_signature[0] != definition:  # %autoreload modifies functions in place.
             self.cached_signature = definition, get_own_signature(self.function)
         signature = self.cached_signature[1]
@@ -171,6 +186,8 @@ class CallHasher(ContentHasher):
         self.keys = keys
         self.ignored_names = keys.ignored_variables
         self.tokens.append(STANDARD_LIBRARY)
+        # Whether each lru_cache is empty, by its wrapper and the names ignored where it is called.
+        self.lru_caches: dict[tuple[Any, frozenset[str]], bool] = {}
 
     def write_object(self, value: Any) -> None:
         bases = type(value).__mro__
@@ -185,7 +202,23 @@ class CallHasher(ContentHasher):
             # An AsyncClient may hash and compute on different threads.
             self.write_attributes([self.get_name(value) or "local"], vars(value))
         else:
+            if type(value) is LRU_CACHE_TYPE and not identify_module(value.__module__):
+                self.lru_caches[value, self.ignored_names] = value.cache_info().currsize == 0
             super().write_object(value)
+
+    def find_stale_lru_cache(self) -> str | None:
+        """Returns the name of a function that has results from before a change to its inputs."""
+        for (wrapper, ignored_names), was_empty in self.lru_caches.items():
+            hasher = CallHasher(self.keys, None)
+            hasher.ignored_names = ignored_names
+            hasher.write_value(wrapper)
+            hasher.write_indirect_references()
+            digests, digest = lru_cache_digests.setdefault(wrapper, {}), hasher.get_digest()
+            if was_empty:
+                digests.clear()
+            if digests.setdefault(ignored_names, digest) != digest:
+                return str(getattr(wrapper, "__qualname__", wrapper))
+        return None
 
     def write_memoized_function(self, keys: CallKeys) -> None:
         """Its `ignore` also applies when another memoized function calls it."""

@@ -62,6 +62,8 @@ def is_write_only(value: object, attributes: tuple[str, ...], access: Access) ->
         return is_container and attributes[0] in INSERTION_METHODS
     if access is Access.INCREMENT:
         return type(value) in (int, float)
+    if access is Access.ITEM_APPEND:
+        return type(value) is collections.defaultdict and value.default_factory is list
     return access is Access.ITEM_UPDATE and type(value) in (list, *DICT_TYPES)
 
 
@@ -157,7 +159,7 @@ class ContentHasher(DataHasher):
 
     def write_definition(self, definition: Any) -> None:
         """Writes a function or a class."""
-        module, name = definition.__module__, definition.__qualname__
+        module, name = str(definition.__module__), definition.__qualname__
         if type(definition) is FunctionType:
             # functools.wraps gives a user's function the name of the one that it replaces.
             is_installed = identify_namespace(definition.__globals__)
@@ -169,6 +171,8 @@ class ContentHasher(DataHasher):
         if package:
             self.tokens.append(("export", package, module, name))
             self.uses_polars_sql |= module.startswith("polars.sql")
+            if module.startswith("pydantic_settings"):  # It reads each field from the environment.
+                self.used_names |= {"environ", "upper"}
         elif self.visit_object((id(definition), self.ignored_names), definition):
             self.tokens.append(("name", normalize_module_name(module), name, definition.__name__))
             self.pending_definitions.append((definition, self.ignored_names))
@@ -313,6 +317,10 @@ class ContentHasher(DataHasher):
         for function, _, names, ignored_names in self.user_functions:
             if not names.isdisjoint(EVALUATING_FUNCTIONS):
                 self.write_text_references(function, names, ignored_names)
+        if "rvs" in self.used_names:  # See OMITTED_STATE.
+            for _, value in list(self.visited.values()):
+                if str(type(value).__module__).startswith("scipy."):
+                    self.write_value(getattr(value, "_random_state", None))
         if "environ" in self.used_names:
             for name in find_environment_variables(self.collect_strings(), self.used_names):
                 self.tokens.append(("environment variable", name))

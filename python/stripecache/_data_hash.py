@@ -25,6 +25,8 @@ REPR_TYPES = frozenset(
 MIN_GROUPED_COUNT = 64
 # Later versions encode whether a string is interned or has several references.
 MARSHAL_VERSION = 2
+# An unpickled SciPy distribution has a copy of the global generator, which only `rvs` reads.
+OMITTED_STATE = frozenset({("pandas", "_cache"), ("scipy", "_random_state")})
 
 
 class UnhashableError(TypeError):
@@ -52,11 +54,11 @@ def has_native_state(cls: type) -> bool:
     return any(isinstance(function, types.BuiltinFunctionType) for function in constructors)
 
 
-def is_library_cache(cls: type, name: object) -> bool:
+def is_omitted_state(cls: type, name: object) -> bool:
     if not isinstance(name, str) or not name.startswith("_"):
         return False
-    is_pandas_cache = name == "_cache" and cls.__module__.partition(".")[0] == "pandas"
-    return is_pandas_cache or isinstance(getattr(cls, name, None), functools.cached_property)
+    is_listed = (cls.__module__.partition(".")[0], name) in OMITTED_STATE
+    return is_listed or isinstance(getattr(cls, name, None), functools.cached_property)
 
 
 class DataHasher:
@@ -271,7 +273,7 @@ class DataHasher:
             return
         constructor, arguments, state, elements, items = (*reduced, None, None, None)[:5]
         if type(state) is dict:
-            state = {name: x for name, x in state.items() if not is_library_cache(cls, name)}
+            state = {name: x for name, x in state.items() if not is_omitted_state(cls, name)}
             if state.keys() <= attributes.keys():
                 state = None if is_user_object else state or None
         self.write_value((constructor, arguments, state, tuple(elements or ()), tuple(items or ())))

@@ -77,12 +77,19 @@ class MemoizedCalls(CallKeys):
         result = fetch_query_result(result)
         try:
             after = self.hash_call(arguments, before)
+            stale_function = before.find_stale_lru_cache()
         except TypeError as error:
             raise InputChangedError(f"after the call, {error}", result) from None
         if after.get_digest() != before.get_digest():
             raise InputChangedError(
                 f"{before.find_changed_name(after)} changed during the call; modify a copy, or "
                 "list it in memoize's `ignore` if the result does not depend on it",
+                result,
+            )
+        if stale_function:
+            raise InputChangedError(
+                f"the lru_cache of {stale_function} has results from before a change to what it "
+                f"references; call {stale_function}.cache_clear()",
                 result,
             )
         return result
@@ -148,19 +155,20 @@ class BoundMethod(functools.partial[Any]):
     def __getattr__(self, name: str) -> Any:
         if name in ("refresh", "get_key"):
             return functools.partial(getattr(self.func, name), *self.args)
-        if name in ("__name__", "__qualname__"):
+        if name in ("__name__", "__qualname__") or not self.args:
             return getattr(self.func, name)
-        if name == "__wrapped__" and not self.args:
-            return self.func
         raise AttributeError(f"a memoized method has no attribute {name!r}")
 
 
 class MemoizedMethod(BoundMethod):
+    # Pydantic takes a descriptor for a field without an annotation, unless it is from functools.
+    __class__ = functools.partial  # type: ignore[assignment]
+
     def __get__(self, instance: object, owner: type | None = None) -> Any:
         return self.func if instance is None else BoundMethod(self.func, instance)
 
 
-class MemoizedClassMethod(BoundMethod):
+class MemoizedClassMethod(MemoizedMethod):
     def __get__(self, instance: object, owner: type | None = None) -> Any:
         return BoundMethod(self.func, owner or type(instance))
 

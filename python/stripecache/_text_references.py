@@ -89,7 +89,7 @@ def find_caller_tables(strings: list[str], names: set[str]) -> Iterator[tuple[st
 def find_environment_variables(strings: list[str], names: set[str]) -> list[str]:
     """Returns the variables that are set and whose name, prefix or suffix is among `strings`."""
     candidates = {*strings, *map(str.upper, strings if "upper" in names else ())} - {"_"}
-    prefixes = tuple(string for string in strings if string[1:].endswith("_"))
+    prefixes = tuple(string for string in candidates if string.endswith("_"))
     suffixes = tuple(string for string in strings if string[:-1].startswith("_"))
     return sorted(
         name

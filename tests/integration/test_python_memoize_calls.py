@@ -21,6 +21,8 @@ import stripecache
 logger = logging.getLogger(__name__)
 call_count = 0
 call_counts = collections.Counter()
+durations = collections.defaultdict(list)
+last_tokens = {}
 identifiers = itertools.count()
 lazy_rates = None
 MISSING = object()
@@ -75,6 +77,8 @@ def test_loggers_locks_counters_and_the_cache_need_no_ignore(cache):
         with lock:
             call_count += 1
             call_counts["compute_value"] += 1
+            durations[make_token.__name__].append(1)
+            last_tokens[option] = make_token()
         logger.info("computing")
         print("computing", file=sys.stderr)
         return option is MISSING, cache.get("absent"), executor.submit(make_token).result()
@@ -152,6 +156,7 @@ def test_error_names_the_value_and_ignore_accepts_that_name(cache, connection):
         (lambda: options, [], "options['connection']"),
         (lambda database=connection: database, [], "database"),
         (lambda name: globals()[name], ["call_count"], "globals"),
+        (lambda name: sys.modules[name], ["os"], "sys.modules"),
     ]:
         with pytest.raises(TypeError, match="cannot be hashed") as error:
             cache.memoize(function)(*arguments)
@@ -232,6 +237,17 @@ def test_draws_from_a_shared_generator_are_not_repeated(cache):
         generator, reference = random.Random(1), random.Random(1)
         for _ in range(3):
             assert draw_number(generator) == reference.random()
+
+
+def test_result_from_a_stale_lru_cache_is_not_stored(cache, caplog):
+    get_table = functools.lru_cache(lambda: f"rows of {customer}")
+    load_rows = cache.memoize(lambda: get_table())
+    customer = "A"
+    assert load_rows() == "rows of A"
+    customer = "B"
+    assert load_rows() == get_table() == "rows of A" and "cache_clear()" in caplog.text
+    get_table.cache_clear()
+    assert load_rows() == cache.get_object(load_rows.get_key()) == "rows of B"
 
 
 def test_refresh_replaces_the_result(cache, tmp_path):

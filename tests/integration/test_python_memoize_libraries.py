@@ -45,6 +45,12 @@ SCRIPTS = {
     "seed": ("numpy", "SEED = VALUE", "np.random.seed(SEED), np.random.rand()"),
     "masked_array": ("numpy", "values = np.ma.masked_equal([1, 2], VALUE)", "values"),
     "distribution": ("scipy", "from scipy import stats\nd = stats.norm(VALUE)", "d.cdf(0)"),
+    "settings": (
+        "pydantic_settings",
+        "import os\nos.environ['SAMPLE_RATE'] = 'VALUE'\n"
+        "class Settings(pydantic_settings.BaseSettings, env_prefix='sample_'): rate: int",
+        "Settings().rate",
+    ),
     "explicit_zero": (
         "scipy",
         "from scipy import sparse\n"
@@ -115,3 +121,23 @@ def test_function_that_a_library_hides_is_refused():
     for operation in np.frompyfunc(abs, 1, 1), pl.col("a").map_batches(abs):
         with pytest.raises(TypeError, match="argument 'operation' cannot be hashed"):
             get_key(operation)
+
+
+def test_generator_of_a_distribution_counts_only_for_sampling():
+    stats = pytest.importorskip("scipy.stats")
+    cache, distributions = stripecache.Client("127.0.0.1:1"), [stats.norm(), stats.norm()]
+    for seed, distribution in enumerate(distributions):
+        distribution.random_state = seed
+    for function, key_count in (lambda x: x.cdf(0), 1), (lambda x: x.rvs(), 2):
+        assert len(set(map(cache.memoize(function).get_key, distributions))) == key_count
+
+
+def test_method_of_a_pydantic_model(shared_cluster):
+    class Order(pytest.importorskip("pydantic").BaseModel):
+        amount: int
+
+        @stripecache.Client(shared_cluster.address, timeout=60).memoize
+        def get_amount(self):
+            return self.amount
+
+    assert [Order(amount=amount).get_amount() for amount in (1, 2)] == [1, 2]

@@ -1,0 +1,61 @@
+# Keys of memoized calls
+
+## Problem
+
+The key of release 0.2 had the arguments, the function's source text, and those closure values that had
+a known hash at decoration. Scripts showed wrong results for a captured `self`, a changed global, an
+edited helper, source that changed on disk, `dict` order, and dataclasses with one name.
+
+## Other systems
+
+From their issue trackers:
+
+| System | Key | Reported fault | Consequence here |
+| --- | --- | --- | --- |
+| joblib `Memory` | Arguments and the code of one function | Edits to a called function are missed (joblib/joblib#1287). Moving a function clears its cache (#680). Modified arguments are unsupported (#948) | Hash transitively, omit line numbers, check the inputs after the call |
+| Streamlit `st.cache` | Also the objects that the body references | Errors for locks, patterns and the internals of `json` (streamlit/streamlit#1627, #1189, #4876) | Stop at installed packages, know the stateless types, name the variable in the error |
+| Dask `tokenize` | Pickle bytes for unknown objects | Not deterministic across interpreters (dask/dask#10905). `__slotnames__` appears after pickling (#11320) | Traverse `__reduce_ex__` instead of hashing pickles, and omit derived class attributes |
+| marimo `mo.cache` | The defining cell's code | Stale values after a change of a number, or under a decorator (marimo-team/marimo#8364). Unrelated edits miss (#7455) | Both are cases of the property tests |
+
+## Decisions
+
+| Question | Chosen | Rejected |
+| --- | --- | --- |
+| Code | Loaded instructions, without `PUSH_NULL` and `NOP`, and with jump targets as indexes | Source: may not be what runs. `co_code`: a call of `np.sum` compiles differently if the `import` is in the same compilation unit, so notebooks and scripts would differ |
+| Objects | Whole class and all attributes. For `variable.attribute` of a global or closure variable, only that attribute if no descriptor intervenes | Only the attributes whose names appear in reached code: `getattr`, `asdict` and libraries read others |
+| Aliasing | Counts for mutable objects | By value: `a is b` and sentinels give different results |
+| Inputs that change during the call | Hash again, and do not store | Store: another thread's value goes under the old key, and hits would repeat one draw of a shared generator. The cost is a second hash on a miss, and that a function which modifies its argument is never stored |
+| `calls.append(x)`, `count += 1`, `times[name] = t` | Not a read | Hashing them made every function under a timing decorator miss |
+| `ttl` | In the key | Comparing the stored expiry costs a `stat`, and callers would replace each other's values |
+| `refresh` | Compute, then set | Delete, then `get_or_compute`: a failure loses the old value, and readers wait |
+| Large referenced frames | Hashed at each call | A digest cached by `id`: arrays change in place without notice |
+
+Python minor versions no longer share results, which the source text allowed.
+
+## Wrong guesses
+
+About 70 snippets of library use were each checked before and after the call, in a second process and
+after cloudpickle. Those, a multi-file pipeline and rereading the code found these:
+
+- A progress bar and a pool looked stateless. `tqdm(days)` contains the data, and a pool has `initargs`.
+- Sorting a library object's attributes stabilizes pickled copies, but `vars(Namespace(...))` has an order.
+- Stored bytes omit unused `MultiIndex` labels and Arrow dictionary entries, and the old digest omitted
+  explicit zeros of sparse matrices. Results depend on all three.
+- An installed package imported inside a function was identified without importing it, which omitted
+  `from settings import CUSTOMER`.
+- `numpy.frompyfunc` and Polars expressions hide a user's function behind a name. They now raise.
+- DuckDB, pandas and Polars read variables that only a string names, and Polars searches every calling
+  frame. Names in all hashed strings are now resolved for functions that use such calls.
+- Python 3.13 compiles the line number of a class into its body.
+- pandas, SciPy, attrs and Pydantic keep caches, generators or addresses in their state, which caused misses.
+
+Remaining misses: a Dask DataFrame as an input changes when it is computed. Remaining limit: an
+`lru_cache` that was filled outside any memoized call, before a global changed, is not detected.
+
+## Cost
+
+`get_key` alone, as the minimum of 20 repeats on a machine with a load average of over 30: 10 µs for a
+function of one integer, 32 µs with a logger, a lock, NumPy and a constant, 113 µs with a dataclass, and
+8 µs for each helper function. A referenced frame of 64 MiB added 62 ms to a hit.
+`benchmarks/python_memoize.py` times whole hits, which added 0.10, 0.15 and 0.28 ms to a get for those
+three functions at a load average of 15. In a separate run, `get_or_compute` alone added 0.05 ms.
