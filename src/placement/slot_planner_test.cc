@@ -6,6 +6,7 @@
 #include <map>
 #include <random>
 #include <set>
+#include <span>
 
 namespace stripecache {
 namespace {
@@ -116,6 +117,40 @@ TEST_F(SlotPlannerTest, RebuildIsSpreadEvenIfAnEmptyNodeExists) {
   }
   EXPECT_LE(*absl::c_max_element(rebuild_counts), 2);
   ExpectProportionalSlots();
+}
+
+TEST_F(SlotPlannerTest, ReturningRackGetsAlmostOnlyItsFormerSlots) {
+  AddRacks(10, 20);
+  const std::vector<std::vector<Member>> original = groups = PlanNewGroups(input, 1024, 1);
+  const std::span rack(input.nodes.data(), 20);
+  for (PlannerNode& node : rack) node.disposition = NodeDisposition::kFailed;
+  ApplyPlansUntilStable();
+  for (PlannerNode& node : rack) node.disposition = NodeDisposition::kStaying;
+  for (GroupIndex group = 0; group < groups.size(); ++group) {
+    for (uint8_t index = 0; index < 16; ++index) {
+      if (groups[group][index] == original[group][index]) continue;
+      input.nodes[GetIndex(original[group][index])].former_slots.push_back({group, index});
+    }
+  }
+  ApplyPlansUntilStable();
+  int changed_count = 0;
+  for (GroupIndex group = 0; group < groups.size(); ++group) {
+    for (size_t index = 0; index < 16; ++index) {
+      changed_count += groups[group][index] != original[group][index];
+    }
+  }
+  EXPECT_LE(changed_count, 20);  // Of the rack's 1,638.
+  ExpectProportionalSlots();
+}
+
+TEST_F(SlotPlannerTest, NodesWithFreeMemoryInheritSlotsFirst) {
+  AddRacks(64, 1);
+  groups = PlanNewGroups(input, 32, 1);
+  input.nodes[0].disposition = NodeDisposition::kFailed;
+  for (size_t index = 0; index < 32; ++index) input.nodes[index].is_full = true;
+  const std::vector<SlotChange> changes = ApplyPlansUntilStable();
+  EXPECT_EQ(changes.size(), 8);
+  for (const SlotChange& change : changes) EXPECT_GE(GetIndex(change.added.value()), 32);
 }
 
 TEST_F(SlotPlannerTest, RackLimitTakesPrecedenceOverASmallImbalance) {

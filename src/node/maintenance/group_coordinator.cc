@@ -271,12 +271,10 @@ void GroupCoordinator::TombstoneLostStripes(
 Duration GroupCoordinator::EstimateWorkTime(const SurveyResult& result) const {
   Duration work_time = result.move_cost * state_->source_group_count;
   uint64_t assigned_bytes = 0;
-  bool does_task_fit = false;
   for (const SurveyedNode& node : result.nodes) {
     Duration node_time{0};
     for (const RestoreTask& task : node.work.tasks) {
       assigned_bytes += task.stripe.GetChunkSize();
-      does_task_fit |= task.stripe.GetChunkSize() <= node.free_bytes;
       const size_t read_count = std::min<size_t>(task.holders.size(), task.stripe.data_chunk_count);
       node_time +=
           GetRepairCost(context_.options, read_count, read_count * task.stripe.GetChunkSize());
@@ -291,7 +289,7 @@ Duration GroupCoordinator::EstimateWorkTime(const SurveyResult& result) const {
   const uint64_t backlog_bytes = get_backlog(result.summary);
   const uint64_t previous_bytes = get_backlog(state_->summary.value_or(RedundancySummary()));
   // Members without free memory may reject their tasks until an absent node returns.
-  if (previous_bytes == backlog_bytes && assigned_bytes > 0 && !does_task_fit)
+  if (previous_bytes == backlog_bytes && assigned_bytes > 0 && !result.has_task_with_room)
     return Duration::max();
   if (previous_bytes <= backlog_bytes) return work_time;
   // The interval at most doubles in each round, so a higher factor has no effect.

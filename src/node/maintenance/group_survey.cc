@@ -189,7 +189,10 @@ void GroupSurvey::EvaluateStripe(const EntryView& entry, size_t row) {
       if (is_copy ? index != restore.index : index == kNoChunk) continue;
       task.holders.push_back({get_node(position).member.address, static_cast<uint8_t>(index)});
     }
-    AddTask(get_node(restore.position), std::move(task));
+    SurveyedNode& receiver = get_node(restore.position);
+    result_.has_task_with_room |= holdings[restore.position].has_room;
+    receiver.free_bytes = SubtractSaturating(receiver.free_bytes, stripe.GetChunkSize());
+    AddTask(receiver, std::move(task));
   }
 }
 

@@ -20,8 +20,8 @@ struct SurveyedNode {
   // Inputs, which the survey lowers if the node stops answering or voting.
   bool is_reachable = true;
   HolderState state = HolderState::kVoter;
-  uint64_t free_bytes = UINT64_MAX;
-  bool is_dead = false;  // In the cluster map. The survey sets it.
+  uint64_t free_bytes = UINT64_MAX;  // The survey subtracts the chunks that it assigns.
+  bool is_dead = false;              // In the cluster map. The survey sets it.
 
   RepairNotice work;  // Without a header. Has the most urgent tasks, in no order.
   // Whether the node holds, or may hold if it is unreachable, a referenced chunk that no voter has.
@@ -39,7 +39,8 @@ struct UnreadableStripe {
 
 struct SurveyResult {
   RedundancySummary summary;
-  Duration move_cost{0};  // The GetRepairCost of the copies for healthy stripes.
+  Duration move_cost{0};            // The GetRepairCost of the copies for healthy stripes.
+  bool has_task_with_room = false;  // Whether some task fits into its node's free memory.
   std::vector<SurveyedNode> nodes;
   std::vector<UnreadableStripe> unreadable_stripes;  // Sorted. At most one page.
 };

@@ -22,7 +22,7 @@ MaintenanceService::MaintenanceService(NodeContext& context, const UploadTracker
         const Status status = CheckReceiver(request.header);
         if (!status.IsOk()) return responder.SendError(status);
         ProbeReply reply = DescribeGroup(context_, uploads, request.header);
-        reply.free_bytes = allocator_.GetFreeBytes(request.header.group);
+        reply.free_bytes = allocator_.OfferFreeBytes(request.header.group);
         reply.retained_sources = substitutes.ListRetainedSources(request.header.group);
         const auto coordinator = coordinators_.find(request.header.group);
         if (reply.is_voter && coordinator != coordinators_.end()) {

@@ -97,7 +97,7 @@ void RepairQueue::StartTasks() {
 void RepairQueue::StartTask(GroupIndex group, RestoreTask task) {
   const RestorePurpose purpose = allocator_.ClassifyTask(group, task);
   if (!SelectHolders(task)) return;
-  auto buffer = allocator_.AllocateChunk(group, purpose, task.stripe.GetChunkSize());
+  auto buffer = allocator_.AllocateChunk(group, task, purpose);
   if (!buffer) return context_.environment.CountEvent("repair.out_of_memory");
 
   const StripeId stripe_id = task.stripe.id;

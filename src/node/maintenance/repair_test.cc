@@ -154,6 +154,13 @@ TEST_F(RepairTest, RebuildsLeastRedundantStripesFirstAtTheLimitedRate) {
   EXPECT_NEAR(rate, 9500, 700);
 }
 
+TEST(RepairCostTest, LargeNodeReachesItsByteRateWithCompressedChunks) {
+  constexpr uint64_t kChunkBytes = 37'500;
+  EXPECT_EQ(GetRepairCost({.memory_bytes = 96'000'000'000}, 1, kChunkBytes), 100us);
+  EXPECT_EQ(GetRepairCost({.memory_bytes = 96'000'000'000}, 10, 10 * kChunkBytes), 1ms);
+  EXPECT_EQ(GetRepairCost({.memory_bytes = 375'000'000}, 1, kChunkBytes), 4ms);
+}
+
 TEST_F(RepairTest, SurveysRarelyWhileTheAssignedTasksRun) {
   options.maintenance.restored_chunks_per_second = 2;
   StartNodes();

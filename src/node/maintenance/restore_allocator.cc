@@ -9,8 +9,9 @@
 namespace stripecache {
 namespace {
 
-// Full nodes that are each other's chunk sources would otherwise wait for their releases forever.
-constexpr Duration kReleaseTimeout = 2min;
+// Exceeds the time for moving a whole node's chunks, after which a rebalancing frees no more
+// memory.
+constexpr Duration kShortageTimeout = 5min;
 
 }  // namespace
 
@@ -40,39 +41,61 @@ RestorePurpose RestoreAllocator::ClassifyTask(GroupIndex group, const RestoreTas
 }
 
 std::shared_ptr<ChunkBuffer> RestoreAllocator::AllocateChunk(GroupIndex group,
-                                                             RestorePurpose purpose,
-                                                             uint64_t size_bytes) {
-  const auto get_shortfall = [&] { return SubtractSaturating(size_bytes, GetFreeBytes(group)); };
+                                                             const RestoreTask& task,
+                                                             RestorePurpose purpose) {
+  const uint64_t size_bytes = task.stripe.GetChunkSize();
   ObjectStore& store = context_.store;
-  if (get_shortfall() == 0) return store.AllocateFreeChunk(size_bytes);
+  if (size_bytes <= GetFreeBytes(group)) return store.AllocateFreeChunk(size_bytes);
   if (purpose <= RestorePurpose::kSubstitute) return nullptr;
   const uint64_t stored_bytes = store.GetTotals().chunk_bytes;
   if (substitutes_.FreeSubstitutes(size_bytes)) {
     const bool has_room = store.GetTotals().chunk_bytes + size_bytes <= stored_bytes;
     return has_room ? store.AllocateFreeChunk(size_bytes) : nullptr;
   }
-  if (!AdmitEviction(purpose)) return nullptr;
+  // Every group was offered the same free memory, so their tasks may exceed it many times.
+  if (purpose != RestorePurpose::kFirstSpare && IsDisplaced(group, task)) return nullptr;
+  if (purpose == RestorePurpose::kBackup) return nullptr;
+  if (purpose == RestorePurpose::kFirstSpare && !store.GetBudget().IsCacheFull()) return nullptr;
+  if (purpose == RestorePurpose::kRebalance) {
+    const CapacityState& capacity = context_.groups.GetCapacityState();
+    if (!capacity.are_slots_permanent) return nullptr;
+    if (RecordShortage() < kShortageTimeout) {
+      if (IsReleasingMemory(context_.groups, store)) return nullptr;
+      if (capacity.removed_nodes.empty()) return store.AllocateFreeChunk(size_bytes);
+    }
+  }
   auto buffer = store.AllocateChunk(size_bytes);
   return buffer.IsOk() ? *std::move(buffer) : nullptr;
 }
 
+uint64_t RestoreAllocator::OfferFreeBytes(GroupIndex group) {
+  if (!context_.groups.IsVoter(group)) return 0;
+  return offered_bytes_[group] = GetFreeBytes(group);
+}
+
+bool RestoreAllocator::IsDisplaced(GroupIndex group, const RestoreTask& task) const {
+  const auto offer = offered_bytes_.find(group);
+  const auto slot = FindSlotNumber(context_.groups.GetConfiguration(group)->current, context_.self);
+  return offer != offered_bytes_.end() && offer->second >= task.stripe.GetChunkSize() && slot &&
+         GetPermutedPosition(task.key, *slot) != task.index;
+}
+
 uint64_t RestoreAllocator::GetFreeBytes(GroupIndex group) const {
-  const GroupConfiguration* configuration = context_.groups.GetConfiguration(group);
-  const bool is_settled = context_.groups.GetCapacityState().are_slots_permanent &&
-                          configuration != nullptr && configuration->chunk_sources.empty();
+  const GroupTable& groups = context_.groups;
+  const bool is_settled =
+      groups.GetCapacityState().are_slots_permanent &&
+      std::ranges::all_of(groups.GetConfiguration(group)->chunk_sources, [&](const Member& source) {
+        return GetNodeState(groups, source) < NodeState::kDraining || IsNodeRemoved(groups, source);
+      });
   const MemoryBudget& budget = context_.store.GetBudget();
   return is_settled ? budget.GetFreeBytes() : budget.GetSpareBytes();
 }
 
-bool RestoreAllocator::AdmitEviction(RestorePurpose purpose) {
-  if (purpose == RestorePurpose::kFirstSpare) return context_.store.GetBudget().IsCacheFull();
-  if (purpose != RestorePurpose::kRebalance) return purpose == RestorePurpose::kRemoval;
-  if (!context_.groups.GetCapacityState().are_slots_permanent) return false;
+Duration RestoreAllocator::RecordShortage() {
   const TimePoint now = context_.environment.GetTime();
   if (now >= shortage_end_time_) shortage_start_time_ = now;
   shortage_end_time_ = now + 3 * context_.options.maintenance.idle_round_interval;
-  return now - shortage_start_time_ >= kReleaseTimeout ||
-         !IsReleasingMemory(context_.groups, context_.store);
+  return now - shortage_start_time_;
 }
 
 }  // namespace stripecache

@@ -1,6 +1,7 @@
 // Decides which memory a restored chunk may take: free memory, that of substitutes, or of objects.
 #pragma once
 
+#include <map>
 #include <memory>
 
 #include "node/eviction/substitute_table.h"
@@ -25,16 +26,21 @@ class RestoreAllocator {
   // Requires: the node votes in `group`, and task.holders is as the coordinator sent it.
   RestorePurpose ClassifyTask(GroupIndex group, const RestoreTask& task) const;
   // Returns null if the memory that `purpose` may take does not suffice yet.
-  std::shared_ptr<ChunkBuffer> AllocateChunk(GroupIndex group, RestorePurpose purpose,
-                                             uint64_t size_bytes);
-  // Returns what the chunks of `group` can take for any purpose.
-  uint64_t GetFreeBytes(GroupIndex group) const;
+  std::shared_ptr<ChunkBuffer> AllocateChunk(GroupIndex group, const RestoreTask& task,
+                                             RestorePurpose purpose);
+  // Returns, for the coordinator, what the chunks of `group` can take for any purpose.
+  uint64_t OfferFreeBytes(GroupIndex group);
 
  private:
-  bool AdmitEviction(RestorePurpose purpose);
+  uint64_t GetFreeBytes(GroupIndex group) const;
+  // Whether `task` belongs to another member, and came here only because of OfferFreeBytes.
+  bool IsDisplaced(GroupIndex group, const RestoreTask& task) const;
+  // Returns for how long the shortage has lasted.
+  Duration RecordShortage();
 
   NodeContext& context_;
   SubstituteTable& substitutes_;
+  std::map<GroupIndex, uint64_t> offered_bytes_;
   // Of the present series of kRebalance tasks that found no free memory.
   TimePoint shortage_start_time_;
   TimePoint shortage_end_time_;

@@ -13,7 +13,7 @@ TEST(StripePlanTest, RandomLayoutsConvergeWithoutLosingAnIndex) {
   const auto draw_integer = [&](int minimum, int maximum) {
     return std::uniform_int_distribution(minimum, maximum)(random);
   };
-  for (int trial = 0; trial < 20'000; ++trial) {
+  for (int trial = 0; trial < 40'000; ++trial) {
     SCOPED_TRACE(trial);
     const Stripe stripe{.data_chunk_count = static_cast<uint8_t>(draw_integer(1, 10)),
                         .parity_chunk_count = 3};
@@ -22,6 +22,7 @@ TEST(StripePlanTest, RandomLayoutsConvergeWithoutLosingAnIndex) {
     holdings.resize(member_count + draw_integer(0, 3), {HolderState::kGone});
     for (Holding& holding : holdings) {
       holding.index = std::max(kNoChunk, draw_integer(-3, stripe.GetChunkCount() - 1));
+      holding.has_room = trial % 2 == 0 || draw_integer(0, 1) == 0;
     }
 
     StripePlan plan = PlanStripe(stripe, holdings);
@@ -45,6 +46,16 @@ TEST(StripePlanTest, RandomLayoutsConvergeWithoutLosingAnIndex) {
     }
     ASSERT_EQ(plan.indexes_on_voters.count(), expected_count);
   }
+}
+
+TEST(StripePlanTest, ChunkOfFullMemberGoesToSpareWithRoomAndStaysThere) {
+  const Stripe stripe{.data_chunk_count = 1, .parity_chunk_count = 1};
+  std::vector<Holding> holdings = {{.index = 0}, {.has_room = false}, {.has_room = false}, {}};
+  const StripePlan plan = PlanStripe(stripe, holdings);
+  ASSERT_EQ(plan.restores.size(), 1);
+  EXPECT_EQ(plan.restores[0].position, 3);
+  holdings[3].index = 1;
+  EXPECT_TRUE(PlanStripe(stripe, holdings).restores.empty());
 }
 
 TEST(StripePlanTest, CopyOnMemberOfAnotherEpochDoesNotMakeDuplicate) {

@@ -131,6 +131,11 @@ uint64_t MemoryBudget::GetFreeBytes() const {
   return SubtractSaturating(limit_bytes_, GetObjectBytes() + GetTransientBytes() + GetHeadroom());
 }
 
+bool MemoryBudget::FitsInHeadroom(uint64_t size_bytes) const {
+  // Records may need the remainder.
+  return GetObjectBytes() + GetTransientBytes() + size_bytes + GetHeadroom() / 4 <= limit_bytes_;
+}
+
 uint64_t MemoryBudget::GetSpareBytes() const {
   return SubtractSaturating(GetFreeBytes(), std::min(limit_bytes_ / 32, 4 * kMiB));
 }

@@ -41,6 +41,8 @@ class MemoryBudget {
   uint64_t GetDeficit() const;
   // Returns what can be stored without making the next upload evict.
   uint64_t GetFreeBytes() const;
+  // Whether a chunk can be stored without any eviction before the next upload.
+  bool FitsInHeadroom(uint64_t size_bytes) const;
   // GetFreeBytes, less a margin for the records and the heap that changes of membership need.
   uint64_t GetSpareBytes() const;
   // Whether objects have been evicted, and the node has stayed about as full as it was then.

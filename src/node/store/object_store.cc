@@ -161,6 +161,7 @@ Result<std::shared_ptr<ChunkBuffer>> ObjectStore::AllocateChunk(uint64_t size_by
 }
 
 std::shared_ptr<ChunkBuffer> ObjectStore::AllocateFreeChunk(uint64_t size_bytes) {
+  if (!budget_.FitsInHeadroom(size_bytes)) return nullptr;
   std::shared_ptr<ChunkBuffer> buffer = AllocateBuffer(size_bytes);
   ReclaimMemory();
   return buffer;
