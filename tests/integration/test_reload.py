@@ -1,14 +1,17 @@
-"""Reloads by SIGHUP, and restarts after SIGKILL, on real processes."""
+"""Reloads by SIGHUP, and restarts after SIGTERM or a crash, on real processes."""
 
+import json
 import os
 import random
+import resource
 import shutil
 import signal
+import socket
 from pathlib import Path
 
 import pytest
 
-from harness import EXECUTABLE, Daemon, fetch_http, is_listening, wait_until
+from harness import EXECUTABLE, Daemon, fetch_http, is_listening, run_stripecache, wait_until
 
 
 def store_values(cluster, count):
@@ -30,9 +33,17 @@ def wait_for_log(path, text, count=1):
     wait_until(lambda: path.read_text().count(text) >= count, f"{path.name} has {text!r}")
 
 
+def list_children(pid):
+    return list(map(int, Path(f"/proc/{pid}/task/{pid}/children").read_text().split()))
+
+
 def find_keeper(pid):
-    path = Path(f"/proc/{pid}/task/{pid}/children")
-    return int(wait_until(lambda: path.read_text().split(), "the node has a keeper")[0])
+    return wait_until(lambda: list_children(pid), "the node has a keeper")[0]
+
+
+def list_keeper_names(address):
+    words = Path("/proc/net/unix").read_text(errors="replace").split()
+    return {word for word in words if word.startswith(f"@stripecache-memory-{address}-")}
 
 
 def has_exited(pid):
@@ -144,3 +155,247 @@ def test_stopped_node_leaves_no_memory(tmp_path, reserve_address, signal_number,
         keeper = find_keeper(node.pid)
         node.send_signal(signal_number)
         wait_until(lambda: has_exited(keeper), "the keeper has exited")
+
+
+def test_dead_keeper_is_replaced_and_reported(tmp_path, reserve_address, start_daemon):
+    address, metrics_address = reserve_address(), reserve_address()
+    with ConfiguredNode(tmp_path, address, **{"metrics-listen": metrics_address}) as node:
+        wait_until(lambda: is_listening(metrics_address), "the node serves metrics")
+        os.kill(find_keeper(node.pid), signal.SIGKILL)
+        wait_for_log(node.log_path, "has exited; starting another")
+        metrics = fetch_http(metrics_address, "/metrics")[1]
+        assert 'event="keeper.exited"} 1' in metrics
+        assert "stripecache_memory_keeper_missing 0" in metrics
+        node.kill()
+        node.wait()
+        wait_for_log(start_daemon(*node.args[1:]).log_path, "inherited")
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs root to listen as another user")
+def test_sockets_of_another_user_do_not_disable_the_keeper(
+    tmp_path, reserve_address, start_daemon, exit_stack
+):
+    address, metrics_address = reserve_address(), reserve_address()
+    os.seteuid(65534)
+    try:
+        for suffix in ("", "-ffffffffffffffff-0"):
+            listener = exit_stack.enter_context(socket.socket(socket.AF_UNIX))
+            listener.bind(f"\0stripecache-memory-{address}{suffix}")
+            listener.listen(0)  # The first start fills the backlog.
+    finally:
+        os.seteuid(0)
+    with ConfiguredNode(tmp_path, address, **{"metrics-listen": metrics_address}) as node:
+        wait_until(lambda: is_listening(metrics_address), "the node serves metrics")
+        assert "memory_keeper_missing 0" in fetch_http(metrics_address, "/metrics")[1]
+        node.kill()
+        node.wait()
+        wait_for_log(start_daemon(*node.args[1:]).log_path, "inherited")
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGINT])
+def test_signal_between_the_trial_and_exec_stops_the_node(tmp_path, reserve_address, signal_number):
+    for _ in range(5):
+        with ConfiguredNode(tmp_path, reserve_address()) as node:
+            keeper = find_keeper(node.pid)
+            node.send_signal(signal.SIGHUP)
+            # The interval is too short for wait_until.
+            trials = set()
+            while "reload" not in node.read_log() and node.poll() is None:
+                children = set(list_children(node.pid)) - {keeper}
+                if trials - children:
+                    break
+                trials = children
+            node.send_signal(signal_number)
+            assert node.wait(timeout=120) == 0
+
+
+@pytest.mark.release_only
+@pytest.mark.parametrize("signal_number", [signal.SIGABRT, signal.SIGSEGV])
+def test_crash_logs_a_stack_trace_and_dumps_no_core(tmp_path, reserve_address, signal_number):
+    with ConfiguredNode(tmp_path, reserve_address()) as node:
+        hard_limit = resource.getrlimit(resource.RLIMIT_CORE)[1]
+        resource.prlimit(node.pid, resource.RLIMIT_CORE, (hard_limit, hard_limit))
+        node.send_signal(signal_number)
+        result = os.waitid(os.P_PID, node.pid, os.WEXITED | os.WNOWAIT)
+        assert (result.si_code, result.si_status) == (os.CLD_KILLED, signal_number)
+        assert "program(+0x" in node.read_log()
+
+
+class SupervisedCluster:
+    """Three nodes with m = 1 and stored values, which a test stops and starts all at once."""
+
+    def __init__(self, directory, start_daemon, reserve_address):
+        self.start_daemon = start_daemon
+        self.program_path = directory / "program"
+        self.install_program(EXECUTABLE)
+        self.address = reserve_address()
+        self.node_addresses = [reserve_address() for _ in range(3)]
+        start_daemon(
+            "controller",
+            f"--listen={self.address}",
+            "--initial-nodes=3",
+            "--parity=1",
+            "--groups=4",
+        )
+        self.start_nodes()
+        self.run_command("status", "--wait")
+        self.values = {}
+
+    def install_program(self, target):
+        self.program_path.unlink(missing_ok=True)
+        self.program_path.symlink_to(target)
+
+    def start_nodes(self, *arguments, retention="1h"):
+        arguments += (f"--controllers={self.address}", "--memory=256MB", "--drain-timeout=0s")
+        self.nodes = [
+            self.start_daemon(
+                "node",
+                f"--listen={address}",
+                f"--crash-retention={retention}",
+                *(argument.format(address=address) for argument in arguments),
+                executable=self.program_path,
+            )
+            for address in self.node_addresses
+        ]
+
+    def stop_nodes(self, signal_number):
+        """Returns the set of exit codes."""
+        for node in self.nodes:
+            node.send_signal(signal_number)
+        return {node.wait(timeout=120) for node in self.nodes}
+
+    def wait_for_logs(self, text):
+        for node in self.nodes:
+            wait_for_log(node.log_path, text)
+
+    def wait_for_keeper_count(self, count):
+        wait_until(
+            lambda: all(
+                len(list_keeper_names(address)) == count for address in self.node_addresses
+            ),
+            f"each node has {count} keepers",
+        )
+
+    def wait_until_healthy(self):
+        def is_healthy():
+            result = self.run_command("status", "--json", expected_exit_code=None)
+            status = json.loads(result.stdout or "{}")
+            return status.get("healthy") and all(node["state"] == "up" for node in status["nodes"])
+
+        wait_until(is_healthy, "the cluster is healthy")
+
+    def run_command(self, *arguments, **options):
+        return run_stripecache(*arguments, f"--address={self.address}", **options)
+
+    def set_value(self, key, value):
+        self.run_command("set", key, input=value)
+        self.values[key] = value
+
+    def get_value(self, key):
+        return self.run_command("get", key).stdout
+
+
+@pytest.fixture
+def supervised_cluster(tmp_path, start_daemon, reserve_address):
+    return SupervisedCluster(tmp_path, start_daemon, reserve_address)
+
+
+def test_sigterm_restarts_of_all_nodes_keep_every_object(supervised_cluster):
+    cluster = supervised_cluster
+    store_values(cluster, 10)
+    for _ in range(3):
+        cluster.stop_nodes(signal.SIGTERM)
+        cluster.start_nodes()
+        cluster.wait_for_logs("inherited")  # The next SIGTERM arrives while memory is moving.
+    cluster.wait_until_healthy()
+    assert_values_hit(cluster, cluster.values)
+    cluster.wait_for_keeper_count(1)
+
+
+@pytest.mark.parametrize(
+    ("signal_number", "retention"), [(signal.SIGINT, "1h"), (signal.SIGTERM, "100ms")]
+)
+def test_stopped_cluster_leaves_no_memory(supervised_cluster, signal_number, retention):
+    cluster = supervised_cluster
+    store_values(cluster, 10)
+    cluster.stop_nodes(signal.SIGTERM)
+    cluster.start_nodes(retention=retention)
+    cluster.wait_for_logs("inherited" if signal_number == signal.SIGINT else "has moved")
+    cluster.stop_nodes(signal_number)
+    cluster.wait_for_keeper_count(0)
+
+
+# With long keys, the rows are too large to be copied, so a startup moves their regions.
+@pytest.mark.parametrize("long_key_count", [0, 40])
+def test_successors_that_fail_at_startup_lose_nothing(supervised_cluster, tmp_path, long_key_count):
+    cluster = supervised_cluster
+    store_values(cluster, 1 if long_key_count else 10)
+    for index in range(long_key_count):
+        cluster.set_value(f"{index:01000}", b"value")
+    script_path = tmp_path / "abort-after-trial"
+    script_path.write_text(
+        f"#!/bin/sh\n[ $PPID = {os.getpid()} ] && ulimit -c 0 && kill -ABRT $$\n"
+        f'exec {EXECUTABLE} "$@"\n'
+    )
+    script_path.chmod(0o755)
+    cluster.install_program(script_path)
+    assert cluster.stop_nodes(signal.SIGHUP) == {-signal.SIGABRT}
+    cluster.install_program(EXECUTABLE)
+    for _ in range(3):
+        cluster.start_nodes(f"--metrics-listen={cluster.address}")  # The last step of a startup.
+        assert all(node.wait(timeout=120) != 0 for node in cluster.nodes)
+        cluster.wait_for_logs("inherited")
+    cluster.start_nodes()
+    cluster.wait_for_logs("exited during startup")
+    cluster.wait_until_healthy()
+    assert_values_hit(cluster, cluster.values)
+    cluster.wait_for_keeper_count(1)
+
+
+def test_snapshot_is_not_used_again_after_a_successor_has_served(supervised_cluster):
+    cluster = supervised_cluster
+    store_values(cluster, 40)  # The keepers with the snapshots outlast the next set.
+    cluster.stop_nodes(signal.SIGTERM)
+    cluster.start_nodes()
+    cluster.wait_for_logs("inherited")
+    cluster.set_value("key-0", b"newer")
+    for node in cluster.nodes:
+        os.killpg(node.pid, signal.SIGKILL)  # Only the first keepers remain.
+    for node in cluster.nodes:
+        node.wait()
+    cluster.start_nodes()
+    cluster.wait_until_healthy()
+    assert not any("inherited" in node.read_log() for node in cluster.nodes)
+    cluster.run_command("get", "key-0", expected_exit_code=1)
+
+
+def test_restart_with_another_id_does_not_continue_the_incarnation(supervised_cluster):
+    supervised_cluster.stop_nodes(signal.SIGTERM)
+    supervised_cluster.start_nodes("--id=other-{address}")
+    supervised_cluster.wait_for_logs("starting a new incarnation: a change of --id")
+
+
+def test_crashes_while_memory_is_moving_keep_every_chunk(supervised_cluster, start_daemon):
+    cluster = supervised_cluster
+    store_values(cluster, 40)
+    cluster.wait_until_healthy()
+    node = cluster.nodes[0]
+    for peer in cluster.nodes[1:]:
+        peer.send_signal(signal.SIGSTOP)  # Prevents repair, which would hide a loss.
+    node.send_signal(signal.SIGHUP)
+    inherited_sizes = set()
+    for _ in range(12):
+        wait_for_log(node.log_path, "of chunks from the previous process")
+        assert "invalid" not in node.read_log()
+        inherited_sizes.add(node.read_log().split("inherited ")[1].split(" of chunks")[0])
+        node.kill()
+        node.wait()
+        node = start_daemon(*node.args[1:])
+    assert len(inherited_sizes) == 1
+    for peer in cluster.nodes[1:]:
+        peer.send_signal(signal.SIGCONT)
+    cluster.wait_until_healthy()
+    cluster.wait_for_keeper_count(1)
+    cluster.nodes[1].send_signal(signal.SIGINT)
+    assert_values_hit(cluster, cluster.values)
+    assert "corrupt" not in node.read_log()
