@@ -89,7 +89,8 @@ class ShutdownHandler {
     } else if (node_.GetContext().groups.GetHeldGroups().empty()) {
       spdlog::info("the drain is complete");
     } else {
-      spdlog::warn("the drain is incomplete, so repair must rebuild this node's chunks");
+      spdlog::warn(
+          "the drain is incomplete, so repair must rebuild this node's chunks unless it restarts");
     }
   }
 
@@ -284,7 +285,7 @@ Status RunNode(const NodeArguments& arguments) {
 void AddNodeCommand(Command& program) {
   Command command = program.AddSubcommand("node", "Run a storage node in the foreground");
   const auto arguments = std::make_shared<NodeArguments>();
-  arguments->daemon.listen_address = "127.0.0.1:7401";
+  arguments->daemon.listen_address = kDefaultNodeAddress;
   arguments->daemon.controller_addresses = kDefaultControllerAddress;
   AddClusterDaemonOptions(command, &arguments->daemon);
   NodeOptions& node = arguments->node;
