@@ -178,3 +178,17 @@ def test_restart_and_down_end_the_keepers_of_stopped_nodes(tmp_path):
         assert "inherited" not in log_path.read_text()
     # Only the second thread of a keeper has a command line.
     assert find_daemon_pids(tmp_path, pattern="[0-9]*/task/*") == []
+
+
+def test_crash_fault_keeps_the_memory_when_the_new_process_fails(start_cluster, tmp_path):
+    path = tmp_path / "node.conf"
+    path.write_text("crash-retention = 1h\n")
+    cluster = start_cluster(f"--node-argument=--config={path}", nodes=7, groups=4)
+    cluster.set_value("key", os.urandom(3_000_000))
+    path.write_text("invalid\n")
+    arguments = ["cluster", "fault", "crash", "--directory", cluster.directory, "--node=0"]
+    run_stripecache(*arguments, expected_exit_code=2)
+    path.write_text("")
+    run_stripecache(*arguments)
+    log_path = cluster.directory / "logs/node-0.log"
+    wait_until(lambda: "inherited" in log_path.read_text(), "the node has its chunks")

@@ -371,14 +371,16 @@ Status LocalCluster::UpdateDescription(const std::function<Status(ClusterDescrip
   Status status = update(description);
   if (status.IsOk()) status = WriteClusterDescription(directory_.GetDescriptionPath(), description);
   if (!status.IsOk()) {
-    std::vector<LocalDaemon> unrecorded_daemons = ListDaemons(description);
-    std::erase_if(unrecorded_daemons, [&](const LocalDaemon& daemon) {
-      return recorded_processes.contains(daemon.process);
-    });
-    RETURN_IF_ERROR(KillDaemons(directory_, unrecorded_daemons));
-    for (const LocalNode& node : std::span(description.nodes).subspan(recorded_node_count)) {
-      unlink(directory_.GetLogPath(node).c_str());
+    // The keepers of a node that failed to restart remain, so that the next attempt has its memory.
+    std::vector<ProcessId> unrecorded_processes;
+    for (const LocalDaemon& daemon : ListDaemons(description)) {
+      if (!recorded_processes.contains(daemon.process))
+        unrecorded_processes.push_back(daemon.process);
     }
+    RETURN_IF_ERROR(KillProcesses(unrecorded_processes));
+    const auto added_nodes = std::span(description.nodes).subspan(recorded_node_count);
+    RETURN_IF_ERROR(KillDaemons(directory_, {added_nodes.begin(), added_nodes.end()}));
+    for (const LocalNode& node : added_nodes) unlink(directory_.GetLogPath(node).c_str());
     return status;
   }
   const std::lock_guard lock(mutex_);
