@@ -1,6 +1,6 @@
 // Partitions between the controller and nodes that still reach each other.
 
-#include "node/membership/membership_service.h"
+#include "protocol/membership_messages.h"
 #include "protocol/relay_messages.h"
 #include "simulation/populated_cluster_fixture.h"
 

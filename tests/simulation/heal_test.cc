@@ -1,6 +1,5 @@
 // Gets around the end of an outage of more than m nodes.
 
-#include "protocol/absence_messages.h"
 #include "simulation/populated_cluster_fixture.h"
 
 namespace stripecache {
@@ -32,6 +31,29 @@ TEST_F(HealTest, NodesThatAreAnsweringTheirBacklogCauseNoMiss) {
   });
   for (size_t index = 0; index < kAbsentCount; ++index) GetNode(index).process->Resume();
   EXPECT_EQ(CountUnreadableObjects(), 0);
+  EXPECT_GT(GetNetwork().GetCounter("absence.refuted"), 0);
+}
+
+TEST_F(HealTest, ConnectionsInRetransmissionBackoffCauseNoMiss) {
+  bool is_healed = false;
+  GetNetwork().SetMessageFilter([&](const SentMessage& message) {
+    if (absent_addresses.contains(message.source) ==
+        absent_addresses.contains(message.destination)) {
+      return MessageFault();
+    }
+    // After the heal, only the members' new connections carry messages at once.
+    const bool is_probe = message.request_type == ReadRequest::kType &&
+                          message.source != client->process.GetAddress();
+    return MessageFault{.is_held = !is_healed, .extra_delay = is_probe ? 0ms : 1500ms};
+  });
+  for (size_t index = 0; index < kAbsentCount; ++index) GetNode(index).process->Resume();
+  ASSERT_GT(CountUnreadableObjects(), 0);
+  for (const SimulatedNode& node : cluster->GetNodes()) {
+    for (const Address& address : absent_addresses) node.process->MarkUnacknowledged(address);
+  }
+  is_healed = true;
+  EXPECT_EQ(CountUnreadableObjects(), 0);
+  EXPECT_GT(GetNetwork().GetCounter("absence.refuted"), 0);
 }
 
 TEST_F(HealTest, MissesAreFastAndAddOneProbePerMemberToTheBacklog) {

@@ -271,6 +271,9 @@ class SimulatedProcess final : public Environment {
   void Crash();
   // Fails the calls from and to this process that are in flight. Their requests may still arrive.
   void ResetConnections();
+  // Makes the next CloseUnacknowledgedConnection(address) return true. A blocked link does not,
+  // because it delivers its messages as soon as it is healed.
+  void MarkUnacknowledged(const Address& address) { unacknowledged_addresses_.insert(address); }
   void JumpWallClock(Duration offset) { wall_clock_offset_ += offset; }
   // Each direction has its own queue. A restarted process has an unlimited link again.
   void SetLink(const LinkOptions& options) { link_options_ = options; }
@@ -295,8 +298,9 @@ class SimulatedProcess final : public Environment {
                    ReplyCallback callback) override;
   void SendNotice(const Address& address, OutgoingMessage notice) override;
   TimePoint GetLastReceiveTime(const Address& address) override;
-  // A healed link delivers its messages with no backoff, so there is no connection to close.
-  bool CloseUnacknowledgedConnection(const Address& /*address*/) override { return false; }
+  bool CloseUnacknowledgedConnection(const Address& address) override {
+    return unacknowledged_addresses_.erase(address) > 0;
+  }
   Handle StartTasks(size_t task_count, std::function<void(size_t)> task,
                     std::function<void()> on_done) override;
   void RunParallel(size_t task_count, const std::function<void(size_t)>& task) override;
@@ -320,6 +324,7 @@ class SimulatedProcess final : public Environment {
   std::map<uint64_t, std::function<void()>> timers_;
   std::vector<SimulatedNetwork::Event> deferred_events_;
   absl::flat_hash_map<Address, TimePoint> last_receive_times_;
+  std::set<Address> unacknowledged_addresses_;
   absl::flat_hash_map<std::string_view, uint64_t> counters_;
 };
 
