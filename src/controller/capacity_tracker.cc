@@ -12,6 +12,8 @@ namespace {
 
 // The time for a node that has returned to learn the map and report its former slots.
 constexpr Duration kReportTimeout = 5s;
+// The time for moving the surplus slots of a node that has lowered its memory limit.
+constexpr Duration kShrinkDuration = 15min;
 
 }  // namespace
 
@@ -21,7 +23,21 @@ bool CapacityTracker::IsRemoved(const RegisteredNode& node) const {
          (node.IsDead() && node.silence >= timeouts_.dead_timeout);
 }
 
-void CapacityTracker::UpdateState(const std::vector<GroupDriver>& drivers, const SlotPlan& plan) {
+bool CapacityTracker::DetectLoweredMemory() {
+  const auto previous_sizes = std::exchange(memory_sizes_, {});
+  bool is_lowered = false;
+  for (const RegisteredNode& node : registry_.GetNodes()) {
+    if (node.is_superseded) continue;
+    const auto previous = previous_sizes.find(node.info.node_id);
+    is_lowered |= previous != previous_sizes.end() && node.info.memory_bytes < previous->second;
+    is_lowered |= node.IsReachable() && node.memory.is_overcommitted;
+    memory_sizes_[node.info.node_id] = node.info.memory_bytes;
+  }
+  return is_lowered;
+}
+
+void CapacityTracker::UpdateState(const std::vector<GroupDriver>& drivers, const SlotPlan& plan,
+                                  TimePoint now) {
   loads_.clear();
   size_t total_slot_count = 0;
   for (const GroupDriver& driver : drivers) {
@@ -58,6 +74,8 @@ void CapacityTracker::UpdateState(const std::vector<GroupDriver>& drivers, const
                               node.is_quarantined || node.is_unstable;
     }
   }
+  if (DetectLoweredMemory()) shrink_end_time_ = now + kShrinkDuration;
+  has_shrunk_ = !removed_nodes_.empty() || now < shrink_end_time_;
   for (const RegisteredNode& node : registry_.GetNodes()) {
     NodeLoad& load = loads_[node.GetIncarnation()];
     load.memory_bytes = node.info.memory_bytes;
@@ -67,7 +85,7 @@ void CapacityTracker::UpdateState(const std::vector<GroupDriver>& drivers, const
 }
 
 CapacityState CapacityTracker::GetState(const NodeInfo& node) const {
-  CapacityState state{.removed_nodes = removed_nodes_};
+  CapacityState state{.removed_nodes = removed_nodes_, .has_shrunk = has_shrunk_};
   if (const auto entry = loads_.find(node.member.incarnation); entry != loads_.end()) {
     const NodeLoad& load = entry->second;
     state.are_slots_permanent =

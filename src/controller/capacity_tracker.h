@@ -3,6 +3,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <string>
 #include <vector>
 
 #include "controller/group_driver.h"
@@ -19,7 +20,7 @@ class CapacityTracker {
       : timeouts_(timeouts), registry_(registry) {}
 
   // `plan` has the changes that follow those which `drivers` have started.
-  void UpdateState(const std::vector<GroupDriver>& drivers, const SlotPlan& plan);
+  void UpdateState(const std::vector<GroupDriver>& drivers, const SlotPlan& plan, TimePoint now);
 
   CapacityState GetState(const NodeInfo& node) const;
   bool IsBelowShare(IncarnationId incarnation) const;
@@ -36,11 +37,16 @@ class CapacityTracker {
   };
 
   bool IsRemoved(const RegisteredNode& node) const;
+  // Returns whether a node has less memory than at the last call, or than its contents need.
+  bool DetectLoweredMemory();
 
   const FailureDetectionOptions& timeouts_;
   const NodeRegistry& registry_;
   absl::flat_hash_map<IncarnationId, NodeLoad> loads_;
   std::vector<IncarnationId> removed_nodes_;
+  absl::flat_hash_map<std::string, uint64_t> memory_sizes_;  // By node_id.
+  TimePoint shrink_end_time_;
+  bool has_shrunk_ = false;
   bool may_capacity_return_ = false;
 };
 

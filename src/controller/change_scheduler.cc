@@ -265,7 +265,7 @@ std::optional<Proposal> ChangeScheduler::BuildProposal(GroupIndex group, NodeCou
 }
 
 std::vector<Proposal> ChangeScheduler::TakeProposals() {
-  capacity_.UpdateState(drivers_, plan_);
+  capacity_.UpdateState(drivers_, plan_, environment_.GetTime());
   NodeCounts quotas = ComputeRebalanceQuotas();
   for (const auto& [incarnation, quota] : ComputeDrainQuotas()) quotas[incarnation] = quota;
   std::vector<Proposal> proposals;

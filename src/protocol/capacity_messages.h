@@ -10,10 +10,11 @@
 namespace stripecache {
 
 struct MemoryReport {
-  bool is_full = false;  // Repair finds no free memory on the node.
+  bool is_full = false;           // Repair finds no free memory on the node.
+  bool is_overcommitted = false;  // Its contents exceed a memory limit that was lowered.
   std::vector<FormerSlot> former_slots;
 
-  STRIPECACHE_SIZED_FIELDS(is_full, former_slots)
+  STRIPECACHE_SIZED_FIELDS(is_full, is_overcommitted, former_slots)
 };
 
 // What the controller knows of capacity that will not return.
@@ -22,8 +23,10 @@ struct CapacityState {
   bool are_slots_permanent = false;
   // The nodes that an operator drains or declared dead, or that exceeded dead_timeout.
   std::vector<IncarnationId> removed_nodes;
+  // A node is removed, or has recently lowered its memory limit.
+  bool has_shrunk = false;
 
-  STRIPECACHE_SIZED_FIELDS(are_slots_permanent, removed_nodes)
+  STRIPECACHE_SIZED_FIELDS(are_slots_permanent, removed_nodes, has_shrunk)
 };
 
 }  // namespace stripecache

@@ -31,7 +31,8 @@ class FullCacheTest : public testing::Test {
         .rack_count = rack_count,
         .parameters = {.group_count = 36},
         .node = {.memory_bytes = kMemoryBytes,
-                 .maintenance = {.repair_bytes_per_second = kMemoryBytes / 256}}});
+                 .maintenance = {.repair_bytes_per_second = kMemoryBytes / 256}},
+        .controller = controller_options});
     object_count = 0;
     ExpectConvergence();
     client = &cluster->AddClient(60s, {.data_chunk_count = kDataChunkCount});
@@ -120,6 +121,24 @@ class FullCacheTest : public testing::Test {
     EXPECT_LE(miss_count, initial_eviction_count + CountEvictions());
   }
 
+  // Returns the evictions of a run that starts with a rack outage of 10 minutes, divided by those
+  // of the same run without it. The write rate is that of 5 GB/s into 19.2 TB.
+  double MeasureEvictionRatio(uint32_t rack_count, Duration write_duration) {
+    std::array<double, 2> eviction_counts{};
+    for (const size_t paused_count : {0, 1}) {
+      StartCluster(1.1, 24, rack_count);
+      PauseRacks(0, paused_count);
+      WriteObjects(0.2, 10min);
+      ResumeNodes();
+      WriteObjects(0.2 * ToSeconds(write_duration - 10min) / 600, write_duration - 10min);
+      GetNetwork().RunFor(2s);
+      ExpectRecovery(CountEvictions());
+      eviction_counts.at(paused_count) = static_cast<double>(CountEvictions());
+    }
+    return eviction_counts[1] / eviction_counts[0];
+  }
+
+  ControllerOptions controller_options;
   std::optional<SimulatedCluster> cluster;
   SimulatedClient* client = nullptr;
   std::set<std::string> paused_nodes;
@@ -190,6 +209,14 @@ TEST_F(FullCacheTest, PauseOfOneNodeOfAFullCacheEvictsNothing) {
   ExpectRecovery();
 }
 
+TEST_F(FullCacheTest, RestartOfOneNodeOfAFullCacheEvictsNothing) {
+  StartCluster(1.1, 24, 24);
+  GetNode(0).Crash();
+  GetNetwork().RunFor(1min);
+  cluster->RestartNode(GetNode(0));
+  ExpectRecovery();
+}
+
 TEST_F(FullCacheTest, WritesTakeTheMemoryOfSubstitutes) {
   StartCluster(0.8, 24, 8);
   PauseRacks(0, 1);
@@ -225,16 +252,12 @@ TEST_F(FullCacheTest, FullCacheEvictsForOneSpareChunkOnly) {
 }
 
 TEST_F(FullCacheTest, RackOutageUnderWritesEvictsLittleMore) {
-  std::array<double, 2> eviction_counts{};
-  for (const size_t rack_count : {0, 1}) {
-    StartCluster(1.1);
-    PauseRacks(0, rack_count);
-    WriteObjects(0.2, 10min);  // The rate of 5 GB/s into 19.2 TB.
-    ResumeNodes();
-    ExpectRecovery(CountEvictions());
-    eviction_counts.at(rack_count) = static_cast<double>(CountEvictions());
-  }
-  EXPECT_LE(eviction_counts[1], 1.3 * eviction_counts[0]);
+  EXPECT_LE(MeasureEvictionRatio(/*rack_count=*/8, /*write_duration=*/10min), 1.3);
+}
+
+// With six racks, the lost sixth and the first spares alone cost 1.31 until the rack returns.
+TEST_F(FullCacheTest, WritesReuseTheMemoryOfARackThatHasReturned) {
+  EXPECT_LE(MeasureEvictionRatio(/*rack_count=*/6, /*write_duration=*/13min), 1.25);
 }
 
 TEST_F(FullCacheTest, RemovedCapacityEvictsAboutItsSize) {
@@ -248,9 +271,10 @@ TEST_F(FullCacheTest, RemovedCapacityEvictsAboutItsSize) {
 }
 
 TEST_F(FullCacheTest, CrashEvictsOnlyAfterDeadTimeout) {
+  controller_options.failure_detection.dead_timeout = 7min;
   StartCluster(1.1);
   for (size_t index = 0; index < 2; ++index) GetNode(index).Crash();
-  GetNetwork().RunFor(29min);
+  GetNetwork().RunFor(410s);
   EXPECT_EQ(CountEvictions(), 0);
   ExpectRecovery(object_count * 3 / 24);
 }
@@ -261,6 +285,15 @@ TEST_F(FullCacheTest, LowerMemoryLimitMovesSlotsInsteadOfEvicting) {
   cluster->RestartNode(GetNode(0), GetNode(0).StopWithMemory(/*is_reload=*/true));
   GetNetwork().RunFor(5s);
   ExpectRecovery();
+  EXPECT_LE(GetNode(0).GetStore().GetStatistics().resident_bytes, kMemoryBytes / 4);
+}
+
+TEST_F(FullCacheTest, LowerMemoryLimitInAFullCacheEvictsAboutTheDifference) {
+  StartCluster(1.1);
+  GetNode(0).memory_bytes = kMemoryBytes / 4;
+  cluster->RestartNode(GetNode(0), GetNode(0).StopWithMemory(/*is_reload=*/true));
+  GetNetwork().RunFor(5s);
+  ExpectRecovery(object_count / 24);
   EXPECT_LE(GetNode(0).GetStore().GetStatistics().resident_bytes, kMemoryBytes / 4);
 }
 

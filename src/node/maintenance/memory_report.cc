@@ -34,7 +34,9 @@ std::optional<uint8_t> InferSlotIndex(const NodeContext& context, GroupIndex gro
 }  // namespace
 
 MemoryReport BuildMemoryReport(const NodeContext& context) {
-  MemoryReport report{.is_full = context.store.GetBudget().GetSpareBytes() == 0};
+  const MemoryBudget& budget = context.store.GetBudget();
+  MemoryReport report{.is_full = budget.GetSpareBytes() == 0,
+                      .is_overcommitted = budget.IsOvercommitted()};
   for (const GroupIndex group : context.groups.GetHeldGroups()) {
     if (context.groups.GetRole(group) != GroupRole::kChunkSource) continue;
     if (const std::optional<uint8_t> index = InferSlotIndex(context, group)) {

@@ -9,9 +9,8 @@
 namespace stripecache {
 namespace {
 
-// Exceeds the time for moving a whole node's chunks, after which a rebalancing frees no more
-// memory.
-constexpr Duration kShortageTimeout = 5min;
+// Full nodes that are each other's chunk sources would otherwise wait for their releases forever.
+constexpr Duration kReleaseTimeout = 2min;
 
 }  // namespace
 
@@ -59,10 +58,9 @@ std::shared_ptr<ChunkBuffer> RestoreAllocator::AllocateChunk(GroupIndex group,
   if (purpose == RestorePurpose::kRebalance) {
     const CapacityState& capacity = context_.groups.GetCapacityState();
     if (!capacity.are_slots_permanent) return nullptr;
-    if (RecordShortage() < kShortageTimeout) {
-      if (IsReleasingMemory(context_.groups, store)) return nullptr;
-      if (capacity.removed_nodes.empty()) return store.AllocateFreeChunk(size_bytes);
-    }
+    if (RecordShortage() < kReleaseTimeout && IsReleasingMemory(context_.groups, store))
+      return nullptr;
+    if (!capacity.has_shrunk) return store.AllocateFreeChunk(size_bytes);
   }
   auto buffer = store.AllocateChunk(size_bytes);
   return buffer.IsOk() ? *std::move(buffer) : nullptr;

@@ -1,0 +1,53 @@
+# Which memory repair may take
+
+## Problem
+
+A restored chunk was allocated like an upload, so a full node evicted for it. At 85% and without writes, an
+outage of one rack of six for 75 s cost 7% of the objects, and lowering one node's `--memory` by 300 MB cost
+25% of a half-empty cluster. All of those chunks were coming back.
+
+## Options
+
+Only the chosen design was built. The others were rejected by argument.
+
+| option | verdict |
+| --- | --- |
+| Keep an absent node's slots while memory is short. | Checkpoints need every member, so tombstones would accumulate, and sets would lose their spares. |
+| Reassign the slots, and restore only into free memory. | Necessary, but alone it deadlocks. A returning node is a reachable source, which blocks the group's rebalancing, and its full successor can never copy its chunks. |
+| The same, and give a returning node its former slots. | Chosen. |
+| The controller remembers the former slots. | Lost at its restart, and the configuration's encoding cannot be extended. The node infers the slot from eight chunks instead. |
+| The coordinator decides which substitutes to free. | Exact, but its rounds take up to 10 s, and an upload needs memory at once. The holder decides instead, and only while the group has the same absent nodes as at the decoding. |
+
+A group that has repaired everything used to release the absent source, which discards the originals. It now
+keeps the source while a member with substitutes is short of memory.
+
+## Wrong guesses
+
+- "A node whose final slots do not fit may evict." In a 100% full cache of 24 nodes, one restart without
+  memory then evicted 0 to 20 of 1,009 objects (six seeds), because the node received other groups than
+  before. Waiting for room on a spare brought that to 0 in twelve seeds. The rule also failed 6 of 5,600
+  random simulations, so it now applies only after the cluster has shrunk.
+- Ranking a stripe's second and third missing chunks as more redundant delayed the repair of the worst stripes.
+  Only stripes without redundancy do that now, so that one task may evict and not three.
+
+## Results
+
+Simulated nodes of 2 MiB with 4 KiB chunks, and a repair rate of 1/256 of memory per second. Single runs of
+200 nodes and 1,024 groups, before the first wrong guess was corrected:
+
+| fault | evictions | from the return to full redundancy |
+| --- | --- | --- |
+| 85% full, one rack of ten paused for 20 minutes | 0 | 22 s |
+| the same with four racks | 0 | 29 s |
+| full, one rack of ten paused for 10 minutes, while 20% of the capacity is written | 1.11 times those without the fault | 157 s |
+| the same with one rack of six | 1.27 times | 224 s |
+
+On 24 nodes, the last case gave 1.24 to 1.34 in seven seeds. That is close to its lower limit: the surviving
+five sixths take all writes, which alone costs 1.2, and a third of the stripes need a first spare, which makes
+1.31 if no node has free memory. Writes after the return reuse that memory, so the ratio of a longer run falls.
+
+## Rate limit for small chunks
+
+The limit of 250 chunks per second was meant for the `scaled` profile, but also held a 96 GB node with
+compressed tables to a fifth of its rate. It now grows with the byte rate, to one chunk per 32 KiB. A node with
+`--repair-rate 375MB` and 1 GB of such chunks drained at 1,838 chunks/s.
