@@ -56,7 +56,7 @@ The slower suspicion only postponed the damage. A controller that lost 4 of 10 r
 
 The first two were rejected by reasoning. Random relays, as in SWIM, would mostly be on the wrong side of a large partition. The nodes with the latest heartbeats are on the controller's side, because the first probe starts at least 0.5 s after the cut.
 
-A relay calls the node only after it has received the request, so its reply is as fresh a proof of death as a direct one. A refusal counts only once a relay has failed too. Otherwise a controller behind a rejecting firewall would plan replacements, and deliver them at the heal.
+A relay calls the node only after it has received the request, so its reply is as fresh a proof of death as a direct one. At first only refusals needed a relay's confirmation. With short timeouts, 19 of 5,600 seeds then replaced a node whose three relays had been cut off too. Silence now needs the confirmation as well, so a relay reports a timeout before the controller's call expires.
 
 `ControllerPartitionTest` cuts off 1, 8, 14, 19 and 20 of 20 nodes, with silence, missing routes and refusals. No group changes.
 

@@ -31,7 +31,8 @@ void IndirectProber::StartProbe(const Address& address, std::span<const Register
   for (const RegisteredNode* node : std::span(relays.begin(), end)) {
     const Address& relay = node->info.member.address;
     probe.calls.push_back(StartRoutedCall(environment_, address, relay, IdentifyRequest{relay},
-                                          std::bind_front(callback, relay)));
+                                          std::bind_front(callback, relay),
+                                          /*relay_timeout=*/options_.call_timeout / 2));
   }
 }
 

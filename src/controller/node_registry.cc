@@ -146,7 +146,7 @@ void NodeRegistry::RecordLiveness(RegisteredNode& node, const SelfReport& report
   node.info.state = state;
   node.silence = node.suspicion = 0s;
   node.refusal_count = 0;
-  node.has_indirect_probe_failed = false;
+  node.is_failure_confirmed = false;
   node.needs_probe = false;
   node.has_reported = true;
   node.may_have_inherited_chunks = report.has_inherited_chunks;
@@ -276,6 +276,7 @@ void NodeRegistry::HandleProbeResponse(const Address& address,
   if (response.status.GetCode() != StatusCode::kUnavailable) {
     const ProbeTarget target = std::move(probes_.extract(probe).mapped().target);
     indirect_prober_.EndProbe(target.address);
+    ConfirmFailures(target);
     if (response.status.IsOk()) ApplyProbeReply(target, response.reply, std::nullopt);
     return;
   }
@@ -296,16 +297,20 @@ void NodeRegistry::HandleProbeResponse(const Address& address,
 void NodeRegistry::HandleIndirectResponse(const ProbeTarget& target, const Address& relay,
                                           const Response<IdentifyRequest>& response) {
   const StatusCode code = response.status.GetCode();
-  if (code == StatusCode::kOk && response.reply.node.member.address == target.address) {
-    indirect_prober_.EndProbe(target.address);
-    // The direct probe's reply could now be that of an earlier incarnation.
-    if (FindNode(response.reply.node.member.incarnation) == nullptr) probes_.erase(target.address);
-    return ApplyProbeReply(target, response.reply, relay);
-  }
-  // A node below feature level 3 cannot relay, which leaves only the controller's own evidence.
-  if (code != RelayRequest::kUnreachableCode && code != StatusCode::kInvalidArgument) return;
+  if (code == StatusCode::kUnavailable || code == StatusCode::kOverloaded) return;
+  // The error of a node that cannot relay, below feature level 3, counts as a confirmation too.
+  ConfirmFailures(target);
+  const Member& member = response.reply.node.member;
+  if (code != StatusCode::kOk || member.address != target.address) return;
+  indirect_prober_.EndProbe(target.address);
+  // The direct probe's reply could now be that of an earlier incarnation.
+  if (FindNode(member.incarnation) == nullptr) probes_.erase(target.address);
+  ApplyProbeReply(target, response.reply, relay);
+}
+
+void NodeRegistry::ConfirmFailures(const ProbeTarget& target) {
   for (const IncarnationId incarnation : target.earlier_incarnations) {
-    if (RegisteredNode* node = FindMutableNode(incarnation)) node->has_indirect_probe_failed = true;
+    if (RegisteredNode* node = FindMutableNode(incarnation)) node->is_failure_confirmed = true;
   }
 }
 
@@ -373,11 +378,13 @@ Duration NodeRegistry::ComputeSuspicionIncrement() const {
 }
 
 NodeState NodeRegistry::ComputeState(const RegisteredNode& node) const {
-  const Duration dead_timeout =
-      node.refusal_count == kDeadRefusalCount && node.has_indirect_probe_failed
-          ? timeouts_.unreachable_timeout
-          : timeouts_.dead_timeout;
-  if (node.is_proven_dead || node.suspicion >= dead_timeout) return NodeState::kDead;
+  const Duration dead_timeout = node.refusal_count == kDeadRefusalCount
+                                    ? timeouts_.unreachable_timeout
+                                    : timeouts_.dead_timeout;
+  if (node.is_proven_dead ||
+      (node.suspicion >= dead_timeout && (node.is_failure_confirmed || node.IsDead()))) {
+    return NodeState::kDead;
+  }
   if (node.silence >= timeouts_.probe_delay + timeouts_.unreachable_timeout) {
     return NodeState::kUnreachable;
   }

@@ -97,6 +97,8 @@ class NodeRegistry {
   void HandleProbeResponse(const Address& address, const Response<IdentifyRequest>& response);
   void HandleIndirectResponse(const ProbeTarget& target, const Address& relay,
                               const Response<IdentifyRequest>& response);
+  // ApplyProbeReply undoes this for the incarnation that has answered.
+  void ConfirmFailures(const ProbeTarget& target);
   void ApplyProbeReply(const ProbeTarget& target, const SelfReport& report,
                        const std::optional<Address>& relay);
   void ExpireProbes();

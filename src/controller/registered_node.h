@@ -17,8 +17,9 @@ struct RegisteredNode : StoredNode {
   // The silence beyond probe_delay, discounted while many other nodes were silent too.
   Duration suspicion{0};
   int refusal_count = 0;  // Consecutive probes whose connection was refused.
-  // Since its last sign of life, a relay has failed to reach it. Only then do refusals count.
-  bool has_indirect_probe_failed = false;
+  // Since its last sign of life, a relay has failed to reach it, or its address has given a useless
+  // answer. Until then, the fault may be in the controller's own links.
+  bool is_failure_confirmed = false;
   // The node that carries the controller's calls, while this one answers only indirect probes.
   std::optional<Address> relay;
   // A call to the node failed, so its heartbeats count only after it has answered a probe.
@@ -53,7 +54,8 @@ struct RegisteredNode : StoredNode {
   bool IsDead() const { return info.state == NodeState::kDead; }
   bool IsReachable() const { return !IsDead() && info.state != NodeState::kUnreachable; }
   bool HasFailed(const FailureDetectionOptions& options) const {
-    return IsDead() || suspicion >= options.replacement_timeout;
+    return is_proven_dead ||
+           (is_failure_confirmed && (IsDead() || suspicion >= options.replacement_timeout));
   }
   bool IsLeaving() const { return is_draining || is_stopping; }
 };

@@ -9,13 +9,14 @@
 namespace stripecache {
 
 // Asks a node to send `body` to `destination` as a request of `type`, and to answer with the reply
-// or error that it gets. Fails with kUnreachableCode if it gets none, with kInvalidArgument for a
-// type that controllers and nodes do not exchange, and with kOverloaded.
+// or error that it gets. Fails with kUnreachableCode if it gets none within `timeout`, with
+// kInvalidArgument for a type that controllers and nodes do not exchange, and with kOverloaded.
 struct RelayRequest {
   static constexpr uint16_t kType = 90;
   static constexpr Role kRole = Role::kNode;
   // It differs from kUnavailable, which means that the caller does not reach the relay.
   static constexpr StatusCode kUnreachableCode = StatusCode::kNotFound;
+  static constexpr Duration kMaxTimeout = 3s;
 
   // The unparsed body of a message, which therefore keeps the fields of later releases.
   struct Body {
@@ -34,8 +35,9 @@ struct RelayRequest {
   Address destination;
   uint16_t type = 0;
   std::string body;
+  Duration timeout = kMaxTimeout;
 
-  STRIPECACHE_FIELDS(destination, type, body)
+  STRIPECACHE_FIELDS(destination, type, body, timeout)
 };
 
 // A RelayRequest as its sender sees it, with the reply of `Request`.
@@ -43,18 +45,19 @@ template <typename Request>
 struct RelayedRequest : RelayRequest {
   using Reply = typename Request::Reply;
 
-  RelayedRequest(const Address& address, const Request& request)
-      : RelayRequest{address, Request::kType, Serialize(request)} {}
+  RelayedRequest(const Address& address, const Request& request,
+                 Duration relay_timeout = kMaxTimeout)
+      : RelayRequest{address, Request::kType, Serialize(request), relay_timeout} {}
 };
 
 // Like StartCall, but through the node at `relay` if that is present.
 template <typename Request, typename Callback>
 Handle StartRoutedCall(Environment& environment, const Address& address,
                        const std::optional<Address>& relay, const Request& request,
-                       Callback callback) {
+                       Callback callback, Duration relay_timeout = RelayRequest::kMaxTimeout) {
   if (!relay) return StartCall(environment, address, request, std::move(callback));
   return StartCall(
-      environment, *relay, RelayedRequest(address, request),
+      environment, *relay, RelayedRequest(address, request, relay_timeout),
       [callback = std::move(callback)](Response<RelayedRequest<Request>> response) mutable {
         callback(Response<Request>{{std::move(response.status)}, std::move(response.reply)});
       });

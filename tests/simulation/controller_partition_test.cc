@@ -56,6 +56,16 @@ TEST_P(ControllerPartitionTest, NodesKeepTheirSlotsAndNoChunkMoves) {
   EXPECT_EQ(GetNetwork().GetCounter("repair.read_bytes"), repaired_bytes);
 }
 
+TEST_P(ControllerPartitionTest, NodeKeepsItsSlotsWhileNoRelayAnswers) {
+  GetNetwork().SetMessageFilter([](const SentMessage& message) {
+    return MessageFault{.is_dropped = message.IsRequest<RelayRequest>()};
+  });
+  CutOffFirstNodes(1);
+  GetNetwork().RunFor(1min);
+  EXPECT_EQ(GetNodeStatus(0).node.state, NodeState::kUnreachable);
+  EXPECT_EQ(GetChangeCount(), 0);
+}
+
 TEST_P(ControllerPartitionTest, FaultInOneDirectionChangesNoGroup) {
   const Address controller = GetController().process->GetAddress();
   CutLink(controller, GetNode(0).member.address);

@@ -1,5 +1,7 @@
 #include "node/membership/relay_service.h"
 
+#include <algorithm>
+
 #include "protocol/membership_messages.h"
 
 namespace stripecache {
@@ -43,10 +45,9 @@ void RelayService::ForwardCall(RelayRequest request, const Responder<RelayReques
   };
   forwarded->call = StartCall(environment, request.destination,
                               UnparsedRequest<Request>{{std::move(request.body)}}, finish_call);
-  forwarded->timeout =
-      environment.StartTimer(context_.options.membership.heartbeat_timeout, [finish_call] {
-        finish_call(
-            {{{StatusCode::kUnavailable, "the relay got no reply within heartbeat_timeout"}}});
+  forwarded->timeout = environment.StartTimer(
+      std::clamp<Duration>(request.timeout, 0s, RelayRequest::kMaxTimeout), [finish_call] {
+        finish_call({{{StatusCode::kUnavailable, "the relay got no reply within its timeout"}}});
       });
 }
 
