@@ -39,3 +39,10 @@ In `fault_check outage`, a get missed 1.3 s after a 10-minute outage had ended. 
 | one shared probe for each suspect; a new connection only if packets are unacknowledged; any recent byte from the node refutes | Chosen. |
 
 A member reconnects at most once per silence interval, so that concurrent checks cannot keep a connection from completing. A check can therefore wait for up to two intervals. `HealTest` requires every miss within 100 ms.
+
+On real sockets, 6 of 20 nodes were cut off five times, for 6 to 22 s, by a router that dropped their packets. Both versions ran once, side by side on a loaded machine.
+
+| version | gets that began after a heal | of which missed | median time of a miss during an outage | p99 |
+| --- | --- | --- | --- | --- |
+| `e781e1f` | 9,658 | 54 | 48 to 51 ms | 49 to 139 ms |
+| with the change | 9,861 | 0 | 58 to 70 ms | 79 to 140 ms |
