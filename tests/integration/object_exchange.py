@@ -31,7 +31,8 @@ def summarize_frequency(values):
 
 
 def summarize_cell(cell):
-    if isinstance(cell, datetime.datetime) and cell is not pd.NaT:
+    # pandas 1.5 reads a Timestamp after 2262 as a datetime.
+    if isinstance(cell, pd.Timestamp) or (type(cell) is datetime.datetime and cell.year > 2262):
         zone = cell.tzinfo
         return cell.isoformat(), getattr(zone, "zone", None) or getattr(zone, "key", "UTC")
     if isinstance(cell, pd.Period):
