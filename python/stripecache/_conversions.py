@@ -18,6 +18,13 @@ from stripecache._time_zones import describe_time_zone, parse_time_zone
 
 # Replaces the T of ISO 8601 in the second occurrence of a repeated local time.
 FOLD_SEPARATOR = "F"
+# The separator and the precision of the text of a pandas.Timestamp identify its unit.
+TIMESTAMP_FORMATS = {
+    "s": (" ", "seconds"),
+    "ms": ("T", "milliseconds"),
+    "us": ("T", "microseconds"),
+    "ns": ("T", "nanoseconds"),
+}
 
 
 class Types(NamedTuple):
@@ -45,7 +52,7 @@ def format_time(value: datetime.datetime | datetime.time) -> str:
         raise TypeError(f"the year of {value!r} is supported only in a datetime64 column")
     if type(value) is datetime.datetime and value.fold:
         return value.isoformat(FOLD_SEPARATOR)
-    return value.isoformat()
+    return value.isoformat(*TIMESTAMP_FORMATS.get(getattr(value, "unit", ""), ()))
 
 
 def format_naive_time(value: datetime.datetime | datetime.time) -> str:

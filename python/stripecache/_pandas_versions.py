@@ -72,10 +72,14 @@ def localize_times(utc_times: Any, zone: datetime.tzinfo) -> Any:
 
 
 def parse_timestamp(text: str) -> Any:
+    """Restores the unit from TIMESTAMP_FORMATS."""
     try:
-        return pd.Timestamp(text)
+        value = pd.Timestamp(text)
     except pd.errors.OutOfBoundsDatetime:
         return datetime.datetime.fromisoformat(text)
+    digit_count = len(text.partition(".")[2].partition("+")[0])
+    unit = "s" if " " in text else {3: "ms", 6: "us", 9: "ns"}.get(digit_count)
+    return value.as_unit(unit) if unit and PANDAS_VERSION >= (2, 0) else value
 
 
 def create_frame(blocks: list[tuple[Any, Any]], index: pd.Index, labels: pd.Index) -> pd.DataFrame:
