@@ -49,8 +49,24 @@ after cloudpickle. Those, a multi-file pipeline and rereading the code found the
 - Python 3.13 compiles the line number of a class into its body.
 - pandas, SciPy, attrs and Pydantic keep caches, generators or addresses in their state, which caused misses.
 
-Remaining misses: a Dask DataFrame as an input changes when it is computed. Remaining limit: an
-`lru_cache` that was filled outside any memoized call, before a global changed, is not detected.
+## State outside variables
+
+A review ran about 70 more pairs of programs, and found equal keys with different results for these.
+
+| State | Chosen | Rejected |
+| --- | --- | --- |
+| `lru_cache` filled outside memoized calls | Those entries are in the key, read through `gc.get_referents` | `cache_clear()` destroys singletons such as an in-memory database. All entries: each call would change the next key |
+| Set order | In the key unless every load of the set's name is order-independent | Always: no function with a set of strings would be shared. Never: `frame[list(columns)].to_numpy()` has another process's column order |
+| Library options | Those that differ from the default, read before the call | All: the key would depend on which libraries a process has imported |
+| Seeded global NumPy generator | Not stored if the call advanced it | State in the key: a hit does not advance it, so two calls return one draw. `random` does not record whether it was seeded |
+| Tables of DuckDB's default connection | Not stored if the code names one that it does not create | Listing them for the key adds a query to each hit |
+| A column added to an argument | Still not stored, with a warning | Storing: the caller's frame would have the column only after a miss |
+
+Dask frames and arrays were never stored, because computing fills caches in their graphs.
+
+SHA-256 took 44 of the 55 ms for a frame of 64 MiB. Up to four threads for each array reduced the total to
+24 ms. Fewer tokens for fields reduced `get_key` with a dataclass from 130 to 99 µs on a busy machine, where
+a function of one integer varied from 20 to 14 µs between the same runs, so that gain is within the noise.
 
 ## Cost
 

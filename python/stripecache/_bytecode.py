@@ -17,6 +17,14 @@ LOCAL_OPCODES = frozenset(dis.haslocal + dis.hasfree)
 # These depend on line breaks, and on whether a function was compiled together with the imports of
 # its module, as in a script, or separately, as in a notebook.
 OMITTED_OPERATIONS = ("NOP", "EXTENDED_ARG", "PUSH_NULL")
+# The results of these do not depend on the iteration order of a set.
+UNORDERED_FUNCTIONS = frozenset(
+    {"all", "any", "bool", "len", "isin", "is_in", "isdisjoint", "issubset", "issuperset"}
+)
+SORTING_FUNCTIONS = ("max", "min", "sorted")
+COMPARISONS = ("CONTAINS_OP", "IS_OP", "COMPARE_OP")
+# Dataclasses generate these, and they read every field.
+UNORDERED_METHODS = ("__eq__", "__hash__", "__repr__")
 
 
 class Access(enum.IntEnum):
@@ -24,6 +32,14 @@ class Access(enum.IntEnum):
     INCREMENT = enum.auto()  # count += 1
     ITEM_UPDATE = enum.auto()  # counts[name] += size, or sizes[name] = size
     ITEM_APPEND = enum.auto()  # durations[name].append(duration)
+
+
+class OrderUse(enum.IntEnum):
+    """The sets in a value whose iteration order can affect a result."""
+
+    NONE = enum.auto()
+    NESTED = enum.auto()  # sorted(pairs) yields the sets inside `pairs`.
+    ALL = enum.auto()
 
 
 class Reference(NamedTuple):
@@ -55,6 +71,8 @@ class CodeAnalysis:
     imports: list[Import] = dataclasses.field(default_factory=list)
     names: set[str] = dataclasses.field(default_factory=set)  # Of globals and attributes.
     assigned_names: set[str] = dataclasses.field(default_factory=set)
+    # By the name of each variable and attribute that is loaded.
+    order_uses: dict[str, OrderUse] = dataclasses.field(default_factory=dict)
     strings: list[str] = dataclasses.field(default_factory=list)
     # Whether this is a decorator's wrapper that passes on its *args unchanged.
     forwards_arguments: bool = False
@@ -158,6 +176,52 @@ def find_references(
                     analysis.local_references.setdefault(reference.variable, {})[reference] = None
 
 
+def classify_order_use(instructions: list[dis.Instruction], index: int) -> OrderUse:
+    """`index` is that of the instruction that loads the value."""
+    start, end = index, index + 1
+    while instructions[start].opname in ATTRIBUTE_LOADS:
+        start -= 1
+    while instructions[end].opname in CONSTANT_LOADS and (
+        instructions[end + 1].opname == "BINARY_SUBSCR" or instructions[end + 1].argrepr == "[]"
+    ):
+        end += 2
+    consumer = instructions[end]
+    if consumer.opname in ATTRIBUTE_LOADS:
+        return OrderUse.NONE if consumer.argval in UNORDERED_FUNCTIONS else OrderUse.ALL
+    if consumer.opname.startswith("LOAD_"):  # It may be the right operand of a comparison.
+        operation = instructions[skip_attributes(instructions, end + 1)].opname
+        is_compared = operation in COMPARISONS and len(get_variables(consumer)) == 1
+        return OrderUse.NONE if is_compared else OrderUse.ALL
+    callee = instructions[start - 1]
+    if consumer.opname in ("PRECALL", "CALL") and callee.opname in GLOBAL_LOADS + ATTRIBUTE_LOADS:
+        if callee.argval in SORTING_FUNCTIONS:
+            return OrderUse.NESTED
+        return OrderUse.NONE if callee.argval in UNORDERED_FUNCTIONS else OrderUse.ALL
+    is_tested = consumer.opname.startswith((*COMPARISONS, "TO_BOOL", "POP_JUMP"))
+    return OrderUse.NONE if is_tested else OrderUse.ALL
+
+
+def find_order_uses(
+    code: CodeType, instructions: list[dis.Instruction], analysis: CodeAnalysis
+) -> None:
+    for index, instruction in enumerate(instructions):
+        is_local = instruction.opcode in LOCAL_OPCODES and "LOAD" in instruction.opname
+        if not is_local and instruction.opname not in GLOBAL_LOADS + ATTRIBUTE_LOADS:
+            continue
+        *others, last = get_variables(instruction)
+        stored = [x.argval for x in instructions[index : index + 3] if x.opname == "STORE_ATTR"]
+        if "__setattr__" in code.co_names:  # As in the constructor of a frozen dataclass.
+            stored.append(instructions[index - 1].argval)
+        for name in *others, last:
+            is_cell = name in code.co_cellvars + code.co_freevars
+            # A constructor's `self.names = names`, and a capture by nested code, keep the name.
+            is_copied = code.co_name == "__init__" and name in stored
+            if is_local and (is_copied or (is_cell and "DEREF" not in instruction.opname)):
+                continue
+            use = OrderUse.ALL if name in others else classify_order_use(instructions, index)
+            analysis.order_uses[name] = max(use, analysis.order_uses.get(name, use))
+
+
 def find_imports(instructions: list[dis.Instruction]) -> Iterator[Import]:
     for index, statement in enumerate(instructions):
         if statement.opname != "IMPORT_NAME":
@@ -199,6 +263,8 @@ def scan_code(code: CodeType, analysis: CodeAnalysis) -> object:
     constants = [describe_constant(value, analysis) for value in code.co_consts]
     instructions = [x for x in dis.get_instructions(code) if x.opname not in OMITTED_OPERATIONS]
     find_references(code, instructions, analysis)
+    if code.co_name not in UNORDERED_METHODS:
+        find_order_uses(code, instructions, analysis)
     analysis.imports += find_imports(instructions)
     analysis.names.update(code.co_names)
     analysis.forwards_arguments = is_forwarding_arguments(code, instructions)

@@ -1,10 +1,8 @@
 """Derives the key of a memoized call from the function and its arguments."""
 
 import builtins
-import functools
 import inspect
 import threading
-import weakref
 from collections.abc import Collection, Iterator
 from contextlib import AbstractAsyncContextManager
 from types import FunctionType
@@ -15,16 +13,25 @@ from stripecache._client_base import ClientBase
 from stripecache._content_hash import ContentHasher, normalize_module_name
 from stripecache._data_hash import UnhashableError
 from stripecache._definitions import read_defaults
-from stripecache._packages import STANDARD_LIBRARY, identify_export, identify_module, user_packages
+from stripecache._library_options import read_library_options
+from stripecache._library_state import find_external_duckdb_table, read_seeded_generator_state
+from stripecache._lru_caches import (
+    LRU_CACHE_TYPE,
+    Entry,
+    describe_arguments,
+    get_tracked_entries,
+    read_entries,
+    subtract_entries,
+)
+from stripecache._packages import (
+    STANDARD_LIBRARY,
+    identify_export,
+    identify_module,
+    identify_namespace,
+    user_packages,
+)
 
 Arguments = tuple[tuple[object, ...], dict[str, object]]  # Positional and keyword arguments.
-
-LRU_CACHE_TYPE = type(functools.lru_cache(print))
-
-# For each lru_cache and set of ignored names, the digest of its function when it was filled.
-lru_cache_digests: weakref.WeakKeyDictionary[Any, dict[frozenset[str], bytes]] = (
-    weakref.WeakKeyDictionary()
-)
 
 
 def list_wrapped_functions(function: Any) -> list[Any]:
@@ -90,6 +97,7 @@ class CallKeys:
             self.forwarded_names = [x.name for x in declared.values() if x.kind < x.VAR_POSITIONAL]
         self.check_ignored_variables()
         user_packages.add(self.user_package)
+        self.is_library_function = identify_namespace(function.__globals__) is not None
 
     def check_ignored_variables(self) -> None:
         """Any name can belong to a function that this one references, and that is defined later."""
@@ -142,8 +150,10 @@ class CallKeys:
                     hasher.tokens.append(("argument", parameter))
                     hasher.write_value(name)
                     hasher.write_named(name, value)
+                    hasher.parameters_by_argument[name] = parameter
             name = ""
             hasher.write_indirect_references()
+            hasher.write_library_options()
         except UnhashableError as error:
             raise TypeError(self.explain_error(error, name)) from None
         except RecursionError:
@@ -185,9 +195,16 @@ class CallHasher(ContentHasher):
         super().__init__(previous)
         self.keys = keys
         self.ignored_names = keys.ignored_variables
+        self.passes_arguments_to_library = keys.is_library_function
         self.tokens.append(STANDARD_LIBRARY)
-        # Whether each lru_cache is empty, by its wrapper and the names ignored where it is called.
+        # Whether each lru_cache has tracked entries, by its wrapper and the names ignored there.
         self.lru_caches: dict[tuple[Any, frozenset[str]], bool] = {}
+        self.untracked_entries: dict[object, list[Entry]] = (
+            previous.untracked_entries if previous else {}
+        )
+        self.unhashable_entry_reason: str | None = None
+        self.initial_generator_state: object = None  # Assigned when the computation starts.
+        self.library_options: list[tuple[str, object]] = []
 
     def write_object(self, value: Any) -> None:
         bases = type(value).__mro__
@@ -202,23 +219,90 @@ class CallHasher(ContentHasher):
             # An AsyncClient may hash and compute on different threads.
             self.write_attributes([self.get_name(value) or "local"], vars(value))
         else:
-            if type(value) is LRU_CACHE_TYPE and not identify_module(value.__module__):
-                self.lru_caches[value, self.ignored_names] = value.cache_info().currsize == 0
             super().write_object(value)
+            if type(value) is LRU_CACHE_TYPE and not identify_module(value.__module__):
+                self.write_untracked_entries(value)
 
-    def find_stale_lru_cache(self) -> str | None:
-        """Returns the name of a function that has results from before a change to its inputs."""
-        for (wrapper, ignored_names), was_empty in self.lru_caches.items():
+    def write_untracked_entries(self, wrapper: Any) -> None:
+        name = f"{getattr(wrapper, '__name__', 'lru_cache')}()"
+        if name in self.ignored_names or (wrapper, self.ignored_names) in self.lru_caches:
+            return
+        entries = read_entries(wrapper)
+        untracked = self.untracked_entries.setdefault(
+            wrapper, subtract_entries(entries, get_tracked_entries(wrapper).entries)
+        )
+        self.lru_caches[wrapper, self.ignored_names] = len(entries) > len(untracked)
+        checkpoint, ignored_names = self.get_checkpoint(), self.ignored_names
+        try:
+            if untracked:
+                self.tokens.append(("lru_cache",))
+                self.write_named(name, [(describe_arguments(key), x) for key, x in untracked])
+        except UnhashableError as error:
+            # Not a TypeError, because a memoized call on another thread may be about to track it.
+            self.restore_checkpoint(checkpoint)
+            self.ignored_names = ignored_names
+            self.unhashable_entry_reason = (
+                f"an earlier result in the lru_cache of {name} cannot be hashed by content: "
+                f"{error}; if it is up to date, pass ignore=[{name!r}] to memoize"
+            )
+
+    def track_lru_caches(self) -> str | None:
+        """Records the entries that the call added, or returns why an entry may be stale."""
+        for (wrapper, ignored_names), had_tracked_entries in self.lru_caches.items():
             hasher = CallHasher(self.keys, None)
             hasher.ignored_names = ignored_names
+            hasher.untracked_entries = self.untracked_entries | {wrapper: []}
             hasher.write_value(wrapper)
             hasher.write_indirect_references()
-            digests, digest = lru_cache_digests.setdefault(wrapper, {}), hasher.get_digest()
-            if was_empty:
-                digests.clear()
-            if digests.setdefault(ignored_names, digest) != digest:
-                return str(getattr(wrapper, "__qualname__", wrapper))
+            hasher.write_value(list(read_library_options(hasher.used_names)))
+            tracked, digest = get_tracked_entries(wrapper), hasher.get_digest()
+            if not had_tracked_entries:
+                tracked.digests.clear()
+            if tracked.digests.setdefault(ignored_names, digest) != digest:
+                name = getattr(wrapper, "__qualname__", wrapper)
+                return (
+                    f"the lru_cache of {name} has results from before a change to what it "
+                    f"references; call {name}.cache_clear()"
+                )
+            untracked = self.untracked_entries[wrapper]
+            tracked.entries = subtract_entries(read_entries(wrapper), untracked)
+        return self.unhashable_entry_reason
+
+    def explain_library_state(self) -> str | None:
+        """Describes any state inside a library that the call has used, and that the key omits."""
+        ignored_names = self.ignored_names.union(*(x.ignored_names for x in self.user_functions))
+        if (
+            "seed" not in self.used_names
+            and "numpy.random" not in ignored_names
+            and self.initial_generator_state not in (None, read_seeded_generator_state())
+        ):
+            return (
+                "NumPy's global generator was seeded before the call and advanced during it; call "
+                "numpy.random.seed in the function, or pass ignore=['numpy.random'] to memoize"
+            )
+        name = "duckdb.default_connection"
+        is_checked = self.uses_default_duckdb_connection and name not in ignored_names
+        if is_checked and (
+            table := find_external_duckdb_table(self.collect_strings(), self.used_names)
+        ):
+            return (
+                f"table {table!r} of DuckDB's default connection cannot be hashed by content; "
+                "query a DataFrame variable, or identify the table in `version` and pass "
+                f"ignore=[{name!r}] to memoize"
+            )
         return None
+
+    def write_library_options(self) -> None:
+        """Writes those from before the call, so that a function may set the options it needs."""
+        self.library_options = (
+            self.previous.library_options
+            if self.previous
+            else list(read_library_options(self.used_names))
+        )
+        for name, value in self.library_options:
+            if name not in self.ignored_names:
+                self.tokens.append(("option", name))
+                self.write_named(name, value)
 
     def write_memoized_function(self, keys: CallKeys) -> None:
         """Its `ignore` also applies when another memoized function calls it."""

@@ -1,10 +1,12 @@
 """Digests of values together with the running code and the variables that they can reach."""
 
+import bisect
 import builtins
 import collections
 import functools
 import importlib
 import os
+import re
 import sys
 from types import (
     BuiltinFunctionType,
@@ -15,8 +17,8 @@ from types import (
 )
 from typing import Any, NamedTuple, Self
 
-from stripecache._bytecode import Access, CodeAnalysis, Import, Reference, analyze_code
-from stripecache._data_hash import SCALAR_TYPES, DataHasher, UnhashableError
+from stripecache._bytecode import Access, CodeAnalysis, Import, OrderUse, Reference, analyze_code
+from stripecache._data_hash import SCALAR_TYPES, DataHasher, UnhashableError, hash_scalars
 from stripecache._definitions import (
     UNBOUND,
     find_member,
@@ -27,6 +29,7 @@ from stripecache._definitions import (
     read_closure,
     read_defaults,
 )
+from stripecache._library_state import DUCKDB_MODULES, DUCKDB_QUERY_FUNCTIONS
 from stripecache._packages import (
     identify_export,
     identify_module,
@@ -44,6 +47,9 @@ IMMUTABLE_TYPE_FLAG = 1 << 8
 DYNAMIC_LOOKUP_IDS = frozenset(map(id, (eval, exec, globals, __import__, importlib.import_module)))
 ANNOTATION_READERS = frozenset(
     {"__annotations__", "get_annotations", "get_type_hints", "signature"}
+)
+ATTRIBUTE_READERS = frozenset(
+    {"__dict__", "asdict", "astuple", "attrgetter", "getattr", "model_dump", "vars"}
 )
 FUNCTION_TYPES = FunctionType, BuiltinFunctionType
 DICT_TYPES = dict, collections.Counter, collections.defaultdict
@@ -93,6 +99,9 @@ class ContentHasher(DataHasher):
         self.user_classes: list[type] = []
         self.used_names: set[str] = set()
         self.uses_polars_sql = False
+        self.uses_default_duckdb_connection = False
+        self.parameters_by_argument: dict[str, str] = {}  # They differ for *args and **kwargs.
+        self.passes_arguments_to_library = False
 
     def get_checkpoint(self) -> tuple[int, ...]:
         lists = self.pending_definitions, self.user_functions, self.user_classes
@@ -132,12 +141,23 @@ class ContentHasher(DataHasher):
             raise UnhashableError("it gives access to any module")
         super().write_dict(mapping)
 
+    def write_export(self, package: str, module: str, name: str) -> None:
+        self.tokens.append(("export", package, module, name))
+        if module.startswith("polars.sql"):
+            self.uses_polars_sql = True
+        elif module.startswith("pydantic_settings"):  # It reads each field from the environment.
+            self.used_names |= {"environ", "upper"}
+        elif name == "expandvars":
+            self.used_names.add("environ")
+        elif module in DUCKDB_MODULES and name in DUCKDB_QUERY_FUNCTIONS:
+            self.uses_default_duckdb_connection = True
+
     def write_method(self, method: Any) -> None:
         owner, name = method.__self__, getattr(method, "__name__", "")
         # A function such as random.random is a method of a hidden instance.
         for module in getattr(method, "__module__", None), type(owner).__module__:
             if package := identify_export(method, module, name):
-                self.tokens.append(("export", package, module, name))
+                self.write_export(package, str(module), name)
                 return
         self.write_elements(
             "method", (getattr(method, "__func__", None) or method.__qualname__, owner)
@@ -169,10 +189,7 @@ class ContentHasher(DataHasher):
         else:
             package = identify_export(definition, module, name)
         if package:
-            self.tokens.append(("export", package, module, name))
-            self.uses_polars_sql |= module.startswith("polars.sql")
-            if module.startswith("pydantic_settings"):  # It reads each field from the environment.
-                self.used_names |= {"environ", "upper"}
+            self.write_export(package, module, name)
         elif self.visit_object((id(definition), self.ignored_names), definition):
             self.tokens.append(("name", normalize_module_name(module), name, definition.__name__))
             self.pending_definitions.append((definition, self.ignored_names))
@@ -331,6 +348,35 @@ class ContentHasher(DataHasher):
                 self.write_value(tuple(name for name in fields if not name.startswith("_")))
         if not self.used_names.isdisjoint(ANNOTATION_READERS):
             self.write_value([get_annotations(entry.function) for entry in self.user_functions])
+        if self.set_orders:
+            self.write_set_orders()
+
+    def write_set_orders(self) -> None:
+        """Writes the iteration order of each set whose innermost name the code can iterate over."""
+        remaining = self.set_orders.copy()
+        for *bounds, name in self.named_ranges:
+            start, end = (bisect.bisect_left(remaining, (bound,)) for bound in bounds)
+            use = self.find_order_use(name) if start < end else OrderUse.NONE
+            for token_index, is_nested, elements, sorted_elements in remaining[start:end]:
+                if use >= (OrderUse.NESTED if is_nested else OrderUse.ALL):
+                    ranks = {id(element): rank for rank, element in enumerate(sorted_elements)}
+                    order = hash_scalars([ranks[id(element)] for element in elements])
+                    self.tokens.append(("set order", token_index, order))
+            del remaining[start:end]
+
+    def find_order_use(self, path: str) -> OrderUse:
+        """`path` is a name such as `self.options['columns']`."""
+        owner, _, name = re.sub(r"\[.*?\]|\(\)", "", path).rpartition(".")
+        if name.startswith("__"):  # Libraries such as Pydantic keep their own sets in these.
+            return OrderUse.NONE
+        if not self.used_names.isdisjoint(ATTRIBUTE_READERS if owner else ("locals", "vars")):
+            return OrderUse.ALL
+        if name in self.parameters_by_argument and self.passes_arguments_to_library:
+            return OrderUse.ALL
+        analyses = [entry.analysis for entry in self.user_functions]
+        names = name, self.parameters_by_argument.get(name, name)
+        uses = (x.order_uses.get(name, OrderUse.NONE) for x in analyses for name in names)
+        return max(uses, default=OrderUse.NONE)
 
     def write_text_references(
         self, function: FunctionType, names: set[str], ignored_names: frozenset[str]

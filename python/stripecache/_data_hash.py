@@ -11,10 +11,10 @@ import types
 import uuid
 from collections.abc import Collection, Iterator, Mapping
 from itertools import chain, compress, count, repeat
-from typing import Any
+from typing import Any, NamedTuple
 
 from stripecache._hash_descriptions import find_describer, hash_buffers
-from stripecache._packages import identify_export, identify_module
+from stripecache._packages import STANDARD_LIBRARY, identify_export, identify_module
 
 SCALAR_TYPES = frozenset({type(None), bool, int, float, complex, str, bytes})
 # The repr of these contains their whole state.
@@ -26,7 +26,18 @@ MIN_GROUPED_COUNT = 64
 # Later versions encode whether a string is interned or has several references.
 MARSHAL_VERSION = 2
 # An unpickled SciPy distribution has a copy of the global generator, which only `rvs` reads.
-OMITTED_STATE = frozenset({("pandas", "_cache"), ("scipy", "_random_state")})
+OMITTED_STATE = {
+    "scipy": ["_random_state"],
+    "pandas": ["_cache"],
+    "dask": [
+        "_all_external_keys",
+        "_cached_dict",
+        "_dims",
+        "_to_dict",
+        "has_legacy_tasks",
+        "key_dependencies",
+    ],
+}
 
 
 class UnhashableError(TypeError):
@@ -36,6 +47,13 @@ class UnhashableError(TypeError):
         super().__init__(reason)
         self.name = ""
         self.function_name = ""  # Of the function that references the value, if any.
+
+
+class SetOrder(NamedTuple):
+    token_index: int
+    is_nested: bool  # In the value of its innermost variable or attribute.
+    elements: Collection[object]
+    sorted_elements: list[object]
 
 
 def hash_scalars(values: list[Any]) -> bytes:
@@ -55,10 +73,10 @@ def has_native_state(cls: type) -> bool:
 
 
 def is_omitted_state(cls: type, name: object) -> bool:
-    if not isinstance(name, str) or not name.startswith("_"):
-        return False
-    is_listed = (cls.__module__.partition(".")[0], name) in OMITTED_STATE
-    return is_listed or isinstance(getattr(cls, name, None), functools.cached_property)
+    if name in OMITTED_STATE.get(cls.__module__.partition(".")[0], ()):
+        return True
+    is_private = isinstance(name, str) and name.startswith("_")
+    return is_private and isinstance(getattr(cls, str(name), None), functools.cached_property)
 
 
 class DataHasher:
@@ -75,6 +93,7 @@ class DataHasher:
         self.visited: dict[object, tuple[object, object]] = {}
         self.named_ranges: list[tuple[int, int, str]] = []  # Of tokens; inner ones come first.
         self.last_named: tuple[str, object] = ("", None)
+        self.set_orders: list[SetOrder] = []  # Except for those inside the objects of libraries.
 
     def get_digest(self) -> bytes:
         return hash_scalars(self.tokens)
@@ -101,14 +120,14 @@ class DataHasher:
         elif value_type in REPR_TYPES:
             self.tokens.append(("repr", repr(value)))
         elif value_type is frozenset:
-            self.write_elements("frozenset", self.sort_elements(value))
+            self.write_set(value)
         elif value_type not in (list, dict, set):
             self.write_object(value)
         elif self.visit_object(id(value), value):
             if value_type is dict:
                 self.write_dict(value)
             elif value_type is set:
-                self.write_elements("set", self.sort_elements(value))
+                self.write_set(value)
             else:
                 self.write_elements("list", value)
 
@@ -136,6 +155,13 @@ class DataHasher:
         for key, value in mapping.items():
             name = f"{owner}[{key!r}]"
             self.write_named(name, None if name in self.ignored_names else value)
+
+    def write_set(self, value: Collection[object]) -> None:
+        elements, is_nested = list(value), not self.get_name(value)
+        sorted_elements = self.sort_elements(elements)
+        if len(elements) > 1:
+            self.set_orders.append(SetOrder(len(self.tokens), is_nested, elements, sorted_elements))
+        self.write_elements(type(value).__name__, sorted_elements)
 
     def write_elements(self, tag: str, values: Collection[Any]) -> None:
         elements = list(values)
@@ -184,10 +210,11 @@ class DataHasher:
         return True
 
     def get_checkpoint(self) -> tuple[int, ...]:
-        return len(self.tokens), len(self.named_ranges), len(self.visited)
+        return len(self.tokens), len(self.named_ranges), len(self.visited), len(self.set_orders)
 
     def restore_checkpoint(self, checkpoint: tuple[int, ...]) -> None:
         del self.tokens[checkpoint[0] :], self.named_ranges[checkpoint[1] :]
+        del self.set_orders[checkpoint[3] :]
         while len(self.visited) > checkpoint[2]:
             self.visited.popitem()
 
@@ -249,7 +276,10 @@ class DataHasher:
         elif issubclass(cls, enum.Enum):
             self.write_value((value._name_, value._value_))
         elif not is_user_object or has_native_state(cls):
+            set_count = len(self.set_orders)
             self.write_reduced(value, is_user_object)
+            if not is_user_object and identify_module(cls.__module__) != STANDARD_LIBRARY:
+                del self.set_orders[set_count:]
         if is_user_object:
             attributes = self.read_attributes(value)
             if describe_value or issubclass(cls, enum.Enum):  # Omits the base class's internals.

@@ -7,9 +7,11 @@ import dataclasses
 import functools
 import hashlib
 import io
+import itertools
 import operator
 import re
 import sys
+import threading
 import types
 from collections.abc import Callable
 from importlib import import_module
@@ -20,6 +22,9 @@ from stripecache._objects import encode_without_pickle
 
 # The protocol, the frame size and the first string of a pickled function.
 PICKLE_HEADER_PATTERN = re.compile(rb"\x80[\x04\x05]\x95...\x00{5}\x8c", re.DOTALL)
+# These determine the digest of a large array, so they must not depend on the machine.
+MIN_BYTES_PER_THREAD = 2 * 1024 * 1024
+MAX_THREAD_COUNT = 4
 
 
 def hash_buffers(*buffers: Any) -> bytes:
@@ -33,15 +38,39 @@ def hash_stored_bytes(value: object) -> bytes:
     return hash_buffers(*encode_without_pickle(value)[1])
 
 
-def describe_array(array: Any) -> object:
+def hash_elements(array: Any) -> bytes:
     np = import_module("numpy")
-    if array.dtype.hasobject:
-        return repr(array.dtype), array.shape, tuple(array.ravel().tolist())
     # Operations produce NaN with either sign.
     if array.dtype.kind == "f" and (is_nan := np.isnan(array)).any():
         array = array.copy()
         array[is_nan] = np.nan
     return hash_stored_bytes(np.asarray(array, order="C"))
+
+
+def hash_in_parallel(parts: list[Any]) -> bytes:
+    """A thread pool would refuse work after the main thread has ended."""
+    digests = {}
+
+    def hash_part(index: int) -> None:
+        digests[index] = hash_elements(parts[index])
+
+    threads = [threading.Thread(target=hash_part, args=[x]) for x in range(1, len(parts))]
+    for thread in threads:
+        thread.start()
+    hash_part(0)
+    for thread in threads:
+        thread.join()
+    return b"".join(digests[index] for index in range(len(parts)))
+
+
+def describe_array(array: Any) -> object:
+    np = import_module("numpy")
+    if array.dtype.hasobject:
+        return repr(array.dtype), array.shape, tuple(array.ravel().tolist())
+    part_count = min(array.nbytes // MIN_BYTES_PER_THREAD, MAX_THREAD_COUNT)
+    if part_count < 2:
+        return hash_elements(array)
+    return hash_in_parallel(np.array_split(array, part_count, np.argmax(array.shape))), array.shape
 
 
 def describe_column(column: Any) -> object:
@@ -166,10 +195,21 @@ def describe_context_variable(variable: Any) -> object:
 
 
 def describe_field(field: Any) -> object:
-    options = [getattr(field, name) for name in field.__slots__ if not name.startswith("_")]
-    return repr(field._field_type), [
-        () if type(x) is type(dataclasses.MISSING) else (x,) for x in options
-    ]
+    options = {name: getattr(field, name) for name in field.__slots__ if not name.startswith("_")}
+    flags = [x if x is None or type(x) is bool else "" for x in options.values()]
+    values = {
+        name: x
+        for name, x in options.items()
+        if type(x) not in (bool, types.NoneType, type(dataclasses.MISSING))
+        and (name != "metadata" or x)
+    }
+    return repr((field._field_type, flags, *values)).encode(), *values.values()
+
+
+def describe_dask_expression(expression: Any) -> object:
+    """Dask fills the operands whose names end in _cache when it optimizes the expression."""
+    operands = itertools.zip_longest(expression._parameters, expression.operands, fillvalue="")
+    return tuple(operand for name, operand in operands if not name.endswith("_cache"))
 
 
 def describe_xarray(value: Any) -> object:
@@ -244,6 +284,10 @@ LIBRARY_DESCRIBERS: dict[Types, Describer] = {
     ),
     Types("numpy.random", "RandomState"): describe_random_state,
     Types("dask.delayed", "DelayedLeaf"): get_attributes("_obj", "_pure", "_nout"),
+    Types("dask.dataframe", "DataFrame Series Index"): get_attributes("expr"),
+    Types("dask.dataframe.dask_expr._collection", "Scalar"): get_attributes("expr"),
+    Types("dask._expr", "Expr", True): describe_dask_expression,
+    Types("dask.dataframe.dask_expr._util", "_BackendData"): get_attributes("_data"),
     Types("duckdb.sqltypes", "DuckDBPyType"): str,
     Types("duckdb.typing", "DuckDBPyType"): str,
     Types("multiprocessing.managers", "BaseProxy", True): lambda proxy: proxy._getvalue(),
@@ -253,6 +297,8 @@ LIBRARY_DESCRIBERS: dict[Types, Describer] = {
     Types("multiprocessing.pool", "Pool", True): describe_pool,
     Types("concurrent.futures", "Executor", True): describe_pool,
     Types("tqdm", "tqdm", True): get_attributes("iterable"),
+    Types("dataclasses", "_DataclassParams"): repr,
+    Types("json", "JSONDecoder"): lambda decoder: get_public_attributes(decoder, "scan_once"),
     Types("struct", "Struct"): get_attributes("format"),
     Types("logging", "Logger", True): get_attributes("name"),
     Types("threading", "Event"): lambda event: event.is_set(),

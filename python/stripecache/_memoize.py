@@ -14,6 +14,7 @@ from stripecache._call_keys import Arguments, CallHasher, CallKeys
 from stripecache._client_base import ClientBase
 from stripecache._computation import read_or_compute
 from stripecache._conversions import fetch_query_result
+from stripecache._library_state import read_seeded_generator_state
 from stripecache._object_calls import encode_typed_value, is_small_scalar
 
 F = TypeVar("F", bound=Callable[..., object])
@@ -77,35 +78,38 @@ class MemoizedCalls(CallKeys):
         result = fetch_query_result(result)
         try:
             after = self.hash_call(arguments, before)
-            stale_function = before.find_stale_lru_cache()
+            is_unchanged = after.get_digest() == before.get_digest()
+            stale_reason = (
+                (before.track_lru_caches() or before.explain_library_state())
+                if is_unchanged
+                else None
+            )
         except TypeError as error:
             raise InputChangedError(f"after the call, {error}", result) from None
-        if after.get_digest() != before.get_digest():
+        if not is_unchanged:
             raise InputChangedError(
                 f"{before.find_changed_name(after)} changed during the call; modify a copy, or "
                 "list it in memoize's `ignore` if the result does not depend on it",
                 result,
             )
-        if stale_function:
-            raise InputChangedError(
-                f"the lru_cache of {stale_function} has results from before a change to what it "
-                f"references; call {stale_function}.cache_clear()",
-                result,
-            )
+        if stale_reason:
+            raise InputChangedError(stale_reason, result)
         return result
 
     def make_computation(self, arguments: Arguments, before: CallHasher) -> Callable[[], object]:
-        call = functools.partial(self.function, *arguments[0], **arguments[1])
+        def call_function() -> Any:
+            before.initial_generator_state = read_seeded_generator_state()
+            return self.function(*arguments[0], **arguments[1])
 
         async def await_result(pending: Awaitable[object] | None = None) -> object:
-            result = await (call() if pending is None else pending)
+            result = await (call_function() if pending is None else pending)
             runs_inline = self.can_hash_inline(arguments) and is_small_scalar(result)
             return await self.client._run_function(
                 runs_inline, self.verify_result, result, arguments, before
             )
 
         def compute_result() -> object:
-            result = call()
+            result = call_function()
             if not inspect.isawaitable(result):
                 return self.verify_result(result, arguments, before)
             return await_result(result) if self.is_async else result

@@ -88,8 +88,10 @@ def find_caller_tables(strings: list[str], names: set[str]) -> Iterator[tuple[st
 
 def find_environment_variables(strings: list[str], names: set[str]) -> list[str]:
     """Returns the variables that are set and whose name, prefix or suffix is among `strings`."""
-    candidates = {*strings, *map(str.upper, strings if "upper" in names else ())} - {"_"}
-    prefixes = tuple(string for string in candidates if string.endswith("_"))
+    candidates = {*strings, *map(str.upper, strings if "upper" in names else ())} - {"_", ""}
+    # Templates contain $NAME, {NAME} or %(NAME)s.
+    candidates.update(re.findall(r"(?:[${]|%\()(\w\w+)", "\0".join(candidates)))
+    prefixes = tuple(x for x in candidates if x.endswith("_") or "startswith" in names)
     suffixes = tuple(string for string in strings if string[:-1].startswith("_"))
     return sorted(
         name

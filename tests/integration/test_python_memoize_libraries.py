@@ -84,6 +84,9 @@ SCRIPTS = {
     "progress_bar": ("tqdm", "days = tqdm.tqdm([VALUE], disable=True)", "list(days)"),
     "unknown_sql": ("duckdb", SALES, "duckdb.sql(b'from sales'.decode()).df()"),
     "dataset": ("xarray", "data = xarray.Dataset({'a': ('x', [VALUE])}, {'x': [0]})", "data.a"),
+    "dask_array": ("dask.array", "x = dask.array.from_array(np.ones(3)) * VALUE", "x.compute()"),
+    "chunked_array": ("xarray", "x = xarray.DataArray([VALUE, 0]).chunk(1)", "x.sum().values"),
+    "json_decoder": ("json", "x = json.JSONDecoder(parse_int=lambda _: VALUE)", "x.decode('0')"),
     "delayed": ("dask", "get_value = dask.delayed(lambda: VALUE)", "get_value().compute()"),
 }
 

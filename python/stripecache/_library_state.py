@@ -1,0 +1,29 @@
+"""Detects calls whose result depends on process state inside NumPy or DuckDB."""
+
+import re
+import sys
+
+DUCKDB_MODULES = "duckdb", "_duckdb", "duckdb.duckdb"
+# These functions of the module use its default connection.
+DUCKDB_QUERY_FUNCTIONS = "execute", "from_query", "query", "sql", "table", "view"
+TABLE_CREATION_NAMES = frozenset({"create", "create_view", "register", "to_table", "to_view"})
+TABLE_CREATION_PATTERN = re.compile(r'\bcreate\s[\w\s]*?\b(?:table|view)\s+"?(\w+)')
+
+
+def read_seeded_generator_state() -> object:
+    """Returns the state of NumPy's global generator, or None unless the program has seeded it."""
+    generator = getattr(sys.modules.get("numpy.random.mtrand"), "_rand", None)
+    if generator is None or generator._bit_generator._seed_seq is not None:
+        return None
+    _, key, *position = generator.get_state()
+    return key.tobytes(), position
+
+
+def find_external_duckdb_table(strings: list[str], used_names: set[str]) -> str | None:
+    """Returns a table of the default connection that the code names, but does not create."""
+    text = "\0".join(strings).lower()
+    names = set(re.findall(r"\w+", text)).difference(TABLE_CREATION_PATTERN.findall(text))
+    if not used_names.isdisjoint(TABLE_CREATION_NAMES):
+        names.difference_update(map(str.lower, strings))
+    tables = sys.modules["duckdb"].sql("show tables").fetchall()
+    return next((name for (name,) in tables if name.lower() in names), None)
