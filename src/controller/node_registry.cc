@@ -92,7 +92,7 @@ void NodeRegistry::AddStoredNode(const StoredNode& stored) {
 void NodeRegistry::AddListedNode(const NodeInfo& info) {
   if (indexes_.contains(info.member.incarnation)) return;
   AddStoredNode({info, info.state == NodeState::kDraining});
-  nodes_.back().is_drain_unconfirmed = nodes_.back().is_draining;
+  nodes_.back().drain_source = DrainSource::kMap;
 }
 
 void NodeRegistry::AddMember(const Member& member) {
@@ -151,8 +151,10 @@ void NodeRegistry::RecordLiveness(RegisteredNode& node, const SelfReport& report
   node.has_reported = true;
   node.may_have_inherited_chunks = report.has_inherited_chunks;
   node.has_map |= report.cluster_id != ClusterId{};
-  if (std::exchange(node.is_drain_unconfirmed, false)) {
-    node.is_draining = report.is_draining;
+  const DrainSource source = std::exchange(node.drain_source, DrainSource::kThisTerm);
+  if (node.is_draining && source != DrainSource::kThisTerm &&
+      !report.is_draining.value_or(source == DrainSource::kStore)) {
+    node.is_draining = false;
     ++revision_;
   }
   node.is_stopping |= report.is_stopping;
@@ -213,7 +215,7 @@ void NodeRegistry::SetDraining(const std::vector<std::string>& node_ids, bool is
   for (RegisteredNode& node : nodes_) {
     if (!absl::c_linear_search(node_ids, node.info.node_id)) continue;
     node.is_draining = is_draining;
-    node.is_drain_unconfirmed = false;
+    node.drain_source = DrainSource::kThisTerm;
     UpdateState(node);
   }
   ++revision_;

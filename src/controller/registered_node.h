@@ -11,6 +11,10 @@
 
 namespace stripecache {
 
+// Where the value of is_draining comes from. A store can be older than the cancellation of a drain,
+// and a map also lists stopping nodes as draining, so the node's first report corrects both.
+enum class DrainSource : uint8_t { kStore, kMap, kThisTerm };
+
 struct RegisteredNode : StoredNode {
   // Time without a sign of life. It is counted in ticks, so a pause of the controller adds nothing.
   Duration silence{0};
@@ -28,7 +32,7 @@ struct RegisteredNode : StoredNode {
   bool has_map = false;       // Only then can it complete a state transfer without the controller.
   bool is_joining = false;    // It has not yet received its share of the slots.
   bool is_stopping = false;
-  bool is_drain_unconfirmed = false;  // is_draining comes from a node's map, not from the store.
+  DrainSource drain_source = DrainSource::kStore;
   bool may_have_inherited_chunks = true;  // From its last report.
   bool has_drain_turn = false;            // It is stopping, and its drain may proceed.
   bool is_declared_dead = false;          // By an operator, in this term.

@@ -1,4 +1,4 @@
-// Nodes that exit after SIGTERM, and return as the same incarnation with their memory.
+// Nodes that stay the same incarnation through a restart after SIGTERM, or a cancelled drain.
 
 #include "node/membership/membership_service.h"
 #include "simulation/populated_cluster_fixture.h"
@@ -64,6 +64,20 @@ TEST_F(RejoinTest, DelayedHeartbeatDoesNotEndAStop) {
   GetNetwork().ReleaseHeldMessages();
   EXPECT_FALSE(GetNetwork().RunUntil(
       [&] { return GetNodeStatus(0).node.state != NodeState::kDraining; }, 100ms));
+}
+
+TEST_F(RejoinTest, OldStoreDoesNotResumeACancelledDrain) {
+  StartCluster(kNodeCount);
+  CallController(DrainRequest{{GetNode(0).id}});
+  GetNetwork().RunFor(2s);
+  const std::string old_state = cluster->GetStoredState();
+  CallController(DrainRequest{{GetNode(0).id}, /*is_cancellation=*/true});
+  ExpectAllNodesUp();
+  const uint64_t change_count = GetNetwork().GetCounter("controller.change_proposed");
+  cluster->GetStoredState() = old_state;
+  cluster->RestartController(GetController());
+  ExpectAllNodesUp();
+  EXPECT_EQ(GetNetwork().GetCounter("controller.change_proposed"), change_count);
 }
 
 TEST_F(RejoinTest, EmptyStoreKeepsAnOperatorsDrainButNotThatOfARestartedNode) {

@@ -126,7 +126,7 @@ Status MembershipService::ApplyHeartbeatReply(HeartbeatReply reply) {
     context_.groups.SetFeatureLevel(reply.feature_level);
   }
   context_.groups.SetCapacityState(reply.capacity);
-  is_draining_ = reply.is_draining;
+  if (reply.is_draining || is_draining_.has_value()) is_draining_ = reply.is_draining;
   drain_.HandleHeartbeatReply(reply);
   return {};
 }
