@@ -35,26 +35,34 @@ DEFAULT_XARRAY_OPTIONS = {"arithmetic_join": "inner", "keep_attrs": "default"}
 
 
 @functools.cache
-def list_pandas_options(
-    config: Any, option_count: int, includes_formatting: bool
-) -> list[tuple[str, list[str], object]]:
-    """Returns the name, path and default of each. `option_count` only invalidates the cache."""
-    return [
-        (name, name.split("."), option.defval)
-        for name, option in sorted(config._registered_options.items())
-        if includes_formatting or not name.startswith(("display.", "styler.", "plotting."))
-    ]
+def get_pandas_defaults(config: Any, option_count: int) -> dict[str, Any]:
+    """Returns a dict for each section. `option_count` only invalidates the cache."""
+    defaults: dict[str, Any] = {}
+    for name, option in config._registered_options.copy().items():
+        *path, last = name.split(".")
+        section = defaults
+        for part in path:
+            section = section.setdefault(part, {})
+        section[last] = option.defval
+    return defaults
+
+
+def find_changed_options(name: str, value: Any, default: Any) -> Iterator[tuple[str, object]]:
+    if value == default:
+        return
+    if type(default) is not dict:
+        yield name, value
+        return
+    for key in sorted(default):
+        yield from find_changed_options(f"{name}.{key}", value[key], default[key])
 
 
 def read_pandas_options(config: Any, includes_formatting: bool) -> Iterator[tuple[str, object]]:
     """pandas.get_option is slow, and warns about deprecated options."""
-    option_count = len(getattr(config, "_registered_options", ()))
-    for name, path, default in list_pandas_options(config, option_count, includes_formatting):
-        value = config._global_config
-        for part in path:
-            value = value[part]
-        if value != default:
-            yield f"pandas.options.{name}", value
+    defaults = get_pandas_defaults(config, len(config._registered_options))
+    for name, value in find_changed_options("pandas.options", config._global_config, defaults):
+        if includes_formatting or name.split(".")[2] not in ("display", "plotting", "styler"):
+            yield name, value
 
 
 def read_library_options(used_names: set[str]) -> Iterator[tuple[str, object]]:
@@ -77,6 +85,4 @@ def read_library_options(used_names: set[str]) -> Iterator[tuple[str, object]]:
     if config := sys.modules.get("pandas._config.config"):
         yield from read_pandas_options(config, not used_names.isdisjoint(FORMATTING_NAMES))
     if options := getattr(sys.modules.get("xarray.core.options"), "OPTIONS", None):
-        for name, default in DEFAULT_XARRAY_OPTIONS.items():
-            if options[name] != default:
-                yield f"xarray.options.{name}", options[name]
+        yield from find_changed_options("xarray.options", options, DEFAULT_XARRAY_OPTIONS)

@@ -154,6 +154,15 @@ def test_pandas_options_count(cache):
         assert get_key() != key
 
 
+def test_xarray_options_count(cache):
+    xr = pytest.importorskip("xarray")
+    first, second = (xr.DataArray([1], {"x": [label]}) for label in (1, 2))
+    get_size = cache.memoize(lambda: (first + second).size)
+    assert get_size() == 0
+    with xr.set_options(arithmetic_join="outer"):
+        assert get_size() == 2
+
+
 def test_time_zone_counts_for_code_that_uses_local_time(cache, monkeypatch):
     get_hour = cache.memoize(lambda: datetime.datetime.fromtimestamp(0).hour)
     get_key, keys = cache.memoize(lambda: datetime.date(2026, 1, 1)).get_key, set()
