@@ -8,6 +8,7 @@ import argparse
 import functools
 import itertools
 import os
+import shutil
 import statistics
 import tempfile
 import time
@@ -95,6 +96,8 @@ def main() -> None:
                     measure_milliseconds(filesystem.client.list_keys, f"round{index}/table/"),
                 )
             )
+            filesystem.client.delete_prefix(f"round{index}/")
+            shutil.rmtree(local_root)
     rows = []
     for name, pairs in samples.items():
         times, baseline_times = zip(*pairs, strict=True)

@@ -115,11 +115,12 @@ class DirectoryTree(AbstractFileSystem):
 
     def info(self, path: str, **options: Any) -> Details:
         key = self._strip_protocol(path)
-        if file := self._find_file(key):
-            raise_if_lost(file)
+        file = self._find_file(key)
+        if file and "miss_reason" not in file:
             return file
         if self._has_children(key):
             return describe_directory(key)
+        raise_if_lost(file or {})
         raise make_not_found_error(path)
 
     # The inherited predicates would report an unavailable cluster as a missing file.
@@ -170,8 +171,10 @@ class DirectoryTree(AbstractFileSystem):
         self, path: str, maxdepth: int | None = None, *arguments: Any, **options: Any
     ) -> Iterator[Any]:
         if "listing" not in options:
-            options["listing"] = self._get_listing(get_directory_prefix(self._strip_protocol(path)))
-            raise_if_incomplete(options["listing"], maxdepth)
+            prefix = get_directory_prefix(self._strip_protocol(path))
+            options["listing"] = self._get_listing(prefix)
+            if prefix:
+                raise_if_incomplete(options["listing"], maxdepth)
         yield from super().walk(path, maxdepth, *arguments, **options)
 
     def find(
@@ -181,7 +184,7 @@ class DirectoryTree(AbstractFileSystem):
         withdirs: bool = False,
         detail: bool = False,
         *,
-        prefix: str = "",
+        prefix: str | None = None,
         allows_incomplete: bool = False,
         **options: Any,
     ) -> Any:
@@ -189,11 +192,12 @@ class DirectoryTree(AbstractFileSystem):
         if maxdepth is not None and maxdepth < 1:
             raise ValueError(f"maxdepth must be at least 1, but is {maxdepth}")
         key = self._strip_protocol(path)
-        listing = self._get_listing(get_directory_prefix(key) + prefix)
-        if not allows_incomplete:
+        listing = self._get_listing(get_directory_prefix(key) + (prefix or ""))
+        is_whole_cache = not key and prefix is None
+        if not allows_incomplete and not is_whole_cache:
             raise_if_incomplete(listing, maxdepth)
         paths = listing.list_paths(maxdepth, includes_directories=withdirs)
-        if file := self._find_file(key):
+        if (file := self._find_file(key)) and not (paths and "miss_reason" in file):
             paths.insert(0, file)
         elif key and paths and withdirs:
             paths.insert(0, describe_directory(key))

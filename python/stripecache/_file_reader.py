@@ -21,6 +21,8 @@ MAX_READAHEAD_SIZE = 8 * 1024 * 1024
 class ValueReader(AbstractBufferedFile):
     """Reads the version that was current when it was opened, or raises."""
 
+    fs: StripecacheFileSystem
+
     def __init__(self, fs: StripecacheFileSystem, details: Details, guard: FooterGuard) -> None:
         self._details, self._guard = details, guard
         self._window_offset, self._window = 0, b""
@@ -40,6 +42,12 @@ class ValueReader(AbstractBufferedFile):
         self._guard.remove_open_footer(self)
         self._window = b""
         super().close()
+
+    def read(self, length: int | None = -1) -> Any:
+        if self.loc > self.size and not self.closed:
+            # The offset may come from the size of a newer version, in which case this raises.
+            self.fs._read_version(self.details, self.size, self.size)
+        return super().read(length)
 
     def _fetch_range(self, start: int, end: int) -> bytes:
         version = self.details["version"]

@@ -20,8 +20,10 @@ BUFFER_SIZE = 1024 * 1024
 class ValueParts(io.BytesIO):
     """The raw stream of a ValueWriter. Uses BytesIO only for its native `tell` and `closed`."""
 
+    mode = "wb"
+
     def __init__(self, name: str) -> None:
-        self.name, self.mode = name, "wb"
+        self.name = name
         # None once the value is stored or discarded.
         self.parts: list[bytes] | None = []
 

@@ -1,5 +1,6 @@
 """Tells a file that the cache has lost from one that was deleted or never written."""
 
+import time
 from collections.abc import Callable
 from typing import TypeVar
 
@@ -16,6 +17,7 @@ from stripecache._listing import (
 T = TypeVar("T")
 
 ZARR_METADATA_NAMES = ("zarr.json", ".zarray", ".zgroup")
+ZARR_OPTIONAL_NAMES = (*ZARR_METADATA_NAMES, ".zattrs", ".zmetadata")
 # A listing can show a write before a read does, so one miss of a listed version proves nothing.
 MAX_MISS_COUNT = 3
 MAX_CACHED_HIERARCHY_COUNT = 1024
@@ -54,6 +56,16 @@ class MissClassifier:
         self._client = client
         # Lower bounds, by the directory of a Zarr array or group.
         self._oldest_write_times: dict[str, float] = {}
+        # By the same directories. An open array needs no metadata, which may be lost as well.
+        self.metadata_access_times: dict[str, float] = {}
+
+    def record_access(self, key: str) -> None:
+        directory, _, name = key.rpartition("/")
+        if name in ZARR_METADATA_NAMES:
+            self.metadata_access_times[directory] = time.time()
+
+    def is_in_opened_zarr(self, key: str) -> bool:
+        return not self.metadata_access_times.keys().isdisjoint(list_ancestors(key))
 
     def read_file(self, key: str, read: Callable[[], T | None]) -> T | Details | None:
         """Returns the result of `read`. After a miss, describes the lost file or returns None."""
@@ -72,16 +84,20 @@ class MissClassifier:
             missed_versions.append(file["version"])
             if missed_versions.count(file["version"]) == MAX_MISS_COUNT:
                 return describe_lost_file(key, "lost")
+        self.record_access(key)
         return result
 
     def _is_in_older_zarr(self, key: str, loss_time: float) -> bool:
         """Zarr never lists its chunks, and replaces a missing one with the fill value."""
+        is_chunk = key.rpartition("/")[2] not in ZARR_OPTIONAL_NAMES
         for directory in list_ancestors(key):
             for name in ZARR_METADATA_NAMES:
                 metadata = fetch_listing(self._client, f"{directory}/{name}", "list_one_entry")
                 if metadata.files:
                     is_older = metadata.get_oldest_write_time() <= loss_time
                     return is_older or self._has_older_file(directory, loss_time)
+            if is_chunk and self.metadata_access_times.get(directory, float("inf")) <= loss_time:
+                return True
         return False
 
     def _has_older_file(self, directory: str, loss_time: float) -> bool:

@@ -34,9 +34,6 @@ class FooterGuard:
     def remove_open_footer(self, file: object) -> None:
         self._open_footers.pop(id(file), None)
 
-    def has_footer(self, key: str) -> bool:
-        return key in self._footer_versions
-
     def check_read(self, key: str, version: str) -> None:
         """For a reader that has not itself read the end of `version`."""
         footers = [
@@ -60,6 +57,24 @@ def select_footer_guard(caller: FrameType | None, default: FooterGuard) -> Foote
         return default
     attributes: dict[str, FooterGuard] = vars(caller.f_locals["self"])
     return attributes.setdefault("_stripecache_footer_guard", FooterGuard())
+
+
+class ShardIndexGuard:
+    """Rejects a range that Zarr has taken from the index of another version of a shard."""
+
+    def __init__(self) -> None:
+        # The offset and version of the last index read. An index at the end has a negative offset.
+        self._indexes: dict[str, tuple[int, str]] = {}
+
+    def admit_read(self, key: str, version: str, offset: int) -> None:
+        index_offset, index_version = self._indexes.get(key, (0, version))
+        if offset < 0 or offset == index_offset:
+            self._indexes[key] = offset, version
+        elif index_version != version:
+            raise VersionChangedError(
+                f"version {index_version!r} of {key!r} was replaced or removed after its index "
+                "was read"
+            )
 
 
 def check_planned_version(planned_versions: dict[str, str], key: str, version: str) -> None:

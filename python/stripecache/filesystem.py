@@ -25,6 +25,7 @@ from stripecache._listing import Details, describe_lost_file, describe_object
 from stripecache._losses import raise_if_lost
 from stripecache._version_guards import (
     FooterGuard,
+    ShardIndexGuard,
     check_planned_version,
     select_footer_guard,
 )
@@ -90,8 +91,7 @@ class StripecacheFileSystem(DirectoryTree):
             token_file = os.environ.get("STRIPECACHE_TOKEN_FILE", "")
         super().__init__(get_shared_client(address, timeout, token_file=os.fspath(token_file)))
         self._footer_guard = FooterGuard()
-        # For cat_file, with which Zarr reads the index at the end of a shard.
-        self._index_guard = FooterGuard()
+        self._index_guard = ShardIndexGuard()
         # Dask creates a file system for each collection.
         self._is_owned_by_dask = get_package_name(find_calling_frame()) == "dask"
         self._planned_versions: dict[str, str] = {}
@@ -116,11 +116,15 @@ class StripecacheFileSystem(DirectoryTree):
         return tokenize(self._get_resolved_options())
 
     def __reduce__(self) -> tuple[Any, ...]:
-        state = {
-            "_is_owned_by_dask": self._is_owned_by_dask,
-            "_planned_versions": self._planned_versions.copy(),
-        }
+        state = (
+            self._is_owned_by_dask,
+            self._planned_versions.copy(),
+            self._misses.metadata_access_times.copy(),
+        )
         return make_instance, (type(self), (), self._get_resolved_options()), state
+
+    def __setstate__(self, state: tuple[bool, dict[str, str], dict[str, float]]) -> None:
+        self._is_owned_by_dask, self._planned_versions, self._misses.metadata_access_times = state
 
     def info(self, path: str, **options: Any) -> Details:
         details = super().info(path)
@@ -152,24 +156,15 @@ class StripecacheFileSystem(DirectoryTree):
     ) -> bytes:
         key, start = self._strip_protocol(path), start or 0
         if start == 0 and end is None:
-            data = self._read_or_raise(key, lambda: self.client.get(key))
-            self._index_guard.record_end_read(key, "", is_footer=False)
-            return data
-        if (
-            end is not None
-            and 0 <= start <= end <= start + MAX_UNCHECKED_RANGE_SIZE
-            and not self._index_guard.has_footer(key)
-        ):
-            length = end - start
+            return self._read_or_raise(key, lambda: self.client.get(key))
+        is_shard = self._misses.is_in_opened_zarr(key)
+        length = -1 if end is None else end - start
+        if not is_shard and start >= 0 and 0 <= length <= MAX_UNCHECKED_RANGE_SIZE:
             return self._read_or_raise(key, lambda: self.client.get_range(key, start, length))
         file = self._get_file(key)
-        offset, end, _ = slice(start, end).indices(file["size"])
-        if start >= 0:
-            self._index_guard.check_read(key, file["version"])
-        data = self._read_version(file, offset, end)
-        if start < 0:
-            self._index_guard.record_end_read(key, file["version"], is_footer=True)
-        return data
+        if is_shard:
+            self._index_guard.admit_read(key, file["version"], start)
+        return self._read_version(file, *slice(start, end).indices(file["size"])[:2])
 
     def open(
         self,
@@ -236,6 +231,7 @@ class StripecacheFileSystem(DirectoryTree):
     def _set_value(self, key: str, options: _native.SetOptions, value: object) -> None:
         self._record_change(key)
         self.client._get_native().set(encode_key(key), value, options)
+        self._misses.record_access(key)
 
     def _create_value(self, key: str, options: _native.SetOptions, value: object) -> None:
         """Uses a lease, whose result never replaces a concurrent write."""

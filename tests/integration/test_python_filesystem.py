@@ -67,6 +67,9 @@ def test_open_file_never_mixes_versions(filesystem):
         for reader in file, pickle.loads(pickled_file):
             with pytest.raises(stripecache.VersionChangedError):
                 reader.read()
+        file.seek(2000)
+        with pytest.raises(stripecache.VersionChangedError):
+            file.read(8)
 
 
 def test_failed_write_keeps_the_old_value(filesystem):

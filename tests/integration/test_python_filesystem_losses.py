@@ -2,6 +2,7 @@
 
 import itertools
 import os
+import pickle
 import signal
 
 import numpy as np
@@ -119,6 +120,23 @@ def test_expired_parts_raise_until_they_are_rewritten_or_deleted(shared_cluster,
     assert not filesystem.exists("deleted")
 
 
+def test_each_library_can_replace_a_dataset_that_has_wholly_expired(shared_cluster, monkeypatch):
+    filesystem = connect_to_cluster(shared_cluster, monkeypatch)
+    write_datasets("whole")
+    keys = [*filesystem.find("whole"), "whole/table", "whole/dask/old.parquet", "whole/query.csv"]
+    filesystem.pipe(dict.fromkeys(keys, b""), ttl=0.001)
+    wait_until(lambda: not filesystem.client.list_keys("whole/"), "all files have expired")
+    assert read_datasets("whole") == READERS.keys()
+    write_datasets("whole")
+    assert not read_datasets("whole")
+    dask_dataframe.from_pandas(FRAME).to_parquet("stripecache://whole/dask", overwrite=True)
+    assert len(pd.read_parquet("stripecache://whole/dask")) == len(FRAME)
+    with duckdb.connect() as connection:
+        connection.register_filesystem(filesystem)
+        connection.execute("copy (select 7 as value) to 'stripecache://whole/query.csv'")
+    assert query_duckdb("stripecache://whole/*.csv").tolist() == [7]
+
+
 def test_sparse_arrays_and_deleted_partitions_are_no_loss(shared_cluster, monkeypatch):
     filesystem = connect_to_cluster(shared_cluster, monkeypatch)
     array = zarr.create_array("stripecache://sparse", shape=(4,), chunks=(1,), dtype="i8")
@@ -215,3 +233,19 @@ def test_datasets_raise_after_a_reset_of_some_groups(start_cluster, monkeypatch)
             list_paths("reset")
     filesystem.pipe(dict.fromkeys(keys, b"x"))
     assert set(filesystem.find("reset")) == keys
+
+
+def test_open_array_raises_after_a_restart_of_all_nodes(start_cluster, monkeypatch):
+    cluster = start_cluster(nodes=7)
+    connect_to_cluster(cluster, monkeypatch)
+    options = {"shape": (2,), "chunks": (1,), "dtype": "i8", "storage_options": {"timeout": 120}}
+    array = zarr.create_array("stripecache://array", **options)
+    array[:] = 7
+    for action, index in itertools.product(["kill", "restart"], range(7)):
+        cluster.inject_fault(action, index)
+    for reader in array, pickle.loads(pickle.dumps(array)):
+        with pytest.raises(DataLostError):
+            reader[:]
+    array = zarr.create_array("stripecache://array", **options)
+    array[1] = 7
+    assert array[:].tolist() == [0, 7]

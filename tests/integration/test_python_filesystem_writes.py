@@ -214,9 +214,16 @@ def test_pyarrow_dataset_raises_although_a_later_reader_has_the_new_footer(files
         dataset.to_table()
 
 
-def test_zarr_never_applies_the_index_of_one_shard_to_another(filesystem):
+@pytest.mark.parametrize("index_location", ["start", "end"])
+def test_zarr_never_applies_the_index_of_one_shard_to_another(filesystem, index_location):
     array = zarr.create_array(
-        "stripecache://shards", shape=(4,), chunks=(1,), shards=(4,), dtype="i8", compressors=None
+        "stripecache://shards",
+        shape=(4,),
+        chunks=(1,),
+        shards={"shape": (4,), "index_location": index_location},
+        dtype="i8",
+        compressors=None,
+        overwrite=True,
     )
     values = []
     for cells in [0, 2, 3, 4], [5, 6, 7, 8]:
@@ -231,3 +238,10 @@ def test_zarr_never_applies_the_index_of_one_shard_to_another(filesystem):
             assert array[1:3].tolist() in ([2, 3], [6, 7])
     filesystem.client.set_many(values[1])
     assert array[1:3].tolist() == [6, 7]
+
+
+def test_ranges_of_other_files_are_independent_reads(filesystem):
+    for value in b"first", b"second":
+        filesystem.pipe("ranges", value)
+        assert filesystem.cat_file("ranges", 1, 3) == value[1:3]
+        assert filesystem.cat_file("ranges", -2) == value[-2:]
