@@ -34,6 +34,10 @@ reply, because a keeper reads all that one successor has sent before it accepts 
 before the adoption, since regions can move during it, but offers an inventory only from that same moment. SIGTERM then needed
 nothing new: the node publishes the snapshot and exits without destructors.
 
+A review found a gap: a start that skipped a stalled keeper served as a new incarnation, which proves the old one dead, and the old
+snapshot could still be used afterwards. The message now also goes to a keeper that has not answered. A process of release 0.2
+finds no such keeper at all, so a snapshot is also refused if the state file names a later incarnation.
+
 A keeper writes its inventory to a memory file as soon as it wakes. Listing rows reads their headers, which an aborted
 successor may have freed.
 

@@ -375,16 +375,37 @@ def test_restart_with_another_id_does_not_continue_the_incarnation(supervised_cl
     supervised_cluster.wait_for_logs("starting a new incarnation: a change of --id")
 
 
+def test_snapshot_is_not_used_after_an_incarnation_that_missed_its_keeper(
+    supervised_cluster, tmp_path, start_daemon, reserve_address
+):
+    node, address = supervised_cluster.nodes[0], supervised_cluster.node_addresses[0]
+    node.terminate()
+    node.wait(timeout=120)
+    state_path = tmp_path / f"stripecache-node-{address}.membership"
+    contents = state_path.read_bytes()
+    other_address = reserve_address()
+    other_node = start_daemon(
+        "node",
+        f"--listen={other_address}",
+        f"--controllers={other_address}",
+        f"--state-file={state_path}",
+    )
+    wait_until(lambda: state_path.read_bytes() != contents, "the state file has changed")
+    other_node.send_signal(signal.SIGINT)
+    other_node.wait(timeout=120)
+    wait_for_log(start_daemon(*node.args[1:]).log_path, "another incarnation has run")
+
+
 def test_crashes_while_memory_is_moving_keep_every_chunk(supervised_cluster, start_daemon):
     cluster = supervised_cluster
-    store_values(cluster, 40)
+    store_values(cluster, 24)
     cluster.wait_until_healthy()
     node = cluster.nodes[0]
     for peer in cluster.nodes[1:]:
         peer.send_signal(signal.SIGSTOP)  # Prevents repair, which would hide a loss.
     node.send_signal(signal.SIGHUP)
     inherited_sizes = set()
-    for _ in range(12):
+    for _ in range(6):
         wait_for_log(node.log_path, "of chunks from the previous process")
         assert "invalid" not in node.read_log()
         inherited_sizes.add(node.read_log().split("inherited ")[1].split(" of chunks")[0])

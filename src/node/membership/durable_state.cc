@@ -64,6 +64,12 @@ Status DurableState::RestoreContents(std::string_view bytes) {
   return {};
 }
 
+std::optional<IncarnationId> DurableState::ParseLastIncarnation(std::string_view bytes) {
+  const Result<Contents> contents = kEnvelope.DecodeState<Contents>(bytes);
+  if (!contents.IsOk() || contents->incarnations.empty()) return std::nullopt;
+  return contents->incarnations.back().id;
+}
+
 void DurableState::ForgetOldIncarnations() {
   if (incarnations_.size() <= kRecentIncarnationCount) return;
   const auto is_unnamed = [this](const Incarnation& incarnation) {

@@ -45,6 +45,8 @@ class DurableState {
   // The bytes of the store. A reload passes them on, since the last write may be unfinished.
   std::string EncodeContents() const;
   Status RestoreContents(std::string_view bytes);
+  // Returns the incarnation that wrote such bytes, or nothing if they are empty or corrupt.
+  static std::optional<IncarnationId> ParseLastIncarnation(std::string_view bytes);
 
  private:
   struct Incarnation {

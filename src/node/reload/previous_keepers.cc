@@ -140,8 +140,9 @@ Result<Predecessor> PreviousKeepers::FetchPredecessor(const Address& listen_addr
     if (!sockets.contains(name)) continue;
     std::optional<KeeperSections> sections =
         ReceiveSections(sockets[name].Get(), name == base_name);
-    if (!sections) continue;
+    // A stalled keeper must also discard its snapshot, which it does as soon as it continues.
     connections_.push_back(std::make_shared<KeeperConnection>(std::move(sockets[name])));
+    if (!sections) continue;
     predecessor.sources.push_back({connections_.back(), std::move(sections->regions)});
     if (predecessor.inventory.empty()) {
       predecessor.inventory = std::move(sections->inventory);

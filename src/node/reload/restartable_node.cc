@@ -4,6 +4,8 @@
 
 #include <filesystem>
 
+#include "common/file.h"
+#include "node/membership/membership_service.h"
 #include "protocol/state_envelope.h"
 
 namespace stripecache {
@@ -15,9 +17,10 @@ constexpr Duration kMonitorInterval = 1s;
 struct KeptSnapshot {
   SnapshotCause cause = SnapshotCause::kStop;
   ReloadedOptions options;
+  std::vector<IncarnationId> incarnations;  // The node's own, and those before it.
   std::string node_snapshot;
 
-  STRIPECACHE_FIELDS(cause, options, node_snapshot)
+  STRIPECACHE_FIELDS(cause, options, incarnations, node_snapshot)
 };
 
 // Unlike a reload, a restart can have another working directory.
@@ -30,6 +33,13 @@ ReloadedOptions MakePathsAbsolute(ReloadedOptions options) {
 Result<KeptSnapshot> DecodeSnapshot(std::string_view bytes, const ReloadedOptions& options) {
   ASSIGN_OR_RETURN(KeptSnapshot snapshot, kEnvelope.DecodeState<KeptSnapshot>(bytes));
   RETURN_IF_ERROR(ValidateReloadedOptions(snapshot.options, MakePathsAbsolute(options)));
+  // A later incarnation has proved to the cluster that this one is dead. It has also discarded the
+  // snapshot, unless it could not find the keeper, as a process of release 0.2 cannot.
+  const Result<std::string> state = ReadFile(options.state_file);
+  const auto last = state.IsOk() ? DurableState::ParseLastIncarnation(*state) : std::nullopt;
+  if (last && std::ranges::count(snapshot.incarnations, *last) == 0) {
+    return Status(StatusCode::kConflict, "another incarnation has run since the snapshot");
+  }
   return snapshot;
 }
 
@@ -95,8 +105,9 @@ void RestartableNode::MonitorKeeper() {
 
 Status RestartableNode::PublishSnapshot(SnapshotCause cause) {
   RETURN_IF_ERROR(RestoreKeeper());
-  snapshot_ = kEnvelope.EncodeState(
-      KeptSnapshot{cause, MakePathsAbsolute(options_), node_->EncodeSnapshot()});
+  const DurableState& state = node_->GetMembership().GetConfigurations().GetDurableState();
+  snapshot_ = kEnvelope.EncodeState(KeptSnapshot{
+      cause, MakePathsAbsolute(options_), state.ListIncarnations(), node_->EncodeSnapshot()});
   kept_state_.snapshot = &snapshot_;
   return {};
 }
