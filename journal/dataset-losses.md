@@ -1,0 +1,73 @@
+# Datasets that lose parts
+
+## Problem
+
+Each file of a dataset is evicted on its own, and a checkpoint drops its tombstone within about 20 s. A
+listing then showed a smaller dataset, and pandas, PyArrow, Dask and DuckDB returned a tenth of the rows. Zarr
+never lists: it takes `FileNotFoundError` for an empty chunk, and returned zeros even while nodes were only paused.
+
+## Options
+
+Only the last was built. The others were rejected by argument.
+
+| option | for | against |
+| --- | --- | --- |
+| A manifest for each directory, written by the file system | Exact, also after a reset. A missing manifest can be an error. | Each file costs a lease, a get and a set for each new ancestor. It misses the files of 0.2.0 and of `set`, and takes `delete` for a loss. |
+| A second key for each file, exempt from eviction | Survives the reset of one group. | Two sets for each file, and unbounded memory. |
+| Evict whole datasets | No state. | No node knows where a dataset begins, and removal across groups is not atomic. |
+| Keep eviction tombstones as records | Transfer and reload come free. | Every checkpoint collects them again, and dropping one locally changes the digest and the floor rules. |
+| A loss table for each group | Simple paging. | A group has 1/1,024 of a directory, so a directory marker saves nothing, and a small node has room for a few entries per group. |
+| A loss table for each node, outside the protocol | Writes cost nothing, and every writer and deleter is covered. It also has the miss reason of any recent key. | Inexact once it is full. |
+
+## When the table is full
+
+A marker has no names, so nothing can remove it key by key, and a replicated "clear" would need its own
+tombstones. It has a time instead, and applies only to a directory that still has a file older than that
+time. Deleting or rewriting a dataset thus ends the error without any message. A reset is the same marker
+with an empty prefix.
+
+- The time is that of the loss, not the lost value's version. The oldest file is usually evicted first, so
+  every remaining file would be newer than its version.
+- Moving the oldest marker to its parent directory reaches the root at once, which affects every old dataset.
+- Merging the two markers with the longest common prefix merges `warehouse/sales/2025/` with `…/2027/`
+  before any two of a million `tmp/<uuid>/`. The table instead divides its budget among the branches of the
+  prefix tree, and merges only the older half of its markers.
+
+Two limits remain. An intact old dataset under a merged prefix, or after a reset, raises a false error.
+And if every file that predates the loss is gone or rewritten, and the names are gone too, later files
+look like a new dataset. That includes a Parquet dataset whose writer continues across a restart of all nodes.
+
+## One version across several opens
+
+Traces of one Parquet read: PyArrow reads the footer, closes the file, and opens it again for the data.
+DuckDB keeps the first file open, and opens another for each thread. Neither calls `close`.
+
+- Binding a file system to the first version that it sees makes a long-lived one useless after an overwrite.
+  It is right only for the instances that Dask creates for one collection.
+- Comparing with the last footer read fails when a second reader has read the new footer in between. So
+  each PyArrow handler has its own record, and a footer counts for as long as its file is open.
+- The first version of that rule made DuckDB fail after every overwrite: a reference cycle in fsspec's file
+  object kept its files open until a garbage collection.
+- Treating every suffix read of `cat_file` as an index made `fsspec.parquet` fail for good after one
+  overwrite. That rule now applies only below Zarr metadata that the file system has accessed.
+
+fsspec does not identify the reader of a range. Two concurrent readers that share one Zarr store, or one
+`PyFileSystem`, can therefore still replace each other's record.
+
+## Write speed
+
+`to_parquet` of 365 partitions of 10,000 rows, in seconds, on 32 cores with a load average of 18 to 26.
+Each column is one process, and each cell a median of 3 or 5.
+
+| target | Python `write` | native `write` | again | again |
+| --- | --- | --- | --- | --- |
+| local disk | 0.31 | 0.31 | 0.32 | 0.32 |
+| `io.BytesIO` through PyArrow's fsspec handler | | 0.50 | 0.64 | 0.57 |
+| our file, without its set | 0.95 | 0.53 | | |
+| our file | 1.11 | 0.73 | 1.06 | 0.90 |
+| the same, keeping the thread states of PyArrow's threads | | 0.60 | 0.95 | 0.82 |
+
+PyArrow takes the GIL for each of about 25 writes to a file, so any fsspec file costs 1.6 to 2 times local
+disk here. The writer is now an `io.BufferedWriter`, at the cost of one copy of large `bytes` objects. Keeping
+thread states with an unmatched `PyGILState_Ensure` leaks them, and was not adopted. 32 I/O threads instead of 8
+gained between -4% and 12%.
