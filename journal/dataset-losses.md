@@ -71,3 +71,13 @@ PyArrow takes the GIL for each of about 25 writes to a file, so any fsspec file 
 disk here. The writer is now an `io.BufferedWriter`, at the cost of one copy of large `bytes` objects. Keeping
 thread states with an unmatched `PyGILState_Ensure` leaks them, and was not adopted. 32 I/O threads instead of 8
 gained between -4% and 12%.
+
+The target of twice local disk is missed. `benchmarks/partitioned_dataset.py --rounds 3` gave these ratios, at a load average of 18:
+
+| ratio to local disk | defaults | `--keys 20000 --rows 40000` |
+| --- | --- | --- |
+| pandas: write | 3.08 | 2.63 |
+| pandas: replace each partition | 5.34 | 3.56 |
+| DuckDB: write | 2.27 | 1.98 |
+| pandas: read one partition | 3.56 (63 ms) | 2.94 |
+| glob, against one listing | 1.31 | 1.26 |
