@@ -12,24 +12,39 @@ import shlex
 import statistics
 import subprocess
 import sys
+from dataclasses import replace
 from functools import partial
 from pathlib import Path
 from string import Template
 
-from catalog import CPU_PER_GB, FAILURES, GET_MAX, GET_P99, GET_P999, SET_CALL, WORST_P99
+from catalog import (
+    CPU_PER_GB,
+    FAILURES,
+    GET_CALL,
+    GET_MAX,
+    GET_P99,
+    GET_P999,
+    GET_RATE,
+    SET_CALL,
+    WORST_P99,
+)
 from experiment import Metric, Results, Target, format_metrics, run_rounds
-from network_rows import GET_P50, ROWS, SMALL_P99, WASTE, Row
+from network_host_rows import CLIENT_CPU_PER_GB, HOST_ROWS
+from network_rows import GET_P50, LINK_ROWS, PEERS, SMALL_P99, WASTE, Row
 from runner import BUILD_DIRECTORY, EXECUTABLE, Report, run_bench
 
 SCRIPT_DIRECTORY = Path(__file__).resolve().parent
 MAX_SUMMARY_LENGTH = 1999
+ROWS = HOST_ROWS | LINK_ROWS
 METRICS = [
-    *(GET_P50, GET_P99, GET_P999, GET_MAX, SMALL_P99, WORST_P99, SET_CALL),
+    Metric("gets", "get.count", is_higher_better=True),
+    *(GET_P50, GET_P99, GET_P999, GET_MAX, SMALL_P99, WORST_P99, GET_CALL, SET_CALL, GET_RATE),
     Metric("share in", "link.useful_share_in", is_higher_better=True),
     Metric("share out", "link.useful_share_out", is_higher_better=True),
     WASTE,
     Metric("drops", "link.drops"),
     CPU_PER_GB,
+    CLIENT_CPU_PER_GB,
     Metric("busy cores", "cpu.machine_busy_cores"),
     *FAILURES,
 ]
@@ -40,9 +55,12 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("rows", nargs="*", help=f"names or patterns of: {', '.join(ROWS)}")
     parser.add_argument("--rounds", type=int, choices=range(1, 100), metavar="N", default=3)
     parser.add_argument("--only", default="*", metavar="PATTERN", help="of the targets' variants")
+    parser.add_argument(
+        "--peers", default=",".join(PEERS), help="those to compare with (default: %(default)s)"
+    )
     parser.add_argument("--common", default="", help="bench arguments that replace the rows' own")
     parser.add_argument("--executable", type=Path, default=EXECUTABLE)
-    parser.add_argument("--baseline", type=Path, help="the older program, for the loopback row")
+    parser.add_argument("--baseline", type=Path, help="the older program that $BASELINE names")
     parser.add_argument("--data-directory", type=Path, default=BUILD_DIRECTORY / "data")
     parser.add_argument("--data-set", choices=["held-out", "tuning"], default="held-out")
     parser.add_argument("--output", type=Path, help="write every report to this JSON file")
@@ -50,7 +68,20 @@ def parse_options() -> argparse.Namespace:
     options = parser.parse_args()
     if unknown := [pattern for pattern in options.rows if not fnmatch.filter(ROWS, pattern)]:
         parser.error(f"no row matches {', '.join(unknown)}")
+    options.peers = options.peers.split(",")
+    if unknown := [name for name in options.peers if name not in PEERS]:
+        parser.error(f"--peers has {', '.join(unknown)}; expected any of {', '.join(PEERS)}")
     return options
+
+
+def select_targets(row: Row, options: argparse.Namespace) -> list[Target]:
+    excluded_peers = tuple(PEERS.keys() - options.peers)
+    targets = []
+    for target in row.targets:
+        references = [name for name in target.references if not name.startswith(excluded_peers)]
+        if fnmatch.fnmatch(target.variant, options.only) and (references or not target.references):
+            targets.append(replace(target, references=references))
+    return targets
 
 
 def select_rows(options: argparse.Namespace) -> dict[str, Row]:
@@ -58,10 +89,10 @@ def select_rows(options: argparse.Namespace) -> dict[str, Row]:
     for pattern in options.rows or ["*"]:
         for name in fnmatch.filter(ROWS, pattern):
             row = ROWS[name]
-            targets = [item for item in row.targets if fnmatch.fnmatch(item.variant, options.only)]
+            targets = select_targets(row, options)
             names = [name for target in targets for name in [target.variant, *target.references]]
             if targets:
-                rows[name] = Row({name: row.variants[name] for name in names}, targets)
+                rows[name] = Row({name: row.variants[name] for name in names}, targets, row.figures)
     return rows
 
 
@@ -78,7 +109,7 @@ def run_variant(options: argparse.Namespace, text: str, seed: int) -> Report:
     executable = options.baseline if arguments.pop("$BASELINE", None) else options.executable
     try:
         if executable is None:
-            raise RuntimeError("the loopback row requires --baseline")
+            raise RuntimeError("a variant with $BASELINE requires --baseline")
         report = run_bench(*arguments.values(), executable=executable)
     except RuntimeError as error:
         print(error, file=sys.stderr)
@@ -113,6 +144,8 @@ def summarize_row(name: str, row: Row, results: Results, names_variants: bool) -
     parts = [
         summarize_targets(group, results, names_variants) for group in targets_by_label.values()
     ]
+    reports = results[row.targets[0].variant]
+    parts += [f"{metric.label} {metric.format_cell(reports)}" for metric in row.figures]
     failure_count = sum(
         metric.read_value(report)
         for variant in {target.variant for target in row.targets}
@@ -141,7 +174,10 @@ def main() -> None:
     if options.list:
         print("\n".join(f"{name}: {text}" for name, text in arguments.items()))
         return
-    needs_data = "get-object" in rows or any("$DATA" in text for text in arguments.values())
+    needs_data = any(
+        "$DATA" in text or name in ("get-object", "table-ratios")
+        for name, text in arguments.items()
+    )
     if needs_data and not options.data_directory.exists():
         partial_directory = options.data_directory.with_suffix(".partial")
         subprocess.check_call(
@@ -155,7 +191,8 @@ def main() -> None:
     )
     if options.output:
         options.output.write_text(json.dumps(results))
-    print(format_metrics("variant", METRICS, results), format_summary(rows, results), sep="\n\n")
+    metrics = [metric for metric in METRICS if any(map(metric.format_cell, results.values()))]
+    print(format_metrics("variant", metrics, results), format_summary(rows, results), sep="\n\n")
 
 
 if __name__ == "__main__":

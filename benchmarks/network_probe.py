@@ -86,6 +86,18 @@ def measure_get_object(cache: Any, data_directory: Path) -> Ratios:
     return ratios | {"time/link": max(ratios.values())}
 
 
+def measure_table_ratios(cache: Any, data_directory: Path) -> Ratios:
+    """Returns the compression ratio of all tables together, and the range over the files."""
+    sizes = []
+    for path in (data_directory / "tables").iterdir():
+        cache.set(path.name, path.read_bytes())
+        info = cache.stat(path.name)
+        sizes.append((info.size, info.stored_size))
+    ratios = [size / stored_size for size, stored_size in sizes]
+    total_size, total_stored_size = map(sum, zip(*sizes, strict=True))
+    return {"total": total_size / total_stored_size, "lowest": min(ratios), "highest": max(ratios)}
+
+
 def measure_incompressible(cache: Any, _: Path) -> Ratios:
     """Each result is the highest ratio of three sizes."""
     modes = ["auto", "none"]
@@ -134,6 +146,7 @@ def measure_range(cache: Any, _: Path) -> Ratios:
 MEASUREMENTS = {
     "get-many": measure_get_many,
     "get-object": measure_get_object,
+    "table-ratios": measure_table_ratios,
     "incompressible": measure_incompressible,
     "columns": measure_columns,
     "range": measure_range,

@@ -33,6 +33,8 @@ class Row:
     # The arguments of `stripecache bench`. Rows share the variants that have the same name.
     variants: dict[str, str] = field(default_factory=dict)
     targets: list[Target] = field(default_factory=list)
+    # Metrics without a target, which the summary prints for the variant of the first target.
+    figures: list[Metric] = field(default_factory=list)
 
     def add_targets(
         self,
@@ -65,9 +67,6 @@ def create_load_rows() -> dict[str, Row]:
         hedged |= list_peers(f"-x3-{delay}", arguments, "memcached")
     fault_bounds = [(GET_P99, 1.15), (WORST_P99, 1.5)]
     return {
-        "load-80": Row().add_targets(
-            healthy, list_peers("@80", NETWORK), (GET_P50, 0.5), (GET_P99, 0.8), (SMALL_P99, 0.25)
-        ),
         "faults": Row().add_targets(faults, healthy, *fault_bounds),
         "hedged": Row().add_targets(faults, hedged, (GET_P99, 1 / 1.5)),
         "load-50": Row()
@@ -220,7 +219,7 @@ def create_python_rows() -> dict[str, Row]:
     }
 
 
-ROWS = {
+LINK_ROWS = {
     **create_load_rows(),
     **create_single_call_rows(),
     **create_concurrency_rows(),

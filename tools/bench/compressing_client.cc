@@ -38,7 +38,10 @@ size_t RunZstd(ByteSpan input, MutableByteSpan output) {
 class CompressingClient : public BackendClient {
  public:
   CompressingClient(const BenchOptions& options, std::unique_ptr<BackendClient> client)
-      : client_(std::move(client)), buffers_(kCommittedBufferCount, options.max_size_bytes) {
+      : client_(std::move(client)),
+        buffers_(
+            std::clamp(options.thread_count / options.min_process_count, 1, kCommittedBufferCount),
+            options.max_size_bytes) {
     if (options.compression == "zstd") {
       compress_ = RunZstd<ZSTD_compress, 1>;
       decompress_ = RunZstd<ZSTD_decompress>;

@@ -260,6 +260,8 @@ class ReportBuilder {
             {"machine_busy_cores",
              DivideOrZero(ToSeconds(measurement_.machine_cpu_time), GetElapsedSeconds())},
             {"us_per_operation", DivideOrZero(total_seconds * 1e6, operation_count)},
+            {"client_seconds_per_gb",
+             DivideOrZero(ToSeconds(measurement_.client_cpu_time) * 1e9, size_bytes)},
             {"seconds_per_gb", DivideOrZero(total_seconds * 1e9, size_bytes)}};
   }
 

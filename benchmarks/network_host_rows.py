@@ -1,0 +1,92 @@
+"""The rows of network.py for client hosts with many processes or fast links."""
+
+from catalog import FAULTS, FULL_SIZE, GET_CALL, GET_P99, GET_RATE, WORST_P99
+from experiment import Metric
+from network_rows import GET_P50, NETWORK, ONE_HOST, PROBE, SMALL_P99, TABLES, Row, list_peers
+
+CLIENT_CPU_PER_GB = Metric("client CPU s/GB", "cpu.client_seconds_per_gb")
+
+HOST_COUNT = 4
+PROCESS_COUNTS = [1, 4, 16, 64]
+# Each duration gives at least 2,000 gets.
+OPEN_LOOP = f"{NETWORK} --client-hosts={HOST_COUNT} --link-rate=10Gbit --warm-up=1s --duration=8s"
+TABLE_LOOP = f"{OPEN_LOOP} {TABLES} --logical-bytes=2GB --duration=9s"
+LOAD_BOUNDS = [(GET_P50, 1 / 2.5), (GET_P99, 1 / 1.25), (SMALL_P99, 1 / 5)]
+
+
+def compare_with_peers(
+    name: str, arguments: str, *bounds: tuple[Metric, float], peer_arguments: str = ""
+) -> dict[str, Row]:
+    peers = list_peers(f"@{name}", f"{arguments} {peer_arguments}")
+    return {name: Row().add_targets({name: arguments}, peers, *bounds)}
+
+
+def create_open_loop_rows() -> dict[str, Row]:
+    rows: dict[str, Row] = {}
+    for count in PROCESS_COUNTS:
+        processes = f"--processes={count * HOST_COUNT}"
+        rows |= compare_with_peers(f"load-{count}p", f"{OPEN_LOOP} {processes}", *LOAD_BOUNDS)
+        rows |= compare_with_peers(
+            f"tables-{count}p",
+            f"{TABLE_LOOP} {processes}",
+            (GET_P50, 1 / 2),
+            (GET_P99, 1 / 4),
+            peer_arguments="--peer-compression=lz4",
+        )
+    healthy = f"{OPEN_LOOP} --nodes=200 --memory=375MB --processes={16 * HOST_COUNT}"
+    rows["faults"] = Row().add_targets(
+        {"200-nodes+faults": f"{healthy} {FAULTS}"},
+        {"200-nodes": healthy},
+        (GET_P99, 1.1),
+        (WORST_P99, 1.25),
+    )
+    return rows
+
+
+def create_fast_link_rows() -> dict[str, Row]:
+    gets = f"{ONE_HOST} --saturate --ratio=1:0 --warm-up=1s --duration=2s"
+    rows = compare_with_peers(
+        "64MiB", f"{gets} --link-rate=100Gbit --threads=1 --min-size=64MiB", (GET_CALL, 1 / 4)
+    )
+    for rate_gbit in 25, 100:
+        # The full check would add the same CPU time to both clients, and bring their ratio near 1.
+        arguments = f"{gets} --link-rate={rate_gbit}Gbit --threads=16 --sparse-check"
+        rows |= compare_with_peers(
+            f"{rate_gbit}G", arguments, (GET_RATE, 0.97), (CLIENT_CPU_PER_GB, 1.15)
+        )
+    return rows
+
+
+def create_baseline_rows() -> dict[str, Row]:
+    scaled = f"--profile=scaled {FAULTS} --logical-bytes=1GB --duration=8s"
+    gets = f"{FULL_SIZE} --logical-bytes=4GB --ratio=1:0 --warm-up=1s --duration=3s"
+    return {
+        name: Row().add_targets(
+            {name: arguments}, {f"baseline-{name}": f"$BASELINE {arguments}"}, (metric, 1)
+        )
+        for name, arguments, metric in [
+            ("scaled", scaled, GET_P99),
+            ("loopback-1p", f"{gets} --processes=1", GET_RATE),
+            ("loopback-32p", f"{gets} --processes=32", GET_RATE),
+        ]
+    }
+
+
+def create_probe_rows() -> dict[str, Row]:
+    ratios = {"table-ratios": f"{ONE_HOST} --skip-preload '{PROBE} table-ratios'"}
+    total, lowest, highest = (
+        Metric(name, name, is_higher_better=True) for name in ["total", "lowest", "highest"]
+    )
+    return {"table-ratios": Row(figures=[lowest, highest]).add_targets(ratios, {}, (total, 3))}
+
+
+HOST_ROWS = {
+    f"host-{name}": row
+    for create_rows in [
+        create_open_loop_rows,
+        create_fast_link_rows,
+        create_baseline_rows,
+        create_probe_rows,
+    ]
+    for name, row in create_rows().items()
+}
