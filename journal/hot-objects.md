@@ -76,3 +76,17 @@ so this test shows what replicas cost and not what they gain.
 Not built: a replica that serves several chunks of one get, which would save up to 9 of its 21 calls.
 It multiplies the memory of replicas by as much, and gains only at `scaled` sizes. At full size a call
 costs little beside its 6.7 MB chunk.
+
+## Range reads
+
+A range read names its bytes only in its second round trip, so the holder did not count it, and one node sent
+every byte of a popular column.
+
+| option | result |
+| --- | --- |
+| Put the ranges into the first request | Not built: the stored ranges of a compressed value depend on its record, and 0.2.0 clients would not spread |
+| Redirect the second request | Not built: a third round trip |
+| Count every read, and take its mean size from the reads that the holder serves | Chosen: no message or client changes |
+
+With 40 nodes on loopback and four readers of one 512 KiB range, the busiest node sends 25% of the bytes. That is
+the limit for a chunk that gets a tenth of the 24 nodes outside its group.

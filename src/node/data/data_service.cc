@@ -99,18 +99,19 @@ Payload DataService::SelectChunk(const ReadRequest& request, ReadReply& reply) {
   const Stripe& stripe = reply.record->stripe;
   const auto chunk = std::find_if(reply.held_chunks.begin(), reply.held_chunks.end(),
                                   [&](ChunkId id) { return id.stripe_id == stripe.id; });
-  if (chunk == reply.held_chunks.end() || request.GetAccess() != ReadAccess::kWholeValue ||
+  if (chunk == reply.held_chunks.end() ||
       !request.selection.value_or(ChunkSelection()).IsChunkSelected(stripe, chunk->index)) {
     return {};
   }
   reply.replica = replica_router_.SelectReplica(request, stripe, chunk->index);
-  if (reply.replica) return {};
+  if (reply.replica || request.GetAccess() == ReadAccess::kRanges) return {};
   const uint64_t prefix_size = request.GetPrefixSize(stripe, chunk->index);
   if (prefix_size < stripe.GetChunkSize()) readers_.AddReader(*chunk);
   if (prefix_size == 0) return {};
   auto buffer = context_.store.PinChunk(request.header.group, request.key, *chunk);
   reply.block_checksums = buffer->block_checksums;
   context_.store.CountSentBytes(prefix_size);
+  replica_router_.RecordSentBytes(request.key, prefix_size);
   return MakePayload(std::move(buffer), 0, prefix_size);
 }
 
@@ -134,6 +135,8 @@ void DataService::HandleReadChunk(const ReadChunkRequest& request,
   context_.store.CountSentBytes(payload_size);
   if (payload_size > 0 && !request.is_background) {
     readers_.RecordRequest(request.chunk, request.offset + payload_size == size_bytes);
+    // Only the fill of a replica has no size.
+    if (request.size != UINT64_MAX) replica_router_.RecordSentBytes(request.key, payload_size);
   }
   ReadChunkReply reply;
   if (!request.omits_checksums) reply.block_checksums = buffer->block_checksums;

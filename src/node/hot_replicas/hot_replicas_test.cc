@@ -79,6 +79,40 @@ TEST_F(HotReplicasTest, SpreadsHotObjectEvenlyOverNodesOutsideItsGroup) {
   EXPECT_TRUE(indexes_by_replica.empty());
 }
 
+TEST_F(HotReplicasTest, SpreadsOnlyTheChunkThatRangeReadsRequest) {
+  parameters.scale_divisor = 256;
+  StartFilledNodes(32);
+  const TestObject object = SaveObject("key", 400'000);
+  std::map<Address, int> read_counts;
+  const auto find_replica = [&](size_t index) {
+    const size_t node = FindNode(object, index);
+    const ReadRequest request{MakeHeader(node), "key", std::nullopt, ReadAccess::kRanges};
+    const auto response = client.CallAndWait(GetMember(node).address, request);
+    EXPECT_EQ(response.payload, "");
+    return response.reply.replica;
+  };
+  const auto read_range = [&] {
+    ASSERT_EQ(find_replica(0), std::nullopt);
+    const std::optional<Address> replica = find_replica(1);
+    const Address sender = replica.value_or(GetMember(FindNode(object, 1)).address);
+    const ReadChunkRequest holder_request{0, "key", object.GetChunkId(1), kBlockBytes, kBlockBytes};
+    ReadReplicaRequest replica_request = MakeRequest(object, 1);
+    replica_request.offset = kBlockBytes;
+    ASSERT_EQ(replica ? client.CallAndWait(sender, replica_request).payload
+                      : client.CallAndWait(sender, holder_request).payload,
+              object.chunks[1].substr(kBlockBytes));
+    ++read_counts[sender];
+    network.RunFor(5ms);
+  };
+  for (const TimePoint end = network.GetTime() + 1100ms; network.GetTime() < end;) read_range();
+  read_counts.clear();
+  for (int count = 0; count < 1000; ++count) read_range();
+
+  EXPECT_EQ(read_counts.size(), 5);
+  for (const auto& [address, count] : read_counts) EXPECT_NEAR(count, 200, 10);
+  EXPECT_EQ(network.GetCounter("hot.fill"), 4);
+}
+
 TEST_F(HotReplicasTest, StopsRedirectingToPausedReplica) {
   parameters.scale_divisor = 256;
   StartFilledNodes(32);

@@ -12,6 +12,17 @@ constexpr uint64_t kLargestChunkBytes = 6'700'000;
 
 class ReadRateTrackerTest : public ::testing::Test {
  protected:
+  // Returns the chunk's share count. The holder serves one share of the reads.
+  size_t ReadChunk(uint64_t key_hash, uint64_t size_bytes) {
+    const size_t count = tracker.RecordRead(now, key_hash, 200).share_count;
+    if (++total_read_count % count == 0) {
+      tracker.RecordSentBytes(key_hash, size_bytes);
+    } else {
+      tracker.RecordRedirect(key_hash);
+    }
+    return count;
+  }
+
   // Sends Poisson reads of `key_count` largest chunks at `rate` each, and of distinct 1.9 MB chunks
   // at `other_rate`. Returns the fraction of the former reads that were hot.
   double RunReads(Duration duration, double rate, uint64_t key_count = 1, double other_rate = 90) {
@@ -22,11 +33,10 @@ class ReadRateTrackerTest : public ::testing::Test {
       now += std::chrono::duration_cast<Duration>(
           1s * std::exponential_distribution(total_rate)(random));
       if (std::bernoulli_distribution(other_rate / total_rate)(random)) {
-        EXPECT_EQ(tracker.RecordRead(now, random(), 1'900'000, 200).share_count, 1);
+        EXPECT_EQ(ReadChunk(random(), 1'900'000), 1);
       } else {
         ++read_count;
-        share_count =
-            tracker.RecordRead(now, random() % key_count, kLargestChunkBytes, 200).share_count;
+        share_count = ReadChunk(random() % key_count, kLargestChunkBytes);
         hot_count += share_count > 1 ? 1 : 0;
       }
     }
@@ -37,6 +47,7 @@ class ReadRateTrackerTest : public ::testing::Test {
   std::mt19937_64 random{1};  // NOLINT(cert-msc32-c,cert-msc51-cpp)
   TimePoint now = TimePoint() + 1h;
   size_t share_count = 0;
+  size_t total_read_count = 0;
 };
 
 TEST_F(ReadRateTrackerTest, DetectsHeatWithinOneSecondAndForgetsIt) {

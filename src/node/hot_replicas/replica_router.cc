@@ -14,6 +14,8 @@
 namespace stripecache {
 namespace {
 
+uint64_t ComputeKeyHash(std::string_view key) { return XXH3_64bits(key.data(), key.size()); }
+
 bool CanServeChunk(const ReplicaState& replica, const Stripe& stripe) {
   return stripe.GetChunkSize() <= replica.free_bytes ||
          std::ranges::count(replica.stripe_ids, stripe.id) > 0;
@@ -42,7 +44,7 @@ std::vector<double> ComputeShares(std::span<const SendRates> nodes, double chunk
 }
 
 ReplicaRouter::ReplicaRouter(NodeContext& context, const ReplicaCache& cache)
-    : context_(context), heat_(context.options.hot_replicas) {
+    : context_(context), read_rates_(context.options.hot_replicas) {
   context.dispatcher.RegisterHandler<GetReplicaStateRequest>(
       [this, &cache](GetReplicaStateRequest, const Responder<GetReplicaStateRequest>& responder) {
         responder.SendReply({MeasureSendRates(), cache.GetFreeBytes(), cache.ListStripeIds()});
@@ -52,11 +54,10 @@ ReplicaRouter::ReplicaRouter(NodeContext& context, const ReplicaCache& cache)
 std::optional<Address> ReplicaRouter::SelectReplica(const ReadRequest& request,
                                                     const Stripe& stripe, int index) {
   const TimePoint now = context_.environment.GetTime();
-  const Heat heat =
-      heat_.RecordRead(now, XXH3_64bits(request.key.data(), request.key.size()),
-                       stripe.GetChunkSize() * context_.groups.GetParameters().scale_divisor,
-                       context_.groups.GetNodes().size());
-  if (heat.share_count <= 1) return std::nullopt;
+  const uint64_t key_hash = ComputeKeyHash(request.key);
+  const ChunkLoad chunk_load =
+      read_rates_.RecordRead(now, key_hash, context_.groups.GetNodes().size());
+  if (chunk_load.share_count <= 1) return std::nullopt;
 
   if (now >= routes_expiry_) {
     const Duration window = context_.options.hot_replicas.window;
@@ -67,7 +68,7 @@ std::optional<Address> ReplicaRouter::SelectReplica(const ReadRequest& request,
   }
   const auto [entry, is_new] = routes_.try_emplace(stripe.id);
   Route& route = entry->second;
-  if (is_new) route = CreateRoute(ListReplicas(request, stripe, index), stripe, heat);
+  if (is_new) route = CreateRoute(ListReplicas(request, stripe, index), stripe, chunk_load);
 
   // Steps of the golden ratio cover [0, 1) more evenly than random draws do.
   route.position += 0x9e3779b9;
@@ -76,15 +77,21 @@ std::optional<Address> ReplicaRouter::SelectReplica(const ReadRequest& request,
     fraction -= route.shares[replica];
     if (fraction < 0) {
       context_.environment.CountEvent("hot.redirect");
+      read_rates_.RecordRedirect(key_hash);
       return route.replicas[replica];
     }
   }
   return std::nullopt;
 }
 
+void ReplicaRouter::RecordSentBytes(std::string_view key, uint64_t size_bytes) {
+  read_rates_.RecordSentBytes(ComputeKeyHash(key),
+                              size_bytes * context_.groups.GetParameters().scale_divisor);
+}
+
 ReplicaRouter::Route ReplicaRouter::CreateRoute(std::vector<Address> replicas, const Stripe& stripe,
-                                                const Heat& heat) {
-  replicas.resize(std::min(replicas.size(), heat.share_count - 1));
+                                                const ChunkLoad& chunk_load) {
+  replicas.resize(std::min(replicas.size(), chunk_load.share_count - 1));
   Route route{.position = static_cast<uint32_t>(context_.environment.GetRandom())};
   std::vector<SendRates> rates;
   for (const Address& address : replicas) {
@@ -94,7 +101,7 @@ ReplicaRouter::Route ReplicaRouter::CreateRoute(std::vector<Address> replicas, c
     rates.push_back(load.state->rates);
   }
   rates.push_back(MeasureSendRates());
-  route.shares = ComputeShares(rates, heat.GetBytesPerSecond());
+  route.shares = ComputeShares(rates, chunk_load.GetBytesPerSecond());
   return route;
 }
 
@@ -125,7 +132,7 @@ SendRates ReplicaRouter::MeasureSendRates() {
     sample_time_ = now;
   }
   const uint32_t scale_divisor = context_.groups.GetParameters().scale_divisor;
-  return {static_cast<uint64_t>(heat_.GetColdBytesPerSecond(now)),
+  return {static_cast<uint64_t>(read_rates_.GetColdBytesPerSecond(now)),
           static_cast<uint64_t>(sent_bytes_per_second_ * scale_divisor)};
 }
 

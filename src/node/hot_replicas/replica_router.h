@@ -6,6 +6,7 @@
 #include <map>
 #include <optional>
 #include <span>
+#include <string_view>
 #include <vector>
 
 #include "node/hot_replicas/read_rate_tracker.h"
@@ -24,9 +25,11 @@ class ReplicaRouter {
   // Registers the handler of GetReplicaStateRequest, which describes `cache`.
   ReplicaRouter(NodeContext& context, const ReplicaCache& cache);
 
-  // Call for each admitted `request` that selects the node's chunk `index` of `stripe`. Returns the
-  // replica that should serve it, or nothing if this node should.
+  // Call for each admitted `request` that selects the node's chunk `index` of `stripe`, or reads
+  // ranges. Returns the replica that should serve it, or nothing if this node should.
   std::optional<Address> SelectReplica(const ReadRequest& request, const Stripe& stripe, int index);
+  // Call for the bytes that this node sends to a reader from its own chunk of `key`.
+  void RecordSentBytes(std::string_view key, uint64_t size_bytes);
 
  private:
   struct Route {
@@ -42,7 +45,8 @@ class ReplicaRouter {
     Handle call;
   };
 
-  Route CreateRoute(std::vector<Address> replicas, const Stripe& stripe, const Heat& heat);
+  Route CreateRoute(std::vector<Address> replicas, const Stripe& stripe,
+                    const ChunkLoad& chunk_load);
   std::vector<Address> ListReplicas(const ReadRequest& request, const Stripe& stripe,
                                     int index) const;
   // Returns what is known of the replica, and asks it again at most once in a window.
@@ -50,7 +54,7 @@ class ReplicaRouter {
   SendRates MeasureSendRates();
 
   NodeContext& context_;
-  ReadRateTracker heat_;
+  ReadRateTracker read_rates_;
   absl::flat_hash_map<StripeId, Route> routes_;
   TimePoint routes_expiry_;
   std::map<Address, ReplicaLoad> loads_;
