@@ -25,6 +25,8 @@ install(FILES ${CMAKE_BINARY_DIR}/stripecache-config-version.cmake DESTINATION $
 install(DIRECTORY include/stripecache TYPE INCLUDE)
 install(DIRECTORY packaging/systemd/ DESTINATION lib/systemd/system)
 install(FILES packaging/sysusers.conf DESTINATION lib/sysusers.d RENAME stripecache.conf)
+install(FILES packaging/modules-load.conf DESTINATION lib/modules-load.d RENAME stripecache.conf)
+install(FILES packaging/sysctl.conf DESTINATION lib/sysctl.d RENAME 30-stripecache.conf)
 install(DIRECTORY packaging/examples/ DESTINATION ${CMAKE_INSTALL_DATADIR}/stripecache)
 install(DIRECTORY docs/ TYPE DOC)
 install(FILES LICENSE TYPE DOC RENAME copyright)

@@ -55,6 +55,8 @@ def test_debian_package_has_the_program_its_dependencies_and_the_units(tmp_path)
     arguments = ["--listen=127.0.0.1:0", "--etcd=https://127.0.0.1:1", "--etcd-ca-file=/dev/null"]
     command = [root / "usr/bin/stripecache", "controller", *arguments]
     assert "no PEM certificate" in subprocess.run(command, capture_output=True, text=True).stderr
+    assert "tcp_bbr" in (root / "usr/lib/modules-load.d/stripecache.conf").read_text().split()
+    assert "bbr" in (root / "usr/lib/sysctl.d/30-stripecache.conf").read_text().split()
     for role in ("controller", "gateway", "node"):
         assert (root / f"usr/lib/systemd/system/stripecache-{role}.service").is_file()
         assert (root / f"usr/share/stripecache/{role}.conf").is_file()

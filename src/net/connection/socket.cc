@@ -3,8 +3,10 @@
 #include <fcntl.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
+#include <spdlog/spdlog.h>
 #include <sys/socket.h>
 
+#include <atomic>
 #include <cerrno>
 #include <climits>
 #include <tuple>
@@ -43,13 +45,20 @@ bool IsBbrTheDefault(int socket) {
 }
 
 // CUBIC restarts slow start after idleness, which costs a distant reader several round trips in
-// each get, so that reader gets the system's BBR back (journal/transfer-scheduling.md).
-void RestoreBbrForDistantPeer(int socket) {
+// each get (journal/slow-and-distant-links.md).
+void SelectBbrForDistantPeer(int socket) {
   constexpr std::string_view kName = "bbr";
   constexpr Duration kMinRoundTripTime = 1ms;
-  if (IsBbrTheDefault(socket) && GetTcpInfo(socket).tcpi_rtt * 1us >= kMinRoundTripTime) {
-    setsockopt(socket, IPPROTO_TCP, TCP_CONGESTION, kName.data(), kName.size());
+  if (GetTcpInfo(socket).tcpi_rtt * 1us < kMinRoundTripTime ||
+      setsockopt(socket, IPPROTO_TCP, TCP_CONGESTION, kName.data(), kName.size()) == 0) {
+    return;
   }
+  static std::atomic_flag is_logged;
+  if (is_logged.test_and_set()) return;
+  spdlog::info(
+      "{}; for faster distant reads, load tcp_bbr and add bbr to "
+      "net.ipv4.tcp_allowed_congestion_control",
+      MakeSystemError("cannot select BBR for a distant peer").GetMessage());
 }
 
 // BBR's pacing doubles the CPU time of a send and stalls some transfers (journal/transport.md). Any
@@ -105,7 +114,7 @@ Result<FileDescriptor> AcceptConnection(int listener) {
       (errno == EMFILE || errno == ENFILE || errno == ENOBUFS || errno == ENOMEM)) {
     return MakeSystemError("cannot accept a connection");
   }
-  if (socket.IsValid()) RestoreBbrForDistantPeer(socket.Get());
+  if (socket.IsValid()) SelectBbrForDistantPeer(socket.Get());
   return socket;
 }
 
