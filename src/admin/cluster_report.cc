@@ -269,7 +269,8 @@ std::vector<std::string> ListWarnings(const ClusterObservation& observation,
 bool ClusterReport::IsHealthy() const {
   const auto is_stable = [](const NodeReport& entry) {
     // The fault that clients report may be their own.
-    const bool has_problem = entry.problem && entry.problem != NodeProblem::kUnreachableByClients;
+    const bool has_problem = entry.problem && entry.problem != NodeProblem::kUnreachableByClients &&
+                             entry.problem != NodeProblem::kSlowForClients;
     return (entry.node.state == NodeState::kUp && !has_problem) ||
            (entry.node.state != NodeState::kJoining && entry.slot_count == 0);
   };

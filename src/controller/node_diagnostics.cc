@@ -13,7 +13,6 @@ namespace {
 // which a quarantine adds to the other nodes.
 constexpr size_t kSlowQuarantineDivisor = 16;
 constexpr size_t kUnreachableQuarantineDivisor = 3;
-constexpr Duration kClientReportLifetime = 4 * SilentNodesNotice::kMinInterval;
 
 }  // namespace
 
@@ -25,20 +24,13 @@ void NodeDiagnostics::DiagnoseNodes(std::span<RegisteredNode> nodes, Duration su
     node.time_without_heartbeat =
         node.IsReachable() ? node.time_without_heartbeat + options_.tick_interval : 0s;
     node.reachable_time = node.IsReachable() ? node.reachable_time + options_.tick_interval : 0s;
-    for (Duration& lifetime : node.client_report_lifetimes) lifetime -= options_.tick_interval;
+    node.silence_reports.AdvanceTime(options_.tick_interval);
+    node.slowness_reports.AdvanceTime(options_.tick_interval);
     const std::optional<NodeProblem> problem = ChooseProblem(node);
     if (std::exchange(node.problem, problem) != problem && problem) {
       spdlog::warn("node {} {}", QuoteText(node.info.node_id), DescribeNodeProblem(*problem));
     }
   }
-}
-
-void NodeDiagnostics::RecordClientReport(RegisteredNode& node, uint64_t client_id) const {
-  // The report may be about an outage that the controller has seen too.
-  if (node.reachable_time < SilentNodesNotice::kMinSilence) return;
-  auto& [latest, earlier] = node.client_report_lifetimes;
-  if (std::exchange(node.last_reporting_client_id, client_id) != client_id) earlier = latest;
-  latest = kClientReportLifetime;
 }
 
 void NodeDiagnostics::UpdateResponsiveness(std::span<RegisteredNode> nodes,
@@ -129,7 +121,8 @@ std::optional<NodeProblem> NodeDiagnostics::ChooseProblem(const RegisteredNode& 
   if (node.time_without_heartbeat >= options_.failure_detection.slow_timeout)
     return NodeProblem::kNoHeartbeats;
   if (node.relay && node.IsReachable()) return NodeProblem::kUnreachableByController;
-  if (node.client_report_lifetimes.back() > 0s) return NodeProblem::kUnreachableByClients;
+  if (node.silence_reports.HasTwoClients()) return NodeProblem::kUnreachableByClients;
+  if (node.slowness_reports.HasTwoClients()) return NodeProblem::kSlowForClients;
   return std::nullopt;
 }
 

@@ -20,9 +20,6 @@ class NodeDiagnostics {
   // `suspicion_increment` is the part that counts against a node that the controller cannot hear.
   void DiagnoseNodes(std::span<RegisteredNode> nodes, Duration suspicion_increment);
 
-  // A report only names the node, once a second client has made one.
-  void RecordClientReport(RegisteredNode& node, uint64_t client_id) const;
-
  private:
   void UpdateResponsiveness(std::span<RegisteredNode> nodes, Duration suspicion_increment) const;
   void UpdateQuarantine(std::span<RegisteredNode> nodes) const;

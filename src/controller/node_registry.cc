@@ -184,10 +184,17 @@ void NodeRegistry::RecordCallFailure(IncarnationId incarnation) {
 }
 
 void NodeRegistry::RecordClientReport(const SilentNodesNotice& notice) {
-  for (const IncarnationId incarnation : notice.nodes) {
-    if (RegisteredNode* node = FindMutableNode(incarnation))
-      diagnostics_.RecordClientReport(*node, notice.client_id);
-  }
+  const auto record_report = [&](IncarnationId incarnation,
+                                 ClientReports RegisteredNode::*reports) {
+    RegisteredNode* node = FindMutableNode(incarnation);
+    // The report may be about an outage that the controller has seen too.
+    if (node != nullptr && node->reachable_time >= SilentNodesNotice::kMinSilence)
+      (node->*reports).RecordReport(notice.client_id);
+  };
+  for (const IncarnationId node : notice.nodes)
+    record_report(node, &RegisteredNode::silence_reports);
+  for (const IncarnationId node : notice.slow_nodes)
+    record_report(node, &RegisteredNode::slowness_reports);
 }
 
 void NodeRegistry::FinishJoin(IncarnationId incarnation) {

@@ -1,7 +1,6 @@
 // What a controller knows of one incarnation.
 #pragma once
 
-#include <array>
 #include <optional>
 #include <vector>
 
@@ -48,9 +47,8 @@ struct RegisteredNode : StoredNode {
   bool is_quarantined = false;         // It runs, but its slots must be reassigned.
   bool is_unstable = false;            // It gets slots only if the cluster needs it.
   Duration reachable_time{0};          // Since it was last unreachable.
-  // The time until the reports of the last two clients that could not reach it expire.
-  std::array<Duration, 2> client_report_lifetimes{};
-  uint64_t last_reporting_client_id = 0;
+  ClientReports silence_reports;
+  ClientReports slowness_reports;
   std::optional<NodeProblem> problem;
 
   IncarnationId GetIncarnation() const { return info.member.incarnation; }

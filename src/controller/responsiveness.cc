@@ -1,6 +1,7 @@
 #include "controller/responsiveness.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace stripecache {
 namespace {
@@ -10,6 +11,7 @@ constexpr int kSlowFactor = 10;
 // Below this delay, hedged reads cost less than moving the node's chunks.
 constexpr Duration kMinQuarantineDelay = 100ms;
 constexpr int kMaxQuarantineDoublingCount = 6;
+constexpr Duration kClientReportLifetime = 4 * SilentNodesNotice::kMinInterval;
 
 }  // namespace
 
@@ -41,6 +43,16 @@ void Responsiveness::RecordDelay(Duration delay, Duration typical_delay, Duratio
     // A node that is slow only under load recovers whenever it has no slots.
     quarantine_.balance *= 1 << std::min(quarantine_count_++, kMaxQuarantineDoublingCount);
   }
+}
+
+void ClientReports::RecordReport(uint64_t client_id) {
+  auto& [latest, earlier] = lifetimes_;
+  if (std::exchange(last_client_id_, client_id) != client_id) earlier = latest;
+  latest = kClientReportLifetime;
+}
+
+void ClientReports::AdvanceTime(Duration elapsed) {
+  for (Duration& lifetime : lifetimes_) lifetime -= elapsed;
 }
 
 }  // namespace stripecache

@@ -1,6 +1,7 @@
-// Judges, from the delays that its peers measure, whether a node is slow or must lose its slots.
+// Judges, from what its peers and clients observe, whether a node is slow or must lose its slots.
 #pragma once
 
+#include <array>
 #include <optional>
 #include <vector>
 
@@ -37,6 +38,19 @@ class Responsiveness {
   Judgment slow_;
   Judgment quarantine_;
   int quarantine_count_ = 0;
+};
+
+// The recent reports of one problem of a node. One client alone may itself be at fault.
+class ClientReports {
+ public:
+  void RecordReport(uint64_t client_id);
+  void AdvanceTime(Duration elapsed);
+  bool HasTwoClients() const { return lifetimes_.back() > 0s; }
+
+ private:
+  // The times until the reports of the last two clients expire.
+  std::array<Duration, 2> lifetimes_{};
+  uint64_t last_client_id_ = 0;
 };
 
 }  // namespace stripecache

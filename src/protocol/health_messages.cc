@@ -19,6 +19,8 @@ const ProblemText& GetProblemText(NodeProblem problem) {
       {"no_heartbeats", "runs, but its heartbeats do not arrive; check its --controllers"},
       {"unreachable_by_clients", "answers the other nodes, but not some clients"},
       {"unreachable_by_controller", "answers the controller only through other nodes"},
+      {"slow_for_clients",
+       "transfers chunks much more slowly than the other nodes; check its link"},
       {"unknown", "has a problem that only a later release can describe"},
   });
   return kTexts[std::min(static_cast<size_t>(problem), kTexts.size() - 1)];

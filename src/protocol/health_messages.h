@@ -41,8 +41,10 @@ struct SilentNodesNotice {
 
   uint64_t client_id = 0;
   std::vector<IncarnationId> nodes;
+  // These answer, but the client has had to avoid them for much longer than a pause lasts.
+  std::vector<IncarnationId> slow_nodes;
 
-  STRIPECACHE_FIELDS(client_id, nodes)
+  STRIPECACHE_FIELDS(client_id, nodes, kAppended, slow_nodes)
 };
 
 enum class NodeProblem : uint8_t {
@@ -51,7 +53,8 @@ enum class NodeProblem : uint8_t {
   kUnstable,
   kNoHeartbeats,
   kUnreachableByClients,
-  kUnreachableByController
+  kUnreachableByController,
+  kSlowForClients
 };
 
 // Returns a lower-case name, such as "unreachable_by_peers".

@@ -193,6 +193,45 @@ TEST_F(PartialFailureTest, ReportsOfTwoClientsNameANodeButNeverRemoveIt) {
   EXPECT_THAT(GetProblems(), IsEmpty());
 }
 
+TEST_F(PartialFailureTest, SetsAvoidASlowLinkAndNameItsNode) {
+  StartCluster(16, /*group_count=*/1);
+  cluster->AddClient(10s, {.data_chunk_count = 10});
+  const std::string value(100'000, 'x');
+  int upload_count = 0;
+  GetNetwork().SetMessageFilter([&](const SentMessage& message) {
+    upload_count +=
+        message.IsRequest<UploadRequest>() && message.destination == GetNode(0).member.address;
+    return MessageFault();
+  });
+  // Returns how many chunks the sets sent to the first node.
+  const auto run_sets = [&](Duration duration) {
+    upload_count = 0;
+    for (int round = 0; round < duration / 250ms; ++round) {
+      for (SimulatedClient& writer : cluster->GetClients()) {
+        const Write write{fmt::format("large-{}", round % 8), Segments{AsBytes(value)}};
+        EXPECT_TRUE(cluster->RunOperation<WriteOperation>(writer, write).IsOk());
+      }
+      GetNetwork().RunFor(250ms);
+    }
+    return upload_count;
+  };
+  EXPECT_GT(run_sets(10s), 40);
+  EXPECT_THAT(GetProblems(), IsEmpty());
+
+  GetNode(0).process->SetLink({.bytes_per_second = 100'000});
+  run_sets(35s);
+  EXPECT_LE(run_sets(10s), 2);
+  ExpectProblemOfFirstNode(NodeProblem::kSlowForClients);
+
+  GetNode(0).process->SetLink({});
+  run_sets(50s);
+  EXPECT_GT(run_sets(10s), 40);
+  EXPECT_THAT(GetProblems(), IsEmpty());
+  EXPECT_EQ(GetChangeCount(), 0);
+  EXPECT_EQ(CountUnreadableObjects(), 0);
+  GetNetwork().SetMessageFilter(nullptr);
+}
+
 TEST_F(PartialFailureTest, NodeWhoseHeartbeatsFailIsNamed) {
   StartCluster(7);
   GetNetwork().SetMessageFilter([&](const SentMessage& message) {

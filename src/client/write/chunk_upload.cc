@@ -19,6 +19,7 @@ ChunkUpload::ChunkUpload(const ClientContext& context, UploadScheduler::Entry& e
 void ChunkUpload::SendPart(const GroupHeader& header, uint64_t size_bytes,
                            const std::shared_ptr<std::atomic<uint64_t>>& progress_count) {
   last_request_time_ = environment_.GetTime();
+  if (parts_.empty()) busy_start_time_ = *last_request_time_;
   const auto checksums = std::span(chunk_.block_checksums)
                              .subspan(request_.offset / kBlockBytes, GetBlockCount(size_bytes));
   request_.header = header;
@@ -52,6 +53,7 @@ void ChunkUpload::HandleResponse(std::list<Part>::iterator part,
   }
   has_source_changed_ = response.status.GetCode() == StatusCode::kCorrupt && HasPartChanged(*part);
   parts_.erase(part);
+  if (parts_.empty()) earlier_busy_time_ += environment_.GetTime() - busy_start_time_;
   entry_.RequestGrants();
   if (response.status.IsOk() && response.reply.is_incomplete) {
     if (HasUnsentPart() || !parts_.empty()) return;
@@ -76,6 +78,10 @@ void ChunkUpload::ReleaseOverdueParts(Duration margin) {
   for (Part& part : parts_) {
     if (part.request_time <= cutoff) part.grant.Release();
   }
+}
+
+Duration ChunkUpload::GetBusyTime() const {
+  return earlier_busy_time_ + (parts_.empty() ? 0s : environment_.GetTime() - busy_start_time_);
 }
 
 std::optional<TimePoint> ChunkUpload::GetWaitStartTime() const {

@@ -38,6 +38,8 @@ class ChunkUpload {
   std::optional<TimePoint> GetWaitStartTime() const;
   // Returns how long the latest acknowledged part took.
   std::optional<Duration> GetPartDelay() const { return part_delay_; }
+  // Returns the total time for which at least one part has been unacknowledged.
+  Duration GetBusyTime() const;
   // Returns whether a part has failed because the chunk no longer matches its checksums.
   bool HasSourceChanged() const { return has_source_changed_; }
 
@@ -69,6 +71,8 @@ class ChunkUpload {
   bool has_source_changed_ = false;
   std::optional<TimePoint> last_request_time_;
   std::optional<Duration> part_delay_;
+  TimePoint busy_start_time_;  // When parts_ was last empty.
+  Duration earlier_busy_time_{0};
 };
 
 }  // namespace stripecache

@@ -14,6 +14,8 @@ constexpr Duration kMaxOverloadWait = 200ms;
 constexpr Duration kFirstKeepaliveDelay = 1s;
 constexpr Duration kKeepaliveInterval = 4s;
 constexpr Duration kMaxCheckInterval = 250ms;
+// Later sets avoid a member that repeatedly takes this many times as long as the others.
+constexpr int kStragglerFactor = 3;
 // The upload starts after this much of each chunk is encoded. Later batches double.
 constexpr uint64_t kFirstBatchBytes = kMiB;
 // Encoding a smaller value takes less time than a handoff to a worker.
@@ -69,12 +71,13 @@ bool StripeWriter::IsChunkCovered(int chunk_index) const {
   });
 }
 
-std::optional<size_t> StripeWriter::ChooseTarget(int chunk_index) const {
+std::optional<size_t> StripeWriter::ChooseTarget(int chunk_index, bool avoids_slow_nodes) const {
   const auto is_usable = [&](size_t index) {
     const Target& target = targets_[index];
     return target.state == Target::State::kIdle &&
            target.chunk_index.value_or(chunk_index) == chunk_index &&
-           !state_.health.IsSuspected(environment_, target.member.address);
+           !state_.health.IsSuspected(environment_, target.member.address) &&
+           !(avoids_slow_nodes && state_.health.IsSlow(target.member.address, start_time_));
   };
   if (chunk_index < std::ssize(targets_) && is_usable(chunk_index)) return chunk_index;
   for (int index = 0; index < std::ssize(targets_); ++index) {
@@ -89,10 +92,12 @@ std::optional<size_t> StripeWriter::ChooseTarget(int chunk_index) const {
 
 void StripeWriter::AssignChunks() {
   UpdateTargets();
-  for (int chunk_index = 0; chunk_index < chunk_count_; ++chunk_index) {
-    if (IsChunkCovered(chunk_index)) continue;
-    if (const auto target_index = ChooseTarget(chunk_index))
-      StartUpload(*target_index, chunk_index);
+  for (const bool avoids_slow_nodes : {true, false}) {
+    for (int chunk_index = 0; chunk_index < chunk_count_; ++chunk_index) {
+      if (IsChunkCovered(chunk_index)) continue;
+      if (const auto target_index = ChooseTarget(chunk_index, avoids_slow_nodes))
+        StartUpload(*target_index, chunk_index);
+    }
   }
 }
 
@@ -195,6 +200,9 @@ void StripeWriter::HandleResponse(Target& target, ResponseBase& response) {
     target.state = Target::State::kAcknowledged;
     acknowledged_mask_ |= 1U << *target.chunk_index;
     target.part_delay = upload->GetPartDelay().value_or(now - start_time_);
+    if (!target.is_straggler) state_.health.RecordTimelyTransfer(target.member.address);
+    if (!typical_busy_time_ && 2 * std::popcount(acknowledged_mask_) >= chunk_count_)
+      typical_busy_time_ = upload->GetBusyTime();
     if (std::popcount(acknowledged_mask_) == chunk_count_) Finish({});
     return;
   }
@@ -258,6 +266,13 @@ bool StripeWriter::IsUploadSlow(const ChunkUpload& upload) const {
          *typical_delay + std::min(margin + resend_time, *typical_delay + max_margin);
 }
 
+// A member on a slow link may acknowledge each part in time, because it gets only a few at once.
+bool StripeWriter::IsStraggler(const ChunkUpload& upload) const {
+  return typical_busy_time_ && upload.GetWaitStartTime() &&
+         upload.GetBusyTime() >
+             kStragglerFactor * *typical_busy_time_ + state_.hedge_policy.GetReplyTimeout();
+}
+
 void StripeWriter::CheckTarget(Target& target) {
   const TimePoint now = environment_.GetTime();
   const Address& address = target.member.address;
@@ -272,6 +287,11 @@ void StripeWriter::CheckTarget(Target& target) {
   const bool is_late = is_silent || (target.upload && IsUploadSlow(*target.upload));
   if (is_late) state_.health.SuspectNode(address, now);
   if (ChunkUpload* upload = target.upload.get()) {
+    if (!target.is_straggler && (is_late || IsStraggler(*upload))) {
+      environment_.CountEvent("set.straggler");
+      target.is_straggler = true;
+      state_.health.RecordLateRequest(address, start_time_, now);
+    }
     if (is_late && target.state == Target::State::kUploading) {
       environment_.CountEvent("set.late_upload");
       state_.uploads.RecordWaste(upload->GetSentBytes());

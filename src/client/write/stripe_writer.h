@@ -67,12 +67,13 @@ class StripeWriter {
     std::optional<int> chunk_index;
     std::unique_ptr<ChunkUpload> upload;  // In kUploading and kLate.
     std::optional<Duration> part_delay;   // In kAcknowledged.
+    bool is_straggler = false;
   };
 
   void UpdateTargets();
   bool IsChunkCovered(int chunk_index) const;
   // Returns the best idle target for the chunk, or nothing.
-  std::optional<size_t> ChooseTarget(int chunk_index) const;
+  std::optional<size_t> ChooseTarget(int chunk_index, bool avoids_slow_nodes) const;
   void AssignChunks();
   void StartUpload(size_t target_index, int chunk_index);
   void EncodeNextRows();
@@ -84,6 +85,7 @@ class StripeWriter {
   // Returns the median, once half of the chunks have an acknowledged part.
   std::optional<Duration> GetTypicalPartDelay() const;
   bool IsUploadSlow(const ChunkUpload& upload) const;
+  bool IsStraggler(const ChunkUpload& upload) const;
   void CheckTarget(Target& target);
   void CheckTargets();
   void CancelWork();
@@ -107,6 +109,8 @@ class StripeWriter {
   ConfigurationPointer configuration_;
   std::vector<Target> targets_;  // Starts with the key's permutation.
   uint32_t acknowledged_mask_ = 0;
+  // Of the upload that completed half of the chunks.
+  std::optional<Duration> typical_busy_time_;
   uint32_t upload_count_ = 0;
   const std::shared_ptr<std::atomic<uint64_t>> progress_count_ =
       std::make_shared<std::atomic<uint64_t>>(0);
