@@ -100,10 +100,14 @@ def run_variant(options: argparse.Namespace, text: str, seed: int) -> Report:
     """Returns an empty report after a failure, so that the other rows are still measured."""
     data_directory = options.data_directory / options.data_set
     probe = [sys.executable, str(SCRIPT_DIRECTORY / "network_probe.py"), str(data_directory)]
+    python_load = [sys.executable, str(SCRIPT_DIRECTORY / "network_python_load.py")]
+    variables = {
+        "DATA": data_directory,
+        "PROBE": shlex.join(probe),
+        "PYTHON_LOAD": shlex.join(python_load),
+    }
     arguments = {
-        word.partition("=")[0]: Template(word).safe_substitute(
-            DATA=data_directory, PROBE=shlex.join(probe)
-        )
+        word.partition("=")[0]: Template(word).safe_substitute(variables)
         for word in shlex.split(f"{text} --seed={seed} {options.common}")
     }
     executable = options.baseline if arguments.pop("$BASELINE", None) else options.executable

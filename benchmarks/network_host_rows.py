@@ -11,13 +11,18 @@ PROCESS_COUNTS = [1, 4, 16, 64]
 # Each duration gives at least 2,000 gets.
 OPEN_LOOP = f"{NETWORK} --client-hosts={HOST_COUNT} --link-rate=10Gbit --warm-up=1s --duration=8s"
 TABLE_LOOP = f"{OPEN_LOOP} {TABLES} --logical-bytes=2GB --duration=9s"
+PYTHON_LOAD = "--skip-preload '--run=$PYTHON_LOAD {}'"
 LOAD_BOUNDS = [(GET_P50, 1 / 2.5), (GET_P99, 1 / 1.25), (SMALL_P99, 1 / 5)]
 
 
 def compare_with_peers(
-    name: str, arguments: str, *bounds: tuple[Metric, float], peer_arguments: str = ""
+    name: str,
+    arguments: str,
+    *bounds: tuple[Metric, float],
+    peer_arguments: str = "",
+    backend: str = "",
 ) -> dict[str, Row]:
-    peers = list_peers(f"@{name}", f"{arguments} {peer_arguments}")
+    peers = list_peers(f"@{name}", f"{arguments} {peer_arguments}", backend)
     return {name: Row().add_targets({name: arguments}, peers, *bounds)}
 
 
@@ -26,6 +31,10 @@ def create_open_loop_rows() -> dict[str, Row]:
     for count in PROCESS_COUNTS:
         processes = f"--processes={count * HOST_COUNT}"
         rows |= compare_with_peers(f"load-{count}p", f"{OPEN_LOOP} {processes}", *LOAD_BOUNDS)
+        python_loop = f"{OPEN_LOOP} {processes} {PYTHON_LOAD.format('load')} --duration=8500ms"
+        rows |= compare_with_peers(
+            f"python-{count}p", python_loop, *LOAD_BOUNDS, backend="memcached"
+        )
         rows |= compare_with_peers(
             f"tables-{count}p",
             f"{TABLE_LOOP} {processes}",
@@ -77,7 +86,18 @@ def create_probe_rows() -> dict[str, Row]:
     total, lowest, highest = (
         Metric(name, name, is_higher_better=True) for name in ["total", "lowest", "highest"]
     )
-    return {"table-ratios": Row(figures=[lowest, highest]).add_targets(ratios, {}, (total, 3))}
+    overload = {
+        "recovery": f"{OPEN_LOOP} --link-load=0.3 --duration=10s {PYTHON_LOAD.format('recovery')}"
+    }
+    recovery, backlog, retained = (
+        Metric(name, name) for name in ["recovery s", "backlog s", "MiB"]
+    )
+    idle = {"idle-buffers": f"{ONE_HOST} --skip-preload '{PROBE} idle-buffers'"}
+    return {
+        "table-ratios": Row(figures=[lowest, highest]).add_targets(ratios, {}, (total, 3)),
+        "recovery": Row(figures=[backlog]).add_targets(overload, {}, (recovery, 1)),
+        "idle-buffers": Row().add_targets(idle, {}, (retained, 32)),
+    }
 
 
 HOST_ROWS = {

@@ -143,7 +143,33 @@ def measure_range(cache: Any, _: Path) -> Ratios:
     return compare_part(part, whole, MIB)
 
 
+def read_resident_bytes() -> int:
+    return int(Path("/proc/self/statm").read_text().split()[1]) * os.sysconf("SC_PAGE_SIZE")
+
+
+def measure_idle_buffers(cache: Any, _: Path) -> Ratios:
+    """Returns the growth of the resident size, 10 s after batches whose results were freed."""
+    import numpy as np
+
+    arrays = [np.frombuffer(os.urandom(32 * MIB), np.int64), np.arange(4 * MIB)]
+    arrays_by_key = {f"array/{index}": arrays[index % 2] for index in range(16)}
+    # Excludes the imported modules and the connections from the growth.
+    cache.set_object("small", np.arange(10))
+    cache.get_object("small")
+    initial_bytes = read_resident_bytes()
+    cache.set_many(arrays_by_key)
+    if cache.get_many(list(arrays_by_key)) != [array.tobytes() for array in arrays] * 8:
+        raise AssertionError("get_many returned a wrong value")
+    for key, array in arrays_by_key.items():
+        cache.set_object(key, array)
+    if not all(map(np.array_equal, cache.get_objects(list(arrays_by_key)), arrays * 8)):
+        raise AssertionError("get_objects returned a wrong value")
+    time.sleep(10)
+    return {"MiB": (read_resident_bytes() - initial_bytes) / MIB}
+
+
 MEASUREMENTS = {
+    "idle-buffers": measure_idle_buffers,
     "get-many": measure_get_many,
     "get-object": measure_get_object,
     "table-ratios": measure_table_ratios,

@@ -267,6 +267,25 @@ Result<std::filesystem::path> CreateTemporaryDirectory() {
   return std::filesystem::path(path);
 }
 
+// Lets the command of --run generate the load that `options` describe.
+std::string FormatLoadParameters(const BenchOptions& options,
+                                 const std::vector<NetworkHost>& client_hosts) {
+  std::vector<std::string> paths(client_hosts.size());
+  std::ranges::transform(client_hosts, paths.begin(), &NetworkHost::namespace_path);
+  const nlohmann::json parameters = {{"host_namespaces", paths},
+                                     {"node_count", options.node_count},
+                                     {"process_count", options.min_process_count},
+                                     {"thread_count", options.thread_count},
+                                     {"link_bits_per_second", options.client_link.bits_per_second},
+                                     {"link_load", options.link_load},
+                                     {"min_size_bytes", options.min_size_bytes},
+                                     {"max_size_bytes", options.max_size_bytes},
+                                     {"warm_up_seconds", ToSeconds(options.warm_up)},
+                                     {"duration_seconds", ToSeconds(options.duration)},
+                                     {"seed", options.seed}};
+  return parameters.dump();
+}
+
 }  // namespace
 
 Result<nlohmann::ordered_json> RunBenchmark(BenchOptions options) {
@@ -315,6 +334,7 @@ Result<nlohmann::ordered_json> RunBenchmark(BenchOptions options) {
   if (!options.shell_command.empty()) {
     std::map<std::string, std::string> environment = backend->GetClientEnvironment();
     environment["BENCH_DIRECTORY"] = directory;
+    environment["BENCH_PARAMETERS"] = FormatLoadParameters(options, run.GetClientHosts());
     ShellCommand command;
     RETURN_IF_ERROR(RunOnHost(run.GetClientHosts()[0],
                               [&] { return command.Start(options.shell_command, environment); }));

@@ -1,0 +1,235 @@
+"""Runs scheduled calls in Python processes on the client hosts of `stripecache bench --run`."""
+
+import ctypes
+import multiprocessing
+import os
+import signal
+import sys
+import time
+from collections import defaultdict
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import AbstractContextManager, nullcontext
+from dataclasses import dataclass
+from multiprocessing.connection import Connection
+from typing import Any
+
+from python_memcached import MemcachedClient
+from runner import BUILD_DIRECTORY
+
+sys.path.append(str(BUILD_DIRECTORY / "python"))
+import stripecache
+
+LIBC = ctypes.CDLL(None, use_errno=True)
+PR_SET_PDEATHSIG = 1
+PR_SET_TIMERSLACK = 29
+START_DELAY_SECONDS = 0.1
+VALUE_ID_BYTES = 8
+
+
+@dataclass
+class Parameters:
+    """The fields of $BENCH_PARAMETERS."""
+
+    host_namespaces: list[str]
+    node_count: int
+    process_count: int
+    thread_count: int
+    link_bits_per_second: int
+    link_load: float
+    min_size_bytes: int
+    max_size_bytes: int
+    warm_up_seconds: float
+    duration_seconds: float
+    seed: int
+
+
+@dataclass
+class Call:
+    """Times are in seconds since the start of the schedule."""
+
+    scheduled_time: float
+    key: str
+    size_bytes: int
+    is_set: bool = False
+    value_id: int = -1  # Of the value that a set writes, or that a get returned.
+    start_time: float = 0
+    end_time: float = 0
+    outcome: str = "ok"  # Otherwise "miss", "wrong" or "error".
+
+
+class ValuePattern:
+    """Each value is a different range of one random sequence, and starts with its id."""
+
+    def __init__(self, value_count: int, max_size_bytes: int) -> None:
+        ids = b"".join(index.to_bytes(VALUE_ID_BYTES) for index in range(value_count))
+        self.sequence = memoryview(bytearray(ids + os.urandom(max_size_bytes)))
+
+    def get_value(self, value_id: int, size_bytes: int) -> memoryview:
+        return self.sequence[value_id * VALUE_ID_BYTES :][:size_bytes]
+
+    def check_value(self, value: bytes | memoryview, size_bytes: int) -> int:
+        """Returns the id, or -1 for a corrupt value. Unlike `==`, memcmp releases the GIL."""
+        value_id = int.from_bytes(value[:VALUE_ID_BYTES])
+        expected = self.get_value(value_id, size_bytes)
+        if not len(value) == len(expected) == size_bytes:
+            return -1
+        pointers = [
+            item if isinstance(item, bytes) else ctypes.byref(ctypes.c_char.from_buffer(item))
+            for item in (value, expected)
+        ]
+        return value_id if LIBC.memcmp(*pointers, ctypes.c_size_t(size_bytes)) == 0 else -1
+
+
+class StripecacheClient:
+    def __init__(self, node_count: int) -> None:
+        self.client = stripecache.Client()
+        # Opens the connections: each call asks 16 nodes.
+        for index in range(node_count // 2 + 1):
+            self.client.stat(f"connect/{index}")
+
+    def get_value(self, key: str) -> AbstractContextManager[bytes | None]:
+        return nullcontext(self.client.get(key))
+
+    def set_value(self, key: str, value: memoryview) -> None:
+        self.client.set(key, value)
+
+
+@dataclass
+class ClientHost:
+    """The next call goes to the thread, of any process of the host, that has been idle longest."""
+
+    parameters: Parameters
+    pattern: ValuePattern
+    namespace_path: str
+    calls: list[Call]
+    next_index: Any  # A multiprocessing.Value.
+
+    def run_process(self, thread_count: int, pipe: Connection) -> None:
+        LIBC.prctl(PR_SET_PDEATHSIG, signal.SIGKILL)
+        LIBC.prctl(PR_SET_TIMERSLACK, 1)
+        os.setsid()  # The kernel shares CPU time between sessions, and each server has its own.
+        with open(self.namespace_path) as namespace:
+            if LIBC.setns(namespace.fileno(), 0) != 0:
+                raise OSError(ctypes.get_errno(), f"cannot enter {self.namespace_path}")
+        client = (
+            MemcachedClient(addresses.split(","), thread_count, self.parameters.max_size_bytes)
+            if (addresses := os.environ.get("PEER_ADDRESS"))
+            else StripecacheClient(self.parameters.node_count)
+        )
+        pipe.send("connected")
+        origin = pipe.recv()
+        with ThreadPoolExecutor(thread_count) as pool:
+            results = [pool.submit(self.run_thread, client, origin) for _ in range(thread_count)]
+        pipe.send([call for result in results for call in result.result()])
+        # An exit would take CPU time from the last calls of other processes.
+        pipe.recv()
+
+    def run_thread(self, client: MemcachedClient | StripecacheClient, origin: float) -> list[Call]:
+        finished: list[Call] = []
+        while True:
+            with self.next_index.get_lock():
+                index = self.next_index.value
+                self.next_index.value += 1
+            if index >= len(self.calls):
+                return finished
+            call = self.calls[index]
+            time.sleep(max(origin + call.scheduled_time - time.monotonic(), 0))
+            self.execute_call(client, call, origin)
+            finished.append(call)
+
+    def execute_call(
+        self, client: MemcachedClient | StripecacheClient, call: Call, origin: float
+    ) -> None:
+        call.start_time = time.monotonic() - origin
+        try:
+            if call.is_set:
+                client.set_value(call.key, self.pattern.get_value(call.value_id, call.size_bytes))
+            else:
+                with client.get_value(call.key) as value:
+                    if value is None:
+                        call.outcome = "miss"
+                    else:
+                        call.value_id = self.pattern.check_value(value, call.size_bytes)
+        except (OSError, stripecache.Error) as error:
+            print(f"call for {call.key} failed: {error}", file=sys.stderr)
+            call.outcome = "error"
+        call.end_time = time.monotonic() - origin
+
+
+def run_processes(
+    parameters: Parameters,
+    pattern: ValuePattern,
+    calls_by_host: list[list[Call]],
+    processes_per_host: int,
+    threads_per_process: int,
+) -> list[list[Call]]:
+    context = multiprocessing.get_context("fork")
+    processes = []
+    # A destroyed multiprocessing.Value would give its memory to the next one.
+    hosts = [
+        ClientHost(parameters, pattern, path, calls, context.Value("q"))
+        for path, calls in zip(parameters.host_namespaces, calls_by_host, strict=True)
+    ]
+    for host in hosts * processes_per_host:
+        pipe, child_pipe = context.Pipe()
+        with child_pipe:
+            arguments = (threads_per_process, child_pipe)
+            process = context.Process(target=host.run_process, args=arguments, daemon=True)
+            process.start()
+        processes.append((process, pipe))
+    for _, pipe in processes:
+        pipe.recv()
+    origin = time.monotonic() + START_DELAY_SECONDS
+    for _, pipe in processes:
+        pipe.send(origin)
+    results: list[list[Call]] = [[] for _ in hosts]
+    for index, (_, pipe) in enumerate(processes):
+        results[index % len(hosts)] += pipe.recv()
+    for _, pipe in processes:
+        pipe.send("exit")
+    for process, _ in processes:
+        process.join()
+    return results
+
+
+def mark_wrong_gets(calls: list[Call]) -> None:
+    """A hit must be from a set of its key that no set had replaced when the get started."""
+    sets_by_key: defaultdict[str, dict[int, Call]] = defaultdict(dict)
+    for call in calls:
+        if call.is_set:
+            sets_by_key[call.key][call.value_id] = call
+    for call in calls:
+        if call.is_set or call.outcome != "ok":
+            continue
+        sets = sets_by_key[call.key]
+        source = sets.get(call.value_id)
+        if source is None or any(
+            source.outcome == other.outcome == "ok"
+            and source.end_time < other.start_time
+            and other.end_time < call.start_time
+            for other in sets.values()
+        ):
+            call.outcome = "wrong"
+
+
+def run_calls(parameters: Parameters, calls_by_host: list[list[Call]]) -> list[list[Call]]:
+    """Preloads every key from separate processes, runs the calls, and returns their results."""
+    host_count = len(calls_by_host)
+    calls = [call for host_calls in calls_by_host for call in host_calls]
+    sizes = {call.key: call.size_bytes for call in calls}
+    preload = [Call(0, key, size_bytes, is_set=True) for key, size_bytes in sizes.items()]
+    sets = [call for call in preload + calls if call.is_set]
+    for value_id, call in enumerate(sets):
+        call.value_id = value_id
+    pattern = ValuePattern(len(sets), parameters.max_size_bytes)
+    preload_by_host = [preload[index::host_count] for index in range(host_count)]
+    run_processes(parameters, pattern, preload_by_host, processes_per_host=1, threads_per_process=4)
+    results = run_processes(
+        parameters,
+        pattern,
+        calls_by_host,
+        parameters.process_count // host_count,
+        max(parameters.thread_count // parameters.process_count, 1),
+    )
+    mark_wrong_gets(preload + [call for host_calls in results for call in host_calls])
+    return results
