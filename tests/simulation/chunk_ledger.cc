@@ -1,6 +1,7 @@
 #include "simulation/chunk_ledger.h"
 
 #include "placement/configuration.h"
+#include "simulation/eviction_ledger.h"
 
 namespace stripecache {
 
@@ -63,13 +64,19 @@ void ChunkLedger::RecordCrash(const SimulatedNode& node) {
 }
 
 void ChunkLedger::RecordCrashWithMemory(const SimulatedNode& node) {
-  ObserveRepairs();
+  RecordStopWithMemory(node);
   for (const ChunkInfo& chunk : ListChunks(node)) {
     damage_[chunk.id.stripe_id].last_crash_time = cluster_.GetElapsedTime();
+  }
+  crash_outage_indexes_[node.member.address] = StartOutage({node.member.address});
+}
+
+void ChunkLedger::RecordStopWithMemory(const SimulatedNode& node) {
+  ObserveRepairs();
+  for (const ChunkInfo& chunk : ListChunks(node)) {
     if (node.IsChunkIntact(cluster_.GetGroup(chunk.key), chunk))
       retained_chunks_[node.member.address].push_back(chunk);
   }
-  crash_outage_indexes_.push_back(StartOutage({node.member.address}));
 }
 
 void ChunkLedger::RecordMemoryLoss(const SimulatedNode& node) {
@@ -80,6 +87,8 @@ void ChunkLedger::RecordMemoryLoss(const SimulatedNode& node) {
 }
 
 void ChunkLedger::RecordRestart(const SimulatedNode& node, IncarnationId predecessor) {
+  if (const auto entry = crash_outage_indexes_.extract(node.member.address))
+    EndOutage(entry.mapped());
   // An inherited duplicate is not the work of repair.
   for (const ChunkInfo& chunk : std::exchange(retained_chunks_[node.member.address], {})) {
     auto& duplicate_holders = damage_[chunk.id.stripe_id].duplicate_holders;
@@ -97,17 +106,23 @@ void ChunkLedger::RecordExit(const SimulatedNode& node, Duration signal_time) {
     StripeDamage& damage = damage_[chunk.id.stripe_id];
     const StripeDamage previous = damage;
     RecordDestroyedCopy(chunk, &node);
-    if (previous.max_destroyed_count <= parity_chunk_count &&
-        damage.max_destroyed_count > parity_chunk_count && !damage.has_corruption &&
-        damage.last_crash_time < signal_time) {
-      cluster_.LogEvent("the exit makes {} {} unreadable", chunk.key, FormatVersion(chunk.version));
-      for (const IntactCopy& copy : ListCopies(chunk.key)) {
-        if (copy.chunk.stripe_id != chunk.id.stripe_id) continue;
-        cluster_.LogEvent("{}: chunk {} is on {}", chunk.key, copy.chunk.index,
-                          copy.holder.address.ip.back());
-      }
-      damage = previous;
+    if (previous.max_destroyed_count > parity_chunk_count ||
+        damage.max_destroyed_count <= parity_chunk_count || damage.has_corruption ||
+        damage.last_crash_time >= signal_time) {
+      continue;
     }
+    // The node has relied on the remaining duplicates, so repair may no longer free them.
+    const std::vector<IntactCopy> copies = ListCopies(chunk.key, &node);
+    damage.max_destroyed_count = previous.max_destroyed_count;
+    UpdateDamage(chunk.id.stripe_id, copies, /*keeps_duplicates=*/true, damage);
+    if (damage.max_destroyed_count <= parity_chunk_count) continue;
+    cluster_.LogEvent("the exit makes {} {} unreadable", chunk.key, FormatVersion(chunk.version));
+    for (const IntactCopy& copy : copies) {
+      if (copy.chunk.stripe_id != chunk.id.stripe_id) continue;
+      cluster_.LogEvent("{}: chunk {} is on {}", chunk.key, copy.chunk.index,
+                        copy.holder.address.ip.back());
+    }
+    damage = previous;
   }
 }
 
@@ -124,19 +139,27 @@ void ChunkLedger::RecordDestroyedCopy(const ChunkInfo& chunk, const SimulatedNod
   for (const IntactCopy& copy : copies) {
     if (copy.chunk == chunk.id) holders.insert(copy.holder.incarnation);
   }
-  UpdateDamage(chunk.id.stripe_id, copies, /*has_converged=*/false, damage);
+  UpdateDamage(chunk.id.stripe_id, copies, /*keeps_duplicates=*/false, damage);
 }
 
 void ChunkLedger::UpdateDamage(StripeId stripe_id, const std::vector<IntactCopy>& copies,
-                               bool has_converged, StripeDamage& damage) {
+                               bool keeps_duplicates, StripeDamage& damage) const {
+  for (const auto& [index, holder] : damage.substitute_holders) {
+    const SimulatedNode* node = cluster_.FindNode(holder);
+    if (node != nullptr && IsNodeFull(*node) &&
+        std::ranges::count(copies, ChunkId{stripe_id, index}, &IntactCopy::chunk) == 0) {
+      damage.duplicate_holders[index] = {};
+    }
+  }
   std::set<uint8_t> member_indexes;
   for (const auto& [chunk, holder, is_on_member] : copies) {
     if (chunk.stripe_id != stripe_id) continue;
     if (is_on_member) member_indexes.insert(chunk.index);
     const auto entry = damage.duplicate_holders.find(chunk.index);
     if (entry != damage.duplicate_holders.end() &&
-        (has_converged || !entry->second.contains(holder.incarnation))) {
+        (keeps_duplicates || !entry->second.contains(holder.incarnation))) {
       damage.duplicate_holders.erase(entry);
+      damage.substitute_holders[chunk.index] = holder.incarnation;
     }
   }
   const size_t destroyed_count = std::ranges::count_if(
@@ -146,12 +169,10 @@ void ChunkLedger::UpdateDamage(StripeId stripe_id, const std::vector<IntactCopy>
 }
 
 void ChunkLedger::ObserveRepairs(bool has_converged) {
-  if (has_converged) {
-    for (const size_t index : std::exchange(crash_outage_indexes_, {})) EndOutage(index);
-  }
   for (auto& [stripe_id, damage] : damage_) {
-    if (damage.duplicate_holders.empty()) continue;
+    if (damage.duplicate_holders.empty() && damage.substitute_holders.empty()) continue;
     UpdateDamage(stripe_id, ListCopies(damage.key), has_converged, damage);
+    if (has_converged) damage.substitute_holders.clear();
   }
 }
 
@@ -159,7 +180,7 @@ ChunkLedger::Snapshot ChunkLedger::TakeSnapshot(const std::string& key) {
   Snapshot snapshot{cluster_.GetElapsedTime(), ListCopies(key)};
   for (auto& [stripe_id, damage] : damage_) {
     if (damage.key != key) continue;
-    UpdateDamage(stripe_id, snapshot.copies, /*has_converged=*/false, damage);
+    UpdateDamage(stripe_id, snapshot.copies, /*keeps_duplicates=*/false, damage);
     for (const auto& [index, holders] : damage.duplicate_holders) {
       snapshot.destroyed_chunks.push_back({stripe_id, index});
     }
@@ -171,7 +192,7 @@ bool ChunkLedger::IsDestroyed(const Stripe& stripe) {
   const auto entry = damage_.find(stripe.id);
   if (entry == damage_.end()) return false;
   StripeDamage& damage = entry->second;
-  UpdateDamage(stripe.id, ListCopies(damage.key), /*has_converged=*/false, damage);
+  UpdateDamage(stripe.id, ListCopies(damage.key), /*keeps_duplicates=*/false, damage);
   return damage.max_destroyed_count > stripe.parity_chunk_count;
 }
 

@@ -37,8 +37,10 @@ class ChunkLedger {
   void RecordCrash(const SimulatedNode& node);
   void RecordExit(const SimulatedNode& node, Duration signal_time);
   // Like RecordCrash, but the next process inherits the chunks. They count as unreachable until
-  // the next convergence, unless RecordMemoryLoss comes before RecordRestart.
+  // RecordRestart, unless RecordMemoryLoss comes first.
   void RecordCrashWithMemory(const SimulatedNode& node);
+  // The same for a node that keeps its incarnation. The caller records the outage.
+  void RecordStopWithMemory(const SimulatedNode& node);
   void RecordMemoryLoss(const SimulatedNode& node);
   void RecordRestart(const SimulatedNode& node, IncarnationId predecessor);
   // Call it after the bytes have changed.
@@ -63,6 +65,8 @@ class ChunkLedger {
     // For each index that lost a copy: the holders of the duplicates that existed then. Repair may
     // already have told them to free those.
     std::map<uint8_t, std::set<IncarnationId>> duplicate_holders;
+    // Until the next convergence, a full node may free a chunk that it has restored.
+    std::map<uint8_t, IncarnationId> substitute_holders;
     size_t max_destroyed_count = 0;
     Duration last_crash_time = Duration::min();
     bool has_corruption = false;
@@ -72,13 +76,13 @@ class ChunkLedger {
   std::vector<IntactCopy> ListCopies(const std::string& key,
                                      const SimulatedNode* excluded_node = nullptr) const;
   void RecordDestroyedCopy(const ChunkInfo& chunk, const SimulatedNode* ending_node);
-  static void UpdateDamage(StripeId stripe_id, const std::vector<IntactCopy>& copies,
-                           bool has_converged, StripeDamage& damage);
+  void UpdateDamage(StripeId stripe_id, const std::vector<IntactCopy>& copies,
+                    bool keeps_duplicates, StripeDamage& damage) const;
   bool WasUnreachable(const Address& node, const Address& client, Duration start_time) const;
 
   SimulatedCluster& cluster_;
   std::vector<Outage> outages_;
-  std::vector<size_t> crash_outage_indexes_;
+  std::map<Address, size_t> crash_outage_indexes_;
   std::map<Address, std::vector<ChunkInfo>> retained_chunks_;
   std::map<StripeId, StripeDamage> damage_;
 };

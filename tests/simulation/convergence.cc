@@ -78,20 +78,25 @@ Status CheckChunks(SimulatedCluster& cluster, const GroupConfiguration& configur
   return {};
 }
 
-// The nodes have equal memory, so the one with the most slots limits the capacity of the cache.
+// The node with the most slots for its memory limits the capacity of the cache.
 Status CheckBalance(SimulatedCluster& cluster) {
-  size_t node_count = 0;
+  uint64_t total_bytes = 0;
   size_t total_count = 0;
-  size_t max_count = 0;
   for (const SimulatedNode& node : cluster.GetNodes()) {
     if (!node.node) continue;
-    ++node_count;
+    total_bytes += node.node->GetContext().options.memory_bytes;
     total_count += node.GetGroups().GetHeldGroups().size();
-    max_count = std::max(max_count, node.GetGroups().GetHeldGroups().size());
   }
-  if (max_count <= total_count * 5 / 4 / node_count + 2) return {};
-  return MakeError(kPending, "one of {} nodes has {} of {} slots", node_count, max_count,
-                   total_count);
+  for (const SimulatedNode& node : cluster.GetNodes()) {
+    // A node with less memory still needs a slot in every group if no other node can take it.
+    if (!node.node || node.memory_bytes) continue;
+    const size_t count = node.GetGroups().GetHeldGroups().size();
+    if (count >
+        total_count * 5 / 4 * node.node->GetContext().options.memory_bytes / total_bytes + 2) {
+      return MakeError(kPending, "{} has {} of {} slots", node.id, count, total_count);
+    }
+  }
+  return {};
 }
 
 Status CheckConvergence(SimulatedCluster& cluster) {

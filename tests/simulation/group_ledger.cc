@@ -51,7 +51,7 @@ size_t GroupLedger::CountMembersWithoutFile(const MemberSet& members) const {
 
 bool GroupLedger::HasLiveQuorum(const GroupConfiguration& configuration) const {
   return HasQuorum(configuration, [&](IncarnationId member) {
-    return cluster_.FindNode(member) != nullptr && voters_.contains({configuration.group, member});
+    return HasMemory(member) && voters_.contains({configuration.group, member});
   });
 }
 
@@ -59,8 +59,7 @@ bool GroupLedger::HasLostRecords(const GroupConfiguration& configuration,
                                  IncarnationId ending_member) const {
   const auto is_running = [&](const Slot& slot) {
     const IncarnationId member = slot.member.incarnation;
-    return member != ending_member &&
-           (cluster_.FindNode(member) != nullptr || premature_exits_.contains(member));
+    return member != ending_member && (HasMemory(member) || premature_exits_.contains(member));
   };
   const auto is_filled = [&](const Slot& slot) { return IsSlotFilled(configuration.group, slot); };
   const auto lacks_records = [&](const MemberSet& members) {
@@ -90,7 +89,7 @@ std::vector<const GroupConfiguration*> GroupLedger::ListPossibleConfigurations(
   };
   Epoch known_epoch;
   for (const auto& [id, configuration] : installed_) {
-    if (is_relevant(*configuration) && cluster_.FindNode(id.second) != nullptr) {
+    if (is_relevant(*configuration) && HasMemory(id.second)) {
       known_epoch = std::max(known_epoch, configuration->epoch);
     }
   }
@@ -125,8 +124,7 @@ bool GroupLedger::MayNeedOperator(const std::set<Address>& silent_addresses) con
     size_t copy_count = 0;
     size_t absent_count = 0;
     for (const Slot& slot : members.slots) {
-      copy_count +=
-          cluster_.FindNode(slot.member.incarnation) != nullptr && IsSlotFilled(group, slot);
+      copy_count += HasMemory(slot.member.incarnation) && IsSlotFilled(group, slot);
       absent_count += silent_addresses.contains(slot.member.address);
     }
     return copy_count < GetIntersectionSize(members) &&
@@ -167,7 +165,7 @@ void GroupLedger::CheckConfiguration(const GroupConfiguration& configuration) {
 void GroupLedger::CheckReset(const GroupConfiguration& configuration) {
   const GroupConfiguration* latest = nullptr;
   for (const auto& [id, other] : installed_) {
-    if (id.first == configuration.group && cluster_.FindNode(id.second) != nullptr &&
+    if (id.first == configuration.group && HasMemory(id.second) &&
         (latest == nullptr || other->epoch > latest->epoch)) {
       latest = other;
     }

@@ -25,6 +25,10 @@ class GroupLedger {
   void RecordCrash() { last_crash_time_ = cluster_.GetElapsedTime(); }
   void RecordExit(const SimulatedNode& node, Duration signal_time);
 
+  // A stopped member has kept its records for as long as its memory awaits the restart.
+  void RecordStopWithMemory(IncarnationId member) { stopped_members_.insert(member); }
+  void RecordEndOfStop(IncarnationId member) { stopped_members_.erase(member); }
+
   void RecordProposal(const GroupConfiguration& proposal) {
     proposals_[{proposal.group, proposal.epoch}] = proposal.next.value_or(proposal.current);
   }
@@ -49,6 +53,9 @@ class GroupLedger {
 
   std::vector<const GroupConfiguration*> ListPossibleConfigurations(GroupIndex group,
                                                                     uint32_t generation) const;
+  bool HasMemory(IncarnationId member) const {
+    return cluster_.FindNode(member) != nullptr || stopped_members_.contains(member);
+  }
   bool IsSlotFilled(GroupIndex group, const Slot& slot) const {
     return filled_slots_.contains({group, slot.member.incarnation, slot.join_epoch});
   }
@@ -73,6 +80,7 @@ class GroupLedger {
   std::map<GroupIndex, std::map<uint32_t, Generation>> generations_;
   // Nodes that chose to exit although a group needed their records.
   std::set<IncarnationId> premature_exits_;
+  std::set<IncarnationId> stopped_members_;
   std::multimap<Address, IncarnationId> incarnations_;
   std::set<IncarnationId> incarnations_without_file_;
   Duration last_crash_time_ = Duration::min();

@@ -7,12 +7,17 @@
 
 namespace stripecache {
 
-PromiseChecker::PromiseChecker(SimulatedCluster& cluster, bool allows_eviction)
+PromiseChecker::PromiseChecker(SimulatedCluster& cluster)
     : cluster_(cluster),
-      allows_eviction_(allows_eviction),
       chunks_(cluster),
-      groups_(cluster, std::bind_front(&PromiseChecker::ReportViolation, this)) {
-  for (SimulatedNode& node : cluster.GetNodes()) groups_.WatchNode(node);
+      groups_(cluster, std::bind_front(&PromiseChecker::ReportViolation, this)),
+      evictions_(cluster) {
+  for (SimulatedNode& node : cluster.GetNodes()) WatchNode(node);
+}
+
+void PromiseChecker::WatchNode(SimulatedNode& node) {
+  groups_.WatchNode(node);
+  evictions_.WatchNode(node);
 }
 
 void PromiseChecker::ObserveMessage(const SentMessage& message) {
@@ -30,25 +35,41 @@ void PromiseChecker::ObserveMessage(const SentMessage& message) {
     for (const GroupConfiguration& reset : request->resets.configurations)
       groups_.RecordProposal(reset);
   } else if (message.IsRequest<WriteBackRequest>()) {
-    ObserveRecord(Deserialize<WriteBackRequest>(message.body)->record);
+    const auto request = Deserialize<WriteBackRequest>(message.body);
+    ObserveRecord(message.source, request->key, request->record);
+  } else if (message.IsRequest<EvictionCandidatesNotice>()) {
+    const auto notice = Deserialize<EvictionCandidatesNotice>(message.body);
+    for (const std::string& key : notice->keys) evictions_.RecordNomination(message.source, key);
   } else if (message.IsRequest<InstallRecordsRequest>()) {
     const auto request = Deserialize<InstallRecordsRequest>(message.body);
-    for (const KeyedRecord& entry : request->records) ObserveRecord(entry.record);
+    for (const KeyedRecord& entry : request->records)
+      ObserveRecord(message.source, entry.key, entry.record);
   } else if (message.IsReplyTo<ReadStateRequest>() && !message.is_error) {
     const auto reply = Deserialize<ReadStateReply>(message.body);
-    for (const KeyedRecord& entry : reply->records) ObserveRecord(entry.record);
+    for (const KeyedRecord& entry : reply->records)
+      ObserveRecord(message.source, entry.key, entry.record);
   }
 }
 
-void PromiseChecker::ObserveRecord(const Record& record) {
+void PromiseChecker::ObserveRecord(const Address& sender, const std::string& key,
+                                   const Record& record) {
   if (record.kind != RecordKind::kEvicted && record.kind != RecordKind::kLost) return;
   Version version = record.version;
   version.is_evicted = false;
   RemovalTimes& times = removal_times_[version];
+  const Stripe& stripe = committed_stripes_.at(version);
+  // The node that evicts is the first to send the tombstone.
+  if (record.kind == RecordKind::kEvicted && times.any == Duration::max()) {
+    cluster_.LogEvent("{} evicts {}", sender.ip.back(), key);
+    if (const Status status = evictions_.ExplainEviction(sender, key, stripe); !status.IsOk()) {
+      ReportViolation(
+          "unjustified_eviction",
+          fmt::format("{} evicts {}, but {}", FormatAddress(sender), key, status.GetMessage()));
+    }
+    times.with_cause = cluster_.GetElapsedTime();
+  }
   times.any = std::min(times.any, cluster_.GetElapsedTime());
-  if (times.with_cause == Duration::max() &&
-      (record.kind == RecordKind::kEvicted ? allows_eviction_
-                                           : chunks_.IsDestroyed(committed_stripes_.at(version)))) {
+  if (times.with_cause == Duration::max() && chunks_.IsDestroyed(stripe)) {
     times.with_cause = cluster_.GetElapsedTime();
   }
 }

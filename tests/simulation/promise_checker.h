@@ -6,20 +6,24 @@
 
 #include "history/linearizability.h"
 #include "simulation/chunk_ledger.h"
+#include "simulation/eviction_ledger.h"
 #include "simulation/group_ledger.h"
 
 namespace stripecache {
 
-// A stored value may disappear only if its time to live has passed, a node with limited memory
-// evicted it, faults destroyed more than m of its chunks, or fewer than S members kept its group's
-// records. A get may also miss while more than m chunks are destroyed or unreachable.
+// A stored value may disappear only if its time to live has passed, it was evicted with a cause
+// (see EvictionLedger), faults destroyed more than m of its chunks, or fewer than S members kept
+// its group's records. A get may also miss while more than m chunks are destroyed or unreachable.
 class PromiseChecker {
  public:
-  PromiseChecker(SimulatedCluster& cluster, bool allows_eviction);
+  explicit PromiseChecker(SimulatedCluster& cluster);
 
+  // Call it for every new process.
+  void WatchNode(SimulatedNode& node);
   // The caller reports every fault to these.
   ChunkLedger& GetChunkLedger() { return chunks_; }
   GroupLedger& GetGroupLedger() { return groups_; }
+  EvictionLedger& GetEvictionLedger() { return evictions_; }
   // Call it for every message.
   void ObserveMessage(const SentMessage& message);
 
@@ -55,13 +59,13 @@ class PromiseChecker {
     Duration with_cause = Duration::max();
   };
 
-  void ObserveRecord(const Record& record);
+  void ObserveRecord(const Address& sender, const std::string& key, const Record& record);
   Status CheckKey(const std::string& key, ToleratedMiss tolerated) const;
 
   SimulatedCluster& cluster_;
-  const bool allows_eviction_;
   ChunkLedger chunks_;
   GroupLedger groups_;
+  EvictionLedger evictions_;
   Status violation_;
   uint64_t last_value_id_ = 0;
   std::map<std::string, std::vector<ObservedCall>> calls_by_key_;

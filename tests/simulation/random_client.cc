@@ -13,7 +13,9 @@ RandomClient::RandomClient(const Scenario& scenario, SimulatedCluster& cluster,
       client_(client),
       is_read_only_(is_read_only) {}
 
-void RandomClient::StartCalls() {
+void RandomClient::StartCalls(bool has_writes) {
+  has_writes_ = has_writes && !is_read_only_;
+  round_start_time_ = cluster_.GetElapsedTime();
   is_stopped_ = false;
   EndCall();
 }
@@ -23,23 +25,29 @@ void RandomClient::VerifyGet(int key_index) {
   StartRead(/*transfers_value=*/true);
 }
 
-void RandomClient::VerifySet(int key_index) {
-  BeginCall(key_index, !scenario_.has_memory_pressure && !scenario_.has_early_fences);
-  StartWrite(CallType::kSet);
+void RandomClient::VerifyWrite(int key_index, CallType type) {
+  BeginCall(key_index, !scenario_.has_early_fences);
+  StartWrite(type);
 }
 
 void RandomClient::BeginCall(int key_index, bool must_succeed) {
   is_idle_ = false;
   key_ = GetScenarioKey(key_index);
   is_stable_key_ = key_index >= scenario_.key_count - scenario_.stable_key_count;
+  is_filler_key_ = key_index >= scenario_.key_count;
   call_ = {.start_time = cluster_.GetElapsedTime()};
   must_succeed_ = must_succeed;
 }
 
 void RandomClient::EndCall() {
   is_idle_ = true;
-  // Calls come in bursts.
-  const Duration max_interval = network_.DrawBoolean(0.5) ? 1us : scenario_.max_call_interval;
+  // Calls come in bursts, which get rarer during a long outage.
+  const Duration max_interval =
+      network_.DrawBoolean(0.5)
+          ? 1us
+          : std::max(
+                scenario_.max_call_interval,
+                (cluster_.GetElapsedTime() - round_start_time_ - scenario_.round_duration) / 4);
   timer_ = client_.process.StartTimer(network_.DrawDuration(1us, max_interval), [this] {
     if (!is_stopped_) StartRandomCall();
   });
@@ -48,16 +56,18 @@ void RandomClient::EndCall() {
 void RandomClient::StartRandomCall() {
   const bool is_delete = network_.DrawBoolean(scenario_.delete_probability);
   const bool is_read =
-      is_read_only_ || !(is_delete || network_.DrawBoolean(scenario_.set_probability));
+      !has_writes_ || !(is_delete || network_.DrawBoolean(scenario_.set_probability));
   const int written_key_count = scenario_.key_count - scenario_.stable_key_count;
   // Low indexes are hot.
   const auto max_key_index = is_read && network_.DrawBoolean(0.3)
                                  ? scenario_.key_count - 1
                                  : network_.DrawInteger(0, written_key_count - 1);
-  BeginCall(static_cast<int>(network_.DrawInteger(0, max_key_index)),
+  const bool reads_filler = is_read && scenario_.fill_percent > 0 && network_.DrawBoolean(0.2);
+  BeginCall(static_cast<int>(reads_filler ? scenario_.key_count + network_.DrawInteger(0, 63)
+                                          : network_.DrawInteger(0, max_key_index)),
             !scenario_.has_unlimited_faults);
   if (is_read) return StartRead(/*transfers_value=*/network_.DrawBoolean(0.9));
-  must_succeed_ &= !scenario_.has_memory_pressure && !scenario_.has_early_fences;
+  must_succeed_ &= !scenario_.has_early_fences;
   if (!is_delete && network_.DrawBoolean(scenario_.lease_probability)) return StartComputation();
   StartWrite(is_delete ? CallType::kDelete : CallType::kSet);
   if (network_.DrawBoolean(scenario_.abandon_probability)) {
@@ -127,12 +137,14 @@ void RandomClient::StartWrite(CallType type, uint64_t lease_id) {
   if (type == CallType::kSet) {
     call_.value_id = checker_.CreateValueId();
     const uint64_t max_bytes = network_.DrawInteger(kMinTestValueBytes, scenario_.max_value_bytes);
-    value_.resize(network_.DrawInteger(kMinTestValueBytes, max_bytes));
+    value_.resize(is_filler_key_ ? DrawFillerSize(scenario_, client_.state.tuning, network_)
+                                 : network_.DrawInteger(kMinTestValueBytes, max_bytes));
     FillTestValue(call_.value_id, std::as_writable_bytes(std::span(value_)));
     write.value.emplace(1, AsBytes(value_));
     constexpr std::array kCompressions = {Compression::kNone, Compression::kLz4,
                                           Compression::kZstd};
-    write.codec = ChooseCodec(*write.value, network_.DrawElement(kCompressions));
+    if (!is_filler_key_)
+      write.codec = ChooseCodec(*write.value, network_.DrawElement(kCompressions));
     write.options.content_type = std::to_string(call_.value_id);
     if (!is_stable_key_ && network_.DrawBoolean(scenario_.time_to_live_probability)) {
       write.options.time_to_live = network_.DrawDuration(1ms, 4 * scenario_.max_call_interval);

@@ -17,7 +17,7 @@ class RandomClient {
   RandomClient(const Scenario& scenario, SimulatedCluster& cluster, PromiseChecker& checker,
                SimulatedClient& client, bool is_read_only);
 
-  void StartCalls();
+  void StartCalls(bool has_writes);
   void StopCalls() { is_stopped_ = true; }
   bool IsReadOnly() const { return is_read_only_; }
   bool IsIdle() const { return is_idle_; }
@@ -26,7 +26,7 @@ class RandomClient {
 
   // Each starts one call, which must succeed. Requires IsIdle() and a cluster without faults.
   void VerifyGet(int key_index);
-  void VerifySet(int key_index);
+  void VerifyWrite(int key_index, CallType type);
 
  private:
   void BeginCall(int key_index, bool must_succeed);
@@ -49,10 +49,13 @@ class RandomClient {
   const bool is_read_only_;
   bool is_stopped_ = true;
   bool is_idle_ = true;
+  bool has_writes_ = false;
+  Duration round_start_time_{0};
 
   // The call in progress.
   std::string key_;
   bool is_stable_key_ = false;
+  bool is_filler_key_ = false;
   RecordedCall call_;
   bool must_succeed_ = false;
   std::string value_;

@@ -1,5 +1,6 @@
 #include "simulation/random_faults.h"
 
+#include "placement/configuration.h"
 #include "protocol/control_messages.h"
 
 namespace stripecache {
@@ -17,6 +18,7 @@ RandomFaults::RandomFaults(const Scenario& scenario, SimulatedCluster& cluster,
       checker_(checker),
       chunks_(checker.GetChunkLedger()),
       groups_(checker.GetGroupLedger()),
+      evictions_(checker.GetEvictionLedger()),
       operator_process_(network_.AddProcess(Role::kAdmin)) {
   network_.SetMessageFilter(std::bind_front(&RandomFaults::FilterMessage, this));
 }
@@ -28,18 +30,23 @@ std::vector<RandomFaults::FaultFunction> RandomFaults::DrawFaultKinds() {
       &RandomFaults::IsolateController, &RandomFaults::BlockControllerLinks,
       &RandomFaults::ChangeLeadership,  &RandomFaults::JumpWallClock,
       &RandomFaults::CongestClient,     &RandomFaults::ReloadNodes};
+  if (scenario_.fill_percent > 0) faults.push_back(&RandomFaults::LowerMemory);
   if (scenario_.has_early_fences) faults.push_back(&RandomFaults::PauseClient);
   if (scenario_.has_unlimited_faults) {
     faults.insert(faults.end(), 3, &RandomFaults::DelayMessageType);
-    faults.insert(faults.end(),
-                  {&RandomFaults::BlockClientLinks, &RandomFaults::TerminateManyNodes});
+    faults.insert(faults.end(), {&RandomFaults::BlockClientLinks, &RandomFaults::TerminateManyNodes,
+                                 &RandomFaults::TerminateAllNodes});
   }
   std::vector<FaultFunction> silent_faults = {
       &RandomFaults::PauseNode, &RandomFaults::IsolateNode, &RandomFaults::BlockNodeLinks,
       &RandomFaults::MakeNodeUnreliable, &RandomFaults::SlowDownDisk};
-  std::vector<FaultFunction> destructive_faults = {
-      &RandomFaults::CrashNode, &RandomFaults::DestroyNode, &RandomFaults::CorruptChunk,
-      &RandomFaults::TerminateNode};
+  std::vector<FaultFunction> destructive_faults = {&RandomFaults::CrashNode,
+                                                   &RandomFaults::DestroyNode,
+                                                   &RandomFaults::CorruptChunk,
+                                                   &RandomFaults::TerminateNode,
+                                                   &RandomFaults::CrashNodesRepeatedly,
+                                                   &RandomFaults::ReloadToFailingProgram,
+                                                   &RandomFaults::CrashNodesWithoutController};
   failing_nodes_.clear();
   if (scenario_.has_unlimited_faults && network_.DrawBoolean(0.7)) {
     silent_faults.insert(silent_faults.end(),
@@ -67,8 +74,45 @@ std::vector<RandomFaults::FaultFunction> RandomFaults::DrawFaultKinds() {
 }
 
 void RandomFaults::RunRound() {
+  ++round_count_;
+  if (network_.DrawBoolean(0.08)) return RunControllerFaults();
   const std::vector<FaultFunction> faults = DrawFaultKinds();
+  drain_timeout_ =
+      network_.DrawBoolean(0.5) ? 5min : network_.DrawDuration(0s, scenario_.round_duration);
   if (scenario_.has_unlimited_faults && network_.DrawBoolean(0.06)) RestoreOldStoreInPartition();
+  RunFaults(faults,
+            /*has_long_outage=*/network_.DrawBoolean(scenario_.fill_percent > 0 ? 0.4 : 0.2));
+}
+
+// The nodes reach each other throughout, so none may lose a slot.
+void RandomFaults::RunControllerFaults() {
+  operator_process_.CountEvent("simulation.controller_round");
+  std::vector<GroupConfiguration> configurations;
+  for (GroupIndex group = 0; group < scenario_.cluster.parameters.group_count; ++group) {
+    configurations.push_back(cluster_.GetLatestConfiguration(group));
+  }
+  const std::vector<Address>& controllers = cluster_.GetOptions().controller.controllers;
+  undo_actions_.emplace(TimePoint::max(), BlockLinks({controllers.begin(), controllers.end()},
+                                                     /*peer_probability=*/0.4));
+  std::vector<FaultFunction> faults = {
+      &RandomFaults::CrashController, &RandomFaults::PauseController,
+      &RandomFaults::IsolateController, &RandomFaults::BlockControllerLinks,
+      &RandomFaults::ChangeLeadership};
+  std::erase_if(faults, [&](FaultFunction) { return network_.DrawBoolean(0.7); });
+  RunFaults(faults, /*has_long_outage=*/true);
+  // After other faults, slots can still move, as when a quarantine ends.
+  if (round_count_ > 1) return;
+  for (const GroupConfiguration& previous : configurations) {
+    const GroupConfiguration latest = cluster_.GetLatestConfiguration(previous.group);
+    if (ListMembers(latest.current) != ListMembers(previous.current)) {
+      checker_.ReportViolation(
+          "lost_slot", fmt::format("faults of the controller changed {} to {}",
+                                   FormatConfiguration(previous), FormatConfiguration(latest)));
+    }
+  }
+}
+
+void RandomFaults::RunFaults(const std::vector<FaultFunction>& faults, bool has_long_outage) {
   const TimePoint end_time = network_.GetTime() + scenario_.round_duration;
   while (network_.GetTime() < end_time && !checker_.HasViolation()) {
     RunCluster(network_.DrawDuration(0s, scenario_.max_fault_interval));
@@ -82,14 +126,15 @@ void RandomFaults::RunRound() {
       old_stored_states_.push_back(cluster_.GetStoredState());
     }
   }
-  if (!undo_actions_.empty() && network_.DrawBoolean(0.2)) {
-    // Several times the longest timeout of the scenario.
-    const Duration duration = network_.DrawDuration(5s, 30s);
+  if (!undo_actions_.empty() && has_long_outage) {
+    // Several times the replacement timeout, and enough for repair to use up the free memory.
+    const Duration duration = network_.DrawDuration(5s, scenario_.fill_percent > 0 ? 180s : 30s);
     cluster_.LogEvent("the faults last for {:.6f} more", ToSeconds(duration));
     operator_process_.CountEvent("simulation.long_outage");
     RunCluster(duration, /*ends_faults=*/false);
   }
   EndFaults();
+  evictions_.RecordEndOfFaults();
   cluster_.LogEvent("faults have ended");
 }
 
@@ -118,7 +163,7 @@ void RandomFaults::EndFaults() {
     controller.store->SetLeadership(&controller == &leader);
   }
   // Each node that exits is started again, which makes room for the next.
-  for (Duration elapsed_time{0}; !signal_times_.empty() && !checker_.HasViolation();
+  for (Duration elapsed_time{0}; !terminations_.empty() && !checker_.HasViolation();
        elapsed_time += 1s) {
     RunOperatorCommands();
     RunCluster(1s);
@@ -142,7 +187,9 @@ void RandomFaults::RunOperatorCommands() {
   for (const SimulatedController& controller : cluster_.GetControllers()) {
     if (!controller.controller || !controller.controller->IsLeader()) continue;
     for (const std::string& node_id : controller.controller->GetStatus().node_ids_to_declare_dead) {
-      SendToControllers(DeclareDeadRequest{{node_id}});
+      if (stopped_node_ids_.contains(node_id)) continue;
+      evictions_.RecordCapacityLoss();
+      DeclareDead(node_id);
     }
   }
   for (const std::string& node_id : drained_node_ids_) {
@@ -151,14 +198,25 @@ void RandomFaults::RunOperatorCommands() {
   for (const SimulatedNode& node : cluster_.GetNodes()) {
     if (!destroyed_node_ids_.contains(node.id)) continue;
     // A controller that has lost its store may know a dead node only by its address.
-    SendToControllers(DeclareDeadRequest{{node.id}});
-    SendToControllers(DeclareDeadRequest{{FormatAddress(node.member.address)}});
+    DeclareDead(node.id);
+    DeclareDead(FormatAddress(node.member.address));
   }
+}
+
+void RandomFaults::DeclareDead(const std::string& node_id) {
+  if (declared_node_ids_.insert(node_id).second) evictions_.RecordCapacityLoss();
+  SendToControllers(DeclareDeadRequest{{node_id}});
 }
 
 SimulatedNode& RandomFaults::DrawFailingNode() {
   return failing_nodes_.empty() ? network_.DrawElement(cluster_.GetNodes())
                                 : *network_.DrawElement(failing_nodes_);
+}
+
+std::vector<SimulatedNode*> RandomFaults::DrawFailingNodes() {
+  std::vector<SimulatedNode*> nodes(network_.DrawInteger(1, cluster_.GetNodes().size() / 2));
+  for (SimulatedNode*& node : nodes) node = &DrawFailingNode();
+  return nodes;
 }
 
 SimulatedController& RandomFaults::SelectController() {
@@ -177,6 +235,7 @@ void RandomFaults::ScheduleUndo(std::string_view name, const std::set<Address>& 
 
 void RandomFaults::ScheduleOutageEnd(std::string_view name, const std::set<Address>& side,
                                      std::function<void()> undo) {
+  for (const Address& address : side) evictions_.RecordNodeFault(address);
   ScheduleUndo(name, side,
                [this, outage_index = chunks_.StartOutage(side), undo = std::move(undo)] {
                  chunks_.EndOutage(outage_index);

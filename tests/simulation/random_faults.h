@@ -27,15 +27,27 @@ class RandomFaults {
  private:
   using FaultFunction = void (RandomFaults::*)();
 
+  // Of a running node that got SIGTERM.
+  struct Termination {
+    Duration signal_time{0};
+    bool keeps_memory = false;  // Whether it restarts within the retention time.
+    bool has_timed_out = false;
+    Handle drain_timer;
+  };
+
   MessageFault FilterMessage(const SentMessage& message);
   MessageFault DrawUnreliableMessageFault(const SentMessage& message);
 
   // Also selects failing_nodes_.
   std::vector<FaultFunction> DrawFaultKinds();
+  void RunFaults(const std::vector<FaultFunction>& faults, bool has_long_outage);
+  void RunControllerFaults();
+  void DeclareDead(const std::string& node_id);
   void RunCluster(Duration duration, bool ends_faults = true);
   void EndFaults();
   // Returns a node that may fail in this round.
   SimulatedNode& DrawFailingNode();
+  std::vector<SimulatedNode*> DrawFailingNodes();
   SimulatedController& SelectController();
   // `undo` runs after a random delay, or at the end of the round.
   void ScheduleUndo(std::string_view name, const std::set<Address>& addresses,
@@ -53,11 +65,18 @@ class RandomFaults {
   void AddNode();
   void KillNode(SimulatedNode& node);
   void KillAndRestartNode(SimulatedNode& node);
+  void RestartNode(SimulatedNode& node, const Predecessor& predecessor = {});
+  Predecessor CrashWithMemory(SimulatedNode& node);
+  // Each restarts within `max_delay`, and inherits its chunks.
+  void CrashNodesWithMemory(const std::vector<SimulatedNode*>& nodes, Duration max_delay);
+  bool MayReloadNode(const SimulatedNode& node) const;
+  void ReloadNode(SimulatedNode& node);
   void LoseStateFile(const SimulatedNode& node);
   bool MayRollBackStateFile(const SimulatedNode& node) const;
   void ScheduleRestart(std::string_view name, SimulatedNode& node,
                        const Predecessor& predecessor = {});
-  void SendTerminationSignal(SimulatedNode& node);
+  void SendTerminationSignal(SimulatedNode& node, bool keeps_memory);
+  void StopWithMemory(SimulatedNode& node, bool restarts_at_once);
   void ExitDrainedNodes();
   template <typename Request>
   void SendToControllers(const Request& request) {
@@ -84,11 +103,16 @@ class RandomFaults {
   void DelayMessageType();
   void PartitionNetwork();
   void CrashManyNodes();
+  void CrashNodesRepeatedly();
+  void CrashNodesWithoutController();
   void ReloadNodes();
+  void ReloadToFailingProgram();
+  void LowerMemory();
   void SlowDownDisk();
   void RestartCluster();
   void TerminateNode();
   void TerminateManyNodes();
+  void TerminateAllNodes();
   void SilenceRacks();
   void BlockControllerLinks();
   void BlockClientLinks();
@@ -101,20 +125,24 @@ class RandomFaults {
   PromiseChecker& checker_;
   ChunkLedger& chunks_;
   GroupLedger& groups_;
+  EvictionLedger& evictions_;
   SimulatedProcess& operator_process_;
   std::vector<SimulatedNode*> failing_nodes_;  // Empty if any node may fail.
   std::multimap<TimePoint, std::function<void()>> undo_actions_;
-  std::map<IncarnationId, Duration> signal_times_;  // Of the running nodes that got SIGTERM.
-  std::set<IncarnationId> timed_out_drains_;
+  std::map<IncarnationId, Termination> terminations_;
   // The value is false if the node reports an error after its drain timeout, and so may lose data.
   std::map<IncarnationId, bool> exit_requests_;
   std::multiset<Address> unreliable_addresses_;
   std::map<std::pair<Address, Address>, int> link_fault_counts_;
   std::multiset<uint16_t> delayed_types_;
   std::set<std::string> destroyed_node_ids_;
+  std::set<std::string> declared_node_ids_;
   std::set<std::string> drained_node_ids_;
   const double memory_retention_probability_ =
       0.5 * static_cast<double>(network_.DrawInteger(0, 3) % 3);
+  int round_count_ = 0;
+  Duration drain_timeout_{0};
+  std::set<std::string> stopped_node_ids_;  // Of the nodes that will continue their incarnation.
   const bool loses_state_files_ = network_.DrawBoolean(0.25);
   bool has_lost_state_file_ = false;
   std::map<std::string, std::string> old_state_files_;  // By node id.

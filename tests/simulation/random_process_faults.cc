@@ -10,34 +10,95 @@ constexpr size_t kMaxAddedNodeCount = 4;
 
 }  // namespace
 
-void RandomFaults::AddNode() { groups_.WatchNode(cluster_.AddNode()); }
+void RandomFaults::AddNode() { checker_.WatchNode(cluster_.AddNode()); }
 
 void RandomFaults::KillNode(SimulatedNode& node) {
+  groups_.RecordCrash();
+  groups_.RecordEndOfStop(node.member.incarnation);
   if (!node.node) return chunks_.RecordMemoryLoss(node);
   chunks_.RecordCrash(node);
-  groups_.RecordCrash();
-  signal_times_.erase(node.member.incarnation);
+  evictions_.RecordNodeFault(node.member.address);
+  terminations_.erase(node.member.incarnation);
   node.Crash();
 }
 
 void RandomFaults::ScheduleRestart(std::string_view name, SimulatedNode& node,
                                    const Predecessor& predecessor) {
   ScheduleUndo(name, {node.member.address}, [this, &node, predecessor] {
-    if (destroyed_node_ids_.contains(node.id)) return;
-    const IncarnationId previous_incarnation = node.member.incarnation;
-    cluster_.RestartNode(node, predecessor);
-    chunks_.RecordRestart(node, previous_incarnation);
-    groups_.WatchNode(node);
+    if (!destroyed_node_ids_.contains(node.id)) RestartNode(node, predecessor);
   });
+}
+
+void RandomFaults::RestartNode(SimulatedNode& node, const Predecessor& predecessor) {
+  const IncarnationId previous_incarnation = node.member.incarnation;
+  cluster_.RestartNode(node, predecessor);
+  chunks_.RecordRestart(node, previous_incarnation);
+  checker_.WatchNode(node);
+}
+
+Predecessor RandomFaults::CrashWithMemory(SimulatedNode& node) {
+  chunks_.RecordCrashWithMemory(node);
+  groups_.RecordCrash();
+  evictions_.RecordNodeFault(node.member.address);
+  terminations_.erase(node.member.incarnation);
+  return node.StopWithMemory(/*is_reload=*/false);
+}
+
+void RandomFaults::CrashNodesWithMemory(const std::vector<SimulatedNode*>& nodes,
+                                        Duration max_delay) {
+  std::vector<std::pair<SimulatedNode*, Predecessor>> crashed_nodes;
+  for (SimulatedNode* node : nodes) {
+    if (!node->node || !MayCrashNode()) continue;
+    cluster_.LogEvent("fault: crash with memory {}", node->member.address.ip.back());
+    crashed_nodes.emplace_back(node, CrashWithMemory(*node));
+  }
+  RunCluster(network_.DrawDuration(0s, max_delay));
+  for (const auto& [node, predecessor] : crashed_nodes) RestartNode(*node, predecessor);
+}
+
+void RandomFaults::CrashNodesRepeatedly() {
+  if (!network_.DrawBoolean(0.4)) return;
+  operator_process_.CountEvent("simulation.repeated_crashes");
+  const std::vector<SimulatedNode*> nodes = DrawFailingNodes();
+  for (uint64_t count = network_.DrawInteger(2, 5); count > 0; --count) {
+    CrashNodesWithMemory(nodes, /*max_delay=*/400ms);
+    RunCluster(network_.DrawDuration(0s, scenario_.max_fault_interval));
+  }
+}
+
+// The successors end before, while or just after they take over the memory.
+void RandomFaults::ReloadToFailingProgram() {
+  if (!network_.DrawBoolean(0.4)) return;
+  operator_process_.CountEvent("simulation.failed_successors");
+  const std::vector<SimulatedNode*> nodes = DrawFailingNodes();
+  for (SimulatedNode* node : nodes) {
+    if (MayReloadNode(*node)) ReloadNode(*node);
+  }
+  for (uint64_t count = network_.DrawInteger(1, 3); count > 0; --count) {
+    constexpr std::array<Duration, 4> kRunTimes = {0s, 1ms, 10ms, 200ms};
+    RunCluster(network_.DrawElement(kRunTimes));
+    CrashNodesWithMemory(nodes, /*max_delay=*/100ms);
+  }
+}
+
+void RandomFaults::CrashNodesWithoutController() {
+  if (!network_.DrawBoolean(0.3)) return;
+  operator_process_.CountEvent("simulation.crash_without_controller");
+  for (SimulatedController& controller : cluster_.GetControllers()) {
+    if (!controller.controller) continue;
+    cluster_.LogEvent("fault: crash {} until the round ends",
+                      controller.process->GetAddress().ip.back());
+    controller.Crash();
+    undo_actions_.emplace(TimePoint::max(),
+                          [this, &controller] { cluster_.RestartController(controller); });
+  }
+  CrashNodesWithMemory(DrawFailingNodes(), /*max_delay=*/400ms);
 }
 
 void RandomFaults::KillAndRestartNode(SimulatedNode& node) {
   if (!node.node || !MayCrashNode()) return;
-  if (network_.DrawBoolean(memory_retention_probability_) && node.node->HasAllMemory()) {
-    chunks_.RecordCrashWithMemory(node);
-    groups_.RecordCrash();
-    signal_times_.erase(node.member.incarnation);
-    return ScheduleRestart("crash with memory", node, node.StopWithMemory(/*is_reload=*/false));
+  if (network_.DrawBoolean(memory_retention_probability_)) {
+    return ScheduleRestart("crash with memory", node, CrashWithMemory(node));
   }
   const std::string& old_file = old_state_files_[node.id];
   KillNode(node);
@@ -68,19 +129,33 @@ bool RandomFaults::MayRollBackStateFile(const SimulatedNode& node) const {
          (rolled_back_node_ == nullptr || rolled_back_node_ == &node);
 }
 
+bool RandomFaults::MayReloadNode(const SimulatedNode& node) const {
+  return node.node && !node.process->IsPaused() && !terminations_.contains(node.member.incarnation);
+}
+
+void RandomFaults::ReloadNode(SimulatedNode& node) {
+  cluster_.LogEvent("fault: reload {}", node.member.address.ip.back());
+  operator_process_.CountEvent("simulation.reload");
+  RestartNode(node, node.StopWithMemory(/*is_reload=*/true));
+}
+
 // A reload is not a failure, so it may cover any number of nodes.
 void RandomFaults::ReloadNodes() {
   const double probability = network_.DrawBoolean(0.8) ? 0.25 : 1;
   for (SimulatedNode& node : cluster_.GetNodes()) {
-    if (!network_.DrawBoolean(probability) || !node.node || node.process->IsPaused() ||
-        signal_times_.contains(node.member.incarnation) || !node.node->HasAllMemory()) {
-      continue;
-    }
-    cluster_.LogEvent("fault: reload {}", node.member.address.ip.back());
-    operator_process_.CountEvent("simulation.reload");
-    cluster_.RestartNode(node, node.StopWithMemory(/*is_reload=*/true));
-    groups_.WatchNode(node);
+    if (network_.DrawBoolean(probability) && MayReloadNode(node)) ReloadNode(node);
   }
+}
+
+void RandomFaults::LowerMemory() {
+  SimulatedNode& node = network_.DrawElement(cluster_.GetNodes());
+  if (!network_.DrawBoolean(0.3) || node.memory_bytes || !MayReloadNode(node)) return;
+  const uint64_t memory_bytes = scenario_.cluster.node.memory_bytes;
+  node.memory_bytes = memory_bytes * network_.DrawInteger(60, 95) / 100;
+  cluster_.LogEvent("fault: the next reload lowers the memory to {}", *node.memory_bytes);
+  operator_process_.CountEvent("simulation.lowered_memory");
+  evictions_.RecordLoweredMemory(memory_bytes - *node.memory_bytes);
+  ReloadNode(node);
 }
 
 void RandomFaults::SlowDownDisk() {
@@ -92,54 +167,87 @@ void RandomFaults::SlowDownDisk() {
 
 void RandomFaults::CrashNode() { KillAndRestartNode(DrawFailingNode()); }
 
-void RandomFaults::SendTerminationSignal(SimulatedNode& node) {
+void RandomFaults::SendTerminationSignal(SimulatedNode& node, bool keeps_memory) {
   const IncarnationId incarnation = node.member.incarnation;
   if (!node.node || node.process->IsPaused() || !MayCrashNode() ||
-      !signal_times_.emplace(incarnation, cluster_.GetElapsedTime()).second) {
+      terminations_.contains(incarnation)) {
     return;
   }
-  cluster_.LogEvent("fault: SIGTERM {}", node.member.address.ip.back());
-  node.node->GetMembership().StartDrain([this, incarnation](const Status& status) {
-    exit_requests_[incarnation] = status.IsOk() || !timed_out_drains_.contains(incarnation);
+  cluster_.LogEvent("fault: SIGTERM {} with a timeout of {:.6f}", node.member.address.ip.back(),
+                    ToSeconds(drain_timeout_));
+  Termination& termination = terminations_[incarnation] = {cluster_.GetElapsedTime(), keeps_memory};
+  termination.drain_timer = node.process->StartTimer(drain_timeout_, [&termination, &node] {
+    termination.has_timed_out = true;
+    node.node->GetMembership().EndDrain();
   });
-  if (!scenario_.has_unlimited_faults || !network_.DrawBoolean(0.3)) return;
-  ScheduleUndo("drain timeout", {node.member.address}, [this, &node, incarnation] {
-    if (node.node && node.member.incarnation == incarnation && !node.process->IsPaused()) {
-      timed_out_drains_.insert(incarnation);
-      node.node->GetMembership().EndDrain();
-    }
-  });
+  node.node->GetMembership().StartDrain(
+      [this, incarnation, &termination](const Status& status) {
+        exit_requests_[incarnation] = status.IsOk() || !termination.has_timed_out;
+      },
+      drain_timeout_);
 }
 
 void RandomFaults::ExitDrainedNodes() {
   for (const auto& [incarnation, must_be_safe] : std::exchange(exit_requests_, {})) {
     SimulatedNode* node = cluster_.FindNode(incarnation);
     if (node == nullptr) continue;
-    if (!must_be_safe) {
+    const Termination termination = std::move(terminations_.extract(incarnation).mapped());
+    // With limited faults, an exit after the timeout may have no more effect than a reload.
+    const bool restarts_at_once = !must_be_safe && !scenario_.has_unlimited_faults;
+    if (termination.keeps_memory || restarts_at_once) {
+      StopWithMemory(*node, restarts_at_once);
+    } else if (must_be_safe) {
+      operator_process_.CountEvent("simulation.graceful_exit");
+      chunks_.RecordExit(*node, termination.signal_time);
+      groups_.RecordExit(*node, termination.signal_time);
+      evictions_.RecordNodeFault(node->member.address);
+      node->Crash();
+      ScheduleRestart("exit", *node);
+    } else {
       KillNode(*node);
       ScheduleRestart("failed exit", *node);
-      continue;
     }
-    const Duration signal_time = signal_times_.extract(incarnation).mapped();
-    operator_process_.CountEvent("simulation.graceful_exit");
-    chunks_.RecordExit(*node, signal_time);
-    groups_.RecordExit(*node, signal_time);
-    node->Crash();
-    ScheduleRestart("exit", *node);
   }
 }
 
-void RandomFaults::TerminateNode() { SendTerminationSignal(DrawFailingNode()); }
+void RandomFaults::StopWithMemory(SimulatedNode& node, bool restarts_at_once) {
+  if (restarts_at_once) return ReloadNode(node);
+  operator_process_.CountEvent("simulation.stop_with_memory");
+  chunks_.RecordStopWithMemory(node);
+  groups_.RecordStopWithMemory(node.member.incarnation);
+  stopped_node_ids_.insert({node.id, FormatAddress(node.member.address)});
+  ScheduleOutageEnd("stop with memory", {node.member.address},
+                    [this, &node, predecessor = node.StopWithMemory(/*is_reload=*/true)] {
+                      groups_.RecordEndOfStop(node.member.incarnation);
+                      stopped_node_ids_.erase(node.id);
+                      stopped_node_ids_.erase(FormatAddress(node.member.address));
+                      if (!destroyed_node_ids_.contains(node.id)) RestartNode(node, predecessor);
+                    });
+}
 
-// One node with the map stays, because stopping all of them asks to discard the cache.
+void RandomFaults::TerminateNode() {
+  SimulatedNode& node = DrawFailingNode();
+  SendTerminationSignal(node, /*keeps_memory=*/network_.DrawBoolean(0.5));
+}
+
+// One node with the map stays, because nodes that all stop need not wait for each other.
 void RandomFaults::TerminateManyNodes() {
-  if (!signal_times_.empty()) return;
+  if (!terminations_.empty()) return;
   const SimulatedNode& survivor = network_.DrawElement(cluster_.GetNodes());
   if (!survivor.node || !survivor.GetGroups().HasMap()) return;
   const double probability = network_.DrawBoolean(0.7) ? 0.5 : 1;
   for (SimulatedNode& node : cluster_.GetNodes()) {
-    if (&node != &survivor && network_.DrawBoolean(probability)) SendTerminationSignal(node);
+    if (&node != &survivor && network_.DrawBoolean(probability)) {
+      SendTerminationSignal(node, network_.DrawBoolean(memory_retention_probability_));
+    }
   }
+}
+
+void RandomFaults::TerminateAllNodes() {
+  if (!terminations_.empty() || !network_.DrawBoolean(0.3)) return;
+  operator_process_.CountEvent("simulation.stop_of_all_nodes");
+  for (SimulatedNode& node : cluster_.GetNodes())
+    SendTerminationSignal(node, /*keeps_memory=*/true);
 }
 
 // Without a store, the map is lost with its last node, and only an operator can form a new cluster.
@@ -148,7 +256,7 @@ bool RandomFaults::MayCrashNode() { return !has_emptied_store_ || CountNodesWith
 size_t RandomFaults::CountNodesWithMap() {
   return std::ranges::count_if(cluster_.GetNodes(), [this](const SimulatedNode& node) {
     return node.node && node.GetGroups().HasMap() &&
-           !signal_times_.contains(node.member.incarnation);
+           !terminations_.contains(node.member.incarnation);
   });
 }
 
@@ -178,7 +286,7 @@ void RandomFaults::DestroyNode() {
   if (network_.DrawBoolean(0.5)) network_.IsolateAddress(node.member.address);
   ScheduleUndo("destroy", {node.member.address}, [this, &node] {
     AddNode();
-    if (network_.DrawBoolean(0.3)) SendToControllers(DeclareDeadRequest{{node.id}});
+    if (network_.DrawBoolean(0.3)) DeclareDead(node.id);
   });
 }
 
@@ -201,6 +309,7 @@ void RandomFaults::CorruptChunk() {
   GetContiguousBytes(buffer->segments, network_.DrawInteger(0, chunk.size_bytes - 1)).front() ^=
       std::byte{1};
   chunks_.RecordCorruption(chunk);
+  evictions_.RecordNodeFault(node.member.address);
 }
 
 void RandomFaults::GrowCluster() {
@@ -210,6 +319,7 @@ void RandomFaults::GrowCluster() {
 void RandomFaults::DrainNode() {
   const SimulatedNode& node = network_.DrawElement(cluster_.GetNodes());
   drained_node_ids_.insert(node.id);
+  evictions_.RecordCapacityLoss();
   SendToControllers(DrainRequest{{node.id}});
   ScheduleUndo("drain", {node.member.address}, [this, &node] {
     SendToControllers(DrainRequest{{node.id}, /*is_cancellation=*/true});
@@ -246,6 +356,7 @@ void RandomFaults::RestoreOldStoreInPartition() {
     side.insert(cluster_.GetNodes().back().member.address);
   }
   RunCluster(500ms);
+  evictions_.RecordCapacityLoss();
   for (const SimulatedNode* node : old_nodes) {
     drained_node_ids_.insert(node->id);
     SendToControllers(DrainRequest{{node->id}});
@@ -260,8 +371,7 @@ void RandomFaults::RestoreOldStoreInPartition() {
   for (SimulatedNode* node : old_nodes) {
     if (!node->node) continue;
     KillNode(*node);
-    cluster_.RestartNode(*node);
-    groups_.WatchNode(*node);
+    RestartNode(*node);
   }
   cluster_.GetStoredState() = old_state;
   const SimulatedController& leader = SelectController();

@@ -1,7 +1,14 @@
 #include "simulation/scenario.h"
 
+#include <cmath>
+
 namespace stripecache {
 namespace {
+
+// Tables of 1 to 64 MiB that compress eightfold. A node holds about 100 of their chunks.
+constexpr uint32_t kTableScaleDivisor = 128;
+constexpr uint64_t kMinTableBytes = kMiB / 8 / kTableScaleDivisor;
+constexpr uint64_t kFilledMemoryBytes = 256 * kKiB;
 
 class Chooser {
  public:
@@ -46,7 +53,7 @@ void DrawMembership(Chooser& chooser, ControllerOptions& controller, MembershipO
       .probe_delay = 350ms,
       .unreachable_timeout = 200ms,
       .replacement_timeout = chooser.ChooseValue<Duration>({200ms, 200ms, 1s}),
-      .dead_timeout = chooser.ChooseValue<Duration>({1s, 4s}),
+      .dead_timeout = chooser.ChooseValue<Duration>({1s, 4s, 30min, 30min, 30min}),
       .slow_timeout = 400ms,
       .quarantine_timeout = chooser.ChooseValue<Duration>({600ms, 2s}),
       .short_run_limit = 6s,
@@ -101,20 +108,34 @@ void DrawWorkload(Chooser& chooser, Scenario& scenario) {
   scenario.lease_probability = chooser.ChooseValue({0.0, 0.0, 0.4});
   scenario.time_to_live_probability = chooser.ChooseValue({0.0, 0.0, 0.4});
   scenario.abandon_probability = chooser.ChooseValue({0.0, 0.1, 0.6});
-  if (chooser.ChooseOneIn(20)) {
+  if (scenario.fill_percent == 0 && chooser.ChooseOneIn(5)) {
     // Chunks of several checksum blocks.
     scenario.max_value_bytes = 16 * kBlockBytes;
     scenario.max_call_interval = 2s;
-  } else if (chooser.ChooseOneIn(8)) {
-    scenario.has_memory_pressure = true;
-    scenario.cluster.node.memory_bytes = 128 * kKiB;
+  } else if (scenario.fill_percent == 100 && chooser.ChooseOneIn(3)) {
     scenario.key_count = 40;
-    scenario.max_value_bytes = 24 * kKiB;
+    scenario.max_value_bytes = 8 * kKiB;
     scenario.set_probability = 0.5;
+  } else if (scenario.fill_percent > 0) {
+    scenario.max_value_bytes = std::min(scenario.max_value_bytes, 8 * kKiB);
   }
   scenario.stable_key_count = chooser.ChooseValue({0, 1, 3});
   scenario.key_count += scenario.stable_key_count;
   scenario.cluster.network.max_piece_bytes = scenario.max_value_bytes / chooser.ChooseValue({1, 8});
+}
+
+// Copying a node takes as long as it does with 96 GB.
+void DrawFilledCache(Chooser& chooser, SimulatedClusterOptions& cluster) {
+  cluster.node.memory_bytes = kFilledMemoryBytes;
+  cluster.node.maintenance.repair_bytes_per_second = kFilledMemoryBytes / 256;
+  cluster.node.maintenance.page_key_count = chooser.ChooseValue({32, 1024});
+  cluster.node.maintenance.max_assigned_task_count = chooser.ChooseValue({4, 256});
+  cluster.parameters.scale_divisor = kTableScaleDivisor;
+  cluster.network.max_piece_bytes = chooser.ChooseValue({4 * kKiB, 64 * kKiB});
+  // Only a node with slots in several groups can be asked to store more than fits.
+  if (cluster.node_count > cluster.controller.max_slot_count && chooser.ChooseOneIn(2)) {
+    cluster.parameters.group_count = std::max(cluster.parameters.group_count, 4U);
+  }
 }
 
 }  // namespace
@@ -127,12 +148,29 @@ Scenario DrawScenario(uint64_t seed) {
   scenario.has_unlimited_faults = !chooser.ChooseOneIn(3);
   scenario.has_early_fences = scenario.has_unlimited_faults || chooser.ChooseOneIn(2);
   scenario.max_fault_interval = chooser.ChooseValue<Duration>({200ms, 600ms, 2s});
+  // In a nearly empty cache, changes finish fast enough for one round to have many of them.
+  scenario.fill_percent = chooser.ChooseValue({85, 85, 85, 100, 100, 100, 0, 0});
   DrawTopology(chooser, scenario.cluster);
   DrawNetwork(chooser, scenario.cluster.network);
   DrawMembership(chooser, scenario.cluster.controller, scenario.cluster.node.membership);
   DrawMaintenance(chooser, scenario.has_early_fences, scenario.cluster.node);
   DrawWorkload(chooser, scenario);
+  if (scenario.fill_percent > 0) DrawFilledCache(chooser, scenario.cluster);
   return scenario;
+}
+
+uint64_t DrawFillerSize(const Scenario& scenario, const ClientTuning& tuning,
+                        SimulatedNetwork& network) {
+  const double exponent = static_cast<double>(network.DrawInteger(0, 600)) / 100;
+  const auto size_bytes = static_cast<uint64_t>(kMinTableBytes * std::exp2(exponent));
+  // If the group's size or `tuning` lowers k, the value has fewer chunks of the same size.
+  const SimulatedClusterOptions& cluster = scenario.cluster;
+  const uint64_t chunk_count = std::clamp<uint64_t>(size_bytes / (4 * kMinTableBytes), 4, 10);
+  const uint64_t max_chunk_count = std::min(cluster.node_count, cluster.controller.max_slot_count) -
+                                   cluster.parameters.parity_chunk_count;
+  return size_bytes *
+         std::min<uint64_t>(tuning.data_chunk_count.value_or(chunk_count), max_chunk_count) /
+         chunk_count;
 }
 
 std::string GetScenarioKey(int key_index) { return fmt::format("key-{}", key_index); }
@@ -143,18 +181,19 @@ bool KeepsObjectInEveryGroup(const Scenario& scenario) {
   for (int count = 1; count <= scenario.stable_key_count; ++count) {
     groups.insert(GetGroupIndex(GetScenarioKey(scenario.key_count - count), group_count));
   }
-  return !scenario.has_memory_pressure && groups.size() == group_count;
+  return scenario.fill_percent > 0 || groups.size() == group_count;
 }
 
 std::string FormatScenario(const Scenario& scenario) {
   const SimulatedClusterOptions& cluster = scenario.cluster;
   return fmt::format(
       "{} controllers, {} nodes, N = {}, m = {}, {} groups, {} keys, unlimited faults: {}, "
-      "memory pressure: {}, max delay {} s, fence delay {} s, timeout {} s, "
+      "{}% full, dead timeout {} s, max delay {} s, fence delay {} s, timeout {} s, "
       "{} keys per page, {} tasks per round",
       cluster.controller_count, cluster.node_count, cluster.controller.max_slot_count,
       cluster.parameters.parity_chunk_count, cluster.parameters.group_count, scenario.key_count,
-      scenario.has_unlimited_faults, scenario.has_memory_pressure,
+      scenario.has_unlimited_faults, scenario.fill_percent,
+      ToSeconds(cluster.controller.failure_detection.dead_timeout),
       ToSeconds(cluster.network.max_delay), ToSeconds(cluster.node.maintenance.fence_delay),
       ToSeconds(scenario.client_timeout), cluster.node.maintenance.page_key_count,
       cluster.node.maintenance.max_assigned_task_count);

@@ -9,7 +9,9 @@ namespace stripecache {
 
 struct Scenario {
   SimulatedClusterOptions cluster;
-  bool has_memory_pressure = false;
+  // Before each round, filler objects bring the fullest node to this share of its memory. They have
+  // the key indexes from `key_count`, and are never overwritten.
+  int fill_percent = 0;
 
   // Each round runs calls and faults, ends the faults, and waits for convergence.
   int round_count = 1;
@@ -37,6 +39,9 @@ struct Scenario {
 };
 
 Scenario DrawScenario(uint64_t seed);
+// Returns the stored size of a compressed table, scaled to a simulated node.
+uint64_t DrawFillerSize(const Scenario& scenario, const ClientTuning& tuning,
+                        SimulatedNetwork& network);
 std::string GetScenarioKey(int key_index);
 bool KeepsObjectInEveryGroup(const Scenario& scenario);
 std::string FormatScenario(const Scenario& scenario);

@@ -36,7 +36,7 @@ class ScriptedTestFixture : public testing::Test {
   void StartCluster(uint32_t slot_count = 3, uint32_t node_count = 8) {
     options.controller.max_slot_count = slot_count;
     options.node_count = node_count;
-    checker.emplace(cluster.emplace(options), /*allows_eviction=*/false);
+    checker.emplace(cluster.emplace(options));
     GetNetwork().SetMessageFilter([this](const SentMessage& message) {
       for (const auto& [matches, fault] : rules_) {
         if (!matches(message)) continue;

@@ -9,6 +9,10 @@ namespace {
 
 constexpr Duration kOperatorInterval = 5s;
 constexpr Duration kRecoveryTimeout = 90s;
+// Repair that has read nothing for this long may be waiting for free memory.
+constexpr Duration kRepairStallTimeout = 20s;
+// Three times what a node needs to decode all its chunks with k = 10.
+constexpr Duration kRepairTimeout = 3 * 10 * 256s;
 
 Duration GetConvergenceTimeout(const Scenario& scenario) {
   // Small pages make a round take seconds, and it may repair or declare lost only one key.
@@ -23,7 +27,7 @@ class Simulation {
       : scenario_(DrawScenario(seed)),
         cluster_(scenario_.cluster),
         network_(cluster_.GetNetwork()),
-        checker_(cluster_, scenario_.has_memory_pressure),
+        checker_(cluster_),
         faults_(scenario_, cluster_, checker_) {
     cluster_.LogEvent("{}", FormatScenario(scenario_));
     for (int index = 0; index < scenario_.client_count; ++index) AddClient(index > 1);
@@ -33,7 +37,11 @@ class Simulation {
   SimulationResult RunRounds() {
     VerifyRecovery();
     for (int round = 0; round < scenario_.round_count && !checker_.HasViolation(); ++round) {
-      for (RandomClient& client : clients_) client.StartCalls();
+      FillCache();
+      checker_.GetEvictionLedger().StartRound();
+      const bool has_writes = scenario_.fill_percent == 0 || network_.DrawBoolean(0.6);
+      cluster_.LogEvent("a round {} writes starts", has_writes ? "with" : "without");
+      for (RandomClient& client : clients_) client.StartCalls(has_writes);
       faults_.RunRound();
       for (RandomClient& client : clients_) client.StopCalls();
       WaitForClients();
@@ -81,29 +89,94 @@ class Simulation {
       }
       network_.RunFor(kOperatorInterval);
     } while (std::ranges::none_of(cluster_.GetControllers(), is_serving));
-    for (int key_index = 0; key_index < scenario_.key_count; ++key_index) {
-      network_.DrawElement(clients_).VerifyGet(key_index);
+    VerifyGets(0, scenario_.key_count);
+  }
+
+  void VerifyGets(int first_key_index, int key_count) {
+    for (int count = 0; count < key_count; ++count) {
+      network_.DrawElement(clients_).VerifyGet(first_key_index + count);
       WaitForClients();
+    }
+  }
+
+  void VerifyWrite(int key_index, CallType type) {
+    RandomClient& writer = network_.DrawElement(clients_);
+    (writer.IsReadOnly() ? clients_.front() : writer).VerifyWrite(key_index, type);
+    WaitForClients();
+  }
+
+  void FillCache() {
+    if (scenario_.fill_percent == 0) return;
+    const auto has_reached_85_percent = [](const SimulatedNode& node) {
+      if (!node.node) return false;
+      const NodeStatistics statistics = node.GetStore().GetStatistics();
+      return statistics.resident_bytes * 100 >= statistics.memory_bytes * 85;
+    };
+    const uint64_t eviction_count = network_.GetCounter("eviction.evicted");
+    while (!checker_.HasViolation() && network_.GetCounter("eviction.evicted") == eviction_count &&
+           (scenario_.fill_percent == 100 ||
+            std::ranges::none_of(cluster_.GetNodes(), has_reached_85_percent))) {
+      VerifyWrite(scenario_.key_count + filler_count_++, CallType::kSet);
+      if (filler_count_ > 10'000)
+        checker_.ReportViolation("failed_write", "sets do not fill the cache");
+    }
+    // Lets the last evictions finish.
+    network_.RunFor(2s);
+  }
+
+  void DeleteHalfOfFillers() {
+    cluster_.LogEvent("deleting objects, because repair may lack memory");
+    cluster_.GetClients().front().process.CountEvent("simulation.repair_without_memory");
+    for (int count = (filler_count_ - deleted_filler_count_) / 2; count > 0; --count) {
+      const int key_index = scenario_.key_count + deleted_filler_count_++;
+      VerifyGets(key_index, 1);
+      VerifyWrite(key_index, CallType::kDelete);
+    }
+  }
+
+  uint64_t GetSentBytes() {
+    uint64_t size_bytes = 0;
+    for (const SimulatedNode& node : cluster_.GetNodes()) {
+      if (node.node) size_bytes += node.GetStore().GetSentBytes();
+    }
+    return size_bytes;
+  }
+
+  Status WaitForRepair() {
+    const TimePoint deadline =
+        network_.GetTime() +
+        (scenario_.fill_percent > 0 ? kRepairTimeout : GetConvergenceTimeout(scenario_));
+    for (Duration stall_time{0};;) {
+      faults_.RunOperatorCommands();
+      const uint64_t sent_bytes = GetSentBytes();
+      // A full cache makes each check expensive.
+      if (filler_count_ > 0) network_.RunFor(kOperatorInterval);
+      Status status = WaitForConvergence(cluster_, filler_count_ > 0 ? 0s : kOperatorInterval);
+      stall_time = GetSentBytes() == sent_bytes ? stall_time + kOperatorInterval : 0s;
+      if (status.IsOk() || checker_.HasViolation() || network_.GetTime() >= deadline ||
+          stall_time >= GetConvergenceTimeout(scenario_)) {
+        return status;
+      }
+      if (stall_time >= kRepairStallTimeout &&
+          std::ranges::any_of(cluster_.GetNodes(),
+                              [](const auto& node) { return IsNodeFull(node); })) {
+        cluster_.LogEvent("{}", status.GetMessage());
+        DeleteHalfOfFillers();
+        stall_time = 0s;
+      }
     }
   }
 
   void VerifyRecovery() {
     if (checker_.HasViolation()) return;
-    const TimePoint deadline = network_.GetTime() + GetConvergenceTimeout(scenario_);
-    Status status;
-    do {
-      faults_.RunOperatorCommands();
-      status = WaitForConvergence(cluster_, kOperatorInterval);
-    } while (!status.IsOk() && network_.GetTime() < deadline);
+    const Status status = WaitForRepair();
     if (!status.IsOk()) return checker_.ReportViolation("no_convergence", status.GetMessage());
     cluster_.LogEvent("the cluster has converged");
     checker_.GetChunkLedger().ObserveRepairs(/*has_converged=*/true);
+    VerifyGets(scenario_.key_count, filler_count_);
     for (int key_index = 0; key_index < scenario_.key_count; ++key_index) {
-      network_.DrawElement(clients_).VerifyGet(key_index);
-      WaitForClients();
-      RandomClient& writer = network_.DrawElement(clients_);
-      (writer.IsReadOnly() ? clients_.front() : writer).VerifySet(key_index);
-      WaitForClients();
+      VerifyGets(key_index, 1);
+      VerifyWrite(key_index, CallType::kSet);
     }
   }
 
@@ -113,6 +186,8 @@ class Simulation {
   PromiseChecker checker_;
   RandomFaults faults_;
   std::deque<RandomClient> clients_;
+  int filler_count_ = 0;
+  int deleted_filler_count_ = 0;
 };
 
 }  // namespace
