@@ -15,7 +15,11 @@ namespace stripecache {
 namespace {
 
 struct Options : LocalCheckOptions {
-  Duration repair_time = 30s;
+  Duration repair_time = 2min;
+  int restart_percent = 100;
+  Duration drain_timeout = 5min;
+  Duration abort_delay{0};
+  bool signals_all_nodes = false;
   int rack_count = 2;
   bool pauses_nodes = false;
   std::string output_path;
@@ -31,6 +35,7 @@ struct Options : LocalCheckOptions {
 Status RecordHistory(const Options& options) {
   ASSIGN_OR_RETURN(const auto workload, Workload::Create(options.workload));
   workload->SetAllKeys();
+  RETURN_IF_ERROR(workload->FillCache());
   workload->RunRandomCalls();
   workload->GetAllKeys();
   Status redundancy;
@@ -112,6 +117,11 @@ void AddWorkloadOptions(Command& command, WorkloadOptions& options) {
   command.AddOption("--keys", &options.key_count, "Number of keys").SetRange(1, 1e7);
   command.AddSizeOption("--min-size", &options.min_value_bytes, "Smallest value");
   command.AddSizeOption("--max-size", &options.max_value_bytes, "Largest value");
+  command
+      .AddOption("--fill", &options.fill_percent,
+                 "Percent of the memory that is in use at the start")
+      .SetRange(0, 100);
+  command.AddFlag("--read-only", &options.is_read_only, "Write nothing after the initial sets");
   command.AddOption("--threads", &options.thread_count, "Concurrent calls").SetRange(1, 256);
   command
       .AddOption("--threads-per-client", &options.threads_per_client, "Threads that share a client")
@@ -125,8 +135,20 @@ void AddWorkloadOptions(Command& command, WorkloadOptions& options) {
 void AddCommands(Command& program, Options& options) {
   const auto add_local_command = [&](const std::string& name, const std::string& description) {
     Command command = program.AddSubcommand(name, description);
-    command.AddOption("--directory", &options.cluster_directory, "Directory of the running cluster")
+    command
+        .AddOption("--directory", &options.cluster_directory,
+                   "Directory for the cluster's files and logs")
         .SetRequired();
+    LocalClusterOptions& cluster = options.cluster;
+    command.AddOption("--nodes", &cluster.node_count, "Number of nodes");
+    command.AddOption("--racks", &cluster.rack_count, "Number of racks");
+    command.AddOption("--groups", &cluster.group_count, "Number of placement groups");
+    command.AddSizeOption("--memory", &cluster.memory_bytes, "Memory limit of each node");
+    command.AddOption("--scale-divisor", &cluster.scale_divisor,
+                      "Divisor of the sizes of the objects that fill the cache");
+    command.AddOption("--network-delay", &cluster.network_delay, "Added to each round trip");
+    command.AddOption("--copy-time", &options.copy_time,
+                      "Time in which repair may read as much as a node's memory");
     command.AddOption("--seed", &options.seed, "Seed of the faults");
     command.AddOption("--timeout", &options.workload.client.timeout, "Client timeout");
     AddWorkloadOptions(command, options.workload);
@@ -137,14 +159,33 @@ void AddCommands(Command& program, Options& options) {
   local.SetAction([&] { return CheckContinuousFaults(options, options.repair_time); });
 
   Command outage = add_local_command("outage", "Cut off racks of a local cluster for --duration");
-  outage.AddOption("--racks", &options.rack_count, "Number of racks").SetRange(1, 1000);
+  outage.AddOption("--failed-racks", &options.rack_count, "Number of racks; 0 measures a baseline")
+      .SetRange(0, 1000);
   outage.AddFlag("--pause", &options.pauses_nodes, "Pause their nodes instead of isolating them");
   outage.SetAction(
       [&] { return CheckRackOutage(options, options.rack_count, options.pauses_nodes); });
 
   add_local_command("stop", "Send SIGTERM to half of the nodes of a local cluster").SetAction([&] {
+    // The other half ends with that share of its memory in use.
+    options.workload.fill_percent /= 2;
     return CheckMassStop(options);
   });
+
+  add_local_command("controller", "Kill, pause and isolate the controller of a local cluster")
+      .SetAction([&] { return CheckControllerFaults(options); });
+
+  Command restart = add_local_command("restart", "Restart nodes of a local cluster with SIGTERM");
+  restart.AddOption("--percent", &options.restart_percent, "Share of the nodes").SetRange(1, 100);
+  restart.AddOption("--drain-timeout", &options.drain_timeout, "Passed to each node");
+  restart.SetAction(
+      [&] { return CheckMassRestart(options, options.restart_percent, options.drain_timeout); });
+
+  Command reload = add_local_command("reload", "Reload a local cluster to a program that aborts");
+  reload.AddOption("--abort-delay", &options.abort_delay, "Time from each start to the abort");
+  reload.AddFlag("--signal", &options.signals_all_nodes,
+                 "Send SIGHUP to all nodes instead of running `stripecache reload`");
+  reload.SetAction(
+      [&] { return CheckFailedReload(options, options.abort_delay, options.signals_all_nodes); });
 
   Command record = program.AddSubcommand("record", "Record calls on any cluster, without faults");
   record.AddClientOptions(&options.workload.client);

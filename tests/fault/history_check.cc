@@ -38,7 +38,12 @@ Status CheckHistory(const std::vector<KeyedCall>& calls, const HistoryCheckOptio
   for (KeyedCall entry : calls) {
     RecordedCall& call = entry.call;
     ++counts[{call.type, entry.is_cancelled ? StatusCode::kInterrupted : call.code}];
-    if (!call.IsComplete() && !entry.is_cancelled) ++error_count;
+    const std::optional<Outage>& outage = options.outage;
+    const bool may_fail = entry.is_cancelled ||
+                          (outage && outage->allows_errors && call.end_time >= outage->start_time &&
+                           call.start_time <= outage->end_time);
+    if (!call.IsComplete() && !may_fail) ++error_count;
+    if (options.allows_eviction) call.earliest_loss_time = call.start_time;
     call.start_time -= options.max_clock_error;
     call.end_time += options.max_clock_error;
     if (call.earliest_loss_time != Duration::max()) {
@@ -57,7 +62,12 @@ Status CheckHistory(const std::vector<KeyedCall>& calls, const HistoryCheckOptio
     if (options.outage) explained_miss_count += RemoveExplainedMisses(*options.outage, entries);
     std::vector<RecordedCall> key_calls;
     for (const KeyedCall& entry : entries) key_calls.push_back(entry.call);
-    const Status status = CheckLinearizability(key_calls);
+    Status status = CheckLinearizability(key_calls);
+    if (const auto miss = std::ranges::find_if(entries, &KeyedCall::is_lost);
+        status.IsOk() && miss != entries.end()) {
+      status = {StatusCode::kCorrupt,
+                "no fault explains the reason `lost` of " + FormatCall(miss->call)};
+    }
     if (!status.IsOk() && ++violation_count <= 3) {
       fmt::print("key {}: {}\n", key_index, status.GetMessage());
     }

@@ -7,23 +7,25 @@
 
 namespace stripecache {
 
-// More than m nodes were cut off, and no process ended.
+// More than m nodes were cut off or stopped, and none lost its memory.
 struct Outage {
   Duration start_time{0};     // No node was cut off before.
   Duration complete_time{0};  // All of them were.
   Duration end_time{0};       // None was afterwards.
   // Whether those nodes had more than m chunks of the key's initial value.
   std::function<bool(uint64_t key_index)> is_key_affected = [](uint64_t) { return true; };
+  bool allows_errors = false;  // Whether so many were away that groups had no quorum.
 };
 
 struct HistoryCheckOptions {
   Duration max_clock_error{0};
   bool allows_errors = false;
+  bool allows_eviction = false;
   std::optional<Outage> outage;
 };
 
-// Only a delete or a time to live may end a value. A get during the outage may report as lost a
-// value that was set before it. Prints the number of calls by outcome.
+// Only a delete, a time to live or an allowed eviction may end a value. A get during the outage may
+// report as lost a value that was set before it. Prints the number of calls by outcome.
 Status CheckHistory(const std::vector<KeyedCall>& calls, const HistoryCheckOptions& options);
 
 }  // namespace stripecache

@@ -17,8 +17,11 @@ class OutageHistoryTest : public testing::Test {
     calls_.push_back(
         {.call = {CallType::kGet, StatusCode::kMiss, 0, time, time + 1s}, .is_lost = is_lost});
   }
-  bool IsAccepted() const { return CheckHistory(calls_, {.outage = outage_}).IsOk(); }
+  bool IsAccepted() const {
+    return CheckHistory(calls_, {.allows_eviction = allows_eviction_, .outage = outage_}).IsOk();
+  }
 
+  bool allows_eviction_ = false;
   Outage outage_{10s, 11s, 100s};
   std::vector<KeyedCall> calls_;
 };
@@ -54,6 +57,29 @@ TEST_F(OutageHistoryTest, RejectsMissOfValueThatWasSetDuringOutage) {
 TEST_F(OutageHistoryTest, RejectsReturnOfValueThatWasDeletedDuringOutage) {
   AddCall(20s, CallType::kDelete, /*value_id=*/0);
   AddCall(101s, CallType::kGet, /*value_id=*/1);
+  EXPECT_FALSE(IsAccepted());
+}
+
+TEST_F(OutageHistoryTest, AcceptsOnlyPermanentMissAsEviction) {
+  allows_eviction_ = true;
+  AddMiss(50s, /*is_lost=*/false);
+  EXPECT_TRUE(IsAccepted());
+  AddCall(101s, CallType::kGet, /*value_id=*/1);
+  EXPECT_FALSE(IsAccepted());
+}
+
+TEST_F(OutageHistoryTest, RejectsLossInFullCache) {
+  allows_eviction_ = true;
+  AddMiss(101s);
+  EXPECT_FALSE(IsAccepted());
+}
+
+TEST_F(OutageHistoryTest, AcceptsErrorOnlyWhileGroupsLackQuorum) {
+  calls_.push_back({.call = {CallType::kGet, StatusCode::kUnavailable, 0, 50s, 51s}});
+  EXPECT_FALSE(IsAccepted());
+  outage_.allows_errors = true;
+  EXPECT_TRUE(IsAccepted());
+  calls_.push_back({.call = {CallType::kGet, StatusCode::kUnavailable, 0, 101s, 102s}});
   EXPECT_FALSE(IsAccepted());
 }
 

@@ -5,45 +5,113 @@
 #include <csignal>
 #include <future>
 
+#include "common/file.h"
 #include "fault/fault_injector.h"
 #include "fault/history_check.h"
+#include "fault/node_supervisor.h"
 
 namespace stripecache {
 namespace {
 
-constexpr int kDefaultParityChunkCount = 3;
 // Exceeds the interval between two repair rounds of a group.
 constexpr Duration kSettlingTime = 12s;
 // A daemon starts or ends its isolation within this time after the signal.
 constexpr Duration kSignalDelay = 1s;
 // Below the default --drain-timeout, after which a node exits whatever that loses.
 constexpr Duration kExitTimeout = 280s;
+// A third of the default --crash-retention.
+constexpr Duration kRollbackDelay = 20s;
+constexpr int kUnavailableExitCode = 3;
 
-struct LocalRun {
-  std::unique_ptr<LocalCluster> cluster;
-  std::unique_ptr<Workload> workload;
-  int parity_chunk_count = 0;
-};
-
-Result<LocalRun> StartRun(LocalCheckOptions options) {
-  LocalRun run;
-  ASSIGN_OR_RETURN(run.cluster, LocalCluster::Open(options.cluster_directory));
-  const ClusterDescription description = run.cluster->GetDescription();
-  run.parity_chunk_count =
-      description.options.parity_chunk_count.value_or(kDefaultParityChunkCount);
-  options.workload.client.address = description.address;
-  ASSIGN_OR_RETURN(run.workload, Workload::Create(options.workload));
-  return run;
+std::filesystem::path GetBuiltProgramPath() {
+  return std::filesystem::read_symlink("/proc/self/exe").replace_filename("stripecache");
 }
 
-Status FinishRun(Workload& workload, const HistoryCheckOptions& options = {}) {
-  const Duration start_time = options.outage ? options.outage->end_time : workload.GetTime();
+// The daemons run a copy, which a check may replace.
+Status InstallBuiltProgram(const std::string& path) {
+  ASSIGN_OR_RETURN(const std::string program, ReadFile(GetBuiltProgramPath()));
+  return ReplaceFile(path, program, 0777);
+}
+
+// A daemon leads its session, and a reload's trial does not.
+Status InstallAbortingProgram(const std::string& path, Duration abort_delay) {
+  const std::string abort_command =
+      abort_delay == 0s ? "kill -ABRT $$"
+                        : fmt::format("(sleep {}; kill -ABRT $$) &", ToSeconds(abort_delay));
+  return ReplaceFile(path,
+                     fmt::format(R"(#!/bin/sh
+ulimit -c 0
+read -r _ _ _ _ _ session_id _ < /proc/$$/stat
+if [ "$session_id" = $$ ]; then
+  {}
+fi
+exec '{}' "$@"
+)",
+                                 abort_command, GetBuiltProgramPath().native()),
+                     0777);
+}
+
+struct LocalRun {
+  ~LocalRun() {
+    if (!cluster) return;
+    std::ignore = cluster->InjectControllerFault(Fault::kKill, 0);
+    for (const LocalNode& node : description.nodes)
+      std::ignore = cluster->InjectNodeFault(Fault::kKill, node.index);
+  }
+
+  std::unique_ptr<LocalCluster> cluster;
+  ClusterDescription description;  // At the start.
+  std::unique_ptr<Workload> workload;
+  bool is_full = false;
+  uint64_t initial_filler_bytes = 0;
+  FillerTotals initially_evicted;
+};
+
+Status StartRun(LocalCheckOptions options, LocalRun& run) {
+  std::error_code error;  // InstallBuiltProgram reports a missing directory.
+  std::filesystem::create_directories(options.cluster_directory, error);
+  options.cluster.executable_path = options.cluster_directory + "/stripecache";
+  RETURN_IF_ERROR(InstallBuiltProgram(options.cluster.executable_path));
+  options.cluster.node_arguments.push_back(
+      fmt::format("--repair-rate={}",
+                  options.cluster.memory_bytes / std::max<int64_t>(options.copy_time / 1s, 1)));
+  ASSIGN_OR_RETURN(run.cluster, LocalCluster::Start(options.cluster_directory, options.cluster));
+  run.description = run.cluster->GetDescription();
+  options.workload.client.address = run.description.address;
+  ASSIGN_OR_RETURN(run.workload, Workload::Create(options.workload));
+  run.workload->SetAllKeys();
+  RETURN_IF_ERROR(run.workload->FillCache());
+  run.is_full = options.workload.fill_percent == 100;
+  run.initial_filler_bytes = run.workload->GetFillerBytes();
+  if (run.is_full) run.initially_evicted = run.workload->GetAllKeys();
+  return {};
+}
+
+Status CheckEvictedBytes(const LocalRun& run, const FillerTotals& missing) {
+  const uint64_t added_bytes = run.workload->GetFillerBytes() - run.initial_filler_bytes;
+  const uint64_t evicted_bytes = missing.size_bytes - run.initially_evicted.size_bytes;
+  fmt::print("filler bytes: {}\nadded bytes: {}\nmissing bytes: {}\nmissing objects: {}\n",
+             run.initial_filler_bytes, added_bytes, evicted_bytes,
+             missing.object_count - run.initially_evicted.object_count);
+  // Overwrites need up to 1% for their uploads and for the chunks that they supersede.
+  const uint64_t limit_bytes =
+      added_bytes == 0 ? 0 : added_bytes * 13 / 10 + run.initial_filler_bytes / 100;
+  if (evicted_bytes <= limit_bytes) return {};
+  return MakeError(StatusCode::kCorrupt, "{} bytes are missing, but writes explain at most {}",
+                   evicted_bytes, limit_bytes);
+}
+
+Status FinishRun(const LocalRun& run, const std::optional<Outage>& outage = std::nullopt) {
+  Workload& workload = *run.workload;
+  const Duration start_time = outage ? outage->end_time : workload.GetTime();
   workload.GetAllKeys();
   const Status redundancy = workload.WaitForFullRedundancy().GetStatus();
   const Duration elapsed_time = workload.GetTime() - start_time;
   // Repair may have discarded an object since the first pass.
-  workload.GetAllKeys();
-  RETURN_IF_ERROR(CheckHistory(workload.CopyCalls(), options));
+  const Status evictions = CheckEvictedBytes(run, workload.GetAllKeys());
+  RETURN_IF_ERROR(
+      CheckHistory(workload.CopyCalls(), {.allows_eviction = run.is_full, .outage = outage}));
+  RETURN_IF_ERROR(evictions);
   RETURN_IF_ERROR(redundancy);
   fmt::print("full redundancy verified {:.1f} s after the faults\npassed\n",
              ToSeconds(elapsed_time));
@@ -72,6 +140,26 @@ std::vector<LocalNode> SelectRacks(std::vector<LocalNode> nodes, int rack_count,
   return nodes;
 }
 
+std::vector<LocalNode> SelectNodes(std::vector<LocalNode> nodes, int percent, uint64_t seed) {
+  std::ranges::shuffle(nodes, std::mt19937_64(seed));
+  nodes.resize(nodes.size() * percent / 100);
+  return nodes;
+}
+
+Status TerminateNodes(const std::vector<LocalNode>& nodes, Duration timeout) {
+  const TimePoint start_time = std::chrono::steady_clock::now();
+  for (const LocalNode& node : nodes) RETURN_IF_ERROR(SendSignal(node.process, SIGTERM));
+  for (const LocalNode& node : nodes) {
+    if (!WaitForExit(node.process, start_time + timeout - std::chrono::steady_clock::now())) {
+      return MakeError(StatusCode::kUnavailable, "{} still runs {} s after SIGTERM", node.id,
+                       ToSeconds(timeout));
+    }
+  }
+  fmt::print("{} nodes exited within {:.1f} s\n", nodes.size(),
+             ToSeconds(std::chrono::steady_clock::now() - start_time));
+  return {};
+}
+
 Status InjectNodeFaults(LocalCluster& cluster, Fault fault, const std::vector<LocalNode>& nodes) {
   for (const LocalNode& node : nodes) RETURN_IF_ERROR(cluster.InjectNodeFault(fault, node.index));
   return {};
@@ -92,32 +180,34 @@ Status RunUnderLoad(Workload& workload, const std::function<Status()>& inject_fa
 }  // namespace
 
 Status CheckContinuousFaults(const LocalCheckOptions& options, Duration repair_time) {
-  ASSIGN_OR_RETURN(const LocalRun run, StartRun(options));
-  FaultInjector injector(*run.cluster, run.parity_chunk_count, repair_time, options.seed);
-  run.workload->SetAllKeys();
+  LocalRun run;
+  RETURN_IF_ERROR(StartRun(options, run));
+  FaultInjector injector(*run.cluster, *run.description.options.parity_chunk_count, repair_time,
+                         options.seed);
   run.workload->RunRandomCalls();
   ASSIGN_OR_RETURN(const auto fault_counts, injector.StopFaults());
   for (const auto& [name, count] : fault_counts) fmt::print("{}: {}\n", name, count);
-  return FinishRun(*run.workload);
+  return FinishRun(run);
 }
 
 Status CheckRackOutage(const LocalCheckOptions& options, int rack_count, bool pauses_nodes) {
-  ASSIGN_OR_RETURN(const LocalRun run, StartRun(options));
+  LocalRun run;
+  RETURN_IF_ERROR(StartRun(options, run));
   Workload& workload = *run.workload;
-  const std::vector<LocalNode> nodes =
-      SelectRacks(run.cluster->GetDescription().nodes, rack_count, options.seed);
-  workload.SetAllKeys();
+  const std::vector<LocalNode> nodes = SelectRacks(run.description.nodes, rack_count, options.seed);
   ASSIGN_OR_RETURN(const ChunkHolders holders, WaitForStableHolders(workload));
   std::vector<bool> is_affected;
   for (const std::set<std::string>& node_ids : holders) {
     const auto is_holder = [&](const LocalNode& node) { return node_ids.contains(node.id); };
-    is_affected.push_back(std::ranges::count_if(nodes, is_holder) > run.parity_chunk_count);
+    is_affected.push_back(std::ranges::count_if(nodes, is_holder) >
+                          *run.description.options.parity_chunk_count);
   }
   fmt::print("nodes cut off: {}\nobjects with more than m chunks on them: {}\n", nodes.size(),
              std::ranges::count(is_affected, true));
 
-  Outage outage{
-      .is_key_affected = [&](uint64_t key_index) -> bool { return is_affected[key_index]; }};
+  Outage outage{.is_key_affected = [&](uint64_t key_index) {
+    return key_index < is_affected.size() && is_affected[key_index];
+  }};
   RETURN_IF_ERROR(RunUnderLoad(workload, [&]() -> Status {
     std::this_thread::sleep_for(1s);
     outage.start_time = workload.GetTime();
@@ -133,29 +223,103 @@ Status CheckRackOutage(const LocalCheckOptions& options, int rack_count, bool pa
     std::this_thread::sleep_for(kSignalDelay + options.workload.duration / 20);
     return {};
   }));
-  return FinishRun(workload, {.outage = outage});
+  return FinishRun(run, outage);
 }
 
 Status CheckMassStop(const LocalCheckOptions& options) {
-  ASSIGN_OR_RETURN(const LocalRun run, StartRun(options));
-  std::vector<LocalNode> nodes = run.cluster->GetDescription().nodes;
-  std::ranges::shuffle(nodes, std::mt19937_64(options.seed));
-  nodes.resize(nodes.size() / 2);
-  run.workload->SetAllKeys();
+  LocalRun run;
+  RETURN_IF_ERROR(StartRun(options, run));
+  const std::vector<LocalNode> nodes =
+      SelectNodes(run.description.nodes, /*percent=*/50, options.seed);
   RETURN_IF_ERROR(RunUnderLoad(*run.workload, [&]() -> Status {
-    const Duration start_time = run.workload->GetTime();
-    for (const LocalNode& node : nodes) RETURN_IF_ERROR(SendSignal(node.process, SIGTERM));
-    for (const LocalNode& node : nodes) {
-      if (!WaitForExit(node.process, start_time + kExitTimeout - run.workload->GetTime())) {
-        return MakeError(StatusCode::kUnavailable, "{} still runs {} s after SIGTERM", node.id,
-                         ToSeconds(kExitTimeout));
-      }
-    }
-    fmt::print("{} nodes exited within {:.1f} s\n", nodes.size(),
-               ToSeconds(run.workload->GetTime() - start_time));
+    RETURN_IF_ERROR(TerminateNodes(nodes, kExitTimeout));
     return InjectNodeFaults(*run.cluster, Fault::kRestart, nodes);
   }));
-  return FinishRun(*run.workload);
+  return FinishRun(run);
+}
+
+Status CheckControllerFaults(const LocalCheckOptions& options) {
+  LocalRun run;
+  RETURN_IF_ERROR(StartRun(options, run));
+  const auto inject_fault = [&](Fault fault, Duration duration) {
+    Status status = run.cluster->InjectControllerFault(fault, 0);
+    std::this_thread::sleep_for(duration);
+    return status;
+  };
+  RETURN_IF_ERROR(RunUnderLoad(*run.workload, [&]() -> Status {
+    const Duration fault_time = options.workload.duration / 5;
+    const Duration recovery_time = options.workload.duration / 20;
+    for (const auto& [start, end] : {std::pair(Fault::kKill, Fault::kRestart),
+                                     {Fault::kPause, Fault::kResume},
+                                     {Fault::kIsolate, Fault::kHeal}}) {
+      RETURN_IF_ERROR(inject_fault(start, fault_time));
+      RETURN_IF_ERROR(inject_fault(end, recovery_time));
+    }
+    RETURN_IF_ERROR(inject_fault(Fault::kKill, fault_time));
+    RETURN_IF_ERROR(RemoveFileDurably(options.cluster_directory + "/state/controller-0.state"));
+    return inject_fault(Fault::kRestart, recovery_time);
+  }));
+  return FinishRun(run);
+}
+
+Status CheckMassRestart(const LocalCheckOptions& options, int percent, Duration drain_timeout) {
+  LocalCheckOptions run_options = options;
+  run_options.cluster.node_arguments.push_back(
+      fmt::format("--drain-timeout={}ms", drain_timeout / 1ms));
+  LocalRun run;
+  RETURN_IF_ERROR(StartRun(run_options, run));
+  Outage outage{.allows_errors = true};
+  RETURN_IF_ERROR(RunUnderLoad(*run.workload, [&]() -> Status {
+    const NodeSupervisor supervisor(*run.cluster);
+    outage.start_time = run.workload->GetTime() + (percent == 100 ? 0s : drain_timeout);
+    RETURN_IF_ERROR(TerminateNodes(SelectNodes(run.description.nodes, percent, options.seed),
+                                   drain_timeout + 1min));
+    RETURN_IF_ERROR(supervisor.WaitForAllNodes());
+    outage.complete_time = outage.end_time = run.workload->GetTime() + kSignalDelay;
+    std::this_thread::sleep_for(kSignalDelay + options.workload.duration);
+    return {};
+  }));
+  return FinishRun(run, outage);
+}
+
+Status CheckFailedReload(const LocalCheckOptions& options, Duration abort_delay,
+                         bool signals_all_nodes) {
+  LocalRun run;
+  RETURN_IF_ERROR(StartRun(options, run));
+  const std::string& program_path = run.description.options.executable_path;
+  std::optional<Outage> outage;
+  RETURN_IF_ERROR(RunUnderLoad(*run.workload, [&]() -> Status {
+    const NodeSupervisor supervisor(*run.cluster);
+    RETURN_IF_ERROR(InstallAbortingProgram(program_path, abort_delay));
+    if (signals_all_nodes) {
+      outage = {.start_time = run.workload->GetTime(), .allows_errors = true};
+      RETURN_IF_ERROR(InjectNodeFaults(*run.cluster, Fault::kReload, run.description.nodes));
+    } else {
+      ASSIGN_OR_RETURN(
+          const ProcessId command,
+          StartProcess({GetBuiltProgramPath(), "reload", "--address", run.description.address},
+                       options.cluster_directory + "/reload.log"));
+      if (WaitForExitCode(command, kExitTimeout) != kUnavailableExitCode) {
+        RETURN_IF_ERROR(KillProcesses({&command, 1}));
+        return MakeError(StatusCode::kCorrupt, "`stripecache reload` did not exit with code {}",
+                         kUnavailableExitCode);
+      }
+    }
+    std::this_thread::sleep_for(std::min(kRollbackDelay, options.workload.duration));
+    RETURN_IF_ERROR(InstallBuiltProgram(program_path));
+    std::this_thread::sleep_for(abort_delay + kSignalDelay);
+    RETURN_IF_ERROR(supervisor.WaitForAllNodes());
+    if (outage) outage->complete_time = outage->end_time = run.workload->GetTime() + kSignalDelay;
+    std::this_thread::sleep_for(kSignalDelay + options.workload.duration);
+    return {};
+  }));
+  const auto aborted_count = std::ranges::count_if(
+      run.description.nodes, [](const LocalNode& node) { return !IsProcessRunning(node.process); });
+  fmt::print("nodes that aborted: {}\n", aborted_count);
+  if (signals_all_nodes ? aborted_count == 0 : aborted_count != 1) {
+    return MakeError(StatusCode::kCorrupt, "the reload reached {} nodes", aborted_count);
+  }
+  return FinishRun(run, outage);
 }
 
 }  // namespace stripecache

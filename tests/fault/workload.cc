@@ -9,6 +9,7 @@
 #include <set>
 #include <thread>
 
+#include "admin/cluster_report.h"
 #include "history/test_value.h"
 
 namespace stripecache {
@@ -30,6 +31,14 @@ constexpr std::array kCompressions = {Compression::kAuto, Compression::kNone, Co
                                       Compression::kZstd};
 constexpr std::byte kUnusedByte{0x5a};
 constexpr Duration kProgressInterval = 10s;
+// Tables of 1 to 64 MiB that compress eightfold.
+constexpr uint64_t kMinTableBytes = kMiB / 8;
+constexpr uint64_t kMaxTableBytes = 64 * kMiB / 8;
+constexpr double kFillerReadProbability = 0.05;
+// The time in which clients write as many bytes as the nodes have memory.
+constexpr Duration kTurnoverTime = 3840s;
+// What a node uses or reserves of its memory even when it is empty.
+constexpr uint64_t kNodeProcessBytes = 8'000'000;
 
 std::string GetKey(const WorkloadOptions& options, uint64_t key_index) {
   return fmt::format("fault-check/{}", options.first_key_index + key_index);
@@ -75,25 +84,31 @@ class Workload::Worker {
   Worker(const WorkloadOptions& options, Client client, TimePoint time_origin)
       : options_(options), client_(std::move(client)), time_origin_(time_origin) {}
 
-  void RunRandomCall(std::discrete_distribution<uint64_t>& key_distribution,
-                     TimePoint scheduled_time) {
+  void RunScheduledCall(TimePoint scheduled_time, const std::function<void()>& run_call) {
     std::this_thread::sleep_until(scheduled_time);
     scheduled_time_ = scheduled_time - time_origin_;
+    run_call();
+    scheduled_time_ = 0s;
+  }
+
+  void RunRandomCall(std::discrete_distribution<uint64_t>& key_distribution,
+                     uint64_t filler_count) {
     const uint64_t key_index = key_distribution(random_);
-    if (DrawFraction() < kCancelProbability) {
+    if (filler_count > 0 && DrawFraction() < kFillerReadProbability) {
+      RunGet(options_.key_count + random_() % filler_count);
+    } else if (DrawFraction() < kCancelProbability) {
       RunCancelledGet(key_index);
     } else if (DrawFraction() < kRangeProbability) {
       RunRangeRead(key_index);
     } else if (DrawFraction() < kBatchProbability) {
       RunBatchedGets(key_distribution);
-    } else if ((key_index + 1) % kStableKeyInterval == 0) {
+    } else if (options_.is_read_only || (key_index + 1) % kStableKeyInterval == 0) {
       RunGet(key_index);
     } else if (DrawFraction() < kDeleteProbability) {
       RunDelete(key_index);
     } else if (DrawFraction() < kSetProbability || RunGet(key_index) == StatusCode::kMiss) {
       RunSet(key_index);
     }
-    scheduled_time_ = 0s;
   }
 
   StatusCode RunGet(uint64_t key_index) {
@@ -125,6 +140,20 @@ class Workload::Worker {
                value_.size());
     // No node may store bytes that the buffer has after the call.
     std::ranges::fill(value_, kUnusedByte);
+  }
+
+  // Nodes see only stored bytes, so an uncompressed value can stand for a compressed table.
+  uint64_t RunFillerSet(uint64_t key_index, uint32_t scale_divisor) {
+    value_.resize(
+        std::max(DrawSize(kMinTableBytes, kMaxTableBytes) / scale_divisor, kMinTestValueBytes));
+    RecordedCall call{.type = CallType::kSet, .value_id = random_() | 1};
+    FillTestValue(call.value_id, value_);
+    call.start_time = GetTime();
+    RecordCall(
+        key_index, call,
+        client_.Set(GetKey(options_, key_index), value_, {.compression = Compression::kNone}),
+        value_.size());
+    return value_.size();
   }
 
   Result<Inspection> InspectKey(uint64_t key_index) const {
@@ -219,11 +248,12 @@ class Workload::Worker {
   }
 
   Duration GetTime() const { return steady_clock::now() - time_origin_; }
-  size_t DrawValueSize() {
-    const auto min_bytes = static_cast<double>(options_.min_value_bytes);
-    const auto max_bytes = static_cast<double>(options_.max_value_bytes);
-    return static_cast<size_t>(min_bytes * std::pow(max_bytes / min_bytes, DrawFraction()));
+  size_t DrawSize(uint64_t min_bytes, uint64_t max_bytes) {
+    const auto minimum = static_cast<double>(min_bytes);
+    return static_cast<size_t>(minimum *
+                               std::pow(static_cast<double>(max_bytes) / minimum, DrawFraction()));
   }
+  size_t DrawValueSize() { return DrawSize(options_.min_value_bytes, options_.max_value_bytes); }
   double DrawFraction() { return std::uniform_real_distribution<>()(random_); }
 
   const WorkloadOptions& options_;
@@ -286,8 +316,8 @@ void Workload::RunPhase(std::string_view name, uint64_t total_count,
 
 void Workload::VisitKeys(std::string_view name,
                          const std::function<void(Worker&, uint64_t key_index)>& visit) {
-  RunPhase(name, options_.key_count, [&](Worker& worker, std::atomic<uint64_t>& counter) {
-    for (uint64_t index = counter++; index < options_.key_count; index = counter++) {
+  RunPhase(name, key_count_, [&](Worker& worker, std::atomic<uint64_t>& counter) {
+    for (uint64_t index = counter++; index < key_count_; index = counter++) {
       visit(worker, index);
     }
   });
@@ -295,7 +325,52 @@ void Workload::VisitKeys(std::string_view name,
 
 void Workload::SetAllKeys() { VisitKeys("initial sets", &Worker::RunSet); }
 
-void Workload::GetAllKeys() { VisitKeys("final gets", &Worker::RunGet); }
+void Workload::SetFiller(Worker& worker) {
+  filler_bytes_ += worker.RunFillerSet(key_count_++, scale_divisor_);
+}
+
+Status Workload::FillCache() {
+  if (options_.fill_percent == 0) return {};
+  ASSIGN_OR_RETURN(AdminClient admin, AdminClient::Create(options_.client));
+  for (bool is_full = false; !is_full;) {
+    ASSIGN_OR_RETURN(const ClusterObservation observation, ObserveCluster(admin));
+    scale_divisor_ = observation.map.parameters.scale_divisor;
+    capacity_bytes_ = 0;
+    uint64_t used_bytes = 0;
+    for (const NodeStatistics& node : observation.statistics) {
+      capacity_bytes_ += node.memory_bytes - kNodeProcessBytes;
+      used_bytes += node.used_bytes;
+      is_full |= node.eviction_count > 0;
+    }
+    const uint64_t missing_bytes =
+        std::max(capacity_bytes_ / 100 * options_.fill_percent, used_bytes) - used_bytes;
+    spdlog::info("the nodes use {} of {} bytes", used_bytes, capacity_bytes_);
+    if (is_full && options_.fill_percent < 100) {
+      return MakeError(StatusCode::kCorrupt, "a node evicts although only {} of {} bytes are used",
+                       used_bytes, capacity_bytes_);
+    }
+    if (options_.fill_percent < 100 && missing_bytes <= capacity_bytes_ / 500) break;
+    // Coding and records less than double a size. After the first eviction, the other nodes fill.
+    const uint64_t end_bytes =
+        filler_bytes_ +
+        std::max(missing_bytes / 2, options_.fill_percent == 100 ? capacity_bytes_ / 16 : 0);
+    RunPhase("filler bytes", end_bytes, [&](Worker& worker, std::atomic<uint64_t>& counter) {
+      while ((counter = filler_bytes_.load()) < end_bytes) SetFiller(worker);
+    });
+  }
+  return {};
+}
+
+FillerTotals Workload::GetAllKeys() {
+  std::atomic<uint64_t> hit_count = 0;
+  std::atomic<uint64_t> hit_bytes = 0;
+  VisitKeys("gets of all keys", [&](Worker& worker, uint64_t key_index) {
+    if (worker.RunGet(key_index) != StatusCode::kOk || key_index < options_.key_count) return;
+    ++hit_count;
+    hit_bytes += worker.GetCalls().back().value_bytes;
+  });
+  return {key_count_ - options_.key_count - hit_count, filler_bytes_ - hit_bytes};
+}
 
 void Workload::RunRandomCalls(const std::function<bool()>& may_stop) {
   std::vector<double> weights(options_.key_count);
@@ -303,12 +378,21 @@ void Workload::RunRandomCalls(const std::function<bool()>& may_stop) {
     weights[index] = std::pow(index + 1, -kZipfExponent);
   }
   ArrivalSchedule schedule(options_.calls_per_second);
-  const TimePoint end_time = steady_clock::now() + options_.duration;
+  const TimePoint start_time = steady_clock::now();
+  const TimePoint end_time = start_time + options_.duration;
+  const auto is_filler_due = [&, initial_bytes = filler_bytes_.load()] {
+    return options_.AddsObjects() &&
+           filler_bytes_ - initial_bytes <
+               capacity_bytes_ / (kTurnoverTime / 1ms) * ((steady_clock::now() - start_time) / 1ms);
+  };
   RunPhase(
       "random calls", options_.call_count, [&](Worker& worker, std::atomic<uint64_t>& counter) {
         std::discrete_distribution<uint64_t> key_distribution(weights.begin(), weights.end());
         while (counter < options_.call_count || steady_clock::now() < end_time || !may_stop()) {
-          worker.RunRandomCall(key_distribution, schedule.TakeNextTime());
+          worker.RunScheduledCall(schedule.TakeNextTime(), [&] {
+            if (is_filler_due()) return SetFiller(worker);
+            worker.RunRandomCall(key_distribution, key_count_ - options_.key_count);
+          });
           ++counter;
         }
       });
@@ -316,7 +400,7 @@ void Workload::RunRandomCalls(const std::function<bool()>& may_stop) {
 
 Result<ChunkHolders> Workload::WaitForFullRedundancy(Duration timeout) {
   const TimePoint deadline = steady_clock::now() + timeout;
-  ChunkHolders holders(options_.key_count);
+  ChunkHolders holders(key_count_);
   std::atomic<uint64_t> degraded_key_count = 0;
   VisitKeys("keys with full redundancy", [&](Worker& worker, uint64_t key_index) {
     while (true) {

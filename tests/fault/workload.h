@@ -30,12 +30,23 @@ struct WorkloadOptions {
   uint64_t key_count = 2000;
   uint64_t min_value_bytes = 16;
   uint64_t max_value_bytes = 256 * kKiB;
+  // Of the nodes' memory. Filler objects, whose key indexes follow the others, make up the rest.
+  int fill_percent = 85;
+  bool is_read_only = false;  // After the initial sets.
   int thread_count = 8;
   int threads_per_client = 8;
   double calls_per_second = 0;  // With Poisson arrivals. 0: each thread calls without delay.
   // The random calls continue until they have reached both.
   uint64_t call_count = 10'000;
   Duration duration = 20s;
+
+  // If not, the stored bytes do not grow, so no write needs an eviction.
+  bool AddsObjects() const { return fill_percent == 100 && !is_read_only; }
+};
+
+struct FillerTotals {
+  uint64_t object_count = 0;
+  uint64_t size_bytes = 0;
 };
 
 // By key: the ids of the nodes that hold its chunks.
@@ -48,14 +59,20 @@ class Workload {
 
   // The phases of a run, in order.
   void SetAllKeys();
-  // A Zipf mix. Every fourth key is only read, so no overwrite can hide its loss. All threads call
+  // Adds objects with the stored sizes of compressed tables, divided by the cluster's scale
+  // divisor.
+  Status FillCache();
+  // A Zipf mix. The fillers and every fourth key are only read, so no overwrite can hide their
+  // loss. A full cache also receives new fillers, at 5 GB/s for 19.2 TB of memory. All threads call
   // `may_stop`.
   void RunRandomCalls(const std::function<bool()>& may_stop = [] { return true; });
-  void GetAllKeys();
+  // Returns the fillers that were set and now miss.
+  FillerTotals GetAllKeys();
 
   // Waits until every stored key has k+m distinct chunks on distinct nodes.
-  Result<ChunkHolders> WaitForFullRedundancy(Duration timeout = 180s);
+  Result<ChunkHolders> WaitForFullRedundancy(Duration timeout = 10min);
 
+  uint64_t GetFillerBytes() const { return filler_bytes_; }
   std::vector<KeyedCall> CopyCalls() const;
   // Returns the wall clock at the creation plus monotonic time, so that the histories of several
   // machines can be merged. Thread-safe.
@@ -71,8 +88,14 @@ class Workload {
   void VisitKeys(std::string_view name,
                  const std::function<void(Worker&, uint64_t key_index)>& visit);
 
+  void SetFiller(Worker& worker);
+
   const WorkloadOptions options_;
   const TimePoint time_origin_;
+  uint64_t capacity_bytes_ = 0;
+  uint32_t scale_divisor_ = 1;
+  std::atomic<uint64_t> key_count_ = options_.key_count;  // Fillers included.
+  std::atomic<uint64_t> filler_bytes_ = 0;
   std::vector<Client> clients_;
   std::vector<Worker> workers_;
 };
