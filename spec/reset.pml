@@ -7,6 +7,8 @@
  * A request is one atomic step of its receiver. The new members of a change act as one node, which
  * does not restart. reconfiguration.pml has the details of a change. A declaration of death and a
  * rolled-back state file are outside the model, since each can assert something false.
+ * A member that stops with its memory and continues its incarnation only omits steps, as any node
+ * may. That requires that no other incarnation has run in between.
  * THIRD_CONTROLLER adds a term, and loses no file, which keeps the search within the memory limit.
  * Every other macro that is tested with #ifdef removes one rule.
  */
@@ -61,6 +63,10 @@ inline restart_node(node) {
 #endif
     if
     :: skip
+#ifdef RESUME_AFTER_SUCCESSOR
+    :: INSERT(voters, node); REMOVE(restarted, node);
+       files[node].promised_term = 0; files[node].reset = 0; files[node].reset_term = 0
+#endif
 #ifndef THIRD_CONTROLLER
     :: files[node].promised_term = 0;
        files[node].change = 0; files[node].change_term = 0;
