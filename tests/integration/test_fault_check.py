@@ -4,6 +4,7 @@ import re
 import subprocess
 
 import pytest
+
 from harness import BUILD_DIRECTORY, assert_no_crash_report, run_stripecache
 
 
