@@ -3,3 +3,6 @@ target_link_libraries(time_client PRIVATE stripecache_client)
 
 add_executable(callback_time callback_time_main.cc)
 target_link_libraries(callback_time PRIVATE stripecache_cli stripecache_simulation)
+
+add_executable(interference interference_main.cc)
+target_link_libraries(interference PRIVATE stripecache_bench)

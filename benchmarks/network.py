@@ -103,6 +103,7 @@ def run_variant(options: argparse.Namespace, text: str, seed: int) -> Report:
     python_load = [sys.executable, str(SCRIPT_DIRECTORY / "network_python_load.py")]
     variables = {
         "DATA": data_directory,
+        "INTERFERENCE": shlex.quote(str(EXECUTABLE.with_name("interference"))),
         "PROBE": shlex.join(probe),
         "PYTHON_LOAD": shlex.join(python_load),
     }

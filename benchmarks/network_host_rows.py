@@ -12,6 +12,10 @@ PROCESS_COUNTS = [1, 4, 16, 64]
 OPEN_LOOP = f"{NETWORK} --client-hosts={HOST_COUNT} --link-rate=10Gbit --warm-up=1s --duration=8s"
 TABLE_LOOP = f"{OPEN_LOOP} {TABLES} --logical-bytes=2GB --duration=9s"
 PYTHON_LOAD = "--skip-preload '--run=$PYTHON_LOAD {}'"
+INTERFERENCE_SCENARIOS = [
+    *("get_many", "set_many", "sets", "compressed_sets"),
+    *("slow_destination", "other_process", "stopped_process"),
+]
 LOAD_BOUNDS = [(GET_P50, 1 / 2.5), (GET_P99, 1 / 1.25), (SMALL_P99, 1 / 5)]
 
 
@@ -100,6 +104,21 @@ def create_probe_rows() -> dict[str, Row]:
     }
 
 
+def create_interference_rows() -> dict[str, Row]:
+    """The rows share one run. Each target is the p99 in ms less the p99 alone."""
+    arguments = f"{ONE_HOST} --link-rate=10Gbit --skip-preload --duration=2s --run=$INTERFERENCE"
+    variant = {"interference": arguments}
+    rows = {}
+    for scenario in INTERFERENCE_SCENARIOS:
+        row = rows[f"beside-{scenario.replace('_', '-')}"] = Row()
+        for call in "get", "delete":
+            row.add_targets(
+                variant, {}, (Metric(f"{call} +ms", f"{scenario}.{call}.added_p99_ms"), 5)
+            )
+            row.figures.append(Metric(f"{call} alone", f"alone.{call}.p99_ms"))
+    return rows
+
+
 HOST_ROWS = {
     f"host-{name}": row
     for create_rows in [
@@ -107,6 +126,7 @@ HOST_ROWS = {
         create_fast_link_rows,
         create_baseline_rows,
         create_probe_rows,
+        create_interference_rows,
     ]
     for name, row in create_rows().items()
 }

@@ -52,3 +52,15 @@ them, the same load gave 41.9 GB/s against a peak of 39.4, and 1.004 times the b
 
 That run has 64 concurrent calls, and the rest wait in the load generator. With 256, goodput was 34.2
 GB/s and 1.013 times the bytes, so hedging stays bounded there too; CPU per byte rose by a quarter.
+
+## Many processes on a host
+
+| question | options | decision |
+| --- | --- | --- |
+| threads | a fixed number for each process, or for each host | 64 for each host, which claim calls from one counter. No call waits for its own process, and every row has the same limit on concurrency |
+| 2,000 gets | 30 s on one host, or 8 s on four | four hosts |
+| client CPU per byte | the full or the sparse check | sparse: the full check adds the same time to both clients, which hides a difference |
+| no shared transfers in Python, which has no tuning option | add the option, or rotate keys | 8 keys for each of 32 sizes, so that sizes stay independent |
+| the Python peer's result | a new `bytes`, or a reused buffer | reused, which favors the peer: `Client.get` allocates |
+| calls beside batches | Python or C++ | C++, so that a wait for the GIL does not count as a wait for the link |
+| load after an overload | 80% or 30% | 30%: by calculation, the backlog of 10 s at 200% lasts 16 s instead of 67 s |

@@ -70,6 +70,23 @@ def test_command_runs_on_a_client_host_behind_the_slow_link(option, tmp_path):
     assert "--run ended with exit code 1" in result.stderr
 
 
+@requires_namespaces
+@pytest.mark.release_only
+@pytest.mark.parametrize(
+    "backend", ["stripecache", pytest.param("memcached", marks=requires_memcached)]
+)
+def test_python_load_runs_on_every_client_host(backend):
+    script = Path(__file__).resolve().parents[2] / "benchmarks/network_python_load.py"
+    load = ["--processes=4", "--threads=8", "--max-size=16KiB", "--link-load=0.2", "--skip-preload"]
+    network = [argument for argument in NETWORK if not argument.startswith("--max-size")]
+    report = run_bench(
+        *network, *load, f"--backend={backend}", f"--run={sys.executable} {script} load"
+    )
+    assert report["get"]["count"] > 0
+    assert [report["get"][name] for name in ("wrong", "misses", "errors")] == [0, 0, 0]
+    assert report["set"]["errors"] == 0
+
+
 def list_processes_with_variable(assignment):
     def has_variable(path):
         try:
