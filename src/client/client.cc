@@ -6,9 +6,6 @@
 namespace stripecache {
 namespace {
 
-// Smaller sets do not justify the connections of a second loop.
-constexpr uint64_t kMinSecondLoopBytes = kMiB;
-
 template <typename Outcome, typename Method, typename... Arguments>
 Outcome RunBlocking(const Client& client, Method method, const Arguments&... arguments) {
   return client.GetCallRunner().RunCall<Outcome>(
@@ -35,11 +32,7 @@ Status Client::Set(std::string_view key, ByteSpan value, const SetOptions& optio
 
 Status Client::SetParts(std::string_view key, std::span<const ByteSpan> parts,
                         const SetOptions& options) const {
-  RETURN_IF_ERROR(runner_->GetRuntimeForWaiting().GetStatus());
-  auto upload_runner =
-      GetTotalSize(parts) >= kMinSecondLoopBytes ? runner_->SelectUploadRunner() : nullptr;
-  return RunBlocking<Status>(upload_runner ? Client(std::move(upload_runner)) : *this,
-                             &Client::SetPartsAsync, key, parts, options);
+  return RunBlocking<Status>(*this, &Client::SetPartsAsync, key, parts, options);
 }
 
 std::vector<Status> Client::SetMany(std::span<const SetEntry> entries) const {

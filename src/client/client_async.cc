@@ -45,10 +45,12 @@ Call StartBatch(CallRunner& runner, size_t call_count, const StartCall& start_ca
       new Batch{std::vector<Outcome>(call_count, Status()), call_count, std::move(on_done)});
   auto calls = std::make_shared<std::vector<Call>>();
   for (size_t index = 0; index < call_count; ++index) {
-    calls->push_back(start_call(index, [batch, index](Outcome outcome) {
+    const auto record_outcome = [batch, index](Outcome outcome) {
       batch->outcomes[index] = std::move(outcome);
       if (--batch->remaining_count == 0) batch->on_done(std::move(batch->outcomes));
-    }));
+    };
+    calls->push_back(
+        CallRunner::StartBatchElement(index, [&] { return start_call(index, record_outcome); }));
   }
   return Call([calls] { std::ranges::for_each(*calls, &Call::Cancel); });
 }

@@ -16,6 +16,8 @@ class ClientTest : public testing::Test {
   static constexpr const char* kKey = "key";
   static constexpr uint64_t kSmallSize = 100 * kKiB + 1;
   static constexpr uint64_t kLargeSize = 5 * kMiB + 1;
+  // The default link has no rate, so these clients start with a window that holds any value.
+  static constexpr uint64_t kUnlimitedLinkWindowBytes = 64 * kMiB;
 
   // Both sizes get k = 10. The controller stops after formation, so that the members stay fixed.
   ClientTest()
@@ -28,7 +30,8 @@ class ClientTest : public testing::Test {
   }
 
   // Returns a client that has the map, has measured the reply time and suspects no node.
-  SimulatedClient& AddWarmClient(const ClientTuning& tuning = {}) {
+  SimulatedClient& AddWarmClient(ClientTuning tuning = {}) {
+    tuning.fixed_window_bytes = kUnlimitedLinkWindowBytes;
     SimulatedClient& client = cluster_.AddClient(10s, tuning);
     for (int count = 0; count < 20; ++count) {
       EXPECT_TRUE(cluster_.RunOperation<ReadOperation>(client, "first").IsOk());
@@ -80,7 +83,8 @@ class ClientTest : public testing::Test {
 
   SimulatedCluster cluster_;
   SimulatedNetwork& network_ = cluster_.GetNetwork();
-  SimulatedClient& client_ = cluster_.AddClient();
+  SimulatedClient& client_ =
+      cluster_.AddClient(10s, {.fixed_window_bytes = kUnlimitedLinkWindowBytes});
   Duration latency_{0};  // Simulated time of the last SetValue or ReadValue.
 
  private:

@@ -75,11 +75,10 @@ uint64_t StripeEncoder::ComputeObjectChecksum() const {
 }
 
 EncodedStripe EncodeStripe(StripeId stripe_id, const Segments& value, int data_chunk_count,
-                           int parity_chunk_count, MutableByteSpan parity_buffer,
-                           TaskRunner run_tasks) {
+                           int parity_chunk_count, MutableByteSpan parity_buffer) {
   StripeEncoder encoder(stripe_id, value, data_chunk_count, parity_chunk_count, parity_buffer);
-  run_tasks(encoder.GetChunks().front().block_checksums.size(),
-            [&](size_t block_index) { encoder.EncodeRow(block_index); });
+  for (size_t row = 0; row < encoder.GetChunks().front().block_checksums.size(); ++row)
+    encoder.EncodeRow(row);
   return {encoder.GetChunks(), encoder.ComputeObjectChecksum()};
 }
 

@@ -1,10 +1,7 @@
 // Encodes a value into a stripe, with each block checksummed while it is in cache.
 #pragma once
 
-#include <absl/functional/function_ref.h>
-
 #include <cstdint>
-#include <functional>
 #include <optional>
 #include <vector>
 
@@ -12,10 +9,6 @@
 #include "coding/reed_solomon.h"
 
 namespace stripecache {
-
-// Runs task(0) to task(task_count - 1), in any order or concurrently.
-using TaskRunner =
-    absl::FunctionRef<void(size_t task_count, const std::function<void(size_t)>& task)>;
 
 struct EncodedChunk {
   Segments bytes;
@@ -51,7 +44,6 @@ class StripeEncoder {
 // The data chunks of the result borrow `value`, and its parity chunks borrow `parity_buffer`,
 // which must have the size of parity_chunk_count chunks.
 EncodedStripe EncodeStripe(StripeId stripe_id, const Segments& value, int data_chunk_count,
-                           int parity_chunk_count, MutableByteSpan parity_buffer,
-                           TaskRunner run_tasks);
+                           int parity_chunk_count, MutableByteSpan parity_buffer);
 
 }  // namespace stripecache

@@ -12,10 +12,6 @@ namespace {
 
 constexpr StripeId kStripeId{42};
 
-void RunTasksInReverse(size_t task_count, const std::function<void(size_t)>& task) {
-  while (task_count > 0) task(--task_count);
-}
-
 // An encoded random value, which was passed to the encoder in three segments.
 class TestStripe {
  public:
@@ -27,7 +23,7 @@ class TestStripe {
     for (std::byte& byte : value_) byte = static_cast<std::byte>(random());
     const size_t split = random() % (size_bytes + 1);
     const Segments segments = {ByteSpan(value_).first(split), {}, ByteSpan(value_).subspan(split)};
-    encoded_ = EncodeStripe(kStripeId, segments, k, m, parity_, RunTasksInReverse);
+    encoded_ = EncodeStripe(kStripeId, segments, k, m, parity_);
   }
 
   uint64_t GetChunkBytes() const { return chunk_size_; }

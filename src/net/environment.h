@@ -28,8 +28,7 @@ enum class Role : uint8_t { kRead = 1, kWrite = 2, kAdmin = 3, kNode = 4 };
 // Bulk bytes that follow a message body in frames.
 struct Payload {
   Segments segments;
-  // Keeps `segments` valid and unchanged. Released when the transport no longer reads them,
-  // possibly on a transfer thread.
+  // Keeps `segments` valid and unchanged. Released when the transport no longer reads them.
   std::shared_ptr<const void> owner;
   // If set, the transport may pass the pages to the kernel by reference. It increments the count
   // first, and decrements it only when the peer confirms that it has consumed the bytes. While the
@@ -60,7 +59,8 @@ struct IncomingMessage {
   Release sender_release;  // Only in a request.
 };
 
-// The destination of an incoming payload. Its methods may run on a transfer thread, one at a time.
+// The destination of an incoming payload. Its methods run one at a time, but possibly while
+// another thread runs a callback.
 class PayloadSink {
  public:
   virtual ~PayloadSink() = default;
@@ -158,12 +158,12 @@ class Environment {
   // Runs task(0) to task(task_count - 1) on worker threads, which start them in this order, and
   // then `on_done` as a callback. Cancellation skips the tasks that have not started and waits for
   // the others, so each should take at most a millisecond. Tasks must not use the Environment.
-  virtual Handle StartTasks(size_t task_count, std::function<void(size_t)> task,
-                            std::function<void()> on_done) = 0;
+  // Workers prefer the tasks of the call with the fewest `call_bytes`; see common/work_priority.h.
+  virtual Handle StartTasks(size_t task_count, uint64_t call_bytes,
+                            std::function<void(size_t)> task, std::function<void()> on_done) = 0;
 
-  // Runs task(0) to task(task_count - 1), on several threads if idle cores exist, and returns when
-  // all have finished. Tasks must not use the Environment.
-  virtual void RunParallel(size_t task_count, const std::function<void(size_t)>& task) = 0;
+  // See common/page_residency.h.
+  virtual bool HasAbsentPages(MutableByteSpan bytes) = 0;
 
   // Adds `amount` to a counter, for metrics and for the simulator's branch coverage. `name` is a
   // string literal of the form "component.event".

@@ -93,16 +93,12 @@ size_t FuzzConnection(std::string_view input) {
     } else {
       send(peer.Get(), &stream[offset], std::min(fragment_size, stream.size() - offset), 0);
     }
-    if (connection->StartReceive(is_at_end ? EPOLLHUP : EPOLLIN)) {
-      while (connection->ReadLargePayload() == TransferState::kReady) {
-      }
-      connection->ReadLargePayload();  // As after a wait for the socket.
-    }
-    connection->FinishReceive();
+    connection->HandleEvents(is_at_end ? EPOLLHUP : EPOLLIN);
     connection->Flush();
     CHECK(!has_credentials || context.buffered_bytes < 4 * kKiB);
     if (is_peer_reading) {
-      recv(peer.Get(), context.receive_buffer.data(), context.receive_buffer.size(), 0);
+      std::array<char, 32 * kKiB> buffer;
+      recv(peer.Get(), buffer.data(), buffer.size(), 0);
     }
   }
   connection->Close(/*should_run_callbacks=*/true);

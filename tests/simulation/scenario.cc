@@ -45,6 +45,7 @@ void DrawNetwork(Chooser& chooser, NetworkOptions& network) {
   network.outlier_probability = chooser.ChooseValue({0.0, 0.01, 0.1});
   network.max_outlier_delay = 50ms;
   network.max_clock_offset = 1000h;
+  network.absent_page_probability = 0.3;
 }
 
 // The intervals are a fifth to a twentieth of the defaults, so that a round has several changes.

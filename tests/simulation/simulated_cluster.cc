@@ -136,10 +136,11 @@ void SimulatedCluster::StartController(SimulatedController& controller, bool is_
 }
 
 SimulatedClient& SimulatedCluster::AddClient(Duration timeout, const ClientTuning& tuning,
-                                             Role role) {
+                                             Role role, std::shared_ptr<HostTable> host_table) {
   std::vector<Address> seeds = options_.controller.controllers;
   for (const SimulatedNode& node : nodes_) seeds.push_back(node.member.address);
-  return clients_.emplace_back(network_.AddProcess(role), std::move(seeds), timeout, tuning);
+  return clients_.emplace_back(network_.AddProcess(role), std::move(seeds), timeout, tuning,
+                               std::move(host_table));
 }
 
 GroupConfiguration SimulatedCluster::GetLatestConfiguration(GroupIndex group) const {

@@ -67,8 +67,9 @@ struct SimulatedController {
 
 struct SimulatedClient {
   SimulatedClient(SimulatedProcess& process, std::vector<Address> seeds, Duration timeout,
-                  const ClientTuning& tuning)
-      : process(process), state(std::move(seeds), timeout, tuning) {}
+                  const ClientTuning& tuning, std::shared_ptr<HostTable> host_table)
+      : process(process),
+        state(process, std::move(seeds), timeout, tuning, std::move(host_table)) {}
   ClientContext GetContext() { return {process, state}; }
 
   SimulatedProcess& process;
@@ -118,7 +119,8 @@ class SimulatedCluster {
   void RestartController(SimulatedController& controller, bool is_elected = true);
   // The seeds are all present addresses.
   SimulatedClient& AddClient(Duration timeout = 10s, const ClientTuning& tuning = {},
-                             Role role = Role::kAdmin);
+                             Role role = Role::kAdmin,
+                             std::shared_ptr<HostTable> host_table = nullptr);
 
   // Returns the highest epoch that a node has installed and not lost in a crash.
   GroupConfiguration GetLatestConfiguration(GroupIndex group) const;

@@ -254,10 +254,10 @@ void SimulatedNetwork::SendSegment(SimulatedProcess* receiver, uint64_t size_byt
                                    Event event, Duration retransmission_timeout) {
   SimulatedProcess& sender = *event.source;
   const std::optional<Duration> send_time =
-      sender.outgoing_link_.EnqueueSegment(sender.link_options_, now_, size_bytes);
+      sender.outgoing_link_->EnqueueSegment(sender.link_options_, now_, size_bytes);
   const std::optional<Duration> receive_time =
       send_time && receiver != nullptr
-          ? receiver->incoming_link_.EnqueueSegment(receiver->link_options_, now_, size_bytes)
+          ? receiver->incoming_link_->EnqueueSegment(receiver->link_options_, now_, size_bytes)
           : send_time;
   if (receive_time) {
     return ScheduleEvent(std::max(*send_time, *receive_time) + delay, std::move(event));
@@ -553,7 +553,12 @@ TimePoint SimulatedProcess::GetLastReceiveTime(const Address& address) {
   return entry == last_receive_times_.end() ? TimePoint() : entry->second;
 }
 
-Handle SimulatedProcess::StartTasks(size_t task_count, std::function<void(size_t)> task,
+bool SimulatedProcess::HasAbsentPages(MutableByteSpan /*bytes*/) {
+  return network_.DrawBoolean(network_.options_.absent_page_probability);
+}
+
+Handle SimulatedProcess::StartTasks(size_t task_count, uint64_t /*call_bytes*/,
+                                    std::function<void(size_t)> task,
                                     std::function<void()> on_done) {
   return StartTimer(network_.DrawDuration(0s, network_.options_.max_task_time),
                     [this, task_count, task = std::move(task), on_done = std::move(on_done)] {
@@ -561,10 +566,6 @@ Handle SimulatedProcess::StartTasks(size_t task_count, std::function<void(size_t
                       if (network_.task_listener_) network_.task_listener_();
                       on_done();
                     });
-}
-
-void SimulatedProcess::RunParallel(size_t task_count, const std::function<void(size_t)>& task) {
-  for (size_t index = task_count; index > 0; --index) task(index - 1);
 }
 
 void SimulatedProcess::CancelHandle(uint64_t id) {

@@ -41,6 +41,7 @@ struct NetworkOptions {
   Duration piece_interval = 20us;
   // The tasks of one StartTasks call take up to this long.
   Duration max_task_time = 100us;
+  double absent_page_probability = 0;  // Of Environment::HasAbsentPages.
   // The monotonic clock of each new process is ahead by up to this much.
   Duration max_clock_offset{0};
 };
@@ -277,8 +278,15 @@ class SimulatedProcess final : public Environment {
   void JumpWallClock(Duration offset) { wall_clock_offset_ += offset; }
   // Each direction has its own queue. A restarted process has an unlimited link again.
   void SetLink(const LinkOptions& options) { link_options_ = options; }
-  const SimulatedLink& GetIncomingLink() const { return incoming_link_; }
-  const SimulatedLink& GetOutgoingLink() const { return outgoing_link_; }
+  // Uses the link and the monotonic clock of `other`. Call before the process first runs.
+  void ShareHost(const SimulatedProcess& other) {
+    link_options_ = other.link_options_;
+    incoming_link_ = other.incoming_link_;
+    outgoing_link_ = other.outgoing_link_;
+    clock_offset_ = other.clock_offset_;
+  }
+  const SimulatedLink& GetIncomingLink() const { return *incoming_link_; }
+  const SimulatedLink& GetOutgoingLink() const { return *outgoing_link_; }
   bool IsPaused() const { return is_paused_; }
   bool IsCrashed() const { return is_crashed_; }
 
@@ -301,9 +309,9 @@ class SimulatedProcess final : public Environment {
   bool CloseUnacknowledgedConnection(const Address& address) override {
     return unacknowledged_addresses_.erase(address) > 0;
   }
-  Handle StartTasks(size_t task_count, std::function<void(size_t)> task,
+  bool HasAbsentPages(MutableByteSpan bytes) override;
+  Handle StartTasks(size_t task_count, uint64_t call_bytes, std::function<void(size_t)> task,
                     std::function<void()> on_done) override;
-  void RunParallel(size_t task_count, const std::function<void(size_t)>& task) override;
   void AddToCounter(std::string_view name, uint64_t amount) override;
 
  private:
@@ -316,8 +324,8 @@ class SimulatedProcess final : public Environment {
   Duration clock_offset_;
   Duration wall_clock_offset_{0};
   LinkOptions link_options_;
-  SimulatedLink incoming_link_;
-  SimulatedLink outgoing_link_;
+  std::shared_ptr<SimulatedLink> incoming_link_ = std::make_shared<SimulatedLink>();
+  std::shared_ptr<SimulatedLink> outgoing_link_ = std::make_shared<SimulatedLink>();
   bool is_paused_ = false;
   bool is_crashed_ = false;
   RequestCallback request_callback_;

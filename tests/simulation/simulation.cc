@@ -56,13 +56,13 @@ class Simulation {
  private:
   void AddClient(bool may_be_read_only) {
     ClientTuning tuning;
-    tuning.detect_loopback = network_.DrawBoolean(0.3);
+    if (network_.DrawBoolean(0.3)) tuning.fixed_window_bytes = 16 * kMiB;
     if (network_.DrawBoolean(0.2)) tuning.fixed_window_bytes = 32 * kKiB;
     if (network_.DrawBoolean(0.3)) tuning.extra_member_count = 0;
     if (network_.DrawBoolean(0.4)) tuning.data_chunk_count = network_.DrawInteger(1, 3);
     const bool is_read_only = may_be_read_only && network_.DrawBoolean(0.3);
-    SimulatedClient& client = cluster_.AddClient(scenario_.client_timeout, tuning,
-                                                 is_read_only ? Role::kRead : Role::kWrite);
+    SimulatedClient& client = cluster_.AddClient(
+        scenario_.client_timeout, tuning, is_read_only ? Role::kRead : Role::kWrite, host_table_);
     for (uint64_t count = network_.DrawInteger(1, scenario_.max_thread_count); count > 0; --count) {
       clients_.emplace_back(scenario_, cluster_, checker_, client, is_read_only);
     }
@@ -182,6 +182,8 @@ class Simulation {
 
   const Scenario scenario_;
   SimulatedCluster cluster_;
+  // The clients' clocks are unrelated, so each finds the others' entries invalid.
+  const std::shared_ptr<HostTable> host_table_ = std::make_shared<HostTable>();
   SimulatedNetwork& network_;
   PromiseChecker checker_;
   RandomFaults faults_;

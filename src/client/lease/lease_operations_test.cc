@@ -91,7 +91,7 @@ class LeaseTest : public testing::Test {
   std::vector<SimulatedProcess*> processes_;
   std::vector<std::unique_ptr<Node>> nodes_;
   SimulatedProcess& client_ = network_.AddProcess(Role::kWrite);
-  ClientState state_{{client_.GetAddress()}, 10s};
+  ClientState state_{client_, {client_.GetAddress()}, 10s};
 };
 
 TEST_F(LeaseTest, ElectsOneOf1000WithEveryMemberAsWitness) {

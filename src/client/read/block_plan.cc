@@ -57,7 +57,7 @@ std::optional<ChunkMask> BlockPlan::ChooseBlocks(const Row& row,
 }
 
 std::optional<BlockRun> BlockPlan::ChooseRun(const ChunkAvailability& availability,
-                                             uint32_t max_row_count) {
+                                             uint32_t max_row_count, uint32_t end_row) {
   const auto choose_blocks = [&](uint32_t row) {
     return ChooseBlocks(rows_[row], availability).value_or(0) & availability.requestable &
            ~availability.postponed;
@@ -65,11 +65,11 @@ std::optional<BlockRun> BlockPlan::ChooseRun(const ChunkAvailability& availabili
   while (first_open_row_ < rows_.size() && CountUnrequestedBlocks(rows_[first_open_row_]) == 0) {
     ++first_open_row_;
   }
-  for (uint32_t row = first_open_row_; row < rows_.size(); ++row) {
+  for (uint32_t row = first_open_row_; row < end_row; ++row) {
     const ChunkMask chunks = choose_blocks(row);
     if (chunks == 0) continue;
     BlockRun run{std::countr_zero(chunks), row, row + 1};
-    while (run.end_row < rows_.size() && run.end_row - row < max_row_count &&
+    while (run.end_row < end_row && run.end_row - row < max_row_count &&
            (choose_blocks(run.end_row) & (1U << run.chunk_index)) != 0) {
       ++run.end_row;
     }

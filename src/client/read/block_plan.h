@@ -38,8 +38,9 @@ class BlockPlan {
   void RequireWholeStripe();
   bool IsWholeStripe() const { return is_whole_stripe_; }
 
-  // Returns the next blocks to request, in the order of rows.
-  std::optional<BlockRun> ChooseRun(const ChunkAvailability& availability, uint32_t max_row_count);
+  // Returns the next blocks to request, in the order of the rows before `end_row`.
+  std::optional<BlockRun> ChooseRun(const ChunkAvailability& availability, uint32_t max_row_count,
+                                    uint32_t end_row);
   // Returns whether the available chunks and the requested blocks can complete every row.
   bool CanComplete(const ChunkAvailability& availability) const;
   bool IsComplete() const { return incomplete_row_count_ == 0; }

@@ -46,7 +46,7 @@ GetOperation::GetOperation(ClientContext context, std::string key, AsyncBufferAl
 }
 
 void GetOperation::StartSteps() {
-  ticket_.emplace(context_.state.read_admission, context_.environment, 1, [this] { StartRead(); });
+  ticket_.emplace(context_.state.read_admission, context_.batch_index, [this] { StartRead(); });
   if (ticket_->IsAdmitted()) StartRead();
 }
 

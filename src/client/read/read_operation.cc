@@ -12,7 +12,7 @@ constexpr Duration kLocateTimeout = 500ms;
 // Two extra chunks hide two slow holders, which is worth their bytes where the round trip
 // dominates: each takes at most a twentieth of it on a 10 Gbit/s link, and a twentieth of the
 // window. See journal/straggler-policy.md.
-ChunkSelection ChooseExtraChunks(const ReceiveWindow& window) {
+ChunkSelection ChooseExtraChunks(const LinkWindow& window) {
   constexpr double kBytesPerSecond = 1.25e9;
   const double size_bytes = std::min(ToSeconds(window.GetRoundTripTime()) * kBytesPerSecond,
                                      static_cast<double>(window.GetSize())) /
@@ -35,9 +35,9 @@ uint64_t ReadOperation::GetTransferredBytes() const {
 }
 
 void ReadOperation::StartRequests() {
-  TransferScheduler& scheduler = state_.scheduler;
+  LinkScheduler& scheduler = state_.scheduler;
   start_time_ = environment_.GetTime();
-  arrival_position_ = scheduler.GetAgingPosition();
+  arrival_position_ = scheduler.GetDeliveredBytes();
   group_ = GetGroupIndex(key_, parameters_.group_count);
   quorum_.emplace(
       *this, group_, key_,
@@ -231,6 +231,7 @@ bool ReadOperation::IsStripeLost() {
 }
 
 void ReadOperation::FinishRead(Result<ReadOutcome> outcome) {
+  if (outcome.IsOk()) state_.health.PublishSilentNodes(environment_, start_time_);
   ReleaseTransfer();
   Finish(std::move(outcome));
 }

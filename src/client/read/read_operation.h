@@ -83,9 +83,9 @@ class ReadOperation final : public Operation<Result<ReadOutcome>> {
   const ReadOptions options_;
   GroupIndex group_ = 0;
   TimePoint start_time_;
-  double arrival_position_ = 0;
+  uint64_t arrival_position_ = 0;
   // For the prefixes whose replies have not started.
-  TransferScheduler::Grant prefix_grant_{state_.scheduler, environment_};
+  LinkScheduler::Grant prefix_grant_{state_.scheduler};
   std::optional<RecordQuorum> quorum_;
   std::optional<Record> followed_record_;
   Status destination_status_;

@@ -20,8 +20,7 @@ class LinkReadTest : public ClientTest {
 
   // Returns a client that has the map, behind `link`.
   SimulatedClient& AddLinkClient(const LinkOptions& link,
-                                 ClientTuning tuning = {.share_transfers = false}) {
-    tuning.detect_loopback = false;
+                                 const ClientTuning& tuning = {.share_transfers = false}) {
     SimulatedClient& client = cluster_.AddClient(10s, tuning);
     client.process.SetLink(link);
     EXPECT_TRUE(cluster_.RunOperation<ReadOperation>(client, "first").IsOk());

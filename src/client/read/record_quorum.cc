@@ -34,7 +34,7 @@ RecordQuorum::RecordQuorum(OperationBase& owner, GroupIndex group, const std::st
       key_(key),
       callbacks_(std::move(callbacks)),
       start_time_(environment_.GetTime()),
-      is_link_idle_(state_.scheduler.GetOutstandingBytes() == 0),
+      is_link_idle_(state_.scheduler.IsLinkIdle()),
       configuration_(state_.view.GetConfiguration(group)) {
   peers_.reserve(kMaxSlotCount);
   for (const Member& member : GetPermutedMembers(key_, configuration_->current)) {

@@ -127,7 +127,7 @@ void SharedTransfer::CopyDeliveredBlocks() {
         {chunk_index, row, source.first(std::min(source.size(), destination.size())), destination});
   }
   pending_step_ = environment_.StartTasks(
-      copies->size(),
+      copies->size(), stripe.size_bytes,
       [this, copies, stripe_id = stripe.id, leader_guard = leader_->guard_](size_t index) {
         const BufferAccess source_access(leader_guard);
         const BufferAccess access(guard_);

@@ -1,25 +1,31 @@
 #include "client/read/stripe_assembler.h"
 
-#include <sys/mman.h>
-#include <unistd.h>
-
 #include <algorithm>
 #include <cstring>
 
-namespace stripecache {
+#include "common/page_residency.h"
 
-StripeAssembler::StripeAssembler(ClientContext context, const Stripe& stripe,
-                                 RangeCallback on_range_final,
-                                 std::function<void(Status)> on_decoded)
+namespace stripecache {
+namespace {
+
+constexpr uint32_t kRowsPerPopulationTask = 4;
+constexpr uint32_t kFirstPopulatedRowCount = 8;
+constexpr uint32_t kMaxPopulatedRowCount = 32;
+
+}  // namespace
+
+StripeAssembler::StripeAssembler(ClientContext context, const Stripe& stripe, const BlockPlan& plan,
+                                 RangeCallback on_range_final, std::function<void(Status)> on_event)
     : context_(context),
       stripe_(stripe),
       chunk_size_(stripe.GetChunkSize()),
+      plan_(plan),
       on_range_final_(std::move(on_range_final)),
-      on_decoded_(std::move(on_decoded)),
+      on_event_(std::move(on_event)),
       data_block_checksums_(stripe.data_chunk_count * GetBlockCount(chunk_size_)),
       scratch_by_row_(GetBlockCount(chunk_size_)) {}
 
-void StripeAssembler::SetRanges(std::vector<ValueRange> ranges, const BlockPlan& plan) {
+void StripeAssembler::SetRanges(std::vector<ValueRange> ranges, bool populates_pages) {
   has_ranges_ = true;
   ranges_ = std::move(ranges);
   std::ranges::sort(ranges_, {}, &ValueRange::offset);
@@ -28,46 +34,56 @@ void StripeAssembler::SetRanges(std::vector<ValueRange> ranges, const BlockPlan&
     max_end = std::max(max_end, range.offset + range.destination.size());
     max_range_ends_.push_back(max_end);
   }
-  for (uint32_t row = 0; row < scratch_by_row_.size(); ++row) {
+  if (populates_pages && std::ranges::any_of(ranges_, [this](const ValueRange& range) {
+        return context_.environment.HasAbsentPages(range.destination);
+      }))
+    return PopulateNextRows();
+  MakeRowsWritable(scratch_by_row_.size());
+}
+
+void StripeAssembler::PopulateNextRows() {
+  // The first step is short, so that the transfer starts soon.
+  const uint32_t end_row = std::min<uint32_t>(
+      writable_row_count_ +
+          std::clamp(writable_row_count_, kFirstPopulatedRowCount, kMaxPopulatedRowCount),
+      scratch_by_row_.size());
+  std::vector<MutableSegments> parts;
+  for (uint32_t first_row = writable_row_count_; first_row < end_row;
+       first_row += kRowsPerPopulationTask) {
+    for (int chunk_index = 0; chunk_index < stripe_.data_chunk_count; ++chunk_index) {
+      MutableSegments part;
+      for (uint32_t row = first_row; row < std::min(first_row + kRowsPerPopulationTask, end_row);
+           ++row) {
+        VisitDestinations(chunk_index, row, [&](uint64_t /*offset*/, MutableByteSpan bytes) {
+          part.push_back(bytes);
+        });
+      }
+      if (!part.empty()) parts.push_back(std::move(part));
+    }
+  }
+  const size_t part_count = parts.size();
+  population_tasks_ = context_.environment.StartTasks(
+      part_count, context_.GetCallBytes(stripe_.size_bytes),
+      [parts = std::move(parts), guard = context_.buffer_guard](size_t index) {
+        if (const BufferAccess access(guard); access.IsAllowed())
+          std::ranges::for_each(parts[index], WriteToEachPage);
+      },
+      [this, end_row] {
+        MakeRowsWritable(end_row);
+        if (end_row < scratch_by_row_.size()) PopulateNextRows();
+        std::function<void(Status)>{on_event_}({});
+      });
+}
+
+void StripeAssembler::MakeRowsWritable(uint32_t end_row) {
+  for (uint32_t row = std::exchange(writable_row_count_, end_row); row < end_row; ++row) {
     for (const auto& [chunk_index, buffer] : scratch_by_row_[row]) {
-      if ((plan.GetPresentChunks(row) & (1U << chunk_index)) != 0) {
+      if ((plan_.GetPresentChunks(row) & plan_.GetDataChunks() & (1U << chunk_index)) != 0) {
         DeliverBlock(chunk_index, row, buffer.bytes);
       }
     }
-    if (plan.IsRowComplete(row)) ReleaseRow(row);
+    if (plan_.IsWholeStripe() && plan_.IsRowComplete(row)) ReleaseRow(row);
   }
-}
-
-void StripeAssembler::PopulateDestinations() {
-  if (population_tasks_) return;
-  population_tasks_.emplace();
-  std::vector<ValueRange> parts;
-  for (auto [offset, bytes] : ranges_) {
-    if (bytes.size() < kHugePageBytes) continue;
-    while (!bytes.empty()) {
-      const size_t size = std::min<size_t>(
-          bytes.size(),
-          kHugePageBytes - reinterpret_cast<uintptr_t>(bytes.data()) % kHugePageBytes);
-      // madvise takes only the start of a page.
-      const size_t skipped_size = -reinterpret_cast<uintptr_t>(bytes.data()) % getpagesize();
-      if (skipped_size < size) parts.push_back({offset, bytes.first(size).subspan(skipped_size)});
-      offset += size;
-      bytes = bytes.subspan(size);
-    }
-  }
-  if (parts.empty()) return;
-  // The chunks fill side by side.
-  std::ranges::sort(parts, {}, [this](const ValueRange& part) {
-    return (part.offset + part.destination.size() - 1) % chunk_size_;
-  });
-  const size_t part_count = parts.size();
-  population_tasks_ = context_.environment.StartTasks(
-      part_count,
-      [parts = std::move(parts)](size_t index) {
-        madvise(parts[index].destination.data(), parts[index].destination.size(),
-                MADV_POPULATE_WRITE);
-      },
-      [] {});
 }
 
 uint64_t StripeAssembler::GetBlockSize(uint32_t row) const {
@@ -94,6 +110,7 @@ void StripeAssembler::VisitDestinations(
 
 MutableByteSpan StripeAssembler::FindDestination(int chunk_index, uint32_t row) const {
   MutableByteSpan result;
+  if (row >= writable_row_count_) return result;
   VisitDestinations(chunk_index, row, [&](uint64_t /*offset*/, MutableByteSpan destination) {
     if (destination.size() == GetBlockSize(row)) result = destination;
   });
@@ -141,7 +158,8 @@ void StripeAssembler::AcceptBlock(int chunk_index, uint32_t row, uint64_t checks
 }
 
 void StripeAssembler::DeliverBlock(int chunk_index, uint32_t row, ByteSpan bytes) {
-  if (has_ranges_) delivered_blocks_.push_back({chunk_index, row});
+  if (row >= writable_row_count_) return;
+  delivered_blocks_.push_back({chunk_index, row});
   VisitDestinations(chunk_index, row, [&](uint64_t offset, MutableByteSpan destination) {
     const std::byte* source = bytes.subspan(offset - GetValueOffset(chunk_index, row)).data();
     if (source != destination.data()) {
@@ -153,7 +171,7 @@ void StripeAssembler::DeliverBlock(int chunk_index, uint32_t row, ByteSpan bytes
 }
 
 void StripeAssembler::ReleaseRow(uint32_t row) {
-  if (has_ranges_) scratch_by_row_[row].clear();
+  if (row < writable_row_count_) scratch_by_row_[row].clear();
 }
 
 Status StripeAssembler::QueueDecoding(uint32_t row, ChunkMask present, bool is_checked) {
@@ -181,8 +199,9 @@ Status StripeAssembler::StartDecoding() {
     return FinishRunningRows();
   }
   tasks_ = context_.environment.StartTasks(
-      running_rows_.size(), [this](size_t index) { DecodeRunningRow(index); },
-      [this] { std::function<void(Status)>{on_decoded_}(FinishRunningRows()); });
+      running_rows_.size(), context_.GetCallBytes(stripe_.size_bytes),
+      [this](size_t index) { DecodeRunningRow(index); },
+      [this] { std::function<void(Status)>{on_event_}(FinishRunningRows()); });
   return {};
 }
 

@@ -30,18 +30,19 @@ class StripeAssembler {
     uint32_t row = 0;
   };
 
-  // `on_decoded` runs after rows have been decoded, and may destroy the assembler.
-  StripeAssembler(ClientContext context, const Stripe& stripe, RangeCallback on_range_final,
-                  std::function<void(Status)> on_decoded);
+  // `on_event` runs after rows have been decoded or have become writable, and may destroy the
+  // assembler. `plan` must outlive it.
+  StripeAssembler(ClientContext context, const Stripe& stripe, const BlockPlan& plan,
+                  RangeCallback on_range_final, std::function<void(Status)> on_event);
 
-  // Call once. `ranges` are within the value, and may overlap. Blocks that `plan` already has are
-  // copied from scratch memory.
-  void SetRanges(std::vector<ValueRange> ranges, const BlockPlan& plan);
+  // Call once. `ranges` are within the value, and may overlap. With `populates_pages`, worker
+  // threads first take the page faults of new memory, which would stall every get on the same
+  // connection.
+  void SetRanges(std::vector<ValueRange> ranges, bool populates_pages);
   bool HasRanges() const { return has_ranges_; }
-
-  // Has worker threads take the page faults of large destinations, which would otherwise stall
-  // every transfer of the loop. Only the first call has an effect.
-  void PopulateDestinations();
+  // Returns the number of rows whose destinations are ready. Blocks of later rows wait in scratch
+  // memory.
+  uint32_t GetWritableRowCount() const { return writable_row_count_; }
 
   // Returns the memory for the blocks of `run`, of which none is present.
   Result<RunBuffer> AllocateRun(const BlockRun& run);
@@ -53,11 +54,14 @@ class StripeAssembler {
   void ReleaseRow(uint32_t row);
 
   // Queues the decoding of the data blocks that are not `present`, to which nothing else may write.
-  // With `is_checked`, one present block beyond k verifies the result. Requires HasRanges.
+  // With `is_checked`, one present block beyond k verifies the result. Requires a writable row.
   Status QueueDecoding(uint32_t row, ChunkMask present, bool is_checked);
   // Starts on the queued rows. The only row of a small value is decoded before it returns.
   Status StartDecoding();
-  bool IsDecoding() const { return !queued_rows_.empty() || !running_rows_.empty(); }
+  bool HasPendingWork() const {
+    return writable_row_count_ < scratch_by_row_.size() || !queued_rows_.empty() ||
+           !running_rows_.empty();
+  }
 
   // Fails with kCorrupt. Requires every data block.
   Status VerifyObjectChecksum() const;
@@ -73,6 +77,9 @@ class StripeAssembler {
     std::vector<ScratchBlock> scratch;
   };
 
+  void PopulateNextRows();
+  // Copies the blocks that have arrived for the rows up to `end_row`.
+  void MakeRowsWritable(uint32_t end_row);
   uint64_t GetBlockSize(uint32_t row) const;
   uint64_t GetValueOffset(int chunk_index, uint32_t row) const;
   // Calls `visit` with the offset in the value and the destination of each part of the block that
@@ -90,9 +97,11 @@ class StripeAssembler {
   const ClientContext context_;
   const Stripe stripe_;
   const uint64_t chunk_size_;
+  const BlockPlan& plan_;
   const RangeCallback on_range_final_;
-  const std::function<void(Status)> on_decoded_;
+  const std::function<void(Status)> on_event_;
   bool has_ranges_ = false;
+  uint32_t writable_row_count_ = 0;
   std::vector<ValueRange> ranges_;              // Sorted by offset.
   std::vector<uint64_t> max_range_ends_;        // Element i covers ranges_[0] to ranges_[i].
   std::vector<uint64_t> data_block_checksums_;  // By chunk, and then by row.
@@ -101,7 +110,7 @@ class StripeAssembler {
   std::vector<DecodedRow> queued_rows_;
   std::vector<DecodedRow> running_rows_;
   Handle tasks_;
-  std::optional<Handle> population_tasks_;
+  Handle population_tasks_;
 };
 
 }  // namespace stripecache

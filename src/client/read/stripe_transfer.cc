@@ -13,7 +13,8 @@ constexpr Duration kCheckChunkTimeout = 100ms;
 }  // namespace
 
 StripeTransfer::StripeTransfer(OperationBase& owner, Options options)
-    : ScheduledTransfer(options.arrival_position),
+    : ScheduledTransfer(options.arrival_position,
+                        owner.GetContext().GetBatchBytes(options.stripe.size_bytes)),
       owner_(owner),
       context_(owner.GetContext()),
       environment_(context_.environment),
@@ -22,10 +23,8 @@ StripeTransfer::StripeTransfer(OperationBase& owner, Options options)
       chunk_size_(options_.stripe.GetChunkSize()),
       sources_(context_),
       plan_(options_.stripe),
-      assembler_(context_, options_.stripe, options_.on_range_final, [this](const Status& status) {
-        RecordError(status);
-        ContinueAndNotify();
-      }) {
+      assembler_(context_, options_.stripe, plan_, options_.on_range_final,
+                 std::bind_front(&StripeTransfer::HandleAssemblerEvent, this)) {
   if (options_.is_whole_value) plan_.RequireWholeStripe();
 }
 
@@ -42,7 +41,7 @@ void StripeTransfer::SetRanges(std::vector<ValueRange> ranges) {
         ? plan_.RequireWholeStripe()
         : plan_.RequireRange(offset, destination.size());
   }
-  assembler_.SetRanges(std::move(ranges), plan_);
+  assembler_.SetRanges(std::move(ranges), /*populates_pages=*/!is_copying_);
   DecodeRows(0, GetBlockCount(chunk_size_));
 }
 
@@ -79,8 +78,8 @@ ChunkAvailability StripeTransfer::GetAvailability() const {
 uint64_t StripeTransfer::GetProgress() const {
   const uint64_t position = scheduler_.GetDeliveredBytes();
   const uint64_t new_bytes = position - std::exchange(sampled_position_, position);
-  if (TransferScheduler::IsQueued(*this) && HasEnoughSources()) awaited_bytes_ += new_bytes;
-  return received_bytes_ + awaited_bytes_;
+  if (LinkScheduler::IsQueued(*this) && HasEnoughSources()) awaited_bytes_ += new_bytes;
+  return received_bytes_ + awaited_bytes_ + writable_row_count_;
 }
 
 uint64_t StripeTransfer::GetUnrequestedBytes() const {
@@ -102,7 +101,7 @@ void StripeTransfer::ContinueTransfer() {
     shortage_start_time_.reset();
   }
   if (!result_) RecordError(assembler_.StartDecoding());
-  if (!result_ && HasRanges() && plan_.IsComplete() && !assembler_.IsDecoding()) {
+  if (!result_ && HasRanges() && plan_.IsComplete() && !assembler_.HasPendingWork()) {
     result_ = plan_.IsWholeStripe() ? assembler_.VerifyObjectChecksum() : Status();
   }
   if (result_) {
@@ -140,9 +139,9 @@ bool StripeTransfer::SendNextRequest(uint64_t max_bytes) {
     if (!request.is_late && IsOvertaken(request))
       availability.postponed |= 1U << request.run.chunk_index;
   }
-  const std::optional<BlockRun> run = plan_.ChooseRun(availability, max_bytes / kBlockBytes);
+  const std::optional<BlockRun> run =
+      plan_.ChooseRun(availability, max_bytes / kBlockBytes, assembler_.GetWritableRowCount());
   if (!run) return false;
-  assembler_.PopulateDestinations();
   const size_t source_index = sources_.ChooseSource(run->chunk_index);
   // Another source of the chunk may have a late request for the same memory.
   CancelRequests(1U << run->chunk_index, run->first_row, run->end_row);
@@ -316,8 +315,15 @@ void StripeTransfer::CancelRequests(ChunkMask chunks, uint32_t first_row, uint32
   }
 }
 
+void StripeTransfer::HandleAssemblerEvent(const Status& status) {
+  RecordError(status);
+  const uint32_t end_row = assembler_.GetWritableRowCount();
+  DecodeRows(std::exchange(writable_row_count_, end_row), end_row);
+  ContinueAndNotify();
+}
+
 void StripeTransfer::DecodeRows(uint32_t first_row, uint32_t end_row) {
-  for (uint32_t row = first_row; row < end_row && HasRanges(); ++row) {
+  for (uint32_t row = first_row; row < std::min(end_row, assembler_.GetWritableRowCount()); ++row) {
     if (!plan_.IsRowDecodable(row)) continue;
     if (!std::exchange(has_decoded_, true)) environment_.CountEvent("get.decode");
     CancelRequests(plan_.GetDataChunks(), row, row + 1);

@@ -11,8 +11,8 @@
 #include "client/read/block_plan.h"
 #include "client/read/chunk_sources.h"
 #include "client/read/stripe_assembler.h"
-#include "client/read/transfer_scheduler.h"
 #include "client/runtime/operation.h"
+#include "client/scheduling/link_scheduler.h"
 #include "protocol/chunk_sink.h"
 
 namespace stripecache {
@@ -24,7 +24,7 @@ class StripeTransfer final : public ScheduledTransfer {
     GroupIndex group = 0;
     const std::string& key;  // Must outlive the transfer.
     Stripe stripe;
-    double arrival_position = 0;  // See ScheduledTransfer.
+    uint64_t arrival_position = 0;  // See ScheduledTransfer.
     bool is_whole_value = true;
     RangeCallback on_range_final;
     std::function<void()> on_expected_chunks_late;
@@ -80,7 +80,7 @@ class StripeTransfer final : public ScheduledTransfer {
         : source_index(source_index),
           request_time(request_time),
           progress_time(request_time),
-          grant(context.state.scheduler, context.environment) {}
+          grant(context.state.scheduler) {}
 
     const size_t source_index;
     const TimePoint request_time;
@@ -90,7 +90,7 @@ class StripeTransfer final : public ScheduledTransfer {
     uint64_t received_bytes = 0;
     // A late request continues, but neither the plan nor the window counts on it.
     bool is_late = false;
-    TransferScheduler::Grant grant;
+    LinkScheduler::Grant grant;
     std::shared_ptr<ChunkSink> sink;
     Handle call;
   };
@@ -110,6 +110,7 @@ class StripeTransfer final : public ScheduledTransfer {
   void RemoveRequest(RequestIterator request);
   // Cancels the requests that could still write to the blocks of `chunks` in the given rows.
   void CancelRequests(ChunkMask chunks, uint32_t first_row, uint32_t end_row);
+  void HandleAssemblerEvent(const Status& status);
   void DecodeRows(uint32_t first_row, uint32_t end_row);
   void RecordError(const Status& status);
   void ContinueAndNotify();
@@ -128,7 +129,7 @@ class StripeTransfer final : public ScheduledTransfer {
   OperationBase& owner_;
   const ClientContext context_;
   Environment& environment_;
-  TransferScheduler& scheduler_;
+  LinkScheduler& scheduler_;
   const Options options_;
   const uint64_t chunk_size_;
   ChunkSources sources_;
@@ -140,6 +141,7 @@ class StripeTransfer final : public ScheduledTransfer {
   // GetProgress adds up the bytes that other transfers receive while this one is in the queue.
   mutable uint64_t awaited_bytes_ = 0;
   mutable uint64_t sampled_position_ = scheduler_.GetDeliveredBytes();
+  uint32_t writable_row_count_ = 0;  // As of the latest HandleAssemblerEvent.
   bool has_decoded_ = false;
   bool is_copying_ = false;
 

@@ -10,6 +10,7 @@ ValueDecompressor::ValueDecompressor(const ClientContext& context, uint64_t stor
                                      uint64_t value_bytes, const std::vector<ValueRange>& ranges)
     : environment_(context.environment),
       guard_(context.buffer_guard),
+      call_bytes_(context.GetCallBytes(value_bytes)),
       stored_bytes_(stored_bytes),
       value_bytes_(value_bytes),
       blocks_(BlockIndex::GetBlockCount(value_bytes)) {
@@ -90,7 +91,7 @@ void ValueDecompressor::StartReadyBlocks() {
   }
   const auto job = jobs_.emplace(jobs_.end());
   *job = environment_.StartTasks(
-      block_count,
+      block_count, call_bytes_,
       [this, blocks = std::exchange(ready_blocks_, {})](size_t index) {
         DecompressBlock(blocks[index]);
       },

@@ -52,6 +52,7 @@ class ValueDecompressor {
 
   Environment& environment_;
   BufferGuard* const guard_;
+  const uint64_t call_bytes_;
   const uint64_t stored_bytes_;
   const uint64_t value_bytes_;
   const uint64_t index_bytes_ = std::min(stored_bytes_, BlockIndex::GetEncodedSize(value_bytes_));

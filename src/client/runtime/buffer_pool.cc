@@ -7,14 +7,20 @@
 #include <cstdlib>
 #include <deque>
 #include <mutex>
+#include <thread>
 
+#include "common/time.h"
 #include "net/loop/close_on_fork.h"
+#include "net/loop/worker_pool.h"
 
 namespace stripecache {
 namespace {
 
 constexpr size_t kMinPooledBytes = 128 * kKiB;
 constexpr size_t kMaxFreeBytes = 256 * kMiB;
+// Blocks beyond this size are freed when they have not been used for the timeout.
+constexpr size_t kMaxIdleBytes = 4 * kMiB;
+constexpr Duration kIdleTimeout = 6s;
 
 size_t ChooseAlignment(size_t size_bytes) {
   if (size_bytes >= kHugePageBytes) return kHugePageBytes;
@@ -45,40 +51,63 @@ class FreeList {
   // Returns the most recently used block of `size_bytes` to twice as much, or an empty span.
   MutableByteSpan TakeBlock(size_t size_bytes) {
     const std::lock_guard lock(mutex_);
-    const auto match = std::find_if(blocks_.begin(), blocks_.end(), [&](MutableByteSpan block) {
-      return block.size() >= size_bytes && block.size() <= 2 * size_bytes;
+    const auto match = std::ranges::find_if(blocks_, [&](const FreeBlock& block) {
+      return block.bytes.size() >= size_bytes && block.bytes.size() <= 2 * size_bytes;
     });
     if (match == blocks_.end()) return {};
-    const MutableByteSpan block = *match;
+    const MutableByteSpan bytes = match->bytes;
     blocks_.erase(match);
-    free_bytes_ -= block.size();
-    return block;
+    free_bytes_ -= bytes.size();
+    return bytes;
   }
 
-  void ReleaseBlock(MutableByteSpan block) {
-    if (block.size() > kMaxFreeBytes) return UnmapBlock(block);
-    const std::lock_guard lock(mutex_);
-    blocks_.push_front(block);
-    free_bytes_ += block.size();
-    FreeOldestBlocks(kMaxFreeBytes);
+  void ReleaseBlock(MutableByteSpan bytes) {
+    if (bytes.size() > kMaxFreeBytes) return UnmapBlock(bytes);
+    {
+      const std::lock_guard lock(mutex_);
+      blocks_.push_front({bytes, std::chrono::steady_clock::now()});
+      free_bytes_ += bytes.size();
+      if (!is_expiring_blocks_ && free_bytes_ > kMaxIdleBytes) {
+        is_expiring_blocks_ =
+            StartLibraryThread("stripecache-gc", [this] { ExpireBlocks(); }).IsOk();
+      }
+    }
+    TrimBlocks(kMaxFreeBytes);
   }
 
-  void TrimBlocks(size_t max_free_bytes) {
-    const std::lock_guard lock(mutex_);
-    FreeOldestBlocks(max_free_bytes);
+  // Frees the oldest of the blocks that were released before `cutoff`.
+  void TrimBlocks(size_t max_free_bytes, TimePoint cutoff = TimePoint::max()) {
+    std::unique_lock lock(mutex_);
+    while (free_bytes_ > max_free_bytes && blocks_.back().release_time < cutoff) {
+      const MutableByteSpan bytes = blocks_.back().bytes;
+      blocks_.pop_back();
+      free_bytes_ -= bytes.size();
+      lock.unlock();
+      UnmapBlock(bytes);
+      lock.lock();
+    }
   }
 
  private:
-  void FreeOldestBlocks(size_t max_free_bytes) {
-    for (; free_bytes_ > max_free_bytes; blocks_.pop_back()) {
-      free_bytes_ -= blocks_.back().size();
-      UnmapBlock(blocks_.back());
+  struct FreeBlock {
+    MutableByteSpan bytes;
+    TimePoint release_time;
+  };
+
+  // No loop runs in an idle process, so this needs a thread.
+  void ExpireBlocks() {
+    for (bool has_excess = true; has_excess;) {
+      std::this_thread::sleep_for(kIdleTimeout / 4);
+      TrimBlocks(kMaxIdleBytes, std::chrono::steady_clock::now() - kIdleTimeout);
+      const std::lock_guard lock(mutex_);
+      has_excess = is_expiring_blocks_ = free_bytes_ > kMaxIdleBytes;
     }
   }
 
   std::mutex mutex_;  // Guards the members below.
-  std::deque<MutableByteSpan> blocks_;
+  std::deque<FreeBlock> blocks_;
   size_t free_bytes_ = 0;
+  bool is_expiring_blocks_ = false;
 };
 
 FreeList& GetFreeList() { return GetProcessInstance<FreeList>(); }

@@ -12,8 +12,8 @@ namespace {
 
 // The runtimes and states that the Clients of this process use.
 struct RuntimeRegistry {
-  // The token file, its tokens, the tuning, the connection limit, and whether it is for uploads.
-  using Key = std::tuple<std::string, std::vector<std::string>, std::string, size_t, bool>;
+  // The token file, its tokens, the tuning and the connection limit.
+  using Key = std::tuple<std::string, std::vector<std::string>, std::string, size_t>;
   struct Entry {
     std::weak_ptr<ClientRuntime> runtime;
     std::map<std::vector<Address>, std::weak_ptr<ClientState>> states_by_seeds;
@@ -50,8 +50,6 @@ Result<std::shared_ptr<CallRunner>> CallRunner::Create(ClientOptions options) {
   ASSIGN_OR_RETURN(Credentials credentials, Credentials::LoadForClient(options.token_file));
   std::shared_ptr<CallRunner> runner(
       new CallRunner(std::move(options), std::move(seed_names), tuning, std::move(credentials)));
-  runner->upload_runner_ = std::shared_ptr<CallRunner>(
-      new CallRunner(runner->options_, runner->seed_names_, tuning, runner->credentials_));
   RETURN_IF_ERROR(runner->GetProcessState().GetStatus());
   return runner;
 }
@@ -79,16 +77,15 @@ Result<const CallRunner::ProcessState*> CallRunner::GetProcessState() {
 Result<std::unique_ptr<CallRunner::ProcessState>> CallRunner::CreateProcessState() const {
   // The token may have been rotated since Create. After a failure the old one stays in use.
   Credentials credentials = credentials_;
-  if (process_ != nullptr || upload_runner_ == nullptr) std::ignore = credentials.ReloadFiles();
+  if (process_ != nullptr) std::ignore = credentials.ReloadFiles();
   auto& registry = GetProcessInstance<RuntimeRegistry>();
   const std::lock_guard lock(registry.mutex);
   std::erase_if(registry.entries, [](const auto& entry) { return entry.second.runtime.expired(); });
   RuntimeRegistry::Entry private_entry;
   RuntimeRegistry::Entry& entry =
       options_.shares_connections
-          ? registry
-                .entries[{options_.token_file, credentials.GetPresentedTokens(), options_.tuning,
-                          options_.max_connection_count, upload_runner_ == nullptr}]
+          ? registry.entries[{options_.token_file, credentials.GetPresentedTokens(),
+                              options_.tuning, options_.max_connection_count}]
           : private_entry;
   std::shared_ptr<ClientRuntime> runtime = entry.runtime.lock();
   if (runtime == nullptr) {
@@ -106,7 +103,10 @@ Result<std::unique_ptr<CallRunner::ProcessState>> CallRunner::CreateProcessState
   std::shared_ptr<ClientState> state = entry.states_by_seeds[seeds].lock();
   if (state == nullptr) {
     entry.states_by_seeds[seeds] = state =
-        AttachState(std::make_unique<ClientState>(seeds, options_.timeout, tuning_), runtime);
+        AttachState(std::make_unique<ClientState>(
+                        runtime->GetLoop(), seeds, options_.timeout, tuning_,
+                        tuning_.share_link ? AttachHostTable(seeds.front()) : nullptr),
+                    runtime);
     state->map_refresher.SetSeedNames(seed_names_);
   }
   return std::make_unique<ProcessState>(ProcessState{std::move(runtime), std::move(state)});
@@ -125,23 +125,11 @@ Result<std::shared_ptr<ClientRuntime>> CallRunner::GetRuntimeForWaiting() {
                 "a callback cannot make a blocking call; use the asynchronous method");
 }
 
-std::shared_ptr<CallRunner> CallRunner::SelectUploadRunner() {
-  // Each loop would apply an explicit connection limit separately.
-  if (options_.max_connection_count > 0) return nullptr;
-  // Once the second loop exists it takes every set, so that one scheduler sees them all.
-  if (upload_runner_->process_ != nullptr) return upload_runner_;
-  const Result<const ProcessState*> process = GetProcessState();
-  return process.IsOk() && (*process)->runtime->HasWork() ? upload_runner_ : nullptr;
-}
-
 std::map<std::string, uint64_t> CallRunner::GetCounters() {
   const Result<const ProcessState*> process = GetProcessState();
   if (!process.IsOk()) return {};
   std::map<std::string, uint64_t> counters = (*process)->runtime->GetLoop().GetCounters();
   for (const auto& [name, count] : (*process)->initial_counters) counters[name] -= count;
-  if (upload_runner_ && upload_runner_->process_ != nullptr) {
-    for (const auto& [name, count] : upload_runner_->GetCounters()) counters[name] += count;
-  }
   return counters;
 }
 

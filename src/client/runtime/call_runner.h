@@ -31,6 +31,15 @@ class CallRunner {
   Call StartOperation(Status validation, Callback<typename OperationType::Outcome> on_done,
                       Arguments... arguments);
 
+  // Gives the operations that `start` starts on this thread their ClientContext::batch_index.
+  template <typename Start>
+  static Call StartBatchElement(uint32_t batch_index, const Start& start) {
+    batch_index_ = batch_index;
+    Call call = start();
+    batch_index_ = 0;
+    return call;
+  }
+
   // Calls `start(on_done, waiter)`, which returns a Call, and waits for the outcome.
   template <typename Outcome, typename Start>
   Outcome RunCall(const Start& start) {
@@ -50,9 +59,6 @@ class CallRunner {
   // Fails with kInvalidArgument in a callback, where waiting would stop the loop forever.
   Result<std::shared_ptr<ClientRuntime>> GetRuntimeForWaiting();
   std::map<std::string, uint64_t> GetCounters();
-  // Returns the runner of a second loop once calls have overlapped, and until then null. At 10
-  // Gbit/s, each direction needs most of a core. See journal/client-threading.md.
-  std::shared_ptr<CallRunner> SelectUploadRunner();
 
  private:
   struct ProcessState {
@@ -70,11 +76,12 @@ class CallRunner {
   Result<const ProcessState*> GetProcessState();
   Result<std::unique_ptr<ProcessState>> CreateProcessState() const;
 
+  static inline thread_local uint32_t batch_index_ = 0;
+
   const ClientOptions options_;
   const std::vector<ResolvedName> seed_names_;
   const ClientTuning tuning_;
   const Credentials credentials_;
-  std::shared_ptr<CallRunner> upload_runner_;  // Null in the upload runner itself.
   // Owned. A forked child leaks its parent's, whose locks other threads may have held.
   std::atomic<const ProcessState*> process_ = nullptr;
 };
@@ -134,9 +141,10 @@ Call CallRunner::StartOperation(Status validation,
   call->retention = runtime.RetainLoop();
   call->on_done = std::move(on_done);
   call->create_operation = [&runtime, state = (*process)->state, timeout = options_.timeout,
-                            guard = &call->buffer_guard, ... arguments = std::move(arguments)] {
-    return std::make_unique<OperationType>(ClientContext{runtime.GetLoop(), *state, timeout, guard},
-                                           arguments...);
+                            guard = &call->buffer_guard, batch_index = batch_index_,
+                            ... arguments = std::move(arguments)] {
+    return std::make_unique<OperationType>(
+        ClientContext{runtime.GetLoop(), *state, timeout, guard, batch_index}, arguments...);
   };
   runtime.GetLoop().Post([call] { call->Start(); });
   return Call([weak_call = std::weak_ptr(call), fork_count = (*process)->fork_count] {

@@ -6,18 +6,18 @@
 #include <vector>
 
 #include "client/read/block_index_cache.h"
-#include "client/read/hedge_policy.h"
 #include "client/read/shared_transfer.h"
-#include "client/read/transfer_scheduler.h"
-#include "client/runtime/admission_queue.h"
 #include "client/runtime/buffer_pool.h"
 #include "client/runtime/cluster_view.h"
 #include "client/runtime/map_refresher.h"
-#include "client/runtime/node_health.h"
 #include "client/runtime/outage_monitor.h"
 #include "client/runtime/silence_reporter.h"
 #include "client/runtime/tuning.h"
-#include "client/write/upload_scheduler.h"
+#include "client/scheduling/admission_queue.h"
+#include "client/scheduling/hedge_policy.h"
+#include "client/scheduling/link_scheduler.h"
+#include "client/scheduling/node_health.h"
+#include "client/scheduling/upload_scheduler.h"
 #include "net/environment.h"
 
 namespace stripecache {
@@ -26,22 +26,37 @@ class ClientRuntime;
 
 // Belongs to one Environment, and must not outlive it.
 struct ClientState {
-  ClientState(std::vector<Address> seeds, Duration timeout, const ClientTuning& tuning = {})
-      : seeds(std::move(seeds)), timeout(timeout), tuning(tuning), hedge_policy(timeout) {}
+  // Does not use `environment` yet, so any thread may call it.
+  ClientState(Environment& environment, std::vector<Address> seeds, Duration timeout,
+              const ClientTuning& tuning = {}, std::shared_ptr<HostTable> table = nullptr)
+      : seeds(std::move(seeds)),
+        timeout(timeout),
+        tuning(tuning),
+        host_table(std::move(table)),
+        health(host_table.get()),
+        hedge_policy(timeout),
+        scheduler(environment, host_table ? &host_table->downlink : nullptr,
+                  tuning.fixed_window_bytes),
+        uploads(environment, host_table ? &host_table->uplink : nullptr, tuning.fixed_window_bytes,
+                scheduler),
+        read_admission(environment, /*capacity=*/1024, /*batch_capacity=*/256),
+        write_admission(environment, /*capacity=*/1024, /*batch_capacity=*/128) {}
 
   const std::vector<Address> seeds;  // Not empty.
   const Duration timeout;
   const ClientTuning tuning;
+  const std::shared_ptr<HostTable> host_table;  // Null if the process schedules alone.
   ClusterView view;
   NodeHealth health;
   SilenceReporter silence_reporter;
   HedgePolicy hedge_policy;
-  TransferScheduler scheduler{seeds, tuning};
+  LinkScheduler scheduler;
   SharedTransferTable shared_transfers;
-  UploadScheduler uploads{tuning.detect_loopback && std::ranges::all_of(seeds, IsLoopbackAddress)};
+  UploadScheduler uploads;
   BlockIndexCache block_indexes;
   // Bounds the requests that wait in connections, where their time counts toward the timeout.
-  AdmissionQueue read_admission{1024};
+  AdmissionQueue read_admission;
+  AdmissionQueue write_admission;
   std::weak_ptr<ClientRuntime> runtime;  // Empty in the simulator.
   MapRefresher map_refresher;
   OutageMonitor outages;
@@ -53,6 +68,14 @@ struct ClientContext {
   ClientState& state;
   Duration timeout = state.timeout;
   BufferGuard* buffer_guard = nullptr;  // Of the caller's buffers.
+  uint32_t batch_index = 0;             // Of the key in GetMany or SetMany.
+
+  // Estimates the bytes of the same call that precede a value of `size_bytes`. They count toward
+  // its priority, so that a batch of small values does not delay a single larger one.
+  uint64_t GetBatchBytes(uint64_t size_bytes) const { return batch_index * size_bytes; }
+  uint64_t GetCallBytes(uint64_t size_bytes) const {
+    return GetBatchBytes(size_bytes) + size_bytes;
+  }
 
   // Fails with kInterrupted once the call is cancelled, even before its operation is aborted.
   Status CheckCancellation() const {

@@ -5,11 +5,6 @@
 #include "net/loop/worker_pool.h"
 
 namespace stripecache {
-namespace {
-
-thread_local const ClientRuntime* driven_runtime = nullptr;
-
-}  // namespace
 
 // The background thread sleeps on this instead of on the runtime, which it must not keep alive.
 class ClientRuntime::Wakeup {
@@ -39,8 +34,6 @@ ClientRuntime::~ClientRuntime() {
   if (wakeup_) wakeup_->Signal();
 }
 
-bool ClientRuntime::IsInCallback() const { return driven_runtime == this; }
-
 void ClientRuntime::Post(std::function<void()> callback) {
   loop_->Post([retention = RetainLoop(), callback = std::move(callback)] { callback(); });
 }
@@ -63,15 +56,6 @@ Status ClientRuntime::EnsureDriver() {
 bool ClientRuntime::ClaimLoop() {
   const std::lock_guard lock(mutex_);
   return !std::exchange(is_claimed_, true);
-}
-
-void ClientRuntime::DriveLoop(const std::function<bool()>& is_done) {
-  const ClientRuntime* previous_runtime = std::exchange(driven_runtime, this);
-  loop_->RunUntil([&] {
-    loop_->SetRunsTasks(work_count_ == 1);
-    return is_done();
-  });
-  driven_runtime = previous_runtime;
 }
 
 void ClientRuntime::ReleaseLoop(size_t own_call_count) {

@@ -20,20 +20,19 @@ class ClientRuntime : public std::enable_shared_from_this<ClientRuntime> {
 
   // Only the thread-safe methods of the loop may be used outside its callbacks.
   EventLoop& GetLoop() { return *loop_; }
-  bool IsInCallback() const;
+  bool IsInCallback() const { return loop_->IsInCallback(); }
 
   // Runs `callback` on the loop, after those posted earlier.
   void Post(std::function<void()> callback);
   // The loop keeps running while a copy of the result exists.
   std::shared_ptr<void> RetainLoop();
-  bool HasWork() const { return work_count_ > 0; }
   // Fails with kSystemError if the loop needs the background thread and that cannot start.
   Status EnsureDriver();
 
   // Makes this thread the driver. Returns false if the loop has one.
   bool ClaimLoop();
   // Requires the claim.
-  void DriveLoop(const std::function<bool()>& is_done);
+  void DriveLoop(const std::function<bool()>& is_done) { loop_->RunUntil(is_done); }
   // Gives up the claim. The background thread takes over if there is more work than the
   // `own_call_count` calls for which this thread will claim the loop again.
   void ReleaseLoop(size_t own_call_count = 0);

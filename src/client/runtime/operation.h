@@ -41,7 +41,8 @@ class OperationBase {
       : environment_(context.environment),
         state_(context.state),
         timeout_(context.timeout),
-        buffer_guard_(context.buffer_guard) {}
+        buffer_guard_(context.buffer_guard),
+        batch_index_(context.batch_index) {}
   OperationBase(const OperationBase&) = delete;
   OperationBase& operator=(const OperationBase&) = delete;
   virtual ~OperationBase() = default;
@@ -52,7 +53,9 @@ class OperationBase {
   // Ends the operation with the error `cause`, unless it is done.
   virtual void Abort(const Status& cause) = 0;
 
-  ClientContext GetContext() const { return {environment_, state_, timeout_, buffer_guard_}; }
+  ClientContext GetContext() const {
+    return {environment_, state_, timeout_, buffer_guard_, batch_index_};
+  }
   Duration GetTimeout() const { return timeout_; }
   GroupHeader MakeHeader(const GroupConfiguration& configuration, const Member& receiver) {
     last_group_ = configuration.group;
@@ -69,6 +72,8 @@ class OperationBase {
   virtual Duration GetMaxRetryDelay() const { return kMaxRetryDelay; }
 
  protected:
+  // Calls StartWithMap, now or later. The timeout starts only then.
+  virtual void AwaitAdmission() { StartWithMap(); }
   // Fetches the map if the client has none, and then calls StartRequests.
   void StartWithMap();
   virtual void StartRequests() = 0;
@@ -80,6 +85,7 @@ class OperationBase {
   ClientState& state_;
   const Duration timeout_;
   BufferGuard* const buffer_guard_;
+  const uint32_t batch_index_;
   ClusterParameters parameters_;  // Valid from StartRequests on.
 
  private:
@@ -113,7 +119,7 @@ class Operation : public OperationBase {
   // Call once. `on_done` runs from a timer, and may destroy the operation.
   void Start(std::function<void(Outcome)> on_done = nullptr) {
     on_done_ = std::move(on_done);
-    StartWithMap();
+    AwaitAdmission();
   }
 
   void Abort(const Status& cause) override { Finish(cause); }

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "client/runtime/cluster_view.h"
-#include "client/runtime/node_health.h"
+#include "client/scheduling/node_health.h"
 
 namespace stripecache {
 

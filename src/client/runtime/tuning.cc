@@ -28,13 +28,11 @@ Result<ClientTuning> ParseClientTuning(std::string_view text) {
   for (const auto entry : absl::StrSplit(std::string(text), ',', absl::SkipEmpty())) {
     const std::pair<std::string, std::string> assignment = absl::StrSplit(entry, '=');
     const auto& [name, value] = assignment;
-    if (name == "aging_percent") {
-      ASSIGN_OR_RETURN(tuning.aging_percent, ParseCount(name, value, 0, 100'000));
-    } else if (name == "window_kib") {
+    if (name == "window_kib") {
       ASSIGN_OR_RETURN(const int size_kib, ParseCount(name, value, 1, 1 << 30));
       tuning.fixed_window_bytes = size_kib * kKiB;
-    } else if (name == "detect_loopback") {
-      ASSIGN_OR_RETURN(tuning.detect_loopback, ParseCount(name, value, 0, 1));
+    } else if (name == "share_link") {
+      ASSIGN_OR_RETURN(tuning.share_link, ParseCount(name, value, 0, 1));
     } else if (name == "share_transfers") {
       ASSIGN_OR_RETURN(tuning.share_transfers, ParseCount(name, value, 0, 1));
     } else if (name == "extra_members") {

@@ -13,13 +13,10 @@ namespace stripecache {
 struct ClientTuning {
   // Members that a get asks at first, beyond a quorum.
   int extra_member_count = 2;
-  // Scales how fast a waiting get gains priority. 0 is shortest remaining first, and a large value
-  // is first come, first served. See journal/transfer-scheduling.md, also for the next two.
-  int aging_percent = 100;
   // Unset: learned. No fixed window suits more than one link, so it is only for comparisons.
   std::optional<uint64_t> fixed_window_bytes;
-  // Whether a client whose seeds are loopback addresses uses kLoopbackWindowParameters.
-  bool detect_loopback = true;
+  // Whether the processes of a host share one schedule. See journal/host-schedule.md.
+  bool share_link = true;
   // Whether concurrent gets of one version share a transfer.
   bool share_transfers = true;
   // k of new stripes. Unset: chosen by size, see journal/stripe-width.md.

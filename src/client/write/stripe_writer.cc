@@ -134,7 +134,9 @@ void StripeWriter::EncodeNextRows() {
     if (end < chunk_bytes_) EncodeNextRows();
   };
   if (upload_.stripe.size_bytes >= kMinWorkerValueBytes) {
-    encoding_ = environment_.StartTasks(GetBlockCount(end) - first_row, encode_row, publish_rows);
+    encoding_ = environment_.StartTasks(GetBlockCount(end) - first_row,
+                                        owner_.GetContext().GetCallBytes(upload_.stripe.size_bytes),
+                                        encode_row, publish_rows);
     return;
   }
   for (size_t index = 0; index < GetBlockCount(end); ++index) encode_row(index);

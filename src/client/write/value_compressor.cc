@@ -26,7 +26,7 @@ ValueCompressor::ValueCompressor(const ClientContext& context, const Segments& v
     : output_(std::move(output)),
       encoder_(value, codec, output_.bytes),
       tasks_(context.environment.StartTasks(
-          encoder_.GetTaskCount(),
+          encoder_.GetTaskCount(), context.GetCallBytes(GetTotalSize(value)),
           [this, guard = context.buffer_guard](size_t index) {
             if (const BufferAccess access(guard); access.IsAllowed()) encoder_.RunTask(index);
           },

@@ -43,6 +43,7 @@ uint64_t WriteOperation::GetTransferredBytes() const {
 
 void WriteOperation::Abort(const Status& cause) {
   if (IsDone()) return;
+  ticket_.reset();
   const StatusCode code = cause.GetCode();
   if (commit_) {
     environment_.CountEvent("set.outcome_unknown");
@@ -77,12 +78,18 @@ void WriteOperation::CompressValue() {
                       });
 }
 
+void WriteOperation::AwaitAdmission() {
+  ticket_.emplace(state_.write_admission, batch_index_, [this] { StartWithMap(); });
+  if (ticket_->IsAdmitted()) StartWithMap();
+}
+
 void WriteOperation::StartRequests() {
-  if (!entry_)
-    entry_.emplace(state_.uploads, environment_, write_.value ? GetTotalSize(*write_.value) : 0);
+  const uint64_t size_bytes = write_.value ? GetTotalSize(*write_.value) : 0;
+  if (!entry_) entry_.emplace(state_.uploads, size_bytes, GetContext().GetBatchBytes(size_bytes));
+  entry_->SetUnsentBytes(size_bytes);
   const bool needs_compression =
       write_.codec != Compression::kNone && state_.view.GetFeatureLevel() >= FeatureLevel::kLevel2;
-  entry_->AwaitTurn(needs_compression, [this, needs_compression] {
+  entry_->ScheduleStep(needs_compression, [this, needs_compression] {
     if (IsDone()) return;
     needs_compression ? CompressValue() : ProposeVersion();
   });
@@ -230,6 +237,7 @@ void WriteOperation::HandleUpload(const Status& status) {
 void WriteOperation::CommitRecord() {
   writer_.reset();
   entry_.reset();
+  ticket_.reset();
   commit_.emplace(*this, group_, CommitRequest{{}, write_.key, record_},
                   [this](const auto& replies) {
                     if (!replies.IsOk()) return Abort(replies.GetStatus());

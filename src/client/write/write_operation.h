@@ -42,6 +42,7 @@ class WriteOperation final : public Operation<Result<Version>> {
   const Record* GetCommittedRecord() const { return commit_ ? &record_ : nullptr; }
 
  private:
+  void AwaitAdmission() override;
   void StartRequests() override;
   uint64_t GetTransferredBytes() const override;
 
@@ -65,6 +66,7 @@ class WriteOperation final : public Operation<Result<Version>> {
   int failed_attempt_count_ = 0;
   std::optional<TimePoint> overload_start_time_;
   int max_chunk_count_ = kMaxChunkCount;  // Lowered by an attempt that found too few members.
+  std::optional<AdmissionQueue::Ticket> ticket_;
   std::optional<UploadScheduler::Entry> entry_;
   std::optional<QuorumCall<ReserveRequest>> reservation_;
   std::optional<StripeWriter> writer_;

@@ -1,7 +1,6 @@
 // The life cycle and the send path of a Connection.
 #include "net/connection/connection.h"
 
-#include <poll.h>
 #include <sys/epoll.h>
 
 #include "net/connection/socket.h"
@@ -11,6 +10,8 @@ namespace {
 
 // Bounds the time for which one connection's writes keep the loop from the others.
 constexpr uint64_t kMaxBytesPerFlush = kMiB;
+// A smaller write takes less time than passing it to another thread.
+constexpr uint64_t kMinParallelWriteBytes = 128 * kKiB;
 
 }  // namespace
 
@@ -35,16 +36,12 @@ Status Connection::SendMessage(uint64_t call_id, const OutgoingMessage& message)
   ScheduleFlush();
   // The peer needs it only to reuse pages cheaply, which is not worth a system call of its own.
   if (is_acknowledgement_due_) SendAcknowledgement();
-  RecordPayloadStart(GetTotalSize(message.payload.segments));
   return send_queue_.EnqueueMessage(call_id, message);
 }
 
-void Connection::RecordPayloadStart(uint64_t payload_size) {
-  if (payload_size >= kLargePayloadBytes)
-    context_.payload_start_time = context_.environment->GetTime();
-}
-
 void Connection::CancelCall(uint64_t call_id) {
+  if (is_writing_ && send_queue_.IsSendingPayload(call_id)) write_lock_.WaitForTransfer();
+  if (is_reading_ && parser_.GetRemainingData().id == call_id) read_lock_.WaitForTransfer();
   bool is_unfinished = send_queue_.CancelPayload(call_id, /*must_release=*/true);
   if (IncomingPayload* payload = FindIncomingPayload(call_id)) {
     is_unfinished |= payload->remaining_bytes > 0;
@@ -84,48 +81,48 @@ bool Connection::AcquireSocket() {
   return false;
 }
 
+void Connection::HandleEvents(uint32_t events) {
+  if (!AcquireSocket()) return;
+  socket_->RecordEvent();
+  if (events != EPOLLOUT && !is_reading_) ReceiveInput(events);
+  if ((events & EPOLLOUT) != 0 && !is_writing_ && !HasFailed()) WriteQueuedBytes();
+  ScheduleFlush();
+}
+
 void Connection::Flush() {
   const bool has_socket = AcquireSocket();
   is_flush_scheduled_ = false;
-  if (!has_socket || HasFailed()) return;
-  // WriteLargePayload may already have had this connection's turn.
+  if (!has_socket || HasFailed() || is_writing_) return;
+  // HandleEvents may already have written for this iteration.
   const bool has_written = send_queue_.GetSentBytes() > reported_sent_bytes_;
-  if (!has_written) WriteQueuedBytes();
-  if (!deferred_requests_.empty() && !IsBackedUp()) {
+  // Otherwise one thread would write all chunks of a stripe. EPOLLOUT passes each to a free one.
+  const bool awaits_event = context_.loop_mutex != nullptr && !context_.flush_queue.empty() &&
+                            send_queue_.GetSendablePayloadBytes() >= kMinParallelWriteBytes;
+  if (!has_written && !awaits_event) WriteQueuedBytes();
+  if (!deferred_requests_.empty() && !HasBackpressure()) {
     HandleDeferredRequests();
     ParseInput({});
     ReportPayloadProgress();
   }
-  const uint32_t events = (is_input_paused_ ? 0 : uint32_t{EPOLLIN}) |
-                          (send_queue_.HasSendableBytes() ? uint32_t{EPOLLOUT} : 0);
+  const uint32_t events = (is_input_paused_ || is_reading_ ? 0 : uint32_t{EPOLLIN}) |
+                          (send_queue_.HasSendableBytes() ? uint32_t{EPOLLOUT} : 0) |
+                          (context_.has_io_threads ? uint32_t{EPOLLONESHOT} : 0);
   if (!socket_->WatchEvents(events, this)) Fail(MakeSystemError("epoll_ctl"));
   UpdateStatistics();
-  if (expected_reply_count_ == 0 && incoming_payloads_.empty() && !send_queue_.HasSendableBytes()) {
+  if (expected_reply_count_ == 0 && incoming_payloads_.empty() && !send_queue_.HasSendableBytes() &&
+      !is_reading_) {
     socket_->MarkIdle();
   }
 }
 
-bool Connection::PrepareLargeWrite() {
-  const uint64_t min_bytes = context_.is_saturated ? 64 * kKiB : kLargePayloadBytes;
-  return send_queue_.GetSendablePayloadBytes() >= min_bytes && AcquireSocket() && !HasFailed();
-}
-
-TransferState Connection::WriteLargePayload() {
-  const bool has_space = WriteQueuedBytes();
-  if (!send_error_.IsOk() || !send_queue_.HasSendableBytes()) return TransferState::kStopped;
-  return has_space ? TransferState::kReady : TransferState::kBlocked;
-}
-
-bool Connection::IsSocketReady(int16_t events) const {
-  pollfd entry{.fd = socket_->Get(), .events = events};
-  return poll(&entry, 1, 0) > 0;
-}
-
-bool Connection::WriteQueuedBytes() {
-  if (!send_error_.IsOk()) return false;
-  const uint64_t start_offset = send_queue_.GetSentBytes();
-  send_error_ = send_queue_.WriteToStream(*stream_, kMaxBytesPerFlush);
-  return send_queue_.GetSentBytes() - start_offset >= kMaxBytesPerFlush;
+void Connection::WriteQueuedBytes() {
+  if (!send_error_.IsOk() || !send_queue_.HasSendableBytes()) return;
+  if (context_.on_transfer) context_.on_transfer(send_queue_.GetSendablePayloadBytes());
+  is_writing_ = true;
+  // The handshake appends to the bytes that are being written.
+  send_error_ = send_queue_.WriteToStream(*stream_, kMaxBytesPerFlush,
+                                          IsEstablished() ? &write_lock_ : nullptr);
+  is_writing_ = false;
 }
 
 void Connection::UpdateStatistics() {
@@ -211,10 +208,10 @@ void Connection::Close(bool should_run_callbacks) {
     if (HasFailed() && !IsOutgoing()) {
       const ErrorFrameBody error{failure_.GetCode(), failure_.GetMessage()};
       send_queue_.EnqueueFrame(EncodeFrame(FrameKind::kError, 0, Serialize(error)));
-      WriteQueuedBytes();
+      std::ignore = send_queue_.WriteToStream(*stream_, kMaxBytesPerFlush, nullptr);
     } else if (!HasFailed() && is_acknowledgement_due_) {
       send_queue_.EnqueueFrame(EncodeFrame(FrameKind::kAcknowledge, received_bytes_));
-      WriteQueuedBytes();
+      std::ignore = send_queue_.WriteToStream(*stream_, kMaxBytesPerFlush, nullptr);
     }
     // Otherwise the kernel would keep the send buffer, and its pages, for a peer that does not
     // read.

@@ -1,8 +1,8 @@
 // One TCP connection: its handshake, messages, payloads and timeouts.
 #pragma once
 
-#include <array>
 #include <cstdint>
+#include <deque>
 #include <functional>
 #include <memory>
 #include <optional>
@@ -12,9 +12,9 @@
 #include "net/auth/credentials.h"
 #include "net/auth/handshake.h"
 #include "net/connection/frame.h"
+#include "net/connection/polled_socket.h"
 #include "net/connection/send_queue.h"
 #include "net/environment.h"
-#include "net/loop/polled_socket.h"
 
 namespace stripecache {
 
@@ -24,38 +24,28 @@ class Connection;
 struct ConnectionContext {
   Environment* environment = nullptr;
   int epoll = -1;
-  bool use_transfer_threads = false;
+  LoopMutex* loop_mutex = nullptr;  // Null if only one thread ever runs the loop.
+  bool has_io_threads = false;      // Whether several may be running it now.
+  // Optional. Runs before a thread moves bytes of a payload, of which `remaining_bytes` are left.
+  std::function<void(uint64_t remaining_bytes)> on_transfer;
   Credentials credentials;
   std::shared_ptr<ConnectionLimit> connection_limit;
   // Receives requests from incoming connections, and replies from outgoing ones.
   std::function<PayloadReceiver(Connection&, uint64_t call_id, const IncomingMessage&)> on_message;
   // The connections on which the loop must call Flush, and then Close if they have failed.
-  std::vector<std::shared_ptr<Connection>> flush_queue;
+  std::deque<std::shared_ptr<Connection>> flush_queue;
   bool is_iteration_ended = false;  // See EventLoop::EndIteration.
-  TimePoint payload_start_time;     // Of the latest large payload, in either direction.
-  // Whether the latest poll found more ready connections than one stripe has. The loop's thread is
-  // then the bottleneck, so it leaves more to the workers.
-  bool is_saturated = false;
   uint64_t sent_bytes = 0;
   uint64_t buffered_bytes = 0;
-  std::array<char, 32 * kKiB> receive_buffer;
-};
-
-// The rest of a payload is worth a transfer thread from this size.
-inline constexpr uint64_t kLargePayloadBytes = 512 * kKiB;
-
-enum class TransferState : uint8_t {
-  kReady,    // The socket may have more bytes, or more space.
-  kBlocked,  // The socket is empty, or full.
-  kStopped,  // The transfer is complete, or needs the loop's thread.
 };
 
 // A connection fails after this many consecutive calls of CheckProgress find it stalled.
 inline constexpr int kMaxStalledCheckCount = 10;
 
-// Callbacks run only in StartReceive, FinishReceive, Flush and Close. A failure takes effect when
-// the loop closes the connection, so callbacks may call any other method. A closed connection
-// ignores SendMessage and CancelCall, and may outlive its context.
+// Callbacks run only in HandleEvents, Flush and Close. The first two release the loop's mutex for
+// their system calls, so one thread can read while another writes or runs callbacks. A failure
+// takes effect when the loop closes the connection, so callbacks may call any other method. A
+// closed connection ignores SendMessage and CancelCall, and may outlive its context.
 class Connection : public std::enable_shared_from_this<Connection> {
  public:
   // `server_address` is absent for an incoming connection. Call ScheduleFlush to start.
@@ -72,20 +62,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // While a reply is expected, the connection is not idle and its peer is probed.
   void AddExpectedReplies(int count);
 
-  // Handles epoll `events` other than EPOLLOUT. Returns true if it stopped at the bytes of a large
-  // payload, which ReadLargePayload then reads. FinishReceive must follow in either case.
-  bool StartReceive(uint32_t events);
-  void FinishReceive();
-
-  // These two run no callback and do not use the context, so different connections may call them
-  // on different threads at once. Each moves a bounded number of bytes.
-  TransferState ReadLargePayload();
-  TransferState WriteLargePayload();
-  // Returns whether the socket has one of the poll `events`. Thread-safe like the two above.
-  bool IsSocketReady(int16_t events) const;
-  // Returns true if WriteLargePayload has work. Flush must follow.
-  bool PrepareLargeWrite();
-
+  // Moves a bounded number of bytes for the epoll `events`.
+  void HandleEvents(uint32_t events);
   void ScheduleFlush();
   void Flush();
   // Call at a fixed interval.
@@ -95,9 +73,11 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void Fail(Status status);
   // Returns whether it failed the connection for HasUnacknowledgedPackets. Requires AcquireSocket.
   bool FailIfUnacknowledged();
-  // Releases the socket, the queues and the sinks.
+  // Releases the socket, the queues and the sinks. Requires that IsTransferring is false.
   void Close(bool should_run_callbacks);
 
+  // Returns whether another thread is using the socket. That thread will flush the connection.
+  bool IsTransferring() const { return is_reading_ || is_writing_; }
   bool HasFailed() const { return !failure_.IsOk(); }
   // Returns the failure as a caller sees it: kUnavailable, kUnauthenticated or kNotMember.
   Status GetFailure() const;
@@ -111,7 +91,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
  private:
   struct IncomingPayload {
-    void CommitBytes(size_t size);
+    void CountBytes(size_t size);
 
     uint64_t call_id = 0;
     uint64_t remaining_bytes = 0;
@@ -130,20 +110,17 @@ class Connection : public std::enable_shared_from_this<Connection> {
   static StatusCode GetCallerStatusCode(StatusCode code);
   bool IsOutgoing() const { return server_address_.has_value(); }
   bool IsReceiving() const;
-  bool IsBackedUp() const { return !IsOutgoing() && send_queue_.IsBackedUp(); }
-  // Returns true if it stopped at its byte limit.
-  bool WriteQueuedBytes();
-  void RecordPayloadStart(uint64_t payload_size);
+  bool HasBackpressure() const { return !IsOutgoing() && send_queue_.HasBackpressure(); }
+  void WriteQueuedBytes();
   void UpdateStatistics();
   void SendAcknowledgement();
   void SendCancel(uint64_t call_id);
 
-  // The receive path, in connection_receive.cc. Each Read method makes one system call, and
-  // returns true if the socket may have more bytes.
+  // The receive path, in connection_receive.cc. Each Read method returns true if the socket may
+  // have more bytes.
+  void ReceiveInput(uint32_t events);
   bool ReadFrames();
   bool ReadDataFrame();
-  bool ReadNextHeader();
-  bool IsAtLargePayload();
   Status ParseNextHeader(std::string_view bytes);
   // Returns the count of bytes read, and sets receive_error_ if the input has ended.
   size_t CheckReadResult(const Result<size_t>& result);
@@ -182,13 +159,17 @@ class Connection : public std::enable_shared_from_this<Connection> {
   uint64_t received_bytes_ = 0;
   uint64_t reported_received_bytes_ = 0;
   TimePoint last_receive_time_;
-  Status receive_error_;  // Becomes the failure in FinishReceive.
+  Status receive_error_;  // Becomes the failure at the end of ReceiveInput.
 
   StallDetector authentication_stall_;
   StallDetector send_stall_;
   StallDetector receive_stall_;
   uint64_t buffered_bytes_ = 0;
   int expected_reply_count_ = 0;
+  TransferLock read_lock_{context_.loop_mutex};
+  TransferLock write_lock_{context_.loop_mutex};
+  bool is_reading_ = false;
+  bool is_writing_ = false;
   bool is_flush_scheduled_ = false;
   bool is_input_paused_ = false;
   bool is_acknowledgement_due_ = false;

@@ -2,6 +2,7 @@
 #include <sys/epoll.h>
 
 #include <algorithm>
+#include <array>
 #include <cstring>
 
 #include "common/text.h"
@@ -18,6 +19,42 @@ constexpr size_t kMaxBytesPerRead = 512 * kKiB;
 constexpr uint64_t kMinCancelledBytes = 64 * kKiB;
 // Holds a request from each of the calls that a client runs at once.
 constexpr size_t kMaxDeferredBytes = 256 * kKiB;
+constexpr size_t kFrameBufferBytes = 32 * kKiB;
+
+// Reads the rest of a data frame into its sink, as far as it has arrived.
+struct DataFrameRead {
+  void ReadBytes(ByteStream& stream, PayloadSink& sink, size_t frame_bytes) {
+    while (data_size < frame_bytes) {
+      const MutableByteSpan buffer = sink.GetBuffer();
+      if (buffer.empty()) {
+        status = {StatusCode::kCorrupt, "the payload is larger than its buffer"};
+        return;
+      }
+      // The read that ends a frame also gets the next header, so a payload is never copied twice.
+      const size_t expected_size =
+          std::min({buffer.size(), frame_bytes - data_size, kMaxBytesPerRead});
+      std::array vectors = {
+          iovec{buffer.data(), expected_size},
+          iovec{next_header.data(),
+                data_size + expected_size == frame_bytes ? next_header.size() : 0}};
+      const size_t size = GetSize(stream.ReadBytes(vectors));
+      next_header_size = size - std::min(size, expected_size);
+      if (size > 0) sink.CommitBytes(size - next_header_size);
+      data_size += size - next_header_size;
+      if (size < expected_size) return;
+    }
+  }
+
+  size_t GetSize(const Result<size_t>& result) {
+    status = result.GetStatus();
+    return result.IsOk() ? *result : 0;
+  }
+
+  size_t data_size = 0;
+  std::array<char, sizeof(FrameHeader)> next_header{};
+  size_t next_header_size = 0;
+  Status status;
+};
 
 }  // namespace
 
@@ -26,41 +63,16 @@ bool Connection::IsReceiving() const {
          !incoming_payloads_.empty();
 }
 
-bool Connection::IsAtLargePayload() {
-  const FrameHeader& frame = parser_.GetRemainingData();
-  const IncomingPayload* payload = frame.body_size > 0 ? FindIncomingPayload(frame.id) : nullptr;
-  return payload != nullptr &&
-         payload->remaining_bytes >= (context_.is_saturated ? 32 * kKiB : kLargePayloadBytes);
-}
-
-bool Connection::StartReceive(uint32_t events) {
-  if (!AcquireSocket()) return false;
-  ScheduleFlush();
+void Connection::ReceiveInput(uint32_t events) {
   if (is_input_paused_ && (events & (EPOLLHUP | EPOLLERR)) != 0) {
     Fail({StatusCode::kUnavailable, "reset by the peer"});
   }
+  is_reading_ = true;
   while (!HasFailed() && !is_input_paused_ && !context_.is_iteration_ended &&
          received_bytes_ - reported_received_bytes_ < kMaxBytesPerReceive) {
-    if (IsAtLargePayload()) return true;
     if (!(parser_.GetRemainingData().body_size > 0 ? ReadDataFrame() : ReadFrames())) break;
   }
-  return false;
-}
-
-TransferState Connection::ReadLargePayload() {
-  const auto can_continue = [this] {
-    return receive_error_.IsOk() && unparsed_input_.empty() &&
-           std::ranges::any_of(incoming_payloads_, &IncomingPayload::remaining_bytes);
-  };
-  // A callback may have cancelled the payload since StartReceive.
-  if (!can_continue()) return TransferState::kStopped;
-  const bool has_more =
-      parser_.GetRemainingData().body_size > 0 ? ReadDataFrame() : ReadNextHeader();
-  if (!can_continue()) return TransferState::kStopped;
-  return has_more ? TransferState::kReady : TransferState::kBlocked;
-}
-
-void Connection::FinishReceive() {
+  is_reading_ = false;
   if (!receive_error_.IsOk()) Fail(receive_error_);
   if (!unparsed_input_.empty()) ParseInput({});
   context_.environment->AddToCounter("net.received_bytes",
@@ -88,9 +100,14 @@ size_t Connection::CheckReadResult(const Result<size_t>& result) {
 }
 
 bool Connection::ReadFrames() {
-  auto& buffer = context_.receive_buffer;
+  std::array<char, kFrameBufferBytes> buffer;
   iovec vector{buffer.data(), buffer.size()};
-  const size_t size = CheckReadResult(stream_->ReadBytes({&vector, 1}));
+  Result<size_t> result = 0;
+  {
+    const TransferLock::Section section(&read_lock_);
+    result = stream_->ReadBytes({&vector, 1});
+  }
+  const size_t size = CheckReadResult(result);
   ParseInput({buffer.data(), size});
   return size == buffer.size();
 }
@@ -99,51 +116,43 @@ bool Connection::ReadDataFrame() {
   const FrameHeader frame = parser_.GetRemainingData();
   is_acknowledgement_due_ |= (frame.flags & kZeroCopyFlag) != 0;
   IncomingPayload* payload = FindIncomingPayload(frame.id);
-  const BufferAccess access(payload != nullptr ? payload->receiver.guard : nullptr);
-  if (payload == nullptr || !access.IsAllowed()) {
-    const size_t size = CheckReadResult(stream_->DiscardBytes(frame.body_size));
-    parser_.SkipDataBytes(size);
-    return size == frame.body_size;
+  const std::shared_ptr<PayloadSink> sink = payload != nullptr ? payload->receiver.sink : nullptr;
+  if (sink && context_.on_transfer) context_.on_transfer(payload->remaining_bytes);
+  BufferGuard* const guard = sink ? payload->receiver.guard : nullptr;
+  DataFrameRead read;
+  {
+    const TransferLock::Section section(&read_lock_);
+    if (const BufferAccess access(guard); sink && access.IsAllowed()) {
+      read.ReadBytes(*stream_, *sink, frame.body_size);
+    } else {
+      read.data_size = read.GetSize(stream_->DiscardBytes(frame.body_size));
+    }
   }
-  const MutableByteSpan buffer = payload->receiver.sink->GetBuffer();
-  if (buffer.empty()) {
-    receive_error_ = {StatusCode::kCorrupt, "the payload is larger than its buffer"};
-    return false;
-  }
-  // The read that ends a frame also gets the next header, so a payload is never copied twice.
-  const auto data_size = std::min<size_t>({buffer.size(), frame.body_size, kMaxBytesPerRead});
-  std::array<char, sizeof(FrameHeader)> next_header{};
-  std::array vectors = {
-      iovec{buffer.data(), data_size},
-      iovec{next_header.data(), data_size == frame.body_size ? next_header.size() : 0}};
-  const size_t size = CheckReadResult(stream_->ReadBytes(vectors));
-  parser_.SkipDataBytes(std::min(size, data_size));
-  payload->CommitBytes(std::min(size, data_size));
-  if (size > data_size) receive_error_ = ParseNextHeader({next_header.data(), size - data_size});
-  return receive_error_.IsOk() && size == data_size + vectors[1].iov_len;
-}
-
-bool Connection::ReadNextHeader() {
-  std::array<char, sizeof(FrameHeader)> header{};
-  iovec vector{header.data(), header.size()};
-  const size_t size = CheckReadResult(stream_->ReadBytes({&vector, 1}));
-  if (size > 0) receive_error_ = ParseNextHeader({header.data(), size});
-  return size == header.size();
+  CheckReadResult(read.data_size + read.next_header_size);
+  parser_.SkipDataBytes(read.data_size);
+  // A callback on another thread may have cancelled the call, which also ends its guard.
+  payload = FindIncomingPayload(frame.id);
+  if (payload != nullptr && (guard == nullptr || !guard->IsRevoked()))
+    payload->CountBytes(read.data_size);
+  if (!read.status.IsOk()) CheckReadResult(read.status);
+  if (read.next_header_size > 0)
+    receive_error_ = ParseNextHeader({read.next_header.data(), read.next_header_size});
+  return receive_error_.IsOk() && (sink ? read.next_header_size == read.next_header.size()
+                                        : read.data_size == frame.body_size);
 }
 
 Status Connection::ParseNextHeader(std::string_view bytes) {
   if (bytes.size() < sizeof(FrameHeader) ||
       static_cast<FrameKind>(bytes.front()) != FrameKind::kData) {
-    unparsed_input_ = bytes;  // Only the loop's thread may handle other kinds of frames.
+    unparsed_input_ = bytes;
     return {};
   }
   ASSIGN_OR_RETURN(const std::optional<Frame> frame, parser_.ParseFrame(bytes, 0));
   return HandleDataFrame(*frame);
 }
 
-void Connection::IncomingPayload::CommitBytes(size_t size) {
+void Connection::IncomingPayload::CountBytes(size_t size) {
   if (size == 0) return;
-  receiver.sink->CommitBytes(size);
   remaining_bytes -= size;
   has_unreported_bytes = true;
 }
@@ -210,7 +219,7 @@ Status Connection::HandleMessageFrame(const Frame& frame) {
   IncomingMessage message{frame.header.message_type, frame.body.substr(sizeof(uint64_t))};
   message.sender_release = peer_release_;
   std::memcpy(&message.payload_size, frame.body.data(), sizeof(uint64_t));
-  if (message.payload_size == 0 && IsBackedUp()) {
+  if (message.payload_size == 0 && HasBackpressure()) {
     AppendMessageFrame(deferred_requests_, call_id, message.type, message.body, 0);
     return {};
   }
@@ -229,7 +238,6 @@ Status Connection::HandleMessageFrame(const Frame& frame) {
   if (receiver.sink == nullptr) {
     if (message.payload_size >= kMinCancelledBytes) SendCancel(call_id);
   } else if (message.payload_size > 0) {
-    RecordPayloadStart(message.payload_size);
     incoming_payloads_.push_back({call_id, message.payload_size, std::move(receiver)});
   } else if (receiver.on_complete) {
     receiver.on_complete({});
@@ -239,7 +247,7 @@ Status Connection::HandleMessageFrame(const Frame& frame) {
 
 void Connection::HandleDeferredRequests() {
   std::string_view input = deferred_requests_;
-  while (!input.empty() && !HasFailed() && !IsBackedUp()) {
+  while (!input.empty() && !HasFailed() && !HasBackpressure()) {
     Status status = HandleMessageFrame(**FrameParser().ParseFrame(input, kMaxMessageBodyBytes));
     if (!status.IsOk()) Fail(std::move(status));
   }
@@ -261,7 +269,8 @@ Status Connection::HandleDataFrame(const Frame& frame) {
     if (buffer.empty()) return {StatusCode::kCorrupt, "the payload is larger than its buffer"};
     const size_t size = std::min(buffer.size(), bytes.size());
     std::memcpy(buffer.data(), bytes.data(), size);
-    payload->CommitBytes(size);
+    payload->receiver.sink->CommitBytes(size);
+    payload->CountBytes(size);
     bytes.remove_prefix(size);
   }
   return {};

@@ -5,12 +5,10 @@
 #include <algorithm>
 
 #include "net/connection/socket.h"
-#include "net/loop/transfer_round.h"
 
 namespace stripecache {
 namespace {
 
-constexpr size_t kStripeConnectionCount = 13;
 constexpr int kMaxAcceptsPerEvent = 32;
 constexpr Duration kCredentialReloadInterval = 1s;
 constexpr Duration kReceiveTimeRetention = 10min;
@@ -75,46 +73,20 @@ std::shared_ptr<Connection> ConnectionTable::AddConnection(FileDescriptor socket
   return connection;
 }
 
-void ConnectionTable::HandleEvents(std::span<const epoll_event> events) {
-  ConnectionList large_readers;
-  context_.is_iteration_ended = false;
-  context_.is_saturated = context_.use_transfer_threads && events.size() > kStripeConnectionCount;
-  for (const epoll_event& event : events) {
-    if (context_.is_iteration_ended) break;
-    auto* connection = static_cast<Connection*>(event.data.ptr);
-    if (event.events == EPOLLOUT) {
-      connection->ScheduleFlush();
-    } else if (connection->StartReceive(event.events)) {
-      large_readers.push_back(connection);
-    } else {
-      connection->FinishReceive();
-    }
-  }
-  RunTransferRound(context_, large_readers, TransferDirection::kRead);
-  for (Connection* connection : large_readers) connection->FinishReceive();
+void ConnectionTable::HandleEvent(const epoll_event& event) {
+  const auto entry = connections_.find(static_cast<Connection*>(event.data.ptr));
+  if (entry != connections_.end()) (*entry)->HandleEvents(event.events);
 }
 
 void ConnectionTable::FlushConnections() {
   while (!context_.flush_queue.empty()) {
-    flush_batch_.swap(context_.flush_queue);
-    ConnectionList large_writers;
-    for (const auto& connection : flush_batch_) {
-      if (connection->PrepareLargeWrite()) {
-        large_writers.push_back(connection.get());
-      } else {
-        FlushConnection(*connection);
-      }
-    }
-    RunTransferRound(context_, large_writers, TransferDirection::kWrite);
-    for (Connection* connection : large_writers) FlushConnection(*connection);
-    flush_batch_.clear();
-    if (context_.buffered_bytes > max_buffered_bytes_) EnforceMemoryLimit();
+    const std::shared_ptr<Connection> connection = std::move(context_.flush_queue.front());
+    context_.flush_queue.pop_front();
+    connection->Flush();
+    if (connection->HasFailed() && !connection->IsTransferring()) RemoveConnection(connection);
+    if (context_.flush_queue.empty() && context_.buffered_bytes > max_buffered_bytes_)
+      EnforceMemoryLimit();
   }
-}
-
-void ConnectionTable::FlushConnection(Connection& connection) {
-  connection.Flush();
-  if (connection.HasFailed()) RemoveConnection(connection.shared_from_this());
 }
 
 void ConnectionTable::RemoveConnection(const std::shared_ptr<Connection>& connection) {

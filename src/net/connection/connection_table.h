@@ -33,8 +33,8 @@ class ConnectionTable {
   // Fails like AcceptConnection.
   Status AcceptConnections(int listener);
 
-  // The data pointer of each event is a Connection.
-  void HandleEvents(std::span<const epoll_event> events);
+  // The event's data pointer is a Connection, which may have been destroyed since.
+  void HandleEvent(const epoll_event& event);
   // Empties the context's flush queue, and closes the connections that have failed.
   void FlushConnections();
   void CheckProgress();
@@ -45,9 +45,6 @@ class ConnectionTable {
   size_t GetConnectionCount() const { return connections_.size(); }
 
  private:
-  using ConnectionList = absl::InlinedVector<Connection*, 16>;
-
-  void FlushConnection(Connection& connection);
   std::shared_ptr<Connection> AddConnection(FileDescriptor socket,
                                             std::optional<Address> server_address);
   void RemoveConnection(const std::shared_ptr<Connection>& connection);
@@ -62,7 +59,6 @@ class ConnectionTable {
   absl::flat_hash_map<Route, std::shared_ptr<Connection>> outgoing_connections_;
   // Of recently closed connections, so that reaching the limit does not make a node look silent.
   absl::flat_hash_map<Address, TimePoint> last_receive_times_;
-  std::vector<std::shared_ptr<Connection>> flush_batch_;
   TimePoint credential_load_time_;
   std::string credential_error_;
 };

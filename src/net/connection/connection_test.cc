@@ -255,7 +255,7 @@ TEST_F(ConnectionTest, LastWriteOfAFlushPromisesNoFurtherBytes) {
   for (const uint64_t id : {1, 2}) {
     ASSERT_THAT(queue.EnqueueMessage(id, {1, "", MakePayload(std::string(kMiB, 'x'))}), IsOk());
   }
-  ASSERT_THAT(queue.WriteToStream(stream, kMiB), IsOk());
+  ASSERT_THAT(queue.WriteToStream(stream, kMiB, nullptr), IsOk());
   EXPECT_FALSE(stream.has_more);
 }
 

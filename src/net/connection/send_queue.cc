@@ -62,24 +62,31 @@ Status SendQueue::EnqueueMessage(uint64_t call_id, const OutgoingMessage& messag
 bool SendQueue::CancelPayload(uint64_t call_id, bool must_release) {
   const auto payload = std::ranges::find(payloads_, call_id, &OutgoingPayload::call_id);
   if (payload == payloads_.end()) return false;
-  if (remaining_data_bytes_ > 0 && payload + 1 == payloads_.end()) {
+  if (IsSendingPayload(call_id)) {
     payload->end_offset = payload->offset + remaining_data_bytes_;
     if (!must_release) return true;
-    const BufferAccess access(payload->payload.guard);
-    for (const ByteSpan segment : GetFrameSegments(access)) batch_.append(AsText(segment));
-    remaining_data_bytes_ = 0;
+    const auto copy = std::make_shared<std::string>();
+    for (const BufferAccess access(payload->payload.guard);
+         const ByteSpan segment : GetFrameSegments(access)) {
+      copy->append(AsText(segment));
+    }
+    payload->offset = 0;
+    payload->end_offset = remaining_data_bytes_;
+    is_frame_zero_copy_ = false;
+    std::exchange(payload->payload, {{AsBytes(*copy)}, copy});
+    return true;
   }
   const Payload released = std::move(payload->payload);  // Its owner may enqueue a message.
   payloads_.erase(payload);
   return true;
 }
 
-Status SendQueue::WriteToStream(ByteStream& stream, uint64_t max_bytes) {
+Status SendQueue::WriteToStream(ByteStream& stream, uint64_t max_bytes, TransferLock* lock) {
   const uint64_t start_offset = sent_bytes_;
   while (HasSendableBytes() && sent_bytes_ - start_offset < max_bytes) {
     if (remaining_data_bytes_ == 0 && batch_offset_ == 0 && !is_suspended_) StartBatch(stream);
     ASSIGN_OR_RETURN(const bool has_space,
-                     SendBatch(stream, start_offset + max_bytes - sent_bytes_));
+                     SendBatch(stream, start_offset + max_bytes - sent_bytes_, lock));
     if (!has_space) break;
   }
   if (payloads_.empty()) pipe_retention_ = nullptr;
@@ -96,7 +103,7 @@ uint64_t SendQueue::GetSendablePayloadBytes() const {
   return is_suspended_ ? 0 : size;
 }
 
-bool SendQueue::IsBackedUp() const {
+bool SendQueue::HasBackpressure() const {
   return GetQueuedFrameBytes() > kBackpressureFrameBytes ||
          payloads_.size() > kBackpressurePayloadCount;
 }
@@ -164,7 +171,7 @@ Segments SendQueue::GetFrameSegments(const BufferAccess& access) const {
   return SliceSegments(current.payload.segments, current.offset, remaining_data_bytes_);
 }
 
-Result<bool> SendQueue::SendBatch(ByteStream& stream, uint64_t max_bytes) {
+Result<bool> SendQueue::SendBatch(ByteStream& stream, uint64_t max_bytes, TransferLock* lock) {
   const bool is_zero_copy = is_frame_zero_copy_ && remaining_data_bytes_ > 0;
   // batch_ is freed after the call, so it is always copied.
   const bool is_batch_only = is_zero_copy && !batch_.empty();
@@ -180,11 +187,15 @@ Result<bool> SendQueue::SendBatch(ByteStream& stream, uint64_t max_bytes) {
   const size_t requested_size = GetIoVectorBytes(vectors);
   const bool has_more = is_batch_only || (remaining_data_bytes_ > 0 && payloads_.size() > 1 &&
                                           requested_size < max_bytes);
-  ASSIGN_OR_RETURN(const size_t size,
-                   stream.WriteBytes(vectors, {has_more, is_zero_copy && !is_batch_only}));
-  access.reset();
-  ConsumeSentBytes(size);
-  return size == requested_size;
+  Result<size_t> size = 0;
+  {
+    const TransferLock::Section section(lock);
+    size = stream.WriteBytes(vectors, {has_more, is_zero_copy && !is_batch_only});
+    access.reset();  // A callback may hold the loop's mutex while it revokes the access.
+  }
+  RETURN_IF_ERROR(size.GetStatus());
+  ConsumeSentBytes(*size);
+  return *size == requested_size;
 }
 
 void SendQueue::ConsumeSentBytes(size_t size) {

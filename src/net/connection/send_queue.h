@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "net/connection/byte_stream.h"
+#include "net/connection/loop_mutex.h"
 #include "net/environment.h"
 
 namespace stripecache {
@@ -24,21 +25,27 @@ class SendQueue {
   void SetSuspended(bool is_suspended) { is_suspended_ = is_suspended; }
 
   // Ends the payload of `call_id` after its current frame. With `must_release`, the rest of that
-  // frame is copied, so that the payload is not read again. Returns false if it was already sent.
+  // frame is copied, so that the payload is not read again, which requires WaitForTransfer. Returns
+  // false if it was already sent.
   bool CancelPayload(uint64_t call_id, bool must_release);
 
-  // Writes until the queue is empty, the socket is full, or at least `max_bytes` are written.
-  Status WriteToStream(ByteStream& stream, uint64_t max_bytes);
+  // Writes until the queue is empty, the socket is full, or at least `max_bytes` are written. Each
+  // system call is a Section of `lock`, during which others may enqueue messages and cancel
+  // payloads.
+  Status WriteToStream(ByteStream& stream, uint64_t max_bytes, TransferLock* lock);
 
   // Drops the zero-copy references to the first `consumed_bytes` of the stream. References that are
   // never acknowledged are never dropped, because the kernel may keep the pages after close().
   Status HandleAcknowledgement(uint64_t consumed_bytes);
   bool HasZeroCopyReferences() const { return !zero_copy_references_.empty(); }
 
+  bool IsSendingPayload(uint64_t call_id) const {
+    return remaining_data_bytes_ > 0 && payloads_.back().call_id == call_id;
+  }
   bool HasSendableBytes() const;
   uint64_t GetSendablePayloadBytes() const;
   // Returns true if the peer should not be allowed to cause more replies.
-  bool IsBackedUp() const;
+  bool HasBackpressure() const;
   uint64_t GetSentBytes() const { return sent_bytes_; }
   uint64_t GetAllocatedBytes() const;
 
@@ -64,7 +71,7 @@ class SendQueue {
   // Returns the unsent bytes of the current data frame.
   Segments GetFrameSegments(const BufferAccess& access) const;
   // Returns false if the socket took only a part.
-  Result<bool> SendBatch(ByteStream& stream, uint64_t max_bytes);
+  Result<bool> SendBatch(ByteStream& stream, uint64_t max_bytes, TransferLock* lock);
   void ConsumeSentBytes(size_t size);
 
   // The bytes whose order is fixed: whole frames, then possibly the header of a data frame, whose

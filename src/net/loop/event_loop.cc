@@ -10,16 +10,20 @@
 #include <algorithm>
 #include <array>
 #include <cerrno>
+#include <deque>
 #include <mutex>
 #include <optional>
 #include <random>
 
+#include "common/page_residency.h"
 #include "net/connection/connection_table.h"
 #include "net/connection/socket.h"
 #include "net/connection/staging_buffer.h"
 #include "net/connection/zero_copy.h"
 #include "net/loop/call_table.h"
 #include "net/loop/callback_queue.h"
+#include "net/loop/cpu_limit.h"
+#include "net/loop/io_thread_pool.h"
 #include "net/loop/job_table.h"
 #include "net/loop/stall_meter.h"
 #include "net/loop/timer_queue.h"
@@ -31,11 +35,26 @@ constexpr size_t kMaxEventsPerWait = 64;
 constexpr Duration kMaxWaitTime = 1h;
 // Frees a reply that fits in the socket's buffer but is never read, which stall_timeout cannot see.
 constexpr Duration kIncomingDeliveryTimeout = 12s;
-constexpr Duration kMaxWorkerWait = 1500us;
-constexpr int kWorkerBackoffFactor = 20;
-constexpr Duration kWorkerBackoffTolerance = 200ms;
+// journal/client-threading.md has the measurements behind these five.
+constexpr size_t kMaxIoThreadCount = 16;
+// A smaller payload never justifies an I/O thread, and a large one always does.
+constexpr uint64_t kMinTransferBytes = 32 * kKiB;
+constexpr uint64_t kLargeTransferBytes = 512 * kKiB;
+// The loop gains a thread when none has waited for events for this long.
+constexpr Duration kMaxBusyTime = 500us;
+// An I/O thread leaves the loop when it has moved no payload for this long.
+constexpr Duration kIoThreadIdleTimeout = 2ms;
 constexpr Duration kAcceptRetryDelay = 100ms;
 constexpr Duration kAcceptWarningInterval = 1min;
+
+// Of the calling thread.
+thread_local const EventLoop* running_loop = nullptr;
+thread_local TimePoint last_transfer_time;
+
+size_t ChooseMaxIoThreadCount(const EventLoopOptions& options) {
+  const size_t core_count = options.use_transfer_threads ? GetUsableCoreCount() : 1;
+  return core_count > 1 ? std::min(core_count, kMaxIoThreadCount) : 0;
+}
 
 timespec ToTimespec(Duration duration) {
   return {.tv_sec = duration / 1s, .tv_nsec = (duration % 1s).count()};
@@ -47,8 +66,9 @@ class EpollEventLoop final : public EventLoop {
                  FileDescriptor callback_queue_event);
   ~EpollEventLoop() override;
 
+  // Edge-triggered, so that a callback wakes only one thread.
   Status WatchCallbackQueue() {
-    return WatchDescriptor(callback_queue_.GetDescriptor(), &callback_queue_);
+    return WatchDescriptor(callback_queue_.GetDescriptor(), &callback_queue_, EPOLLIN | EPOLLET);
   }
   void SendReply(const std::shared_ptr<Connection>& connection, uint64_t call_id,
                  OutgoingMessage reply);
@@ -76,12 +96,12 @@ class EpollEventLoop final : public EventLoop {
     const auto connection = connections_.FindConnection({address, Lane::kRequests});
     return connection != nullptr && connection->FailIfUnacknowledged();
   }
-  Handle StartTasks(size_t task_count, std::function<void(size_t)> task,
+  Handle StartTasks(size_t task_count, uint64_t call_bytes, std::function<void(size_t)> task,
                     std::function<void()> on_done) override {
-    jobs_.AddJob(++last_id_, task_count, std::move(task), std::move(on_done), runs_tasks_);
+    jobs_.AddJob(++last_id_, task_count, call_bytes, std::move(task), std::move(on_done));
     return {this, last_id_};
   }
-  void RunParallel(size_t task_count, const std::function<void(size_t)>& task) override;
+  bool HasAbsentPages(MutableByteSpan bytes) override { return stripecache::HasAbsentPages(bytes); }
   void AddToCounter(std::string_view name, uint64_t amount) override {
     const std::lock_guard lock(counter_mutex_);
     counters_[name] += amount;
@@ -89,10 +109,12 @@ class EpollEventLoop final : public EventLoop {
 
   Result<Address> Listen(const Address& address, RequestCallback callback) override;
   int GetListenerDescriptor() const override { return listener_descriptor_; }
-  void RunUntil(const std::function<bool()>& is_done) override;
+  void RunUntil(const std::function<bool()>& is_done) override { RunLoop(is_done, kMaxWaitTime); }
   void EndIteration() override { context_.is_iteration_ended = true; }
-  void Poll() override;
-  void SetRunsTasks(bool runs_tasks) override { runs_tasks_ = runs_tasks; }
+  void Poll() override {
+    RunLoop([is_done = false]() mutable { return std::exchange(is_done, true); }, 0s);
+  }
+  bool IsInCallback() const override { return running_loop == this; }
   void Post(std::function<void()> callback) override {
     callback_queue_.PostCallback(std::move(callback));
   }
@@ -115,11 +137,19 @@ class EpollEventLoop final : public EventLoop {
   }
 
   uint64_t AddTimer(Duration delay, std::function<void()> callback);
-  Status WatchDescriptor(int descriptor, void* data);
+  Status WatchDescriptor(int descriptor, void* data, uint32_t events = EPOLLIN);
   void ScheduleProgressCheck();
+  void RunLoop(const std::function<bool()>& is_done, Duration max_wait_time);
+  void RunIoThread();
+  // Wakes a waiting thread if it does not know of work that the calling thread leaves behind.
+  void WakeWaitingThread();
+  // Evaluates the condition of RunLoop, unless it has already held.
+  bool ShouldStop() { return is_stopped_ = is_stopped_ || (*is_done_)(); }
+  void PrepareTransfer(uint64_t remaining_bytes);
   void FlushConnections();
   void HandleEvents(Duration max_wait_time);
-  void HandleSocketEvents(Duration timeout);
+  void WaitForEvents(Duration max_wait_time);
+  void DispatchEvents();
   void AcceptConnections();
   void ScheduleAcceptRetry();
   PayloadReceiver HandleMessage(Connection& connection, uint64_t call_id,
@@ -144,11 +174,20 @@ class EpollEventLoop final : public EventLoop {
   RequestCallback request_callback_;
   std::shared_ptr<void> pipe_retention_;  // Only a server keeps its pipes while it is idle.
   std::shared_ptr<void> staging_buffer_;
-  TimePoint worker_backoff_end_time_;
   TimePoint next_accept_warning_time_;
   bool is_isolated_ = false;
-  bool is_running_ = false;
-  bool runs_tasks_ = false;
+  const std::function<bool()>* is_done_ = nullptr;  // Set during RunLoop.
+
+  // While is_stopped_, I/O threads that are not in busy_thread_count_ use only the members below,
+  // so the owner needs the mutex only inside RunLoop.
+  bool is_stopped_ = true;
+  std::deque<epoll_event> ready_events_;
+  size_t waiting_thread_count_ = 0;
+  size_t busy_thread_count_ = 0;
+  TimePoint awaited_deadline_ =
+      TimePoint::max();  // The timer for which a waiting thread will wake.
+  TimePoint last_idle_time_;
+  std::optional<IoThreadPool> io_threads_;
 };
 
 class SocketReplyChannel final : public ReplyChannel {
@@ -187,7 +226,12 @@ EpollEventLoop::EpollEventLoop(EventLoopOptions options, FileDescriptor epoll,
   random_.seed(seed);
   context_.environment = this;
   context_.epoll = epoll_.Get();
-  context_.use_transfer_threads = options.use_transfer_threads;
+  const size_t max_thread_count = ChooseMaxIoThreadCount(options);
+  io_threads_.emplace(max_thread_count, [this] { RunIoThread(); });
+  if (max_thread_count > 0) {
+    context_.loop_mutex = &io_threads_->GetMutex();
+    context_.on_transfer = std::bind_front(&EpollEventLoop::PrepareTransfer, this);
+  }
   context_.credentials = std::move(options.credentials);
   context_.connection_limit = options.connection_limit
                                   ? std::move(options.connection_limit)
@@ -198,28 +242,11 @@ EpollEventLoop::EpollEventLoop(EventLoopOptions options, FileDescriptor epoll,
 
 // Callbacks may own handles, whose destructors need the tables to be intact.
 EpollEventLoop::~EpollEventLoop() {
+  io_threads_.reset();
   jobs_.RemoveAllJobs();
   timers_.RemoveAllTimers();
   calls_.RemoveAllCalls();
   connections_.CloseAllConnections();
-}
-
-// On a busy machine, a worker that loses its core stops the loop for a time slice. The loop then
-// works alone for long enough that such waits stay a small share of its time.
-void EpollEventLoop::RunParallel(size_t task_count, const std::function<void(size_t)>& task) {
-  std::optional<Job> job(std::in_place, task_count, std::cref(task));
-  if (context_.use_transfer_threads && task_count > 1 &&
-      GetTime() + kWorkerBackoffTolerance >= worker_backoff_end_time_) {
-    job->OfferTasks(task_count - 1);
-  }
-  while (job->RunNextTask()) {
-  }
-  const TimePoint join_time = GetTime();
-  job.reset();
-  if (const Duration wait_time = GetTime() - join_time; wait_time > kMaxWorkerWait) {
-    worker_backoff_end_time_ = std::max(worker_backoff_end_time_, join_time) +
-                               std::min<Duration>(kWorkerBackoffFactor * wait_time, 1s);
-  }
 }
 
 uint64_t EpollEventLoop::AddTimer(Duration delay, std::function<void()> callback) {
@@ -229,8 +256,8 @@ uint64_t EpollEventLoop::AddTimer(Duration delay, std::function<void()> callback
   return last_id_;
 }
 
-Status EpollEventLoop::WatchDescriptor(int descriptor, void* data) {
-  epoll_event event{.events = EPOLLIN, .data = {.ptr = data}};
+Status EpollEventLoop::WatchDescriptor(int descriptor, void* data, uint32_t events) {
+  epoll_event event{.events = events, .data = {.ptr = data}};
   if (epoll_ctl(epoll_.Get(), EPOLL_CTL_ADD, descriptor, &event) == 0) return {};
   return MakeSystemError("epoll_ctl");
 }
@@ -259,24 +286,61 @@ Result<Address> EpollEventLoop::Listen(const Address& address, RequestCallback c
   return listener.address;
 }
 
-void EpollEventLoop::RunUntil(const std::function<bool()>& is_done) {
-  CHECK(!std::exchange(is_running_, true), "a callback called RunUntil or Poll");
+void EpollEventLoop::RunLoop(const std::function<bool()>& is_done, Duration max_wait_time) {
+  CHECK(!IsInCallback(), "a callback called RunUntil or Poll");
+  const std::lock_guard lock(io_threads_->GetMutex());
+  const EventLoop* const outer_loop = std::exchange(running_loop, this);
   // The default timer slack of a thread would add up to 50 us to each delayed reply.
   if (added_round_trip_ > 0s) prctl(PR_SET_TIMERSLACK, 1);
   SwapStagingBuffer(staging_buffer_);
   FlushConnections();
-  while (!is_done()) {
-    HandleEvents(context_.flush_queue.empty() || is_isolated_ ? kMaxWaitTime : 0s);
+  is_done_ = &is_done;
+  is_stopped_ = false;
+  last_idle_time_ = GetTime();
+  while (!ShouldStop()) {
+    // An event wakes any one of the threads that wait for it, so this one could miss its condition.
+    context_.has_io_threads = io_threads_->GetActiveCount() > 0;
+    if (context_.has_io_threads && max_wait_time > 0s) {
+      WakeWaitingThread();
+      io_threads_->WaitForNotification();
+    } else {
+      HandleEvents(max_wait_time);
+    }
   }
+  while (busy_thread_count_ > 0) io_threads_->WaitForNotification();
   FlushConnections();
   SwapStagingBuffer(staging_buffer_);
-  is_running_ = false;
+  running_loop = outer_loop;
 }
 
-void EpollEventLoop::Poll() {
-  CHECK(!std::exchange(is_running_, true), "a callback called RunUntil or Poll");
-  HandleEvents(0s);
-  is_running_ = false;
+void EpollEventLoop::RunIoThread() {
+  running_loop = this;
+  last_transfer_time = std::chrono::steady_clock::now();
+  while (!ShouldStop()) {
+    const Duration remaining_time = last_transfer_time + kIoThreadIdleTimeout - GetTime();
+    if (remaining_time <= 0s) return WakeWaitingThread();
+    HandleEvents(remaining_time);
+  }
+  if (busy_thread_count_ == 0) io_threads_->NotifyOwner();
+}
+
+void EpollEventLoop::WakeWaitingThread() {
+  if (waiting_thread_count_ > 0 &&
+      (timers_.GetNextDeadline() < awaited_deadline_ || !ready_events_.empty()))
+    eventfd_write(callback_queue_.GetDescriptor(), 1);
+}
+
+void EpollEventLoop::PrepareTransfer(uint64_t remaining_bytes) {
+  if (remaining_bytes < kMinTransferBytes || is_stopped_) return;
+  last_transfer_time = GetTime();
+  if (waiting_thread_count_ > 0) last_idle_time_ = last_transfer_time;
+  // Two spare threads for each busy one reach the width of a stripe in three steps.
+  size_t spare_count = last_transfer_time - last_idle_time_ > kMaxBusyTime ? 1 : 0;
+  if (remaining_bytes >= kLargeTransferBytes) spare_count = 2;
+  while (waiting_thread_count_ + io_threads_->GetStartingCount() < spare_count &&
+         io_threads_->ActivateThread()) {
+    context_.has_io_threads = true;
+  }
 }
 
 void EpollEventLoop::FlushConnections() {
@@ -287,42 +351,72 @@ void EpollEventLoop::FlushConnections() {
 void EpollEventLoop::HandleEvents(Duration max_wait_time) {
   jobs_.RunLoopTask();
   if (jobs_.HasLoopTasks()) max_wait_time = 0s;
-  const Duration timeout =
-      std::clamp(timers_.GetNextDeadline() - GetTime(), Duration(0), max_wait_time);
   if (is_isolated_) {
     pollfd entry{.fd = callback_queue_.GetDescriptor(), .events = POLLIN};
-    const timespec wait_time = ToTimespec(timeout);
+    const timespec wait_time =
+        ToTimespec(std::clamp(timers_.GetNextDeadline() - GetTime(), Duration(0), max_wait_time));
     if (ppoll(&entry, 1, &wait_time, nullptr) > 0) callback_queue_.RunCallbacks();
-  } else {
-    HandleSocketEvents(timeout);
+  } else if (ready_events_.empty()) {
+    WaitForEvents(max_wait_time);
   }
+  if (is_stopped_) return;
+  ++busy_thread_count_;
+  DispatchEvents();
   FlushConnections();
   timers_.RunExpiredTimers(GetTime());
   FlushConnections();
+  --busy_thread_count_;
 }
 
-void EpollEventLoop::HandleSocketEvents(Duration timeout) {
+void EpollEventLoop::WaitForEvents(Duration max_wait_time) {
+  const TimePoint start_time = GetTime();
+  const TimePoint deadline = timers_.GetNextDeadline();
+  const bool awaits_timer = deadline < awaited_deadline_;
+  if (awaits_timer) {
+    awaited_deadline_ = deadline;
+    max_wait_time = std::clamp(deadline - start_time, Duration(0), max_wait_time);
+  }
   std::array<epoll_event, kMaxEventsPerWait> events;
-  timespec wait_time = ToTimespec(timeout);
+  // Further events go to the other waiting threads.
+  const int max_event_count = waiting_thread_count_++ > 0 ? 1 : events.size();
+  timespec wait_time = ToTimespec(max_wait_time);
   int event_count = 0;
-  stalls_.RecordPoll(GetTime());
-  while ((event_count =
-              epoll_pwait2(epoll_.Get(), events.data(), events.size(), &wait_time, nullptr)) < 0) {
+  stalls_.RecordPoll(start_time);
+  if (context_.loop_mutex != nullptr) context_.loop_mutex->unlock();
+  while ((event_count = epoll_pwait2(epoll_.Get(), events.data(), max_event_count, &wait_time,
+                                     nullptr)) < 0) {
     CHECK(errno == EINTR, "{}", MakeSystemError("epoll_pwait2").GetMessage());
     wait_time = {};
   }
-  stalls_.RecordWakeup(GetTime());
-  size_t connection_event_count = 0;
-  for (const epoll_event& event : std::span(events).first(event_count)) {
+  const TimePoint end_time = std::chrono::steady_clock::now();
+  if (context_.loop_mutex != nullptr) context_.loop_mutex->lock();
+  --waiting_thread_count_;
+  if (awaits_timer && awaited_deadline_ == deadline) awaited_deadline_ = TimePoint::max();
+  // A shorter call has not slept.
+  if (end_time - start_time > 20us) last_idle_time_ = end_time;
+  ready_events_.insert(ready_events_.end(), events.begin(), events.begin() + event_count);
+  if (!is_stopped_) stalls_.RecordWakeup(end_time);
+}
+
+void EpollEventLoop::DispatchEvents() {
+  context_.is_iteration_ended = false;
+  for (size_t count = ready_events_.size();
+       count > 0 && !ready_events_.empty() && !context_.is_iteration_ended && !is_isolated_ &&
+       !is_stopped_;
+       --count) {
+    const epoll_event event = ready_events_.front();
+    ready_events_.pop_front();
     if (event.data.ptr == &callback_queue_) {
       callback_queue_.RunCallbacks();
     } else if (event.data.ptr == &listener_) {
-      if (!is_isolated_) AcceptConnections();
+      AcceptConnections();
     } else {
-      events[connection_event_count++] = event;
+      const TimePoint previous_transfer_time = last_transfer_time;
+      connections_.HandleEvent(event);
+      // The requests that replace the transferred bytes must not wait for the next transfer.
+      if (last_transfer_time != previous_transfer_time) FlushConnections();
     }
   }
-  if (!is_isolated_) connections_.HandleEvents(std::span(events).first(connection_event_count));
 }
 
 void EpollEventLoop::AcceptConnections() {

@@ -27,8 +27,8 @@ struct EventLoopOptions {
   Credentials credentials;
   // Null selects a limit of GetDefaultMaxConnectionCount().
   std::shared_ptr<ConnectionLimit> connection_limit;
-  // Lets large payloads and tasks use the process-wide worker threads. Clients set it; daemons stay
-  // single-threaded.
+  // Lets I/O threads run the loop, and tasks use the process-wide worker threads. Clients set it;
+  // daemons stay single-threaded.
   bool use_transfer_threads = false;
   // A connection is closed if its handshake, a partial frame, a payload or its send queue makes no
   // progress for this long. Time during which the loop does not run is not counted.
@@ -44,6 +44,11 @@ struct EventLoopOptions {
 // One thread at a time uses a loop, and that thread may change. Only Post and GetCounters are
 // thread-safe. Messages are sent and callbacks run only inside RunUntil and Poll, which callbacks
 // must not call. Destruction closes the connections and runs no callback.
+//
+// With use_transfer_threads, I/O threads take over from the caller of RunUntil while payloads keep
+// one thread busy. They share one mutex, which a thread holds for callbacks and releases to wait,
+// to send, and to receive and verify. Callbacks thus still run one at a time, on the thread that
+// has the event, and no byte or event passes between threads. See journal/client-threading.md.
 //
 // fork() closes the descriptors of every loop in the child, which does not affect the parent. The
 // child must leak the loops that it inherits (unique_ptr::release) and create new ones.
@@ -70,9 +75,8 @@ class EventLoop : public Environment {
   // Handles the events that are ready, without waiting.
   virtual void Poll() = 0;
 
-  // Whether the loop's thread takes part in the tasks that start from now on, one between two
-  // polls. That saves two wakeups, but delays other callbacks, so it suits a loop with one user.
-  virtual void SetRunsTasks(bool runs_tasks) = 0;
+  // Returns whether the calling thread is running this loop. Thread-safe.
+  virtual bool IsInCallback() const = 0;
 
   // Runs `callback` on the loop's thread.
   virtual void Post(std::function<void()> callback) = 0;

@@ -2,18 +2,15 @@
 
 namespace stripecache {
 
-void JobTable::AddJob(uint64_t id, size_t task_count, std::function<void(size_t)> task,
-                      std::function<void()> on_done, bool is_loop_free) {
+void JobTable::AddJob(uint64_t id, size_t task_count, uint64_t call_bytes,
+                      std::function<void(size_t)> task, std::function<void()> on_done) {
   const auto on_finished = [this, id] {
     callback_queue_.PostCallback([this, id] { FinishJob(id); });
   };
   Entry& entry = entries_[id];
   entry = {std::move(on_done), std::make_unique<Job>(task_count, std::move(task), on_finished)};
   if (task_count == 0) return on_finished();
-  const size_t worker_count = use_workers_ ? task_count - (is_loop_free ? 1 : 0) : 0;
-  if (worker_count == 0 || !entry.job->OfferTasks(worker_count) || is_loop_free) {
-    loop_job_ids_.push_back(id);
-  }
+  if (!use_workers_ || !entry.job->OfferTasks(call_bytes)) loop_job_ids_.push_back(id);
 }
 
 void JobTable::RemoveAllJobs() {

@@ -17,9 +17,9 @@ class JobTable {
   JobTable(CallbackQueue& callback_queue, bool use_workers)
       : callback_queue_(callback_queue), use_workers_(use_workers) {}
 
-  // The loop takes part in the tasks if `is_loop_free`, or if no worker can run them.
-  void AddJob(uint64_t id, size_t task_count, std::function<void(size_t)> task,
-              std::function<void()> on_done, bool is_loop_free);
+  // The loop runs the tasks if no worker can.
+  void AddJob(uint64_t id, size_t task_count, uint64_t call_bytes, std::function<void(size_t)> task,
+              std::function<void()> on_done);
   // Returns false if `id` is not a job.
   bool RemoveJob(uint64_t id) { return !entries_.extract(id).empty(); }
   void RemoveAllJobs();

@@ -2,115 +2,122 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <pthread.h>
-#include <sched.h>
 
 #include <algorithm>
 #include <condition_variable>
 #include <csignal>
-#include <deque>
 #include <mutex>
 #include <thread>
+#include <vector>
 
-#include "common/time.h"
+#include "common/work_priority.h"
 #include "net/loop/close_on_fork.h"
 #include "net/loop/cpu_limit.h"
 
 namespace stripecache {
 namespace {
 
-// journal/transport.md has the measurements behind these values.
+// See journal/transport.md.
 constexpr size_t kMaxWorkerCount = 15;
-constexpr Duration kSpinTime = 200us;
-
-// The rounds of one transfer are only microseconds apart, which is less than a wakeup takes.
-template <typename Condition>
-bool SpinUntil(Condition condition) {
-  const TimePoint deadline = std::chrono::steady_clock::now() + kSpinTime;
-  while (!condition()) {
-    if (std::chrono::steady_clock::now() >= deadline) return false;
-    sched_yield();
-  }
-  return true;
-}
+// The typical input of a task, by which waiting jobs age.
+constexpr uint64_t kTaskBytes = 128 * kKiB;
 
 }  // namespace
 
 class WorkerPool {
  public:
-  bool AddJob(Job& job, size_t worker_count) {
-    std::unique_lock lock = LockMutex();
-    jobs_.insert(job.on_finished_ ? jobs_.end() : jobs_.begin(), &job);
-    has_jobs_ = true;
-    worker_count -= std::min(worker_count, jobs_.size() == 1 ? spinning_count_ : 0);
-    const size_t wakeup_count = std::min(worker_count, sleeping_count_);
-    for (; worker_count > wakeup_count && started_count_ < max_worker_count_; --worker_count) {
-      if (!StartLibraryThread("stripecache-io", [this] { RunWorker(); }).IsOk()) break;
-      ++started_count_;
-    }
-    const bool has_workers = started_count_ > 0;
-    lock.unlock();
-    for (size_t count = 0; count < wakeup_count; ++count) job_added_.notify_one();
-    return has_workers;
+  bool AddJob(Job& job, uint64_t call_bytes) {
+    std::unique_lock lock(mutex_);
+    if (started_count_ == 0 && !StartWorker()) return false;
+    queue_.push_back({&job, call_bytes, started_task_count_});
+    unstarted_task_count_ += job.task_count_;
+    WakeWorkersAndUnlock(lock);
+    return true;
   }
 
   // Waits only for workers that have started a task, so one that gets no core delays nothing.
   void RemoveJob(Job& job) {
-    std::unique_lock lock = LockMutex();
-    std::erase(jobs_, &job);
-    has_jobs_ = !jobs_.empty();
-    lock.unlock();
-    const auto is_unused = [&job] { return job.worker_count_ == 0; };
-    if (SpinUntil(is_unused)) return;
-    lock.lock();
-    task_finished_.wait(lock, is_unused);
+    std::unique_lock lock(mutex_);
+    if (std::erase_if(queue_, [&](const Entry& entry) { return entry.job == &job; }) > 0) {
+      unstarted_task_count_ -= job.task_count_ - job.next_index_;
+    }
+    task_finished_.wait(lock, [&job] { return job.worker_count_ == 0; });
   }
 
  private:
-  std::unique_lock<std::mutex> LockMutex() {
-    std::unique_lock lock(mutex_, std::defer_lock);
-    if (!SpinUntil([&] { return lock.try_lock(); })) lock.lock();
-    return lock;
+  struct Entry {
+    Job* job = nullptr;
+    uint64_t call_bytes = 0;
+    uint64_t arrival_task_count = 0;
+  };
+
+  bool StartWorker() {
+    if (started_count_ == max_worker_count_ ||
+        !StartLibraryThread("stripecache-cpu", [this] { RunWorker(); }).IsOk())
+      return false;
+    ++started_count_;
+    ++waking_count_;
+    ++sleeping_count_;
+    return true;
+  }
+
+  // Each worker wakes two more, so that the loop's thread does not pay for all wakeups.
+  void WakeWorkersAndUnlock(std::unique_lock<std::mutex>& lock) {
+    int wakeup_count = 0;
+    for (; wakeup_count < 2 && waking_count_ < unstarted_task_count_; ++wakeup_count) {
+      if (waking_count_ < sleeping_count_) {
+        ++waking_count_;
+      } else if (!StartWorker()) {
+        break;
+      }
+    }
+    lock.unlock();
+    for (; wakeup_count > 0; --wakeup_count) job_added_.notify_one();
+  }
+
+  std::vector<Entry>::iterator ChooseJob() {
+    if (IsStepOfOldestWork(started_task_count_)) return queue_.begin();
+    return std::ranges::min_element(queue_, {}, [this](const Entry& entry) {
+      return ComputeWorkPriority(entry.call_bytes,
+                                 (started_task_count_ - entry.arrival_task_count) * kTaskBytes);
+    });
   }
 
   [[noreturn]] void RunWorker() {
     std::unique_lock lock(mutex_);
     while (true) {
-      WaitForJob(lock);
-      Job& job = *jobs_.front();
-      if (job.next_index_ >= job.task_count_) {
-        jobs_.pop_front();
-        has_jobs_ = !jobs_.empty();
-        continue;
-      }
-      ++job.worker_count_;
-      lock.unlock();
-      job.RunNextTask();
-      lock = LockMutex();
-      if (--job.worker_count_ == 0) task_finished_.notify_all();
+      job_added_.wait(lock, [this] { return waking_count_ > 0; });
+      --waking_count_;
+      --sleeping_count_;
+      while (!queue_.empty()) RunNextTask(lock);
+      ++sleeping_count_;
     }
   }
 
-  void WaitForJob(std::unique_lock<std::mutex>& lock) {
-    if (has_jobs_) return;
-    ++spinning_count_;
-    lock.unlock();
-    while (SpinUntil([&] { return has_jobs_ && lock.try_lock(); }) && !has_jobs_) lock.unlock();
-    if (!lock) lock.lock();
-    --spinning_count_;
-    ++sleeping_count_;
-    job_added_.wait(lock, [this] { return has_jobs_.load(); });
-    --sleeping_count_;
+  void RunNextTask(std::unique_lock<std::mutex>& lock) {
+    const auto entry = ChooseJob();
+    Job& job = *entry->job;
+    const size_t index = job.next_index_++;
+    if (job.next_index_ == job.task_count_) queue_.erase(entry);
+    ++started_task_count_;
+    --unstarted_task_count_;
+    ++job.worker_count_;
+    WakeWorkersAndUnlock(lock);
+    job.RunTask(index);
+    lock.lock();
+    if (--job.worker_count_ == 0) task_finished_.notify_all();
   }
 
   const size_t max_worker_count_ = std::min(GetUsableCoreCount() - 1, kMaxWorkerCount);
   std::mutex mutex_;  // Guards the members below.
   std::condition_variable job_added_;
   std::condition_variable task_finished_;
-  std::deque<Job*> jobs_;
-  std::atomic<bool> has_jobs_ = false;  // Spinning workers read it without the mutex.
+  std::vector<Entry> queue_;  // The jobs with unstarted tasks, oldest first.
+  uint64_t started_task_count_ = 0;
+  size_t unstarted_task_count_ = 0;
   size_t started_count_ = 0;
-  size_t spinning_count_ = 0;
   size_t sleeping_count_ = 0;
+  size_t waking_count_ = 0;  // Of the sleeping workers.
 };
 
 Status StartLibraryThread(const char* name, std::function<void()> function) {
@@ -134,17 +141,19 @@ Job::~Job() {
   if (is_offered_) GetProcessInstance<WorkerPool>().RemoveJob(*this);
 }
 
-bool Job::OfferTasks(size_t worker_count) {
-  is_offered_ = true;
-  return GetProcessInstance<WorkerPool>().AddJob(*this, worker_count);
+bool Job::OfferTasks(uint64_t call_bytes) {
+  return is_offered_ = GetProcessInstance<WorkerPool>().AddJob(*this, call_bytes);
 }
 
 bool Job::RunNextTask() {
-  const size_t index = next_index_++;
-  if (index >= task_count_) return false;
-  task_(index);
-  if (++finished_count_ == task_count_ && on_finished_) on_finished_();
+  if (next_index_ == task_count_) return false;
+  RunTask(next_index_++);
   return true;
+}
+
+void Job::RunTask(size_t index) {
+  task_(index);
+  if (++finished_count_ == task_count_) on_finished_();
 }
 
 }  // namespace stripecache

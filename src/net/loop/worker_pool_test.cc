@@ -2,6 +2,8 @@
 
 #include <sys/wait.h>
 
+#include <future>
+
 #include "net/loopback_test_fixture.h"
 
 namespace stripecache {
@@ -10,16 +12,20 @@ namespace {
 using WorkerPoolTest = LoopbackTest;
 
 void RunJob(size_t task_count, const std::function<void(size_t)>& task) {
-  Job job(task_count, task);
-  job.OfferTasks(task_count);
-  while (job.RunNextTask()) {
+  if (task_count == 0) return;
+  std::promise<void> finished;
+  Job job(task_count, task, [&] { finished.set_value(); });
+  const std::future<void> future = finished.get_future();
+  const bool has_workers = job.OfferTasks(/*call_bytes=*/task_count);
+  while (!has_workers && job.RunNextTask()) {
   }
+  future.wait();
 }
 
 bool RunsEachTaskOnce(size_t task_count) {
   std::vector<int> run_counts(task_count);
   RunJob(task_count, [&](size_t index) {
-    std::this_thread::sleep_for(index * 20us);  // Some tasks outlast the caller's spinning.
+    std::this_thread::sleep_for(index * 20us);
     ++run_counts[index];
   });
   return run_counts == std::vector<int>(task_count, 1);
@@ -57,11 +63,10 @@ TEST_F(WorkerPoolTest, LoopReportsTheEndOfItsTasksWithAndWithoutWorkers) {
   for (const bool use_workers : {false, true}) {
     StartClient({.use_transfer_threads = use_workers});
     for (size_t task_count = 0; task_count < 8; ++task_count) {
-      client->SetRunsTasks(task_count % 2 == 1);
       std::vector<int> run_counts(task_count);
       bool is_done = false;
       const Handle tasks = client->StartTasks(
-          task_count, [&](size_t index) { ++run_counts[index]; }, [&] { is_done = true; });
+          task_count, 0, [&](size_t index) { ++run_counts[index]; }, [&] { is_done = true; });
       client->RunUntil([&] { return is_done; });
       EXPECT_EQ(run_counts, std::vector<int>(task_count, 1));
     }
@@ -77,7 +82,7 @@ TEST_F(WorkerPoolTest, CancellationWaitsForRunningTasksAndSkipsTheRest) {
     std::this_thread::sleep_for(1ms);
     ++finished_count;
   };
-  Handle tasks = client->StartTasks(INT32_MAX, task, [] { ADD_FAILURE(); });
+  Handle tasks = client->StartTasks(INT32_MAX, 0, task, [] { ADD_FAILURE(); });
   PollUntil([&] { return started_count > 0; });
   tasks = {};
   const int expected_count = finished_count;

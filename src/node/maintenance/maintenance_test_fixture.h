@@ -94,8 +94,8 @@ class MaintenanceTest : public ::testing::Test {
     for (char& byte : value) byte = static_cast<char>(client.GetRandom());
     Stripe stripe{StripeId{client.GetRandom()}, size_bytes, k, 3};
     std::vector<std::byte> parity(3 * stripe.GetChunkSize());
-    const EncodedStripe encoded = EncodeStripe(stripe.id, Segments(1, AsBytes(value)), k, 3, parity,
-                                               std::bind_front(&Environment::RunParallel, &client));
+    const EncodedStripe encoded =
+        EncodeStripe(stripe.id, Segments(1, AsBytes(value)), k, 3, parity);
     stripe.checksum = encoded.object_checksum;
     TestObject object{key, {ReserveVersion(), RecordKind::kValue, stripe}};
     for (const EncodedChunk& chunk : encoded.chunks) {

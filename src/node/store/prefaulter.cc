@@ -7,7 +7,7 @@ void Prefaulter::PopulateRegions() {
   regions_ = pool_.StartPopulation();
   if (regions_.empty()) return;
   tasks_ = environment_.StartTasks(
-      regions_.size(), [this](size_t index) { PopulatePages(regions_[index]); },
+      regions_.size(), /*call_bytes=*/0, [this](size_t index) { PopulatePages(regions_[index]); },
       [this] {
         regions_.clear();
         pool_.FinishPopulation();

@@ -5,6 +5,7 @@
 
 #include <optional>
 
+#include "client/scheduling/host_table.h"
 #include "net/environment.h"
 
 namespace stripecache {
@@ -14,6 +15,9 @@ namespace stripecache {
 // node that is late repeatedly also counts as slow, for a time that grows with each repetition.
 class NodeHealth {
  public:
+  // A node that one user of `host_table` finds slow or silent is slow for all. It may be null.
+  explicit NodeHealth(HostTable* host_table) : host_table_(host_table) {}
+
   void SuspectNode(const Address& address, TimePoint now);
 
   // Returns how long the node has been suspected, or nothing if it is not.
@@ -21,6 +25,9 @@ class NodeHealth {
   bool IsSuspected(Environment& environment, const Address& address) {
     return GetSuspicionAge(environment, address).has_value();
   }
+
+  // Tells the host's other processes about the nodes that have been silent during a call.
+  void PublishSilentNodes(Environment& environment, TimePoint call_start_time);
 
   // Returns whether to send the suspected node a small request now, and if so records it.
   bool ClaimProbe(const Address& address, TimePoint now);
@@ -43,6 +50,9 @@ class NodeHealth {
     TimePoint slow_end_time;
   };
 
+  void PublishSlowNode(const Address& address, TimePoint expiry_time);
+
+  HostTable* const host_table_;
   absl::flat_hash_map<Address, Lateness> lateness_;
   absl::flat_hash_map<Address, Suspicion> suspicions_;
 };

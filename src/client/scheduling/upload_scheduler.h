@@ -3,36 +3,33 @@
 
 #include <cstdint>
 #include <functional>
-#include <map>
 #include <vector>
 
-#include "net/environment.h"
+#include "client/scheduling/link_scheduler.h"
 
 namespace stripecache {
 
 // Writes wait in the client until the link is nearly ready for them, so they hold no memory and no
-// version meanwhile. A smaller write passes a larger one until as many bytes as their difference
-// have been delivered. A window limits the unacknowledged bytes to a short queue, which lets many
-// processes share a slow link. See journal/set-pipeline.md.
+// version meanwhile. A LinkScheduler then grants their parts. See journal/set-pipeline.md.
 class UploadScheduler {
  public:
   // One write, from its start to the end of its upload.
-  class Entry {
+  class Entry final : private ScheduledTransfer {
    public:
-    Entry(UploadScheduler& scheduler, Environment& environment, uint64_t size_bytes);
+    Entry(UploadScheduler& scheduler, uint64_t size_bytes, uint64_t batch_bytes);
     Entry(const Entry&) = delete;
     Entry& operator=(const Entry&) = delete;
-    ~Entry();
+    ~Entry() override;
 
-    // Runs `step` as a callback once the earlier writes have little left to send. A preparation,
-    // which needs no link, runs one write earlier. `step` must not destroy an entry.
-    void AwaitTurn(bool is_preparation, std::function<void()> step);
+    // Runs `step` as a callback once the more urgent writes have little left to send. A
+    // preparation, which needs no link, runs one write earlier. `step` must not destroy an entry.
+    void ScheduleStep(bool is_preparation, std::function<void()> step);
     // `send_part(max_bytes)` runs while the window has room, until it returns false. It may be
     // null.
-    void SetSender(std::function<bool(uint64_t)> send_part);
+    void SetSender(std::function<bool(uint64_t)> send_part) { send_part_ = std::move(send_part); }
     void SetUnsentBytes(uint64_t size_bytes) { unsent_bytes_ = size_bytes; }
     // Call when the sender may have more to send.
-    void RequestGrants() { scheduler_.ScheduleRun(environment_); }
+    void RequestGrants();
 
     void RecordProgress();
     // Returns a number that changes while this write waits for others that make progress.
@@ -41,9 +38,13 @@ class UploadScheduler {
    private:
     friend class UploadScheduler;
 
+    // A chunk of 0 bytes needs a request too.
+    uint64_t GetUnrequestedBytes() const override { return unsent_bytes_ + 1; }
+    bool SendNextRequest(uint64_t max_bytes) override {
+      return send_part_ && send_part_(max_bytes);
+    }
+
     UploadScheduler& scheduler_;
-    Environment& environment_;
-    const std::multimap<uint64_t, Entry*>::iterator position_;
     uint64_t unsent_bytes_;
     std::function<void()> step_;
     bool is_preparation_ = false;
@@ -56,7 +57,9 @@ class UploadScheduler {
   // Counts one part toward the window until Release or destruction.
   class Grant {
    public:
-    Grant(Entry& entry, uint64_t size_bytes);
+    Grant(Entry& entry, uint64_t size_bytes) : entry_(entry), grant_(entry.scheduler_.link_) {
+      grant_.SetSize(size_bytes);
+    }
     Grant(const Grant&) = delete;
     Grant& operator=(const Grant&) = delete;
     ~Grant() { Release(); }
@@ -65,14 +68,17 @@ class UploadScheduler {
 
    private:
     Entry& entry_;
-    uint64_t size_bytes_;
+    LinkScheduler::Grant grant_;
   };
 
-  explicit UploadScheduler(bool is_loopback);
+  // `table` may be null.
+  UploadScheduler(Environment& environment, LinkTable* table,
+                  std::optional<uint64_t> fixed_window_bytes, const LinkScheduler& downlink)
+      : environment_(environment), link_(environment, table, fixed_window_bytes, &downlink) {}
 
   void RecordAcknowledgement(uint64_t size_bytes, TimePoint request_time, TimePoint now);
   // Records the time of a request without a payload.
-  void RecordRoundTrip(Duration duration) { round_trip_ = std::min(round_trip_, duration); }
+  void RecordRoundTrip(Duration duration);
   // Returns whether a part sent at or after `time` has been acknowledged, so that the link is not
   // what delays the parts sent before it.
   bool HasDeliveredSince(TimePoint time) const { return latest_delivered_request_time_ >= time; }
@@ -85,23 +91,16 @@ class UploadScheduler {
   int64_t GetLatenessFactor() const;
 
  private:
-  void ScheduleRun(Environment& environment);
-  void RunEntries(TimePoint now);
-  void SendParts(Entry& entry, TimePoint now);
-  bool IsWindowFull() const { return outstanding_bytes_ >= window_bytes_; }
+  void ScheduleRun();
+  void RunSteps();
 
-  const uint64_t min_window_bytes_;
-  uint64_t window_bytes_ = 2 * min_window_bytes_;
-  uint64_t outstanding_bytes_ = 0;
-  uint64_t delivered_bytes_ = 0;
+  Environment& environment_;
+  LinkScheduler link_;
   uint64_t progress_count_ = 0;
   int64_t excess_waste_bytes_ = 0;
-  Duration round_trip_ = 100ms;
   Duration latest_delay_{0};
   TimePoint latest_delivered_request_time_;
-  TimePoint window_full_time_;
-  std::multimap<uint64_t, Entry*> entries_;
-  std::vector<Entry*> sending_entries_;
+  std::vector<Entry*> entries_;  // Oldest first.
   bool is_run_scheduled_ = false;
   Handle timer_;
 };

@@ -1,4 +1,4 @@
-#include "client/read/hedge_policy.h"
+#include "client/scheduling/hedge_policy.h"
 
 #include <algorithm>
 

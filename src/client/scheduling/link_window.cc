@@ -1,4 +1,4 @@
-#include "client/read/receive_window.h"
+#include "client/scheduling/link_window.h"
 
 #include <algorithm>
 
@@ -7,6 +7,12 @@
 namespace stripecache {
 namespace {
 
+// The window shrinks while every reply waits longer than this in a queue.
+constexpr Duration kTargetQueueDelay = 1ms;
+constexpr Duration kMaxQueueDelay = 2500us;
+// The queue holds at most 1 MiB, or this much of a link above 10 Gbit/s.
+constexpr Duration kFastLinkQueueDelay = 800us;
+constexpr uint64_t kRequestsPerQueue = 6;
 constexpr double kMinWindowBytes = 32 * kKiB;
 // Each process adds this much in each round, which equalizes their windows.
 constexpr double kAdditiveBytes = 16 * kKiB;
@@ -18,31 +24,37 @@ constexpr Duration kMaxPathJitter = 8ms;
 
 }  // namespace
 
-uint64_t ReceiveWindow::GetRequestSize(uint64_t window_bytes) const {
+uint64_t LinkWindow::GetMaxQueueSize() const {
+  if (fixed_bytes_) return *fixed_bytes_;
+  return std::max(kMiB, GetTransferSize(kFastLinkQueueDelay));
+}
+
+// Larger requests arrive as bursts, and leave more of the window unused between them.
+uint64_t LinkWindow::GetRequestSize(uint64_t window_bytes) const {
   // The link stays busy while one of this many requests is being replaced by the next.
   constexpr uint64_t kMinRequestsPerWindow = 4;
-  return std::clamp(window_bytes / kMinRequestsPerWindow / kBlockBytes * kBlockBytes, kBlockBytes,
-                    parameters_.max_request_bytes);
+  const uint64_t max_bytes = std::max(256 * kKiB, GetMaxQueueSize() / kRequestsPerQueue);
+  return std::clamp(window_bytes / kMinRequestsPerWindow, kBlockBytes, max_bytes) / kBlockBytes *
+         kBlockBytes;
 }
 
-Duration ReceiveWindow::GetTransferTime(uint64_t size_bytes) const {
-  const double rate = std::ranges::max(recent_rates_);
-  if (rate == 0) return 0s;
-  return std::chrono::duration_cast<Duration>(static_cast<double>(size_bytes) / rate * 1s);
+Duration LinkWindow::GetTransferTime(uint64_t size_bytes) const {
+  if (max_rate_ == 0) return 0s;
+  return std::chrono::duration_cast<Duration>(static_cast<double>(size_bytes) / max_rate_ * 1s);
 }
 
-void ReceiveWindow::RecordReplyDelay(Duration delay) {
+void LinkWindow::RecordReplyDelay(Duration delay) {
   round_.min_reply_delay = std::min(round_.min_reply_delay, delay);
   if (round_trip_time_ == 0s || delay < round_trip_time_) round_trip_time_ = delay;
 }
 
 // The minimum rises slowly and only here, so that a standing queue does not count as distance.
-void ReceiveWindow::RecordIdleRoundTrip(Duration delay) {
+void LinkWindow::RecordIdleRoundTrip(Duration delay) {
   round_trip_time_ += round_trip_time_ / 64;
   RecordReplyDelay(delay);
 }
 
-void ReceiveWindow::RecordDelivery(uint64_t size_bytes, Duration busy_time) {
+void LinkWindow::RecordDelivery(uint64_t size_bytes, Duration busy_time) {
   round_.delivered_bytes += size_bytes;
   round_.busy_time += busy_time;
   delivery_gap_ = std::clamp(busy_time, delivery_gap_, kMaxDeliveryGap);
@@ -53,31 +65,34 @@ void ReceiveWindow::RecordDelivery(uint64_t size_bytes, Duration busy_time) {
   }
 }
 
-void ReceiveWindow::EndRound() {
+void LinkWindow::EndRound() {
   const bool has_reply = round_.min_reply_delay != Duration::max();
   // The queue must keep the link busy while the client or a node waits for a core.
   // The delay of a longer path also varies more, whatever the client requests.
   const Duration path_jitter = std::min(4 * round_trip_time_, kMaxPathJitter);
-  const Duration stall_time = std::min(std::max(delivery_gap_ / 2, path_jitter),
-                                       GetTransferTime(parameters_.max_queue_bytes));
+  const Duration stall_time =
+      std::min(std::max(delivery_gap_ / 2, path_jitter), GetTransferTime(GetMaxQueueSize()));
   delivery_gap_ -= delivery_gap_ / 32;
-  const Duration target_delay =
-      round_trip_time_ * 9 / 8 + std::max(parameters_.target_queue_delay, stall_time);
-  const Duration max_queue_delay = std::max(parameters_.max_queue_delay, 3 * stall_time);
+  const Duration target_delay = round_trip_time_ * 9 / 8 + std::max(kTargetQueueDelay, stall_time);
+  const Duration max_queue_delay = std::max(kMaxQueueDelay, 3 * stall_time);
   // Only the minimum tells a queue on the link from a busy node or a late wakeup.
   const bool has_queue = has_reply && round_.min_reply_delay > target_delay;
 
-  const double rate = static_cast<double>(round_.delivered_bytes) / ToSeconds(round_.busy_time);
-  const double previous_max_rate = std::ranges::max(recent_rates_);
+  double rate = static_cast<double>(round_.delivered_bytes) / ToSeconds(round_.busy_time);
+  // A short round may only have read the bytes that arrived during a stall in the previous one.
+  if (const double previous_rate = std::exchange(previous_rate_, rate);
+      round_.busy_time < kMaxQueueDelay && previous_rate > 0)
+    rate = std::min(rate, previous_rate);
+  const double previous_max_rate = max_rate_;
   // A low rate says nothing about the link if the client had nothing more to request.
   if (rate > previous_max_rate || round_.has_backlog || has_queue) {
     recent_rates_[rate_count_++ % recent_rates_.size()] = rate;
   }
-  const double max_rate = std::ranges::max(recent_rates_);
+  const double max_rate = max_rate_ = std::ranges::max(recent_rates_);
   const double gain = rate > 1.15 * previous_max_rate ? 2 : 1.25;
   const double max_size = gain * max_rate * ToSeconds(round_trip_time_) +
                           std::clamp(max_rate * ToSeconds(max_queue_delay), 2 * kMinWindowBytes,
-                                     static_cast<double>(parameters_.max_queue_bytes));
+                                     static_cast<double>(GetMaxQueueSize()));
 
   auto size = static_cast<double>(size_bytes_);
   if (has_reply) {
@@ -88,7 +103,7 @@ void ReceiveWindow::EndRound() {
   // longer delay then has another cause, which a smaller window would not remove.
   size = std::max(size, (rate + max_rate) / 2 * ToSeconds(target_delay));
   // The added bytes are requested at once.
-  size = std::min(size, static_cast<double>(size_bytes_ + parameters_.max_queue_bytes));
+  size = std::min(size, static_cast<double>(size_bytes_ + GetMaxQueueSize()));
   size_bytes_ = static_cast<uint64_t>(std::max(std::min(size, max_size), kMinWindowBytes));
   round_ = {};
 }

@@ -3,7 +3,7 @@
 namespace stripecache {
 namespace {
 
-class TransferSchedulerTest : public LinkReadTest {
+class LinkSchedulerTest : public LinkReadTest {
  protected:
   static constexpr LinkOptions kSlowLink{.bytes_per_second = 50 * kBytesPerSecondPerMbit};
   static constexpr LinkOptions kGigabitLink{.bytes_per_second = 1000 * kBytesPerSecondPerMbit};
@@ -13,7 +13,7 @@ class TransferSchedulerTest : public LinkReadTest {
   }
 };
 
-TEST_F(TransferSchedulerTest, GetsThatQueueBeyondTheTimeoutFillTheLinkWithoutWaste) {
+TEST_F(LinkSchedulerTest, GetsThatQueueBeyondTheTimeoutFillTheLinkWithoutWaste) {
   const std::string value = StoreValue(kMiB);
   constexpr int kGetCount = 70;
   for (const Duration delay : {0ms, 15ms}) {
@@ -34,7 +34,7 @@ TEST_F(TransferSchedulerTest, GetsThatQueueBeyondTheTimeoutFillTheLinkWithoutWas
   }
 }
 
-TEST_F(TransferSchedulerTest, ShortGetPassesLongOnes) {
+TEST_F(LinkSchedulerTest, ShortGetPassesLongOnes) {
   const std::string long_value = StoreValue(kLargeSize);
   const std::string short_value = MakeValue(kMiB);
   ASSERT_TRUE(
@@ -50,7 +50,7 @@ TEST_F(TransferSchedulerTest, ShortGetPassesLongOnes) {
   EXPECT_TRUE(WaitForValue(gets_.front(), long_value));
 }
 
-TEST_F(TransferSchedulerTest, ShortGetsCannotStarveALongOne) {
+TEST_F(LinkSchedulerTest, ShortGetsCannotStarveALongOne) {
   const std::string long_value = StoreValue(2 * kMiB);
   const std::string short_value = MakeValue(512 * kKiB);
   ASSERT_TRUE(
@@ -67,7 +67,7 @@ TEST_F(TransferSchedulerTest, ShortGetsCannotStarveALongOne) {
   EXPECT_TRUE(long_get.status && long_get.buffer == long_value);
 }
 
-TEST_F(TransferSchedulerTest, CancelledGetReturnsItsGrants) {
+TEST_F(LinkSchedulerTest, CancelledGetReturnsItsGrants) {
   const std::string value = StoreValue(kLargeSize);
   SimulatedClient& client = AddLinkClient(kGigabitLink);
   Get& cancelled_get = StartGet(client);
@@ -78,7 +78,7 @@ TEST_F(TransferSchedulerTest, CancelledGetReturnsItsGrants) {
   EXPECT_LT(ToSeconds(get.latency), 1.5 * GetLinkSeconds(kGigabitLink, kLargeSize));
 }
 
-TEST_F(TransferSchedulerTest, QueuedGetsFailTogetherWhenTheClusterStops) {
+TEST_F(LinkSchedulerTest, QueuedGetsFailTogetherWhenTheClusterStops) {
   StoreValue(kMiB);
   SimulatedClient& client = AddLinkClient(kSlowLink);
   for (int count = 0; count < 20; ++count) StartGet(client);
@@ -90,7 +90,7 @@ TEST_F(TransferSchedulerTest, QueuedGetsFailTogetherWhenTheClusterStops) {
   }
 }
 
-TEST_F(TransferSchedulerTest, AvoidsDistantAndSlowHolders) {
+TEST_F(LinkSchedulerTest, AvoidsDistantAndSlowHolders) {
   const std::string value = StoreValue(2 * kMiB);
   for (const MessageFault& fault :
        {MessageFault{.extra_delay = 100ms},
@@ -111,7 +111,7 @@ TEST_F(TransferSchedulerTest, AvoidsDistantAndSlowHolders) {
   }
 }
 
-TEST_F(TransferSchedulerTest, OverwritesDoNotRestartASlowGet) {
+TEST_F(LinkSchedulerTest, OverwritesDoNotRestartASlowGet) {
   const std::string value = StoreValue(kLargeSize);
   const Get& get = StartGet(AddLinkClient({.bytes_per_second = 10 * kBytesPerSecondPerMbit}));
   network_.RunFor(10ms);
@@ -120,7 +120,7 @@ TEST_F(TransferSchedulerTest, OverwritesDoNotRestartASlowGet) {
   EXPECT_GT(get.latency, 4s);
 }
 
-TEST_F(TransferSchedulerTest, ConcurrentGetsOfOneVersionShareATransfer) {
+TEST_F(LinkSchedulerTest, ConcurrentGetsOfOneVersionShareATransfer) {
   const std::string value = StoreValue(kLargeSize);
   SimulatedClient& client = AddLinkClient(kGigabitLink, {});
   for (int count = 0; count < 5; ++count) StartGet(client);
@@ -130,7 +130,7 @@ TEST_F(TransferSchedulerTest, ConcurrentGetsOfOneVersionShareATransfer) {
   EXPECT_TRUE(client.state.shared_transfers.empty());
 }
 
-TEST_F(TransferSchedulerTest, SharingSurvivesTheCancellationOfEitherGet) {
+TEST_F(LinkSchedulerTest, SharingSurvivesTheCancellationOfEitherGet) {
   const std::string value = StoreValue(kLargeSize);
   SimulatedClient& client = AddLinkClient(kGigabitLink, {});
   for (int count = 0; count < 4; ++count) {
@@ -143,7 +143,7 @@ TEST_F(TransferSchedulerTest, SharingSurvivesTheCancellationOfEitherGet) {
   EXPECT_EQ(network_.GetCounter("get.shared_transfer"), 1);
 }
 
-TEST_F(TransferSchedulerTest, FollowerKeepsTheProgressOfACancelledLeader) {
+TEST_F(LinkSchedulerTest, FollowerKeepsTheProgressOfACancelledLeader) {
   const std::string value = StoreValue(kLargeSize);
   SimulatedClient& client = AddLinkClient(kGigabitLink, {});
   StartGet(client);
@@ -158,7 +158,7 @@ TEST_F(TransferSchedulerTest, FollowerKeepsTheProgressOfACancelledLeader) {
   for (const Get& get : gets_) EXPECT_TRUE(WaitForValue(get, value));
 }
 
-TEST_F(TransferSchedulerTest, FollowerIgnoresWhatTheLeadersCallerWritesToItsBuffer) {
+TEST_F(LinkSchedulerTest, FollowerIgnoresWhatTheLeadersCallerWritesToItsBuffer) {
   const std::string value = StoreValue(kLargeSize);
   SimulatedClient& client = AddLinkClient(kGigabitLink, {});
   Get& leader = StartGet(client);
@@ -168,7 +168,7 @@ TEST_F(TransferSchedulerTest, FollowerIgnoresWhatTheLeadersCallerWritesToItsBuff
   EXPECT_EQ(network_.GetCounter("get.rejected_copy"), 1);
 }
 
-TEST_F(TransferSchedulerTest, GetAfterAnOverwriteDoesNotShareTheOlderTransfer) {
+TEST_F(LinkSchedulerTest, GetAfterAnOverwriteDoesNotShareTheOlderTransfer) {
   const std::string old_value = StoreValue(kLargeSize);
   SimulatedClient& client = AddLinkClient(kSlowLink, {});
   const Get& old_get = StartGet(client);

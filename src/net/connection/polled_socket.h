@@ -52,6 +52,8 @@ class PolledSocket {
   int Get() const { return descriptor_.Get(); }
   // Sets the epoll events of interest and their data pointer. On failure, returns false with errno.
   bool WatchEvents(uint32_t events, void* data);
+  // Call for each event, which ends a watch with EPOLLONESHOT.
+  void RecordEvent();
 
  private:
   friend class ConnectionLimit;

@@ -21,7 +21,7 @@ class UploadSchedulerTest : public ClientTest {
     EXPECT_EQ(write.TakeOutcome().GetStatus().GetMessage(), "");
   }
 
-  SimulatedClient& writer_ = cluster_.AddClient(10s, {.detect_loopback = false});
+  SimulatedClient& writer_ = cluster_.AddClient();
   const std::string value_ = MakeValue(kLargeSize);
   std::deque<WriteOperation> writes_;
 };

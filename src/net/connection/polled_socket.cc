@@ -1,4 +1,4 @@
-#include "net/loop/polled_socket.h"
+#include "net/connection/polled_socket.h"
 
 #include <sys/epoll.h>
 #include <unistd.h>
@@ -91,6 +91,10 @@ bool PolledSocket::WatchEvents(uint32_t events, void* data) {
   const int operation = watched_events_ == 0 ? EPOLL_CTL_ADD : EPOLL_CTL_MOD;
   watched_events_ = event.events;
   return epoll_ctl(epoll_, operation, Get(), &event) == 0;
+}
+
+void PolledSocket::RecordEvent() {
+  if ((watched_events_ & EPOLLONESHOT) != 0) watched_events_ = EPOLLONESHOT | EPOLLHUP;
 }
 
 void PolledSocket::CloseDescriptor() {

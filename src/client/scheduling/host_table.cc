@@ -1,0 +1,34 @@
+#include "client/scheduling/host_table.h"
+
+#include <fmt/format.h>
+#include <sys/shm.h>
+#include <sys/stat.h>
+
+#include <cstdlib>
+
+#include "coding/checksum.h"
+
+namespace stripecache {
+
+static_assert(std::atomic<TimePoint>::is_always_lock_free);
+
+uint64_t HashHostTableKey(std::string_view bytes) { return ExtendChecksum(0, AsBytes(bytes)); }
+
+// Unlike a mapped file, a System V segment cannot be truncated, which would crash its readers.
+std::shared_ptr<HostTable> AttachHostTable(const Address& seed) {
+  struct stat network_namespace {};
+  if (IsLoopbackAddress(seed) || stat("/proc/thread-self/ns/net", &network_namespace) != 0)
+    return nullptr;
+  const char* link_name = secure_getenv("STRIPECACHE_LINK");
+  // The number is the version of the layout.
+  const std::string name =
+      fmt::format("stripecache/1/{}",
+                  link_name != nullptr ? link_name : std::to_string(network_namespace.st_ino));
+  const int id =
+      shmget(static_cast<key_t>(HashHostTableKey(name) | 1), sizeof(HostTable), IPC_CREAT | 0666);
+  void* memory = shmat(id, nullptr, 0);
+  if (reinterpret_cast<intptr_t>(memory) == -1) return nullptr;
+  return {static_cast<HostTable*>(memory), shmdt};
+}
+
+}  // namespace stripecache

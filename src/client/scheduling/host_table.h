@@ -1,0 +1,54 @@
+// The memory through which the client processes of a host schedule its link together.
+//
+// It is advisory, and any local user may write it. So it holds only byte counts, times and hashes
+// of node addresses, it has no locks, each entry expires, and readers bound whatever they read.
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <cstdint>
+#include <memory>
+
+#include "common/time.h"
+#include "net/address.h"
+
+namespace stripecache {
+
+// One direction of the link.
+struct LinkTable {
+  // One process with transfers in progress.
+  struct alignas(64) Slot {
+    std::atomic<TimePoint> expiry_time;  // Afterwards the slot is free.
+    std::atomic<uint64_t> owner_id;
+    std::atomic<uint64_t> outstanding_bytes;
+    // Of the owner's most urgent waiting transfer.
+    std::atomic<uint64_t> priority;
+    std::atomic<uint64_t> unrequested_bytes;
+  };
+
+  alignas(64) std::atomic<uint64_t> delivered_bytes;
+  std::atomic<uint64_t> last_owner_id;
+  std::array<Slot, 128> slots;
+};
+
+// All zeros are an empty table.
+struct HostTable {
+  struct SlowNode {
+    std::atomic<uint64_t> address_hash;
+    std::atomic<TimePoint> expiry_time;
+  };
+
+  LinkTable downlink;
+  LinkTable uplink;
+  std::array<SlowNode, 256> slow_nodes;  // By address_hash.
+};
+
+// Returns the table of the processes in this network namespace, or of those with the same
+// STRIPECACHE_LINK if that is set. Returns null if `seed` is on this host and so needs no link, or
+// if the system offers no shared memory: the process then schedules alone.
+std::shared_ptr<HostTable> AttachHostTable(const Address& seed);
+
+// Returns the same number in every process.
+uint64_t HashHostTableKey(std::string_view bytes);
+
+}  // namespace stripecache

@@ -1,0 +1,136 @@
+// Several client processes behind one link.
+#include <cstring>
+
+#include "client/read/read_test_fixture.h"
+
+namespace stripecache {
+namespace {
+
+class HostTableTest : public LinkReadTest {
+ protected:
+  static constexpr LinkOptions kLink{.bytes_per_second = 1000 * kBytesPerSecondPerMbit};
+
+  HostTableTest() {
+    CHECK(
+        cluster_
+            .RunOperation<WriteOperation>(client_, Write{"short", Segments{AsBytes(short_value_)}})
+            .IsOk());
+  }
+
+  static Duration GetLinkTime(uint64_t size_bytes) { return Duration(size_bytes * 8); }
+
+  // Returns a process that has measured the link.
+  SimulatedClient& AddProcess() {
+    SimulatedClient& client =
+        cluster_.AddClient(10s, {.share_transfers = false}, Role::kWrite, table_);
+    first_process_ != nullptr ? client.process.ShareHost(*first_process_)
+                              : client.process.SetLink(kLink);
+    if (first_process_ == nullptr) first_process_ = &client.process;
+    EXPECT_EQ(ReadValue(client, long_value_), "hit");
+    return client;
+  }
+
+  const std::shared_ptr<HostTable> table_ = std::make_shared<HostTable>();
+  SimulatedProcess* first_process_ = nullptr;
+  const std::string long_value_ = StoreValue(kLargeSize);
+  const std::string short_value_ = MakeValue(kMiB);
+};
+
+TEST_F(HostTableTest, ShortGetPassesTheLongGetsOfOtherProcesses) {
+  std::vector<SimulatedClient*> clients(9);
+  for (auto& client : clients) client = &AddProcess();
+  for (SimulatedClient* client : std::span(clients).first(8)) StartGet(*client);
+  network_.RunFor(15ms);
+  const Get& short_get = StartGet(*clients.back(), "short");
+  ASSERT_TRUE(WaitForValue(short_get, short_value_));
+  EXPECT_LT(short_get.latency, GetLinkTime(2 * kMiB) + 3ms);
+  gets_.pop_back();
+
+  // The long gets finish one after another, and keep the link busy.
+  std::vector<Duration> latencies;
+  for (const Get& get : gets_) {
+    ASSERT_TRUE(WaitForValue(get, long_value_));
+    latencies.push_back(get.latency);
+  }
+  EXPECT_LT(std::ranges::min(latencies), GetLinkTime(2 * kLargeSize));
+  EXPECT_LT(std::ranges::max(latencies), GetLinkTime(8 * kLargeSize + kMiB) * 105 / 100);
+}
+
+TEST_F(HostTableTest, PausedProcessDelaysTheOthersForMilliseconds) {
+  SimulatedClient& paused = AddProcess();
+  SimulatedClient& other = AddProcess();
+  StartGet(paused);
+  network_.RunFor(10ms);
+  paused.process.Pause();
+  const Get& get = StartGet(other);
+  ASSERT_TRUE(WaitForValue(get, long_value_));
+  EXPECT_LT(get.latency, GetLinkTime(kLargeSize + kMiB) + 5ms);
+  paused.process.Resume();
+  EXPECT_TRUE(WaitForValue(gets_.front(), long_value_));
+}
+
+TEST_F(HostTableTest, ProcessThatClaimsTheLinkWithoutUsingItDelaysOthersForMilliseconds) {
+  const Get& get = StartGet(AddProcess());
+  for (LinkShare competitor(table_->downlink); !get.status; network_.RunFor(1ms)) {
+    competitor.PublishState(first_process_->GetTime(), 100ms, kGiB, {0, kGiB});
+  }
+  EXPECT_TRUE(WaitForValue(get, long_value_));
+  EXPECT_LT(get.latency, GetLinkTime(kLargeSize) + 15ms);
+}
+
+TEST_F(HostTableTest, ProcessKeepsAMinimumShareAndDoesNotTimeOutWhileItYields) {
+  const Get& get = StartGet(AddProcess());
+  for (LinkShare competitor(table_->downlink); !get.status; network_.RunFor(1ms)) {
+    competitor.PublishState(first_process_->GetTime(), 100ms, kGiB, {0, kGiB});
+    competitor.ExchangeDeliveredBytes(kLink.bytes_per_second / 1000, 1ms);
+  }
+  EXPECT_TRUE(WaitForValue(get, long_value_));
+  EXPECT_GT(get.latency, 5s);
+}
+
+TEST_F(HostTableTest, RandomBytesInTheTableCostNoTime) {
+  const Get& get = StartGet(AddProcess());
+  while (!get.status) {
+    std::memcpy(static_cast<void*>(table_.get()), MakeValue(sizeof(HostTable)).data(),
+                sizeof(HostTable));
+    network_.RunFor(300us);
+  }
+  EXPECT_TRUE(WaitForValue(get, long_value_));
+  EXPECT_LT(get.latency, GetLinkTime(kLargeSize) + 5ms);
+}
+
+TEST_F(HostTableTest, ProcessAvoidsANodeThatAnotherFoundPaused) {
+  SimulatedClient& first = AddProcess();
+  SimulatedClient& second = AddProcess();
+  GetMember(0).Pause();
+  EXPECT_EQ(ReadValue(first, long_value_), "hit");
+  const uint64_t hedge_count = network_.GetCounter("get.hedge");
+  EXPECT_GT(hedge_count, 0);
+  EXPECT_EQ(ReadValue(second, long_value_), "hit");
+  EXPECT_EQ(network_.GetCounter("get.hedge"), hedge_count);
+}
+
+TEST_F(HostTableTest, DestinationWithAbsentPagesGetsNoGrantsUntilTheyArePresent) {
+  SimulatedClient& client = AddProcess();
+  GetMember(1).Crash();
+  network_.GetOptions().absent_page_probability = 1;
+  network_.GetOptions().max_task_time = 2s;
+  const uint64_t initial_bytes = client.process.GetIncomingLink().GetByteCount();
+  const Get& get = StartGet(client);
+  network_.RunFor(30ms);
+  EXPECT_LT(client.process.GetIncomingLink().GetByteCount() - initial_bytes, 2 * kMiB);
+  EXPECT_TRUE(WaitForValue(get, long_value_));
+}
+
+TEST(AttachHostTableTest, AttachmentsShareMemoryUnlessTheClusterIsLocal) {
+  EXPECT_EQ(AttachHostTable(*ResolveAddress("127.0.0.1:7400")), nullptr);
+  const Address seed = *ResolveAddress("192.0.2.1:7400");
+  const std::shared_ptr<HostTable> first = AttachHostTable(seed);
+  const std::shared_ptr<HostTable> second = AttachHostTable(seed);
+  ASSERT_TRUE(first && second && first != second);
+  const uint64_t owner_id = ++first->uplink.last_owner_id;
+  EXPECT_GE(second->uplink.last_owner_id, owner_id);
+}
+
+}  // namespace
+}  // namespace stripecache

@@ -1,0 +1,219 @@
+#include "client/scheduling/link_scheduler.h"
+
+#include <algorithm>
+
+#include "coding/checksum.h"
+#include "common/work_priority.h"
+
+namespace stripecache {
+namespace {
+
+constexpr Duration kMinSilenceMargin = 500us;
+constexpr double kMaxMarginFactor = 32;
+
+// A process renews its slot in the time of one request, within these limits. The others stop
+// waiting for it when it has missed a few renewals.
+constexpr Duration kMinRenewalInterval = 1ms;
+constexpr int kRenewalsPerLifetime = 3;
+constexpr Duration kMinCheckDelay = 100us;
+// Whatever the table says, a process may send one request in the time of this many.
+constexpr int kRequestsPerMinimumShare = 256;
+// That of one block on the slowest supported link, with a margin.
+constexpr Duration kMaxRequestTime = 20ms;
+
+}  // namespace
+
+void LinkScheduler::Grant::SetSize(uint64_t size_bytes, uint64_t delivered_bytes) {
+  if (size_bytes == size_bytes_ && delivered_bytes == 0) return;
+  const TimePoint now = scheduler_.environment_.GetTime();
+  scheduler_.RecordDelivery(now, delivered_bytes);
+  scheduler_.outstanding_bytes_ += size_bytes;
+  scheduler_.outstanding_bytes_ -= std::exchange(size_bytes_, size_bytes);
+  scheduler_.PublishState(now);
+}
+
+LinkScheduler::LinkScheduler(Environment& environment, LinkTable* table,
+                             std::optional<uint64_t> fixed_window_bytes,
+                             const LinkScheduler* opposite)
+    : environment_(environment), opposite_(opposite), window_(fixed_window_bytes) {
+  if (table != nullptr) share_.emplace(*table);
+}
+
+void LinkScheduler::RecordDelivery(TimePoint now, uint64_t own_bytes) {
+  const Duration elapsed_time = std::max<Duration>(now - measured_until_, 0s);
+  const uint64_t other_bytes = share_ ? share_->ExchangeDeliveredBytes(own_bytes, elapsed_time) : 0;
+  if (other_bytes > 0) other_progress_time_ = now;
+  const uint64_t size_bytes = own_bytes + (is_active_ ? other_bytes : 0);
+  if (is_active_) window_.RecordDelivery(size_bytes, elapsed_time);
+  delivered_bytes_ += size_bytes;
+  measured_until_ = std::max(measured_until_, now);
+}
+
+void LinkScheduler::PublishState(TimePoint now) {
+  if (!is_active_) wait_start_time_ = other_progress_time_ = now;
+  is_active_ = outstanding_bytes_ > 0 || !queue_.empty();
+  if (!share_) return;
+  if (!is_active_) return share_->ReleaseSlot();
+  const Duration interval = std::clamp(window_.GetTransferTime(kBlockBytes), kMinRenewalInterval,
+                                       LinkShare::kMaxLifetime / kRenewalsPerLifetime);
+  share_->PublishState(now, kRenewalsPerLifetime * interval, outstanding_bytes_, demand_);
+  ScheduleCheck(now, interval);
+}
+
+void LinkScheduler::ScheduleCheck(TimePoint now, Duration delay) {
+  if (check_time_ && *check_time_ - now <= delay) return;
+  check_time_ = now + delay;
+  check_timer_ = environment_.StartTimer(delay, [this] {
+    check_time_.reset();
+    IssueGrants();
+  });
+}
+
+LinkShare::Competition LinkScheduler::ReadCompetition(uint64_t priority) const {
+  return share_ ? share_->ReadCompetition(environment_.GetTime(), priority)
+                : LinkShare::Competition();
+}
+
+uint64_t LinkScheduler::GetWindowSize() const {
+  const uint64_t size_bytes = window_.GetSize();
+  if (opposite_ == nullptr || opposite_->IsLinkIdle()) return size_bytes;
+  // The downlink's queue has to outlast the wait of its next request in this one.
+  const uint64_t path_bytes =
+      std::min(size_bytes, window_.GetTransferSize(window_.GetRoundTripTime()));
+  return path_bytes + (size_bytes - path_bytes) / 2;
+}
+
+// A new get is usually shorter than the transfers in progress, so it may exceed the window a
+// little.
+uint64_t LinkScheduler::GrantPrefix(Grant& grant, uint64_t max_bytes) {
+  const uint64_t window_bytes = GetWindowSize();
+  const uint64_t burst_bytes = std::min(window_bytes, window_.GetMaxQueueSize());
+  const uint64_t probable_bytes = large_value_bytes_.value_or(window_bytes);
+  const uint64_t host_bytes = outstanding_bytes_ + ReadCompetition(0).outstanding_bytes;
+  uint64_t size_bytes = std::min({window_bytes, 2 * burst_bytes, max_bytes});
+  if (host_bytes > 0) {
+    const uint64_t limit_bytes = std::max(window_bytes + burst_bytes / 2, host_bytes);
+    size_bytes = std::min({size_bytes, burst_bytes, limit_bytes - host_bytes, 2 * probable_bytes});
+  }
+  grant.SetSize(std::min(size_bytes, probable_bytes));
+  // No window could fill the first round trip, so counting it would understate the link's rate.
+  if (host_bytes == 0) measured_until_ = environment_.GetTime() + window_.GetRoundTripTime();
+  return size_bytes;
+}
+
+void LinkScheduler::RecordValueSize(uint64_t size_bytes) {
+  large_value_bytes_ = std::max(size_bytes, large_value_bytes_.value_or(0) / 32 * 31);
+}
+
+void LinkScheduler::EnqueueTransfer(ScheduledTransfer& transfer) {
+  if (!transfer.queue_index_) {
+    transfer.queue_index_ = queue_.size();
+    queue_.emplace_back();
+  }
+  QueueEntry& entry = queue_[*transfer.queue_index_];
+  entry = MakeEntry(transfer);
+  entry.transfer = &transfer;
+}
+
+void LinkScheduler::RemoveTransfer(ScheduledTransfer& transfer) {
+  if (!transfer.queue_index_) return;
+  queue_.back().transfer->queue_index_ = transfer.queue_index_;
+  queue_[*std::exchange(transfer.queue_index_, std::nullopt)] = queue_.back();
+  queue_.pop_back();
+}
+
+uint64_t LinkScheduler::ComputePriority(const QueueEntry& entry) const {
+  return ComputeWorkPriority(entry.call_bytes, delivered_bytes_ - entry.arrival_position);
+}
+
+const LinkScheduler::QueueEntry& LinkScheduler::FindMostUrgentEntry() const {
+  return *std::ranges::min_element(
+      queue_, {}, [this](const QueueEntry& entry) { return ComputePriority(entry); });
+}
+
+Duration LinkScheduler::ComputeGrantDelay(TimePoint now, uint64_t window_bytes,
+                                          uint64_t request_bytes, uint64_t priority) {
+  const uint64_t limit_bytes = window_bytes + kBlockBytes;
+  if (outstanding_bytes_ + request_bytes >= limit_bytes) return Duration::max();
+  const Duration burst_time = window_.GetRoundTripTime() * window_.GetMaxQueueSize() / window_bytes;
+  if (paced_until_ > now + burst_time)
+    return std::max(paced_until_ - now - burst_time, kMinCheckDelay);
+  const auto [other_bytes, more_urgent_bytes] = ReadCompetition(priority);
+  const uint64_t total_bytes = outstanding_bytes_ + request_bytes + other_bytes + more_urgent_bytes;
+  if (other_bytes + more_urgent_bytes == 0) other_progress_time_ = now;
+  const Duration request_time = std::min(window_.GetTransferTime(request_bytes), kMaxRequestTime);
+  const Duration assumed_request_time = request_time > 0s ? request_time : kMaxRequestTime;
+  // Processes that claim the link but receive nothing are stuck, or wait for a cluster that is.
+  const bool are_others_stalled =
+      now - other_progress_time_ >=
+      kRenewalsPerLifetime *
+          (std::max(assumed_request_time, kMinRenewalInterval) + window_.GetRoundTripTime());
+  const bool has_minimum_share =
+      now - wait_start_time_ >= kRequestsPerMinimumShare * assumed_request_time;
+  if (total_bytes < limit_bytes || are_others_stalled || has_minimum_share) return 0s;
+  // No process wakes another. Each estimates when the bytes ahead of it will have arrived.
+  return std::max(
+      window_.GetTransferTime(total_bytes - limit_bytes),
+      request_time > 0s ? std::max(request_time / 4, kMinCheckDelay) : kMinRenewalInterval);
+}
+
+// On a long path the window exceeds any switch's buffer, so its requests spread over a round trip.
+void LinkScheduler::RecordGrant(TimePoint now, uint64_t size_bytes) {
+  ++grant_count_;
+  wait_start_time_ = now;
+  paced_until_ = std::max(paced_until_, now) +
+                 Duration(window_.GetRoundTripTime() * size_bytes / window_.GetSize());
+}
+
+void LinkScheduler::IssueGrants() {
+  if (queue_.empty() && !is_active_) return;
+  const TimePoint now = environment_.GetTime();
+  RecordDelivery(now, 0);
+  demand_ = {};
+  const uint64_t window_bytes = GetWindowSize();
+  const uint64_t request_bytes = window_.GetRequestSize(window_bytes);
+  while (!queue_.empty()) {
+    window_.RecordBacklog();
+    const QueueEntry& most_urgent = FindMostUrgentEntry();
+    const uint64_t priority = ComputePriority(most_urgent);
+    if (const Duration delay = ComputeGrantDelay(now, window_bytes, request_bytes, priority);
+        delay > 0s) {
+      demand_ = {priority, most_urgent.transfer->GetUnrequestedBytes()};
+      if (delay != Duration::max()) ScheduleCheck(now, delay);
+      break;
+    }
+    ScheduledTransfer& transfer =
+        IsStepOfOldestWork(grant_count_)
+            ? *std::ranges::min_element(queue_, {}, &QueueEntry::arrival_position)->transfer
+            : *most_urgent.transfer;
+    const uint64_t previous_bytes = outstanding_bytes_;
+    if (transfer.SendNextRequest(request_bytes)) {
+      RecordGrant(now, outstanding_bytes_ - std::min(previous_bytes, outstanding_bytes_));
+      transfer.GetUnrequestedBytes() > 0 ? EnqueueTransfer(transfer) : RemoveTransfer(transfer);
+    } else {
+      RemoveTransfer(transfer);
+    }
+  }
+  PublishState(now);
+}
+
+void LinkScheduler::RecordReply(TimePoint request_time, TimePoint now, bool is_idle_round_trip) {
+  const Duration delay = now - request_time;
+  is_idle_round_trip ? window_.RecordIdleRoundTrip(delay) : window_.RecordReplyDelay(delay);
+  if (request_time < latest_answered_request_time_) return;
+  latest_answered_request_time_ = request_time;
+  latest_reply_delay_ = delay;
+}
+
+// TCP repairs a lost packet within about two round trips, queueing included.
+Duration LinkScheduler::GetSilenceMargin(Duration reply_timeout) const {
+  const Duration queue_delay = latest_reply_delay_ - window_.GetRoundTripTime();
+  return std::chrono::duration_cast<Duration>(
+      margin_factor_ * std::max({reply_timeout, 3 * queue_delay, kMinSilenceMargin}));
+}
+
+void LinkScheduler::RecordRequestOutcome(bool is_late) {
+  margin_factor_ = std::clamp(margin_factor_ * (is_late ? 1.25 : 0.9966), 1.0, kMaxMarginFactor);
+}
+
+}  // namespace stripecache
