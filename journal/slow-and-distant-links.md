@@ -11,7 +11,7 @@ from a node ends a suspicion, and the waste of each replacement lengthens the ma
 | --- | --- |
 | Pings with a payload | Not built: they need about 1 MiB to exceed a link's burst and the 20 ms threshold, on every node forever |
 | Compare the delays of parts | Not built: a slow node gets only three parts at once, so their delay understates its cost |
-| Compare each upload's time with unacknowledged parts, and share the reads' memory of slow nodes | Chosen: 411 MB/s, against 464 before the fault |
+| Compare each upload's time with unacknowledged parts, and share the reads' memory of slow nodes | Chosen: 445 MB/s, against 435 before the fault |
 
 Counting only that time missed the uploads that a spare had already replaced, so those count too. Clients report a node that
 stays slow. The reports only name it, since a read token suffices to send them.
