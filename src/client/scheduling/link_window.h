@@ -3,6 +3,11 @@
 
 #include <array>
 #include <cstdint>
+#include <optional>
+
+#include "common/bytes.h"
+#include "common/time.h"
+
 namespace stripecache {
 
 // The window is about one bandwidth-delay product plus a short queue, and counts the bytes of all
