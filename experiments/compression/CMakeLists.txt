@@ -1,2 +1,5 @@
 add_executable(compression_designs compression_designs_main.cc)
 target_link_libraries(compression_designs PRIVATE stripecache_compression blosc)
+
+add_executable(compression_cost compression_cost_main.cc)
+target_link_libraries(compression_cost PRIVATE stripecache_compression)

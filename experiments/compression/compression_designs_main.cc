@@ -75,7 +75,7 @@ std::vector<Design> ListDesigns() {
     designs.push_back(MakeBloscDesign("lz4", 9, shuffle));
     designs.push_back(MakeBloscDesign("zstd", 1, shuffle));
   }
-  for (const size_t block_kibibytes : {32, 64, 256, 1024}) {
+  for (const size_t block_kibibytes : {32, 64}) {
     designs.push_back(MakePlaneDesign("zstd sampled", block_kibibytes * kKiB, Compression::kZstd));
   }
   return designs;

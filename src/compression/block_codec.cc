@@ -17,34 +17,41 @@ constexpr int kCodecBitCount = 2;
 constexpr int kZstdLevel = 1;
 // A plane that shrinks by less than this fraction is stored raw, which decodes faster.
 constexpr size_t kMinSavingDivisor = 32;
+// Beyond this ratio, zstd saves few bytes and takes two to four times as long as LZ4.
+constexpr size_t kSufficientLz4Ratio = 64;
+// Short matches in a plane of numbers are mostly accidental, and decode slower than their literals.
+// journal/compression.md has the measurements.
+constexpr int kMinFilteredMatchBytes = 7;
 
 char* AsCharacters(MutableByteSpan bytes) { return reinterpret_cast<char*>(bytes.data()); }
 
-}  // namespace
-
-BlockEncoder::BlockEncoder(Compression compression) {
-  if (compression == Compression::kLz4) return;
-  zstd_.reset(ZSTD_createCCtx());
-  CHECK(zstd_ != nullptr);
+// Returns 0 if the result does not fit in `output`.
+size_t CompressWithLz4(ByteSpan plane, MutableByteSpan output) {
+  return LZ4_compress_default(AsText(plane).data(), AsCharacters(output), plane.size(),
+                              output.size());
 }
 
+}  // namespace
+
 size_t BlockEncoder::EncodeBlock(ByteSpan block, Filter filter, MutableByteSpan output) {
+  CHECK(block.size() <= kCompressionBlockBytes, "block has {} bytes", block.size());
   const size_t plane_bytes = block.size() / filter.element_bytes;
   ByteSpan planes = block.first(plane_bytes * filter.element_bytes);
   if (filter.element_bytes > 1) {
-    planes_.resize(planes.size());
-    ApplyFilter(filter, planes, planes_);
-    planes = planes_;
+    const MutableByteSpan filtered(workspace_->planes.data(), planes.size());
+    ApplyFilter(filter, planes, filtered);
+    planes = filtered;
   }
   output[0] = static_cast<std::byte>(std::ranges::find(kFilters, filter) - kFilters.begin());
   size_t size = 1;
   for (size_t offset = 0; offset < planes.size(); offset += plane_bytes) {
-    size += EncodePlane(planes.subspan(offset, plane_bytes), output.subspan(size));
+    size +=
+        EncodePlane(planes.subspan(offset, plane_bytes), filter != Filter(), output.subspan(size));
   }
   return std::ranges::copy(block.subspan(planes.size()), output.data() + size).out - output.data();
 }
 
-size_t BlockEncoder::EncodePlane(ByteSpan plane, MutableByteSpan output) {
+size_t BlockEncoder::EncodePlane(ByteSpan plane, bool is_filtered, MutableByteSpan output) {
   const MutableByteSpan body = output.subspan(sizeof(PlaneHeader));
   const auto finish_plane = [&](PlaneCodec codec, ByteSpan encoded) {
     const PlaneHeader header = encoded.size() << kCodecBitCount | static_cast<uint8_t>(codec);
@@ -52,35 +59,39 @@ size_t BlockEncoder::EncodePlane(ByteSpan plane, MutableByteSpan output) {
     if (encoded.data() != body.data()) std::memcpy(body.data(), encoded.data(), encoded.size());
     return sizeof header + encoded.size();
   };
-  if (std::memcmp(plane.data(), plane.data() + 1, plane.size() - 1) == 0) {
-    return finish_plane(PlaneCodec::kConstant, plane.first(1));
+  if (IsConstantPlane(plane)) return finish_plane(PlaneCodec::kConstant, plane.first(1));
+  const bool allows_zstd = compression_ != Compression::kLz4;
+  const size_t max_size = plane.size() - plane.size() / kMinSavingDivisor;
+  const size_t max_lz4_size = allows_zstd ? plane.size() / kSufficientLz4Ratio : max_size;
+  if (const size_t size = CompressWithLz4(plane, body.first(max_lz4_size)); size > 0) {
+    return finish_plane(PlaneCodec::kLz4, body.first(size));
   }
-  const size_t size =
-      CompressPlane(plane, body.first(plane.size() - plane.size() / kMinSavingDivisor));
+  const size_t size = allows_zstd ? CompressWithZstd(plane, is_filtered, body.first(max_size)) : 0;
   if (size == 0) return finish_plane(PlaneCodec::kRaw, plane);
-  return finish_plane(zstd_ ? PlaneCodec::kZstd : PlaneCodec::kLz4, body.first(size));
+  return finish_plane(PlaneCodec::kZstd, body.first(size));
 }
 
-size_t BlockEncoder::CompressPlane(ByteSpan plane, MutableByteSpan output) {
-  if (!zstd_)
-    return LZ4_compress_default(AsText(plane).data(), AsCharacters(output), plane.size(),
-                                output.size());
-  const size_t size = ZSTD_compressCCtx(zstd_.get(), output.data(), output.size(), plane.data(),
-                                        plane.size(), kZstdLevel);
+size_t BlockEncoder::CompressWithZstd(ByteSpan plane, bool is_filtered, MutableByteSpan output) {
+  if (!workspace_->zstd) workspace_->zstd.reset(ZSTD_createCCtx());
+  ZSTD_CCtx* context = workspace_->zstd.get();
+  CHECK(context != nullptr);
+  ZSTD_CCtx_reset(context, ZSTD_reset_session_and_parameters);
+  ZSTD_CCtx_setParameter(context, ZSTD_c_compressionLevel, kZstdLevel);
+  if (is_filtered) ZSTD_CCtx_setParameter(context, ZSTD_c_minMatch, kMinFilteredMatchBytes);
+  const size_t size =
+      ZSTD_compress2(context, output.data(), output.size(), plane.data(), plane.size());
   return ZSTD_isError(size) != 0 ? 0 : size;
 }
 
 bool BlockDecoder::DecodeBlock(ByteSpan encoded, MutableByteSpan block) {
+  CHECK(block.size() <= kCompressionBlockBytes, "block has {} bytes", block.size());
   if (encoded.empty() || static_cast<size_t>(encoded[0]) >= kFilters.size()) return false;
   const Filter filter = kFilters[static_cast<size_t>(encoded[0])];
   encoded = encoded.subspan(1);
   const size_t plane_bytes = block.size() / filter.element_bytes;
   const MutableByteSpan elements = block.first(plane_bytes * filter.element_bytes);
   MutableByteSpan planes = elements;
-  if (filter.element_bytes > 1) {
-    planes_.resize(elements.size());
-    planes = planes_;
-  }
+  if (filter.element_bytes > 1) planes = {workspace_->planes.data(), elements.size()};
   for (size_t offset = 0; offset < planes.size(); offset += plane_bytes) {
     if (!DecodePlane(encoded, planes.subspan(offset, plane_bytes))) return false;
   }
@@ -112,10 +123,10 @@ bool BlockDecoder::DecodePlane(ByteSpan& encoded, MutableByteSpan plane) {
     case PlaneCodec::kZstd:
       break;
   }
-  if (!zstd_) zstd_.reset(ZSTD_createDCtx());
-  CHECK(zstd_ != nullptr);
-  return ZSTD_decompressDCtx(zstd_.get(), plane.data(), plane.size(), body.data(), body.size()) ==
-         plane.size();
+  if (!workspace_->zstd) workspace_->zstd.reset(ZSTD_createDCtx());
+  CHECK(workspace_->zstd != nullptr);
+  return ZSTD_decompressDCtx(workspace_->zstd.get(), plane.data(), plane.size(), body.data(),
+                             body.size()) == plane.size();
 }
 
 }  // namespace stripecache

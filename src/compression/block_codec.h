@@ -3,49 +3,66 @@
 
 #include <zstd.h>
 
+#include <array>
 #include <memory>
-#include <vector>
 
+#include "compression/block_size.h"
 #include "compression/filter.h"
+#include "compression/workspace_pool.h"
 #include "stripecache/compression.h"
 
 namespace stripecache {
 
-// An encoded block is at most this much larger than its input: the filter and eight plane headers.
-inline constexpr size_t kMaxBlockOverheadBytes = 1 + 8 * sizeof(uint32_t);
+// An encoding task uses 0.9 MiB and a decoding task 0.22 MiB, so an idle process keeps under 11
+// MiB.
+inline constexpr size_t kMaxIdleEncoderCount = 8;
+inline constexpr size_t kMaxIdleDecoderCount = 16;
 
-// Not thread-safe. Reuse saves allocations.
+// Not thread-safe. Construction takes a workspace from a pool, so an instance for each block is
+// cheap.
 class BlockEncoder {
  public:
   // `compression` is kLz4 or kZstd.
-  explicit BlockEncoder(Compression compression);
+  explicit BlockEncoder(Compression compression) : compression_(compression) {}
 
-  // Returns the encoded size. `output` has at least block.size() + kMaxBlockOverheadBytes.
+  // Returns the encoded size. `block` has at most kCompressionBlockBytes, and `output` has at least
+  // block.size() + kMaxBlockOverheadBytes.
   size_t EncodeBlock(ByteSpan block, Filter filter, MutableByteSpan output);
 
  private:
-  size_t EncodePlane(ByteSpan plane, MutableByteSpan output);
-  // Returns 0 if the result does not fit in `output`.
-  size_t CompressPlane(ByteSpan plane, MutableByteSpan output);
+  struct Workspace {
+    std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> zstd{nullptr, ZSTD_freeCCtx};
+    alignas(64) std::array<std::byte, kCompressionBlockBytes> planes;
+  };
+  using Pool = WorkspacePool<Workspace, kMaxIdleEncoderCount>;
 
-  // Null for LZ4.
-  std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> zstd_{nullptr, ZSTD_freeCCtx};
-  std::vector<std::byte> planes_;
+  size_t EncodePlane(ByteSpan plane, bool is_filtered, MutableByteSpan output);
+  // Returns 0 if the result does not fit in `output`.
+  size_t CompressWithZstd(ByteSpan plane, bool is_filtered, MutableByteSpan output);
+
+  const Compression compression_;
+  const Pool::Handle workspace_ = Pool::AcquireWorkspace();
 };
 
-// Not thread-safe. Reuse saves allocations.
+// Not thread-safe. Construction takes a workspace from a pool, so an instance for each block is
+// cheap.
 class BlockDecoder {
  public:
   // Returns false unless `encoded` is a valid block of exactly block.size() bytes. Its memory use
-  // does not depend on the contents of `encoded`.
+  // does not depend on the contents of `encoded`. `block` has at most kCompressionBlockBytes.
   [[nodiscard]] bool DecodeBlock(ByteSpan encoded, MutableByteSpan block);
 
  private:
+  struct Workspace {
+    std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> zstd{nullptr, ZSTD_freeDCtx};
+    alignas(64) std::array<std::byte, kCompressionBlockBytes> planes;
+  };
+  using Pool = WorkspacePool<Workspace, kMaxIdleDecoderCount>;
+
   // Removes the plane from the front of `encoded`.
   bool DecodePlane(ByteSpan& encoded, MutableByteSpan plane);
 
-  std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> zstd_{nullptr, ZSTD_freeDCtx};
-  std::vector<std::byte> planes_;
+  const Pool::Handle workspace_ = Pool::AcquireWorkspace();
 };
 
 }  // namespace stripecache

@@ -8,6 +8,12 @@ namespace stripecache {
 
 using Bytes = std::vector<std::byte>;
 
+inline Bytes EncodeBlock(ByteSpan block, Filter filter, Compression compression) {
+  Bytes encoded(block.size() + kMaxBlockOverheadBytes);
+  encoded.resize(BlockEncoder(compression).EncodeBlock(block, filter, encoded));
+  return encoded;
+}
+
 inline std::optional<Bytes> EncodeValue(const Segments& value, Compression compression) {
   Bytes output(ValueEncoder::GetMaxStoredSize(GetTotalSize(value)));
   ValueEncoder encoder(value, compression, output);

@@ -17,12 +17,19 @@ constexpr size_t kMaxSampleCount = 32;
 constexpr double kMaxSampledFraction = 0.8;
 
 // A codec reads its input repeatedly, so bytes that change meanwhile would corrupt other bytes.
-ByteSpan CopySegments(const Segments& segments, std::vector<std::byte>& buffer) {
-  buffer.clear();
-  for (const ByteSpan segment : segments)
-    buffer.insert(buffer.end(), segment.begin(), segment.end());
-  return buffer;
+ByteSpan CopySegments(const Segments& segments, MutableByteSpan buffer) {
+  std::byte* end = buffer.data();
+  for (const ByteSpan segment : segments) end = std::copy(segment.begin(), segment.end(), end);
+  return {buffer.data(), end};
 }
+
+struct TaskBuffers {
+  alignas(64) std::array<std::byte, kCompressionBlockBytes> input;
+  // On AMD processors, memcpy is several times slower to an address a few bytes after its source,
+  // modulo the page size. Without padding, that is where a raw plane would go.
+  std::array<std::byte, 2 * kKiB> padding;
+  std::array<std::byte, kCompressionBlockBytes + kMaxBlockOverheadBytes> encoded;
+};
 
 }  // namespace
 
@@ -68,7 +75,7 @@ bool IsCompressible(const Segments& value, Compression compression) {
   const size_t sample_count =
       std::min<size_t>(1 + value_bytes / (4 * kCompressionBlockBytes), kMaxSampleCount);
   double size_fraction = 0;
-  std::vector<std::byte> buffer;
+  std::array<std::byte, kSampleBytes> buffer;
   for (size_t index = 0; index < sample_count; ++index) {
     const uint64_t offset =
         value_bytes * (2 * index + 1) / (2 * sample_count) / kSampleBytes * kSampleBytes;
@@ -76,6 +83,7 @@ bool IsCompressible(const Segments& value, Compression compression) {
     size_fraction += ChooseFilter(sample, compression).size_fraction / sample_count;
     const double max_size_fraction = size_fraction + 1 - (index + 1.0) / sample_count;
     if (max_size_fraction <= kMaxSampledFraction) return true;
+    if (size_fraction > kMaxSampledFraction) break;
   }
   return false;
 }
@@ -98,9 +106,9 @@ ValueEncoder::ValueEncoder(const Segments& value, Compression compression, Mutab
 }
 
 void ValueEncoder::RunTask(size_t index) {
-  std::vector<std::byte> buffer;
-  const ByteSpan input = CopySegments(blocks_[index].input, buffer);
-  std::vector<std::byte> encoded(input.size() + kMaxBlockOverheadBytes);
+  const auto buffers = WorkspacePool<TaskBuffers, kMaxIdleEncoderCount>::AcquireWorkspace();
+  const ByteSpan input = CopySegments(blocks_[index].input, buffers->input);
+  const MutableByteSpan encoded = buffers->encoded;
   const size_t size = BlockEncoder(compression_)
                           .EncodeBlock(input, ChooseFilter(input, compression_).filter, encoded);
   const uint64_t offset = stored_bytes_.fetch_add(size);

@@ -6,11 +6,10 @@
 #include <vector>
 
 #include "common/bytes.h"
+#include "compression/block_size.h"
 #include "stripecache/compression.h"
 
 namespace stripecache {
-
-inline constexpr uint64_t kCompressionBlockBytes = 128 * kKiB;
 
 // The position of each encoded block in the stored bytes.
 class BlockIndex {

@@ -4,6 +4,7 @@
 
 #include <cstring>
 #include <random>
+#include <thread>
 
 #include "compression/codec_test_support.h"
 
@@ -33,10 +34,9 @@ TEST(CompressedValueTest, RestoresBlocksOfEveryFilterAndLength) {
   std::mt19937_64 generator(1);
   for (const Compression compression : kModes) {
     for (const Filter filter : kFilters) {
-      for (const size_t size : {1, 7, 8, 9, 4095, 4104, 30'001}) {
+      for (const size_t size : {1, 7, 8, 9, 4095, 4104, 30'001, 131'072}) {
         const Bytes block = MakeColumns(size, generator);
-        Bytes encoded(size + kMaxBlockOverheadBytes);
-        encoded.resize(BlockEncoder(compression).EncodeBlock(block, filter, encoded));
+        const Bytes encoded = EncodeBlock(block, filter, compression);
         Bytes decoded(size);
         ASSERT_TRUE(BlockDecoder().DecodeBlock(encoded, decoded));
         ASSERT_TRUE(decoded == block);
@@ -62,6 +62,32 @@ TEST(CompressedValueTest, FindsTheFilterOfSortedNumbers) {
     times[index] = 1'800'000'000'000 + index * 60'001;
   EXPECT_LT(EncodeValue({std::as_bytes(std::span(times))}, Compression::kZstd).value().size(),
             8000);
+}
+
+TEST(CompressedValueTest, UsesLz4InZstdModeOnlyForVeryRepetitivePlanes) {
+  std::mt19937_64 generator(5);
+  for (const auto& [period, expected_codec] : {std::pair<size_t, int>(100, 2), {10'000, 3}}) {
+    Bytes block(kCompressionBlockBytes);
+    for (size_t index = 0; index < block.size(); ++index)
+      block[index] = index < period ? static_cast<std::byte>(generator()) : block[index - period];
+    EXPECT_EQ(static_cast<int>(EncodeBlock(block, Filter(), Compression::kZstd)[1]) % 4,
+              expected_codec);
+  }
+}
+
+// The simulator requires this, and more threads than pool slots also exercise new workspaces.
+TEST(CompressedValueTest, StoredBytesDoNotDependOnEarlierOrConcurrentValues) {
+  std::mt19937_64 generator(7);
+  std::vector<std::jthread> threads;
+  for (size_t index = 0; index < kMaxIdleDecoderCount + 4; ++index) {
+    const Bytes value = MakeColumns(300'000, generator);
+    threads.emplace_back([value, expected = EncodeValue({value}, Compression::kZstd)] {
+      for (int round = 0; round < 3; ++round) {
+        EXPECT_TRUE(EncodeValue({value}, Compression::kZstd) == expected);
+        EXPECT_TRUE(!expected || DecodeValue(*expected, value.size()) == value);
+      }
+    });
+  }
 }
 
 TEST(CompressedValueTest, SkipsRandomBytes) {

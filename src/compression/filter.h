@@ -3,6 +3,7 @@
 
 #include <array>
 #include <cstdint>
+#include <cstring>
 
 #include "common/bytes.h"
 
@@ -25,5 +26,10 @@ inline constexpr auto kFilters =
 // multiple of element_bytes.
 void ApplyFilter(Filter filter, ByteSpan elements, MutableByteSpan planes);
 void ReverseFilter(Filter filter, ByteSpan planes, MutableByteSpan elements);
+
+// Returns whether all bytes of `plane`, which is not empty, are equal.
+inline bool IsConstantPlane(ByteSpan plane) {
+  return std::memcmp(plane.data(), plane.data() + 1, plane.size() - 1) == 0;
+}
 
 }  // namespace stripecache
