@@ -228,6 +228,16 @@ TEST_F(FullCacheTest, WritesTakeTheMemoryOfSubstitutes) {
   ExpectRecovery();
 }
 
+TEST_F(FullCacheTest, WritesTakeTheMemoryOfSubstitutesWhileSlotsReturn) {
+  StartCluster(0.8, 24, 8);
+  PauseRacks(0, 1);
+  GetNetwork().RunFor(8min);
+  WriteObjects(0.02, 10s);
+  ResumeNodes();
+  WriteObjects(0.05, 3s);
+  ExpectRecovery();
+}
+
 TEST_F(FullCacheTest, SubstitutesStayAfterASecondFailure) {
   StartCluster(0.8, 24, 6);
   PauseRacks(0, 1);

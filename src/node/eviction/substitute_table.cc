@@ -20,13 +20,18 @@ SubstituteTable::SubstituteTable(NodeContext& context) : context_(context) {
 
 void SubstituteTable::AddSubstitute(GroupIndex group, Substitute substitute) {
   const NodeSet reachable = ListReachableNodes();
+  AddressSet absent = ListAbsentHolders(group, reachable);
+  if (absent.empty()) return;
   const auto [begin, end] = outages_.equal_range(group);
-  auto entry = std::find_if(
-      begin, end, [&](const auto& other) { return IsUnchanged(group, other.second, reachable); });
+  auto entry = std::find_if(begin, end, [&](const auto& other) {
+    return other.second.absent_holders == absent &&
+           !HasFurtherFailure(group, other.second, reachable);
+  });
   if (entry == end) {
-    Outage outage{ListAbsentHolders(group, reachable), {}, context_.environment.GetTime()};
-    if (outage.absent_holders.empty()) return;
-    for (const Member& member : GetVoters(*context_.groups.GetConfiguration(group))) {
+    const GroupConfiguration& configuration = *context_.groups.GetConfiguration(group);
+    Outage outage{
+        std::move(absent), {}, context_.environment.GetTime(), configuration.current.slots.size()};
+    for (const Member& member : GetVoters(configuration)) {
       if (reachable.contains(member.incarnation)) {
         outage.present_members.push_back(member.incarnation);
       }
@@ -41,7 +46,7 @@ bool SubstituteTable::FreeSubstitutes(uint64_t size_bytes) {
   const NodeSet reachable = ListReachableNodes();
   std::vector<std::pair<GroupIndex, std::vector<Substitute>*>> candidates;
   for (auto& [group, outage] : outages_) {
-    if (!outage.substitutes.empty() && IsUnchanged(group, outage, reachable)) {
+    if (!outage.substitutes.empty() && !HasFurtherFailure(group, outage, reachable)) {
       candidates.emplace_back(group, &outage.substitutes);
     }
   }
@@ -66,7 +71,7 @@ bool SubstituteTable::FreeSubstitutes(uint64_t size_bytes) {
 std::vector<Address> SubstituteTable::ListRetainedSources(GroupIndex group) {
   RemoveEndedOutages(group);
   const MemoryBudget& budget = context_.store.GetBudget();
-  if (budget.GetFreeBytes() > budget.GetLimit() / 4) return {};
+  if (!context_.groups.IsVoter(group) || budget.GetFreeBytes() > budget.GetLimit() / 4) return {};
   AddressSet sources;
   for (auto [entry, end] = outages_.equal_range(group); entry != end; ++entry) {
     sources.insert(entry->second.absent_holders.begin(), entry->second.absent_holders.end());
@@ -93,27 +98,36 @@ SubstituteTable::AddressSet SubstituteTable::ListAbsentHolders(GroupIndex group,
   return absent;
 }
 
-bool SubstituteTable::IsUnchanged(GroupIndex group, const Outage& outage,
-                                  const NodeSet& reachable) const {
-  return outage.absent_holders == ListAbsentHolders(group, reachable) &&
-         std::ranges::all_of(outage.present_members,
-                             [&](IncarnationId member) { return reachable.contains(member); });
+bool SubstituteTable::HasFurtherFailure(GroupIndex group, const Outage& outage,
+                                        const NodeSet& reachable) const {
+  return !std::ranges::includes(outage.absent_holders, ListAbsentHolders(group, reachable)) ||
+         !std::ranges::all_of(outage.present_members,
+                              [&](IncarnationId member) { return reachable.contains(member); });
 }
 
 void SubstituteTable::RemoveEndedOutages(GroupIndex group) {
-  if (!context_.groups.IsVoter(group)) outages_.erase(group);
+  const GroupConfiguration* configuration = context_.groups.GetConfiguration(group);
+  if (configuration == nullptr) {
+    outages_.erase(group);
+    return;
+  }
   if (!outages_.contains(group)) return;
   const TimePoint now = context_.environment.GetTime();
   const AddressSet absent = ListAbsentHolders(group, ListReachableNodes());
-  AddressSet awaited = absent;
-  for (const Member& source : context_.groups.GetConfiguration(group)->chunk_sources) {
-    if (!IsNodeRemoved(context_.groups, source)) awaited.insert(source.address);
+  AddressSet holders;
+  for (const Member& holder : GetChunkHolders(*configuration)) {
+    if (!IsNodeRemoved(context_.groups, holder)) holders.insert(holder.address);
   }
   for (auto [entry, end] = outages_.equal_range(group); entry != end;) {
     Outage& outage = entry->second;
     if (std::ranges::includes(absent, outage.absent_holders)) outage.last_absence_time = now;
-    const bool has_ended = !std::ranges::includes(awaited, outage.absent_holders) ||
-                           now - outage.last_absence_time >= kSlotReturnTimeout;
+    // An original that is out of position, as after a rise of N, may be freed as the duplicate of a
+    // member's substitute. That never happens for the substitute of a chunk source.
+    const bool may_replace_originals = context_.groups.GetRole(group) != GroupRole::kChunkSource &&
+                                       (now - outage.last_absence_time >= kSlotReturnTimeout ||
+                                        configuration->current.slots.size() > outage.slot_count);
+    const bool has_ended =
+        may_replace_originals || !std::ranges::includes(holders, outage.absent_holders);
     entry = has_ended ? outages_.erase(entry) : std::next(entry);
   }
 }

@@ -18,7 +18,7 @@ struct Substitute {
   int8_t redundancy = 0;  // Of the stripe without this chunk. Must be positive.
 };
 
-// A substitute may be freed only while its group has the same absent nodes as when it was decoded,
+// A substitute may be freed only while its group lacks no other nodes than when it was decoded,
 // because a further failure may have made it indispensable.
 class SubstituteTable {
  public:
@@ -42,18 +42,19 @@ class SubstituteTable {
     AddressSet absent_holders;  // By address, because a restarted node inherits the originals.
     std::vector<IncarnationId> present_members;
     TimePoint last_absence_time;
+    size_t slot_count = 0;
     std::vector<Substitute> substitutes;  // In the order of repair, so roughly by redundancy.
   };
 
   NodeSet ListReachableNodes() const;
   // Omits the nodes whose capacity will not return.
   AddressSet ListAbsentHolders(GroupIndex group, const NodeSet& reachable) const;
-  bool IsUnchanged(GroupIndex group, const Outage& outage, const NodeSet& reachable) const;
+  bool HasFurtherFailure(GroupIndex group, const Outage& outage, const NodeSet& reachable) const;
   // Makes the substitutes ordinary chunks once their originals are back in use or are gone.
   void RemoveEndedOutages(GroupIndex group);
 
   NodeContext& context_;
-  std::multimap<GroupIndex, Outage> outages_;  // Only of groups in which the node votes.
+  std::multimap<GroupIndex, Outage> outages_;  // Only of held groups.
 };
 
 }  // namespace stripecache

@@ -11,6 +11,8 @@ namespace {
 
 // Full nodes that are each other's chunk sources would otherwise wait for their releases forever.
 constexpr Duration kReleaseTimeout = 2min;
+// Nodes that only restart are back within this time.
+constexpr Duration kFirstSpareDelay = 10s;
 
 }  // namespace
 
@@ -54,11 +56,13 @@ std::shared_ptr<ChunkBuffer> RestoreAllocator::AllocateChunk(GroupIndex group,
   // Every group was offered the same free memory, so their tasks may exceed it many times.
   if (purpose != RestorePurpose::kFirstSpare && IsDisplaced(group, task)) return nullptr;
   if (purpose == RestorePurpose::kBackup) return nullptr;
-  if (purpose == RestorePurpose::kFirstSpare && !store.GetBudget().IsCacheFull()) return nullptr;
+  if (purpose == RestorePurpose::kFirstSpare &&
+      (!store.GetBudget().IsCacheFull() || RecordShortage(purpose) < kFirstSpareDelay))
+    return nullptr;
   if (purpose == RestorePurpose::kRebalance) {
     const CapacityState& capacity = context_.groups.GetCapacityState();
     if (!capacity.are_slots_permanent) return nullptr;
-    if (RecordShortage() < kReleaseTimeout && IsReleasingMemory(context_.groups, store))
+    if (RecordShortage(purpose) < kReleaseTimeout && IsReleasingMemory(context_.groups, store))
       return nullptr;
     if (!capacity.has_shrunk) return store.AllocateFreeChunk(size_bytes);
   }
@@ -89,11 +93,12 @@ uint64_t RestoreAllocator::GetFreeBytes(GroupIndex group) const {
   return is_settled ? budget.GetFreeBytes() : budget.GetSpareBytes();
 }
 
-Duration RestoreAllocator::RecordShortage() {
+Duration RestoreAllocator::RecordShortage(RestorePurpose purpose) {
+  Shortage& shortage = shortages_[purpose];
   const TimePoint now = context_.environment.GetTime();
-  if (now >= shortage_end_time_) shortage_start_time_ = now;
-  shortage_end_time_ = now + 3 * context_.options.maintenance.idle_round_interval;
-  return now - shortage_start_time_;
+  if (now >= shortage.end_time) shortage.start_time = now;
+  shortage.end_time = now + 3 * context_.options.maintenance.idle_round_interval;
+  return now - shortage.start_time;
 }
 
 }  // namespace stripecache

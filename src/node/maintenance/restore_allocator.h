@@ -32,18 +32,22 @@ class RestoreAllocator {
   uint64_t OfferFreeBytes(GroupIndex group);
 
  private:
+  // A series of tasks with one purpose that found no free memory.
+  struct Shortage {
+    TimePoint start_time;
+    TimePoint end_time;
+  };
+
   uint64_t GetFreeBytes(GroupIndex group) const;
   // Whether `task` belongs to another member, and came here only because of OfferFreeBytes.
   bool IsDisplaced(GroupIndex group, const RestoreTask& task) const;
   // Returns for how long the shortage has lasted.
-  Duration RecordShortage();
+  Duration RecordShortage(RestorePurpose purpose);
 
   NodeContext& context_;
   SubstituteTable& substitutes_;
   std::map<GroupIndex, uint64_t> offered_bytes_;
-  // Of the present series of kRebalance tasks that found no free memory.
-  TimePoint shortage_start_time_;
-  TimePoint shortage_end_time_;
+  std::map<RestorePurpose, Shortage> shortages_;
 };
 
 }  // namespace stripecache
