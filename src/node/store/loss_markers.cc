@@ -9,13 +9,28 @@ namespace {
 
 // Limits on the markers that one call visits.
 constexpr size_t kMergeWindowCount = 1024;
-constexpr size_t kMaxQueryCount = 1024;
+constexpr size_t kMaxQueryCount = 8192;
 constexpr size_t kMaxPageScanCount = 32768;
 
 uint64_t GetGroupBit(GroupIndex group) { return uint64_t{1} << group % 64; }
 
 // Includes the final slash. Empty for a key without one.
 std::string_view GetDirectory(std::string_view key) { return key.substr(0, key.rfind('/') + 1); }
+
+constexpr size_t kMaxEncodedSize = 255;
+
+// Returns the prefix of the marker for the directory of `key`: the size of each component in one
+// byte, followed by the component. Merged markers of generated names, such as UUIDs, therefore
+// cover no sibling whose name has another size.
+std::string EncodeDirectory(std::string_view key) {
+  std::string prefix;
+  for (size_t size = key.find('/'); size != std::string_view::npos; size = key.find('/')) {
+    prefix.push_back(static_cast<char>(std::min(size, kMaxEncodedSize)));
+    prefix.append(key.substr(0, size));
+    key.remove_prefix(size + 1);
+  }
+  return prefix;
+}
 
 size_t GetCommonPrefixSize(std::string_view left, std::string_view right) {
   return std::ranges::mismatch(left, right).in1 - left.begin();
@@ -24,7 +39,8 @@ size_t GetCommonPrefixSize(std::string_view left, std::string_view right) {
 }  // namespace
 
 void LossMarkers::AddKey(GroupIndex group, std::string_view key, Duration loss_time) {
-  InsertMarker(GetDirectory(key), {.directory_time = loss_time, .group_mask = GetGroupBit(group)});
+  InsertMarker(EncodeDirectory(key),
+               {.directory_time = loss_time, .group_mask = GetGroupBit(group)});
 }
 
 void LossMarkers::AddMarker(GroupIndex group, const LossMarker& marker) {
@@ -32,7 +48,7 @@ void LossMarkers::AddMarker(GroupIndex group, const LossMarker& marker) {
 }
 
 bool LossMarkers::IsDirectoryMarked(std::string_view key) const {
-  return markers_.contains(GetDirectory(key));
+  return markers_.contains(EncodeDirectory(key));
 }
 
 void LossMarkers::MergeOldMarkers() {
@@ -59,19 +75,29 @@ void LossMarkers::MergeOldMarkers() {
 }
 
 Duration LossMarkers::FindKeyLossTime(GroupIndex group, std::string_view key) const {
-  return FindEnclosingTimes(group, key).direct_time;
+  return FindEnclosingTimes(group, EncodeDirectory(key)).direct_time;
 }
 
 LossTimes LossMarkers::FindPrefixLossTimes(GroupIndex group, std::string_view prefix) const {
-  LossTimes times = FindEnclosingTimes(group, prefix);
+  const std::string directory = EncodeDirectory(prefix);
+  const std::string_view name_prefix = prefix.substr(GetDirectory(prefix).size());
+  LossTimes times = FindEnclosingTimes(group, directory);
   size_t visited_count = 0;
-  for (auto position = markers_.upper_bound(prefix);
-       position != markers_.end() && position->first.starts_with(prefix); ++position) {
-    if (++visited_count > kMaxQueryCount) return {latest_time_, latest_time_};
-    const Marker& marker = position->second;
-    if ((marker.group_mask & GetGroupBit(group)) == 0) continue;
-    const bool is_nested = position->first.find('/', prefix.size()) != std::string::npos;
-    times.RaiseTimes({is_nested ? Duration(0) : marker.subtree_time, marker.GetLatestTime()});
+  // Visits the subdirectories that start with `name_prefix`, for each size of name that occurs.
+  for (size_t size = std::min(name_prefix.size(), kMaxEncodedSize); size <= kMaxEncodedSize;
+       ++size) {
+    auto position = markers_.lower_bound(directory + static_cast<char>(size));
+    if (position == markers_.end() || !position->first.starts_with(directory)) break;
+    size = static_cast<uint8_t>(position->first[directory.size()]);
+    const std::string start = position->first.substr(0, directory.size() + 1).append(name_prefix);
+    times.RaiseTimes({.nested_time = FindEnclosingTimes(group, start).nested_time});
+    for (position = markers_.lower_bound(start);
+         position != markers_.end() && position->first.starts_with(start); ++position) {
+      if (++visited_count > kMaxQueryCount) return {times.direct_time, latest_time_};
+      if ((position->second.group_mask & GetGroupBit(group)) != 0) {
+        times.RaiseTimes({.nested_time = position->second.GetLatestTime()});
+      }
+    }
   }
   return times;
 }
@@ -153,15 +179,14 @@ void LossMarkers::InsertMergedMarkers(std::span<const PrefixedMarker> markers, s
 
 LossTimes LossMarkers::FindEnclosingTimes(GroupIndex group, std::string_view key) const {
   LossTimes times;
-  const std::string_view directory = GetDirectory(key);
   for (auto position = markers_.upper_bound(key); position != markers_.begin();) {
     const auto& [prefix, marker] = *--position;
     if (!key.starts_with(prefix)) {
       // Any earlier marker that encloses `key` also encloses this one.
       position = markers_.upper_bound(key.substr(0, GetCommonPrefixSize(key, prefix)));
     } else if ((marker.group_mask & GetGroupBit(group)) != 0) {
-      times.RaiseTimes({prefix == directory ? marker.GetLatestTime() : marker.subtree_time,
-                        marker.subtree_time});
+      times.RaiseTimes(
+          {prefix == key ? marker.GetLatestTime() : marker.subtree_time, marker.subtree_time});
     }
   }
   return times;

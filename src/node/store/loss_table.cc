@@ -126,7 +126,8 @@ void LossTable::ReplaceOldKeyWithMarker(Duration now) {
     }
   }
   last_sampled_key_ = std::prev(position)->first;
-  markers_.AddKey(oldest->first.first, oldest->first.second, oldest->second.time);
+  // The key was neither rewritten nor deleted, so its dataset is incomplete until `now` at least.
+  markers_.AddKey(oldest->first.first, oldest->first.second, now);
   EraseKey(oldest);
 }
 

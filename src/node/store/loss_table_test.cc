@@ -85,14 +85,43 @@ TEST_F(LossTableTest, DirectoryMarkerCoversNeitherSubdirectoriesNorSiblings) {
 }
 
 TEST_F(LossTableTest, JobWithManyDirectoriesCoarsensOnlyItsOwnMarkers) {
-  LoseKey(0, "warehouse/sales/2025/part");
-  LoseKey(0, "warehouse/sales/2027/part");
+  table.GetMarkers().AddKey(0, "warehouse/sales/2025/part", 1s);
+  table.GetMarkers().AddKey(0, "warehouse/sales/2027/part", 2s);
   std::mt19937 random(1);
   for (int index = 0; index < 20'000; ++index) LoseKey(0, fmt::format("work/{:x}/part", random()));
   EXPECT_EQ(FindLossTimes("warehouse/sales/2025/").direct_time, 1s);
   EXPECT_EQ(FindLossTimes("warehouse/sales/2026/").direct_time, 0s);
   EXPECT_EQ(FindLossTimes("warehouse/").direct_time, 0s);
   EXPECT_EQ(FindLossTimes("warehouse/").nested_time, 2s);
+}
+
+TEST_F(LossTableTest, GeneratedDirectoryNamesDoNotCoverTheirSiblings) {
+  std::mt19937_64 random(1);
+  for (int index = 0; index < 50'000; ++index) {
+    LoseKey(0, fmt::format("{:016x}/part", random()));
+    LoseKey(0, fmt::format("user{}/{:016x}/part", index % 20, random()));
+  }
+  for (const char* prefix : {"data/", "features/", "user7/data/", "user7/sales/part-"}) {
+    EXPECT_EQ(FindLossTimes(prefix).direct_time, 0s) << prefix;
+    EXPECT_EQ(FindLossTimes(prefix).nested_time, 0s) << prefix;
+  }
+}
+
+TEST_F(LossTableTest, LaterLossesElsewhereDoNotAffectADatasetWithManyMarkers) {
+  for (int day = 0; day < 3650; ++day) {
+    table.GetMarkers().AddKey(0, fmt::format("sales/day={}/part", day), 1s);
+  }
+  table.GetMarkers().AddKey(0, "other/key", 2s);
+  EXPECT_EQ(FindLossTimes("sales/").direct_time, 0s);
+  EXPECT_EQ(FindLossTimes("sales/").nested_time, 1s);
+}
+
+TEST_F(LossTableTest, MarkerCoversFilesThatWereWrittenWhileTheKeyWasListed) {
+  LoseKey(0, "sales/old");
+  for (int index = 0; HasKey(table, 0, "sales/old"); ++index) {
+    LoseKey(0, fmt::format("other/{}", index));
+  }
+  EXPECT_EQ(FindLossTimes("sales/").direct_time, now);
 }
 
 }  // namespace
