@@ -26,16 +26,35 @@ tombstones. It has a time instead, and applies only to a directory that still ha
 time. Deleting or rewriting a dataset thus ends the error without any message. A reset is the same marker
 with an empty prefix.
 
-- The time is that of the loss, not the lost value's version. The oldest file is usually evicted first, so
-  every remaining file would be newer than its version.
+- The time is when the name is dropped. With the lost value's version, every remaining file would be newer,
+  because the oldest is usually evicted first. With the time of the loss, a dataset whose other files were
+  appended after it raised at first, and became readable when the name was dropped.
 - Moving the oldest marker to its parent directory reaches the root at once, which affects every old dataset.
 - Merging the two markers with the longest common prefix merges `warehouse/sales/2025/` with `…/2027/`
   before any two of a million `tmp/<uuid>/`. The table instead divides its budget among the branches of the
   prefix tree, and merges only the older half of its markers.
 
-Two limits remain. An intact old dataset under a merged prefix, or after a reset, raises a false error.
-And if every file that predates the loss is gone or rewritten, and the names are gone too, later files
-look like a new dataset. That includes a Parquet dataset whose writer continues across a restart of all nodes.
+- Plain prefixes made 100,000 losses under `HEX/` and `userN/HEX/` cover `data/`, `features/` and `user7/sales/`
+  in a table of 64 KiB. A marker now has each component's length before the component, and covers none of them.
+- A query that visits too many markers answers with the node's latest loss, which never stops advancing. At
+  1,024 that made a rewritten dataset of three years of days unreadable. The limit is now 8,192.
+
+An intact old dataset among merged siblings, or after a reset, still raises a false error.
+
+## A writer that outlives its files
+
+After a restart of all nodes, a writer's later files looked like a new dataset.
+
+| option | result |
+| --- | --- |
+| Fail the later write | An unrelated file in the same directory would fail too. |
+| Date each file with its writer's first write | A complete rewrite by that writer would stay unreadable. |
+| The writer restores the names (built) | The same state as after eviction, which every reader sees and any rewrite or delete ends. |
+
+The record belongs to the process, because pandas creates a file system for each call. A write that ends over
+50 ms after the previous one began looks that one up, in one round trip. A name is restored as a value with a
+TTL of 1 ns under a lease, so it replaces no concurrent write. If no process that wrote before the loss writes
+after it, nothing distinguishes an append from a new dataset. That needs durable state for each dataset.
 
 ## One version across several opens
 
@@ -51,8 +70,10 @@ DuckDB keeps the first file open, and opens another for each thread. Neither cal
 - Treating every suffix read of `cat_file` as an index made `fsspec.parquet` fail for good after one
   overwrite. That rule now applies only below Zarr metadata that the file system has accessed.
 
-fsspec does not identify the reader of a range. Two concurrent readers that share one Zarr store, or one
-`PyFileSystem`, can therefore still replace each other's record.
+fsspec does not identify the reader of a range, so readers that shared a Zarr store or a `PyFileSystem`
+replaced each other's record. Zarr decodes an index without a copy, so an index now counts until its `bytes`
+object is freed. PyArrow parses a footer in C++, where its lifetime is invisible, so it counts for the
+lifetime of the handler.
 
 ## Write speed
 

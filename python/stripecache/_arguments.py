@@ -25,6 +25,10 @@ def encode_key(key: Key) -> bytes:
     raise TypeError(f"a key or prefix must be str or bytes, not {type(key).__name__}")
 
 
+def decode_key(key: bytes) -> str:
+    return key.decode("utf-8", "surrogateescape")
+
+
 def convert_byte_count(name: str, count: int) -> int:
     """Returns the argument called `name`, limited to the size of the largest value."""
     if not isinstance(count, numbers.Integral) or isinstance(count, bool):

@@ -17,6 +17,7 @@ from stripecache._arguments import (
     Key,
     Seconds,
     convert_byte_count,
+    decode_key,
     encode_key,
     make_set_options,
 )
@@ -27,6 +28,7 @@ from stripecache._event_loop import await_native_call, get_loop_resources
 from stripecache._memoize import MemoizingClient
 from stripecache._object_calls import decode_typed_value, decode_typed_values, encode_typed_value
 from stripecache._object_info import ObjectInfo
+from stripecache._write_history import get_write_history
 
 T = TypeVar("T")
 K = TypeVar("K", bound=Key)
@@ -125,6 +127,7 @@ class AsyncClient(MemoizingClient):
 
     async def delete(self, key: Key) -> None:
         """Deletes the value. Succeeds whether or not the key has one."""
+        get_write_history(self._address).remove_key(decode_key(encode_key(key)))
         await self._call("delete", encode_key(key))
 
     @overload
@@ -138,12 +141,13 @@ class AsyncClient(MemoizingClient):
         keys = await self._call("list_keys", encode_key(prefix))
         if isinstance(prefix, bytes):
             return keys
-        return [key.decode("utf-8", "surrogateescape") for key in keys]
+        return [decode_key(key) for key in keys]
 
     async def delete_prefix(self, prefix: Key) -> int:
         """Deletes each key that list_keys(prefix) returns, and returns their count."""
         if not encode_key(prefix):
             raise ValueError("prefix is empty, which would delete every key of the cluster")
+        get_write_history(self._address).remove_prefix(decode_key(encode_key(prefix)))
         return await self._call("delete_prefix", encode_key(prefix))
 
     async def set_object(

@@ -25,6 +25,7 @@ from stripecache._listing import (
 from stripecache._losses import MissClassifier, raise_if_incomplete, raise_if_lost
 from stripecache._object_info import ObjectInfo
 from stripecache._partition_snapshot import PartitionSnapshot, get_dataset_prefix
+from stripecache._write_history import get_write_history
 
 T = TypeVar("T")
 
@@ -57,6 +58,7 @@ class DirectoryTree(AbstractFileSystem):
         super().__init__()
         self.client = client
         self._misses = MissClassifier(client)
+        self._history = get_write_history(client._address)
         self._partitions: PartitionSnapshot | None = None
 
     def _read_or_raise(self, key: str, read: Callable[[], T | None]) -> T:
@@ -126,13 +128,21 @@ class DirectoryTree(AbstractFileSystem):
     # The inherited predicates would report an unavailable cluster as a missing file.
     def exists(self, path: str, **options: Any) -> bool:
         key = self._strip_protocol(path)
-        return bool(key and self.client.stat(key)) or self._has_children(key)
+        if (key and self.client.stat(key)) or self._has_children(key):
+            return True
+        self._misses.record_miss(key)
+        # A caller that replaces the directory skips its delete.
+        self._history.remove_directory(key)
+        return False
 
     def lexists(self, path: str, **options: Any) -> bool:
         return self.isfile(path) or self._has_children(self._strip_protocol(path))
 
     def isfile(self, path: str) -> bool:
-        return self._find_file(self._strip_protocol(path)) is not None
+        key = self._strip_protocol(path)
+        if (partitions := self._partitions) and partitions.has_file(key):
+            return True
+        return self._find_file(key) is not None
 
     def isdir(self, path: str) -> bool:
         key = self._strip_protocol(path)
@@ -159,6 +169,7 @@ class DirectoryTree(AbstractFileSystem):
         elif file := self._find_file(directory):
             paths = [file]
         elif directory:
+            self._history.remove_directory(directory)
             raise make_not_found_error(path)
         return paths if detail else list(dict.fromkeys(x["name"] for x in paths))
 

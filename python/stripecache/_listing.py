@@ -5,7 +5,7 @@ import itertools
 from dataclasses import dataclass, replace
 from typing import Any, Literal, Self
 
-from stripecache._arguments import MAX_KEY_SIZE, encode_key
+from stripecache._arguments import MAX_KEY_SIZE, decode_key, encode_key
 from stripecache._client import Client
 from stripecache._object_info import ObjectInfo
 
@@ -92,7 +92,7 @@ def fetch_listing(client: Client, prefix: str, method: ListMethod = "list_entrie
     entries, *loss_times = getattr(client._get_native(), method)(encode_key(prefix))
     files = []
     for encoded_key, kind, version, size, timestamp in entries:
-        key = encoded_key.decode("utf-8", "surrogateescape")
+        key = decode_key(encoded_key)
         if kind != "value":
             files.append(describe_lost_file(key, kind))
         elif size is not None:

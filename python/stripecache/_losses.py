@@ -1,6 +1,7 @@
 """Tells a file that the cache has lost from one that was deleted or never written."""
 
 import time
+from collections import Counter
 from collections.abc import Callable
 from typing import TypeVar
 
@@ -58,6 +59,15 @@ class MissClassifier:
         self._oldest_write_times: dict[str, float] = {}
         # By the same directories. An open array needs no metadata, which may be lost as well.
         self.metadata_access_times: dict[str, float] = {}
+        self._metadata_miss_counts: Counter[str] = Counter()
+
+    def record_miss(self, key: str) -> None:
+        if key.rpartition("/")[2] in ZARR_METADATA_NAMES:
+            self._metadata_miss_counts[key] += 1
+
+    def pop_miss_count(self, key: str) -> int:
+        """Returns how often `key` was absent, if it is Zarr metadata, or else 0."""
+        return self._metadata_miss_counts.pop(key, 0)
 
     def record_access(self, key: str) -> None:
         directory, _, name = key.rpartition("/")
@@ -77,6 +87,7 @@ class MissClassifier:
                     key, listing.direct_loss_time
                 ):
                     return describe_lost_file(key, "lost, or never written")
+                self.record_miss(key)
                 return None
             file = listing.files[0]
             if "miss_reason" in file:

@@ -32,6 +32,13 @@ class PartitionSnapshot:
         if self.covers_path(key):
             self._changed_paths.update([key, *list_ancestors(key)])
 
+    def has_file(self, key: str) -> bool:
+        """Returns False if the snapshot does not tell."""
+        if not self._listing or not self.covers_path(key) or key in self._changed_paths:
+            return False
+        listing = self._listing.select_prefix(key)
+        return bool(listing and listing.files and listing.files[0]["name"] == key)
+
     def list_directory(self, directory: str) -> Listing | None:
         if not self.covers_path(directory) or directory in self._changed_paths:
             return None

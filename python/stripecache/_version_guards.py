@@ -1,9 +1,14 @@
 """Keeps a library that opens a file several times from reading two of its versions."""
 
+import contextlib
+import traceback
+import weakref
+from collections.abc import Callable
+from dataclasses import dataclass
 from types import FrameType
 from typing import Any
 
-from stripecache._errors import VersionChangedError
+from stripecache._errors import Error, VersionChangedError
 
 PARQUET_MAGIC_NUMBERS = (b"PAR1", b"PARE")
 
@@ -48,6 +53,27 @@ class FooterGuard:
                 )
 
 
+class HandlerFooterGuard(FooterGuard):
+    """For PyArrow, whose datasets keep a footer for any time after they have closed its file."""
+
+    def __init__(self) -> None:
+        super().__init__()
+        self._first_versions: dict[str, str] = {}
+
+    def record_end_read(self, key: str, version: str, *, is_footer: bool) -> None:
+        super().record_end_read(key, version, is_footer=is_footer)
+        if is_footer and version < self._first_versions.setdefault(key, version):
+            self._first_versions[key] = version
+
+    def check_read(self, key: str, version: str) -> None:
+        super().check_read(key, version)
+        if self._first_versions.get(key, version) != version:
+            raise VersionChangedError(
+                f"this PyFileSystem has read the footers of several versions of {key!r}: create "
+                "a new one, or pass the fsspec file system itself"
+            )
+
+
 def select_footer_guard(caller: FrameType | None, default: FooterGuard) -> FooterGuard:
     """Gives each PyArrow dataset its own guard, because it keeps footers of closed files.
 
@@ -56,25 +82,80 @@ def select_footer_guard(caller: FrameType | None, default: FooterGuard) -> Foote
     if caller is None or caller.f_globals.get("__name__") != "pyarrow.fs":
         return default
     attributes: dict[str, FooterGuard] = vars(caller.f_locals["self"])
-    return attributes.setdefault("_stripecache_footer_guard", FooterGuard())
+    return attributes.setdefault("_stripecache_footer_guard", HandlerFooterGuard())
+
+
+@dataclass(eq=False)
+class IndexRead:
+    key: str
+    version: str
+
+
+class IndexBytes(bytes):
+    """Zarr decodes an index without a copy, so this object exists until its reader finishes."""
+
+    index_read: IndexRead
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return bytes, (bytes(self),)
 
 
 class ShardIndexGuard:
-    """Rejects a range that Zarr has taken from the index of another version of a shard."""
+    """Rejects a range that Zarr may have taken from the index of another version of a shard."""
 
     def __init__(self) -> None:
         # The offset and version of the last index read. An index at the end has a negative offset.
         self._indexes: dict[str, tuple[int, str]] = {}
+        # Unlike a WeakSet, a set of references can be copied while another thread changes it.
+        self._indexes_in_use: set[weakref.ref[IndexRead]] = set()
+        self._errors: set[weakref.ref[Error]] = set()
 
-    def admit_read(self, key: str, version: str, offset: int) -> None:
-        index_offset, index_version = self._indexes.get(key, (0, version))
-        if offset < 0 or offset == index_offset:
-            self._indexes[key] = offset, version
-        elif index_version != version:
-            raise VersionChangedError(
-                f"version {index_version!r} of {key!r} was replaced or removed after its index "
-                "was read"
-            )
+    def read_range(self, key: str, offset: int, read: Callable[[], tuple[bytes, str]]) -> bytes:
+        """`read` returns the data at `offset`, and its version."""
+        try:
+            if offset < 0 or offset == self._indexes.get(key, (0, ""))[0]:
+                return self._record_index(key, offset, *read())
+            try:
+                data, version = read()
+            except FileNotFoundError:
+                # Zarr would combine fill values with the chunks that it has already read.
+                self._check_versions(key, None, self._list_versions_in_use(key))
+                raise
+            last_version = self._indexes.get(key, (0, version))[1]
+            self._check_versions(key, version, [last_version, *self._list_versions_in_use(key)])
+        except Error as error:
+            self._errors.add(weakref.ref(error, self._errors.discard))
+            raise
+        return data
+
+    def _record_index(self, key: str, offset: int, data: bytes, version: str) -> bytes:
+        index = IndexBytes(data)
+        index.index_read = IndexRead(key, version)
+        self._indexes_in_use.add(weakref.ref(index.index_read, self._indexes_in_use.discard))
+        self._indexes[key] = offset, version
+        return index
+
+    def _list_versions_in_use(self, key: str) -> list[str]:
+        self._release_failed_readers()
+        reads = (reference() for reference in self._indexes_in_use.copy())
+        return [read.version for read in reads if read and read.key == key]
+
+    def _release_failed_readers(self) -> None:
+        """The traceback of a failed reader would otherwise keep its index in use."""
+        for error in filter(None, (reference() for reference in self._errors.copy())):
+            for frame, _ in traceback.walk_tb(error.__traceback__):
+                if frame.f_globals.get("__name__") == "zarr.codecs.sharding":
+                    with contextlib.suppress(RuntimeError):  # The frame is still running.
+                        frame.clear()
+
+    @staticmethod
+    def _check_versions(key: str, version: str | None, index_versions: list[str]) -> None:
+        for index_version in index_versions:
+            if index_version != version:
+                raise VersionChangedError(
+                    f"version {index_version!r} of {key!r} was replaced or removed after its index "
+                    "was read"
+                )
 
 
 def check_planned_version(planned_versions: dict[str, str], key: str, version: str) -> None:

@@ -3,6 +3,7 @@
 import errno
 import functools
 import os
+import time
 from collections.abc import Callable
 from contextvars import ContextVar
 from dataclasses import dataclass
@@ -18,17 +19,19 @@ from stripecache._arguments import Seconds, encode_key, make_set_options
 from stripecache._callers import find_calling_frame, get_package_name
 from stripecache._client import Client
 from stripecache._directory_tree import DirectoryTree, reuse_listings
-from stripecache._errors import RefusedError, VersionChangedError
+from stripecache._errors import VersionChangedError
 from stripecache._file_reader import ValueReader
 from stripecache._file_writer import CompressingWriter, ValueWriter
-from stripecache._listing import Details, describe_lost_file, describe_object
+from stripecache._listing import Details, describe_lost_file, describe_object, list_ancestors
 from stripecache._losses import raise_if_lost
+from stripecache._lost_names import create_value, restore_lost_names
 from stripecache._version_guards import (
     FooterGuard,
     ShardIndexGuard,
     check_planned_version,
     select_footer_guard,
 )
+from stripecache._write_history import FileWrite
 
 # The options that fsspec defines for all file systems. They tune caches that this one lacks.
 GENERIC_OPTIONS = {
@@ -38,7 +41,8 @@ GENERIC_OPTIONS = {
     "listings_expiry_time",
     "max_paths",
 }
-GENERIC_OPEN_OPTIONS = {"block_size", "cache_type", "cache_options", "size"}
+# Dask passes default_cache when it reads Parquet statistics.
+GENERIC_OPEN_OPTIONS = {"block_size", "cache_type", "cache_options", "default_cache", "size"}
 WRITE_OPTIONS = {"ttl", "recompute_cost"}
 # A longer range is first limited to the file's size, because the read allocates its whole length.
 MAX_UNCHECKED_RANGE_SIZE = 8 * 1024 * 1024
@@ -157,14 +161,20 @@ class StripecacheFileSystem(DirectoryTree):
         key, start = self._strip_protocol(path), start or 0
         if start == 0 and end is None:
             return self._read_or_raise(key, lambda: self.client.get(key))
-        is_shard = self._misses.is_in_opened_zarr(key)
+        if self._misses.is_in_opened_zarr(key):
+            return self._index_guard.read_range(
+                key, start, lambda: self._read_slice(key, start, end)
+            )
         length = -1 if end is None else end - start
-        if not is_shard and start >= 0 and 0 <= length <= MAX_UNCHECKED_RANGE_SIZE:
+        if start >= 0 and 0 <= length <= MAX_UNCHECKED_RANGE_SIZE:
             return self._read_or_raise(key, lambda: self.client.get_range(key, start, length))
+        return self._read_slice(key, start, end)[0]
+
+    def _read_slice(self, key: str, start: int, end: int | None) -> tuple[bytes, str]:
+        """Also returns the version."""
         file = self._get_file(key)
-        if is_shard:
-            self._index_guard.admit_read(key, file["version"], start)
-        return self._read_version(file, *slice(start, end).indices(file["size"])[:2])
+        start, end, _ = slice(start, end).indices(file["size"])
+        return self._read_version(file, start, end), file["version"]
 
     def open(
         self,
@@ -229,21 +239,28 @@ class StripecacheFileSystem(DirectoryTree):
         return functools.partial(store, key, set_options)
 
     def _set_value(self, key: str, options: _native.SetOptions, value: object) -> None:
-        self._record_change(key)
+        write = self._start_write(key)
         self.client._get_native().set(encode_key(key), value, options)
-        self._misses.record_access(key)
+        self._finish_write(write)
 
     def _create_value(self, key: str, options: _native.SetOptions, value: object) -> None:
-        """Uses a lease, whose result never replaces a concurrent write."""
+        write = self._start_write(key)
+        if not create_value(self.client, key, options, value):
+            raise FileExistsError(errno.EEXIST, "the key has a value", key)
+        self._finish_write(write)
+
+    def _start_write(self, key: str) -> FileWrite:
         self._record_change(key)
-        native = self.client._get_native()
-        if lease := native.read_or_acquire_lease(encode_key(key), lambda *_: True, None):
-            try:
-                return lease.store(value, options)
-            except RefusedError:
-                if not self.client.stat(key):
-                    raise
-        raise FileExistsError(errno.EEXIST, "the key has a value", key)
+        return FileWrite(key, time.time())
+
+    def _finish_write(self, write: FileWrite) -> None:
+        # Zarr looks for metadata once to create it, and more often to open or else create it.
+        if self._misses.pop_miss_count(write.key) == 1:
+            self._history.remove_directory(write.key.rpartition("/")[0])
+        # A check before the set would miss a reset for which the set has waited.
+        restore_lost_names(self.client, self._history, write.key)
+        self._history.record_write(write, list_ancestors(write.key))
+        self._misses.record_access(write.key)
 
     def _record_change(self, key: str) -> None:
         super()._record_change(key)
@@ -257,6 +274,9 @@ class StripecacheFileSystem(DirectoryTree):
     @reuse_listings
     def rm(self, path: Any, recursive: bool = False, maxdepth: int | None = None) -> None:
         """Also deletes lost files, and works on a dataset that may be incomplete."""
+        if recursive and maxdepth is None:
+            for directory in self._strip_protocol(path if isinstance(path, list) else [path]):
+                self._history.remove_directory(directory)
         for key in self.expand_path(path, recursive, maxdepth, allows_incomplete=True):
             self.rm_file(key)
 

@@ -249,3 +249,79 @@ def test_open_array_raises_after_a_restart_of_all_nodes(start_cluster, monkeypat
     array = zarr.create_array("stripecache://array", **options)
     array[1] = 7
     assert array[:].tolist() == [0, 7]
+
+
+def restart_all_nodes(cluster):
+    for action, index in itertools.product(["kill", "restart"], range(7)):
+        cluster.inject_fault(action, index)
+    fsspec.filesystem("stripecache", timeout=120).find("")
+
+
+def append_with_duckdb(url, rows, day):
+    with duckdb.connect(config={"threads": 2}) as connection:
+        connection.register_filesystem(fsspec.filesystem("stripecache"))
+        connection.register("frame", rows)
+        connection.execute(
+            f"copy frame to '{url}/table' (format parquet, partition_by day, append)"
+        )
+
+
+def append_with_zarr(url, rows, day):
+    options = {"shape": VALUES.shape, "chunks": (1, 40_000), "dtype": "i8"}
+    zarr.open_array(f"{url}/array", mode="a", **options)[day] = rows["value"].to_numpy()
+
+
+APPENDERS = {
+    "pandas": lambda url, rows, _: rows.to_parquet(f"{url}/table", partition_cols=["day"]),
+    "dask csv": lambda url, rows, day: rows.to_csv(f"{url}/text/{day}.csv", index=False),
+    "duckdb": append_with_duckdb,
+    "zarr": append_with_zarr,
+}
+
+
+def append_days(root, days):
+    for (name, append_rows), day in itertools.product(APPENDERS.items(), days):
+        append_rows(f"stripecache://{root}-{name.replace(' ', '')}", FRAME[FRAME.day == day], day)
+
+
+def count_appended_values(root, name):
+    return np.count_nonzero(READERS[name](f"stripecache://{root}-{name.replace(' ', '')}"))
+
+
+def test_writer_that_continues_after_a_restart_leaves_no_smaller_dataset(
+    start_cluster, monkeypatch
+):
+    cluster = start_cluster(nodes=7)
+    filesystem = connect_to_cluster(cluster, monkeypatch)
+    options = {"partition_cols": ["day"], "existing_data_behavior": "delete_matching"}
+    group = xarray.Dataset({"value": ("x", [1, 2])})
+    for root in "continued", "deleted":
+        append_days(root, [0])
+    write_datasets("rewritten")
+    FRAME.to_parquet("stripecache://replaced", **options)
+    group.to_zarr("stripecache://created")
+    restart_all_nodes(cluster)
+
+    append_days("continued", [1])
+    for name in APPENDERS:
+        with pytest.raises((DataLostError, duckdb.Error), match="no longer (has|known)"):
+            pytest.fail(f"{name} read {count_appended_values('continued', name)} values")
+
+    filesystem.client.delete_prefix("deleted-")
+    append_days("deleted", [1, 2])
+    assert {count_appended_values("deleted", name) for name in APPENDERS} == {80_000}
+    write_datasets("rewritten")
+    assert not read_datasets("rewritten")
+    FRAME.to_parquet("stripecache://replaced", **options)
+    assert len(pd.read_parquet("stripecache://replaced")) == len(FRAME)
+    group.to_zarr("stripecache://created")
+    assert xarray.open_zarr("stripecache://created").equals(group)
+
+
+def test_new_member_does_not_replace_the_lost_attributes_of_its_group(shared_cluster, monkeypatch):
+    filesystem = connect_to_cluster(shared_cluster, monkeypatch)
+    group = zarr.create_group("stripecache://attributes", attributes={"scale": 10})
+    filesystem.pipe("attributes/zarr.json", b"", ttl=0.001)
+    wait_until(lambda: not filesystem.client.stat("attributes/zarr.json"), "the metadata expires")
+    with pytest.raises(DataLostError):
+        group.create_array("member", shape=(1,), dtype="i8")

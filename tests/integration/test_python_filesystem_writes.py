@@ -17,6 +17,7 @@ dask_dataframe = pytest.importorskip("dask.dataframe")
 duckdb = pytest.importorskip("duckdb")
 pa = pytest.importorskip("pyarrow")
 arrow_dataset = pytest.importorskip("pyarrow.dataset")
+arrow_fs = pytest.importorskip("pyarrow.fs")
 parquet = pytest.importorskip("pyarrow.parquet")
 xarray = pytest.importorskip("xarray")
 zarr = pytest.importorskip("zarr")
@@ -214,9 +215,8 @@ def test_pyarrow_dataset_raises_although_a_later_reader_has_the_new_footer(files
         dataset.to_table()
 
 
-@pytest.mark.parametrize("index_location", ["start", "end"])
-def test_zarr_never_applies_the_index_of_one_shard_to_another(filesystem, index_location):
-    array = zarr.create_array(
+def create_sharded_array(index_location):
+    return zarr.create_array(
         "stripecache://shards",
         shape=(4,),
         chunks=(1,),
@@ -225,7 +225,11 @@ def test_zarr_never_applies_the_index_of_one_shard_to_another(filesystem, index_
         compressors=None,
         overwrite=True,
     )
-    values = []
+
+
+@pytest.mark.parametrize("index_location", ["start", "end"])
+def test_zarr_never_applies_the_index_of_one_shard_to_another(filesystem, index_location):
+    array, values = create_sharded_array(index_location), []
     for cells in [0, 2, 3, 4], [5, 6, 7, 8]:
         array[:] = cells
         values.append(filesystem.cat(["shards/c/0"]))
@@ -245,3 +249,46 @@ def test_ranges_of_other_files_are_independent_reads(filesystem):
         filesystem.pipe("ranges", value)
         assert filesystem.cat_file("ranges", 1, 3) == value[1:3]
         assert filesystem.cat_file("ranges", -2) == value[-2:]
+
+
+def test_datasets_that_share_a_pyarrow_filesystem_never_mix_versions(filesystem):
+    shared_filesystem = arrow_fs.PyFileSystem(arrow_fs.FSSpecHandler(filesystem))
+    filesystem.pipe(KEY, encode_version(2))
+    dataset = arrow_dataset.dataset(KEY, filesystem=shared_filesystem)
+    assert len(dataset.to_table()) == 2 * ROWS_PER_VERSION
+    filesystem.pipe(KEY, encode_version(3))
+    new_dataset = arrow_dataset.dataset(KEY, filesystem=shared_filesystem)
+    assert len(new_dataset.to_table()) == 3 * ROWS_PER_VERSION
+    with pytest.raises(VersionChangedError):
+        dataset.to_table()
+
+
+@pytest.mark.parametrize("new_cells", [[5, 6, 7, 8], [0] * 4], ids=["overwrite", "delete"])
+@pytest.mark.parametrize("index_location", ["start", "end"])
+def test_readers_that_share_a_zarr_store_never_mix_versions(
+    filesystem, monkeypatch, index_location, new_cells
+):
+    array = create_sharded_array(index_location)
+    array[:] = [0, 2, 3, 4]
+    read_range, call_indexes = array.store.fs._cat_file, itertools.count()
+
+    async def overwrite_after_index_read(*arguments, **options):
+        data = await read_range(*arguments, **options)
+        if next(call_indexes) == 0:
+            await array.async_array.setitem(slice(None), np.array(new_cells))
+            with contextlib.suppress(VersionChangedError):
+                assert list(await array.async_array.getitem(slice(2, 4))) == new_cells[2:]
+        return data
+
+    monkeypatch.setattr(array.store.fs, "_cat_file", overwrite_after_index_read)
+    with pytest.raises(VersionChangedError) as failure:
+        array[2:]
+    # A retry succeeds although the traceback of the failed read still exists.
+    assert array[2:].tolist() == new_cells[2:]
+    assert "index" in str(failure.value)
+
+
+def test_dask_counts_the_rows_of_the_current_version(filesystem):
+    for version in 2, 3:
+        filesystem.pipe(KEY, encode_version(version))
+        assert len(dask_dataframe.read_parquet(URL)) == version * ROWS_PER_VERSION
