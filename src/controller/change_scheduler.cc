@@ -15,6 +15,9 @@ constexpr size_t kMinProposalsPerTick = 4;
 constexpr size_t kBacklogDivisor = 10;
 // This many nodes drain all their slots at once. More nodes share that number of slots.
 constexpr double kUnlimitedDrainCount = 2;
+// A node gets this many former slots back at a time. It may be nearly full, and each state transfer
+// needs heap memory.
+constexpr int kMaxReturnCount = 4;
 // Limits how long the joins of other nodes postpone the rebalancing to a node.
 constexpr int kMaxRebalanceDelayFactor = 5;
 
@@ -215,7 +218,19 @@ ChangeScheduler::NodeCounts ChangeScheduler::ComputeDrainQuotas() const {
   return quotas;
 }
 
-std::optional<Proposal> ChangeScheduler::BuildProposal(GroupIndex group, NodeCounts& quotas) const {
+ChangeScheduler::NodeCounts ChangeScheduler::CountStateTransfers() const {
+  NodeCounts counts;
+  for (const GroupDriver& driver : drivers_) {
+    if (!driver.IsChanging()) continue;
+    for (const Slot& slot : driver.GetTargetMembers().slots) {
+      counts[slot.member.incarnation] += slot.join_epoch == driver.GetConfiguration().epoch;
+    }
+  }
+  return counts;
+}
+
+std::optional<Proposal> ChangeScheduler::BuildProposal(GroupIndex group, NodeCounts& quotas,
+                                                       NodeCounts& transfer_counts) const {
   const GroupDriver& driver = drivers_[group];
   const GroupConfiguration& configuration = driver.GetConfiguration();
   const bool is_idle = !registry_.IsGroupChanging(configuration);
@@ -235,7 +250,10 @@ std::optional<Proposal> ChangeScheduler::BuildProposal(GroupIndex group, NodeCou
     // With at most m new members, the old ones are a quorum during the state transfer.
     if (change.reason == ChangeReason::kGrowth || change.reason == ChangeReason::kReturn) {
       return !driver.IsChanging() && proposal.change_count < parameters_.parity_chunk_count &&
-             absl::c_all_of(proposal.members, std::bind_front(&ChangeScheduler::IsReachable, this));
+             absl::c_all_of(proposal.members,
+                            std::bind_front(&ChangeScheduler::IsReachable, this)) &&
+             (change.reason == ChangeReason::kGrowth ||
+              transfer_counts[change.added->incarnation]++ < kMaxReturnCount);
     }
     // Other changes move chunks, which a group does for one slot at a time.
     return is_idle && have_all_reported && proposal.change_count == 0 &&
@@ -268,11 +286,12 @@ std::vector<Proposal> ChangeScheduler::TakeProposals() {
   capacity_.UpdateState(drivers_, plan_, environment_.GetTime());
   NodeCounts quotas = ComputeRebalanceQuotas();
   for (const auto& [incarnation, quota] : ComputeDrainQuotas()) quotas[incarnation] = quota;
+  NodeCounts transfer_counts = CountStateTransfers();
   std::vector<Proposal> proposals;
   for (GroupIndex group = 0; group < drivers_.size(); ++group) {
     const GroupDriver& driver = drivers_[group];
     if (!driver.CanPropose() || (plan_[group].empty() && !driver.HasInheritedChange())) continue;
-    if (std::optional<Proposal> proposal = BuildProposal(group, quotas)) {
+    if (std::optional<Proposal> proposal = BuildProposal(group, quotas, transfer_counts)) {
       proposals.push_back(*std::move(proposal));
     }
   }

@@ -57,7 +57,10 @@ class ChangeScheduler {
   NodeCounts ComputeRebalanceQuotas() const;
   // Returns how many more slots each draining node may start to give up.
   NodeCounts ComputeDrainQuotas() const;
-  std::optional<Proposal> BuildProposal(GroupIndex group, NodeCounts& quotas) const;
+  // Returns the number of groups whose records each node is receiving.
+  NodeCounts CountStateTransfers() const;
+  std::optional<Proposal> BuildProposal(GroupIndex group, NodeCounts& quotas,
+                                        NodeCounts& transfer_counts) const;
   bool IsReachable(const Member& member) const;
 
   Environment& environment_;
