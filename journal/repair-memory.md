@@ -46,6 +46,13 @@ On 24 nodes, the last case gave 1.24 to 1.34 in seven seeds. That is close to it
 five sixths take all writes, which alone costs 1.2, and a third of the stripes need a first spare, which makes
 1.31 if no node has free memory. Writes after the return reuse that memory, so the ratio of a longer run falls.
 
+## The heap of a returning node
+
+With 60 real nodes of 64 MB at 85%, overwrites, and two racks of ten cut off for 60 s, 62 of 19,500 objects were
+missing afterwards. A log showed that returning nodes evicted in the first seconds, because their heap grew by
+3 to 4 MB, which was all their free memory. With four returned slots at a time, 11 were missing (single runs).
+The remaining growth precedes the state transfers, and its cause has not been found.
+
 ## Rate limit for small chunks
 
 The limit of 250 chunks per second was meant for the `scaled` profile, but also held a 96 GB node with

@@ -40,6 +40,7 @@ EvictionService::~EvictionService() { store_.SetDeficitListener({}); }
 void EvictionService::PollOvercommit() {
   if (groups_.GetCapacityState().are_slots_permanent && !IsReleasingMemory(groups_, store_)) {
     store_.GetBudget().EndOvercommit();
+    store_.GetBudget().RecordDemand();
   } else if (store_.GetBudget().IsOvercommitted()) {
     overcommit_timer_ = environment_.StartTimer(kRetryInterval, [this] { PollOvercommit(); });
   }

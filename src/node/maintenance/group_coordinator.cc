@@ -220,8 +220,7 @@ void GroupCoordinator::HandleSurvey(SurveyResult result) {
     } else if (node.state != HolderState::kVoter) {
       is_answered_by_all = false;
       has_work |= probe_reply && probe_reply->is_voter;  // It failed during the survey.
-    } else if (!node.work.tasks.empty() || !node.work.duplicates.empty() ||
-               !node.work.critical_duplicates.empty()) {
+    } else if (!node.work.tasks.empty() || !node.work.critical_duplicates.empty()) {
       has_work = true;
       node.work.header = state_->calls.MakeHeader(node.member);
       SendNotice(context_.environment, node.member.address, node.work);

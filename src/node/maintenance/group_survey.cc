@@ -159,16 +159,11 @@ void GroupSurvey::EvaluateStripe(const EntryView& entry, size_t row) {
   }
   for (const size_t position : plan.duplicate_positions) {
     RepairNotice& work = get_node(position).work;
-    if (work.duplicates.size() + work.critical_duplicates.size() == options_.max_task_count)
-      continue;
+    if (work.critical_duplicates.size() == options_.max_task_count) continue;
     const int index = holdings[position].index;
     KeyedChunk duplicate{std::string(entry.key), {stripe.id, static_cast<uint8_t>(index)}};
-    if (redundancy > 0) {
-      work.duplicates.push_back(std::move(duplicate));
-    } else {
-      work.critical_duplicates.push_back(
-          {std::move(duplicate), get_node(plan.surviving_positions[index]).member.address});
-    }
+    work.critical_duplicates.push_back(
+        {std::move(duplicate), get_node(plan.surviving_positions[index]).member.address});
   }
   bool has_first_spare = false;
   for (const StripePlan::Restore& restore : plan.restores) {

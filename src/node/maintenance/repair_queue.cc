@@ -52,17 +52,29 @@ void RepairQueue::FreeDuplicate(const GroupHeader& header, const KeyedChunk& dup
   context_.environment.CountEvent("repair.freed_duplicate");
 }
 
+// One at a time, because each verification occupies the holder's event loop.
+void RepairQueue::VerifyNextDuplicate(GroupHeader header) {
+  Verification& verification = verifications_[header.group];
+  if (verification.duplicates.empty()) {
+    verifications_.erase(header.group);
+    return;
+  }
+  const CriticalDuplicate next = std::move(verification.duplicates.back());
+  verification.duplicates.pop_back();
+  verification.call =
+      StartCall(context_.environment, next.surviving_holder,
+                VerifyChunkRequest{{header.group, next.duplicate.key, next.duplicate.chunk}},
+                [this, header, duplicate = next.duplicate](const auto& response) {
+                  if (response.status.IsOk()) FreeDuplicate(header, duplicate);
+                  VerifyNextDuplicate(header);
+                });
+}
+
 void RepairQueue::HandleNotice(RepairNotice notice) {
   const GroupIndex group = notice.header.group;
   for (const KeyedChunk& duplicate : notice.duplicates) FreeDuplicate(notice.header, duplicate);
-  verifications_.erase(group);
-  for (const auto& [duplicate, holder] : notice.critical_duplicates) {
-    verifications_[group].push_back(StartCall(
-        context_.environment, holder, VerifyChunkRequest{{group, duplicate.key, duplicate.chunk}},
-        [this, header = notice.header, duplicate = duplicate](const auto& response) {
-          if (response.status.IsOk()) FreeDuplicate(header, duplicate);
-        }));
-  }
+  verifications_[group].duplicates = std::move(notice.critical_duplicates);
+  VerifyNextDuplicate(notice.header);
   std::erase_if(queue_, [&](const auto& entry) { return entry.second.group == group; });
   for (RestoreTask& task : notice.tasks) {
     if (!IsTaskValid(task)) continue;

@@ -26,7 +26,13 @@ class RepairQueue {
     RestoreTask task;
   };
 
+  struct Verification {
+    std::vector<CriticalDuplicate> duplicates;
+    Handle call;
+  };
+
   void HandleNotice(RepairNotice notice);
+  void VerifyNextDuplicate(GroupHeader header);
   void FreeDuplicate(const GroupHeader& header, const KeyedChunk& duplicate);
   void StartTasks();
   void StartTask(GroupIndex group, RestoreTask task);
@@ -41,7 +47,7 @@ class RepairQueue {
   SubstituteTable& substitutes_;
   std::multimap<int8_t, QueuedTask> queue_;  // By redundancy, then by arrival.
   std::map<StripeId, ChunkRestore> running_;
-  std::map<GroupIndex, std::vector<Handle>> verifications_;
+  std::map<GroupIndex, Verification> verifications_;
   // Holders that failed a read, and when they may be tried again.
   std::map<Address, TimePoint> avoided_holders_;
   TimePoint next_read_time_;

@@ -313,6 +313,16 @@ TEST_F(RepairTest, KeepsTheIntactDuplicateOfACorruptChunkWithoutRedundancy) {
   EXPECT_TRUE(WaitUntilInPosition({object}, 60s));
 }
 
+TEST_F(RepairTest, ReplacesACorruptChunkOfAHealthyStripeWithItsDuplicate) {
+  options.maintenance.scrub_interval = 1h;
+  StartNodes();
+  const TestObject object = UploadObject("key");
+  ASSERT_TRUE(UploadChunk(object, 0, FindNode(object, 15)).IsOk());
+  StoreRecord("key", object.record);
+  CorruptChunk(object, 0);
+  EXPECT_TRUE(WaitUntilInPosition({object}, 60s));
+}
+
 TEST_F(RepairTest, DiscardsDecodedChunkThatContradictsTheRecord) {
   StartNodes();
   TestObject object = ReserveObject("key");

@@ -121,9 +121,12 @@ void MemoryBudget::DecayDemand() {
 // Superseded chunks are freed on demand, so they displace nothing.
 uint64_t MemoryBudget::GetDeficit() const {
   const uint64_t headroom_bytes = has_demand_ ? GetHeadroom() : 0;
+  // The records of new slots may use a part of the pool's reserve.
+  const uint64_t reserve_bytes =
+      has_demand_ ? 0 : std::min(MemoryPool::kReserveBytes / 2, limit_bytes_ / 8);
   return SubtractSaturating(
       GetObjectBytes() + std::min(GetTransientBytes(), GetTransientLimit()) + headroom_bytes,
-      limit_bytes_);
+      limit_bytes_ + reserve_bytes);
 }
 
 uint64_t MemoryBudget::GetFreeBytes() const {
