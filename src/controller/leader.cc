@@ -28,9 +28,14 @@ Leader::Leader(Environment& environment, const ControllerOptions& options, Store
 
 StoredState Leader::ExportState() const {
   if (!cluster_) return {term_.GetHighestKnown()};
-  return {term_.GetHighestKnown(),
-          {registry_.GetNodes().begin(), registry_.GetNodes().end()},
-          cluster_->GetPublisher().GetMap()};
+  StoredState state{term_.GetHighestKnown(), {}, cluster_->GetPublisher().GetMap()};
+  for (const RegisteredNode& node : registry_.GetNodes()) {
+    // A stored drain counts as an operator's, so the next term must read this one from the map too.
+    if (node.is_draining && node.drain_source == DrainSource::kMap && !node.is_proven_dead)
+      continue;
+    state.nodes.push_back(node);
+  }
+  return state;
 }
 
 uint64_t Leader::GetNodeRevision() const {
@@ -111,14 +116,18 @@ Result<HeartbeatReply> Leader::HandleHeartbeat(const SelfReport& report) {
   RETURN_IF_ERROR(registry_.RecordHeartbeat(report));
   // The registry's flag is the one that keeps new slots away from the node.
   const IncarnationId incarnation = report.node.member.incarnation;
-  const bool is_stopping = registry_.GetNode(incarnation).is_stopping;
+  const RegisteredNode& node = registry_.GetNode(incarnation);
+  const bool is_stopping = node.is_stopping;
   if (!cluster_) {
     return HeartbeatReply{.map_version = {term_.GetNumber()}, .is_drained = is_stopping};
   }
   const MapPublisher& publisher = cluster_->GetPublisher();
   HeartbeatReply reply{publisher.GetVersion(), publisher.BuildUpdate(report.map_version)};
   reply.feature_level = publisher.GetMap().feature_level;
-  reply.is_draining = registry_.GetNode(incarnation).is_draining;
+  // The node repeats this value in its reports, which would confirm an outdated one.
+  reply.is_draining = node.drain_source == DrainSource::kThisTerm
+                          ? node.is_draining
+                          : report.is_draining.value_or(false);
   reply.capacity = cluster_->GetScheduler().GetCapacityState(report.node);
   if (is_stopping && age_ >= options_.recovery_delay) {
     reply.is_drained = !cluster_->IsInGroup(incarnation);

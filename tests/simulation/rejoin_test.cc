@@ -100,5 +100,34 @@ TEST_F(RejoinTest, EmptyStoreKeepsAnOperatorsDrainButNotThatOfARestartedNode) {
   ExpectAllNodesUp();
 }
 
+TEST_F(RejoinTest, UnconfirmedDrainIsNeitherEchoedNorStored) {
+  for (const bool restarts_twice : {false, true}) {
+    SCOPED_TRACE(restarts_twice);
+    StartCluster(kNodeCount);
+    SendSigterm(0);
+    GetNetwork().RunFor(1500ms);
+    GetController().Crash();
+    RestartNode(0);
+    // The controller's calls fail, so it answers the node's heartbeats without recording them.
+    bool allows_heartbeats = false;
+    const Address address = GetNode(0).member.address;
+    GetNetwork().SetMessageFilter([&](const SentMessage& message) {
+      return MessageFault{.is_reset = !message.is_reply &&
+                                      (message.destination == address ||
+                                       (message.source == address && !allows_heartbeats))};
+    });
+    cluster->GetStoredState().clear();
+    cluster->RestartController(GetController());
+    ASSERT_TRUE(GetNetwork().RunUntil(
+        [&] { return GetNetwork().GetCounter("controller.map_recovered") > 0; }, 10s));
+    GetNetwork().RunFor(700ms);
+    if (restarts_twice) cluster->RestartController(GetController());
+    allows_heartbeats = true;
+    GetNetwork().RunFor(500ms);
+    GetNetwork().SetMessageFilter(nullptr);
+    ExpectAllNodesUp();
+  }
+}
+
 }  // namespace
 }  // namespace stripecache
