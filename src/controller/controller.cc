@@ -9,6 +9,7 @@ namespace stripecache {
 namespace {
 
 constexpr size_t kMaxDeferredRequestCount = 1024;
+constexpr Duration kMaxPreemptionBackoff = 20s;
 
 }  // namespace
 
@@ -205,13 +206,17 @@ void Controller::EndPreemptedTerm() {
   preempted_state_ = leader_->ExportState();
   leader_.reset();
   // One preemption is normal after a start from an old store. A second means that another
-  // controller is active, which needs time to make progress.
+  // controller is active, which needs time to make progress. The delay doubles until that is enough
+  // for a state transfer, which every new term restarts.
   const TimePoint now = environment_.GetTime();
-  const Duration backoff = options_.preemption_backoff;
-  if (last_preemption_time_ && now < *last_preemption_time_ + 8 * backoff) {
+  const Duration backoff = options_.preemption_backoff * backoff_factor_;
+  if (last_preemption_time_ && now < *last_preemption_time_ + 8 * (backoff + options_.store_interval)) {
     spdlog::warn("another controller is active; replicated controllers must share one etcd");
     next_term_time_ =
         now + backoff + backoff * static_cast<int>(environment_.GetRandom() % 100) / 100;
+    if (2 * backoff <= kMaxPreemptionBackoff) backoff_factor_ *= 2;
+  } else {
+    backoff_factor_ = 1;
   }
   last_preemption_time_ = now;
 }

@@ -65,6 +65,7 @@ class Controller {
   std::unique_ptr<Leader> leader_;
   std::optional<StoredState> preempted_state_;  // From which the next term continues.
   std::optional<TimePoint> last_preemption_time_;
+  int backoff_factor_ = 1;  // Multiplies preemption_backoff at the next preemption.
   TimePoint next_term_time_;
   std::string standby_map_;  // Encoded, or empty.
   std::optional<uint64_t> saved_node_revision_;

@@ -282,9 +282,20 @@ void ConfigurationService::FetchConfiguration(GroupIndex group) {
                                        [this, group] { fetches_.erase(group); });
 }
 
+bool ConfigurationService::IsExcludedBySeal(const GroupConfiguration& configuration) const {
+  if (configuration.epoch.term >= sealed_term_) return false;
+  // The sealing term may have ended, and the group's members need a common epoch to serve. That
+  // term cannot overlook the epoch, because the node reports it instead of accepting a reset.
+  // Below kLevel2, a reset needs no acceptance.
+  const GroupIndex group = configuration.group;
+  return table_.GetFeatureLevel() < FeatureLevel::kLevel2 ||
+         durable_.FindAcceptedReset(group) != nullptr ||
+         configuration.generation != table_.CopyConfiguration(group).generation;
+}
+
 void ConfigurationService::HandleFetchedConfiguration(Response<GetConfigurationRequest> response) {
   if (!response.status.IsOk() || !response.reply || !IsValidConfiguration(*response.reply)) return;
-  if (response.reply->epoch.term < sealed_term_) return;
+  if (!table_.HasGroup(response.reply->group) || IsExcludedBySeal(*response.reply)) return;
   context_.environment.CountEvent("membership.configuration_fetched");
   InstallConfiguration(*std::move(response.reply));
 }

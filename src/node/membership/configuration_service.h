@@ -67,6 +67,8 @@ class ConfigurationService {
 
   void ScheduleFetch(GroupIndex group, const Epoch& epoch);
   void FetchConfiguration(GroupIndex group);
+  // Whether `configuration` could conflict with a reset that sealed_term_ decides.
+  bool IsExcludedBySeal(const GroupConfiguration& configuration) const;
   void HandleFetchedConfiguration(Response<GetConfigurationRequest> response);
 
   NodeContext& context_;
