@@ -31,7 +31,7 @@ class ClientTest : public testing::Test {
 
   // Returns a client that has the map, has measured the reply time and suspects no node.
   SimulatedClient& AddWarmClient(ClientTuning tuning = {}) {
-    tuning.fixed_window_bytes = kUnlimitedLinkWindowBytes;
+    if (!tuning.fixed_window_bytes) tuning.fixed_window_bytes = kUnlimitedLinkWindowBytes;
     SimulatedClient& client = cluster_.AddClient(10s, tuning);
     for (int count = 0; count < 20; ++count) {
       EXPECT_TRUE(cluster_.RunOperation<ReadOperation>(client, "first").IsOk());

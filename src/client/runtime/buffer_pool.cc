@@ -29,13 +29,17 @@ size_t ChooseAlignment(size_t size_bytes) {
 
 // Unlike a block from malloc, a mapping returns to the system when it is freed.
 Result<MutableByteSpan> MapBlock(size_t size_bytes) {
-  const size_t padding_bytes = size_bytes >= kHugePageBytes ? kHugePageBytes : 0;
+  // A gap on each side keeps the kernel from merging the mapping with a neighbor, for which it
+  // would wait until that one's page faults have ended.
+  const size_t gap_bytes = getpagesize();
+  const size_t padding_bytes = size_bytes >= kHugePageBytes ? kHugePageBytes + 2 * gap_bytes : 0;
   void* memory = mmap(nullptr, size_bytes + padding_bytes, PROT_READ | PROT_WRITE,
                       MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   if (memory == MAP_FAILED) return MakeSystemError(fmt::format("allocate {} bytes", size_bytes));
   auto* start = static_cast<std::byte*>(memory);
   if (padding_bytes > 0) {
-    const size_t offset = -reinterpret_cast<uintptr_t>(memory) % kHugePageBytes;
+    const size_t offset =
+        gap_bytes + -reinterpret_cast<uintptr_t>(start + gap_bytes) % kHugePageBytes;
     start += offset;
     munmap(memory, offset);
     munmap(start + size_bytes, padding_bytes - offset);

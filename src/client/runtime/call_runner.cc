@@ -46,7 +46,12 @@ Result<std::shared_ptr<CallRunner>> CallRunner::Create(ClientOptions options) {
                      ToSeconds(options.timeout));
   }
   ASSIGN_OR_RETURN(std::vector<ResolvedName> seed_names, ResolveNameList(options.address));
-  ASSIGN_OR_RETURN(const ClientTuning tuning, ParseClientTuning(options.tuning));
+  ASSIGN_OR_RETURN(ClientTuning tuning, ParseClientTuning(options.tuning));
+  // No link leads to a cluster on this host, so its window only bounds the bytes in the sockets.
+  if (std::ranges::all_of(ListAddresses(seed_names), IsLoopbackAddress)) {
+    tuning.share_link = false;
+    if (!tuning.fixed_window_bytes) tuning.fixed_window_bytes = 256 * kMiB;
+  }
   ASSIGN_OR_RETURN(Credentials credentials, Credentials::LoadForClient(options.token_file));
   std::shared_ptr<CallRunner> runner(
       new CallRunner(std::move(options), std::move(seed_names), tuning, std::move(credentials)));
@@ -102,11 +107,10 @@ Result<std::unique_ptr<CallRunner::ProcessState>> CallRunner::CreateProcessState
   std::erase_if(entry.states_by_seeds, [](const auto& other) { return other.second.expired(); });
   std::shared_ptr<ClientState> state = entry.states_by_seeds[seeds].lock();
   if (state == nullptr) {
-    entry.states_by_seeds[seeds] = state =
-        AttachState(std::make_unique<ClientState>(
-                        runtime->GetLoop(), seeds, options_.timeout, tuning_,
-                        tuning_.share_link ? AttachHostTable(seeds.front()) : nullptr),
-                    runtime);
+    entry.states_by_seeds[seeds] = state = AttachState(
+        std::make_unique<ClientState>(runtime->GetLoop(), seeds, options_.timeout, tuning_,
+                                      tuning_.share_link ? AttachHostTable() : nullptr),
+        runtime);
     state->map_refresher.SetSeedNames(seed_names_);
   }
   return std::make_unique<ProcessState>(ProcessState{std::move(runtime), std::move(state)});

@@ -39,8 +39,8 @@ struct ClientState {
                   tuning.fixed_window_bytes),
         uploads(environment, host_table ? &host_table->uplink : nullptr, tuning.fixed_window_bytes,
                 scheduler),
-        read_admission(environment, /*capacity=*/1024, /*batch_capacity=*/256),
-        write_admission(environment, /*capacity=*/1024, /*batch_capacity=*/128) {}
+        read_admission(environment, scheduler),
+        write_admission(environment, uploads.GetLink()) {}
 
   const std::vector<Address> seeds;  // Not empty.
   const Duration timeout;

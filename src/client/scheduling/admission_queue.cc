@@ -3,8 +3,12 @@
 namespace stripecache {
 namespace {
 
-// Their requests take about a millisecond to send, after which the loop serves its other calls.
-constexpr int kMaxAdmissionsPerCallback = 16;
+constexpr size_t kCapacity = 1024;
+constexpr size_t kMinBatchCapacity = 3;
+constexpr size_t kMaxBatchCapacity = 256;
+// A batch starts as many calls as the loop can handle in one round trip.
+constexpr Duration kCpuTimePerCall = 200us;
+constexpr Duration kStallTimeout = 10ms;
 
 }  // namespace
 
@@ -12,7 +16,8 @@ AdmissionQueue::Ticket::Ticket(AdmissionQueue& queue, uint32_t batch_index,
                                std::function<void()> on_admitted)
     : queue_(queue),
       on_admitted_(std::move(on_admitted)),
-      is_admitted_(batch_index == 0 && queue.admitted_count_ < queue.capacity_ &&
+      is_in_batch_(batch_index > 0),
+      is_admitted_(!is_in_batch_ && queue.admitted_count_ < kCapacity &&
                    !queue.waiting_tickets_.contains(0)) {
   if (is_admitted_) {
     ++queue_.admitted_count_;
@@ -23,33 +28,48 @@ AdmissionQueue::Ticket::Ticket(AdmissionQueue& queue, uint32_t batch_index,
 }
 
 AdmissionQueue::Ticket::~Ticket() {
-  if (is_admitted_) {
-    --queue_.admitted_count_;
-    queue_.ScheduleAdmission();
-  } else {
+  if (!is_admitted_) {
     queue_.waiting_tickets_.erase(position_);
+    return;
   }
+  --queue_.admitted_count_;
+  if (is_in_batch_) {
+    --queue_.admitted_batch_count_;
+    if (!queue_.link_.HasBacklog()) ++queue_.added_batch_capacity_;
+    if (queue_.waiting_tickets_.empty() && queue_.admitted_batch_count_ == 0)
+      queue_.added_batch_capacity_ = 0;
+  }
+  queue_.ScheduleAdmission();
 }
 
 bool AdmissionQueue::CanAdmitNextTicket() const {
-  return !waiting_tickets_.empty() &&
-         admitted_count_ < (waiting_tickets_.begin()->first == 0 ? capacity_ : batch_capacity_);
+  if (waiting_tickets_.empty() || admitted_count_ == kCapacity) return false;
+  const size_t batch_capacity = kMinBatchCapacity + added_batch_capacity_ +
+                                link_.GetWindow().GetRoundTripTime() / kCpuTimePerCall;
+  return waiting_tickets_.begin()->first == 0 ||
+         admitted_batch_count_ < std::min(batch_capacity, kMaxBatchCapacity);
 }
 
 void AdmissionQueue::ScheduleAdmission() {
-  if (!CanAdmitNextTicket() || std::exchange(is_admission_scheduled_, true)) return;
+  if (waiting_tickets_.empty() || std::exchange(is_admission_scheduled_, true)) return;
   timer_ = environment_.StartTimer(0s, [this] { AdmitTickets(); });
 }
 
 void AdmissionQueue::AdmitTickets() {
-  for (int count = 0; count < kMaxAdmissionsPerCallback && CanAdmitNextTicket(); ++count) {
+  while (CanAdmitNextTicket()) {
     Ticket& ticket = *waiting_tickets_.extract(waiting_tickets_.begin()).mapped();
     ticket.is_admitted_ = true;
     ++admitted_count_;
+    if (ticket.is_in_batch_) ++admitted_batch_count_;
     std::exchange(ticket.on_admitted_, nullptr)();
   }
   is_admission_scheduled_ = false;
-  ScheduleAdmission();
+  if (waiting_tickets_.empty() || added_batch_capacity_ >= kMaxBatchCapacity) return;
+  // Calls that wait for an unavailable group must not hold up the rest of their batch.
+  timer_ = environment_.StartTimer(kStallTimeout, [this] {
+    if (!link_.HasBacklog()) added_batch_capacity_ += admitted_batch_count_;
+    ScheduleAdmission();
+  });
 }
 
 }  // namespace stripecache

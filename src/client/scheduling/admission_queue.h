@@ -5,12 +5,13 @@
 #include <functional>
 #include <map>
 
-#include "net/environment.h"
+#include "client/scheduling/link_scheduler.h"
 
 namespace stripecache {
 
 // Calls wait in the order of their index in their batch, so a single call passes every batch.
-// Batches get only a part of the capacity, and start a few calls at a time.
+// A batch runs only as many calls as keep the link busy, because the first requests of all of them
+// would occupy the loop for many milliseconds.
 class AdmissionQueue {
  public:
   // A position in the queue, and after admission a share of its capacity. Destruction frees either.
@@ -29,12 +30,13 @@ class AdmissionQueue {
 
     AdmissionQueue& queue_;
     std::function<void()> on_admitted_;
+    const bool is_in_batch_;
     bool is_admitted_;
     std::multimap<uint32_t, Ticket*>::iterator position_;
   };
 
-  AdmissionQueue(Environment& environment, size_t capacity, size_t batch_capacity)
-      : environment_(environment), capacity_(capacity), batch_capacity_(batch_capacity) {}
+  AdmissionQueue(Environment& environment, const LinkScheduler& link)
+      : environment_(environment), link_(link) {}
 
  private:
   bool CanAdmitNextTicket() const;
@@ -42,9 +44,10 @@ class AdmissionQueue {
   void AdmitTickets();
 
   Environment& environment_;
-  const size_t capacity_;
-  const size_t batch_capacity_;
+  const LinkScheduler& link_;
   size_t admitted_count_ = 0;
+  size_t admitted_batch_count_ = 0;
+  size_t added_batch_capacity_ = 0;
   std::multimap<uint32_t, Ticket*> waiting_tickets_;
   bool is_admission_scheduled_ = false;
   Handle timer_;

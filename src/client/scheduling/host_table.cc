@@ -15,10 +15,9 @@ static_assert(std::atomic<TimePoint>::is_always_lock_free);
 uint64_t HashHostTableKey(std::string_view bytes) { return ExtendChecksum(0, AsBytes(bytes)); }
 
 // Unlike a mapped file, a System V segment cannot be truncated, which would crash its readers.
-std::shared_ptr<HostTable> AttachHostTable(const Address& seed) {
+std::shared_ptr<HostTable> AttachHostTable() {
   struct stat network_namespace {};
-  if (IsLoopbackAddress(seed) || stat("/proc/thread-self/ns/net", &network_namespace) != 0)
-    return nullptr;
+  if (stat("/proc/thread-self/ns/net", &network_namespace) != 0) return nullptr;
   const char* link_name = secure_getenv("STRIPECACHE_LINK");
   // The number is the version of the layout.
   const std::string name =

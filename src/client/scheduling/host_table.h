@@ -8,9 +8,9 @@
 #include <atomic>
 #include <cstdint>
 #include <memory>
+#include <string_view>
 
 #include "common/time.h"
-#include "net/address.h"
 
 namespace stripecache {
 
@@ -44,9 +44,9 @@ struct HostTable {
 };
 
 // Returns the table of the processes in this network namespace, or of those with the same
-// STRIPECACHE_LINK if that is set. Returns null if `seed` is on this host and so needs no link, or
-// if the system offers no shared memory: the process then schedules alone.
-std::shared_ptr<HostTable> AttachHostTable(const Address& seed);
+// STRIPECACHE_LINK if that is set. Returns null if the system offers no shared memory, and the
+// process then schedules alone.
+std::shared_ptr<HostTable> AttachHostTable();
 
 // Returns the same number in every process.
 uint64_t HashHostTableKey(std::string_view bytes);

@@ -122,11 +122,9 @@ TEST_F(HostTableTest, DestinationWithAbsentPagesGetsNoGrantsUntilTheyArePresent)
   EXPECT_TRUE(WaitForValue(get, long_value_));
 }
 
-TEST(AttachHostTableTest, AttachmentsShareMemoryUnlessTheClusterIsLocal) {
-  EXPECT_EQ(AttachHostTable(*ResolveAddress("127.0.0.1:7400")), nullptr);
-  const Address seed = *ResolveAddress("192.0.2.1:7400");
-  const std::shared_ptr<HostTable> first = AttachHostTable(seed);
-  const std::shared_ptr<HostTable> second = AttachHostTable(seed);
+TEST(AttachHostTableTest, AttachmentsShareMemory) {
+  const std::shared_ptr<HostTable> first = AttachHostTable();
+  const std::shared_ptr<HostTable> second = AttachHostTable();
   ASSERT_TRUE(first && second && first != second);
   const uint64_t owner_id = ++first->uplink.last_owner_id;
   EXPECT_GE(second->uplink.last_owner_id, owner_id);

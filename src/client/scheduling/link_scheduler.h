@@ -69,6 +69,7 @@ class LinkScheduler {
   bool IsLinkIdle() const {
     return outstanding_bytes_ == 0 && ReadCompetition(0).outstanding_bytes == 0;
   }
+  bool HasBacklog() const { return demand_.unrequested_bytes > 0; }
   // Counts the bytes of every process, while this one has transfers.
   uint64_t GetDeliveredBytes() const { return delivered_bytes_; }
   uint64_t ComputePriority(const ScheduledTransfer& transfer) const {

@@ -10,9 +10,11 @@ namespace {
 // The window shrinks while every reply waits longer than this in a queue.
 constexpr Duration kTargetQueueDelay = 1ms;
 constexpr Duration kMaxQueueDelay = 2500us;
-// The queue holds at most 1 MiB, or this much of a link above 10 Gbit/s.
-constexpr Duration kFastLinkQueueDelay = 800us;
-constexpr uint64_t kRequestsPerQueue = 6;
+// Beyond this rate, one sender cannot fill the link, so requests wait for the senders' cores and
+// not in the switch. The queue then holds 1 MiB plus this much of the excess rate.
+constexpr double kSenderBytesPerSecond = 1.5e9;
+constexpr Duration kFastLinkQueueDelay = 2ms;
+constexpr Duration kRequestTime = 200us;
 constexpr double kMinWindowBytes = 32 * kKiB;
 // Each process adds this much in each round, which equalizes their windows.
 constexpr double kAdditiveBytes = 16 * kKiB;
@@ -26,14 +28,15 @@ constexpr Duration kMaxPathJitter = 8ms;
 
 uint64_t LinkWindow::GetMaxQueueSize() const {
   if (fixed_bytes_) return *fixed_bytes_;
-  return std::max(kMiB, GetTransferSize(kFastLinkQueueDelay));
+  return kMiB + static_cast<uint64_t>(std::max(max_rate_ - kSenderBytesPerSecond, 0.0) *
+                                      ToSeconds(kFastLinkQueueDelay));
 }
 
 // Larger requests arrive as bursts, and leave more of the window unused between them.
 uint64_t LinkWindow::GetRequestSize(uint64_t window_bytes) const {
   // The link stays busy while one of this many requests is being replaced by the next.
   constexpr uint64_t kMinRequestsPerWindow = 4;
-  const uint64_t max_bytes = std::max(256 * kKiB, GetMaxQueueSize() / kRequestsPerQueue);
+  const uint64_t max_bytes = std::max(256 * kKiB, GetTransferSize(kRequestTime));
   return std::clamp(window_bytes / kMinRequestsPerWindow, kBlockBytes, max_bytes) / kBlockBytes *
          kBlockBytes;
 }

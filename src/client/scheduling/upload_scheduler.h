@@ -76,6 +76,8 @@ class UploadScheduler {
                   std::optional<uint64_t> fixed_window_bytes, const LinkScheduler& downlink)
       : environment_(environment), link_(environment, table, fixed_window_bytes, &downlink) {}
 
+  const LinkScheduler& GetLink() const { return link_; }
+
   void RecordAcknowledgement(uint64_t size_bytes, TimePoint request_time, TimePoint now);
   // Records the time of a request without a payload.
   void RecordRoundTrip(Duration duration);

@@ -39,7 +39,7 @@ TEST_F(CancellationTest, ReusedSourceIsNeverStored) {
   WriteOperation operation(GetGuardedContext(), write);
   operation.Start();
   ASSERT_TRUE(network_.RunUntil([&] { return operation.IsDone(); }));
-  EXPECT_FALSE(operation.TakeOutcome().IsOk());
+  EXPECT_EQ(operation.TakeOutcome().GetCode(), StatusCode::kInterrupted);
   EXPECT_EQ(ReadValue(client_, old_value), "hit");
 }
 

@@ -223,7 +223,9 @@ void WriteOperation::HandleUpload(const Status& status) {
       delay = Duration(environment_.GetRandom() % kMaxOverloadBackoff.count());
       break;
     default:
-      return Abort(status);
+      // A cancelled write skips its encoding, so its chunks fail their checksums.
+      const Status cancellation = GetContext().CheckCancellation();
+      return Abort(cancellation.IsOk() ? status : cancellation);
   }
   if (failed_attempt_count_ == kMaxAttemptCount) return Abort(status);
   writer_->AbandonStripe();

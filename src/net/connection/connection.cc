@@ -143,6 +143,11 @@ bool Connection::StallDetector::IsStalled(bool is_waiting, uint64_t byte_count) 
 
 void Connection::CheckProgress() {
   if (HasFailed()) return;
+  // A link that has become slow must not look stalled.
+  if (receive_threshold_bytes_ > 1 && !is_reading_ && AcquireSocket()) {
+    SetReceiveThreshold(socket_->Get(), receive_threshold_bytes_ = 1);
+    ScheduleFlush();
+  }
   const bool is_sending = send_queue_.HasSendableBytes();
   const bool is_silent = received_bytes_ == receive_stall_.previous_byte_count;
   const bool is_revoked = !peer_token_.secret.empty() &&

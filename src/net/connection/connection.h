@@ -86,7 +86,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool IsHandshakeSlow() const { return !IsEstablished() && authentication_stall_.check_count > 1; }
   const std::optional<Address>& GetServerAddress() const { return server_address_; }
   Role GetPeerRole() const { return peer_token_.role; }
-  TimePoint GetLastReceiveTime() const { return last_receive_time_; }
+  TimePoint GetLastReceiveTime();
   uint64_t GetBufferedBytes() const { return buffered_bytes_; }
 
  private:
@@ -159,6 +159,10 @@ class Connection : public std::enable_shared_from_this<Connection> {
   uint64_t received_bytes_ = 0;
   uint64_t reported_received_bytes_ = 0;
   TimePoint last_receive_time_;
+  int receive_threshold_bytes_ = 1;
+  // The input that had reached the socket, read or not, at arrival_check_time_.
+  uint64_t arrived_bytes_ = 0;
+  TimePoint arrival_check_time_;
   Status receive_error_;  // Becomes the failure at the end of ReceiveInput.
 
   StallDetector authentication_stall_;

@@ -7,6 +7,7 @@
 
 #include "common/text.h"
 #include "net/connection/connection.h"
+#include "net/connection/socket.h"
 
 namespace stripecache {
 namespace {
@@ -20,6 +21,8 @@ constexpr uint64_t kMinCancelledBytes = 64 * kKiB;
 // Holds a request from each of the calls that a client runs at once.
 constexpr size_t kMaxDeferredBytes = 256 * kKiB;
 constexpr size_t kFrameBufferBytes = 32 * kKiB;
+constexpr Duration kArrivalCheckInterval = 250us;
+constexpr size_t kShortReadBytes = 2 * kKiB;
 
 // Reads the rest of a data frame into its sink, as far as it has arrived.
 struct DataFrameRead {
@@ -81,6 +84,21 @@ void Connection::ReceiveInput(uint32_t events) {
   ReportPayloadProgress();
 }
 
+// Bytes below the receive threshold cause no event, but show that the peer is sending.
+TimePoint Connection::GetLastReceiveTime() {
+  if (receive_threshold_bytes_ == 1 || !socket_ || incoming_payloads_.empty())
+    return last_receive_time_;
+  const TimePoint now = std::chrono::steady_clock::now();
+  if (is_reading_) return now;
+  if (now - std::max(last_receive_time_, arrival_check_time_) >= kArrivalCheckInterval) {
+    arrival_check_time_ = now;
+    const uint64_t previous_bytes = std::max(arrived_bytes_, received_bytes_);
+    arrived_bytes_ = received_bytes_ + GetUnreadBytes(socket_->Get());
+    if (arrived_bytes_ > previous_bytes) last_receive_time_ = now;
+  }
+  return last_receive_time_;
+}
+
 size_t Connection::CheckReadResult(const Result<size_t>& result) {
   if (result.IsOk()) {
     received_bytes_ += *result;
@@ -101,7 +119,10 @@ size_t Connection::CheckReadResult(const Result<size_t>& result) {
 
 bool Connection::ReadFrames() {
   std::array<char, kFrameBufferBytes> buffer;
-  iovec vector{buffer.data(), buffer.size()};
+  // The payload bytes that this read brings are copied with the loop's mutex.
+  iovec vector{buffer.data(), context_.has_io_threads && unparsed_input_.size() < kShortReadBytes
+                                  ? kShortReadBytes
+                                  : buffer.size()};
   Result<size_t> result = 0;
   {
     const TransferLock::Section section(&read_lock_);
@@ -109,7 +130,7 @@ bool Connection::ReadFrames() {
   }
   const size_t size = CheckReadResult(result);
   ParseInput({buffer.data(), size});
-  return size == buffer.size();
+  return size == vector.iov_len;
 }
 
 bool Connection::ReadDataFrame() {
@@ -120,6 +141,10 @@ bool Connection::ReadDataFrame() {
   if (sink && context_.on_transfer) context_.on_transfer(payload->remaining_bytes);
   BufferGuard* const guard = sink ? payload->receiver.guard : nullptr;
   DataFrameRead read;
+  // On a fast link, a wakeup for each burst of packets costs more than the copy of its bytes.
+  const size_t max_threshold_bytes = context_.has_io_threads ? kMaxBytesPerRead : 1;
+  const int previous_threshold_bytes = receive_threshold_bytes_;
+  int threshold_bytes = 1;
   {
     const TransferLock::Section section(&read_lock_);
     if (const BufferAccess access(guard); sink && access.IsAllowed()) {
@@ -127,7 +152,12 @@ bool Connection::ReadDataFrame() {
     } else {
       read.data_size = read.GetSize(stream_->DiscardBytes(frame.body_size));
     }
+    threshold_bytes = static_cast<int>(
+        std::clamp<size_t>(frame.body_size - read.data_size, 1, max_threshold_bytes));
+    if (threshold_bytes != previous_threshold_bytes)
+      SetReceiveThreshold(socket_->Get(), threshold_bytes);
   }
+  receive_threshold_bytes_ = threshold_bytes;
   CheckReadResult(read.data_size + read.next_header_size);
   parser_.SkipDataBytes(read.data_size);
   // A callback on another thread may have cancelled the call, which also ends its guard.

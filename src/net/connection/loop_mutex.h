@@ -4,32 +4,15 @@
 #include <atomic>
 #include <mutex>
 
-#include "common/time.h"
-
 namespace stripecache {
 
 // It is held for microseconds at a time, which is less than a sleep and a wakeup take.
 class LoopMutex {
  public:
-  void lock() {
-    if (!mutex_.try_lock()) LockContended();
-    is_locked_.store(true, std::memory_order_relaxed);
-  }
-  void unlock() {
-    is_locked_.store(false, std::memory_order_relaxed);
-    mutex_.unlock();
-  }
+  void lock();
+  void unlock();
 
  private:
-  void LockContended() {
-    constexpr Duration kMaxSpinTime = 20us;
-    const TimePoint deadline = std::chrono::steady_clock::now() + kMaxSpinTime;
-    while (std::chrono::steady_clock::now() < deadline) {
-      if (!is_locked_.load(std::memory_order_relaxed) && mutex_.try_lock()) return;
-    }
-    mutex_.lock();
-  }
-
   std::mutex mutex_;
   std::atomic<bool> is_locked_ = false;  // A hint that keeps waiters from writing to mutex_.
 };

@@ -4,6 +4,7 @@
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <spdlog/spdlog.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 
 #include <atomic>
@@ -141,6 +142,16 @@ void SetDeliveryTimeout(int socket, Duration timeout) {
 }
 
 bool HasUnacknowledgedPackets(int socket) { return GetTcpInfo(socket).tcpi_unacked > 0; }
+
+void SetReceiveThreshold(int socket, int size_bytes) {
+  SetOption(socket, SOL_SOCKET, SO_RCVLOWAT, size_bytes);
+}
+
+int GetUnreadBytes(int socket) {
+  int size_bytes = 0;
+  ioctl(socket, FIONREAD, &size_bytes);
+  return size_bytes;
+}
 
 void ResetOnClose(int socket) {
   const linger option{.l_onoff = 1, .l_linger = 0};

@@ -44,4 +44,8 @@ void ResetOnClose(int socket);
 // Discards the unsent bytes at once and resets the connection. The descriptor stays open.
 void ResetConnection(int socket);
 
+// The socket counts as readable only once it has `size_bytes`, or an error.
+void SetReceiveThreshold(int socket, int size_bytes);
+int GetUnreadBytes(int socket);
+
 }  // namespace stripecache

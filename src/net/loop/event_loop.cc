@@ -266,7 +266,8 @@ Status EpollEventLoop::WatchDescriptor(int descriptor, void* data, uint32_t even
 // stall of all its peers.
 void EpollEventLoop::ScheduleProgressCheck() {
   AddTimer(stall_timeout_ / kMaxStalledCheckCount, [this] {
-    connections_.CheckProgress();
+    // An isolated loop closes no connection, so each one that timed out would leak its socket.
+    if (!is_isolated_) connections_.CheckProgress();
     ScheduleProgressCheck();
   });
 }
@@ -334,9 +335,11 @@ void EpollEventLoop::PrepareTransfer(uint64_t remaining_bytes) {
   if (remaining_bytes < kMinTransferBytes || is_stopped_) return;
   last_transfer_time = GetTime();
   if (waiting_thread_count_ > 0) last_idle_time_ = last_transfer_time;
-  // Two spare threads for each busy one reach the width of a stripe in three steps.
+  // A large get needs its threads at once. Further threads mostly wait for the mutex.
   size_t spare_count = last_transfer_time - last_idle_time_ > kMaxBusyTime ? 1 : 0;
-  if (remaining_bytes >= kLargeTransferBytes) spare_count = 2;
+  if (remaining_bytes >= kLargeTransferBytes &&
+      io_threads_->GetActiveCount() < kMaxIoThreadCount / 2)
+    spare_count = 2;
   while (waiting_thread_count_ + io_threads_->GetStartingCount() < spare_count &&
          io_threads_->ActivateThread()) {
     context_.has_io_threads = true;
