@@ -10,6 +10,8 @@ namespace {
 
 constexpr Duration kMinSilenceMargin = 500us;
 constexpr double kMaxMarginFactor = 32;
+// The oldest transfer gets its share once it has waited for this much.
+constexpr uint64_t kMinStarvationBytes = 8 * kMiB;
 
 // A process renews its slot in the time of one request, within these limits. The others stop
 // waiting for it when it has missed a few renewals.
@@ -182,10 +184,13 @@ void LinkScheduler::IssueGrants() {
       if (delay != Duration::max()) ScheduleCheck(now, delay);
       break;
     }
-    ScheduledTransfer& transfer =
-        IsStepOfOldestWork(grant_count_)
-            ? *std::ranges::min_element(queue_, {}, &QueueEntry::arrival_position)->transfer
-            : *most_urgent.transfer;
+    const QueueEntry* entry = &most_urgent;
+    if (IsStepOfOldestWork(grant_count_)) {
+      const QueueEntry& oldest =
+          *std::ranges::min_element(queue_, {}, &QueueEntry::arrival_position);
+      if (delivered_bytes_ - oldest.arrival_position >= kMinStarvationBytes) entry = &oldest;
+    }
+    ScheduledTransfer& transfer = *entry->transfer;
     const uint64_t previous_bytes = outstanding_bytes_;
     if (transfer.SendNextRequest(request_bytes)) {
       RecordGrant(now, outstanding_bytes_ - std::min(previous_bytes, outstanding_bytes_));

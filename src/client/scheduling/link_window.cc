@@ -15,6 +15,7 @@ constexpr Duration kMaxQueueDelay = 2500us;
 constexpr double kSenderBytesPerSecond = 1.5e9;
 constexpr Duration kFastLinkQueueDelay = 2ms;
 constexpr Duration kRequestTime = 200us;
+constexpr uint64_t kMaxRequestBytes = 4 * kMiB;
 constexpr double kMinWindowBytes = 32 * kKiB;
 // Each process adds this much in each round, which equalizes their windows.
 constexpr double kAdditiveBytes = 16 * kKiB;
@@ -36,7 +37,9 @@ uint64_t LinkWindow::GetMaxQueueSize() const {
 uint64_t LinkWindow::GetRequestSize(uint64_t window_bytes) const {
   // The link stays busy while one of this many requests is being replaced by the next.
   constexpr uint64_t kMinRequestsPerWindow = 4;
-  const uint64_t max_bytes = std::max(256 * kKiB, GetTransferSize(kRequestTime));
+  const uint64_t max_bytes = std::max(
+      256 * kKiB,
+      fixed_bytes_ ? kMaxRequestBytes : std::min(GetTransferSize(kRequestTime), kMaxRequestBytes));
   return std::clamp(window_bytes / kMinRequestsPerWindow, kBlockBytes, max_bytes) / kBlockBytes *
          kBlockBytes;
 }
