@@ -12,13 +12,16 @@ namespace {
 
 // The time for a node that has returned to learn the map and report its former slots.
 constexpr Duration kReportTimeout = 5s;
-// The time for moving the surplus slots of a node that has lowered its memory limit.
+// The longest time for moving slots after a loss of capacity.
 constexpr Duration kShrinkDuration = 15min;
+// The time after the last move until every coordinator has assigned the remaining repairs.
+constexpr Duration kAssignmentTimeout = 15s;
 
 }  // namespace
 
 // A refused connection makes a node kDead at once, but so does every restart.
 bool CapacityTracker::IsRemoved(const RegisteredNode& node) const {
+  if (node.is_superseded) return false;
   return node.is_draining || node.is_declared_dead ||
          (node.IsDead() && node.silence >= timeouts_.dead_timeout);
 }
@@ -34,6 +37,31 @@ bool CapacityTracker::DetectLoweredMemory() {
     memory_sizes_[node.info.node_id] = node.info.memory_bytes;
   }
   return is_lowered;
+}
+
+void CapacityTracker::UpdateShrinkState(const std::vector<GroupDriver>& drivers,
+                                        const SlotPlan& plan, TimePoint now) {
+  const std::vector<IncarnationId> previous_nodes = std::exchange(removed_nodes_, {});
+  bool is_shrinking = DetectLoweredMemory();
+  for (const RegisteredNode& node : registry_.GetNodes()) {
+    if (!IsRemoved(node)) continue;
+    removed_nodes_.push_back(node.GetIncarnation());
+    is_shrinking |= loads_[node.GetIncarnation()].slot_count > 0 ||
+                    !absl::c_linear_search(previous_nodes, node.GetIncarnation());
+  }
+  const auto is_moving_chunks = [&](const GroupDriver& driver) {
+    const GroupConfiguration& configuration = driver.GetConfiguration();
+    return configuration.next || !plan[configuration.group].empty() ||
+           absl::c_any_of(configuration.chunk_sources, [&](const Member& source) {
+             return registry_.GetNode(source.incarnation).IsReachable();
+           });
+  };
+  if (is_shrinking) {
+    shrink_end_time_ = now + kShrinkDuration;
+  } else if (has_shrunk_ && absl::c_none_of(drivers, is_moving_chunks)) {
+    shrink_end_time_ = std::min(shrink_end_time_, now + kAssignmentTimeout);
+  }
+  has_shrunk_ = now < shrink_end_time_;
 }
 
 void CapacityTracker::UpdateState(const std::vector<GroupDriver>& drivers, const SlotPlan& plan,
@@ -62,20 +90,16 @@ void CapacityTracker::UpdateState(const std::vector<GroupDriver>& drivers, const
     total_slot_count += driver.GetTargetMembers().slots.size();
   }
 
-  removed_nodes_.clear();
+  UpdateShrinkState(drivers, plan, now);
   may_capacity_return_ = false;
   double total_bytes = 0;
   for (const RegisteredNode& node : registry_.GetNodes()) {
-    if (IsRemoved(node)) {
-      removed_nodes_.push_back(node.GetIncarnation());
-    } else if (!node.is_proven_dead && !node.is_superseded) {
+    if (!IsRemoved(node) && !node.is_proven_dead && !node.is_superseded) {
       total_bytes += static_cast<double>(node.info.memory_bytes);
       may_capacity_return_ |= !node.IsReachable() || !node.has_reported || node.is_stopping ||
                               node.is_quarantined || node.is_unstable;
     }
   }
-  if (DetectLoweredMemory()) shrink_end_time_ = now + kShrinkDuration;
-  has_shrunk_ = !removed_nodes_.empty() || now < shrink_end_time_;
   for (const RegisteredNode& node : registry_.GetNodes()) {
     NodeLoad& load = loads_[node.GetIncarnation()];
     load.memory_bytes = node.info.memory_bytes;

@@ -39,6 +39,9 @@ class CapacityTracker {
   bool IsRemoved(const RegisteredNode& node) const;
   // Returns whether a node has less memory than at the last call, or than its contents need.
   bool DetectLoweredMemory();
+  // Sets removed_nodes_ and has_shrunk_. Requires: the slot counts in loads_ are current.
+  void UpdateShrinkState(const std::vector<GroupDriver>& drivers, const SlotPlan& plan,
+                         TimePoint now);
 
   const FailureDetectionOptions& timeouts_;
   const NodeRegistry& registry_;

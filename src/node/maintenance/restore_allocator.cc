@@ -46,6 +46,7 @@ std::shared_ptr<ChunkBuffer> RestoreAllocator::AllocateChunk(GroupIndex group,
                                                              RestorePurpose purpose) {
   const uint64_t size_bytes = task.stripe.GetChunkSize();
   ObjectStore& store = context_.store;
+  const bool follows_shrink = purpose > RestorePurpose::kSubstitute && ExtendShrinkRepair();
   if (size_bytes <= GetFreeBytes(group)) return store.AllocateFreeChunk(size_bytes);
   if (purpose <= RestorePurpose::kSubstitute) return nullptr;
   const uint64_t stored_bytes = store.GetTotals().chunk_bytes;
@@ -64,7 +65,7 @@ std::shared_ptr<ChunkBuffer> RestoreAllocator::AllocateChunk(GroupIndex group,
     if (!capacity.are_slots_permanent) return nullptr;
     if (RecordShortage(purpose) < kReleaseTimeout && IsReleasingMemory(context_.groups, store))
       return nullptr;
-    if (!capacity.has_shrunk) return store.AllocateFreeChunk(size_bytes);
+    if (!follows_shrink) return store.AllocateFreeChunk(size_bytes);
   }
   auto buffer = store.AllocateChunk(size_bytes);
   return buffer.IsOk() ? *std::move(buffer) : nullptr;
@@ -91,6 +92,14 @@ uint64_t RestoreAllocator::GetFreeBytes(GroupIndex group) const {
       });
   const MemoryBudget& budget = context_.store.GetBudget();
   return is_settled ? budget.GetFreeBytes() : budget.GetSpareBytes();
+}
+
+bool RestoreAllocator::ExtendShrinkRepair() {
+  const TimePoint now = context_.environment.GetTime();
+  if (!context_.groups.GetCapacityState().has_shrunk && now >= shrink_repair_end_time_)
+    return false;
+  shrink_repair_end_time_ = now + 3 * context_.options.maintenance.idle_round_interval;
+  return true;
 }
 
 Duration RestoreAllocator::RecordShortage(RestorePurpose purpose) {

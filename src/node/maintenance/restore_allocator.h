@@ -41,6 +41,9 @@ class RestoreAllocator {
   uint64_t GetFreeBytes(GroupIndex group) const;
   // Whether `task` belongs to another member, and came here only because of OfferFreeBytes.
   bool IsDisplaced(GroupIndex group, const RestoreTask& task) const;
+  // Returns whether the node has had tasks without interruption since the cluster shrank. They may
+  // outlast CapacityState::has_shrunk, because the controller does not know of missing chunks.
+  bool ExtendShrinkRepair();
   // Returns for how long the shortage has lasted.
   Duration RecordShortage(RestorePurpose purpose);
 
@@ -48,6 +51,7 @@ class RestoreAllocator {
   SubstituteTable& substitutes_;
   std::map<GroupIndex, uint64_t> offered_bytes_;
   std::map<RestorePurpose, Shortage> shortages_;
+  TimePoint shrink_repair_end_time_;
 };
 
 }  // namespace stripecache
