@@ -60,7 +60,8 @@ Node::Node(Environment& environment, NodeOptions options, const Predecessor& pre
     const bool is_valid = configurations.RestoreSnapshot(reader) &&
                           components_->membership.RestoreSnapshot(reader) &&
                           components_->leases.RestoreSnapshot(reader) &&
-                          components_->accesses.RestoreSnapshot(reader);
+                          components_->accesses.RestoreSnapshot(reader) &&
+                          components_->substitutes.RestoreSnapshot(reader);
     CHECK(is_valid, "the snapshot does not have handover format {}", kHandoverFormat);
   } else {
     configurations.InheritGroups(components_->handover.GetClusterId());
@@ -103,6 +104,7 @@ std::string Node::EncodeSnapshot() const {
   components_->membership.WriteSnapshot(writer);
   components_->leases.WriteSnapshot(writer);
   components_->accesses.WriteSnapshot(writer);
+  components_->substitutes.WriteSnapshot(writer);
   return writer.TakeBytes();
 }
 

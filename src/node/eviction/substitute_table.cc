@@ -79,6 +79,32 @@ std::vector<Address> SubstituteTable::ListRetainedSources(GroupIndex group) {
   return {sources.begin(), sources.end()};
 }
 
+void SubstituteTable::WriteSnapshot(ByteWriter& writer) const {
+  writer.WriteFields(static_cast<uint32_t>(outages_.size()));
+  for (const auto& [group, outage] : outages_) {
+    writer.WriteFields(
+        group, std::vector(outage.absent_holders.begin(), outage.absent_holders.end()),
+        outage.present_members, outage.last_absence_time, outage.slot_count, outage.substitutes);
+  }
+}
+
+bool SubstituteTable::RestoreSnapshot(ByteReader& reader) {
+  uint32_t outage_count = 0;
+  if (!reader.ReadFields(kAppended, outage_count)) return false;
+  for (; outage_count > 0; --outage_count) {
+    GroupIndex group = 0;
+    std::vector<Address> absent_holders;
+    Outage outage;
+    if (!reader.ReadFields(group, absent_holders, outage.present_members, outage.last_absence_time,
+                           outage.slot_count, outage.substitutes)) {
+      return false;
+    }
+    outage.absent_holders.insert(absent_holders.begin(), absent_holders.end());
+    outages_.emplace(group, std::move(outage));
+  }
+  return true;
+}
+
 SubstituteTable::NodeSet SubstituteTable::ListReachableNodes() const {
   NodeSet reachable(context_.groups.GetNodes().size());
   for (const NodeInfo& node : context_.groups.GetNodes()) {

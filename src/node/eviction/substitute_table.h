@@ -16,6 +16,8 @@ struct Substitute {
   std::string key;
   ChunkId chunk;
   int8_t redundancy = 0;  // Of the stripe without this chunk. Must be positive.
+
+  STRIPECACHE_FIELDS(key, chunk, redundancy)
 };
 
 // A substitute may be freed only while its group lacks no other nodes than when it was decoded,
@@ -32,6 +34,10 @@ class SubstituteTable {
   // Returns the nodes that `group` must not release, because they have the originals of substitutes
   // that this node may soon have to free.
   std::vector<Address> ListRetainedSources(GroupIndex group);
+
+  void WriteSnapshot(ByteWriter& writer) const;
+  // Returns false if the input is invalid. An empty input, as release 0.2.0 leaves, is valid.
+  bool RestoreSnapshot(ByteReader& reader);
 
  private:
   using AddressSet = absl::btree_set<Address>;
