@@ -32,6 +32,12 @@ class ExitTest : public PopulatedClusterFixture {
         max_slot_count =
             std::max<uint32_t>(max_slot_count, node.GetGroups().GetHeldGroups().size());
       }
+      size_t staying_slot_count = 0;
+      for (size_t index = count; index < cluster->GetNodes().size(); ++index) {
+        if (!GetNode(index).node) continue;
+        staying_slot_count += GetNode(index).GetGroups().GetHeldGroups().size();
+      }
+      max_staying_slot_count = std::max(max_staying_slot_count, staying_slot_count);
       return exit_codes.size() >= count;
     };
     WaitUntil(apply_exits, timeout);
@@ -45,7 +51,8 @@ class ExitTest : public PopulatedClusterFixture {
   }
 
   Duration drain_timeout = kDefaultDrainTimeout;
-  uint32_t max_slot_count = 0;  // Of any node, during RunExits.
+  uint32_t max_slot_count = 0;        // Of any node, during RunExits.
+  size_t max_staying_slot_count = 0;  // The same for the sum over the nodes from index `count`.
   std::map<size_t, StatusCode> outcomes;
   std::vector<StatusCode> exit_codes;
 };
@@ -73,6 +80,7 @@ TEST_F(ExitTest, DrainsTakeTurnsUnlessTheTimeoutIsShort) {
     EXPECT_EQ(exit_codes, std::vector(20, StatusCode::kOk));
     // It starts with 12 slots, and has 24 without any of the stopping nodes.
     EXPECT_EQ(max_slot_count <= 16, timeout > 0s) << max_slot_count;
+    EXPECT_EQ(max_staying_slot_count <= size_t{16} * 20, timeout > 0s) << max_staying_slot_count;
   }
 }
 

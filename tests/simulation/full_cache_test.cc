@@ -238,6 +238,23 @@ TEST_F(FullCacheTest, WritesTakeTheMemoryOfSubstitutesWhileSlotsReturn) {
   ExpectRecovery();
 }
 
+TEST_F(FullCacheTest, WritesTakeTheMemoryOfSubstitutesAfterAReload) {
+  StartCluster(0.8, 24, 8);
+  PauseRacks(0, 1);
+  GetNetwork().RunFor(10min);
+  for (SimulatedNode& node : cluster->GetNodes()) {
+    if (paused_nodes.contains(node.id)) continue;
+    cluster->RestartNode(node, node.StopWithMemory(/*is_reload=*/true));
+    GetNetwork().RunFor(1s);
+  }
+  const uint64_t freed_count = GetNetwork().GetCounter("repair.freed_substitute");
+  WriteObjects(0.06, 10s);
+  EXPECT_GT(GetNetwork().GetCounter("repair.freed_substitute"), freed_count);
+  EXPECT_THAT(ListKeysBelow(1), testing::IsEmpty());
+  ResumeNodes();
+  ExpectRecovery();
+}
+
 TEST_F(FullCacheTest, SubstitutesStayAfterASecondFailure) {
   StartCluster(0.8, 24, 6);
   PauseRacks(0, 1);
@@ -262,6 +279,7 @@ TEST_F(FullCacheTest, FullCacheEvictsForOneSpareChunkOnly) {
 }
 
 TEST_F(FullCacheTest, RackOutageUnderWritesEvictsLittleMore) {
+  EXPECT_LE(MeasureEvictionRatio(/*rack_count=*/6, /*write_duration=*/10min), 1.3);
   EXPECT_LE(MeasureEvictionRatio(/*rack_count=*/8, /*write_duration=*/10min), 1.3);
 }
 
@@ -278,6 +296,21 @@ TEST_F(FullCacheTest, RemovedCapacityEvictsAboutItsSize) {
   CallController(DeclareDeadRequest{{GetNode(1).id}});
   ExpectRecovery(object_count * 3 / 24);
   EXPECT_TRUE(GetNode(0).GetGroups().GetHeldGroups().empty());
+}
+
+TEST_F(FullCacheTest, RestartAfterACompletedRemovalEvictsNothing) {
+  StartCluster(1.1, 24, 24);
+  CallController(DrainRequest{{GetNode(0).id}});
+  ExpectRecovery(object_count * 2 / 24);
+  WriteObjects(0.2, 20s);
+  GetNetwork().RunFor(30s);
+  EXPECT_FALSE(GetNode(1).GetGroups().GetCapacityState().has_shrunk);
+  const uint64_t eviction_count = CountEvictions();
+  GetNode(1).Crash();
+  GetNetwork().RunFor(1min);
+  cluster->RestartNode(GetNode(1));
+  GetNetwork().RunFor(10min);
+  EXPECT_EQ(CountEvictions(), eviction_count);
 }
 
 TEST_F(FullCacheTest, CrashEvictsOnlyAfterDeadTimeout) {
