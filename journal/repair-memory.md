@@ -46,12 +46,35 @@ On 24 nodes, the last case gave 1.24 to 1.34 in seven seeds. That is close to it
 five sixths take all writes, which alone costs 1.2, and a third of the stripes need a first spare, which makes
 1.31 if no node has free memory. Writes after the return reuse that memory, so the ratio of a longer run falls.
 
+The test was once changed to eight racks for that reason, and has six again. Its seed passes, but the target is
+not met reliably: 24 seeds gave 1.22 to 1.36, with a median of 1.28, and seven exceeded 1.3.
+
+With six racks, a stripe has 13 x 5/6 = 10.83 reachable chunks. To write a fraction W of the capacity, a fraction
+E is evicted, where 10.83 E = C W + (1 - E) / 3, and C is the size of a new object in chunks of k = 10.
+
+| design, with W = 0.2 | C | E / W, calculated | cost |
+| --- | --- | --- | --- |
+| the present one | 13 | 1.31 | |
+| new sets use k = 12 | 12.5 | 1.27 | Sets keep one spare member of three. The test's client fixes k at 10. |
+| no first spares | 13 | 1.20 | One more failure makes objects unreadable. |
+
+Neither alternative was built. With k = 10, first spares and victims chosen by value, only memory that was free
+at the start brings the ratio below 1.31.
+
+## The end of the permission to evict
+
+`has_shrunk` was true while the registry listed a removed node, which is an hour after `declare-dead`, so later
+restarts evicted. Ending it when the plan is empty would be too early, because the controller does not know which
+chunks still have to be decoded. It now ends 15 s after the last move, and each node extends it while it has
+tasks. Seed 8010955 failed before this change and passed after it.
+
 ## The heap of a returning node
 
 With 60 real nodes of 64 MB at 85%, overwrites, and two racks of ten cut off for 60 s, 62 of 19,500 objects were
 missing afterwards. A log showed that returning nodes evicted in the first seconds, because their heap grew by
 3 to 4 MB, which was all their free memory. With four returned slots at a time, 11 were missing (single runs).
-The remaining growth precedes the state transfers, and its cause has not been found.
+The remaining growth precedes the state transfers, and its cause has not been found. The socket leak of the
+isolation hook does not explain the misses: without it, 29 of 19,653 objects were missing (one run, on two cores).
 
 ## Rate limit for small chunks
 

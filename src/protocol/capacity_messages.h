@@ -23,7 +23,7 @@ struct CapacityState {
   bool are_slots_permanent = false;
   // The nodes that an operator drains or declared dead, or that exceeded dead_timeout.
   std::vector<IncarnationId> removed_nodes;
-  // A node is removed, or has recently lowered its memory limit.
+  // Chunks are moving because a node was removed, or has lowered its memory limit.
   bool has_shrunk = false;
 
   STRIPECACHE_SIZED_FIELDS(are_slots_permanent, removed_nodes, has_shrunk)
