@@ -9,7 +9,6 @@ namespace stripecache {
 namespace {
 
 constexpr size_t kMaxDeferredRequestCount = 1024;
-constexpr Duration kMaxPreemptionBackoff = 20s;
 
 }  // namespace
 
@@ -210,11 +209,12 @@ void Controller::EndPreemptedTerm() {
   // for a state transfer, which every new term restarts.
   const TimePoint now = environment_.GetTime();
   const Duration backoff = options_.preemption_backoff * backoff_factor_;
-  if (last_preemption_time_ && now < *last_preemption_time_ + 8 * (backoff + options_.store_interval)) {
+  if (last_preemption_time_ &&
+      now < *last_preemption_time_ + 8 * (backoff + options_.store_interval)) {
     spdlog::warn("another controller is active; replicated controllers must share one etcd");
     next_term_time_ =
         now + backoff + backoff * static_cast<int>(environment_.GetRandom() % 100) / 100;
-    if (2 * backoff <= kMaxPreemptionBackoff) backoff_factor_ *= 2;
+    if (2 * backoff <= options_.max_preemption_backoff) backoff_factor_ *= 2;
   } else {
     backoff_factor_ = 1;
   }

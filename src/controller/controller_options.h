@@ -51,8 +51,9 @@ struct ControllerOptions {
   // After a term starts, the time for the nodes to report before the controller changes a group.
   Duration recovery_delay = 1s;
   // A controller that is preempted repeatedly starts its next term after 1 to 2 times this delay.
-  // The delay then doubles with each preemption, up to 20 s.
-  Duration preemption_backoff = 10s;
+  Duration preemption_backoff = 2500ms;
+  // The limit for doubling that delay, which also postpones the term if the other controller stops.
+  Duration max_preemption_backoff = 10s;
   // Rebalancing starts when no node has joined for this long, or its receiver joined five times as
   // long ago.
   Duration rebalance_delay = 2s;

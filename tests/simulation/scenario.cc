@@ -65,6 +65,7 @@ void DrawMembership(Chooser& chooser, ControllerOptions& controller, MembershipO
   controller.map_store_interval = chooser.ChooseValue<Duration>({0s, 2s});
   controller.recovery_delay = chooser.ChooseValue<Duration>({0s, 300ms});
   controller.preemption_backoff = chooser.ChooseValue<Duration>({100ms, 1s});
+  controller.max_preemption_backoff = 4s;
   controller.rebalance_delay = chooser.ChooseValue<Duration>({0s, 300ms});
   node.heartbeat_interval = 200ms;
   node.drain_stall_timeout = chooser.ChooseValue<Duration>({500ms, 3s});
