@@ -50,7 +50,42 @@ workers helped. Two processes, 16 threads, or no sets did. The probable cause is
 that the hypervisor had to supply: the benchmark commits only 16 buffers, and the loop pays for further
 ones serially. That is not confirmed by a profile. Several receiving threads would add the missing margin.
 
-## Consequences
+## Several threads on one loop
+
+Release 0.2.0 received nearly all bytes of a link on one thread: 2.8 GB/s on 100 Gbit/s against memcached's
+11.2, and a p99 of 3.4 s at 80% of 10 Gbit/s. The fork-join rounds and the second loop were removed.
+
+| option | assessment |
+| --- | --- |
+| A control thread, and I/O threads that own their sockets | Each request and reply crosses threads, so small calls need a second, inline mode, and prefixes need a copy. Not built. |
+| Separate connections for payloads, owned by I/O threads | Another handshake and slow start for each node. Not built. |
+| Several threads wait on one epoll set, and hold one mutex except during system calls | Built. A completion sends the next request from the same thread, a lone call stays on its caller's thread, and the state machines did not change. |
+
+The figures are single runs of 1.5 or 2 s with 16 calls in one process, on a shared virtual machine whose
+speed varied by up to 20% between runs. Each cell is the share of the link, and the client's CPU seconds per GB.
+
+| change | 25 Gbit/s | 100 Gbit/s |
+| --- | --- | --- |
+| memcached | 0.93, 1.16 | 0.89, 0.44 |
+| a queue of 0.8 ms of the link | 0.94, 1.52 | 0.56, 0.78 |
+| a queue of 1 MiB plus 2 ms of the rate above 1.5 GB/s, and a longer spin for the mutex | 0.93, 1.97 | 0.84, 0.98 |
+| `SO_RCVLOWAT` at the rest of the frame | 0.94, 1.11 | 0.85, 0.93 |
+| the same, with threads that stay for 20 ms instead of 2 | 0.93, 1.50 | |
+| the same, with requests twice as large | 0.93, 0.92 | |
+| the same, with 8 threads instead of 16 | | 0.90, 0.66 |
+
+Wakeups were the largest cost on a link: 27% of the client's samples, and 31% of memcached's.
+
+**The wrong guess** was that a callback holds the mutex for about 5 us. It takes 20 to 25 us when consecutive
+callbacks run on different cores, and about 30% of that is in `malloc`; cache misses are the probable cause. On
+loopback the mutex was held for 79% of the time at 15 GB/s, and the I/O threads spent 23% of theirs waiting for
+it. Spinning for 300 us instead of 20 raised 9.7 GB/s to 14.4. One process therefore stays at 12 to 17 GB/s,
+where release 0.1.0, with a loop for each caller, read 35. A control thread would keep that state in one cache,
+and is the next thing to try.
+
+Nodes are unchanged. TLS would run in the unlocked sections, and needs one lock for each connection, since a read and a write can overlap.
+
+## Consequences of the shared loop in release 0.2.0
 
 - Workers are no longer gated by `/proc/loadavg`, which describes the host and not a container. At a load average of 97, one process then read only 0.65 GB/s, presumably because each round waited for a worker without a core. The loop now works alone after such waits; that gain was not measured.
 - An allocator may block, or wait for Python's GIL, so the caller leaves the loop to run it.

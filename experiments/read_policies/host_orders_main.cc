@@ -1,0 +1,93 @@
+// Compares orders of gets on an ideal 10 Gbit/s link at 80% load. See journal/host-schedule.md.
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <cmath>
+#include <random>
+#include <vector>
+
+namespace {
+
+constexpr double kLinkMibPerMs = 1.25e6 / (1 << 20);
+constexpr double kPayloadFraction = 0.956;
+constexpr double kGrantMib = 0.25;
+constexpr size_t kGetCount = 200'000;
+
+struct Order {
+  const char* name = "";
+  double oldest_share = 0;
+  double half_life_mib = 1;
+  double max_half_life_count = 0;
+  bool is_round_robin = false;
+};
+
+struct Get {
+  double start_ms = 0;
+  double size_mib = 0;
+  double remaining_mib = 0;
+  double arrival_position_mib = 0;
+};
+
+double GetQuantile(std::vector<double>& values, double fraction) {
+  std::ranges::sort(values);
+  return values[static_cast<size_t>(static_cast<double>(values.size()) * fraction)];
+}
+
+void SimulateOrder(const Order& order) {
+  std::mt19937_64 random(1);
+  std::exponential_distribution<> interval_ms(0.8 * kLinkMibPerMs / (63 / std::log(64.0)));
+  std::vector<Get> queue;
+  std::vector<double> latencies_ms;
+  std::vector<double> small_latencies_ms;
+  double now_ms = 0;
+  double arrival_ms = 0;
+  double delivered_mib = 0;
+  double oldest_credit_mib = 0;
+  size_t grant_count = 0;
+  const auto compute_priority = [&](const Get& get) {
+    return std::log2(get.remaining_mib) -
+           std::min((delivered_mib - get.arrival_position_mib) / order.half_life_mib,
+                    order.max_half_life_count);
+  };
+  while (latencies_ms.size() < kGetCount) {
+    if (queue.empty()) now_ms = std::max(now_ms, arrival_ms);
+    while (arrival_ms <= now_ms) {
+      const double size_mib = std::pow(64, std::uniform_real_distribution<>()(random));
+      queue.push_back({arrival_ms, size_mib, size_mib, delivered_mib});
+      arrival_ms += interval_ms(random);
+    }
+    auto get = std::ranges::min_element(queue, {}, compute_priority);
+    if (order.is_round_robin)
+      get = queue.begin() + static_cast<ptrdiff_t>(grant_count++ % queue.size());
+    const bool serves_oldest = oldest_credit_mib > 0;
+    if (serves_oldest) get = queue.begin();
+    const double size_mib = std::min(kGrantMib, get->remaining_mib);
+    oldest_credit_mib += size_mib * (order.oldest_share - (serves_oldest ? 1 : 0));
+    get->remaining_mib -= size_mib;
+    delivered_mib += size_mib;
+    now_ms += size_mib / (kLinkMibPerMs * kPayloadFraction);
+    if (get->remaining_mib > 0) continue;
+    latencies_ms.push_back(now_ms - get->start_ms);
+    if (get->size_mib < 4) small_latencies_ms.push_back(latencies_ms.back());
+    queue.erase(get);
+  }
+  fmt::print("| {} | {:.1f} | {:.0f} | {:.0f} | {:.1f} |\n", order.name,
+             GetQuantile(latencies_ms, 0.5), GetQuantile(latencies_ms, 0.99),
+             GetQuantile(latencies_ms, 0.999), GetQuantile(small_latencies_ms, 0.99));
+}
+
+}  // namespace
+
+int main() {
+  for (const Order& order :
+       std::vector<Order>{{.name = "equal shares", .is_round_robin = true},
+                          {"shortest remaining first"},
+                          {"25% for the oldest", 0.25},
+                          {"half-life 256 MiB", 0, 256, 99},
+                          {"half-life 128 MiB, cap 4", 0, 128, 2},
+                          {"the same, with 6.25% for the oldest", 0.0625, 128, 2},
+                          {"half-life 128 MiB, cap 16", 0, 128, 4},
+                          {"half-life 64 MiB, cap 16", 0, 64, 4}}) {
+    SimulateOrder(order);
+  }
+}
