@@ -197,6 +197,7 @@ void StripeWriter::HandleResponse(Target& target, ResponseBase& response) {
   const std::unique_ptr<ChunkUpload> upload = std::move(target.upload);
   if (owner_.IsDone()) return;
   const TimePoint now = environment_.GetTime();
+  target.is_not_ready = response.status.GetCode() == StatusCode::kNotReady;
   if (response.status.IsOk()) {
     // Only repair frees a duplicate. If the writer did too, each could free a different copy.
     target.state = Target::State::kAcknowledged;
@@ -362,7 +363,8 @@ int StripeWriter::GetUsableMemberCount() const {
   int free_target_count = 0;
   for (const Target& target : targets_) {
     if (target.state == Target::State::kRejected ||
-        (target.state == Target::State::kLate && progress_time_ < stall_cutoff) ||
+        ((target.state == Target::State::kLate || target.is_not_ready) &&
+         progress_time_ < stall_cutoff) ||
         state_.health.GetSuspicionAge(environment_, target.member.address) >= unreachable_delay) {
       continue;
     }

@@ -63,6 +63,7 @@ class StripeWriter {
 
     Member member;
     State state = State::kIdle;
+    bool is_not_ready = false;  // According to its latest answer.
     // Set once the member may hold a chunk. A member accepts only one index of a stripe.
     std::optional<int> chunk_index;
     std::unique_ptr<ChunkUpload> upload;  // In kUploading and kLate.

@@ -59,6 +59,17 @@ TEST_F(WriteOperationTest, LowersKButNotMWhenSparesRunOut) {
   EXPECT_EQ(ReadValue(client_, value), "hit");
 }
 
+TEST_F(WriteOperationTest, LowersKWhenAMemberNeverGetsTheGroupsState) {
+  for (size_t position = 0; position < 3; ++position) GetMember(position).Pause();
+  GetMember(3).SetRequestCallback(
+      [](const IncomingMessage&, const std::shared_ptr<ReplyChannel>& channel) {
+        SendErrorReply(*channel, {StatusCode::kNotReady, "the node does not have the state"});
+        return PayloadReceiver();
+      });
+  StoreValue(kSmallSize);
+  ExpectCompleteStripe(9);
+}
+
 TEST_F(WriteOperationTest, SlowLinkThatKeepsDeliveringDoesNotTimeOut) {
   network_.GetOptions().max_piece_bytes = 8 * kKiB;
   network_.GetOptions().piece_interval = 120ms;
