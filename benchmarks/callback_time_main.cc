@@ -68,7 +68,10 @@ class CallbackBenchmark {
     fmt::print("The node has {} keys.\n", node_.node->GetStatistics().record_count);
     MeasurePhase("eviction", [&] { WriteObjects(); });
     MeasurePhase("prefix deletion", [&] {
-      RunOperation<BulkDeleteOperation>(RunOperation<ListOperation>(std::string("deleted/")));
+      const auto listing = RunOperation<EntryListOperation>(ListOptions{"deleted/"});
+      std::vector<std::string> keys(listing.entries.size());
+      std::ranges::transform(listing.entries, keys.begin(), &ListEntry::key);
+      RunOperation<BulkDeleteOperation>(std::move(keys));
     });
     // Destroying the node would fill the heap, which all nodes share here, with free blocks.
     killed_node_ = std::move(cluster_.GetNodes()[1].node);

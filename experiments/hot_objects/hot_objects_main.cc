@@ -95,11 +95,14 @@ class Model {
     for (int count = 0; count < k; ++count) {
       const size_t index = (first_index + count) % (k + kParameters.parity_chunk_count);
       const size_t holder = GetGroup(hash)[(ComputeHash(key, 1) + index) % kMaxSlotCount];
-      const Heat heat = trackers_[holder].RecordRead(now_, hash, full_size_bytes, kNodeCount);
-      const size_t sender = remedy_ >= Remedy::kRandom && heat.share_count > 1
-                                ? ChooseSender(hash, k, index, holder, heat)
+      const ChunkLoad load = trackers_[holder].RecordRead(now_, hash, kNodeCount);
+      const size_t sender = remedy_ >= Remedy::kRandom && load.share_count > 1
+                                ? ChooseSender(hash, k, index, holder, load)
                                 : holder;
-      if (sender != holder) {
+      if (sender == holder) {
+        trackers_[holder].RecordSentBytes(hash, full_size_bytes);
+      } else {
+        trackers_[holder].RecordRedirect(hash);
         is_redirected = true;
         if (AddCopy(sender, key, index, chunk_bytes)) {
           sent_bytes_[holder] += static_cast<double>(chunk_bytes);
@@ -111,10 +114,10 @@ class Model {
     return is_redirected;
   }
 
-  size_t ChooseSender(uint64_t hash, size_t k, size_t index, size_t holder, const Heat& heat) {
+  size_t ChooseSender(uint64_t hash, size_t k, size_t index, size_t holder, const ChunkLoad& load) {
     const auto candidates = GetGroup(hash).subspan(kMaxSlotCount);
     std::vector<size_t> senders = {holder};
-    for (size_t position = index; position < candidates.size() && senders.size() < heat.share_count;
+    for (size_t position = index; position < candidates.size() && senders.size() < load.share_count;
          position += k) {
       const size_t random_position = ComputeHash(hash, position) % candidates.size();
       senders.push_back(candidates[remedy_ == Remedy::kRandom ? random_position : position]);
@@ -125,7 +128,7 @@ class Model {
       return SendRates{static_cast<uint64_t>(trackers_[node].GetColdBytesPerSecond(now_)),
                        previous_second_bytes_[node]};
     });
-    const std::vector<double> shares = ComputeShares(rates, heat.GetBytesPerSecond());
+    const std::vector<double> shares = ComputeShares(rates, load.GetBytesPerSecond());
     return senders[std::discrete_distribution<size_t>(shares.begin(), shares.end())(random_)];
   }
 
