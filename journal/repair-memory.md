@@ -73,8 +73,20 @@ tasks. Seed 8010955 failed before this change and passed after it.
 With 60 real nodes of 64 MB at 85%, overwrites, and two racks of ten cut off for 60 s, 62 of 19,500 objects were
 missing afterwards. A log showed that returning nodes evicted in the first seconds, because their heap grew by
 3 to 4 MB, which was all their free memory. With four returned slots at a time, 11 were missing (single runs).
-The remaining growth precedes the state transfers, and its cause has not been found. The socket leak of the
-isolation hook does not explain the misses: without it, 29 of 19,653 objects were missing (one run, on two cores).
+The socket leak of the isolation hook does not explain the misses: without it, 18, 29 and 45 objects were missing.
+A log of each node's budget showed two causes.
+
+**The isolation hook kept every unsent request.** An isolated loop wrote nothing and applied no send timeout, so
+its allocated heap grew from 0.9 to 5.4 MB in 110 s. A real partition closes such a connection. The hook now closes
+stalled outgoing connections too, and the same node's heap stayed below 2 MB.
+
+**`--fill 85` fills nodes of 64 MB.** It subtracts 8 MB for each process, but a node reserves 12.6 MB: 7.9 MB of code,
+1.4 MB of private memory and the margin of 3.3 MB. Of its limit of 51.4 MB, it keeps 0.7 MB free for uploads. The
+median node held 47.5 MB and the fullest 50.3 MB. Two of four runs evicted during the fill, before any fault. In the
+other two, the fullest nodes evicted during the outage, when they had 85 slots instead of 68 and took those slots'
+writes. With `--fill 79`, which is 86% of the limit, no object was missing after 60 s of isolation or pause with the
+old hook, or after 180 s of isolation with either hook. In that run with the old hook, one isolated node started to
+evict. These are single runs. The check still subtracts 8 MB, because more would make the runs with 128 MB less full.
 
 ## Rate limit for small chunks
 

@@ -130,6 +130,17 @@ void ConnectionTable::CheckProgress() {
   absl::erase_if(last_receive_times_, [&](const auto& entry) { return entry.second < cutoff; });
 }
 
+void ConnectionTable::CloseStalledOutgoingConnections() {
+  // The callbacks of failed calls may open connections.
+  for (const auto& connection : std::vector(connections_.begin(), connections_.end())) {
+    if (!connection->GetServerAddress()) continue;
+    connection->CheckProgress();
+    if (!connection->HasFailed() || connection->IsTransferring()) continue;
+    RemoveConnection(connection);
+    std::erase(context_.flush_queue, connection);
+  }
+}
+
 void ConnectionTable::CloseAllConnections() {
   outgoing_connections_.clear();
   for (const auto& connection : std::exchange(connections_, {})) {

@@ -38,6 +38,9 @@ class ConnectionTable {
   // Empties the context's flush queue, and closes the connections that have failed.
   void FlushConnections();
   void CheckProgress();
+  // Replaces CheckProgress and FlushConnections in an isolated loop, whose unsent requests would
+  // otherwise accumulate without limit. Incoming connections stay open, so callers see no error.
+  void CloseStalledOutgoingConnections();
   // Runs no callback.
   void CloseAllConnections();
 

@@ -266,8 +266,7 @@ Status EpollEventLoop::WatchDescriptor(int descriptor, void* data, uint32_t even
 // stall of all its peers.
 void EpollEventLoop::ScheduleProgressCheck() {
   AddTimer(stall_timeout_ / kMaxStalledCheckCount, [this] {
-    // An isolated loop closes no connection, so each one that timed out would leak its socket.
-    if (!is_isolated_) connections_.CheckProgress();
+    is_isolated_ ? connections_.CloseStalledOutgoingConnections() : connections_.CheckProgress();
     ScheduleProgressCheck();
   });
 }

@@ -131,6 +131,20 @@ TEST_F(EventLoopTest, IsolatedLoopExchangesNothingUntilHealed) {
   }
 }
 
+TEST_F(EventLoopTest, IsolatedLoopClosesOnlyItsStalledOutgoingConnections) {
+  StartServer({.stall_timeout = 200ms});
+  ASSERT_THAT(CallServer(), IsOk());
+  const auto peer = CreateLoop();
+  server->SetIsolated(true);
+  const auto incoming_call = StartCall("");
+  const auto outgoing_call = StartCall(*server, ListenOnFreePort(*peer), {});
+  EXPECT_THAT(WaitForCall(*outgoing_call), IsError(StatusCode::kUnavailable, "timeout"));
+  EXPECT_EQ(server->GetConnectionCount(), 1);
+  EXPECT_FALSE(incoming_call->status.has_value());
+  server->SetIsolated(false);
+  EXPECT_THAT(WaitForCall(*incoming_call), IsOk());
+}
+
 TEST_F(EventLoopTest, ConnectionLimitClosesTheLeastRecentlyUsedConnectionOfAnotherLoop) {
   const EventLoopOptions options{.connection_limit = CreateConnectionLimit(2)};
   const std::array loops = {CreateLoop(options), CreateLoop(options), CreateLoop(options)};
