@@ -45,3 +45,5 @@ A transfer into private memory would survive any cancellation, but the first get
 ## Gateway memory
 
 Giving the client a fixed share of `--memory` would leave too little for replies beside two queued pipelines. Each command instead reserves its working memory. A buffer is allocated only while that memory is free too, so the latest command can always finish. With 100 clients and `--memory 64MiB`, the peak was still 138 MB: `malloc` kept freed blocks (26 MB), and every thread that had driven the loop kept a staging buffer.
+
+After those were fixed, and with I/O threads and pooled codec contexts, the peak was 110 to 119 MB. Limiting the pool's used and free blocks together, pooling from 32 KiB, and two `malloc` arenas each gained 5 MB or less. The heap of the client's threads takes 35 to 50 MB, which a limit of 64 MiB cannot spare. The gateway now sets 48 MiB aside, and less below 144 MiB. At 144 MiB the whole process peaked at 134 MiB, so the test moved to that limit.

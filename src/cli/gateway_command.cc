@@ -51,6 +51,8 @@ Status RunGateway(const GatewayCommandOptions& options) {
   InitializeDaemonProcess(options.daemon);
   // By default the threshold rises to 32 MiB, and each thread's arena keeps freed buffers below it.
   mallopt(M_MMAP_THRESHOLD, kMiB);
+  // With an arena for each thread, all of them would keep their own free memory.
+  mallopt(M_ARENA_MAX, 2);
   ASSIGN_OR_RETURN(const Credentials credentials,
                    Credentials::LoadForServer(options.daemon.credential_files));
   ASSIGN_OR_RETURN(const Address address, ResolveAddress(options.daemon.listen_address));

@@ -19,7 +19,7 @@ inline uint64_t GetSetWorkingBytes(uint64_t value_bytes) {
 // Thread-safe. Must outlive its buffers.
 class BufferBudget {
  public:
-  explicit BufferBudget(uint64_t limit_bytes) : limit_bytes_(limit_bytes) {}
+  explicit BufferBudget(uint64_t limit_bytes);
 
   // Waits until other buffers are released. Fails with kOverloaded after `timeout`, and at once if
   // `size_bytes` exceeds the limit. It also waits until `working_bytes` more are free, so the
@@ -39,6 +39,7 @@ class BufferBudget {
                           Duration timeout);
 
   const uint64_t limit_bytes_;
+  const uint64_t shared_limit_bytes_;  // Only a buffer that is alone may exceed it.
   std::condition_variable bytes_released_;
   mutable std::mutex mutex_;  // Guards the members below.
   size_t waiter_count_ = 0;

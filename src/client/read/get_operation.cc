@@ -51,10 +51,14 @@ void GetOperation::StartSteps() {
 }
 
 void GetOperation::StartRead() {
-  // The allocator of a lone call answers before the prefix arrives. Other prefixes need a copy.
+  // The allocator of a lone call answers before the prefix arrives. Other prefixes wait in scratch
+  // memory, so many concurrent calls get little more than a small value needs.
   constexpr uint64_t kMaxCopiedPrefixBytes = 2 * kMiB;
-  if (allocator_ && context_.state.scheduler.GetOutstandingBytes() > 0) {
-    options_.max_prefix_bytes = kMaxCopiedPrefixBytes;
+  constexpr uint64_t kMaxScratchBytes = 4 * kMaxCopiedPrefixBytes;
+  const uint64_t outstanding_bytes = context_.state.scheduler.GetOutstandingBytes();
+  if (allocator_ && outstanding_bytes > 0) {
+    options_.max_prefix_bytes =
+        outstanding_bytes < kMaxScratchBytes ? kMaxCopiedPrefixBytes : kBlockBytes;
   }
   read_.emplace(context_, key_, options_);
   read_->Start([this](const Result<ReadOutcome>& outcome) { HandleOutcome(outcome); });

@@ -8,6 +8,8 @@ namespace {
 
 // How long locate_chunks waits for a silent node.
 constexpr Duration kLocateTimeout = 500ms;
+// A larger prefix goes straight to its destination, since its copy would cost more than the faults.
+constexpr uint64_t kMaxScratchPrefixBytes = 4 * kMiB;
 
 // Two extra chunks hide two slow holders, which is worth their bytes where the round trip
 // dominates: each takes at most a twentieth of it on a 10 Gbit/s link, and a twentieth of the
@@ -53,7 +55,7 @@ void ReadOperation::StartRequests() {
       if (sharing_->HasConcurrentGet())
         max_prefix_bytes = std::min(max_prefix_bytes, kMinSharedValueBytes);
     }
-    request.prefix_bytes = scheduler.GrantPrefix(prefix_grant_, max_prefix_bytes);
+    request.prefix_bytes = prefix_bytes_ = scheduler.GrantPrefix(prefix_grant_, max_prefix_bytes);
     // A node of the first release answers a selection with its whole chunk.
     if (request.prefix_bytes > 0) {
       request.selection = ChooseExtraChunks(scheduler.GetWindow());
@@ -139,7 +141,8 @@ void ReadOperation::AssignDestinations() {
     if (sharing_->HasLeader(followed_record_->stripe)) CreateTransfer();
     sharing_->JoinStripe(*transfer_, ranges->front().destination);
   }
-  transfer_->SetRanges(*std::move(ranges));
+  transfer_->SetRanges(*std::move(ranges),
+                       /*populates_pages=*/prefix_bytes_ <= kMaxScratchPrefixBytes);
 }
 
 std::optional<Status> ReadOperation::CompleteValue() {

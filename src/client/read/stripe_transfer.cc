@@ -34,14 +34,14 @@ StripeTransfer::~StripeTransfer() {
   scheduler_.IssueGrants();
 }
 
-void StripeTransfer::SetRanges(std::vector<ValueRange> ranges) {
+void StripeTransfer::SetRanges(std::vector<ValueRange> ranges, bool populates_pages) {
   for (const auto& [offset, destination] : ranges) {
     if (plan_.IsWholeStripe()) break;
     destination.size() == options_.stripe.size_bytes
         ? plan_.RequireWholeStripe()
         : plan_.RequireRange(offset, destination.size());
   }
-  assembler_.SetRanges(std::move(ranges), /*populates_pages=*/!is_copying_);
+  assembler_.SetRanges(std::move(ranges), populates_pages && !is_copying_);
   DecodeRows(0, GetBlockCount(chunk_size_));
 }
 

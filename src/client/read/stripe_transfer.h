@@ -39,7 +39,8 @@ class StripeTransfer final : public ScheduledTransfer {
   const Stripe& GetStripe() const { return options_.stripe; }
 
   // Call once. `ranges` are within the value. Until then the transfer accepts only prefixes.
-  void SetRanges(std::vector<ValueRange> ranges);
+  // See StripeAssembler::SetRanges for `populates_pages`.
+  void SetRanges(std::vector<ValueRange> ranges, bool populates_pages);
   bool HasRanges() const { return assembler_.HasRanges(); }
 
   // Records that `holder`, and `replica` if present, can supply chunk `chunk_index`.

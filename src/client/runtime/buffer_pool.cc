@@ -4,9 +4,11 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <atomic>
 #include <cstdlib>
 #include <deque>
 #include <mutex>
+#include <optional>
 #include <thread>
 
 #include "common/time.h"
@@ -16,7 +18,7 @@
 namespace stripecache {
 namespace {
 
-constexpr size_t kMinPooledBytes = 128 * kKiB;
+constexpr size_t kMinPooledBytes = 32 * kKiB;
 constexpr size_t kMaxFreeBytes = 256 * kMiB;
 // Blocks beyond this size are freed when they have not been used for the timeout.
 constexpr size_t kMaxIdleBytes = 4 * kMiB;
@@ -52,20 +54,35 @@ void UnmapBlock(MutableByteSpan block) { munmap(block.data(), block.size()); }
 
 class FreeList {
  public:
-  // Returns the most recently used block of `size_bytes` to twice as much, or an empty span.
-  MutableByteSpan TakeBlock(size_t size_bytes) {
-    const std::lock_guard lock(mutex_);
+  // Prefers the most recently used block that is not much larger than `size_bytes`.
+  Result<MutableByteSpan> TakeBlock(size_t size_bytes) {
+    std::unique_lock lock(mutex_);
+    const size_t max_bytes = size_bytes + (limit_bytes_ ? size_bytes / 8 : size_bytes);
     const auto match = std::ranges::find_if(blocks_, [&](const FreeBlock& block) {
-      return block.bytes.size() >= size_bytes && block.bytes.size() <= 2 * size_bytes;
+      return block.bytes.size() >= size_bytes && block.bytes.size() <= max_bytes;
     });
-    if (match == blocks_.end()) return {};
-    const MutableByteSpan bytes = match->bytes;
-    blocks_.erase(match);
-    free_bytes_ -= bytes.size();
+    MutableByteSpan bytes;
+    if (match != blocks_.end()) {
+      bytes = match->bytes;
+      blocks_.erase(match);
+      free_bytes_ -= bytes.size();
+    } else {
+      const std::optional<size_t> limit = limit_bytes_;
+      lock.unlock();
+      if (limit) TrimBlocks(*limit - std::min(*limit, used_bytes_ + size_bytes));
+      ASSIGN_OR_RETURN(bytes, MapBlock(size_bytes));
+    }
+    used_bytes_ += bytes.size();
     return bytes;
   }
 
+  void SetLimit(size_t limit_bytes) {
+    const std::lock_guard lock(mutex_);
+    limit_bytes_ = limit_bytes;
+  }
+
   void ReleaseBlock(MutableByteSpan bytes) {
+    used_bytes_ -= bytes.size();
     if (bytes.size() > kMaxFreeBytes) return UnmapBlock(bytes);
     {
       const std::lock_guard lock(mutex_);
@@ -108,7 +125,9 @@ class FreeList {
     }
   }
 
+  std::atomic<size_t> used_bytes_ = 0;
   std::mutex mutex_;  // Guards the members below.
+  std::optional<size_t> limit_bytes_;
   std::deque<FreeBlock> blocks_;
   size_t free_bytes_ = 0;
   bool is_expiring_blocks_ = false;
@@ -123,7 +142,7 @@ size_t ComputeBufferCapacity(size_t size_bytes) {
   return std::max((size_bytes + alignment - 1) / alignment * alignment, alignment);
 }
 
-void TrimBufferPool(size_t max_free_bytes) { GetFreeList().TrimBlocks(max_free_bytes); }
+void SetBufferPoolLimit(size_t limit_bytes) { GetFreeList().SetLimit(limit_bytes); }
 
 Result<Buffer> AllocatePooledBuffer(size_t size_bytes) {
   const size_t capacity = ComputeBufferCapacity(size_bytes);
@@ -132,10 +151,7 @@ Result<Buffer> AllocatePooledBuffer(size_t size_bytes) {
     if (memory == nullptr) return MakeSystemError(fmt::format("allocate {} bytes", capacity));
     return Buffer{{static_cast<std::byte*>(memory), size_bytes}, {memory, std::free}, capacity};
   }
-  MutableByteSpan block = GetFreeList().TakeBlock(capacity);
-  if (block.empty()) {
-    ASSIGN_OR_RETURN(block, MapBlock(capacity));
-  }
+  ASSIGN_OR_RETURN(const MutableByteSpan block, GetFreeList().TakeBlock(capacity));
   auto release = [block](void*) { GetFreeList().ReleaseBlock(block); };
   return Buffer{block.first(size_bytes), {block.data(), release}, block.size()};
 }

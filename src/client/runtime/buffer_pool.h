@@ -21,7 +21,8 @@ struct Buffer {
 Result<Buffer> AllocatePooledBuffer(size_t size_bytes);
 // Returns the capacity of a new buffer. That of a reused one is up to twice as large.
 size_t ComputeBufferCapacity(size_t size_bytes);
-// Frees the least recently used buffers until at most `max_free_bytes` are kept for reuse.
-void TrimBufferPool(size_t max_free_bytes);
+// Keeps buffers for reuse only while they and those in use together fit in `limit_bytes`, and
+// reuses only those that are at most an eighth too large.
+void SetBufferPoolLimit(size_t limit_bytes);
 
 }  // namespace stripecache
