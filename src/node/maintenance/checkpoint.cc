@@ -2,6 +2,7 @@
 
 #include "node/maintenance/page_scan.h"
 #include "node/node_options.h"
+#include "protocol/storage_messages.h"
 
 namespace stripecache {
 namespace {
@@ -189,7 +190,12 @@ void Checkpoint::InstallPage() {
       drop.merged.push_back({key, record.version});
     }
   }
-  if (fence_) drop_pages_.push_back(std::move(drop));
+  std::vector<KeyVersion> saved_records;
+  if (fence_) {
+    drop_pages_.push_back(std::move(drop));
+  } else {
+    saved_records = std::move(drop.merged);
+  }
   merged_.clear();
   matching_members_.reset();
 
@@ -200,11 +206,22 @@ void Checkpoint::InstallPage() {
                                       requests[index].records.size());
     calls_.AddCall(members_[index], std::move(requests[index]), [](EmptyReply) {});
   }
-  ContinueAfterReplies([this] {
+  ContinueAfterReplies([this, saved_records = std::move(saved_records)]() mutable {
+    if (!saved_records.empty()) SendSavedNotices(std::move(saved_records));
     // A raised floor would reject the records of later pages, so all are installed first.
     if (range_.last_key.empty()) return DropNextPage();
     CollectPage(range_.last_key);
   });
+}
+
+void Checkpoint::SendSavedNotices(std::vector<KeyVersion> records) {
+  const GroupTable& groups = context_.groups;
+  if (members_.size() < groups.GetConfiguration(group_)->current.quorum_size ||
+      groups.GetFeatureLevel() < FeatureLevel::kLevel2) {
+    return;
+  }
+  const SavedBatchNotice notice{group_, std::move(records)};
+  for (const Member& member : members_) SendNotice(context_.environment, member.address, notice);
 }
 
 void Checkpoint::DropNextPage() {

@@ -23,9 +23,9 @@ void RegisterCheckpointHandlers(NodeContext& context);
 class Checkpoint {
  public:
   // With `fence`, `members` must be all members of a non-joint configuration. Without it, the
-  // records of `members` are merged and nothing is dropped. `on_done` receives whether every phase
-  // was acknowledged, and may destroy this object. Requires: the node votes in `group`, and
-  // `members` is not empty.
+  // records of `members` are merged, and only superseded chunks are freed. `on_done` receives
+  // whether every phase was acknowledged, and may destroy this object. Requires: the node votes in
+  // `group`, and `members` is not empty.
   Checkpoint(NodeContext& context, GroupIndex group, MemberList members,
              std::optional<Version> fence, std::function<void(bool)> on_done);
 
@@ -42,6 +42,8 @@ class Checkpoint {
   void CollectPage(const std::string& start_after);
   void MergeReply(size_t member_index, CollectReply reply);
   void InstallPage();
+  // Requires: all of members_ have `records`. Does nothing unless they are a quorum.
+  void SendSavedNotices(std::vector<KeyVersion> records);
   void DropNextPage();
   // Runs `next_step` if all calls succeed, and otherwise ends the checkpoint.
   void ContinueAfterReplies(std::function<void()> next_step);

@@ -72,6 +72,26 @@ TEST_F(CheckpointTest, DropsNothingUntilEveryMemberAnswers) {
   EXPECT_EQ(CountMembersWith("key", RecordKind::kNoRecord), kMemberCount);
 }
 
+TEST_F(CheckpointTest, MergeFreesSupersededChunksOnlyWithAQuorum) {
+  StartNodes();
+  for (const auto& node : nodes) node->GetContext().groups.SetFeatureLevel(FeatureLevel::kLevel2);
+  const TestObject object = SaveObject("key", 1000, /*k=*/13);
+  const size_t quorum_size = configuration.current.quorum_size;
+  for (size_t node = quorum_size - 1; node < kMemberCount; ++node) processes[node]->Pause();
+  StoreRecord("key", MakeDeletion(), 0, quorum_size - 1);
+  network.RunFor(40s);
+  EXPECT_EQ(GetStore(1).GetSummary(0).chunk_count, 1);
+
+  // As after a state transfer, the member has the record but has received no SavedNotice.
+  StoreRecord(object.key, GetStore(0).GetRecord(0, object.key), quorum_size - 1, quorum_size);
+  processes[quorum_size - 1]->Resume();
+  network.RunFor(40s);
+  for (size_t node = 0; node < quorum_size; ++node) {
+    EXPECT_EQ(GetStore(node).GetSummary(0).chunk_count, 0) << node;
+  }
+  EXPECT_EQ(CountMembersWith("key", RecordKind::kDeleted), quorum_size);
+}
+
 TEST_F(CheckpointTest, KeepsTombstoneThatAppearsAfterTheMerge) {
   StartNodes();
   const TestObject object = SaveObject("key");

@@ -93,8 +93,13 @@ void GroupCoordinator::HandleProbeReplies() {
   bool has_garbage = false;
   bool do_records_differ = false;
   uint64_t previous_digest = 0;
-  for (const Peer& peer : std::span(state_->peers).first(state_->member_count)) {
-    if (!peer.reply || !peer.reply->is_voter) continue;
+  bool may_hold_superseded_chunks = false;
+  for (Peer& peer : std::span(state_->peers).first(state_->member_count)) {
+    if (!peer.reply || !peer.reply->is_voter) {
+      peer.may_lack_saved_notices = true;
+      continue;
+    }
+    may_hold_superseded_chunks |= peer.may_lack_saved_notices && peer.reply->has_garbage;
     clock = std::max(clock, peer.reply->clock);
     has_garbage |= peer.reply->has_garbage;
     do_records_differ |= !voters.empty() && peer.reply->record_digest != previous_digest;
@@ -106,9 +111,11 @@ void GroupCoordinator::HandleProbeReplies() {
   state_->fence = ChooseFence(clock);
   const auto start_survey = [this](bool) { StartSurvey(); };
   if (voters.size() < state_->member_count) {
-    // Nothing can be dropped, but a merge lets the survey cover the records that this node missed.
+    // No record can be dropped, but a merge frees superseded chunks, and lets the survey cover the
+    // records that this node missed.
     state_->fence.reset();
-    return do_records_differ ? StartCheckpoint(start_survey) : StartSurvey();
+    return do_records_differ || may_hold_superseded_chunks ? StartCheckpoint(start_survey)
+                                                           : StartSurvey();
   }
 
   // A higher version is reserved after this probe, so its writer uploads only to members.
@@ -132,6 +139,10 @@ void GroupCoordinator::StartCheckpoint(std::function<void(bool)> on_done) {
       std::make_unique<Checkpoint>(context_, group_, state_->voters, state_->fence,
                                    [this, on_done = std::move(on_done)](bool is_complete) {
                                      state_->checkpoint = nullptr;
+                                     for (Peer& peer : state_->peers) {
+                                       if (is_complete && peer.reply && peer.reply->is_voter)
+                                         peer.may_lack_saved_notices = false;
+                                     }
                                      on_done(is_complete);
                                    });
 }

@@ -41,6 +41,7 @@ class GroupCoordinator {
     Member member;
     std::optional<ProbeReply> reply;  // In this round.
     std::optional<TimePoint> silent_since;
+    bool may_lack_saved_notices = true;  // It has completed no checkpoint since it began to vote.
   };
 
   // Exists only while the coordinator is active, which is the case in one group in N.
