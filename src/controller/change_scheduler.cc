@@ -29,6 +29,18 @@ bool IsChunkHolder(const std::vector<GroupDriver>& drivers, const Member& node) 
   });
 }
 
+// Returns whether `node` is full of chunks that it holds only as a chunk source. It cannot evict
+// those, so it would reject every upload for a new slot.
+bool IsFullChunkSource(const std::vector<GroupDriver>& drivers, const RegisteredNode& node) {
+  return node.memory.is_full &&
+         absl::c_none_of(drivers,
+                         [&](const GroupDriver& driver) {
+                           return FindSlot(driver.GetConfiguration(), node.GetIncarnation()) !=
+                                  nullptr;
+                         }) &&
+         IsChunkHolder(drivers, node.info.member);
+}
+
 }  // namespace
 
 ChangeScheduler::ChangeScheduler(Environment& environment, const ControllerOptions& options,
@@ -257,6 +269,8 @@ std::optional<Proposal> ChangeScheduler::BuildProposal(GroupIndex group, NodeCou
     }
     // Other changes move chunks, which a group does for one slot at a time.
     return is_idle && have_all_reported && proposal.change_count == 0 &&
+           !(change.added &&
+             IsFullChunkSource(drivers_, registry_.GetNode(change.added->incarnation))) &&
            quotas[(change.reason == ChangeReason::kDrain ? change.removed : change.added)
                       ->incarnation]-- > 0;
   };

@@ -29,7 +29,7 @@ class FullCacheTest : public testing::Test {
     cluster.emplace(SimulatedClusterOptions{
         .node_count = node_count,
         .rack_count = rack_count,
-        .parameters = {.group_count = 36},
+        .parameters = {.group_count = group_count},
         .node = {.memory_bytes = kMemoryBytes,
                  .maintenance = {.repair_bytes_per_second = kMemoryBytes / 256}},
         .controller = controller_options});
@@ -138,6 +138,7 @@ class FullCacheTest : public testing::Test {
     return eviction_counts[1] / eviction_counts[0];
   }
 
+  uint32_t group_count = 36;
   ControllerOptions controller_options;
   std::optional<SimulatedCluster> cluster;
   SimulatedClient* client = nullptr;
@@ -313,6 +314,20 @@ TEST_F(FullCacheTest, RestartAfterACompletedRemovalEvictsNothing) {
   EXPECT_EQ(CountEvictions(), eviction_count);
 }
 
+TEST_F(FullCacheTest, EvictionsOfOneNodeAfterADrainDoNotMarkTheCacheAsFull) {
+  group_count = 2;
+  controller_options.max_slot_count = 13;
+  StartCluster(0.7, 26, 26);
+  CallController(DrainRequest{{GetNode(0).id}});
+  ExpectConvergence();
+  ASSERT_GT(CountEvictions(), 0);
+  const auto is_marked_full = [](const SimulatedNode& node) {
+    return node.GetStore().GetBudget().IsCacheFull();
+  };
+  // Only the node that has a slot in both groups is full.
+  EXPECT_EQ(std::ranges::count_if(cluster->GetNodes(), is_marked_full), 1);
+}
+
 TEST_F(FullCacheTest, CrashEvictsOnlyAfterDeadTimeout) {
   controller_options.failure_detection.dead_timeout = 7min;
   StartCluster(1.1);
@@ -329,6 +344,28 @@ TEST_F(FullCacheTest, LowerMemoryLimitMovesSlotsInsteadOfEvicting) {
   GetNetwork().RunFor(5s);
   ExpectRecovery();
   EXPECT_LE(GetNode(0).GetStore().GetStatistics().resident_bytes, kMemoryBytes / 4);
+}
+
+TEST_F(FullCacheTest, FullChunkSourceGetsNoSlotBeforeItsRelease) {
+  group_count = 2;
+  StartCluster(0.85, 33, 33);
+  const auto find_member = [&](GroupIndex group) -> SimulatedNode& {
+    return *std::ranges::find_if(cluster->GetNodes(), [&](const SimulatedNode& node) {
+      return node.GetGroups().IsVoter(group);
+    });
+  };
+  SimulatedNode& source = find_member(0);
+  source.memory_bytes = kMemoryBytes * 3 / 4;
+  SimulatedNode& drained = find_member(1);
+  cluster->RestartNode(source, source.StopWithMemory(/*is_reload=*/true));
+  GetNetwork().RunFor(10s);
+  CallController(DrainRequest{{drained.id}});
+  GetNetwork().RunFor(10s);
+  ASSERT_EQ(source.GetGroups().GetRole(0), GroupRole::kChunkSource);
+  EXPECT_FALSE(source.GetGroups().IsVoter(1));
+  ExpectRecovery(object_count / 8);
+  EXPECT_TRUE(source.GetGroups().IsVoter(1));
+  EXPECT_TRUE(drained.GetGroups().GetHeldGroups().empty());
 }
 
 TEST_F(FullCacheTest, LowerMemoryLimitInAFullCacheEvictsAboutTheDifference) {

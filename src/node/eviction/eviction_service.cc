@@ -28,6 +28,13 @@ EvictionService::EvictionService(Environment& environment, Dispatcher& dispatche
   store_.GetBudget().StartOvercommit();
   PollOvercommit();
   store_.SetDeficitListener([this] { ScheduleEviction(0s); });
+  store_.SetEvictionListener([this] {
+    // After a shrink, one node may evict for its new slots although the cache has free memory.
+    MemoryBudget& budget = store_.GetBudget();
+    if (!groups_.GetCapacityState().has_shrunk || budget.GetSpareBytes() == 0) {
+      budget.RecordEviction();
+    }
+  });
   dispatcher.RegisterHandler<EvictionCandidatesNotice>(
       [this](const EvictionCandidatesNotice& notice, const auto& responder) {
         HandleCandidates(notice);
@@ -35,7 +42,10 @@ EvictionService::EvictionService(Environment& environment, Dispatcher& dispatche
       });
 }
 
-EvictionService::~EvictionService() { store_.SetDeficitListener({}); }
+EvictionService::~EvictionService() {
+  store_.SetDeficitListener({});
+  store_.SetEvictionListener({});
+}
 
 void EvictionService::PollOvercommit() {
   if (groups_.GetCapacityState().are_slots_permanent && !IsReleasingMemory(groups_, store_)) {

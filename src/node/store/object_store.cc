@@ -102,9 +102,9 @@ Status ObjectStore::MergeRecord(GroupIndex group, std::string_view key, const Re
                      group);
   }
 
-  if (record.kind == RecordKind::kEvicted && previous &&
+  if (on_eviction_ && record.kind == RecordKind::kEvicted && previous &&
       previous->header.kind == RecordKind::kValue) {
-    budget_.RecordEviction();
+    on_eviction_();
   }
   EntryHeader header{.version = record.version, .kind = record.kind};
   if (record.IsValue()) {

@@ -151,6 +151,8 @@ class ObjectStore {
 
   // `listener` runs after a change that leaves GetDeficit() positive. It must not change the store.
   void SetDeficitListener(std::function<void()> listener) { on_deficit_ = std::move(listener); }
+  // `listener` runs before an eviction tombstone replaces a value. It must not change any record.
+  void SetEvictionListener(std::function<void()> listener) { on_eviction_ = std::move(listener); }
   // Returns the bytes to evict so that the next uploads find free memory.
   uint64_t GetDeficit() const;
   const StoreTotals& GetTotals() const { return totals_; }
@@ -186,6 +188,7 @@ class ObjectStore {
   GraceQueue grace_queue_;
   LossTable losses_;
   std::function<void()> on_deficit_;
+  std::function<void()> on_eviction_;
   double turnovers_ = 0;
   uint64_t sent_bytes_ = 0;
   Handle tick_timer_;
