@@ -297,6 +297,8 @@ void EpollEventLoop::RunLoop(const std::function<bool()>& is_done, Duration max_
   is_done_ = &is_done;
   is_stopped_ = false;
   last_idle_time_ = GetTime();
+  // The caller that ended the iteration has posted the buffer for the postponed reads.
+  if (context_.is_iteration_ended) ready_events_.push_front({.data = {.ptr = &callback_queue_}});
   while (!ShouldStop()) {
     // An event wakes any one of the threads that wait for it, so this one could miss its condition.
     context_.has_io_threads = io_threads_->GetActiveCount() > 0;
