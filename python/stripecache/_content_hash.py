@@ -17,6 +17,7 @@ from types import (
 )
 from typing import Any, NamedTuple, Self
 
+from stripecache._array_layout import can_read_layout, get_strides
 from stripecache._bytecode import Access, CodeAnalysis, Import, OrderUse, Reference, analyze_code
 from stripecache._data_hash import SCALAR_TYPES, DataHasher, UnhashableError, hash_scalars
 from stripecache._definitions import (
@@ -338,6 +339,8 @@ class ContentHasher(DataHasher):
             for _, value in list(self.visited.values()):
                 if str(type(value).__module__).startswith("scipy."):
                     self.write_value(getattr(value, "_random_state", None))
+        if can_read_layout(self.used_names, self.collect_strings):
+            self.write_value([get_strides(value) for _, value in list(self.visited.values())])
         if "environ" in self.used_names:
             for name in find_environment_variables(self.collect_strings(), self.used_names):
                 self.tokens.append(("environment variable", name))

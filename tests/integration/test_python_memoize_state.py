@@ -285,6 +285,23 @@ def test_table_of_the_default_duckdb_connection_counts(cache, caplog):
     duckdb.unregister("orders")
 
 
+@pytest.mark.parametrize("convert", [np.asarray, functools.partial(pd.DataFrame, copy=False)])
+@pytest.mark.parametrize(
+    "function",
+    [
+        lambda data: np.asarray(data).ravel("K").tolist(),
+        lambda data: np.asarray(data).tobytes(order="A"),
+        lambda data: [int(element) for element in np.nditer(np.asarray(data))],
+    ],
+)
+def test_memory_layout_counts_if_the_code_reads_it(cache, convert, function):
+    matrix = np.arange(6).reshape(2, 3)
+    inputs = convert(matrix), convert(np.asfortranarray(matrix))
+    expected = list(map(function, inputs))
+    assert expected[0] != expected[1]
+    assert list(map(cache.memoize(function), inputs)) == expected
+
+
 def test_every_part_of_a_large_array_counts(cache):
     get_key, matrix = cache.memoize(lambda array: None).get_key, np.zeros((2**19, 2))
     keys = {get_key(matrix), get_key(matrix.T), get_key(matrix.view("i8"))}
