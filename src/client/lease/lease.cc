@@ -29,7 +29,8 @@ class ReadOrAcquireOperation final : public CompositeOperation<LeaseOutcome> {
 
   // A read must end first, because it may use the caller's buffers.
   void Abort(const Status& cause) override {
-    if (const auto grant = acquisition_ ? acquisition_->GetPartialGrant() : std::nullopt) {
+    const bool is_acquiring = acquisition_ && lease_ == nullptr;
+    if (const auto grant = is_acquiring ? acquisition_->GetPartialGrant() : std::nullopt) {
       client_.GetCallRunner().StartOperation<ReleaseLeaseOperation>(
           {}, [](const Status&) {}, *grant);
     }

@@ -20,8 +20,9 @@ class AcquireLeaseOperation final : public Operation<Result<LeaseGrant>> {
       : Operation(context), grant_{std::move(key)} {}
 
   // Returns what a caller that abandons the operation must release, if any request was sent.
+  // That includes a grant whose operation is done, but whose callback has not run yet.
   std::optional<LeaseGrant> GetPartialGrant() const {
-    return round_ && !IsDone() ? std::optional(grant_) : std::nullopt;
+    return round_ ? std::optional(grant_) : std::nullopt;
   }
 
  private:

@@ -135,6 +135,15 @@ TEST_F(LeaseTest, ExpiredLeaseStoresItsResultUnlessReplaced) {
   EXPECT_EQ(StoreResult(successor), StatusCode::kOk);
 }
 
+TEST_F(LeaseTest, GrantOfADoneAcquisitionCanBeReleasedWithoutItsOutcome) {
+  AcquireLeaseOperation operation({client_, state_}, "key");
+  operation.Start();
+  ASSERT_TRUE(network_.RunUntil([&] { return operation.IsDone(); }));
+  const LeaseGrant grant = operation.GetPartialGrant().value_or(LeaseGrant{"key"});
+  ASSERT_TRUE(RunOperation<ReleaseLeaseOperation>(grant).IsOk());
+  EXPECT_TRUE(AcquireLease().IsOk());
+}
+
 TEST_F(LeaseTest, SetEndsTheWait) {
   const LeaseGrant grant = *AcquireLease();
   EXPECT_EQ(QueryLease(), ComputationState::kInProgress);
