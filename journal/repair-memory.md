@@ -93,3 +93,14 @@ evict. These are single runs. The check still subtracts 8 MB, because more would
 The limit of 250 chunks per second was meant for the `scaled` profile, but also held a 96 GB node with
 compressed tables to a fifth of its rate. It now grows with the byte rate, to one chunk per 32 KiB. A node with
 `--repair-rate 375MB` and 1 GB of such chunks drained at 1,838 chunks/s.
+
+## Heap growth on a full node
+
+On 24 nodes of 48 MB at their eviction threshold, a read-only outage of 30 s evicted 6 to 117 objects in seven of
+eight runs. At the heal, a node's heap grows from 1.1 to 3.2 MB, and `MemoryBudget::UpdateLimit` lowers the pool's
+limit by as much.
+
+| option | result |
+| --- | --- |
+| While `has_demand_` is false, keep the previous limit if it is at most `kMinMarginBytes` above the new one | No eviction in four of four runs. Not adopted: it uses up the margin that keeps a small node within `--memory`, and the memory tests were not run with it. |
+| Bound the heap that a heal uses, or make uploads leave that much more free | Not tried. |
