@@ -39,9 +39,9 @@ Status CheckHistory(const std::vector<KeyedCall>& calls, const HistoryCheckOptio
     RecordedCall& call = entry.call;
     ++counts[{call.type, entry.is_cancelled ? StatusCode::kInterrupted : call.code}];
     const std::optional<Outage>& outage = options.outage;
-    const bool may_fail = entry.is_cancelled ||
-                          (outage && outage->allows_errors && call.end_time >= outage->start_time &&
-                           call.start_time <= outage->end_time);
+    const bool may_fail = entry.is_cancelled || (outage && outage->lacks_quorum(entry.key_index) &&
+                                                 call.end_time >= outage->start_time &&
+                                                 call.start_time <= outage->end_time);
     if (!call.IsComplete() && !may_fail) ++error_count;
     if (options.allows_eviction) call.earliest_loss_time = call.start_time;
     call.start_time -= options.max_clock_error;

@@ -14,7 +14,8 @@ struct Outage {
   Duration end_time{0};       // None was afterwards.
   // Whether those nodes had more than m chunks of the key's initial value.
   std::function<bool(uint64_t key_index)> is_key_affected = [](uint64_t) { return true; };
-  bool allows_errors = false;  // Whether so many were away that groups had no quorum.
+  // Whether they included more than N-Q members of the key's group.
+  std::function<bool(uint64_t key_index)> lacks_quorum = [](uint64_t) { return false; };
 };
 
 struct HistoryCheckOptions {

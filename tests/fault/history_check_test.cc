@@ -74,10 +74,12 @@ TEST_F(OutageHistoryTest, RejectsLossInFullCache) {
   EXPECT_FALSE(IsAccepted());
 }
 
-TEST_F(OutageHistoryTest, AcceptsErrorOnlyWhileGroupsLackQuorum) {
+TEST_F(OutageHistoryTest, AcceptsErrorOnlyWhileGroupOfKeyLacksQuorum) {
   calls_.push_back({.call = {CallType::kGet, StatusCode::kUnavailable, 0, 50s, 51s}});
   EXPECT_FALSE(IsAccepted());
-  outage_.allows_errors = true;
+  outage_.lacks_quorum = [](uint64_t key_index) { return key_index == 1; };
+  EXPECT_FALSE(IsAccepted());
+  outage_.lacks_quorum = [](uint64_t key_index) { return key_index == 0; };
   EXPECT_TRUE(IsAccepted());
   calls_.push_back({.call = {CallType::kGet, StatusCode::kUnavailable, 0, 101s, 102s}});
   EXPECT_FALSE(IsAccepted());

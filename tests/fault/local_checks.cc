@@ -9,6 +9,7 @@
 #include "fault/fault_injector.h"
 #include "fault/history_check.h"
 #include "fault/node_supervisor.h"
+#include "placement/configuration.h"
 
 namespace stripecache {
 namespace {
@@ -22,6 +23,7 @@ constexpr Duration kExitTimeout = 280s;
 // A third of the default --crash-retention.
 constexpr Duration kRollbackDelay = 20s;
 constexpr int kUnavailableExitCode = 3;
+constexpr auto kEveryKey = [](uint64_t /*key_index*/) { return true; };
 
 std::filesystem::path GetBuiltProgramPath() {
   return std::filesystem::read_symlink("/proc/self/exe").replace_filename("stripecache");
@@ -119,11 +121,11 @@ Status FinishRun(const LocalRun& run, const std::optional<Outage>& outage = std:
 }
 
 // Repair moves the chunks that a set has left on spares.
-Result<ChunkHolders> WaitForStableHolders(Workload& workload) {
-  ChunkHolders previous;
+Result<std::vector<KeyNodes>> WaitForStableHolders(Workload& workload) {
+  std::vector<KeyNodes> previous;
   while (true) {
     const TimePoint next_time = std::chrono::steady_clock::now() + kSettlingTime;
-    ASSIGN_OR_RETURN(ChunkHolders holders, workload.WaitForFullRedundancy());
+    ASSIGN_OR_RETURN(std::vector<KeyNodes> holders, workload.WaitForFullRedundancy());
     if (holders == previous) return holders;
     previous = std::move(holders);
     std::this_thread::sleep_until(next_time);
@@ -195,19 +197,30 @@ Status CheckRackOutage(const LocalCheckOptions& options, int rack_count, bool pa
   RETURN_IF_ERROR(StartRun(options, run));
   Workload& workload = *run.workload;
   const std::vector<LocalNode> nodes = SelectRacks(run.description.nodes, rack_count, options.seed);
-  ASSIGN_OR_RETURN(const ChunkHolders holders, WaitForStableHolders(workload));
-  std::vector<bool> is_affected;
-  for (const std::set<std::string>& node_ids : holders) {
-    const auto is_holder = [&](const LocalNode& node) { return node_ids.contains(node.id); };
-    is_affected.push_back(std::ranges::count_if(nodes, is_holder) >
-                          *run.description.options.parity_chunk_count);
-  }
-  fmt::print("nodes cut off: {}\nobjects with more than m chunks on them: {}\n", nodes.size(),
-             std::ranges::count(is_affected, true));
+  ASSIGN_OR_RETURN(const std::vector<KeyNodes> keys, WaitForStableHolders(workload));
+  ClusterParameters parameters;
+  parameters.parity_chunk_count = *run.description.options.parity_chunk_count;
+  const auto count_absent = [&](const std::set<std::string>& node_ids) -> size_t {
+    return std::ranges::count_if(nodes,
+                                 [&](const LocalNode& node) { return node_ids.contains(node.id); });
+  };
+  const auto lacks_chunks = [&](const KeyNodes& key) {
+    return count_absent(key.holders) > parameters.parity_chunk_count;
+  };
+  const auto lacks_quorum = [&](const KeyNodes& key) {
+    return !key.members.empty() && key.members.size() - count_absent(key.members) <
+                                       ChooseQuorumSize(key.members.size(), parameters);
+  };
+  fmt::print(
+      "nodes cut off: {}\nobjects with more than m chunks on them: {}\nkeys without a quorum: {}\n",
+      nodes.size(), std::ranges::count_if(keys, lacks_chunks),
+      std::ranges::count_if(keys, lacks_quorum));
 
-  Outage outage{.is_key_affected = [&](uint64_t key_index) {
-    return key_index < is_affected.size() && is_affected[key_index];
-  }};
+  Outage outage{
+      .is_key_affected =
+          [&](uint64_t index) { return index < keys.size() && lacks_chunks(keys[index]); },
+      .lacks_quorum =
+          [&](uint64_t index) { return index < keys.size() && lacks_quorum(keys[index]); }};
   RETURN_IF_ERROR(RunUnderLoad(workload, [&]() -> Status {
     std::this_thread::sleep_for(1s);
     outage.start_time = workload.GetTime();
@@ -268,7 +281,7 @@ Status CheckMassRestart(const LocalCheckOptions& options, int percent, Duration 
       fmt::format("--drain-timeout={}ms", drain_timeout / 1ms));
   LocalRun run;
   RETURN_IF_ERROR(StartRun(run_options, run));
-  Outage outage{.allows_errors = true};
+  Outage outage{.lacks_quorum = kEveryKey};
   RETURN_IF_ERROR(RunUnderLoad(*run.workload, [&]() -> Status {
     const NodeSupervisor supervisor(*run.cluster);
     outage.start_time = run.workload->GetTime() + (percent == 100 ? 0s : drain_timeout);
@@ -292,7 +305,7 @@ Status CheckFailedReload(const LocalCheckOptions& options, Duration abort_delay,
     const NodeSupervisor supervisor(*run.cluster);
     RETURN_IF_ERROR(InstallAbortingProgram(program_path, abort_delay));
     if (signals_all_nodes) {
-      outage = {.start_time = run.workload->GetTime(), .allows_errors = true};
+      outage = {.start_time = run.workload->GetTime(), .lacks_quorum = kEveryKey};
       RETURN_IF_ERROR(InjectNodeFaults(*run.cluster, Fault::kReload, run.description.nodes));
     } else {
       ASSIGN_OR_RETURN(

@@ -398,16 +398,18 @@ void Workload::RunRandomCalls(const std::function<bool()>& may_stop) {
       });
 }
 
-Result<ChunkHolders> Workload::WaitForFullRedundancy(Duration timeout) {
+Result<std::vector<KeyNodes>> Workload::WaitForFullRedundancy(Duration timeout) {
   const TimePoint deadline = steady_clock::now() + timeout;
-  ChunkHolders holders(key_count_);
+  std::vector<KeyNodes> nodes(key_count_);
   std::atomic<uint64_t> degraded_key_count = 0;
   VisitKeys("keys with full redundancy", [&](Worker& worker, uint64_t key_index) {
     while (true) {
       const Result<Inspection> inspection = worker.InspectKey(key_index);
       if (inspection.IsOk() && HasFullRedundancy(*inspection)) {
         for (const ChunkLocation& chunk : inspection->chunks)
-          holders[key_index].insert(chunk.node_id);
+          nodes[key_index].holders.insert(chunk.node_id);
+        nodes[key_index].members = {inspection->member_node_ids.begin(),
+                                    inspection->member_node_ids.end()};
         return;
       }
       if (steady_clock::now() >= deadline) break;
@@ -415,7 +417,7 @@ Result<ChunkHolders> Workload::WaitForFullRedundancy(Duration timeout) {
     }
     ++degraded_key_count;
   });
-  if (degraded_key_count == 0) return holders;
+  if (degraded_key_count == 0) return nodes;
   return MakeError(StatusCode::kUnavailable, "{} keys lack chunks after {} s",
                    degraded_key_count.load(), ToSeconds(timeout));
 }

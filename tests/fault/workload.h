@@ -49,8 +49,13 @@ struct FillerTotals {
   uint64_t size_bytes = 0;
 };
 
-// By key: the ids of the nodes that hold its chunks.
-using ChunkHolders = std::vector<std::set<std::string>>;
+// The ids of one key's nodes.
+struct KeyNodes {
+  std::set<std::string> members;
+  std::set<std::string> holders;
+
+  bool operator==(const KeyNodes&) const = default;
+};
 
 class Workload {
  public:
@@ -69,8 +74,8 @@ class Workload {
   // Returns the fillers that were set and now miss.
   FillerTotals GetAllKeys();
 
-  // Waits until every stored key has k+m distinct chunks on distinct nodes.
-  Result<ChunkHolders> WaitForFullRedundancy(Duration timeout = 10min);
+  // Waits until every stored key has k+m distinct chunks on distinct nodes. The result is by key.
+  Result<std::vector<KeyNodes>> WaitForFullRedundancy(Duration timeout = 10min);
 
   uint64_t GetFillerBytes() const { return filler_bytes_; }
   std::vector<KeyedCall> CopyCalls() const;
