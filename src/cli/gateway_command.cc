@@ -48,6 +48,11 @@ MetricsSnapshot CollectGatewayMetrics(const GatewayContext& gateway, const Clien
 }
 
 Status RunGateway(const GatewayCommandOptions& options) {
+  if (options.gateway.memory_bytes < GatewayOptions::kMinMemoryBytes) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "--memory of {} bytes is below the minimum of {} MiB",
+                     options.gateway.memory_bytes, GatewayOptions::kMinMemoryBytes / kMiB);
+  }
   InitializeDaemonProcess(options.daemon);
   // By default the threshold rises to 32 MiB, and each thread's arena keeps freed buffers below it.
   mallopt(M_MMAP_THRESHOLD, kMiB);

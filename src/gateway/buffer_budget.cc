@@ -6,48 +6,35 @@ namespace {
 // A client's buffer from malloc starts a few bytes into a page. On AMD family 25, the kernel's copy
 // into it is much slower if the value starts on a page.
 constexpr uint64_t kValueOffset = 2 * kKiB;
-// The codec contexts and staging buffers of the client's threads. A small limit sets less aside.
-constexpr uint64_t kThreadBytes = 48 * kMiB;
 
 }  // namespace
 
-BufferBudget::BufferBudget(uint64_t limit_bytes)
-    : limit_bytes_(limit_bytes),
-      shared_limit_bytes_(
-          limit_bytes -
-          std::min((limit_bytes - std::min(limit_bytes, kThreadBytes)) / 2, kThreadBytes)) {
-  SetBufferPoolLimit(shared_limit_bytes_);
-}
-
-// A value that fits in the limit is served even if its working memory does not.
-uint64_t BufferBudget::ClampWorkingBytes(uint64_t size_bytes, uint64_t working_bytes) const {
-  const uint64_t buffer_bytes = 2 * ComputeBufferCapacity(size_bytes + kValueOffset);
-  return std::min(working_bytes, shared_limit_bytes_ - std::min(buffer_bytes, shared_limit_bytes_));
+BufferBudget::BufferBudget(uint64_t limit_bytes) : limit_bytes_(limit_bytes) {
+  SetBufferPoolLimit(limit_bytes);
 }
 
 Status BufferBudget::WaitForFreeBytes(std::unique_lock<std::mutex>& lock, uint64_t size_bytes,
                                       Duration timeout) {
   ++waiter_count_;
   const bool is_free = size_bytes <= limit_bytes_ && bytes_released_.wait_for(lock, timeout, [&] {
-    return size_bytes == 0 || used_bytes_ == 0 || used_bytes_ + size_bytes <= shared_limit_bytes_;
+    return used_bytes_ + size_bytes <= limit_bytes_;
   });
   --waiter_count_;
   if (is_free) return {};
   return MakeError(StatusCode::kOverloaded,
-                   "the gateway cannot buffer {} bytes: {} of its --memory of {} are in use",
+                   "the command needs {} bytes, but {} of the {} that the gateway's --memory "
+                   "leaves for values are in use",
                    size_bytes, used_bytes_, limit_bytes_);
 }
 
 Result<std::shared_ptr<void>> BufferBudget::ReserveWorkingMemory(uint64_t size_bytes,
-                                                                 uint64_t working_bytes,
                                                                  Duration timeout) {
-  const uint64_t charged_bytes = ClampWorkingBytes(size_bytes, working_bytes);
   std::unique_lock lock(mutex_);
-  RETURN_IF_ERROR(WaitForFreeBytes(lock, charged_bytes, timeout));
-  used_bytes_ += charged_bytes;
-  return std::shared_ptr<void>(this, [this, charged_bytes](void*) {
+  RETURN_IF_ERROR(WaitForFreeBytes(lock, size_bytes, timeout));
+  used_bytes_ += size_bytes;
+  return std::shared_ptr<void>(this, [this, size_bytes](void*) {
     const std::lock_guard release_lock(mutex_);
-    used_bytes_ -= charged_bytes;
+    used_bytes_ -= size_bytes;
     bytes_released_.notify_all();
   });
 }
@@ -55,14 +42,12 @@ Result<std::shared_ptr<void>> BufferBudget::ReserveWorkingMemory(uint64_t size_b
 Result<Buffer> BufferBudget::AllocateBuffer(uint64_t size_bytes, uint64_t working_bytes,
                                             Duration timeout) {
   const uint64_t offset = size_bytes > kHugePageBytes ? kValueOffset : 0;
-  const uint64_t required_bytes = std::max(
-      size_bytes, std::min<uint64_t>(ComputeBufferCapacity(offset + size_bytes), limit_bytes_));
+  const uint64_t capacity_bytes = ComputeBufferCapacity(offset + size_bytes);
   std::unique_lock lock(mutex_);
   RETURN_IF_ERROR(WaitForFreeBytes(
-      lock, required_bytes + ClampWorkingBytes(size_bytes, working_bytes), timeout));
+      lock, capacity_bytes + capacity_bytes / kLimitedPoolExcessDivisor + working_bytes, timeout));
   ASSIGN_OR_RETURN(Buffer buffer, AllocatePooledBuffer(offset + size_bytes));
-  const uint64_t charged_bytes =
-      std::min<uint64_t>(buffer.capacity_bytes, limit_bytes_ - used_bytes_);
+  const uint64_t charged_bytes = buffer.capacity_bytes;
   used_bytes_ += charged_bytes;
   auto release = [this, charged_bytes, memory = std::move(buffer.owner)](void*) mutable {
     const std::lock_guard release_lock(mutex_);

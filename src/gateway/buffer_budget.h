@@ -22,24 +22,21 @@ class BufferBudget {
   explicit BufferBudget(uint64_t limit_bytes);
 
   // Waits until other buffers are released. Fails with kOverloaded after `timeout`, and at once if
-  // `size_bytes` exceeds the limit. It also waits until `working_bytes` more are free, so the
+  // the limit is too low. It also waits until `working_bytes` more are free, so the
   // buffer that was allocated last can always get its ReserveWorkingMemory.
   Result<Buffer> AllocateBuffer(uint64_t size_bytes, uint64_t working_bytes, Duration timeout);
-  // Counts the client's own buffers for a call on `size_bytes`, while the result exists.
-  Result<std::shared_ptr<void>> ReserveWorkingMemory(uint64_t size_bytes, uint64_t working_bytes,
-                                                     Duration timeout);
+  // Counts the client's own buffers for a call, while the result exists.
+  Result<std::shared_ptr<void>> ReserveWorkingMemory(uint64_t size_bytes, Duration timeout);
 
   uint64_t GetLimitBytes() const { return limit_bytes_; }
   uint64_t GetUsedBytes() const;
   bool HasWaiters() const;
 
  private:
-  uint64_t ClampWorkingBytes(uint64_t size_bytes, uint64_t working_bytes) const;
   Status WaitForFreeBytes(std::unique_lock<std::mutex>& lock, uint64_t size_bytes,
                           Duration timeout);
 
   const uint64_t limit_bytes_;
-  const uint64_t shared_limit_bytes_;  // Only a buffer that is alone may exceed it.
   std::condition_variable bytes_released_;
   mutable std::mutex mutex_;  // Guards the members below.
   size_t waiter_count_ = 0;

@@ -15,7 +15,11 @@ namespace stripecache {
 inline constexpr int kPipelineSlotCount = 2;
 
 struct GatewayOptions {
-  uint64_t memory_bytes = 2 * kGiB;
+  // The part of memory_bytes for the codec contexts and staging buffers of the client's threads.
+  static constexpr uint64_t kThreadBytes = 48 * kMiB;
+  static constexpr uint64_t kMinMemoryBytes = 64 * kMiB;
+
+  uint64_t memory_bytes = 2560 * kMiB;  // Enough for a SET of kMaxValueBytes.
   uint32_t max_connection_count = 4096;
   // Limit on a wait for memory, and on a transfer without progress.
   Duration stall_timeout = 30s;
@@ -59,7 +63,7 @@ struct GatewayContext {
   const GatewayOptions options;
   const Client client;
   SharedCredentials credentials;
-  BufferBudget budget{options.memory_bytes};
+  BufferBudget budget{options.memory_bytes - GatewayOptions::kThreadBytes};
   std::counting_semaphore<kPipelineSlotCount> pipeline_slots{kPipelineSlotCount};
   GatewayCounters counters;
 };

@@ -34,9 +34,8 @@ Status StoreValue(RedisSession& session, std::string_view key, std::string_view 
   GatewayContext& gateway = session.gateway;
   const uint64_t working_bytes =
       value.size() > kSmallRequestBytes ? GetSetWorkingBytes(value.size()) : 0;
-  ASSIGN_OR_RETURN(const auto working_memory,
-                   gateway.budget.ReserveWorkingMemory(value.size(), working_bytes,
-                                                       gateway.options.stall_timeout));
+  ASSIGN_OR_RETURN(const auto working_memory, gateway.budget.ReserveWorkingMemory(
+                                                  working_bytes, gateway.options.stall_timeout));
   RETURN_IF_ERROR(
       RunWrite(session, {std::string(key), Segments{AsBytes(value)}, {time_to_live}}, "+OK\r"));
   session.reply.WriteSimpleString("OK");

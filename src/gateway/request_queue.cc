@@ -51,10 +51,11 @@ bool RequestQueue::QueueRequests(Duration blocked_time) {
         ++entries_.back().repeat_count;
         continue;
       }
-      *request = {.rejection = MakeError(StatusCode::kOverloaded,
-                                         "the command was not executed: its pipeline exceeds {} "
-                                         "bytes, a quarter of the gateway's --memory",
-                                         limit_bytes)};
+      *request = {.rejection =
+                      MakeError(StatusCode::kOverloaded,
+                                "the command was not executed: its pipeline exceeds {} "
+                                "bytes, a quarter of what the gateway's --memory leaves for values",
+                                limit_bytes)};
     }
     if (request.IsOk()) queued_bytes_ += request->memory_bytes + kEntryOverheadBytes;
     entries_.push_back({std::move(request)});

@@ -36,7 +36,7 @@ Result<ObjectInfo> ReadRange(GatewayContext& gateway, std::string_view key, uint
   value.buffer = {};
   ASSIGN_OR_RETURN(value.buffer, gateway.budget.AllocateBuffer(size_bytes, working_bytes, timeout));
   ASSIGN_OR_RETURN(const auto working_memory,
-                   gateway.budget.ReserveWorkingMemory(size_bytes, working_bytes, timeout));
+                   gateway.budget.ReserveWorkingMemory(working_bytes, timeout));
   const ValueRange range{value.offset, value.buffer.bytes};
   return gateway.client.GetRanges(key, {&range, 1}, value.version);
 }
@@ -49,7 +49,7 @@ void WriteBulkValue(RedisSession& session, std::string_view key, ValueReply valu
   const TimePoint slow_time = Clock::now() + kSlowReplyTime;
   const auto get_piece_size = [&] {
     return std::clamp(
-        gateway.options.memory_bytes / (4 * gateway.counters.open_connection_count + 4),
+        gateway.budget.GetLimitBytes() / (4 * gateway.counters.open_connection_count + 4),
         kMinPieceBytes, kMaxPieceBytes);
   };
   SocketStream& stream = session.reply.StartBulkString(end - value.offset);
@@ -93,8 +93,7 @@ Result<MutableByteSpan> ProvideBuffer(BufferBudget& budget, GetMemory& memory,
     memory.buffer = {};
     ASSIGN_OR_RETURN(memory.buffer, budget.AllocateBuffer(size_bytes, working_bytes, timeout));
   }
-  ASSIGN_OR_RETURN(memory.working_memory,
-                   budget.ReserveWorkingMemory(size_bytes, working_bytes, timeout));
+  ASSIGN_OR_RETURN(memory.working_memory, budget.ReserveWorkingMemory(working_bytes, timeout));
   return memory.buffer.bytes;
 }
 

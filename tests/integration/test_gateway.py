@@ -219,7 +219,7 @@ def run_mixed_pipeline(gateway, value, pair_count):
 
 
 def test_pipelines_that_together_exceed_the_memory_limit_complete(start_gateway):
-    gateway = start_gateway("--memory", "128MiB")
+    gateway = start_gateway("--memory", "176MiB")
     value = os.urandom(MIB)
     gateway.create_client().set("mixed/input", value)
     with concurrent.futures.ThreadPoolExecutor(12) as pool:
@@ -228,7 +228,7 @@ def test_pipelines_that_together_exceed_the_memory_limit_complete(start_gateway)
 
 
 def test_pipeline_beyond_its_limit_gets_an_error_for_each_skipped_command(start_gateway):
-    gateway = start_gateway("--memory", "16MiB")
+    gateway = start_gateway("--memory", "64MiB")
     value = os.urandom(MIB)
     gateway.create_client().set("mixed/input", value)
     replies = run_mixed_pipeline(gateway, value, 120)
@@ -260,47 +260,50 @@ def test_writes_of_a_half_closed_connection_take_effect(gateway):
 
 
 @pytest.mark.release_only
-def test_memory_limit_covers_the_buffers_of_the_client(start_gateway):
-    gateway = start_gateway("--memory", "144MiB")
+@pytest.mark.parametrize(("limit_mib", "value_mib"), [(64, 4), (144, 12)])
+def test_memory_limit_covers_the_buffers_of_the_client(start_gateway, limit_mib, value_mib):
+    gateway = start_gateway("--memory", f"{limit_mib}MiB")
     idle_bytes = gateway.read_peak_memory()
-    value = os.urandom(6 * MIB).hex().encode()
+    value = os.urandom(value_mib * MIB // 2).hex().encode()
     gateway.create_client().set("covered", value)
 
     def run_commands(index):
         client = gateway.create_client()
-        offset = index * 100_000
+        offset = index * 30_000
         assert client.getrange("covered", offset, offset + 4095) == value[offset : offset + 4096]
         assert client.get("covered") == value if index % 4 else client.set("covered/2", value)
 
     with concurrent.futures.ThreadPoolExecutor(100) as pool:
         list(pool.map(run_commands, range(100)))
     # The stacks and small buffers of the 100 connections are outside the limit.
-    assert gateway.read_peak_memory() - idle_bytes < (144 + 16) * MIB
+    assert gateway.read_peak_memory() - idle_bytes < (limit_mib + 16) * MIB
 
 
 def test_mget_beyond_the_memory_limit_returns_every_value(start_gateway):
-    client = start_gateway("--memory", "4MiB").create_client()
-    value = os.urandom(MIB)
+    client = start_gateway("--memory", "64MiB").create_client()
+    value = os.urandom(3 * MIB)
     client.set("repeated", value)
     assert client.mget(["repeated", "absent"] * 10) == [value, None] * 10
 
 
 def test_value_beyond_the_memory_limit_is_refused(start_gateway, shared_cluster):
-    client = start_gateway("--memory", "1MiB").create_client(single_connection_client=True)
-    shared_cluster.set_value("oversized", bytes(2 * MIB))
+    client = start_gateway("--memory", "64MiB").create_client(single_connection_client=True)
+    shared_cluster.set_value("oversized", bytes(20 * MIB))
+    # This value alone would fit, but not with its compressed bytes and parity.
     with pytest.raises(redis.ResponseError, match="--memory"):
-        client.set("oversized", bytes(3 * MIB))
+        client.set("oversized", bytes(10 * MIB))
     with pytest.raises(redis.ResponseError, match="--memory"):
         client.get("oversized")
-    assert client.strlen("oversized") == 2 * MIB
+    assert client.strlen("oversized") == 20 * MIB
 
 
 @pytest.mark.release_only
-def test_stalled_readers_block_nobody_and_stay_within_the_limit(start_gateway, exit_stack):
-    gateway = start_gateway("--memory", "32MiB")
-    client = gateway.create_client()
+def test_stalled_readers_block_nobody_and_stay_within_the_limit(
+    start_gateway, shared_cluster, exit_stack
+):
+    gateway = start_gateway("--memory", "80MiB")
     value = os.urandom(16 * MIB)
-    client.set("stalled", value)
+    shared_cluster.set_value("stalled", value)
     readers = [exit_stack.enter_context(gateway.open_socket()) for _ in range(30)]
     for reader in readers:
         reader.sendall(b"GET stalled\r\nQUIT\r\n")
@@ -374,6 +377,7 @@ def test_unsafe_configuration_is_refused(shared_cluster, tmp_path):
     (tmp_path / "token").write_text(secrets.token_hex(16))
     for arguments, cause in [
         (["--listen", "0.0.0.0:0"], "loopback"),
+        (["--listen", "127.0.0.1:0", "--memory", "63MiB"], "minimum of 64 MiB"),
         (["--listen", "127.0.0.1:0", "--token-file", tmp_path / "token"], "--read-token-file"),
     ]:
         result = shared_cluster.run_command("gateway", *arguments, expected_exit_code=2)

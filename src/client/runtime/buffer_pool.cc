@@ -57,7 +57,8 @@ class FreeList {
   // Prefers the most recently used block that is not much larger than `size_bytes`.
   Result<MutableByteSpan> TakeBlock(size_t size_bytes) {
     std::unique_lock lock(mutex_);
-    const size_t max_bytes = size_bytes + (limit_bytes_ ? size_bytes / 8 : size_bytes);
+    const size_t max_bytes =
+        size_bytes + (limit_bytes_ ? size_bytes / kLimitedPoolExcessDivisor : size_bytes);
     const auto match = std::ranges::find_if(blocks_, [&](const FreeBlock& block) {
       return block.bytes.size() >= size_bytes && block.bytes.size() <= max_bytes;
     });

@@ -22,7 +22,8 @@ Result<Buffer> AllocatePooledBuffer(size_t size_bytes);
 // Returns the capacity of a new buffer. That of a reused one is up to twice as large.
 size_t ComputeBufferCapacity(size_t size_bytes);
 // Keeps buffers for reuse only while they and those in use together fit in `limit_bytes`, and
-// reuses only those that are at most an eighth too large.
+// reuses only those that are at most 1 / kLimitedPoolExcessDivisor too large.
 void SetBufferPoolLimit(size_t limit_bytes);
+inline constexpr size_t kLimitedPoolExcessDivisor = 8;
 
 }  // namespace stripecache
