@@ -13,8 +13,9 @@ from stripecache._client_base import ClientBase
 from stripecache._content_hash import ContentHasher, normalize_module_name
 from stripecache._data_hash import UnhashableError
 from stripecache._definitions import read_defaults
+from stripecache._duckdb_state import find_external_duckdb_table
+from stripecache._global_generators import DrawObserver
 from stripecache._library_options import read_library_options
-from stripecache._library_state import find_external_duckdb_table, read_seeded_generator_state
 from stripecache._lru_caches import (
     LRU_CACHE_TYPE,
     Entry,
@@ -203,7 +204,8 @@ class CallHasher(ContentHasher):
             previous.untracked_entries if previous else {}
         )
         self.unhashable_entry_reason: str | None = None
-        self.initial_generator_state: object = None  # Assigned when the computation starts.
+        self.all_ignored_names: set[str] = set()  # Also those of other memoized functions.
+        self.draw_observer = DrawObserver(self.all_ignored_names, self.used_names)
         self.library_options: list[tuple[str, object]] = []
 
     def write_object(self, value: Any) -> None:
@@ -270,18 +272,10 @@ class CallHasher(ContentHasher):
 
     def explain_library_state(self) -> str | None:
         """Describes any state inside a library that the call has used, and that the key omits."""
-        ignored_names = self.ignored_names.union(*(x.ignored_names for x in self.user_functions))
-        if (
-            "seed" not in self.used_names
-            and "numpy.random" not in ignored_names
-            and self.initial_generator_state not in (None, read_seeded_generator_state())
-        ):
-            return (
-                "NumPy's global generator was seeded before the call and advanced during it; call "
-                "numpy.random.seed in the function, or pass ignore=['numpy.random'] to memoize"
-            )
+        if reason := self.draw_observer.explain_seeded_draws():
+            return reason
         name = "duckdb.default_connection"
-        is_checked = self.uses_default_duckdb_connection and name not in ignored_names
+        is_checked = self.uses_default_duckdb_connection and name not in self.all_ignored_names
         if is_checked and (
             table := find_external_duckdb_table(self.collect_strings(), self.used_names)
         ):
@@ -309,6 +303,7 @@ class CallHasher(ContentHasher):
         user_packages.add(keys.user_package)  # `keys` may have been unpickled.
         outer_ignored_names = self.ignored_names
         self.ignored_names |= keys.ignored_variables
+        self.all_ignored_names |= keys.ignored_variables
         if keys.ignored_parameters:
             for function in filter(inspect.isfunction, list_wrapped_functions(keys.function)):
                 self.ignored_defaults[function] = keys.ignored_parameters

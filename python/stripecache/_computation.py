@@ -1,7 +1,6 @@
 """get_or_compute: reads an object, or computes and stores it under a lease."""
 
 import contextlib
-import functools
 import logging
 import os
 from collections.abc import Callable
@@ -31,8 +30,25 @@ enclosing_computations: ContextVar[tuple[tuple[int, str, bytes], ...]] = Context
 )
 
 
+class ResultLabels:
+    """A subclass can record in the content type of a result which callers may use it."""
+
+    def label_content_type(self, content_type: str) -> str:
+        return content_type
+
+    def accept_content_type(self, content_type: str) -> bool:
+        return True
+
+
+NO_LABELS = ResultLabels()
+
+
 async def read_or_acquire_lease(
-    client: ClientBase, key: Key, wait_timeout_ns: int | None, allow_pickle: bool
+    client: ClientBase,
+    key: Key,
+    wait_timeout_ns: int | None,
+    allow_pickle: bool,
+    labels: ResultLabels,
 ) -> Any:
     """Returns the stored object, or a _native.Lease."""
     typed_values: list[TypedValue] = []
@@ -44,7 +60,8 @@ async def read_or_acquire_lease(
 
     def accept_decodable_value(content_type: str, data: bytes | memoryview) -> bool:
         try:
-            objects.append(decode_object(content_type, data, allow_pickle))
+            if labels.accept_content_type(content_type):
+                objects.append(decode_object(content_type, data, allow_pickle))
         except DecodeError as error:
             logger.warning("the stored value of %r counts as a miss: %s", key, error)
         return bool(objects)
@@ -59,8 +76,10 @@ async def read_or_acquire_lease(
 
     # The first attempt decodes outside of the callback, which would block an event loop.
     with contextlib.suppress(DecodeError):
-        lease = await request_lease(accept_any_value)
-        return lease or await decode_typed_value(client, typed_values.pop(), allow_pickle)
+        if lease := await request_lease(accept_any_value):
+            return lease
+        if labels.accept_content_type(typed_values[-1][0]):
+            return await decode_typed_value(client, typed_values.pop(), allow_pickle)
     return await request_lease(accept_decodable_value) or objects[0]
 
 
@@ -72,18 +91,21 @@ async def read_or_compute(
     wait_timeout: Seconds | None,
     compression: Compression,
     allow_pickle: bool,
+    labels: ResultLabels = NO_LABELS,
 ) -> Any:
+    def make_options(content_type: str) -> _native.SetOptions:
+        return make_set_options(ttl, None, compression, labels.label_content_type(content_type))
+
     if not callable(compute):
         raise TypeError(f"compute must be callable, not {type(compute).__name__}")
     computation = (os.getpid(), client._address, encode_key(key))
     if computation in enclosing_computations.get():
         raise ValueError(f"the computation of {key!r} would wait for its own result")
-    make_options = functools.partial(make_set_options, ttl, None, compression)
-    make_options()  # Validates them before the computation.
+    make_set_options(ttl, None, compression)  # Validates them before the computation.
     wait_timeout_ns = None
     if wait_timeout is not None:
         wait_timeout_ns = convert_duration("wait_timeout", wait_timeout, allow_zero=True)
-    outcome = await read_or_acquire_lease(client, key, wait_timeout_ns, allow_pickle)
+    outcome = await read_or_acquire_lease(client, key, wait_timeout_ns, allow_pickle, labels)
     if not isinstance(outcome, _native.Lease):
         return outcome
     leased_computation = LeasedComputation(outcome, key, compute, make_options, allow_pickle)

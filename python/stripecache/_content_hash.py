@@ -30,7 +30,7 @@ from stripecache._definitions import (
     read_closure,
     read_defaults,
 )
-from stripecache._library_state import DUCKDB_MODULES, DUCKDB_QUERY_FUNCTIONS
+from stripecache._duckdb_state import DUCKDB_MODULES, DUCKDB_QUERY_FUNCTIONS
 from stripecache._packages import (
     identify_export,
     identify_module,

@@ -8,6 +8,8 @@ from stripecache._conversions import Types
 
 NUMPY_CONTENT_TYPE = "application/x-npy"
 DESCRIBED_CONTENT_TYPE = "application/x-stripecache-pandas"
+# Follows the content type of a memoized result, and names the random generators that it used.
+DRAWS_PARAMETER = "; draws="
 FORMATS = {
     NUMPY_CONTENT_TYPE: Types("numpy", "ndarray memmap"),
     DESCRIBED_CONTENT_TYPE: Types("pandas", "DataFrame Series"),

@@ -14,7 +14,6 @@ from stripecache._call_keys import Arguments, CallHasher, CallKeys
 from stripecache._client_base import ClientBase
 from stripecache._computation import read_or_compute
 from stripecache._conversions import fetch_query_result
-from stripecache._library_state import read_seeded_generator_state
 from stripecache._object_calls import encode_typed_value, is_small_scalar
 
 F = TypeVar("F", bound=Callable[..., object])
@@ -98,18 +97,19 @@ class MemoizedCalls(CallKeys):
 
     def make_computation(self, arguments: Arguments, before: CallHasher) -> Callable[[], object]:
         def call_function() -> Any:
-            before.initial_generator_state = read_seeded_generator_state()
             return self.function(*arguments[0], **arguments[1])
 
         async def await_result(pending: Awaitable[object] | None = None) -> object:
-            result = await (call_function() if pending is None else pending)
+            with before.draw_observer.observe_draws():
+                result = await (call_function() if pending is None else pending)
             runs_inline = self.can_hash_inline(arguments) and is_small_scalar(result)
             return await self.client._run_function(
                 runs_inline, self.verify_result, result, arguments, before
             )
 
         def compute_result() -> object:
-            result = call_function()
+            with before.draw_observer.observe_draws():
+                result = call_function()
             if not inspect.isawaitable(result):
                 return self.verify_result(result, arguments, before)
             return await_result(result) if self.is_async else result
@@ -121,7 +121,9 @@ class MemoizedCalls(CallKeys):
         hasher = await self.hash_inputs(arguments)
         key, compute = self.format_key(hasher), self.make_computation(arguments, hasher)
         try:
-            return await read_or_compute(self.client, key, compute, *self.options)
+            return await read_or_compute(
+                self.client, key, compute, *self.options, hasher.draw_observer
+            )
         except InputChangedError as error:
             logger.warning("the computed value of %r was not saved: %s", key, error)
             return error.result
@@ -139,6 +141,7 @@ class MemoizedCalls(CallKeys):
             content_type, parts = await encode_typed_value(self.client, result, allow_pickle)
         except Exception as error:  # Pickling can raise any exception.
             return await self.discard_stored_value(key, result, error)
+        content_type = hasher.draw_observer.label_content_type(content_type)
         options = make_set_options(ttl, cost, compression, content_type)
         await self.client._call("set", encode_key(key), parts, options)
         return result

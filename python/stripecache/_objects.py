@@ -11,6 +11,7 @@ from stripecache._described import prepend_description, split_description
 from stripecache._errors import DecodeError
 from stripecache._formats import (
     DESCRIBED_CONTENT_TYPE,
+    DRAWS_PARAMETER,
     FORMATS,
     NUMPY_CONTENT_TYPE,
     find_content_type,
@@ -64,6 +65,10 @@ def convert_decoder_errors(content_type: str) -> Iterator[None]:
         raise DecodeError(f"cannot decode the {content_type} value: {error!r}") from error
 
 
+def remove_draws_parameter(content_type: str) -> str:
+    return content_type.partition(DRAWS_PARAMETER)[0]
+
+
 def is_packed_value(content_type: str, data: bytes | memoryview) -> bool:
     header = data[: len(PACKED_VALUE_HEADER)]
     return content_type == DESCRIBED_CONTENT_TYPE and header == PACKED_VALUE_HEADER
@@ -76,6 +81,7 @@ def is_table(content_type: str, data: bytes | memoryview) -> bool:
 
 def decode_object(content_type: str, data: bytes | memoryview, allow_pickle: bool) -> Any:
     """Returns an object that may share memory with `data`."""
+    content_type = remove_draws_parameter(content_type)
     if content_type == PICKLE_CONTENT_TYPE and not allow_pickle:
         raise DecodeError("the value is pickled; pass allow_pickle=True if you trust all writers")
     if content_type.startswith("application/x-stripecache") and content_type not in FORMATS:
@@ -97,6 +103,7 @@ def plan_column_read(content_type: str, data: memoryview, columns: Columns) -> I
 
     The caller fills each list of ranges into `data` before it requests the next.
     """
+    content_type = remove_draws_parameter(content_type)
     with convert_decoder_errors(content_type):
         if is_table(content_type, data):
             yield from load_codec(content_type).plan_column_read(data, columns)
@@ -107,6 +114,7 @@ def plan_column_read(content_type: str, data: memoryview, columns: Columns) -> I
 def decode_columns(
     content_type: str, data: bytes | memoryview, allow_pickle: bool, columns: Columns
 ) -> object:
+    content_type = remove_draws_parameter(content_type)
     if is_table(content_type, data):
         with convert_decoder_errors(content_type):
             return load_codec(content_type).decode_value(data, columns)

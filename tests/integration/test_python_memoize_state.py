@@ -246,21 +246,6 @@ def test_environment_and_directories_count(cache, monkeypatch, tmp_path, functio
         assert memoized() == function() == cache.get_object(memoized.get_key())
 
 
-def test_seed_of_the_global_numpy_generator_counts(cache, caplog):
-    def draw_seeded_number():
-        np.random.seed(3)
-        return np.random.rand(), uuid.uuid4()
-
-    draw_number = cache.memoize(lambda: np.random.rand())
-    for seed in 1, 2:
-        np.random.seed(seed)
-        assert [draw_number(), draw_number()] == np.random.RandomState(seed).rand(2).tolist()
-    assert "ignore=['numpy.random']" in caplog.text
-    ignoring = cache.memoize(ignore=["numpy.random"])(draw_number.__wrapped__)
-    for function in ignoring, cache.memoize(draw_seeded_number):
-        assert function() == function()
-
-
 def test_table_of_the_default_duckdb_connection_counts(cache, caplog):
     duckdb = pytest.importorskip("duckdb")
 

@@ -1,4 +1,4 @@
-"""Detects calls whose result depends on process state inside NumPy or DuckDB."""
+"""Detects calls whose result depends on the state of DuckDB's default connection."""
 
 import re
 import sys
@@ -8,15 +8,6 @@ DUCKDB_MODULES = "duckdb", "_duckdb", "duckdb.duckdb"
 DUCKDB_QUERY_FUNCTIONS = "execute", "from_query", "query", "sql", "table", "view"
 TABLE_CREATION_NAMES = frozenset({"create", "create_view", "register", "to_table", "to_view"})
 TABLE_CREATION_PATTERN = re.compile(r'\bcreate\s[\w\s]*?\b(?:table|view)\s+"?(\w+)')
-
-
-def read_seeded_generator_state() -> object:
-    """Returns the state of NumPy's global generator, or None unless the program has seeded it."""
-    generator = getattr(sys.modules.get("numpy.random.mtrand"), "_rand", None)
-    if generator is None or generator._bit_generator._seed_seq is not None:
-        return None
-    _, key, *position = generator.get_state()
-    return key.tobytes(), position
 
 
 def find_external_duckdb_table(strings: list[str], used_names: set[str]) -> str | None:

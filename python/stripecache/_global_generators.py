@@ -1,0 +1,260 @@
+"""Finds out whether a result depends on the global generator of `random` or of NumPy.
+
+Their state cannot be part of a key: a hit does not advance it, so consecutive calls would return
+one draw. A result with draws is instead shared only among callers whose generator has no seed. A
+parameter of its content type names the generators.
+"""
+
+import _random
+import abc
+import contextlib
+import functools
+import random
+import sys
+from collections.abc import Collection, Iterator
+from contextvars import ContextVar
+from typing import Any
+
+from stripecache._computation import ResultLabels
+from stripecache._formats import DRAWS_PARAMETER
+
+WORD_COUNT = 624  # Of the state of a Mersenne Twister.
+WORD_MASK = 2**32 - 1
+# Their threads draw from `random` to select workers and delays, which do not affect a result.
+SCHEDULING_MODULES = "distributed.comm.core", "distributed.scheduler", "distributed.utils_comm"
+
+enclosing_observers: ContextVar[tuple["DrawObserver", ...]] = ContextVar(
+    "enclosing_observers", default=()
+)
+
+
+def has_entropy_seed(state: tuple[int, ...]) -> bool:
+    """Returns whether `state` is that of seed(None), before any draw.
+
+    This inverts init_by_array, which repeats a program's seed to fill WORD_COUNT words.
+    """
+    if state[0] != 2**31:
+        return False
+
+    def mix_word(word: int, factor: int) -> int:
+        return (word ^ word >> 30) * factor & WORD_MASK
+
+    constant, previous, seed_words = 19650218, 0, set()
+    for index in range(1, WORD_COUNT):
+        constant = mix_word(constant, 1812433253) + index & WORD_MASK
+        word = (state[index] + index & WORD_MASK) ^ mix_word(state[index - 1], 1566083941)
+        seed_words.add(word - (constant ^ mix_word(previous, 1664525)) & WORD_MASK)
+        previous = word
+    return len(seed_words) > WORD_COUNT - 5
+
+
+class GlobalGenerator(abc.ABC):
+    name: str  # Of the module.
+
+    @abc.abstractmethod
+    def read_state(self) -> object: ...
+
+    @abc.abstractmethod
+    def is_seeded(self) -> bool: ...
+
+    @contextlib.contextmanager
+    def report_replacement(self, is_restored: bool) -> Iterator[None]:
+        """Encloses a call that seeds the generator, or that restores a saved state."""
+        for observer in enclosing_observers.get():
+            observer.record_draws(self)
+        yield
+        for observer in enclosing_observers.get():
+            if is_restored and self.read_state() == observer.initial_states[self]:
+                observer.reseeded_generators.discard(self)
+            else:
+                observer.reseeded_generators.add(self)
+
+
+class StandardGenerator(GlobalGenerator):
+    """`random` does not record a seed, so the class of its instance is replaced by one that does.
+
+    Replacing random.seed would miss an earlier `from random import seed`.
+    """
+
+    name = "random"
+
+    def __init__(self) -> None:
+        self.has_seed = not has_entropy_seed(random.getstate()[1])
+        generator = self
+
+        class SeedReporter(_random.Random):
+            """The methods of random.Random call these through super()."""
+
+            def seed(self, seed: object = None, /) -> None:
+                with generator.report_replacement(is_restored=False):
+                    super().seed(seed)
+                generator.has_seed = seed is not None
+
+            def setstate(self, state: Any, /) -> None:
+                with generator.report_replacement(is_restored=True):
+                    super().setstate(state)
+                generator.has_seed = True
+
+        instance = vars(random)["_inst"]
+        members = {
+            "__module__": "random",
+            "__reduce__": lambda self: (random.Random, (), self.getstate()),
+        }
+        instance.__class__ = type("Random", (type(instance), SeedReporter), members)
+
+    def read_state(self) -> object:
+        return random.getstate()
+
+    def is_seeded(self) -> bool:
+        return self.has_seed
+
+
+class NumpyGenerator(GlobalGenerator):
+    name = "numpy.random"
+    replaced_bit_generator: object = None  # Another thread may still be drawing from it.
+
+    def get_instance(self) -> Any:
+        # NumPy 2 imports the submodule on first use, which could be during a call.
+        module = getattr(sys.modules.get("numpy"), "random", None)
+        return module and module.mtrand._rand
+
+    def read_state(self) -> object:
+        if not (instance := self.get_instance()):
+            return None
+        state = instance.get_state(legacy=False)
+        return [x.tolist() if hasattr(x, "tolist") else x for x in flatten_values(state)]
+
+    def is_seeded(self) -> bool:
+        if not (instance := self.get_instance()):
+            return False
+        if instance._bit_generator._seed_seq is None:
+            self.enable_seed_reports()
+        return has_program_seed(instance)
+
+    def enable_seed_reports(self) -> None:
+        instance = self.get_instance()
+        if not instance or type(instance._bit_generator) is not sys.modules[self.name].MT19937:
+            return
+        original = self.replaced_bit_generator = instance._bit_generator
+        replacement = make_reporting_class(original.__class__)(original._seed_seq)
+        replacement.has_seed = has_program_seed(instance)
+        state = instance.get_state()
+        instance.__init__(replacement)
+        instance.set_state(state)
+        replacement.is_global = True
+
+
+def has_program_seed(instance: Any) -> bool:
+    """`instance` is a numpy.random.RandomState."""
+    bit_generator = instance._bit_generator
+    if hasattr(bit_generator, "has_seed"):
+        return bool(bit_generator.has_seed)
+    if bit_generator._seed_seq is None:  # Also after seed(None), which Dask's workers call.
+        words = bit_generator.state["state"].get("key", [0])
+        return not has_entropy_seed(tuple(map(int, words)))
+    entropy = getattr(bit_generator._seed_seq, "entropy", None)  # By default, 128 random bits.
+    return not isinstance(entropy, int) or entropy < 2**64
+
+
+def flatten_values(state: dict[str, Any]) -> Iterator[Any]:
+    for value in state.values():
+        yield from flatten_values(value) if isinstance(value, dict) else [value]
+
+
+@functools.cache
+def make_reporting_class(base: Any) -> Any:
+    class MT19937(base):  # type: ignore[misc]
+        __module__ = base.__module__
+        is_global = False
+
+        def _legacy_seeding(self, seed: object) -> None:
+            with NUMPY_GENERATOR.report_replacement(is_restored=False):
+                super()._legacy_seeding(seed)
+            self.has_seed = seed is not None
+
+        def __setattr__(self, name: str, value: object) -> None:
+            with contextlib.ExitStack() as stack:
+                if name == "state" and self.is_global:
+                    stack.enter_context(NUMPY_GENERATOR.report_replacement(is_restored=True))
+                    self.has_seed = True
+                super().__setattr__(name, value)
+
+        def __reduce__(self) -> Any:
+            copy = base(0)
+            copy.state = self.state
+            return copy.__reduce__()
+
+    return MT19937
+
+
+def separate_scheduling_draws() -> None:
+    for module in map(sys.modules.get, SCHEDULING_MODULES):
+        if getattr(module, "random", None) is random:
+            vars(module)["random"] = random.SystemRandom()
+
+
+NUMPY_GENERATOR = NumpyGenerator()
+GENERATORS = {generator.name: generator for generator in (NUMPY_GENERATOR, StandardGenerator())}
+
+
+class DrawObserver(ResultLabels):
+    """Finds the generators from which one call draws before it seeds them itself."""
+
+    def __init__(self, ignored_names: Collection[str], used_names: Collection[str]) -> None:
+        self.ignored_names = ignored_names
+        self.used_names = used_names
+        self.initial_states: dict[GlobalGenerator, object] = {}
+        self.seeded_generators: set[GlobalGenerator] = set()  # Before the call.
+        self.reseeded_generators: set[GlobalGenerator] = set()  # By the call.
+        self.drawn_generators: set[GlobalGenerator] = set()
+
+    @contextlib.contextmanager
+    def observe_draws(self) -> Iterator[None]:
+        if any("seed" in name or name == "set_state" for name in self.used_names):
+            NUMPY_GENERATOR.enable_seed_reports()
+        separate_scheduling_draws()
+        self.initial_states = {x: x.read_state() for x in GENERATORS.values()}
+        self.seeded_generators.update(x for x in GENERATORS.values() if x.is_seeded())
+        token = enclosing_observers.set((*enclosing_observers.get(), self))
+        try:
+            yield
+        finally:
+            # The garbage collector destroys an unfinished coroutine in another context.
+            with contextlib.suppress(ValueError):
+                enclosing_observers.reset(token)
+        for generator in GENERATORS.values():
+            self.record_draws(generator)
+
+    def record_draws(self, generator: GlobalGenerator) -> None:
+        if generator.read_state() != self.initial_states[generator]:
+            self.add_generator(generator)
+
+    def add_generator(self, generator: GlobalGenerator) -> None:
+        if generator not in self.reseeded_generators and generator.name not in self.ignored_names:
+            self.drawn_generators.add(generator)
+
+    def explain_seeded_draws(self) -> str | None:
+        """Returns why the result must not be stored, if so."""
+        for generator in self.drawn_generators & self.seeded_generators:
+            return (
+                f"the call drew from the global generator of {generator.name}, which may have a "
+                f"seed from outside it; call {generator.name}.seed in the function, or pass "
+                f"ignore=[{generator.name!r}] to memoize"
+            )
+        return None
+
+    def label_content_type(self, content_type: str) -> str:
+        names = ",".join(sorted(generator.name for generator in self.drawn_generators))
+        return f"{content_type}{DRAWS_PARAMETER}{names}" if names else content_type
+
+    def accept_content_type(self, content_type: str) -> bool:
+        """Returns whether the caller may use a stored result."""
+        if DRAWS_PARAMETER not in content_type:
+            return True
+        names = content_type.partition(DRAWS_PARAMETER)[2].split(",")
+        if any(name not in GENERATORS or GENERATORS[name].is_seeded() for name in names):
+            return False
+        for observer in enclosing_observers.get():
+            for name in names:
+                observer.add_generator(GENERATORS[name])
+        return True
