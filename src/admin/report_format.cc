@@ -117,6 +117,18 @@ std::string DescribeClientReleases(const ClusterReport& report) {
   return text.empty() ? "none seen" : text;
 }
 
+Json SumEvictionCounts(const ClusterReport& report) {
+  Json counts;
+  for (size_t index = 0; index < kEvictionCauseNames.size(); ++index) {
+    uint64_t count = 0;
+    for (const NodeReport& entry : report.nodes) {
+      if (entry.statistics) count += entry.statistics->eviction_counts[index];
+    }
+    counts[kEvictionCauseNames[index]] = count;
+  }
+  return counts;
+}
+
 }  // namespace
 
 std::string FormatReportAsJson(const ClusterReport& report) {
@@ -134,6 +146,7 @@ std::string FormatReportAsJson(const ClusterReport& report) {
       {"stored_bytes", report.objects.stored_bytes},
       {"coded_bytes", report.objects.coded_bytes},
       {"evicted_object_count", report.objects.evicted_object_count},
+      {"evictions_by_cause", SumEvictionCounts(report)},
       {"degraded_object_count", redundancy.degraded_object_count},
       {"lost_object_count", redundancy.lost_object_count},
       {"min_redundancy", redundancy.min_redundancy ? Json(*redundancy.min_redundancy) : Json()},
@@ -164,6 +177,7 @@ std::string FormatReportAsJson(const ClusterReport& report) {
          {"memory_bytes", entry.node.memory_bytes},
          {"resident_bytes", statistics.resident_bytes},
          {"used_bytes", statistics.used_bytes},
+         {"capacity_bytes", statistics.capacity_bytes},
          {"sent_bytes", statistics.sent_bytes},
          {"chunk_bytes", statistics.chunk_bytes},
          {"chunk_count", statistics.chunk_count},

@@ -45,6 +45,8 @@ void AddStorageMetrics(const NodeStatistics& statistics, MetricsSnapshot& snapsh
                     statistics.resident_bytes);
   snapshot.AddGauge("memory_used_bytes", "Allocated to chunks, records, uploads and hot replicas",
                     statistics.used_bytes);
+  snapshot.AddGauge("memory_capacity_bytes", "About the memory_used_bytes at which writes evict",
+                    statistics.capacity_bytes);
   snapshot.AddGauge("chunk_bytes", "Sum of the sizes of the stored chunks", statistics.chunk_bytes);
   snapshot.AddGauge("unreferenced_chunk_bytes", "Pending and superseded chunks",
                     statistics.unreferenced_chunk_bytes);
@@ -53,6 +55,10 @@ void AddStorageMetrics(const NodeStatistics& statistics, MetricsSnapshot& snapsh
   snapshot.AddCounter("chunk_sent_bytes_total", "Chunk bytes in replies", statistics.sent_bytes);
   snapshot.AddCounter("evictions_total", "Objects that this node evicted",
                       statistics.eviction_count);
+  for (size_t index = 0; index < kEvictionCauseNames.size(); ++index) {
+    snapshot.AddCounter("evictions_by_cause_total", "Evictions, by what needed the memory",
+                        statistics.eviction_counts[index], {{"cause", kEvictionCauseNames[index]}});
+  }
   if (statistics.eviction_count > 0) {
     snapshot.AddGauge("eviction_age_seconds", "Moving average of the idle time of evicted objects",
                       ToSeconds(statistics.eviction_age));

@@ -116,6 +116,7 @@ NodeStatistics Node::GetStatistics() const {
   NodeStatistics statistics = store.GetStatistics();
   statistics.incarnation = components_->self.incarnation;
   statistics.eviction_count = components_->remover.GetEvictionCount();
+  statistics.eviction_counts = components_->remover.GetEvictionCounts();
   statistics.eviction_age = components_->remover.GetEvictionAge();
   statistics.read_counts = components_->data.GetReadCounts();
   for (const GroupIndex group : groups.GetHeldGroups()) {

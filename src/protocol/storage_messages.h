@@ -8,6 +8,7 @@
 
 #include "net/environment.h"
 #include "placement/cluster_map.h"
+#include "protocol/eviction_cause.h"
 #include "protocol/maintenance_messages.h"
 #include "protocol/record.h"
 #include "protocol/rpc.h"
@@ -53,11 +54,13 @@ struct NodeStatistics {
   ReadCounts read_counts{};
   std::vector<GroupStatistics> groups;       // Those in which the node votes.
   std::vector<uint64_t> group_stored_bytes;  // Parallel to `groups`.
+  uint64_t capacity_bytes = 0;               // About the used_bytes at which writes evict.
+  EvictionCounts eviction_counts{};          // Their sum is eviction_count.
 
   STRIPECACHE_FIELDS(incarnation, memory_bytes, resident_bytes, used_bytes, chunk_bytes,
                      chunk_count, unreferenced_chunk_bytes, record_count, sent_bytes,
                      eviction_count, eviction_age, read_counts, groups, kAppended,
-                     group_stored_bytes)
+                     group_stored_bytes, kAppended, capacity_bytes, eviction_counts)
 };
 
 struct GetStatisticsRequest {
@@ -78,8 +81,9 @@ struct EvictionCandidatesNotice {
 
   std::vector<std::string> keys;
   uint64_t max_retention_value_bits = 0;  // An IEEE 754 double.
+  EvictionCause cause = EvictionCause::kWrites;
 
-  STRIPECACHE_FIELDS(keys, max_retention_value_bits)
+  STRIPECACHE_FIELDS(keys, max_retention_value_bits, kAppended, cause)
 };
 
 // Has the effect of a SavedNotice for each of `records`. Requires FeatureLevel::kLevel2.

@@ -5,6 +5,13 @@
 
 namespace stripecache {
 
+// The shadow memory of a sanitizer would exceed any limit.
+#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
+inline constexpr bool kHasShadowMemory = true;
+#else
+inline constexpr bool kHasShadowMemory = false;
+#endif
+
 // Returns the resident set size, shared libraries included.
 uint64_t ReadResidentBytes();
 // Returns the part of it that maps files, which other processes share.

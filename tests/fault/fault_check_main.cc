@@ -119,7 +119,7 @@ void AddWorkloadOptions(Command& command, WorkloadOptions& options) {
   command.AddSizeOption("--max-size", &options.max_value_bytes, "Largest value");
   command
       .AddOption("--fill", &options.fill_percent,
-                 "Percent of the memory that is in use at the start")
+                 "Percent of the nodes' capacity_bytes that is in use at the start")
       .SetRange(0, 100);
   command.AddFlag("--read-only", &options.is_read_only, "Write nothing after the initial sets");
   command.AddOption("--threads", &options.thread_count, "Concurrent calls").SetRange(1, 256);

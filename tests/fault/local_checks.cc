@@ -6,10 +6,12 @@
 #include <future>
 
 #include "common/file.h"
+#include "fault/eviction_check.h"
 #include "fault/fault_injector.h"
 #include "fault/history_check.h"
 #include "fault/node_supervisor.h"
 #include "placement/configuration.h"
+#include "storage/process_memory.h"
 
 namespace stripecache {
 namespace {
@@ -22,6 +24,8 @@ constexpr Duration kSignalDelay = 1s;
 constexpr Duration kExitTimeout = 280s;
 // A third of the default --crash-retention.
 constexpr Duration kRollbackDelay = 20s;
+// An outage of at most this duration must not evict, even for a first spare chunk.
+constexpr Duration kMaxTemporaryOutage = 20min;
 constexpr int kUnavailableExitCode = 3;
 constexpr auto kEveryKey = [](uint64_t /*key_index*/) { return true; };
 
@@ -65,7 +69,8 @@ struct LocalRun {
   ClusterDescription description;  // At the start.
   std::unique_ptr<Workload> workload;
   bool is_full = false;
-  uint64_t initial_filler_bytes = 0;
+  MemoryDemand demand;
+  std::vector<NodeStatistics> initial_statistics;
   FillerTotals initially_evicted;
 };
 
@@ -84,23 +89,56 @@ Status StartRun(LocalCheckOptions options, LocalRun& run) {
   run.workload->SetAllKeys();
   RETURN_IF_ERROR(run.workload->FillCache());
   run.is_full = options.workload.fill_percent == 100;
-  run.initial_filler_bytes = run.workload->GetFillerBytes();
-  if (run.is_full) run.initially_evicted = run.workload->GetAllKeys();
+  run.demand.initial_bytes = run.workload->GetFillerBytes();
+  if (!run.is_full) return {};
+  // The evictions for the last sets of the fill may still be in progress.
+  for (bool is_settled = false; !is_settled;) {
+    ASSIGN_OR_RETURN(const ClusterObservation before, run.workload->ObserveAllNodes());
+    run.initially_evicted = run.workload->GetAllKeys();
+    ASSIGN_OR_RETURN(ClusterObservation after, run.workload->ObserveAllNodes());
+    is_settled = CountEvictions(before.statistics,
+                                after.statistics)[static_cast<size_t>(EvictionCause::kWrites)] == 0;
+    run.initial_statistics = std::move(after.statistics);
+  }
+  // Only writes may evict during the fill.
+  for (NodeStatistics& node : run.initial_statistics) {
+    node.eviction_counts = {node.eviction_counts[static_cast<size_t>(EvictionCause::kWrites)]};
+  }
   return {};
 }
 
-Status CheckEvictedBytes(const LocalRun& run, const FillerTotals& missing) {
-  const uint64_t added_bytes = run.workload->GetFillerBytes() - run.initial_filler_bytes;
-  const uint64_t evicted_bytes = missing.size_bytes - run.initially_evicted.size_bytes;
+Status CheckMissingObjects(const LocalRun& run) {
+  const FillerTotals missing = run.workload->GetAllKeys();
+  ASSIGN_OR_RETURN(const ClusterObservation observation, run.workload->ObserveAllNodes());
+  MemoryDemand demand = run.demand;
+  demand.added_bytes = run.workload->GetFillerBytes() - demand.initial_bytes;
+  const uint64_t missing_bytes = missing.size_bytes - run.initially_evicted.size_bytes;
   fmt::print("filler bytes: {}\nadded bytes: {}\nmissing bytes: {}\nmissing objects: {}\n",
-             run.initial_filler_bytes, added_bytes, evicted_bytes,
+             demand.initial_bytes, demand.added_bytes, missing_bytes,
              missing.object_count - run.initially_evicted.object_count);
-  // Overwrites need up to 1% for their uploads and for the chunks that they supersede.
-  const uint64_t limit_bytes =
-      added_bytes == 0 ? 0 : added_bytes * 13 / 10 + run.initial_filler_bytes / 100;
-  if (evicted_bytes <= limit_bytes) return {};
-  return MakeError(StatusCode::kCorrupt, "{} bytes are missing, but writes explain at most {}",
-                   evicted_bytes, limit_bytes);
+  const EvictionCounts counts = CountEvictions(run.initial_statistics, observation.statistics);
+  for (size_t index = 0; index < counts.size(); ++index) {
+    fmt::print("evictions for {}: {}\n", kEvictionCauseNames[index], counts[index]);
+  }
+  return CheckEvictions(counts, missing_bytes, demand);
+}
+
+// Omits the peaks of processes that have exited or reloaded.
+Status CheckPeakMemory(const ClusterDescription& description) {
+  constexpr std::string_view kFieldName = "VmHWM:";
+  uint64_t peak_bytes = 0;
+  for (const LocalNode& node : description.nodes) {
+    const Result<std::string> text = ReadFile(fmt::format("/proc/{}/status", node.process.pid));
+    if (const size_t offset = text.IsOk() ? text->find(kFieldName) : std::string::npos;
+        offset != std::string::npos) {
+      peak_bytes = std::max<uint64_t>(peak_bytes,
+                                      kKiB * std::stoull(text->substr(offset + kFieldName.size())));
+    }
+  }
+  fmt::print("peak resident bytes of a node: {}\n", peak_bytes);
+  if (kHasShadowMemory || peak_bytes <= description.options.memory_bytes) return {};
+  return MakeError(StatusCode::kCorrupt, "a node with --memory {} has used {} bytes",
+                   description.options.memory_bytes, peak_bytes);
 }
 
 Status FinishRun(const LocalRun& run, const std::optional<Outage>& outage = std::nullopt) {
@@ -110,11 +148,12 @@ Status FinishRun(const LocalRun& run, const std::optional<Outage>& outage = std:
   const Status redundancy = workload.WaitForFullRedundancy().GetStatus();
   const Duration elapsed_time = workload.GetTime() - start_time;
   // Repair may have discarded an object since the first pass.
-  const Status evictions = CheckEvictedBytes(run, workload.GetAllKeys());
+  const Status evictions = CheckMissingObjects(run);
   RETURN_IF_ERROR(
       CheckHistory(workload.CopyCalls(), {.allows_eviction = run.is_full, .outage = outage}));
   RETURN_IF_ERROR(evictions);
   RETURN_IF_ERROR(redundancy);
+  RETURN_IF_ERROR(CheckPeakMemory(run.cluster->GetDescription()));
   fmt::print("full redundancy verified {:.1f} s after the faults\npassed\n",
              ToSeconds(elapsed_time));
   return {};
@@ -215,6 +254,13 @@ Status CheckRackOutage(const LocalCheckOptions& options, int rack_count, bool pa
       "nodes cut off: {}\nobjects with more than m chunks on them: {}\nkeys without a quorum: {}\n",
       nodes.size(), std::ranges::count_if(keys, lacks_chunks),
       std::ranges::count_if(keys, lacks_quorum));
+
+  for (const KeyNodes& key : keys) {
+    if (options.workload.duration > kMaxTemporaryOutage &&
+        count_absent(key.holders) == parameters.parity_chunk_count) {
+      run.demand.first_spare_bytes += key.chunk_bytes;
+    }
+  }
 
   Outage outage{
       .is_key_affected =

@@ -9,7 +9,6 @@
 #include <set>
 #include <thread>
 
-#include "admin/cluster_report.h"
 #include "history/test_value.h"
 
 namespace stripecache {
@@ -37,8 +36,7 @@ constexpr uint64_t kMaxTableBytes = 64 * kMiB / 8;
 constexpr double kFillerReadProbability = 0.05;
 // The time in which clients write as many bytes as the nodes have memory.
 constexpr Duration kTurnoverTime = 3840s;
-// What a node uses or reserves of its memory even when it is empty.
-constexpr uint64_t kNodeProcessBytes = 8'000'000;
+constexpr Duration kObservationTimeout = 2min;
 
 std::string GetKey(const WorkloadOptions& options, uint64_t key_index) {
   return fmt::format("fault-check/{}", options.first_key_index + key_index);
@@ -329,31 +327,47 @@ void Workload::SetFiller(Worker& worker) {
   filler_bytes_ += worker.RunFillerSet(key_count_++, scale_divisor_);
 }
 
+Result<ClusterObservation> Workload::ObserveAllNodes() const {
+  ASSIGN_OR_RETURN(AdminClient admin, AdminClient::Create(options_.client));
+  const auto is_live = [](const NodeInfo& node) { return node.state != NodeState::kDead; };
+  for (const TimePoint deadline = steady_clock::now() + kObservationTimeout;
+       steady_clock::now() < deadline; std::this_thread::sleep_for(100ms)) {
+    Result<ClusterObservation> result = ObserveCluster(admin);
+    if (result.IsOk() &&
+        std::ssize(result->statistics) >= std::ranges::count_if(result->map.nodes, is_live)) {
+      return result;
+    }
+  }
+  return MakeError(StatusCode::kUnavailable, "a node sent no statistics for {} s",
+                   ToSeconds(kObservationTimeout));
+}
+
 Status Workload::FillCache() {
   if (options_.fill_percent == 0) return {};
-  ASSIGN_OR_RETURN(AdminClient admin, AdminClient::Create(options_.client));
   for (bool is_full = false; !is_full;) {
-    ASSIGN_OR_RETURN(const ClusterObservation observation, ObserveCluster(admin));
+    ASSIGN_OR_RETURN(const ClusterObservation observation, ObserveAllNodes());
     scale_divisor_ = observation.map.parameters.scale_divisor;
-    capacity_bytes_ = 0;
+    memory_bytes_ = 0;
+    uint64_t capacity_bytes = 0;
     uint64_t used_bytes = 0;
     for (const NodeStatistics& node : observation.statistics) {
-      capacity_bytes_ += node.memory_bytes - kNodeProcessBytes;
+      memory_bytes_ += node.memory_bytes;
+      capacity_bytes += node.capacity_bytes;
       used_bytes += node.used_bytes;
       is_full |= node.eviction_count > 0;
     }
     const uint64_t missing_bytes =
-        std::max(capacity_bytes_ / 100 * options_.fill_percent, used_bytes) - used_bytes;
-    spdlog::info("the nodes use {} of {} bytes", used_bytes, capacity_bytes_);
+        std::max(capacity_bytes / 100 * options_.fill_percent, used_bytes) - used_bytes;
+    spdlog::info("the nodes use {} of {} bytes", used_bytes, capacity_bytes);
     if (is_full && options_.fill_percent < 100) {
       return MakeError(StatusCode::kCorrupt, "a node evicts although only {} of {} bytes are used",
-                       used_bytes, capacity_bytes_);
+                       used_bytes, capacity_bytes);
     }
-    if (options_.fill_percent < 100 && missing_bytes <= capacity_bytes_ / 500) break;
+    if (options_.fill_percent < 100 && missing_bytes <= capacity_bytes / 500) break;
     // Coding and records less than double a size. After the first eviction, the other nodes fill.
     const uint64_t end_bytes =
         filler_bytes_ +
-        std::max(missing_bytes / 2, options_.fill_percent == 100 ? capacity_bytes_ / 16 : 0);
+        std::max(missing_bytes / 2, options_.fill_percent == 100 ? capacity_bytes / 16 : 0);
     RunPhase("filler bytes", end_bytes, [&](Worker& worker, std::atomic<uint64_t>& counter) {
       while ((counter = filler_bytes_.load()) < end_bytes) SetFiller(worker);
     });
@@ -383,7 +397,7 @@ void Workload::RunRandomCalls(const std::function<bool()>& may_stop) {
   const auto is_filler_due = [&, initial_bytes = filler_bytes_.load()] {
     return options_.AddsObjects() &&
            filler_bytes_ - initial_bytes <
-               capacity_bytes_ / (kTurnoverTime / 1ms) * ((steady_clock::now() - start_time) / 1ms);
+               memory_bytes_ / (kTurnoverTime / 1ms) * ((steady_clock::now() - start_time) / 1ms);
   };
   RunPhase(
       "random calls", options_.call_count, [&](Worker& worker, std::atomic<uint64_t>& counter) {
@@ -410,6 +424,9 @@ Result<std::vector<KeyNodes>> Workload::WaitForFullRedundancy(Duration timeout) 
           nodes[key_index].holders.insert(chunk.node_id);
         nodes[key_index].members = {inspection->member_node_ids.begin(),
                                     inspection->member_node_ids.end()};
+        if (const std::optional<ObjectInfo>& info = inspection->info) {
+          nodes[key_index].chunk_bytes = info->stored_size_bytes / info->data_chunk_count;
+        }
         return;
       }
       if (steady_clock::now() >= deadline) break;

@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "admin/cluster_report.h"
 #include "common/bytes.h"
 #include "history/linearizability.h"
 #include "stripecache/client.h"
@@ -30,7 +31,7 @@ struct WorkloadOptions {
   uint64_t key_count = 2000;
   uint64_t min_value_bytes = 16;
   uint64_t max_value_bytes = 256 * kKiB;
-  // Of the nodes' memory. Filler objects, whose key indexes follow the others, make up the rest.
+  // Of the nodes' capacity. Filler objects, whose key indexes follow the others, make up the rest.
   int fill_percent = 85;
   bool is_read_only = false;  // After the initial sets.
   int thread_count = 8;
@@ -53,6 +54,7 @@ struct FillerTotals {
 struct KeyNodes {
   std::set<std::string> members;
   std::set<std::string> holders;
+  uint64_t chunk_bytes = 0;  // On each holder.
 
   bool operator==(const KeyNodes&) const = default;
 };
@@ -77,6 +79,8 @@ class Workload {
   // Waits until every stored key has k+m distinct chunks on distinct nodes. The result is by key.
   Result<std::vector<KeyNodes>> WaitForFullRedundancy(Duration timeout = 10min);
 
+  // Repeats the observation until it has the statistics of every node that is not dead.
+  Result<ClusterObservation> ObserveAllNodes() const;
   uint64_t GetFillerBytes() const { return filler_bytes_; }
   std::vector<KeyedCall> CopyCalls() const;
   // Returns the wall clock at the creation plus monotonic time, so that the histories of several
@@ -97,7 +101,7 @@ class Workload {
 
   const WorkloadOptions options_;
   const TimePoint time_origin_;
-  uint64_t capacity_bytes_ = 0;
+  uint64_t memory_bytes_ = 0;
   uint32_t scale_divisor_ = 1;
   std::atomic<uint64_t> key_count_ = options_.key_count;  // Fillers included.
   std::atomic<uint64_t> filler_bytes_ = 0;

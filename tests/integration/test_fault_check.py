@@ -1,4 +1,4 @@
-"""The promises on real processes, under load and faults, in a nearly full cache."""
+"""The promises on real processes, under load and faults, in caches that are 85% or 100% full."""
 
 import re
 import subprocess
@@ -15,8 +15,6 @@ def run_fault_check(tmp_path):
     def run_command(name, *options):
         command = [BUILD_DIRECTORY / "bin" / "fault_check", name, "--directory", tmp_path]
         command += ["--nodes=24", "--racks=6", "--groups=96", "--memory=48MB"]
-        # Nodes this small evict from --fill=87, so this is 85% of what they can hold.
-        command += ["--fill=74"]
         command += ["--scale-divisor=32", "--keys=300", "--threads=4", "--timeout=60s", *options]
 
         result = subprocess.run(command, capture_output=True, text=True, timeout=1200)
@@ -47,10 +45,16 @@ def test_objects_return_with_racks_that_were_cut_off(run_fault_check):
 
 @pytest.mark.parametrize(
     "arguments",
-    [("controller",), ("restart", "--drain-timeout=2s"), ("reload",), ("reload", "--signal")],
+    [
+        ("outage", "--duration=20s"),
+        ("controller", "--duration=3s"),
+        ("restart", "--duration=3s", "--drain-timeout=2s"),
+        ("reload", "--duration=3s"),
+        ("reload", "--duration=3s", "--signal"),
+    ],
     ids=" ".join,
 )
-def test_fault_that_heals_costs_no_object(run_fault_check, arguments):
-    output = run_fault_check(*arguments, "--read-only", "--calls=0", "--rate=100", "--duration=3s")
+def test_fault_that_heals_costs_a_full_cache_no_object(run_fault_check, arguments):
+    output = run_fault_check(*arguments, "--read-only", "--calls=0", "--rate=100", "--fill=100")
 
     assert "missing objects: 0\n" in output

@@ -35,6 +35,10 @@ def test_churn_stays_under_limit_and_deletion_returns_memory(
     figures = memory.measure_churn(cluster)
     assert figures["failed_sets"] == 0
     assert figures["after_churn"]["resident_share_of_limit"] > 0.75
+    status = cluster.get_status()
+    assert [cause for cause, count in status["evictions_by_cause"].items() if count] == ["writes"]
+    for node in status["nodes"]:
+        assert 0.7 * node["memory_bytes"] < node["capacity_bytes"] < node["memory_bytes"]
     for phase in [figures["after_churn"], figures["after_deleting_half"]]:
         assert phase["highest_peak_share_of_limit"] <= 1
         assert phase["surplus_chunk_bytes"] == 0

@@ -3,12 +3,12 @@
 #include <algorithm>
 
 #include "node/membership/group_table.h"
+#include "node/node_options.h"
 #include "protocol/maintenance_messages.h"
 
 namespace stripecache {
 namespace {
 
-constexpr size_t kMaxCheckCount = 256;
 constexpr Duration kEvaluationInterval = 10ms;
 // For a node whose heartbeats the controller misses too.
 constexpr Duration kShortSilence = 30ms;
@@ -56,9 +56,12 @@ void AbsenceService::HandleRequest(const ConfirmAbsenceRequest& request,
 Result<std::vector<AbsenceService::Probe>> AbsenceService::ListProbes(
     const ConfirmAbsenceRequest& request) const {
   RETURN_IF_ERROR(ValidateKey(request.key));
-  if (checks_.size() == kMaxCheckCount) {
+  // A node that returns from an outage receives a backlog of requests, and each check takes 5 kB.
+  const size_t max_check_count =
+      std::clamp<size_t>(context_.options.memory_bytes / (2 * kMiB), 64, 256);
+  if (checks_.size() == max_check_count) {
     return MakeError(StatusCode::kOverloaded, "the node is already running {} absence checks",
-                     kMaxCheckCount);
+                     max_check_count);
   }
   // The addresses come from the configuration, so a reader cannot make the node connect elsewhere.
   std::vector<Probe> probes;

@@ -48,10 +48,11 @@ EvictionService::~EvictionService() {
 }
 
 void EvictionService::PollOvercommit() {
+  if (!store_.GetBudget().IsOvercommitted()) return;
   if (groups_.GetCapacityState().are_slots_permanent && !IsReleasingMemory(groups_, store_)) {
     store_.GetBudget().EndOvercommit();
-    store_.GetBudget().RecordDemand();
-  } else if (store_.GetBudget().IsOvercommitted()) {
+    store_.GetBudget().RecordDemand(EvictionCause::kRemovedCapacity);
+  } else {
     overcommit_timer_ = environment_.StartTimer(kRetryInterval, [this] { PollOvercommit(); });
   }
 }
@@ -81,7 +82,7 @@ Duration EvictionService::EvictObjects() {
       selector_.SelectVictims(1 + deficit_bytes / kMaxSlotCount);
   if (victims.empty()) return needs_more_samples ? 0s : kRetryInterval;
   NominateCandidates(std::move(unobserved), victims.back().retention_value);
-  RemoveVictims(std::move(victims));
+  RemoveVictims(std::move(victims), store_.GetBudget().GetDeficitCause());
   return kStepInterval;
 }
 
@@ -90,7 +91,8 @@ void EvictionService::NominateCandidates(std::vector<EvictionCandidate> candidat
   for (auto next = candidates.begin(); next != candidates.end();) {
     const Member observer =
         GetPermutedMembers(next->key, groups_.GetConfiguration(next->group)->current)[0];
-    EvictionCandidatesNotice notice{{}, std::bit_cast<uint64_t>(max_retention_value)};
+    EvictionCandidatesNotice notice{
+        {}, std::bit_cast<uint64_t>(max_retention_value), store_.GetBudget().GetDeficitCause()};
     for (; next != candidates.end() &&
            FindSlot(*groups_.GetConfiguration(next->group), observer.incarnation) != nullptr;
          ++next) {
@@ -101,20 +103,23 @@ void EvictionService::NominateCandidates(std::vector<EvictionCandidate> candidat
 }
 
 void EvictionService::HandleCandidates(const EvictionCandidatesNotice& notice) {
-  if (!groups_.HasMap() || remover_.GetBatchCount() >= ObjectRemover::kMaxBatchCount) return;
+  if (!groups_.HasMap() || remover_.GetBatchCount() >= ObjectRemover::kMaxBatchCount ||
+      notice.cause > EvictionCause::kProcessMemory) {
+    return;
+  }
   std::vector<EvictionCandidate> victims =
       selector_.SelectNominees(notice.keys, std::bit_cast<double>(notice.max_retention_value_bits));
   if (victims.empty()) return;
   environment_.AddToCounter("eviction.nominated", victims.size());
-  RemoveVictims(std::move(victims));
+  RemoveVictims(std::move(victims), notice.cause);
 }
 
-void EvictionService::RemoveVictims(std::vector<EvictionCandidate> victims) {
+void EvictionService::RemoveVictims(std::vector<EvictionCandidate> victims, EvictionCause cause) {
   std::map<GroupIndex, std::vector<std::string>> keys_by_group;
   for (EvictionCandidate& victim : victims) {
     keys_by_group[victim.group].push_back(std::move(victim.key));
   }
-  for (auto& [group, keys] : keys_by_group) remover_.RemoveObjects(group, std::move(keys));
+  for (auto& [group, keys] : keys_by_group) remover_.RemoveObjects(group, std::move(keys), cause);
 }
 
 }  // namespace stripecache

@@ -30,7 +30,7 @@ class EvictionService {
   // Without this, the fullest node would evict only objects whose gets it sees, and others never.
   void NominateCandidates(std::vector<EvictionCandidate> candidates, double max_retention_value);
   void HandleCandidates(const EvictionCandidatesNotice& notice);
-  void RemoveVictims(std::vector<EvictionCandidate> victims);
+  void RemoveVictims(std::vector<EvictionCandidate> victims, EvictionCause cause);
 
   Environment& environment_;
   const GroupTable& groups_;

@@ -21,9 +21,10 @@ ObjectRemover::ObjectRemover(Environment& environment, Dispatcher& dispatcher, c
       });
 }
 
-void ObjectRemover::RemoveObjects(GroupIndex group, std::vector<std::string> keys) {
+void ObjectRemover::RemoveObjects(GroupIndex group, std::vector<std::string> keys,
+                                  EvictionCause cause) {
   const auto batch = batches_.insert(batches_.end(), {group});
-  for (std::string& key : keys) AddTombstone(*batch, std::move(key));
+  for (std::string& key : keys) AddTombstone(*batch, std::move(key), cause);
   SendTombstones(batch);
   ScheduleRetries();
 }
@@ -40,7 +41,11 @@ uint64_t ObjectRemover::GetInFlightBytes(uint64_t weight) const {
   return size_bytes;
 }
 
-void ObjectRemover::AddTombstone(Batch& batch, std::string key) {
+uint64_t ObjectRemover::GetEvictionCount() const {
+  return absl::c_accumulate(eviction_counts_, uint64_t{0});
+}
+
+void ObjectRemover::AddTombstone(Batch& batch, std::string key, EvictionCause cause) {
   const EntryHeader header = store_.FindEntry(batch.group, key)->header;
   const bool is_expired = store_.IsExpired(header);
   const Record tombstone =
@@ -53,7 +58,8 @@ void ObjectRemover::AddTombstone(Batch& batch, std::string key) {
     environment_.CountEvent("eviction.evicted");
     const Duration age = environment_.GetTime().time_since_epoch() -
                          std::chrono::seconds(header.access_time_seconds);
-    eviction_age_ += (age - eviction_age_) / std::min<int64_t>(++eviction_count_, 64);
+    ++eviction_counts_[static_cast<size_t>(cause)];
+    eviction_age_ += (age - eviction_age_) / std::min<int64_t>(GetEvictionCount(), 64);
   }
   if (header.chunk_index) batch.local_bytes += GetHolderBytes(header.stripe);
   batch.tombstones.push_back({std::move(key), tombstone});

@@ -23,8 +23,10 @@ class ObjectRemover {
   ObjectRemover(Environment& environment, Dispatcher& dispatcher, const Member& self,
                 const GroupTable& groups, ObjectStore& store);
 
-  // Requires: the node votes in `group`, and has a value for each of `keys`.
-  void RemoveObjects(GroupIndex group, std::vector<std::string> keys);
+  // Requires: the node votes in `group`, and has a value for each of `keys`. `cause` applies to
+  // those that have not expired.
+  void RemoveObjects(GroupIndex group, std::vector<std::string> keys,
+                     EvictionCause cause = EvictionCause::kWrites);
 
   // These describe the batches that await their quorum.
   size_t GetBatchCount() const { return batches_.size(); }
@@ -33,7 +35,8 @@ class ObjectRemover {
   // What they will free on this node. A batch that is not overdue counts `weight` times.
   uint64_t GetInFlightBytes(uint64_t weight) const;
 
-  uint64_t GetEvictionCount() const { return eviction_count_; }
+  uint64_t GetEvictionCount() const;
+  const EvictionCounts& GetEvictionCounts() const { return eviction_counts_; }
   Duration GetEvictionAge() const { return eviction_age_; }
 
  private:
@@ -50,7 +53,7 @@ class ObjectRemover {
   };
   using BatchIterator = std::list<Batch>::iterator;
 
-  void AddTombstone(Batch& batch, std::string key);
+  void AddTombstone(Batch& batch, std::string key, EvictionCause cause);
   void SendTombstones(BatchIterator batch);
   void HandleAcknowledgement(BatchIterator batch, IncarnationId member);
   void HandleSaved(const SavedBatchNotice& notice);
@@ -62,7 +65,7 @@ class ObjectRemover {
   const GroupTable& groups_;
   ObjectStore& store_;
   std::list<Batch> batches_;
-  uint64_t eviction_count_ = 0;
+  EvictionCounts eviction_counts_{};
   Duration eviction_age_{0};
   std::optional<Handle> retry_timer_;
 };

@@ -67,7 +67,9 @@ std::shared_ptr<ChunkBuffer> RestoreAllocator::AllocateChunk(GroupIndex group,
       return nullptr;
     if (!follows_shrink) return store.AllocateFreeChunk(size_bytes);
   }
-  auto buffer = store.AllocateChunk(size_bytes);
+  auto buffer = store.AllocateChunk(size_bytes, purpose == RestorePurpose::kFirstSpare
+                                                    ? EvictionCause::kFirstSpare
+                                                    : EvictionCause::kRemovedCapacity);
   return buffer.IsOk() ? *std::move(buffer) : nullptr;
 }
 

@@ -14,28 +14,36 @@ constexpr Duration kMeasurementInterval = 10ms;
 constexpr Duration kHeapTrimInterval = 5s;
 // Absorbs what the rest of the process allocates until eviction and compaction have made room.
 constexpr uint64_t kMinMarginBytes = 3 * kMiB;
+// The share of the limit that eviction keeps free for uploads.
+constexpr uint64_t kHeadroomDivisor = 128;
+// The time constant of usual_limit_bytes_, in seconds.
+constexpr int64_t kMaxAveragedTickCount = 1800;
 // Of the overhead allowance. It matters only where the process alone exceeds P5.
 constexpr uint64_t kMinShareBytes = 128 * kKiB;
-
-// The shadow memory of a sanitizer would exceed any limit.
-#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
-constexpr bool kHasShadowMemory = true;
-#else
-constexpr bool kHasShadowMemory = false;
-#endif
 
 bool LimitsProcess(const NodeOptions& options) {
   return options.storage.read_resident_bytes && !kHasShadowMemory;
 }
 
-uint64_t GetMaxChunkBytes(uint64_t limit_bytes) { return limit_bytes - limit_bytes / 4; }
+// For the queues and buffers of repair and of a heal. The connections of a large node need more,
+// and take it from the headroom. journal/repair-memory.md has the measurements.
+uint64_t GetHeapReserveBytes(const NodeOptions& options) {
+  return LimitsProcess(options) ? std::clamp(options.memory_bytes / 128, 2 * kMiB, 8 * kMiB) : 0;
+}
 
 }  // namespace
 
 MemoryBudget::MemoryBudget(const NodeOptions& options, MemoryPool& pool, const StoreTotals& totals)
-    : options_(options), pool_(pool), totals_(totals) {
+    : options_(options),
+      pool_(pool),
+      totals_(totals),
+      heap_reserve_bytes_(GetHeapReserveBytes(options)) {
   if (LimitsProcess(options_)) ReleaseCodePages();
   UpdateLimit(TimePoint());
+}
+
+uint64_t MemoryBudget::GetCapacity() const {
+  return SubtractSaturating(GetFillLimit(), limit_bytes_ / kHeadroomDivisor);
 }
 
 uint64_t MemoryBudget::GetResidentBytes() const {
@@ -67,12 +75,28 @@ bool MemoryBudget::UpdateLimit(TimePoint now) {
     const uint64_t margin_bytes = kMinMarginBytes + limit_bytes_ / 512;
     limit_bytes_ = SubtractSaturating(limit_bytes_, other_bytes + margin_bytes);
   }
+  UpdateUsualLimit();
   if (GetObjectBytes() + GetHeadroom() <= limit_bytes_) EndOvercommit();
   limit_bytes_ = std::max(limit_bytes_, overcommit_limit_bytes_);
   highest_limit_bytes_ = std::max(highest_limit_bytes_, limit_bytes_);
   pool_.SetLimit(limit_bytes_);
   pool_.SetMaxRetainedBytes(std::max(GetOverheadAllowance() / 4, totals_.chunk_bytes / 200));
   return true;
+}
+
+void MemoryBudget::UpdateUsualLimit() {
+  const uint64_t tolerance_bytes =
+      LimitsProcess(options_) ? heap_reserve_bytes_ + limit_bytes_ / kHeadroomDivisor / 4 : 0;
+  const uint64_t min_bytes = SubtractSaturating(limit_bytes_, tolerance_bytes);
+  const bool is_nearly_full = GetObjectBytes() + GetHeadroom() + heap_reserve_bytes_ > min_bytes;
+  usual_limit_bytes_ =
+      is_nearly_full ? std::clamp(usual_limit_bytes_, min_bytes, limit_bytes_ + tolerance_bytes)
+                     : limit_bytes_;
+}
+
+uint64_t MemoryBudget::GetFillLimit() const {
+  return IsOvercommitted() ? limit_bytes_
+                           : SubtractSaturating(usual_limit_bytes_, heap_reserve_bytes_);
 }
 
 void MemoryBudget::StartOvercommit() {
@@ -85,11 +109,13 @@ void MemoryBudget::StartOvercommit() {
 }
 
 Status MemoryBudget::ValidateChunkSize(uint64_t size_bytes) const {
-  if (size_bytes <= GetMaxChunkBytes(highest_limit_bytes_)) return {};
+  const uint64_t usable_bytes = SubtractSaturating(highest_limit_bytes_, heap_reserve_bytes_);
+  const uint64_t max_bytes = usable_bytes - usable_bytes / 4;
+  if (size_bytes <= max_bytes) return {};
   return MakeError(StatusCode::kInvalidArgument,
                    "the value is too large for this cluster: its chunks have {} bytes, and a node "
                    "with --memory {} stores chunks of at most {} bytes",
-                   size_bytes, options_.memory_bytes, GetMaxChunkBytes(highest_limit_bytes_));
+                   size_bytes, options_.memory_bytes, max_bytes);
 }
 
 Status MemoryBudget::CheckRoomForUpload(uint64_t chunk_bytes, uint64_t admitted_bytes) const {
@@ -103,7 +129,7 @@ Status MemoryBudget::CheckRoomForUpload(uint64_t chunk_bytes, uint64_t admitted_
 }
 
 void MemoryBudget::RecordRejection(uint64_t size_bytes) {
-  RecordDemand();
+  RecordDemand(GetDeficitCause());
   const uint64_t surplus_bytes =
       SubtractSaturating(limit_bytes_, pool_.GetUsage().GetOccupiedBytes() + size_bytes);
   // Compaction usually resolves a rejection with a larger surplus, without evicting anything.
@@ -111,32 +137,34 @@ void MemoryBudget::RecordRejection(uint64_t size_bytes) {
       unusable_bytes_, std::min(surplus_bytes, std::max(limit_bytes_ / 32, kMinLargeChunkBytes)));
 }
 
-void MemoryBudget::DecayDemand() {
+void MemoryBudget::HandleTick() {
+  tick_count_ = std::min(tick_count_ + 1, kMaxAveragedTickCount);
+  if (!IsOvercommitted()) {
+    usual_limit_bytes_ += static_cast<int64_t>(limit_bytes_ - usual_limit_bytes_) / tick_count_;
+  }
   highest_limit_bytes_ -= (highest_limit_bytes_ - limit_bytes_) / 8;
   unusable_bytes_ -= unusable_bytes_ / 4;
-  has_demand_ &= GetDeficit() > 0;
+  if (GetDeficit() == 0) demand_cause_.reset();
   if (GetObjectBytes() < full_object_bytes_ - full_object_bytes_ / 16) full_object_bytes_ = 0;
 }
 
 // Superseded chunks are freed on demand, so they displace nothing.
 uint64_t MemoryBudget::GetDeficit() const {
-  const uint64_t headroom_bytes = has_demand_ ? GetHeadroom() : 0;
+  const uint64_t used_bytes = GetObjectBytes() + std::min(GetTransientBytes(), GetTransientLimit());
+  if (demand_cause_) return SubtractSaturating(used_bytes + GetHeadroom(), GetFillLimit());
   // The records of new slots may use a part of the pool's reserve.
-  const uint64_t reserve_bytes =
-      has_demand_ ? 0 : std::min(MemoryPool::kReserveBytes / 2, limit_bytes_ / 8);
   return SubtractSaturating(
-      GetObjectBytes() + std::min(GetTransientBytes(), GetTransientLimit()) + headroom_bytes,
-      limit_bytes_ + reserve_bytes);
+      used_bytes, limit_bytes_ + std::min(MemoryPool::kReserveBytes / 2, limit_bytes_ / 8));
 }
 
 uint64_t MemoryBudget::GetFreeBytes() const {
   if (IsOvercommitted()) return 0;
-  return SubtractSaturating(limit_bytes_, GetObjectBytes() + GetTransientBytes() + GetHeadroom());
+  return SubtractSaturating(GetFillLimit(), GetObjectBytes() + GetTransientBytes() + GetHeadroom());
 }
 
 bool MemoryBudget::FitsInHeadroom(uint64_t size_bytes) const {
   // Records may need the remainder.
-  return GetObjectBytes() + GetTransientBytes() + size_bytes + GetHeadroom() / 4 <= limit_bytes_;
+  return GetObjectBytes() + GetTransientBytes() + size_bytes + GetHeadroom() / 4 <= GetFillLimit();
 }
 
 uint64_t MemoryBudget::GetSpareBytes() const {
@@ -144,7 +172,7 @@ uint64_t MemoryBudget::GetSpareBytes() const {
 }
 
 uint64_t MemoryBudget::GetHeadroom() const {
-  return limit_bytes_ / 128 + unusable_bytes_ + pool_.GetRequiredFreeBytes();
+  return limit_bytes_ / kHeadroomDivisor + unusable_bytes_ + pool_.GetRequiredFreeBytes();
 }
 
 bool MemoryBudget::LacksFreeMemory() const {

@@ -2,20 +2,27 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 
 #include "node/store/store_totals.h"
+#include "protocol/eviction_cause.h"
 #include "storage/memory_pool.h"
 
 namespace stripecache {
 
 struct NodeOptions;
 
+// Chunks fill the node up to the fill limit, which leaves a reserve below GetLimit and ignores
+// brief changes of the heap. The heap therefore causes an eviction only once it has used up that
+// reserve.
 class MemoryBudget {
  public:
   MemoryBudget(const NodeOptions& options, MemoryPool& pool, const StoreTotals& totals);
 
   // The limit on the process, less what the process uses outside the pool and a safety margin.
   uint64_t GetLimit() const { return limit_bytes_; }
+  // What the chunks and records of a node that writes have filled occupy at most.
+  uint64_t GetCapacity() const;
   uint64_t GetResidentBytes() const;
   // Measures the process. Returns false instead if it did so in the last few milliseconds.
   bool UpdateLimit(TimePoint now);
@@ -30,15 +37,19 @@ class MemoryBudget {
   // Fails with kOverloaded if unfinished calls and `admitted_bytes` use all that uploads can get.
   Status CheckRoomForUpload(uint64_t chunk_bytes, uint64_t admitted_bytes) const;
   // Makes GetDeficit include the free memory for the next uploads, until that is available.
-  void RecordDemand() { has_demand_ = true; }
+  void RecordDemand(EvictionCause cause) { demand_cause_ = cause; }
   void RecordRejection(uint64_t size_bytes);
   // Call when any node has evicted an object of this node's groups.
   void RecordEviction() { full_object_bytes_ = GetObjectBytes(); }
   // Call once a second.
-  void DecayDemand();
+  void HandleTick();
 
   // Returns the bytes to evict so that the next uploads find free memory.
   uint64_t GetDeficit() const;
+  // Of several causes at a time, returns the latest.
+  EvictionCause GetDeficitCause() const {
+    return demand_cause_.value_or(EvictionCause::kProcessMemory);
+  }
   // Returns what can be stored without making the next upload evict.
   uint64_t GetFreeBytes() const;
   // Whether a chunk can be stored without any eviction before the next upload.
@@ -57,6 +68,9 @@ class MemoryBudget {
   uint64_t GetGraceLimit() const;
 
  private:
+  // Applies a new limit_bytes_ to usual_limit_bytes_, as far as it does so without delay.
+  void UpdateUsualLimit();
+  uint64_t GetFillLimit() const;
   // The free memory that the next uploads need.
   uint64_t GetHeadroom() const;
   // What eviction, or the end of a rebalancing, can free.
@@ -69,16 +83,19 @@ class MemoryBudget {
   const NodeOptions& options_;
   MemoryPool& pool_;
   const StoreTotals& totals_;
+  const uint64_t heap_reserve_bytes_;
   TimePoint next_measurement_time_;
   TimePoint next_heap_trim_time_;
   uint64_t limit_bytes_ = 0;
+  uint64_t usual_limit_bytes_ = 0;  // On a nearly full node, a moving average of limit_bytes_.
+  int64_t tick_count_ = 0;
   uint64_t file_bytes_ = 0;     // Of mapped files, which are mostly code.
   uint64_t private_bytes_ = 0;  // What the process uses outside the pool and its mapped files.
   uint64_t highest_limit_bytes_ = 0;  // Of the last seconds.
   uint64_t unusable_bytes_ = 0;       // Were free at a rejection, but in holes that did not fit.
   uint64_t full_object_bytes_ = 0;    // GetObjectBytes at the last eviction, or 0.
   uint64_t overcommit_limit_bytes_ = 0;
-  bool has_demand_ = false;
+  std::optional<EvictionCause> demand_cause_;
 };
 
 }  // namespace stripecache

@@ -148,9 +148,10 @@ void ObjectStore::MergeLosses(GroupIndex group, const LossPage& page) {
   if (page.reset_time > 0s) losses_.AddReset(group, page.reset_time);
 }
 
-Result<std::shared_ptr<ChunkBuffer>> ObjectStore::AllocateChunk(uint64_t size_bytes) {
+Result<std::shared_ptr<ChunkBuffer>> ObjectStore::AllocateChunk(uint64_t size_bytes,
+                                                                EvictionCause cause) {
   RETURN_IF_ERROR(budget_.ValidateChunkSize(size_bytes));
-  budget_.RecordDemand();
+  budget_.RecordDemand(cause);
   std::shared_ptr<ChunkBuffer> buffer = AllocateBuffer(size_bytes);
   if (!buffer) budget_.RecordRejection(size_bytes);
   ReclaimMemory();
@@ -236,7 +237,8 @@ NodeStatistics ObjectStore::GetStatistics() const {
   NodeStatistics statistics{.memory_bytes = options_.memory_bytes,
                             .resident_bytes = budget_.GetResidentBytes(),
                             .used_bytes = pool_->GetUsage().allocated_bytes,
-                            .sent_bytes = sent_bytes_};
+                            .sent_bytes = sent_bytes_,
+                            .capacity_bytes = budget_.GetCapacity()};
   for (const auto& [group, state] : groups_) {
     const GroupSummary& summary = state->GetSummary();
     statistics.chunk_count += summary.chunk_count;
@@ -319,7 +321,7 @@ void ObjectStore::HandleTick() {
   tick_timer_ = environment_.StartTimer(kTickInterval, [this] { HandleTick(); });
   MeasureProcess();
   ShrinkLossTable();
-  budget_.DecayDemand();
+  budget_.HandleTick();
   pool_->DecayAllocationRate();
   pool_->RetryHugePageSplits();
   ReclaimMemory();

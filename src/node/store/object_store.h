@@ -108,7 +108,8 @@ class ObjectStore {
   // Returns memory for a chunk, which counts toward the limit until it is released. The caller
   // fills the segments and sets block_checksums; a hot replica just keeps the pointer. Fails with
   // kOverloaded, after which eviction makes room, or with kInvalidArgument if it can never fit.
-  Result<std::shared_ptr<ChunkBuffer>> AllocateChunk(uint64_t size_bytes);
+  Result<std::shared_ptr<ChunkBuffer>> AllocateChunk(uint64_t size_bytes,
+                                                     EvictionCause cause = EvictionCause::kWrites);
   // Like AllocateChunk, but causes no eviction, and returns null if the chunk does not fit.
   std::shared_ptr<ChunkBuffer> AllocateFreeChunk(uint64_t size_bytes);
   // Stores a filled buffer. Ignores the fence and the floor. Succeeds without effect if the chunk

@@ -1,0 +1,95 @@
+#include "node/store/memory_budget.h"
+
+#include <gtest/gtest.h>
+
+#include "node/node_options.h"
+#include "storage/process_memory.h"
+
+namespace stripecache {
+namespace {
+
+struct HeapGrowth {
+  uint64_t memory_bytes;
+  uint64_t growth_bytes;
+};
+
+// Huge pages are never written or populated, so a large node takes no physical memory.
+class MemoryBudgetTest : public testing::TestWithParam<HeapGrowth> {
+ protected:
+  void SetUp() override {
+    if (kHasShadowMemory) GTEST_SKIP() << "sanitizers disable the limit on the process";
+    AdvanceTime(1h);
+    FillNode();
+  }
+
+  void FillNode() {
+    const uint64_t chunk_bytes = std::max(options.memory_bytes / 32768, kMinLargeChunkBytes);
+    while (budget.GetFreeBytes() >= 2 * chunk_bytes)
+      pool->RetainBuffer(*pool->AllocateBuffer(chunk_bytes));
+    while (!pool->StartPopulation().empty()) pool->FinishPopulation();
+  }
+
+  void AdvanceTime(Duration duration) {
+    for (const TimePoint end_time = now + duration; now < end_time;) {
+      ASSERT_TRUE(budget.UpdateLimit(now += 1s));
+      budget.HandleTick();
+    }
+  }
+
+  uint64_t GetDeficitOfWrite() {
+    budget.RecordDemand(EvictionCause::kWrites);
+    return budget.GetDeficit();
+  }
+
+  const uint64_t growth_bytes = GetParam().growth_bytes;
+  uint64_t heap_bytes = 8 * kMiB + growth_bytes;
+  TimePoint now;
+  const std::shared_ptr<MemoryPool> pool = std::make_shared<MemoryPool>(GetParam().memory_bytes);
+  const NodeOptions options{.memory_bytes = GetParam().memory_bytes,
+                            .storage = {.read_resident_bytes = [this] {
+                              return pool->GetUsage().committed_bytes + heap_bytes;
+                            }}};
+  StoreTotals totals;
+  MemoryBudget budget{options, *pool, totals};
+};
+
+TEST_P(MemoryBudgetTest, HeapGrowthWithoutWritesNeverEvicts) {
+  heap_bytes += growth_bytes;
+  AdvanceTime(1h);
+  EXPECT_EQ(budget.GetDeficit(), 0);
+  EXPECT_LE(budget.GetResidentBytes() + 3 * kMiB, options.memory_bytes);
+}
+
+TEST_P(MemoryBudgetTest, WritesRestoreReserveOnlyAfterLastingHeapGrowth) {
+  heap_bytes += growth_bytes;
+  AdvanceTime(5s);
+  EXPECT_EQ(GetDeficitOfWrite(), 0);
+  AdvanceTime(2h);
+  EXPECT_GT(GetDeficitOfWrite(), growth_bytes * 3 / 4);
+  EXPECT_EQ(budget.GetDeficitCause(), EvictionCause::kWrites);
+}
+
+TEST_P(MemoryBudgetTest, WritesDuringPartitionLeaveMemoryForClosedConnections) {
+  heap_bytes -= growth_bytes;
+  AdvanceTime(20min);
+  FillNode();
+  heap_bytes += growth_bytes * 3 / 2;
+  AdvanceTime(1s);
+  EXPECT_EQ(budget.GetDeficit(), 0);
+}
+
+TEST_P(MemoryBudgetTest, EvictsBeforeProcessReachesItsLimit) {
+  heap_bytes += options.memory_bytes - budget.GetResidentBytes() - kMiB;
+  AdvanceTime(1s);
+  EXPECT_GT(budget.GetDeficit(), 0);
+  EXPECT_EQ(budget.GetDeficitCause(), EvictionCause::kProcessMemory);
+}
+
+// The last growth is that of 100,000 connections.
+INSTANTIATE_TEST_SUITE_P(NodeSizes, MemoryBudgetTest,
+                         testing::Values(HeapGrowth{48'000'000, 2'000'000},
+                                         HeapGrowth{375'000'000, 3'500'000},
+                                         HeapGrowth{96'000'000'000, 100'000'000}));
+
+}  // namespace
+}  // namespace stripecache

@@ -1,0 +1,44 @@
+#include "fault/eviction_check.h"
+
+#include <algorithm>
+
+namespace stripecache {
+
+EvictionCounts CountEvictions(std::span<const NodeStatistics> before,
+                              std::span<const NodeStatistics> after) {
+  EvictionCounts counts{};
+  for (const NodeStatistics& node : after) {
+    const auto earlier = std::ranges::find(before, node.incarnation, &NodeStatistics::incarnation);
+    for (size_t index = 0; index < counts.size(); ++index) {
+      counts[index] += node.eviction_counts[index];
+      if (earlier != before.end() &&
+          earlier->eviction_counts[index] <= node.eviction_counts[index]) {
+        counts[index] -= earlier->eviction_counts[index];
+      }
+    }
+  }
+  return counts;
+}
+
+Status CheckEvictions(const EvictionCounts& counts, uint64_t missing_bytes,
+                      const MemoryDemand& demand) {
+  for (size_t index = 0; index < counts.size(); ++index) {
+    const auto cause = static_cast<EvictionCause>(index);
+    const bool is_permitted = (cause == EvictionCause::kWrites && demand.added_bytes > 0) ||
+                              (cause == EvictionCause::kFirstSpare && demand.first_spare_bytes > 0);
+    if (counts[index] > 0 && !is_permitted) {
+      return MakeError(StatusCode::kCorrupt,
+                       "{} objects were evicted for {}, which this run does not permit",
+                       counts[index], kEvictionCauseNames[index]);
+    }
+  }
+  // Overwrites need up to 1% for their uploads and for the chunks that they supersede.
+  const uint64_t limit_bytes = (demand.added_bytes + demand.first_spare_bytes) * 13 / 10 +
+                               (demand.added_bytes > 0 ? demand.initial_bytes / 100 : 0);
+  if (missing_bytes <= limit_bytes) return {};
+  return MakeError(StatusCode::kCorrupt,
+                   "{} bytes are missing, but writes and first spare chunks explain at most {}",
+                   missing_bytes, limit_bytes);
+}
+
+}  // namespace stripecache
