@@ -20,8 +20,14 @@ from stripecache._formats import DRAWS_PARAMETER
 
 WORD_COUNT = 624  # Of the state of a Mersenne Twister.
 WORD_MASK = 2**32 - 1
-# Their threads draw from `random` to select workers and delays, which do not affect a result.
-SCHEDULING_MODULES = "distributed.comm.core", "distributed.scheduler", "distributed.utils_comm"
+# These draw from `random` to select workers, delays and samples, which do not affect a result.
+SCHEDULING_MODULES = (
+    "dask.sizeof",
+    "distributed.comm.core",
+    "distributed.protocol.compression",
+    "distributed.scheduler",
+    "distributed.utils_comm",
+)
 
 enclosing_observers: ContextVar[tuple["DrawObserver", ...]] = ContextVar(
     "enclosing_observers", default=()
@@ -190,7 +196,9 @@ def make_reporting_class(base: Any) -> Any:
 def separate_scheduling_draws() -> None:
     for module in map(sys.modules.get, SCHEDULING_MODULES):
         if getattr(module, "random", None) is random:
-            vars(module)["random"] = random.SystemRandom()
+            vars(module)["random"] = random.Random()
+        elif getattr(module, "randint", None) is random.randint:
+            vars(module)["randint"] = random.Random().randint
 
 
 NUMPY_GENERATOR = NumpyGenerator()

@@ -162,7 +162,7 @@ def test_draws_of_the_dask_scheduler_do_not_prevent_storing(shared_cluster):
 import dask, distributed
 random.seed(1)
 run_task = cache.memoize(lambda: dask.delayed(uuid.uuid4)().compute())
-with distributed.Client(processes=False, n_workers=1, host="127.0.0.1", dashboard_address=None):
+with distributed.Client(processes=False, protocol="tcp", host="127.0.0.1", dashboard_address=None):
     assert run_task() == run_task()
 """
     run_script(shared_cluster, source)
