@@ -10,10 +10,11 @@ from typing import Any, Self
 
 from stripecache._bytecode import analyze_code
 from stripecache._client_base import ClientBase
-from stripecache._content_hash import ContentHasher, normalize_module_name
-from stripecache._data_hash import UnhashableError
+from stripecache._code_summary import SummaryCache
+from stripecache._content_hash import ContentHasher
+from stripecache._data_hash import DataHasher, UnhashableError
 from stripecache._definitions import read_defaults
-from stripecache._duckdb_state import find_external_duckdb_table
+from stripecache._duckdb_state import DUCKDB_QUERY_FUNCTIONS, find_external_duckdb_table
 from stripecache._global_generators import DrawObserver
 from stripecache._library_options import read_library_options
 from stripecache._lru_caches import (
@@ -31,6 +32,7 @@ from stripecache._packages import (
     identify_namespace,
     user_packages,
 )
+from stripecache._reference_hash import normalize_module_name
 
 Arguments = tuple[tuple[object, ...], dict[str, object]]  # Positional and keyword arguments.
 
@@ -82,6 +84,7 @@ class CallKeys:
         self.function = function
         self.user_package = find_user_package(function)
         self.settings = settings
+        self.summaries = SummaryCache()
         self.prefix = (
             prefix + f"{normalize_module_name(function.__module__)}.{function.__qualname__}/"
         )
@@ -193,7 +196,8 @@ class CallHasher(ContentHasher):
     """Also hashes clients and memoized functions."""
 
     def __init__(self, keys: CallKeys, previous: Self | None) -> None:
-        super().__init__(previous)
+        # The check after a computation reuses nothing, so no result is stored under a stale key.
+        super().__init__(previous, None if previous else keys.summaries)
         self.keys = keys
         self.ignored_names = keys.ignored_variables
         self.passes_arguments_to_library = keys.is_library_function
@@ -234,7 +238,10 @@ class CallHasher(ContentHasher):
             wrapper, subtract_entries(entries, get_tracked_entries(wrapper).entries)
         )
         self.lru_caches[wrapper, self.ignored_names] = len(entries) > len(untracked)
-        checkpoint, ignored_names = self.get_checkpoint(), self.ignored_names
+        checkpoint, outer_state = (
+            self.get_checkpoint(),
+            (self.ignored_names, self.records_set_orders),
+        )
         try:
             if untracked:
                 self.tokens.append(("lru_cache",))
@@ -242,7 +249,7 @@ class CallHasher(ContentHasher):
         except UnhashableError as error:
             # Not a TypeError, because a memoized call on another thread may be about to track it.
             self.restore_checkpoint(checkpoint)
-            self.ignored_names = ignored_names
+            self.ignored_names, self.records_set_orders = outer_state
             self.unhashable_entry_reason = (
                 f"an earlier result in the lru_cache of {name} cannot be hashed by content: "
                 f"{error}; if it is up to date, pass ignore=[{name!r}] to memoize"
@@ -275,7 +282,7 @@ class CallHasher(ContentHasher):
         if reason := self.draw_observer.explain_seeded_draws():
             return reason
         name = "duckdb.default_connection"
-        is_checked = self.uses_default_duckdb_connection and name not in self.all_ignored_names
+        is_checked = self.used_names & DUCKDB_QUERY_FUNCTIONS and name not in self.all_ignored_names
         if is_checked and (
             table := find_external_duckdb_table(self.collect_strings(), self.used_names)
         ):
@@ -309,12 +316,19 @@ class CallHasher(ContentHasher):
                 self.ignored_defaults[function] = keys.ignored_parameters
         self.tokens.append(("memoized", *sorted(keys.ignored_parameters | keys.ignored_variables)))
         self.write_value(keys.settings)
-        self.write_value(keys.function)
+        self.write_definition(keys.function)
         self.ignored_names = outer_ignored_names
 
     def find_changed_name(self, other: Self) -> str:
         """Returns the innermost variable or attribute with the first token that differs."""
-        pairs = enumerate(zip(self.tokens, other.tokens, strict=False))
-        index = next((index for index, (old, new) in pairs if ascii(old) != ascii(new)), -1)
-        ranges = [x for x in self.named_ranges + other.named_ranges if x[0] <= index < x[1]]
-        return max(ranges, key=lambda x: x[0])[2] if ranges else "a variable"
+        index, name = find_changed_token(self, other)
+        if index in self.summaries and index in other.summaries:
+            name = find_changed_token(self.summaries[index], other.summaries[index])[1] or name
+        return name or "a variable"
+
+
+def find_changed_token(first: DataHasher, second: DataHasher) -> tuple[int, str]:
+    pairs = enumerate(zip(first.tokens, second.tokens, strict=False))
+    index = next((index for index, (old, new) in pairs if ascii(old) != ascii(new)), -1)
+    ranges = [x for x in first.named_ranges + second.named_ranges if x[0] <= index < x[1]]
+    return index, max(ranges, key=lambda x: x[0])[2] if ranges else ""

@@ -93,7 +93,8 @@ class DataHasher:
         self.visited: dict[object, tuple[object, object]] = {}
         self.named_ranges: list[tuple[int, int, str]] = []  # Of tokens; inner ones come first.
         self.last_named: tuple[str, object] = ("", None)
-        self.set_orders: list[SetOrder] = []  # Except for those inside the objects of libraries.
+        self.set_orders: list[SetOrder] = []
+        self.records_set_orders = True  # False inside the objects of libraries.
 
     def get_digest(self) -> bytes:
         return hash_scalars(self.tokens)
@@ -159,7 +160,7 @@ class DataHasher:
     def write_set(self, value: Collection[object]) -> None:
         elements, is_nested = list(value), not self.get_name(value)
         sorted_elements = self.sort_elements(elements)
-        if len(elements) > 1:
+        if len(elements) > 1 and self.records_set_orders:
             self.set_orders.append(SetOrder(len(self.tokens), is_nested, elements, sorted_elements))
         self.write_elements(type(value).__name__, sorted_elements)
 
@@ -209,14 +210,18 @@ class DataHasher:
         self.visited.update(entries.items())
         return True
 
-    def get_checkpoint(self) -> tuple[int, ...]:
-        return len(self.tokens), len(self.named_ranges), len(self.visited), len(self.set_orders)
+    def list_growing_collections(self) -> list[Any]:
+        return [self.tokens, self.named_ranges, self.visited, self.set_orders]
 
-    def restore_checkpoint(self, checkpoint: tuple[int, ...]) -> None:
-        del self.tokens[checkpoint[0] :], self.named_ranges[checkpoint[1] :]
-        del self.set_orders[checkpoint[3] :]
-        while len(self.visited) > checkpoint[2]:
-            self.visited.popitem()
+    def get_checkpoint(self) -> list[int]:
+        return list(map(len, self.list_growing_collections()))
+
+    def restore_checkpoint(self, checkpoint: list[int]) -> None:
+        for entries, length in zip(self.list_growing_collections(), checkpoint, strict=True):
+            if type(entries) is list:
+                del entries[length:]
+            while len(entries) > length:
+                entries.popitem()
 
     def sort_elements(self, values: Collection[Any]) -> list[Any]:
         element_types = set(map(type, values))
@@ -267,7 +272,8 @@ class DataHasher:
         # joblib passes a large array to its workers as a memmap.
         is_memmap = is_array and cls.__name__ == "memmap"
         self.write_value(cls.__base__ if is_memmap else cls)
-        is_user_object = identify_module(cls.__module__) is None
+        package = identify_module(cls.__module__)
+        is_user_object = package is None
         if describe_value:
             string_count = len(self.strings)
             self.write_value(describe_value(value))
@@ -276,10 +282,10 @@ class DataHasher:
         elif issubclass(cls, enum.Enum):
             self.write_value((value._name_, value._value_))
         elif not is_user_object or has_native_state(cls):
-            set_count = len(self.set_orders)
+            outer_records_set_orders = self.records_set_orders
+            self.records_set_orders &= package in (None, STANDARD_LIBRARY)
             self.write_reduced(value, is_user_object)
-            if not is_user_object and identify_module(cls.__module__) != STANDARD_LIBRARY:
-                del self.set_orders[set_count:]
+            self.records_set_orders = outer_records_set_orders
         if is_user_object:
             attributes = self.read_attributes(value)
             if describe_value or issubclass(cls, enum.Enum):  # Omits the base class's internals.

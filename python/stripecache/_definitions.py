@@ -6,7 +6,7 @@ import inspect
 import re
 import sys
 import types
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from importlib import import_module
 from types import FunctionType, SimpleNamespace
 from typing import Any
@@ -47,8 +47,8 @@ def get_annotations(definition: Any) -> dict[str, object]:
         return dict(library.get_annotations(definition, format=library.Format.STRING))
 
 
-def get_class_attributes(cls: Any) -> dict[str, object]:
-    """Returns the same attributes, in the same order, for a copy that cloudpickle made."""
+def list_class_attributes(cls: Any) -> list[str]:
+    """Returns the same names, in the same order, for a copy that cloudpickle made."""
     attributes = {
         name: value
         for name, value in sorted(vars(cls).items())
@@ -68,8 +68,8 @@ def get_class_attributes(cls: Any) -> dict[str, object]:
             if name not in members
             and (type(value) in (FunctionType, classmethod) or not name.endswith("_"))
         }
-        attributes["__members__"] = dict(members)
-    return attributes | {"__annotations__": get_annotations(cls)}
+        attributes["_member_map_"] = members
+    return list(attributes)
 
 
 def has_plain_attribute(value: Any, name: str) -> bool:
@@ -83,14 +83,16 @@ def find_member(cls: type, name: str) -> object:
     return next((vars(base)[name] for base in cls.__mro__ if name in vars(base)), None)
 
 
-def read_closure(function: FunctionType) -> dict[str, Any]:
-    variables = {}
-    for name, cell in zip(function.__code__.co_freevars, function.__closure__ or (), strict=True):
-        try:
-            variables[name] = cell.cell_contents
-        except ValueError:
-            variables[name] = UNBOUND
-    return variables
+def read_cell(cell: types.CellType) -> object:
+    try:
+        return cell.cell_contents
+    except ValueError:
+        return UNBOUND
+
+
+def list_closure_readers(function: FunctionType) -> dict[str, Callable[[], Any]]:
+    cells = zip(function.__code__.co_freevars, function.__closure__ or (), strict=True)
+    return {name: functools.partial(read_cell, cell) for name, cell in cells}
 
 
 def read_defaults(function: FunctionType) -> dict[str, Any]:

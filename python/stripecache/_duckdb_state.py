@@ -3,9 +3,10 @@
 import re
 import sys
 
-DUCKDB_MODULES = "duckdb", "_duckdb", "duckdb.duckdb"
 # These functions of the module use its default connection.
-DUCKDB_QUERY_FUNCTIONS = "execute", "from_query", "query", "sql", "table", "view"
+DUCKDB_QUERY_FUNCTIONS = frozenset(
+    f"duckdb.{name}" for name in ("execute", "from_query", "query", "sql", "table", "view")
+)
 TABLE_CREATION_NAMES = frozenset({"create", "create_view", "register", "to_table", "to_view"})
 TABLE_CREATION_PATTERN = re.compile(r'\bcreate\s[\w\s]*?\b(?:table|view)\s+"?(\w+)')
 

@@ -168,6 +168,10 @@ def describe_polars_plan(plan: Any) -> object:
     return state
 
 
+def describe_stateless_object(value: object) -> None:
+    return None
+
+
 def describe_stream(stream: Any) -> None:
     if stream not in (sys.stdout, sys.stderr) and stream.readable():
         raise TypeError("it is a file that is open for reading")
@@ -238,6 +242,8 @@ STATELESS_TYPES = {
 Describer = Callable[[Any], object]
 get_attributes = operator.attrgetter
 describe_descriptor = get_attributes("__objclass__", "__name__")
+describe_logger = get_attributes("name")
+CONSTANT_DESCRIBERS = describe_descriptor, describe_logger, describe_stateless_object
 
 BUILTIN_DESCRIBERS: dict[type, Describer] = {
     bytearray: hash_buffers,
@@ -276,7 +282,10 @@ ARRAY_DESCRIBERS: dict[Types, Describer] = {
 
 LIBRARY_DESCRIBERS: dict[Types, Describer] = {
     **ARRAY_DESCRIBERS,
-    **{Types(module, names, True): lambda _: None for module, names in STATELESS_TYPES.items()},
+    **{
+        Types(module, names, True): describe_stateless_object
+        for module, names in STATELESS_TYPES.items()
+    },
     Types("polars", "Expr LazyFrame", True): describe_polars_plan,
     Types("xarray", "Dataset DataArray Variable IndexVariable"): describe_xarray,
     Types("pandas", "Grouper", True): lambda grouper: get_public_attributes(
@@ -300,7 +309,7 @@ LIBRARY_DESCRIBERS: dict[Types, Describer] = {
     Types("dataclasses", "_DataclassParams"): repr,
     Types("json", "JSONDecoder"): lambda decoder: get_public_attributes(decoder, "scan_once"),
     Types("struct", "Struct"): get_attributes("format"),
-    Types("logging", "Logger", True): get_attributes("name"),
+    Types("logging", "Logger", True): describe_logger,
     Types("threading", "Event"): lambda event: event.is_set(),
     Types("asyncio", "Event"): lambda event: event.is_set(),
     Types("contextvars", "ContextVar"): describe_context_variable,

@@ -1,13 +1,16 @@
 """Generated programs and inputs: equal keys mean equal results, and equal programs share keys."""
 
+import ast
 import collections
 import copy
 import dataclasses
 import datetime
 import decimal
+import gc
 import os
 import subprocess
 import sys
+import weakref
 from random import Random
 
 import pytest
@@ -180,6 +183,77 @@ def test_equal_programs_have_equal_keys():
         source = generate_program(seed, (1, 2))
         moved_source = source.replace("\n", "  # A comment.\n\n")
         assert run_program(source) == run_program(moved_source, "copy.py"), source
+
+
+def test_key_after_a_redefinition_equals_that_of_a_new_decorator():
+    for seed in range(2 * len(DEFINITIONS)):
+        namespace = {"__name__": "__main__", "cache": CACHE}
+        function = eval("lambda: run_job()", namespace)
+        get_key = CACHE.memoize(function).get_key
+        for values in (1, 1), (2, 1), (1, 2):
+            for statement in ast.parse(generate_program(seed, values)).body:
+                exec(ast.unparse(statement), namespace)
+                assert get_key() == CACHE.memoize(function).get_key(), ast.unparse(statement)
+
+
+MUTABLE_PROGRAM = """
+RATE, TABLE, TEXT, NOTHING = 1, [1], "a" * 10**5, None
+METADATA = {"unit": "s"}
+settings = make_module("sample_settings", "limit = 1; extra = 1")
+class Color(enum.Enum): RED = 1
+class Base: pass
+class Other: pass
+@dataclasses.dataclass
+class Options(Base):
+    "Options."
+    day: int = dataclasses.field(default=1, metadata=METADATA)
+    names = ["a"]
+    @property
+    def size(self): return 1
+def helper(a=1, *, b=1, c=[]): return len(TABLE), RATE, TEXT, NOTHING, undefined, helper.x
+helper.x = 1
+closure = (lambda x: lambda: x)(1)
+dispatch = functools.singledispatch(lambda x: 0)
+def run_job():
+    from sample_settings import extra
+    return helper(), closure(), dispatch(1), Options(), Color.RED, settings.limit, extra
+"""
+MUTATIONS = [
+    *("RATE = 2", "RATE = 1.0", "RATE = [1]", "del RATE", "NOTHING = 0", "undefined = None"),
+    *("TABLE.append(2)", "TABLE = [2]", "TABLE = 1", "del TABLE", "TEXT += 'b'", "len = abs"),
+    *("settings.limit = 2", "settings.extra = 2", "del settings.limit", "del settings.extra"),
+    *("helper.__code__ = (lambda: 0).__code__", "helper.__defaults__ = (2,)", "helper.x = 2"),
+    *("helper.__kwdefaults__['b'] = 2", "helper.__kwdefaults__['c'].append(1)", "helper.y = 1"),
+    *("helper.__kwdefaults__ = None", "helper.__dict__ = {'x': 1, 'y': 1}", "helper.__doc__ = 'a'"),
+    *("helper.__name__ = 'a'", "closure.__closure__[0].cell_contents = 2", "Base.x = 1"),
+    *("del closure.__closure__[0].cell_contents", "dispatch.register(int, abs)", "Options.day = 2"),
+    *("Options.names.append('b')", "Options.names = []", "del Options.names", "Color.RED.x = 1"),
+    *("Options.__bases__ = (Other,)", "Options.__doc__ = 'a'", "Options.__name__ = 'a'"),
+    *("Options.__annotations__['day'] = str", "Options.__annotations__ = {}", "METADATA['a'] = 1"),
+    *("dataclasses.fields(Options)[0].repr = False", "Options.__dataclass_fields__.clear()"),
+    *("Options.size.fget.__code__ = (lambda self: 2).__code__", "Color.RED._value_ = 2"),
+]
+
+
+@pytest.mark.parametrize("mutation", MUTATIONS)
+def test_change_between_two_calls_changes_the_key(mutation):
+    namespace = {"__name__": "__main__"}
+    exec(HEADER + MUTABLE_PROGRAM, namespace)
+    get_key = CACHE.memoize(namespace["run_job"]).get_key
+    initial_key = get_key()
+    assert get_key() == initial_key
+    exec(mutation, namespace)
+    assert initial_key != get_key() == CACHE.memoize(namespace["run_job"]).get_key()
+
+
+def test_key_retains_no_data():
+    captured, argument = Node([1]), Node([2])
+    references = weakref.ref(captured), weakref.ref(argument)
+    get_key = CACHE.memoize(lambda function: captured).get_key
+    get_key(lambda node=argument: node)
+    captured = argument = None
+    gc.collect()
+    assert [reference() for reference in references] == [None, None]
 
 
 def test_keys_do_not_depend_on_the_hash_seed():

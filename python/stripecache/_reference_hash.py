@@ -1,0 +1,159 @@
+"""Hashes installed functions, classes and modules by name, and resolves references to variables."""
+
+import abc
+import collections
+import importlib
+import os
+import sys
+from functools import partial
+from types import BuiltinFunctionType, CodeType, FunctionType, MethodType, ModuleType
+from typing import Any
+
+from stripecache._bytecode import Access, Reference, analyze_code
+from stripecache._data_hash import SCALAR_TYPES, DataHasher, UnhashableError
+from stripecache._definitions import UNBOUND, find_member, has_plain_attribute
+from stripecache._guards import Reader
+from stripecache._packages import identify_export, identify_module, identify_namespace
+
+IMMUTABLE_TYPE_FLAG = 1 << 8
+# Through these, code reaches variables and modules that its bytecode does not name.
+DYNAMIC_LOOKUP_IDS = frozenset(map(id, (eval, exec, globals, __import__, importlib.import_module)))
+DICT_TYPES = dict, collections.Counter, collections.defaultdict
+INSERTION_METHODS = frozenset({"append", "extend", "insert", "add", "update"})
+
+
+def normalize_module_name(name: object) -> str:
+    """multiprocessing imports the main module of a spawned process under another name."""
+    return "__main__" if name == "__mp_main__" else str(name)
+
+
+def is_write_only(value: object, attributes: tuple[str, ...], access: Access) -> bool:
+    """Returns whether the expression updates a log or a counter, and yields none of its content."""
+    if attributes:
+        is_container = type(value) in (list, set, collections.deque, *DICT_TYPES)
+        return is_container and attributes[0] in INSERTION_METHODS
+    if access is Access.INCREMENT:
+        return type(value) in (int, float)
+    if access is Access.ITEM_APPEND:
+        return type(value) is collections.defaultdict and value.default_factory is list
+    return access is Access.ITEM_UPDATE and type(value) in (list, *DICT_TYPES)
+
+
+def read_assigned_member(cls: type, name: str) -> object:
+    """A program can assign to an attribute of an installed class."""
+    member = find_member(cls, name)
+    return member if type(member) in (*SCALAR_TYPES, tuple, list, set, dict, FunctionType) else None
+
+
+class ReferenceHasher(DataHasher, abc.ABC):
+    def __init__(self) -> None:
+        super().__init__()
+        # The globals and attributes that the user's code names. For each installed function or
+        # class, also "package." and "package.name".
+        self.used_names: set[str] = set()
+
+    @abc.abstractmethod
+    def write_user_definition(self, definition: Any) -> None: ...
+
+    def write_object(self, value: Any) -> None:
+        cls = type(value)
+        if id(value) in DYNAMIC_LOOKUP_IDS:
+            raise UnhashableError("it gives access to any variable or module")
+        if value is os.environ or value is os.getenv:
+            self.used_names.add("environ")
+            self.tokens.append(("environment", value is os.environ))
+        elif cls is FunctionType or issubclass(cls, type):
+            self.write_definition(value)
+        elif cls is MethodType or issubclass(cls, BuiltinFunctionType):
+            self.write_method(value)
+        elif issubclass(cls, ModuleType):
+            self.write_module(value)
+        elif cls is CodeType:
+            self.tokens.append(("code", analyze_code(value).digest))
+        elif value is UNBOUND:
+            self.tokens.append(("unbound",))
+        elif value is sys.stdout or value is sys.stderr:  # Notebooks replace their classes.
+            self.tokens.append(("output",))
+        else:
+            super().write_object(value)
+
+    def write_dict(self, mapping: dict[Any, Any]) -> None:
+        if mapping is sys.modules:
+            raise UnhashableError("it gives access to any module")
+        super().write_dict(mapping)
+
+    def write_export(self, package: str, module: str, name: str) -> None:
+        self.tokens.append(("export", package, module, name))
+        top_name = module.partition(".")[0].lstrip("_")
+        self.used_names.update((f"{top_name}.", f"{top_name}.{name}"))
+        if top_name == "pydantic_settings":  # It reads each field from the environment.
+            self.used_names |= {"environ", "upper"}
+        elif name == "expandvars":
+            self.used_names.add("environ")
+
+    def write_method(self, method: Any) -> None:
+        owner, name = method.__self__, getattr(method, "__name__", "")
+        # A function such as random.random is a method of a hidden instance.
+        for module in getattr(method, "__module__", None), type(owner).__module__:
+            if package := identify_export(method, module, name):
+                self.write_export(package, str(module), name)
+                return
+        self.write_elements(
+            "method", (getattr(method, "__func__", None) or method.__qualname__, owner)
+        )
+
+    def write_module(self, module: ModuleType) -> None:
+        if package := identify_namespace(vars(module)):
+            self.tokens.append(("module", package, module.__name__))
+        elif self.visit_object((id(module), self.ignored_names), module):
+            attributes = {
+                name: value
+                for name, value in vars(module).copy().items()
+                if name not in self.ignored_names
+                and (not name.startswith("__") or name in ("__getattr__", "__version__", "__all__"))
+            }
+            name = normalize_module_name(module.__name__)
+            self.tokens.append(("module", name))
+            self.write_attributes([name], attributes)
+
+    def write_definition(self, definition: Any) -> None:
+        """Writes a function or a class."""
+        module, name = str(definition.__module__), definition.__qualname__
+        if type(definition) is FunctionType:
+            # functools.wraps gives a user's function the name of the one that it replaces.
+            is_installed = identify_namespace(definition.__globals__)
+            package = is_installed and identify_export(definition, module, name)
+        elif definition.__flags__ & IMMUTABLE_TYPE_FLAG:
+            package = identify_module(module) or "extension"
+        else:
+            package = identify_export(definition, module, name)
+        if package:
+            self.write_export(package, module, name)
+        else:
+            self.write_user_definition(definition)
+
+    def write_variable(self, reference: Reference, read_value: Reader) -> None:
+        self.write_reference(reference, read_value())
+
+    def write_reference(self, reference: Reference, value: Any) -> None:
+        """Writes the part of a variable's `value` that `reference` can read."""
+        name, attributes, access = reference
+        is_ignored = name in self.ignored_names or value is sys.path
+        if attributes and not is_ignored:
+            if is_module := issubclass(type(value), ModuleType):
+                if package := identify_namespace(vars(value)):
+                    self.tokens.append(("attribute", package, value.__name__))
+                else:
+                    names = attributes[0], f"{value.__name__}.{attributes[0]}"
+                    is_ignored = not self.ignored_names.isdisjoint(names)
+            if not is_ignored and (is_module or has_plain_attribute(value, attributes[0])):
+                part = Reference(f"{name}.{attributes[0]}", attributes[1:], access)
+                self.write_variable(part, partial(getattr, value, attributes[0], UNBOUND))
+                return
+        if is_ignored or is_write_only(value, attributes, access):
+            self.tokens.append(("ignored",))
+            return
+        self.write_named(name, value)
+        if attributes and issubclass(type(value), type) and identify_module(value.__module__):
+            member = Reference(f"{name}.{attributes[0]}")
+            self.write_variable(member, partial(read_assigned_member, value, attributes[0]))
