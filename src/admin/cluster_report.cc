@@ -1,5 +1,6 @@
 #include "admin/cluster_report.h"
 
+#include <absl/container/flat_hash_map.h>
 #include <fmt/ranges.h>
 
 #include <algorithm>
@@ -10,6 +11,7 @@
 #include "admin/call_batch.h"
 #include "common/text.h"
 #include "common/units.h"
+#include "placement/configuration.h"
 #include "placement/key_placement.h"
 #include "protocol/data_messages.h"
 
@@ -123,14 +125,22 @@ std::vector<NodeReport> ListNodes(const ClusterObservation& observation) {
 // nodes are safe to stop.
 void AnalyzeGroups(const ClusterObservation& observation, ClusterReport& report) {
   std::set<IncarnationId> reachable;
-  for (const NodeStatistics& statistics : observation.statistics)
+  absl::flat_hash_map<std::pair<GroupIndex, IncarnationId>, Epoch> voter_epochs;
+  for (const NodeStatistics& statistics : observation.statistics) {
     reachable.insert(statistics.incarnation);
+    for (const GroupStatistics& entry : statistics.groups) {
+      voter_epochs[{entry.group, statistics.incarnation}] = entry.epoch;
+    }
+  }
   std::map<IncarnationId, NodeStatus> counts;
   std::set<IncarnationId> needed_for_quorum;
   for (const GroupConfiguration& group : observation.map.groups) {
+    const auto can_vote = [&](IncarnationId id) {
+      const auto entry = voter_epochs.find({group.group, id});
+      return entry != voter_epochs.end() && entry->second >= FindSlot(group, id)->join_epoch;
+    };
     const auto has_quorum_without = [&](IncarnationId excluded) {
-      return HasQuorum(group,
-                       [&](IncarnationId id) { return id != excluded && reachable.contains(id); });
+      return HasQuorum(group, [&](IncarnationId id) { return id != excluded && can_vote(id); });
     };
     if (!has_quorum_without({})) ++report.unavailable_group_count;
     report.changing_group_count +=

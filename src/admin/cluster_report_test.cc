@@ -19,7 +19,9 @@ ClusterObservation MakeHealthyObservation() {
     const Member member{IncarnationId{index + 1}};
     observation.leader_status->nodes.push_back({{fmt::format("node-{}", index), member}});
     observation.statistics.push_back({member.incarnation});
-    if (index < 7) members.slots.push_back({member});
+    if (index >= 7) continue;
+    members.slots.push_back({member});
+    observation.statistics.back().groups.emplace_back();
   }
   return observation;
 }
@@ -52,6 +54,16 @@ TEST(ClusterReportTest, MemberOfAMinimalQuorumIsNotSafeToStop) {
   EXPECT_EQ(report.unavailable_group_count, 0);
   EXPECT_FALSE(report.nodes[6].is_safe_to_stop);
   EXPECT_TRUE(report.nodes[7].is_safe_to_stop);
+}
+
+TEST(ClusterReportTest, MemberWithoutTheGroupsStateIsNotPartOfAQuorum) {
+  ClusterObservation observation = MakeHealthyObservation();
+  for (size_t index = 0; index < 3; ++index) observation.statistics[index].groups.clear();
+  EXPECT_EQ(BuildClusterReport(observation).unavailable_group_count, 0);
+  EXPECT_FALSE(BuildClusterReport(observation).nodes[6].is_safe_to_stop);
+  // This member votes in an epoch from before its slot.
+  observation.map.groups[0].current.slots[3].join_epoch.attempt = 1;
+  EXPECT_EQ(BuildClusterReport(observation).unavailable_group_count, 1);
 }
 
 TEST(ClusterReportTest, MemberIsNotSafeToStopWhileRedundancyIsUnknown) {

@@ -56,9 +56,11 @@ ClusterStatus ClusterDriver::GetStatus() {
     const size_t planned_count = scheduler_.GetPlan()[configuration.group].size();
     status.pending_move_count += planned_count;
     status.changing_group_count += planned_count > 0 || registry_.IsGroupChanging(configuration);
+    const auto can_vote = [&](IncarnationId member) {
+      return IsReachable(member) && driver.HasState(member);
+    };
     status.unavailable_group_count +=
-        !is_group_confirmed_[configuration.group] ||
-        !HasQuorum(configuration, std::bind_front(&ClusterDriver::IsReachable, this));
+        !is_group_confirmed_[configuration.group] || !HasQuorum(configuration, can_vote);
     for (const Member& voter : GetVoters(configuration))
       ++node_statuses[voter.incarnation].slot_count;
     for (const Member& source : configuration.chunk_sources) {

@@ -19,6 +19,11 @@ bool GroupDriver::IsVoter(IncarnationId incarnation) const {
   return report != reports_.end() && report->second.is_voter;
 }
 
+bool GroupDriver::HasState(IncarnationId incarnation) const {
+  return HasReport(incarnation) ? IsVoter(incarnation)
+                                : absl::c_linear_search(retained_voters_, incarnation);
+}
+
 bool GroupDriver::HasMerged(IncarnationId incarnation) const {
   const auto report = reports_.find(incarnation);
   return report != reports_.end() && report->second.has_merged;
@@ -198,6 +203,12 @@ void GroupDriver::CarryOverChunkSources(GroupConfiguration& successor,
 
 void GroupDriver::StartEpoch(GroupConfiguration successor) {
   CHECK(successor.epoch > configuration_.epoch, "group {}", successor.group);
+  std::vector<IncarnationId> voters;
+  for (const Slot& slot : successor.current.slots) {
+    const IncarnationId member = slot.member.incarnation;
+    if (slot.join_epoch != successor.epoch && HasState(member)) voters.push_back(member);
+  }
+  retained_voters_ = std::move(voters);
   configuration_ = std::move(successor);
   reports_.clear();
   is_idle_ = false;

@@ -40,6 +40,8 @@ class GroupDriver {
   // False from a change of the epoch until S members of `current` have it. Only then do the map,
   // new members and chunk sources get it, so every later term finds the epochs that they know.
   bool IsPublishable() const { return is_publishable_; }
+  // Whether the member has reported that it votes, in this term and since it got its present slot.
+  bool HasState(IncarnationId incarnation) const;
   // Whether fewer than S members can have the group's state. A member's report that it lacks the
   // state is final only if it satisfies `is_sealed`.
   bool HasLostRecords(IncarnationPredicate is_proven_dead, IncarnationPredicate is_sealed) const;
@@ -83,6 +85,7 @@ class GroupDriver {
   GroupConfiguration configuration_;
   uint64_t term_;
   absl::flat_hash_map<IncarnationId, GroupReport> reports_;
+  std::vector<IncarnationId> retained_voters_;  // They had the state when the epoch started.
   bool is_idle_ = false;
   bool is_publishable_ = true;
   bool is_promised_ = false;
