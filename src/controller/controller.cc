@@ -206,7 +206,7 @@ void Controller::EndPreemptedTerm() {
   leader_.reset();
   // One preemption is normal after a start from an old store. A second means that another
   // controller is active, which needs time to make progress. The delay doubles until that is enough
-  // for a state transfer, which every new term restarts.
+  // for the round trips of a change, which every new term repeats.
   const TimePoint now = environment_.GetTime();
   const Duration backoff = options_.preemption_backoff * backoff_factor_;
   if (last_preemption_time_ &&

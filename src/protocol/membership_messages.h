@@ -179,8 +179,8 @@ struct SealReply {
 };
 
 // Controller to every node, if many members of `groups` are dead: asks for newer configurations.
-// From then on the node takes no configuration of a lower term from a peer. It also restarts its
-// state transfers for `groups`, so that pages from members that have since died do not count.
+// From then on the node takes no configuration of a lower term from a peer that could conflict with
+// a reset. Its state transfers for `groups` need S new answers, so that dead members do not count.
 struct SealRequest {
   static constexpr uint16_t kType = 83;
   static constexpr Role kRole = Role::kNode;
@@ -213,8 +213,11 @@ struct ReadStateReply {
   std::vector<KeyedRecord> records;
   std::string last_key;     // The `start_after` of the next page. Empty in the last page.
   bool has_losses = false;  // The state continues with ReadLossesRequest.
+  // Present in a joint epoch. Each higher epoch that the sender has had has the present members.
+  std::optional<Epoch> epoch_before_proposal;
 
-  STRIPECACHE_FIELDS(clock, fence, floor, records, last_key, kAppended, has_losses)
+  STRIPECACHE_FIELDS(clock, fence, floor, records, last_key, kAppended, has_losses,
+                     epoch_before_proposal)
 };
 
 // Node to voter: reads one page of a group's state.

@@ -214,8 +214,14 @@ MUTATIONS = [
     Mutation(
         "transfer-from-one-member",
         "src/node/membership/state_transfer.cc",
-        "remaining_count_(GetIntersectionSize(configuration.current))",
-        "remaining_count_(1)",
+        "required_count_(GetIntersectionSize(configuration.current))",
+        "required_count_(1)",
+    ),
+    Mutation(
+        "resume-outdated-transfer",
+        "src/node/membership/state_transfer.cc",
+        "epoch_ != first_epoch_",
+        "false",
     ),
     Mutation(
         "release-unfenced-source",

@@ -15,6 +15,13 @@ bool HaveSameProposal(const GroupConfiguration& left, const GroupConfiguration& 
          right.next && ListMembers(*left.next) == ListMembers(*right.next);
 }
 
+// Whether an operation needs the same quorums in both joint configurations.
+bool RepeatsProposal(const GroupConfiguration& previous, const GroupConfiguration& configuration) {
+  return HaveSameProposal(previous, configuration) && previous.current == configuration.current &&
+         previous.next->quorum_size == configuration.next->quorum_size &&
+         previous.generation == configuration.generation;
+}
+
 }  // namespace
 
 ConfigurationService::ConfigurationService(NodeContext& context)
@@ -80,7 +87,7 @@ std::optional<GroupConfiguration> ConfigurationService::FindNewerConfiguration(
 
 GroupReport ConfigurationService::BuildReport(GroupIndex group) const {
   const bool is_voter = table_.IsVoter(group);
-  return {group, table_.GetEpoch(group), is_voter, is_voter && !transfers_.contains(group),
+  return {group, table_.GetEpoch(group), is_voter, is_voter && !IsTransferring(group),
           accepted_groups_.contains(group)};
 }
 
@@ -127,7 +134,7 @@ void ConfigurationService::HandleSeal(const SealRequest& request,
       reply.accepted_resets.push_back(*reset);
     }
     if (const GroupConfiguration* configuration = table_.GetConfiguration(group)) {
-      if (transfers_.erase(group) > 0) StartTransfer(*configuration);
+      if (IsTransferring(group)) transfers_.at(group).ResumeInEpoch(configuration->epoch);
       reply.groups.reports.push_back(BuildReport(group));
     }
   }
@@ -164,8 +171,11 @@ void ConfigurationService::HandleReadState(const ReadStateRequest& request,
   GroupPage page = context_.store.ReadPage(group, request.start_after,
                                            context_.options.membership.transfer_page_key_count);
   const GroupVersions versions = context_.store.GetVersions(group);
-  responder.SendReply({versions.clock, versions.fence, versions.floor, std::move(page.records),
-                       std::move(page.last_key), !context_.store.GetLosses().empty()});
+  const auto entry = epochs_before_proposal_.find(group);
+  responder.SendReply(
+      {versions.clock, versions.fence, versions.floor, std::move(page.records),
+       std::move(page.last_key), !context_.store.GetLosses().empty(),
+       entry != epochs_before_proposal_.end() ? std::optional(entry->second) : std::nullopt});
 }
 
 void ConfigurationService::HandleGetMap(const GetEncodedMapRequest& /*request*/,
@@ -185,7 +195,6 @@ void ConfigurationService::InstallConfiguration(GroupConfiguration configuration
   const GroupIndex group = configuration.group;
   if (!table_.HasGroup(group) || configuration.epoch <= table_.GetEpoch(group)) return;
   encoded_map_.clear();
-  transfers_.erase(group);
   // The map of an old store may be from before the predecessor had its slot.
   if (!FindNewerConfiguration({group, configuration.epoch})) {
     inherited_.ApplyConfiguration(configuration, context_);
@@ -198,11 +207,26 @@ void ConfigurationService::InstallConfiguration(GroupConfiguration configuration
     accepted_groups_.erase(group);
   }
 
-  const bool has_state = PrepareStore(configuration);
   const IncarnationId self = context_.self.incarnation;
+  const bool is_current_member = FindSlot(configuration.current, self) != nullptr;
+  if (previous == nullptr || !RepeatsProposal(*previous, configuration)) {
+    transfers_.erase(group);
+    epochs_before_proposal_.erase(group);
+    if (configuration.next && is_current_member) {
+      epochs_before_proposal_[group] = table_.GetEpoch(group);
+    }
+  } else if (const auto transfer = transfers_.find(group); transfer != transfers_.end()) {
+    // Every term repeats an incomplete change, so a restart could starve a long transfer.
+    context_.environment.CountEvent("membership.transfer_resumed");
+    transfer->second.ResumeInEpoch(configuration.epoch);
+    return table_.InstallConfiguration(std::move(configuration),
+                                       /*has_state=*/is_current_member && table_.IsVoter(group));
+  }
+
+  const bool has_state = PrepareStore(configuration);
   if ((!has_state && FindSlot(configuration, self) != nullptr) ||
       (MustRetainedMembersMerge(configuration) && FindSlot(*configuration.next, self) != nullptr)) {
-    StartTransfer(configuration);
+    StartTransfer(configuration, has_state);
   }
   table_.InstallConfiguration(std::move(configuration), has_state);
 }
@@ -237,15 +261,26 @@ bool ConfigurationService::PrepareStore(const GroupConfiguration& configuration)
   return true;
 }
 
-void ConfigurationService::StartTransfer(const GroupConfiguration& configuration) {
-  const GroupIndex group = configuration.group;
-  transfers_.try_emplace(group, context_, configuration,
-                         [this, group] { CompleteTransfer(group); });
+bool ConfigurationService::IsTransferring(GroupIndex group) const {
+  const auto transfer = transfers_.find(group);
+  return transfer != transfers_.end() && !transfer->second.IsComplete();
 }
 
-void ConfigurationService::CompleteTransfer(GroupIndex group) {
+void ConfigurationService::StartTransfer(const GroupConfiguration& configuration, bool is_voter) {
+  const GroupIndex group = configuration.group;
+  // A resumed transfer may have left records from before the join epoch.
+  if (!is_voter) context_.store.DiscardRecords(group);
   transfers_.erase(group);
-  if (!table_.IsVoter(group)) table_.InstallConfiguration(table_.CopyConfiguration(group));
+  transfers_.try_emplace(group, context_, configuration,
+                         [this, group] { HandleTransferEnd(group); });
+}
+
+void ConfigurationService::HandleTransferEnd(GroupIndex group) {
+  if (IsTransferring(group)) {
+    StartTransfer(*table_.GetConfiguration(group), table_.IsVoter(group));
+  } else if (!table_.IsVoter(group)) {
+    table_.InstallConfiguration(table_.CopyConfiguration(group));
+  }
 }
 
 void ConfigurationService::ScheduleFetch(GroupIndex group, const Epoch& epoch) {

@@ -62,8 +62,9 @@ class ConfigurationService {
   void InstallConfiguration(GroupConfiguration configuration);
   // Discards the state that `configuration` invalidates. Returns whether the node may vote in it.
   bool PrepareStore(const GroupConfiguration& configuration);
-  void StartTransfer(const GroupConfiguration& configuration);
-  void CompleteTransfer(GroupIndex group);
+  bool IsTransferring(GroupIndex group) const;
+  void StartTransfer(const GroupConfiguration& configuration, bool is_voter);
+  void HandleTransferEnd(GroupIndex group);
 
   void ScheduleFetch(GroupIndex group, const Epoch& epoch);
   void FetchConfiguration(GroupIndex group);
@@ -77,7 +78,9 @@ class ConfigurationService {
   InheritedGroups inherited_;
   uint64_t sealed_term_ = 0;
   absl::flat_hash_set<GroupIndex> accepted_groups_;
+  // A complete transfer stays until the next epoch, which may resume it.
   std::map<GroupIndex, StateTransfer> transfers_;
+  std::map<GroupIndex, Epoch> epochs_before_proposal_;  // For ReadStateReply.
   std::map<GroupIndex, Fetch> fetches_;
   std::vector<Address> controllers_;
   std::string encoded_map_;  // Empty if the table has changed since the last GetMapRequest.

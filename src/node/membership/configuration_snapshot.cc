@@ -20,7 +20,7 @@ void ConfigurationService::WriteSnapshot(ByteWriter& writer) const {
   writer.WriteFields(durable_.EncodeContents(), sealed_term_, controllers_, inherited_,
                      table_.HasMap() ? std::optional(table_.CopyMap()) : std::nullopt);
   for (GroupIndex group = 0; table_.HasGroup(group); ++group) {
-    writer.WriteFields(GroupProgress{table_.IsVoter(group), transfers_.contains(group),
+    writer.WriteFields(GroupProgress{table_.IsVoter(group), IsTransferring(group),
                                      accepted_groups_.contains(group)});
   }
 }
@@ -40,7 +40,12 @@ bool ConfigurationService::RestoreSnapshot(ByteReader& reader) {
     GroupProgress progress;
     if (!reader.ReadFields(progress)) return false;
     if (progress.has_accepted) accepted_groups_.insert(configuration.group);
-    if (progress.is_transferring) StartTransfer(configuration);
+    if (progress.is_transferring) StartTransfer(configuration, progress.is_voter);
+    if (configuration.next) {
+      // The snapshot lacks the earlier epochs, so this is an upper bound.
+      const auto& [number, term, attempt] = configuration.epoch;
+      epochs_before_proposal_[configuration.group] = {number, term, attempt - 1};
+    }
     table_.InstallConfiguration(std::move(configuration), progress.is_voter);
   }
   return true;

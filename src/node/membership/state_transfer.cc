@@ -1,5 +1,7 @@
 #include "node/membership/state_transfer.h"
 
+#include <algorithm>
+
 #include "node/membership/group_table.h"
 #include "node/node_options.h"
 #include "placement/configuration.h"
@@ -12,28 +14,52 @@ constexpr int kMaxHedgeDelayFactor = 8;
 }  // namespace
 
 StateTransfer::StateTransfer(NodeContext& context, const GroupConfiguration& configuration,
-                             std::function<void()> on_complete)
+                             std::function<void()> on_done)
     : context_(context),
       group_(configuration.group),
-      epoch_(configuration.epoch),
-      on_complete_(std::move(on_complete)),
-      remaining_count_(GetIntersectionSize(configuration.current)) {
+      first_epoch_(configuration.epoch),
+      required_count_(GetIntersectionSize(configuration.current)),
+      on_done_(std::move(on_done)) {
   // A retained member is one of its own sources, since it may be one of only S survivors.
   const std::vector<Slot>& slots = configuration.current.slots;
   const size_t first = context.environment.GetRandom() % slots.size();
   for (size_t offset = 0; offset < slots.size(); ++offset) {
     sources_.push_back({slots[(first + offset) % slots.size()].member});
   }
-  while (started_count_ < remaining_count_) StartNextSource();
-  StartHedgeTimer(context.options.membership.transfer_hedge_delay);
+  ResumeInEpoch(first_epoch_);
 }
 
-void StateTransfer::StartNextSource() {
-  while (sources_[started_count_ % sources_.size()].is_complete) ++started_count_;
-  RequestPage(sources_[started_count_++ % sources_.size()]);
+bool StateTransfer::IsComplete() const {
+  return std::cmp_equal(std::ranges::count_if(sources_, &Source::is_complete), required_count_);
+}
+
+void StateTransfer::ResumeInEpoch(const Epoch& epoch) {
+  epoch_ = epoch;
+  // The sources with the most progress come first, and those that have stalled longest come last.
+  std::ranges::stable_sort(sources_, std::greater(), [](const Source& source) {
+    return std::tuple(source.is_complete, std::string_view(source.start_after),
+                      source.request_time.value_or(TimePoint::max()));
+  });
+  for (Source& source : sources_) source = {source.member, std::move(source.start_after)};
+  for (size_t count = 0; count < required_count_; ++count) StartUnusedSource();
+  StartHedgeTimer(context_.options.membership.transfer_hedge_delay);
+}
+
+void StateTransfer::StartSource(absl::FunctionRef<bool(const Source&)> is_eligible) {
+  Source* oldest = nullptr;
+  for (Source& source : sources_) {
+    if (source.is_complete || !is_eligible(source)) continue;
+    if (oldest == nullptr || source.request_time < oldest->request_time) oldest = &source;
+  }
+  if (oldest != nullptr) RequestPage(*oldest);
+}
+
+void StateTransfer::StartUnusedSource() {
+  StartSource([](const Source& source) { return !source.request_time; });
 }
 
 void StateTransfer::RequestPage(Source& source) {
+  source.request_time = context_.environment.GetTime();
   const GroupHeader header{context_.groups.GetParameters().cluster_id, source.member.incarnation,
                            group_, epoch_};
   if (source.loss_cursor) {
@@ -48,41 +74,54 @@ void StateTransfer::RequestPage(Source& source) {
 }
 
 void StateTransfer::HandlePage(Source& source, const Response<ReadStateRequest>& response) {
-  if (!response.status.IsOk() || !MergePage(response.reply).IsOk()) {
-    if (started_count_ < sources_.size()) StartNextSource();
-    return;
+  source.call.reset();
+  if (!response.status.IsOk()) return StartUnusedSource();
+  const ReadStateReply& page = response.reply;
+  if (epoch_ != first_epoch_ && page.epoch_before_proposal.value_or(epoch_) >= first_epoch_) {
+    context_.environment.CountEvent("membership.transfer_outdated");
+    return FinishTransfer();
   }
+  if (!MergePage(page).IsOk()) return StartUnusedSource();
   StartHedgeTimer(context_.options.membership.transfer_hedge_delay);
-  if (!response.reply.last_key.empty()) {
+  if (!page.last_key.empty()) {
     context_.environment.CountEvent("membership.transfer_continued");
-    source.start_after = response.reply.last_key;
-    RequestPage(source);
-    return;
+    source.start_after = page.last_key;
+    return RequestNextPage(source);
   }
-  if (!response.reply.has_losses) return CompleteSource(source);
+  if (!page.has_losses) return CompleteSource(source);
   // The losses follow the records, because a checkpoint can turn a record into a loss.
   source.loss_cursor.emplace();
-  RequestPage(source);
+  RequestNextPage(source);
 }
 
 void StateTransfer::HandleLossPage(Source& source, const Response<ReadLossesRequest>& response) {
-  if (!response.status.IsOk()) {
-    if (started_count_ < sources_.size()) StartNextSource();
-    return;
-  }
+  source.call.reset();
+  if (!response.status.IsOk()) return StartUnusedSource();
   StartHedgeTimer(context_.options.membership.transfer_hedge_delay);
   context_.store.MergeLosses(group_, response.reply);
   source.loss_cursor = response.reply.next_cursor;
-  source.loss_cursor ? RequestPage(source) : CompleteSource(source);
+  source.loss_cursor ? RequestNextPage(source) : CompleteSource(source);
+}
+
+void StateTransfer::RequestNextPage(Source& source) {
+  RequestPage(source);
+  const TimePoint stall_cutoff =
+      *source.request_time - context_.options.membership.transfer_hedge_delay;
+  const auto is_active = [&](const Source& other) {
+    return other.is_complete || other.request_time >= stall_cutoff;
+  };
+  if (std::cmp_less(std::ranges::count_if(sources_, is_active), required_count_)) {
+    StartSource([&](const Source& other) { return !other.call && !is_active(other); });
+  }
 }
 
 void StateTransfer::CompleteSource(Source& source) {
   source.is_complete = true;
-  if (--remaining_count_ > 0) return;
+  if (!IsComplete()) return;
   // The floor rises last, because it makes the store reject the records at or below it.
   context_.store.RaiseVersions(group_, versions_);
   context_.environment.CountEvent("membership.transfer_completed");
-  std::exchange(on_complete_, nullptr)();
+  FinishTransfer();
 }
 
 Status StateTransfer::MergePage(const ReadStateReply& page) {
@@ -99,10 +138,17 @@ Status StateTransfer::MergePage(const ReadStateReply& page) {
 void StateTransfer::StartHedgeTimer(Duration delay) {
   hedge_timer_ = context_.environment.StartTimer(delay, [this, delay] {
     context_.environment.CountEvent("membership.transfer_hedged");
-    StartNextSource();
+    StartSource([](const Source&) { return true; });
     StartHedgeTimer(std::min(
         2 * delay, kMaxHedgeDelayFactor * context_.options.membership.transfer_hedge_delay));
   });
+}
+
+void StateTransfer::FinishTransfer() {
+  hedge_timer_ = {};
+  for (Source& source : sources_) source.call.reset();
+  const std::function<void()> on_done = on_done_;  // The call may destroy on_done_.
+  on_done();
 }
 
 }  // namespace stripecache

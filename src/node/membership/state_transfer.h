@@ -11,13 +11,20 @@
 
 namespace stripecache {
 
-// The sources answer only in the epoch of `configuration`, so no operation of an older epoch can
-// complete without reaching one of them first. Retries until it succeeds or is destroyed.
+// The sources answer only in the transfer's epoch, so no operation of an older epoch can complete
+// without reaching one of them first. Retries until it ends or is destroyed.
 class StateTransfer {
  public:
-  // `on_complete` never runs inside the constructor, and may destroy the transfer.
+  // `on_done` runs on completion, or when a source shows that the pages from before ResumeInEpoch
+  // may be outdated. It runs only from the Environment, and may destroy the transfer.
   StateTransfer(NodeContext& context, const GroupConfiguration& configuration,
-                std::function<void()> on_complete);
+                std::function<void()> on_done);
+
+  bool IsComplete() const;
+  // Keeps the merged pages, but requires new answers from S sources, even after a completion. These
+  // prove that no operation has completed with other members since the first page.
+  // Requires: `epoch` has the same members in `current` and `next` as the transfer's.
+  void ResumeInEpoch(const Epoch& epoch);
 
  private:
   struct Source {
@@ -25,24 +32,30 @@ class StateTransfer {
     std::string start_after;
     std::optional<LossCursor> loss_cursor;  // Present once the records are complete.
     bool is_complete = false;
-    Handle call;
+    std::optional<TimePoint> request_time;  // Of the latest request.
+    std::optional<Handle> call;             // Present while a request is in flight.
   };
 
-  void StartNextSource();
+  // Of the incomplete sources that satisfy `is_eligible`, asks the one with the oldest request.
+  void StartSource(absl::FunctionRef<bool(const Source&)> is_eligible);
+  void StartUnusedSource();
   void RequestPage(Source& source);
   void HandlePage(Source& source, const Response<ReadStateRequest>& response);
   void HandleLossPage(Source& source, const Response<ReadLossesRequest>& response);
+  // Also adds a source if fewer than S are complete or have answered within transfer_hedge_delay.
+  void RequestNextPage(Source& source);
   void CompleteSource(Source& source);
   Status MergePage(const ReadStateReply& page);
   void StartHedgeTimer(Duration delay);
+  void FinishTransfer();
 
   NodeContext& context_;
   const GroupIndex group_;
-  const Epoch epoch_;
-  std::function<void()> on_complete_;
+  const Epoch first_epoch_;
+  const size_t required_count_;
+  const std::function<void()> on_done_;
+  Epoch epoch_;
   std::vector<Source> sources_;
-  size_t started_count_ = 0;  // Above sources_.size() once sources are being retried.
-  size_t remaining_count_ = 0;
   GroupVersions versions_;
   Handle hedge_timer_;
 };
