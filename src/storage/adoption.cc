@@ -36,14 +36,13 @@ bool Arena::StartAdoption(const ArenaLayout& layout) {
       layout.region_count > Extent::kMaxOffset / layout.region_bytes) {
     return false;
   }
-  is_adopting_ = true;
   ReserveAddresses(std::max(capacity_bytes_, layout.region_count * layout.region_bytes),
                    layout.region_bytes);
   regions_.resize(layout.region_count, {.is_evacuating = true});
   evacuating_region_count_ = regions_.size();
   committed_bytes_ = regions_.size() * region_bytes_;
   for (size_t index = 0; index < regions_.size(); ++index) {
-    AddHole({index * region_bytes_, region_bytes_});
+    unclaimed_extents_.push_back({Extent(index * region_bytes_, region_bytes_)});
   }
   return true;
 }
@@ -73,30 +72,49 @@ void Arena::AddSource(const std::shared_ptr<PreviousMemory>& memory, const Regio
 bool Arena::ClaimExtent(Extent extent) {
   const uint64_t start = extent.GetOffset();
   const uint64_t end = RoundUp(extent.GetEnd(), alignment_);
-  const auto next = holes_.upper_bound({start, region_bytes_});
-  if (start == end || start % alignment_ != 0 || next == holes_.begin()) return false;
-  const Extent hole = *std::prev(next);
-  if (hole.GetEnd() < end) return false;
-  Region& region = GetRegion(extent);
+  const size_t index = start / region_bytes_;
+  if (start == end || start % alignment_ != 0 || index >= unclaimed_extents_.size()) return false;
+  Region& region = regions_[index];
   if (region.state != RegionState::kAbsent && region.state != RegionState::kPresent) return false;
-  RemoveHole(hole);
-  if (hole.GetOffset() < start) AddHole({hole.GetOffset(), start - hole.GetOffset()});
-  if (end < hole.GetEnd()) AddHole({end, hole.GetEnd() - end});
+  std::vector<Extent>& holes = unclaimed_extents_[index];
+  auto position = std::ranges::upper_bound(holes, Extent(start, region_bytes_));
+  if (position == holes.begin()) return false;
+  const Extent hole = *--position;
+  if (hole.GetEnd() < end) return false;
+  const Extent before(hole.GetOffset(), start - hole.GetOffset());
+  if (end < hole.GetEnd()) {
+    *position = {end, hole.GetEnd() - end};
+    if (before.GetSize() > 0) holes.insert(position, before);
+  } else if (before.GetSize() > 0) {
+    *position = before;
+  } else {
+    holes.erase(position);
+  }
   region.allocated_bytes += end - start;
   allocated_bytes_ += end - start;
   return true;
 }
 
+void Arena::UnclaimExtent(Extent extent) {
+  std::vector<Extent>& holes = unclaimed_extents_[extent.GetOffset() / region_bytes_];
+  uint64_t start = extent.GetOffset();
+  uint64_t end = extent.GetEnd();
+  auto first = std::ranges::lower_bound(holes, extent);
+  auto last = first;
+  if (first != holes.begin() && std::prev(first)->GetEnd() == start) start = (--first)->GetOffset();
+  if (last != holes.end() && last->GetOffset() == end) end = (last++)->GetEnd();
+  holes.insert(holes.erase(first, last), Extent(start, end - start));
+}
+
 void Arena::FinishAdoption() {
-  is_adopting_ = false;
-  for (size_t index = 0; index < regions_.size(); ++index) {
-    if (regions_[index].allocated_bytes > 0) {
-      SetEvacuating(index, false);
+  const std::vector<std::vector<Extent>> holes = std::exchange(unclaimed_extents_, {});
+  for (size_t index = 0; index < holes.size(); ++index) {
+    if (regions_[index].allocated_bytes == 0) {
+      ReleaseRegion({index * region_bytes_, region_bytes_});
       continue;
     }
-    const Extent region(index * region_bytes_, region_bytes_);
-    RemoveHole(region);
-    ReleaseRegion(region);
+    SetEvacuating(index, false);
+    for (const Extent hole : holes[index]) AddHole(hole);
   }
 }
 

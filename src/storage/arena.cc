@@ -92,6 +92,7 @@ void Arena::Free(Extent extent) {
   Region& region = GetRegion(extent);
   region.allocated_bytes -= end - start;
   allocated_bytes_ -= end - start;
+  if (start < unclaimed_extents_.size() * region_bytes_) return UnclaimExtent({start, end - start});
 
   const auto position = holes_.lower_bound({start, 0});
   const Extent next = position == holes_.end() ? Extent(capacity_bytes_, 0) : *position;
@@ -106,8 +107,7 @@ void Arena::Free(Extent extent) {
     RemoveHole(next);
     end = next.GetEnd();
   }
-  if (region.is_evacuating && region.allocated_bytes == 0 && !is_adopting_ &&
-      !IsPopulating({start, end - start})) {
+  if (region.is_evacuating && region.allocated_bytes == 0 && !IsPopulating({start, end - start})) {
     ReleaseRegion({start, end - start});
   } else {
     AddHole({start, end - start});

@@ -193,6 +193,8 @@ class Arena {
   void ReleaseRegion(Extent region);
   // Replaces the mapping, which must be unused.
   void ReserveAddresses(uint64_t capacity_bytes, uint64_t region_bytes);
+  // Reverses the effect of ClaimExtent on `unclaimed_extents_`. `extent` includes its padding.
+  void UnclaimExtent(Extent extent);
   void LoadAbsentRegion(Extent extent);
   // If `region` was absent, also frees it in its source.
   void SetState(Extent region, RegionState state);
@@ -217,7 +219,9 @@ class Arena {
   absl::btree_set<Extent> holes_;
   absl::btree_set<Extent, OrderBySize> usable_holes_;  // Those outside evacuating regions.
 
-  bool is_adopting_ = false;
+  // During an adoption, the sorted holes of each adopted region, which `holes_` lacks until its
+  // end. Claims arrive in random order, so one tree for all would double the pause of a reload.
+  std::vector<std::vector<Extent>> unclaimed_extents_;
   bool has_lost_regions_ = false;
   std::vector<Source> sources_;
   size_t absent_region_count_ = 0;
