@@ -3,17 +3,18 @@
 #include <execinfo.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
+#include <sys/utsname.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <array>
 #include <csignal>
+#include <cstring>
 
 namespace stripecache {
 namespace {
 
-// Before Linux 5.16, a dumpable process that receives such a signal also kills its memory keeper.
-// The flag is not cleared earlier, because profilers and /proc/PID/smaps need it.
+// The dumpable flag is not cleared earlier, because profilers and /proc/PID/smaps need it.
 void HandleFatalSignal(int signal_number) {
   prctl(PR_SET_DUMPABLE, 0);
   alarm(3);  // Unwinding can wait for a lock that this thread holds.
@@ -31,6 +32,12 @@ void DisableCoreDumps() {
   getrlimit(RLIMIT_CORE, &limit);
   limit.rlim_cur = std::min<rlim_t>(1, limit.rlim_max);
   setrlimit(RLIMIT_CORE, &limit);
+
+  // Before Linux 5.16, a fault that bypasses the handler, such as a stack overflow, kills every
+  // process in a dumpable address space whatever the limit, including a memory keeper.
+  utsname system{};
+  uname(&system);
+  if (strverscmp(system.release, "5.16") < 0) prctl(PR_SET_DUMPABLE, 0);
 
   void* frame = nullptr;
   backtrace(&frame, 1);  // The first call allocates, which a signal handler must not.

@@ -148,6 +148,7 @@ class NodeProcess {
       : arguments_(std::move(arguments)), reload_(std::move(reload)) {}
 
   Status Run() {
+    if (reload_) RETURN_IF_ERROR(MoveSnapshotToKeeper(*reload_, arguments_.crash_retention));
     RETURN_IF_ERROR(ValidateNodeOptions(arguments_.node));
     ASSIGN_OR_RETURN(const ResolvedOptions resolved,
                      reload_ && !reload_->trial_result.empty()
@@ -170,7 +171,7 @@ class NodeProcess {
     keeps_memory_ = true;
     node_.emplace(daemon_->GetLoop(), daemon_->GetListenAddress(), reloaded_options,
                   arguments_.crash_retention);
-    RETURN_IF_ERROR(node_->CreateNode(std::move(options), reload_));
+    RETURN_IF_ERROR(node_->CreateNode(std::move(options)));
     return ServeRequests(/*has_fixed_port=*/!resolved.listen_address.ends_with(":0"));
   }
 

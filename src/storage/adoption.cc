@@ -199,10 +199,8 @@ bool MemoryPool::StartAdoption(const PoolLayout& layout, std::span<const RegionS
   for (size_t index = 0; index < layout.size(); ++index) {
     Arena& arena = index == 0 ? small_.arena : large_.arena;
     if (!arena.StartAdoption(layout[index])) return false;
-    const RegionList all_regions{layout[index].base_address,
-                                 std::vector(layout[index].region_count, RegionState::kPresent)};
     for (const RegionSource& source : sources) {
-      arena.AddSource(source.memory, source.regions ? (*source.regions)[index] : all_regions);
+      arena.AddSource(source.memory, source.regions[index]);
     }
   }
   return true;

@@ -5,7 +5,6 @@
 #include <array>
 #include <cstdint>
 #include <memory>
-#include <optional>
 #include <span>
 #include <vector>
 
@@ -54,8 +53,7 @@ using PoolRegions = std::array<RegionList, 2>;  // The small tier and the large 
 
 struct RegionSource {
   std::shared_ptr<PreviousMemory> memory;
-  // If absent, the memory has every region of the layout that is being adopted.
-  std::optional<PoolRegions> regions;
+  PoolRegions regions;
 };
 
 }  // namespace stripecache

@@ -2,11 +2,18 @@
 
 import json
 import os
+import signal
 import subprocess
 import sys
 from pathlib import Path
 
 import pytest
+from supervised_cluster import (
+    SupervisedCluster,
+    assert_crashes_keep_every_chunk,
+    assert_values_hit,
+    store_values,
+)
 
 from harness import BUILD_DIRECTORY, EXECUTABLE, run_stripecache, wait_until
 
@@ -126,3 +133,43 @@ def test_rolling_upgrade_fails_no_call(
         iteration_count, _ = load.communicate()
         assert load.returncode == 0
         assert int(iteration_count) > 0
+
+
+@pytest.fixture
+def released_cluster(tmp_path, start_daemon, reserve_address):
+    cluster = SupervisedCluster(tmp_path, start_daemon, reserve_address, RELEASED_EXECUTABLE)
+    store_values(cluster, 24)
+    cluster.wait_until_healthy()
+    return cluster
+
+
+# These fail in the first and in the last step of a startup.
+@pytest.mark.parametrize("option", ["'--rack=a b'", "--metrics-listen={address}"])
+def test_released_nodes_lose_nothing_to_successors_that_fail_at_startup(
+    released_cluster, tmp_path, option
+):
+    cluster = released_cluster
+    script_path = tmp_path / "fail-after-trial"
+    script_path.write_text(
+        f'#!/bin/bash\n[ $PPID = {os.getpid()} ] && set -- "$@" '
+        f'{option.format(address=cluster.address)}\nexec {EXECUTABLE} "$@"\n'
+    )
+    script_path.chmod(0o755)
+    cluster.install_program(script_path)
+    assert 0 not in cluster.stop_nodes(signal.SIGHUP)
+    cluster.start_nodes()
+    assert all(node.wait(timeout=120) != 0 for node in cluster.nodes)
+    cluster.install_program(EXECUTABLE)
+    cluster.start_nodes()
+    cluster.wait_for_logs("exited during startup")
+    cluster.wait_until_healthy()
+    assert_values_hit(cluster, cluster.values)
+    cluster.wait_for_keeper_count(1)
+
+
+@pytest.mark.parametrize("is_reload", [True, False])
+def test_released_node_keeps_every_chunk_through_crashes_of_its_successors(
+    released_cluster, is_reload
+):
+    released_cluster.install_program(EXECUTABLE)
+    assert_crashes_keep_every_chunk(released_cluster, is_reload)

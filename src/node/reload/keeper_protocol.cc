@@ -1,19 +1,49 @@
 #include "node/reload/keeper_protocol.h"
 
+#include <fcntl.h>
+#include <sys/random.h>
 #include <sys/un.h>
 #include <unistd.h>
 
+#include <thread>
+
+#include "storage/arena.h"
+
 namespace stripecache {
+namespace {
 
-std::string GetKeeperBaseName(const Address& listen_address) {
-  return "stripecache-memory-" + FormatAddress(listen_address);
-}
+// How long the full backlogs of all listeners together may delay a start. Any user can own a
+// listener with a keeper's name, or fill the backlog of a sleeping keeper.
+constexpr Duration kConnectTimeout = 500ms;
 
+// Passes the abstract `name` to `attach`, which is bind or connect.
 bool AttachSocket(decltype(&connect) attach, int socket, std::string_view name) {
   sockaddr_un address{.sun_family = AF_UNIX};
   const size_t size = name.copy(&address.sun_path[1], sizeof address.sun_path - 1);
   return attach(socket, reinterpret_cast<const sockaddr*>(&address),
                 offsetof(sockaddr_un, sun_path) + 1 + size) == 0;
+}
+
+}  // namespace
+
+std::string GetKeeperBaseName(const Address& listen_address) {
+  return "stripecache-memory-" + FormatAddress(listen_address);
+}
+
+std::string GenerateKeeperName(std::string_view base_name) {
+  uint64_t random_bits = 0;
+  CHECK(getentropy(&random_bits, sizeof random_bits) == 0);
+  return fmt::format("{}-{:016x}-{:016x}", base_name,
+                     std::chrono::steady_clock::now().time_since_epoch().count(), random_bits);
+}
+
+FileDescriptor CreateKeeperListener(std::string_view name) {
+  FileDescriptor listener(socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  if (!listener.IsValid() || !AttachSocket(bind, listener.Get(), name) ||
+      listen(listener.Get(), SOMAXCONN) != 0) {
+    return {};
+  }
+  return listener;
 }
 
 bool IsPeerSameUser(int socket) {
@@ -39,6 +69,55 @@ bool ReceiveBytes(int socket, MutableByteSpan bytes) {
     bytes = bytes.subspan(count);
   }
   return true;
+}
+
+Result<std::map<std::string, FileDescriptor>> ConnectToKeepers(std::vector<std::string> names) {
+  std::map<std::string, FileDescriptor> sockets;
+  const TimePoint deadline = std::chrono::steady_clock::now() + kConnectTimeout;
+  while (true) {
+    for (const std::string& name : std::exchange(names, {})) {
+      FileDescriptor connection(socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0));
+      if (!connection.IsValid()) return MakeSystemError("socket");
+      if (!AttachSocket(connect, connection.Get(), name)) {
+        if (errno == EAGAIN) names.push_back(name);
+      } else if (IsPeerSameUser(connection.Get())) {
+        fcntl(connection.Get(), F_SETFL, 0);
+        for (const int option : {SO_RCVTIMEO, SO_SNDTIMEO}) {
+          setsockopt(connection.Get(), SOL_SOCKET, option, &kKeeperTimeout, sizeof kKeeperTimeout);
+        }
+        sockets[name] = std::move(connection);
+      }
+    }
+    if (names.empty() || std::chrono::steady_clock::now() >= deadline) return sockets;
+    std::this_thread::sleep_for(10ms);
+  }
+}
+
+bool ReceiveSection(int socket, std::string& section) {
+  for (uint32_t size = 0; ReceiveBytes(socket, std::as_writable_bytes(std::span(&size, 1)));) {
+    if (size == 0) return true;
+    if (section.size() + size > 4 * kGiB) break;
+    section.resize(section.size() + size);
+    if (!ReceiveBytes(socket, std::as_writable_bytes(std::span(section)).last(size))) break;
+  }
+  return false;
+}
+
+void SendSection(int socket, std::string_view section) {
+  for (uint32_t size = 1; size > 0; section.remove_prefix(size)) {
+    size = std::min<size_t>(section.size(), UINT32_MAX);
+    SendBytes(socket, std::as_bytes(std::span(&size, 1)));
+    SendBytes(socket, AsBytes(section).first(size));
+  }
+}
+
+std::span<KeeperRequest> ReceiveRequests(int socket, std::span<KeeperRequest> buffer) {
+  const MutableByteSpan bytes = std::as_writable_bytes(buffer);
+  const ssize_t size = TEMP_FAILURE_RETRY(recv(socket, bytes.data(), bytes.size(), 0));
+  if (size <= 0) return {};
+  const size_t complete_size = RoundUp(size, sizeof(KeeperRequest));
+  if (!ReceiveBytes(socket, bytes.subspan(size, complete_size - size))) return {};
+  return buffer.first(complete_size / sizeof(KeeperRequest));
 }
 
 }  // namespace stripecache

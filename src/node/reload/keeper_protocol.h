@@ -11,10 +11,13 @@
 #include <sys/socket.h>
 
 #include <cstdint>
+#include <map>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "common/bytes.h"
+#include "common/file_descriptor.h"
 #include "net/address.h"
 
 namespace stripecache {
@@ -37,12 +40,22 @@ inline constexpr KeeperRequest kExitRequest{.address = 2};
 
 // The prefix of the socket names of all keepers of the node at `listen_address`.
 std::string GetKeeperBaseName(const Address& listen_address);
+// The names sort by time. Their random part prevents another user from binding one first.
+std::string GenerateKeeperName(std::string_view base_name);
 
-// Passes the abstract `name` to `attach`, which is bind or connect.
-bool AttachSocket(decltype(&connect) attach, int socket, std::string_view name);
+// After a failure, the result is invalid and errno has the cause.
+FileDescriptor CreateKeeperListener(std::string_view name);
+// Returns a blocking socket for each of `names` on which a process of this user listens.
+Result<std::map<std::string, FileDescriptor>> ConnectToKeepers(std::vector<std::string> names);
 bool IsPeerSameUser(int socket);
-// Neither allocates.
+
+void SendSection(int socket, std::string_view section);
+bool ReceiveSection(int socket, std::string& section);
+
+// None of these allocates.
 bool SendBytes(int socket, ByteSpan bytes);
 bool ReceiveBytes(int socket, MutableByteSpan bytes);
+// Returns the requests that have arrived, or none once the successor has disconnected.
+std::span<KeeperRequest> ReceiveRequests(int socket, std::span<KeeperRequest> buffer);
 
 }  // namespace stripecache

@@ -19,8 +19,6 @@
 namespace stripecache {
 namespace {
 
-// How long the program that the node has executed may take to connect.
-constexpr Duration kStartupTimeout = 5min;
 constexpr int kPollIntervalMs = 50;
 
 // Combines short writes. Drops all bytes after a failure.
@@ -75,29 +73,6 @@ void SendSection(int socket, const FileDescriptor& file) {
     }
   }
   send_size(0);
-}
-
-FileDescriptor AcceptSuccessor(const KeeperServerOptions& options) {
-  const TimePoint start_time = std::chrono::steady_clock::now();
-  for (TimePoint exit_time = start_time;;) {
-    const TimePoint now = std::chrono::steady_clock::now();
-    if (getppid() == options.node_pid && now - start_time < kStartupTimeout) exit_time = now;
-    if (now - exit_time > options.retention) return {};
-    pollfd event{.fd = options.listener, .events = POLLIN};
-    if (poll(&event, 1, kPollIntervalMs) != 1) continue;
-    FileDescriptor socket(accept(options.listener, nullptr, nullptr));
-    if (IsPeerSameUser(socket.Get())) return socket;
-  }
-}
-
-// Returns the requests that have arrived, or none once the successor has disconnected.
-std::span<KeeperRequest> ReceiveRequests(int socket, std::span<KeeperRequest> buffer) {
-  const MutableByteSpan bytes = std::as_writable_bytes(buffer);
-  const ssize_t size = TEMP_FAILURE_RETRY(recv(socket, bytes.data(), bytes.size(), 0));
-  if (size <= 0) return {};
-  const size_t complete_size = RoundUp(size, sizeof(KeeperRequest));
-  if (!ReceiveBytes(socket, bytes.subspan(size, complete_size - size))) return {};
-  return buffer.first(complete_size / sizeof(KeeperRequest));
 }
 
 class KeeperServer {
@@ -159,8 +134,7 @@ class KeeperServer {
 
 }  // namespace
 
-[[gnu::noinline]] void ServeSuccessors(const KeptState& state, const KeeperServerOptions& options) {
-  if (state.pool == nullptr) return;
+void ConfigureKeeperProcess() {
   // The inventory of a crashed node can fault, and the node's signal handlers are blocked here.
   prctl(PR_SET_DUMPABLE, 0);
   sigset_t signals;
@@ -172,7 +146,25 @@ class KeeperServer {
     sigaddset(&signals, signal_number);
   }
   pthread_sigmask(SIG_UNBLOCK, &signals, nullptr);
+}
 
+FileDescriptor AcceptSuccessor(const KeeperServerOptions& options) {
+  const TimePoint start_time = std::chrono::steady_clock::now();
+  for (TimePoint exit_time = start_time;;) {
+    const TimePoint now = std::chrono::steady_clock::now();
+    if (getppid() == options.node_pid && now - start_time < kSuccessorStartupTimeout)
+      exit_time = now;
+    if (now - exit_time > options.retention) return {};
+    pollfd event{.fd = options.listener, .events = POLLIN};
+    if (poll(&event, 1, kPollIntervalMs) != 1) continue;
+    FileDescriptor socket(accept(options.listener, nullptr, nullptr));
+    if (IsPeerSameUser(socket.Get())) return socket;
+  }
+}
+
+[[gnu::noinline]] void ServeSuccessors(const KeptState& state, const KeeperServerOptions& options) {
+  if (state.pool == nullptr) return;
+  ConfigureKeeperProcess();
   for (KeeperServer server(state); !server.IsEmpty();) {
     const FileDescriptor socket = AcceptSuccessor(options);
     if (!socket.IsValid()) return;

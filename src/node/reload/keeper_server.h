@@ -6,6 +6,7 @@
 #include <atomic>
 #include <string>
 
+#include "common/file_descriptor.h"
 #include "common/time.h"
 
 namespace stripecache {
@@ -22,12 +23,22 @@ struct KeptState {
   std::atomic<const std::string*> snapshot = nullptr;
 };
 
+// How long the program that the node has executed may take to connect.
+inline constexpr Duration kSuccessorStartupTimeout = 5min;
+
 struct KeeperServerOptions {
-  pid_t node_pid = 0;
+  pid_t node_pid = -1;  // Set if the node is the keeper's parent.
   Duration retention{0};
   int listener = -1;
   bool has_single_successor = false;
 };
+
+// Prevents a core dump, and lets SIGTERM and SIGALRM end the process.
+void ConfigureKeeperProcess();
+
+// Returns a connection from a process of the same user. The result is invalid if the node has not
+// run for options.retention.
+FileDescriptor AcceptSuccessor(const KeeperServerOptions& options);
 
 // Serves `state` to one process of the same user after another. Returns when nothing is left, when
 // a successor asks for that, or when neither the node nor a successor has run for

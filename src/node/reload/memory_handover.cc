@@ -18,6 +18,14 @@ void MemoryHandover::WriteInventory(const InventoryWriter& writer, ClusterId clu
   store.WriteInventory(writer);
 }
 
+PoolLayout MemoryHandover::ReadLayout(std::string_view inventory) {
+  uint32_t format = 0;
+  ClusterId cluster_id{};
+  PoolLayout layout;
+  const bool is_complete = ByteReader(inventory).ReadFields(format, cluster_id, layout);
+  return is_complete && format == kHandoverFormat ? layout : PoolLayout();
+}
+
 MemoryHandover::MemoryHandover(Environment& environment, ObjectStore& store,
                                const Predecessor& predecessor, std::function<void()> verify_chunks)
     : environment_(environment), store_(store), verify_chunks_(std::move(verify_chunks)) {

@@ -15,6 +15,8 @@ class MemoryHandover {
  public:
   static void WriteInventory(const InventoryWriter& writer, ClusterId cluster_id,
                              const ObjectStore& store);
+  // The result has no regions if `inventory` is invalid.
+  static PoolLayout ReadLayout(std::string_view inventory);
 
   // `store` must be empty. Its records are discarded unless IsReload. `verify_chunks` runs once all
   // chunks have moved, if any of them may be corrupt.

@@ -3,7 +3,6 @@
 #include <fcntl.h>
 #include <sched.h>
 #include <sys/prctl.h>
-#include <sys/random.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -21,14 +20,6 @@ namespace stripecache {
 namespace {
 
 constexpr size_t kStackBytes = 512 * kKiB;
-
-// Sorts by time. Its random part prevents another user from binding the name first.
-std::string GenerateNameSuffix() {
-  uint64_t random_bits = 0;
-  CHECK(getentropy(&random_bits, sizeof random_bits) == 0);
-  return fmt::format("-{:016x}-{:016x}",
-                     std::chrono::steady_clock::now().time_since_epoch().count(), random_bits);
-}
 
 }  // namespace
 
@@ -56,11 +47,10 @@ Status MemoryKeeper::StartProcess(KeeperProtocol protocol) {
   StopProcess();
   server_options_.has_single_successor = protocol == KeeperProtocol::kSingleSuccessor;
   const std::string name =
-      server_options_.has_single_successor ? base_name_ : base_name_ + GenerateNameSuffix();
-  const FileDescriptor listener(socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0));
+      server_options_.has_single_successor ? base_name_ : GenerateKeeperName(base_name_);
+  const FileDescriptor listener = CreateKeeperListener(name);
   std::array<int, 2> pipe_ends{};
-  if (!listener.IsValid() || !AttachSocket(bind, listener.Get(), name) ||
-      listen(listener.Get(), SOMAXCONN) != 0 || pipe2(pipe_ends.data(), O_CLOEXEC) != 0) {
+  if (!listener.IsValid() || pipe2(pipe_ends.data(), O_CLOEXEC) != 0) {
     return MakeSystemError("cannot create the socket of the memory keeper");
   }
   const FileDescriptor reader(pipe_ends[0]);

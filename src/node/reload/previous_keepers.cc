@@ -1,87 +1,51 @@
 #include "node/reload/previous_keepers.h"
 
 #include <absl/strings/str_split.h>
-#include <fcntl.h>
 #include <poll.h>
 #include <sys/mman.h>
 
-#include <map>
 #include <set>
-#include <thread>
 
 #include "common/file.h"
 #include "common/file_descriptor.h"
 #include "node/reload/keeper_protocol.h"
+#include "node/reload/keeper_proxy.h"
 
 namespace stripecache {
 namespace {
 
-// How long the full backlogs of all listeners together may delay a start. Any user can own a
-// listener with a keeper's name, or fill the backlog of a sleeping keeper.
-constexpr Duration kConnectTimeout = 500ms;
-
-// Returns the abstract socket names that start with `prefix`.
-Result<std::set<std::string>> ListSocketNames(const std::string& prefix) {
+// Returns the socket names of the keepers of both variants.
+Result<std::set<std::string>> ListKeeperNames(const std::string& base_name) {
   std::set<std::string> names;
   // The kernel can skip a socket if another one closes between two reads of the file.
   for (int pass = 0; pass < 2; ++pass) {
     ASSIGN_OR_RETURN(const std::string table, ReadFile("/proc/self/net/unix"));
     for (const absl::string_view line : absl::StrSplit(table, '\n')) {
-      const size_t position = line.find(" @" + prefix);
+      const size_t position = line.find(" @" + base_name);
       if (position != absl::string_view::npos) names.emplace(line.substr(position + 2));
     }
   }
+  // The port of another node may start with the same digits.
+  std::erase_if(names, [&](const std::string& name) {
+    return name != base_name && !name.starts_with(base_name + "-");
+  });
   return names;
-}
-
-// Returns a blocking socket for each of `names` on which a process of this user listens.
-Result<std::map<std::string, FileDescriptor>> ConnectSockets(std::vector<std::string> names) {
-  std::map<std::string, FileDescriptor> sockets;
-  const TimePoint deadline = std::chrono::steady_clock::now() + kConnectTimeout;
-  while (true) {
-    for (const std::string& name : std::exchange(names, {})) {
-      FileDescriptor connection(socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0));
-      if (!connection.IsValid()) return MakeSystemError("socket");
-      if (!AttachSocket(connect, connection.Get(), name)) {
-        if (errno == EAGAIN) names.push_back(name);
-      } else if (IsPeerSameUser(connection.Get())) {
-        fcntl(connection.Get(), F_SETFL, 0);
-        for (const int option : {SO_RCVTIMEO, SO_SNDTIMEO}) {
-          setsockopt(connection.Get(), SOL_SOCKET, option, &kKeeperTimeout, sizeof kKeeperTimeout);
-        }
-        sockets[name] = std::move(connection);
-      }
-    }
-    if (names.empty() || std::chrono::steady_clock::now() >= deadline) return sockets;
-    std::this_thread::sleep_for(10ms);
-  }
-}
-
-bool ReceiveSection(int socket, std::string& section) {
-  for (uint32_t size = 0; ReceiveBytes(socket, std::as_writable_bytes(std::span(&size, 1)));) {
-    if (size == 0) return true;
-    if (section.size() + size > 4 * kGiB) break;
-    section.resize(section.size() + size);
-    if (!ReceiveBytes(socket, std::as_writable_bytes(std::span(section)).last(size))) break;
-  }
-  return false;
 }
 
 struct KeeperSections {
   std::string inventory;
   std::string snapshot;
-  std::optional<PoolRegions> regions;
+  PoolRegions regions;
 };
 
-std::optional<KeeperSections> ReceiveSections(int socket, bool has_single_successor) {
+std::optional<KeeperSections> ReceiveSections(int socket) {
   KeeperSections sections;
-  if (!ReceiveSection(socket, sections.inventory)) return {};
-  if (has_single_successor) return sections;
   std::string snapshot;
   std::string regions;
-  if (!ReceiveSection(socket, snapshot) || !ReceiveSection(socket, regions) ||
+  if (!ReceiveSection(socket, sections.inventory) || !ReceiveSection(socket, snapshot) ||
+      !ReceiveSection(socket, regions) ||
       !ByteReader(snapshot).ReadFields(kAppended, sections.snapshot) ||
-      !ByteReader(regions).ReadFields(sections.regions.emplace())) {
+      !ByteReader(regions).ReadFields(sections.regions)) {
     return {};
   }
   return sections;
@@ -128,20 +92,22 @@ class PreviousKeepers::KeeperConnection final : public PreviousMemory {
   bool has_failed_ = false;
 };
 
-Result<Predecessor> PreviousKeepers::FetchPredecessor(const Address& listen_address) {
+Result<Predecessor> PreviousKeepers::FetchPredecessor(const Address& listen_address,
+                                                      Duration retention) {
   const std::string base_name = GetKeeperBaseName(listen_address);
-  ASSIGN_OR_RETURN(const std::set<std::string> listed_names, ListSocketNames(base_name + "-"));
-  // The newest is first. A keeper that listens on the base name has had no successor.
-  std::vector<std::string> names{base_name};
-  names.insert(names.end(), listed_names.rbegin(), listed_names.rend());
-  ASSIGN_OR_RETURN(auto sockets, ConnectSockets(names));
+  ASSIGN_OR_RETURN(std::set<std::string> names, ListKeeperNames(base_name));
+  if (names.contains(base_name)) {
+    RETURN_IF_ERROR(StartKeeperProxy(listen_address, /*snapshot=*/"", retention));
+    ASSIGN_OR_RETURN(names, ListKeeperNames(base_name));
+    names.erase(base_name);
+  }
+  ASSIGN_OR_RETURN(auto sockets, ConnectToKeepers({names.begin(), names.end()}));
   Predecessor predecessor;
-  for (const std::string& name : names) {
-    if (!sockets.contains(name)) continue;
-    std::optional<KeeperSections> sections =
-        ReceiveSections(sockets[name].Get(), name == base_name);
+  for (auto entry = sockets.rbegin(); entry != sockets.rend(); ++entry) {  // The newest is first.
+    FileDescriptor& socket = entry->second;
+    std::optional<KeeperSections> sections = ReceiveSections(socket.Get());
     // A stalled keeper must also discard its snapshot, which it does as soon as it continues.
-    connections_.push_back(std::make_shared<KeeperConnection>(std::move(sockets[name])));
+    connections_.push_back(std::make_shared<KeeperConnection>(std::move(socket)));
     if (!sections) continue;
     predecessor.sources.push_back({connections_.back(), std::move(sections->regions)});
     if (predecessor.inventory.empty()) {

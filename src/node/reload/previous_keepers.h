@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "common/status.h"
+#include "common/time.h"
 #include "net/address.h"
 #include "node/reload/predecessor.h"
 
@@ -15,8 +16,9 @@ namespace stripecache {
 class PreviousKeepers {
  public:
   // Connects to this user's keepers for `listen_address`, on which the process must be listening.
-  // Call it once, before the process starts a keeper of its own.
-  Result<Predecessor> FetchPredecessor(const Address& listen_address);
+  // Call it once, before the process starts a keeper of its own. `retention` is for
+  // StartKeeperProxy.
+  Result<Predecessor> FetchPredecessor(const Address& listen_address, Duration retention);
   // Makes the keepers discard their inventories and snapshots, and drops the references to them.
   // The node must not serve unless this has succeeded.
   Status DiscardStates();

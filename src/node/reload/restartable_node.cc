@@ -5,7 +5,9 @@
 #include <filesystem>
 
 #include "common/file.h"
+#include "net/connection/socket.h"
 #include "node/membership/membership_service.h"
+#include "node/reload/keeper_proxy.h"
 #include "protocol/state_envelope.h"
 
 namespace stripecache {
@@ -30,13 +32,17 @@ ReloadedOptions MakePathsAbsolute(ReloadedOptions options) {
   return options;
 }
 
+std::optional<IncarnationId> ReadLastIncarnation(const std::string& state_file) {
+  const Result<std::string> state = ReadFile(state_file);
+  return state.IsOk() ? DurableState::ParseLastIncarnation(*state) : std::nullopt;
+}
+
 Result<KeptSnapshot> DecodeSnapshot(std::string_view bytes, const ReloadedOptions& options) {
   ASSIGN_OR_RETURN(KeptSnapshot snapshot, kEnvelope.DecodeState<KeptSnapshot>(bytes));
   RETURN_IF_ERROR(ValidateReloadedOptions(snapshot.options, MakePathsAbsolute(options)));
   // A later incarnation has proved to the cluster that this one is dead. It has also discarded the
   // snapshot, unless it could not find the keeper, as a process of release 0.2 cannot.
-  const Result<std::string> state = ReadFile(options.state_file);
-  const auto last = state.IsOk() ? DurableState::ParseLastIncarnation(*state) : std::nullopt;
+  const std::optional<IncarnationId> last = ReadLastIncarnation(options.state_file);
   if (last && std::ranges::count(snapshot.incarnations, *last) == 0) {
     return Status(StatusCode::kConflict, "another incarnation has run since the snapshot");
   }
@@ -45,21 +51,31 @@ Result<KeptSnapshot> DecodeSnapshot(std::string_view bytes, const ReloadedOption
 
 }  // namespace
 
+Status MoveSnapshotToKeeper(ReloadRequest& reload, Duration retention) {
+  if (reload.snapshot.empty()) return {};
+  ASSIGN_OR_RETURN(const IncarnationId incarnation, Deserialize<IncarnationId>(reload.snapshot));
+  const KeptSnapshot snapshot{
+      SnapshotCause::kReload,
+      MakePathsAbsolute(reload.options),
+      {incarnation, ReadLastIncarnation(reload.options.state_file).value_or(incarnation)},
+      std::exchange(reload.snapshot, {})};
+  ASSIGN_OR_RETURN(const Listener listener,
+                   AdoptListener(FileDescriptor(dup(reload.listener_descriptor))));
+  return StartKeeperProxy(listener.address, kEnvelope.EncodeState(snapshot), retention);
+}
+
 RestartableNode::RestartableNode(Environment& environment, const Address& listen_address,
                                  ReloadedOptions options, Duration retention)
     : environment_(environment),
       listen_address_(listen_address),
       options_(std::move(options)),
+      retention_(retention),
       keeper_(listen_address, retention, kept_state_) {}
 
-Status RestartableNode::CreateNode(NodeOptions options,
-                                   const std::optional<ReloadRequest>& reload) {
-  ASSIGN_OR_RETURN(Predecessor predecessor, previous_keepers_.FetchPredecessor(listen_address_));
-  if (reload && !reload->snapshot.empty()) {
-    // It matches only the inventory of the single-successor keeper, which lists no regions.
-    const bool has_keeper = !predecessor.sources.empty() && !predecessor.sources[0].regions;
-    predecessor.snapshot = has_keeper ? reload->snapshot : "";
-  } else if (!predecessor.snapshot.empty()) {
+Status RestartableNode::CreateNode(NodeOptions options) {
+  ASSIGN_OR_RETURN(Predecessor predecessor,
+                   previous_keepers_.FetchPredecessor(listen_address_, retention_));
+  if (!predecessor.snapshot.empty()) {
     Result<KeptSnapshot> snapshot =
         DecodeSnapshot(std::exchange(predecessor.snapshot, {}), options_);
     if (snapshot.IsOk()) {

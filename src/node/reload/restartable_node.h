@@ -14,6 +14,10 @@ namespace stripecache {
 
 enum class SnapshotCause : uint8_t { kStop, kReload };
 
+// A node of release 0.2 passes its snapshot in `reload`, so it would end with this process. Call
+// this before anything else that can fail.
+Status MoveSnapshotToKeeper(ReloadRequest& reload, Duration retention);
+
 // The memory outlives the process at whichever instruction that ends. Only the destruction of this
 // object frees it. Use it on the main thread.
 class RestartableNode {
@@ -22,7 +26,7 @@ class RestartableNode {
                   Duration retention);
 
   // Builds the node from the memory of the previous processes. Call once.
-  Status CreateNode(NodeOptions options, const std::optional<ReloadRequest>& reload);
+  Status CreateNode(NodeOptions options);
   // Call immediately before the node's first callback, which must not run after a failure. If the
   // process ends before this call, the next one starts from the same snapshot, and never after it.
   Status StartServing();
@@ -48,6 +52,7 @@ class RestartableNode {
   Environment& environment_;
   const Address listen_address_;
   const ReloadedOptions options_;
+  const Duration retention_;
   PreviousKeepers previous_keepers_;
   std::optional<SnapshotCause> snapshot_cause_;
   std::shared_ptr<MemoryPool> pool_;
