@@ -5,6 +5,7 @@ import resource
 import shutil
 import signal
 import socket
+import subprocess
 from pathlib import Path
 
 import pytest
@@ -202,6 +203,45 @@ def test_crash_logs_a_stack_trace_and_dumps_no_core(tmp_path, reserve_address, s
         assert "program(+0x" in node.read_log()
 
 
+@pytest.mark.release_only
+def test_node_is_never_dumpable_where_a_dump_would_kill_its_keeper(reserve_address, start_daemon):
+    address = reserve_address()
+    # Root owns the files in /proc of a process that is not dumpable.
+    command = ["setpriv", "--regid=65534", "--keep-groups"] if os.getegid() == 0 else []
+    command += ["setarch", "--uname-2.6", EXECUTABLE, "node", f"--listen={address}"]
+    node = start_daemon(*command[1:], f"--controllers={address}", executable=command[0])
+    wait_until(lambda: is_listening(address), "the node listens")
+    node.send_signal(signal.SIGHUP)
+    wait_for_log(node.log_path, "reloaded")
+    assert os.stat(f"/proc/{node.pid}/status").st_gid == 0
+
+
+def test_reload_takes_its_addresses_from_the_trial(tmp_path, start_daemon):
+    namespace_options = ["--map-root-user", "--mount", "--net"]
+    if subprocess.run(["unshare", *namespace_options, "true"]).returncode != 0:
+        pytest.skip("needs private namespaces")
+    hosts_path, program_path = tmp_path / "hosts", tmp_path / "program"
+    hosts_path.write_text("127.0.0.1 cache.test\n")
+    program_path.symlink_to(EXECUTABLE)
+    ports = {"controllers": 7400, "listen": 7401, "advertise": 7401, "metrics-listen": 7411}
+    options = " ".join(f"--{name}=cache.test:{port}" for name, port in ports.items())
+    script = (
+        f"ip link set lo up && mount --bind {hosts_path} /etc/hosts && "
+        f"exec {program_path} node {options}"
+    )
+    node = start_daemon(*namespace_options, "sh", "-c", script, executable="unshare")
+    wait_for_log(node.log_path, "has a memory limit")
+    program_path.unlink()
+    # After the trial, every lookup fails.
+    program_path.write_text(
+        f'#!/bin/bash\n[ $$ = {node.pid} ] && : >{hosts_path}\nexec {EXECUTABLE} "$@"\n'
+    )
+    program_path.chmod(0o755)
+    node.send_signal(signal.SIGHUP)
+    wait_for_log(node.log_path, "previous process has moved")
+    assert hosts_path.read_text() == ""
+
+
 @pytest.fixture
 def supervised_cluster(tmp_path, start_daemon, reserve_address):
     return SupervisedCluster(tmp_path, start_daemon, reserve_address)
@@ -217,6 +257,27 @@ def test_sigterm_restarts_of_all_nodes_keep_every_object(supervised_cluster):
     cluster.wait_until_healthy()
     assert_values_hit(cluster, cluster.values)
     cluster.wait_for_keeper_count(1)
+
+
+def test_sigterm_of_process_groups_just_after_a_reload_keeps_every_object(supervised_cluster):
+    cluster = supervised_cluster
+    store_values(cluster, 100)
+    for node in cluster.nodes:
+        node.send_signal(signal.SIGHUP)
+    cluster.wait_for_logs("inherited")
+    for node in cluster.nodes:
+        os.killpg(node.pid, signal.SIGTERM)
+    for node in cluster.nodes:
+        node.wait(timeout=120)
+    cluster.start_nodes()
+    cluster.wait_until_healthy()
+    assert_values_hit(cluster, cluster.values)
+
+
+def test_shutdown_command_frees_the_memory_at_once(supervised_cluster):
+    store_values(supervised_cluster, 2)
+    supervised_cluster.run_command("shutdown", "--discard-data")
+    supervised_cluster.wait_for_keeper_count(0)
 
 
 @pytest.mark.parametrize(

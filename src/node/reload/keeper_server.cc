@@ -137,14 +137,12 @@ class KeeperServer {
 void ConfigureKeeperProcess() {
   // The inventory of a crashed node can fault, and the node's signal handlers are blocked here.
   prctl(PR_SET_DUMPABLE, 0);
+  // Also discards a SIGTERM that was sent to the node's whole process group.
+  std::signal(SIGTERM, SIG_IGN);
+  std::signal(SIGALRM, SIG_DFL);
   sigset_t signals;
   sigemptyset(&signals);
-  for (const int signal_number : {SIGTERM, SIGALRM}) {
-    // Discards a SIGTERM that was sent to the node's whole process group.
-    std::signal(signal_number, SIG_IGN);
-    std::signal(signal_number, SIG_DFL);
-    sigaddset(&signals, signal_number);
-  }
+  for (const int signal_number : {SIGTERM, SIGALRM}) sigaddset(&signals, signal_number);
   pthread_sigmask(SIG_UNBLOCK, &signals, nullptr);
 }
 
@@ -152,13 +150,16 @@ FileDescriptor AcceptSuccessor(const KeeperServerOptions& options) {
   const TimePoint start_time = std::chrono::steady_clock::now();
   for (TimePoint exit_time = start_time;;) {
     const TimePoint now = std::chrono::steady_clock::now();
-    if (getppid() == options.node_pid && now - start_time < kSuccessorStartupTimeout)
-      exit_time = now;
+    const bool is_node_running = getppid() == options.node_pid;
+    if (is_node_running && now - start_time < kSuccessorStartupTimeout) exit_time = now;
+    if (!is_node_running) std::signal(SIGTERM, SIG_DFL);
     if (now - exit_time > options.retention) return {};
     pollfd event{.fd = options.listener, .events = POLLIN};
     if (poll(&event, 1, kPollIntervalMs) != 1) continue;
     FileDescriptor socket(accept(options.listener, nullptr, nullptr));
-    if (IsPeerSameUser(socket.Get())) return socket;
+    if (!IsPeerSameUser(socket.Get())) continue;
+    std::signal(SIGTERM, SIG_IGN);
+    return socket;
   }
 }
 

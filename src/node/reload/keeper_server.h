@@ -33,11 +33,13 @@ struct KeeperServerOptions {
   bool has_single_successor = false;
 };
 
-// Prevents a core dump, and lets SIGTERM and SIGALRM end the process.
+// Prevents a core dump, ignores SIGTERM, and lets SIGALRM end the process.
 void ConfigureKeeperProcess();
 
 // Returns a connection from a process of the same user. The result is invalid if the node has not
-// run for options.retention.
+// run for options.retention. SIGTERM ends the keeper only during this call, once the node has
+// exited, because a supervisor may send it to the whole process group of a node that needs the
+// memory.
 FileDescriptor AcceptSuccessor(const KeeperServerOptions& options);
 
 // Serves `state` to one process of the same user after another. Returns when nothing is left, when
