@@ -10,6 +10,7 @@ namespace stripecache {
 namespace {
 
 constexpr int kMaxAcceptsPerEvent = 32;
+constexpr int kMaxAbandonedPerEvent = 256;
 constexpr Duration kCredentialReloadInterval = 1s;
 constexpr Duration kReceiveTimeRetention = 10min;
 
@@ -46,9 +47,10 @@ Result<std::shared_ptr<Connection>> ConnectionTable::OpenConnection(const Route&
   return connection;
 }
 
-Status ConnectionTable::AcceptConnections(int listener) {
+Status ConnectionTable::AcceptConnections(int listener, Duration min_abandoned_time) {
   RefreshCredentials();
-  for (int count = 0; count < kMaxAcceptsPerEvent; ++count) {
+  int abandoned_count = 0;
+  for (int count = 0; count < kMaxAcceptsPerEvent && abandoned_count < kMaxAbandonedPerEvent;) {
     Result<FileDescriptor> socket = AcceptConnection(listener);
     if (!socket.IsOk()) {
       // Peers without a token must not hold the descriptors that clients need.
@@ -59,6 +61,14 @@ Status ConnectionTable::AcceptConnections(int listener) {
       return socket.GetStatus();
     }
     if (!socket->IsValid()) break;
+    // Peers reconnect throughout a long pause, which fills the accept queue. Serving the old
+    // requests would keep this process silent for seconds after the pause.
+    if (IsAbandoned(socket->Get(), min_abandoned_time)) {
+      context_.environment->CountEvent("net.connection_abandoned");
+      ++abandoned_count;
+      continue;
+    }
+    ++count;
     context_.environment->CountEvent("net.connection_accepted");
     AddConnection(*std::move(socket), std::nullopt);
   }

@@ -30,8 +30,8 @@ class ConnectionTable {
   bool MakeRoomForConnection() { return context_.connection_limit->MakeRoom(); }
   // Fails with kUnavailable.
   Result<std::shared_ptr<Connection>> OpenConnection(const Route& route);
-  // Fails like AcceptConnection.
-  Status AcceptConnections(int listener);
+  // Closes those that satisfy IsAbandoned unread. Fails like AcceptConnection.
+  Status AcceptConnections(int listener, Duration min_abandoned_time);
 
   // The event's data pointer is a Connection, which may have been destroyed since.
   void HandleEvent(const epoll_event& event);

@@ -119,6 +119,12 @@ Result<FileDescriptor> AcceptConnection(int listener) {
   return socket;
 }
 
+bool IsAbandoned(int socket, Duration min_wait_time) {
+  const tcp_info info = GetTcpInfo(socket);
+  // Until the first send, tcpi_last_data_sent is the age of the connection.
+  return info.tcpi_state != TCP_ESTABLISHED && info.tcpi_last_data_sent * 1ms >= min_wait_time;
+}
+
 Result<FileDescriptor> StartConnection(const Address& address) {
   const sockaddr_storage storage = ToSocketAddress(address);
   ASSIGN_OR_RETURN(FileDescriptor socket, CreateSocket(storage.ss_family));

@@ -21,6 +21,9 @@ Result<Listener> AdoptListener(FileDescriptor socket);
 // Returns an invalid descriptor if no connection is waiting. Fails if the process is out of
 // descriptors or memory; the listener then stays readable, so wait before the next attempt.
 Result<FileDescriptor> AcceptConnection(int listener);
+// Returns whether a connection waited at least `min_wait_time` to be accepted, and its peer has
+// closed it meanwhile.
+bool IsAbandoned(int socket, Duration min_wait_time);
 
 // Starts to connect. The socket becomes writable when the attempt ends. Fails with kSystemError if
 // no socket can be created, and otherwise with kUnavailable.

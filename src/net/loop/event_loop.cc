@@ -424,7 +424,8 @@ void EpollEventLoop::DispatchEvents() {
 }
 
 void EpollEventLoop::AcceptConnections() {
-  const Status status = connections_.AcceptConnections(listener_->Get());
+  const Status status =
+      connections_.AcceptConnections(listener_->Get(), stall_timeout_ / kMaxStalledCheckCount);
   if (status.IsOk()) return;
   CountEvent("net.accept_failed");
   if (GetTime() >= next_accept_warning_time_) {

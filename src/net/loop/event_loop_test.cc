@@ -145,6 +145,20 @@ TEST_F(EventLoopTest, IsolatedLoopClosesOnlyItsStalledOutgoingConnections) {
   EXPECT_THAT(WaitForCall(*incoming_call), IsOk());
 }
 
+TEST_F(EventLoopTest, IgnoresConnectionsThatTheirClientsAbandonedDuringPause) {
+  StartServer({.stall_timeout = 2s});
+  server->SetIsolated(true);
+  const auto short_timeout_client = CreateLoop({.stall_timeout = 300ms});
+  const auto abandoned_call = StartCall(*short_timeout_client, address, {});
+  const auto waiting_call = StartCall("");
+  PollUntil({short_timeout_client.get()}, [&] { return abandoned_call->status.has_value(); });
+  EXPECT_THAT(*abandoned_call->status, IsError(StatusCode::kUnavailable, "handshake"));
+  server->SetIsolated(false);
+  EXPECT_THAT(WaitForCall(*waiting_call), IsOk());
+  EXPECT_EQ(request_count, 1);
+  EXPECT_EQ(server->GetCounters()["net.connection_abandoned"], 1);
+}
+
 TEST_F(EventLoopTest, ConnectionLimitClosesTheLeastRecentlyUsedConnectionOfAnotherLoop) {
   const EventLoopOptions options{.connection_limit = CreateConnectionLimit(2)};
   const std::array loops = {CreateLoop(options), CreateLoop(options), CreateLoop(options)};
