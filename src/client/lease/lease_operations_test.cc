@@ -144,6 +144,15 @@ TEST_F(LeaseTest, GrantOfADoneAcquisitionCanBeReleasedWithoutItsOutcome) {
   EXPECT_TRUE(AcquireLease().IsOk());
 }
 
+TEST_F(LeaseTest, ReleaseFromAnOlderEpochEndsTheLease) {
+  const LeaseGrant grant = *AcquireLease();
+  configuration_.epoch.configuration_number += 2;
+  for (const auto& node : nodes_) node->GetContext().groups.InstallConfiguration(configuration_);
+  ASSERT_TRUE(RunOperation<ReleaseLeaseOperation>(grant).IsOk());
+  Reconfigure(0, 16, 10);
+  EXPECT_TRUE(AcquireLease().IsOk());
+}
+
 TEST_F(LeaseTest, SetEndsTheWait) {
   const LeaseGrant grant = *AcquireLease();
   EXPECT_EQ(QueryLease(), ComputationState::kInProgress);

@@ -34,7 +34,10 @@ Status ValidateLeaseRequest(const LeaseRequest& request) {
 LeaseTable::LeaseTable(NodeContext& context) : context_(context) {
   context_.dispatcher.RegisterHandler<LeaseRequest>(
       [this](const LeaseRequest& request, const Responder<LeaseRequest>& responder) {
-        if (!context_.groups.AdmitOrReject(request.header, responder)) return;
+        // A release is sent once, and is safe in any epoch because it names its grant.
+        const bool is_release = request.mode == LeaseMode::kRelease &&
+                                FindGrant(request.header.group, request.key) != nullptr;
+        if (!is_release && !context_.groups.AdmitOrReject(request.header, responder)) return;
         const Result<LeaseReply> reply = HandleLease(request);
         if (!reply.IsOk()) return responder.SendError(reply.GetStatus());
         responder.SendReply(*reply);
