@@ -272,11 +272,33 @@ TEST_F(FullCacheTest, SubstitutesStayAfterASecondFailure) {
 TEST_F(FullCacheTest, FullCacheEvictsForOneSpareChunkOnly) {
   StartCluster(1.1);
   PauseRacks(0, 1);
+  GetNetwork().RunFor(20min);
+  EXPECT_EQ(CountEvictions(), 0);
   GetNetwork().RunFor(8min);
   EXPECT_THAT(ListKeysBelow(1), testing::IsEmpty());
   ResumeNodes();
   // A third of the stripes need a spare, which is a thirteenth of their size.
   ExpectRecovery(object_count / 25);
+}
+
+TEST_F(FullCacheTest, RackOutageOfTwentyMinutesEvictsNothingFromFullCache) {
+  StartCluster(1.1);
+  PauseRacks(0, 1);
+  GetNetwork().RunFor(20min);
+  ResumeNodes();
+  ExpectRecovery();
+}
+
+TEST_F(FullCacheTest, FullCacheEvictsForSpareChunksSoonAfterCrashes) {
+  StartCluster(1.1);
+  for (SimulatedNode& node : cluster->GetNodes()) {
+    if (node.rack == GetNode(0).rack) node.Crash();
+  }
+  GetNetwork().RunFor(1min);
+  EXPECT_EQ(CountEvictions(), 0);
+  GetNetwork().RunFor(7min);
+  EXPECT_THAT(ListKeysBelow(1), testing::IsEmpty());
+  EXPECT_LE(CountEvictions(), object_count / 25);
 }
 
 TEST_F(FullCacheTest, RackOutageUnderWritesEvictsLittleMore) {

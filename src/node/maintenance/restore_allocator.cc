@@ -12,7 +12,10 @@ namespace {
 // Full nodes that are each other's chunk sources would otherwise wait for their releases forever.
 constexpr Duration kReleaseTimeout = 2min;
 // Nodes that only restart are back within this time.
-constexpr Duration kFirstSpareDelay = 10s;
+constexpr Duration kFirstSpareDelay = 2min;
+// Outlasts a partition or a pause of 20 minutes. Evicting for first spares certainly costs one of
+// about 11 such stripes, which is more than a further failure in that time is likely to cost.
+constexpr Duration kTemporaryOutageTimeout = 21min;
 
 }  // namespace
 
@@ -58,8 +61,10 @@ std::shared_ptr<ChunkBuffer> RestoreAllocator::AllocateChunk(GroupIndex group,
   if (purpose != RestorePurpose::kFirstSpare && IsDisplaced(group, task)) return nullptr;
   if (purpose == RestorePurpose::kBackup) return nullptr;
   if (purpose == RestorePurpose::kFirstSpare &&
-      (!store.GetBudget().IsCacheFull() || RecordShortage(purpose) < kFirstSpareDelay))
+      (!store.GetBudget().IsCacheFull() || RecordShortage(purpose) < kFirstSpareDelay ||
+       HasTemporaryOutage(group))) {
     return nullptr;
+  }
   if (purpose == RestorePurpose::kRebalance) {
     const CapacityState& capacity = context_.groups.GetCapacityState();
     if (!capacity.are_slots_permanent) return nullptr;
@@ -74,6 +79,7 @@ std::shared_ptr<ChunkBuffer> RestoreAllocator::AllocateChunk(GroupIndex group,
 }
 
 uint64_t RestoreAllocator::OfferFreeBytes(GroupIndex group) {
+  UpdateOutageStartTimes();
   if (!context_.groups.IsVoter(group)) return 0;
   return offered_bytes_[group] = GetFreeBytes(group);
 }
@@ -102,6 +108,24 @@ bool RestoreAllocator::ExtendShrinkRepair() {
     return false;
   shrink_repair_end_time_ = now + 3 * context_.options.maintenance.idle_round_interval;
   return true;
+}
+
+void RestoreAllocator::UpdateOutageStartTimes() {
+  auto previous_times = std::exchange(outage_start_times_, {});
+  for (const NodeInfo& node : context_.groups.GetNodes()) {
+    if (node.state != NodeState::kUnreachable) continue;
+    outage_start_times_.insert(
+        *previous_times.try_emplace(node.member.incarnation, context_.environment.GetTime()).first);
+  }
+}
+
+bool RestoreAllocator::HasTemporaryOutage(GroupIndex group) const {
+  return std::ranges::any_of(
+      GetChunkHolders(*context_.groups.GetConfiguration(group)), [&](const Member& holder) {
+        const auto outage = outage_start_times_.find(holder.incarnation);
+        return outage != outage_start_times_.end() &&
+               context_.environment.GetTime() - outage->second < kTemporaryOutageTimeout;
+      });
 }
 
 Duration RestoreAllocator::RecordShortage(RestorePurpose purpose) {

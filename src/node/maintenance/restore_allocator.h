@@ -44,6 +44,9 @@ class RestoreAllocator {
   // Returns whether the node has had tasks without interruption since the cluster shrank. They may
   // outlast CapacityState::has_shrunk, because the controller does not know of missing chunks.
   bool ExtendShrinkRepair();
+  void UpdateOutageStartTimes();
+  // Whether a holder of `group` is unreachable, but not for so long that a first spare may evict.
+  bool HasTemporaryOutage(GroupIndex group) const;
   // Returns for how long the shortage has lasted.
   Duration RecordShortage(RestorePurpose purpose);
 
@@ -51,6 +54,7 @@ class RestoreAllocator {
   SubstituteTable& substitutes_;
   std::map<GroupIndex, uint64_t> offered_bytes_;
   std::map<RestorePurpose, Shortage> shortages_;
+  std::map<IncarnationId, TimePoint> outage_start_times_;  // Of the unreachable nodes.
   TimePoint shrink_repair_end_time_;
 };
 
