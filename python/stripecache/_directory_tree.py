@@ -13,7 +13,9 @@ from typing import Any, TypeVar
 
 from fsspec.spec import AbstractFileSystem
 
+from stripecache._callers import find_calling_frame
 from stripecache._client import Client
+from stripecache._errors import DataLostError
 from stripecache._listing import (
     Details,
     Listing,
@@ -96,7 +98,9 @@ class DirectoryTree(AbstractFileSystem):
         )
         if listing.files and not listing.list_paths(1, includes_directories=True):
             listing = self._get_listing(prefix)  # The first keys were not valid paths.
-        return bool(listing.list_paths(1, includes_directories=True))
+        return bool(
+            listing.incomplete_directory or listing.list_paths(1, includes_directories=True)
+        )
 
     def _list_partition(self, directory: str) -> Listing | None:
         partitions = self._partitions
@@ -164,10 +168,10 @@ class DirectoryTree(AbstractFileSystem):
         prefix = get_directory_prefix(directory)
         listing = (listing and listing.select_prefix(prefix)) or self._get_listing(prefix)
         paths = listing.list_paths(1, includes_directories=True)
-        if directory and paths:
-            raise_if_incomplete(listing, 1)
-        elif file := self._find_file(directory):
+        if not paths and (file := self._find_file(directory)):
             paths = [file]
+        elif directory and (paths or listing.incomplete_directory):
+            raise_if_incomplete(listing, 1 if paths else None)
         elif directory:
             self._history.remove_directory(directory)
             raise make_not_found_error(path)
@@ -176,7 +180,12 @@ class DirectoryTree(AbstractFileSystem):
     def listdir(self, path: str, detail: bool = True, **options: Any) -> list[Any]:
         """PyArrow calls this, without `detail`, to empty each partition that it writes."""
         listing = None if detail else self._list_partition(self._strip_protocol(path))
-        return self.ls(path, detail, listing=listing)
+        try:
+            return self.ls(path, detail, listing=listing)
+        except DataLostError:
+            if (caller := find_calling_frame()) and caller.f_code.co_name == "_delete_dir_contents":
+                return [path]  # PyArrow deletes each directory of the result recursively.
+            raise
 
     def walk(
         self, path: str, maxdepth: int | None = None, *arguments: Any, **options: Any

@@ -2,7 +2,7 @@
 
 import bisect
 import itertools
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from typing import Any, Literal, Self
 
 from stripecache._arguments import MAX_KEY_SIZE, decode_key, encode_key
@@ -50,17 +50,29 @@ class Listing:
     """When a file with no slash after `prefix` may last have been lost with its name, or 0."""
     nested_loss_time: float = 0
     """The same for the other files."""
+    incomplete_directory: str | None = None
+    """One that has certainly lost such a file. Ends with "*" if its name is only partly known."""
+    commit_times: dict[str, float] = field(default_factory=dict)
+    """Lower bounds for the files whose set has waited for a reset, by name."""
 
     def may_lack_files(self, *, includes_nested: bool = True) -> bool:
-        """Returns whether a file predates a loss. If none does, all were written anew."""
+        """A loss that is not certain to be in this directory counts if a file predates it."""
+        if self.incomplete_directory is not None and (
+            includes_nested
+            or self.incomplete_directory == self.prefix[: self.prefix.rfind("/") + 1]
+        ):
+            return True
         loss_time = max(self.direct_loss_time, self.nested_loss_time if includes_nested else 0)
         return loss_time > 0 and self.get_oldest_write_time() <= loss_time
 
     def get_oldest_write_time(self) -> float:
-        return min((file.get("mtime", 0) for file in self.files), default=float("inf"))
+        times = (self.commit_times.get(x["name"]) or x.get("mtime", 0) for x in self.files)
+        return min(times, default=float("inf"))
 
     def select_prefix(self, prefix: str) -> Self | None:
         """Returns the listing of `prefix`, if this one determines it."""
+        if prefix == self.prefix:
+            return self
         if not prefix.startswith(self.prefix):
             return None
         first = bisect.bisect_left(self.files, prefix, key=lambda file: file["name"])
@@ -89,10 +101,13 @@ class Listing:
 def fetch_listing(client: Client, prefix: str, method: ListMethod = "list_entries") -> Listing:
     if len(encode_key(prefix)) > MAX_KEY_SIZE:
         return Listing(prefix, [])
-    entries, *loss_times = getattr(client._get_native(), method)(encode_key(prefix))
-    files = []
-    for encoded_key, kind, version, size, timestamp in entries:
+    list_entries = getattr(client._get_native(), method)
+    entries, direct_time, nested_time, encoded_directory = list_entries(encode_key(prefix))
+    files, commit_times = [], {}
+    for encoded_key, kind, version, size, timestamp, reset_time in entries:
         key = decode_key(encoded_key)
+        if kind == "value" and reset_time > timestamp:
+            commit_times[key] = reset_time
         if kind != "value":
             files.append(describe_lost_file(key, kind))
         elif size is not None:
@@ -101,4 +116,6 @@ def fetch_listing(client: Client, prefix: str, method: ListMethod = "list_entrie
             files.append(describe_object(key, info))
         else:
             files.append(describe_lost_file(key, "lost"))
-    return Listing(prefix, sorted(files, key=lambda file: file["name"]), *loss_times)
+    files.sort(key=lambda file: file["name"])
+    directory = None if encoded_directory is None else decode_key(encoded_directory)
+    return Listing(prefix, files, direct_time, nested_time, directory, commit_times)

@@ -32,10 +32,14 @@ def raise_if_lost(file: Details) -> None:
         )
 
 
-def make_incomplete_error(prefix: str) -> DataLostError:
+def make_incomplete_error(listing: Listing) -> DataLostError:
+    if (directory := listing.incomplete_directory) is None:
+        loss = f"files that start with {listing.prefix!r} may have been"
+    else:
+        loss = f"files in {directory or '/'!r} were"
     return DataLostError(
-        f"files that start with {prefix!r} may have been evicted, expired or lost, and their names "
-        "are no longer known: delete the dataset with rm(recursive=True), and write it again"
+        f"{loss} evicted, expired or lost, and their names are no longer known: delete the dataset "
+        "with rm(recursive=True), and write it again"
     )
 
 
@@ -49,7 +53,7 @@ def raise_if_incomplete(listing: Listing, max_depth: int | None) -> None:
         has_parts = any("=" in name or name in ZARR_METADATA_NAMES for name in names)
         if not listing.may_lack_files(includes_nested=has_parts or "=" in listing.prefix):
             return
-    raise make_incomplete_error(listing.prefix)
+    raise make_incomplete_error(listing)
 
 
 class MissClassifier:
@@ -106,15 +110,21 @@ class MissClassifier:
                 metadata = fetch_listing(self._client, f"{directory}/{name}", "list_one_entry")
                 if metadata.files:
                     is_older = metadata.get_oldest_write_time() <= loss_time
-                    return is_older or self._has_older_file(directory, loss_time)
+                    return is_older or self._may_predate_loss(directory, loss_time)
             if is_chunk and self.metadata_access_times.get(directory, float("inf")) <= loss_time:
                 return True
-        return False
+        directory, _, name = key.rpartition("/")
+        if not directory or name not in ZARR_METADATA_NAMES:
+            return False
+        # Zarr would create an empty array instead of one that has lost all its files.
+        return fetch_listing(self._client, f"{directory}/").incomplete_directory == f"{directory}/"
 
-    def _has_older_file(self, directory: str, loss_time: float) -> bool:
+    def _may_predate_loss(self, directory: str, loss_time: float) -> bool:
         if self._oldest_write_times.get(directory, 0) > loss_time:
             return False
         listing = fetch_listing(self._client, f"{directory}/")
+        if listing.incomplete_directory is not None:
+            return True
         if len(self._oldest_write_times) >= MAX_CACHED_HIERARCHY_COUNT:
             self._oldest_write_times.clear()
         if listing.files:

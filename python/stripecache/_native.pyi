@@ -6,7 +6,8 @@ _Callback: TypeAlias = Callable[[_T | BaseException], object]
 _TypedValue: TypeAlias = tuple[str, bytes | memoryview]
 _Info: TypeAlias = tuple[int, str, float, float | None, str, float | None, int]
 _Values: TypeAlias = list[bytes | _TypedValue | Exception | None]
-_Listing: TypeAlias = tuple[list[tuple[bytes, str, str, int | None, float]], float, float]
+_Entry: TypeAlias = tuple[bytes, str, str, int | None, float, float]
+_Listing: TypeAlias = tuple[list[_Entry], float, float, bytes | None]
 
 class SetOptions:
     def __init__(

@@ -7,6 +7,7 @@ import time
 from collections.abc import Callable
 from contextvars import ContextVar
 from dataclasses import dataclass
+from glob import has_magic
 from typing import Any
 
 from fsspec.compression import compr
@@ -22,7 +23,7 @@ from stripecache._directory_tree import DirectoryTree, reuse_listings
 from stripecache._errors import VersionChangedError
 from stripecache._file_reader import ValueReader
 from stripecache._file_writer import CompressingWriter, ValueWriter
-from stripecache._listing import Details, describe_lost_file, describe_object, list_ancestors
+from stripecache._listing import Details, describe_lost_file, describe_object, get_directory_prefix, list_ancestors
 from stripecache._losses import raise_if_lost
 from stripecache._lost_names import create_value, restore_lost_names
 from stripecache._version_guards import (
@@ -274,11 +275,25 @@ class StripecacheFileSystem(DirectoryTree):
     @reuse_listings
     def rm(self, path: Any, recursive: bool = False, maxdepth: int | None = None) -> None:
         """Also deletes lost files, and works on a dataset that may be incomplete."""
+        paths = self._strip_protocol(path if isinstance(path, list) else [path])
         if recursive and maxdepth is None:
-            for directory in self._strip_protocol(path if isinstance(path, list) else [path]):
-                self._history.remove_directory(directory)
-        for key in self.expand_path(path, recursive, maxdepth, allows_incomplete=True):
-            self.rm_file(key)
+            paths = [x for x in paths if not self._remove_incomplete_directory(x)]
+        if paths:
+            for key in self.expand_path(paths, recursive, maxdepth, allows_incomplete=True):
+                self.rm_file(key)
+
+    def _remove_incomplete_directory(self, path: str) -> bool:
+        """Returns False unless `path` has lost files without names, which need a prefix delete."""
+        directory = path.removesuffix("/*")
+        self._history.remove_directory(directory)
+        prefix = get_directory_prefix(directory)
+        if not prefix or has_magic(prefix) or not self._get_listing(prefix).incomplete_directory:
+            return False
+        self._record_change(directory)
+        self._apply_change(lambda: self.client.delete_prefix(prefix))
+        if directory == path:
+            self.rm_file(path)
+        return True
 
     def cp_file(self, path1: str, path2: str, **options: Any) -> None:
         """Keeps the content type, and by default the remaining `ttl` and the `recompute_cost`."""

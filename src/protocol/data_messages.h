@@ -316,6 +316,17 @@ struct LossTimes {
   }
 };
 
+// A member's knowledge of its group's last reset. Each is since the Unix epoch, or 0 without one.
+struct ResetTimes {
+  // When the member learned of the reset. No write of the new generation reached it earlier.
+  Duration install_time{0};
+  // When its process replaced a member of the old generation, or else install_time. Every write of
+  // the old generation started before the latest restart_time of any S members.
+  Duration restart_time{0};
+
+  STRIPECACHE_FIELDS(install_time, restart_time)
+};
+
 enum class ListScope : uint8_t {
   kKeys,
   // Adds the appended fields of ListReply, and with version zero each key without a record whose
@@ -330,9 +341,13 @@ struct ListReply {
   bool has_more = false;
   std::vector<ListedDetails> details;  // One for each of `keys`, or none.
   LossTimes loss_times;
-  Duration reset_time{0};  // Of the group's last reset, since the Unix epoch, or 0.
+  ResetTimes reset_times;
+  // The directory of the prefix, or else a subdirectory with the prefix, if it has certainly lost a
+  // key that the member can no longer name. The former only if that key was directly in it.
+  std::optional<std::string> incomplete_directory;
 
-  STRIPECACHE_FIELDS(floor, keys, has_more, kAppended, details, loss_times, reset_time)
+  STRIPECACHE_FIELDS(floor, keys, has_more, kAppended, details, loss_times, reset_times,
+                     incomplete_directory)
 };
 
 inline constexpr size_t kMaxListedKeyCount = 512;

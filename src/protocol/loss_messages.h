@@ -1,5 +1,5 @@
-// The request with which a new member copies what a group remembers of its evicted, expired and
-// lost values (message type 32). Every time here is a wall clock reading since the Unix epoch.
+// The requests that copy what a group remembers of its evicted, expired and lost values (message
+// types 32 and 33). Every time here is a wall clock reading since the Unix epoch.
 #pragma once
 
 #include <optional>
@@ -41,10 +41,10 @@ struct LossCursor {
 struct LossPage {
   std::vector<LostKey> keys;
   std::vector<LossMarker> markers;
-  Duration reset_time{0};
+  ResetTimes reset_times;
   std::optional<LossCursor> next_cursor;
 
-  STRIPECACHE_FIELDS(keys, markers, reset_time, next_cursor)
+  STRIPECACHE_FIELDS(keys, markers, reset_times, next_cursor)
 };
 
 struct ReadLossesRequest {
@@ -56,6 +56,19 @@ struct ReadLossesRequest {
   LossCursor cursor;
 
   STRIPECACHE_FIELDS(header, cursor)
+};
+
+// From a member that has kept names through the group's reset, to each other member.
+struct MergeLossesRequest {
+  static constexpr uint16_t kType = 33;
+  static constexpr Role kRole = Role::kNode;
+  using Reply = EmptyReply;
+
+  GroupHeader header;
+  std::vector<LostKey> keys;
+  std::vector<LossMarker> markers;
+
+  STRIPECACHE_FIELDS(header, keys, markers)
 };
 
 }  // namespace stripecache

@@ -93,5 +93,59 @@ TEST_F(LossListingTest, ResetCountsAsALossAtItsTimeEvenForLaterMembers) {
   EXPECT_EQ(times.nested_time, times.direct_time);
 }
 
+TEST_F(LossListingTest, ResetIsDatedByTheRestartsSoThatLaterWritesAreNotSuspect) {
+  StartCluster(7);
+  for (SimulatedNode& node : cluster->GetNodes()) cluster->RestartNode(node);
+  const Duration restart_time = client->process.GetWallTime().time_since_epoch();
+  WaitForCheckpoints();
+  WriteKey("table/0", RecordKind::kValue);
+  for (SimulatedNode& node : cluster->GetNodes()) {
+    const Listing listing = ListDataset();
+    EXPECT_EQ(listing.loss_times.direct_time, restart_time);
+    EXPECT_GT(listing.entries.at(0).reset_time, restart_time);
+    cluster->RestartNode(node);
+    WaitForCheckpoints();
+  }
+}
+
+TEST_F(LossListingTest, OneSurvivorOfAResetGivesTheNamesToEveryMember) {
+  StartCluster(7, /*group_count=*/1);
+  WriteDataset(2 * kMaxListedKeyCount);
+  for (size_t index = 1; index < 7; ++index) cluster->RestartNode(GetNode(index));
+  WaitForCheckpoints();
+  ASSERT_GT(GetNetwork().GetCounter("controller.group_reset"), 0);
+  for (auto& [key, kind] : expected_kinds) {
+    if (kind == RecordKind::kValue) kind = RecordKind::kLost;
+  }
+  GetNode(0).process->Pause();
+  EXPECT_EQ(ListKinds(), expected_kinds);
+}
+
+TEST_F(LossListingTest, InheritedChunksNameTheKeysAfterACrashOfAllNodes) {
+  StartCluster(7);
+  WriteKey("table/0", RecordKind::kLost);
+  for (SimulatedNode& node : cluster->GetNodes()) {
+    cluster->RestartNode(node, node.StopWithMemory(/*is_reload=*/false));
+  }
+  WaitForCheckpoints();
+  ASSERT_GT(GetNetwork().GetCounter("controller.group_reset"), 0);
+  EXPECT_EQ(ListKinds(), expected_kinds);
+}
+
+TEST_F(LossListingTest, PrefixDeleteEndsAnUnnamedLossAlthoughAMemberMissesIt) {
+  StartCluster(7, /*group_count=*/1);
+  const LossPage page{.markers = {{.prefix = "\5table", .directory_time = 1s}}};
+  for (SimulatedNode& node : cluster->GetNodes()) node.GetStore().MergeLosses(0, page);
+  WriteKey("table/appended", RecordKind::kValue);
+  EXPECT_EQ(ListDataset().incomplete_directory, "table/");
+  const ListOptions prefix_delete{.prefix = "table/", .invalidates_leases = true};
+  ASSERT_TRUE(cluster->RunOperation<EntryListOperation>(*client, prefix_delete).IsOk());
+  GetNode(0).GetStore().MergeLosses(0, page);
+  GetNode(1).process->Pause();
+  const Listing listing = ListDataset();
+  EXPECT_EQ(listing.loss_times.direct_time, 1s);
+  EXPECT_EQ(listing.incomplete_directory, std::nullopt);
+}
+
 }  // namespace
 }  // namespace stripecache

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "client/runtime/call_runner.h"
+#include "placement/configuration.h"
 
 namespace stripecache {
 namespace {
@@ -52,16 +53,30 @@ std::optional<ListEntry> ResolveEntry(const KeyReports& reports,
   return entry;
 }
 
-LossTimes MergeLossTimes(const std::vector<ListReply>& replies) {
-  LossTimes times;
-  // Each member reports when it learned of the reset, so the earliest report is the most exact.
-  Duration reset_time = Duration::max();
+// Returns the time of `rank`, from 1 for the earliest, among the replies that report a reset.
+std::optional<Duration> SelectResetTime(const std::vector<ListReply>& replies,
+                                        Duration ResetTimes::*field, size_t rank) {
+  std::vector<Duration> times;
   for (const ListReply& reply : replies) {
-    times.RaiseTimes(reply.loss_times);
-    if (reply.reset_time > 0s) reset_time = std::min(reset_time, reply.reset_time);
+    if (reply.reset_times.install_time > 0s) times.push_back(reply.reset_times.*field);
   }
-  if (reset_time != Duration::max()) times.RaiseTimes({reset_time, reset_time});
-  return times;
+  if (times.size() < rank) return {};
+  std::ranges::sort(times);
+  return times[rank - 1];
+}
+
+// Each member reports when it learned of the reset, so the earliest report is the most exact.
+Duration GetResetTime(const std::vector<ListReply>& replies) {
+  return SelectResetTime(replies, &ResetTimes::install_time, 1).value_or(0s);
+}
+
+// Whether the member knows that no key with the prefix is lost.
+bool ExcludesLoss(const ListReply& reply) {
+  return !reply.has_more && reply.loss_times.direct_time == 0s &&
+         reply.loss_times.nested_time == 0s &&
+         std::ranges::all_of(reply.details, [](const ListedDetails& details) {
+           return details.kind == RecordKind::kValue || details.kind == RecordKind::kDeleted;
+         });
 }
 
 }  // namespace
@@ -96,6 +111,7 @@ void EntryListOperation::RequestPage(PageCall& call, GroupIndex group, std::stri
   call.emplace(*this, group, std::move(request), [this, &call, group](const auto& replies) {
     if (!replies.IsOk()) return Abort(replies.GetStatus());
     RecordProgress();
+    MergeUnnamedLosses(group, *replies);
     std::optional<std::string> last_key = MergePage(*replies);
     if (options_.stops_at_first_entry && !listing_.entries.empty()) return FinishListing();
     last_key ? RequestPage(call, group, *std::move(last_key)) : ListNextGroup(call);
@@ -119,15 +135,37 @@ std::optional<std::string> EntryListOperation::MergePage(const std::vector<ListR
       }
     }
   }
+  const Duration reset_time = GetResetTime(replies);
   for (const auto& [key, reports] : reports_by_key) {
     if (last_key && key > *last_key) break;
     std::optional<ListEntry> entry = ResolveEntry(reports, replies);
     if (entry && (entry->kind == RecordKind::kValue || options_.scope != ListScope::kKeys)) {
+      entry->reset_time = reset_time;
       listing_.entries.push_back(*std::move(entry));
     }
   }
-  listing_.loss_times.RaiseTimes(MergeLossTimes(replies));
   return last_key;
+}
+
+void EntryListOperation::MergeUnnamedLosses(GroupIndex group,
+                                            const std::vector<ListReply>& replies) {
+  const ConfigurationPointer configuration = GetContext().state.view.GetConfiguration(group);
+  const size_t intersection_size = GetIntersectionSize(configuration->current);
+  const Duration failure_time = std::min(
+      GetResetTime(replies), SelectResetTime(replies, &ResetTimes::restart_time, intersection_size)
+                                 .value_or(Duration::max()));
+  listing_.loss_times.RaiseTimes({failure_time, failure_time});
+  for (const ListReply& reply : replies) listing_.loss_times.RaiseTimes(reply.loss_times);
+
+  // Every member learns of a loss, but up to S - 1 miss the delete or rewrite that ends it.
+  if (replies.size() - std::ranges::count_if(replies, ExcludesLoss) < intersection_size) return;
+  std::optional<std::string>& directory = listing_.incomplete_directory;
+  for (const ListReply& reply : replies) {
+    // The directory of the prefix precedes its subdirectories.
+    if (reply.incomplete_directory && (!directory || reply.incomplete_directory < directory)) {
+      directory = reply.incomplete_directory;
+    }
+  }
 }
 
 void EntryListOperation::FinishListing() {

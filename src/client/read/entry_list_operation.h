@@ -30,11 +30,14 @@ struct ListEntry {
   Version version;
   // Absent for ListScope::kKeys, and if only members before release 0.3.0 reported the version.
   std::optional<ListedDetails> details;
+  // The group's last reset, which precedes the commit even if the set had to wait for it, or 0.
+  Duration reset_time{0};
 };
 
 struct Listing {
-  std::vector<ListEntry> entries;  // Sorted by key.
-  LossTimes loss_times;            // Includes the resets of groups.
+  std::vector<ListEntry> entries;                   // Sorted by key.
+  LossTimes loss_times;                             // Includes the resets of groups.
+  std::optional<std::string> incomplete_directory;  // As in ListReply.
 };
 
 // Runs an EntryListOperation as a call of `client`.
@@ -55,6 +58,7 @@ class EntryListOperation final : public Operation<Result<Listing>> {
   void RequestPage(PageCall& call, GroupIndex group, std::string start_after);
   // Collects the keys that all `replies` cover. Returns the last of them if more pages follow.
   std::optional<std::string> MergePage(const std::vector<ListReply>& replies);
+  void MergeUnnamedLosses(GroupIndex group, const std::vector<ListReply>& replies);
   void FinishListing();
 
   const ListOptions options_;

@@ -334,7 +334,10 @@ Result<EmptyReply> DataService::HandleVerifyChunk(const VerifyChunkRequest& requ
 
 Result<ListReply> DataService::HandleList(const ListRequest& request) {
   const GroupIndex group = request.header.group;
-  if (request.invalidates_leases) leases_.InvalidatePrefix(group, request.prefix);
+  if (request.invalidates_leases) {
+    leases_.InvalidatePrefix(group, request.prefix);
+    context_.store.RecordPrefixDelete(request.prefix);
+  }
   return BuildListReply(context_.store, request);
 }
 

@@ -58,11 +58,14 @@ ListReply BuildListReply(ObjectStore& store, const ListRequest& request) {
     reply.details.push_back(
         {record.kind, GetValueSize(record), ParseRecordExtension(record.extension).creation_time});
   }
-  const LossTable& losses = store.GetLosses();
-  reply.reset_time = losses.GetResetTime(group);
-  reply.loss_times = request.scope == ListScope::kOneEntry
-                         ? LossTimes{losses.GetMarkers().FindKeyLossTime(group, request.prefix)}
-                         : losses.GetMarkers().FindPrefixLossTimes(group, request.prefix);
+  reply.reset_times = store.GetLosses().GetResetTimes(group);
+  const LossMarkers& markers = store.GetLosses().GetMarkers();
+  if (request.scope == ListScope::kOneEntry) {
+    reply.loss_times.direct_time = markers.FindKeyLossTime(group, request.prefix);
+  } else {
+    reply.loss_times = markers.FindPrefixLossTimes(group, request.prefix);
+    reply.incomplete_directory = markers.FindIncompleteDirectory(group, request.prefix);
+  }
   return reply;
 }
 

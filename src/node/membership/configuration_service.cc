@@ -150,7 +150,7 @@ void ConfigurationService::AcceptReset(AcceptedReset reset) {
   // After Q acceptances, fewer than S members have the state, so no term can revive the generation.
   transfers_.erase(group);
   if (!table_.IsVoter(group)) return;
-  context_.store.DiscardRecords(group);
+  context_.store.DiscardRecords(group, /*keeps_names=*/true);
   table_.InstallConfiguration(table_.CopyConfiguration(group), /*has_state=*/false);
 }
 
@@ -248,7 +248,7 @@ bool ConfigurationService::PrepareStore(const GroupConfiguration& configuration)
       context_.store.DiscardRecords(group);
     } else {
       context_.environment.CountEvent("membership.group_dropped");
-      context_.store.DropGroup(group);
+      context_.store.DropGroup(group, IsResetFounder(configuration, context_.self));
     }
   }
   if (slot == nullptr || !IsFoundingSlot(*slot)) return false;
@@ -256,7 +256,7 @@ bool ConfigurationService::PrepareStore(const GroupConfiguration& configuration)
     // Rejects delayed writes from before the reset.
     const Version start{.generation = configuration.generation};
     context_.store.RaiseVersions(group, {start, start, start});
-    context_.store.RecordReset(group);
+    reset_losses_.RecordReset(configuration);
   }
   return true;
 }

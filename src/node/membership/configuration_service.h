@@ -9,6 +9,7 @@
 
 #include "node/membership/durable_state.h"
 #include "node/membership/inherited_groups.h"
+#include "node/membership/reset_losses.h"
 #include "node/membership/state_transfer.h"
 #include "node/node_context.h"
 #include "protocol/membership_messages.h"
@@ -76,6 +77,7 @@ class ConfigurationService {
   GroupTable& table_;
   DurableState durable_;
   InheritedGroups inherited_;
+  ResetLosses reset_losses_{context_};
   uint64_t sealed_term_ = 0;
   absl::flat_hash_set<GroupIndex> accepted_groups_;
   // A complete transfer stays until the next epoch, which may resume it.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "node/membership/reset_losses.h"
 #include "node/store/object_store.h"
 #include "protocol/maintenance_messages.h"
 
@@ -36,7 +37,7 @@ void InheritedGroups::ApplyConfiguration(const GroupConfiguration& configuration
   if (group->generation != configuration.generation ||
       std::ranges::count(holders, context.self.address, &Member::address) == 0) {
     context.environment.CountEvent("handover.group_dropped");
-    context.store.DropGroup(group->index);
+    context.store.DropGroup(group->index, IsResetFounder(configuration, context.self));
   } else if (std::ranges::count(holders, context.self) == 0) {
     return;  // The configuration still names the predecessor.
   } else {

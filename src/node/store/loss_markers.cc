@@ -1,5 +1,7 @@
 #include "node/store/loss_markers.h"
 
+#include <xxhash.h>
+
 #include <algorithm>
 
 #include "node/store/inventory_writer.h"
@@ -14,6 +16,8 @@ constexpr size_t kMaxPageScanCount = 32768;
 
 uint64_t GetGroupBit(GroupIndex group) { return uint64_t{1} << group % 64; }
 
+uint64_t HashKey(std::string_view key) { return XXH3_64bits(key.data(), key.size()); }
+
 // Includes the final slash. Empty for a key without one.
 std::string_view GetDirectory(std::string_view key) { return key.substr(0, key.rfind('/') + 1); }
 
@@ -27,24 +31,87 @@ std::string EncodeDirectory(std::string_view key) {
   for (size_t size = key.find('/'); size != std::string_view::npos; size = key.find('/')) {
     prefix.push_back(static_cast<char>(std::min(size, kMaxEncodedSize)));
     prefix.append(key.substr(0, size));
+    if (size >= kMaxEncodedSize) prefix.push_back('/');
     key.remove_prefix(size + 1);
   }
   return prefix;
+}
+
+// Reverses EncodeDirectory. Appends "*" to a component of which `prefix` has only the start.
+std::string DecodeDirectory(std::string_view prefix) {
+  std::string directory;
+  while (!prefix.empty()) {
+    const size_t encoded_size = static_cast<uint8_t>(prefix[0]);
+    prefix.remove_prefix(1);
+    const bool has_slash = encoded_size == kMaxEncodedSize;
+    const size_t size = has_slash ? prefix.find('/') : encoded_size;
+    directory.append(prefix.substr(0, size));
+    if (size > prefix.size()) return directory + '*';
+    directory.push_back('/');
+    prefix.remove_prefix(size + (has_slash ? 1 : 0));
+  }
+  return directory;
 }
 
 size_t GetCommonPrefixSize(std::string_view left, std::string_view right) {
   return std::ranges::mismatch(left, right).in1 - left.begin();
 }
 
+// Returns the position of the longest prefix of `key` in `markers` that satisfies `is_match`.
+template <typename Map, typename Predicate>
+auto FindEnclosingMarker(Map& markers, std::string_view key, Predicate is_match) {
+  for (auto position = markers.upper_bound(key); position != markers.begin();) {
+    const auto& [prefix, marker] = *--position;
+    if (!key.starts_with(prefix)) {
+      // Any earlier marker that encloses `key` also encloses this one.
+      position = markers.upper_bound(key.substr(0, GetCommonPrefixSize(key, prefix)));
+    } else if (is_match(prefix, marker)) {
+      return position;
+    }
+  }
+  return markers.end();
+}
+
 }  // namespace
 
 void LossMarkers::AddKey(GroupIndex group, std::string_view key, Duration loss_time) {
-  InsertMarker(EncodeDirectory(key),
-               {.directory_time = loss_time, .group_mask = GetGroupBit(group)});
+  InsertMarker(
+      EncodeDirectory(key),
+      {.directory_time = loss_time, .group_mask = GetGroupBit(group), .lost_digest = HashKey(key)});
 }
 
 void LossMarkers::AddMarker(GroupIndex group, const LossMarker& marker) {
-  InsertMarker(marker.prefix, {marker.directory_time, marker.subtree_time, GetGroupBit(group)});
+  // The source's digest includes groups that this node lacks, so no rewrite may match this one.
+  InsertMarker(marker.prefix, {marker.directory_time, marker.subtree_time, GetGroupBit(group),
+                               /*lost_digest=*/1});
+}
+
+void LossMarkers::RecordRewrite(std::string_view key) {
+  if (markers_.empty()) return;
+  const std::string directory = EncodeDirectory(key);
+  const auto position =
+      FindEnclosingMarker(markers_, directory, [&](std::string_view prefix, const Marker& marker) {
+        return prefix == directory || marker.subtree_time > 0s;
+      });
+  if (position == markers_.end()) return;
+  Marker& marker = position->second;
+  marker.rewritten_digest += HashKey(key);
+  if (marker.rewritten_digest == marker.lost_digest) EraseMarker(position);
+}
+
+void LossMarkers::RemovePrefix(std::string_view prefix) {
+  const auto erase_range = [this](const std::string& start) {
+    auto position = markers_.lower_bound(start);
+    while (position != markers_.end() && position->first.starts_with(start)) {
+      position = EraseMarker(position);
+    }
+    return true;
+  };
+  if (GetDirectory(prefix) == prefix) {
+    erase_range(EncodeDirectory(prefix));
+  } else {
+    VisitSubdirectoryRanges(prefix, erase_range);
+  }
 }
 
 bool LossMarkers::IsDirectoryMarked(std::string_view key) const {
@@ -67,10 +134,7 @@ void LossMarkers::MergeOldMarkers() {
   });
   window.erase(window.begin() + std::ssize(window) / 2 + 1, window.end());
   std::ranges::sort(window, {}, &PrefixedMarker::first);
-  for (const auto& [prefix, marker] : window) {
-    markers_.erase(prefix);
-    size_bytes_ -= GetLossEntryBytes(prefix);
-  }
+  for (const auto& [prefix, marker] : window) EraseMarker(markers_.find(prefix));
   InsertMergedMarkers(window, (window.size() + 1) / 2);
 }
 
@@ -79,27 +143,47 @@ Duration LossMarkers::FindKeyLossTime(GroupIndex group, std::string_view key) co
 }
 
 LossTimes LossMarkers::FindPrefixLossTimes(GroupIndex group, std::string_view prefix) const {
-  const std::string directory = EncodeDirectory(prefix);
-  const std::string_view name_prefix = prefix.substr(GetDirectory(prefix).size());
-  LossTimes times = FindEnclosingTimes(group, directory);
+  LossTimes times = FindEnclosingTimes(group, EncodeDirectory(prefix));
   size_t visited_count = 0;
-  // Visits the subdirectories that start with `name_prefix`, for each size of name that occurs.
-  for (size_t size = std::min(name_prefix.size(), kMaxEncodedSize); size <= kMaxEncodedSize;
-       ++size) {
-    auto position = markers_.lower_bound(directory + static_cast<char>(size));
-    if (position == markers_.end() || !position->first.starts_with(directory)) break;
-    size = static_cast<uint8_t>(position->first[directory.size()]);
-    const std::string start = position->first.substr(0, directory.size() + 1).append(name_prefix);
+  VisitSubdirectoryRanges(prefix, [&](const std::string& start) {
     times.RaiseTimes({.nested_time = FindEnclosingTimes(group, start).nested_time});
-    for (position = markers_.lower_bound(start);
+    for (auto position = markers_.lower_bound(start);
          position != markers_.end() && position->first.starts_with(start); ++position) {
-      if (++visited_count > kMaxQueryCount) return {times.direct_time, latest_time_};
+      if (++visited_count > kMaxQueryCount) {
+        times.nested_time = latest_time_;
+        return false;
+      }
       if ((position->second.group_mask & GetGroupBit(group)) != 0) {
         times.RaiseTimes({.nested_time = position->second.GetLatestTime()});
       }
     }
-  }
+    return true;
+  });
   return times;
+}
+
+std::optional<std::string> LossMarkers::FindIncompleteDirectory(GroupIndex group,
+                                                                std::string_view prefix) const {
+  std::optional<std::string> directory;
+  const auto own = markers_.find(EncodeDirectory(prefix));
+  if (own != markers_.end() && (own->second.group_mask & GetGroupBit(group)) != 0) {
+    if (own->second.directory_time > 0s) return std::string(GetDirectory(prefix));
+    if (GetDirectory(prefix) == prefix) return std::string(prefix) + '*';
+  }
+  size_t visited_count = 0;
+  VisitSubdirectoryRanges(prefix, [&](const std::string& start) {
+    for (auto position = markers_.lower_bound(start);
+         position != markers_.end() && position->first.starts_with(start); ++position) {
+      // The groups of the visited markers report those.
+      if (++visited_count > kMaxQueryCount) return false;
+      if ((position->second.group_mask & GetGroupBit(group)) != 0) {
+        directory = DecodeDirectory(position->first);
+        return false;
+      }
+    }
+    return true;
+  });
+  return directory;
 }
 
 std::optional<std::string> LossMarkers::ReadPage(GroupIndex group, std::string_view first_prefix,
@@ -119,7 +203,8 @@ void LossMarkers::WriteInventory(const InventoryWriter& writer) const {
   for (const auto& [prefix, marker] : markers_) {
     writer.WriteValues(true);
     writer.WriteList(prefix);
-    writer.WriteValues(marker.directory_time, marker.subtree_time, marker.group_mask);
+    writer.WriteValues(marker.directory_time, marker.subtree_time, marker.group_mask,
+                       marker.lost_digest, marker.rewritten_digest);
   }
   writer.WriteValues(false);
 }
@@ -128,10 +213,31 @@ bool LossMarkers::AdoptInventory(ByteReader& reader) {
   for (std::optional<std::string> prefix; reader.ReadFields(prefix);) {
     if (!prefix) return true;
     Marker marker;
-    if (!reader.ReadFields(marker.directory_time, marker.subtree_time, marker.group_mask)) break;
+    if (!reader.ReadFields(marker.directory_time, marker.subtree_time, marker.group_mask,
+                           marker.lost_digest, marker.rewritten_digest)) {
+      break;
+    }
     InsertMarker(*prefix, marker);
   }
   return false;
+}
+
+void LossMarkers::VisitSubdirectoryRanges(std::string_view prefix,
+                                          absl::FunctionRef<bool(const std::string&)> visit) const {
+  const std::string directory = EncodeDirectory(prefix);
+  const std::string_view name_prefix = prefix.substr(GetDirectory(prefix).size());
+  for (size_t size = std::min(name_prefix.size(), kMaxEncodedSize); size <= kMaxEncodedSize;
+       ++size) {
+    const auto position = markers_.lower_bound(directory + static_cast<char>(size));
+    if (position == markers_.end() || !position->first.starts_with(directory)) return;
+    size = static_cast<uint8_t>(position->first[directory.size()]);
+    if (!visit(position->first.substr(0, directory.size() + 1).append(name_prefix))) return;
+  }
+}
+
+LossMarkers::MarkerMap::iterator LossMarkers::EraseMarker(MarkerMap::iterator position) {
+  size_bytes_ -= GetLossEntryBytes(position->first);
+  return markers_.erase(position);
 }
 
 void LossMarkers::InsertMarker(std::string_view prefix, const Marker& marker) {
@@ -141,6 +247,8 @@ void LossMarkers::InsertMarker(std::string_view prefix, const Marker& marker) {
   stored.directory_time = std::max(stored.directory_time, marker.directory_time);
   stored.subtree_time = std::max(stored.subtree_time, marker.subtree_time);
   stored.group_mask |= marker.group_mask;
+  stored.lost_digest += marker.lost_digest;
+  stored.rewritten_digest = 0;  // It may include the keys that `marker` reports as lost.
   latest_time_ = std::max(latest_time_, stored.GetLatestTime());
 }
 
@@ -165,6 +273,8 @@ void LossMarkers::InsertMergedMarkers(std::span<const PrefixedMarker> markers, s
     for (const auto& [prefix, marker] : markers) {
       merged.subtree_time = std::max(merged.subtree_time, marker.GetLatestTime());
       merged.group_mask |= marker.group_mask;
+      merged.lost_digest += marker.lost_digest;
+      if (prefix.size() == common_size) merged.directory_time = marker.directory_time;
     }
     return InsertMarker(std::string_view(markers.front().first).substr(0, common_size), merged);
   }
@@ -179,16 +289,13 @@ void LossMarkers::InsertMergedMarkers(std::span<const PrefixedMarker> markers, s
 
 LossTimes LossMarkers::FindEnclosingTimes(GroupIndex group, std::string_view key) const {
   LossTimes times;
-  for (auto position = markers_.upper_bound(key); position != markers_.begin();) {
-    const auto& [prefix, marker] = *--position;
-    if (!key.starts_with(prefix)) {
-      // Any earlier marker that encloses `key` also encloses this one.
-      position = markers_.upper_bound(key.substr(0, GetCommonPrefixSize(key, prefix)));
-    } else if ((marker.group_mask & GetGroupBit(group)) != 0) {
+  FindEnclosingMarker(markers_, key, [&](std::string_view prefix, const Marker& marker) {
+    if ((marker.group_mask & GetGroupBit(group)) != 0) {
       times.RaiseTimes(
           {prefix == key ? marker.GetLatestTime() : marker.subtree_time, marker.subtree_time});
     }
-  }
+    return false;
+  });
   return times;
 }
 

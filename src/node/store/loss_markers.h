@@ -2,6 +2,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/functional/function_ref.h>
 
 #include <optional>
 #include <span>
@@ -16,8 +17,8 @@ namespace stripecache {
 
 class InventoryWriter;
 
-// The heap memory of a key in a B-tree whose nodes are two thirds full.
-inline uint64_t GetLossEntryBytes(std::string_view key) { return 104 + key.size(); }
+// The heap memory of a key or marker in a B-tree whose nodes are two thirds full.
+inline uint64_t GetLossEntryBytes(std::string_view key) { return 128 + key.size(); }
 
 // The groups share the markers, because each has only a small part of any directory. Merging makes
 // a marker cover more keys, so a query may report a loss that did not occur, but never omits one.
@@ -28,6 +29,11 @@ class LossMarkers {
   // Marks the directory of `key`.
   void AddKey(GroupIndex group, std::string_view key, Duration loss_time);
   void AddMarker(GroupIndex group, const LossMarker& marker);
+  // Call it when `key` gets a record and had neither one nor a name in the LossTable. Removes a
+  // marker once such keys are exactly those that it stands for.
+  void RecordRewrite(std::string_view key);
+  // Removes the markers that cover only keys with `prefix`.
+  void RemovePrefix(std::string_view prefix);
   bool IsDirectoryMarked(std::string_view key) const;
   // Removes about a quarter of the next 1,024 markers, by merging the older ones.
   void MergeOldMarkers();
@@ -36,6 +42,9 @@ class LossMarkers {
   Duration FindKeyLossTime(GroupIndex group, std::string_view key) const;
   // The same for the keys that start with `prefix`.
   LossTimes FindPrefixLossTimes(GroupIndex group, std::string_view prefix) const;
+  // See ListReply::incomplete_directory. A name that is only partly known ends with "*".
+  std::optional<std::string> FindIncompleteDirectory(GroupIndex group,
+                                                     std::string_view prefix) const;
 
   // Appends the next markers of `group`. Returns the `first_prefix` of the next page, if any.
   std::optional<std::string> ReadPage(GroupIndex group, std::string_view first_prefix,
@@ -49,18 +58,27 @@ class LossMarkers {
     Duration directory_time{0};
     Duration subtree_time{0};
     uint64_t group_mask = 0;  // Bit i stands for the groups that equal i modulo 64.
+    // Sums of key hashes: of the lost keys, and of those that got a record since the last loss.
+    uint64_t lost_digest = 0;
+    uint64_t rewritten_digest = 0;
 
     Duration GetLatestTime() const { return std::max(directory_time, subtree_time); }
   };
   using PrefixedMarker = std::pair<std::string, Marker>;
+  using MarkerMap = absl::btree_map<std::string, Marker, std::less<>>;
 
+  // Passes the encoded prefixes of the subdirectories that start with `prefix`, one for each size
+  // of name that has a marker, while `visit` returns true. `visit` may erase markers.
+  void VisitSubdirectoryRanges(std::string_view prefix,
+                               absl::FunctionRef<bool(const std::string&)> visit) const;
+  MarkerMap::iterator EraseMarker(MarkerMap::iterator position);
   void InsertMarker(std::string_view prefix, const Marker& marker);
   // Inserts at most `max_count` markers that cover the sorted `markers`.
   void InsertMergedMarkers(std::span<const PrefixedMarker> markers, size_t max_count);
   // Considers only the markers whose prefix is a prefix of `key`.
   LossTimes FindEnclosingTimes(GroupIndex group, std::string_view key) const;
 
-  absl::btree_map<std::string, Marker, std::less<>> markers_;
+  MarkerMap markers_;
   std::string next_merged_prefix_;
   Duration latest_time_{0};
   uint64_t size_bytes_ = 0;

@@ -35,10 +35,21 @@ void LossTable::AddKey(GroupIndex group, LostKey key) {
   }
 }
 
+void LossTable::AddKeyWithinLimit(GroupIndex group, LostKey key, uint64_t limit_bytes) {
+  if (GetSizeBytes() + GetLossEntryBytes(key.key) <= limit_bytes) {
+    AddKey(group, std::move(key));
+  } else if (!keys_.contains({group, key.key})) {
+    markers_.AddKey(group, key.key, key.loss_time);
+    ShrinkTowardLimit(limit_bytes, key.loss_time);
+  }
+}
+
 void LossTable::RemoveKey(GroupIndex group, std::string_view key) {
-  if (keys_.empty()) return;
-  if (const auto found = keys_.find({group, std::string(key)}); found != keys_.end()) {
+  const auto found = keys_.empty() ? keys_.end() : keys_.find({group, std::string(key)});
+  if (found != keys_.end()) {
     EraseKey(found);
+  } else {
+    markers_.RecordRewrite(key);
   }
 }
 
@@ -50,24 +61,25 @@ void LossTable::VisitKeys(GroupIndex group, std::string_view first_key,
   }
 }
 
-void LossTable::AddReset(GroupIndex group, Duration time) {
-  Duration& stored_time = reset_times_.try_emplace(group, time).first->second;
-  stored_time = std::min(stored_time, time);
+void LossTable::AddReset(GroupIndex group, const ResetTimes& times) {
+  ResetTimes& stored = reset_times_.try_emplace(group, times).first->second;
+  stored.install_time = std::min(stored.install_time, times.install_time);
+  stored.restart_time = std::max(stored.restart_time, times.restart_time);
 }
 
-Duration LossTable::GetResetTime(GroupIndex group) const {
+ResetTimes LossTable::GetResetTimes(GroupIndex group) const {
   const auto found = reset_times_.find(group);
-  return found != reset_times_.end() ? found->second : Duration(0);
+  return found != reset_times_.end() ? found->second : ResetTimes();
 }
 
 void LossTable::RemoveGroup(GroupIndex group) {
   auto position = keys_.lower_bound({group, ""});
   while (position != keys_.end() && position->first.first == group) position = EraseKey(position);
-  reset_times_.erase(group);
+  RemoveReset(group);
 }
 
 LossPage LossTable::ReadPage(GroupIndex group, LossCursor cursor) const {
-  LossPage page{.reset_time = GetResetTime(group)};
+  LossPage page{.reset_times = GetResetTimes(group)};
   if (!cursor.is_at_markers) {
     VisitKeys(group, std::exchange(cursor.first_key, ""), [&](LostKey key) {
       if (page.keys.size() == kMaxListedKeyCount) {
@@ -92,7 +104,9 @@ void LossTable::WriteInventory(const InventoryWriter& writer) const {
     writer.WriteValues(loss.reason, loss.time);
   }
   writer.WriteValues(false);
-  for (const auto& [group, time] : reset_times_) writer.WriteValues(true, group, time);
+  for (const auto& [group, times] : reset_times_) {
+    writer.WriteValues(true, group, times.install_time, times.restart_time);
+  }
   writer.WriteValues(false);
   markers_.WriteInventory(writer);
 }
@@ -105,9 +119,9 @@ bool LossTable::AdoptInventory(ByteReader& reader) {
     AddKey(*group, std::move(key));
   }
   while (reader.ReadFields(group) && group) {
-    Duration time{0};
-    if (!reader.ReadFields(time)) return false;
-    AddReset(*group, time);
+    ResetTimes times;
+    if (!reader.ReadFields(times)) return false;
+    AddReset(*group, times);
   }
   return markers_.AdoptInventory(reader);
 }

@@ -25,7 +25,10 @@ class LossTable {
   void ShrinkTowardLimit(uint64_t limit_bytes, Duration now);
 
   void AddKey(GroupIndex group, LostKey key);
-  // Call it when the key gets a record, which then tells its state.
+  // Like AddKey, but marks only the directory if the key would exceed `limit_bytes`. That is much
+  // faster than displacing an older key.
+  void AddKeyWithinLimit(GroupIndex group, LostKey key, uint64_t limit_bytes);
+  // Call it when a key without a record gets one, which then tells its state.
   void RemoveKey(GroupIndex group, std::string_view key);
   // Visits the keys from `first_key` on in order, while `visit` returns true.
   void VisitKeys(GroupIndex group, std::string_view first_key,
@@ -33,11 +36,11 @@ class LossTable {
   LossMarkers& GetMarkers() { return markers_; }
   const LossMarkers& GetMarkers() const { return markers_; }
 
-  // Records that the group lost all its keys no later than `time`. The earliest report counts,
-  // because a member may learn of the reset long after it.
-  void AddReset(GroupIndex group, Duration time);
-  // Returns 0 if no reset is known.
-  Duration GetResetTime(GroupIndex group) const;
+  // Merges one member's report. The earliest install_time counts, because a member may learn of
+  // the reset long after it, and the latest restart_time, because a transfer has S sources.
+  void AddReset(GroupIndex group, const ResetTimes& times);
+  ResetTimes GetResetTimes(GroupIndex group) const;
+  void RemoveReset(GroupIndex group) { reset_times_.erase(group); }
   // Removes the group's keys and its reset time.
   void RemoveGroup(GroupIndex group);
 
@@ -62,7 +65,7 @@ class LossTable {
   uint64_t key_bytes_ = 0;
   GroupKey last_sampled_key_;
   LossMarkers markers_;
-  absl::btree_map<GroupIndex, Duration> reset_times_;
+  absl::btree_map<GroupIndex, ResetTimes> reset_times_;
 };
 
 }  // namespace stripecache

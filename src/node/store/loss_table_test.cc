@@ -124,5 +124,47 @@ TEST_F(LossTableTest, MarkerCoversFilesThatWereWrittenWhileTheKeyWasListed) {
   EXPECT_EQ(FindLossTimes("sales/").direct_time, now);
 }
 
+TEST_F(LossTableTest, OnlyAnExactRewriteRemovesAMarker) {
+  LossMarkers& markers = table.GetMarkers();
+  for (const char* key : {"whole/a", "whole/b", "appended/a", "again/a"})
+    markers.AddKey(0, key, 1s);
+  for (const char* key : {"whole/b", "appended/b", "again/b"}) table.RemoveKey(0, key);
+  EXPECT_EQ(markers.FindIncompleteDirectory(0, "whole/"), "whole/");
+  markers.AddKey(0, "again/b", 2s);
+  for (const char* key : {"whole/a", "again/a"}) table.RemoveKey(0, key);
+  EXPECT_EQ(markers.FindIncompleteDirectory(0, "whole/"), std::nullopt);
+  EXPECT_EQ(markers.FindIncompleteDirectory(0, "appended/"), "appended/");
+  EXPECT_EQ(markers.FindIncompleteDirectory(0, "ag"), "again/");
+}
+
+TEST_F(LossTableTest, PrefixDeleteRemovesOnlyTheMarkersThatItCovers) {
+  LossMarkers& markers = table.GetMarkers();
+  const std::string long_name(300, 'x');
+  const std::vector<std::string> kept = {"a/", "a/c/", "ab/", long_name + "x/"};
+  const std::vector<std::string> removed = {"a/b/", "a/bb/c/", long_name + "/"};
+  for (const auto* directories : {&kept, &removed}) {
+    for (const std::string& directory : *directories) markers.AddKey(0, directory + "b", 1s);
+  }
+  markers.RemovePrefix("a/b");
+  markers.RemovePrefix(long_name + "/");
+  for (const std::string& directory : kept) {
+    EXPECT_EQ(markers.FindIncompleteDirectory(0, directory), directory);
+  }
+  for (const std::string& directory : removed) {
+    EXPECT_EQ(markers.FindIncompleteDirectory(0, directory), std::nullopt);
+  }
+  markers.RemovePrefix("");
+  EXPECT_TRUE(table.empty());
+}
+
+TEST_F(LossTableTest, MergedPartitionsLeaveTheirDatasetIncompleteButNoNewDirectory) {
+  for (int day = 10'000; day < 20'000; ++day) LoseKey(0, fmt::format("sales/day={}/part", day));
+  EXPECT_TRUE(table.GetMarkers()
+                  .FindIncompleteDirectory(0, "sales/")
+                  .value_or("")
+                  .starts_with("sales/day=1"));
+  EXPECT_EQ(table.GetMarkers().FindIncompleteDirectory(0, "sales/day=1000x/"), std::nullopt);
+}
+
 }  // namespace
 }  // namespace stripecache

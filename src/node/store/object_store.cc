@@ -67,16 +67,16 @@ void ObjectStore::VisitEntries(GroupIndex group, std::string_view start_after,
   if (const GroupStore* state = groups_.FindGroup(group)) state->VisitEntries(start_after, visit);
 }
 
-void ObjectStore::DiscardRecords(GroupIndex group) {
-  losses_.RemoveGroup(group);
+void ObjectStore::DiscardRecords(GroupIndex group, bool keeps_names) {
+  keeps_names ? ConvertKeysToLosses(group) : losses_.RemoveGroup(group);
   if (GroupStore* state = groups_.FindGroup(group)) {
     state->DiscardRecords();
     compactor_.ScheduleRecordRemoval(group);
   }
 }
 
-void ObjectStore::DropGroup(GroupIndex group) {
-  losses_.RemoveGroup(group);
+void ObjectStore::DropGroup(GroupIndex group, bool keeps_names) {
+  keeps_names ? ConvertKeysToLosses(group) : losses_.RemoveGroup(group);
   if (auto state = groups_.ExtractGroup(group)) compactor_.ScheduleGroupRelease(std::move(state));
 }
 
@@ -116,8 +116,10 @@ Status ObjectStore::MergeRecord(GroupIndex group, std::string_view key, const Re
     if (previous) header.history.read_count = previous->header.history.read_count;
     header.access_time_seconds = GetTimeSeconds();
   }
+  const bool is_new = !previous;
   const bool is_stored = state.ReplaceEntry(key, std::move(previous), header, record.extension);
-  is_stored ? losses_.RemoveKey(group, key) : budget_.RecordRejection(key.size());
+  if (is_stored && is_new) losses_.RemoveKey(group, key);
+  if (!is_stored) budget_.RecordRejection(key.size());
   ReclaimMemory();
   if (is_stored) return {};
   environment_.CountEvent("store.record_rejected");
@@ -145,7 +147,7 @@ void ObjectStore::MergeLosses(GroupIndex group, const LossPage& page) {
     losses_.GetMarkers().AddMarker(group, marker);
     ShrinkLossTable();
   }
-  if (page.reset_time > 0s) losses_.AddReset(group, page.reset_time);
+  if (page.reset_times.install_time > 0s) losses_.AddReset(group, page.reset_times);
 }
 
 Result<std::shared_ptr<ChunkBuffer>> ObjectStore::AllocateChunk(uint64_t size_bytes,
@@ -304,6 +306,20 @@ uint32_t ObjectStore::GetTimeSeconds() const {
 
 void ObjectStore::ShrinkLossTable() {
   losses_.ShrinkTowardLimit(LossTable::GetLimitBytes(totals_.chunk_bytes), GetWallTime());
+}
+
+void ObjectStore::ConvertKeysToLosses(GroupIndex group) {
+  const uint64_t limit_bytes = LossTable::GetLimitBytes(totals_.chunk_bytes);
+  const Duration now = GetWallTime();
+  losses_.RemoveReset(group);
+  // A key without a record counts too, because the chunks of a crashed predecessor have none.
+  VisitEntries(group, "", [&](const EntryView& entry) {
+    if (entry.kind != RecordKind::kDeleted) {
+      losses_.AddKeyWithinLimit(group, {std::string(entry.key), RecordKind::kLost, now},
+                                limit_bytes);
+    }
+    return true;
+  });
 }
 
 void ObjectStore::ReclaimMemory() {

@@ -83,9 +83,10 @@ class ObjectStore {
   // Discards the records and zeroes the versions. The chunks stay, and a record that is merged
   // later references its chunk again. Like DropGroup, takes constant time and frees memory
   // afterwards.
-  void DiscardRecords(GroupIndex group);
+  // With `keeps_names`, for a reset, each takes linear time and moves the keys to the LossTable.
+  void DiscardRecords(GroupIndex group, bool keeps_names = false);
   // Discards the records, the versions and the chunks.
-  void DropGroup(GroupIndex group);
+  void DropGroup(GroupIndex group, bool keeps_names = false);
 
   // Returns the stored record, as a kExpired tombstone if its time to live has ended, or
   // kNoRecord at the floor.
@@ -103,7 +104,9 @@ class ObjectStore {
   // Adds another member's losses, except the keys that have a record here.
   void MergeLosses(GroupIndex group, const LossPage& page);
   // Records that the group starts a new generation without its keys.
-  void RecordReset(GroupIndex group) { losses_.AddReset(group, GetWallTime()); }
+  void RecordReset(GroupIndex group, const ResetTimes& times) { losses_.AddReset(group, times); }
+  // Records that every key with `prefix` is being deleted, including those without a known name.
+  void RecordPrefixDelete(std::string_view prefix) { losses_.GetMarkers().RemovePrefix(prefix); }
 
   // Returns memory for a chunk, which counts toward the limit until it is released. The caller
   // fills the segments and sets block_checksums; a hot replica just keeps the pointer. Fails with
@@ -174,6 +177,7 @@ class ObjectStore {
   uint32_t GetTimeSeconds() const;
   Duration GetWallTime() const { return environment_.GetWallTime().time_since_epoch(); }
   void ShrinkLossTable();
+  void ConvertKeysToLosses(GroupIndex group);
   // If memory is short, ends grace periods and starts eviction and compaction.
   void ReclaimMemory();
   void HandleTick();

@@ -1,0 +1,35 @@
+// Tells a reset group which keys it has lost, and when.
+#pragma once
+
+#include <map>
+#include <utility>
+
+#include "node/node_context.h"
+#include "protocol/loss_messages.h"
+
+namespace stripecache {
+
+// Returns whether a reset has given `member` its slot in `configuration`.
+bool IsResetFounder(const GroupConfiguration& configuration, const Member& member);
+
+// A quorum of the new generation need not include any member that has kept names from the old one,
+// so each of those sends its names to all others. See journal/dataset-losses.md.
+class ResetLosses {
+ public:
+  explicit ResetLosses(NodeContext& context);
+
+  // Requires IsResetFounder. Call it before the table has `configuration`.
+  void RecordReset(const GroupConfiguration& configuration);
+
+ private:
+  using Receiver = std::pair<GroupIndex, IncarnationId>;
+
+  void SendPage(const Receiver& receiver, const LossCursor& cursor);
+  void SchedulePage(const Receiver& receiver, Duration delay, const LossCursor& cursor);
+
+  NodeContext& context_;
+  const Duration start_time_;                 // Of this process, since the Unix epoch.
+  std::map<Receiver, Handle> pending_pages_;  // Each is a call or a timer.
+};
+
+}  // namespace stripecache
