@@ -13,6 +13,7 @@
 #include "errors.h"
 #include "stripecache/client.h"
 #include "stripecache/lease.h"
+#include "value_parts.h"
 
 namespace stripecache {
 namespace py = pybind11;
@@ -232,7 +233,8 @@ py::object ConvertListing(Result<Listing> outcome) {
   for (const auto& [key, kind, version, details, reset_time] : listing.entries) {
     entries.append(py::make_tuple(py::bytes(key), GetRecordKindName(kind), FormatVersion(version),
                                   details ? std::optional(details->size_bytes) : std::nullopt,
-                                  details ? ToSeconds(details->creation_time) : 0, ToSeconds(reset_time)));
+                                  details ? ToSeconds(details->creation_time) : 0,
+                                  ToSeconds(reset_time)));
   }
   const std::optional<py::bytes> incomplete_directory(listing.incomplete_directory);
   return py::make_tuple(entries, ToSeconds(listing.loss_times.direct_time),
@@ -354,6 +356,7 @@ void DefineCall(py::class_<Self>& type, const std::string& name,
 
 PYBIND11_MODULE(_native, module) {
   DefineBufferClass(module);
+  DefineValuePartsClass(module);
   py::class_<SetOptions>(module, "SetOptions").def(py::init(&MakeSetOptions));
   py::class_<CallHandle>(module, "Call").def("cancel", &CallHandle::Cancel);
   py::class_<CompletionQueue, std::shared_ptr<CompletionQueue>>(module, "CompletionQueue")

@@ -1,8 +1,19 @@
 """Finds out who calls the file system, which the interface of fsspec does not tell."""
 
+import dis
 import inspect
+import re
+import sys
+import threading
 from collections.abc import Iterator
 from types import FrameType
+
+# These instructions run other code only by releasing a reference.
+RELEASING_OPCODES = {
+    opcode
+    for name, opcode in dis.opmap.items()
+    if re.match("POP_(TOP|EXCEPT)|(STORE|DELETE)_(FAST|NAME|GLOBAL|DEREF)", name)
+}
 
 
 def iterate_frames() -> Iterator[FrameType]:
@@ -23,5 +34,18 @@ def find_calling_frame() -> FrameType | None:
     return next((x for x in iterate_frames() if get_package_name(x) not in packages), None)
 
 
+def is_called_by_dataset_writer() -> bool:
+    """Returns whether a native thread of PyArrow is emptying a partition in order to write it."""
+    *_, frame = iterate_frames()
+    is_main_thread = threading.get_ident() == threading.main_thread().ident
+    return frame.f_code.co_qualname == "FSSpecHandler.delete_dir_contents" and not is_main_thread
+
+
+def is_running_finalizer(frame: FrameType) -> bool:
+    code = frame.f_code
+    return code.co_name == "__del__" or code.co_code[frame.f_lasti] in RELEASING_OPCODES
+
+
 def is_called_by_finalizer() -> bool:
-    return any(frame.f_code.co_name == "__del__" for frame in iterate_frames())
+    """Also detects native destructors, such as that of a compressed stream of PyArrow."""
+    return sys.is_finalizing() or any(map(is_running_finalizer, iterate_frames()))

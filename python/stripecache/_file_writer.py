@@ -1,6 +1,5 @@
 """The file object that collects a value, and sets it only if the writer completes."""
 
-import errno
 import io
 import logging
 import sys
@@ -9,45 +8,21 @@ from typing import Any
 
 from fsspec.spec import AbstractFileSystem
 
+from stripecache import _native
 from stripecache._arguments import MAX_VALUE_SIZE
 from stripecache._callers import is_called_by_finalizer
 
 logger = logging.getLogger("stripecache")
 
-BUFFER_SIZE = 1024 * 1024
 
-
-class ValueParts(io.BytesIO):
-    """The raw stream of a ValueWriter. Uses BytesIO only for its native `tell` and `closed`."""
-
-    mode = "wb"
-
-    def __init__(self, name: str) -> None:
-        self.name = name
-        # None once the value is stored or discarded.
-        self.parts: list[bytes] | None = []
-
-    def write(self, data: Any) -> int:
-        # A failure discards the value, because native code can catch it and then close the file.
-        parts, self.parts = self.parts, None
-        if parts is not None:
-            if self.tell() + len(data) > MAX_VALUE_SIZE:
-                raise OSError(errno.EFBIG, f"a value has at most {MAX_VALUE_SIZE} bytes", self.name)
-            parts.append(bytes(data))
-        self.seek(len(data), io.SEEK_CUR)
-        self.parts = parts
-        return len(data)
-
-    def seekable(self) -> bool:
-        return False
-
-
-class ValueWriter(io.BufferedWriter):
+class ValueWriter(io.BufferedIOBase):
     """Passes the parts of the value to `store_parts` when the file is closed.
 
     `write`, `tell` and `closed` must stay native, because PyArrow calls them very often from its
     own threads. See journal/dataset-losses.md.
     """
+
+    mode = "wb"
 
     def __init__(
         self,
@@ -58,10 +33,10 @@ class ValueWriter(io.BufferedWriter):
     ) -> None:
         self.fs, self.path, self.autocommit = fs, path, autocommit
         self._store_parts = store_parts
-        self._value = ValueParts(path)
+        self._value = _native.ValueParts(path, MAX_VALUE_SIZE)
+        vars(self).update(name=path, write=self._value.write, tell=self._value.tell)
         self._exception_at_open = sys.exception()
         self._is_opened_by_finalizer = is_called_by_finalizer()
-        super().__init__(self._value, BUFFER_SIZE)
 
     def __del__(self) -> None:
         self.close()
@@ -70,6 +45,9 @@ class ValueWriter(io.BufferedWriter):
         if exception_type is not None:
             self.discard()
         self.close()
+
+    def writable(self) -> bool:
+        return True
 
     def flush(self, force: bool = False) -> None:
         """As in fsspec, `force` ends the file."""
@@ -87,10 +65,8 @@ class ValueWriter(io.BufferedWriter):
         elif is_called_by_finalizer() and not self._is_opened_by_finalizer:
             self._abandon_value("it was never closed")
         self._exception_at_open = None
-        try:
-            super().flush()
-        finally:
-            super().close()
+        self._value.close()
+        super().close()
         if self.autocommit:
             self.commit()
 
@@ -99,7 +75,7 @@ class ValueWriter(io.BufferedWriter):
         self._abandon_value("it was never closed")
 
     def _abandon_value(self, reason: str) -> None:
-        if self._value.parts is not None and not self.closed:
+        if not self._value.is_discarded() and not self.closed:
             logger.warning("the file %r was not saved, because %s", self.path, reason)
             self.discard()
 
@@ -107,12 +83,11 @@ class ValueWriter(io.BufferedWriter):
         if not self.closed:
             # The transaction ends before the file does, which a wrapper may not have flushed yet.
             self.autocommit = True
-        elif (parts := self._value.parts) is not None:
-            self.discard()
+        elif (parts := self._value.take_parts()) is not None:
             self._store_parts(parts)
 
     def discard(self) -> None:
-        self._value.parts = None
+        self._value.take_parts()
 
 
 class CompressingWriter(io.BufferedIOBase):

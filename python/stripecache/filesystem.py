@@ -17,13 +17,20 @@ from fsspec.utils import tokenize
 
 from stripecache import _native
 from stripecache._arguments import Seconds, encode_key, make_set_options
-from stripecache._callers import find_calling_frame, get_package_name
+from stripecache._callers import find_calling_frame, get_package_name, is_called_by_dataset_writer
 from stripecache._client import Client
+from stripecache._deferred_deletes import DeferredDeletes
 from stripecache._directory_tree import DirectoryTree, reuse_listings
-from stripecache._errors import VersionChangedError
+from stripecache._errors import Error, VersionChangedError
 from stripecache._file_reader import ValueReader
 from stripecache._file_writer import CompressingWriter, ValueWriter
-from stripecache._listing import Details, describe_lost_file, describe_object, get_directory_prefix, list_ancestors
+from stripecache._listing import (
+    Details,
+    describe_lost_file,
+    describe_object,
+    get_directory_prefix,
+    list_ancestors,
+)
 from stripecache._losses import raise_if_lost
 from stripecache._lost_names import create_value, restore_lost_names
 from stripecache._version_guards import (
@@ -58,6 +65,15 @@ planned_copies: ContextVar[list[tuple[str, str]] | None] = ContextVar("copies", 
 def reject_unknown_options(options: dict[str, Any], known_names: set[str]) -> None:
     if unknown_names := sorted(options.keys() - known_names):
         raise TypeError(f"the stripecache file system has no option {unknown_names[0]!r} here")
+
+
+def reject_appending_writer(dask_variables: dict[str, Any]) -> None:
+    """Dask's to_csv would replace the file with its first partition before it fails to append."""
+    if dask_variables.get("single_file") and dask_variables["df"].npartitions > 1:
+        raise NotImplementedError(
+            "single_file=True needs mode 'a', which is not supported: call "
+            "repartition(npartitions=1) first, or write a file for each partition"
+        )
 
 
 @dataclass
@@ -98,8 +114,12 @@ class StripecacheFileSystem(DirectoryTree):
         self._footer_guard = FooterGuard()
         self._index_guard = ShardIndexGuard()
         # Dask creates a file system for each collection.
-        self._is_owned_by_dask = get_package_name(find_calling_frame()) == "dask"
+        caller = find_calling_frame()
+        self._is_owned_by_dask = get_package_name(caller) == "dask"
+        if caller and self._is_owned_by_dask:
+            reject_appending_writer(caller.f_locals)
         self._planned_versions: dict[str, str] = {}
+        self._deferred_deletes = DeferredDeletes()
 
     @classmethod
     def _strip_protocol(cls, path: Any) -> Any:
@@ -171,6 +191,22 @@ class StripecacheFileSystem(DirectoryTree):
             return self._read_or_raise(key, lambda: self.client.get_range(key, start, length))
         return self._read_slice(key, start, end)[0]
 
+    def cat(
+        self, path: Any, recursive: bool = False, on_error: str = "raise", **options: Any
+    ) -> Any:
+        """`on_error` does not apply to a loss or failure, which fsspec's mapping would omit."""
+        values = super().cat(
+            path, recursive, "raise" if on_error == "raise" else "return", **options
+        )
+        if not isinstance(values, dict):
+            return values
+        for value in values.values():
+            if isinstance(value, Error):
+                raise value
+        if on_error == "return":
+            return values
+        return {key: x for key, x in values.items() if not isinstance(x, Exception)}
+
     def _read_slice(self, key: str, start: int, end: int | None) -> tuple[bytes, str]:
         """Also returns the version."""
         file = self._get_file(key)
@@ -237,7 +273,18 @@ class StripecacheFileSystem(DirectoryTree):
         if is_exclusive and self.client.stat(key):
             raise FileExistsError(errno.EEXIST, "the key has a value", key)
         store = self._create_value if is_exclusive else self._set_value
-        return functools.partial(store, key, set_options)
+        deletes = self._deferred_deletes.open_partition(key)
+
+        def store_value(value: object) -> None:
+            if deletes:
+                deletes.delete_files(self._delete_value, key)
+            store(key, set_options, value)
+
+        return store_value
+
+    def _delete_value(self, key: str) -> None:
+        self._record_change(key)
+        self.client.delete(key)
 
     def _set_value(self, key: str, options: _native.SetOptions, value: object) -> None:
         write = self._start_write(key)
@@ -269,12 +316,14 @@ class StripecacheFileSystem(DirectoryTree):
 
     def rm_file(self, path: str) -> None:
         if key := self._strip_protocol(path):
-            self._record_change(key)
-            self._apply_change(lambda: self.client.delete(key))
+            self._apply_change(lambda: self._delete_value(key))
 
     @reuse_listings
     def rm(self, path: Any, recursive: bool = False, maxdepth: int | None = None) -> None:
         """Also deletes lost files, and works on a dataset that may be incomplete."""
+        if not recursive and is_called_by_dataset_writer():
+            self._deferred_deletes.add_key(path)
+            return
         paths = self._strip_protocol(path if isinstance(path, list) else [path])
         if recursive and maxdepth is None:
             paths = [x for x in paths if not self._remove_incomplete_directory(x)]
@@ -312,6 +361,30 @@ class StripecacheFileSystem(DirectoryTree):
         value = self._read_version(describe_object(source, info), 0, info.size)
         self._apply_change(lambda: self._set_value(target, set_options, value))
 
+    @reuse_listings
+    def _plan_copies(self, *copy_arguments: Any) -> list[tuple[str, str]]:
+        """Returns the source and target of each file, or raises if a source is lost."""
+        copies: list[tuple[str, str]] = []
+        token = planned_copies.set(copies)
+        try:
+            super().copy(*copy_arguments)
+        finally:
+            planned_copies.reset(token)
+        return copies
+
+    def copy(
+        self,
+        path1: Any,
+        path2: Any,
+        recursive: bool = False,
+        maxdepth: int | None = None,
+        on_error: str | None = None,
+        **options: Any,
+    ) -> None:
+        """Copies nothing from an incomplete dataset, because a partial copy would look complete."""
+        for source, target in self._plan_copies(path1, path2, recursive, maxdepth, on_error):
+            self.cp_file(source, target, **options)
+
     def mv(
         self,
         path1: Any,
@@ -323,12 +396,7 @@ class StripecacheFileSystem(DirectoryTree):
         """Deletes exactly the files that it has copied to another key."""
         if self._strip_protocol(path1) == self._strip_protocol(path2):
             return
-        copies: list[tuple[str, str]] = []
-        token = planned_copies.set(copies)
-        try:
-            self.copy(path1, path2, recursive=recursive, maxdepth=maxdepth, on_error="raise")
-        finally:
-            planned_copies.reset(token)
+        copies = self._plan_copies(path1, path2, recursive, maxdepth, "raise")
         occupied_keys = {source for source, _ in copies}
         moves = [(source, target) for source, target in copies if source != target]
         for source, target in moves:
@@ -341,5 +409,4 @@ class StripecacheFileSystem(DirectoryTree):
         for source, _ in moves:
             self.rm_file(source)
 
-    copy = reuse_listings(DirectoryTree.copy)
     get = reuse_listings(DirectoryTree.get)

@@ -1,5 +1,6 @@
 """Libraries return a whole dataset or raise, after eviction, expiry, pauses and resets."""
 
+import contextlib
 import itertools
 import os
 import pickle
@@ -107,8 +108,14 @@ def test_expired_parts_raise_until_they_are_rewritten_or_deleted(shared_cluster,
     with pytest.raises(DataLostError, match=r"'expiry/text/1.csv' \(expired\)"):
         filesystem.cat("expiry/text/1.csv")
     assert not filesystem.exists("expiry/text/1.csv")
+    for copy_files in filesystem.mv, filesystem.cp:
+        with pytest.raises(DataLostError):
+            copy_files("expiry", "moved", recursive=True)
+        assert not filesystem.exists("moved")
+    mapping = filesystem.get_mapper("expiry/text")
+    assert list(mapping.getitems(["0.csv", "absent"], on_error="omit")) == ["0.csv"]
     with pytest.raises(DataLostError):
-        filesystem.mv("expiry", "moved", recursive=True)
+        mapping.getitems(["0.csv", "1.csv"], on_error="omit")
     filesystem.pipe(parts)
     assert not read_datasets("expiry")
 
@@ -183,6 +190,18 @@ def test_parts_on_paused_nodes_raise_until_the_nodes_resume(start_cluster, monke
     wait_until(lambda: not read_datasets("pause"), "the datasets are readable")
 
 
+def lose_files_and_names(cluster, filesystem, keys):
+    filesystem.client.set_many(dict.fromkeys(keys, b""), ttl=0.001)
+    wait_for_checkpoints(cluster, keys)
+
+    def displace_names():
+        values = {f"jobs/{os.urandom(500).hex()}/part": b"" for _ in range(20)}
+        filesystem.client.set_many(values, ttl=0.001)
+        return keys.isdisjoint(filesystem.find(""))
+
+    wait_until(displace_names, "the names are dropped")
+
+
 def test_losses_raise_after_the_nodes_have_dropped_their_names(start_cluster, monkeypatch):
     cluster = start_cluster(nodes=7)
     filesystem = connect_to_cluster(cluster, monkeypatch)
@@ -191,15 +210,7 @@ def test_losses_raise_after_the_nodes_have_dropped_their_names(start_cluster, mo
     zarr.create_array("stripecache://sparse", shape=(2,), chunks=(1,), dtype="i8")[1] = 7
     # The variable "value" disappears with its metadata.
     keys = {f"damaged/{part}" for part in PARTS} | set(filesystem.find("damaged/group/value"))
-    filesystem.pipe(dict.fromkeys(keys, b""), ttl=0.001)
-    wait_for_checkpoints(cluster, keys)
-
-    def displace_names():
-        values = {f"jobs/{os.urandom(500).hex()}/part": b"" for _ in range(20)}
-        filesystem.client.set_many(values, ttl=0.001)
-        return keys.isdisjoint(filesystem.find("damaged", allows_incomplete=True))
-
-    wait_until(displace_names, "the names are dropped")
+    lose_files_and_names(cluster, filesystem, keys)
     filesystem.pipe("damaged/array/zarr.json", filesystem.cat("damaged/array/zarr.json"))
     assert read_datasets("damaged") == READERS.keys()
     assert not read_datasets("intact")
@@ -227,7 +238,8 @@ def test_datasets_raise_after_a_reset_of_some_groups(start_cluster, monkeypatch)
         "the nodes are declared dead",
     )
     filesystem = fsspec.filesystem("stripecache", timeout=120)
-    assert set() < set(filesystem.find("reset", allows_incomplete=True)) < keys
+    assert set() < set(filesystem.client.list_keys("reset/")) < keys
+    wait_until(lambda: filesystem.isfile(min(keys)), "the surviving members have sent the name")
     for list_paths in filesystem.find, filesystem.ls, lambda x: filesystem.glob(f"{x}/*/part"):
         with pytest.raises(DataLostError, match="no longer known"):
             list_paths("reset")
@@ -316,6 +328,60 @@ def test_writer_that_continues_after_a_restart_leaves_no_smaller_dataset(
     assert len(pd.read_parquet("stripecache://replaced")) == len(FRAME)
     group.to_zarr("stripecache://created")
     assert xarray.open_zarr("stripecache://created").equals(group)
+
+
+def list_earlier_files(root):
+    """Returns files of day 0, which a test sets directly, so that this process has no history."""
+    tables = {f"{root}-{name}/table/day=0/part.parquet" for name in ("pandas", "duckdb")}
+    arrays = {f"{root}-zarr/array/{name}" for name in ("zarr.json", "c/0/0")}
+    return {*tables, *arrays, f"{root}-daskcsv/text/0.csv"}
+
+
+def check_append_after_total_loss(filesystem, root):
+    for name, append_rows in APPENDERS.items():
+        url = f"stripecache://{root}-{name.replace(' ', '')}"
+        with pytest.raises((DataLostError, duckdb.Error), match="no longer (has|known)"):
+            count_appended_values(root, name)
+        with contextlib.suppress(DataLostError):
+            append_rows(url, FRAME[FRAME.day == 1], 1)
+        with pytest.raises((DataLostError, duckdb.Error), match="no longer (has|known)"):
+            pytest.fail(f"{name} read {count_appended_values(root, name)} values")
+        filesystem.rm(url, recursive=True)
+        assert not filesystem.exists(url)
+        append_rows(url, FRAME[FRAME.day == 1], 1)
+        assert count_appended_values(root, name) == 40_000
+
+
+def test_dataset_without_files_or_names_raises_until_it_is_rewritten_or_deleted(
+    start_cluster, monkeypatch
+):
+    cluster = start_cluster(nodes=7)
+    filesystem = connect_to_cluster(cluster, monkeypatch)
+    write_datasets("rewritten")
+    keys = {*filesystem.find("rewritten"), "replaced/day=0/old.parquet", "overwritten/old.parquet"}
+    lose_files_and_names(cluster, filesystem, keys | list_earlier_files("appended"))
+    check_append_after_total_loss(filesystem, "appended")
+
+    assert read_datasets("rewritten") == READERS.keys()
+    write_datasets("rewritten")
+    assert not read_datasets("rewritten")
+    with pytest.raises(DataLostError, match="files in 'replaced/day=0/' were"):
+        filesystem.ls("replaced")
+    options = {"partition_cols": ["day"], "existing_data_behavior": "delete_matching"}
+    FRAME.to_parquet("stripecache://replaced", **options)
+    dask_dataframe.from_pandas(FRAME).to_parquet("stripecache://overwritten", overwrite=True)
+    for root in "replaced", "overwritten":
+        assert len(pd.read_parquet(f"stripecache://{root}")) == len(FRAME)
+
+
+def test_dataset_that_is_written_during_a_restart_is_complete(start_cluster, monkeypatch):
+    cluster = start_cluster(nodes=7)
+    connect_to_cluster(cluster, monkeypatch)
+    for action, index in itertools.product(["kill", "restart"], range(7)):
+        cluster.inject_fault(action, index)
+    options = {"storage_options": {"timeout": 120}}
+    FRAME.to_parquet("stripecache://early", partition_cols=["day"], **options)
+    assert len(pd.read_parquet("stripecache://early", **options)) == len(FRAME)
 
 
 def test_new_member_does_not_replace_the_lost_attributes_of_its_group(shared_cluster, monkeypatch):

@@ -66,7 +66,7 @@ def fail_in_dask():
     frame.to_parquet("stripecache://report", name_function="part-{}.parquet".format, schema=None)
 
 
-def fail_in_write_dataset(filesystem):
+def fail_in_write_dataset(filesystem, existing_data_behavior="overwrite_or_ignore"):
     def generate_batches():
         for _ in range(2000):
             yield from TABLE.to_batches()
@@ -78,7 +78,7 @@ def fail_in_write_dataset(filesystem):
         schema=TABLE.schema,
         format="parquet",
         filesystem=filesystem,
-        existing_data_behavior="overwrite_or_ignore",
+        existing_data_behavior=existing_data_behavior,
     )
 
 
@@ -97,6 +97,10 @@ FAILING_WRITERS = {
         parquet.ParquetWriter(KEY, TABLE.schema, x), TABLE
     ),
     "write_dataset": fail_in_write_dataset,
+    "delete_matching": lambda x: fail_in_write_dataset(x, "delete_matching"),
+    "unclosed pyarrow gzip": lambda x: fail_without_close(
+        arrow_fs.PyFileSystem(arrow_fs.FSSpecHandler(x)).open_output_stream(KEY, "gzip"), b"row"
+    ),
     "dask": lambda _: fail_in_dask(),
     "duckdb csv": lambda x: fail_in_duckdb(x, "csv"),
     "duckdb parquet": lambda x: fail_in_duckdb(x, "parquet"),
@@ -112,6 +116,48 @@ def test_failed_write_changes_no_file(filesystem, name, old_files):
         FAILING_WRITERS[name](filesystem)
     gc.collect()
     assert {key: filesystem.cat(key)[:9] for key in filesystem.find("report")} == old_files
+
+
+def test_dask_writes_a_single_csv_file_completely_or_not_at_all(filesystem):
+    frame = dask_dataframe.from_pandas(pd.DataFrame({"a": [1, 2]}), npartitions=2)
+    frame.repartition(npartitions=1).to_csv(URL, single_file=True, index=False)
+    with pytest.raises(NotImplementedError, match="single_file"):
+        frame.to_csv(URL, single_file=True, index=False)
+    assert filesystem.cat(KEY) == b"a\n1\n2\n"
+
+
+@pytest.mark.parametrize("template", ["part-{i}.parquet", None], ids=["same names", "new names"])
+def test_replaced_partitions_have_exactly_the_new_rows(filesystem, template):
+    for row_count in 40, 60, 20:
+        frame = pd.DataFrame(
+            {"a": range(row_count, 2 * row_count), "day": np.arange(row_count) % 5}
+        )
+        frame.to_parquet(
+            "replaced",
+            filesystem=filesystem,
+            partition_cols=["day"],
+            existing_data_behavior="delete_matching",
+            basename_template=template,
+            max_rows_per_file=2,
+            row_group_size=2,
+        )
+        assert sorted(pd.read_parquet("stripecache://replaced")["a"]) == frame["a"].tolist()
+    arrow_fs.PyFileSystem(arrow_fs.FSSpecHandler(filesystem)).delete_dir_contents("replaced/day=0")
+    assert not filesystem.client.list_keys("replaced/day=0/")
+
+
+def test_file_has_the_contents_of_each_buffer_at_its_write(filesystem):
+    random, expected = np.random.default_rng(0), bytearray()
+    with filesystem.open(KEY, "wb") as file:
+        for size in random.choice([0, 1, 100, 8191, 8192, 50_000], 100):
+            array = random.integers(0, 2**16, size, np.uint16)
+            expected += array.tobytes()
+            assert file.write(array if random.random() < 0.5 else array.tobytes()) == array.nbytes
+            assert file.tell() == len(expected)
+            array[:] = 0
+    assert filesystem.cat(KEY) == expected
+    with pytest.raises(ValueError, match="closed"):
+        file.write(b"")
 
 
 def test_failed_write_of_an_array_leaves_whole_chunks(filesystem):
