@@ -35,6 +35,9 @@ fi
 expect_result pass checkpoint SET SECOND_SET GET
 expect_result pass checkpoint SET EVICT GET CHECKPOINT_COUNT=1
 expect_result pass checkpoint DELETE GET CHECKPOINT_COUNT=1
+expect_result pass checkpoint SET EVICT MERGE
+expect_result fail checkpoint SET MERGE NOTIFY_WITHOUT_QUORUM
+expect_result fail checkpoint SET MERGE NOTIFY_BEFORE_INSTALL
 expect_result fail checkpoint SET SECOND_SET NO_RESERVATION
 expect_result fail checkpoint SET CHECKPOINT_COUNT=1 UPLOAD_BEFORE_RESERVATION
 expect_result fail checkpoint SET CHECKPOINT_COUNT=1 FENCE_WRITE_BACK
@@ -54,13 +57,19 @@ expect_result fail reconfiguration ASSUME_AGREEMENT THREE_MEMBERS KEEP_SUPERSEDE
 expect_result pass reset
 for rule in VOLATILE_CHANGE VOLATILE_RESET WITNESS_WITHOUT_FILE NO_WITNESS_QUORUM \
   NO_RESET_ADOPTION IGNORE_NEW_MEMBERS KEEP_RECORDS_AFTER_ACCEPTANCE RESET_WITHOUT_LIVE_QUORUM \
-  RESUME_AFTER_SUCCESSOR; do
+  RESUME_AFTER_SUCCESSOR ACCEPT_RESET_AFTER_FETCH FETCH_IS_ACCEPTANCE; do
   expect_result fail reset "$rule"
 done
 
 if (($# > 0)); then
   expect_result pass checkpoint DELETE GET CHECKPOINT_COUNT=2
+  expect_result pass checkpoint SET SECOND_SET MERGE
+  expect_result pass checkpoint SET EVICT MERGE CHECKPOINT_COUNT=1
+  expect_result pass checkpoint DELETE MERGE CHECKPOINT_COUNT=1
   expect_result pass reconfiguration ASSUME_AGREEMENT THREE_MEMBERS
+  expect_result pass reconfiguration ASSUME_AGREEMENT THREE_MEMBERS RESUME_TRANSFERS
+  expect_result fail reconfiguration ASSUME_AGREEMENT THREE_MEMBERS RESUME_TRANSFERS \
+    RESUME_OUTDATED_TRANSFER
   expect_result pass reconfiguration
   expect_result pass reset THIRD_CONTROLLER
   expect_result fail reset THIRD_CONTROLLER VOLATILE_PROMISE

@@ -3,7 +3,7 @@
  * A request is one atomic step of its receiver, at an arbitrary time, which covers delay,
  * reordering, loss and paused senders.
  *
- * These macros add processes: SET, SECOND_SET or DELETE, GET, EVICT, CHECKPOINT_COUNT=1 or 2.
+ * These macros add processes: SET, SECOND_SET or DELETE, GET, EVICT, MERGE, CHECKPOINT_COUNT=1 or 2.
  * Every other macro that is tested with #ifdef removes one rule. spec/check.sh lists them.
  */
 
@@ -322,6 +322,54 @@ proctype run_checkpoint() {
   od
 }
 
+/* Merge: a checkpoint of the reachable members, with no fence and no drop. Its SavedBatchNotice
+ * frees the superseded chunks. An eviction sends the same notice after the same installation. */
+
+inline handle_collect(member) {
+  d_step {
+    CONTAINS(members & ~replied, member) ->
+    merged_record = MAX(merged_record, record[member]);
+    ADD_REPLY(member)
+  }
+}
+
+inline handle_merge_install(member) {
+  atomic { CONTAINS(members & ~replied, member) -> handle_install(member) }
+}
+
+inline free_superseded_chunks(stripe) {
+  has_chunks[stripe] = has_chunks[stripe] && chunk_version[stripe] >= merged_record
+}
+
+#ifdef NOTIFY_WITHOUT_QUORUM
+#define MAY_NOTIFY(members) true
+#else
+#define MAY_NOTIFY(members) IS_QUORUM(members)
+#endif
+
+proctype run_merge() {
+  byte members, merged_record, replied;
+  atomic { select (members : 1 .. ALL_MEMBERS) }
+  do
+  ANY_MEMBER(handle_collect)
+  :: atomic { replied == members -> replied = 0; break }
+  od;
+#ifndef NOTIFY_BEFORE_INSTALL
+  do
+  ANY_MEMBER(handle_merge_install)
+  :: atomic { replied == members -> replied = 0; break }
+  od;
+#endif
+  atomic {
+    MAY_NOTIFY(members) ->
+    free_superseded_chunks(0);
+    free_superseded_chunks(1);
+    free_superseded_chunks(INITIAL_STRIPE);
+    members = 0; merged_record = 0;
+    check_quorums()
+  }
+}
+
 init {
   atomic {
     has_chunks[INITIAL_STRIPE] = true;
@@ -341,6 +389,9 @@ init {
 #endif
 #ifdef GET
     run run_reader();
+#endif
+#ifdef MERGE
+    run run_merge();
 #endif
 #if CHECKPOINT_COUNT > 0
     run run_checkpoint();

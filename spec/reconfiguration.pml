@@ -9,7 +9,9 @@
  * copy of the record breaks the invariant.
  * Two macros each select a small half of the model:
  * ONLY_AGREEMENT runs just the controllers, and ASSUME_AGREEMENT replaces their quorums by atomic
- * steps. Every other macro that is tested with #ifdef removes one rule. spec/check.sh lists them.
+ * steps. With the latter, RESUME_TRANSFERS adds a third term that repeats the first proposal, and
+ * lets a new member keep its pages when a proposal is repeated.
+ * Every other macro that is tested with #ifdef removes one rule. spec/check.sh lists them.
  */
 
 #define MAX(a, b) ((a) > (b) -> (a) : (b))
@@ -39,18 +41,21 @@
 #define SECOND_PROPOSAL MAKE_SET(0, 1, 3, 5)
 #endif
 
-/* An epoch identifies its configuration: 0 is the old one, 1 and 2 are the joint ones of terms 1
- * and 2, and 3 and 4 are their final ones. */
+/* An epoch identifies its configuration: 0 is the old one, 1 to 3 are the joint ones of terms 1
+ * to 3, and 4 to 6 are their final ones. */
 #define JOINT_EPOCH(term) (term)
-#define FINAL_EPOCH(term) ((term) + 2)
-#define GET_TERM(epoch) ((epoch) > 2 -> (epoch) - 2 : (epoch))
+#define FINAL_EPOCH(term) ((term) + 3)
+#define ANY_EPOCH(handler) \
+  :: handler(1) :: handler(2) :: handler(3) :: handler(4) :: handler(5) :: handler(6)
+#define IS_FINAL(epoch) ((epoch) > 3)
+#define GET_TERM(epoch) (IS_FINAL(epoch) -> (epoch) - 3 : (epoch))
 #define GET_NEXT(epoch) proposal[GET_TERM(epoch)]
-#define GET_CURRENT(epoch) ((epoch) > 2 -> GET_NEXT(epoch) : OLD_MEMBERS)
+#define GET_CURRENT(epoch) (IS_FINAL(epoch) -> GET_NEXT(epoch) : OLD_MEMBERS)
 #define IS_MEMBER(node, epoch) CONTAINS(GET_CURRENT(epoch) | GET_NEXT(epoch), node)
 #define IS_QUORUM(nodes, epoch) \
   (COUNT((nodes) & GET_CURRENT(epoch)) >= Q && COUNT((nodes) & GET_NEXT(epoch)) >= Q)
 
-byte proposal[3] = OLD_MEMBERS; /* By term. */
+byte proposal[4] = OLD_MEMBERS; /* By term. */
 byte published_epochs = 1;      /* A set. */
 bool is_saved;
 
@@ -59,6 +64,11 @@ byte installed_epoch[6];
 byte promised_term[4];
 byte accepted_term[4];
 byte transfer_sources[6]; /* The members whose state a new member has merged in its epoch. */
+#ifdef RESUME_TRANSFERS
+byte first_transfer_epoch[6];
+byte kept_sources[6]; /* The members whose pages a new member has merged since that epoch. */
+byte epoch_before_proposal[6];
+#endif
 
 byte nodes_with_state = OLD_MEMBERS;
 byte nodes_with_record;
@@ -85,7 +95,7 @@ hidden byte checked_epoch, checked_node, stale_nodes;
 inline check_invariant() {
   assert(!CONTAINS(published_epochs, FINAL_EPOCH(1)) ||
          !CONTAINS(published_epochs, FINAL_EPOCH(2)) || proposal[1] == proposal[2]);
-  for (checked_epoch : 0 .. 4) {
+  for (checked_epoch : 0 .. 6) {
     stale_nodes = 0;
     for (checked_node : 0 .. 5) {
       stale_nodes = stale_nodes | (WOULD_VOTE(checked_node, checked_epoch) << checked_node)
@@ -97,12 +107,30 @@ inline check_invariant() {
   skip
 }
 
+#define REPEATS_PROPOSAL(node, epoch) \
+  (!IS_FINAL(epoch) && GET_NEXT(epoch) == GET_NEXT(installed_epoch[node]))
+
+inline set_epoch(receiver, new_epoch) {
+#ifdef RESUME_TRANSFERS
+  if
+  :: installed_epoch[receiver] == new_epoch || REPEATS_PROPOSAL(receiver, new_epoch)
+  :: else ->
+     if
+     :: IS_NEW(receiver) -> first_transfer_epoch[receiver] = new_epoch; kept_sources[receiver] = 0
+     :: else ->
+        epoch_before_proposal[receiver] = (IS_FINAL(new_epoch) -> 0 : installed_epoch[receiver])
+     fi
+  fi;
+#endif
+  installed_epoch[receiver] = new_epoch
+}
+
 /* Writer */
 
 inline handle_commit(node) {
   d_step {
     !is_saved && !CONTAINS(replied, node) && WOULD_VOTE(node, epoch) ->
-    installed_epoch[node] = epoch;
+    set_epoch(node, epoch);
     INSERT(nodes_with_record, node);
     INSERT(replied, node);
     if
@@ -129,7 +157,7 @@ proctype run_writer() {
   byte epoch, replied;
   do
   ANY_NODE(handle_commit)
-  :: learn_epoch(1) :: learn_epoch(2) :: learn_epoch(3) :: learn_epoch(4)
+  ANY_EPOCH(learn_epoch)
   od
 }
 
@@ -141,20 +169,48 @@ inline install_epoch(epoch) {
     CONTAINS(published_epochs, epoch) && epoch > installed_epoch[self] && IS_MEMBER(self, epoch) ->
     if
     :: KEEPS_STATE(self, epoch)
-    :: else -> REMOVE(nodes_with_state, self); REMOVE(nodes_with_record, self)
+    :: else ->
+       REMOVE(nodes_with_state, self);
+       if
+#ifdef RESUME_TRANSFERS
+       :: REPEATS_PROPOSAL(self, epoch)
+#endif
+       :: else -> REMOVE(nodes_with_record, self)
+       fi
     fi;
-    installed_epoch[self] = epoch;
+    set_epoch(self, epoch);
     transfer_sources[self] = 0
   }
 }
+
+#ifdef RESUME_OUTDATED_TRANSFER
+#define IS_TRANSFER_OUTDATED(node) false
+#else
+#define IS_TRANSFER_OUTDATED(node) (epoch_before_proposal[node] >= first_transfer_epoch[self])
+#endif
+
+#define MERGE_RECORD(holders, node) \
+  nodes_with_record = nodes_with_record | CONTAINS(holders, node) << self
 
 inline handle_state_read(node) {
   d_step {
     installed_epoch[self] > 0 && !CONTAINS(nodes_with_state, self) &&
     !CONTAINS(transfer_sources[self], node) && CONTAINS(GET_CURRENT(installed_epoch[self]), node) &&
     WOULD_VOTE(node, installed_epoch[self]) ->
-    installed_epoch[node] = installed_epoch[self];
-    nodes_with_record = nodes_with_record | CONTAINS(nodes_with_record, node) << self;
+    set_epoch(node, installed_epoch[self]);
+#ifdef RESUME_TRANSFERS
+    if
+    :: IS_TRANSFER_OUTDATED(node) ->
+       REMOVE(nodes_with_record, self);
+       first_transfer_epoch[self] = installed_epoch[self];
+       transfer_sources[self] = 0; kept_sources[self] = 0
+    :: else
+    fi;
+    MERGE_RECORD(nodes_with_record & ~kept_sources[self], node);
+    INSERT(kept_sources[self], node);
+#else
+    MERGE_RECORD(nodes_with_record, node);
+#endif
     INSERT(transfer_sources[self], node);
     if
     :: COUNT(transfer_sources[self]) == S ->
@@ -167,7 +223,7 @@ inline handle_state_read(node) {
 proctype run_new_member(byte self) {
   do
   ANY_NODE(handle_state_read)
-  :: install_epoch(1) :: install_epoch(2) :: install_epoch(3) :: install_epoch(4)
+  ANY_EPOCH(install_epoch)
   od
 }
 
@@ -221,6 +277,9 @@ proctype run_controller(byte term; byte own_proposal) {
     INSERT(published_epochs, JOINT_EPOCH(term));
     check_invariant()
   }
+#ifdef RESUME_TRANSFERS
+  term == 3; /* The earlier terms end without a decision, which bounds the search. */
+#endif
   atomic { highest_term == term -> chosen_term = term }
   atomic { INSERT(published_epochs, FINAL_EPOCH(term)); check_invariant() }
 }
@@ -254,6 +313,9 @@ init {
     run run_new_member(5);
 #endif
     run run_controller(1, FIRST_PROPOSAL);
-    run run_controller(2, SECOND_PROPOSAL)
+    run run_controller(2, SECOND_PROPOSAL);
+#ifdef RESUME_TRANSFERS
+    run run_controller(3, FIRST_PROPOSAL)
+#endif
   }
 }

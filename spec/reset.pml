@@ -79,9 +79,23 @@ inline restart_node(node) {
   }
 }
 
-proctype restart_nodes() {
+/* A member takes a joint configuration from a peer even after a higher term's poll, unless it has
+ * accepted a reset. It then serves the new members' transfer, but has not accepted the change. */
+inline fetch_change(node, peer) {
+  d_step {
+    CONTAINS(voters, node) && files[peer].change_term > files[node].change_term ->
+    files[node].change = files[peer].change; files[node].change_term = files[peer].change_term
+  }
+}
+
+#define FETCH_FROM_ANY_PEER(node) \
+  fetch_change(node, (node + 1) % 4) :: fetch_change(node, (node + 2) % 4) \
+  :: fetch_change(node, (node + 3) % 4)
+
+proctype run_nodes() {
   do
   ANY_NODE(restart_node)
+  ANY_NODE(FETCH_FROM_ANY_PEER)
   od
 }
 
@@ -123,22 +137,45 @@ inline accept_change(node) {
   }
 }
 
+/* A node that has fetched a newer epoch since the poll reports it instead of accepting a reset. */
+#ifdef ACCEPT_RESET_AFTER_FETCH
+#define ACCEPTS_RESET(has_newer_epoch) true
+#else
+#define ACCEPTS_RESET(has_newer_epoch) !(has_newer_epoch)
+#endif
+
 inline accept_reset(node) {
   d_step {
-    CONTAINS(polled_incarnations[term] & ~replied, node) && files[node].promised_term == term ->
+    CONTAINS(polled_incarnations[term] & ~replied, node) && files[node].promised_term == term &&
+    ACCEPTS_RESET(files[node].change_term > change_term) ->
     files[node].reset = reset; files[node].reset_term = term;
     REMOVE(voters, node);
     INSERT(replied, node)
   }
 }
 
+#define HAS_EPOCH(node) ((files[node].change_term == term) << node)
+#define NODES_WITH_EPOCH (replied | HAS_EPOCH(0) | HAS_EPOCH(1) | HAS_EPOCH(2) | HAS_EPOCH(3))
+
+#ifdef FETCH_IS_ACCEPTANCE
+#define ACCEPTORS NODES_WITH_EPOCH
+#else
+#define ACCEPTORS replied
+#endif
+
 inline run_change() {
-  d_step { change = (change > 0 -> change : term); reset = 0; polled_incarnations[term] = 0 }
+  d_step {
+    change = (change > 0 -> change : term);
+    change_term = 0; reset = 0; polled_incarnations[term] = 0
+  }
   do
   ANY_NODE(accept_change)
-  :: atomic { COUNT(replied & voters) >= S -> INSERT(merged_changes, change); replied = 0; break }
+  :: atomic {
+       COUNT(ACCEPTORS) >= S && COUNT(NODES_WITH_EPOCH & voters) >= S ->
+       INSERT(merged_changes, change); replied = 0; break
+     }
   od;
-  /* Any later term may learn the decision and deliver it, so no promise can prevent this step. */
+  /* The new members may fetch the decision from a peer, so no promise or poll prevents this step. */
   atomic {
     CONTAINS(merged_changes, change) -> INSERT(serving_changes, change); check_one_successor()
   }
@@ -147,9 +184,10 @@ inline run_change() {
 inline run_reset() {
   reset = (reset > 0 -> reset : term);
 #ifndef IGNORE_NEW_MEMBERS
-  /* New members that have the decision answer with it, which ends the reset. */
+  /* New members that have the decision answer the poll with it, which ends the reset. */
+  !CONTAINS(serving_changes, change);
   atomic {
-    !CONTAINS(serving_changes, change);
+    ACCEPTS_RESET(CONTAINS(serving_changes, change));
 #ifndef KEEP_RECORDS_AFTER_ACCEPTANCE
     REMOVE(merged_changes, change)
 #endif
@@ -161,7 +199,7 @@ inline run_reset() {
        COUNT(replied) >= Q ->
        INSERT(serving_resets, reset);
        check_one_successor();
-       replied = 0; polled_incarnations[term] = 0;
+       replied = 0; change_term = 0; polled_incarnations[term] = 0;
        break
      }
   od
@@ -177,9 +215,7 @@ proctype run_controller(byte term) {
   byte replied, change, change_term, reset, reset_term;
   do
   ANY_NODE(handle_poll)
-  :: atomic {
-       COUNT(replied) >= WITNESS_COUNT -> replied = 0; change_term = 0; reset_term = 0; break
-     }
+  :: atomic { COUNT(replied) >= WITNESS_COUNT -> replied = 0; reset_term = 0; break }
   od;
   if
   :: atomic { NEEDS_RESET -> assert(COUNT(15 & ~restarted) < S) }; run_reset()
@@ -189,7 +225,7 @@ proctype run_controller(byte term) {
 
 init {
   atomic {
-    run restart_nodes();
+    run run_nodes();
     run run_controller(1);
     run run_controller(2);
 #ifdef THIRD_CONTROLLER
