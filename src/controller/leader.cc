@@ -16,6 +16,7 @@ Leader::Leader(Environment& environment, const ControllerOptions& options, Store
       registry_(environment, options, std::bind_front(&Leader::ObserveReport, this)) {
   environment.CountEvent("controller.term_started");
   spdlog::info("leading in term {:x}", term_.GetNumber());
+  drain_version_ = state.drain_version;
   for (const StoredNode& node : state.nodes) registry_.AddStoredNode(node);
   if (state.map) {
     MergeMap(*std::move(state.map));
@@ -28,7 +29,7 @@ Leader::Leader(Environment& environment, const ControllerOptions& options, Store
 
 StoredState Leader::ExportState() const {
   if (!cluster_) return {term_.GetHighestKnown()};
-  StoredState state{term_.GetHighestKnown(), {}, cluster_->GetPublisher().GetMap()};
+  StoredState state{term_.GetHighestKnown(), {}, cluster_->GetPublisher().GetMap(), drain_version_};
   for (const RegisteredNode& node : registry_.GetNodes()) {
     // A stored drain counts as an operator's, so the next term must read this one from the map too.
     if (node.is_draining && node.drain_source == DrainSource::kMap && !node.is_proven_dead)
@@ -79,6 +80,7 @@ Status Leader::ObserveReport(const SelfReport& report) {
   }
   term_.ObserveTerm(report.promised_term);
   has_seen_cluster_ |= has_cluster;
+  ResolveStoredDrain(report);
 
   const TimePoint now = environment_.GetTime();
   const MapVersion version = report.map_version;
@@ -96,6 +98,16 @@ Status Leader::ObserveReport(const SelfReport& report) {
                                 });
   }
   return {};
+}
+
+void Leader::ResolveStoredDrain(const SelfReport& report) {
+  const RegisteredNode* node = registry_.FindNode(report.node.member.incarnation);
+  if (node == nullptr || !node->is_draining || node->drain_source != DrainSource::kStore ||
+      report.is_draining.has_value() || report.max_feature_level < FeatureLevel::kLevel3 ||
+      !drain_version_) {
+    return;
+  }
+  registry_.SetDraining({node->info.node_id}, report.map_version <= *drain_version_);
 }
 
 void Leader::MergeMap(ClusterMap map) {
@@ -165,6 +177,10 @@ Status Leader::DrainNodes(const DrainRequest& request) {
     RETURN_IF_ERROR(cluster_->GetScheduler().ValidateDrain(request.node_ids));
   }
   registry_.SetDraining(request.node_ids, !request.is_cancellation);
+  MapPublisher& publisher = cluster_->GetPublisher();
+  if (!request.is_cancellation) drain_version_ = publisher.GetVersion();
+  // Raises the version even if the drain is cancelled before the next tick.
+  publisher.PublishNodes(registry_.ListCurrentNodes());
   return {};
 }
 

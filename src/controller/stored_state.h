@@ -6,7 +6,7 @@
 #include <string_view>
 #include <vector>
 
-#include "placement/cluster_map.h"
+#include "protocol/membership_messages.h"
 
 namespace stripecache {
 
@@ -23,8 +23,10 @@ struct StoredState {
   uint64_t term = 0;              // The highest that the controller has used or seen.
   std::vector<StoredNode> nodes;  // Every known incarnation, in the order of registration.
   std::optional<ClusterMap> map;  // Absent until the cluster has formed.
+  // The map's version at the latest drain request. A node learns of its drain with any higher one.
+  std::optional<MapVersion> drain_version;
 
-  STRIPECACHE_FIELDS(term, nodes, map)
+  STRIPECACHE_FIELDS(term, nodes, map, kAppended, drain_version)
 };
 
 // Adds a signature, the format version and a checksum. docs/membership.md specifies the format.
