@@ -45,3 +45,17 @@ itself, and retained members merge nothing.
 The wrong guess was that one size would do for every rule. N = 4 is the smallest group with two
 disjoint sets of S members, which a split needs. But its quorums share two members, so it hides the
 loss of one copy of a record. The transfer rules are therefore checked with N = 3.
+
+## Rules that were modeled later
+
+| rule | states | variants that fail |
+| --- | --- | --- |
+| A merge of a quorum sends `SavedBatchNotice`. | 2.4 million with a set, an eviction and a checkpoint | the notice without a quorum, or before the installation |
+| A member fetches a lower term's epoch after a poll. | 1.7 million; 100 million with three terms | the member accepts a reset despite the newer epoch; a fetch counts as an acceptance |
+| A repeated proposal resumes the transfer. | 12 million | the new member ignores a proposal in between |
+
+The last model did not finish in 100 s while each of its three terms could decide, so only the third does.
+
+The wrong guess was that a fetch after an accepted reset would be the failing variant. The model passes with it,
+because the acceptance has already discarded the records. The node still refuses that fetch, since resets after
+`declare-dead` are outside the model.

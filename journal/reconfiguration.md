@@ -93,6 +93,42 @@ The first case remains. These ways to remove it were rejected by reasoning:
 | another placement | Every set of 16 nodes has the same risk under random deaths. Fewer distinct sets lower it only in proportion, and concentrate repair on fewer nodes. |
 | Q = 11 | 15 times rarer, but every get needs an eleventh reply, and five times as many groups pause. See quorum-sizes.md. |
 
+## Transfers that every term restarted
+
+Seed 8057104 grew a group from five members to six while two of the five were dead. The three survivors were
+no quorum of `next`, so sets waited for the new members. Their transfer of 111 pages took 4.9 s, and two
+leaders started a term every 1 to 3.5 s. Each term repeated the proposal with new join epochs, which discarded
+the pages. An earlier fix had doubled the leaders' backoff, but any limit on it is too short for some transfer.
+
+| option | result |
+| --- | --- |
+| A repeated proposal keeps its join epochs. | Unsafe. A lower term's other proposal can spread between peers after the promises, and a write in it bypasses the new member. |
+| The new term accepts in the old epoch. | Unsafe. That other proposal has the higher epoch, so a third term would adopt it after the decision. |
+| New members copy the state before the joint epoch. | Not built. It still needs a last transfer, which would be restarted. |
+| Each page names the last epoch that its source had before the proposal. | Chosen. If that precedes the first page on S sources, no operation has completed with other members. Otherwise, or if the source is of an older release, the transfer restarts. |
+
+In 3,000 seeds, 1,843 transfers were resumed and 30 of those had to restart. A poll for a reset resumes
+them in the same way, since it only needs S answers from after the poll.
+
+Half of the 4.9 s had another cause. Any page reset the hedge timer, so a silent source was replaced only after
+the others had finished. It is now replaced while they send.
+
+In seed 8033301, the controller called a group available during such a transfer, because it counted reachable
+members. `status` did the same, also for `safe_to_stop`. Both now count only members that vote.
+
+## Slots that an old store moved
+
+The simulator checked only in the first round that faults of the controller move no slot. A build with two rounds
+in every seed, the second with only those faults, showed these causes:
+
+| cause | seeds | fix |
+| --- | --- | --- |
+| The round began while a node was still quarantined, held back or returning. | 5 of 1,000 | The check first waits for 5 s without a diagnosis or a rebalancing. |
+| The store had a drain that was cancelled before a heartbeat told its node, or whose node had reloaded since. | 7 of 2,500, with the next | The store has the map version of the request. A node with a higher one would know of the drain. |
+| The store listed dead incarnations, which lowered the rack limit until they were probed. | | Rebalancing waits until every node has reported or failed. |
+
+Trusting only the nodes would need no stored version, but would forget the drain of an unreachable node at every new term.
+
 ## Planning
 
 Choosing the best move among the groups that are idle at each tick lets a fast receiver overshoot and
