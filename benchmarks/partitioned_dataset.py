@@ -1,5 +1,7 @@
 """Times a partitioned dataset through fsspec and on local disk, in a cluster with many other keys.
 
+fsspec's memory:// shows what a library's calls into Python cost without any storage.
+
 Run it after `make build`, with pandas, PyArrow, DuckDB and fsspec installed:
 PYTHONPATH=build/python python3 benchmarks/partitioned_dataset.py
 """
@@ -37,7 +39,8 @@ def make_operations(row_count: int) -> dict[str, Callable[[str], object]]:
     frame = pd.DataFrame(np.random.default_rng(0).random((row_count * PARTITION_COUNT, 4)))
     frame = frame.add_prefix("c").assign(day=np.arange(PARTITION_COUNT).repeat(row_count))
     connection = duckdb.connect(config={"threads": 8})
-    connection.register_filesystem(fsspec.filesystem("stripecache"))
+    for protocol in "stripecache", "memory":
+        connection.register_filesystem(fsspec.filesystem(protocol))
     connection.register("frame", frame)
 
     def write_table(root: str, **options: str) -> None:
@@ -73,6 +76,7 @@ def main() -> None:
     parser.add_argument("--rounds", type=int, default=5)
     options = parser.parse_args()
     samples: dict[str, list[tuple[float, float]]] = defaultdict(list)
+    memory_times: dict[str, list[float]] = defaultdict(list)
     with (
         start_cluster("--nodes=16", "--memory=500MB") as cluster,
         tempfile.TemporaryDirectory() as directory,
@@ -83,6 +87,7 @@ def main() -> None:
         operations = make_operations(options.rows)
         for index in range(options.rounds):
             local_root = tempfile.mkdtemp(dir=directory)
+            fsspec.filesystem("memory").mkdir("root")
             for name, operation in operations.items():
                 samples[name].append(
                     (
@@ -90,6 +95,7 @@ def main() -> None:
                         measure_milliseconds(operation, local_root),
                     )
                 )
+                memory_times[name].append(measure_milliseconds(operation, "memory://root"))
             samples["glob, against one list_keys"].append(
                 (
                     measure_milliseconds(filesystem.glob, f"round{index}/table/*/*.parquet"),
@@ -98,14 +104,16 @@ def main() -> None:
             )
             filesystem.client.delete_prefix(f"round{index}/")
             shutil.rmtree(local_root)
+            fsspec.filesystem("memory").rm("root", recursive=True)
     rows = []
     for name, pairs in samples.items():
         times, baseline_times = zip(*pairs, strict=True)
         ratio = statistics.median(times) / statistics.median(baseline_times)
-        rows.append(
-            [name, *map(format_median_and_worst, [times, baseline_times]), format_number(ratio)]
-        )
-    print(format_table(["median (worst)", "stripecache, ms", "local disk, ms", "ratio"], rows))
+        cells = [*map(format_median_and_worst, [times, baseline_times]), format_number(ratio)]
+        memory_cell = format_median_and_worst(memory_times[name]) if name in memory_times else ""
+        rows.append([name, *cells, memory_cell])
+    header = ["median (worst)", "stripecache, ms", "local disk, ms", "ratio", "memory://, ms"]
+    print(format_table(header, rows))
 
 
 if __name__ == "__main__":

@@ -35,10 +35,13 @@ def find_calling_frame() -> FrameType | None:
 
 
 def is_called_by_dataset_writer() -> bool:
-    """Returns whether a native thread of PyArrow is emptying a partition in order to write it."""
-    *_, frame = iterate_frames()
-    is_main_thread = threading.get_ident() == threading.main_thread().ident
-    return frame.f_code.co_qualname == "FSSpecHandler.delete_dir_contents" and not is_main_thread
+    """Returns whether PyArrow's write_dataset is emptying a partition in order to write it."""
+    for frame in iterate_frames():
+        if frame.f_code.co_qualname == "FSSpecHandler.delete_dir_contents":
+            if (caller := frame.f_back) is None:  # A native thread, or an atexit handler.
+                return threading.get_ident() != threading.main_thread().ident
+            return (get_package_name(caller), caller.f_code.co_name) == ("pyarrow", "write_dataset")
+    return False
 
 
 def is_running_finalizer(frame: FrameType) -> bool:

@@ -5,12 +5,13 @@ import gc
 import gzip
 import itertools
 import pickle
+from unittest.mock import Mock
 
 import numpy as np
 import pandas as pd
 import pytest
 
-from stripecache import VersionChangedError
+from stripecache import RefusedError, VersionChangedError
 
 fsspec = pytest.importorskip("fsspec")
 dask_dataframe = pytest.importorskip("dask.dataframe")
@@ -144,6 +145,18 @@ def test_replaced_partitions_have_exactly_the_new_rows(filesystem, template):
         assert sorted(pd.read_parquet("stripecache://replaced")["a"]) == frame["a"].tolist()
     arrow_fs.PyFileSystem(arrow_fs.FSSpecHandler(filesystem)).delete_dir_contents("replaced/day=0")
     assert not filesystem.client.list_keys("replaced/day=0/")
+
+
+def test_failed_replacement_of_partitions_raises_and_keeps_their_rows(filesystem, monkeypatch):
+    url, frame = "stripecache://kept", pd.DataFrame({"a": [1, 2], "day": [1, 2]})
+    options = {"partition_cols": ["day"], "existing_data_behavior": "delete_matching"}
+    frame.to_parquet(url, **options)
+    with pytest.raises(pa.ArrowException):
+        frame.assign(a=[{}, {}]).to_parquet(url, **options)
+    monkeypatch.setattr(filesystem.client, "delete", Mock(side_effect=RefusedError))
+    with pytest.raises(RefusedError):
+        frame.assign(a=7).to_parquet(url, **options)
+    assert pd.read_parquet(url)["a"].tolist() == [1, 2]
 
 
 def test_file_has_the_contents_of_each_buffer_at_its_write(filesystem):
