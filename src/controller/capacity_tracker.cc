@@ -22,7 +22,9 @@ constexpr Duration kAssignmentTimeout = 15s;
 // A refused connection makes a node kDead at once, but so does every restart.
 bool CapacityTracker::IsRemoved(const RegisteredNode& node) const {
   if (node.is_superseded) return false;
-  return node.is_draining || node.is_declared_dead ||
+  // Until the node reports, a drain from an earlier term may have been cancelled.
+  const bool is_drained = node.is_draining && node.drain_source == DrainSource::kThisTerm;
+  return is_drained || node.is_declared_dead ||
          (node.IsDead() && node.silence >= timeouts_.dead_timeout);
 }
 
@@ -30,7 +32,8 @@ bool CapacityTracker::DetectLoweredMemory() {
   const auto previous_sizes = std::exchange(memory_sizes_, {});
   bool is_lowered = false;
   for (const RegisteredNode& node : registry_.GetNodes()) {
-    if (node.is_superseded) continue;
+    // An old store may have the size from before a reduction that is long complete.
+    if (node.is_superseded || !node.has_reported) continue;
     const auto previous = previous_sizes.find(node.info.node_id);
     is_lowered |= previous != previous_sizes.end() && node.info.memory_bytes < previous->second;
     is_lowered |= node.IsReachable() && node.memory.is_overcommitted;
@@ -46,8 +49,11 @@ void CapacityTracker::UpdateShrinkState(const std::vector<GroupDriver>& drivers,
   for (const RegisteredNode& node : registry_.GetNodes()) {
     if (!IsRemoved(node)) continue;
     removed_nodes_.push_back(node.GetIncarnation());
-    is_shrinking |= loads_[node.GetIncarnation()].slot_count > 0 ||
-                    !absl::c_linear_search(previous_nodes, node.GetIncarnation());
+    // A new term learns again of the removals that are complete, whose nodes are in no group.
+    const NodeLoad& load = loads_[node.GetIncarnation()];
+    is_shrinking |=
+        load.slot_count > 0 ||
+        (load.is_chunk_source && !absl::c_linear_search(previous_nodes, node.GetIncarnation()));
   }
   const auto is_moving_chunks = [&](const GroupDriver& driver) {
     const GroupConfiguration& configuration = driver.GetConfiguration();
@@ -83,6 +89,9 @@ void CapacityTracker::UpdateState(const std::vector<GroupDriver>& drivers, const
           !configuration.next || FindSlot(*configuration.next, voter.incarnation) != nullptr;
       load.awaits_source |= awaits_source;
     }
+    for (const Member& source : configuration.chunk_sources) {
+      loads_[source.incarnation].is_chunk_source = true;
+    }
     for (const SlotChange& change : plan[configuration.group]) {
       if (change.added) ++loads_[change.added->incarnation].final_slot_count;
       if (change.removed) --loads_[change.removed->incarnation].final_slot_count;
@@ -92,8 +101,10 @@ void CapacityTracker::UpdateState(const std::vector<GroupDriver>& drivers, const
 
   UpdateShrinkState(drivers, plan, now);
   may_capacity_return_ = false;
+  quarantined_nodes_.clear();
   double total_bytes = 0;
   for (const RegisteredNode& node : registry_.GetNodes()) {
+    if (node.is_quarantined) quarantined_nodes_.push_back(node.GetIncarnation());
     if (!IsRemoved(node) && !node.is_proven_dead && !node.is_superseded) {
       total_bytes += static_cast<double>(node.info.memory_bytes);
       may_capacity_return_ |= !node.IsReachable() || !node.has_reported || node.is_stopping ||
@@ -109,7 +120,9 @@ void CapacityTracker::UpdateState(const std::vector<GroupDriver>& drivers, const
 }
 
 CapacityState CapacityTracker::GetState(const NodeInfo& node) const {
-  CapacityState state{.removed_nodes = removed_nodes_, .has_shrunk = has_shrunk_};
+  CapacityState state{.removed_nodes = removed_nodes_,
+                      .has_shrunk = has_shrunk_,
+                      .quarantined_nodes = quarantined_nodes_};
   if (const auto entry = loads_.find(node.member.incarnation); entry != loads_.end()) {
     const NodeLoad& load = entry->second;
     state.are_slots_permanent =

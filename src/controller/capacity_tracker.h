@@ -34,10 +34,11 @@ class CapacityTracker {
     uint64_t memory_bytes = 0;  // For which the plan was made.
     // One of its groups has a reachable chunk source that may get its slot back.
     bool awaits_source = false;
+    bool is_chunk_source = false;
   };
 
   bool IsRemoved(const RegisteredNode& node) const;
-  // Returns whether a node has less memory than at the last call, or than its contents need.
+  // Returns whether a node has less memory than it reported earlier, or than its contents need.
   bool DetectLoweredMemory();
   // Sets removed_nodes_ and has_shrunk_. Requires: the slot counts in loads_ are current.
   void UpdateShrinkState(const std::vector<GroupDriver>& drivers, const SlotPlan& plan,
@@ -47,6 +48,7 @@ class CapacityTracker {
   const NodeRegistry& registry_;
   absl::flat_hash_map<IncarnationId, NodeLoad> loads_;
   std::vector<IncarnationId> removed_nodes_;
+  std::vector<IncarnationId> quarantined_nodes_;
   absl::flat_hash_map<std::string, uint64_t> memory_sizes_;  // By node_id.
   TimePoint shrink_end_time_;
   bool has_shrunk_ = false;

@@ -20,6 +20,8 @@ constexpr double kUnlimitedDrainCount = 2;
 constexpr int kMaxReturnCount = 4;
 // Limits how long the joins of other nodes postpone the rebalancing to a node.
 constexpr int kMaxRebalanceDelayFactor = 5;
+// After this time without any new change, a stalled node's slots move regardless of other limits.
+constexpr Duration kStallTimeout = 10s;
 
 bool IsChunkHolder(const std::vector<GroupDriver>& drivers, const Member& node) {
   return absl::c_any_of(drivers, [&](const GroupDriver& driver) {
@@ -144,7 +146,9 @@ void ChangeScheduler::UpdatePlan() {
   planned_input_ = input;
   // Free memory changes too often to be a reason for a new plan.
   for (PlannerNode& node : input.nodes) {
-    node.is_full = registry_.GetNode(node.member.incarnation).memory.is_full;
+    const RegisteredNode& registered = registry_.GetNode(node.member.incarnation);
+    node.is_full = registered.memory.is_full;
+    node.is_full_chunk_source = node.IsEligible() && IsFullChunkSource(drivers_, registered);
   }
   std::vector<std::vector<Member>> groups;
   groups.reserve(drivers_.size());
@@ -241,6 +245,14 @@ ChangeScheduler::NodeCounts ChangeScheduler::CountStateTransfers() const {
   return counts;
 }
 
+bool ChangeScheduler::IsRemovalOverdue(GroupIndex group) const {
+  return environment_.GetTime() - last_proposal_time_ >= kStallTimeout &&
+         absl::c_any_of(plan_[group], [&](const SlotChange& change) {
+           return change.removed &&
+                  registry_.GetNode(change.removed->incarnation).memory.is_stalled;
+         });
+}
+
 std::optional<Proposal> ChangeScheduler::BuildProposal(GroupIndex group, NodeCounts& quotas,
                                                        NodeCounts& transfer_counts) const {
   const GroupDriver& driver = drivers_[group];
@@ -267,8 +279,14 @@ std::optional<Proposal> ChangeScheduler::BuildProposal(GroupIndex group, NodeCou
              (change.reason == ChangeReason::kGrowth ||
               transfer_counts[change.added->incarnation]++ < kMaxReturnCount);
     }
+    if (!have_all_reported || proposal.change_count > 0) return false;
+    // The limits below wait for releases of chunk sources, which may in turn wait for this change.
+    if (change.added && !driver.IsChanging() && IsRemovalOverdue(group) &&
+        transfer_counts[change.added->incarnation]++ == 0) {
+      return true;
+    }
     // Other changes move chunks, which a group does for one slot at a time.
-    return is_idle && have_all_reported && proposal.change_count == 0 &&
+    return is_idle &&
            !(change.added &&
              IsFullChunkSource(drivers_, registry_.GetNode(change.added->incarnation))) &&
            quotas[(change.reason == ChangeReason::kDrain ? change.removed : change.added)
@@ -316,6 +334,7 @@ std::vector<Proposal> ChangeScheduler::TakeProposals() {
   proposals.resize(std::min({proposals.size(), limit, size_t{options_.max_changes_per_tick}}));
 
   for (const Proposal& proposal : proposals) {
+    last_proposal_time_ = environment_.GetTime();
     std::vector<SlotChange>& changes = plan_[proposal.group];
     for (const SlotChange& change : std::span(changes).first(proposal.change_count)) {
       if (change.added && --pending_slot_counts_[change.added->incarnation] == 0) {

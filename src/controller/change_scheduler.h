@@ -59,6 +59,8 @@ class ChangeScheduler {
   NodeCounts ComputeDrainQuotas() const;
   // Returns the number of groups whose records each node is receiving.
   NodeCounts CountStateTransfers() const;
+  // Returns whether the plan removes a stalled node from `group`, and no change has started lately.
+  bool IsRemovalOverdue(GroupIndex group) const;
   std::optional<Proposal> BuildProposal(GroupIndex group, NodeCounts& quotas,
                                         NodeCounts& transfer_counts) const;
   bool IsReachable(const Member& member) const;
@@ -72,6 +74,7 @@ class ChangeScheduler {
   std::optional<PlannerInput> planned_input_;
   SlotPlan plan_;
   NodeCounts pending_slot_counts_;
+  TimePoint last_proposal_time_ = environment_.GetTime();
 };
 
 }  // namespace stripecache

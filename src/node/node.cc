@@ -36,7 +36,7 @@ struct Node::Components {
   NodeContext context;
   uint64_t request_count = 0;
 
-  MembershipService membership{context};
+  MembershipService membership{context, [this] { return maintenance.IsRepairStalled(); }};
   LeaseTable leases{context};
   AccessTracker accesses{self, groups, store};
   ObjectRemover remover{context.environment, dispatcher, self, groups, store};
@@ -61,7 +61,8 @@ Node::Node(Environment& environment, NodeOptions options, const Predecessor& pre
                           components_->membership.RestoreSnapshot(reader) &&
                           components_->leases.RestoreSnapshot(reader) &&
                           components_->accesses.RestoreSnapshot(reader) &&
-                          components_->substitutes.RestoreSnapshot(reader);
+                          components_->substitutes.RestoreSnapshot(reader) &&
+                          components_->membership.RestoreDrainState(reader);
     CHECK(is_valid, "the snapshot does not have handover format {}", kHandoverFormat);
   } else {
     configurations.InheritGroups(components_->handover.GetClusterId());
@@ -105,6 +106,7 @@ std::string Node::EncodeSnapshot() const {
   components_->leases.WriteSnapshot(writer);
   components_->accesses.WriteSnapshot(writer);
   components_->substitutes.WriteSnapshot(writer);
+  components_->membership.WriteDrainState(writer);
   return writer.TakeBytes();
 }
 

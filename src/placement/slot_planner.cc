@@ -149,19 +149,21 @@ class Planner {
     const double rebuild_limit_per_byte =
         kMaxRebuildShareFactor * static_cast<double>(failed_slot_count_) / total_weight_;
     std::optional<NodeIndex> best;
-    std::tuple<size_t, bool, double, bool, size_t, uint64_t> best_cost;
+    std::tuple<size_t, bool, bool, double, bool, size_t, uint64_t> best_cost;
     for (const NodeIndex node : eligible_nodes_) {
       const bool is_saturated = is_rebuild && static_cast<double>(nodes_[node].rebuild_count) >=
                                                   rebuild_limit_per_byte * nodes_[node].weight;
+      const bool rejects_chunks = is_rebuild && input_.nodes[node].is_full_chunk_source;
       const double load = GetReceiverLoad(node);
       // Most nodes lose even with the most favorable rack, which saves counting its slots.
-      if (best &&
-          decltype(best_cost)(rack_slot_limit_, is_saturated, load, false, 0, 0) > best_cost) {
+      if (best && decltype(best_cost)(rack_slot_limit_, rejects_chunks, is_saturated, load, false,
+                                      0, 0) > best_cost) {
         continue;
       }
       const size_t rack_slots = PredictRackSlots(group, removed, node);
-      const decltype(best_cost) cost(std::max(rack_slots, rack_slot_limit_), is_saturated, load,
-                                     input_.nodes[node].is_full, rack_slots, random_());
+      const decltype(best_cost) cost(std::max(rack_slots, rack_slot_limit_), rejects_chunks,
+                                     is_saturated, load, input_.nodes[node].is_full, rack_slots,
+                                     random_());
       if ((!best || cost < best_cost) && CanJoinGroup(node, group)) {
         best = node;
         best_cost = cost;

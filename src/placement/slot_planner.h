@@ -21,6 +21,9 @@ struct PlannerNode {
   // The slots whose chunks it still has as a chunk source. It gets those before any others.
   std::vector<FormerSlot> former_slots;
   bool is_full = false;  // Of equally loaded nodes, those with free memory get a slot first.
+  // It is full of chunks that it cannot evict, so it replaces a failed member only as a last
+  // resort.
+  bool is_full_chunk_source = false;
 
   bool operator==(const PlannerNode&) const = default;
   bool IsEligible() const { return disposition == NodeDisposition::kStaying && memory_bytes > 0; }

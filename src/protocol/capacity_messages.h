@@ -13,8 +13,10 @@ struct MemoryReport {
   bool is_full = false;           // Repair finds no free memory on the node.
   bool is_overcommitted = false;  // Its contents exceed a memory limit that was lowered.
   std::vector<FormerSlot> former_slots;
+  // For several rounds, the chunks of its new slots have found no memory.
+  bool is_stalled = false;
 
-  STRIPECACHE_SIZED_FIELDS(is_full, is_overcommitted, former_slots)
+  STRIPECACHE_SIZED_FIELDS(is_full, is_overcommitted, former_slots, is_stalled)
 };
 
 // What the controller knows of capacity that will not return.
@@ -25,8 +27,10 @@ struct CapacityState {
   std::vector<IncarnationId> removed_nodes;
   // Chunks are moving because a node was removed, or has lowered its memory limit.
   bool has_shrunk = false;
+  // The nodes that run, but have lost their slots for as long as they are slow or cut off.
+  std::vector<IncarnationId> quarantined_nodes;
 
-  STRIPECACHE_SIZED_FIELDS(are_slots_permanent, removed_nodes, has_shrunk)
+  STRIPECACHE_SIZED_FIELDS(are_slots_permanent, removed_nodes, has_shrunk, quarantined_nodes)
 };
 
 }  // namespace stripecache

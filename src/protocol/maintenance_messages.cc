@@ -7,6 +7,14 @@
 
 namespace stripecache {
 
+bool RestoreTask::IsCopy() const {
+  return std::ranges::count(holders, index, &ChunkHolder::index) > 0;
+}
+
+bool RestoreTask::MayHaveOriginal(const Address& node) const {
+  return (std::ranges::count(holders, node, &ChunkHolder::address) > 0) == IsCopy();
+}
+
 void RedundancySummary::Add(const RedundancySummary& other) {
   degraded_object_count += other.degraded_object_count;
   if (other.min_redundancy && (!min_redundancy || other.min_redundancy < min_redundancy)) {

@@ -41,10 +41,12 @@ struct ProbeReply {
   uint64_t free_bytes = UINT64_MAX;  // For the group's restored chunks.
   // The chunk sources that have the originals of substitutes which the node may have to free.
   std::vector<Address> retained_sources;
+  // From a chunk source that needs memory for its slots. It asks for FreeSourceChunksNotice.
+  bool requests_partial_release = false;
 
   STRIPECACHE_FIELDS(is_voter, clock, oldest_upload, has_garbage, record_digest, modification_count,
                      source_group_count, kAppended, misplaced_keys, kAppended, free_bytes,
-                     retained_sources)
+                     retained_sources, requests_partial_release)
 };
 
 // Starts a maintenance round. The addressed incarnation answers in any epoch.
@@ -159,6 +161,9 @@ struct RestoreTask {
   std::vector<ChunkHolder> holders;
 
   STRIPECACHE_FIELDS(key, stripe, index, redundancy, holders)
+  bool IsCopy() const;
+  // The original of a copy is on one of `holders`, and that of a decoded chunk on none of them.
+  bool MayHaveOriginal(const Address& node) const;
 };
 
 struct KeyedChunk {
@@ -196,6 +201,20 @@ struct RepairNotice {
   std::vector<CriticalDuplicate> critical_duplicates;
 
   STRIPECACHE_FIELDS(header, tasks, duplicates, kAppended, critical_duplicates)
+};
+
+// Tells a chunk source to free `chunks`, which are in `range`: a member has each of them in this
+// epoch, or every member has a record that supersedes it.
+struct FreeSourceChunksNotice {
+  static constexpr uint16_t kType = 120;
+  static constexpr Role kRole = Role::kNode;
+  using Reply = EmptyReply;
+
+  GroupHeader header;
+  KeyRange range;
+  std::vector<ChunkId> chunks;
+
+  STRIPECACHE_FIELDS(header, range, chunks)
 };
 
 struct RedundancySummary {

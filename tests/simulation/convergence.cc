@@ -113,7 +113,100 @@ Status CheckConvergence(SimulatedCluster& cluster) {
   return CheckBalance(cluster);
 }
 
+// The values of a group, and the chunks that its members hold of each.
+struct StripeHolders {
+  std::string key;
+  Stripe stripe;
+  std::set<int> indexes;
+  std::set<const SimulatedNode*> members;
+};
+struct GroupContents {
+  std::vector<const SimulatedNode*> members;
+  std::map<StripeId, StripeHolders> stripes;
+
+  bool LacksChunk(const StripeHolders& holders) const {
+    return holders.indexes.size() <
+           std::min<size_t>(holders.stripe.GetChunkCount(), members.size());
+  }
+};
+
+Result<GroupContents> ReadGroupContents(SimulatedCluster& cluster, GroupIndex group) {
+  const GroupConfiguration configuration = cluster.GetLatestConfiguration(group);
+  GroupContents contents;
+  for (const Slot& slot : configuration.current.slots) {
+    const SimulatedNode* node = cluster.FindNode(slot.member.incarnation);
+    if (configuration.next || node == nullptr || !node->GetGroups().IsVoter(group)) {
+      return MakeError(kPending, "the members of group {} are not settled", group);
+    }
+    contents.members.push_back(node);
+    const GroupPage page = node->ReadGroup(group);
+    for (const auto& [key, record] : page.records) {
+      if (record.IsValue())
+        contents.stripes.try_emplace(record.stripe.id, StripeHolders{key, record.stripe});
+    }
+    for (const ChunkInfo& chunk : page.chunks) {
+      const auto entry = contents.stripes.find(chunk.id.stripe_id);
+      if (entry == contents.stripes.end() || !entry->second.indexes.insert(chunk.id.index).second) {
+        return MakeError(kPending, "{} has an unneeded chunk of {}", node->id, chunk.key);
+      }
+      entry->second.members.insert(node);
+    }
+  }
+  return contents;
+}
+
+Status CheckNodeExhaustion(const SimulatedNode& node, const std::vector<GroupContents>& groups,
+                           uint64_t chunk_bytes) {
+  const MemoryBudget& budget = node.GetStore().GetBudget();
+  const uint64_t free_bytes = node.GetGroups().GetCapacityState().are_slots_permanent
+                                  ? budget.GetFreeBytes()
+                                  : budget.GetSpareBytes();
+  if (free_bytes >= chunk_bytes)
+    return MakeError(kPending, "{} has {} free bytes", node.id, free_bytes);
+  uint64_t unneeded_bytes = 0;
+  for (const GroupIndex group : node.GetGroups().GetHeldGroups()) {
+    if (node.GetGroups().IsVoter(group)) continue;
+    for (const ChunkInfo& chunk : node.ReadGroup(group).chunks) {
+      const auto entry = groups[group].stripes.find(chunk.id.stripe_id);
+      if (entry == groups[group].stripes.end() || entry->second.indexes.contains(chunk.id.index)) {
+        unneeded_bytes += chunk.size_bytes;
+      }
+    }
+  }
+  if (free_bytes + unneeded_bytes < chunk_bytes) return {};
+  return MakeError(kPending, "{} has {} unneeded bytes as a chunk source", node.id, unneeded_bytes);
+}
+
 }  // namespace
+
+Status CheckMemoryExhaustion(SimulatedCluster& cluster) {
+  std::vector<GroupContents> groups;
+  uint64_t max_chunk_bytes = 0;
+  for (GroupIndex group = 0; group < cluster.GetOptions().parameters.group_count; ++group) {
+    ASSIGN_OR_RETURN(groups.emplace_back(), ReadGroupContents(cluster, group));
+    for (const auto& [stripe_id, holders] : groups.back().stripes) {
+      if (groups.back().LacksChunk(holders)) {
+        max_chunk_bytes = std::max<uint64_t>(max_chunk_bytes, holders.stripe.GetChunkSize());
+      }
+    }
+  }
+  if (max_chunk_bytes == 0) return {kPending, "the members lack no chunk"};
+  for (const GroupContents& contents : groups) {
+    for (const auto& [stripe_id, holders] : contents.stripes) {
+      if (!contents.LacksChunk(holders)) continue;
+      bool has_permanent_receiver = false;
+      for (const SimulatedNode* node : contents.members) {
+        if (holders.members.contains(node)) continue;
+        RETURN_IF_ERROR(CheckNodeExhaustion(*node, groups, max_chunk_bytes));
+        has_permanent_receiver |= node->GetGroups().GetCapacityState().are_slots_permanent;
+      }
+      if (!has_permanent_receiver) {
+        return MakeError(kPending, "a chunk of {} waits for a planned change", holders.key);
+      }
+    }
+  }
+  return {};
+}
 
 Status WaitForConvergence(SimulatedCluster& cluster, Duration timeout) {
   Duration elapsed_time{0};

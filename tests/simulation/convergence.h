@@ -10,4 +10,8 @@ namespace stripecache {
 // After `timeout`, fails with the first condition that does not hold.
 Status WaitForConvergence(SimulatedCluster& cluster, Duration timeout);
 
+// Succeeds if the members lack chunks, and only because the memory for them does not exist.
+// docs/testing.md states the condition.
+Status CheckMemoryExhaustion(SimulatedCluster& cluster);
+
 }  // namespace stripecache

@@ -1,5 +1,4 @@
 // The faults of RandomFaults that start, stop or damage a process.
-#include "controller/stored_state.h"
 #include "node/membership/membership_service.h"
 #include "protocol/control_messages.h"
 #include "simulation/random_faults.h"
@@ -337,11 +336,6 @@ void RandomFaults::CrashController() {
       cluster_.LogEvent("fault: the store returns to {} bytes", old_state.size());
       cluster_.GetStoredState() = old_state;
       has_emptied_store_ |= old_state.empty();
-      // The state predates the cancellation, so the controller must resume the operator's drain.
-      const StoredState restored = *DecodeStoredState(old_state);
-      if (std::ranges::any_of(restored.nodes, &StoredNode::is_draining)) {
-        evictions_.RecordCapacityLoss();
-      }
     }
     cluster_.RestartController(controller);
   });

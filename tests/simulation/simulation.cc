@@ -125,7 +125,7 @@ class Simulation {
   }
 
   void DeleteHalfOfFillers() {
-    cluster_.LogEvent("deleting objects, because repair may lack memory");
+    cluster_.LogEvent("deleting objects, because repair lacks memory");
     cluster_.GetClients().front().process.CountEvent("simulation.repair_without_memory");
     for (int count = (filler_count_ - deleted_filler_count_) / 2; count > 0; --count) {
       const int key_index = scenario_.key_count + deleted_filler_count_++;
@@ -153,16 +153,16 @@ class Simulation {
       if (filler_count_ > 0) network_.RunFor(kOperatorInterval);
       Status status = WaitForConvergence(cluster_, filler_count_ > 0 ? 0s : kOperatorInterval);
       stall_time = GetSentBytes() == sent_bytes ? stall_time + kOperatorInterval : 0s;
-      if (status.IsOk() || checker_.HasViolation() || network_.GetTime() >= deadline ||
-          stall_time >= GetConvergenceTimeout(scenario_)) {
-        return status;
-      }
-      if (stall_time >= kRepairStallTimeout &&
-          std::ranges::any_of(cluster_.GetNodes(),
-                              [](const auto& node) { return IsNodeFull(node); })) {
+      if (status.IsOk() || checker_.HasViolation() || network_.GetTime() >= deadline) return status;
+      if (stall_time < kRepairStallTimeout) continue;
+      const Status exhaustion = CheckMemoryExhaustion(cluster_);
+      if (exhaustion.IsOk()) {
         cluster_.LogEvent("{}", status.GetMessage());
         DeleteHalfOfFillers();
         stall_time = 0s;
+      } else if (stall_time >= GetConvergenceTimeout(scenario_)) {
+        return MakeError(status.GetCode(), "{}, although {}", status.GetMessage(),
+                         exhaustion.GetMessage());
       }
     }
   }

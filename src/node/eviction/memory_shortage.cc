@@ -4,8 +4,17 @@
 
 namespace stripecache {
 
+NodeState GetNodeState(const GroupTable& groups, const Member& member) {
+  const auto node = std::ranges::find(groups.GetNodes(), member, &NodeInfo::member);
+  return node == groups.GetNodes().end() ? NodeState::kDead : node->state;
+}
+
 bool IsNodeRemoved(const GroupTable& groups, const Member& node) {
   return absl::c_linear_search(groups.GetCapacityState().removed_nodes, node.incarnation);
+}
+
+bool IsNodeQuarantined(const GroupTable& groups, const Member& node) {
+  return absl::c_linear_search(groups.GetCapacityState().quarantined_nodes, node.incarnation);
 }
 
 bool IsReleasingMemory(const GroupTable& groups, const ObjectStore& store) {

@@ -1,4 +1,4 @@
-// Tells a shortage of memory that will end by itself from one that only eviction can end.
+// The states of nodes and groups that decide which memory repair and eviction may take.
 #pragma once
 
 #include "node/membership/group_table.h"
@@ -6,8 +6,12 @@
 
 namespace stripecache {
 
+// Returns kDead if the map no longer lists `member`.
+NodeState GetNodeState(const GroupTable& groups, const Member& member);
+
 // Whether the controller lists `node` in CapacityState::removed_nodes.
 bool IsNodeRemoved(const GroupTable& groups, const Member& node);
+bool IsNodeQuarantined(const GroupTable& groups, const Member& node);
 
 // Whether the node has chunks that a release or a checkpoint will free: those of the groups that it
 // has left or is leaving, and of objects that were removed while it was absent.

@@ -18,17 +18,32 @@ SubstituteTable::SubstituteTable(NodeContext& context) : context_(context) {
   context.groups.AddListener([this](GroupIndex group) { RemoveEndedOutages(group); });
 }
 
-void SubstituteTable::AddSubstitute(GroupIndex group, Substitute substitute) {
+void SubstituteTable::AddSubstitute(GroupIndex group, const RestoreTask& task) {
+  const GroupConfiguration& configuration = *context_.groups.GetConfiguration(group);
   const NodeSet reachable = ListReachableNodes();
   AddressSet absent = ListAbsentHolders(group, reachable);
-  if (absent.empty()) return;
+  int redundancy = task.redundancy;
+  if (task.IsCopy()) {
+    // task.redundancy may count one chunk or substitute for each of these, the original included.
+    AddressSet uncertain = absent;
+    for (const Member& source : configuration.chunk_sources) uncertain.insert(source.address);
+    redundancy -= static_cast<int>(uncertain.size());
+  }
+  bool may_original_return = !task.IsCopy() && !absent.empty();
+  if (!may_original_return) {
+    for (const Address& source : ListSuspendedSources(group)) {
+      if (!task.MayHaveOriginal(source)) continue;
+      absent.insert(source);
+      may_original_return = true;
+    }
+  }
+  if (!may_original_return || redundancy <= 0) return;
   const auto [begin, end] = outages_.equal_range(group);
   auto entry = std::find_if(begin, end, [&](const auto& other) {
     return other.second.absent_holders == absent &&
            !HasFurtherFailure(group, other.second, reachable);
   });
   if (entry == end) {
-    const GroupConfiguration& configuration = *context_.groups.GetConfiguration(group);
     Outage outage{
         std::move(absent), {}, context_.environment.GetTime(), configuration.current.slots.size()};
     for (const Member& member : GetVoters(configuration)) {
@@ -38,7 +53,8 @@ void SubstituteTable::AddSubstitute(GroupIndex group, Substitute substitute) {
     }
     entry = outages_.emplace(group, std::move(outage));
   }
-  entry->second.substitutes.push_back(std::move(substitute));
+  entry->second.substitutes.push_back(
+      {task.key, {task.stripe.id, task.index}, static_cast<int8_t>(redundancy)});
 }
 
 bool SubstituteTable::FreeSubstitutes(uint64_t size_bytes) {
@@ -46,7 +62,8 @@ bool SubstituteTable::FreeSubstitutes(uint64_t size_bytes) {
   const NodeSet reachable = ListReachableNodes();
   std::vector<std::pair<GroupIndex, std::vector<Substitute>*>> candidates;
   for (auto& [group, outage] : outages_) {
-    if (!outage.substitutes.empty() && !HasFurtherFailure(group, outage, reachable)) {
+    if (!outage.substitutes.empty() && !HasFurtherFailure(group, outage, reachable) &&
+        !HasStoppingSource(group, outage)) {
       candidates.emplace_back(group, &outage.substitutes);
     }
   }
@@ -74,6 +91,7 @@ std::vector<Address> SubstituteTable::ListRetainedSources(GroupIndex group) {
   if (!context_.groups.IsVoter(group) || budget.GetFreeBytes() > budget.GetLimit() / 4) return {};
   AddressSet sources;
   for (auto [entry, end] = outages_.equal_range(group); entry != end; ++entry) {
+    if (HasStoppingSource(group, entry->second)) continue;
     sources.insert(entry->second.absent_holders.begin(), entry->second.absent_holders.end());
   }
   return {sources.begin(), sources.end()};
@@ -124,6 +142,30 @@ SubstituteTable::AddressSet SubstituteTable::ListAbsentHolders(GroupIndex group,
   return absent;
 }
 
+SubstituteTable::AddressSet SubstituteTable::ListSuspendedSources(GroupIndex group) const {
+  const GroupTable& groups = context_.groups;
+  AddressSet suspended;
+  for (const Member& source : groups.GetConfiguration(group)->chunk_sources) {
+    if (IsStopping(source) ||
+        (IsNodeQuarantined(groups, source) && !IsNodeRemoved(groups, source))) {
+      suspended.insert(source.address);
+    }
+  }
+  return suspended;
+}
+
+bool SubstituteTable::IsStopping(const Member& node) const {
+  return GetNodeState(context_.groups, node) == NodeState::kDraining &&
+         !IsNodeRemoved(context_.groups, node);
+}
+
+bool SubstituteTable::HasStoppingSource(GroupIndex group, const Outage& outage) const {
+  return std::ranges::any_of(
+      context_.groups.GetConfiguration(group)->chunk_sources, [&](const Member& source) {
+        return outage.absent_holders.contains(source.address) && IsStopping(source);
+      });
+}
+
 bool SubstituteTable::HasFurtherFailure(GroupIndex group, const Outage& outage,
                                         const NodeSet& reachable) const {
   return !std::ranges::includes(outage.absent_holders, ListAbsentHolders(group, reachable)) ||
@@ -139,7 +181,8 @@ void SubstituteTable::RemoveEndedOutages(GroupIndex group) {
   }
   if (!outages_.contains(group)) return;
   const TimePoint now = context_.environment.GetTime();
-  const AddressSet absent = ListAbsentHolders(group, ListReachableNodes());
+  AddressSet absent = ListAbsentHolders(group, ListReachableNodes());
+  absent.merge(ListSuspendedSources(group));
   AddressSet holders;
   for (const Member& holder : GetChunkHolders(*configuration)) {
     if (!IsNodeRemoved(context_.groups, holder)) holders.insert(holder.address);

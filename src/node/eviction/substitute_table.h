@@ -1,4 +1,4 @@
-// Lists a node's substitutes: the chunks that it decoded in place of originals on absent nodes.
+// Lists a node's substitutes: the chunks that it restored although their originals may return.
 #pragma once
 
 #include <absl/container/btree_set.h>
@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "node/node_context.h"
+#include "protocol/maintenance_messages.h"
 
 namespace stripecache {
 
@@ -20,14 +21,16 @@ struct Substitute {
   STRIPECACHE_FIELDS(key, chunk, redundancy)
 };
 
-// A substitute may be freed only while its group lacks no other nodes than when it was decoded,
-// because a further failure may have made it indispensable.
+// A substitute may be freed only while its group lacks no other nodes than when it was restored,
+// because a further failure may have made it indispensable. A copy also stays while its source is
+// stopping, so that the source's drain can finish.
 class SubstituteTable {
  public:
   explicit SubstituteTable(NodeContext& context);
 
-  // Has no effect unless the map shows an absent holder in `group`.
-  void AddSubstitute(GroupIndex group, Substitute substitute);
+  // Adds the chunk of `task`, unless its stripe would have no spare chunk without it, or no absent,
+  // stopping or quarantined node has the original. Requires: `task` is as the coordinator sent it.
+  void AddSubstitute(GroupIndex group, const RestoreTask& task);
   // Frees substitutes of about `size_bytes`, or as many as one callback allows, starting with the
   // most redundant stripes. Returns false if none may be freed.
   bool FreeSubstitutes(uint64_t size_bytes);
@@ -43,9 +46,11 @@ class SubstituteTable {
   using AddressSet = absl::btree_set<Address>;
   using NodeSet = absl::flat_hash_set<IncarnationId>;
 
-  // The substitutes of one group that were decoded while the same holders were absent.
+  // The substitutes of one group that were restored while the same holders were absent.
   struct Outage {
-    AddressSet absent_holders;  // By address, because a restarted node inherits the originals.
+    // By address, because a restarted node inherits the originals. Includes a stopping or
+    // quarantined chunk source that has them.
+    AddressSet absent_holders;
     std::vector<IncarnationId> present_members;
     TimePoint last_absence_time;
     size_t slot_count = 0;
@@ -55,6 +60,10 @@ class SubstituteTable {
   NodeSet ListReachableNodes() const;
   // Omits the nodes whose capacity will not return.
   AddressSet ListAbsentHolders(GroupIndex group, const NodeSet& reachable) const;
+  // Returns the chunk sources that run, but have lost their slots to a stop or a quarantine.
+  AddressSet ListSuspendedSources(GroupIndex group) const;
+  bool IsStopping(const Member& node) const;
+  bool HasStoppingSource(GroupIndex group, const Outage& outage) const;
   bool HasFurtherFailure(GroupIndex group, const Outage& outage, const NodeSet& reachable) const;
   // Makes the substitutes ordinary chunks once their originals are back in use or are gone.
   void RemoveEndedOutages(GroupIndex group);

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 
+#include "node/eviction/memory_shortage.h"
 #include "node/maintenance/repair_queue.h"
 #include "node/node_options.h"
 
@@ -30,6 +31,12 @@ ProbeReply DescribeGroup(const NodeContext& context, const UploadTracker& upload
   if (is_source(header.group)) {
     const auto& groups = context.groups.GetHeldGroups();
     reply.source_group_count = std::count_if(groups.begin(), groups.end(), is_source);
+    // A stopping node keeps its originals, so that their copies can be freed while it restarts.
+    const MemoryBudget& budget = context.store.GetBudget();
+    reply.requests_partial_release =
+        reply.source_group_count < groups.size() &&
+        budget.GetFreeBytes() < budget.GetLimit() / 16 &&
+        GetNodeState(context.groups, context.self) < NodeState::kDraining;
   }
   return reply;
 }
@@ -195,10 +202,9 @@ void GroupCoordinator::StartSurvey() {
       source_group_count = std::max(source_group_count, peer.reply->source_group_count);
       node.free_bytes = peer.reply->free_bytes;
     }
-    node.is_needed = is_source && std::ranges::any_of(state_->peers, [&](const Peer& other) {
-                       return other.reply && std::ranges::count(other.reply->retained_sources,
-                                                                peer.member.address) > 0;
-                     });
+    node.is_needed = is_source && IsSourceRetained(peer);
+    node.lists_unneeded_chunks = is_source && !node.is_needed && state_->are_sources_fenced &&
+                                 peer.reply && peer.reply->requests_partial_release;
     nodes.push_back(std::move(node));
   }
   state_->is_decoding_postponed = survey_options.is_decoding_postponed;
@@ -215,6 +221,7 @@ void GroupCoordinator::HandleSurvey(SurveyResult result) {
   state_->summary = result.summary;
   state_->survey_time = context_.environment.GetTime();
   std::vector<IncarnationId> unneeded_sources;
+  std::vector<std::pair<Address, FreeSourceChunksNotice>> partial_releases;
   bool has_work = false;
   // A silent source that is still needed is no work: it may stay silent for hours.
   bool has_source_work = state_->is_decoding_postponed;
@@ -223,10 +230,17 @@ void GroupCoordinator::HandleSurvey(SurveyResult result) {
     SurveyedNode& node = result.nodes[index];
     const std::optional<ProbeReply>& probe_reply = state_->peers[index].reply;
     if (index >= state_->member_count) {
-      has_source_work |= probe_reply || !node.is_needed;
+      // Nor is a source that only has the originals of substitutes, as in a quarantine.
+      const bool is_idle =
+          result.summary.move_backlog_bytes == 0 && IsSourceRetained(state_->peers[index]);
+      has_source_work |= (probe_reply && !is_idle) || !node.is_needed;
       is_answered_by_all &= node.is_reachable;
       if (state_->are_sources_fenced && !node.is_needed) {
         unneeded_sources.push_back(node.member.incarnation);
+      }
+      for (FreeSourceChunksNotice& notice : node.unneeded_chunks) {
+        notice.header = state_->calls.MakeHeader(node.member);
+        partial_releases.emplace_back(node.member.address, std::move(notice));
       }
     } else if (node.state != HolderState::kVoter) {
       is_answered_by_all = false;
@@ -248,13 +262,19 @@ void GroupCoordinator::HandleSurvey(SurveyResult result) {
   // A chunk on a spare or a duplicate costs no redundancy, so it causes no early round.
   const bool is_urgent = has_source_work || !state_->unreadable_stripes.empty() ||
                          (has_work && result.summary.degraded_object_count > 0);
-  if (unneeded_sources.empty() || !state_->fence) {
-    return FinishRound(is_urgent ? work_time : Duration::max());
+  const Duration delay = is_urgent ? work_time : Duration::max();
+  if ((unneeded_sources.empty() && partial_releases.empty()) || !state_->fence) {
+    return FinishRound(delay);
   }
 
   // The survey ignored superseded stripes. Only a later checkpoint proves that the records which
   // supersede them are on a quorum.
-  StartCheckpoint([this, unneeded_sources](bool is_complete) {
+  StartCheckpoint([this, unneeded_sources, delay,
+                   partial_releases = std::move(partial_releases)](bool is_complete) {
+    for (const auto& [address, notice] : partial_releases) {
+      if (is_complete) SendNotice(context_.environment, address, notice);
+    }
+    if (unneeded_sources.empty()) return FinishRound(delay);
     if (is_complete) {
       context_.environment.CountEvent("repair.reported_sources");
       release_sources_(group_, context_.groups.GetEpoch(group_), unneeded_sources);
@@ -342,6 +362,13 @@ bool GroupCoordinator::IsSourceAwaited(const Peer& source) const {
   return IsSilentFor(source, options.call_timeout) &&
          !IsSilentFor(source, options.silent_source_timeout) &&
          GetNodeState(context_.groups, source.member) < NodeState::kUnreachable;
+}
+
+bool GroupCoordinator::IsSourceRetained(const Peer& source) const {
+  return std::ranges::any_of(state_->peers, [&](const Peer& peer) {
+    return peer.reply &&
+           std::ranges::count(peer.reply->retained_sources, source.member.address) > 0;
+  });
 }
 
 size_t GroupCoordinator::GetRank(IncarnationId incarnation) const {

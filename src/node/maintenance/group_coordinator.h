@@ -91,6 +91,8 @@ class GroupCoordinator {
   bool IsSilentFor(const Peer& peer, Duration duration) const;
   // Whether a copy from `source`, which has not answered this round's probe, may soon be possible.
   bool IsSourceAwaited(const Peer& source) const;
+  // Whether `source` is in ProbeReply::retained_sources of a member.
+  bool IsSourceRetained(const Peer& source) const;
   size_t GetRank(IncarnationId incarnation) const;
   Duration DrawDuration(Duration maximum) const;
 

@@ -2,11 +2,15 @@
 
 #include <algorithm>
 
+#include "node/eviction/memory_shortage.h"
 #include "node/maintenance/repair_queue.h"
 #include "node/node_options.h"
 
 namespace stripecache {
 namespace {
+
+// The pages of unneeded chunks that one survey lists for a node.
+constexpr size_t kMaxUnneededPageCount = 16;
 
 // Returns whether `chunk_count` more chunks of a stripe can be found only with dead nodes.
 bool AreDeadNodesNeeded(const std::vector<SurveyedNode>& nodes, int chunk_count) {
@@ -25,11 +29,6 @@ PageScan MakeScan(const NodeContext& context, GroupIndex group,
 
 }  // namespace
 
-NodeState GetNodeState(const GroupTable& groups, const Member& member) {
-  const auto node = std::ranges::find(groups.GetNodes(), member, &NodeInfo::member);
-  return node == groups.GetNodes().end() ? NodeState::kDead : node->state;
-}
-
 InventoryReply ListInventory(const NodeContext& context, const InventoryRequest& request) {
   InventoryReply reply{.is_voter = context.groups.AdmitRequest(request.header).IsOk()};
   reply.last_key = MakeScan(context, request.header.group, request.keys)
@@ -38,6 +37,23 @@ InventoryReply ListInventory(const NodeContext& context, const InventoryRequest&
                            reply.chunks.push_back(chunk.id);
                        });
   return reply;
+}
+
+void FreeSourceChunks(NodeContext& context, const FreeSourceChunksNotice& notice) {
+  const GroupIndex group = notice.header.group;
+  absl::flat_hash_map<StripeId, uint8_t> indexes;
+  for (const ChunkId& chunk : notice.chunks) indexes.emplace(chunk.stripe_id, chunk.index);
+  std::vector<KeyedChunk> unneeded;
+  MakeScan(context, group, std::nullopt).VisitRange(notice.range, [&](const EntryView& entry) {
+    for (const ChunkView& chunk : entry.chunks) {
+      const auto index = indexes.find(chunk.id.stripe_id);
+      if (index != indexes.end() && index->second == chunk.id.index) {
+        unneeded.push_back({std::string(entry.key), chunk.id});
+      }
+    }
+  });
+  for (const auto& [key, chunk] : unneeded) context.store.FreeChunk(group, key, chunk);
+  context.environment.AddToCounter("repair.freed_source_chunk", unneeded.size());
 }
 
 GroupSurvey::GroupSurvey(NodeContext& context, GroupIndex group, std::vector<SurveyedNode> nodes,
@@ -89,6 +105,9 @@ void GroupSurvey::AddInventory(size_t node_index, const InventoryReply& reply) {
   node.is_reachable = true;
   if (!reply.is_voter) node.state = std::max(node.state, HolderState::kUnavailable);
   range_.TruncateAt(reply.last_key);
+  if (node.lists_unneeded_chunks && node.unneeded_chunks.size() < kMaxUnneededPageCount) {
+    source_inventories_[node_index] = {{}, range_, reply.chunks};
+  }
   for (const ChunkId& chunk : reply.chunks) {
     if (const auto row = rows_.find(chunk.stripe_id); row != rows_.end()) {
       held_indexes_[row->second * result_.nodes.size() + node_index] = chunk.index;
@@ -102,6 +121,11 @@ void GroupSurvey::EvaluatePage() {
     has_reply |= node.is_reachable;
     if (!node.is_reachable) node.state = std::max(node.state, HolderState::kUnavailable);
   }
+  for (auto& [node_index, notice] : std::exchange(source_inventories_, {})) {
+    std::erase_if(notice.chunks, std::bind_front(&GroupSurvey::IsChunkNeeded, this));
+    if (!notice.chunks.empty())
+      result_.nodes[node_index].unneeded_chunks.push_back(std::move(notice));
+  }
   const std::string last_key = scan_.VisitRange(range_, [&](const EntryView& entry) {
     if (entry.kind != RecordKind::kValue) return;
     const auto row = rows_.find(entry.stripe.id);
@@ -114,6 +138,18 @@ void GroupSurvey::EvaluatePage() {
   }
   result_.summary.unsurveyed_group_count = has_reply ? 0 : 1;
   std::exchange(on_done_, nullptr)(std::move(result_));
+}
+
+bool GroupSurvey::IsChunkNeeded(ChunkId chunk) const {
+  const auto row = rows_.find(chunk.stripe_id);
+  if (row == rows_.end()) return false;
+  for (size_t index = 0; index < result_.nodes.size(); ++index) {
+    if (result_.nodes[index].state == HolderState::kVoter &&
+        held_indexes_[row->second * result_.nodes.size() + index] == chunk.index) {
+      return false;
+    }
+  }
+  return true;
 }
 
 void GroupSurvey::EvaluateStripe(const EntryView& entry, size_t row) {
@@ -172,8 +208,12 @@ void GroupSurvey::EvaluateStripe(const EntryView& entry, size_t row) {
     if (options_.max_task_count == 0) continue;
     if (!is_copy && options_.is_decoding_postponed && redundancy > 0) continue;
     if (missing_count == 0) {
-      if (result_.move_cost > options_.move_budget) continue;
-      result_.move_cost += GetRepairCost(context_.options, 1, stripe.GetChunkSize());
+      // A member without room may reject the same copies in every round, so they delay no others.
+      const bool has_room = holdings[restore.position].has_room;
+      if ((has_room ? move_cost_with_room_ : result_.move_cost) > options_.move_budget) continue;
+      const Duration cost = GetRepairCost(context_.options, 1, stripe.GetChunkSize());
+      result_.move_cost += cost;
+      if (has_room) move_cost_with_room_ += cost;
     }
     RestoreTask task{std::string(entry.key), stripe, static_cast<uint8_t>(restore.index),
                      static_cast<int8_t>(redundancy)};

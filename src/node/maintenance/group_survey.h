@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <functional>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -22,10 +23,14 @@ struct SurveyedNode {
   HolderState state = HolderState::kVoter;
   uint64_t free_bytes = UINT64_MAX;  // The survey subtracts the chunks that it assigns.
   bool is_dead = false;              // In the cluster map. The survey sets it.
+  bool lists_unneeded_chunks = false;
 
   RepairNotice work;  // Without a header. Has the most urgent tasks, in no order.
   // Whether the node holds, or may hold if it is unreachable, a referenced chunk that no voter has.
   bool is_needed = false;
+  // If lists_unneeded_chunks: some of its chunks that a voter has too, or that no record names.
+  // Without headers.
+  std::vector<FreeSourceChunksNotice> unneeded_chunks;
 };
 
 // A stripe with fewer than k reachable chunks.
@@ -45,11 +50,11 @@ struct SurveyResult {
   std::vector<UnreadableStripe> unreadable_stripes;  // Sorted. At most one page.
 };
 
-// Returns kDead if the map no longer lists `member`.
-NodeState GetNodeState(const GroupTable& groups, const Member& member);
-
 // Answers an InventoryRequest whose receiver has been checked.
 InventoryReply ListInventory(const NodeContext& context, const InventoryRequest& request);
+
+// Requires: the node is a chunk source in the epoch of `notice`.
+void FreeSourceChunks(NodeContext& context, const FreeSourceChunksNotice& notice);
 
 // Changes nothing on any node. Memory is bounded by the page size and the limit on assigned tasks.
 class GroupSurvey {
@@ -77,6 +82,8 @@ class GroupSurvey {
   void RequestPage(const std::string& start_after);
   void AddInventory(size_t node_index, const InventoryReply& reply);
   void EvaluatePage();
+  // Returns whether a record of the current page names `chunk`, and no voter has reported it.
+  bool IsChunkNeeded(ChunkId chunk) const;
   void EvaluateStripe(const EntryView& entry, size_t row);
   NodeIndexes GetPermutedNodes(std::string_view key) const;
   void AddTask(SurveyedNode& node, RestoreTask task) const;
@@ -89,6 +96,7 @@ class GroupSurvey {
   std::function<void(SurveyResult)> on_done_;
   GroupCalls calls_;
   SurveyResult result_;
+  Duration move_cost_with_room_{0};  // The part of result_.move_cost that fits into free memory.
   Handle completion_timer_;
 
   // The current page: one row for each stripe that was committed before the inventories were
@@ -96,6 +104,8 @@ class GroupSurvey {
   KeyRange range_;
   absl::flat_hash_map<StripeId, size_t> rows_;
   std::vector<uint8_t> held_indexes_;
+  // All chunks of the nodes that have lists_unneeded_chunks, by node index.
+  std::map<size_t, FreeSourceChunksNotice> source_inventories_;
 };
 
 }  // namespace stripecache

@@ -36,6 +36,15 @@ MaintenanceService::MaintenanceService(NodeContext& context, const UploadTracker
         if (!status.IsOk()) return responder.SendError(status);
         responder.SendReply(ListInventory(context_, request));
       });
+  context.dispatcher.RegisterHandler<FreeSourceChunksNotice>(
+      [this](const FreeSourceChunksNotice& notice, const auto& responder) {
+        const Status status = context_.groups.AdmitRequest(notice.header, GroupRole::kChunkSource);
+        if (!status.IsOk()) return responder.SendError(status);
+        if (context_.groups.GetRole(notice.header.group) == GroupRole::kChunkSource) {
+          FreeSourceChunks(context_, notice);
+        }
+        responder.SendReply({});
+      });
   context.groups.AddListener([this](GroupIndex group) { RestartCoordinator(group); });
 }
 

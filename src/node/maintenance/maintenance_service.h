@@ -20,6 +20,7 @@ class MaintenanceService {
 
   // Sums the last surveys of the groups that this node coordinates.
   RedundancySummary GetRedundancy() const;
+  bool IsRepairStalled() const { return repair_queue_.IsStalled(); }
   void VerifyAllChunks() { scrubber_.StartFastCycle(); }
 
  private:

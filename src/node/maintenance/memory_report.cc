@@ -33,10 +33,11 @@ std::optional<uint8_t> InferSlotIndex(const NodeContext& context, GroupIndex gro
 
 }  // namespace
 
-MemoryReport BuildMemoryReport(const NodeContext& context) {
+MemoryReport BuildMemoryReport(const NodeContext& context, bool is_stalled) {
   const MemoryBudget& budget = context.store.GetBudget();
   MemoryReport report{.is_full = budget.GetSpareBytes() == 0,
-                      .is_overcommitted = budget.IsOvercommitted()};
+                      .is_overcommitted = budget.IsOvercommitted(),
+                      .is_stalled = is_stalled};
   for (const GroupIndex group : context.groups.GetHeldGroups()) {
     if (context.groups.GetRole(group) != GroupRole::kChunkSource) continue;
     if (const std::optional<uint8_t> index = InferSlotIndex(context, group)) {

@@ -6,6 +6,6 @@
 
 namespace stripecache {
 
-MemoryReport BuildMemoryReport(const NodeContext& context);
+MemoryReport BuildMemoryReport(const NodeContext& context, bool is_stalled);
 
 }  // namespace stripecache

@@ -46,6 +46,15 @@ RepairQueue::RepairQueue(NodeContext& context, RestoreAllocator& allocator,
       });
 }
 
+bool RepairQueue::IsStalled() const {
+  return context_.environment.GetTime() - last_rejection_time_ < GetStallTimeout() &&
+         last_rejection_time_ - first_rejection_time_ >= GetStallTimeout();
+}
+
+Duration RepairQueue::GetStallTimeout() const {
+  return 3 * context_.options.maintenance.idle_round_interval;
+}
+
 void RepairQueue::FreeDuplicate(const GroupHeader& header, const KeyedChunk& duplicate) {
   if (!context_.groups.AdmitRequest(header).IsOk()) return;
   context_.store.FreeChunk(header.group, duplicate.key, duplicate.chunk);
@@ -108,17 +117,24 @@ void RepairQueue::StartTasks() {
 
 void RepairQueue::StartTask(GroupIndex group, RestoreTask task) {
   const RestorePurpose purpose = allocator_.ClassifyTask(group, task);
+  ChunkRestore::Callbacks callbacks{std::bind_front(&RepairQueue::ReserveReads, this)};
+  if (purpose == RestorePurpose::kSubstitute || purpose == RestorePurpose::kBackup) {
+    callbacks.on_stored =
+        std::bind_front(&SubstituteTable::AddSubstitute, &substitutes_, group, task);
+  }
   if (!SelectHolders(task)) return;
   auto buffer = allocator_.AllocateChunk(group, task, purpose);
-  if (!buffer) return context_.environment.CountEvent("repair.out_of_memory");
+  if (!buffer) {
+    // The other purposes end when their nodes return.
+    if (purpose >= RestorePurpose::kRebalance) {
+      const TimePoint now = context_.environment.GetTime();
+      if (now - last_rejection_time_ >= GetStallTimeout()) first_rejection_time_ = now;
+      last_rejection_time_ = now;
+    }
+    return context_.environment.CountEvent("repair.out_of_memory");
+  }
 
   const StripeId stripe_id = task.stripe.id;
-  ChunkRestore::Callbacks callbacks{std::bind_front(&RepairQueue::ReserveReads, this)};
-  if (purpose == RestorePurpose::kSubstitute) {
-    callbacks.on_stored =
-        std::bind_front(&SubstituteTable::AddSubstitute, &substitutes_, group,
-                        Substitute{task.key, {stripe_id, task.index}, task.redundancy});
-  }
   callbacks.on_done = [this, stripe_id](const std::vector<Address>& failed_holders) {
     for (const Address& address : failed_holders) {
       avoided_holders_[address] =

@@ -20,6 +20,9 @@ class RepairQueue {
   // Registers the handler of RepairNotice.
   RepairQueue(NodeContext& context, RestoreAllocator& allocator, SubstituteTable& substitutes);
 
+  // See MemoryReport::is_stalled.
+  bool IsStalled() const;
+
  private:
   struct QueuedTask {
     GroupIndex group = 0;
@@ -34,6 +37,7 @@ class RepairQueue {
   void HandleNotice(RepairNotice notice);
   void VerifyNextDuplicate(GroupHeader header);
   void FreeDuplicate(const GroupHeader& header, const KeyedChunk& duplicate);
+  Duration GetStallTimeout() const;
   void StartTasks();
   void StartTask(GroupIndex group, RestoreTask task);
   bool CanStartTask() const;
@@ -50,6 +54,9 @@ class RepairQueue {
   std::map<GroupIndex, Verification> verifications_;
   // Holders that failed a read, and when they may be tried again.
   std::map<Address, TimePoint> avoided_holders_;
+  // Of the latest series of tasks that found no memory.
+  TimePoint first_rejection_time_;
+  TimePoint last_rejection_time_;
   TimePoint next_read_time_;
   Handle continuation_timer_;
 };

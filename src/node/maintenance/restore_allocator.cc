@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "node/eviction/memory_shortage.h"
-#include "node/maintenance/group_survey.h"
 #include "placement/configuration.h"
 
 namespace stripecache {
@@ -23,19 +22,17 @@ RestorePurpose RestoreAllocator::ClassifyTask(GroupIndex group, const RestoreTas
   using enum RestorePurpose;
   const GroupTable& groups = context_.groups;
   const GroupConfiguration& configuration = *groups.GetConfiguration(group);
-  const bool is_copy = std::ranges::count(task.holders, task.index, &ChunkHolder::index) > 0;
+  const bool is_copy = task.IsCopy();
   RestorePurpose purpose = kRebalance;
   for (const Member& node : GetChunkHolders(configuration)) {
-    // The original of a copy is on a listed holder, and that of a decoded chunk on none of them.
-    if ((std::ranges::count(task.holders, node.address, &ChunkHolder::address) > 0) != is_copy) {
-      continue;
-    }
+    if (!task.MayHaveOriginal(node.address)) continue;
     const bool is_member = FindSlot(configuration, node.incarnation) != nullptr;
     if (is_copy && is_member) return kMove;
     if (IsNodeRemoved(groups, node)) {
       purpose = kRemoval;
     } else if (is_copy) {
       if (GetNodeState(groups, node) >= NodeState::kDraining) return kBackup;
+      if (IsNodeQuarantined(groups, node)) return task.redundancy > 1 ? kSubstitute : kBackup;
     } else if (!is_member || GetNodeState(groups, node) >= NodeState::kUnreachable) {
       return task.redundancy > 0 ? kSubstitute : kFirstSpare;
     }

@@ -11,7 +11,7 @@ namespace stripecache {
 
 enum class RestorePurpose : uint8_t {
   kMove,        // A copy from another member.
-  kSubstitute,  // Decodes a chunk whose original may return, for a stripe that has a spare chunk.
+  kSubstitute,  // A chunk whose original may return, for a stripe that has a spare chunk.
   kFirstSpare,  // Decodes a chunk for a stripe with no redundancy.
   kBackup,      // A copy from a node that is stopping or failing, but may return.
   kRebalance,   // A copy from a healthy source, or the decoding of a chunk that no node has.

@@ -15,8 +15,9 @@ constexpr Duration kWarningInterval = 60s;
 
 }  // namespace
 
-MembershipService::MembershipService(NodeContext& context)
+MembershipService::MembershipService(NodeContext& context, std::function<bool()> is_repair_stalled)
     : context_(context),
+      is_repair_stalled_(std::move(is_repair_stalled)),
       configurations_(context),
       controllers_(context.options.controllers),
       next_warning_time_(context.environment.GetTime() +
@@ -68,7 +69,7 @@ SelfReport MembershipService::BuildReport() const {
           .has_inherited_chunks = !configurations_.GetInheritedGroups().IsEmpty(),
           .can_await_turn = drain_.CanPostponeDrain(),
           .keeps_slots = drain_.KeepsSlots(),
-          .memory = BuildMemoryReport(context_),
+          .memory = BuildMemoryReport(context_, is_repair_stalled_()),
           .is_draining = is_draining_};
 }
 

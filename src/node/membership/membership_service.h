@@ -19,7 +19,8 @@ inline constexpr Duration kDefaultDrainTimeout = 5min;
 // Sends no heartbeats if NodeOptions::controllers is empty.
 class MembershipService {
  public:
-  explicit MembershipService(NodeContext& context);
+  // `is_repair_stalled` gives MemoryReport::is_stalled. The constructor does not call it.
+  MembershipService(NodeContext& context, std::function<bool()> is_repair_stalled);
 
   // Whether the node has the map, has the state of all its groups, and is not about to exit.
   bool IsReady() const;
@@ -45,6 +46,9 @@ class MembershipService {
     peers_.UpdatePeers();
     return reader.ReadFields(map_version_);
   }
+  // These end the snapshot, because that of release 0.2.0 has no drain state.
+  void WriteDrainState(ByteWriter& writer) const { writer.WriteFields(is_draining_); }
+  bool RestoreDrainState(ByteReader& reader) { return reader.ReadFields(kAppended, is_draining_); }
 
  private:
   SelfReport BuildReport() const;
@@ -56,6 +60,7 @@ class MembershipService {
   void FinishHeartbeat(const Status& status);
 
   NodeContext& context_;
+  const std::function<bool()> is_repair_stalled_;
   ConfigurationService configurations_;
   MapVersion map_version_;
   PeerMonitor peers_{context_};

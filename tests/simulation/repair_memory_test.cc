@@ -1,0 +1,233 @@
+// Full chunk sources, copies whose originals may return, and the permission to evict.
+
+#include "controller/stored_state.h"
+#include "node/membership/membership_service.h"
+#include "simulation/full_cache_fixture.h"
+
+namespace stripecache {
+namespace {
+
+class RepairMemoryTest : public FullCacheFixture {
+ protected:
+  struct Replacement {
+    GroupIndex group = 0;
+    const SimulatedNode* removed = nullptr;
+    const SimulatedNode* added = nullptr;
+  };
+
+  // Each node has one slot in one of two groups, and each stripe has a chunk on every member.
+  void StartTwoGroups(double fill_fraction) {
+    group_count = 2;
+    controller_options.max_slot_count = 13;
+    StartCluster(fill_fraction, 26, 26);
+  }
+  SimulatedNode& GetMember(GroupIndex group, size_t slot_index = 0) {
+    return *cluster->FindNode(
+        cluster->GetLatestConfiguration(group).current.slots[slot_index].member.incarnation);
+  }
+  SimulatedNode& AddNodeWithoutSlots(uint64_t memory_bytes) {
+    SimulatedNode& node = cluster->AddNode();
+    node.memory_bytes = memory_bytes;
+    cluster->RestartNode(node);
+    GetNetwork().RunFor(30s);
+    EXPECT_TRUE(node.GetGroups().GetHeldGroups().empty());
+    return node;
+  }
+
+  StoredState ReadStore() { return *DecodeStoredState(cluster->GetStoredState()); }
+  void RestartController(const StoredState& state) {
+    cluster->GetStoredState() = EncodeStoredState(state);
+    cluster->RestartController(cluster->GetControllers()[0]);
+  }
+  // Makes the controller complete changes that an earlier term seems to have started.
+  void ReplaceMembers(const std::vector<Replacement>& replacements) {
+    StoredState state = ReadStore();
+    for (const auto& [group, removed, added] : replacements) {
+      GroupConfiguration& configuration = state.map->groups[group];
+      if (!configuration.next) configuration.next = configuration.current;
+      configuration.epoch.configuration_number |= 1;
+      configuration.epoch.attempt = 1;
+      *std::ranges::find(configuration.next->slots, removed->member, &Slot::member) = {
+          added->member, configuration.epoch};
+    }
+    RestartController(state);
+    for (const Replacement& replacement : replacements) {
+      WaitUntilChunkSource(*replacement.removed, replacement.group);
+    }
+  }
+  void WaitUntilChunkSource(const SimulatedNode& node, GroupIndex group) {
+    ASSERT_TRUE(GetNetwork().RunUntil(
+        [&] { return node.GetGroups().GetRole(group) == GroupRole::kChunkSource; }, 2min));
+  }
+  bool IsEvictionPermittedWithin(Duration duration) {
+    const GroupTable& groups = cluster->GetNodes().back().GetGroups();
+    return GetNetwork().RunUntil([&] { return groups.GetCapacityState().has_shrunk; }, duration);
+  }
+};
+
+TEST_F(RepairMemoryTest, NewTermDoesNotRepeatACompletedShrink) {
+  StartCluster(0.05);
+  const StoredState initial_state = ReadStore();
+  CallController(DrainRequest{{GetNode(0).id}});
+  GetNode(1).Crash();
+  GetNode(2).memory_bytes = kMemoryBytes / 2;
+  cluster->RestartNode(GetNode(2), GetNode(2).StopWithMemory(/*is_reload=*/true));
+  EXPECT_TRUE(IsEvictionPermittedWithin(5s));
+  GetNetwork().RunFor(5s);
+  CallController(DeclareDeadRequest{{GetNode(1).id}});
+  ExpectRecovery();
+  GetNetwork().RunFor(30s);
+
+  for (const StoredState& state : {ReadStore(), initial_state}) {
+    RestartController(state);
+    EXPECT_FALSE(IsEvictionPermittedWithin(30s));
+  }
+  CallController(DeclareDeadRequest{{GetNode(1).id}});
+  EXPECT_FALSE(IsEvictionPermittedWithin(30s));
+}
+
+TEST_F(RepairMemoryTest, OldStoreDoesNotResumeACancelledDrainAfterAReload) {
+  StartCluster(0.05);
+  CallController(DrainRequest{{GetNode(0).id}});
+  GetNetwork().RunFor(2s);
+  const StoredState old_state = ReadStore();
+  CallController(DrainRequest{{GetNode(0).id}, /*is_cancellation=*/true});
+  GetNetwork().RunFor(2s);
+  cluster->RestartNode(GetNode(0), GetNode(0).StopWithMemory(/*is_reload=*/true));
+  ExpectRecovery();
+  GetNetwork().RunFor(30s);
+  const uint64_t change_count = GetNetwork().GetCounter("controller.change_proposed");
+  RestartController(old_state);
+  EXPECT_FALSE(IsEvictionPermittedWithin(30s));
+  EXPECT_EQ(GetNetwork().GetCounter("controller.change_proposed"), change_count);
+}
+
+TEST_F(RepairMemoryTest, OldStoreEvictsNothingForTheCancelledDrainOfASilentNode) {
+  StartCluster(0.05, 24, 24);
+  CallController(DrainRequest{{GetNode(0).id}});
+  GetNetwork().RunFor(2s);
+  const StoredState old_state = ReadStore();
+  CallController(DrainRequest{{GetNode(0).id}, /*is_cancellation=*/true});
+  ExpectRecovery();
+  WriteObjects(1, 20s);
+  GetNetwork().RunFor(30s);
+  const uint64_t eviction_count = CountEvictions();
+  PauseRacks(0, 1);
+  RestartController(old_state);
+  GetNetwork().RunFor(5min);
+  ResumeNodes();
+  ExpectRecovery(eviction_count);
+}
+
+TEST_F(RepairMemoryTest, FullNodesThatAreEachOthersSourcesExchangeTheirChunks) {
+  StartTwoGroups(0.8);
+  ReplaceMembers({{0, &GetMember(0), &GetMember(1)}, {1, &GetMember(1), &GetMember(0)}});
+  ExpectRecovery();
+}
+
+TEST_F(RepairMemoryTest, FullSourceFreesOnlyDeletedAndCopiedChunks) {
+  StartTwoGroups(0.8);
+  SimulatedNode& source = GetMember(0);
+  GetNetwork().SetMessageFilter([&](const SentMessage& message) {
+    return MessageFault{.is_reset = message.IsRequest<ReadChunkRequest>() &&
+                                    message.destination == source.member.address};
+  });
+  ReplaceMembers({{0, &source, &GetMember(1)}, {1, &GetMember(1), &source}});
+  const std::vector<ChunkInfo> chunks = source.ReadGroup(0).chunks;
+  constexpr size_t kDeletedCount = 50;
+  for (const ChunkInfo& chunk : std::span(chunks).first(kDeletedCount)) {
+    ASSERT_TRUE(cluster->RunOperation<WriteOperation>(*client, Write{.key = chunk.key}).IsOk());
+  }
+  GetNetwork().RunFor(3min);
+  const std::vector<ChunkInfo> remaining_chunks = source.ReadGroup(0).chunks;
+  ASSERT_EQ(remaining_chunks.size(), chunks.size() - kDeletedCount);
+  EXPECT_EQ(remaining_chunks.front().key, chunks[kDeletedCount].key);
+}
+
+TEST_F(RepairMemoryTest, SlotLeavesAStalledNodeAlthoughItsGroupHasASource) {
+  StartTwoGroups(0.8);
+  const SimulatedNode& small_node = AddNodeWithoutSlots(kMemoryBytes / 8);
+  ReplaceMembers({{0, &GetMember(0), &small_node}, {1, &GetMember(1), &GetMember(0)}});
+  ExpectRecovery();
+  EXPECT_TRUE(small_node.GetGroups().GetHeldGroups().empty());
+}
+
+TEST_F(RepairMemoryTest, FullMemberDelaysNoCopiesToOtherMembers) {
+  StartTwoGroups(0.5);
+  const SimulatedNode& small_node = AddNodeWithoutSlots(kMemoryBytes / 8);
+  const SimulatedNode& empty_node = AddNodeWithoutSlots(kMemoryBytes);
+  const size_t chunk_count = GetMember(0).ReadGroup(0).chunks.size();
+  // Without heartbeats, the sources cannot ask for their former slots.
+  const Address controller = cluster->GetControllers()[0].process->GetAddress();
+  GetNetwork().SetMessageFilter([&](const SentMessage& message) {
+    return MessageFault{
+        .is_dropped =
+            message.destination == controller && message.IsRequest<HeartbeatRequest>() &&
+            !Deserialize<HeartbeatRequest>(message.body)->report.memory.former_slots.empty()};
+  });
+  ReplaceMembers({{0, &GetMember(0, 0), &small_node}, {0, &GetMember(0, 1), &empty_node}});
+  cluster->GetControllers()[0].Crash();
+  GetNetwork().RunFor(10min);
+  EXPECT_EQ(empty_node.ReadGroup(0).chunks.size(), chunk_count);
+}
+
+TEST_F(RepairMemoryTest, FullChunkSourceDoesNotReplaceAFailedMember) {
+  StartTwoGroups(0.3);
+  AddNodeWithoutSlots(kMemoryBytes);
+  SimulatedNode& source = GetMember(0);
+  source.memory_bytes = source.GetStore().GetStatistics().resident_bytes;
+  cluster->RestartNode(source, source.StopWithMemory(/*is_reload=*/true));
+  WaitUntilChunkSource(source, 0);
+  GetMember(1).Crash();
+  GetNetwork().RunFor(20s);
+  EXPECT_FALSE(source.GetGroups().IsVoter(1));
+  WriteObjects(0.02, 1s);
+  ExpectRecovery();
+}
+
+TEST_F(RepairMemoryTest, WritesTakeTheMemoryOfCopiesFromANodeThatRestarts) {
+  StartTwoGroups(0.4);
+  SimulatedNode& stopping = GetMember(0);
+  const size_t chunk_count = stopping.ReadGroup(0).chunks.size();
+  stopping.node->GetMembership().StartDrain([](const Status&) {});
+  ASSERT_TRUE(GetNetwork().RunUntil(
+      [&] { return GetNetwork().GetCounter("repair.copied_chunk") >= chunk_count - 10; }, 4min));
+  const Predecessor predecessor = stopping.StopWithMemory(/*is_reload=*/true);
+  GetNetwork().RunFor(40s);
+  WriteObjects(0.2, 10s);
+  EXPECT_TRUE(ListKeysBelow(2).empty());
+  cluster->RestartNode(stopping, predecessor);
+  ExpectRecovery();
+}
+
+TEST_F(RepairMemoryTest, CopiesDoNotDelayTheReleaseOfAStoppingNode) {
+  StartTwoGroups(0.4);
+  SimulatedNode& stopping = GetMember(0);
+  stopping.node->GetMembership().StartDrain([](const Status&) {});
+  EXPECT_TRUE(
+      GetNetwork().RunUntil([&] { return stopping.GetGroups().GetHeldGroups().empty(); }, 4min));
+}
+
+TEST_F(RepairMemoryTest, WritesTakeTheMemoryOfChunksOfAQuarantinedNode) {
+  for (const bool is_unreachable : {false, true}) {
+    SCOPED_TRACE(is_unreachable);
+    StartTwoGroups(0.4);
+    const Address address = GetMember(0).member.address;
+    const Address controller = cluster->GetControllers()[0].process->GetAddress();
+    GetNetwork().SetMessageFilter([&](const SentMessage& message) {
+      if (message.is_reply || message.destination != address || message.source == controller) {
+        return MessageFault();
+      }
+      return MessageFault{.is_dropped = is_unreachable, .extra_delay = 600ms};
+    });
+    GetNetwork().RunFor(is_unreachable ? 25min : 6min);
+    WriteObjects(0.2, 10s);
+    EXPECT_TRUE(ListKeysBelow(3).empty());
+    GetNetwork().SetMessageFilter(nullptr);
+    GetNetwork().RunFor(1min);
+    ExpectRecovery();
+  }
+}
+
+}  // namespace
+}  // namespace stripecache
