@@ -68,6 +68,41 @@ restarts evicted. Ending it when the plan is empty would be too early, because t
 chunks still have to be decoded. It now ends 15 s after the last move, and each node extends it while it has
 tasks. Seed 8010955 failed before this change and passed after it.
 
+A second cause remained. Seeds 8083886 and 8200682 at `ff0712d` evicted in a round that removed nothing. A log showed the
+permission starting when the operator repeated `declare-dead` in a new term, for a node that had left every group a round
+earlier. A new term did the same for each drained node, and an old store for each node whose `--memory` had been lowered.
+Only a node that a group still names now starts a shrink, and a stored drain or memory size counts only once the node has reported.
+
+## Stalls while a node is full
+
+The simulator used to delete half of the objects if repair read nothing for 20 s while any node was 7/8 full. That happened in
+63 of 1,500 seeds from 8,000,000 at `599b309`. A dump of each node's memory classified them:
+
+| seeds | cause | fix |
+| --- | --- | --- |
+| 55, including all at 85% | No lasting stall: with a limit of 85 s, they converged. At 1 KiB/s, one decoded chunk uses up to 64 s of the rate limit. | The simulator now checks the memory instead of the time. |
+| 4 | Two full nodes were each other's chunk sources, as in seed 8045186 at `1c9e342`. | partial release |
+| 2 | A full member was planned to give up a slot. That change waited for the release of a source, which waited for the member. | The member reports the stall, and the change starts anyway. |
+| 2 | A node with a lowered `--memory` needs a slot in every group, and its chunks do not fit. | none |
+
+Reading the code found one more: copies for a full member used up each round's budget, so other members received none.
+
+| option for sources | verdict |
+| --- | --- |
+| Send the checkpoint's Drop to sources too. | It misses what was deleted while the source was absent, and frees no copied chunk. |
+| The receiver tells the source after each copy. | It frees no deleted chunk, and needs its own safety argument across epochs. |
+| A partial release, after the three steps of a release. | Chosen. The argument for a release applies to each chunk. It costs one checkpoint for each round, so only a source that needs memory asks for it. |
+
+The planner still counts slots and not bytes. With the simulator's four groups, a node can end with large groups that do not fit,
+while a node with one slot fewer has memory. That was not changed: with 1,024 groups on 200 nodes, one slot is 1.2% of a node.
+
+## Copies whose originals may return
+
+Copies from a stopping node, and all chunks restored for a quarantined one, were ordinary chunks, so writes evicted objects
+instead. They are now substitutes. A copy cannot yield while its source is still draining: it would have to block the release,
+and at 85% no drain would finish. Its redundancy counts no chunk of any source or absent holder, because each of those may
+have a substitute too.
+
 ## The heap of a returning node
 
 With 60 real nodes of 64 MB at 85%, overwrites, and two racks of ten cut off for 60 s, 62 of 19,500 objects were
