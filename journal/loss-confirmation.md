@@ -46,3 +46,21 @@ On real sockets, 6 of 20 nodes were cut off five times, for 6 to 22 s, by a rout
 | --- | --- | --- | --- | --- |
 | `e781e1f` | 9,658 | 54 | 48 to 51 ms | 49 to 139 ms |
 | with the change | 9,861 | 0 | 58 to 70 ms | 79 to 140 ms |
+
+## A full accept queue
+
+After three racks of ten had been cut off for 20 minutes, one key missed twice within 9 s of the heal, and the 200 nodes
+on 8 cores served almost nothing for 15 s. A shortage of TCP memory was the first guess. A log of `/proc/net/sockstat`
+showed 850 more sockets each second, up to 245,000: a handshake with a silent node times out after 10 s, the peer connects
+again, and the node's kernel queues each attempt up to `somaxconn`. After the heal, each node ran the requests of 4,096 dead
+connections before it saw a live one. That kept the machine too busy for healthy nodes to answer within 2 s, which is the
+probable cause of the misses; they did not recur in shorter runs.
+
+| option | result |
+| --- | --- |
+| Keep a connection whose handshake has timed out | Not built. 3,000 clients would still fill most of the queue. |
+| Close a connection unread if it waited 1 s and its peer has closed it | Chosen. All queues were empty within 2 s. In the 10 s around the heal, 4,977 of 5,000 scheduled calls ran, against 2,429 before (one run each, both with full queues). |
+
+The same check failed for 37 to 62 `unavailable` gets in the outage's first 30 s. That was the check's error. Three racks can
+hold nine members of a group, and 337 of 126,157 keys had no quorum until the controller replaced members. The check now
+accepts errors for exactly those keys.
