@@ -11,6 +11,7 @@
 #include "client/runtime/call_runner.h"
 #include "completion_queue.h"
 #include "errors.h"
+#include "hashing.h"
 #include "stripecache/client.h"
 #include "stripecache/lease.h"
 #include "value_parts.h"
@@ -259,9 +260,10 @@ CallStarter PrepareDeletePrefix(PythonCall& call, const Client& client, const st
 }
 
 // The reads of read_or_acquire_lease. Each passes its value to `accept_value(content_type, data)`.
+// If that is None, the first value is the result, which saves a switch to the caller's thread.
 class AcceptingReader {
  public:
-  AcceptingReader(PythonCall& call, Client client, std::string key, py::function accept_value)
+  AcceptingReader(PythonCall& call, Client client, std::string key, py::object accept_value)
       : call_(call),
         client_(std::move(client)),
         key_(std::move(key)),
@@ -272,6 +274,10 @@ class AcceptingReader {
         key_, reader_.GetAllocator(),
         [this, on_read = std::move(on_read)](const Result<ObjectInfo>& info) {
           if (!info.IsOk()) return on_read(info.GetStatus());
+          if (accept_value_.is_none()) {
+            unchecked_info_ = *info;
+            return on_read(Status());
+          }
           call_.DelegateStep([this, info] { return AcceptValue(info); }, on_read);
         });
   }
@@ -280,6 +286,7 @@ class AcceptingReader {
   py::object ConvertOutcome(LeaseOutcome outcome) const {
     if (exception_) std::rethrow_exception(exception_);
     std::unique_ptr<Lease> lease = GetValueOrRaise(std::move(outcome));
+    if (unchecked_info_) return reader_.ConvertOutcome(*unchecked_info_);
     return lease ? py::cast(std::make_unique<PythonLease>(client_, std::move(lease))) : py::none();
   }
 
@@ -298,13 +305,14 @@ class AcceptingReader {
   PythonCall& call_;
   const Client client_;
   const std::string key_;
-  const py::function accept_value_;
+  const py::object accept_value_;
   ValueReader reader_{call_, /*is_typed=*/true};
+  std::optional<ObjectInfo> unchecked_info_;
   std::exception_ptr exception_;
 };
 
 CallStarter PrepareReadOrAcquire(PythonCall& call, const Client& client, const std::string& key,
-                                 const py::function& accept_value,
+                                 const py::object& accept_value,
                                  const std::optional<int64_t>& wait_timeout_ns) {
   auto& reader = call.CreateResource<AcceptingReader>(call, client, key, accept_value);
   return [&] {
@@ -356,6 +364,7 @@ void DefineCall(py::class_<Self>& type, const std::string& name,
 
 PYBIND11_MODULE(_native, module) {
   DefineBufferClass(module);
+  DefineHashingFunctions(module);
   DefineValuePartsClass(module);
   py::class_<SetOptions>(module, "SetOptions").def(py::init(&MakeSetOptions));
   py::class_<CallHandle>(module, "Call").def("cancel", &CallHandle::Cancel);

@@ -4,21 +4,27 @@ import sys
 from collections.abc import Callable
 from typing import Any
 
+from stripecache._bytecode import ORDER_ARGUMENT
+
 LAYOUT_READERS = frozenset({"as_strided", "flags", "isfortran", "nditer", "strides"})
-# These depend on the layout only if their `order` is one of LAYOUT_ORDERS.
-FLATTENING_FUNCTIONS = frozenset({"flatten", "ravel", "reshape", "tobytes"})
+ORDER_FUNCTIONS = frozenset({ORDER_ARGUMENT, "numpy.ravel", "numpy.reshape"})
+# A result depends on the layout only if `order` is one of these.
 LAYOUT_ORDERS = frozenset("AKak")
 
 
 def can_read_layout(used_names: set[str], collect_strings: Callable[[], list[str]]) -> bool:
-    if used_names & LAYOUT_READERS:
+    if not used_names.isdisjoint(LAYOUT_READERS):
         return True
-    return bool(used_names & FLATTENING_FUNCTIONS and LAYOUT_ORDERS.intersection(collect_strings()))
+    passes_order = not used_names.isdisjoint(ORDER_FUNCTIONS) or (
+        "reshape" in used_names and "order" in collect_strings()  # The method takes only a keyword.
+    )
+    return passes_order and not LAYOUT_ORDERS.isdisjoint(collect_strings())
 
 
 def get_strides(value: Any) -> object:
     """Returns None unless `value` is a NumPy array or a pandas DataFrame."""
     numpy, pandas = sys.modules.get("numpy"), sys.modules.get("pandas")
     if pandas and isinstance(value, pandas.DataFrame):
-        value = value.to_numpy()
+        blocks = value._mgr.blocks
+        return sorted((x.mgr_locs.as_array.tolist(), get_strides(x.values)) for x in blocks)
     return value.strides if numpy and isinstance(value, numpy.ndarray) else None

@@ -23,7 +23,7 @@ from stripecache._arguments import (
 )
 from stripecache._batches import raise_if_any_failed, read_values
 from stripecache._column_reads import read_columns
-from stripecache._computation import read_or_compute
+from stripecache._computation import ComputeOptions, read_or_compute
 from stripecache._event_loop import await_native_call, get_loop_resources
 from stripecache._memoize import MemoizingClient
 from stripecache._object_calls import decode_typed_value, decode_typed_values, encode_typed_value
@@ -214,9 +214,8 @@ class AsyncClient(MemoizingClient):
         never replaces a set or delete made during the computation. A result that cannot be stored
         is still returned, and the logger "stripecache" gets a warning with the reason.
         """
-        return await read_or_compute(
-            self, key, compute, ttl, wait_timeout, compression, allow_pickle
-        )
+        options = ComputeOptions(ttl, wait_timeout, compression, allow_pickle)
+        return await read_or_compute(self, key, compute, options)
 
     async def _call_method(self, target: object, method: str, *arguments: object) -> Any:
         return await await_native_call(getattr(target, f"start_{method}"), *arguments)

@@ -5,6 +5,7 @@ import dataclasses
 import dis
 import enum
 import hashlib
+import itertools
 import weakref
 from collections.abc import Iterator
 from types import CodeType
@@ -25,11 +26,16 @@ SORTING_FUNCTIONS = ("max", "min", "sorted")
 COMPARISONS = ("CONTAINS_OP", "IS_OP", "COMPARE_OP")
 # Dataclasses generate these, and they read every field.
 UNORDERED_METHODS = ("__eq__", "__hash__", "__repr__")
+FLATTENING_METHODS = ("flatten", "ravel", "tobytes")
+# In CodeAnalysis.names, these stand for an argument of one of those, and for an f-string or `%`.
+ORDER_ARGUMENT = "<order argument>"
+FORMATTED_VALUE = "<formatted value>"
+MAX_OPERAND_INSTRUCTION_COUNT = 32
 
 
 class Access(enum.IntEnum):
     READ = enum.auto()
-    INCREMENT = enum.auto()  # count += 1
+    INCREMENT = enum.auto()  # count += len(rows)
     ITEM_UPDATE = enum.auto()  # counts[name] += size, or sizes[name] = size
     ITEM_APPEND = enum.auto()  # durations[name].append(duration)
 
@@ -130,15 +136,47 @@ def skip_attributes(instructions: list[dis.Instruction], index: int) -> int:
     return index
 
 
+def skip_operand(instructions: list[dis.Instruction], start: int) -> int:
+    """Returns the index after the expression at `start`, or `start` if it is not a simple one."""
+    depth, end = 0, start
+    for index, instruction in enumerate(
+        instructions[start : start + MAX_OPERAND_INSTRUCTION_COUNT], start
+    ):
+        match instruction.opname:
+            case "PRECALL" | "KW_NAMES":
+                continue
+            case "CALL" | "CALL_KW":
+                input_count = instruction.argval + 1 + (instruction.opname == "CALL_KW")
+            case "BUILD_STRING" | "BUILD_TUPLE":
+                input_count = instruction.argval
+            case "BINARY_OP" | "BINARY_SUBSCR" | "FORMAT_WITH_SPEC":
+                input_count = 2
+            case "FORMAT_VALUE":
+                input_count = 1 + instruction.argval[1]
+            case "LOAD_ATTR" | "LOAD_METHOD" | "FORMAT_SIMPLE":
+                input_count = 1
+            case "LOAD_CONST" | "LOAD_SMALL_INT" | "LOAD_GLOBAL" | "LOAD_DEREF":
+                input_count = 0
+            case name if name.startswith("LOAD_FAST"):
+                input_count = 1 - len(get_variables(instruction))
+            case _:
+                break
+        if input_count > depth:
+            break
+        depth += 1 - input_count
+        if depth == 1:
+            end = index + 1
+    return end
+
+
 def classify_access(target: str | None, instructions: list[dis.Instruction], index: int) -> Access:
     """`index` follows the load of a value, and `target` is the variable that holds that value."""
-    operand = instructions[index]
-    if not operand.opname.startswith("LOAD_") or isinstance(operand.argval, tuple):
+    if not instructions[index].opname.startswith("LOAD_"):
         return Access.READ
-    index = skip_attributes(instructions, index + 1)
+    index = skip_operand(instructions, index)
     match [(x.opname, x.argval) for x in instructions[index : index + 2]]:
         case [("BINARY_OP", _), ("STORE_GLOBAL" | "STORE_DEREF", name)] if name == target:
-            return Access.INCREMENT if operand.opname in CONSTANT_LOADS else Access.READ
+            return Access.INCREMENT
         case [("COPY", 2), ("COPY", 2)] | [("STORE_SUBSCR", _), _]:
             return Access.ITEM_UPDATE
         case [("BINARY_SUBSCR" | "BINARY_OP", _), ("LOAD_ATTR" | "LOAD_METHOD", "append")]:
@@ -222,6 +260,18 @@ def find_order_uses(
             analysis.order_uses[name] = max(use, analysis.order_uses.get(name, use))
 
 
+def find_operations(code: CodeType, instructions: list[dis.Instruction]) -> Iterator[str]:
+    has_template = any(type(x) is str and ("%s" in x or "%r" in x) for x in code.co_consts)
+    for instruction, following in itertools.pairwise(instructions):
+        if instruction.opname in ATTRIBUTE_LOADS and instruction.argval in FLATTENING_METHODS:
+            if following.opname not in ("PRECALL", "CALL") or following.arg:
+                yield ORDER_ARGUMENT
+        elif instruction.opname.startswith("FORMAT_") or (
+            has_template and instruction.argrepr == "%"
+        ):
+            yield FORMATTED_VALUE
+
+
 def find_imports(instructions: list[dis.Instruction]) -> Iterator[Import]:
     for index, statement in enumerate(instructions):
         if statement.opname != "IMPORT_NAME":
@@ -266,7 +316,7 @@ def scan_code(code: CodeType, analysis: CodeAnalysis) -> object:
     if code.co_name not in UNORDERED_METHODS:
         find_order_uses(code, instructions, analysis)
     analysis.imports += find_imports(instructions)
-    analysis.names.update(code.co_names)
+    analysis.names.update(code.co_names, find_operations(code, instructions))
     analysis.forwards_arguments = is_forwarding_arguments(code, instructions)
     return {
         "signature": (code.co_argcount, code.co_posonlyargcount, code.co_kwonlyargcount),

@@ -4,7 +4,7 @@ import builtins
 import inspect
 import threading
 from collections.abc import Collection, Iterator
-from contextlib import AbstractAsyncContextManager
+from contextlib import AbstractAsyncContextManager, ExitStack
 from types import FunctionType
 from typing import Any, Self
 
@@ -14,8 +14,7 @@ from stripecache._code_summary import SummaryCache
 from stripecache._content_hash import ContentHasher
 from stripecache._data_hash import DataHasher, UnhashableError
 from stripecache._definitions import read_defaults
-from stripecache._duckdb_state import DUCKDB_QUERY_FUNCTIONS, find_external_duckdb_table
-from stripecache._global_generators import DrawObserver
+from stripecache._duckdb_state import DUCKDB_QUERY_FUNCTIONS, find_external_duckdb_object
 from stripecache._library_options import read_library_options
 from stripecache._lru_caches import (
     LRU_CACHE_TYPE,
@@ -33,6 +32,10 @@ from stripecache._packages import (
     user_packages,
 )
 from stripecache._reference_hash import normalize_module_name
+from stripecache._result_conditions import ResultConditions
+
+LOCK_TYPES = type(threading.Lock()), type(threading.RLock())
+LOCK_TIMEOUT_SECONDS = 60
 
 Arguments = tuple[tuple[object, ...], dict[str, object]]  # Positional and keyword arguments.
 
@@ -209,7 +212,7 @@ class CallHasher(ContentHasher):
         )
         self.unhashable_entry_reason: str | None = None
         self.all_ignored_names: set[str] = set()  # Also those of other memoized functions.
-        self.draw_observer = DrawObserver(self.all_ignored_names, self.used_names)
+        self.conditions = ResultConditions(self.all_ignored_names, self.used_names)
         self.library_options: list[tuple[str, object]] = []
 
     def write_object(self, value: Any) -> None:
@@ -263,7 +266,9 @@ class CallHasher(ContentHasher):
             hasher.untracked_entries = self.untracked_entries | {wrapper: []}
             hasher.write_value(wrapper)
             hasher.write_indirect_references()
-            hasher.write_value(list(read_library_options(hasher.used_names)))
+            hasher.write_value(
+                list(read_library_options(hasher.used_names, hasher.collect_strings))
+            )
             tracked, digest = get_tracked_entries(wrapper), hasher.get_digest()
             if not had_tracked_entries:
                 tracked.digests.clear()
@@ -279,26 +284,34 @@ class CallHasher(ContentHasher):
 
     def explain_library_state(self) -> str | None:
         """Describes any state inside a library that the call has used, and that the key omits."""
-        if reason := self.draw_observer.explain_seeded_draws():
+        if reason := self.conditions.draw_observer.explain_seeded_draws():
             return reason
         name = "duckdb.default_connection"
-        is_checked = self.used_names & DUCKDB_QUERY_FUNCTIONS and name not in self.all_ignored_names
-        if is_checked and (
-            table := find_external_duckdb_table(self.collect_strings(), self.used_names)
-        ):
-            return (
-                f"table {table!r} of DuckDB's default connection cannot be hashed by content; "
-                "query a DataFrame variable, or identify the table in `version` and pass "
-                f"ignore=[{name!r}] to memoize"
-            )
-        return None
+        if self.used_names.isdisjoint(DUCKDB_QUERY_FUNCTIONS) or name in self.all_ignored_names:
+            return None
+        with ExitStack() as stack:
+            for lock in self.list_locks():  # A query discards another thread's pending result.
+                if not lock.acquire(timeout=LOCK_TIMEOUT_SECONDS):
+                    return "another thread holds a lock that may guard DuckDB's default connection"
+                stack.callback(lock.release)
+            external = find_external_duckdb_object(self.collect_strings(), self.used_names)
+        return external and (
+            f"{external!r} in DuckDB's default connection cannot be hashed by content; create it "
+            f"in the function, or identify it in `version` and pass ignore=[{name!r}] to memoize"
+        )
+
+    def list_locks(self) -> list[Any]:
+        values = (
+            x for hasher in (self, *self.summaries.values()) for _, x in hasher.visited.values()
+        )
+        return sorted({value for value in values if type(value) in LOCK_TYPES}, key=id)
 
     def write_library_options(self) -> None:
         """Writes those from before the call, so that a function may set the options it needs."""
         self.library_options = (
             self.previous.library_options
             if self.previous
-            else list(read_library_options(self.used_names))
+            else list(read_library_options(self.used_names, self.collect_strings))
         )
         for name, value in self.library_options:
             if name not in self.ignored_names:

@@ -226,9 +226,9 @@ class CodeSummary(ReferenceHasher):
         if name == "__name__" or self.ignored_names:
             module = normalize_module_name(self.guards.read_item(namespace, "__name__"))
             if name == "__name__" or f"{module}.{name}" in self.ignored_names:
-                return lambda: module
+                return partial(str, module)
         if (id(namespace), name) in self.lazy_globals:
-            return lambda: None
+            return partial(lambda: None)
         if name not in namespace:
             self.guards.watch_value(partial(namespace.__contains__, name), False)
             namespace = vars(builtins)

@@ -13,7 +13,9 @@ from collections.abc import Collection, Iterator, Mapping
 from itertools import chain, compress, count, repeat
 from typing import Any, NamedTuple
 
-from stripecache._hash_descriptions import find_describer, hash_buffers
+from stripecache import _native
+from stripecache._buffer_hash import hash_buffers
+from stripecache._hash_descriptions import find_describer
 from stripecache._packages import STANDARD_LIBRARY, identify_export, identify_module
 
 SCALAR_TYPES = frozenset({type(None), bool, int, float, complex, str, bytes})
@@ -29,6 +31,8 @@ MARSHAL_VERSION = 2
 OMITTED_STATE = {
     "scipy": ["_random_state"],
     "pandas": ["_cache"],
+    "networkx": ["__networkx_cache__", "adj", "degree", "edges", "nodes", "pred", "succ"],
+    "sklearn": ["_stop_words_id"],
     "dask": [
         "_all_external_keys",
         "_cached_dict",
@@ -58,6 +62,12 @@ class SetOrder(NamedTuple):
 
 def hash_scalars(values: list[Any]) -> bytes:
     return hash_buffers(marshal.dumps(values, MARSHAL_VERSION))
+
+
+def hash_strings(values: list[str]) -> bytes:
+    """One joined string is several times faster to encode, if its separators are unambiguous."""
+    text = "\0".join(values)
+    return hash_scalars([None, text] if text.count("\0") == len(values) - 1 else values)
 
 
 def get_instance_attributes(value: object) -> dict[str, object]:
@@ -171,11 +181,11 @@ class DataHasher:
             for element in elements:
                 self.write_value(element)
             return
-        element_types = list(map(type, elements))
-        type_codes = dict(zip(dict.fromkeys(element_types), count()))
-        if len(type_codes) == 1:
+        if _native.has_one_type(elements):
             self.write_group(elements)
             return
+        element_types = list(map(type, elements))
+        type_codes = dict(zip(dict.fromkeys(element_types), count()))
         codes = list(map(type_codes.__getitem__, element_types))
         self.tokens.append(("types", hash_scalars(codes)))
         for code in type_codes.values():
@@ -184,10 +194,11 @@ class DataHasher:
     def write_group(self, values: list[Any]) -> None:
         """Requires that all `values` have the same type."""
         value_type = type(values[0])
-        if value_type in SCALAR_TYPES:
+        if value_type is str:
+            self.tokens.append(("strings", hash_strings(values)))
+            self.strings += values
+        elif value_type in SCALAR_TYPES:
             self.tokens.append(("scalars", hash_scalars(values)))
-            if value_type is str:
-                self.strings += values
         elif value_type in REPR_TYPES:
             self.tokens.append(("reprs", hash_scalars(list(map(repr, values)))))
         elif value_type is datetime.datetime:
@@ -225,7 +236,7 @@ class DataHasher:
 
     def sort_elements(self, values: Collection[Any]) -> list[Any]:
         element_types = set(map(type, values))
-        if element_types in ({str}, {int}, {bytes}):
+        if len(values) < 2 or element_types in ({str}, {int}, {bytes}):
             return sorted(values)
         # Otherwise each element would hash the code of its class.
         self.write_elements("classes", sorted(element_types, key=repr))

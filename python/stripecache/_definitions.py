@@ -6,7 +6,7 @@ import inspect
 import re
 import sys
 import types
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from importlib import import_module
 from types import FunctionType, SimpleNamespace
 from typing import Any
@@ -90,7 +90,7 @@ def read_cell(cell: types.CellType) -> object:
         return UNBOUND
 
 
-def list_closure_readers(function: FunctionType) -> dict[str, Callable[[], Any]]:
+def list_closure_readers(function: FunctionType) -> dict[str, functools.partial[Any]]:
     cells = zip(function.__code__.co_freevars, function.__closure__ or (), strict=True)
     return {name: functools.partial(read_cell, cell) for name, cell in cells}
 

@@ -8,8 +8,8 @@ from stripecache._conversions import Types
 
 NUMPY_CONTENT_TYPE = "application/x-npy"
 DESCRIBED_CONTENT_TYPE = "application/x-stripecache-pandas"
-# Follows the content type of a memoized result, and names the random generators that it used.
-DRAWS_PARAMETER = "; draws="
+# Follows the content type of a memoized result, and tells which callers may use it.
+CONDITIONS_PARAMETER = "; requires="
 FORMATS = {
     NUMPY_CONTENT_TYPE: Types("numpy", "ndarray memmap"),
     DESCRIBED_CONTENT_TYPE: Types("pandas", "DataFrame Series"),
@@ -23,6 +23,7 @@ def find_content_type(value_type: type) -> str | None:
     return next((name for name, types in FORMATS.items() if types.contains_type(value_type)), None)
 
 
+@functools.cache
 def load_codec(content_type: str) -> ModuleType:
     """Returns the module with encode_value and decode_value, which imports the library."""
     return importlib.import_module(f"stripecache._{FORMATS[content_type].module}_codec")

@@ -1,8 +1,7 @@
 """Finds out whether a result depends on the global generator of `random` or of NumPy.
 
 Their state cannot be part of a key: a hit does not advance it, so consecutive calls would return
-one draw. A result with draws is instead shared only among callers whose generator has no seed. A
-parameter of its content type names the generators.
+one draw. A result with draws is instead shared only among callers whose generator has no seed.
 """
 
 import _random
@@ -14,9 +13,6 @@ import sys
 from collections.abc import Collection, Iterator
 from contextvars import ContextVar
 from typing import Any
-
-from stripecache._computation import ResultLabels
-from stripecache._formats import DRAWS_PARAMETER
 
 WORD_COUNT = 624  # Of the state of a Mersenne Twister.
 WORD_MASK = 2**32 - 1
@@ -205,7 +201,7 @@ NUMPY_GENERATOR = NumpyGenerator()
 GENERATORS = {generator.name: generator for generator in (NUMPY_GENERATOR, StandardGenerator())}
 
 
-class DrawObserver(ResultLabels):
+class DrawObserver:
     """Finds the generators from which one call draws before it seeds them itself."""
 
     def __init__(self, ignored_names: Collection[str], used_names: Collection[str]) -> None:
@@ -251,18 +247,11 @@ class DrawObserver(ResultLabels):
             )
         return None
 
-    def label_content_type(self, content_type: str) -> str:
-        names = ",".join(sorted(generator.name for generator in self.drawn_generators))
-        return f"{content_type}{DRAWS_PARAMETER}{names}" if names else content_type
 
-    def accept_content_type(self, content_type: str) -> bool:
-        """Returns whether the caller may use a stored result."""
-        if DRAWS_PARAMETER not in content_type:
-            return True
-        names = content_type.partition(DRAWS_PARAMETER)[2].split(",")
-        if any(name not in GENERATORS or GENERATORS[name].is_seeded() for name in names):
-            return False
-        for observer in enclosing_observers.get():
-            for name in names:
-                observer.add_generator(GENERATORS[name])
-        return True
+def accept_stored_draws(generator: GlobalGenerator) -> bool:
+    """Returns whether the caller may use a result that drew from `generator` without a seed."""
+    if generator.is_seeded():
+        return False
+    for observer in enclosing_observers.get():
+        observer.add_generator(generator)
+    return True

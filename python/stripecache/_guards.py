@@ -19,6 +19,8 @@ MAX_TEXT_LENGTH = 16 * 1024
 MAX_ELEMENT_COUNT = 256
 
 IMMUTABLE_TYPE_NAMES = {
+    ("builtins", "NotImplementedType"),
+    ("builtins", "ellipsis"),
     ("collections", "_tuplegetter"),
     ("_collections", "_tuplegetter"),
     ("dataclasses", "_FIELD_BASE"),
@@ -36,7 +38,7 @@ ALIAS_TYPE_NAMES = {
     ("typing", "_UnionGenericAlias"),
 }
 
-Reader = Callable[[], Any]
+Reader = partial[Any]
 
 
 def are_constant(values: Iterable[object]) -> bool:
@@ -77,20 +79,30 @@ def is_constant(value: object) -> bool:
 
 class Guards:
     def __init__(self) -> None:
-        self.readers: list[Reader] = []
-        self.values: list[object] = []
         self.collections: list[Collection[object]] = []
         self.keys: list[list[object]] = []
+        self.owners: list[object] = []
+        self.attribute_names: list[str] = []
+        self.attribute_values: list[object] = []
+        self.readers: list[Reader] = []
+        self.values: list[object] = []
+        self.reader_identities: set[object] = set()
 
     def is_unchanged(self) -> bool:
-        """Runs no bytecode for a reader that is a partial object of a built-in function."""
-        return list(map(list, self.collections)) == self.keys and all(
-            map(operator.is_, map(operator.call, self.readers), self.values)
+        """Runs no bytecode for a reader whose function is built in."""
+        attributes = map(getattr, self.owners, self.attribute_names)
+        return (
+            list(map(list, self.collections)) == self.keys
+            and all(map(operator.is_, attributes, self.attribute_values))
+            and all(map(operator.is_, map(operator.call, self.readers), self.values))
         )
 
-    def watch_value(self, read_value: Reader, value: Any) -> Any:
-        self.readers.append(read_value)
-        self.values.append(value)
+    def watch_value(self, reader: Reader, value: Any) -> Any:
+        identity = reader.func, *map(id, reader.args), id(value)
+        if identity not in self.reader_identities:
+            self.reader_identities.add(identity)
+            self.readers.append(reader)
+            self.values.append(value)
         return value
 
     def watch_keys(self, collection: Collection[Any]) -> list[Any]:
@@ -99,7 +111,10 @@ class Guards:
         return self.keys[-1]
 
     def read_attribute(self, owner: object, name: str) -> Any:
-        return self.watch_value(partial(getattr, owner, name), getattr(owner, name))
+        self.owners.append(owner)
+        self.attribute_names.append(name)
+        self.attribute_values.append(getattr(owner, name))
+        return self.attribute_values[-1]
 
     def read_item(self, mapping: Any, key: object) -> Any:
         return self.watch_value(partial(mapping.get, key), mapping.get(key))

@@ -5,7 +5,6 @@ These are the types whose pickled state is missing, or depends on the process or
 
 import dataclasses
 import functools
-import hashlib
 import io
 import itertools
 import operator
@@ -17,7 +16,9 @@ from collections.abc import Callable
 from importlib import import_module
 from typing import Any
 
+from stripecache._buffer_hash import hash_buffers
 from stripecache._conversions import CONVERSIONS, Types, encode_sparse
+from stripecache._formats import NUMPY_CONTENT_TYPE, load_codec
 from stripecache._objects import encode_without_pickle
 
 # The protocol, the frame size and the first string of a pickled function.
@@ -27,24 +28,14 @@ MIN_BYTES_PER_THREAD = 2 * 1024 * 1024
 MAX_THREAD_COUNT = 4
 
 
-def hash_buffers(*buffers: Any) -> bytes:
-    state = hashlib.sha256()
-    for buffer in buffers:
-        state.update(buffer)
-    return state.digest()
-
-
 def hash_stored_bytes(value: object) -> bytes:
     return hash_buffers(*encode_without_pickle(value)[1])
 
 
 def hash_elements(array: Any) -> bytes:
-    np = import_module("numpy")
-    # Operations produce NaN with either sign.
-    if array.dtype.kind == "f" and (is_nan := np.isnan(array)).any():
-        array = array.copy()
-        array[is_nan] = np.nan
-    return hash_stored_bytes(np.asarray(array, order="C"))
+    codec = load_codec(NUMPY_CONTENT_TYPE)
+    header = ascii((codec.describe_dtype(array.dtype), array.shape)).encode()
+    return hash_buffers(header, codec.get_element_bytes(array))
 
 
 def hash_in_parallel(parts: list[Any]) -> bytes:
@@ -64,20 +55,20 @@ def hash_in_parallel(parts: list[Any]) -> bytes:
 
 
 def describe_array(array: Any) -> object:
-    np = import_module("numpy")
     if array.dtype.hasobject:
         return repr(array.dtype), array.shape, tuple(array.ravel().tolist())
     part_count = min(array.nbytes // MIN_BYTES_PER_THREAD, MAX_THREAD_COUNT)
     if part_count < 2:
         return hash_elements(array)
+    np = import_module("numpy")
     return hash_in_parallel(np.array_split(array, part_count, np.argmax(array.shape))), array.shape
 
 
-def describe_column(column: Any) -> object:
-    """`column` is a pandas Series or Index."""
-    pd, dtype, array = import_module("pandas"), column.dtype, column.array
-    if isinstance(dtype, import_module("numpy").dtype):
-        return describe_array(column.to_numpy())
+def describe_column(array: Any) -> object:
+    """`array` has the values of a pandas Series or Index."""
+    np, pd, dtype = sys.modules["numpy"], sys.modules["pandas"], array.dtype
+    if isinstance(dtype, np.dtype):
+        return describe_array(np.asarray(array))
     if isinstance(dtype, pd.CategoricalDtype):
         return dtype.ordered, describe_index(dtype.categories), describe_array(array.codes)
     if isinstance(dtype, pd.DatetimeTZDtype):
@@ -89,15 +80,18 @@ def describe_column(column: Any) -> object:
 
 
 def describe_index(index: Any) -> object:
-    if isinstance(index, import_module("pandas").MultiIndex):
+    pd = sys.modules["pandas"]
+    if isinstance(index, pd.MultiIndex):
         levels = tuple(map(describe_index, index.levels))
         return tuple(index.names), levels, tuple(map(describe_array, index.codes))
-    return index.name, getattr(index, "freq", None), describe_column(index)
+    if isinstance(index, pd.RangeIndex):
+        return index.name, range(index.start, index.stop, index.step)
+    return index.name, getattr(index, "freq", None), describe_column(index._values)
 
 
 def describe_pandas_array(array: Any) -> object:
     column = import_module("pandas").Series(array, dtype=array.dtype, copy=False)
-    return getattr(array, "freq", None), describe_column(column)
+    return getattr(array, "freq", None), describe_column(column._values)
 
 
 def get_public_attributes(value: object, *omitted_names: str) -> dict[str, object]:
@@ -108,9 +102,10 @@ def get_public_attributes(value: object, *omitted_names: str) -> dict[str, objec
 def describe_metadata(value: Any) -> object:
     """Includes the attributes that a user or a subclass has assigned to a pandas object."""
     names = sorted(vars(value).keys() - value._internal_names_set - {"_attrs", "_index"})
-    return dict(value.attrs), {
+    attributes = {
         x: vars(value)[x] for x in names if not hasattr(type(value), x) or x in value._metadata
     }
+    return value.flags.allows_duplicate_labels, dict(value.attrs) or None, attributes or None
 
 
 def describe_pandas_series(series: Any) -> object:
@@ -118,12 +113,12 @@ def describe_pandas_series(series: Any) -> object:
         series.name,
         describe_metadata(series),
         describe_index(series.index),
-        describe_column(series),
+        describe_column(series._values),
     )
 
 
 def describe_pandas_frame(frame: Any) -> object:
-    columns = tuple(describe_column(column) for _, column in frame.items())
+    columns = tuple(map(describe_column, frame._iter_column_arrays()))  # items() is much slower.
     return (
         describe_index(frame.columns),
         describe_metadata(frame),
@@ -181,6 +176,11 @@ def describe_pool(pool: object) -> object:
     return getattr(pool, "_initializer", None), getattr(pool, "_initargs", ())
 
 
+def describe_joblib_pool(pool: object) -> object:
+    options = getattr(pool, "_backend_kwargs", {})
+    return getattr(pool, "return_as", None), options.get("initializer"), options.get("initargs")
+
+
 def refuse_connection(connection: object) -> None:
     raise TypeError("it is a database connection")
 
@@ -232,7 +232,7 @@ STATELESS_TYPES = {
     "multiprocessing.synchronize": "SemLock Condition",
     "multiprocessing.managers": "AcquirerProxy",
     "logging": "Handler Manager",
-    "distributed": "Lock Semaphore",
+    "distributed": "Client Lock Semaphore",
     "filelock": "BaseFileLock",
     "loguru._logger": "Logger",
     "structlog._config": "BoundLoggerLazyProxy",
@@ -305,6 +305,13 @@ LIBRARY_DESCRIBERS: dict[Types, Describer] = {
     Types("pydantic._internal._decorators", "Decorator"): get_attributes("func", "info"),
     Types("multiprocessing.pool", "Pool", True): describe_pool,
     Types("concurrent.futures", "Executor", True): describe_pool,
+    Types("joblib", "Parallel", True): describe_joblib_pool,
+    Types("pyarrow.dataset", "InMemoryDataset"): lambda dataset: dataset.to_table(),
+    # Their pickled state counts queries.
+    Types("sklearn.neighbors", "BallTree KDTree"): lambda tree: (
+        tree.get_arrays(),
+        tree.__getstate__()[-2:],
+    ),
     Types("tqdm", "tqdm", True): get_attributes("iterable"),
     Types("dataclasses", "_DataclassParams"): repr,
     Types("json", "JSONDecoder"): lambda decoder: get_public_attributes(decoder, "scan_once"),

@@ -5,21 +5,54 @@ Options with their default value are omitted, so that importing a library does n
 
 import decimal
 import functools
+import locale
 import operator
 import os
+import re
 import sys
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import Any
+
+from stripecache._duckdb_state import DUCKDB_QUERY_FUNCTIONS, read_duckdb_settings
 
 LOCAL_TIME_NAMES = frozenset(
     {"astimezone", "ctime", "fromtimestamp", "localtime", "mktime", "now", "timestamp", "today"}
-    | {"tzlocal", "tzname"}
+    | {"time.strftime", "tzlocal", "tzname"}
+    | {"duckdb.connect"}  # The default of its TimeZone setting.
 )
 WORKING_DIRECTORY_NAMES = frozenset(
     {"absolute", "abspath", "cwd", "getcwd", "realpath", "relpath", "resolve"}
 )
-FORMATTING_NAMES = frozenset({"repr", "str", "style", "to_html", "to_latex", "to_string"})
+FORMATTING_NAMES = frozenset(
+    {"array2string", "array_repr", "array_str", "repr", "str", "style", "to_html", "to_latex"}
+    | {"to_string"}
+)
+PLOTTING_NAMES = frozenset({"matplotlib.", "savefig", "seaborn."})
+IDENTITY_FUNCTIONS = frozenset(
+    {"getpass.getuser", "platform.node", "posix.getuid", "socket.gethostname"}
+)
+PANDAS_DISPLAY_SECTIONS = "display", "plotting", "styler"
+DEFAULT_NUMPY_PRINT_OPTIONS = {
+    "edgeitems": 3,
+    "floatmode": "maxprec",
+    "formatter": None,
+    "infstr": "inf",
+    "legacy": False,
+    "linewidth": 75,
+    "nanstr": "nan",
+    "precision": 8,
+    "sign": "-",
+    "suppress": False,
+    "threshold": 1000,
+}
+DEFAULT_POLARS_FORMATS = {
+    "set_decimal_separator": ".",
+    "set_fmt_float": "mixed",
+    "set_thousands_separator": "",
+    "set_trim_decimal_zeros": False,
+}
+DASK_OPTIONS = "array.backend", "array.chunk-size", "dataframe.backend", "dataframe.convert-string"
 # Programs can modify decimal.DefaultContext.
 DEFAULT_DECIMAL_CONTEXT = decimal.Context(
     prec=28,
@@ -31,6 +64,10 @@ DEFAULT_DECIMAL_CONTEXT = decimal.Context(
     traps=[decimal.InvalidOperation, decimal.DivisionByZero, decimal.Overflow],
 )
 get_decimal_options = operator.attrgetter("prec", "rounding", "Emin", "Emax", "capitals", "clamp")
+get_dialect_options = operator.attrgetter(
+    *("delimiter", "doublequote", "escapechar", "lineterminator", "quotechar", "quoting"),
+    *("skipinitialspace", "strict"),
+)
 DEFAULT_XARRAY_OPTIONS = {"arithmetic_join": "inner", "keep_attrs": "default"}
 
 
@@ -57,16 +94,63 @@ def find_changed_options(name: str, value: Any, default: Any) -> Iterator[tuple[
         yield from find_changed_options(f"{name}.{key}", value[key], default[key])
 
 
-def read_pandas_options(config: Any, includes_formatting: bool) -> Iterator[tuple[str, object]]:
+def read_pandas_options(is_display: bool) -> Iterator[tuple[str, object]]:
     """pandas.get_option is slow, and warns about deprecated options."""
-    defaults = get_pandas_defaults(config, len(config._registered_options))
-    for name, value in find_changed_options("pandas.options", config._global_config, defaults):
-        if includes_formatting or name.split(".")[2] not in ("display", "plotting", "styler"):
-            yield name, value
+    if config := sys.modules.get("pandas._config.config"):
+        defaults = get_pandas_defaults(config, len(config._registered_options))
+        for name, value in find_changed_options("pandas.options", config._global_config, defaults):
+            if is_display == (name.split(".")[2] in PANDAS_DISPLAY_SECTIONS):
+                yield name, value
 
 
-def read_library_options(used_names: set[str]) -> Iterator[tuple[str, object]]:
-    """`used_names` are the globals and attributes that the user's code names."""
+def read_display_options() -> Iterator[tuple[str, object]]:
+    yield from read_pandas_options(is_display=True)
+    if get_options := getattr(sys.modules.get("numpy"), "get_printoptions", None):
+        yield from find_changed_options(
+            "numpy.printoptions", get_options(), DEFAULT_NUMPY_PRINT_OPTIONS
+        )
+    if config := getattr(sys.modules.get("polars"), "Config", None):
+        for name, value in config.state(if_set=True).items():
+            is_format = name.startswith(("set_", "POLARS_FMT", "POLARS_TABLE"))
+            if is_format and value != DEFAULT_POLARS_FORMATS.get(name):
+                yield f"polars.Config.{name}", value
+
+
+@functools.lru_cache(maxsize=16)
+def parse_locale(description: str) -> list[str]:
+    """Omits the C locale, and LC_CTYPE, which Python sets from the environment."""
+    return [x for x in description.split(";") if not re.search(r"^LC_CTYPE=|(^|=)C(\.|$)", x)]
+
+
+def read_package_options(used_names: set[str]) -> Iterator[tuple[str, object]]:
+    """Reads the options that count only if the code references their package."""
+    if "sklearn." in used_names:
+        yield "sklearn.config", sys.modules["sklearn"].get_config().get("transform_output")
+    if "dask." in used_names:
+        config = sys.modules["dask.config"]
+        values = [config.get(name, None) for name in DASK_OPTIONS]
+        yield "dask.config", config.config if "dask.get" in used_names else values
+    if "csv." in used_names:
+        csv = sys.modules["csv"]
+        dialects = {name: csv.get_dialect(name) for name in csv.list_dialects()}
+        yield "csv.dialects", {name: get_dialect_options(x) for name, x in dialects.items()}
+    if "locale." in used_names:
+        yield "locale", locale.setlocale(locale.LC_CTYPE)
+    if not used_names.isdisjoint(PLOTTING_NAMES) and (module := sys.modules.get("matplotlib")):
+        for name, value in sorted(dict.items(module.rcParams)):
+            if not name.startswith(
+                ("backend", "interactive")
+            ) and value != module.rcParamsDefault.get(name):
+                yield f"matplotlib.rcParams[{name!r}]", value
+    for name in sorted(used_names & IDENTITY_FUNCTIONS):
+        module_name, function_name = name.split(".")
+        yield name, getattr(sys.modules[module_name], function_name)()
+
+
+def read_library_options(
+    used_names: set[str], collect_strings: Callable[[], list[str]]
+) -> Iterator[tuple[str, object]]:
+    """`used_names` and `collect_strings` are those of a ContentHasher."""
     context, default = decimal.getcontext(), DEFAULT_DECIMAL_CONTEXT
     settings = get_decimal_options(context)
     if settings != get_decimal_options(default) or context.traps != default.traps:
@@ -82,7 +166,13 @@ def read_library_options(used_names: set[str]) -> Iterator[tuple[str, object]]:
         yield from (
             (f"numpy.errstate.{x}", mode) for x, mode in get_modes().items() if mode == "raise"
         )
-    if config := sys.modules.get("pandas._config.config"):
-        yield from read_pandas_options(config, not used_names.isdisjoint(FORMATTING_NAMES))
+    if categories := parse_locale(locale.setlocale(locale.LC_ALL)):
+        yield "locale", categories
+    if not used_names.isdisjoint(DUCKDB_QUERY_FUNCTIONS):
+        yield "duckdb.default_connection", read_duckdb_settings(collect_strings())
+    if not used_names.isdisjoint(FORMATTING_NAMES):
+        yield from read_display_options()
+    yield from read_pandas_options(is_display=False)
+    yield from read_package_options(used_names)
     if options := getattr(sys.modules.get("xarray.core.options"), "OPTIONS", None):
         yield from find_changed_options("xarray.options", options, DEFAULT_XARRAY_OPTIONS)

@@ -7,12 +7,12 @@ import logging
 import math
 import time
 from collections.abc import Awaitable, Callable, Collection, Coroutine
-from typing import Any, NamedTuple, TypeVar, overload
+from typing import Any, TypeVar, overload
 
 from stripecache._arguments import Compression, Seconds, convert_ttl, encode_key, make_set_options
 from stripecache._call_keys import Arguments, CallHasher, CallKeys
 from stripecache._client_base import ClientBase
-from stripecache._computation import read_or_compute
+from stripecache._computation import ComputeOptions, read_or_compute
 from stripecache._conversions import fetch_query_result
 from stripecache._object_calls import encode_typed_value, is_small_scalar
 
@@ -22,13 +22,6 @@ logger = logging.getLogger("stripecache")
 
 # An asynchronous client hashes on another thread if the previous call's key took longer.
 MAX_INLINE_HASH_SECONDS = 0.001
-
-
-class StoreOptions(NamedTuple):
-    ttl: Seconds | None
-    wait_timeout: Seconds | None
-    compression: Compression
-    allow_pickle: bool
 
 
 class InputChangedError(Exception):
@@ -53,7 +46,7 @@ class MemoizedCalls(CallKeys):
         prefix: str,
         version: object,
         ignore: Collection[str],
-        options: StoreOptions,
+        options: ComputeOptions,
     ) -> None:
         super().__init__(client, function, prefix, (version, convert_ttl(options.ttl)), ignore)
         self.options = options
@@ -93,6 +86,7 @@ class MemoizedCalls(CallKeys):
             )
         if stale_reason:
             raise InputChangedError(stale_reason, result)
+        before.conditions.record_result(result)
         return result
 
     def make_computation(self, arguments: Arguments, before: CallHasher) -> Callable[[], object]:
@@ -100,7 +94,7 @@ class MemoizedCalls(CallKeys):
             return self.function(*arguments[0], **arguments[1])
 
         async def await_result(pending: Awaitable[object] | None = None) -> object:
-            with before.draw_observer.observe_draws():
+            with before.conditions.observe_call():
                 result = await (call_function() if pending is None else pending)
             runs_inline = self.can_hash_inline(arguments) and is_small_scalar(result)
             return await self.client._run_function(
@@ -108,7 +102,7 @@ class MemoizedCalls(CallKeys):
             )
 
         def compute_result() -> object:
-            with before.draw_observer.observe_draws():
+            with before.conditions.observe_call():
                 result = call_function()
             if not inspect.isawaitable(result):
                 return self.verify_result(result, arguments, before)
@@ -121,9 +115,7 @@ class MemoizedCalls(CallKeys):
         hasher = await self.hash_inputs(arguments)
         key, compute = self.format_key(hasher), self.make_computation(arguments, hasher)
         try:
-            return await read_or_compute(
-                self.client, key, compute, *self.options, hasher.draw_observer
-            )
+            return await read_or_compute(self.client, key, compute, self.options, hasher.conditions)
         except InputChangedError as error:
             logger.warning("the computed value of %r was not saved: %s", key, error)
             return error.result
@@ -136,13 +128,14 @@ class MemoizedCalls(CallKeys):
         except InputChangedError as error:
             return await self.discard_stored_value(key, error.result, error)
         cost = time.monotonic() - start_time
-        ttl, _, compression, allow_pickle = self.options
         try:
-            content_type, parts = await encode_typed_value(self.client, result, allow_pickle)
+            content_type, parts = await encode_typed_value(
+                self.client, result, self.options.allow_pickle
+            )
         except Exception as error:  # Pickling can raise any exception.
             return await self.discard_stored_value(key, result, error)
-        content_type = hasher.draw_observer.label_content_type(content_type)
-        options = make_set_options(ttl, cost, compression, content_type)
+        content_type = hasher.conditions.label_content_type(content_type)
+        options = make_set_options(self.options.ttl, cost, self.options.compression, content_type)
         await self.client._call("set", encode_key(key), parts, options)
         return result
 
@@ -229,8 +222,7 @@ class MemoizingClient(ClientBase):
                 compression=compression,
                 allow_pickle=allow_pickle,
             )(ttl)
-        make_set_options(ttl, 0, compression)  # Validates them.
-        options = StoreOptions(ttl, wait_timeout, compression, allow_pickle)
+        options = ComputeOptions(ttl, wait_timeout, compression, allow_pickle)
 
         def wrap_function(function: Any) -> Any:
             calls = MemoizedCalls(self, function, prefix, version, ignore, options)

@@ -1,5 +1,5 @@
 from collections.abc import Callable, Sequence
-from typing import TypeAlias, TypeVar
+from typing import TypeAlias, TypeVar, overload
 
 _T = TypeVar("_T")
 _Callback: TypeAlias = Callable[[_T | BaseException], object]
@@ -8,6 +8,11 @@ _Info: TypeAlias = tuple[int, str, float, float | None, str, float | None, int]
 _Values: TypeAlias = list[bytes | _TypedValue | Exception | None]
 _Entry: TypeAlias = tuple[bytes, str, str, int | None, float, float]
 _Listing: TypeAlias = tuple[list[_Entry], float, float, bytes | None]
+
+def compute_fingerprint(buffers: tuple[object, ...], /) -> bytes:
+    """Returns the UMAC-128 of the concatenation, under a random key of this process."""
+
+def has_one_type(values: list[_T], /) -> bool: ...
 
 class SetOptions:
     def __init__(
@@ -97,6 +102,7 @@ class Client:
     def start_get_into(
         self, queue: CompletionQueue, on_done: _Callback[int | None], key: bytes, buffer: object, /
     ) -> Call: ...
+    @overload
     def read_or_acquire_lease(
         self,
         key: bytes,
@@ -104,12 +110,16 @@ class Client:
         wait_timeout_ns: int | None,
         /,
     ) -> Lease | None: ...
+    @overload
+    def read_or_acquire_lease(
+        self, key: bytes, accept_value: None, wait_timeout_ns: int | None, /
+    ) -> Lease | _TypedValue: ...
     def start_read_or_acquire_lease(
         self,
         queue: CompletionQueue,
-        on_done: _Callback[Lease | None],
+        on_done: _Callback[Lease | _TypedValue | None],
         key: bytes,
-        accept_value: Callable[[str, bytes | memoryview], bool],
+        accept_value: Callable[[str, bytes | memoryview], bool] | None,
         wait_timeout_ns: int | None,
         /,
     ) -> Call: ...

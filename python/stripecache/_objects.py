@@ -10,8 +10,8 @@ from stripecache._conversions import Types, fetch_query_result
 from stripecache._described import prepend_description, split_description
 from stripecache._errors import DecodeError
 from stripecache._formats import (
+    CONDITIONS_PARAMETER,
     DESCRIBED_CONTENT_TYPE,
-    DRAWS_PARAMETER,
     FORMATS,
     NUMPY_CONTENT_TYPE,
     find_content_type,
@@ -65,8 +65,8 @@ def convert_decoder_errors(content_type: str) -> Iterator[None]:
         raise DecodeError(f"cannot decode the {content_type} value: {error!r}") from error
 
 
-def remove_draws_parameter(content_type: str) -> str:
-    return content_type.partition(DRAWS_PARAMETER)[0]
+def remove_conditions(content_type: str) -> str:
+    return content_type.partition(CONDITIONS_PARAMETER)[0]
 
 
 def is_packed_value(content_type: str, data: bytes | memoryview) -> bool:
@@ -81,7 +81,7 @@ def is_table(content_type: str, data: bytes | memoryview) -> bool:
 
 def decode_object(content_type: str, data: bytes | memoryview, allow_pickle: bool) -> Any:
     """Returns an object that may share memory with `data`."""
-    content_type = remove_draws_parameter(content_type)
+    content_type = remove_conditions(content_type)
     if content_type == PICKLE_CONTENT_TYPE and not allow_pickle:
         raise DecodeError("the value is pickled; pass allow_pickle=True if you trust all writers")
     if content_type.startswith("application/x-stripecache") and content_type not in FORMATS:
@@ -103,7 +103,7 @@ def plan_column_read(content_type: str, data: memoryview, columns: Columns) -> I
 
     The caller fills each list of ranges into `data` before it requests the next.
     """
-    content_type = remove_draws_parameter(content_type)
+    content_type = remove_conditions(content_type)
     with convert_decoder_errors(content_type):
         if is_table(content_type, data):
             yield from load_codec(content_type).plan_column_read(data, columns)
@@ -114,7 +114,7 @@ def plan_column_read(content_type: str, data: memoryview, columns: Columns) -> I
 def decode_columns(
     content_type: str, data: bytes | memoryview, allow_pickle: bool, columns: Columns
 ) -> object:
-    content_type = remove_draws_parameter(content_type)
+    content_type = remove_conditions(content_type)
     if is_table(content_type, data):
         with convert_decoder_errors(content_type):
             return load_codec(content_type).decode_value(data, columns)

@@ -2,7 +2,6 @@
 
 import abc
 import collections
-import importlib
 import os
 import sys
 from functools import partial
@@ -17,7 +16,10 @@ from stripecache._packages import identify_export, identify_module, identify_nam
 
 IMMUTABLE_TYPE_FLAG = 1 << 8
 # Through these, code reaches variables and modules that its bytecode does not name.
-DYNAMIC_LOOKUP_IDS = frozenset(map(id, (eval, exec, globals, __import__, importlib.import_module)))
+DYNAMIC_LOOKUPS = frozenset(
+    {f"builtins.{name}" for name in ("__import__", "eval", "exec", "globals")}
+    | {"importlib.import_module", "pkgutil.resolve_name", "pydoc.locate", "runpy.run_module"}
+)
 DICT_TYPES = dict, collections.Counter, collections.defaultdict
 INSERTION_METHODS = frozenset({"append", "extend", "insert", "add", "update"})
 
@@ -57,8 +59,6 @@ class ReferenceHasher(DataHasher, abc.ABC):
 
     def write_object(self, value: Any) -> None:
         cls = type(value)
-        if id(value) in DYNAMIC_LOOKUP_IDS:
-            raise UnhashableError("it gives access to any variable or module")
         if value is os.environ or value is os.getenv:
             self.used_names.add("environ")
             self.tokens.append(("environment", value is os.environ))
@@ -83,6 +83,8 @@ class ReferenceHasher(DataHasher, abc.ABC):
         super().write_dict(mapping)
 
     def write_export(self, package: str, module: str, name: str) -> None:
+        if f"{module}.{name}" in DYNAMIC_LOOKUPS:
+            raise UnhashableError("it gives access to any variable or module")
         self.tokens.append(("export", package, module, name))
         top_name = module.partition(".")[0].lstrip("_")
         self.used_names.update((f"{top_name}.", f"{top_name}.{name}"))
@@ -153,6 +155,8 @@ class ReferenceHasher(DataHasher, abc.ABC):
         if is_ignored or is_write_only(value, attributes, access):
             self.tokens.append(("ignored",))
             return
+        if value is os.environ and attributes[:1] in (("items",), ("keys",), ("values",)):
+            self.used_names.add("environ.items")
         self.write_named(name, value)
         if attributes and issubclass(type(value), type) and identify_module(value.__module__):
             member = Reference(f"{name}.{attributes[0]}")

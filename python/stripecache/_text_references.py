@@ -16,7 +16,7 @@ from stripecache._bytecode import Reference
 from stripecache._conversions import Types
 
 SQL_FUNCTIONS = frozenset({"sql", "execute", "executemany", "from_query", "SQLContext"})
-EXPRESSION_FUNCTIONS = frozenset({"eval", "exec", "globals", "evaluate"})
+EXPRESSION_FUNCTIONS = frozenset({"eval", "exec", "globals", "f_globals", "evaluate"})
 FORMULA_FUNCTIONS = frozenset(
     {"from_formula", "dmatrix", "dmatrices", "ols", "wls", "glm", "logit", "mixedlm"}
 )
@@ -42,11 +42,15 @@ def is_table_type(value_type: type) -> bool:
     return any(candidates.contains_type(value_type) for candidates in TABLE_TYPES)
 
 
+def find_table_prefixes(text: str) -> tuple[str, ...]:
+    """Returns the constant part of each name such as f"sales_{year}"."""
+    return tuple(map("".join, re.findall(r"(?:from|join)\s+(\w+)[\0{%]|\b(\w+_)[\0{%]", text)))
+
+
 def find_table_names(text: str, names: set[str], variables: Mapping[str, object]) -> list[str]:
     """`text` is in lower case, and a NUL ends each of its strings."""
     words = set(re.findall(r"\w+", text))
-    # The constant part of a name such as f"sales_{year}".
-    prefixes = tuple(map("".join, re.findall(r"(?:from|join)\s+(\w+)[\0{%]|\b(\w+_)[\0{%]", text)))
+    prefixes = find_table_prefixes(text)
     has_duckdb, runs_sql = "duckdb" in sys.modules, not names.isdisjoint(SQL_FUNCTIONS)
     if not (runs_sql or "from" in words or (has_duckdb and "table" in names)):
         return []
@@ -88,6 +92,8 @@ def find_caller_tables(strings: list[str], names: set[str]) -> Iterator[tuple[st
 
 def find_environment_variables(strings: list[str], names: set[str]) -> list[str]:
     """Returns the variables that are set and whose name, prefix or suffix is among `strings`."""
+    if "environ.items" in names and "startswith" not in names:
+        return sorted(os.environ)
     candidates = {*strings, *map(str.upper, strings if "upper" in names else ())} - {"_", ""}
     # Templates contain $NAME, {NAME} or %(NAME)s.
     candidates.update(re.findall(r"(?:[${]|%\()(\w\w+)", "\0".join(candidates)))

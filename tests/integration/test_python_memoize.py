@@ -127,6 +127,9 @@ def test_different_values_have_different_digests():
     ]
     values += [{"a": 1, "b": 2}, {"a": 2, "b": 1}, Options(1), Options(2), {"depth": 1}]
     values += [{"b": 2, "a": 1}, len, min, int, float, np.mean, np.median, np.dtype("f4")]
+    values += [np.array([np.nan]), -np.array([np.nan]), pd.Series([1]), pd.Series([1], [0])]
+    values.append(pd.Series([1]).set_flags(allows_duplicate_labels=False))
+    values += [["a\0", "b"] * 32, ["a", "\0b"] * 32]
     pairs = pd.MultiIndex.from_arrays([[1, 2]])
     values += [pd.Index([1]), pairs[:1], pairs[:1].remove_unused_levels()]
     values += [MATRIX, MATRIX.reshape(4, 3, 5), MATRIX.view("i8"), FRAME, FRAME[::-1]]
@@ -153,8 +156,7 @@ def test_one_cell_of_a_large_frame_changes_the_digest():
 @pytest.mark.filterwarnings("ignore:invalid value encountered")
 def test_digest_does_not_depend_on_memory_layout():
     assert compute_digest(ARRAYS["fortran_order"]) == compute_digest(MATRIX)
-    assert compute_digest(-np.array([np.nan])) == compute_digest(np.array([np.nan]))
-    assert compute_digest(FRAME.iloc[[0, 1, 2]]) == compute_digest(FRAME)
+    assert compute_digest(FRAME.iloc[[0, 1, 2]].set_axis(FRAME.index)) == compute_digest(FRAME)
     for frame in *FRAMES.values(), *(make_derived_pandas_frame(Random(x)) for x in range(20)):
         if isinstance(frame.index, pd.MultiIndex):  # Storing it removes its unused labels.
             frame = frame.set_axis(run_round_trip(frame.index))

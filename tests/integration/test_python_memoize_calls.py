@@ -88,6 +88,19 @@ def test_loggers_locks_counters_and_the_cache_need_no_ignore(cache):
     assert call_count == call_counts["compute_value"] == 1
 
 
+def test_computed_increments_need_no_ignore(cache):
+    total, totals = 0, collections.Counter()
+
+    @cache.memoize
+    def compute_value(day):
+        nonlocal total
+        total += len(make_token()) - day
+        totals[f"day {day:02}"] += 1
+        return make_token()
+
+    assert compute_value(1) == compute_value(1) and (total, totals) == (31, {"day 01": 1})
+
+
 def test_lazy_initialization_does_not_prevent_storing(cache):
     class Report:
         def __init__(self):

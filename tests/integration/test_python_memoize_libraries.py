@@ -87,6 +87,22 @@ SCRIPTS = {
     "dask_array": ("dask.array", "x = dask.array.from_array(np.ones(3)) * VALUE", "x.compute()"),
     "chunked_array": ("xarray", "x = xarray.DataArray([VALUE, 0]).chunk(1)", "x.sum().values"),
     "json_decoder": ("json", "x = json.JSONDecoder(parse_int=lambda _: VALUE)", "x.decode('0')"),
+    "joblib_pool": (
+        "joblib",
+        "pool = joblib.Parallel(2, prefer='threads')",
+        "pool([joblib.delayed(abs)(VALUE)])",
+    ),
+    "arrow_dataset": (
+        "pyarrow.dataset",
+        "data = pyarrow.dataset.dataset(pyarrow.table({'a': [VALUE]}))",
+        "data.to_table()",
+    ),
+    "graph": ("networkx", "graph = networkx.path_graph(VALUE)", "graph.edges, graph.degree"),
+    "neighbors": (
+        "sklearn.neighbors",
+        "tree = sklearn.neighbors.KDTree([[VALUE]])",
+        "tree.query([[0]])",
+    ),
     "delayed": ("dask", "get_value = dask.delayed(lambda: VALUE)", "get_value().compute()"),
 }
 

@@ -56,6 +56,8 @@ DEFINITIONS = [
     "x_N = {0: VALUE}\ndef get_N():\n x_N[0] += 0\n return x_N[0]",
     "x_N = {0: VALUE}\ndef get_N():\n x_N[1] = 0\n return x_N[0]",
     "x_N = [VALUE]\ndef get_N():\n y = {}\n y[0] = x_N\n y[0] += x_N\n return y",
+    "x_N = [VALUE]\ndef get_N():\n y = [{}]\n y[len('')][0] = x_N\n return y",
+    "x_N = VALUE\ndef get_N():\n global x_N\n x_N = x_N + 0 * (y := x_N)\n return y",
     "get_N = {0: VALUE}.copy",
     "get_N = functools.partial(operator.mul, VALUE, 3)",
     "get_N = functools.partial(re.compile('a' * VALUE).findall, 'aa')",

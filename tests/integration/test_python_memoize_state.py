@@ -232,6 +232,7 @@ def test_timestamp_keeps_its_unit(cache, unit, zone):
         lambda: os.path.expandvars("/data/$SAMPLE"),
         lambda: "{SAMPLE}".format(**os.environ),
         lambda: [x for name, x in os.environ.items() if name.startswith("SAMP")],
+        lambda: {name.lower(): x for name, x in os.environ.items()}["sample"],
         lambda: os.path.expanduser("~/data"),
         lambda: str(Path.home()),
         lambda: str(Path("data").resolve()),
@@ -276,6 +277,8 @@ def test_table_of_the_default_duckdb_connection_counts(cache, caplog):
     [
         lambda data: np.asarray(data).ravel("K").tolist(),
         lambda data: np.asarray(data).tobytes(order="A"),
+        lambda data: np.asarray(data).reshape(-1, order="A").tolist(),
+        lambda data, order="A": np.reshape(np.asarray(data), -1, order).tolist(),
         lambda data: [int(element) for element in np.nditer(np.asarray(data))],
     ],
 )
@@ -285,6 +288,28 @@ def test_memory_layout_counts_if_the_code_reads_it(cache, convert, function):
     expected = list(map(function, inputs))
     assert expected[0] != expected[1]
     assert list(map(cache.memoize(function), inputs)) == expected
+
+
+def test_layout_of_a_mixed_frame_counts_only_with_an_order_argument(cache):
+    matrix = np.arange(6).reshape(3, 2)
+    frames = [pd.DataFrame(x, columns=["a", "k"], copy=False) for x in (matrix, matrix.copy("F"))]
+    for frame in frames:
+        frame["text"] = "x"
+    for function in (
+        lambda frame: tuple(frame.iloc[:, :2].to_numpy().ravel("K")),
+        lambda frame: tuple(frame[["a", "k"]].to_numpy().reshape(-1, 1).ravel()),
+    ):
+        keys = set(map(cache.memoize(function).get_key, frames))
+        assert len(keys) == len(set(map(function, frames)))
+
+
+def test_set_order_counts_in_a_function_inside_a_library_object(cache):
+    dask, keys = pytest.importorskip("dask.utils"), set()
+    for order in ORDERS:
+        dispatch = dask.Dispatch()
+        dispatch.register(int, eval("lambda x: list(NAMES)", {"NAMES": set(order)}))
+        keys.add(cache.memoize(lambda function: function(0)).get_key(dispatch))
+    assert len(keys) == 2
 
 
 def test_every_part_of_a_large_array_counts(cache):
