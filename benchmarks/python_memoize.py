@@ -40,6 +40,12 @@ PROGRAMS = {
         "@dataclasses.dataclass\nclass Options:\n day: int\n region: str = 'north'\n"
         "def compute(day): return Options(day).day"
     ),
+    "an object with a logger, a list and a dict": (
+        "class Report:\n"
+        " def __init__(self): self.log, self.days, self.rates = logger, [1], {'a': 2}\n"
+        " def scale(self, day): return day * self.rates['a']\n"
+        "report = Report()\ndef compute(day): return report.scale(day)"
+    ),
     "10 helper functions": generate_helpers(10),
     "100 helper functions": generate_helpers(100),
     "a dict of 100,000 strings": generate_reader("{str(x): x for x in range(100_000)}"),
