@@ -53,8 +53,24 @@ compressed tables.
 | Index read-only copies of the rows, and point to the originals once their regions have moved. | Chosen. Limited to 1/64 of the memory. |
 
 On a machine with a load average of 15 to 35, a node with 26,370 rows and 1.6 GB of small chunks paused for 63 ms, and one with
-301,762 rows and 3.5 GB for 514 ms. About 30% of the profile is the B-tree of holes, which each claimed extent updates. Sorting
-the claims would save most of that, but would find overlaps only after the rows are indexed. It was not needed.
+301,762 rows and 3.5 GB for 514 ms.
+
+The benchmark at 32 GB first timed out in its preload. It made one set at a time, and a third of its samples were in first page faults,
+which this VM's host serves slowly. With 16 threads, the preload takes 75 s, or 206 s in a VM that has never used the memory (measured
+with release 0.2).
+
+Each claimed extent updated the B-tree of holes in random order, which was 40% of the pause. These options ran on three nodes with
+201,708 rows and 3.2 GB each, at a load average of 15 to 30:
+
+| option | pause in ms | result |
+| --- | --- | --- |
+| One B-tree of holes. | 466 to 589 | |
+| Sort all claims at the end. | not built | It finds overlaps only after the rows are indexed. |
+| A sorted vector of holes for each region, until the adoption ends. | 307 to 394 | Chosen. |
+| That, and the keeper prefetches rows. | 349 to 370 | No gain. The samples moved to the prefetch instruction, probably for its page walk. |
+| That, and each row's size in the spare bits of its pointer, so that listing a row does not read it. | 261 to 378 | About 12% did not justify tagged pointers. |
+
+At 32 GB on an idle machine, the chosen option pauses for 318 to 411 ms, where release 0.2 takes 9.7 s.
 
 Name lookups were the other part of the pause, 15 s with one silent name server. The trial now passes its results on, and the
 same test pauses for 9 to 15 ms.
@@ -68,12 +84,29 @@ same test pauses for 9 to 15 ms.
 | Never dumpable | `/proc/PID/smaps_rollup`, which `bench` reads, and profilers then need a capability. |
 | Not dumpable from the fatal signal's handler on, and `RLIMIT_CORE` of 1 | Chosen. The handler logs a stack trace. |
 
-Before Linux 5.16, starting a dump kills every process that shares the address space, even with a limit of 0. A process that is
-not dumpable should not get that far. No such kernel was available to test it, and a fault that bypasses the handler, such as a
-stack overflow, would still kill the keeper there.
+Before Linux 5.16, starting a dump kills every process that shares the address space, even with a limit of 0. `do_coredump` returns
+before that for a process that is not dumpable. A stack overflow, or a fault in a thread that blocks signals, bypasses the handler, so on
+those kernels a daemon is never dumpable. None was available, and the test only makes `uname` report one.
+
+## SIGTERM of a process group
+
+A keeper obeyed SIGTERM from the moment it woke. After a reload it is still in the node's process group, so a supervisor that stops the
+group during the move ended it, and three nodes lost objects. It now obeys SIGTERM only while it waits and its node has exited.
 
 ## Compatibility
 
 The first plan raised the handover format, which would have made a return to release 0.2 a restart without memory. The
 inventory did not have to change, though. A trial of 0.2 writes no result, and the node then starts a keeper with the old name and
 behavior. Six reloads of three nodes between the two releases, in both directions, kept all 1,500 objects.
+
+The keeper of release 0.2 exits when its one successor disconnects, and that release passes its snapshot only to the program that it
+executes. The upgrade to 0.3 was therefore the one reload that a failed successor could still empty.
+
+| option | problem |
+| --- | --- |
+| Move all memory before anything else. | The pause becomes the whole move, and a kill during it loses the rest. |
+| The new keeper holds a copy of the connection. | A crash leaves the stream in mid-reply, and the snapshot has no holder before that keeper starts. |
+| A proxy process is the one successor, and serves the memory and the snapshot as a keeper does. | Chosen. One more copy of each byte, in this upgrade only. |
+
+The proxy starts in the first step of the node. A program that fails even earlier leaves the chunks with the old keeper, but takes the
+snapshot with it, and only release 0.2 itself could have prevented that. The upgrade steps therefore still take those nodes one at a time.

@@ -103,8 +103,8 @@ Result<Predecessor> PreviousKeepers::FetchPredecessor(const Address& listen_addr
   }
   ASSIGN_OR_RETURN(auto sockets, ConnectToKeepers({names.begin(), names.end()}));
   Predecessor predecessor;
-  for (auto entry = sockets.rbegin(); entry != sockets.rend(); ++entry) {  // The newest is first.
-    FileDescriptor& socket = entry->second;
+  while (!sockets.empty()) {  // The newest is first.
+    FileDescriptor socket = std::move(sockets.extract(std::prev(sockets.end())).mapped());
     std::optional<KeeperSections> sections = ReceiveSections(socket.Get());
     // A stalled keeper must also discard its snapshot, which it does as soon as it continues.
     connections_.push_back(std::make_shared<KeeperConnection>(std::move(socket)));
