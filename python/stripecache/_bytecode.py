@@ -188,6 +188,11 @@ def parse_reference(variable: str, instructions: list[dis.Instruction], start: i
     """`start` is the index after the instruction that loads `variable`."""
     end = skip_attributes(instructions, start)
     attributes = tuple(instruction.argval for instruction in instructions[start:end])
+    if (instructions[end].opname, instructions[end].arg) == ("COPY", 1):  # statistics.count += 1
+        load, index = instructions[end + 1], skip_operand(instructions, end + 2)
+        operations = [x.opname for x in (load, *instructions[index : index + 3])]
+        if operations == ["LOAD_ATTR", "BINARY_OP", "SWAP", "STORE_ATTR"]:
+            return Reference(variable, (*attributes, load.argval), Access.INCREMENT)
     access = classify_access(None if attributes else variable, instructions, end)
     return Reference(variable, attributes, access)
 

@@ -28,6 +28,7 @@ SCHEDULING_MODULES = (
 enclosing_observers: ContextVar[tuple["DrawObserver", ...]] = ContextVar(
     "enclosing_observers", default=()
 )
+active_observers: set["DrawObserver"] = set()  # Of all threads and tasks.
 
 
 def has_entropy_seed(state: tuple[int, ...]) -> bool:
@@ -64,12 +65,15 @@ class GlobalGenerator(abc.ABC):
         """Encloses a call that seeds the generator, or that restores a saved state."""
         for observer in enclosing_observers.get():
             observer.record_draws(self)
+            observer.reseeded_generators.add(self)
+        for other in active_observers.difference(enclosing_observers.get()):
+            if self in other.reseeded_generators:
+                for observer in other, *enclosing_observers.get():
+                    observer.contended_generators.add(self)
         yield
         for observer in enclosing_observers.get():
             if is_restored and self.read_state() == observer.initial_states[self]:
                 observer.reseeded_generators.discard(self)
-            else:
-                observer.reseeded_generators.add(self)
 
 
 class StandardGenerator(GlobalGenerator):
@@ -210,6 +214,7 @@ class DrawObserver:
         self.initial_states: dict[GlobalGenerator, object] = {}
         self.seeded_generators: set[GlobalGenerator] = set()  # Before the call.
         self.reseeded_generators: set[GlobalGenerator] = set()  # By the call.
+        self.contended_generators: set[GlobalGenerator] = set()  # By it and by concurrent code.
         self.drawn_generators: set[GlobalGenerator] = set()
 
     @contextlib.contextmanager
@@ -220,9 +225,11 @@ class DrawObserver:
         self.initial_states = {x: x.read_state() for x in GENERATORS.values()}
         self.seeded_generators.update(x for x in GENERATORS.values() if x.is_seeded())
         token = enclosing_observers.set((*enclosing_observers.get(), self))
+        active_observers.add(self)
         try:
             yield
         finally:
+            active_observers.discard(self)
             # The garbage collector destroys an unfinished coroutine in another context.
             with contextlib.suppress(ValueError):
                 enclosing_observers.reset(token)
@@ -239,6 +246,11 @@ class DrawObserver:
 
     def explain_seeded_draws(self) -> str | None:
         """Returns why the result must not be stored, if so."""
+        for generator in self.contended_generators:
+            return (
+                f"the call and another thread or task both called {generator.name}.seed; create a "
+                "generator in the function"
+            )
         for generator in self.drawn_generators & self.seeded_generators:
             return (
                 f"the call drew from the global generator of {generator.name}, which may have a "

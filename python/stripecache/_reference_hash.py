@@ -29,8 +29,10 @@ def normalize_module_name(name: object) -> str:
     return "__main__" if name == "__mp_main__" else str(name)
 
 
-def is_write_only(value: object, attributes: tuple[str, ...], access: Access) -> bool:
+def is_write_only(value: Any, attributes: tuple[str, ...], access: Access) -> bool:
     """Returns whether the expression updates a log or a counter, and yields none of its content."""
+    if attributes and issubclass(type(value), type):
+        return is_write_only(find_member(value, attributes[0]), attributes[1:], access)
     if attributes:
         is_container = type(value) in (list, set, collections.deque, *DICT_TYPES)
         return is_container and attributes[0] in INSERTION_METHODS

@@ -99,8 +99,17 @@ def find_environment_variables(strings: list[str], names: set[str]) -> list[str]
     candidates.update(re.findall(r"(?:[${]|%\()(\w\w+)", "\0".join(candidates)))
     prefixes = tuple(x for x in candidates if x.endswith("_") or "startswith" in names)
     suffixes = tuple(string for string in strings if string[:-1].startswith("_"))
+    heads = tuple(f"{x}_" for x in candidates)
+
+    def is_joined_from_parts(name: str) -> bool:
+        tails = (name.removeprefix(head) for head in heads if name.startswith(head))
+        return any(x in candidates or x.isdigit() or is_joined_from_parts(x) for x in tails)
+
     return sorted(
         name
         for name in os.environ
-        if name in candidates or name.startswith(prefixes) or name.endswith(suffixes)
+        if name in candidates
+        or name.startswith(prefixes)
+        or name.endswith(suffixes)
+        or (name.startswith(heads) and is_joined_from_parts(name))
     )

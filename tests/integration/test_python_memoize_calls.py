@@ -11,6 +11,7 @@ import random
 import sqlite3
 import sys
 import threading
+import types
 import uuid
 from concurrent.futures import ThreadPoolExecutor
 
@@ -89,11 +90,16 @@ def test_loggers_locks_counters_and_the_cache_need_no_ignore(cache):
 
 
 def test_computed_increments_need_no_ignore(cache):
-    total, totals = 0, collections.Counter()
+    class Statistics:
+        count = 0
+
+    total, totals, usage = 0, collections.Counter(), types.SimpleNamespace(days=0)
 
     @cache.memoize
     def compute_value(day):
         nonlocal total
+        Statistics.count += 1
+        usage.days += day
         total += len(make_token()) - day
         totals[f"day {day:02}"] += 1
         return make_token()

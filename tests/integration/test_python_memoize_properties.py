@@ -121,6 +121,9 @@ DEFINITIONS = [
     "os.environ['SAMPLE_N'] = 'VALUE'\ndef get_N(): return os.environ.get('SAMPLE_N')",
     "os.environ['SAMPLE_N'] = 'VALUE'\n"
     "def get_N(name='SAMPLE_N'):\n from os import getenv\n return getenv(name)",
+    "os.environ['SAMPLE_A_N'] = 'VALUE'\n"
+    "def get_N(a='SAMPLE', b='A_N'): return os.environ[f'{a}_{b}']",
+    "class C_N: x = VALUE\ndef get_N():\n C_N.x += 0\n return C_N().x",
     "sys.argv = ['job', 'VALUE']\ndef get_N(): return sys.argv[1]",
 ]
 

@@ -76,6 +76,21 @@ def test_result_that_is_independent_of_the_outer_seed_is_stored(cache, module):
         assert len(set(run_after_seeds(module, cache.memoize(function)))) == 1
 
 
+def test_result_is_not_stored_if_another_task_seeds_the_generator(shared_cluster):
+    @stripecache.AsyncClient(shared_cluster.address, timeout=60).memoize
+    async def draw_number(seed, barrier):
+        random.seed(seed)
+        await barrier.wait()
+        return random.random()
+
+    async def run_calls():
+        barrier = asyncio.Barrier(2)
+        await asyncio.gather(draw_number(1, barrier), draw_number(2, barrier))
+        return [await draw_number(seed, asyncio.Barrier(1)) for seed in (1, 2)]
+
+    assert asyncio.run(run_calls()) == [random.Random(seed).random() for seed in (1, 2)]
+
+
 def test_draw_inside_a_library_counts(cache):
     def sample_rows():
         return pd.Series(range(1000)).sample(3).tolist()
