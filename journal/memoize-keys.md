@@ -58,7 +58,7 @@ A review ran about 70 more pairs of programs, and found equal keys with differen
 | `lru_cache` filled outside memoized calls | Those entries are in the key, read through `gc.get_referents` | `cache_clear()` destroys singletons such as an in-memory database. All entries: each call would change the next key |
 | Set order | In the key unless every load of the set's name is order-independent | Always: no function with a set of strings would be shared. Never: `frame[list(columns)].to_numpy()` has another process's column order |
 | Library options | Those that differ from the default, read before the call | All: the key would depend on which libraries a process has imported |
-| Seeded global NumPy generator | Not stored if the call advanced it | State in the key: a hit does not advance it, so two calls return one draw. `random` does not record whether it was seeded |
+| Seeded global NumPy generator | Not stored if the call advanced it | State in the key: a hit does not advance it, so two calls return one draw. |
 | Tables of DuckDB's default connection | Not stored if the code names one that it does not create | Listing them for the key adds a query to each hit |
 | A column added to an argument | Still not stored, with a warning | Storing: the caller's frame would have the column only after a miss |
 
@@ -68,7 +68,64 @@ SHA-256 took 44 of the 55 ms for a frame of 64 MiB. Up to four threads for each 
 24 ms. Fewer tokens for fields reduced `get_key` with a dataclass from 130 to 99 µs on a busy machine, where
 a function of one integer varied from 20 to 14 µs between the same runs, so that gain is within the noise.
 
-## Cost
+## Global generators
+
+A second review ran 104 programs in three processes each. It found three wrong results beside the known one
+of `random.seed`: any name `seed` disabled NumPy's check, as in `if seed is not None: np.random.seed(seed)`;
+a draw before the function's own seed was missed; and a seeded caller got an unseeded process's draw.
+
+| Question | Chosen | Rejected |
+| --- | --- | --- |
+| Was `random` seeded? | Its instance gets a subclass that `Random.seed` reaches through `super()`. At import, `init_by_array` is inverted, because a program's seed repeats in the state | Wrapping `random.seed` misses `from random import seed`. Never storing a draw would affect every retry delay |
+| State after a draw that preceded the import | Counts as seeded | Running the generator backwards finds a seed, but no bound proves that there is none |
+| Did the call seed it first? | The subclass compares the state just before each seed | Names in the bytecode: conditional and late seeds. The final state: equal seeds inside and outside look the same |
+| An unseeded draw for a seeded caller | A condition in the content type | A flag in every key: a seeded parent would share nothing with its workers. A second key can be evicted alone |
+
+Wrong guess: that only the function draws. With a local `distributed` cluster, `dask.sizeof` and the scheduler
+drew from `random` at each `compute()`, so nothing was stored. They now get separate generators. Dask's
+workers call `numpy.random.seed()`, which the same inversion tells from a seed.
+
+## Other findings of that review
+
+| Equal keys, different results | Change |
+| --- | --- |
+| f-strings of frames under other display options | A condition of results with such text. In the key, each function that formats a path would not be shared between a notebook and its workers |
+| DuckDB settings and variables | In the key, read by binding a query (0.15 ms). Running one made the caller's next `fetchall()` return no rows, so the check of tables now also takes the function's locks |
+| DuckDB macros, functions, other schemas, `f"t_{year}"` | Not stored |
+| NumPy and Polars formats, Dask, scikit-learn, Matplotlib, `csv`, locale, user, `os.environ.items()` | In the key |
+| The sign of NaN, `RangeIndex` against equal labels, `allows_duplicate_labels` | In the key. The first two had been merged on purpose, which also cost a pass over the data |
+
+Still missed: a patched `json.JSONEncoder.default`, a YAML constructor, a method that is assigned to
+`DataFrame` and named only in a string, and an environment variable whose name is not built from strings
+of the code. Right but not stored: `self.calls += 1`, because the result can be `self`, and the first call with
+a statsmodels result, a colormap or an SQLAlchemy table, whose caches can also hold assigned values.
+
+## Reusing the digest of code
+
+A traversal of functions and classes now records each read. The next call repeats the reads with `map`, which
+runs no bytecode, compares them by identity, and hashes only values that can change in place. The hash after a
+computation reuses nothing, so a missing guard cannot store a result under a stale key. A C++ traversal was
+not built: it would have moved the rules for classes, imports and `ignore` out of Python.
+
+`get_key` alone, in µs, as the minimum of repeats on a busy machine:
+
+| The function references | Before | After | Change |
+| --- | --- | --- | --- |
+| A logger, a lock and NumPy | 49 | 19 | Guards |
+| A dataclass | 100 | 25 | Guards |
+| 10 and 100 helpers | 103 and 791 | 26 and 71 | Guards. 29 and 100 before equal guards were merged and attributes listed separately |
+| A dict of 100,000 strings | 15,700 | 5,100 | One type check in C++, one joined string, UMAC |
+| Frames of 1 and 64 MiB | 1,160 and 42,600 | 234 and 11,500 | UMAC, no `Series` for each column, no NaN pass |
+
+For large buffers, one thread hashed 1.1 to 1.3 GB/s with SHA-256, 3.3 to 3.5 with GMAC, 6.4 to 7.2 with UMAC-128
+and 13 to 16 with XXH3. The key still contains SHA-256. UMAC under a random key only finds a digest that the
+process has computed before, and unlike XXH3 it has a proven collision bound. New content costs two UMAC
+passes more.
+
+A hit also passed the value to a callback on the caller's thread, and then returned to the client's thread to
+finish. Without that switch, the native call takes 8 µs more than a get.
+
+## Cost of the first design
 
 `get_key` alone, as the minimum of 20 repeats on a machine with a load average of over 30: 10 µs for a
 function of one integer, 32 µs with a logger, a lock, NumPy and a constant, 113 µs with a dataclass, and

@@ -133,11 +133,11 @@ class NumpyGenerator(GlobalGenerator):
     def is_seeded(self) -> bool:
         if not (instance := self.get_instance()):
             return False
-        if instance._bit_generator._seed_seq is None:
-            self.enable_seed_reports()
+        self.enable_seed_reports()
         return has_program_seed(instance)
 
     def enable_seed_reports(self) -> None:
+        """Replaces the bit generator by an instance of a subclass, with the same state."""
         instance = self.get_instance()
         if not instance or type(instance._bit_generator) is not sys.modules[self.name].MT19937:
             return
@@ -208,9 +208,8 @@ GENERATORS = {generator.name: generator for generator in (NUMPY_GENERATOR, Stand
 class DrawObserver:
     """Finds the generators from which one call draws before it seeds them itself."""
 
-    def __init__(self, ignored_names: Collection[str], used_names: Collection[str]) -> None:
+    def __init__(self, ignored_names: Collection[str]) -> None:
         self.ignored_names = ignored_names
-        self.used_names = used_names
         self.initial_states: dict[GlobalGenerator, object] = {}
         self.seeded_generators: set[GlobalGenerator] = set()  # Before the call.
         self.reseeded_generators: set[GlobalGenerator] = set()  # By the call.
@@ -219,8 +218,7 @@ class DrawObserver:
 
     @contextlib.contextmanager
     def observe_draws(self) -> Iterator[None]:
-        if any("seed" in name or name == "set_state" for name in self.used_names):
-            NUMPY_GENERATOR.enable_seed_reports()
+        NUMPY_GENERATOR.enable_seed_reports()
         separate_scheduling_draws()
         self.initial_states = {x: x.read_state() for x in GENERATORS.values()}
         self.seeded_generators.update(x for x in GENERATORS.values() if x.is_seeded())

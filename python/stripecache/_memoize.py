@@ -14,6 +14,7 @@ from stripecache._call_keys import Arguments, CallHasher, CallKeys
 from stripecache._client_base import ClientBase
 from stripecache._computation import ComputeOptions, read_or_compute
 from stripecache._conversions import fetch_query_result
+from stripecache._global_generators import NUMPY_GENERATOR
 from stripecache._object_calls import encode_typed_value, is_small_scalar
 
 F = TypeVar("F", bound=Callable[..., object])
@@ -51,6 +52,7 @@ class MemoizedCalls(CallKeys):
         super().__init__(client, function, prefix, (version, convert_ttl(options.ttl)), ignore)
         self.options = options
         self.last_hash_seconds = math.inf
+        NUMPY_GENERATOR.enable_seed_reports()  # Nothing else shows a later set_state.
 
     async def hash_inputs(self, arguments: Arguments) -> CallHasher:
         def hash_and_measure() -> CallHasher:

@@ -56,7 +56,7 @@ class ResultConditions(ResultLabels):
     """A condition is the name of a generator that must have no seed, or the display options."""
 
     def __init__(self, ignored_names: Collection[str], used_names: Collection[str]) -> None:
-        self.draw_observer = DrawObserver(ignored_names, used_names)
+        self.draw_observer = DrawObserver(ignored_names)
         self.used_names = used_names
         self.display_condition: str | None = None  # From before the call, if it formats values.
         self.conditions: list[str] = []

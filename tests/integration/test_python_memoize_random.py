@@ -171,6 +171,16 @@ assert draw_number(1) == numpy.random.RandomState([1, 2]).random()
     run_script(shared_cluster, source)
 
 
+def test_restored_numpy_state_counts_as_a_seed(shared_cluster):
+    source = """
+draw_number = cache.memoize(lambda: numpy.random.random())
+for seed in 1, 2:
+    numpy.random.set_state(numpy.random.RandomState(seed).get_state())
+    assert draw_number() == numpy.random.RandomState(seed).random()
+"""
+    run_script(shared_cluster, source)
+
+
 def test_draws_of_the_dask_scheduler_do_not_prevent_storing(shared_cluster):
     pytest.importorskip("distributed")
     source = """
