@@ -13,6 +13,7 @@ constexpr Duration kRemovalStepInterval = 4ms;
 constexpr Duration kUrgentStepInterval = 250us;
 constexpr uint64_t kMinFreeBytesDivisor = 100;
 constexpr uint64_t kMaxFreeBytesDivisor = 32;
+constexpr uint64_t kMinShrinkBytes = 512 * kKiB;
 // Pinned chunks may have defeated a compaction, and would defeat an immediate repetition.
 constexpr Duration kMinCompactionInterval = 10ms;
 
@@ -22,11 +23,24 @@ bool HasLargeChunks(const RangeSummary& range) {
       [](uint8_t count) { return count > 0; });
 }
 
+uint64_t GetReferencedBytes(const StoreTotals& totals) {
+  return totals.chunk_bytes - totals.pending_chunk_bytes - totals.superseded_chunk_bytes;
+}
+
 }  // namespace
 
 void Compactor::ScheduleCompaction() {
   is_compaction_requested_ = true;
+  previous_referenced_bytes_ = GetReferencedBytes(totals_);
   ScheduleStep();
+}
+
+void Compactor::ScheduleCompactionIfShrunk() {
+  const uint64_t referenced_bytes = GetReferencedBytes(totals_);
+  if (referenced_bytes + std::max(referenced_bytes / kMinFreeBytesDivisor, kMinShrinkBytes) <
+      previous_referenced_bytes_) {
+    ScheduleCompaction();
+  }
 }
 
 void Compactor::ScheduleRecordRemoval(GroupIndex group) {
@@ -62,7 +76,7 @@ void Compactor::RunStep() {
   budget_.UpdateLimit(environment_.GetTime());
   if (pool_.ContinueRegionUpdate() || pool_.ReleaseEmptyRegions() || ContinueCompaction() ||
       (pool_.IsCompactionUrgent() && StartCompaction()) || FreeDroppedGroups() ||
-      RemoveDiscardedRecords() || (is_compaction_requested_ && StartCompaction())) {
+      RemoveDiscardedRecords() || (is_compaction_requested_ && StartRequestedCompaction())) {
     ScheduleStep();
   }
 }
@@ -73,6 +87,11 @@ bool Compactor::StartCompaction() {
   environment_.CountEvent("store.compaction");
   compaction_cursor_.emplace();
   return true;
+}
+
+bool Compactor::StartRequestedCompaction() {
+  // A request that arrived during the previous compaction waits for kMinCompactionInterval.
+  return environment_.GetTime() < next_compaction_time_ || StartCompaction();
 }
 
 bool Compactor::ContinueCompaction() {

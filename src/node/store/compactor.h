@@ -13,11 +13,14 @@ namespace stripecache {
 
 class Compactor {
  public:
-  Compactor(Environment& environment, MemoryPool& pool, GroupStoreMap& groups, MemoryBudget& budget)
-      : environment_(environment), pool_(pool), groups_(groups), budget_(budget) {}
+  Compactor(Environment& environment, MemoryPool& pool, GroupStoreMap& groups, MemoryBudget& budget,
+            const StoreTotals& totals)
+      : environment_(environment), pool_(pool), groups_(groups), budget_(budget), totals_(totals) {}
 
   // Releases empty regions, and compacts if holes waste enough memory.
   void ScheduleCompaction();
+  // Like ScheduleCompaction, if the referenced chunks have shrunk by 1% since that was last called.
+  void ScheduleCompactionIfShrunk();
   // Call after GroupStore::DiscardRecords.
   void ScheduleRecordRemoval(GroupIndex group);
   // Takes a group that has left the GroupStoreMap, and frees its rows and chunks.
@@ -30,6 +33,7 @@ class Compactor {
   void RunStep();
   // Each returns false if it has nothing to do.
   bool StartCompaction();
+  bool StartRequestedCompaction();
   bool ContinueCompaction();
   bool FreeDroppedGroups();
   bool RemoveDiscardedRecords();
@@ -38,6 +42,8 @@ class Compactor {
   MemoryPool& pool_;
   GroupStoreMap& groups_;
   MemoryBudget& budget_;
+  const StoreTotals& totals_;
+  uint64_t previous_referenced_bytes_ = 0;
   std::vector<std::unique_ptr<GroupStore>> dropped_groups_;
   uint64_t dropped_chunk_bytes_ = 0;
   std::vector<GroupIndex> discarding_groups_;

@@ -227,6 +227,8 @@ void ObjectStore::FreeChunk(GroupIndex group, std::string_view key, ChunkId id) 
 void ObjectStore::FreeSupersededChunks(GroupIndex group, std::string_view key,
                                        const Version& version) {
   grace_queue_.AddChunks(group, key, version);
+  // While a node evicts, ReclaimMemory decides when it compacts.
+  if (budget_.GetSpareBytes() > 0) compactor_.ScheduleCompactionIfShrunk();
   ReclaimMemory();
 }
 

@@ -188,7 +188,7 @@ class ObjectStore {
   StoreTotals totals_;
   GroupStoreMap groups_{*pool_, totals_};
   MemoryBudget budget_{options_, *pool_, totals_};
-  Compactor compactor_{environment_, *pool_, groups_, budget_};
+  Compactor compactor_{environment_, *pool_, groups_, budget_, totals_};
   Prefaulter prefaulter_{environment_, *pool_, budget_};
   GraceQueue grace_queue_;
   LossTable losses_;

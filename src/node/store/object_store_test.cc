@@ -58,6 +58,21 @@ TEST_F(ObjectStoreTest, FloorRejectsOnlyKeysWithoutRecord) {
   EXPECT_TRUE(store.MergeRecord(0, "absent", MakeValue(6)).IsOk());
 }
 
+TEST_F(ObjectStoreTest, ReturnsMemoryDuringMassDeletion) {
+  constexpr uint64_t kKeyCount = 7000;
+  for (uint64_t counter = 1; counter <= kKeyCount; ++counter) {
+    SaveRecord(std::to_string(counter), MakeValue(counter, 8 * kKiB));
+  }
+  network.RunFor(1s);
+  for (uint64_t counter = 1; counter <= kKeyCount; counter += 2) {
+    SaveRecord(std::to_string(counter), MakeDeletion(kKeyCount + counter));
+    network.RunFor(200us);
+    const NodeStatistics statistics = store.GetStatistics();
+    ASSERT_LE(statistics.resident_bytes,
+              (statistics.chunk_bytes - statistics.unreferenced_chunk_bytes) * 11 / 10);
+  }
+}
+
 TEST_F(ObjectStoreTest, DropsOnlyNamedTombstoneAtOrBelowFloor) {
   SaveRecord("value", MakeValue(1));
   SaveRecord("old", MakeDeletion(2));
