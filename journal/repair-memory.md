@@ -46,7 +46,7 @@ On 24 nodes, the last case gave 1.24 to 1.34 in seven seeds. That is close to it
 five sixths take all writes, which alone costs 1.2, and a third of the stripes need a first spare, which makes
 1.31 if no node has free memory. Writes after the return reuse that memory, so the ratio of a longer run falls.
 
-The test was once changed to eight racks for that reason, and has six again. Its seed passes, but the target is
+The test was once changed to eight racks for that reason, and has six again. With first spares after 10 s, the target was
 not met reliably: 24 seeds gave 1.22 to 1.36, with a median of 1.28, and seven exceeded 1.3.
 
 With six racks, a stripe has 13 x 5/6 = 10.83 reachable chunks. To write a fraction W of the capacity, a fraction
@@ -121,7 +121,7 @@ median node held 47.5 MB and the fullest 50.3 MB. Two of four runs evicted durin
 other two, the fullest nodes evicted during the outage, when they had 85 slots instead of 68 and took those slots'
 writes. With `--fill 79`, which is 86% of the limit, no object was missing after 60 s of isolation or pause with the
 old hook, or after 180 s of isolation with either hook. In that run with the old hook, one isolated node started to
-evict. These are single runs. The check still subtracts 8 MB, because more would make the runs with 128 MB less full.
+evict. These are single runs. The check now uses the capacity that nodes report, and they keep a [reserve](heap-reserve.md).
 
 ## Rate limit for small chunks
 
@@ -129,13 +129,17 @@ The limit of 250 chunks per second was meant for the `scaled` profile, but also 
 compressed tables to a fifth of its rate. It now grows with the byte rate, to one chunk per 32 KiB. A node with
 `--repair-rate 375MB` and 1 GB of such chunks drained at 1,838 chunks/s.
 
-## Heap growth on a full node
+## The delay of first spares
 
-On 24 nodes of 48 MB at their eviction threshold, a read-only outage of 30 s evicted 6 to 117 objects in seven of
-eight runs. At the heal, a node's heap grows from 1.1 to 3.2 MB, and `MemoryBudget::UpdateLimit` lowers the pool's
-limit by as much.
+A first spare could evict after 10 s. That certainly costs one object for about 11 stripes without redundancy. On 200
+nodes, even a certain further failure would destroy only 10 in 180 of those stripes, although not the least valuable.
 
-| option | result |
+| option | verdict |
 | --- | --- |
-| While `has_demand_` is false, keep the previous limit if it is at most `kMinMarginBytes` above the new one | No eviction in four of four runs. Not adopted: it uses up the margin that keeps a small node within `--memory`, and the memory tests were not run with it. |
-| Bound the heap that a heal uses, or make uploads leave that much more free | Not tried. |
+| Limit first spares to a share of the evictions for writes. | Not built. A cache without writes would never get one. |
+| Evict the stripes without redundancy first. | Not built. Such a victim yields 11 chunks, and an average one 11.2. |
+| Wait until the node has lacked memory for 21 minutes. | In 5 of 24 seeds, up to four stripes still had no spare after 28 minutes. |
+| Wait 2 minutes, and until each silent holder has been silent for 21 minutes. | Chosen. All stripes had a spare after 28 minutes in 24 seeds, and 8 minutes after crashes. |
+
+With six racks, the ratio of the 24 seeds fell from 1.22 to 1.36 to between 1.17 and 1.27, with a median of 1.21. The cost is
+that stripes of a full cache stay without redundancy, and their gets wait for any paused holder, for that much longer.

@@ -33,7 +33,7 @@ about 100 chunks, pages have at least 32 keys, calls get rarer during a long out
 Raising the repair rate after the faults would be cheaper, but would hide what happens while slots return.
 
 The fault check's 200 nodes have 128 MB, to fit a machine of 32 GiB. Their 85% is 102 MB each. Nodes of 48 MB evict from
-`--fill 87`, and lost 5 to 82 objects at `--fill 85` to a restart or to overwrites, so the integration tests use 74.
+`--fill 87`, and lost 5 to 82 objects at `--fill 85` to a restart or to overwrites, so the integration tests used 74 until nodes kept a [reserve](heap-reserve.md).
 
 ## Results on the old logic
 
