@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "node/eviction/memory_shortage.h"
 #include "node/membership/group_table.h"
 #include "node/node_options.h"
 #include "node/store/object_store.h"
@@ -53,6 +54,22 @@ bool RepairQueue::IsStalled() const {
 
 Duration RepairQueue::GetStallTimeout() const {
   return 3 * context_.options.maintenance.idle_round_interval;
+}
+
+void RepairQueue::RecordRejection(GroupIndex group, RestorePurpose purpose) {
+  const GroupTable& groups = context_.groups;
+  const auto is_absent = [&](const Member& holder) {
+    return GetNodeState(groups, holder) >= NodeState::kUnreachable;
+  };
+  // A move is optional, and the other tasks end when an absent node returns.
+  if (purpose == RestorePurpose::kFirstSpare
+          ? std::ranges::any_of(GetChunkHolders(*groups.GetConfiguration(group)), is_absent)
+          : purpose < RestorePurpose::kRebalance) {
+    return;
+  }
+  const TimePoint now = context_.environment.GetTime();
+  if (now - last_rejection_time_ >= GetStallTimeout()) first_rejection_time_ = now;
+  last_rejection_time_ = now;
 }
 
 void RepairQueue::FreeDuplicate(const GroupHeader& header, const KeyedChunk& duplicate) {
@@ -125,12 +142,7 @@ void RepairQueue::StartTask(GroupIndex group, RestoreTask task) {
   if (!SelectHolders(task)) return;
   auto buffer = allocator_.AllocateChunk(group, task, purpose);
   if (!buffer) {
-    // The other purposes end when their nodes return.
-    if (purpose >= RestorePurpose::kRebalance) {
-      const TimePoint now = context_.environment.GetTime();
-      if (now - last_rejection_time_ >= GetStallTimeout()) first_rejection_time_ = now;
-      last_rejection_time_ = now;
-    }
+    RecordRejection(group, purpose);
     return context_.environment.CountEvent("repair.out_of_memory");
   }
 

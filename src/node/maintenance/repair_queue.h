@@ -38,6 +38,7 @@ class RepairQueue {
   void VerifyNextDuplicate(GroupHeader header);
   void FreeDuplicate(const GroupHeader& header, const KeyedChunk& duplicate);
   Duration GetStallTimeout() const;
+  void RecordRejection(GroupIndex group, RestorePurpose purpose);
   void StartTasks();
   void StartTask(GroupIndex group, RestoreTask task);
   bool CanStartTask() const;
