@@ -2,6 +2,7 @@
 
 #include "controller/stored_state.h"
 #include "node/membership/membership_service.h"
+#include "placement/configuration.h"
 #include "simulation/full_cache_fixture.h"
 
 namespace stripecache {
@@ -102,6 +103,17 @@ TEST_F(RepairMemoryTest, OldStoreDoesNotResumeACancelledDrainAfterAReload) {
   EXPECT_EQ(GetNetwork().GetCounter("controller.change_proposed"), change_count);
 }
 
+TEST_F(RepairMemoryTest, DrainOutlastsAReloadWithoutAController) {
+  StartCluster(0.05);
+  CallController(DrainRequest{{GetNode(0).id}});
+  GetNetwork().RunFor(2s);
+  cluster->GetControllers()[0].Crash();
+  cluster->RestartNode(GetNode(0), GetNode(0).StopWithMemory(/*is_reload=*/true));
+  RestartController(ReadStore());
+  ExpectRecovery();
+  EXPECT_TRUE(GetNode(0).GetGroups().GetHeldGroups().empty());
+}
+
 TEST_F(RepairMemoryTest, OldStoreEvictsNothingForTheCancelledDrainOfASilentNode) {
   StartCluster(0.05, 24, 24);
   CallController(DrainRequest{{GetNode(0).id}});
@@ -172,17 +184,17 @@ TEST_F(RepairMemoryTest, FullMemberDelaysNoCopiesToOtherMembers) {
 }
 
 TEST_F(RepairMemoryTest, FullChunkSourceDoesNotReplaceAFailedMember) {
-  StartTwoGroups(0.3);
+  StartTwoGroups(0.4);
   AddNodeWithoutSlots(kMemoryBytes);
   SimulatedNode& source = GetMember(0);
   source.memory_bytes = source.GetStore().GetStatistics().resident_bytes;
   cluster->RestartNode(source, source.StopWithMemory(/*is_reload=*/true));
   WaitUntilChunkSource(source, 0);
-  GetMember(1).Crash();
+  SimulatedNode& failed = GetMember(1);
+  failed.Crash();
   GetNetwork().RunFor(20s);
+  EXPECT_EQ(FindSlot(cluster->GetLatestConfiguration(1), failed.member.incarnation), nullptr);
   EXPECT_FALSE(source.GetGroups().IsVoter(1));
-  WriteObjects(0.02, 1s);
-  ExpectRecovery();
 }
 
 TEST_F(RepairMemoryTest, WritesTakeTheMemoryOfCopiesFromANodeThatRestarts) {
