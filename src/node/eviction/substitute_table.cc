@@ -22,12 +22,12 @@ void SubstituteTable::AddSubstitute(GroupIndex group, const RestoreTask& task) {
   const GroupConfiguration& configuration = *context_.groups.GetConfiguration(group);
   const NodeSet reachable = ListReachableNodes();
   AddressSet absent = ListAbsentHolders(group, reachable);
-  int redundancy = task.redundancy;
+  int8_t redundancy = task.redundancy;
   if (task.IsCopy()) {
     // task.redundancy may count one chunk or substitute for each of these, the original included.
     AddressSet uncertain = absent;
     for (const Member& source : configuration.chunk_sources) uncertain.insert(source.address);
-    redundancy -= static_cast<int>(uncertain.size());
+    redundancy = static_cast<int8_t>(std::max<ptrdiff_t>(redundancy - std::ssize(uncertain), 0));
   }
   bool may_original_return = !task.IsCopy() && !absent.empty();
   if (!may_original_return) {
@@ -53,8 +53,7 @@ void SubstituteTable::AddSubstitute(GroupIndex group, const RestoreTask& task) {
     }
     entry = outages_.emplace(group, std::move(outage));
   }
-  entry->second.substitutes.push_back(
-      {task.key, {task.stripe.id, task.index}, static_cast<int8_t>(redundancy)});
+  entry->second.substitutes.push_back({task.key, {task.stripe.id, task.index}, redundancy});
 }
 
 bool SubstituteTable::FreeSubstitutes(uint64_t size_bytes) {
