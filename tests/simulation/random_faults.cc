@@ -8,6 +8,26 @@ namespace {
 
 constexpr Duration kExitTimeout = 10min;
 
+// Earlier faults can move slots even after a convergence, as when a quarantine starts or ends.
+// Returns false if that continues for 5 minutes.
+bool WaitForStableSlots(SimulatedCluster& cluster) {
+  // Exceeds the time in which the nodes replace all their measurements of each other.
+  constexpr Duration kMinStableTime = 5s;
+  constexpr Duration kPollInterval = 100ms;
+  const auto is_stable = [](const SimulatedController& entry) {
+    const ClusterStatus status = entry.controller->GetStatus();
+    return status.IsServing() && !status.IsRebalancing() && status.diagnoses.empty();
+  };
+  Duration stable_time{0};
+  for (Duration elapsed_time{0}; elapsed_time < 5min; elapsed_time += kPollInterval) {
+    cluster.GetNetwork().RunFor(kPollInterval);
+    stable_time =
+        std::ranges::any_of(cluster.GetControllers(), is_stable) ? stable_time + kPollInterval : 0s;
+    if (stable_time >= kMinStableTime) return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 RandomFaults::RandomFaults(const Scenario& scenario, SimulatedCluster& cluster,
@@ -74,7 +94,6 @@ std::vector<RandomFaults::FaultFunction> RandomFaults::DrawFaultKinds() {
 }
 
 void RandomFaults::RunRound() {
-  ++round_count_;
   if (network_.DrawBoolean(0.08)) return RunControllerFaults();
   const std::vector<FaultFunction> faults = DrawFaultKinds();
   drain_timeout_ =
@@ -87,6 +106,7 @@ void RandomFaults::RunRound() {
 // The nodes reach each other throughout, so none may lose a slot.
 void RandomFaults::RunControllerFaults() {
   operator_process_.CountEvent("simulation.controller_round");
+  const bool is_stable = WaitForStableSlots(cluster_);
   std::vector<GroupConfiguration> configurations;
   for (GroupIndex group = 0; group < scenario_.cluster.parameters.group_count; ++group) {
     configurations.push_back(cluster_.GetLatestConfiguration(group));
@@ -100,8 +120,7 @@ void RandomFaults::RunControllerFaults() {
       &RandomFaults::ChangeLeadership};
   std::erase_if(faults, [&](FaultFunction) { return network_.DrawBoolean(0.7); });
   RunFaults(faults, /*has_long_outage=*/true);
-  // After other faults, slots can still move, as when a quarantine ends.
-  if (round_count_ > 1) return;
+  if (!is_stable) return operator_process_.CountEvent("simulation.unchecked_controller_round");
   for (const GroupConfiguration& previous : configurations) {
     const GroupConfiguration latest = cluster_.GetLatestConfiguration(previous.group);
     if (ListMembers(latest.current) != ListMembers(previous.current)) {

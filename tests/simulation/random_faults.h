@@ -140,7 +140,6 @@ class RandomFaults {
   std::set<std::string> drained_node_ids_;
   const double memory_retention_probability_ =
       0.5 * static_cast<double>(network_.DrawInteger(0, 3) % 3);
-  int round_count_ = 0;
   Duration drain_timeout_{0};
   std::set<std::string> stopped_node_ids_;  // Of the nodes that will continue their incarnation.
   const bool loses_state_files_ = network_.DrawBoolean(0.25);
