@@ -173,7 +173,13 @@ size_t ChangeScheduler::GetPendingSlotCount(IncarnationId incarnation) const {
 }
 
 ChangeScheduler::NodeCounts ChangeScheduler::ComputeRebalanceQuotas() const {
-  if (pending_slot_counts_.empty()) return {};
+  // An old store lists nodes that have died since, which distort the shares and the rack limit.
+  const auto is_unverified = [this](const RegisteredNode& node) {
+    return !node.has_reported && !registry_.HasFailed(node.GetIncarnation());
+  };
+  if (pending_slot_counts_.empty() || absl::c_any_of(registry_.GetNodes(), is_unverified)) {
+    return {};
+  }
   NodeCounts final_slot_counts = pending_slot_counts_;
   // A node that returns still has the chunks of its former groups, which leave no room for others.
   NodeCounts free_slot_counts = pending_slot_counts_;

@@ -50,5 +50,23 @@ TEST_F(OldStoreTest, ResumesADrainOfWhichItsNodeHasNotHeardYet) {
   EXPECT_TRUE(GetNetwork().RunUntil([&] { return !HasSlot(members[0]); }));
 }
 
+// With two incarnations, the first node's rack would be large enough for a slot of every group.
+TEST_F(OldStoreTest, DeadIncarnationDoesNotLowerTheRackLimit) {
+  options.rack_count = 2;
+  options.single_node_rack_count = 1;
+  StartCluster(/*slot_count=*/3, /*node_count=*/5);
+  GetNetwork().RunFor(1s);
+  const std::string stored_state = cluster->GetStoredState();
+  SimulatedNode& node = cluster->GetNodes()[0];
+  node.Crash();
+  ExpectConvergence();
+  cluster->RestartNode(node);
+  GetNetwork().RunFor(30s);
+  ASSERT_FALSE(HasSlot(&node));
+  AddRule<IdentifyRequest>(kDrop, {&node});
+  // Each term's plan would choose either incarnation at random.
+  for (int count = 0; count < 8; ++count) ExpectNoChangeAfterRestart(stored_state);
+}
+
 }  // namespace
 }  // namespace stripecache
