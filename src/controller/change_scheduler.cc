@@ -172,14 +172,21 @@ size_t ChangeScheduler::GetPendingSlotCount(IncarnationId incarnation) const {
   return count == pending_slot_counts_.end() ? 0 : count->second;
 }
 
-ChangeScheduler::NodeCounts ChangeScheduler::ComputeRebalanceQuotas() const {
-  // An old store lists nodes that have died since, which distort the shares and the rack limit.
-  const auto is_unverified = [this](const RegisteredNode& node) {
-    return !node.has_reported && !registry_.HasFailed(node.GetIncarnation());
+bool ChangeScheduler::MayPlanBeOutdated() const {
+  const auto may_report = std::not_fn(std::bind_front(&NodeRegistry::HasFailed, &registry_));
+  const auto awaits_report = [&](const RegisteredNode& node) {
+    return !node.has_reported && may_report(node.GetIncarnation());
   };
-  if (pending_slot_counts_.empty() || absl::c_any_of(registry_.GetNodes(), is_unverified)) {
-    return {};
-  }
+  const auto awaits_promises = [&](const GroupDriver& driver) {
+    const MemberSet& members = driver.GetConfiguration().current;
+    return !driver.IsPromised() && CountMembers(members, may_report) >= members.quorum_size;
+  };
+  return absl::c_any_of(registry_.GetNodes(), awaits_report) ||
+         absl::c_any_of(drivers_, awaits_promises);
+}
+
+ChangeScheduler::NodeCounts ChangeScheduler::ComputeRebalanceQuotas() const {
+  if (pending_slot_counts_.empty() || MayPlanBeOutdated()) return {};
   NodeCounts final_slot_counts = pending_slot_counts_;
   // A node that returns still has the chunks of its former groups, which leave no room for others.
   NodeCounts free_slot_counts = pending_slot_counts_;

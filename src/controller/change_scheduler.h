@@ -57,6 +57,8 @@ class ChangeScheduler {
   NodeCounts ComputeRebalanceQuotas() const;
   // Returns how many more slots each draining node may start to give up.
   NodeCounts ComputeDrainQuotas() const;
+  // Returns whether a node or group is known only from the store, which may be old.
+  bool MayPlanBeOutdated() const;
   // Returns the number of groups whose records each node is receiving.
   NodeCounts CountStateTransfers() const;
   // Returns whether the plan removes a stalled node from `group`, and no change has started lately.

@@ -13,10 +13,11 @@ Leader::Leader(Environment& environment, const ControllerOptions& options, Store
     : environment_(environment),
       options_(options),
       term_(state.term, environment.GetRandom()),
-      registry_(environment, options, std::bind_front(&Leader::ObserveReport, this)) {
+      drain_version_(state.drain_version.value_or(MapVersion{state.term, UINT64_MAX})),
+      registry_(environment, options, drain_version_,
+                std::bind_front(&Leader::ObserveReport, this)) {
   environment.CountEvent("controller.term_started");
   spdlog::info("leading in term {:x}", term_.GetNumber());
-  drain_version_ = state.drain_version;
   for (const StoredNode& node : state.nodes) registry_.AddStoredNode(node);
   if (state.map) {
     MergeMap(*std::move(state.map));
@@ -28,7 +29,7 @@ Leader::Leader(Environment& environment, const ControllerOptions& options, Store
 }
 
 StoredState Leader::ExportState() const {
-  if (!cluster_) return {term_.GetHighestKnown()};
+  if (!cluster_) return {.term = term_.GetHighestKnown(), .drain_version = drain_version_};
   StoredState state{term_.GetHighestKnown(), {}, cluster_->GetPublisher().GetMap(), drain_version_};
   for (const RegisteredNode& node : registry_.GetNodes()) {
     // A stored drain counts as an operator's, so the next term must read this one from the map too.
@@ -80,7 +81,6 @@ Status Leader::ObserveReport(const SelfReport& report) {
   }
   term_.ObserveTerm(report.promised_term);
   has_seen_cluster_ |= has_cluster;
-  ResolveStoredDrain(report);
 
   const TimePoint now = environment_.GetTime();
   const MapVersion version = report.map_version;
@@ -98,16 +98,6 @@ Status Leader::ObserveReport(const SelfReport& report) {
                                 });
   }
   return {};
-}
-
-void Leader::ResolveStoredDrain(const SelfReport& report) {
-  const RegisteredNode* node = registry_.FindNode(report.node.member.incarnation);
-  if (node == nullptr || !node->is_draining || node->drain_source != DrainSource::kStore ||
-      report.is_draining.has_value() || report.max_feature_level < FeatureLevel::kLevel3 ||
-      !drain_version_) {
-    return;
-  }
-  registry_.SetDraining({node->info.node_id}, report.map_version <= *drain_version_);
 }
 
 void Leader::MergeMap(ClusterMap map) {
@@ -136,10 +126,7 @@ Result<HeartbeatReply> Leader::HandleHeartbeat(const SelfReport& report) {
   const MapPublisher& publisher = cluster_->GetPublisher();
   HeartbeatReply reply{publisher.GetVersion(), publisher.BuildUpdate(report.map_version)};
   reply.feature_level = publisher.GetMap().feature_level;
-  // The node repeats this value in its reports, which would confirm an outdated one.
-  reply.is_draining = node.drain_source == DrainSource::kThisTerm
-                          ? node.is_draining
-                          : report.is_draining.value_or(false);
+  reply.is_draining = node.is_draining;
   reply.capacity = cluster_->GetScheduler().GetCapacityState(report.node);
   if (is_stopping && age_ >= options_.recovery_delay) {
     reply.is_drained = !cluster_->IsInGroup(incarnation);
@@ -178,7 +165,7 @@ Status Leader::DrainNodes(const DrainRequest& request) {
   }
   registry_.SetDraining(request.node_ids, !request.is_cancellation);
   MapPublisher& publisher = cluster_->GetPublisher();
-  if (!request.is_cancellation) drain_version_ = publisher.GetVersion();
+  drain_version_ = publisher.GetVersion();
   // Raises the version even if the drain is cancelled before the next tick.
   publisher.PublishNodes(registry_.ListCurrentNodes());
   return {};

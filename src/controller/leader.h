@@ -45,8 +45,6 @@ class Leader {
   FeatureLevel GetMaxFeatureLevel(const RegisteredNode& node) const;
   // Fails unless every node that is alive or in a group is known to implement `level`.
   Status ValidateFeatureLevel(FeatureLevel level) const;
-  // A stored drain of which the node knows nothing was cancelled, unless the node's map is older.
-  void ResolveStoredDrain(const SelfReport& report);
   void MergeMap(ClusterMap map);
   void FormCluster();
   void RunTick();
@@ -54,12 +52,12 @@ class Leader {
   Environment& environment_;
   const ControllerOptions& options_;
   Term term_;
+  MapVersion drain_version_;  // See StoredState.
   NodeRegistry registry_;
   std::optional<ClusterDriver> cluster_;                // Present once there is a map.
   Duration age_{0};                                     // Counted in ticks.
   bool has_seen_cluster_ = false;                       // A node has reported a cluster id.
   std::map<Address, FeatureLevel> max_feature_levels_;  // From the latest report of each address.
-  std::optional<MapVersion> drain_version_;             // See StoredState.
   MapVersion merged_map_version_;
   TimePoint next_map_fetch_time_;
   Handle map_call_;

@@ -18,10 +18,12 @@ constexpr size_t kDrainTurnDivisor = 8;
 }  // namespace
 
 NodeRegistry::NodeRegistry(Environment& environment, const ControllerOptions& options,
+                           MapVersion stored_drain_version,
                            std::function<Status(const SelfReport&)> validate_report)
     : environment_(environment),
       options_(options),
       timeouts_(options.failure_detection),
+      stored_drain_version_(stored_drain_version),
       validate_report_(std::move(validate_report)),
       last_join_time_(environment.GetTime()) {}
 
@@ -131,6 +133,7 @@ Status NodeRegistry::RecordHeartbeat(const SelfReport& report) {
                      FormatAddress(member.address));
   }
   node->time_without_heartbeat = 0s;
+  ResolveDrain(*node, report);
   // A heartbeat that ends a stop is from a restarted node, or has been delayed.
   if (node->needs_probe || node->IsDead() || (node->is_stopping && !report.is_stopping)) {
     StartProbe(member.address);
@@ -138,6 +141,15 @@ Status NodeRegistry::RecordHeartbeat(const SelfReport& report) {
     RecordLiveness(*node, report);
   }
   return {};
+}
+
+void NodeRegistry::ResolveDrain(RegisteredNode& node, const SelfReport& report) {
+  const DrainSource source = std::exchange(node.drain_source, DrainSource::kThisTerm);
+  const bool is_store_older = report.max_feature_level >= FeatureLevel::kLevel3 &&
+                              report.map_version > stored_drain_version_;
+  if (source == DrainSource::kMap || (source == DrainSource::kStore && is_store_older)) {
+    revision_ += std::exchange(node.is_draining, report.is_draining) != report.is_draining;
+  }
 }
 
 void NodeRegistry::RecordLiveness(RegisteredNode& node, const SelfReport& report) {
@@ -151,12 +163,7 @@ void NodeRegistry::RecordLiveness(RegisteredNode& node, const SelfReport& report
   node.has_reported = true;
   node.may_have_inherited_chunks = report.has_inherited_chunks;
   node.has_map |= report.cluster_id != ClusterId{};
-  const DrainSource source = std::exchange(node.drain_source, DrainSource::kThisTerm);
-  if (node.is_draining && source != DrainSource::kThisTerm &&
-      !report.is_draining.value_or(source == DrainSource::kStore)) {
-    node.is_draining = false;
-    ++revision_;
-  }
+  ResolveDrain(node, report);
   node.is_stopping |= report.is_stopping;
   if (report.keeps_slots) {
     node.has_drain_turn = false;

@@ -20,6 +20,7 @@ class NodeRegistry {
  public:
   // `validate_report` sees each reply to a probe, and fails if the node must not be registered.
   NodeRegistry(Environment& environment, const ControllerOptions& options,
+               MapVersion stored_drain_version,
                std::function<Status(const SelfReport&)> validate_report);
 
   // In the order of registration. References are valid until the next non-const call.
@@ -87,6 +88,8 @@ class NodeRegistry {
 
   RegisteredNode* FindMutableNode(IncarnationId incarnation);
   Status ValidateNewNode(const NodeInfo& info) const;
+  // Sets is_draining from the first report of the term, unless the store is newer.
+  void ResolveDrain(RegisteredNode& node, const SelfReport& report);
   void RecordLiveness(RegisteredNode& node, const SelfReport& report);
   bool IsDrainTurnFree() const;
   void MarkProvenDead(RegisteredNode& node);
@@ -110,6 +113,7 @@ class NodeRegistry {
   Environment& environment_;
   const ControllerOptions& options_;
   const FailureDetectionOptions& timeouts_;
+  const MapVersion stored_drain_version_;
   const std::function<Status(const SelfReport&)> validate_report_;
   std::vector<RegisteredNode> nodes_;
   absl::flat_hash_map<IncarnationId, size_t> indexes_;

@@ -10,7 +10,7 @@
 
 namespace stripecache {
 
-// Where the value of is_draining comes from. A store can be older than the cancellation of a drain,
+// Where the value of is_draining comes from. A store can be older than a drain or its cancellation,
 // and a map also lists stopping nodes as draining, so the node's first report corrects both.
 enum class DrainSource : uint8_t { kStore, kMap, kThisTerm };
 

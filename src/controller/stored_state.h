@@ -23,7 +23,8 @@ struct StoredState {
   uint64_t term = 0;              // The highest that the controller has used or seen.
   std::vector<StoredNode> nodes;  // Every known incarnation, in the order of registration.
   std::optional<ClusterMap> map;  // Absent until the cluster has formed.
-  // The map's version at the latest drain request. A node learns of its drain with any higher one.
+  // The map's version at the latest drain request or cancellation. A node with a higher one knows
+  // whether it is draining. Absent in a store of release 0.2.0 or earlier.
   std::optional<MapVersion> drain_version;
 
   STRIPECACHE_FIELDS(term, nodes, map, kAppended, drain_version)

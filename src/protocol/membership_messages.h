@@ -58,8 +58,7 @@ struct SelfReport {
   // A stopping node asks not to be drained, because other nodes may lack the memory for its chunks.
   bool keeps_slots = false;
   MemoryReport memory;
-  // From its last HeartbeatReply, once one has had it set. False therefore means a cancelled drain.
-  std::optional<bool> is_draining;
+  bool is_draining = false;  // From its last HeartbeatReply.
 
   STRIPECACHE_FIELDS(node, cluster_id, promised_term, map_version, is_stopping,
                      max_stripe_chunk_count, kAppended, max_feature_level, feature_level,

@@ -50,6 +50,15 @@ TEST_F(OldStoreTest, ResumesADrainOfWhichItsNodeHasNotHeardYet) {
   EXPECT_TRUE(GetNetwork().RunUntil([&] { return !HasSlot(members[0]); }));
 }
 
+TEST_F(OldStoreTest, DoesNotForgetALaterDrain) {
+  StartCluster(/*slot_count=*/4, /*node_count=*/4);
+  GetNetwork().RunFor(1s);
+  const std::string stored_state = cluster->GetStoredState();
+  DrainMember(members[0]);
+  GetNetwork().RunFor(2s);
+  ExpectNoChangeAfterRestart(stored_state);
+}
+
 // With two incarnations, the first node's rack would be large enough for a slot of every group.
 TEST_F(OldStoreTest, DeadIncarnationDoesNotLowerTheRackLimit) {
   options.rack_count = 2;

@@ -127,7 +127,8 @@ Status MembershipService::ApplyHeartbeatReply(HeartbeatReply reply) {
     context_.groups.SetFeatureLevel(reply.feature_level);
   }
   context_.groups.SetCapacityState(reply.capacity);
-  if (reply.is_draining || is_draining_.has_value()) is_draining_ = reply.is_draining;
+  // A controller without a map knows of no drain.
+  if (reply.map_version.revision > 0) is_draining_ = reply.is_draining;
   drain_.HandleHeartbeatReply(reply);
   return {};
 }

@@ -69,7 +69,7 @@ class MembershipService {
   size_t controller_index_ = 0;
   // Messages to the controller also go through this node, until a direct heartbeat succeeds.
   std::optional<Address> relay_;
-  std::optional<bool> is_draining_;  // See SelfReport.
+  bool is_draining_ = false;  // See SelfReport.
   TimePoint next_warning_time_;
   ExitDrain drain_{context_, configurations_.GetInheritedGroups()};
   std::optional<Handle> direct_heartbeat_call_;
