@@ -126,6 +126,10 @@ in every seed, the second with only those faults, showed these causes:
 | The round began while a node was still quarantined, held back or returning. | 5 of 1,000 | The check first waits for 5 s without a diagnosis or a rebalancing. |
 | The store had a drain that was cancelled before a heartbeat told its node, or whose node had reloaded since. | 7 of 2,500, with the next | The store has the map version of the request. A node with a higher one would know of the drain. |
 | The store listed dead incarnations, which lowered the rack limit until they were probed. | | Rebalancing waits until every node has reported or failed. |
+| The store predated a drain, so the drained node got slots again. | 19 of 7,000, with the next | The same version decides in both directions. |
+| Probably, in one seed: the plan used groups' stored members before their promises had corrected them. | | Rebalancing waits for those promises. |
+
+All 7,000 seeds pass with these fixes.
 
 Trusting only the nodes would need no stored version, but would forget the drain of an unreachable node at every new term.
 
