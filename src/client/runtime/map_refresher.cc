@@ -12,6 +12,7 @@ constexpr Duration kMinInterval = 50ms;
 constexpr Duration kMaxInterval = 1s;
 constexpr Duration kFeatureLevelPollInterval = 1min;
 constexpr Duration kRecoveryCheckInterval = 20ms;
+constexpr Duration kFirstMapSilence = 2500ms;
 constexpr int kQuickRetryCount = 8;
 constexpr size_t kMaxCallCount = 16;
 // How long the client's cluster has to answer after a seed has served another cluster.
@@ -34,6 +35,7 @@ void MapRefresher::AwaitFirstMap(const ClientContext& context,
   failed_sources_.clear();
   authentication_failure_ = {};
   calls_.clear();
+  first_map_request_times_.clear();
   unanswered_count_ = 0;
   FetchMap(context);
 }
@@ -106,6 +108,15 @@ void MapRefresher::FetchMap(const ClientContext& context) {
   const Address source = untried_sources_.back();
   untried_sources_.pop_back();
   last_event_time_ = environment.GetTime();
+  // Many processes may start at once behind a slow link, which repeated requests would overload.
+  if (!context.state.view.GetParameters()) {
+    const auto [entry, is_new] = first_map_request_times_.try_emplace(source);
+    const TimePoint activity_time = std::max(entry->second, environment.GetLastReceiveTime(source));
+    if (!is_new &&
+        last_event_time_ - activity_time < std::min(kFirstMapSilence, context.timeout / 4))
+      return;
+    entry->second = last_event_time_;
+  }
   ++unanswered_count_;
   FetchMapFrom(context, source);
 }
@@ -133,6 +144,7 @@ void MapRefresher::HandleMap(const ClientContext& context, const Address& source
                              const FailingEpochs& failing_epochs,
                              Response<GetMapRequest> response) {
   unanswered_count_ = std::max(unanswered_count_ - 1, 0);
+  first_map_request_times_.erase(source);
   if (!response.status.IsOk()) return HandleFailure(context, source, response.status);
   ClusterView& view = context.state.view;
   // The seeds define the user's cluster. Any other address may have been reused by a foreign one.

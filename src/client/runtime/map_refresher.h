@@ -66,6 +66,8 @@ class MapRefresher {
   std::set<Address> failed_sources_;
   FailingEpochs failing_epochs_;
   std::deque<Handle> calls_;
+  // When each source that has yet to answer was asked for the first map.
+  std::map<Address, TimePoint> first_map_request_times_;
   int unanswered_count_ = 0;         // Consecutive fetches without a response.
   int unchanged_count_ = 0;          // Consecutive maps without a new configuration.
   TimePoint last_event_time_;        // Of the latest request or response.

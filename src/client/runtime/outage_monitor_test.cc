@@ -64,5 +64,19 @@ TEST_F(OutageTest, StalledCallsShareFewMapTransfers) {
   EXPECT_LT(map_count, 15);
 }
 
+TEST_F(OutageTest, NewClientAsksEachSeedOnceWhileTheFirstMapIsOnItsWay) {
+  const std::string value = StoreValue(kSmallSize);
+  SimulatedClient& client = cluster_.AddClient();
+  size_t map_count = 0;
+  network_.SetMessageFilter([&](const SentMessage& message) {
+    if (!message.IsReplyTo<GetMapRequest>() || message.destination != client.process.GetAddress())
+      return MessageFault();
+    ++map_count;
+    return MessageFault{.extra_delay = 2s};
+  });
+  EXPECT_EQ(ReadValue(client, value), "hit");
+  EXPECT_LE(map_count, client.GetContext().state.seeds.size());
+}
+
 }  // namespace
 }  // namespace stripecache
