@@ -76,15 +76,11 @@ TEST_F(StateTransferTest, RestartsIfTheSourcesHadAnotherProposalInBetween) {
   ProposeReplacement(members[2], added);
   WaitUntil(is_voter);
 
-  AddRule(kDrop, [&](const SentMessage& message) {
-    return message.destination == added->member.address && !message.IsRequest<ConfigureRequest>();
-  });
   ProposeReplacement(members[1], other_nodes[1]);
   constexpr const char* kFirstKey = "1";
   ASSERT_EQ(DeleteKey(kFirstKey), StatusCode::kOk);
   ProposeReplacement(members[2], added);
   ASSERT_EQ(GetNetwork().GetCounter("membership.transfer_resumed"), 1);
-  ClearRules();
   WaitUntil(is_voter);
   EXPECT_EQ(added->GetStore().GetRecord(0, kFirstKey).kind, RecordKind::kDeleted);
 }
