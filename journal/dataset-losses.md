@@ -21,10 +21,9 @@ Only the last was built. The others were rejected by argument.
 
 ## When the table is full
 
-A marker has no names, so nothing can remove it key by key, and a replicated "clear" would need its own
-tombstones. It has a time instead, and applies only to a directory that still has a file older than that
-time. Deleting or rewriting a dataset thus ends the error without any message. A reset is the same marker
-with an empty prefix.
+A marker has no names, so nothing can remove it key by key. It has a time instead. At first it applied only
+to a directory that still had a file older than that time, which remains the rule for a marker above the
+directory. A reset is such a marker with an empty prefix.
 
 - The time is when the name is dropped. With the lost value's version, every remaining file would be newer,
   because the oldest is usually evicted first. With the time of the loss, a dataset whose other files were
@@ -53,8 +52,40 @@ After a restart of all nodes, a writer's later files looked like a new dataset.
 
 The record belongs to the process, because pandas creates a file system for each call. A write that ends over
 50 ms after the previous one began looks that one up, in one round trip. A name is restored as a value with a
-TTL of 1 ns under a lease, so it replaces no concurrent write. If no process that wrote before the loss writes
-after it, nothing distinguishes an append from a new dataset. That needs durable state for each dataset.
+TTL of 1 ns under a lease, so it replaces no concurrent write.
+
+## An append by another process
+
+With every file and name gone, an append had no older file beside it, and readers got only the new rows.
+
+| option | result |
+| --- | --- |
+| Every marker applies until a delete | A merged marker or a reset would make each new directory unreadable. |
+| A key that records the directory's last delete | It can be evicted, and then a live dataset raises. |
+| A marker within the directory applies until a delete or an exact rewrite (built) | It is never false when it arises. A marker that was merged above the directory keeps the old rule. |
+
+- The earlier guess was that removing a marker needs tombstones. It needs a count: every member learns of a
+  loss, and at most S - 1 miss a prefix delete, so a marker counts only if S replies do not exclude it. New members
+  copy a stale marker, however, so replacing S members can bring a false error back, until the next delete.
+- A rewrite is recognized by the sum of the key hashes. One sum, with writes subtracted, would cancel an
+  appended key against its later loss. There are two, and each loss clears that of the writes.
+- A reset discarded names that the survivors had. They now keep them, as does a node that has inherited only
+  chunks, and send them to all members, because a quorum can miss all six survivors. After a crash of all
+  16 nodes with 150,000 keys, a dataset raised before and after an append, and a new one was readable.
+
+## False errors after a reset
+
+A group that waited for its last members was reset late, and every file that other groups had accepted
+meanwhile was older than that. A reset is now dated by the restart of the S-th old member, after which no write
+had a quorum.
+
+- Wrong guess: that a set which waits for the reset has an earlier creation time. It takes that time at its commit.
+- Letting each member report its own start, and the reader take the S-th, fails for the very groups that were
+  late: a quorum can have four late members and only six early ones. Each node now notes when it learns of restarts.
+
+An older, intact dataset still raises. The survivors cannot prove that they saw every write, and the lost group
+could have held a file of any directory. Only a second record of each file in another group would tell, at the
+cost of a second set.
 
 ## One version across several opens
 
@@ -74,6 +105,19 @@ fsspec does not identify the reader of a range, so readers that shared a Zarr st
 replaced each other's record. Zarr decodes an index without a copy, so an index now counts until its `bytes`
 object is freed. PyArrow parses a footer in C++, where its lifetime is invisible, so it counts for the
 lifetime of the handler.
+
+## Silent results that a second review found
+
+| case | result | now |
+| --- | --- | --- |
+| `cat(on_error="omit")`, which fsspec's mapping uses | lost files omitted | raises |
+| `cp` of an incomplete dataset | raised, but left a smaller valid copy | checks all sources first |
+| a failed write with `delete_matching` | the old partition was gone | deletes when the first new file is complete |
+| Dask's `to_csv(single_file=True)` | raised, but left the first partition as the file | raises before it writes |
+| a compressed or buffered PyArrow stream, closed by its C++ destructor | a shorter valid file | discarded if the caller's instruction only releases a reference |
+
+The last check misses a destructor that the cycle collector runs. A `gc.callbacks` entry would see it, but
+could swallow a `KeyboardInterrupt` in any program that imports the file system.
 
 ## Write speed
 
@@ -102,3 +146,34 @@ The target of twice local disk is missed. `benchmarks/partitioned_dataset.py --r
 | DuckDB: write | 2.27 | 1.98 |
 | pandas: read one partition | 3.56 (63 ms) | 2.94 |
 | glob, against one listing | 1.31 | 1.26 |
+
+### Second attempt
+
+Calls for 365 partitions, counted with wrappers around the native client:
+
+| writer | sets | deletes | listings of the cluster | other lookups |
+| --- | --- | --- | --- | --- |
+| pandas | 365, on 8 threads | 0 | 0 | 0 |
+| pandas, replacing | 365, on 8 threads | 365, on 1 thread (now 8) | 2 | 3 |
+| DuckDB | 382, one at a time | 0 | 6 | 25 |
+
+pandas makes 9,076 writes and 11,000 to 17,000 voluntary context switches, against 500 on disk. On a busy machine, a set of
+one byte took 1.4 ms and one of 393 KB 2.1 ms, nearly all of it CPU time in the client, with or without compression.
+DuckDB's sets alone thus take longer than its whole write to disk.
+
+`ValueParts` replaced `io.BufferedWriter`, and keeps large `bytes` objects instead of copying them twice. Ratios
+to local disk in three alternating runs on an idle machine:
+
+| writer | `599b309` | `3d61412` |
+| --- | --- | --- |
+| pandas | 4.42 to 4.50 | 3.71 to 4.05 |
+| pandas, replacing | 4.52 to 4.91 | 4.99 to 5.04 |
+| DuckDB | 2.97 to 3.12 | 3.16 to 3.28 |
+
+Overlapping the deletes gained nothing; it stays because a failed write keeps the old partition. The cause of
+the slightly higher ratios in the last two rows is unknown. The later benchmark also runs `memory://` in its process.
+
+Rejected by argument, because each weakens a guarantee:
+
+- A `BufferedOutputStream` around the file would take the GIL once, but its destructor closes a partial file.
+- Sets that continue after `close` would overlap DuckDB's files, but `COPY` could then succeed without them.
