@@ -231,11 +231,10 @@ CallStarter PrepareListKeys(PythonCall& call, const Client& client, const std::s
 py::object ConvertListing(Result<Listing> outcome) {
   const Listing listing = GetValueOrRaise(std::move(outcome));
   py::list entries;
-  for (const auto& [key, kind, version, details, reset_time] : listing.entries) {
+  for (const auto& [key, kind, version, details] : listing.entries) {
     entries.append(py::make_tuple(py::bytes(key), GetRecordKindName(kind), FormatVersion(version),
                                   details ? std::optional(details->size_bytes) : std::nullopt,
-                                  details ? ToSeconds(details->creation_time) : 0,
-                                  ToSeconds(reset_time)));
+                                  details ? ToSeconds(details->creation_time) : 0));
   }
   const std::optional<py::bytes> incomplete_directory(listing.incomplete_directory);
   return py::make_tuple(entries, ToSeconds(listing.loss_times.direct_time),

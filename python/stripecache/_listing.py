@@ -2,7 +2,7 @@
 
 import bisect
 import itertools
-from dataclasses import dataclass, field, replace
+from dataclasses import dataclass, replace
 from typing import Any, Literal, Self
 
 from stripecache._arguments import MAX_KEY_SIZE, decode_key, encode_key
@@ -52,8 +52,6 @@ class Listing:
     """The same for the other files."""
     incomplete_directory: str | None = None
     """One that has certainly lost such a file. Ends with "*" if its name is only partly known."""
-    commit_times: dict[str, float] = field(default_factory=dict)
-    """Lower bounds for the files whose set has waited for a reset, by name."""
 
     def may_lack_files(self, *, includes_nested: bool = True) -> bool:
         """A loss that is not certain to be in this directory counts if a file predates it."""
@@ -66,8 +64,7 @@ class Listing:
         return loss_time > 0 and self.get_oldest_write_time() <= loss_time
 
     def get_oldest_write_time(self) -> float:
-        times = (self.commit_times.get(x["name"]) or x.get("mtime", 0) for x in self.files)
-        return min(times, default=float("inf"))
+        return min((file.get("mtime", 0) for file in self.files), default=float("inf"))
 
     def select_prefix(self, prefix: str) -> Self | None:
         """Returns the listing of `prefix`, if this one determines it."""
@@ -103,11 +100,9 @@ def fetch_listing(client: Client, prefix: str, method: ListMethod = "list_entrie
         return Listing(prefix, [])
     list_entries = getattr(client._get_native(), method)
     entries, direct_time, nested_time, encoded_directory = list_entries(encode_key(prefix))
-    files, commit_times = [], {}
-    for encoded_key, kind, version, size, timestamp, reset_time in entries:
+    files = []
+    for encoded_key, kind, version, size, timestamp in entries:
         key = decode_key(encoded_key)
-        if kind == "value" and reset_time > timestamp:
-            commit_times[key] = reset_time
         if kind != "value":
             files.append(describe_lost_file(key, kind))
         elif size is not None:
@@ -118,4 +113,4 @@ def fetch_listing(client: Client, prefix: str, method: ListMethod = "list_entrie
             files.append(describe_lost_file(key, "lost"))
     files.sort(key=lambda file: file["name"])
     directory = None if encoded_directory is None else decode_key(encoded_directory)
-    return Listing(prefix, files, direct_time, nested_time, directory, commit_times)
+    return Listing(prefix, files, direct_time, nested_time, directory)

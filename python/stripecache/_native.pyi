@@ -6,7 +6,7 @@ _Callback: TypeAlias = Callable[[_T | BaseException], object]
 _TypedValue: TypeAlias = tuple[str, bytes | memoryview]
 _Info: TypeAlias = tuple[int, str, float, float | None, str, float | None, int]
 _Values: TypeAlias = list[bytes | _TypedValue | Exception | None]
-_Entry: TypeAlias = tuple[bytes, str, str, int | None, float, float]
+_Entry: TypeAlias = tuple[bytes, str, str, int | None, float]
 _Listing: TypeAlias = tuple[list[_Entry], float, float, bytes | None]
 
 def compute_fingerprint(buffers: tuple[object, ...], /) -> bytes:

@@ -316,17 +316,6 @@ struct LossTimes {
   }
 };
 
-// A member's knowledge of its group's last reset. Each is since the Unix epoch, or 0 without one.
-struct ResetTimes {
-  // When the member learned of the reset. No write of the new generation reached it earlier.
-  Duration install_time{0};
-  // When its process replaced a member of the old generation, or else install_time. Every write of
-  // the old generation started before the latest restart_time of any S members.
-  Duration restart_time{0};
-
-  STRIPECACHE_FIELDS(install_time, restart_time)
-};
-
 enum class ListScope : uint8_t {
   kKeys,
   // Adds the appended fields of ListReply, and with version zero each key without a record whose
@@ -341,12 +330,12 @@ struct ListReply {
   bool has_more = false;
   std::vector<ListedDetails> details;  // One for each of `keys`, or none.
   LossTimes loss_times;
-  ResetTimes reset_times;
+  Duration reset_time{0};  // Of the failure that last reset the group, since the Unix epoch, or 0.
   // The directory of the prefix, or else a subdirectory with the prefix, if it has certainly lost a
   // key that the member can no longer name. The former only if that key was directly in it.
   std::optional<std::string> incomplete_directory;
 
-  STRIPECACHE_FIELDS(floor, keys, has_more, kAppended, details, loss_times, reset_times,
+  STRIPECACHE_FIELDS(floor, keys, has_more, kAppended, details, loss_times, reset_time,
                      incomplete_directory)
 };
 

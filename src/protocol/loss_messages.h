@@ -41,10 +41,10 @@ struct LossCursor {
 struct LossPage {
   std::vector<LostKey> keys;
   std::vector<LossMarker> markers;
-  ResetTimes reset_times;
+  Duration reset_time{0};
   std::optional<LossCursor> next_cursor;
 
-  STRIPECACHE_FIELDS(keys, markers, reset_times, next_cursor)
+  STRIPECACHE_FIELDS(keys, markers, reset_time, next_cursor)
 };
 
 struct ReadLossesRequest {

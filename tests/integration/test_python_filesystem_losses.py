@@ -10,7 +10,7 @@ import numpy as np
 import pandas as pd
 import pytest
 
-from stripecache import DataLostError
+from stripecache import DataLostError, OutcomeUnknownError, RefusedError
 
 from harness import wait_until
 
@@ -375,13 +375,24 @@ def test_dataset_without_files_or_names_raises_until_it_is_rewritten_or_deleted(
 
 
 def test_dataset_that_is_written_during_a_restart_is_complete(start_cluster, monkeypatch):
-    cluster = start_cluster(nodes=7)
+    cluster = start_cluster(nodes=24, memory="64MB")
     connect_to_cluster(cluster, monkeypatch)
-    for action, index in itertools.product(["kill", "restart"], range(7)):
-        cluster.inject_fault(action, index)
-    options = {"storage_options": {"timeout": 120}}
-    FRAME.to_parquet("stripecache://early", partition_cols=["day"], **options)
-    assert len(pd.read_parquet("stripecache://early", **options)) == len(FRAME)
+    filesystem, indexes = fsspec.filesystem("stripecache", timeout=1), itertools.count()
+
+    def write_file():
+        with contextlib.suppress(RefusedError, OutcomeUnknownError):
+            filesystem.pipe(key := f"early/{next(indexes)}", b"x")
+            return key
+
+    for index in range(24):
+        cluster.inject_fault("kill", index)
+    for index in range(20):
+        cluster.inject_fault("restart", index)
+    key = wait_until(write_file, "a group accepts a write")
+    # The groups of which these four are all members are reset only now.
+    for index in range(20, 24):
+        cluster.inject_fault("restart", index)
+    assert key in fsspec.filesystem("stripecache", timeout=120).find("early")
 
 
 def test_new_member_does_not_replace_the_lost_attributes_of_its_group(shared_cluster, monkeypatch):

@@ -93,19 +93,18 @@ TEST_F(LossListingTest, ResetCountsAsALossAtItsTimeEvenForLaterMembers) {
   EXPECT_EQ(times.nested_time, times.direct_time);
 }
 
-TEST_F(LossListingTest, ResetIsDatedByTheRestartsSoThatLaterWritesAreNotSuspect) {
-  StartCluster(7);
-  for (SimulatedNode& node : cluster->GetNodes()) cluster->RestartNode(node);
-  const Duration restart_time = client->process.GetWallTime().time_since_epoch();
+TEST_F(LossListingTest, DelayedResetIsDatedByTheRestartsThatEndedTheQuorum) {
+  StartCluster(16);
+  const Duration start_time = client->process.GetWallTime().time_since_epoch();
+  for (size_t index = 0; index < 12; ++index) cluster->RestartNode(GetNode(index));
+  for (size_t index = 12; index < 16; ++index) GetNode(index).process->Pause();
+  GetNetwork().RunFor(60s);
+  ASSERT_EQ(GetNetwork().GetCounter("controller.group_reset"), 0);
+  for (size_t index = 12; index < 16; ++index) cluster->RestartNode(GetNode(index));
   WaitForCheckpoints();
-  WriteKey("table/0", RecordKind::kValue);
-  for (SimulatedNode& node : cluster->GetNodes()) {
-    const Listing listing = ListDataset();
-    EXPECT_EQ(listing.loss_times.direct_time, restart_time);
-    EXPECT_GT(listing.entries.at(0).reset_time, restart_time);
-    cluster->RestartNode(node);
-    WaitForCheckpoints();
-  }
+  const Duration loss_time = ListDataset().loss_times.direct_time;
+  EXPECT_GE(loss_time, start_time);
+  EXPECT_LT(loss_time, start_time + 10s);
 }
 
 TEST_F(LossListingTest, OneSurvivorOfAResetGivesTheNamesToEveryMember) {

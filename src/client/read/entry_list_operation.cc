@@ -53,21 +53,16 @@ std::optional<ListEntry> ResolveEntry(const KeyReports& reports,
   return entry;
 }
 
-// Returns the time of `rank`, from 1 for the earliest, among the replies that report a reset.
-std::optional<Duration> SelectResetTime(const std::vector<ListReply>& replies,
-                                        Duration ResetTimes::*field, size_t rank) {
-  std::vector<Duration> times;
+LossTimes MergeLossTimes(const std::vector<ListReply>& replies) {
+  LossTimes times;
+  // Each member reports when it learned of the reset, so the earliest report is the most exact.
+  Duration reset_time = Duration::max();
   for (const ListReply& reply : replies) {
-    if (reply.reset_times.install_time > 0s) times.push_back(reply.reset_times.*field);
+    times.RaiseTimes(reply.loss_times);
+    if (reply.reset_time > 0s) reset_time = std::min(reset_time, reply.reset_time);
   }
-  if (times.size() < rank) return {};
-  std::ranges::sort(times);
-  return times[rank - 1];
-}
-
-// Each member reports when it learned of the reset, so the earliest report is the most exact.
-Duration GetResetTime(const std::vector<ListReply>& replies) {
-  return SelectResetTime(replies, &ResetTimes::install_time, 1).value_or(0s);
+  if (reset_time != Duration::max()) times.RaiseTimes({reset_time, reset_time});
+  return times;
 }
 
 // Whether the member knows that no key with the prefix is lost.
@@ -135,12 +130,10 @@ std::optional<std::string> EntryListOperation::MergePage(const std::vector<ListR
       }
     }
   }
-  const Duration reset_time = GetResetTime(replies);
   for (const auto& [key, reports] : reports_by_key) {
     if (last_key && key > *last_key) break;
     std::optional<ListEntry> entry = ResolveEntry(reports, replies);
     if (entry && (entry->kind == RecordKind::kValue || options_.scope != ListScope::kKeys)) {
-      entry->reset_time = reset_time;
       listing_.entries.push_back(*std::move(entry));
     }
   }
@@ -149,14 +142,9 @@ std::optional<std::string> EntryListOperation::MergePage(const std::vector<ListR
 
 void EntryListOperation::MergeUnnamedLosses(GroupIndex group,
                                             const std::vector<ListReply>& replies) {
+  listing_.loss_times.RaiseTimes(MergeLossTimes(replies));
   const ConfigurationPointer configuration = GetContext().state.view.GetConfiguration(group);
   const size_t intersection_size = GetIntersectionSize(configuration->current);
-  const Duration failure_time = std::min(
-      GetResetTime(replies), SelectResetTime(replies, &ResetTimes::restart_time, intersection_size)
-                                 .value_or(Duration::max()));
-  listing_.loss_times.RaiseTimes({failure_time, failure_time});
-  for (const ListReply& reply : replies) listing_.loss_times.RaiseTimes(reply.loss_times);
-
   // Every member learns of a loss, but up to S - 1 miss the delete or rewrite that ends it.
   if (replies.size() - std::ranges::count_if(replies, ExcludesLoss) < intersection_size) return;
   std::optional<std::string>& directory = listing_.incomplete_directory;

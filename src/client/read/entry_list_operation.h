@@ -30,8 +30,6 @@ struct ListEntry {
   Version version;
   // Absent for ListScope::kKeys, and if only members before release 0.3.0 reported the version.
   std::optional<ListedDetails> details;
-  // The group's last reset, which precedes the commit even if the set had to wait for it, or 0.
-  Duration reset_time{0};
 };
 
 struct Listing {

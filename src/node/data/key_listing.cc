@@ -58,7 +58,7 @@ ListReply BuildListReply(ObjectStore& store, const ListRequest& request) {
     reply.details.push_back(
         {record.kind, GetValueSize(record), ParseRecordExtension(record.extension).creation_time});
   }
-  reply.reset_times = store.GetLosses().GetResetTimes(group);
+  reply.reset_time = store.GetLosses().GetResetTime(group);
   const LossMarkers& markers = store.GetLosses().GetMarkers();
   if (request.scope == ListScope::kOneEntry) {
     reply.loss_times.direct_time = markers.FindKeyLossTime(group, request.prefix);

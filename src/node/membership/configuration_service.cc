@@ -59,6 +59,7 @@ Status ConfigurationService::ApplyMapUpdate(MapUpdate update) {
   }
   encoded_map_.clear();
   controllers_ = std::move(update.controllers);
+  for (const NodeInfo& node : update.nodes) reset_losses_.RecordNode(node.member);
   if (update.has_all_nodes) {
     table_.SetNodes(std::move(update.nodes));
   } else {

@@ -13,8 +13,7 @@ bool IsResetFounder(const GroupConfiguration& configuration, const Member& membe
   return configuration.generation > 0 && slot != nullptr && IsFoundingSlot(*slot);
 }
 
-ResetLosses::ResetLosses(NodeContext& context)
-    : context_(context), start_time_(context.environment.GetWallTime().time_since_epoch()) {
+ResetLosses::ResetLosses(NodeContext& context) : context_(context) {
   context.dispatcher.RegisterHandler<MergeLossesRequest>(
       [this](MergeLossesRequest request, const Responder<MergeLossesRequest>& responder) {
         if (!context_.groups.AdmitOrReject(request.header, responder)) return;
@@ -24,18 +23,30 @@ ResetLosses::ResetLosses(NodeContext& context)
       });
 }
 
+void ResetLosses::RecordNode(const Member& member) {
+  Process& process = latest_processes_[member.address];
+  if (process.incarnation != member.incarnation) {
+    process = {member.incarnation, context_.environment.GetWallTime().time_since_epoch()};
+  }
+}
+
+Duration ResetLosses::GetFailureTime(const MemberSet& members) const {
+  const Duration now = context_.environment.GetWallTime().time_since_epoch();
+  std::vector<Duration> exit_times;
+  for (const Slot& slot : members.slots) {
+    const auto found = latest_processes_.find(slot.member.address);
+    const bool is_restarted =
+        found != latest_processes_.end() && found->second.incarnation != slot.member.incarnation;
+    exit_times.push_back(is_restarted ? found->second.join_time : now);
+  }
+  std::ranges::sort(exit_times);
+  return exit_times.empty() ? now : exit_times[GetIntersectionSize(members) - 1];
+}
+
 void ResetLosses::RecordReset(const GroupConfiguration& configuration) {
   const GroupIndex group = configuration.group;
-  const MemberSet previous = context_.groups.CopyConfiguration(group).current;
-  const auto is_predecessor = [this](const Slot& slot) {
-    return slot.member.address == context_.self.address && slot.member != context_.self;
-  };
-  // Readers count the restarts against the S of the new generation.
-  const bool is_restart_counted =
-      std::ranges::any_of(previous.slots, is_predecessor) &&
-      GetIntersectionSize(previous) <= GetIntersectionSize(configuration.current);
-  const Duration now = context_.environment.GetWallTime().time_since_epoch();
-  context_.store.RecordReset(group, {now, is_restart_counted ? start_time_ : now});
+  context_.store.RecordReset(group,
+                             GetFailureTime(context_.groups.CopyConfiguration(group).current));
 
   if (context_.store.GetLosses().GetSizeBytes() == 0) return;
   for (const Slot& slot : configuration.current.slots) {

@@ -18,17 +18,26 @@ class ResetLosses {
  public:
   explicit ResetLosses(NodeContext& context);
 
+  // Call it for each node of a map update.
+  void RecordNode(const Member& member);
   // Requires IsResetFounder. Call it before the table has `configuration`.
   void RecordReset(const GroupConfiguration& configuration);
 
  private:
   using Receiver = std::pair<GroupIndex, IncarnationId>;
 
+  struct Process {
+    IncarnationId incarnation{};
+    Duration join_time{0};  // When this node learned of it, since the Unix epoch.
+  };
+
+  // Returns a time after which `members` had no quorum, because S of them had been restarted.
+  Duration GetFailureTime(const MemberSet& members) const;
   void SendPage(const Receiver& receiver, const LossCursor& cursor);
   void SchedulePage(const Receiver& receiver, Duration delay, const LossCursor& cursor);
 
   NodeContext& context_;
-  const Duration start_time_;                 // Of this process, since the Unix epoch.
+  std::map<Address, Process> latest_processes_;
   std::map<Receiver, Handle> pending_pages_;  // Each is a call or a timer.
 };
 

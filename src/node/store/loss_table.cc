@@ -61,15 +61,14 @@ void LossTable::VisitKeys(GroupIndex group, std::string_view first_key,
   }
 }
 
-void LossTable::AddReset(GroupIndex group, const ResetTimes& times) {
-  ResetTimes& stored = reset_times_.try_emplace(group, times).first->second;
-  stored.install_time = std::min(stored.install_time, times.install_time);
-  stored.restart_time = std::max(stored.restart_time, times.restart_time);
+void LossTable::AddReset(GroupIndex group, Duration time) {
+  Duration& stored_time = reset_times_.try_emplace(group, time).first->second;
+  stored_time = std::min(stored_time, time);
 }
 
-ResetTimes LossTable::GetResetTimes(GroupIndex group) const {
+Duration LossTable::GetResetTime(GroupIndex group) const {
   const auto found = reset_times_.find(group);
-  return found != reset_times_.end() ? found->second : ResetTimes();
+  return found != reset_times_.end() ? found->second : Duration(0);
 }
 
 void LossTable::RemoveGroup(GroupIndex group) {
@@ -79,7 +78,7 @@ void LossTable::RemoveGroup(GroupIndex group) {
 }
 
 LossPage LossTable::ReadPage(GroupIndex group, LossCursor cursor) const {
-  LossPage page{.reset_times = GetResetTimes(group)};
+  LossPage page{.reset_time = GetResetTime(group)};
   if (!cursor.is_at_markers) {
     VisitKeys(group, std::exchange(cursor.first_key, ""), [&](LostKey key) {
       if (page.keys.size() == kMaxListedKeyCount) {
@@ -104,9 +103,7 @@ void LossTable::WriteInventory(const InventoryWriter& writer) const {
     writer.WriteValues(loss.reason, loss.time);
   }
   writer.WriteValues(false);
-  for (const auto& [group, times] : reset_times_) {
-    writer.WriteValues(true, group, times.install_time, times.restart_time);
-  }
+  for (const auto& [group, time] : reset_times_) writer.WriteValues(true, group, time);
   writer.WriteValues(false);
   markers_.WriteInventory(writer);
 }
@@ -119,9 +116,9 @@ bool LossTable::AdoptInventory(ByteReader& reader) {
     AddKey(*group, std::move(key));
   }
   while (reader.ReadFields(group) && group) {
-    ResetTimes times;
-    if (!reader.ReadFields(times)) return false;
-    AddReset(*group, times);
+    Duration time{0};
+    if (!reader.ReadFields(time)) return false;
+    AddReset(*group, time);
   }
   return markers_.AdoptInventory(reader);
 }

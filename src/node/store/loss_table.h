@@ -36,10 +36,11 @@ class LossTable {
   LossMarkers& GetMarkers() { return markers_; }
   const LossMarkers& GetMarkers() const { return markers_; }
 
-  // Merges one member's report. The earliest install_time counts, because a member may learn of
-  // the reset long after it, and the latest restart_time, because a transfer has S sources.
-  void AddReset(GroupIndex group, const ResetTimes& times);
-  ResetTimes GetResetTimes(GroupIndex group) const;
+  // Records that the group lost all its keys no later than `time`. The earliest report counts,
+  // because a member may learn of the reset long after it.
+  void AddReset(GroupIndex group, Duration time);
+  // Returns 0 if no reset is known.
+  Duration GetResetTime(GroupIndex group) const;
   void RemoveReset(GroupIndex group) { reset_times_.erase(group); }
   // Removes the group's keys and its reset time.
   void RemoveGroup(GroupIndex group);
@@ -65,7 +66,7 @@ class LossTable {
   uint64_t key_bytes_ = 0;
   GroupKey last_sampled_key_;
   LossMarkers markers_;
-  absl::btree_map<GroupIndex, ResetTimes> reset_times_;
+  absl::btree_map<GroupIndex, Duration> reset_times_;
 };
 
 }  // namespace stripecache

@@ -147,7 +147,7 @@ void ObjectStore::MergeLosses(GroupIndex group, const LossPage& page) {
     losses_.GetMarkers().AddMarker(group, marker);
     ShrinkLossTable();
   }
-  if (page.reset_times.install_time > 0s) losses_.AddReset(group, page.reset_times);
+  if (page.reset_time > 0s) losses_.AddReset(group, page.reset_time);
 }
 
 Result<std::shared_ptr<ChunkBuffer>> ObjectStore::AllocateChunk(uint64_t size_bytes,

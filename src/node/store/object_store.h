@@ -103,8 +103,8 @@ class ObjectStore {
   const LossTable& GetLosses() const { return losses_; }
   // Adds another member's losses, except the keys that have a record here.
   void MergeLosses(GroupIndex group, const LossPage& page);
-  // Records that the group starts a new generation without its keys.
-  void RecordReset(GroupIndex group, const ResetTimes& times) { losses_.AddReset(group, times); }
+  // Records that the group starts a new generation without the keys that it had at `time`.
+  void RecordReset(GroupIndex group, Duration time) { losses_.AddReset(group, time); }
   // Records that every key with `prefix` is being deleted, including those without a known name.
   void RecordPrefixDelete(std::string_view prefix) { losses_.GetMarkers().RemovePrefix(prefix); }
 
