@@ -94,6 +94,20 @@ void MemoryBudget::UpdateUsualLimit() {
                      : limit_bytes_;
 }
 
+void MemoryBudget::AverageUsualLimit() {
+  const auto compute_average = [&](int64_t tick_count) {
+    return usual_limit_bytes_ +
+           static_cast<int64_t>(limit_bytes_ - usual_limit_bytes_) / tick_count;
+  };
+  tick_count_ = std::min(tick_count_ + 1, kMaxAveragedTickCount);
+  peak_object_bytes_ = std::max(peak_object_bytes_, GetObjectBytes());
+  // A new process is still loading its code, so it adapts faster, as far as that displaces no
+  // object.
+  const uint64_t filled_bytes = peak_object_bytes_ + GetHeadroom() + heap_reserve_bytes_;
+  usual_limit_bytes_ = std::max(compute_average(tick_count_),
+                                std::min(filled_bytes, compute_average(kMaxAveragedTickCount)));
+}
+
 uint64_t MemoryBudget::GetFillLimit() const {
   return IsOvercommitted() ? limit_bytes_
                            : SubtractSaturating(usual_limit_bytes_, heap_reserve_bytes_);
@@ -138,10 +152,7 @@ void MemoryBudget::RecordRejection(uint64_t size_bytes) {
 }
 
 void MemoryBudget::HandleTick() {
-  tick_count_ = std::min(tick_count_ + 1, kMaxAveragedTickCount);
-  if (!IsOvercommitted()) {
-    usual_limit_bytes_ += static_cast<int64_t>(limit_bytes_ - usual_limit_bytes_) / tick_count_;
-  }
+  if (!IsOvercommitted()) AverageUsualLimit();
   highest_limit_bytes_ -= (highest_limit_bytes_ - limit_bytes_) / 8;
   unusable_bytes_ -= unusable_bytes_ / 4;
   if (GetDeficit() == 0) demand_cause_.reset();

@@ -70,6 +70,7 @@ class MemoryBudget {
  private:
   // Applies a new limit_bytes_ to usual_limit_bytes_, as far as it does so without delay.
   void UpdateUsualLimit();
+  void AverageUsualLimit();
   uint64_t GetFillLimit() const;
   // The free memory that the next uploads need.
   uint64_t GetHeadroom() const;
@@ -89,6 +90,7 @@ class MemoryBudget {
   uint64_t limit_bytes_ = 0;
   uint64_t usual_limit_bytes_ = 0;  // On a nearly full node, a moving average of limit_bytes_.
   int64_t tick_count_ = 0;
+  uint64_t peak_object_bytes_ = 0;
   uint64_t file_bytes_ = 0;     // Of mapped files, which are mostly code.
   uint64_t private_bytes_ = 0;  // What the process uses outside the pool and its mapped files.
   uint64_t highest_limit_bytes_ = 0;  // Of the last seconds.

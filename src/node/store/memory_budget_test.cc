@@ -18,7 +18,6 @@ class MemoryBudgetTest : public testing::TestWithParam<HeapGrowth> {
  protected:
   void SetUp() override {
     if (kHasShadowMemory) GTEST_SKIP() << "sanitizers disable the limit on the process";
-    AdvanceTime(1h);
     FillNode();
   }
 
@@ -63,7 +62,7 @@ TEST_P(MemoryBudgetTest, HeapGrowthWithoutWritesNeverEvicts) {
 TEST_P(MemoryBudgetTest, WritesRestoreReserveOnlyAfterLastingHeapGrowth) {
   heap_bytes += growth_bytes;
   AdvanceTime(5s);
-  EXPECT_EQ(GetDeficitOfWrite(), 0);
+  EXPECT_LT(GetDeficitOfWrite(), growth_bytes / 300);
   AdvanceTime(2h);
   EXPECT_GT(GetDeficitOfWrite(), growth_bytes * 3 / 4);
   EXPECT_EQ(budget.GetDeficitCause(), EvictionCause::kWrites);
