@@ -125,6 +125,24 @@ passes more.
 A hit also passed the value to a callback on the caller's thread, and then returned to the client's thread to
 finish. Without that switch, the native call takes 8 µs more than a get.
 
+Whole hits on an idle machine, as ms added to a get, in three alternating runs of `599b309` and `948af4d`:
+
+| The function references | Before | After |
+| --- | --- | --- |
+| Only its argument | 0.122 to 0.132 | 0.110 to 0.117 |
+| A logger, a lock and NumPy | 0.184 to 0.199 | 0.126 to 0.136 |
+| A dataclass | 0.303 to 0.316 | 0.144 to 0.160 |
+| An object | 0.217 to 0.221 | 0.173 to 0.199 |
+| 10 helpers | 0.292 to 0.315 | 0.135 to 0.154 |
+| 100 helpers | 1.17 to 1.24 | 0.196 to 0.264 |
+| A dict of 100,000 strings | 14.2 to 14.7 | 5.70 to 6.94 |
+| A frame of 1 MiB | 1.50 to 1.58 | 0.424 to 0.522 |
+| A frame of 64 MiB | 26.6 to 28.0 | 11.9 to 13.1 |
+
+The first row gained less than expected. The key of the dataclass took 69 µs after a wait for the network and
+25 µs in a loop, probably because of cold CPU caches. The 64 MiB frame takes as long as one thread's UMAC,
+although each column starts three more; the cause is not known.
+
 ## Cost of the first design
 
 `get_key` alone, as the minimum of 20 repeats on a machine with a load average of over 30: 10 µs for a
