@@ -93,6 +93,9 @@ Reading the code found one more: copies for a full member used up each round's b
 | The receiver tells the source after each copy. | It frees no deleted chunk, and needs its own safety argument across epochs. |
 | A partial release, after the three steps of a release. | Chosen. The argument for a release applies to each chunk. It costs one checkpoint for each round, so only a source that needs memory asks for it. |
 
+After these changes, 22,000 seeds passed, and 72 of them deleted objects. Thirteen of those were at 85%: nine had a node with a
+lowered `--memory`, and four (9100818, 9102323, 9102642 and 9104943 at `1271148`) had the following cause.
+
 The planner still counts slots and not bytes. With the simulator's four groups, a node can end with large groups that do not fit,
 while a node with one slot fewer has memory. That was not changed: with 1,024 groups on 200 nodes, one slot is 1.2% of a node.
 
