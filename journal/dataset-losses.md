@@ -68,7 +68,8 @@ With every file and name gone, an append had no older file beside it, and reader
   loss, and at most S - 1 miss a prefix delete, so a marker counts only if S replies do not exclude it. New members
   copy a stale marker, however, so replacing S members can bring a false error back, until the next delete.
 - A rewrite is recognized by the sum of the key hashes. One sum, with writes subtracted, would cancel an
-  appended key against its later loss. There are two, and each loss clears that of the writes.
+  appended key against its later loss. There are two, and each loss clears that of the writes. At first a merge
+  cleared it for the markers that it left unchanged too, which failed the rewrite test in 1 of 8 runs.
 - A reset discarded names that the survivors had. They now keep them, as does a node that has inherited only
   chunks, and send them to all members, because a quorum can miss all six survivors. After a crash of all
   16 nodes with 150,000 keys, a dataset raised before and after an append, and a new one was readable.

@@ -248,7 +248,8 @@ void LossMarkers::InsertMarker(std::string_view prefix, const Marker& marker) {
   stored.subtree_time = std::max(stored.subtree_time, marker.subtree_time);
   stored.group_mask |= marker.group_mask;
   stored.lost_digest += marker.lost_digest;
-  stored.rewritten_digest = 0;  // It may include the keys that `marker` reports as lost.
+  // The earlier rewrites may include the keys that `marker` reports as lost.
+  stored.rewritten_digest = is_new ? marker.rewritten_digest : 0;
   latest_time_ = std::max(latest_time_, stored.GetLatestTime());
 }
 

@@ -137,6 +137,17 @@ TEST_F(LossTableTest, OnlyAnExactRewriteRemovesAMarker) {
   EXPECT_EQ(markers.FindIncompleteDirectory(0, "ag"), "again/");
 }
 
+TEST_F(LossTableTest, RewriteContinuesAcrossAMergeOfOtherMarkers) {
+  LossMarkers& markers = table.GetMarkers();
+  for (const char* key : {"table/a", "table/b"}) markers.AddKey(0, key, 1s);
+  for (int index = 0; index < 100; ++index) markers.AddKey(0, fmt::format("jobs/{}/a", index), 2s);
+  table.RemoveKey(0, "table/a");
+  markers.MergeOldMarkers();
+  EXPECT_EQ(markers.FindIncompleteDirectory(0, "table/"), "table/");
+  table.RemoveKey(0, "table/b");
+  EXPECT_EQ(markers.FindIncompleteDirectory(0, "table/"), std::nullopt);
+}
+
 TEST_F(LossTableTest, PrefixDeleteRemovesOnlyTheMarkersThatItCovers) {
   LossMarkers& markers = table.GetMarkers();
   const std::string long_name(300, 'x');
