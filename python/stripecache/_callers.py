@@ -1,6 +1,7 @@
 """Finds out who calls the file system, which the interface of fsspec does not tell."""
 
 import dis
+import gc
 import inspect
 import re
 import sys
@@ -14,6 +15,17 @@ RELEASING_OPCODES = {
     for name, opcode in dis.opmap.items()
     if re.match("POP_(TOP|EXCEPT)|(STORE|DELETE)_(FAST|NAME|GLOBAL|DEREF)", name)
 }
+
+
+class CollectorState(threading.local):
+    is_collecting = False
+
+    def record_phase(self, phase: str, _details: object) -> None:
+        self.is_collecting = phase == "start"
+
+
+collector_state = CollectorState()
+gc.callbacks.append(collector_state.record_phase)
 
 
 def iterate_frames() -> Iterator[FrameType]:
@@ -51,4 +63,8 @@ def is_running_finalizer(frame: FrameType) -> bool:
 
 def is_called_by_finalizer() -> bool:
     """Also detects native destructors, such as that of a compressed stream of PyArrow."""
-    return sys.is_finalizing() or any(map(is_running_finalizer, iterate_frames()))
+    return (
+        sys.is_finalizing()
+        or collector_state.is_collecting
+        or any(map(is_running_finalizer, iterate_frames()))
+    )

@@ -119,6 +119,17 @@ def test_failed_write_changes_no_file(filesystem, name, old_files):
     assert {key: filesystem.cat(key)[:9] for key in filesystem.find("report")} == old_files
 
 
+def test_stream_that_the_cycle_collector_closes_changes_no_file(filesystem):
+    filesystem.pipe(KEY, b"old")
+    arrow_filesystem = arrow_fs.PyFileSystem(arrow_fs.FSSpecHandler(filesystem))
+    cycle = [arrow_filesystem.open_output_stream(KEY, "gzip")]
+    cycle[0].write(b"row")
+    cycle.append(cycle)
+    del cycle
+    gc.collect()
+    assert filesystem.cat(KEY) == b"old"
+
+
 def test_dask_writes_a_single_csv_file_completely_or_not_at_all(filesystem):
     frame = dask_dataframe.from_pandas(pd.DataFrame({"a": [1, 2]}), npartitions=2)
     frame.repartition(npartitions=1).to_csv(URL, single_file=True, index=False)
