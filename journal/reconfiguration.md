@@ -128,8 +128,7 @@ in every seed, the second with only those faults, showed these causes:
 | The store listed dead incarnations, which lowered the rack limit until they were probed. | | Rebalancing waits until every node has reported or failed. |
 | The store predated a drain, so the drained node got slots again. | 19 of 7,000, with the next | The same version decides in both directions. |
 | Probably, in one seed: the plan used groups' stored members before their promises had corrected them. | | Rebalancing waits for those promises. |
-
-All 7,000 seeds pass with these fixes.
+| Dead incarnations from the store and from maps counted as short runs, so a running node was held back. | 1 of 9,000 | Only an incarnation that has reported in the term counts. |
 
 Trusting only the nodes would need no stored version, but would forget the drain of an unreachable node at every new term.
 

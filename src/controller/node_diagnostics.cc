@@ -92,8 +92,11 @@ void NodeDiagnostics::UpdateHistories(std::span<RegisteredNode> nodes) {
     Activity activity = node.is_stopping ? Activity::kStopping : Activity::kRunning;
     if (node.HasFailed(options_.failure_detection)) activity = Activity::kFailed;
     FailureHistory& history = histories_[node.info.node_id];
-    history.RecordActivity(node.GetIncarnation(), activity, options_.tick_interval,
-                           options_.failure_detection);
+    // An incarnation from a store or a map may have ended long before this term.
+    if (node.has_reported) {
+      history.RecordActivity(node.GetIncarnation(), activity, options_.tick_interval,
+                             options_.failure_detection);
+    }
     node.is_unstable = history.IsUnstable();
   }
   if (histories_.size() == current_count) return;

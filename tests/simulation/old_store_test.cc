@@ -77,5 +77,22 @@ TEST_F(OldStoreTest, DeadIncarnationDoesNotLowerTheRackLimit) {
   for (int count = 0; count < 8; ++count) ExpectNoChangeAfterRestart(stored_state);
 }
 
+TEST_F(OldStoreTest, DeadIncarnationDoesNotCountAsAShortRun) {
+  StartCluster();
+  GetNetwork().RunFor(1s);
+  const std::string stored_state = cluster->GetStoredState();
+  const auto restart_node = [this] {
+    cluster->RestartNode(*other_nodes[0]);
+    GetNetwork().RunFor(3s);
+  };
+  restart_node();
+  RestartController(stored_state);
+  GetNetwork().RunFor(3s);
+  // A third short run would make the node unstable.
+  restart_node();
+  restart_node();
+  EXPECT_TRUE(cluster->GetControllers()[0].controller->GetStatus().diagnoses.empty());
+}
+
 }  // namespace
 }  // namespace stripecache
