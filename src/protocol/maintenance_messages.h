@@ -199,8 +199,11 @@ struct RepairNotice {
   std::vector<KeyedChunk> duplicates;
   // Chunks to free once VerifyChunkRequest has succeeded on that holder.
   std::vector<CriticalDuplicate> critical_duplicates;
+  // The members and chunk sources that did not answer the survey.
+  std::vector<IncarnationId> silent_holders;
 
-  STRIPECACHE_FIELDS(header, tasks, duplicates, kAppended, critical_duplicates)
+  STRIPECACHE_FIELDS(header, tasks, duplicates, kAppended, critical_duplicates, kAppended,
+                     silent_holders)
 };
 
 // Tells a chunk source to free `chunks`, which are in `range`: a member has each of them in this

@@ -29,8 +29,7 @@ class FullCacheFixture : public testing::Test {
         .node_count = node_count,
         .rack_count = rack_count,
         .parameters = {.group_count = group_count},
-        .node = {.memory_bytes = kMemoryBytes,
-                 .maintenance = {.repair_bytes_per_second = kMemoryBytes / 256}},
+        .node = {.memory_bytes = kMemoryBytes, .maintenance = maintenance_options},
         .controller = controller_options});
     object_count = 0;
     ExpectConvergence();
@@ -139,6 +138,7 @@ class FullCacheFixture : public testing::Test {
 
   uint32_t group_count = 36;
   ControllerOptions controller_options;
+  MaintenanceOptions maintenance_options{.repair_bytes_per_second = kMemoryBytes / 256};
   std::optional<SimulatedCluster> cluster;
   SimulatedClient* client = nullptr;
   std::set<std::string> paused_nodes;

@@ -133,9 +133,9 @@ TEST_F(FullCacheTest, SubstitutesStayAfterASecondFailure) {
 TEST_F(FullCacheTest, FullCacheEvictsForOneSpareChunkOnly) {
   StartCluster(1.1);
   PauseRacks(0, 1);
-  GetNetwork().RunFor(20min);
+  GetNetwork().RunFor(21min);
   EXPECT_EQ(CountEvictions(), 0);
-  GetNetwork().RunFor(8min);
+  GetNetwork().RunFor(7min);
   EXPECT_THAT(ListKeysBelow(1), testing::IsEmpty());
   ResumeNodes();
   // A third of the stripes need a spare, which is a thirteenth of their size.
@@ -150,14 +150,40 @@ TEST_F(FullCacheTest, RackOutageOfTwentyMinutesEvictsNothingFromFullCache) {
   ExpectRecovery();
 }
 
+TEST_F(FullCacheTest, RackOutageWithoutAControllerEvictsNothingFromFullCache) {
+  StartCluster(1.1);
+  cluster->GetControllers()[0].Crash();
+  PauseRacks(0, 1);
+  GetNetwork().RunFor(20min);
+  ResumeNodes();
+  cluster->RestartController(cluster->GetControllers()[0]);
+  ExpectRecovery();
+}
+
+TEST_F(FullCacheTest, RackThatOnlyTheControllerReachesEvictsNothingFromFullCache) {
+  StartCluster(1.1);
+  std::vector<std::pair<Address, Address>> links;
+  for (const SimulatedNode& source : cluster->GetNodes()) {
+    for (const SimulatedNode& destination : cluster->GetNodes()) {
+      if ((source.rack == GetNode(0).rack) != (destination.rack == GetNode(0).rack)) {
+        links.emplace_back(source.member.address, destination.member.address);
+      }
+    }
+  }
+  for (const auto& [source, destination] : links) GetNetwork().BlockLink(source, destination);
+  GetNetwork().RunFor(10min);
+  for (const auto& [source, destination] : links) GetNetwork().HealLink(source, destination);
+  ExpectRecovery();
+}
+
 TEST_F(FullCacheTest, FullCacheEvictsForSpareChunksSoonAfterCrashes) {
   StartCluster(1.1);
   for (SimulatedNode& node : cluster->GetNodes()) {
     if (node.rack == GetNode(0).rack) node.Crash();
   }
-  GetNetwork().RunFor(1min);
+  GetNetwork().RunFor(2min);
   EXPECT_EQ(CountEvictions(), 0);
-  GetNetwork().RunFor(7min);
+  GetNetwork().RunFor(6min);
   EXPECT_THAT(ListKeysBelow(1), testing::IsEmpty());
   EXPECT_LE(CountEvictions(), object_count / 25);
 }

@@ -164,6 +164,21 @@ TEST_F(RepairMemoryTest, SlotLeavesAStalledNodeAlthoughItsGroupHasASource) {
   EXPECT_TRUE(small_node.GetGroups().GetHeldGroups().empty());
 }
 
+// The decodes are more urgent than the copies, so the node receives no other tasks.
+TEST_F(RepairMemoryTest, SlotLeavesANodeThatStallsOnChunksWhichTheSourceLacks) {
+  maintenance_options.max_assigned_task_count = 16;
+  StartTwoGroups(0.8);
+  const SimulatedNode& small_node = AddNodeWithoutSlots(kMemoryBytes / 8);
+  SimulatedNode& source = GetMember(0);
+  ReplaceMembers({{0, &source, &small_node}, {1, &GetMember(1), &source}});
+  const std::vector<ChunkInfo> chunks = source.ReadGroup(0).chunks;
+  for (const ChunkInfo& chunk : std::span(chunks).last(80)) {
+    source.node->GetContext().store.FreeChunk(0, chunk.key, chunk.id);
+  }
+  ExpectRecovery(/*max_eviction_count=*/0, /*timeout=*/30min);
+  EXPECT_TRUE(small_node.GetGroups().GetHeldGroups().empty());
+}
+
 TEST_F(RepairMemoryTest, FullMemberDelaysNoCopiesToOtherMembers) {
   StartTwoGroups(0.5);
   const SimulatedNode& small_node = AddNodeWithoutSlots(kMemoryBytes / 8);

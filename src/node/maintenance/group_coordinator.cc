@@ -222,6 +222,10 @@ void GroupCoordinator::HandleSurvey(SurveyResult result) {
   state_->survey_time = context_.environment.GetTime();
   std::vector<IncarnationId> unneeded_sources;
   std::vector<std::pair<Address, FreeSourceChunksNotice>> partial_releases;
+  std::vector<IncarnationId> silent_holders;
+  for (const SurveyedNode& node : result.nodes) {
+    if (!node.is_reachable) silent_holders.push_back(node.member.incarnation);
+  }
   bool has_work = false;
   // A silent source that is still needed is no work: it may stay silent for hours.
   bool has_source_work = state_->is_decoding_postponed;
@@ -248,6 +252,7 @@ void GroupCoordinator::HandleSurvey(SurveyResult result) {
     } else if (!node.work.tasks.empty() || !node.work.critical_duplicates.empty()) {
       has_work = true;
       node.work.header = state_->calls.MakeHeader(node.member);
+      node.work.silent_holders = silent_holders;
       SendNotice(context_.environment, node.member.address, node.work);
     }
   }

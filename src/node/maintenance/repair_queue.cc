@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "node/eviction/memory_shortage.h"
 #include "node/membership/group_table.h"
 #include "node/node_options.h"
 #include "node/store/object_store.h"
@@ -57,14 +56,9 @@ Duration RepairQueue::GetStallTimeout() const {
 }
 
 void RepairQueue::RecordRejection(GroupIndex group, RestorePurpose purpose) {
-  const GroupTable& groups = context_.groups;
-  const auto is_absent = [&](const Member& holder) {
-    return GetNodeState(groups, holder) >= NodeState::kUnreachable;
-  };
   // A move is optional, and the other tasks end when an absent node returns.
-  if (purpose == RestorePurpose::kFirstSpare
-          ? std::ranges::any_of(GetChunkHolders(*groups.GetConfiguration(group)), is_absent)
-          : purpose < RestorePurpose::kRebalance) {
+  if (purpose == RestorePurpose::kFirstSpare ? allocator_.HasAbsentHolder(group)
+                                             : purpose < RestorePurpose::kRebalance) {
     return;
   }
   const TimePoint now = context_.environment.GetTime();
@@ -98,6 +92,7 @@ void RepairQueue::VerifyNextDuplicate(GroupHeader header) {
 
 void RepairQueue::HandleNotice(RepairNotice notice) {
   const GroupIndex group = notice.header.group;
+  for (const IncarnationId holder : notice.silent_holders) allocator_.RecordSilence(holder);
   for (const KeyedChunk& duplicate : notice.duplicates) FreeDuplicate(notice.header, duplicate);
   verifications_[group].duplicates = std::move(notice.critical_duplicates);
   VerifyNextDuplicate(notice.header);

@@ -33,7 +33,7 @@ RestorePurpose RestoreAllocator::ClassifyTask(GroupIndex group, const RestoreTas
     } else if (is_copy) {
       if (GetNodeState(groups, node) >= NodeState::kDraining) return kBackup;
       if (IsNodeQuarantined(groups, node)) return task.redundancy > 1 ? kSubstitute : kBackup;
-    } else if (!is_member || GetNodeState(groups, node) >= NodeState::kUnreachable) {
+    } else if (IsAbsent(node)) {
       return task.redundancy > 0 ? kSubstitute : kFirstSpare;
     }
   }
@@ -57,16 +57,14 @@ std::shared_ptr<ChunkBuffer> RestoreAllocator::AllocateChunk(GroupIndex group,
   // Every group was offered the same free memory, so their tasks may exceed it many times.
   if (purpose != RestorePurpose::kFirstSpare && IsDisplaced(group, task)) return nullptr;
   if (purpose == RestorePurpose::kBackup) return nullptr;
-  if (purpose == RestorePurpose::kFirstSpare &&
-      (!store.GetBudget().IsCacheFull() || RecordShortage(purpose) < kFirstSpareDelay ||
-       HasTemporaryOutage(group))) {
-    return nullptr;
-  }
+  if (purpose == RestorePurpose::kFirstSpare && !AdmitFirstSpareEviction(group)) return nullptr;
   if (purpose == RestorePurpose::kRebalance) {
     const CapacityState& capacity = context_.groups.GetCapacityState();
     if (!capacity.are_slots_permanent) return nullptr;
-    if (RecordShortage(purpose) < kReleaseTimeout && IsReleasingMemory(context_.groups, store))
+    if (ExtendPeriod(shortages_[purpose]) < kReleaseTimeout &&
+        IsReleasingMemory(context_.groups, store)) {
       return nullptr;
+    }
     if (!follows_shrink) return store.AllocateFreeChunk(size_bytes);
   }
   auto buffer = store.AllocateChunk(size_bytes, purpose == RestorePurpose::kFirstSpare
@@ -76,7 +74,7 @@ std::shared_ptr<ChunkBuffer> RestoreAllocator::AllocateChunk(GroupIndex group,
 }
 
 uint64_t RestoreAllocator::OfferFreeBytes(GroupIndex group) {
-  UpdateOutageStartTimes();
+  UpdateOutages();
   if (!context_.groups.IsVoter(group)) return 0;
   return offered_bytes_[group] = GetFreeBytes(group);
 }
@@ -107,30 +105,52 @@ bool RestoreAllocator::ExtendShrinkRepair() {
   return true;
 }
 
-void RestoreAllocator::UpdateOutageStartTimes() {
-  auto previous_times = std::exchange(outage_start_times_, {});
+void RestoreAllocator::UpdateOutages() {
   for (const NodeInfo& node : context_.groups.GetNodes()) {
-    if (node.state != NodeState::kUnreachable) continue;
-    outage_start_times_.insert(
-        *previous_times.try_emplace(node.member.incarnation, context_.environment.GetTime()).first);
+    if (node.state == NodeState::kUnreachable) RecordSilence(node.member.incarnation);
   }
+  std::erase_if(outages_, [&](const auto& entry) {
+    return context_.environment.GetTime() >= entry.second.end_time;
+  });
 }
 
-bool RestoreAllocator::HasTemporaryOutage(GroupIndex group) const {
+bool RestoreAllocator::IsAbsent(const Member& node) const {
+  return outages_.contains(node.incarnation) ||
+         GetNodeState(context_.groups, node) >= NodeState::kUnreachable;
+}
+
+bool RestoreAllocator::HasAbsentHolder(GroupIndex group) const {
+  const GroupTable& groups = context_.groups;
   return std::ranges::any_of(
-      GetChunkHolders(*context_.groups.GetConfiguration(group)), [&](const Member& holder) {
-        const auto outage = outage_start_times_.find(holder.incarnation);
-        return outage != outage_start_times_.end() &&
-               context_.environment.GetTime() - outage->second < kTemporaryOutageTimeout;
-      });
+      GetChunkHolders(*groups.GetConfiguration(group)),
+      [&](const Member& holder) { return IsAbsent(holder) && !IsNodeRemoved(groups, holder); });
 }
 
-Duration RestoreAllocator::RecordShortage(RestorePurpose purpose) {
-  Shortage& shortage = shortages_[purpose];
+Duration RestoreAllocator::GetShortestOutage(GroupIndex group) const {
+  Duration shortest = Duration::max();
+  for (const Member& holder : GetChunkHolders(*context_.groups.GetConfiguration(group))) {
+    const auto outage = outages_.find(holder.incarnation);
+    if (outage != outages_.end() && GetNodeState(context_.groups, holder) != NodeState::kDead) {
+      shortest = std::min(shortest, context_.environment.GetTime() - outage->second.start_time);
+    }
+  }
+  return shortest;
+}
+
+bool RestoreAllocator::AdmitFirstSpareEviction(GroupIndex group) {
+  const Duration outage = GetShortestOutage(group);
+  // Only the end of a temporary outage counts toward the delay, so that no return shortens it.
+  return context_.store.GetBudget().IsCacheFull() &&
+         outage >= kTemporaryOutageTimeout - kFirstSpareDelay &&
+         ExtendPeriod(shortages_[RestorePurpose::kFirstSpare]) >= kFirstSpareDelay &&
+         outage >= kTemporaryOutageTimeout;
+}
+
+Duration RestoreAllocator::ExtendPeriod(Period& period) const {
   const TimePoint now = context_.environment.GetTime();
-  if (now >= shortage.end_time) shortage.start_time = now;
-  shortage.end_time = now + 3 * context_.options.maintenance.idle_round_interval;
-  return now - shortage.start_time;
+  if (now >= period.end_time) period.start_time = now;
+  period.end_time = now + 3 * context_.options.maintenance.idle_round_interval;
+  return now - period.start_time;
 }
 
 }  // namespace stripecache

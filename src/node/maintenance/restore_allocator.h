@@ -30,10 +30,14 @@ class RestoreAllocator {
                                              RestorePurpose purpose);
   // Returns, for the coordinator, what the chunks of `group` can take for any purpose.
   uint64_t OfferFreeBytes(GroupIndex group);
+  // The map does not show the silence of a node that the controller reaches, or while it is down.
+  void RecordSilence(IncarnationId node) { ExtendPeriod(outages_[node]); }
+  // Whether a holder of `group` is silent or dead, and not removed.
+  bool HasAbsentHolder(GroupIndex group) const;
 
  private:
-  // A series of tasks with one purpose that found no free memory.
-  struct Shortage {
+  // The duration of a condition, which ends when three rounds have not observed it.
+  struct Period {
     TimePoint start_time;
     TimePoint end_time;
   };
@@ -44,17 +48,20 @@ class RestoreAllocator {
   // Returns whether the node has had tasks without interruption since the cluster shrank. They may
   // outlast CapacityState::has_shrunk, because the controller does not know of missing chunks.
   bool ExtendShrinkRepair();
-  void UpdateOutageStartTimes();
-  // Whether a holder of `group` is unreachable, but not for so long that a first spare may evict.
-  bool HasTemporaryOutage(GroupIndex group) const;
-  // Returns for how long the shortage has lasted.
-  Duration RecordShortage(RestorePurpose purpose);
+  void UpdateOutages();
+  bool IsAbsent(const Member& node) const;
+  // Of the holders of `group` that are not dead. Returns Duration::max() if none is silent.
+  Duration GetShortestOutage(GroupIndex group) const;
+  // Records that a first spare has found no free memory, and returns whether it may evict.
+  bool AdmitFirstSpareEviction(GroupIndex group);
+  // Returns for how long `period` has lasted.
+  Duration ExtendPeriod(Period& period) const;
 
   NodeContext& context_;
   SubstituteTable& substitutes_;
   std::map<GroupIndex, uint64_t> offered_bytes_;
-  std::map<RestorePurpose, Shortage> shortages_;
-  std::map<IncarnationId, TimePoint> outage_start_times_;  // Of the unreachable nodes.
+  std::map<RestorePurpose, Period> shortages_;  // In which such tasks found no free memory.
+  std::map<IncarnationId, Period> outages_;
   TimePoint shrink_repair_end_time_;
 };
 
