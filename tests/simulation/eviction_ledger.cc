@@ -7,6 +7,7 @@ namespace {
 constexpr uint64_t kHeadroomDivisor = 8;
 // The controller learns within this time that a fault has ended.
 constexpr Duration kDetectionDelay = 2s;
+constexpr Duration kFirstSpareDelay = 2min;
 
 }  // namespace
 
@@ -31,8 +32,13 @@ void EvictionLedger::WatchNode(SimulatedNode& node) {
 
 void EvictionLedger::RecordNodeFault(const Address& address) {
   if (FindNode(address) == nullptr) return;
-  round_.failed_nodes.insert(address);
   round_.fault_start_time = std::min(round_.fault_start_time, cluster_.GetElapsedTime());
+}
+
+void EvictionLedger::RecordCrash(const Address& address) {
+  if (FindNode(address) == nullptr) return;
+  RecordNodeFault(address);
+  round_.first_crash_times.try_emplace(address, cluster_.GetElapsedTime());
 }
 
 void EvictionLedger::RecordNomination(const Address& sender, const std::string& key) {
@@ -58,6 +64,13 @@ const SimulatedNode* EvictionLedger::FindNode(const Address& address) const {
   return nullptr;
 }
 
+bool EvictionLedger::MayEvictForFirstSpare() const {
+  const auto crash_count = std::ranges::count_if(round_.first_crash_times, [&](const auto& entry) {
+    return cluster_.GetElapsedTime() - entry.second >= kFirstSpareDelay;
+  });
+  return is_filled_by_writes_ && crash_count >= cluster_.GetOptions().parameters.parity_chunk_count;
+}
+
 Status EvictionLedger::CheckCause(const SimulatedNode& node) {
   const NodeStatistics statistics = node.GetStore().GetStatistics();
   const uint64_t headroom_bytes = statistics.memory_bytes / kHeadroomDivisor;
@@ -70,8 +83,7 @@ Status EvictionLedger::CheckCause(const SimulatedNode& node) {
       std::min(cluster_.GetElapsedTime(), round_.fault_end_time) - round_.fault_start_time;
   if (round_.has_lost_capacity ||
       fault_duration + kDetectionDelay >= options.controller.failure_detection.dead_timeout ||
-      (is_filled_by_writes_ &&
-       round_.failed_nodes.size() >= options.parameters.parity_chunk_count)) {
+      MayEvictForFirstSpare()) {
     return {};
   }
   const uint64_t required_bytes = round_.written_bytes[node.member.address] + round_.removed_bytes;

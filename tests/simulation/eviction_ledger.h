@@ -16,7 +16,8 @@ bool IsNodeFull(const SimulatedNode& node, uint64_t extra_bytes = 0);
 // - Clients wrote to it, or a node's memory was lowered. That explains as many bytes, plus
 // headroom.
 // - Capacity is gone for good, by `drain`, `declare-dead` or the dead timeout.
-// - Writes have filled the cache, and m nodes have failed, so a stripe may have no redundancy.
+// - Writes have filled the cache, and m nodes crashed at least 2 minutes ago, so a stripe may have
+// no redundancy. No pause or partition of a round lasts for the 21 minutes that would count too.
 class EvictionLedger {
  public:
   explicit EvictionLedger(SimulatedCluster& cluster) : cluster_(cluster) {}
@@ -28,6 +29,8 @@ class EvictionLedger {
   void RecordEndOfFaults() { round_.fault_end_time = cluster_.GetElapsedTime(); }
 
   void RecordNodeFault(const Address& address);
+  // A fault that ends the process, destroys a chunk, or refuses connections as a crash does.
+  void RecordCrash(const Address& address);
   void RecordCapacityLoss() { round_.has_lost_capacity = true; }
   // The excess may move to any node.
   void RecordLoweredMemory(uint64_t removed_bytes) { round_.removed_bytes += removed_bytes; }
@@ -42,7 +45,7 @@ class EvictionLedger {
     std::map<Address, uint64_t> written_bytes;
     std::map<Address, uint64_t> evicted_bytes;
     std::set<std::string> nominated_keys;
-    std::set<Address> failed_nodes;
+    std::map<Address, Duration> first_crash_times;
     Duration fault_start_time = Duration::max();
     Duration fault_end_time = Duration::max();
     uint64_t removed_bytes = 0;
@@ -50,6 +53,7 @@ class EvictionLedger {
   };
 
   const SimulatedNode* FindNode(const Address& address) const;
+  bool MayEvictForFirstSpare() const;
   Status CheckCause(const SimulatedNode& node);
 
   SimulatedCluster& cluster_;

@@ -76,6 +76,9 @@ std::function<void()> RandomFaults::BlockLinks(const std::set<Address>& side,
   constexpr std::array<std::optional<ConnectionError>, 5> kErrors = {ConnectionError::kNoRoute,
                                                                      ConnectionError::kRefused};
   const std::optional<ConnectionError> error = network_.DrawElement(kErrors);
+  if (error == ConnectionError::kRefused) {
+    for (const Address& address : side) evictions_.RecordCrash(address);
+  }
   std::vector<std::pair<Address, Address>> links;
   std::string hosts;
   for (const Address& peer : ListAddresses()) {

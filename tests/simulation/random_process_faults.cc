@@ -17,7 +17,7 @@ void RandomFaults::KillNode(SimulatedNode& node) {
   groups_.RecordEndOfStop(node.member.incarnation);
   if (!node.node) return chunks_.RecordMemoryLoss(node);
   chunks_.RecordCrash(node);
-  evictions_.RecordNodeFault(node.member.address);
+  evictions_.RecordCrash(node.member.address);
   terminations_.erase(node.member.incarnation);
   node.Crash();
 }
@@ -39,7 +39,7 @@ void RandomFaults::RestartNode(SimulatedNode& node, const Predecessor& predecess
 Predecessor RandomFaults::CrashWithMemory(SimulatedNode& node) {
   chunks_.RecordCrashWithMemory(node);
   groups_.RecordCrash();
-  evictions_.RecordNodeFault(node.member.address);
+  evictions_.RecordCrash(node.member.address);
   terminations_.erase(node.member.incarnation);
   return node.StopWithMemory(/*is_reload=*/false);
 }
@@ -200,7 +200,7 @@ void RandomFaults::ExitDrainedNodes() {
       operator_process_.CountEvent("simulation.graceful_exit");
       chunks_.RecordExit(*node, termination.signal_time);
       groups_.RecordExit(*node, termination.signal_time);
-      evictions_.RecordNodeFault(node->member.address);
+      evictions_.RecordCrash(node->member.address);
       node->Crash();
       ScheduleRestart("exit", *node);
     } else {
@@ -215,6 +215,7 @@ void RandomFaults::StopWithMemory(SimulatedNode& node, bool restarts_at_once) {
   operator_process_.CountEvent("simulation.stop_with_memory");
   chunks_.RecordStopWithMemory(node);
   groups_.RecordStopWithMemory(node.member.incarnation);
+  evictions_.RecordCrash(node.member.address);
   stopped_node_ids_.insert({node.id, FormatAddress(node.member.address)});
   ScheduleOutageEnd("stop with memory", {node.member.address},
                     [this, &node, predecessor = node.StopWithMemory(/*is_reload=*/true)] {
@@ -309,7 +310,7 @@ void RandomFaults::CorruptChunk() {
   GetContiguousBytes(buffer->segments, network_.DrawInteger(0, chunk.size_bytes - 1)).front() ^=
       std::byte{1};
   chunks_.RecordCorruption(chunk);
-  evictions_.RecordNodeFault(node.member.address);
+  evictions_.RecordCrash(node.member.address);
 }
 
 void RandomFaults::GrowCluster() {
