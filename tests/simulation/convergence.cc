@@ -198,7 +198,11 @@ Status CheckMemoryExhaustion(SimulatedCluster& cluster) {
       for (const SimulatedNode* node : contents.members) {
         if (holders.members.contains(node)) continue;
         RETURN_IF_ERROR(CheckNodeExhaustion(*node, groups, max_chunk_bytes));
-        has_permanent_receiver |= node->GetGroups().GetCapacityState().are_slots_permanent;
+        const CapacityState& capacity = node->GetGroups().GetCapacityState();
+        if (capacity.are_slots_permanent && capacity.has_shrunk) {
+          return MakeError(kPending, "{} may evict for a chunk of {}", node->id, holders.key);
+        }
+        has_permanent_receiver |= capacity.are_slots_permanent;
       }
       if (!has_permanent_receiver) {
         return MakeError(kPending, "a chunk of {} waits for a planned change", holders.key);

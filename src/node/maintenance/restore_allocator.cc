@@ -37,6 +37,10 @@ RestorePurpose RestoreAllocator::ClassifyTask(GroupIndex group, const RestoreTas
       return task.redundancy > 0 ? kSubstitute : kFirstSpare;
     }
   }
+  // These may evict without the delay of a first spare.
+  if (purpose == kRemoval || (IsShrinkRepair() && groups.GetCapacityState().are_slots_permanent)) {
+    return purpose;
+  }
   const bool is_first_spare = !is_copy && task.redundancy == 0;
   return is_first_spare && context_.store.GetBudget().IsCacheFull() ? kFirstSpare : purpose;
 }
@@ -46,7 +50,7 @@ std::shared_ptr<ChunkBuffer> RestoreAllocator::AllocateChunk(GroupIndex group,
                                                              RestorePurpose purpose) {
   const uint64_t size_bytes = task.stripe.GetChunkSize();
   ObjectStore& store = context_.store;
-  const bool follows_shrink = purpose > RestorePurpose::kSubstitute && ExtendShrinkRepair();
+  if (purpose > RestorePurpose::kSubstitute && IsShrinkRepair()) ExtendPeriod(shrink_repair_);
   if (size_bytes <= GetFreeBytes(group)) return store.AllocateFreeChunk(size_bytes);
   if (purpose <= RestorePurpose::kSubstitute) return nullptr;
   const uint64_t stored_bytes = store.GetTotals().chunk_bytes;
@@ -65,7 +69,7 @@ std::shared_ptr<ChunkBuffer> RestoreAllocator::AllocateChunk(GroupIndex group,
         IsReleasingMemory(context_.groups, store)) {
       return nullptr;
     }
-    if (!follows_shrink) return store.AllocateFreeChunk(size_bytes);
+    if (!IsShrinkRepair()) return store.AllocateFreeChunk(size_bytes);
   }
   auto buffer = store.AllocateChunk(size_bytes, purpose == RestorePurpose::kFirstSpare
                                                     ? EvictionCause::kFirstSpare
@@ -97,12 +101,9 @@ uint64_t RestoreAllocator::GetFreeBytes(GroupIndex group) const {
   return is_settled ? budget.GetFreeBytes() : budget.GetSpareBytes();
 }
 
-bool RestoreAllocator::ExtendShrinkRepair() {
-  const TimePoint now = context_.environment.GetTime();
-  if (!context_.groups.GetCapacityState().has_shrunk && now >= shrink_repair_end_time_)
-    return false;
-  shrink_repair_end_time_ = now + 3 * context_.options.maintenance.idle_round_interval;
-  return true;
+bool RestoreAllocator::IsShrinkRepair() const {
+  return context_.groups.GetCapacityState().has_shrunk ||
+         context_.environment.GetTime() < shrink_repair_.end_time;
 }
 
 void RestoreAllocator::UpdateOutages() {

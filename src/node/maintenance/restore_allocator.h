@@ -47,7 +47,7 @@ class RestoreAllocator {
   bool IsDisplaced(GroupIndex group, const RestoreTask& task) const;
   // Returns whether the node has had tasks without interruption since the cluster shrank. They may
   // outlast CapacityState::has_shrunk, because the controller does not know of missing chunks.
-  bool ExtendShrinkRepair();
+  bool IsShrinkRepair() const;
   void UpdateOutages();
   bool IsAbsent(const Member& node) const;
   // Of the holders of `group` that are not dead. Returns Duration::max() if none is silent.
@@ -62,7 +62,7 @@ class RestoreAllocator {
   std::map<GroupIndex, uint64_t> offered_bytes_;
   std::map<RestorePurpose, Period> shortages_;  // In which such tasks found no free memory.
   std::map<IncarnationId, Period> outages_;
-  TimePoint shrink_repair_end_time_;
+  Period shrink_repair_;
 };
 
 }  // namespace stripecache
