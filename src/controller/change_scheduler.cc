@@ -273,7 +273,7 @@ std::optional<Proposal> ChangeScheduler::BuildProposal(GroupIndex group, NodeCou
   const bool is_idle = !registry_.IsGroupChanging(configuration);
   Proposal proposal{group, ListMembers(driver.GetTargetMembers())};
   // A node that has not reported in this term may have died long ago. It gets no slot, and while it
-  // is a member, no live member is removed.
+  // is a member, only failed members are replaced.
   const auto has_reported = [&](const Member& member) {
     return registry_.GetNode(member.incarnation).has_reported;
   };
@@ -284,6 +284,7 @@ std::optional<Proposal> ChangeScheduler::BuildProposal(GroupIndex group, NodeCou
         !(IsReachable(*change.added) && registry_.GetNode(change.added->incarnation).has_map))
       return false;
     if (change.reason == ChangeReason::kFailure) return true;
+    if (!have_all_reported) return false;
     // With at most m new members, the old ones are a quorum during the state transfer.
     if (change.reason == ChangeReason::kGrowth || change.reason == ChangeReason::kReturn) {
       return !driver.IsChanging() && proposal.change_count < parameters_.parity_chunk_count &&
@@ -292,7 +293,7 @@ std::optional<Proposal> ChangeScheduler::BuildProposal(GroupIndex group, NodeCou
              (change.reason == ChangeReason::kGrowth ||
               transfer_counts[change.added->incarnation]++ < kMaxReturnCount);
     }
-    if (!have_all_reported || proposal.change_count > 0) return false;
+    if (proposal.change_count > 0) return false;
     // The limits below wait for releases of chunk sources, which may in turn wait for this change.
     if (change.added && !driver.IsChanging() && IsRemovalOverdue(group) &&
         transfer_counts[change.added->incarnation]++ == 0) {

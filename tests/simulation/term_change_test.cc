@@ -39,5 +39,21 @@ TEST_F(TermChangeTest, TwoLeadersBackOffUntilAStateTransferCompletes) {
   EXPECT_EQ(GetValue(), "v1");
 }
 
+// With N = 4, the silent member and an exit of the new one would leave no quorum.
+TEST_F(TermChangeTest, NewTermDoesNotGrowAGroupBeforeAllMembersHaveReported) {
+  options.controller.failure_detection.unreachable_timeout = 10s;
+  StartCluster(/*slot_count=*/4, /*node_count=*/3);
+  members[0]->process->Pause();
+  cluster->RestartController(cluster->GetControllers()[0]);
+  cluster->AddNode();
+  const auto has_grown = [&] {
+    const GroupConfiguration configuration = GetConfiguration();
+    return configuration.next.value_or(configuration.current).slots.size() == 4;
+  };
+  EXPECT_FALSE(GetNetwork().RunUntil(has_grown, 10s));
+  members[0]->process->Resume();
+  EXPECT_TRUE(GetNetwork().RunUntil(has_grown, 1min));
+}
+
 }  // namespace
 }  // namespace stripecache
