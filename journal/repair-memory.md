@@ -146,3 +146,22 @@ nodes, even a certain further failure would destroy only 10 in 180 of those stri
 
 With six racks, the ratio of the 24 seeds fell from 1.22 to 1.36 to between 1.17 and 1.27, with a median of 1.21. The cost is
 that stripes of a full cache stay without redundancy, and their gets wait for any paused holder, for that much longer.
+
+## Which holders are absent
+
+Seeds 8003024, 8014224, 8025758 and 8039792 at `d3b41da` ended with a full member that was planned to give up a slot,
+but reported no stall. A member took every chunk source for absent, so the decodes of chunks that a reachable source
+lacked counted as first spares or substitutes, which wait for a return. Being more urgent, they also displaced the
+copies that would have reported the stall. Counting first spares as a stall covered only stripes without redundancy.
+
+The opposite guess was wrong too: a node counted as silent only if the map called it unreachable. In a full cache of 24
+nodes, a pause of one rack without a controller evicted 25 objects, and a partition that spared the controller evicted 15.
+
+| option | verdict |
+| --- | --- |
+| Count rejected substitutes as a stall too. | Not built. They still could not evict after a removal, and the early evictions remain. |
+| The coordinator times the outages. | Not built. Its state ends with each epoch. |
+| Each assignment lists the holders that did not answer the survey. | Chosen. |
+
+With that change, 1 of 100,000 seeds failed. In seed 8022450, a new term raised N from 5 to 6 in a group with two
+members that had exited but counted as reachable, and the added node exited too. Growth now waits for every member's report.
