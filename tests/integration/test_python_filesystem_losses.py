@@ -239,10 +239,15 @@ def test_datasets_raise_after_a_reset_of_some_groups(start_cluster, monkeypatch)
     )
     filesystem = fsspec.filesystem("stripecache", timeout=120)
     assert set() < set(filesystem.client.list_keys("reset/")) < keys
+
+    def assert_listings_raise():
+        for list_paths in filesystem.find, filesystem.ls, lambda x: filesystem.glob(f"{x}/*/part"):
+            with pytest.raises(DataLostError, match="no longer known"):
+                list_paths("reset")
+
+    assert_listings_raise()
     wait_until(lambda: filesystem.isfile(min(keys)), "the surviving members have sent the name")
-    for list_paths in filesystem.find, filesystem.ls, lambda x: filesystem.glob(f"{x}/*/part"):
-        with pytest.raises(DataLostError, match="no longer known"):
-            list_paths("reset")
+    assert_listings_raise()
     filesystem.pipe(dict.fromkeys(keys, b"x"))
     assert set(filesystem.find("reset")) == keys
 
