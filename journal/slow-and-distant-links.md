@@ -30,3 +30,22 @@ The node selected BBR only where that was the system's default. These are gets o
 
 The sysctl gains less, and changes every connection of the machine. So the node always asks for BBR for a distant peer, and
 the package only permits that.
+
+## Drops on a long path
+
+A log of the window's rounds at 1 Gbit/s and 30 ms showed 6 MB against a bandwidth-delay product of 3.6 MB. The gain
+of 1.25 that probes for a higher rate was added to the queue of 1 MiB, and together they exceeded the switch's 2 MB.
+So did a prefix of 2 MiB. These are single runs of 10 s with gets of 1 to 64 MiB: the share of the link, and dropped packets.
+
+| change, each added to the previous | one reader | eight readers |
+| --- | --- | --- |
+| none | 0.42; 17,064 | 0.75; 16,223 |
+| a prefix of 1.5 MiB | 0.39; 4,970 | 0.69; 5,256 |
+| the probing bytes count toward the queue | 0.49; 184 | 0.71; 3,249 |
+| bursts of one request instead of 1 MiB (chosen) | 0.52; 164 | 0.78; 2,146 |
+| the same after a warm-up of 6 s instead of 4 | 0.59; 669 | 0.89; 167 |
+| the rest of a reply that has started counts an eighth (rejected) | 0.45; 14,579 | 0.80; 11,200 |
+
+What remains is each sender's own congestion control. `ss` showed that BBR estimates 60 to 190 Mbit/s for a connection, its
+share of the link, and that most of the 32 connections were still starting up after 15 s. With CUBIC and no drop at all, one reader got 0.30.
+One reader cannot exceed 0.76, because each get begins with an idle round trip.

@@ -92,7 +92,7 @@ uint64_t LinkScheduler::GrantPrefix(Grant& grant, uint64_t max_bytes) {
   const uint64_t burst_bytes = std::min(window_bytes, window_.GetMaxQueueSize());
   const uint64_t probable_bytes = large_value_bytes_.value_or(window_bytes);
   const uint64_t host_bytes = outstanding_bytes_ + ReadCompetition(0).outstanding_bytes;
-  uint64_t size_bytes = std::min({window_bytes, 2 * burst_bytes, max_bytes});
+  uint64_t size_bytes = std::min({window_bytes, burst_bytes + burst_bytes / 2, max_bytes});
   if (host_bytes > 0) {
     const uint64_t limit_bytes = std::max(window_bytes + burst_bytes / 2, host_bytes);
     size_bytes = std::min({size_bytes, burst_bytes, limit_bytes - host_bytes, 2 * probable_bytes});
@@ -137,7 +137,10 @@ Duration LinkScheduler::ComputeGrantDelay(TimePoint now, uint64_t window_bytes,
                                           uint64_t request_bytes, uint64_t priority) {
   const uint64_t limit_bytes = window_bytes + kBlockBytes;
   if (outstanding_bytes_ + request_bytes >= limit_bytes) return Duration::max();
-  const Duration burst_time = window_.GetRoundTripTime() * window_.GetMaxQueueSize() / window_bytes;
+  // Distant senders add bursts of their own.
+  const uint64_t queue_bytes = window_.GetMaxQueueSize();
+  const uint64_t burst_bytes = window_bytes > 2 * queue_bytes ? request_bytes : queue_bytes;
+  const Duration burst_time = window_.GetRoundTripTime() * burst_bytes / window_bytes;
   if (paced_until_ > now + burst_time)
     return std::max(paced_until_ - now - burst_time, kMinCheckDelay);
   const auto [other_bytes, more_urgent_bytes] = ReadCompetition(priority);

@@ -24,6 +24,7 @@ constexpr uint64_t kMinRoundBytes = 256 * kKiB;
 constexpr Duration kMinRoundTime = 50ms;
 constexpr Duration kMaxDeliveryGap = 20ms;
 constexpr Duration kMaxPathJitter = 8ms;
+constexpr double kMeanOverMinRoundTrip = 1.03;
 
 }  // namespace
 
@@ -96,9 +97,12 @@ void LinkWindow::EndRound() {
   }
   const double max_rate = max_rate_ = std::ranges::max(recent_rates_);
   const double gain = rate > 1.15 * previous_max_rate ? 2 : 1.25;
-  const double max_size = gain * max_rate * ToSeconds(round_trip_time_) +
-                          std::clamp(max_rate * ToSeconds(max_queue_delay), 2 * kMinWindowBytes,
-                                     static_cast<double>(GetMaxQueueSize()));
+  const double path_bytes = max_rate * ToSeconds(round_trip_time_);
+  // The bytes that probe for a higher rate wait in the switch's buffer too.
+  const double queue_bytes = (gain - 1) * path_bytes +
+                             std::max(max_rate * ToSeconds(max_queue_delay), 2 * kMinWindowBytes);
+  const double max_size = kMeanOverMinRoundTrip * path_bytes +
+                          std::min(queue_bytes, static_cast<double>(GetMaxQueueSize()));
 
   auto size = static_cast<double>(size_bytes_);
   if (has_reply) {
