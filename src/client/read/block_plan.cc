@@ -79,9 +79,7 @@ std::optional<BlockRun> BlockPlan::ChooseRun(const ChunkAvailability& availabili
 }
 
 bool BlockPlan::CanComplete(const ChunkAvailability& availability) const {
-  return std::popcount(availability.preferred | availability.requestable) >=
-             GetDecodeBlockCount() ||
-         std::all_of(rows_.begin() + first_open_row_, rows_.end(),
+  return std::all_of(rows_.begin() + first_open_row_, rows_.end(),
                      [&](const Row& row) { return ChooseBlocks(row, availability).has_value(); });
 }
 

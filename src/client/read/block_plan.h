@@ -55,6 +55,7 @@ class BlockPlan {
   ChunkMask GetDataChunks() const { return (1U << data_chunk_count_) - 1; }
   bool IsRowComplete(uint32_t row) const { return rows_[row].IsComplete(); }
   bool IsRowDecodable(uint32_t row) const;
+  int GetDecodeBlockCount() const { return data_chunk_count_ + (is_whole_stripe_ ? 0 : 1); }
 
  private:
   struct Row {
@@ -65,7 +66,6 @@ class BlockPlan {
     bool IsComplete() const { return (needed & ~present) == 0; }
   };
 
-  int GetDecodeBlockCount() const { return data_chunk_count_ + (is_whole_stripe_ ? 0 : 1); }
   int CountUnrequestedBlocks(const Row& row) const;
   // Returns the blocks that would complete `row`, or nothing if the available ones cannot.
   std::optional<ChunkMask> ChooseBlocks(const Row& row,

@@ -36,12 +36,19 @@ bool ChunkSources::IsPreferred(const ChunkSource& source, bool avoids_slow_nodes
          !health.IsSlow(source.holder.address, context_.environment.GetTime());
 }
 
-ChunkAvailability ChunkSources::GetAvailability(bool avoids_slow_nodes) const {
-  ChunkAvailability availability;
+ChunkMask ChunkSources::GetRequestableChunks() const {
+  ChunkMask chunks = 0;
   for (const ChunkSource& source : sources_) {
-    if (!source.IsRequestable()) continue;
-    availability.requestable |= 1U << source.chunk_index;
-    if (IsPreferred(source, avoids_slow_nodes)) availability.preferred |= 1U << source.chunk_index;
+    if (source.IsRequestable()) chunks |= 1U << source.chunk_index;
+  }
+  return chunks;
+}
+
+ChunkAvailability ChunkSources::GetAvailability(bool avoids_slow_nodes) const {
+  ChunkAvailability availability{.requestable = GetRequestableChunks()};
+  for (const ChunkSource& source : sources_) {
+    if (source.IsRequestable() && IsPreferred(source, avoids_slow_nodes))
+      availability.preferred |= 1U << source.chunk_index;
   }
   return availability;
 }

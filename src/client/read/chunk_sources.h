@@ -36,6 +36,7 @@ class ChunkSources {
   // Returns the index of the holder's own source.
   size_t AddHolder(int chunk_index, const Member& holder, const std::optional<Address>& replica);
 
+  ChunkMask GetRequestableChunks() const;
   // Without `avoids_slow_nodes`, a node must also have been late in this read to be avoided.
   ChunkAvailability GetAvailability(bool avoids_slow_nodes) const;
   // Returns the best source of a requestable chunk.

@@ -75,6 +75,14 @@ ChunkAvailability StripeTransfer::GetAvailability() const {
   return availability;
 }
 
+bool StripeTransfer::HasEnoughSources() const {
+  // GetAvailability looks up the health of every holder, which the usual case does not need.
+  return result_ || is_copying_ ||
+         std::popcount(sources_.GetRequestableChunks() | expected_chunks_) >=
+             plan_.GetDecodeBlockCount() ||
+         plan_.CanComplete(GetAvailability());
+}
+
 uint64_t StripeTransfer::GetProgress() const {
   const uint64_t position = scheduler_.GetDeliveredBytes();
   const uint64_t new_bytes = position - std::exchange(sampled_position_, position);

@@ -69,9 +69,7 @@ class StripeTransfer final : public ScheduledTransfer {
 
   // Returns the result once the transfer has ended.
   const std::optional<Status>& GetResult() const { return result_; }
-  bool HasEnoughSources() const {
-    return result_ || is_copying_ || plan_.CanComplete(GetAvailability());
-  }
+  bool HasEnoughSources() const;
   // Returns a number that changes as bytes arrive, for this transfer or for those ahead of it.
   uint64_t GetProgress() const;
 

@@ -21,7 +21,7 @@ std::shared_ptr<HostTable> AttachHostTable() {
   const char* link_name = secure_getenv("STRIPECACHE_LINK");
   // The number is the version of the layout.
   const std::string name =
-      fmt::format("stripecache/1/{}",
+      fmt::format("stripecache/2/{}",
                   link_name != nullptr ? link_name : std::to_string(network_namespace.st_ino));
   const int id =
       shmget(static_cast<key_t>(HashHostTableKey(name) | 1), sizeof(HostTable), IPC_CREAT | 0666);

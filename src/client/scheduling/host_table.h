@@ -28,6 +28,8 @@ struct LinkTable {
 
   alignas(64) std::atomic<uint64_t> delivered_bytes;
   std::atomic<uint64_t> last_owner_id;
+  // No slot from this index on has been used, so readers skip their cache lines.
+  alignas(64) std::atomic<uint64_t> end_slot_index;
   std::array<Slot, 128> slots;
 };
 

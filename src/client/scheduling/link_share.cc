@@ -36,6 +36,9 @@ void LinkShare::PublishState(TimePoint now, Duration lifetime, uint64_t outstand
     slot_ = slot;
     slot_->owner_id.store(owner_id_, kRelaxed);
   }
+  if (const uint64_t end_index = slot_ + 1 - table_.slots.data();
+      table_.end_slot_index.load(kRelaxed) < end_index)
+    table_.end_slot_index.store(end_index, kRelaxed);
   slot_->outstanding_bytes.store(outstanding_bytes, kRelaxed);
   slot_->priority.store(demand.priority, kRelaxed);
   slot_->unrequested_bytes.store(demand.unrequested_bytes, kRelaxed);
@@ -49,7 +52,9 @@ void LinkShare::ReleaseSlot() {
 
 LinkShare::Competition LinkShare::ReadCompetition(TimePoint now, uint64_t priority) const {
   Competition competition;
-  for (const LinkTable::Slot& slot : table_.slots) {
+  const size_t slot_count =
+      std::min<uint64_t>(table_.end_slot_index.load(kRelaxed), table_.slots.size());
+  for (const LinkTable::Slot& slot : std::span(table_.slots).first(slot_count)) {
     if (!IsLive(slot.expiry_time.load(kRelaxed), now)) continue;
     const uint64_t owner_id = slot.owner_id.load(kRelaxed);
     const uint64_t outstanding_bytes = slot.outstanding_bytes.load(kRelaxed);

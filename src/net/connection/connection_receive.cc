@@ -16,6 +16,7 @@ namespace {
 constexpr uint64_t kMaxBytesPerReceive = 512 * kKiB;
 // The sink verifies each read while it is still in the core's cache.
 constexpr size_t kMaxBytesPerRead = 512 * kKiB;
+constexpr size_t kMaxThresholdBytes = kMiB;
 // A smaller payload is sent whole before a cancellation could arrive.
 constexpr uint64_t kMinCancelledBytes = 64 * kKiB;
 // Holds a request from each of the calls that a client runs at once.
@@ -142,7 +143,7 @@ bool Connection::ReadDataFrame() {
   BufferGuard* const guard = sink ? payload->receiver.guard : nullptr;
   DataFrameRead read;
   // On a fast link, a wakeup for each burst of packets costs more than the copy of its bytes.
-  const size_t max_threshold_bytes = context_.has_io_threads ? kMaxBytesPerRead : 1;
+  const size_t max_threshold_bytes = context_.has_io_threads ? kMaxThresholdBytes : 1;
   const int previous_threshold_bytes = receive_threshold_bytes_;
   int threshold_bytes = 1;
   {

@@ -36,7 +36,7 @@ constexpr Duration kMaxWaitTime = 1h;
 // Frees a reply that fits in the socket's buffer but is never read, which stall_timeout cannot see.
 constexpr Duration kIncomingDeliveryTimeout = 12s;
 // journal/client-threading.md has the measurements behind these five.
-constexpr size_t kMaxIoThreadCount = 16;
+constexpr size_t kMaxIoThreadCount = 8;
 // A smaller payload never justifies an I/O thread, and a large one always does.
 constexpr uint64_t kMinTransferBytes = 32 * kKiB;
 constexpr uint64_t kLargeTransferBytes = 512 * kKiB;
