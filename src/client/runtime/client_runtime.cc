@@ -58,6 +58,13 @@ bool ClientRuntime::ClaimLoop() {
   return !std::exchange(is_claimed_, true);
 }
 
+// The driver would send the new requests while its own replies wait. Among many calls that is
+// cheaper, because it combines their requests to one node. See journal/client-threading.md.
+void ClientRuntime::AssistDriver() {
+  constexpr size_t kMaxUnbatchedWorkCount = 4;
+  if (work_count_ <= kMaxUnbatchedWorkCount) loop_->RunPostedCallbacks();
+}
+
 void ClientRuntime::ReleaseLoop(size_t own_call_count) {
   const std::lock_guard lock(mutex_);
   is_claimed_ = false;

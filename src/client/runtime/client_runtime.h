@@ -33,6 +33,8 @@ class ClientRuntime : public std::enable_shared_from_this<ClientRuntime> {
   bool ClaimLoop();
   // Requires the claim.
   void DriveLoop(const std::function<bool()>& is_done) { loop_->RunUntil(is_done); }
+  // For a caller without the claim. Starts its call on its own thread, unless many are in progress.
+  void AssistDriver();
   // Gives up the claim. The background thread takes over if there is more work than the
   // `own_call_count` calls for which this thread will claim the loop again.
   void ReleaseLoop(size_t own_call_count = 0);

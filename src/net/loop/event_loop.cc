@@ -118,6 +118,7 @@ class EpollEventLoop final : public EventLoop {
   void Post(std::function<void()> callback) override {
     callback_queue_.PostCallback(std::move(callback));
   }
+  void RunPostedCallbacks() override;
   void HandleSignal(int signal_number, std::function<void()> callback) override {
     callback_queue_.HandleSignal(signal_number, std::move(callback));
   }
@@ -324,6 +325,21 @@ void EpollEventLoop::RunIoThread() {
     HandleEvents(remaining_time);
   }
   if (busy_thread_count_ == 0) io_threads_->NotifyOwner();
+}
+
+void EpollEventLoop::RunPostedCallbacks() {
+  if (context_.loop_mutex == nullptr) return;
+  const std::lock_guard lock(*context_.loop_mutex);
+  if (is_stopped_) return;
+  const EventLoop* const outer_loop = std::exchange(running_loop, this);
+  ++busy_thread_count_;
+  callback_queue_.RunCallbacks();
+  FlushConnections();
+  --busy_thread_count_;
+  running_loop = outer_loop;
+  if (ShouldStop() && busy_thread_count_ == 0) io_threads_->NotifyOwner();
+  // A waiting thread knows neither the new timers and tasks, nor that the loop has stopped.
+  if (waiting_thread_count_ > 0) eventfd_write(callback_queue_.GetDescriptor(), 1);
 }
 
 void EpollEventLoop::WakeWaitingThread() {

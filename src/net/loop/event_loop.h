@@ -41,9 +41,9 @@ struct EventLoopOptions {
   Duration added_round_trip{0};
 };
 
-// One thread at a time uses a loop, and that thread may change. Only Post and GetCounters are
-// thread-safe. Messages are sent and callbacks run only inside RunUntil and Poll, which callbacks
-// must not call. Destruction closes the connections and runs no callback.
+// One thread at a time uses a loop, and that thread may change. Only Post, RunPostedCallbacks and
+// GetCounters are thread-safe. Messages are sent and callbacks run only during RunUntil and Poll,
+// which callbacks must not call. Destruction closes the connections and runs no callback.
 //
 // With use_transfer_threads, I/O threads take over from the caller of RunUntil while payloads keep
 // one thread busy. They share one mutex, which a thread holds for callbacks and releases to wait,
@@ -80,6 +80,9 @@ class EventLoop : public Environment {
 
   // Runs `callback` on the loop's thread.
   virtual void Post(std::function<void()> callback) = 0;
+  // With use_transfer_threads and while another thread is in RunUntil, runs the posted callbacks
+  // and sends their messages on the calling thread. Otherwise does nothing.
+  virtual void RunPostedCallbacks() = 0;
   // Runs `callback` on the loop's thread after the process receives the signal, on any thread. At
   // most one loop of a process handles signals.
   virtual void HandleSignal(int signal_number, std::function<void()> callback) = 0;
