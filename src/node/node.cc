@@ -45,7 +45,7 @@ struct Node::Components {
   EvictionService eviction{context.environment, dispatcher, groups, store, accesses, remover,
                            substitutes};
   WriteBackService write_backs{context};
-  UploadTracker uploads{store.GetBudget()};
+  UploadTracker uploads{context.environment, store.GetBudget()};
   DataService data{context, leases, accesses, uploads};
   MaintenanceService maintenance{
       context, uploads, substitutes,

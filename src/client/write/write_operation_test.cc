@@ -27,6 +27,16 @@ class WriteOperationTest : public ClientTest {
   }
 };
 
+TEST_F(WriteOperationTest, CheckpointDoesNotFenceTheCommitOfASlowUpload) {
+  client_.process.SetLink({.bytes_per_second = 100'000});
+  network_.SetMessageFilter([](const SentMessage& message) {
+    return MessageFault{.extra_delay = message.IsRequest<CommitRequest>() ? 1s : 0s};
+  });
+  for (int count = 0; count < 20; ++count) {
+    ASSERT_EQ(SetValue(MakeValue(kMiB)).GetCode(), StatusCode::kOk) << count;
+  }
+}
+
 TEST_F(WriteOperationTest, HealthySetTakesThreeRoundTrips) {
   StoreValue(kLargeSize);
   EXPECT_LT(latency_, 3500us);

@@ -236,6 +236,7 @@ Status DataService::StoreUpload(const UploadRequest& request,
                                 const std::shared_ptr<ChunkBuffer>& buffer) {
   const GroupIndex group = request.header.group;
   RETURN_IF_ERROR(CheckFence(group, request.version));
+  uploads_.ExpectCommit(group, request.version, context_.options.maintenance.fence_delay);
   return context_.store.InsertChunk(group, request.key, request.version, request.chunk, buffer);
 }
 
@@ -253,8 +254,7 @@ Result<ReserveReply> DataService::HandleReserve(const ReserveRequest& request) {
   const GroupIndex group = request.header.group;
   RETURN_IF_ERROR(context_.groups.ValidateKey(group, request.key));
   RETURN_IF_ERROR(context_.store.AdmitWrite(group, request.key));
-  RETURN_IF_ERROR(uploads_.AdmitSet(request.version.writer_id, request.chunk_bytes,
-                                    context_.environment.GetTime()));
+  RETURN_IF_ERROR(uploads_.AdmitSet(request.version.writer_id, request.chunk_bytes));
   const Version previous_clock = context_.store.GetVersions(group).clock;
   // A writer in another generation learns the present one from the reply.
   if (Status status = versions_.AdmitVersion(group, request.version);

@@ -2,11 +2,12 @@
 
 namespace stripecache {
 
-Status UploadTracker::AdmitSet(uint64_t writer_id, uint64_t chunk_bytes, TimePoint now) {
+Status UploadTracker::AdmitSet(uint64_t writer_id, uint64_t chunk_bytes) {
   constexpr Duration kAdmissionTimeout = 500ms;
   // A small chunk is cheap to reject later, and the upload of an oversized one reports the error.
   if (chunk_bytes < kMinLargeChunkBytes || !budget_.ValidateChunkSize(chunk_bytes).IsOk())
     return {};
+  const TimePoint now = environment_.GetTime();
   std::erase_if(admissions_, [&](const Admission& admission) {
     return admission.deadline <= now || admission.writer_id == writer_id;
   });
@@ -30,13 +31,27 @@ std::shared_ptr<const void> UploadTracker::RegisterUpload(GroupIndex group,
   return upload;
 }
 
+void UploadTracker::ExpectCommit(GroupIndex group, const Version& version,
+                                 Duration commit_timeout) {
+  constexpr size_t kMaxCompleteUploadCount = 2048;
+  const TimePoint now = environment_.GetTime();
+  complete_uploads_.emplace_back(now + commit_timeout, Upload(group, version));
+  while (complete_uploads_.front().first < now ||
+         complete_uploads_.size() > kMaxCompleteUploadCount)
+    complete_uploads_.pop_front();
+}
+
 std::optional<Version> UploadTracker::GetOldestUploadVersion(GroupIndex group) const {
+  const TimePoint now = environment_.GetTime();
   std::optional<Version> oldest;
+  const auto add_upload = [&](const Upload& upload) {
+    if (upload.first == group && (!oldest || upload.second < *oldest)) oldest = upload.second;
+  };
   for (const auto& registration : uploads_) {
-    const std::shared_ptr<const Upload> upload = registration.lock();
-    if (upload && upload->first == group && (!oldest || upload->second < *oldest)) {
-      oldest = upload->second;
-    }
+    if (const auto upload = registration.lock()) add_upload(*upload);
+  }
+  for (const auto& [deadline, upload] : complete_uploads_) {
+    if (now < deadline) add_upload(upload);
   }
   return oldest;
 }

@@ -1,11 +1,13 @@
-// The sets in progress on a node, from their reservation to the end of their upload.
+// The sets in progress on a node, from their reservation to their commit.
 #pragma once
 
+#include <deque>
 #include <memory>
 #include <optional>
 #include <utility>
 #include <vector>
 
+#include "net/environment.h"
 #include "node/store/memory_budget.h"
 #include "placement/cluster_map.h"
 
@@ -13,16 +15,19 @@ namespace stripecache {
 
 class UploadTracker {
  public:
-  explicit UploadTracker(const MemoryBudget& budget) : budget_(budget) {}
+  UploadTracker(Environment& environment, const MemoryBudget& budget)
+      : environment_(environment), budget_(budget) {}
 
   // Admits a set before its writer encodes or sends anything. Fails with kOverloaded if the sets in
   // progress use all the memory that uploads can get. The chunk then counts until ReleaseAdmission
   // or a timeout.
-  Status AdmitSet(uint64_t writer_id, uint64_t chunk_bytes, TimePoint now);
+  Status AdmitSet(uint64_t writer_id, uint64_t chunk_bytes);
   void ReleaseAdmission(uint64_t writer_id);
 
   // The upload counts as in progress as long as the returned pointer exists.
   std::shared_ptr<const void> RegisterUpload(GroupIndex group, const Version& version);
+  // A complete upload counts for `commit_timeout` more, while its writer's commit is on its way.
+  void ExpectCommit(GroupIndex group, const Version& version, Duration commit_timeout);
   std::optional<Version> GetOldestUploadVersion(GroupIndex group) const;
 
  private:
@@ -33,9 +38,11 @@ class UploadTracker {
   };
   using Upload = std::pair<GroupIndex, Version>;
 
+  Environment& environment_;
   const MemoryBudget& budget_;
   std::vector<Admission> admissions_;
   std::vector<std::weak_ptr<const Upload>> uploads_;
+  std::deque<std::pair<TimePoint, Upload>> complete_uploads_;  // By deadline.
 };
 
 }  // namespace stripecache
