@@ -78,6 +78,38 @@ TEST_F(HostTableTest, ProcessThatClaimsTheLinkWithoutUsingItDelaysOthersForMilli
   EXPECT_LT(get.latency, GetLinkTime(kLargeSize) + 15ms);
 }
 
+TEST_F(HostTableTest, ShortGetPassesAProcessThatTakesTheOthersForStalled) {
+  SimulatedClient& first = AddProcess();
+  SimulatedClient& second = AddProcess();
+  LinkShare stalled_process(table_->downlink);
+  stalled_process.PublishState(first_process_->GetTime(), 100ms, 1, {});
+  for (int count = 0; count < 3; ++count) StartGet(first);
+  const Get& short_get = StartGet(second, "short");
+  network_.RunFor(12ms);
+  second.process.Pause();
+  network_.RunFor(25ms);
+  second.process.Resume();
+  ASSERT_TRUE(WaitForValue(short_get, short_value_));
+  EXPECT_LT(short_get.latency, 37ms + GetLinkTime(2 * kMiB) + 3ms);
+}
+
+TEST_F(HostTableTest, ProcessesThatNoticeAStallTogetherSendOneRequestEach) {
+  std::vector<SimulatedClient*> clients(4);
+  for (auto& client : clients) client = &AddProcess();
+  network_.SetMessageFilter([](const SentMessage& message) {
+    return MessageFault{.extra_delay = message.IsRequest<ReadChunkRequest>() ? 1s : 0s};
+  });
+  LinkShare stalled_process(table_->downlink);
+  stalled_process.PublishState(first_process_->GetTime(), 100ms, kGiB, {0, kGiB});
+  for (SimulatedClient* client : clients) StartGet(*client);
+  network_.RunFor(50ms);
+  for (SimulatedClient* client : clients) {
+    const LinkScheduler& scheduler = client->GetContext().state.scheduler;
+    const LinkWindow& window = scheduler.GetWindow();
+    EXPECT_EQ(scheduler.GetOutstandingBytes(), window.GetRequestSize(window.GetSize()));
+  }
+}
+
 TEST_F(HostTableTest, ProcessKeepsAMinimumShareAndDoesNotTimeOutWhileItYields) {
   const Get& get = StartGet(AddProcess());
   for (LinkShare competitor(table_->downlink); !get.status; network_.RunFor(1ms)) {

@@ -20,6 +20,8 @@ constexpr int kRenewalsPerLifetime = 3;
 constexpr Duration kMinCheckDelay = 100us;
 // Whatever the table says, a process may send one request in the time of this many.
 constexpr int kRequestsPerMinimumShare = 256;
+// The minimum shares of many processes add up to this fraction of the link.
+constexpr int kMinimumShareDivisor = 32;
 // That of one block on the slowest supported link, with a margin.
 constexpr Duration kMaxRequestTime = 20ms;
 
@@ -45,6 +47,7 @@ void LinkScheduler::RecordDelivery(TimePoint now, uint64_t own_bytes) {
   const Duration elapsed_time = std::max<Duration>(now - measured_until_, 0s);
   const uint64_t other_bytes = share_ ? share_->ExchangeDeliveredBytes(own_bytes, elapsed_time) : 0;
   if (other_bytes > 0) other_progress_time_ = now;
+  if (own_bytes > 0) own_progress_time_ = now;
   const uint64_t size_bytes = own_bytes + (is_active_ ? other_bytes : 0);
   if (is_active_) window_.RecordDelivery(size_bytes, elapsed_time);
   delivered_bytes_ += size_bytes;
@@ -133,6 +136,27 @@ const LinkScheduler::QueueEntry& LinkScheduler::FindMostUrgentEntry() const {
       queue_, {}, [this](const QueueEntry& entry) { return ComputePriority(entry); });
 }
 
+bool LinkScheduler::MayExceedWindow(TimePoint now, const LinkShare::Competition& competition,
+                                    Duration request_time) const {
+  const Duration wait_time = now - wait_start_time_;
+  const Duration window_time =
+      LinkWindow::kMinRequestCount * request_time + window_.GetRoundTripTime();
+  // A less urgent process keeps the window full if it takes this one for stalled.
+  if (competition.more_urgent_bytes == 0 && outstanding_bytes_ == 0 && wait_time >= window_time)
+    return true;
+  // Processes that claim the link but receive nothing are stuck, or wait for a cluster that is. All
+  // waiting processes notice that together, so each first tries one request.
+  if (now - other_progress_time_ >=
+          std::max(window_time * 3 / 2, kRenewalsPerLifetime * kMinRenewalInterval) &&
+      (outstanding_bytes_ == 0 || own_progress_time_ > other_progress_time_)) {
+    return true;
+  }
+  const int request_count =
+      std::max(kRequestsPerMinimumShare, kMinimumShareDivisor * competition.process_count);
+  return wait_time >=
+         std::min(request_count * request_time, kRequestsPerMinimumShare * kMaxRequestTime);
+}
+
 Duration LinkScheduler::ComputeGrantDelay(TimePoint now, uint64_t window_bytes,
                                           uint64_t request_bytes, uint64_t priority) {
   const uint64_t limit_bytes = window_bytes + kBlockBytes;
@@ -143,19 +167,15 @@ Duration LinkScheduler::ComputeGrantDelay(TimePoint now, uint64_t window_bytes,
   const Duration burst_time = window_.GetRoundTripTime() * burst_bytes / window_bytes;
   if (paced_until_ > now + burst_time)
     return std::max(paced_until_ - now - burst_time, kMinCheckDelay);
-  const auto [other_bytes, more_urgent_bytes] = ReadCompetition(priority);
-  const uint64_t total_bytes = outstanding_bytes_ + request_bytes + other_bytes + more_urgent_bytes;
-  if (other_bytes + more_urgent_bytes == 0) other_progress_time_ = now;
+  const LinkShare::Competition competition = ReadCompetition(priority);
+  const uint64_t other_bytes = competition.outstanding_bytes + competition.more_urgent_bytes;
+  const uint64_t total_bytes = outstanding_bytes_ + request_bytes + other_bytes;
+  if (other_bytes == 0) other_progress_time_ = now;
   const Duration request_time = std::min(window_.GetTransferTime(request_bytes), kMaxRequestTime);
-  const Duration assumed_request_time = request_time > 0s ? request_time : kMaxRequestTime;
-  // Processes that claim the link but receive nothing are stuck, or wait for a cluster that is.
-  const bool are_others_stalled =
-      now - other_progress_time_ >=
-      kRenewalsPerLifetime *
-          (std::max(assumed_request_time, kMinRenewalInterval) + window_.GetRoundTripTime());
-  const bool has_minimum_share =
-      now - wait_start_time_ >= kRequestsPerMinimumShare * assumed_request_time;
-  if (total_bytes < limit_bytes || are_others_stalled || has_minimum_share) return 0s;
+  if (total_bytes < limit_bytes ||
+      MayExceedWindow(now, competition, request_time > 0s ? request_time : kMaxRequestTime)) {
+    return 0s;
+  }
   // No process wakes another. Each estimates when the bytes ahead of it will have arrived.
   return std::max(
       window_.GetTransferTime(total_bytes - limit_bytes),

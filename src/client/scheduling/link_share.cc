@@ -61,6 +61,7 @@ LinkShare::Competition LinkShare::ReadCompetition(TimePoint now, uint64_t priori
     const uint64_t unrequested_bytes = slot.unrequested_bytes.load(kRelaxed);
     if (owner_id == owner_id_ || std::max(outstanding_bytes, unrequested_bytes) > kMaxSlotBytes)
       continue;
+    ++competition.process_count;
     competition.outstanding_bytes += outstanding_bytes;
     if (std::pair(slot.priority.load(kRelaxed), owner_id) < std::pair(priority, owner_id_)) {
       competition.more_urgent_bytes += unrequested_bytes;

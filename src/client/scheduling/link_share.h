@@ -21,6 +21,7 @@ class LinkShare {
   struct Competition {
     uint64_t outstanding_bytes = 0;
     uint64_t more_urgent_bytes = 0;
+    int process_count = 0;
   };
 
   // `table` must outlive the instance.

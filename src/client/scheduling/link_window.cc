@@ -36,12 +36,10 @@ uint64_t LinkWindow::GetMaxQueueSize() const {
 
 // Larger requests arrive as bursts, and leave more of the window unused between them.
 uint64_t LinkWindow::GetRequestSize(uint64_t window_bytes) const {
-  // The link stays busy while one of this many requests is being replaced by the next.
-  constexpr uint64_t kMinRequestsPerWindow = 4;
   const uint64_t max_bytes = std::max(
       256 * kKiB,
       fixed_bytes_ ? kMaxRequestBytes : std::min(GetTransferSize(kRequestTime), kMaxRequestBytes));
-  return std::clamp(window_bytes / kMinRequestsPerWindow, kBlockBytes, max_bytes) / kBlockBytes *
+  return std::clamp(window_bytes / kMinRequestCount, kBlockBytes, max_bytes) / kBlockBytes *
          kBlockBytes;
 }
 

@@ -16,6 +16,9 @@ namespace stripecache {
 // journal/transfer-scheduling.md compares other rules.
 class LinkWindow {
  public:
+  // The link stays busy while one of this many requests is being replaced by the next.
+  static constexpr int kMinRequestCount = 4;
+
   // See ClientTuning::fixed_window_bytes.
   explicit LinkWindow(std::optional<uint64_t> fixed_bytes) : fixed_bytes_(fixed_bytes) {}
 
