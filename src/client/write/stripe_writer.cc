@@ -7,25 +7,6 @@
 #include "client/runtime/quorum_call.h"
 
 namespace stripecache {
-namespace {
-
-constexpr Duration kMaxOverloadWait = 200ms;
-// Shorter than the times after which a member fences a reserved version, and discards idle parts.
-constexpr Duration kFirstKeepaliveDelay = 1s;
-constexpr Duration kKeepaliveInterval = 4s;
-constexpr Duration kMaxCheckInterval = 250ms;
-// Later sets avoid a member that repeatedly takes this many times as long as the others.
-constexpr int kStragglerFactor = 3;
-// The upload starts after this much of each chunk is encoded. Later batches double.
-constexpr uint64_t kFirstBatchBytes = kMiB;
-// Encoding a smaller value takes less time than a handoff to a worker.
-constexpr uint64_t kMinWorkerValueBytes = 128 * kKiB;
-
-}  // namespace
-
-Duration GetUnreachableDelay(const ClientContext& context) {
-  return std::min(50ms + 4 * context.state.hedge_policy.GetReplyTimeout(), context.timeout / 4);
-}
 
 StripeWriter::StripeWriter(OperationBase& owner, UploadScheduler::Entry& entry, Upload upload,
                            std::function<void(Status)> on_done)
@@ -37,11 +18,10 @@ StripeWriter::StripeWriter(OperationBase& owner, UploadScheduler::Entry& entry, 
       chunk_count_(upload_.stripe.GetChunkCount()),
       start_time_(environment_.GetTime()),
       on_done_(std::move(on_done)),
-      encoder_(upload_.stripe.id, upload_.value, upload_.stripe.data_chunk_count,
-               upload_.stripe.parity_chunk_count, upload_.parity_buffer.bytes) {
+      encoder_(owner.GetContext(), upload_.stripe, upload_.value, upload_.value_guard,
+               upload_.parity_buffer.bytes, [this] { entry_.RequestGrants(); }) {
   entry_.SetUnsentBytes(chunk_count_ * chunk_bytes_);
   entry_.SetSender(std::bind_front(&StripeWriter::SendNextPart, this));
-  EncodeNextRows();
   AssignChunks();
   timer_.Start(state_.hedge_policy.GetReplyTimeout() / 2);
 }
@@ -113,39 +93,17 @@ void StripeWriter::StartUpload(size_t target_index, int chunk_index) {
                     .chunk = {upload_.stripe.id, static_cast<uint8_t>(chunk_index)},
                     .chunk_bytes = chunk_bytes_,
                     .attempt = ++upload_count_},
-      encoder_.GetChunks()[chunk_index],
+      encoder_.GetChunk(chunk_index),
       chunk_index < upload_.stripe.data_chunk_count ? upload_.value_guard : nullptr,
       [this, target_index](ResponseBase& response) {
         HandleResponse(targets_[target_index], response);
       });
 }
 
-void StripeWriter::EncodeNextRows() {
-  const uint64_t first_row = encoded_bytes_ / kBlockBytes;
-  const uint64_t end = std::min(chunk_bytes_, 2 * encoded_bytes_ + kFirstBatchBytes);
-  const auto encode_row = [this, first_row](size_t index) {
-    // A row that is skipped has no valid checksums, so no member accepts it.
-    if (const BufferAccess access(upload_.value_guard); access.IsAllowed())
-      encoder_.EncodeRow(first_row + index);
-  };
-  const auto publish_rows = [this, end] {
-    encoded_bytes_ = end;
-    entry_.RequestGrants();
-    if (end < chunk_bytes_) EncodeNextRows();
-  };
-  if (upload_.stripe.size_bytes >= kMinWorkerValueBytes) {
-    encoding_ = environment_.StartTasks(GetBlockCount(end) - first_row,
-                                        owner_.GetContext().GetCallBytes(upload_.stripe.size_bytes),
-                                        encode_row, publish_rows);
-    return;
-  }
-  for (size_t index = 0; index < GetBlockCount(end); ++index) encode_row(index);
-  encoded_bytes_ = end;
-}
-
 // Bytes that are sent again and again to overloaded members are not progress.
 uint64_t StripeWriter::GetProgress() const {
-  return encoded_bytes_ + std::min<uint64_t>(*progress_count_, 4 * chunk_bytes_ * chunk_count_);
+  return encoder_.GetEncodedBytes() +
+         std::min<uint64_t>(*progress_count_, 4 * chunk_bytes_ * chunk_count_);
 }
 
 bool StripeWriter::IsPreferredTarget(const Target& target) const {
@@ -164,7 +122,8 @@ bool StripeWriter::IsPreferredTarget(const Target& target) const {
 
 // The chunks advance together, and a member that stalls takes only a few parts of the window.
 bool StripeWriter::SendNextPart(uint64_t max_bytes) {
-  if (owner_.IsDone() || (!can_send_parts_ && encoded_bytes_ < chunk_bytes_)) return false;
+  const uint64_t encoded_bytes = encoder_.GetEncodedBytes();
+  if (owner_.IsDone() || (!can_send_parts_ && encoded_bytes < chunk_bytes_)) return false;
   Target* next = nullptr;
   uint64_t unsent_bytes = 0;
   for (Target& target : targets_) {
@@ -172,7 +131,7 @@ bool StripeWriter::SendNextPart(uint64_t max_bytes) {
     const uint64_t offset = target.upload->GetSentBytes();
     unsent_bytes += chunk_bytes_ - offset;
     if (target.state == Target::State::kUploading &&
-        (offset < encoded_bytes_ || chunk_bytes_ == 0) &&
+        (offset < encoded_bytes || chunk_bytes_ == 0) &&
         offset - target.upload->GetAcknowledgedBytes() < 3 * max_bytes &&
         (next == nullptr || offset < next->upload->GetSentBytes())) {
       next = &target;
@@ -180,7 +139,7 @@ bool StripeWriter::SendNextPart(uint64_t max_bytes) {
   }
   uint64_t size_bytes = 0;
   if (next != nullptr) {
-    size_bytes = encoded_bytes_ - next->upload->GetSentBytes();
+    size_bytes = encoded_bytes - next->upload->GetSentBytes();
     if (can_send_parts_ && size_bytes > max_bytes + max_bytes / 4) size_bytes = max_bytes;
     SendPart(*next, size_bytes);
   }
@@ -237,149 +196,9 @@ void StripeWriter::HandleResponse(Target& target, ResponseBase& response) {
   AssignChunks();
 }
 
-std::optional<Duration> StripeWriter::GetTypicalPartDelay() const {
-  absl::InlinedVector<Duration, kMaxChunkCount> delays;
-  for (const Target& target : targets_) {
-    const auto delay = target.upload ? target.upload->GetPartDelay() : target.part_delay;
-    if (delay) delays.push_back(*delay);
-  }
-  if (2 * std::ssize(delays) < chunk_count_) return std::nullopt;
-  std::ranges::sort(delays);
-  return delays[std::max<size_t>(delays.size() - 1, chunk_count_ - 1) / 2];
-}
-
-// A spare needs the acknowledged bytes again, so a member gets as long as resending them would
-// take.
-bool StripeWriter::IsUploadSlow(const ChunkUpload& upload) const {
-  const std::optional<TimePoint> wait_start_time = upload.GetWaitStartTime();
-  if (!wait_start_time) return false;
-  const TimePoint now = environment_.GetTime();
-  const std::optional<Duration> typical_delay = GetTypicalPartDelay();
-  const Duration max_margin = owner_.GetTimeout() / 4;
-  if (!typical_delay) return now - std::max(progress_time_, *wait_start_time) >= max_margin;
-  uint64_t sent_bytes = 1 + std::popcount(acknowledged_mask_) * chunk_bytes_;
-  for (const Target& target : targets_)
-    sent_bytes += target.upload ? target.upload->GetSentBytes() : 0;
-  const auto resend_time = std::chrono::duration_cast<Duration>(
-      (*wait_start_time - start_time_) *
-      (static_cast<double>(upload.GetAcknowledgedBytes()) / static_cast<double>(sent_bytes)));
-  const Duration margin =
-      (*typical_delay + state_.hedge_policy.GetReplyTimeout()) * lateness_factor_;
-  return now - *wait_start_time >=
-         *typical_delay + std::min(margin + resend_time, *typical_delay + max_margin);
-}
-
-// A member on a slow link may acknowledge each part in time, because it gets only a few at once.
-bool StripeWriter::IsStraggler(const ChunkUpload& upload) const {
-  return typical_busy_time_ && upload.GetWaitStartTime() &&
-         upload.GetBusyTime() >
-             kStragglerFactor * *typical_busy_time_ + state_.hedge_policy.GetReplyTimeout();
-}
-
-void StripeWriter::CheckTarget(Target& target) {
-  const TimePoint now = environment_.GetTime();
-  const Address& address = target.member.address;
-  if (target.state == Target::State::kAcknowledged || target.state == Target::State::kRejected)
-    return;
-  if (target.state == Target::State::kBackingOff && retry_time_ <= now)
-    target.state = Target::State::kIdle;
-  const Duration reply_timeout = state_.hedge_policy.GetReplyTimeout();
-  const bool is_silent = environment_.GetLastReceiveTime(address) < upload_.reserve_time &&
-                         now - start_time_ >= std::min(reply_timeout * (lateness_factor_ - 1),
-                                                       owner_.GetTimeout() / 4);
-  const bool is_late = is_silent || (target.upload && IsUploadSlow(*target.upload));
-  if (is_late) state_.health.SuspectNode(address, now);
-  if (ChunkUpload* upload = target.upload.get()) {
-    if (!target.is_straggler && (is_late || IsStraggler(*upload))) {
-      environment_.CountEvent("set.straggler");
-      target.is_straggler = true;
-      state_.health.RecordLateRequest(address, start_time_, now);
-    }
-    if (is_late && target.state == Target::State::kUploading) {
-      environment_.CountEvent("set.late_upload");
-      state_.uploads.RecordWaste(upload->GetSentBytes());
-      target.state = Target::State::kLate;
-    } else if (!upload->GetWaitStartTime() && !state_.health.IsSuspected(environment_, address)) {
-      target.state = Target::State::kUploading;
-    }
-    if (const auto wait_start_time = upload->GetWaitStartTime()) {
-      const bool is_overtaken = is_late || state_.uploads.HasDeliveredSince(*wait_start_time);
-      upload->ReleaseOverdueParts(is_overtaken ? reply_timeout
-                                               : GetUnreachableDelay(owner_.GetContext()));
-    } else if (can_send_parts_ && chunk_bytes_ > 0 && IsPreferredTarget(target)) {
-      const auto request_time = upload->GetLastRequestTime();
-      if (now >= (request_time ? *request_time + kKeepaliveInterval
-                               : upload_.reserve_time + kFirstKeepaliveDelay)) {
-        SendPart(target, 0);
-      }
-    }
-  }
-  if (state_.health.IsSuspected(environment_, address) && state_.health.ClaimProbe(address, now)) {
-    // Any reply ends the suspicion, so the call needs no callback.
-    std::ignore =
-        StartCall(environment_, address,
-                  ReadRequest{owner_.MakeHeader(*configuration_, target.member), upload_.key},
-                  [](const ResponseBase&) {});
-  }
-}
-
-void StripeWriter::CheckTargets() {
-  if (owner_.IsDone()) return;
-  const TimePoint now = environment_.GetTime();
-  if (const uint64_t progress = GetProgress(); progress != observed_progress_) {
-    observed_progress_ = progress;
-    progress_time_ = now;
-    entry_.RecordProgress();
-  }
-  for (Target& target : targets_) CheckTarget(target);
-  entry_.RequestGrants();
-  AssignChunks();
-  // Writers that each hold a part of a full node's upload budget would wait for each other.
-  if (!overload_.IsOk() && now - start_time_ >= kMaxOverloadWait &&
-      std::none_of(targets_.begin(), targets_.end(), [](const Target& target) {
-        return target.state == Target::State::kUploading || target.state == Target::State::kLate;
-      })) {
-    return Finish(overload_);
-  }
-  if (const int member_count = GetUsableMemberCount(); member_count < chunk_count_) {
-    if (!rejection_.IsOk()) return Finish(rejection_);
-    return Finish(MakeError(StatusCode::kUnavailable,
-                            "only {} members can take one of the {} chunks", member_count,
-                            chunk_count_));
-  }
-  timer_.Start(
-      std::min(std::max(state_.hedge_policy.GetReplyTimeout() / 2, (now - start_time_) / 16),
-               kMaxCheckInterval));
-}
-
-int StripeWriter::GetUsableMemberCount() const {
-  // A new attempt discards everything that this one has sent, so it is worth as long a wait.
-  const Duration unreachable_delay =
-      std::min(GetUnreachableDelay(owner_.GetContext()) * state_.uploads.GetLatenessFactor() +
-                   (progress_time_ - start_time_),
-               owner_.GetTimeout() / 3);
-  const TimePoint stall_cutoff = environment_.GetTime() - owner_.GetTimeout() / 3;
-  uint32_t assigned_mask = acknowledged_mask_;
-  int free_target_count = 0;
-  for (const Target& target : targets_) {
-    if (target.state == Target::State::kRejected ||
-        ((target.state == Target::State::kLate || target.is_not_ready) &&
-         progress_time_ < stall_cutoff) ||
-        state_.health.GetSuspicionAge(environment_, target.member.address) >= unreachable_delay) {
-      continue;
-    }
-    if (target.chunk_index) {
-      assigned_mask |= 1U << *target.chunk_index;
-    } else {
-      ++free_target_count;
-    }
-  }
-  return std::popcount(assigned_mask) + free_target_count;
-}
-
 void StripeWriter::CancelWork() {
   timer_.Stop();
-  encoding_ = {};
+  encoder_.CancelEncoding();
   for (Target& target : targets_) target.upload = nullptr;
 }
 

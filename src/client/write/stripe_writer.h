@@ -1,4 +1,4 @@
-// Encodes one stripe while it uploads the chunks to distinct members, using spares for slow ones.
+// Uploads the chunks of one stripe to distinct members, using spares for slow ones.
 #pragma once
 
 #include <atomic>
@@ -11,6 +11,7 @@
 #include "client/runtime/idle_timer.h"
 #include "client/runtime/operation.h"
 #include "client/write/chunk_upload.h"
+#include "client/write/incremental_encoder.h"
 
 namespace stripecache {
 
@@ -77,20 +78,21 @@ class StripeWriter {
   std::optional<size_t> ChooseTarget(int chunk_index, bool avoids_slow_nodes) const;
   void AssignChunks();
   void StartUpload(size_t target_index, int chunk_index);
-  void EncodeNextRows();
   // Returns whether the rest of the target's chunk should go to this target.
   bool IsPreferredTarget(const Target& target) const;
   bool SendNextPart(uint64_t max_bytes);
   void SendPart(Target& target, uint64_t size_bytes);
   void HandleResponse(Target& target, ResponseBase& response);
+  void CancelWork();
+  void Finish(Status status);
+
+  // Defined in stripe_writer_lateness.cc.
   // Returns the median, once half of the chunks have an acknowledged part.
   std::optional<Duration> GetTypicalPartDelay() const;
   bool IsUploadSlow(const ChunkUpload& upload) const;
   bool IsStraggler(const ChunkUpload& upload) const;
   void CheckTarget(Target& target);
   void CheckTargets();
-  void CancelWork();
-  void Finish(Status status);
 
   OperationBase& owner_;
   Environment& environment_;
@@ -104,9 +106,7 @@ class StripeWriter {
   const int chunk_count_;
   const TimePoint start_time_;
   std::function<void(Status)> on_done_;
-  StripeEncoder encoder_;
-  uint64_t encoded_bytes_ = 0;  // Of each chunk.
-  Handle encoding_;
+  IncrementalEncoder encoder_;
   ConfigurationPointer configuration_;
   std::vector<Target> targets_;  // Starts with the key's permutation.
   uint32_t acknowledged_mask_ = 0;

@@ -104,8 +104,8 @@ void ConnectionTable::RemoveConnection(const std::shared_ptr<Connection>& connec
   const std::optional<Address>& address = connection->GetServerAddress();
   if (address) {
     last_receive_times_[*address] = GetLastReceiveTime(*address);
-    for (const Lane lane : {Lane::kRequests, Lane::kUploads}) {
-      const auto entry = outgoing_connections_.find(Route(*address, lane));
+    for (const ConnectionKind kind : {ConnectionKind::kRequests, ConnectionKind::kUploads}) {
+      const auto entry = outgoing_connections_.find(Route(*address, kind));
       if (entry != outgoing_connections_.end() && entry->second == connection) {
         outgoing_connections_.erase(entry);
       }
@@ -174,8 +174,8 @@ void ConnectionTable::RefreshCredentials() {
 TimePoint ConnectionTable::GetLastReceiveTime(const Address& address) const {
   const auto closed = last_receive_times_.find(address);
   TimePoint time = closed == last_receive_times_.end() ? TimePoint() : closed->second;
-  for (const Lane lane : {Lane::kRequests, Lane::kUploads}) {
-    const auto entry = outgoing_connections_.find(Route(address, lane));
+  for (const ConnectionKind kind : {ConnectionKind::kRequests, ConnectionKind::kUploads}) {
+    const auto entry = outgoing_connections_.find(Route(address, kind));
     if (entry == outgoing_connections_.end()) continue;
     time = std::max(time, entry->second->GetLastReceiveTime());
   }

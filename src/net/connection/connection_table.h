@@ -15,8 +15,8 @@
 namespace stripecache {
 
 // Large request payloads have their own connection, so that no other request waits behind them.
-enum class Lane : uint8_t { kRequests, kUploads };
-using Route = std::pair<Address, Lane>;
+enum class ConnectionKind : uint8_t { kRequests, kUploads };
+using Route = std::pair<Address, ConnectionKind>;
 
 class ConnectionTable {
  public:
@@ -27,7 +27,7 @@ class ConnectionTable {
   // Returns the open connection of `route` with its socket acquired, or null.
   std::shared_ptr<Connection> FindConnection(const Route& route);
   // Returns false if the connection limit is reached and no connection is idle.
-  bool MakeRoomForConnection() { return context_.connection_limit->MakeRoom(); }
+  bool AdmitConnection() { return context_.connection_limit->AdmitSocket(); }
   // Fails with kUnavailable.
   Result<std::shared_ptr<Connection>> OpenConnection(const Route& route);
   // Closes those that satisfy IsAbandoned unread. Fails like AcceptConnection.

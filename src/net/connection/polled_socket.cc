@@ -13,7 +13,7 @@ constexpr size_t kMinBusySocketCount = 32;
 
 }  // namespace
 
-bool ConnectionLimit::MakeRoom() {
+bool ConnectionLimit::AdmitSocket() {
   const std::lock_guard lock(mutex_);
   return sockets_.size() < std::max(allowed_socket_count_, kMinBusySocketCount) ||
          EvictIdleSocketLocked();
@@ -28,10 +28,11 @@ void ConnectionLimit::AddSocket(PolledSocket* socket) {
   const std::lock_guard lock(mutex_);
   sockets_.push_back(socket);
   // The kernel assigns the lowest free descriptor, so a high one shows that few remain.
-  const bool is_scarce = socket->Get() >= sysconf(_SC_OPEN_MAX) / 4 * 3;
+  const bool is_near_descriptor_limit = socket->Get() >= sysconf(_SC_OPEN_MAX) / 4 * 3;
   allowed_socket_count_ =
-      std::min(max_socket_count_, is_scarce ? std::max(sockets_.size() / 8 * 7, kMinBusySocketCount)
-                                            : allowed_socket_count_ + 1);
+      std::min(max_socket_count_, is_near_descriptor_limit
+                                      ? std::max(sockets_.size() / 8 * 7, kMinBusySocketCount)
+                                      : allowed_socket_count_ + 1);
   while (sockets_.size() > allowed_socket_count_ && EvictIdleSocketLocked()) {
   }
 }

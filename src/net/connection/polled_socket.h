@@ -21,7 +21,7 @@ class ConnectionLimit {
   // Closes the least recently used idle socket. Returns false if none is idle.
   bool EvictIdleSocket();
   // Returns whether another socket may open, and closes an idle one if that is necessary.
-  bool MakeRoom();
+  bool AdmitSocket();
 
  private:
   friend class PolledSocket;

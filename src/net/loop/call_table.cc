@@ -6,7 +6,7 @@
 namespace stripecache {
 namespace {
 
-constexpr uint64_t kMinUploadLaneBytes = 64 * kKiB;
+constexpr uint64_t kMinUploadConnectionBytes = 64 * kKiB;
 // The connection that becomes idle may belong to another loop, so there is no event to wait for.
 constexpr Duration kConnectionRetryDelay = 500us;
 
@@ -22,7 +22,7 @@ void CallTable::StartCall(uint64_t id, const Address& address, OutgoingMessage r
 
 void CallTable::SendNotice(const Address& address, const OutgoingMessage& notice) {
   bool is_reused = false;
-  const auto connection = GetConnection({address, Lane::kRequests}, is_reused);
+  const auto connection = GetConnection({address, ConnectionKind::kRequests}, is_reused);
   if (!connection.IsOk() || *connection == nullptr ||
       !(*connection)->SendMessage(kNoticeId, notice).IsOk()) {
     environment_.CountEvent("net.notice_dropped");
@@ -32,15 +32,15 @@ void CallTable::SendNotice(const Address& address, const OutgoingMessage& notice
 Result<std::shared_ptr<Connection>> CallTable::GetConnection(const Route& route, bool& is_reused) {
   std::shared_ptr<Connection> connection = connections_.FindConnection(route);
   is_reused = connection != nullptr;
-  if (is_reused || !waiting_calls_.empty() || !connections_.MakeRoomForConnection())
-    return connection;
+  if (is_reused || !waiting_calls_.empty() || !connections_.AdmitConnection()) return connection;
   return connections_.OpenConnection(route);
 }
 
 void CallTable::SendRequest(uint64_t id, Call& call, const Address& address) {
-  const bool is_upload = GetTotalSize(call.request.payload.segments) >= kMinUploadLaneBytes;
-  auto connection = GetConnection({address, is_upload ? Lane::kUploads : Lane::kRequests},
-                                  call.is_connection_reused);
+  const bool is_upload = GetTotalSize(call.request.payload.segments) >= kMinUploadConnectionBytes;
+  auto connection =
+      GetConnection({address, is_upload ? ConnectionKind::kUploads : ConnectionKind::kRequests},
+                    call.is_connection_reused);
   if (connection.IsOk() && *connection == nullptr) {
     call.connection = nullptr;
     if (waiting_calls_.empty()) {

@@ -93,7 +93,7 @@ class EpollEventLoop final : public EventLoop {
     return connections_.GetLastReceiveTime(address);
   }
   bool CloseUnacknowledgedConnection(const Address& address) override {
-    const auto connection = connections_.FindConnection({address, Lane::kRequests});
+    const auto connection = connections_.FindConnection({address, ConnectionKind::kRequests});
     return connection != nullptr && connection->FailIfUnacknowledged();
   }
   Handle StartTasks(size_t task_count, uint64_t call_bytes, std::function<void(size_t)> task,
