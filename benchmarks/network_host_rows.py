@@ -57,7 +57,7 @@ def create_open_loop_rows() -> dict[str, Row]:
 
 
 def create_fast_link_rows() -> dict[str, Row]:
-    gets = f"{ONE_HOST} --saturate --ratio=1:0 --warm-up=1s --duration=2s"
+    gets = f"{ONE_HOST} --saturate --ratio=1:0 --warm-up=1s --duration=5s"
     rows = compare_with_peers(
         "64MiB", f"{gets} --link-rate=100Gbit --threads=1 --min-size=64MiB", (GET_CALL, 1 / 4)
     )
