@@ -85,6 +85,39 @@ and is the next thing to try.
 
 Nodes are unchanged. TLS would run in the unlocked sections, and needs one lock for each connection, since a read and a write can overlap.
 
+## The mutex at 100 Gbit/s
+
+In a profile of one process at 10.8 GB/s, the I/O threads spent 45% of their time in `recvmsg`, 17% spinning for the mutex,
+11% in the second copy and the checksum, and about 10% in callbacks, with no function above 0.5%. Single runs of 1.5 or 2 s;
+seven runs of the unchanged code gave 0.79 to 0.89 CPU s/GB at 10.0 to 10.5 GB/s.
+
+| change | GB/s | client CPU s/GB |
+| --- | --- | --- |
+| memcached | 10.9 to 11.1 | 0.46 to 0.48 |
+| one event for each frame of 1 MiB instead of two | 10.2 | 0.78 |
+| the same, with 8 threads (chosen) | 10.5 | 0.63 |
+| the same, with 16 threads and no staging | 9.7 | 0.73 |
+| the same, with 16 threads that spin for 10 us instead of 100 | 9.6 | 0.65 |
+| frames of 4 MiB | 9.9 | 0.63 |
+| frames of 4 MiB, 8 threads, a spin of 20 us and half as much more queue | 10.1 to 10.6 | 0.58 to 0.67 |
+
+The last row doubled the latency of small gets. On loopback one process read 23 GB/s with 16 or 28 threads, and 16 to 20 with 8.
+No link of a client host is that fast, so the lower CPU time won.
+
+## Overlapping small calls
+
+The `scaled` get p99 was 1.7 ms against 1.2 ms for release 0.1.0, also without faults. Running each client against each
+release's nodes showed that the nodes made no difference. With one thread in each process it was 1.4 ms. A send on loopback takes
+25 us, because it wakes the receiver, so the driver spent 0.3 ms on another caller's requests while its own replies waited.
+
+| a second caller | `scaled` p99, ms | small gets per second of one process with 4 threads | with 32 |
+| --- | --- | --- | --- |
+| posts its call to the driver | 1.68, 1.71 | 3,833 | 10,080 |
+| always sends its own requests | 1.48, 1.50 | | 7,671 |
+| does so while at most four calls run (chosen) | | 5,991 | 10,749 |
+
+Each get also costs about 0.1 ms more than in 0.1.0, spread over many functions.
+
 ## Consequences of the shared loop in release 0.2.0
 
 - Workers are no longer gated by `/proc/loadavg`, which describes the host and not a container. At a load average of 97, one process then read only 0.65 GB/s, presumably because each round waited for a worker without a core. The loop now works alone after such waits; that gain was not measured.

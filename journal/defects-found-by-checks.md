@@ -100,3 +100,10 @@ surviving copy verified first. Stripes with redundancy skip that step, since the
 | 7069933 | During a known outage, the standby controller answered with an old map, and the leader's new one took more than the 80 ms that a call waits. | Open. Waiting for every controller would make calls slow whenever one is paused. |
 
 These have no scripted test yet.
+
+## Two failures of 64 processes behind 50 Mbit/s
+
+| failure | cause | fix |
+| --- | --- | --- |
+| No process got the cluster map within 10 s. | Each asked again every 50 ms to 1 s, and ignored all but its latest 16 requests, so the link carried only obsolete maps. | A seed gets a second request for the first map only after 2.5 s of silence. |
+| One set of 80 had an unknown outcome. | Its upload took longer than the fence delay. It stopped counting as in progress with its last part, and a checkpoint fenced it before the commit arrived. | A complete upload counts for one more fence delay. |

@@ -44,7 +44,43 @@ Beside `get_many` of 50 values of 8 MiB, the p99 of a 1 MiB get was 13 ms above 
 
 With the learned window, 32 processes on a saturated machine look like 10 Gbit/s links, and read 25.5 GB/s in requests of 256 KiB. With a fixed window they read 37.3 GB/s, and release 0.1.0 read 38.9 (one run each). The separate loopback rules for downloads and uploads are gone, but a loopback cluster still selects a fixed window.
 
-## Open problems
+## Exceptions that became the rule
 
-- At 1 Gbit/s and 30 ms, one reader used 0.43 of the link, and eight used 0.64, with thousands of drops in spite of paced grants (runs of 4 s that include the start).
-- 64 new processes that all start sets on 400 Mbit/s wasted 6.6% of the bytes.
+64 processes that all set on 400 Mbit/s wasted 6.8% of the bytes, and finished together instead of one after another.
+Counting the reason for each grant showed that only 114 of 3,139 fitted the window. The others came from the two
+protections against a misbehaving process.
+
+| cause | change |
+| --- | --- |
+| All waiting processes notice a stall at once, and each then filled a window of its own. | Each sends one request, and more only if that one arrives. |
+| A window of parts on a slow link takes longer than the stall timeout of three requests. | The timeout is one and a half windows. Three windows made a stuck process cost 21 ms at 1 Gbit/s. |
+| 64 minimum shares of 1/256, of an overestimated rate, took over half of the link. | Together they get 1/32. |
+| A process that took the others for stalled kept the window full, so they stayed stalled until its get ended. | The most urgent process may send one request after it has waited for one window. |
+
+These are single runs of 4 s, several at a time.
+
+| rules | share of the link | wasted | dropped packets | set p50, s |
+| --- | --- | --- | --- | --- |
+| before | 0.927 | 2.9% | 9,046 | 6.8 |
+| the first change | 0.942 | 1.3% | 0 | 6.1 |
+| the first and second | 0.924 | 3.1% | 0 | 7.3 |
+| the first and third | 0.941 | 1.3% | 0 | 5.8 |
+| the first three, with three windows | 0.945 | 0.6% | 0 | 4.2 |
+
+With all four, at 80% of 10 Gbit/s, the p99 up to 4 MiB fell from 16.3 to 13.2 ms with 16 processes on a host, and from 18.7
+to 14.6 ms with 64. Those runs also have fewer I/O threads.
+
+## What separates many processes from one
+
+At that load, p50 was 11.9 ms with one process and 12.6 to 13.3 ms with 16. Each of their connections is idle for about 0.7 s
+between gets, so CUBIC restarts slow start, and each of its round trips waits in the queue of the other gets. With
+`tcp_slow_start_after_idle=0` on the nodes, 16 processes had 12.0 ms (single runs). Linux has no such option for one socket.
+
+Python's `get` returns a new `bytes` object. Its page faults were half of the worker threads' samples, and p50 varied from
+13.7 to 16.3 ms between runs.
+
+| way to reuse that memory | why it was not built |
+| --- | --- |
+| Keep a reference, and reuse the object when no other remains. | `del` would no longer free the value, and an idle process cannot release it without the GIL. |
+| Hook Python's raw allocator. | Stopping `tracemalloc` can remove the hook, and `free` would then get a pooled address. |
+| `mallopt` | It changes every allocation of the host program. |
