@@ -59,7 +59,7 @@ void CallWaiter::RunCall(const std::function<Call()>& start,
         const Handle timer = runtime_->GetLoop().StartTimer(get_remaining_time(), [] {});
         runtime_->DriveLoop([&] { return has_event_ || get_remaining_time() <= 0s; });
       } else {
-        runtime_->AssistDriver();
+        if (runtime_) runtime_->AssistDriver();
         std::unique_lock lock(mutex_);
         event_added_.wait_until(lock, poll_time, [this] { return has_event_.load(); });
       }

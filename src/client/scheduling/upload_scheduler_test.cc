@@ -47,7 +47,7 @@ TEST_F(UploadSchedulerTest, SmallSetPassesALargeOne) {
 }
 
 TEST_F(UploadSchedulerTest, StartedSetSurvivesALongBatchOfSmallerOnes) {
-  const std::string small_value = MakeValue(100);
+  static const std::string small_value = MakeValue(100);  // The unfinished sets outlive this body.
   WriteOperation& large = StartSet("large", value_);
   network_.RunFor(100ms);
   network_.SetMessageFilter([](const SentMessage& message) {
