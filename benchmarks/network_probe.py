@@ -33,6 +33,7 @@ Ratios = dict[str, float]
 class Cost:
     seconds: float
     received_bytes: float
+    cpu_seconds: float
 
 
 def read_received_bytes() -> int:
@@ -43,15 +44,15 @@ def read_received_bytes() -> int:
 
 def measure_calls(*calls: tuple[Callable[[], object], object]) -> list[Cost]:
     """Alternates pairs of a function and its expected result, and returns their median costs."""
-    costs: list[list[tuple[float, int]]] = [[] for _ in calls]
+    costs: list[list[tuple[float, int, float]]] = [[] for _ in calls]
     for _ in range(REPETITION_COUNT):
         for (function, expected), samples in zip(calls, costs, strict=True):
             initial_bytes = read_received_bytes()
-            start_time = time.perf_counter()
+            start_cpu_time, start_time = time.process_time(), time.perf_counter()
             result = function()
-            samples.append(
-                (time.perf_counter() - start_time, read_received_bytes() - initial_bytes)
-            )
+            seconds = time.perf_counter() - start_time
+            cpu_seconds = time.process_time() - start_cpu_time
+            samples.append((seconds, read_received_bytes() - initial_bytes, cpu_seconds))
             if result != expected:
                 raise AssertionError(f"{function} returned a wrong value")
             del result
@@ -114,6 +115,19 @@ def measure_incompressible(cache: Any, _: Path) -> Ratios:
     return ratios
 
 
+def measure_compression_cost(cache: Any, data_directory: Path) -> Ratios:
+    """Returns the ms and the CPU seconds per GB of calls on the largest table."""
+    path = max((data_directory / "tables").iterdir(), key=lambda table: table.stat().st_size)
+    value, modes, figures = path.read_bytes(), ["auto", "none"], {}
+    sets = [(partial(cache.set, mode, value, compression=mode), None) for mode in modes]
+    gets = [(partial(cache.get, mode), value) for mode in modes]
+    for name, costs in ("set", measure_calls(*sets)), ("get", measure_calls(*gets)):
+        for mode, cost in zip(modes, costs, strict=True):
+            figures[f"{name} {mode} ms"] = cost.seconds * 1000
+            figures[f"{name} {mode} CPU s/GB"] = cost.cpu_seconds * 1e9 / len(value)
+    return figures
+
+
 def measure_columns(cache: Any, _: Path) -> Ratios:
     """The columns are incompressible, so that compression hides no unneeded bytes."""
     import numpy as np
@@ -174,6 +188,7 @@ MEASUREMENTS = {
     "get-object": measure_get_object,
     "table-ratios": measure_table_ratios,
     "incompressible": measure_incompressible,
+    "compression-cost": measure_compression_cost,
     "columns": measure_columns,
     "range": measure_range,
 }
