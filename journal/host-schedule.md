@@ -84,3 +84,24 @@ Python's `get` returns a new `bytes` object. Its page faults were half of the wo
 | Keep a reference, and reuse the object when no other remains. | `del` would no longer free the value, and an idle process cannot release it without the GIL. |
 | Hook Python's raw allocator. | Stopping `tracemalloc` can remove the hook, and `free` would then get a pooled address. |
 | `mallopt` | It changes every allocation of the host program. |
+
+## The p99 in long backlogs
+
+The p99 gain over memcached varies from below 1 to above 2 between seeds. Where a backlog lasts for seconds, over 1% of the gets are
+the largest ones, which wait until it ends. Every lost percent of the link lengthens it. Saturated with gets and sets, 16 processes used
+0.86 of the link, or 0.83 with 200 nodes, and one process 0.91. A queue of 1.5 MiB added only 0.01. About 1.1% of the segments were spurious
+retransmissions, which `nstat` attributed to reordering on the emulated link. With 200 nodes, the rules before and after the previous
+changes gave a p99 of 1,438 and 1,235 ms on one machine.
+
+Letting old gets age further, toward 6 MiB, serves the large ones in order of arrival and still lets small ones pass. These are single
+runs with 16 processes on each host at 80%: p50; p99; maximum, in ms.
+
+| order | seed 1 | seed 2 |
+| --- | --- | --- |
+| memcached | 39.6; 898; 1,934 | 56.0; 1,207; 1,940 |
+| cap 4 (kept) | 12.7; 398; 1,900 | 17.1; 1,227; 2,839 |
+| further aging after 384 MiB | 13.5; 703; 1,276 | 19.0; 949; 1,376 |
+| further aging after 640 MiB | 13.7; 843; 1,149 | 18.3; 956; 1,322 |
+
+It lowers the maximum and the worse p99, but raises p50 and the better p99. An old batch would also hold up larger single calls,
+unless its earlier values were excluded. It is the better order if the worst second matters more than the whole run.

@@ -18,6 +18,7 @@ struct Order {
   double oldest_share = 0;
   double half_life_mib = 1;
   double max_half_life_count = 0;
+  double aging_floor_mib = 64;  // The part of a priority above this ages beyond the cap.
   bool is_round_robin = false;
 };
 
@@ -45,9 +46,11 @@ void SimulateOrder(const Order& order) {
   double oldest_credit_mib = 0;
   size_t grant_count = 0;
   const auto compute_priority = [&](const Get& get) {
-    return std::log2(get.remaining_mib) -
-           std::min((delivered_mib - get.arrival_position_mib) / order.half_life_mib,
-                    order.max_half_life_count);
+    const double half_life_count = (delivered_mib - get.arrival_position_mib) / order.half_life_mib;
+    const double capped_count = std::min(half_life_count, order.max_half_life_count);
+    const double aged_mib = get.remaining_mib * std::exp2(-capped_count);
+    const double floor_mib = std::min(aged_mib, order.aging_floor_mib);
+    return floor_mib + (aged_mib - floor_mib) * std::exp2(capped_count - half_life_count);
   };
   while (latencies_ms.size() < kGetCount) {
     if (queue.empty()) now_ms = std::max(now_ms, arrival_ms);
@@ -86,6 +89,7 @@ int main() {
                           {"half-life 256 MiB", 0, 256, 99},
                           {"half-life 128 MiB, cap 4", 0, 128, 2},
                           {"the same, with 6.25% for the oldest", 0.0625, 128, 2},
+                          {"cap 4, and further aging down to 6 MiB", 0, 128, 2, 6},
                           {"half-life 128 MiB, cap 16", 0, 128, 4},
                           {"half-life 64 MiB, cap 16", 0, 64, 4}}) {
     SimulateOrder(order);
