@@ -55,13 +55,13 @@ evicted bytes, as they did before the reserve. The nodes attribute all evictions
 | 200 nodes of 64 MB, `--copy-time 32s`, 90 s | 300 | 348 | 457 |
 
 A process that has repaired or reloaded stays about 0.7 MB larger, which is 2% of the capacity of a 48 MB node. That
-explains a part of the excess. The rest was not identified.
+explains a part of the excess. The rest was not identified. [Later runs](standard-conditions.md#excess-evictions-on-24-nodes-of-48-mb) found other causes.
 
 ## The bound for first spares
 
 A read-only pause of one rack of six for 25 minutes evicted 16.2 MB of 24 full nodes of 48 MB, all for first spares, whose
 chunks needed 10.5 MB. The check's first bound, 1.3 times that, rejected the run. It now adds the 1% of the cache that writes
-also get, which makes about 20 MB. The run was not repeated.
+also get, which makes about 20 MB. A later run evicted 15.4 MB.
 
 ## P5 after a mass deletion
 
