@@ -57,11 +57,18 @@ evicted bytes, as they did before the reserve. The nodes attribute all evictions
 A process that has repaired or reloaded stays about 0.7 MB larger, which is 2% of the capacity of a 48 MB node. That
 explains a part of the excess. The rest was not identified. [Later runs](standard-conditions.md#excess-evictions-on-24-nodes-of-48-mb) found other causes.
 
+## Returning the same slots
+
+`experiments/repair/return_lost_slots.patch` gives a node that restarts empty within a minute the slots of its predecessor.
+Side by side, the 40 s run above evicted 37 and 41 MB without it, and 24, 27 and 30 MB with it. A fourth run with it evicted
+35 MB. In that one, the mean `capacity_bytes` fell by 1.8% and the lowest by 4.1%, and the logical bytes by 4.3%. The patch is not
+adopted, because it does not reach the bound of 22 MB alone, and the long checks have not run with it.
+
 ## The bound for first spares
 
 A read-only pause of one rack of six for 25 minutes evicted 16.2 MB of 24 full nodes of 48 MB, all for first spares, whose
-chunks needed 10.5 MB. The check's first bound, 1.3 times that, rejected the run. It now adds the 1% of the cache that writes
-also get, which makes about 20 MB. A later run evicted 15.4 MB.
+chunks needed 10.5 MB. The check's first bound, 1.3 times that, rejected the run. It was then widened by the 1% of the cache that writes
+get, and a later run passed with 15.4 MB. Nothing showed that the bound was wrong, so it has been restored.
 
 ## P5 after a mass deletion
 

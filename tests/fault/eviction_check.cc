@@ -32,10 +32,9 @@ Status CheckEvictions(const EvictionCounts& counts, uint64_t missing_bytes,
                        counts[index], kEvictionCauseNames[index]);
     }
   }
-  // Up to 1% makes room for uploads, superseded chunks and the records of new slots.
-  const uint64_t needed_bytes = demand.added_bytes + demand.first_spare_bytes;
-  const uint64_t limit_bytes =
-      needed_bytes == 0 ? 0 : needed_bytes * 13 / 10 + demand.initial_bytes / 100;
+  // Writes need up to 1% for their uploads and for the chunks that they supersede.
+  const uint64_t limit_bytes = (demand.added_bytes + demand.first_spare_bytes) * 13 / 10 +
+                               (demand.added_bytes > 0 ? demand.initial_bytes / 100 : 0);
   if (missing_bytes <= limit_bytes) return {};
   return MakeError(StatusCode::kCorrupt,
                    "{} bytes are missing, but writes and first spare chunks explain at most {}",

@@ -29,8 +29,8 @@ TEST(EvictionCheckTest, AcceptsOnlyCausesThatNeededMemory) {
 
 TEST(EvictionCheckTest, LimitsMissingBytes) {
   EXPECT_FALSE(CheckEvictions({}, 1, {.initial_bytes = 1000}).IsOk());
-  EXPECT_TRUE(CheckEvictions({}, 140, {.initial_bytes = 1000, .first_spare_bytes = 100}).IsOk());
-  EXPECT_FALSE(CheckEvictions({}, 141, {.initial_bytes = 1000, .first_spare_bytes = 100}).IsOk());
+  EXPECT_TRUE(CheckEvictions({}, 130, {.initial_bytes = 1000, .first_spare_bytes = 100}).IsOk());
+  EXPECT_FALSE(CheckEvictions({}, 131, {.initial_bytes = 1000, .first_spare_bytes = 100}).IsOk());
   EXPECT_TRUE(CheckEvictions({}, 140, {.initial_bytes = 1000, .added_bytes = 100}).IsOk());
   EXPECT_FALSE(CheckEvictions({}, 141, {.initial_bytes = 1000, .added_bytes = 100}).IsOk());
 }
