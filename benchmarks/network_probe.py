@@ -199,8 +199,7 @@ def main() -> None:
     parser.add_argument("data_directory", type=Path)
     parser.add_argument("measurement", choices=MEASUREMENTS)
     options = parser.parse_args()
-    address, token_file = os.environ["STRIPECACHE_ADDRESS"], os.environ["STRIPECACHE_TOKEN_FILE"]
-    with stripecache.Client(address, token_file=token_file) as cache:
+    with stripecache.Client() as cache:
         print(json.dumps(MEASUREMENTS[options.measurement](cache, options.data_directory)))
 
 

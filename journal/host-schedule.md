@@ -105,3 +105,10 @@ runs with 16 processes on each host at 80%: p50; p99; maximum, in ms.
 
 It lowers the maximum and the worse p99, but raises p50 and the better p99. An old batch would also hold up larger single calls,
 unless its earlier values were excluded. It is the better order if the worst second matters more than the whole run.
+
+## A thousand calls in one process
+
+With 1,000 concurrent calls on 10 Gbit/s, release 0.2.0 used 0.90 of the link for gets and 0.92 for sets. With the one priority, that
+fell to 0.74 and 0.58. Each acknowledgement sorted all writes, and each comparison computed two priorities, under the loop's mutex.
+A heap of precomputed priorities, and a bound that skips most gets, gave 0.83 and 0.73 (single runs of 3 s). The order is the same:
+300 simulator seeds have identical counters. Both scans are still linear, and the rest of the gap has not been explained.

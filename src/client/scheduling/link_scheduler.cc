@@ -132,8 +132,17 @@ uint64_t LinkScheduler::ComputePriority(const QueueEntry& entry) const {
 }
 
 const LinkScheduler::QueueEntry& LinkScheduler::FindMostUrgentEntry() const {
-  return *std::ranges::min_element(
-      queue_, {}, [this](const QueueEntry& entry) { return ComputePriority(entry); });
+  const QueueEntry* most_urgent = &queue_.front();
+  uint64_t min_priority = UINT64_MAX;
+  for (const QueueEntry& entry : queue_) {
+    // This bound needs no division, and excludes most of a long queue.
+    if (ComputeWorkPriority(entry.call_bytes, UINT64_MAX) >= min_priority) continue;
+    if (const uint64_t priority = ComputePriority(entry); priority < min_priority) {
+      min_priority = priority;
+      most_urgent = &entry;
+    }
+  }
+  return *most_urgent;
 }
 
 bool LinkScheduler::MayExceedWindow(TimePoint now, const LinkShare::Competition& competition,

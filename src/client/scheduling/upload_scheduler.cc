@@ -109,12 +109,18 @@ void UploadScheduler::RunSteps() {
   const LinkWindow& window = link_.GetWindow();
   const uint64_t max_earlier_bytes =
       2 * window.GetSize() + std::min(window.GetTransferSize(kPreparationTime), 64 * kMiB);
-  std::vector<Entry*> entries = entries_;
-  std::ranges::stable_sort(entries, {},
-                           [this](const Entry* entry) { return link_.ComputePriority(*entry); });
+  // This runs after every acknowledgement, and usually needs only the few most urgent entries.
+  std::vector<std::pair<uint64_t, size_t>> heap(entries_.size());  // The priority and the index.
+  for (size_t index = 0; index < heap.size(); ++index)
+    heap[index] = {link_.ComputePriority(*entries_[index]), index};
+  std::ranges::make_heap(heap, std::greater());
   uint64_t earlier_bytes = 0;
   uint64_t largest_earlier_bytes = 0;
-  for (Entry* entry : entries) {
+  for (; !heap.empty(); heap.pop_back()) {
+    // Once no further write fits, the order of the rest has no effect.
+    if (earlier_bytes - largest_earlier_bytes < max_earlier_bytes)
+      std::ranges::pop_heap(heap, std::greater());
+    Entry* const entry = entries_[heap.back().second];
     // The oldest write always starts, and then gets its share of the link.
     if (entry->step_ &&
         (earlier_bytes - (entry->is_preparation_ ? largest_earlier_bytes : 0) < max_earlier_bytes ||
