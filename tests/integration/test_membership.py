@@ -5,6 +5,7 @@ import random
 import signal
 
 import pytest
+from supervised_cluster import assert_values_hit
 
 from harness import is_listening, run_stripecache, wait_until
 
@@ -17,11 +18,6 @@ def store_values(cluster, count=20, seed=1):
     for key, value in values.items():
         cluster.set_value(key, value)
     return values
-
-
-def assert_values_hit(cluster, values):
-    for key, value in values.items():
-        assert cluster.get_value(key) == value, key
 
 
 def list_node_ids(cluster):
