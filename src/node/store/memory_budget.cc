@@ -26,7 +26,7 @@ bool LimitsProcess(const NodeOptions& options) {
 }
 
 // For the queues and buffers of repair and of a heal. The connections of a large node need more,
-// and take it from the headroom. journal/repair-memory.md has the measurements.
+// and take it from the headroom. journal/heap-reserve.md has the measurements.
 uint64_t GetHeapReserveBytes(const NodeOptions& options) {
   return LimitsProcess(options) ? std::clamp(options.memory_bytes / 128, 2 * kMiB, 8 * kMiB) : 0;
 }
