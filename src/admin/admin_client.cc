@@ -1,5 +1,6 @@
 #include "admin/admin_client.h"
 
+#include <algorithm>
 #include <thread>
 
 #include "admin/call_batch.h"
@@ -58,7 +59,12 @@ Result<AdminClient> AdminClient::Create(const ClientOptions& options) {
 }
 
 Result<ClusterMap> AdminClient::FetchMap() {
-  return CallAnyAddress(*loop_, seeds_, GetMapRequest(), timeout_);
+  // The seeds of a long command, such as a drain, may have stopped since it started.
+  std::vector<Address> addresses = seeds_;
+  std::ranges::copy_if(controllers_, std::back_inserter(addresses), [this](const Address& address) {
+    return std::ranges::count(seeds_, address) == 0;
+  });
+  return CallAnyAddress(*loop_, addresses, GetMapRequest(), timeout_);
 }
 
 Result<ClusterStatus> AdminClient::FetchStatusFromSeeds() {

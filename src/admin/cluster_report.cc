@@ -43,9 +43,12 @@ void CollectStatistics(EventLoop& loop, ClusterObservation& observation) {
                     if (response.status.IsOk())
                       observation.processes[id] = std::move(response.reply);
                   });
-    batch.AddCall(node.member.address, GetStatisticsRequest(), [&](auto response) {
-      if (response.status.IsOk()) observation.statistics.push_back(std::move(response.reply));
-    });
+    batch.AddCall(node.member.address, GetStatisticsRequest(),
+                  [&, address = node.member.address](auto response) {
+                    if (!response.status.IsOk()) return;
+                    observation.incarnations[address] = response.reply.incarnation;
+                    observation.statistics.push_back(std::move(response.reply));
+                  });
   };
   const auto handle_map = [&](Response<GetMapRequest> response) {
     if (response.status.IsOk()) observation.map = std::move(response.reply);
@@ -68,13 +71,29 @@ void CollectStatistics(EventLoop& loop, ClusterObservation& observation) {
   batch.WaitForResponses();
 }
 
+// Returns the nodes that have answered at the address of another incarnation that a group names.
+std::vector<Member> ListHeirs(const ClusterObservation& observation) {
+  std::vector<Member> heirs;
+  for (const GroupConfiguration& group : observation.map.groups) {
+    for (const auto& [incarnation, address] : GetChunkHolders(group)) {
+      const auto entry = observation.incarnations.find(address);
+      if (entry == observation.incarnations.end() || entry->second == incarnation) continue;
+      const Member heir{entry->second, address};
+      if (std::ranges::count(heirs, heir) == 0) heirs.push_back(heir);
+    }
+  }
+  return heirs;
+}
+
 void CollectRedundancy(EventLoop& loop, ClusterObservation& observation) {
   std::vector<IncarnationId> reachable(observation.statistics.size());
   std::transform(observation.statistics.begin(), observation.statistics.end(), reachable.begin(),
                  [](const NodeStatistics& statistics) { return statistics.incarnation; });
   size_t unanswered_group_count = observation.map.groups.size();
   CallBatch batch(loop, kRedundancyTimeout);
-  for (const auto& [address, request] : PlanRedundancyRequests(observation.map, reachable)) {
+  const std::vector<Member> heirs = ListHeirs(observation);
+  for (auto& [address, request] : PlanRedundancyRequests(observation.map, reachable)) {
+    request.heirs = heirs;
     batch.AddCall(address, request, [&, group_count = request.groups.size()](auto response) {
       if (!response.status.IsOk()) return;
       observation.redundancy.Add(response.reply);
@@ -88,8 +107,7 @@ void CollectRedundancy(EventLoop& loop, ClusterObservation& observation) {
 std::vector<NodeReport> ListNodes(const ClusterObservation& observation) {
   std::vector<NodeReport> nodes;
   if (observation.leader_status) {
-    for (const NodeStatus& entry : observation.leader_status->nodes)
-      nodes.push_back({{entry.node}});
+    for (const NodeStatus& entry : observation.leader_status->nodes) nodes.push_back({entry});
     for (const auto& [node_id, problem] : observation.leader_status->diagnoses) {
       for (NodeReport& entry : nodes) {
         if (entry.node.node_id == node_id) entry.problem = problem;
@@ -134,6 +152,7 @@ void AnalyzeGroups(const ClusterObservation& observation, ClusterReport& report)
   }
   std::map<IncarnationId, NodeStatus> counts;
   std::set<IncarnationId> needed_for_quorum;
+  std::set<Address> holder_addresses;
   for (const GroupConfiguration& group : observation.map.groups) {
     const auto can_vote = [&](IncarnationId id) {
       const auto entry = voter_epochs.find({group.group, id});
@@ -153,15 +172,19 @@ void AnalyzeGroups(const ClusterObservation& observation, ClusterReport& report)
     }
     for (const Member& source : group.chunk_sources)
       ++counts[source.incarnation].chunk_source_count;
+    for (const Member& holder : GetChunkHolders(group)) holder_addresses.insert(holder.address);
   }
-  const bool can_lose_any_chunk = report.redundancy.unsurveyed_group_count == 0 &&
-                                  report.redundancy.min_redundancy.value_or(1) >= 1;
+  const bool can_lose_any_chunk = report.redundancy.ValidateChunkLoss().IsOk();
   for (NodeReport& entry : report.nodes) {
     const IncarnationId incarnation = entry.node.member.incarnation;
+    // The leader's counts, which `entry` has so far, include the changes that are not published.
+    entry.may_hold_data = !entry.IsDrained() || !counts[incarnation].IsDrained() ||
+                          (entry.statistics ? entry.statistics->chunk_count > 0
+                                            : holder_addresses.contains(entry.node.member.address));
     entry.slot_count = counts[incarnation].slot_count;
     entry.chunk_source_count = counts[incarnation].chunk_source_count;
     entry.is_safe_to_stop =
-        entry.IsDrained() || (can_lose_any_chunk && !needed_for_quorum.contains(incarnation));
+        !entry.may_hold_data || (can_lose_any_chunk && !needed_for_quorum.contains(incarnation));
   }
 }
 
@@ -281,11 +304,13 @@ bool ClusterReport::IsHealthy() const {
     // The fault that clients report may be their own.
     const bool has_problem = entry.problem && entry.problem != NodeProblem::kUnreachableByClients &&
                              entry.problem != NodeProblem::kSlowForClients;
+    if (has_problem && entry.statistics && entry.may_hold_data) return false;
     return (entry.node.state == NodeState::kUp && !has_problem) ||
            (entry.node.state != NodeState::kJoining && entry.slot_count == 0);
   };
   return leader_address && unavailable_group_count == 0 && !IsRebalancing() &&
-         redundancy.degraded_object_count == 0 && redundancy.unsurveyed_group_count == 0 &&
+         redundancy.degraded_object_count == 0 && redundancy.lost_object_count == 0 &&
+         redundancy.unsurveyed_group_count == 0 &&
          std::all_of(nodes.begin(), nodes.end(), is_stable);
 }
 

@@ -26,7 +26,8 @@ struct ClusterObservation {
   std::optional<Address> leader_address;
   std::optional<ClusterStatus> leader_status;
   std::vector<Address> unreachable_controllers;
-  std::vector<NodeStatistics> statistics;  // Of the nodes that answered.
+  std::vector<NodeStatistics> statistics;         // Of the nodes that answered.
+  std::map<Address, IncarnationId> incarnations;  // Of the same nodes.
   RedundancySummary redundancy;
   std::map<Address, DaemonDescription> daemons;       // The nodes and controllers that answered.
   std::map<std::string, NodeProcessState> processes;  // By node_id.
@@ -37,6 +38,9 @@ struct NodeReport : NodeStatus {
   // Whether killing this one node now would lose no object and leave each of its groups a quorum.
   bool is_safe_to_stop = false;
   std::optional<NodeProblem> problem;
+  // Unless it has no chunk, and no group names it. If it did not answer, a group that names any
+  // incarnation at its address counts too.
+  bool may_hold_data = true;
 };
 
 struct ClusterReport {

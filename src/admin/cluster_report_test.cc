@@ -92,8 +92,30 @@ TEST(ClusterReportTest, DeadChunkSourceCausesAWarningButNoRebalancing) {
   observation.map.groups[0].chunk_sources = {source.member};
   observation.redundancy.lost_object_count = 5;
   const ClusterReport report = BuildClusterReport(observation);
-  EXPECT_TRUE(report.IsHealthy());
+  EXPECT_FALSE(report.IsRebalancing());
   EXPECT_THAT(report.warnings, ElementsAre(HasSubstr("5 objects are lost")));
+  observation.redundancy.lost_object_count = 0;
+  EXPECT_TRUE(BuildClusterReport(observation).IsHealthy());
+}
+
+TEST(ClusterReportTest, LostObjectsMakeHoldersUnsafeToStopAndTheClusterUnhealthy) {
+  ClusterObservation observation = MakeHealthyObservation();
+  observation.redundancy.lost_object_count = 1;
+  const ClusterReport report = BuildClusterReport(observation);
+  EXPECT_FALSE(report.nodes[0].is_safe_to_stop);
+  EXPECT_TRUE(report.nodes[7].is_safe_to_stop);
+  EXPECT_FALSE(report.IsHealthy());
+}
+
+TEST(ClusterReportTest, NodeWithChunksThatNoGroupNamesIsNotEmpty) {
+  ClusterObservation observation = MakeHealthyObservation();
+  observation.redundancy.min_redundancy = 0;
+  observation.leader_status->diagnoses = {{"node-7", NodeProblem::kUnstable}};
+  EXPECT_TRUE(BuildClusterReport(observation).IsHealthy());
+  observation.statistics[7].chunk_count = 1;
+  const ClusterReport report = BuildClusterReport(observation);
+  EXPECT_FALSE(report.nodes[7].is_safe_to_stop);
+  EXPECT_FALSE(report.IsHealthy());
 }
 
 TEST(ClusterReportTest, WarnsOnceAboutAllNodesWithoutAKeeper) {

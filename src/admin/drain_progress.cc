@@ -19,6 +19,31 @@ Result<std::vector<std::string>> ListNodesOfRack(const ClusterStatus& status,
   return MakeError(StatusCode::kInvalidArgument, "no live node is in rack {}", QuoteText(rack));
 }
 
+Result<bool> IsDrainComplete(const ClusterReport& report,
+                             const std::vector<std::string>& node_ids) {
+  // Without a leader, the map may be from before the drain.
+  if (!report.leader_address) return false;
+  bool is_complete = true;
+  for (const NodeReport& entry : report.nodes) {
+    const NodeInfo& node = entry.node;
+    if (std::ranges::count(node_ids, node.node_id) == 0) continue;
+    if (node.state == NodeState::kUp || node.state == NodeState::kJoining) {
+      return MakeError(StatusCode::kRefused,
+                       "node {} is no longer draining: it restarted, or the drain was cancelled",
+                       QuoteText(node.node_id));
+    }
+    if (node.state == NodeState::kDead && entry.may_hold_data &&
+        report.redundancy.lost_object_count > 0) {
+      return MakeError(StatusCode::kRefused,
+                       "node {} is dead, and {} lost objects may need its chunks; restart it, or "
+                       "run `declare-dead`",
+                       QuoteText(node.node_id), report.redundancy.lost_object_count);
+    }
+    is_complete &= !entry.may_hold_data;
+  }
+  return is_complete;
+}
+
 uint64_t EstimateRemainingBytes(const ClusterObservation& observation,
                                 const std::vector<std::string>& node_ids) {
   uint64_t stored_bytes = 0;

@@ -20,6 +20,28 @@ TEST(DrainProgressTest, CopiedChunksDoNotRemainAlthoughTheSourceStillStoresThem)
   EXPECT_EQ(EstimateRemainingBytes(observation, {"draining"}), 1000);
 }
 
+TEST(DrainProgressTest, DrainIsCompleteOnlyWithoutChunks) {
+  const Member node{IncarnationId{1}, {.port = 1}};
+  ClusterObservation observation{.leader_address = Address(), .leader_status = ClusterStatus()};
+  observation.leader_status->nodes = {{{"node", node, "rack", 1, NodeState::kDraining}}};
+  observation.statistics = {{.incarnation = node.incarnation, .chunk_count = 1}};
+  const auto check_drain = [&] {
+    return IsDrainComplete(BuildClusterReport(observation), {"node"});
+  };
+  EXPECT_FALSE(*check_drain());
+  observation.statistics[0].chunk_count = 0;
+  EXPECT_TRUE(*check_drain());
+
+  // A dead node may return with the chunks of its predecessor.
+  observation.statistics.clear();
+  observation.leader_status->nodes[0].node.state = NodeState::kDead;
+  EXPECT_TRUE(*check_drain());
+  observation.map.groups.emplace_back().chunk_sources = {{IncarnationId{2}, node.address}};
+  EXPECT_FALSE(*check_drain());
+  observation.redundancy.lost_object_count = 1;
+  EXPECT_EQ(check_drain().GetCode(), StatusCode::kRefused);
+}
+
 TEST(DrainProgressTest, EstimatesTheTimeOnceBytesHaveMoved) {
   DrainProgress progress;
   EXPECT_EQ(progress.DescribeProgress(TimePoint(5s), 900, 8),

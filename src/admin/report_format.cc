@@ -48,12 +48,13 @@ std::string FormatNodeTable(const ClusterReport& report) {
     std::string state(GetNodeStateName(node.state));
     if (entry.problem) state += fmt::format(",{}", GetNodeProblemName(*entry.problem));
     const char* stop_advice = entry.is_safe_to_stop ? "yes" : "NO";
-    rows.push_back(
-        {EscapeText(node.node_id), state, EscapeText(node.rack), FormatAddress(node.member.address),
-         entry.statistics ? FormatSize(entry.statistics->used_bytes) : "-",
-         FormatSize(node.memory_bytes),
-         entry.statistics ? FormatSize(entry.statistics->sent_bytes) : "-",
-         std::to_string(entry.slot_count), entry.IsDrained() ? "yes, holds no data" : stop_advice});
+    rows.push_back({EscapeText(node.node_id), state, EscapeText(node.rack),
+                    FormatAddress(node.member.address),
+                    entry.statistics ? FormatSize(entry.statistics->used_bytes) : "-",
+                    FormatSize(node.memory_bytes),
+                    entry.statistics ? FormatSize(entry.statistics->sent_bytes) : "-",
+                    std::to_string(entry.slot_count),
+                    entry.may_hold_data ? stop_advice : "yes, holds no data"});
   }
   return FormatTable(rows);
 }
@@ -62,7 +63,8 @@ std::string DescribeHealth(const ClusterReport& report) {
   if (report.IsHealthy()) return "healthy";
   if (report.unavailable_group_count > 0) return "UNAVAILABLE for some keys";
   const bool is_only_rebalancing = report.IsRebalancing() && report.leader_address &&
-                                   report.redundancy.degraded_object_count == 0;
+                                   report.redundancy.degraded_object_count == 0 &&
+                                   report.redundancy.lost_object_count == 0;
   return is_only_rebalancing ? "serving, rebalancing" : "serving, degraded";
 }
 
@@ -183,7 +185,7 @@ std::string FormatReportAsJson(const ClusterReport& report) {
          {"chunk_count", statistics.chunk_count},
          {"record_count", statistics.record_count},
          {"slot_count", entry.slot_count},
-         {"drained", entry.IsDrained()},
+         {"drained", !entry.may_hold_data},
          {"safe_to_stop", entry.is_safe_to_stop}});
   }
   return json.dump(2, ' ', false, Json::error_handler_t::replace) + "\n";

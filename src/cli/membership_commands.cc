@@ -8,7 +8,6 @@
 #include "admin/drain_progress.h"
 #include "cli/subcommands.h"
 #include "cli/value_io.h"
-#include "common/text.h"
 
 namespace stripecache {
 namespace {
@@ -26,18 +25,13 @@ struct MembershipArguments {
 };
 
 // Returns the number of groups that still use the nodes, counted once for each node.
-Result<uint64_t> CountUndrainedGroups(const ClusterStatus& status,
-                                      const std::vector<std::string>& node_ids) {
+uint64_t CountUndrainedGroups(const ClusterStatus& status,
+                              const std::vector<std::string>& node_ids) {
   uint64_t group_count = 0;
   for (const NodeStatus& entry : status.nodes) {
-    if (std::find(node_ids.begin(), node_ids.end(), entry.node.node_id) == node_ids.end()) continue;
-    if (entry.node.state == NodeState::kUp || entry.node.state == NodeState::kJoining) {
-      return MakeError(StatusCode::kRefused,
-                       "node {} is no longer draining: it restarted, or the drain was cancelled",
-                       QuoteText(entry.node.node_id));
+    if (std::ranges::count(node_ids, entry.node.node_id) > 0) {
+      group_count += entry.slot_count + entry.chunk_source_count;
     }
-    group_count += entry.slot_count;
-    if (entry.node.state != NodeState::kDead) group_count += entry.chunk_source_count;
   }
   return group_count;
 }
@@ -46,16 +40,20 @@ Status WaitUntilDrained(AdminClient& client, const std::vector<std::string>& nod
   DrainProgress progress;
   for (TimePoint next_progress_time;; std::this_thread::sleep_for(kPollInterval)) {
     ASSIGN_OR_RETURN(const ClusterStatus status, client.CallLeader(GetClusterStatusRequest()));
-    ASSIGN_OR_RETURN(const uint64_t group_count, CountUndrainedGroups(status, node_ids));
-    if (group_count == 0) return WriteStandardOutput("Drained: the nodes hold no data.\n");
-    if (const TimePoint now = std::chrono::steady_clock::now(); now >= next_progress_time) {
-      if (const Result<ClusterObservation> observation = ObserveCluster(client);
-          observation.IsOk()) {
-        const uint64_t remaining_bytes = EstimateRemainingBytes(*observation, node_ids);
-        fmt::print(stderr, "{}\n", progress.DescribeProgress(now, remaining_bytes, group_count));
-      }
-      next_progress_time = now + kProgressInterval;
-    }
+    const uint64_t group_count = CountUndrainedGroups(status, node_ids);
+    const TimePoint now = std::chrono::steady_clock::now();
+    // An observation occupies every node.
+    if (group_count > 0 && now < next_progress_time) continue;
+    const Result<ClusterObservation> observation = ObserveCluster(client);
+    if (IsTransientError(observation.GetCode())) continue;
+    RETURN_IF_ERROR(observation.GetStatus());
+    ASSIGN_OR_RETURN(const bool is_complete,
+                     IsDrainComplete(BuildClusterReport(*observation), node_ids));
+    if (is_complete) return WriteStandardOutput("Drained: the nodes hold no data.\n");
+    if (now < next_progress_time) continue;
+    const uint64_t remaining_bytes = EstimateRemainingBytes(*observation, node_ids);
+    fmt::print(stderr, "{}\n", progress.DescribeProgress(now, remaining_bytes, group_count));
+    next_progress_time = now + kProgressInterval;
   }
 }
 

@@ -107,6 +107,10 @@ PlannerInput ChangeScheduler::BuildPlannerInput() const {
     } else if ((node.is_draining || node.has_drain_turn) && can_drain) {
       planned.disposition = NodeDisposition::kDraining;
       counts_toward_slots = false;
+    } else if (node.is_draining) {
+      // The operator may have been told that the node is empty, and can stop it at any time.
+      planned.memory_bytes = 0;
+      counts_toward_slots = false;
     }
     // A cluster that cannot drain needs its stopping and unstable nodes, or else the redundancy
     // that their exits wait for never returns. One that no group names may have exited a moment

@@ -73,6 +73,13 @@ ClusterStatus ClusterDriver::GetStatus() {
       status.max_slots_per_rack = std::max(status.max_slots_per_rack, count);
     }
   }
+  for (const RegisteredNode& node : registry_.GetNodes()) {
+    if (const RegisteredNode* heir = registry_.FindHeir(node.info.member)) {
+      const NodeStatus inherited = node_statuses[node.GetIncarnation()];
+      node_statuses[heir->GetIncarnation()].chunk_source_count +=
+          inherited.slot_count + inherited.chunk_source_count;
+    }
+  }
   for (NodeInfo& node : registry_.ListCurrentNodes()) {
     status.nodes.push_back(node_statuses[node.member.incarnation]);
     status.nodes.back().node = std::move(node);

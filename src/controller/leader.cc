@@ -36,6 +36,11 @@ StoredState Leader::ExportState() const {
     if (node.is_draining && node.drain_source == DrainSource::kMap && !node.is_proven_dead)
       continue;
     state.nodes.push_back(node);
+    // The next term knows an heir at another address only from its report, which repeats the proof.
+    const RegisteredNode* heir = registry_.FindHeir(node.info.member);
+    if (heir != nullptr && heir->info.member.address != node.info.member.address) {
+      state.nodes.back().is_proven_dead = false;
+    }
   }
   return state;
 }

@@ -50,17 +50,27 @@ bool NodeRegistry::NeedsReplacement(IncarnationId incarnation) const {
   return HasFailed(incarnation) || GetNode(incarnation).is_quarantined;
 }
 
-std::optional<Member> NodeRegistry::FindChunkOwner(const Member& holder) const {
-  if (!IsProvenDead(holder.incarnation)) return holder;
+const RegisteredNode* NodeRegistry::FindHeir(const Member& holder) const {
+  if (!GetNode(holder.incarnation).is_proven_dead) return nullptr;
+  const RegisteredNode* same_address_node = nullptr;
   for (const RegisteredNode& node : nodes_) {
-    if (node.may_have_inherited_chunks && !node.is_proven_dead &&
-        node.info.member.address == holder.address) {
-      const bool is_in_crash_loop =
-          node.is_unstable && !node.is_stopping && node.reachable_time < timeouts_.min_stable_run;
-      return is_in_crash_loop ? holder : node.info.member;
+    if (!node.may_have_inherited_chunks || node.is_proven_dead) continue;
+    if (absl::c_linear_search(node.predecessors, holder.incarnation)) return &node;
+    if (same_address_node == nullptr && node.info.member.address == holder.address) {
+      same_address_node = &node;
     }
   }
-  return std::nullopt;
+  return same_address_node;
+}
+
+std::optional<Member> NodeRegistry::FindChunkOwner(const Member& holder) const {
+  if (!IsProvenDead(holder.incarnation)) return holder;
+  const RegisteredNode* heir = FindHeir(holder);
+  if (heir == nullptr) return std::nullopt;
+  const bool is_in_crash_loop =
+      heir->is_unstable && !heir->IsLeaving() && heir->reachable_time < timeouts_.min_stable_run;
+  return is_in_crash_loop && heir->info.member.address == holder.address ? holder
+                                                                         : heir->info.member;
 }
 
 bool NodeRegistry::IsGroupChanging(const GroupConfiguration& configuration) const {
@@ -104,7 +114,8 @@ void NodeRegistry::AddMember(const Member& member) {
   }
 }
 
-Status NodeRegistry::ValidateNewNode(const NodeInfo& info) const {
+Status NodeRegistry::ValidateNewNode(const SelfReport& report) const {
+  const NodeInfo& info = report.node;
   if (info.node_id.empty() || info.node_id.size() > kMaxNameBytes ||
       info.rack.size() > kMaxNameBytes || info.memory_bytes == 0) {
     return MakeError(StatusCode::kInvalidArgument,
@@ -114,7 +125,7 @@ Status NodeRegistry::ValidateNewNode(const NodeInfo& info) const {
   }
   for (const RegisteredNode& node : nodes_) {
     if (node.info.node_id == info.node_id && node.info.member.address != info.member.address &&
-        node.IsReachable()) {
+        node.IsReachable() && !absl::c_linear_search(report.predecessors, node.GetIncarnation())) {
       return MakeError(StatusCode::kConflict, "node id {} is in use by the node at {}",
                        QuoteText(info.node_id), FormatAddress(node.info.member.address));
     }
@@ -126,7 +137,7 @@ Status NodeRegistry::RecordHeartbeat(const SelfReport& report) {
   const Member& member = report.node.member;
   RegisteredNode* node = FindMutableNode(member.incarnation);
   if (node == nullptr) {
-    RETURN_IF_ERROR(ValidateNewNode(report.node));
+    RETURN_IF_ERROR(ValidateNewNode(report));
     StartProbe(member.address);
     return MakeError(StatusCode::kNotReady,
                      "the controller has not yet reached this node at its advertised address {}",
@@ -162,6 +173,14 @@ void NodeRegistry::RecordLiveness(RegisteredNode& node, const SelfReport& report
   node.needs_probe = false;
   node.has_reported = true;
   node.may_have_inherited_chunks = report.has_inherited_chunks;
+  node.predecessors = report.predecessors;
+  for (const IncarnationId incarnation : report.predecessors) {
+    RegisteredNode* predecessor = FindMutableNode(incarnation);
+    // At the same address, only a probe proves a death.
+    if (predecessor != nullptr && predecessor->info.member.address != node.info.member.address) {
+      MarkProvenDead(*predecessor);
+    }
+  }
   node.has_map |= report.cluster_id != ClusterId{};
   ResolveDrain(node, report);
   node.is_stopping |= report.is_stopping;
@@ -336,13 +355,18 @@ void NodeRegistry::ApplyProbeReply(const ProbeTarget& target, const SelfReport& 
   for (const IncarnationId incarnation : target.earlier_incarnations) {
     RegisteredNode* node = FindMutableNode(incarnation);
     if (node == nullptr || node->is_proven_dead || incarnation == member.incarnation) continue;
+    // The proof would give up the chunks, unless it comes with the heir's registration.
+    if (member.address != target.address &&
+        absl::c_linear_search(report.predecessors, incarnation)) {
+      continue;
+    }
     environment_.CountEvent("controller.incarnation_superseded");
     MarkProvenDead(*node);
   }
   if (member.address != target.address || !validate_report_(report).IsOk()) return;
 
   if (FindNode(member.incarnation) == nullptr) {
-    if (!ValidateNewNode(report.node).IsOk()) return;
+    if (!ValidateNewNode(report).IsOk()) return;
     StoredNode stored{report.node};
     stored.info.state = NodeState::kJoining;
     AddStoredNode(stored);

@@ -38,10 +38,11 @@ class NodeRegistry {
   // Whether the node has failed or is quarantined.
   bool NeedsReplacement(IncarnationId incarnation) const;
   bool IsProvenDead(IncarnationId incarnation) const { return GetNode(incarnation).is_proven_dead; }
-  // Returns `holder` unless it is proven dead, and otherwise any node that has inherited its
-  // chunks. While that node is in a crash loop, the result remains `holder`, in whose name it
-  // serves reads: an epoch for each of its incarnations would keep repair from releasing any
-  // source.
+  // Returns null unless `holder` is proven dead, and a node may have inherited its chunks.
+  const RegisteredNode* FindHeir(const Member& holder) const;
+  // Returns `holder` unless it is proven dead, and otherwise its heir. While the heir is in a crash
+  // loop at the same address, the result remains `holder`, in whose name it serves reads: an epoch
+  // for each of its incarnations would keep repair from releasing any source.
   std::optional<Member> FindChunkOwner(const Member& holder) const;
   // Whether the group is joint or has a working chunk source. The other sources can stay for an
   // unlimited time, so nothing may wait for their release.
@@ -87,7 +88,7 @@ class NodeRegistry {
   };
 
   RegisteredNode* FindMutableNode(IncarnationId incarnation);
-  Status ValidateNewNode(const NodeInfo& info) const;
+  Status ValidateNewNode(const SelfReport& report) const;
   // Sets is_draining from the first report of the term, unless the store is newer.
   void ResolveDrain(RegisteredNode& node, const SelfReport& report);
   void RecordLiveness(RegisteredNode& node, const SelfReport& report);

@@ -39,8 +39,9 @@ struct RegisteredNode : StoredNode {
   bool is_superseded = false;
   uint8_t max_stripe_chunk_count = 0;
   TimePoint join_time;
-  std::vector<PeerDelay> peer_delays;  // From its last report.
-  MemoryReport memory;                 // From its last report.
+  std::vector<PeerDelay> peer_delays;       // From its last report.
+  MemoryReport memory;                      // From its last report.
+  std::vector<IncarnationId> predecessors;  // From its last report.
 
   Responsiveness responsiveness;
   Duration time_without_heartbeat{0};  // While it answers probes.

@@ -67,6 +67,8 @@ Node::Node(Environment& environment, NodeOptions options, const Predecessor& pre
   } else {
     configurations.InheritGroups(components_->handover.GetClusterId());
   }
+  configurations.GetInheritedGroups().ReadPredecessors(predecessor.inventory,
+                                                       components_->self.incarnation);
   components_->dispatcher.RegisterHandler<GetStatisticsRequest>(
       [this](GetStatisticsRequest, const Responder<GetStatisticsRequest>& responder) {
         responder.SendReply(GetStatistics());
@@ -93,9 +95,10 @@ MaintenanceService& Node::GetMaintenance() { return components_->maintenance; }
 const UploadTracker& Node::GetUploads() const { return components_->uploads; }
 
 void Node::WriteInventory(const InventoryWriter& writer) const {
-  MemoryHandover::WriteInventory(
-      writer, components_->membership.GetConfigurations().GetInheritedGroups().GetClusterId(),
-      components_->store);
+  const InheritedGroups& inherited =
+      components_->membership.GetConfigurations().GetInheritedGroups();
+  MemoryHandover::WriteInventory(writer, inherited.GetClusterId(), components_->store);
+  inherited.WritePredecessors(writer, components_->self.incarnation);
 }
 
 std::string Node::EncodeSnapshot() const {

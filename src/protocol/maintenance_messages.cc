@@ -28,6 +28,21 @@ void RedundancySummary::Add(const RedundancySummary& other) {
   lost_coded_bytes += other.lost_coded_bytes;
 }
 
+Status RedundancySummary::ValidateChunkLoss() const {
+  if (min_redundancy.value_or(1) < 1) {
+    return {StatusCode::kUnavailable, "some objects cannot lose another chunk"};
+  }
+  if (lost_object_count > 0) {
+    return {StatusCode::kUnavailable,
+            "some objects need dead nodes and this one; run `declare-dead` if those are gone"};
+  }
+  if (unsurveyed_group_count > 0) {
+    return MakeError(StatusCode::kUnavailable, "the redundancy of {} groups is unknown",
+                     unsurveyed_group_count);
+  }
+  return {};
+}
+
 MemberList GetCoordinatorOrder(const GroupConfiguration& configuration) {
   std::vector<Slot> slots = configuration.current.slots;
   if (slots.empty()) return {};

@@ -238,6 +238,8 @@ struct RedundancySummary {
                      move_backlog_bytes, unsurveyed_group_count, kAppended, lost_object_count,
                      lost_logical_bytes, lost_coded_bytes)
   void Add(const RedundancySummary& other);
+  // Fails with kUnavailable unless every object is known to survive the loss of any one chunk.
+  Status ValidateChunkLoss() const;
 };
 
 struct GroupReachability {
@@ -258,8 +260,10 @@ struct GetRedundancyRequest {
   // A group counts as unsurveyed unless the node has the request's epoch, and has merged the
   // members' records in it.
   bool requires_same_epoch = false;
+  // Running nodes whose inherited chunks count in place of an unreachable holder at their address.
+  std::vector<Member> heirs;
 
-  STRIPECACHE_FIELDS(groups, kAppended, requires_same_epoch)
+  STRIPECACHE_FIELDS(groups, kAppended, requires_same_epoch, kAppended, heirs)
 };
 
 // Recent rates in bytes per second, multiplied by the cluster's scale_divisor.

@@ -51,7 +51,7 @@ struct SelfReport {
   FeatureLevel max_feature_level = FeatureLevel::kLevel1;  // The highest that it implements.
   FeatureLevel feature_level = FeatureLevel::kLevel1;      // Of its map.
   std::vector<PeerDelay> peer_delays;
-  // It has chunks from the previous incarnation at its address, in groups that do not yet name it.
+  // It has chunks from an earlier incarnation, in groups that do not yet name it.
   bool has_inherited_chunks = false;
   // A stopping node has the time to wait until others have drained.
   bool can_await_turn = false;
@@ -59,11 +59,13 @@ struct SelfReport {
   bool keeps_slots = false;
   MemoryReport memory;
   bool is_draining = false;  // From its last HeartbeatReply.
+  // If has_inherited_chunks: the ended incarnations whose memory it has, at any address.
+  std::vector<IncarnationId> predecessors;
 
   STRIPECACHE_FIELDS(node, cluster_id, promised_term, map_version, is_stopping,
                      max_stripe_chunk_count, kAppended, max_feature_level, feature_level,
                      peer_delays, can_await_turn, has_inherited_chunks, kAppended, keeps_slots,
-                     memory, is_draining)
+                     memory, is_draining, kAppended, predecessors)
 };
 
 struct HeartbeatReply {

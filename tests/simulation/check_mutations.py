@@ -255,9 +255,15 @@ MUTATIONS = [
     ),
     Mutation(
         "exit-with-needed-chunk",
-        "src/node/membership/exit_check.cc",
+        "src/protocol/maintenance_messages.cc",
         "min_redundancy.value_or(1) < 1",
         "min_redundancy.value_or(1) < 0",
+    ),
+    Mutation(
+        "heir-only-at-same-address",
+        "src/controller/node_registry.cc",
+        "absl::c_linear_search(node.predecessors, holder.incarnation)",
+        "false",
     ),
     Mutation(
         "rack-rule-ignores-capacity",

@@ -347,8 +347,7 @@ uint64_t GroupCoordinator::ComputeSignature() const {
   for (const Peer& peer : state_->peers) {
     const ProbeReply reply = peer.reply.value_or(ProbeReply{.modification_count = UINT64_MAX});
     const bool is_gone = IsSilentFor(peer, context_.options.maintenance.silent_member_timeout);
-    const bool is_dead =
-        !peer.reply && GetNodeState(context_.groups, peer.member) == NodeState::kDead;
+    const bool is_dead = !peer.reply && IsHolderDead(context_.groups, peer.member);
     const std::array<uint64_t, 6> fields = {
         reply.modification_count, reply.is_voter ? 1U : 0U,         is_gone ? 1U : 0U,
         is_dead ? 1U : 0U,        std::bit_floor(reply.free_bytes), reply.retained_sources.size()};

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "node/eviction/memory_shortage.h"
 #include "node/maintenance/repair_queue.h"
 #include "node/node_options.h"
 
@@ -28,6 +27,12 @@ PageScan MakeScan(const NodeContext& context, GroupIndex group,
 }
 
 }  // namespace
+
+bool IsHolderDead(const GroupTable& groups, const Member& holder) {
+  return std::ranges::none_of(groups.GetNodes(), [&](const NodeInfo& node) {
+    return node.member.address == holder.address && node.state != NodeState::kDead;
+  });
+}
 
 InventoryReply ListInventory(const NodeContext& context, const InventoryRequest& request) {
   InventoryReply reply{.is_voter = context.groups.AdmitRequest(request.header).IsOk()};
@@ -70,8 +75,7 @@ GroupSurvey::GroupSurvey(NodeContext& context, GroupIndex group, std::vector<Sur
     indexed_slots_.slots[index].member.incarnation = static_cast<IncarnationId>(index);
   }
   for (SurveyedNode& node : result_.nodes) {
-    node.is_dead =
-        !node.is_reachable && GetNodeState(context.groups, node.member) == NodeState::kDead;
+    node.is_dead = !node.is_reachable && IsHolderDead(context.groups, node.member);
   }
   if (options_.keys && context.store.GetSummary(group).objects.object_count > 0) {
     result_.summary.min_redundancy = context.groups.GetParameters().parity_chunk_count;

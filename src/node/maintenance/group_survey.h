@@ -22,7 +22,7 @@ struct SurveyedNode {
   bool is_reachable = true;
   HolderState state = HolderState::kVoter;
   uint64_t free_bytes = UINT64_MAX;  // The survey subtracts the chunks that it assigns.
-  bool is_dead = false;              // In the cluster map. The survey sets it.
+  bool is_dead = false;              // See IsHolderDead. The survey sets it.
   bool lists_unneeded_chunks = false;
 
   RepairNotice work;  // Without a header. Has the most urgent tasks, in no order.
@@ -49,6 +49,9 @@ struct SurveyResult {
   std::vector<SurveyedNode> nodes;
   std::vector<UnreadableStripe> unreadable_stripes;  // Sorted. At most one page.
 };
+
+// Whether the map has no live node at the address of `holder`, which could serve its chunks.
+bool IsHolderDead(const GroupTable& groups, const Member& holder);
 
 // Answers an InventoryRequest whose receiver has been checked.
 InventoryReply ListInventory(const NodeContext& context, const InventoryRequest& request);

@@ -21,7 +21,8 @@ RedundancyReporter::RedundancyReporter(NodeContext& context, SummaryLookup get_l
               StatusCode::kOverloaded, "{} redundancy queries are running", kMaxQueryCount));
         }
         const auto query = queries_.insert(
-            queries_.end(), {responder, std::move(request.groups), request.requires_same_epoch});
+            queries_.end(), {responder, std::move(request.groups), request.requires_same_epoch,
+                             std::move(request.heirs)});
         query->timer = context_.environment.StartTimer(context_.options.maintenance.status_timeout,
                                                        [this, query] { FinishQuery(query); });
         AdvanceQuery(query);
@@ -68,6 +69,11 @@ void RedundancyReporter::StartSurvey(QueryIterator query, const GroupReachabilit
         member == context_.self ||
         std::find(unreachable.begin(), unreachable.end(), member.incarnation) == unreachable.end();
     const bool is_member = nodes.size() < configuration.current.slots.size();
+    const auto heir = std::ranges::find(query->heirs, member.address, &Member::address);
+    if (!is_reachable && heir != query->heirs.end()) {
+      nodes.push_back({*heir, /*is_reachable=*/true, HolderState::kGone});
+      continue;
+    }
     nodes.push_back({member, is_reachable, is_member ? HolderState::kVoter : HolderState::kGone});
   }
   query->surveys.try_emplace(

@@ -22,6 +22,7 @@ class RedundancyReporter {
     Responder<GetRedundancyRequest> responder;
     std::vector<GroupReachability> remaining_groups;
     bool requires_same_epoch = false;
+    std::vector<Member> heirs;
     std::map<GroupIndex, GroupSurvey> surveys;
     RedundancySummary total;
     Handle timer;

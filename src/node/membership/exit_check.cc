@@ -69,19 +69,23 @@ void ExitCheck::PollPeers(bool lists_votes, std::function<void(std::vector<ExitS
               });
     }
   }
-  polled_count_ = calls_.size();
   WaitForResponses([this, on_done = std::move(on_done)] { on_done(std::move(peers_)); });
 }
 
 void ExitCheck::SurveyGroups(const std::vector<ExitState>& peers,
                              std::function<void(Result<RedundancySummary>)> on_done) {
-  absent_count_ = polled_count_ - peers.size();
+  absent_count_ = 0;
   absl::flat_hash_map<IncarnationId, const ExitState*> remaining;
   for (const ExitState& peer : peers) remaining[peer.incarnation] = &peer;
   ClusterMap map;
   size_t inquorate_group_count = 0;
   for (const GroupIndex group : context_.groups.GetHeldGroups()) {
     map.groups.push_back(context_.groups.CopyConfiguration(group));
+    const size_t absent_count =
+        std::ranges::count_if(GetChunkHolders(map.groups.back()), [&](const Member& holder) {
+          return holder != context_.self && !remaining.contains(holder.incarnation);
+        });
+    absent_count_ = std::max(absent_count_, absent_count);
     inquorate_group_count += !HasQuorum(map.groups.back(), [&](IncarnationId member) {
       return remaining.contains(member) &&
              HasVote(*remaining[member], map.groups.back(), RequiresSameEpochs());
@@ -122,26 +126,15 @@ Result<RedundancySummary> ExitCheck::EvaluateSurvey(size_t inquorate_group_count
     return MakeError(StatusCode::kUnavailable, "{} groups have no quorum without this node",
                      inquorate_group_count);
   }
-  if (summary_.min_redundancy.value_or(1) < 1) {
-    return Status(StatusCode::kUnavailable, "some objects cannot lose another chunk");
-  }
-  if (summary_.lost_object_count > 0) {
-    return Status(
-        StatusCode::kUnavailable,
-        "some objects need dead nodes and this one; run `declare-dead` if those are gone");
-  }
+  RETURN_IF_ERROR(summary_.ValidateChunkLoss());
   if (RequiresSameEpochs() && polled_epochs_ != ListHeldEpochs(context_.groups)) {
     return Status(StatusCode::kUnavailable, "the node's groups changed during the survey");
   }
   if (is_final_ && RequiresSameEpochs() && HasObjects()) {
-    return MakeError(
-        StatusCode::kUnavailable,
-        "{} other holders are absent or stopping, so a set in progress may need this node",
-        absent_count_);
-  }
-  if (summary_.unsurveyed_group_count > 0) {
-    return MakeError(StatusCode::kUnavailable, "the redundancy of {} groups is unknown",
-                     summary_.unsurveyed_group_count);
+    return MakeError(StatusCode::kUnavailable,
+                     "{} other holders of a group are absent or stopping, so a set in progress may "
+                     "need this node",
+                     absent_count_);
   }
   return summary_;
 }

@@ -16,7 +16,7 @@ namespace stripecache {
 class ExitCheck {
  public:
   // With `is_final`, the node exits whatever the result, and the drain may still be changing its
-  // groups. Such changes then fail the check only if m other holders are absent.
+  // groups. Such changes then fail the check only if m other holders of a group are absent.
   explicit ExitCheck(NodeContext& context, bool is_final = false)
       : context_(context), is_final_(is_final) {}
 
@@ -46,8 +46,7 @@ class ExitCheck {
   const bool is_final_;
   std::vector<ExitState> peers_;
   std::vector<GroupEpoch> polled_epochs_;
-  size_t polled_count_ = 0;
-  size_t absent_count_ = 0;
+  size_t absent_count_ = 0;  // The most other holders that are absent from one group.
   RedundancySummary summary_;
   std::vector<Handle> calls_;
   size_t response_count_ = 0;

@@ -1,9 +1,11 @@
 // The groups whose chunks a node has from a crashed predecessor, until a configuration names it.
 #pragma once
 
+#include <string_view>
 #include <vector>
 
 #include "node/node_context.h"
+#include "node/store/inventory_writer.h"
 
 namespace stripecache {
 
@@ -17,6 +19,14 @@ class InheritedGroups {
 
   bool IsEmpty() const { return groups_.empty(); }
   ClusterId GetClusterId() const { return cluster_id_; }
+
+  // The latest incarnations that have had this memory, from the oldest. Unlike the groups, they
+  // pass to the next process at the end of the inventory, which a crash also leaves.
+  const std::vector<IncarnationId>& GetPredecessors() const { return predecessors_; }
+  void ReadPredecessors(std::string_view inventory, IncarnationId self);
+  void WritePredecessors(const InventoryWriter& writer, IncarnationId self) const;
+  // Whether `holder` is another incarnation of the node that now runs as `self`.
+  bool IsPredecessor(const Member& holder, const Member& self) const;
 
   // Each drops the chunks that the cluster can no longer use. Call them before the table changes.
   void JoinCluster(ClusterId cluster_id, ObjectStore& store);
@@ -34,6 +44,7 @@ class InheritedGroups {
 
   ClusterId cluster_id_{};
   std::vector<Group> groups_;  // Sorted by index.
+  std::vector<IncarnationId> predecessors_;
 };
 
 }  // namespace stripecache

@@ -34,10 +34,21 @@ MembershipService::MembershipService(NodeContext& context, std::function<bool()>
 
 bool MembershipService::IsReady() const {
   const GroupTable& table = context_.groups;
-  return table.HasMap() && !drain_.HasStarted() &&
-         absl::c_none_of(table.GetHeldGroups(), [&](GroupIndex group) {
-           return table.GetRole(group) == GroupRole::kJoining;
-         });
+  const InheritedGroups& inherited = configurations_.GetInheritedGroups();
+  if (!table.HasMap() || drain_.HasStarted() || !inherited.IsEmpty()) return false;
+  const auto is_predecessor = [&](const Slot& slot) {
+    return inherited.IsPredecessor(slot.member, context_.self);
+  };
+  bool is_voter = false;
+  for (GroupIndex group = 0; table.HasGroup(group); ++group) {
+    if (table.GetRole(group) == GroupRole::kJoining ||
+        absl::c_any_of(table.ShareConfiguration(group)->current.slots, is_predecessor)) {
+      return false;
+    }
+    is_voter |= table.IsVoter(group);
+  }
+  const auto entry = std::ranges::find(table.GetNodes(), context_.self, &NodeInfo::member);
+  return is_voter || (entry != table.GetNodes().end() && entry->state != NodeState::kJoining);
 }
 
 void MembershipService::StartDrain(std::function<void(Status)> on_finished, Duration timeout) {
@@ -57,6 +68,7 @@ void MembershipService::ReportReleasableSources(GroupIndex group, const Epoch& e
 
 SelfReport MembershipService::BuildReport() const {
   const NodeOptions& options = context_.options;
+  const InheritedGroups& inherited = configurations_.GetInheritedGroups();
   return {.node = {options.node_id, context_.self, options.rack, options.memory_bytes},
           .cluster_id = context_.groups.GetParameters().cluster_id,
           .promised_term = configurations_.GetPromisedTerm(),
@@ -66,11 +78,13 @@ SelfReport MembershipService::BuildReport() const {
           .max_feature_level = kMaxFeatureLevel,
           .feature_level = context_.groups.GetFeatureLevel(),
           .peer_delays = peers_.GetDelays(),
-          .has_inherited_chunks = !configurations_.GetInheritedGroups().IsEmpty(),
+          .has_inherited_chunks = !inherited.IsEmpty(),
           .can_await_turn = drain_.CanPostponeDrain(),
           .keeps_slots = drain_.KeepsSlots(),
           .memory = BuildMemoryReport(context_, is_repair_stalled_()),
-          .is_draining = is_draining_};
+          .is_draining = is_draining_,
+          .predecessors =
+              inherited.IsEmpty() ? std::vector<IncarnationId>() : inherited.GetPredecessors()};
 }
 
 const Address& MembershipService::GetControllerAddress() const {

@@ -22,7 +22,8 @@ class MembershipService {
   // `is_repair_stalled` gives MemoryReport::is_stalled. The constructor does not call it.
   MembershipService(NodeContext& context, std::function<bool()> is_repair_stalled);
 
-  // Whether the node has the map, has the state of all its groups, and is not about to exit.
+  // Whether the node has the map, has the state of all its groups, and is not about to exit. Its
+  // groups include those that still name a predecessor, and the first one that it is joining.
   bool IsReady() const;
   bool IsStopping() const { return drain_.HasStarted(); }
   ConfigurationService& GetConfigurations() { return configurations_; }
