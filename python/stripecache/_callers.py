@@ -9,6 +9,9 @@ import threading
 from collections.abc import Iterator
 from types import FrameType
 
+# The identities of a frame and of its code, and the offset of its current instruction.
+CallSite = tuple[int, int, int]
+
 # These instructions run other code only by releasing a reference.
 RELEASING_OPCODES = {
     opcode
@@ -28,32 +31,53 @@ collector_state = CollectorState()
 gc.callbacks.append(collector_state.record_phase)
 
 
-def iterate_frames() -> Iterator[FrameType]:
-    frame = inspect.currentframe()
-    frame = frame and frame.f_back
+def iterate_frames(start: FrameType | None = None) -> Iterator[FrameType]:
+    """Goes outwards from `start`, by default from the caller."""
+    frame = start or inspect.currentframe()
+    frame = start or (frame and frame.f_back)
     while frame is not None:
         yield frame
         frame = frame.f_back
 
 
+def get_thread_frames() -> dict[int, FrameType]:
+    """Returns the innermost frame of each other thread, by its identifier."""
+    # Before Python 3.11.9, a garbage collection inside _current_frames can deadlock.
+    is_collector_enabled = gc.isenabled()
+    try:
+        if is_collector_enabled:
+            gc.disable()
+        frames = sys._current_frames()
+    finally:
+        if is_collector_enabled:
+            gc.enable()
+    del frames[threading.get_ident()]  # It would form a reference cycle.
+    return frames
+
+
+def get_call_site(frame: FrameType | None) -> CallSite:
+    return (id(frame), id(frame.f_code), frame.f_lasti) if frame else (0, 0, 0)
+
+
+def get_module_name(frame: FrameType | None) -> str:
+    return str(frame.f_globals.get("__name__")) if frame else ""
+
+
 def get_package_name(frame: FrameType | None) -> str:
-    return str(frame.f_globals.get("__name__")).partition(".")[0] if frame else ""
+    return get_module_name(frame).partition(".")[0]
 
 
-def find_calling_frame() -> FrameType | None:
+def find_calling_frame(start: FrameType | None = None) -> FrameType | None:
     """Returns the innermost frame outside of this package and fsspec, if the thread has one."""
     packages = ("stripecache", "fsspec")
-    return next((x for x in iterate_frames() if get_package_name(x) not in packages), None)
+    return next((x for x in iterate_frames(start) if get_package_name(x) not in packages), None)
 
 
-def is_called_by_dataset_writer() -> bool:
-    """Returns whether PyArrow's write_dataset is emptying a partition in order to write it."""
-    for frame in iterate_frames():
-        if frame.f_code.co_qualname == "FSSpecHandler.delete_dir_contents":
-            if (caller := frame.f_back) is None:  # A native thread, or an atexit handler.
-                return threading.get_ident() != threading.main_thread().ident
-            return (get_package_name(caller), caller.f_code.co_name) == ("pyarrow", "write_dataset")
-    return False
+def is_called_by_local_cache() -> bool:
+    """Returns whether simplecache or filecache is about to download a file."""
+    caller = next((x for x in iterate_frames() if get_package_name(x) != "stripecache"), None)
+    is_cache = get_module_name(caller) == "fsspec.implementations.cached"
+    return bool(caller and is_cache and caller.f_code.co_name != "exists")
 
 
 def is_running_finalizer(frame: FrameType) -> bool:

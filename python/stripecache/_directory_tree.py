@@ -5,6 +5,8 @@ Directories are the key prefixes that end with a slash, as in an object store.
 
 import errno
 import functools
+import glob
+import os
 import re
 from collections.abc import Callable, Iterator
 from contextvars import ContextVar
@@ -13,20 +15,21 @@ from typing import Any, TypeVar
 
 from fsspec.spec import AbstractFileSystem
 
-from stripecache._callers import find_calling_frame
+from stripecache._callers import find_calling_frame, is_called_by_local_cache
 from stripecache._client import Client
-from stripecache._errors import DataLostError
+from stripecache._errors import DataLostError, VersionChangedError
 from stripecache._listing import (
     Details,
     Listing,
     describe_directory,
+    describe_lost_file,
     describe_object,
     fetch_listing,
     get_directory_prefix,
 )
-from stripecache._losses import MissClassifier, raise_if_incomplete, raise_if_lost
+from stripecache._losses import MissClassifier, make_lost_error, raise_if_incomplete, raise_if_lost
 from stripecache._object_info import ObjectInfo
-from stripecache._partition_snapshot import PartitionSnapshot, get_dataset_prefix
+from stripecache._paths import LiteralPath
 from stripecache._write_history import get_write_history
 
 T = TypeVar("T")
@@ -40,13 +43,17 @@ def reuse_listings(method: Callable[..., T]) -> Callable[..., T]:
 
     @functools.wraps(method)
     def call_method(*arguments: Any, **options: Any) -> T:
-        token = reusable_listings.set([])
+        token = reusable_listings.set(reusable_listings.get([]))
         try:
             return method(*arguments, **options)
         finally:
             reusable_listings.reset(token)
 
     return call_method
+
+
+def get_literal_prefix(pattern: str) -> str:
+    return re.split(r"[*?[]", pattern, maxsplit=1)[0]
 
 
 def make_not_found_error(path: str) -> FileNotFoundError:
@@ -61,7 +68,6 @@ class DirectoryTree(AbstractFileSystem):
         self.client = client
         self._misses = MissClassifier(client)
         self._history = get_write_history(client._address)
-        self._partitions: PartitionSnapshot | None = None
 
     def _read_or_raise(self, key: str, read: Callable[[], T | None]) -> T:
         result = self._misses.read_file(key, read) if key else None
@@ -78,6 +84,19 @@ class DirectoryTree(AbstractFileSystem):
         """Also describes a lost file."""
         result = self._misses.read_file(key, lambda: self.client.stat(key)) if key else None
         return describe_object(key, result) if isinstance(result, ObjectInfo) else result
+
+    def _read_version(self, file: Details, start: int, end: int) -> bytes:
+        key, length = file["name"], max(0, min(end, file["size"]) - start)
+        try:
+            data = self.client.get_range(key, start, length, version=file["version"])
+        except VersionChangedError:
+            if current_file := self._find_file(key):
+                has_version = current_file.get("version") == file["version"]
+                raise_if_lost(describe_lost_file(key, "lost") if has_version else current_file)
+            raise
+        if data is None:
+            raise make_lost_error(describe_lost_file(key, "lost"))
+        return data
 
     def _find_reusable_listing(self, prefix: str) -> Listing | None:
         listings = (x for client, x in reusable_listings.get([]) if client is self.client)
@@ -102,22 +121,25 @@ class DirectoryTree(AbstractFileSystem):
             listing.incomplete_directory or listing.list_paths(1, includes_directories=True)
         )
 
-    def _list_partition(self, directory: str) -> Listing | None:
-        partitions = self._partitions
-        return partitions.list_directory(directory) if partitions else None
+    def _is_pattern(self, path: Any) -> bool:
+        """An existing path is literal, whatever its characters."""
+        key = self._strip_protocol(path)
+        if isinstance(path, LiteralPath) or not glob.has_magic(key):
+            return False
+        if "*" in key:
+            self._get_listing(get_literal_prefix(key))  # The glob and lexists can reuse it.
+        return not self.lexists(key)
 
-    def _record_change(self, key: str) -> None:
-        if partitions := self._partitions:
-            partitions.record_change(key)
-
-    def invalidate_cache(self, path: str | None = None) -> None:
-        self._partitions = None
-
-    def mkdir(self, path: str, create_parents: bool = True, **options: Any) -> None:
-        """Creates nothing, because a directory exists as long as it has a file."""
-        key, partitions = self._strip_protocol(path), self._partitions
-        if (prefix := get_dataset_prefix(key)) and not (partitions and partitions.covers_path(key)):
-            self._partitions = PartitionSnapshot(self.client, prefix)
+    def _escape_existing_path(self, pattern: str) -> str:
+        """Escapes ? and [ in the leading components that exist. A * also matches itself."""
+        components, literal_count = pattern.split("/"), 0
+        for count, component in enumerate(components, 1):
+            if glob.has_magic(component):
+                if "*" in component or not self.lexists("/".join(components[:count])):
+                    break
+                literal_count = count
+        literal_components = map(glob.escape, components[:literal_count])
+        return "/".join([*literal_components, *components[literal_count:]])
 
     def info(self, path: str, **options: Any) -> Details:
         key = self._strip_protocol(path)
@@ -134,6 +156,11 @@ class DirectoryTree(AbstractFileSystem):
         key = self._strip_protocol(path)
         if (key and self.client.stat(key)) or self._has_children(key):
             return True
+        if is_called_by_local_cache():
+            # It would raise FileNotFoundError, for which Zarr returns fill values.
+            file = self._find_file(key)
+            raise_if_lost(file or {})
+            return file is not None
         self._misses.record_miss(key)
         # A caller that replaces the directory skips its delete.
         self._history.remove_directory(key)
@@ -143,15 +170,10 @@ class DirectoryTree(AbstractFileSystem):
         return self.isfile(path) or self._has_children(self._strip_protocol(path))
 
     def isfile(self, path: str) -> bool:
-        key = self._strip_protocol(path)
-        if (partitions := self._partitions) and partitions.has_file(key):
-            return True
-        return self._find_file(key) is not None
+        return self._find_file(self._strip_protocol(path)) is not None
 
     def isdir(self, path: str) -> bool:
         key = self._strip_protocol(path)
-        if listing := self._list_partition(key):
-            return bool(listing.files) and not self.client.stat(key)
         return not (key and self.client.stat(key)) and self._has_children(key)
 
     def modified(self, path: str) -> datetime:
@@ -178,10 +200,9 @@ class DirectoryTree(AbstractFileSystem):
         return paths if detail else list(dict.fromkeys(x["name"] for x in paths))
 
     def listdir(self, path: str, detail: bool = True, **options: Any) -> list[Any]:
-        """PyArrow calls this, without `detail`, to empty each partition that it writes."""
-        listing = None if detail else self._list_partition(self._strip_protocol(path))
+        """PyArrow calls this, without `detail`, to empty a directory."""
         try:
-            return self.ls(path, detail, listing=listing)
+            return self.ls(path, detail)
         except DataLostError:
             if (caller := find_calling_frame()) and caller.f_code.co_name == "_delete_dir_contents":
                 return [path]  # PyArrow deletes each directory of the result recursively.
@@ -225,9 +246,34 @@ class DirectoryTree(AbstractFileSystem):
         return details if detail else list(details)
 
     def glob(self, path: str, maxdepth: int | None = None, **options: Any) -> Any:
-        literal, *pattern = re.split(r"[*?[]", self._strip_protocol(path), maxsplit=1)
-        if not pattern and (file := self._find_file(literal)):
-            return {literal: file} if options.get("detail") else [literal]
-        return super().glob(path, maxdepth, prefix=literal.rpartition("/")[2], **options)
+        key = self._strip_protocol(path)
+        if "*" not in key and (file := self._find_file(key)):
+            return {key: file} if options.get("detail") else [key]
+        pattern = self._escape_existing_path(key) + ("/" if path.endswith("/") else "")
+        prefix = get_literal_prefix(key).rpartition("/")[2]
+        return super().glob(pattern, maxdepth, prefix=prefix, **options)
+
+    @reuse_listings
+    def expand_path(
+        self, path: Any, recursive: bool = False, maxdepth: int | None = None, **options: Any
+    ) -> list[str]:
+        if maxdepth is not None and maxdepth < 1:
+            raise ValueError(f"maxdepth must be at least 1, but is {maxdepth}")
+        keys = set()
+        for item in [path] if isinstance(path, str | os.PathLike) else path:
+            matches, depth = [self._strip_protocol(item)], maxdepth
+            if self._is_pattern(item):
+                matches, depth = (
+                    self.glob(matches[0], maxdepth, **options),
+                    maxdepth and maxdepth - 1,
+                )
+                keys.update(matches)
+            elif not recursive:
+                keys.update(matches)
+            for match in matches if recursive and depth != 0 else ():
+                keys.update(self.find(match, depth, withdirs=True, **options))
+        if not keys:
+            raise make_not_found_error(path)
+        return sorted(keys)
 
     du = reuse_listings(AbstractFileSystem.du)

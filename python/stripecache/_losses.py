@@ -24,12 +24,16 @@ MAX_MISS_COUNT = 3
 MAX_CACHED_HIERARCHY_COUNT = 1024
 
 
+def make_lost_error(file: Details) -> DataLostError:
+    return DataLostError(
+        f"the cache no longer has the file {file['name']!r} ({file['miss_reason']}): "
+        "write it again, or delete it or its dataset"
+    )
+
+
 def raise_if_lost(file: Details) -> None:
     if "miss_reason" in file:
-        raise DataLostError(
-            f"the cache no longer has the file {file['name']!r} ({file['miss_reason']}): "
-            "write it again, or delete it or its dataset"
-        )
+        raise make_lost_error(file)
 
 
 def make_incomplete_error(listing: Listing) -> DataLostError:

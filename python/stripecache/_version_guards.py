@@ -13,6 +13,13 @@ from stripecache._errors import Error, VersionChangedError
 PARQUET_MAGIC_NUMBERS = (b"PAR1", b"PARE")
 
 
+def make_footer_error(key: str, version: str) -> VersionChangedError:
+    return VersionChangedError(
+        f"version {version!r} of {key!r} was replaced or removed after its footer was read: close "
+        "its readers, and start again"
+    )
+
+
 class FooterGuard:
     """Rejects a read whose offset may come from the footer of another version.
 
@@ -47,10 +54,7 @@ class FooterGuard:
         ]
         for footer_key, footer_version in footers:
             if footer_key == key and footer_version != version:
-                raise VersionChangedError(
-                    f"version {footer_version!r} of {key!r} was replaced or removed after its "
-                    "footer was read: close its readers, and start again"
-                )
+                raise make_footer_error(key, footer_version)
 
 
 class HandlerFooterGuard(FooterGuard):
@@ -59,6 +63,20 @@ class HandlerFooterGuard(FooterGuard):
     def __init__(self) -> None:
         super().__init__()
         self._first_versions: dict[str, str] = {}
+        self.opened_versions: dict[str, str] = {}
+        """The first of each key."""
+        # The version and size of each file that was opened since the last discovery of a dataset.
+        self._current_files: dict[str, tuple[str, int]] = {}
+
+    def record_discovery(self) -> None:
+        self._current_files.clear()
+
+    def check_open(self, key: str, version: str, size: int, *, is_scan: bool) -> None:
+        """A scan compares its cached footer with the size, and would report a corrupt file."""
+        self.opened_versions.setdefault(key, version)
+        old_version, old_size = self._current_files.setdefault(key, (version, size))
+        if is_scan and size < old_size and self._footer_versions.get(key) == old_version:
+            raise make_footer_error(key, old_version)
 
     def record_end_read(self, key: str, version: str, *, is_footer: bool) -> None:
         super().record_end_read(key, version, is_footer=is_footer)
@@ -74,15 +92,19 @@ class HandlerFooterGuard(FooterGuard):
             )
 
 
-def select_footer_guard(caller: FrameType | None, default: FooterGuard) -> FooterGuard:
+def get_handler_guard(handler: object) -> HandlerFooterGuard:
     """Gives each PyArrow dataset its own guard, because it keeps footers of closed files.
 
     PyArrow wraps the file system in a new FSSpecHandler for each dataset.
     """
-    if caller is None or caller.f_globals.get("__name__") != "pyarrow.fs":
-        return default
-    attributes: dict[str, FooterGuard] = vars(caller.f_locals["self"])
+    attributes: dict[str, HandlerFooterGuard] = vars(handler)
     return attributes.setdefault("_stripecache_footer_guard", HandlerFooterGuard())
+
+
+def find_handler_guard(caller: FrameType | None) -> HandlerFooterGuard | None:
+    if not caller or not caller.f_code.co_qualname.startswith("FSSpecHandler."):
+        return None
+    return get_handler_guard(caller.f_locals["self"])
 
 
 @dataclass(eq=False)

@@ -144,6 +144,19 @@ def test_each_library_can_replace_a_dataset_that_has_wholly_expired(shared_clust
     assert query_duckdb("stripecache://whole/*.csv").tolist() == [7]
 
 
+@pytest.mark.parametrize("protocol", ["simplecache", "filecache"])
+def test_lost_chunk_raises_through_a_local_cache(shared_cluster, monkeypatch, tmp_path, protocol):
+    filesystem = connect_to_cluster(shared_cluster, monkeypatch)
+    zarr.create_array(f"stripecache://{protocol}", data=np.array([1, 2, 0]), chunks=(1,))
+    filesystem.pipe(f"{protocol}/c/1", b"", ttl=1e-9)
+    options = {protocol: {"cache_storage": str(tmp_path)}}
+    url = f"{protocol}::stripecache://{protocol}"
+    array = zarr.open_array(url, mode="r", storage_options=options)
+    assert array[::2].tolist() == [1, 0]
+    with pytest.raises(DataLostError):
+        array[:]
+
+
 def test_sparse_arrays_and_deleted_partitions_are_no_loss(shared_cluster, monkeypatch):
     filesystem = connect_to_cluster(shared_cluster, monkeypatch)
     array = zarr.create_array("stripecache://sparse", shape=(4,), chunks=(1,), dtype="i8")
@@ -317,7 +330,17 @@ def test_writer_that_continues_after_a_restart_leaves_no_smaller_dataset(
     write_datasets("rewritten")
     FRAME.to_parquet("stripecache://replaced", **options)
     group.to_zarr("stripecache://created")
+    for name in "sales", "costs":
+        FRAME.to_parquet(f"stripecache://team/{name}", partition_cols=["day"])
     restart_all_nodes(cluster)
+
+    # Another process has rewritten one dataset, which a write beside it must not affect.
+    filesystem.client.set("team/sales/day=0/new.parquet", FRAME[["value"]].to_parquet())
+    filesystem.pipe("team/notes.txt", b"text")
+    FRAME[:1].to_parquet("stripecache://team/costs", partition_cols=["day"])
+    assert len(pd.read_parquet("stripecache://team/sales")) == len(FRAME)
+    with pytest.raises(DataLostError):
+        pd.read_parquet("stripecache://team/costs")
 
     append_days("continued", [1])
     for name in APPENDERS:
@@ -380,6 +403,16 @@ def test_dataset_without_files_or_names_raises_until_it_is_rewritten_or_deleted(
 
 
 def test_dataset_that_is_written_during_a_restart_is_complete(start_cluster, monkeypatch):
+    cluster = start_cluster(nodes=7)
+    connect_to_cluster(cluster, monkeypatch)
+    for action, index in itertools.product(["kill", "restart"], range(7)):
+        cluster.inject_fault(action, index)
+    options = {"storage_options": {"timeout": 120}}
+    FRAME.to_parquet("stripecache://early", partition_cols=["day"], **options)
+    assert len(pd.read_parquet("stripecache://early", **options)) == len(FRAME)
+
+
+def test_file_that_precedes_the_reset_of_another_group_is_listed(start_cluster, monkeypatch):
     cluster = start_cluster(nodes=24, memory="64MB")
     connect_to_cluster(cluster, monkeypatch)
     filesystem, indexes = fsspec.filesystem("stripecache", timeout=1), itertools.count()

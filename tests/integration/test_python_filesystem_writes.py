@@ -5,13 +5,14 @@ import gc
 import gzip
 import itertools
 import pickle
+import time
 from unittest.mock import Mock
 
 import numpy as np
 import pandas as pd
 import pytest
 
-from stripecache import RefusedError, VersionChangedError
+from stripecache import DataLostError, RefusedError, VersionChangedError
 
 fsspec = pytest.importorskip("fsspec")
 dask_dataframe = pytest.importorskip("dask.dataframe")
@@ -164,10 +165,80 @@ def test_failed_replacement_of_partitions_raises_and_keeps_their_rows(filesystem
     frame.to_parquet(url, **options)
     with pytest.raises(pa.ArrowException):
         frame.assign(a=[{}, {}]).to_parquet(url, **options)
-    monkeypatch.setattr(filesystem.client, "delete", Mock(side_effect=RefusedError))
-    with pytest.raises(RefusedError):
+    assert pd.read_parquet(url)["a"].tolist() == [1, 2]
+    with monkeypatch.context() as patches, pytest.raises(RefusedError):
+        patches.setattr(type(filesystem), "_set_value", Mock(side_effect=RefusedError))
         frame.assign(a=7).to_parquet(url, **options)
     assert pd.read_parquet(url)["a"].tolist() == [1, 2]
+
+
+def test_replacement_that_cannot_delete_the_old_files_raises_until_it_is_repeated(
+    filesystem, monkeypatch
+):
+    url, frame = "stripecache://undeleted", pd.DataFrame({"a": [1, 2], "day": [1, 2]})
+    options = {"partition_cols": ["day"], "existing_data_behavior": "delete_matching"}
+    frame.to_parquet(url, **options)
+    with monkeypatch.context() as patches, pytest.raises(RefusedError):
+        patches.setattr(filesystem.client, "delete", Mock(side_effect=RefusedError))
+        frame.assign(a=7).to_parquet(url, **options)
+    with pytest.raises(DataLostError):
+        pd.read_parquet(url)
+    frame.assign(a=8).to_parquet(url, **options)
+    assert pd.read_parquet(url)["a"].tolist() == [8, 8]
+
+
+def write_partitions(filesystem, path, version, behavior, days=(0, 1, 2), **columns):
+    table = pa.table({"day": days, "version": [version] * len(days), **columns})
+    parquet.write_to_dataset(
+        table, path, ["day"], filesystem=filesystem, existing_data_behavior=behavior
+    )
+
+
+def read_versions(path):
+    return sorted(pd.read_parquet(f"stripecache://{path}")["version"])
+
+
+@pytest.mark.parametrize("is_handler_shared", [False, True])
+def test_append_after_a_failed_replacement_deletes_nothing(filesystem, is_handler_shared):
+    if is_handler_shared:
+        filesystem = arrow_fs.PyFileSystem(arrow_fs.FSSpecHandler(filesystem))
+    days = list(range(20))
+    for index in range(3):
+        path = f"appended-{is_handler_shared}-{index}"
+        write_partitions(filesystem, path, 1, "overwrite_or_ignore", days)
+        spans = [pa.MonthDayNano([1, 1, 1])] * len(days)
+        with pytest.raises(pa.ArrowNotImplementedError) as failure:
+            write_partitions(filesystem, path, 2, "delete_matching", days, span=spans)
+        write_partitions(filesystem, path, 3, "overwrite_or_ignore", days)
+        assert read_versions(path) == [1] * 20 + [3] * 20, failure
+
+
+def test_replacement_deletes_a_file_that_was_appended_since_the_previous_one(
+    filesystem, monkeypatch
+):
+    monkeypatch.setattr(time, "monotonic", Mock(return_value=time.monotonic()))
+    write_partitions(filesystem, "repeated", 1, "delete_matching", [0, 1])
+    filesystem.client.set("repeated/day=2/a.parquet", pd.DataFrame({"version": [2]}).to_parquet())
+    write_partitions(filesystem, "repeated", 3, "delete_matching", [2])
+    assert read_versions("repeated") == [1, 1, 3]
+
+
+def test_last_replacement_in_a_transaction_wins(filesystem):
+    with filesystem.transaction:
+        for version in 1, 2:
+            write_partitions(filesystem, "transaction", version, "delete_matching")
+    assert read_versions("transaction") == [2, 2, 2]
+
+
+def test_failed_replacement_keeps_the_subdirectories_of_its_directory(filesystem):
+    filesystem.client.delete_prefix("report/")
+    filesystem.pipe("report/old/part", b"old")
+    with pytest.raises(ZeroDivisionError):
+        fail_in_write_dataset(filesystem, "delete_matching")
+    assert filesystem.find("report") == ["report/old/part"]
+    options = {"format": "parquet", "existing_data_behavior": "delete_matching"}
+    arrow_dataset.write_dataset(TABLE, "report", filesystem=filesystem, **options)
+    assert filesystem.find("report") == [KEY]
 
 
 def test_file_has_the_contents_of_each_buffer_at_its_write(filesystem):
@@ -283,6 +354,49 @@ def test_pyarrow_dataset_raises_although_a_later_reader_has_the_new_footer(files
     assert len(parquet.read_table(KEY, filesystem=filesystem)) == 3 * ROWS_PER_VERSION
     with pytest.raises(VersionChangedError):
         dataset.to_table()
+
+
+def test_pyarrow_dataset_reports_a_shorter_version_as_changed(filesystem):
+    shared_filesystem = arrow_fs.PyFileSystem(arrow_fs.FSSpecHandler(filesystem))
+    filesystem.pipe(KEY, encode_version(3))
+    dataset = arrow_dataset.dataset(KEY, filesystem=shared_filesystem)
+    dataset.count_rows()
+    filesystem.pipe(KEY, pd.DataFrame({"a": [1], "b": [1]}).to_parquet())
+    with pytest.raises(VersionChangedError):
+        dataset.to_table()
+    assert len(parquet.ParquetFile(KEY, filesystem=shared_filesystem).read()) == 1
+    assert len(parquet.read_table(KEY, filesystem=filesystem)) == 1
+
+
+@pytest.mark.parametrize("is_filesystem_shared", [False, True])
+def test_dask_collection_with_a_metadata_file_is_bound_to_its_versions(
+    filesystem, is_filesystem_shared
+):
+    options = {"filesystem": filesystem} if is_filesystem_shared else {}
+    collections = []
+    for version in 1, 2:
+        frame = dask_dataframe.from_pandas(
+            pd.DataFrame({"a": [version] * 8 * version}), 2 * version
+        )
+        frame.to_parquet("stripecache://summarized", write_metadata_file=True, overwrite=True)
+        collections.append(dask_dataframe.read_parquet("stripecache://summarized", **options))
+    with pytest.raises(VersionChangedError):
+        pickle.loads(pickle.dumps(collections[0])).compute()
+    assert collections[1].compute()["a"].tolist() == [2] * 16
+
+
+@pytest.mark.parametrize("has_second_collection", [False, True])
+def test_dask_collections_that_share_a_filesystem_keep_their_own_versions(
+    filesystem, has_second_collection
+):
+    options = {"filesystem": filesystem, "split_row_groups": True}
+    filesystem.pipe(KEY, encode_version(1))
+    collection = dask_dataframe.read_parquet(KEY, **options)
+    filesystem.pipe(KEY, encode_version(2))
+    if has_second_collection:
+        assert len(dask_dataframe.read_parquet(KEY, **options).compute()) == 2 * ROWS_PER_VERSION
+    with pytest.raises(VersionChangedError):
+        collection.compute()
 
 
 def create_sharded_array(index_location):

@@ -1,0 +1,76 @@
+"""The file object for DuckDB, which releases some complete files without closing them."""
+
+import logging
+import posixpath
+from collections.abc import Callable
+
+from stripecache import _native
+from stripecache._arguments import MAX_VALUE_SIZE
+from stripecache._errors import RefusedError
+
+logger = logging.getLogger("stripecache")
+
+# EXPORT DATABASE writes each of these with one call, and never closes it.
+EXPORT_SCRIPT_NAMES = ("schema.sql", "load.sql")
+GZIP_HEADER_SIZE = 10
+PartsHandler = Callable[[list[bytes]], None]
+
+
+def is_compressed_stream(first_data: bytes) -> bool:
+    """DuckDB writes a gzip header on its own, and starts a Zstandard frame without a size."""
+    is_gzip = first_data.startswith(b"\x1f\x8b") and len(first_data) == GZIP_HEADER_SIZE
+    return is_gzip or first_data.startswith(b"\x28\xb5\x2f\xfd\x00")
+
+
+class DuckDbWriter:
+    """Sets the value only in a call that can fail the COPY, so never in its finalizer.
+
+    DuckDB ends and releases a compressed file in the same way after a success and a failure. Only
+    the move of a temporary file shows a success, for which `keep_released_parts` gets the data.
+    """
+
+    def __init__(
+        self, key: str, store_parts: PartsHandler, keep_released_parts: PartsHandler | None
+    ) -> None:
+        self._key, self._store_parts = key, store_parts
+        self._keep_released_parts = keep_released_parts
+        self._value = _native.ValueParts(key, MAX_VALUE_SIZE)
+        self._is_closed = self._is_compressed = False
+
+    def __del__(self) -> None:
+        if (parts := self._value.take_parts()) is None:
+            return
+        if self._is_compressed and self._keep_released_parts:
+            self._keep_released_parts(parts)
+        else:
+            logger.warning("the file %r was not saved, because it was never closed", self._key)
+
+    def write(self, data: bytes) -> int:
+        if not self._value.tell():
+            self._is_compressed = is_compressed_stream(data)
+        if self._is_compressed and not self._keep_released_parts:
+            self._value.take_parts()
+            raise NotImplementedError(
+                f"DuckDB does not report whether the compressed file {self._key!r} is complete: "
+                "copy to a single file whose name ends with .gz or .zst, or use Parquet or no "
+                "compression"
+            )
+        size = self._value.write(data)
+        if posixpath.basename(self._key) in EXPORT_SCRIPT_NAMES:
+            self.close()
+        return size
+
+    def tell(self) -> int:
+        return self._value.tell()
+
+    def flush(self) -> None:
+        pass
+
+    def close(self) -> None:
+        if self._is_closed:
+            return
+        self._is_closed = True
+        self._value.close()
+        if (parts := self._value.take_parts()) is None:
+            raise RefusedError(f"the file {self._key!r} was not saved, because a write failed")
+        self._store_parts(parts)

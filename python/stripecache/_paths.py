@@ -1,0 +1,70 @@
+"""Validates paths, and derives the targets of a copy."""
+
+import os
+import posixpath
+from collections.abc import Callable
+from typing import Any
+
+from fsspec.utils import common_prefix, other_paths
+
+from stripecache._callers import get_module_name, iterate_frames
+
+# These pass names, never patterns, to rm, cp, mv and cat.
+LITERAL_PATH_MODULES = ("fsspec.mapping", "pyarrow.fs", "zarr.", "dask.dataframe.")
+
+
+class LiteralPath(str):
+    """A path in which *, ? and [ are ordinary characters, even if it does not exist."""
+
+    __slots__ = ()
+
+
+def make_literal(path: Any) -> Any:
+    return [LiteralPath(x) for x in path] if isinstance(path, list) else LiteralPath(path)
+
+
+def mark_library_path(path: Any) -> Any:
+    """Returns `path`, or a list of paths, as literal if the calling library has no patterns."""
+    forwarding_modules = ("stripecache.", "fsspec.spec", "fsspec.implementations.")
+    module_names = map(get_module_name, iterate_frames())
+    caller = next((x for x in module_names if not x.startswith(forwarding_modules)), "")
+    return make_literal(path) if caller.startswith(LITERAL_PATH_MODULES) else path
+
+
+def is_valid_file_key(key: str) -> bool:
+    return {"", ".", ".."}.isdisjoint(key.split("/"))
+
+
+def check_file_key(key: str) -> None:
+    if not is_valid_file_key(key):
+        raise ValueError(
+            f"the path {key!r} has an empty, '.' or '..' component, so readers of its directory "
+            "would omit the file: remove the repeated slash or the component"
+        )
+
+
+def pair_paths(
+    source: Any,
+    expanded_paths: list[str],
+    target: Any,
+    *,
+    is_pattern: bool,
+    is_directory: Callable[[str], bool],
+) -> list[tuple[str, str]]:
+    """Pairs each of the `expanded_paths` of `source` with its target, by the rules of fsspec."""
+    if not expanded_paths:
+        return []
+    target = target if isinstance(target, list) else os.fspath(target)
+    if isinstance(source, list) or isinstance(target, list):
+        targets = other_paths(expanded_paths, target, flatten=True)
+        return list(zip(expanded_paths, targets, strict=True))
+    if is_pattern:
+        keeps_last_name = len(expanded_paths) == 1
+    else:
+        is_target_directory = target.endswith("/") or is_directory(target)
+        keeps_last_name = is_target_directory and not os.fspath(source).endswith("/")
+    # other_paths would take a top-level name for its own parent.
+    base = common_prefix(expanded_paths)
+    base = posixpath.dirname(base) if keeps_last_name else base
+    suffixes = (f"/{path.removeprefix(base).lstrip('/')}".rstrip("/") for path in expanded_paths)
+    return [(x, target.rstrip("/") + y) for x, y in zip(expanded_paths, suffixes, strict=True)]

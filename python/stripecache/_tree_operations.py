@@ -1,0 +1,292 @@
+"""Deletes, copies and moves of many files. After a failure, the affected dataset raises."""
+
+import contextlib
+import errno
+import glob
+import os
+from collections.abc import Callable
+from typing import Any
+
+from fsspec.callbacks import DEFAULT_CALLBACK
+from fsspec.implementations.local import LocalFileSystem, make_path_posix
+
+from stripecache._arguments import make_set_options
+from stripecache._directory_tree import (
+    make_not_found_error,
+    reuse_listings,
+)
+from stripecache._errors import RefusedError
+from stripecache._file_changes import FileChanges
+from stripecache._listing import (
+    describe_object,
+    get_directory_prefix,
+)
+from stripecache._losses import raise_if_lost
+from stripecache._lost_names import MIN_TTL_SECONDS
+from stripecache._paths import (
+    check_file_key,
+    make_literal,
+    mark_library_path,
+    pair_paths,
+)
+
+GENERIC_PUT_OPTIONS = {"mode", "block_size"}
+
+
+class TreeOperations(FileChanges):
+    def rm_file(self, path: str) -> None:
+        if key := self._strip_protocol(path):
+            self._apply_change(lambda: self._delete_value(key))
+
+    def rm(self, path: Any, recursive: bool = False, maxdepth: int | None = None) -> None:
+        """Also deletes lost files, and works on a dataset that may be incomplete."""
+        paths = mark_library_path(list(path) if isinstance(path, list) else [path])
+        if not self._intrans:
+            self._remove_paths(paths, recursive, maxdepth)
+            return
+
+        def remove_existing_paths() -> None:
+            with contextlib.suppress(FileNotFoundError):
+                self._remove_paths(paths, recursive, maxdepth)
+
+        self._check_deferred_change(paths, lambda: self._plan_deletes(paths, recursive, maxdepth))
+        self._apply_change(remove_existing_paths)
+
+    def _remove_literal_path(
+        self, path: Any, recursive: bool = False, maxdepth: int | None = None
+    ) -> None:
+        """For Zarr, which also deletes paths that do not exist, and ignores FileNotFoundError."""
+        for item in path if isinstance(path, list) else [path]:
+            if glob.has_magic(item) and not self.lexists(item):
+                message = "the cache has no such key, and an asynchronous rm takes no pattern"
+                raise FileNotFoundError(errno.ENOENT, message, item)
+        self.rm(make_literal(path), recursive, maxdepth)
+
+    @reuse_listings
+    def _plan_deletes(
+        self, paths: list[str], recursive: bool, maxdepth: int | None
+    ) -> tuple[list[str], list[str]]:
+        """Returns the keys, and the prefixes that have lost files without names."""
+        keys, prefixes = set(), []
+        for path in paths:
+            key, is_pattern = self._strip_protocol(path), self._is_pattern(path)
+            with contextlib.suppress(FileNotFoundError):
+                keys.update(self.expand_path(path, recursive, maxdepth, allows_incomplete=True))
+            directory = key.removesuffix("/*") if is_pattern else key
+            if not recursive or maxdepth is not None or not directory:
+                continue
+            if not is_pattern or (directory != key and not self._is_pattern(directory)):
+                self._history.remove_directory(directory)
+                listing = self._get_listing(get_directory_prefix(directory))
+                # These include the keys that are not valid paths.
+                keys.update(file["name"] for file in listing.files)
+                if listing.incomplete_directory:
+                    prefixes.append(listing.prefix)
+        if paths and not keys and not prefixes:
+            raise make_not_found_error(paths[0])
+        return sorted(x for x in keys if x and not x.startswith(tuple(prefixes))), prefixes
+
+    def _remove_paths(self, paths: list[str], recursive: bool, maxdepth: int | None) -> None:
+        keys, prefixes = self._plan_deletes(paths, recursive, maxdepth)
+        for prefix in prefixes:
+            self.client.delete_prefix(prefix)
+        if recursive and len(keys) > 1:
+            self._mark_unfinished_delete(keys[-1])
+        for key in keys:
+            self._delete_value(key)
+
+    def _mark_unfinished_delete(self, last_key: str) -> None:
+        """The rest of a dataset then raises if the deletes before that of `last_key` fail."""
+        with contextlib.suppress(RefusedError):  # A cache that refuses sets must permit deletes.
+            self._mark_as_lost([last_key])
+
+    def _pair_paths(
+        self, source: Any, target: Any, recursive: bool, maxdepth: int | None, *, is_download: bool
+    ) -> list[tuple[str, str]]:
+        """Returns each source path with its target, by the rules of fsspec."""
+        if isinstance(source, list) and isinstance(target, list):
+            return list(zip(source, target, strict=True))
+        sources = self.expand_path(source, recursive, maxdepth)
+        if not isinstance(source, list) and (not recursive or maxdepth is not None):
+            sources = [x for x in sources if not self.isdir(x)]
+        is_directory = os.path.isdir if is_download else self.isdir
+        is_pattern = not isinstance(source, list) and self._is_pattern(source)
+        return pair_paths(source, sources, target, is_pattern=is_pattern, is_directory=is_directory)
+
+    @reuse_listings
+    def _plan_copies(
+        self, source: Any, target: Any, recursive: bool, maxdepth: int | None, on_error: str
+    ) -> list[tuple[str, str]]:
+        """Returns the source and target of each file, or raises if a source is lost."""
+        copies = []
+        for paths in self._pair_paths(source, target, recursive, maxdepth, is_download=False):
+            source_key, target_key = self._strip_protocol(list(paths))
+            if self.isdir(source_key):
+                continue
+            if file := self._find_file(source_key):
+                raise_if_lost(file)
+                check_file_key(target_key)
+                copies.append((source_key, target_key))
+            elif on_error == "raise":
+                raise make_not_found_error(source_key)
+        return copies
+
+    def _copy_value(self, source: str, target: str, options: dict[str, Any]) -> str:
+        """Returns the copied version."""
+        info = self._read_or_raise(source, lambda: self.client.stat(source))
+        ttl = None if info.ttl is None else max(info.ttl, MIN_TTL_SECONDS)
+        options = {"ttl": ttl, "recompute_cost": info.recompute_cost, **options}
+        set_options = make_set_options(
+            compression="auto", content_type=info.content_type, **options
+        )
+        value = self._read_version(describe_object(source, info), 0, info.size)
+        self._set_value(target, set_options, value)
+        return info.version
+
+    def _copy_values(self, copies: list[tuple[str, str]], options: dict[str, Any]) -> list[str]:
+        """Each target is a lost file until it is copied, so that a partial copy raises."""
+        if len(copies) > 1:
+            sources = {source for source, _ in copies}
+            self._mark_as_lost([target for _, target in copies if target not in sources])
+        return [self._copy_value(source, target, options) for source, target in copies]
+
+    def _apply_copies(
+        self,
+        source: Any,
+        target: Any,
+        plan_copies: Callable[[], list[tuple[str, str]]],
+        run_copies: Callable[[list[tuple[str, str]]], object],
+    ) -> None:
+        """A transaction plans the copies at its end, when its earlier changes have been applied."""
+        self._check_deferred_change(source, plan_copies)
+        targets = self._strip_protocol(target if isinstance(target, list) else [target])
+        self._apply_change(lambda: run_copies(plan_copies()), os.path.commonprefix(targets))
+
+    def cp_file(self, path1: str, path2: str, **options: Any) -> None:
+        self.copy([path1], [path2], **options)
+
+    def copy(
+        self,
+        path1: Any,
+        path2: Any,
+        recursive: bool = False,
+        maxdepth: int | None = None,
+        on_error: str | None = None,
+        **options: Any,
+    ) -> None:
+        """Keeps the content type, and by default the remaining `ttl` and the `recompute_cost`.
+
+        Copies nothing from an incomplete dataset, because a partial copy would look complete.
+        """
+        self._make_set_options(options)
+        source, on_error = (
+            mark_library_path(path1),
+            on_error or ("ignore" if recursive else "raise"),
+        )
+        self._apply_copies(
+            source,
+            path2,
+            lambda: self._plan_copies(source, path2, recursive, maxdepth, on_error),
+            lambda copies: self._copy_values(copies, options),
+        )
+
+    def mv(
+        self,
+        path1: Any,
+        path2: Any,
+        recursive: bool = False,
+        maxdepth: int | None = None,
+        **options: Any,
+    ) -> None:
+        """Deletes exactly the versions that it has copied to another key."""
+        self._make_set_options(options)
+        if self._strip_protocol(path1) == self._strip_protocol(path2):
+            return
+        source = mark_library_path(path1)
+        self._apply_copies(
+            source,
+            path2,
+            lambda: self._plan_moves(source, path2, recursive, maxdepth),
+            lambda moves: self._move_values(moves, options),
+        )
+
+    def _plan_moves(
+        self, path1: Any, path2: Any, recursive: bool, maxdepth: int | None
+    ) -> list[tuple[str, str]]:
+        recursive = recursive or (not isinstance(path1, list) and self.isdir(path1))
+        copies = self._plan_copies(path1, path2, recursive, maxdepth, "raise")
+        occupied_keys = {source for source, _ in copies}
+        moves = [(source, target) for source, target in copies if source != target]
+        for source, target in moves:
+            if target in occupied_keys:
+                message = "the move would overwrite another of its files"
+                raise OSError(errno.EINVAL, message, source, None, target)
+            occupied_keys.add(target)
+        return moves
+
+    def _move_values(self, moves: list[tuple[str, str]], options: dict[str, Any]) -> None:
+        sources = [source for source, _ in moves]
+        versions = dict(zip(sources, self._copy_values(moves, options), strict=True))
+
+        def is_overwritten(key: str) -> bool:
+            info = self.client.stat(key)
+            return info is not None and info.version != versions[key]
+
+        if len(sources) > 1 and not is_overwritten(sources[-1]):
+            self._mark_unfinished_delete(sources[-1])
+        for source in sources:
+            if not is_overwritten(source):
+                self._delete_value(source)
+
+    @reuse_listings
+    def get(
+        self,
+        rpath: Any,
+        lpath: Any,
+        recursive: bool = False,
+        callback: Any = DEFAULT_CALLBACK,
+        maxdepth: int | None = None,
+        **options: Any,
+    ) -> None:
+        if isinstance(rpath, str) and isinstance(lpath, str):
+            pairs = self._pair_paths(
+                rpath, make_path_posix(lpath), recursive, maxdepth, is_download=True
+            )
+            rpath, lpath = [x for x, _ in pairs], [x for _, x in pairs]
+            if key := next((x for x in rpath if ".." in x.split("/")), None):
+                raise ValueError(
+                    f"the key {key!r} would be written outside of the target directory"
+                )
+        super().get(rpath, lpath, recursive, callback, maxdepth, **options)
+
+    def put(
+        self,
+        lpath: Any,
+        rpath: Any,
+        recursive: bool = False,
+        callback: Any = DEFAULT_CALLBACK,
+        maxdepth: int | None = None,
+        **options: Any,
+    ) -> None:
+        """Each target is a lost file until it is written, so that a partial upload raises."""
+        if not (isinstance(lpath, list) and isinstance(rpath, list)):
+            source: Any = lpath if isinstance(lpath, list) else make_path_posix(os.fspath(lpath))
+            is_list = isinstance(source, list)
+            is_pattern = not is_list and glob.has_magic(source) and not os.path.lexists(source)
+            pattern = source if is_list or is_pattern else glob.escape(source)
+            sources = LocalFileSystem().expand_path(pattern, recursive, maxdepth)
+            if not is_list and (not recursive or maxdepth is not None):
+                sources = [x for x in sources if not os.path.isdir(x)]
+            pairs = pair_paths(
+                source, sources, rpath, is_pattern=is_pattern, is_directory=self.isdir
+            )
+            lpath, rpath = [x for x, _ in pairs], [x for _, x in pairs]
+        files = [(x, y) for x, y in zip(lpath, rpath, strict=True) if not os.path.isdir(x)]
+        if len(files) > 1 and options.get("mode") != "create":
+            self._make_set_options({x: options[x] for x in options.keys() - GENERIC_PUT_OPTIONS})
+            keys = self._strip_protocol([target for _, target in files])
+            for (source, _), key in zip(files, keys, strict=True):
+                os.stat(source)
+                check_file_key(key)
+            self._apply_change(lambda: self._mark_as_lost(keys))
+        super().put(lpath, rpath, recursive, callback, maxdepth, **options)

@@ -1,0 +1,163 @@
+"""Unusual names are literal, and an operation on many files never leaves a partial dataset."""
+
+import itertools
+from unittest.mock import Mock
+
+import pytest
+
+from stripecache import DataLostError, RefusedError
+
+fsspec = pytest.importorskip("fsspec")
+
+FILES = {f"root/source/{name}": name.encode() for name in ("a", "b", "c/d")}
+
+
+@pytest.fixture
+def filesystem(shared_cluster, monkeypatch):
+    monkeypatch.setenv("STRIPECACHE_ADDRESS", shared_cluster.address)
+    filesystem = fsspec.filesystem("stripecache")
+    filesystem.client.delete_prefix("root/")
+    return filesystem
+
+
+@pytest.mark.parametrize("protocol", ["stripecache", "simplecache::stripecache"])
+@pytest.mark.parametrize("name", ["run[1]", "run?", "run*"])
+def test_zarr_name_is_no_pattern(filesystem, name, protocol):
+    zarr = pytest.importorskip("zarr")
+    options = {"shape": (2,), "chunks": (1,), "dtype": "i8", "mode": "w"}
+    zarr.open_array("stripecache://root/run1", **options)[:] = 1
+    for expected in [7, 7], [0, 8]:
+        array = zarr.open_array(f"stripecache://root/{name}", **options)
+        array[:] = [7, 7]
+        array[:] = expected
+        assert zarr.open_array(f"stripecache://root/{name}")[:].tolist() == expected
+    zarr.open_array(f"{protocol}://root/{name}", **options)
+    assert zarr.open_array(f"stripecache://root/{name}")[:].tolist() == [0, 0]
+    assert zarr.open_array("stripecache://root/run1")[:].tolist() == [1, 1]
+
+
+@pytest.mark.parametrize("name", ["a[1]", "a?", "a*"])
+def test_existing_path_is_no_pattern(filesystem, tmp_path, name):
+    filesystem.pipe({"root/a1/file": b"other", f"root/{name}/file": b"literal"})
+    assert filesystem.cat(f"root/{name}/file") == b"literal"
+    assert f"root/{name}/file" in filesystem.glob(f"root/{name}/*")
+    filesystem.get(f"root/{name}/file", str(tmp_path / name))
+    filesystem.put(str(tmp_path / name), "root/uploaded")
+    filesystem.cp(f"root/{name}", "root/copied", recursive=True)
+    filesystem.mv(f"root/{name}/file", f"root/{name}/moved")
+    filesystem.rm(f"root/{name}", recursive=True)
+    expected = {"root/a1/file": b"other", "root/copied/file": b"literal"}
+    assert filesystem.cat(filesystem.find("root")) == {**expected, "root/uploaded": b"literal"}
+    assert filesystem.get_mapper("root").get(f"{name}/file") is None
+    filesystem.rm(f"root/{name}", recursive=True)
+    assert not filesystem.exists("root/a1")
+
+
+@pytest.mark.parametrize("path", ["root//a", "root/./a", "root/b/../a"])
+def test_path_that_no_reader_would_list_is_rejected(filesystem, path):
+    filesystem.pipe("root/source", b"value")
+    for write_file in (
+        lambda: filesystem.pipe(path, b""),
+        lambda: filesystem.open(path, "wb"),
+        lambda: filesystem.mv("root/source", path),
+    ):
+        with pytest.raises(ValueError, match="component"):
+            write_file()
+    filesystem.client.set(path, b"stored")
+    assert filesystem.cat(path) == b"stored"
+    filesystem.rm("root", recursive=True)
+    assert not filesystem.client.list_keys("root/")
+
+
+def fail_at_call(monkeypatch, target, name, call_index):
+    """The failure persists, as in an outage."""
+    method, indexes = getattr(target, name), itertools.count()
+
+    def call_method(*arguments):
+        if next(indexes) >= call_index:
+            raise RefusedError
+        return method(*arguments)
+
+    monkeypatch.setattr(target, name, call_method)
+
+
+@pytest.mark.parametrize("has_old_target", [False, True])
+@pytest.mark.parametrize("method", ["cp", "mv", "put"])
+def test_partial_copy_raises_until_it_is_repeated(
+    filesystem, monkeypatch, tmp_path, method, has_old_target
+):
+    filesystem.pipe(FILES)
+    filesystem.get("root/source/", str(tmp_path), recursive=True)
+    source = f"{tmp_path}/" if method == "put" else "root/source/"
+    expected = {key.replace("source", "target"): value for key, value in FILES.items()}
+    if has_old_target:
+        filesystem.pipe(dict.fromkeys(expected, b"old"))
+    with monkeypatch.context() as patches, pytest.raises(RefusedError):
+        fail_at_call(patches, filesystem, "_set_value", 2)
+        getattr(filesystem, method)(source, "root/target", recursive=True)
+    with pytest.raises(DataLostError):
+        filesystem.cat(filesystem.find("root/target"))
+    getattr(filesystem, method)(source, "root/target", recursive=True)
+    assert filesystem.cat(filesystem.find("root/target")) == expected
+
+
+@pytest.mark.parametrize("arguments", [("rm", "root/source"), ("mv", "root/source", "root/target")])
+def test_partly_deleted_directory_raises(filesystem, monkeypatch, arguments):
+    filesystem.pipe(FILES)
+    fail_at_call(monkeypatch, filesystem.client, "delete", 2)
+    with pytest.raises(RefusedError):
+        getattr(filesystem, arguments[0])(*arguments[1:], recursive=True)
+    with pytest.raises(DataLostError):
+        filesystem.cat(filesystem.find("root/source"))
+
+
+def test_transaction_applies_its_changes_in_order(filesystem):
+    filesystem.pipe("root/staging/a", b"old")
+    with filesystem.transaction:
+        filesystem.pipe({"root/staging/a": b"new", "root/staging/b": b"added"})
+        filesystem.mv("root/staging", "root/final", recursive=True)
+        filesystem.cp("root/final/b", "root/copy")
+        filesystem.pipe("root/temporary/a", b"")
+        filesystem.rm("root/temporary", recursive=True)
+    expected = {"root/copy": b"added", "root/final/a": b"new", "root/final/b": b"added"}
+    assert filesystem.cat(filesystem.find("root")) == expected
+    with pytest.raises(FileNotFoundError), filesystem.transaction:
+        filesystem.pipe("root/copy", b"discarded")
+        filesystem.mv("root/absent", "root/moved")
+    assert filesystem.cat("root/copy") == b"added"
+
+
+def test_move_keeps_a_source_that_was_overwritten_after_its_copy(filesystem, monkeypatch):
+    filesystem.pipe("root/source", b"old")
+    get_range = filesystem.client.get_range
+
+    def read_and_overwrite(*arguments, **options):
+        data = get_range(*arguments, **options)
+        filesystem.client.set("root/source", b"new")
+        return data
+
+    monkeypatch.setattr(filesystem.client, "get_range", read_and_overwrite)
+    filesystem.mv("root/source", "root/target")
+    assert filesystem.cat("root/*") == {"root/source": b"new", "root/target": b"old"}
+
+
+def test_move_of_a_directory_needs_no_option_and_adds_no_ttl(filesystem):
+    filesystem.pipe(FILES)
+    fsspec.filesystem("stripecache", ttl=3600).mv("root/source", "root/target")
+    keys = filesystem.find("root")
+    assert keys == [key.replace("source", "target") for key in FILES]
+    assert {filesystem.client.stat(key).ttl for key in keys} == {None}
+
+
+def test_top_level_paths_keep_their_names_in_the_target_directory(filesystem):
+    filesystem.pipe({"first": b"1", "second": b"2", "third/file": b"3"})
+    for name in "first", "second", "third":
+        filesystem.mv(name, "root/", recursive=True)
+    assert filesystem.find("root") == ["root/first", "root/second", "root/third/file"]
+
+
+def test_open_file_whose_version_is_lost_raises(filesystem, monkeypatch):
+    filesystem.pipe("root/file", b"value")
+    monkeypatch.setattr(filesystem.client, "get_range", Mock(return_value=None))
+    with filesystem.open("root/file") as file, pytest.raises(DataLostError, match=r"\(lost\)"):
+        file.read()
