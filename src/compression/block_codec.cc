@@ -3,6 +3,7 @@
 #include <lz4.h>
 
 #include <cstring>
+#include <new>
 
 #include "common/status.h"
 
@@ -74,7 +75,7 @@ size_t BlockEncoder::EncodePlane(ByteSpan plane, bool is_filtered, MutableByteSp
 size_t BlockEncoder::CompressWithZstd(ByteSpan plane, bool is_filtered, MutableByteSpan output) {
   if (!workspace_->zstd) workspace_->zstd.reset(ZSTD_createCCtx());
   ZSTD_CCtx* context = workspace_->zstd.get();
-  CHECK(context != nullptr);
+  if (context == nullptr) return 0;
   ZSTD_CCtx_reset(context, ZSTD_reset_session_and_parameters);
   ZSTD_CCtx_setParameter(context, ZSTD_c_compressionLevel, kZstdLevel);
   if (is_filtered) ZSTD_CCtx_setParameter(context, ZSTD_c_minMatch, kMinFilteredMatchBytes);
@@ -124,7 +125,7 @@ bool BlockDecoder::DecodePlane(ByteSpan& encoded, MutableByteSpan plane) {
       break;
   }
   if (!workspace_->zstd) workspace_->zstd.reset(ZSTD_createDCtx());
-  CHECK(workspace_->zstd != nullptr);
+  if (!workspace_->zstd) throw std::bad_alloc();
   return ZSTD_decompressDCtx(workspace_->zstd.get(), plane.data(), plane.size(), body.data(),
                              body.size()) == plane.size();
 }

@@ -1,6 +1,7 @@
 #include "compression/compressed_value.h"
 
 #include <cstring>
+#include <new>
 
 #include "common/status.h"
 #include "common/text.h"
@@ -105,7 +106,7 @@ ValueEncoder::ValueEncoder(const Segments& value, Compression compression, Mutab
   }
 }
 
-void ValueEncoder::RunTask(size_t index) {
+void ValueEncoder::RunTask(size_t index) try {
   const auto buffers = WorkspacePool<TaskBuffers, kMaxIdleEncoderCount>::AcquireWorkspace();
   const ByteSpan input = CopySegments(blocks_[index].input, buffers->input);
   const MutableByteSpan encoded = buffers->encoded;
@@ -115,6 +116,8 @@ void ValueEncoder::RunTask(size_t index) {
   if (offset + size > output_.size()) return;
   std::memcpy(&output_[offset], encoded.data(), size);
   blocks_[index].encoded = output_.subspan(offset, size);
+} catch (const std::bad_alloc&) {
+  stored_bytes_ += output_.size();  // The value is stored as it is.
 }
 
 std::optional<Segments> ValueEncoder::FinishValue() {

@@ -301,3 +301,28 @@ def test_calls_to_a_paused_cluster_time_out_or_are_interrupted(start_cluster):
 def test_recompute_cost_of_zero_differs_from_unknown(cache, options):
     cache.set("cost", b"value", **options)
     assert cache.stat("cost").recompute_cost == options.get("recompute_cost")
+
+
+@pytest.mark.parametrize("method", ["set", "get"])
+def test_address_space_limit_fails_a_call_but_not_the_process(cache, shared_cluster, method):
+    expression = 'b"".join(b"%d,row" % index for index in range(100_000)) * 8'
+    cache.set("limited", eval(expression))
+    script = f"""
+        import os, resource
+        value = {expression}
+        for headroom_mib in range(10, 400, 5):
+            if os.fork() == 0:
+                cache.stat("limited")
+                size = int(open("/proc/self/statm").read().split()[0]) * resource.getpagesize()
+                resource.setrlimit(resource.RLIMIT_AS, (size + (headroom_mib << 20),) * 2)
+                try:
+                    if {method == "set"}:
+                        cache.set("limited", value)
+                    elif cache.get("limited") != value:
+                        os._exit(2)
+                except (stripecache.Error, MemoryError):
+                    os._exit(1)
+                os._exit(0)
+            print(os.waitstatus_to_exitcode(os.wait()[1]), flush=True)
+    """
+    assert set(run_script(shared_cluster, script).split()) - {"1"} == {"0"}

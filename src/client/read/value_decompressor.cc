@@ -1,6 +1,7 @@
 #include "client/read/value_decompressor.h"
 
 #include <cstring>
+#include <new>
 
 #include "compression/block_codec.h"
 
@@ -102,7 +103,7 @@ void ValueDecompressor::StartReadyBlocks() {
       });
 }
 
-void ValueDecompressor::DecompressBlock(size_t block_index) {
+void ValueDecompressor::DecompressBlock(size_t block_index) try {
   const BufferAccess access(guard_);
   if (!access.IsAllowed()) return;
   const auto& outputs = blocks_[block_index].outputs;
@@ -121,6 +122,8 @@ void ValueDecompressor::DecompressBlock(size_t block_index) {
     if (destination.data() != block.data())
       std::memcpy(destination.data(), &block[offset], destination.size());
   }
+} catch (const std::bad_alloc&) {
+  lacks_memory_ = true;
 }
 
 void ValueDecompressor::FinishValue(std::function<void(Status)> on_done) {
@@ -136,6 +139,8 @@ void ValueDecompressor::ReportCompletion() {
                        "block {} of the compressed value is invalid or has the wrong size",
                        corrupt_block_.load());
   }
+  if (lacks_memory_)
+    status = {StatusCode::kSystemError, "cannot allocate memory for decompression"};
   std::exchange(on_done_, nullptr)(std::move(status));
 }
 

@@ -32,7 +32,7 @@ class ValueDecompressor {
   // Reports that these stored bytes have arrived. Call at most once for each byte.
   void AddStoredBytes(uint64_t offset, uint64_t size);
   // Call once all needed bytes have arrived. `on_done` may run inside the call, and may destroy the
-  // decompressor. It receives kCorrupt if the index or a block is invalid.
+  // decompressor. It receives kCorrupt if the index or a block is invalid, or kSystemError.
   void FinishValue(std::function<void(Status)> on_done);
 
  private:
@@ -65,6 +65,7 @@ class ValueDecompressor {
       Status(StatusCode::kCorrupt, "the compressed value has no block index");
   std::vector<size_t> ready_blocks_;
   std::atomic<size_t> corrupt_block_ = SIZE_MAX;
+  std::atomic<bool> lacks_memory_ = false;
   std::function<void(Status)> on_done_;
   Handle start_timer_;
   std::list<Handle> jobs_;

@@ -11,6 +11,7 @@
 #include <optional>
 #include <thread>
 
+#include "common/address_space.h"
 #include "common/time.h"
 #include "net/loop/close_on_fork.h"
 #include "net/loop/worker_pool.h"
@@ -35,6 +36,7 @@ Result<MutableByteSpan> MapBlock(size_t size_bytes) {
   // would wait until that one's page faults have ended.
   const size_t gap_bytes = getpagesize();
   const size_t padding_bytes = size_bytes >= kHugePageBytes ? kHugePageBytes + 2 * gap_bytes : 0;
+  RETURN_IF_ERROR(CheckAddressSpace(size_bytes + padding_bytes));
   void* memory = mmap(nullptr, size_bytes + padding_bytes, PROT_READ | PROT_WRITE,
                       MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   if (memory == MAP_FAILED) return MakeSystemError(fmt::format("allocate {} bytes", size_bytes));

@@ -10,6 +10,7 @@
 #include <thread>
 #include <vector>
 
+#include "common/address_space.h"
 #include "common/work_priority.h"
 #include "net/loop/close_on_fork.h"
 #include "net/loop/cpu_limit.h"
@@ -21,6 +22,7 @@ namespace {
 constexpr size_t kMaxWorkerCount = 15;
 // The typical input of a task, by which waiting jobs age.
 constexpr uint64_t kTaskBytes = 128 * kKiB;
+constexpr size_t kDefaultStackBytes = 8 * kMiB;
 
 }  // namespace
 
@@ -121,6 +123,7 @@ class WorkerPool {
 };
 
 Status StartLibraryThread(const char* name, std::function<void()> function) {
+  RETURN_IF_ERROR(CheckAddressSpace(kDefaultStackBytes));
   sigset_t all_signals;
   sigset_t previous_mask;
   sigfillset(&all_signals);

@@ -1,0 +1,19 @@
+#include "common/address_space.h"
+
+#include <sys/mman.h>
+
+#include "common/bytes.h"
+
+namespace stripecache {
+
+Status CheckAddressSpace(size_t size_bytes) {
+  constexpr size_t kAllocatorReserveBytes = 32 * kMiB;
+  const size_t mapping_bytes = size_bytes + kAllocatorReserveBytes;
+  void* mapping = mmap(nullptr, mapping_bytes, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (mapping == MAP_FAILED)
+    return MakeSystemError(fmt::format("reserve {} bytes of address space", mapping_bytes));
+  munmap(mapping, mapping_bytes);
+  return {};
+}
+
+}  // namespace stripecache
