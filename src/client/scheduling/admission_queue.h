@@ -9,7 +9,8 @@
 
 namespace stripecache {
 
-// Calls wait in the order of their index in their batch, so a single call passes every batch.
+// Single calls pass batches, except that batches always get a few calls. Batches take turns, one
+// call at a time, so neither a long batch nor a stream of short ones holds up another.
 // A batch runs only as many calls as keep the link busy, because the first requests of all of them
 // would occupy the loop for many milliseconds.
 class AdmissionQueue {
@@ -32,14 +33,18 @@ class AdmissionQueue {
     std::function<void()> on_admitted_;
     const bool is_in_batch_;
     bool is_admitted_;
-    std::multimap<uint32_t, Ticket*>::iterator position_;
+    std::multimap<uint64_t, Ticket*>::iterator position_;
   };
 
   AdmissionQueue(Environment& environment, const LinkScheduler& link)
       : environment_(environment), link_(link) {}
 
  private:
-  bool CanAdmitNextTicket() const;
+  using TicketMap = std::multimap<uint64_t, Ticket*>;  // By round.
+
+  bool HasWaitingTickets() const { return !single_tickets_.empty() || !batch_tickets_.empty(); }
+  // Returns the map whose first ticket is next, or null if none can be admitted.
+  TicketMap* ChooseNextTickets();
   void ScheduleAdmission();
   void AdmitTickets();
 
@@ -48,7 +53,10 @@ class AdmissionQueue {
   size_t admitted_count_ = 0;
   size_t admitted_batch_count_ = 0;
   size_t added_batch_capacity_ = 0;
-  std::multimap<uint32_t, Ticket*> waiting_tickets_;
+  // The round of the latest admitted batch call. Call i of a new batch is i rounds later.
+  uint64_t round_ = 0;
+  TicketMap single_tickets_;
+  TicketMap batch_tickets_;
   bool is_admission_scheduled_ = false;
   Handle timer_;
 };
