@@ -151,7 +151,7 @@ class Client {
   Result<ObjectInfo> GetWithAllocator(std::string_view key, const BufferAllocator& allocator) const;
   // Reads all `ranges` from one version. They may overlap, but their buffers may not. Each ends at
   // the value's size_bytes at the latest. If `version` is not empty, fails with kConflict unless
-  // the key has a value with that ObjectInfo::version.
+  // the key has a value with that ObjectInfo::version, or with kMiss if its value is lost.
   Result<ObjectInfo> GetRanges(std::string_view key, std::span<const ValueRange> ranges,
                                std::string_view version = {}) const;
 

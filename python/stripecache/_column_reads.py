@@ -20,8 +20,9 @@ async def read_column_ranges(client: ClientBase, key: bytes, columns: Columns) -
     size, version, _, _, content_type, *_ = info
     buffer = SparseBuffer(size, memoryview(prefix)[:size])
     for ranges in plan_column_read(content_type, buffer.data, columns):
-        if parts := buffer.prepare_ranges(ranges):
-            await client._call("get_ranges", key, parts, version)
+        parts = buffer.prepare_ranges(ranges)
+        if parts and await client._call("get_ranges", key, parts, version) is None:
+            return None
     return content_type, buffer.data
 
 

@@ -128,7 +128,11 @@ Call Client::GetRangesAsync(std::string_view key, std::span<const ValueRange> ra
   };
   return StartRead(*runner_, key, std::move(options),
                    [conflict, on_done = std::move(on_done)](Result<ObjectInfo> info) {
-                     if (info.GetCode() == StatusCode::kMiss && !conflict.IsOk()) info = conflict;
+                     // A lost version is still the current one, and returns with its holders.
+                     if (info.GetCode() == StatusCode::kMiss && !conflict.IsOk() &&
+                         info.GetStatus().GetMessage() != GetRecordKindName(RecordKind::kLost)) {
+                       info = conflict;
+                     }
                      on_done(std::move(info));
                    });
 }

@@ -10,6 +10,7 @@ import pytest
 
 import stripecache
 
+from harness import wait_until
 from object_samples import (
     FRAME,
     make_derived_pandas_frame,
@@ -149,3 +150,22 @@ def test_invalid_requests_name_their_cause(cache):
         cache.get_range("frame", -1, 1)
     with pytest.raises(TypeError, match="length must be an integer"):
         cache.get_range("frame", 0, 1.5)
+
+
+def test_range_of_a_temporarily_lost_version_is_a_miss(start_cluster):
+    cluster = start_cluster(nodes=16, memory="64MB")
+    cluster.inject_fault("kill", 0, role="controller")
+    client = stripecache.Client(cluster.address, timeout=60)
+    value = Random(1).randbytes(100_000)
+    client.set("key", value)
+    version = client.stat("key").version
+    cluster.wait_for_exact_stripe("key")
+    holder_indexes = cluster.get_holder_indexes("key")[:4]
+    for index in holder_indexes:
+        cluster.inject_fault("pause", index)
+    assert client.get_range("key", 0, len(value), version=version) is None
+    for index in holder_indexes:
+        cluster.inject_fault("resume", index)
+    assert (
+        wait_until(lambda: client.get_range("key", 0, 10, version=version), "a hit") == value[:10]
+    )

@@ -103,9 +103,8 @@ void ReadOperation::StartTransfer() {
 
 void ReadOperation::CreateTransfer() {
   const Record& record = *followed_record_;
-  const auto report_range = [this](uint64_t offset, uint64_t size_bytes) {
+  const auto notify_followers = [this] {
     if (sharing_) sharing_->NotifyFollowers();
-    if (options_.on_range_final) options_.on_range_final(offset, size_bytes);
   };
   transfer_.emplace(*this,
                     StripeTransfer::Options{.group = group_,
@@ -113,7 +112,8 @@ void ReadOperation::CreateTransfer() {
                                             .stripe = record.stripe,
                                             .arrival_position = arrival_position_,
                                             .is_whole_value = options_.allocate_buffer != nullptr,
-                                            .on_range_final = report_range,
+                                            .on_range_final = options_.on_range_final,
+                                            .on_block_delivered = notify_followers,
                                             .on_expected_chunks_late =
                                                 [this] {
                                                   quorum_->SuspectUnansweredMembers();

@@ -15,12 +15,15 @@ constexpr uint32_t kMaxPopulatedRowCount = 32;
 }  // namespace
 
 StripeAssembler::StripeAssembler(ClientContext context, const Stripe& stripe, const BlockPlan& plan,
-                                 RangeCallback on_range_final, std::function<void(Status)> on_event)
+                                 RangeCallback on_range_final,
+                                 std::function<void()> on_block_delivered,
+                                 std::function<void(Status)> on_event)
     : context_(context),
       stripe_(stripe),
       chunk_size_(stripe.GetChunkSize()),
       plan_(plan),
       on_range_final_(std::move(on_range_final)),
+      on_block_delivered_(std::move(on_block_delivered)),
       on_event_(std::move(on_event)),
       data_block_checksums_(stripe.data_chunk_count * GetBlockCount(chunk_size_)),
       scratch_by_row_(GetBlockCount(chunk_size_)) {}
@@ -160,6 +163,7 @@ void StripeAssembler::AcceptBlock(int chunk_index, uint32_t row, uint64_t checks
 void StripeAssembler::DeliverBlock(int chunk_index, uint32_t row, ByteSpan bytes) {
   if (row >= writable_row_count_) return;
   delivered_blocks_.push_back({chunk_index, row});
+  on_block_delivered_();
   VisitDestinations(chunk_index, row, [&](uint64_t offset, MutableByteSpan destination) {
     const std::byte* source = bytes.subspan(offset - GetValueOffset(chunk_index, row)).data();
     if (source != destination.data()) {

@@ -30,10 +30,12 @@ class StripeAssembler {
     uint32_t row = 0;
   };
 
-  // `on_event` runs after rows have been decoded or have become writable, and may destroy the
+  // `on_block_delivered` runs for each new element of GetDeliveredBlocks, also if no range covers
+  // it. `on_event` runs after rows have been decoded or have become writable, and may destroy the
   // assembler. `plan` must outlive it.
   StripeAssembler(ClientContext context, const Stripe& stripe, const BlockPlan& plan,
-                  RangeCallback on_range_final, std::function<void(Status)> on_event);
+                  RangeCallback on_range_final, std::function<void()> on_block_delivered,
+                  std::function<void(Status)> on_event);
 
   // Call once. `ranges` are within the value, and may overlap. With `populates_pages`, worker
   // threads first take the page faults of new memory, which would stall every get on the same
@@ -99,6 +101,7 @@ class StripeAssembler {
   const uint64_t chunk_size_;
   const BlockPlan& plan_;
   const RangeCallback on_range_final_;
+  const std::function<void()> on_block_delivered_;
   const std::function<void(Status)> on_event_;
   bool has_ranges_ = false;
   uint32_t writable_row_count_ = 0;

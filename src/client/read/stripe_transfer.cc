@@ -24,6 +24,7 @@ StripeTransfer::StripeTransfer(OperationBase& owner, Options options)
       sources_(context_),
       plan_(options_.stripe),
       assembler_(context_, options_.stripe, plan_, options_.on_range_final,
+                 options_.on_block_delivered,
                  std::bind_front(&StripeTransfer::HandleAssemblerEvent, this)) {
   if (options_.is_whole_value) plan_.RequireWholeStripe();
 }

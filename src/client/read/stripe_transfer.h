@@ -27,6 +27,7 @@ class StripeTransfer final : public ScheduledTransfer {
     uint64_t arrival_position = 0;  // See ScheduledTransfer.
     bool is_whole_value = true;
     RangeCallback on_range_final;
+    std::function<void()> on_block_delivered;
     std::function<void()> on_expected_chunks_late;
     // Runs when the transfer has ended or lacks sources, but never inside one of its methods. It
     // may destroy the transfer.

@@ -55,6 +55,9 @@ void ValueReadOperation::CreateDecompressor(const Record& record,
 void ValueReadOperation::HandleOutcome(Result<ReadOutcome> outcome) {
   is_cluster_replaced_ = read_->IsClusterReplaced();
   read_.reset();
+  // A cancelled read skips its writes, also those to the buffer of the block index.
+  if (Status status = context_.CheckCancellation(); !status.IsOk())
+    return FinishRead(std::move(status));
   if (!decompressor_ || !outcome.IsOk() || !outcome->record.IsValue())
     return FinishRead(std::move(outcome));
   if (is_reading_index_) {

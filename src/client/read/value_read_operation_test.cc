@@ -65,6 +65,24 @@ TEST_F(CompressedReadTest, DoesNotApplyTheIndexOfAnOverwrittenValue) {
   for (int round = 0; round < 3; ++round) ExpectRanges(StoreCompressedValue(), {{4 * kMiB, 1000}});
 }
 
+TEST_F(CompressedReadTest, CancelledReadCachesNoIndex) {
+  const std::string value = StoreCompressedValue();
+  BufferGuard guard;
+  guard.RevokeAccess();
+  ClientContext context = client_.GetContext();
+  context.buffer_guard = &guard;
+  std::array<std::byte, 1000> buffer{};
+  ValueReadOperation read(context, kKey, {.select_ranges = [&](const Record&) {
+                            return std::vector{ValueRange{4 * kMiB, buffer}};
+                          }});
+  std::optional<StatusCode> code;
+  read.Start([&](const Result<ReadOutcome>& outcome) { code = outcome.GetCode(); });
+  ASSERT_TRUE(network_.RunUntil([&] { return code.has_value(); }));
+  EXPECT_EQ(code, StatusCode::kInterrupted);
+  EXPECT_TRUE(client_.state.block_indexes.FindIndex(LocateChunks().record.stripe.id).empty());
+  ExpectRanges(value, {{4 * kMiB, 1000}});
+}
+
 TEST_F(CompressedReadTest, RequiresABufferOfTheUncompressedSize) {
   std::vector<std::byte> buffer(StoreCompressedValue(kSmallSize).size() - 1);
   EXPECT_EQ(RunRead({[&](const Record&) { return std::span(buffer); }}).GetCode(),
