@@ -32,9 +32,8 @@ CONDA_PACKAGES = python=3.11 ruff=0.16 mypy=2.3 pytest numpy=2 pandas=3 pyarrow 
 OLD_CONDA_DIRECTORY ?= $(CURDIR)/build-tools/conda-old
 OLD_CONDA_PACKAGES = python=3.11 pytest numpy=1.26 pandas=2.2 pyarrow=16 polars=1.17 scipy
 
-# The previous release, from which `make test-upgrade` starts.
-RELEASED_COMMIT = e781e1f
-RELEASED_DIRECTORY = $(CURDIR)/build-tools/released-$(RELEASED_COMMIT)
+# Releases 0.3.0 and 0.2.0, from which `make test-upgrade` starts.
+RELEASED_COMMITS = ba51263 e781e1f
 WHEEL_PYTHON_VERSIONS ?= 3.11 3.12 3.13 3.14 3.15
 WHEEL_INTERPRETERS = $(WHEEL_PYTHON_VERSIONS:%=$(CURDIR)/build-tools/wheels/python-%/bin/python)
 WHEEL_TEST_ROOTS = build-tools/roots/bookworm build-tools/roots/trixie
@@ -70,14 +69,17 @@ test: test-tools build-all
 	$(TEST_ENVIRONMENT) $(PYTHON) -m pytest --numprocesses $(PYTEST_JOBS) --dist loadfile \
 		--durations 10
 
-$(RELEASED_DIRECTORY)/is-built:
-	mkdir -p "$(RELEASED_DIRECTORY)"
-	git archive $(RELEASED_COMMIT) | tar --extract --directory "$(RELEASED_DIRECTORY)"
-	$(MAKE) --directory "$(RELEASED_DIRECTORY)" build BUILD_DIRECTORY=build
+.PRECIOUS: build-tools/released-%/is-built
+build-tools/released-%/is-built:
+	mkdir -p $(@D)
+	git archive $* | tar --extract --directory $(@D)
+	$(MAKE) --directory $(@D) build BUILD_DIRECTORY=build
 	touch $@
 
-test-upgrade: test-tools build $(RELEASED_DIRECTORY)/is-built
-	$(TEST_ENVIRONMENT) STRIPECACHE_RELEASED_BUILD_DIRECTORY="$(RELEASED_DIRECTORY)/build" \
+test-upgrade: $(RELEASED_COMMITS:%=test-upgrade-from-%)
+
+test-upgrade-from-%: test-tools build build-tools/released-%/is-built
+	$(TEST_ENVIRONMENT) STRIPECACHE_RELEASED_BUILD_DIRECTORY="$(CURDIR)/build-tools/released-$*/build" \
 		$(PYTHON) -m pytest --numprocesses $(PYTEST_JOBS) tests/integration/test_upgrade.py
 
 test-tools:

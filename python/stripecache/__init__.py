@@ -15,7 +15,7 @@ from stripecache._errors import (
 )
 from stripecache._object_info import ObjectInfo
 
-__version__ = "0.3.0"
+__version__ = "0.3.1"
 
 __all__ = [
     "AsyncClient",

@@ -1,4 +1,4 @@
-"""A rolling upgrade from the previous release, under load. `make test-upgrade` builds that."""
+"""A rolling upgrade from an earlier release, under load. `make test-upgrade` runs it for each."""
 
 import json
 import os
@@ -13,6 +13,7 @@ from supervised_cluster import (
     assert_crashes_keep_every_chunk,
     assert_values_hit,
     store_values,
+    wait_for_log,
 )
 
 from harness import BUILD_DIRECTORY, EXECUTABLE, run_stripecache, wait_until
@@ -20,6 +21,7 @@ from harness import BUILD_DIRECTORY, EXECUTABLE, run_stripecache, wait_until
 RELEASED_DIRECTORY = Path(os.environ.get("STRIPECACHE_RELEASED_BUILD_DIRECTORY", ""))
 RELEASED_EXECUTABLE = RELEASED_DIRECTORY / "bin" / "stripecache"
 CLUSTER_SIZE = 9
+FEATURE_LEVELS = {"0.2.0": 2, "0.3.0": 3, "0.3.1": 3}
 
 pytestmark = [
     pytest.mark.release_only,
@@ -98,13 +100,16 @@ def test_rolling_upgrade_fails_no_call(
         start_load(BUILD_DIRECTORY, address, "current"),
     ]
 
-    assert "0.2.0 or older" in run_command("reload", expected_exit_code=3).stderr
+    versions = [read_version(RELEASED_EXECUTABLE), read_version(EXECUTABLE)]
+    released_level, level = (FEATURE_LEVELS[version] for version in versions)
+    if versions[0] == "0.2.0":
+        assert "0.2.0 or older" in run_command("reload", expected_exit_code=3).stderr
     compressible_value = b"0123456789" * 200_000
     run_released_client("set", "before", input=compressible_value)
 
     install_program(EXECUTABLE)
     for command, daemon in zip(commands, daemons, strict=True):
-        if command == commands[-1]:
+        if command == commands[-1] and released_level < level:
             assert "upgrade it" in run_command("upgrade", "finalize", expected_exit_code=3).stderr
         if command[0] == "node":
             reload_node(daemon)
@@ -116,16 +121,16 @@ def test_rolling_upgrade_fails_no_call(
             start_daemon(*command)
         status = wait_for_healthy_status()
 
-    versions = [read_version(RELEASED_EXECUTABLE), read_version(EXECUTABLE)]
-    assert status["feature_level"] == 2
+    assert status["feature_level"] == released_level
     assert list(status["daemon_versions"].values()) == versions[1:] * len(commands)
     assert [client["version"] for client in status["client_versions"]] == versions
     assert run_command("get", "before").stdout == compressible_value
 
     run_command("upgrade", "finalize")
-    assert wait_for_healthy_status()["feature_level"] == 3
-    late_node = start_daemon(*make_node_arguments(), executable=RELEASED_EXECUTABLE)
-    wait_until(lambda: "upgrade the node" in late_node.read_log(), "a released node is refused")
+    assert wait_for_healthy_status()["feature_level"] == level
+    if released_level < level:
+        late_node = start_daemon(*make_node_arguments(), executable=RELEASED_EXECUTABLE)
+        wait_until(lambda: "upgrade the node" in late_node.read_log(), "a released node is refused")
     run_command("set", "after", input=compressible_value)
     assert run_released_client("get", "after") == compressible_value
 
@@ -143,16 +148,48 @@ def released_cluster(tmp_path, start_daemon, reserve_address):
     return cluster
 
 
-# These fail in the first and in the last step of a startup.
-@pytest.mark.parametrize("option", ["'--rack=a b'", "--metrics-listen={address}"])
+def test_all_released_nodes_reload_at_once_and_back_with_their_memory(released_cluster):
+    cluster = released_cluster
+    for count, executable in enumerate([EXECUTABLE, RELEASED_EXECUTABLE], start=1):
+        cluster.install_program(executable)
+        for node in cluster.nodes:
+            node.send_signal(signal.SIGHUP)
+        for node in cluster.nodes:
+            wait_for_log(node.log_path, "previous process has moved", count)
+        assert_values_hit(cluster, cluster.values)
+        cluster.wait_until_healthy()
+
+
+# Both succeed in a trial, whose parent is the node. After it, the rack fails in the first step of a
+# startup, and the metrics port, which the script occupies, in the last.
+FAILING_SUCCESSOR = """#!{interpreter}
+import os, socket, sys
+is_trial = os.getppid() != {supervisor_pid}
+if {fails_first}:
+    options = [] if is_trial else ["--rack=a b"]
+else:
+    port = next(int(word.split(":")[1]) for word in sys.argv if word.startswith("--listen="))
+    options = [f"--metrics-listen=127.0.0.2:{{port}}"]
+    if not is_trial:
+        listener = socket.create_server(("127.0.0.2", port))
+        listener.set_inheritable(True)
+os.execv("{executable}", ["{executable}", *sys.argv[1:], *options])
+"""
+
+
+@pytest.mark.parametrize("fails_first", [True, False])
 def test_released_nodes_lose_nothing_to_successors_that_fail_at_startup(
-    released_cluster, tmp_path, option
+    released_cluster, tmp_path, fails_first
 ):
     cluster = released_cluster
     script_path = tmp_path / "fail-after-trial"
     script_path.write_text(
-        f'#!/bin/bash\n[ $PPID = {os.getpid()} ] && set -- "$@" '
-        f'{option.format(address=cluster.address)}\nexec {EXECUTABLE} "$@"\n'
+        FAILING_SUCCESSOR.format(
+            interpreter=sys.executable,
+            supervisor_pid=os.getpid(),
+            fails_first=fails_first,
+            executable=EXECUTABLE,
+        )
     )
     script_path.chmod(0o755)
     cluster.install_program(script_path)
