@@ -181,8 +181,10 @@ struct ReserveRequest {
   Version version;
   uint64_t lease_id = 0;     // Not zero if the write stores the result of a leased computation.
   uint64_t chunk_bytes = 0;  // The expected size of each upload, for admission control.
+  // The leased write has uploaded its chunks. A valid witness lists the key to prefix deletes.
+  bool precedes_commit = false;
 
-  STRIPECACHE_FIELDS(header, key, version, lease_id, chunk_bytes)
+  STRIPECACHE_FIELDS(header, key, version, lease_id, chunk_bytes, kAppended, precedes_commit)
 };
 
 struct UploadReply {

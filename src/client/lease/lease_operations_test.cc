@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "client/read/read_operation.h"
+#include "client/write/delete_prefix_operation.h"
 #include "client/write/write_operation.h"
 #include "node/data/lease_table.h"
 #include "node/membership/group_table.h"
@@ -210,6 +212,85 @@ TEST_F(LeaseTest, DeleteThatHasOnlyReservedInvalidatesLease) {
   ASSERT_EQ(DeleteKey(), StatusCode::kOutcomeUnknown);
   network_.SetMessageFilter(nullptr);
   EXPECT_EQ(StoreResult(grant), StatusCode::kRefused);
+}
+
+class PrefixDeleteTest : public LeaseTest {
+ protected:
+  // Starts to store the result of a new lease, up to its first Request.
+  template <typename Request>
+  void StartResultUpTo() {
+    const LeaseGrant grant = *AcquireLease();
+    network_.SetMessageFilter([](const SentMessage& message) {
+      return MessageFault{.is_held = message.IsRequest<Request>()};
+    });
+    write_.emplace(ClientContext{client_, state_},
+                   Write{"key", Segments(1, AsBytes("result")), {}, grant.lease_id});
+    write_->Start();
+    network_.RunFor(5ms);
+    network_.SetMessageFilter(nullptr);
+  }
+
+  void DeletePrefix() {
+    std::optional<Status> status;
+    DeletePrefixOperation operation({client_, state_}, "k");
+    operation.Start([&](const Result<uint64_t>& count) { status = count.GetStatus(); });
+    ASSERT_TRUE(network_.RunUntil([&] { return status.has_value(); }));
+    EXPECT_TRUE(status->IsOk());
+  }
+
+  bool HasValue() { return RunOperation<ReadOperation>("key")->record.IsValue(); }
+
+  bool DoesResultAppear() {
+    EndRequestFaults();
+    CHECK(network_.RunUntil([&] { return write_->IsDone(); }));
+    return HasValue();
+  }
+
+  std::optional<WriteOperation> write_;
+};
+
+TEST_F(PrefixDeleteTest, ResultAppearsWithoutIt) {
+  StartResultUpTo<CommitRequest>();
+  EXPECT_TRUE(DoesResultAppear());
+}
+
+TEST_F(PrefixDeleteTest, StopsAResultThatIsUploading) {
+  StartResultUpTo<UploadRequest>();
+  DeletePrefix();
+  EXPECT_FALSE(DoesResultAppear());
+}
+
+TEST_F(PrefixDeleteTest, SupersedesAResultThatIsCommitting) {
+  ASSERT_EQ(DeleteKey(), StatusCode::kOk);
+  StartResultUpTo<CommitRequest>();
+  DeletePrefix();
+  EXPECT_FALSE(DoesResultAppear());
+}
+
+TEST_F(PrefixDeleteTest, SupersedesACommittingResultAfterAnInterruptedPrefixDeleteAndATakeover) {
+  StartResultUpTo<CommitRequest>();
+  const ListOptions options{
+      .prefix = "k", .scope = ListScope::kEntries, .invalidates_leases = true};
+  ASSERT_TRUE(RunOperation<EntryListOperation>(options).IsOk());
+  ASSERT_TRUE(AcquireLease().IsOk());
+  DeletePrefix();
+  EXPECT_FALSE(DoesResultAppear());
+}
+
+TEST_F(PrefixDeleteTest, RepeatsADeleteThatReachedOnlySomeMembers) {
+  ASSERT_TRUE(RunOperation<WriteOperation>(Write{"key", Segments(1, AsBytes("value"))}).IsOk());
+  network_.SetMessageFilter([this](const SentMessage& message) {
+    return MessageFault{.is_dropped = message.IsRequest<CommitRequest>() &&
+                                      message.destination != processes_[0]->GetAddress()};
+  });
+  write_.emplace(ClientContext{client_, state_}, Write{"key"});
+  write_->Start();
+  network_.RunFor(5ms);
+  write_.reset();
+  InjectRequestFault(10, 16, {.is_dropped = true});
+  DeletePrefix();
+  InjectRequestFault(0, 1, {.is_dropped = true});
+  EXPECT_FALSE(HasValue());
 }
 
 TEST_F(LeaseTest, SurvivesReplacementOfSixMembers) {

@@ -19,6 +19,7 @@ struct KeyReport {
 
 struct KeyReports {
   KeyReport newest_record;
+  size_t newest_record_count = 0;  // The replies that have it.
   KeyReport loss;
 };
 
@@ -29,6 +30,14 @@ bool HasDroppedKey(const ListReply& reply, const ListedKey& listed) {
   if (reply.floor < listed.version) return false;
   const auto found = std::ranges::lower_bound(reply.keys, listed.key, {}, &ListedKey::key);
   return found == reply.keys.end() || found->key != listed.key || !IsRecord(*found);
+}
+
+// A tombstone that only some members have may never complete, and a get can then miss it.
+bool IsPartialTombstone(const KeyReports& reports, const std::vector<ListReply>& replies) {
+  const ListedKey* listed = reports.newest_record.listed;
+  return listed != nullptr && reports.newest_record_count < replies.size() &&
+         std::ranges::none_of(
+             replies, [&](const ListReply& reply) { return HasDroppedKey(reply, *listed); });
 }
 
 // Any record supersedes a loss: a checkpoint drops a tombstone only once every member has stored
@@ -124,7 +133,12 @@ std::optional<std::string> EntryListOperation::MergePage(const std::vector<ListR
       const ListedKey& listed = reply.keys[index];
       KeyReports& reports = reports_by_key[listed.key];
       KeyReport& report = IsRecord(listed) ? reports.newest_record : reports.loss;
-      if (report.listed == nullptr || report.listed->version < listed.version) report = {&listed};
+      if (report.listed == nullptr || report.listed->version < listed.version) {
+        report = {&listed};
+        if (IsRecord(listed)) reports.newest_record_count = 0;
+      }
+      if (IsRecord(listed) && report.listed->version == listed.version)
+        ++reports.newest_record_count;
       if (report.listed->version == listed.version && index < reply.details.size()) {
         report.details = &reply.details[index];
       }
@@ -133,6 +147,8 @@ std::optional<std::string> EntryListOperation::MergePage(const std::vector<ListR
   for (const auto& [key, reports] : reports_by_key) {
     if (last_key && key > *last_key) break;
     std::optional<ListEntry> entry = ResolveEntry(reports, replies);
+    if (!entry && options_.invalidates_leases && IsPartialTombstone(reports, replies))
+      entry = {.key = std::string(key), .kind = RecordKind::kDeleted};
     if (entry && (entry->kind == RecordKind::kValue || options_.scope != ListScope::kKeys)) {
       listing_.entries.push_back(*std::move(entry));
     }

@@ -17,6 +17,7 @@ struct ListOptions {
   ListScope scope = ListScope::kKeys;
   // Succeed with the first page that has an entry.
   bool stops_at_first_entry = false;
+  // For a prefix delete. Also lists the keys that may yet get a value without a new write.
   bool invalidates_leases = false;
   // The groups from first_group to end_group - 1, as far as they exist. Ignored by kOneEntry.
   GroupIndex first_group = 0;
@@ -25,7 +26,8 @@ struct ListOptions {
 
 struct ListEntry {
   std::string key;
-  // kValue, or the reason for the loss of the value: kEvicted, kExpired or kLost.
+  // kValue, or the reason for the loss of the value: kEvicted, kExpired or kLost. With
+  // invalidates_leases, also kDeleted for a tombstone that is not known to be on a quorum.
   RecordKind kind = RecordKind::kValue;
   Version version;
   // Absent for ListScope::kKeys, and if only members before release 0.3.0 reported the version.

@@ -13,8 +13,11 @@ namespace stripecache {
 // Succeeds with the number of keys. A failure is kOutcomeUnknown, since some keys may be deleted.
 class BulkDeleteOperation final : public Operation<Result<uint64_t>> {
  public:
+  // Only the single deletes have a timeout, which excludes their wait for admission.
   BulkDeleteOperation(ClientContext context, std::vector<std::string> keys)
-      : Operation(context), keys_(std::move(keys)) {}
+      : Operation({context.environment, context.state, kNoTimeout}),
+        write_context_(context),
+        keys_(std::move(keys)) {}
 
   void Abort(const Status& cause) override {
     if (cause.GetCode() == StatusCode::kInterrupted ||
@@ -33,7 +36,7 @@ class BulkDeleteOperation final : public Operation<Result<uint64_t>> {
   void DeleteNextKey(std::unique_ptr<WriteOperation>& write) {
     if (deleted_count_ == keys_.size()) Finish(deleted_count_);
     if (IsDone() || next_key_index_ == keys_.size()) return;
-    write = std::make_unique<WriteOperation>(GetContext(), Write{keys_[next_key_index_++]});
+    write = std::make_unique<WriteOperation>(write_context_, Write{keys_[next_key_index_++]});
     write->Start([this, &write](const Result<Version>& version) {
       if (!version.IsOk()) return Abort(version.GetStatus());
       ++deleted_count_;
@@ -42,6 +45,7 @@ class BulkDeleteOperation final : public Operation<Result<uint64_t>> {
     });
   }
 
+  const ClientContext write_context_;
   const std::vector<std::string> keys_;
   size_t next_key_index_ = 0;
   uint64_t deleted_count_ = 0;

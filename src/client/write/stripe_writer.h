@@ -12,6 +12,7 @@
 #include "client/runtime/operation.h"
 #include "client/write/chunk_upload.h"
 #include "client/write/incremental_encoder.h"
+#include "placement/key_placement.h"
 
 namespace stripecache {
 
@@ -44,8 +45,9 @@ class StripeWriter {
   // stripe was or will be sent.
   void AbandonStripe();
 
-  // Returns how many distinct chunks the members hold or could still take.
-  int GetUsableMemberCount() const;
+  // Returns the members that answer but take no chunk. It omits the silent ones, since the fault
+  // may be in the client's own link.
+  MemberList ListRefusingMembers() const;
   // Returns a number that grows as bytes are encoded, sent and acknowledged.
   uint64_t GetProgress() const;
   // Requires that every chunk is acknowledged.
@@ -91,6 +93,10 @@ class StripeWriter {
   std::optional<Duration> GetTypicalPartDelay() const;
   bool IsUploadSlow(const ChunkUpload& upload) const;
   bool IsStraggler(const ChunkUpload& upload) const;
+  TimePoint GetStallCutoff() const { return environment_.GetTime() - owner_.GetTimeout() / 3; }
+  bool IsStalled(const Target& target) const;
+  // Returns how many distinct chunks the members hold or could still take.
+  int GetUsableMemberCount() const;
   void CheckTarget(Target& target);
   void CheckTargets();
 

@@ -136,19 +136,33 @@ void StripeWriter::CheckTargets() {
                kMaxCheckInterval));
 }
 
+bool StripeWriter::IsStalled(const Target& target) const {
+  return (target.state == Target::State::kLate || target.is_not_ready) &&
+         progress_time_ < GetStallCutoff();
+}
+
+MemberList StripeWriter::ListRefusingMembers() const {
+  MemberList members;
+  for (const Target& target : targets_) {
+    if (target.state == Target::State::kRejected ||
+        (IsStalled(target) &&
+         environment_.GetLastReceiveTime(target.member.address) > GetStallCutoff())) {
+      members.push_back(target.member);
+    }
+  }
+  return members;
+}
+
 int StripeWriter::GetUsableMemberCount() const {
   // A new attempt discards everything that this one has sent, so it is worth as long a wait.
   const Duration unreachable_delay =
       std::min(GetUnreachableDelay(owner_.GetContext()) * state_.uploads.GetLatenessFactor() +
                    (progress_time_ - start_time_),
                owner_.GetTimeout() / 3);
-  const TimePoint stall_cutoff = environment_.GetTime() - owner_.GetTimeout() / 3;
   uint32_t assigned_mask = acknowledged_mask_;
   int free_target_count = 0;
   for (const Target& target : targets_) {
-    if (target.state == Target::State::kRejected ||
-        ((target.state == Target::State::kLate || target.is_not_ready) &&
-         progress_time_ < stall_cutoff) ||
+    if (target.state == Target::State::kRejected || IsStalled(target) ||
         state_.health.GetSuspicionAge(environment_, target.member.address) >= unreachable_delay) {
       continue;
     }

@@ -10,6 +10,7 @@ namespace {
 
 constexpr int kMaxAttemptCount = 8;
 constexpr Duration kMaxOverloadBackoff = 400ms;
+constexpr Duration kMinLinkOutageTime = 200ms;  // The minimum retransmission timeout of TCP.
 
 }  // namespace
 
@@ -111,10 +112,18 @@ void WriteOperation::ReserveVersion(bool is_second_round) {
       size_bytes,
       stripecache::ChooseDataChunkCount(
           size_bytes, parameters_, state_.view.GetConfiguration(group_)->current.slots.size()));
+  SendReservation({{}, write_.key, record_.version, write_.lease_id, chunk_bytes},
+                  [this, is_second_round](const auto& replies) {
+                    HandleReservation(replies, is_second_round);
+                  });
+}
+
+void WriteOperation::SendReservation(
+    ReserveRequest request, std::function<void(const std::vector<ReserveReply>&)> on_accepted) {
   reservation_.emplace(
-      *this, group_, ReserveRequest{{}, write_.key, record_.version, write_.lease_id, chunk_bytes},
-      [this, is_second_round](const auto& replies) {
-        if (replies.IsOk()) return HandleReservation(*replies, is_second_round);
+      *this, group_, std::move(request),
+      [this, on_accepted = std::move(on_accepted)](const auto& replies) {
+        if (replies.IsOk()) return on_accepted(*replies);
         Abort(replies.GetCode() == StatusCode::kConflict
                   ? Status(StatusCode::kConflict, "the lease expired, or the key was written")
                   : replies.GetStatus());
@@ -145,6 +154,7 @@ void WriteOperation::HandleReservation(const std::vector<ReserveReply>& replies,
   }
   RecordProgress();
   entry_->RecordProgress();
+  if (write_.value && ShouldAwaitMembers()) return RestartAfter(backoff_.GetNextDelay());
   CheckCaller();
 }
 
@@ -163,27 +173,49 @@ void WriteOperation::CheckCaller() {
   CommitRecord();
 }
 
+int WriteOperation::GetPreferredDataChunkCount() const {
+  return state_.tuning.data_chunk_count.value_or(stripecache::ChooseDataChunkCount(
+      GetTotalSize(*write_.value), parameters_,
+      state_.view.GetConfiguration(group_)->current.slots.size()));
+}
+
 // Returns k: the preferred one, or less if too few members are reachable. m is never lowered.
-int WriteOperation::ChooseDataChunkCount(const GroupConfiguration& configuration) const {
-  const std::vector<Slot>& slots = configuration.current.slots;
+int WriteOperation::ChooseDataChunkCount() const {
+  const ConfigurationPointer configuration = state_.view.GetConfiguration(group_);
+  const std::vector<Slot>& slots = configuration->current.slots;
   const Duration unreachable_delay =
       failed_attempt_count_ > 0 ? 0s : GetUnreachableDelay(GetContext());
   const auto reachable_count = std::count_if(slots.begin(), slots.end(), [&](const Slot& slot) {
-    return state_.health.GetSuspicionAge(environment_, slot.member.address) < unreachable_delay;
+    return std::ranges::count(refusing_members_, slot.member) == 0 &&
+           state_.health.GetSuspicionAge(environment_, slot.member.address) < unreachable_delay;
   });
-  const int preferred = state_.tuning.data_chunk_count.value_or(
-      stripecache::ChooseDataChunkCount(GetTotalSize(*write_.value), parameters_, slots.size()));
-  const int limit = std::min(static_cast<int>(reachable_count), max_chunk_count_) -
-                    parameters_.parity_chunk_count;
-  if (limit < preferred) environment_.CountEvent("set.lowered_k");
-  return std::max(1, std::min(preferred, limit));
+  const int limit = static_cast<int>(reachable_count) - parameters_.parity_chunk_count;
+  return std::max(1, std::min(GetPreferredDataChunkCount(), limit));
+}
+
+// If a quorum was silent, the client's own link was probably down. Its connections recover one by
+// one, so the other members get as long again before they cost the stripe its width.
+bool WriteOperation::ShouldAwaitMembers() {
+  const TimePoint now = environment_.GetTime();
+  const Duration reservation_time = now - reserve_time_;
+  if (!member_wait_deadline_ && reservation_time >= kMinLinkOutageTime)
+    member_wait_deadline_ = now + std::min(reservation_time, timeout_ / 4);
+  return now < member_wait_deadline_ && ChooseDataChunkCount() < GetPreferredDataChunkCount();
+}
+
+void WriteOperation::RestartAfter(Duration delay) {
+  retry_timer_ = environment_.StartTimer(delay, [this] {
+    if (!IsDone()) StartRequests();
+  });
 }
 
 void WriteOperation::UploadStripe() {
   Stripe& stripe = record_.stripe;
   stripe = {StripeId{environment_.GetRandom()}, GetTotalSize(*write_.value),
-            static_cast<uint8_t>(ChooseDataChunkCount(*state_.view.GetConfiguration(group_))),
-            parameters_.parity_chunk_count};
+            static_cast<uint8_t>(ChooseDataChunkCount()), parameters_.parity_chunk_count};
+  if (stripe.data_chunk_count < GetPreferredDataChunkCount())
+    environment_.CountEvent("set.lowered_k");
+  member_wait_deadline_.reset();
   Result<Buffer> buffer = AllocatePooledBuffer(stripe.GetChunkSize() * stripe.parity_chunk_count);
   if (!buffer.IsOk()) return Abort(buffer.GetStatus());
   writer_.emplace(*this, *entry_,
@@ -203,7 +235,14 @@ void WriteOperation::HandleUpload(const Status& status) {
         Serialize(RecordExtension{environment_.GetWallTime().time_since_epoch(),
                                   EncodeRecomputeCost(write_.options.recompute_cost),
                                   write_.options.content_type, uncompressed_bytes_});
-    return CommitRecord();
+    return write_.lease_id != 0 ? ConfirmLease() : CommitRecord();
+  }
+  if (status.GetCode() == StatusCode::kInvalidArgument &&
+      record_.stripe.data_chunk_count < GetPreferredDataChunkCount()) {
+    // The value may fit once more members are reachable.
+    return Abort(MakeError(StatusCode::kUnavailable,
+                           "the reachable members allow only {} data chunks, and then {}",
+                           record_.stripe.data_chunk_count, status.GetMessage()));
   }
   Duration delay = backoff_.GetNextDelay();
   switch (status.GetCode()) {
@@ -213,7 +252,7 @@ void WriteOperation::HandleUpload(const Status& status) {
       break;
     case StatusCode::kUnavailable:
       environment_.CountEvent("set.too_few_members");
-      max_chunk_count_ = writer_->GetUsableMemberCount();
+      std::ranges::copy(writer_->ListRefusingMembers(), std::back_inserter(refusing_members_));
       ++failed_attempt_count_;
       break;
     case StatusCode::kOverloaded:
@@ -230,9 +269,19 @@ void WriteOperation::HandleUpload(const Status& status) {
   if (failed_attempt_count_ == kMaxAttemptCount) return Abort(status);
   writer_->AbandonStripe();
   writer_.reset();
-  retry_timer_ = environment_.StartTimer(delay, [this] {
-    if (!IsDone()) StartRequests();
-  });
+  RestartAfter(delay);
+}
+
+// A prefix delete either precedes this round, and has ended the lease, or finds the key listed.
+void WriteOperation::ConfirmLease() {
+  SendReservation({.key = write_.key,
+                   .version = record_.version,
+                   .lease_id = write_.lease_id,
+                   .precedes_commit = true},
+                  [this](const auto& /*replies*/) {
+                    RecordProgress();
+                    CommitRecord();
+                  });
 }
 
 // A fenced commit is retried: it succeeds if a checkpoint spreads the record from another member.

@@ -49,11 +49,18 @@ class WriteOperation final : public Operation<Result<Version>> {
   void CompressValue();
   void ProposeVersion();
   void ReserveVersion(bool is_second_round);
+  // Aborts the write unless a quorum accepts `request`.
+  void SendReservation(ReserveRequest request,
+                       std::function<void(const std::vector<ReserveReply>&)> on_accepted);
   void HandleReservation(const std::vector<ReserveReply>& replies, bool is_second_round);
   void CheckCaller();
-  int ChooseDataChunkCount(const GroupConfiguration& configuration) const;
+  int GetPreferredDataChunkCount() const;
+  int ChooseDataChunkCount() const;
+  bool ShouldAwaitMembers();
+  void RestartAfter(Duration delay);
   void UploadStripe();
   void HandleUpload(const Status& status);
+  void ConfirmLease();
   void CommitRecord();
   void SendSavedNotices();
 
@@ -65,7 +72,8 @@ class WriteOperation final : public Operation<Result<Version>> {
   TimePoint reserve_time_;
   int failed_attempt_count_ = 0;
   std::optional<TimePoint> overload_start_time_;
-  int max_chunk_count_ = kMaxChunkCount;  // Lowered by an attempt that found too few members.
+  MemberList refusing_members_;  // Of the attempts that found too few members.
+  std::optional<TimePoint> member_wait_deadline_;
   std::optional<AdmissionQueue::Ticket> ticket_;
   std::optional<UploadScheduler::Entry> entry_;
   std::optional<QuorumCall<ReserveRequest>> reservation_;

@@ -1,5 +1,7 @@
 #include "client/write/write_operation.h"
 
+#include <list>
+
 #include "client/client_test_fixture.h"
 #include "client/read/entry_list_operation.h"
 #include "client/write/bulk_delete_operation.h"
@@ -78,6 +80,57 @@ TEST_F(WriteOperationTest, LowersKWhenAMemberNeverGetsTheGroupsState) {
       });
   StoreValue(kSmallSize);
   ExpectCompleteStripe(9);
+}
+
+TEST_F(WriteOperationTest, OutageOfTheOwnLinkDoesNotLowerK) {
+  const std::string value = MakeValue(kLargeSize);
+  WriteOperation write(client_.GetContext(), Write{kKey, Segments{AsBytes(value)}});
+  write.Start();
+  network_.RunFor(1200us);
+  const Address& address = client_.process.GetAddress();
+  for (size_t position = 0; position < 16; ++position)
+    network_.BlockLink(address, GetMember(position).GetAddress());
+  network_.RunFor(6s);
+  // Each connection recovers at its own retransmission.
+  for (size_t position = 0; position < 16; ++position) {
+    network_.HealLink(address, GetMember(position).GetAddress());
+    network_.RunFor(50ms);
+  }
+  ASSERT_TRUE(network_.RunUntil([&] { return write.IsDone(); }));
+  ASSERT_TRUE(write.TakeOutcome().IsOk());
+  EXPECT_EQ(network_.GetCounter("set.too_few_members"), 1);
+  EXPECT_EQ(LocateChunks().record.stripe.data_chunk_count, 10);
+}
+
+TEST_F(WriteOperationTest, ChunkThatIsTooLargeOnlyWithALowerKIsRefused) {
+  for (size_t position = 0; position < 5; ++position) GetMember(position).Pause();
+  StoreValue(kSmallSize);
+  for (size_t position = 5; position < 16; ++position) {
+    Node& node =
+        *std::ranges::find(cluster_.GetNodes(), &GetMember(position), &SimulatedNode::process)
+             ->node;
+    GetMember(position).SetRequestCallback(
+        [&node](const IncomingMessage& message, std::shared_ptr<ReplyChannel> channel) {
+          if (message.type != UploadRequest::kType)
+            return node.HandleRequest(message, std::move(channel));
+          SendErrorReply(*channel, {StatusCode::kInvalidArgument, "the value is too large"});
+          return PayloadReceiver();
+        });
+  }
+  EXPECT_EQ(SetValue(MakeValue(kSmallSize)).GetCode(), StatusCode::kRefused);
+}
+
+TEST_F(WriteOperationTest, BulkDeleteOutlastsItsWaitForAdmission) {
+  const std::string value = StoreValue(kSmallSize);
+  std::list<AdmissionQueue::Ticket> tickets;
+  while (tickets.emplace_back(client_.state.write_admission, 0, [] {}).IsAdmitted()) continue;
+  BulkDeleteOperation deletes(client_.GetContext(), {kKey});
+  deletes.Start();
+  network_.RunFor(2 * client_.state.timeout);
+  tickets.clear();
+  ASSERT_TRUE(network_.RunUntil([&] { return deletes.IsDone(); }));
+  EXPECT_TRUE(deletes.TakeOutcome().IsOk());
+  EXPECT_NE(ReadValue(client_, value), "hit");
 }
 
 TEST_F(WriteOperationTest, SlowLinkThatKeepsDeliveringDoesNotTimeOut) {

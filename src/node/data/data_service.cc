@@ -1,5 +1,7 @@
 #include "node/data/data_service.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 
 #include "node/data/key_listing.h"
@@ -269,7 +271,7 @@ Result<CommitReply> DataService::HandleCommit(const CommitRequest& request) {
   RETURN_IF_ERROR(context_.groups.ValidateKey(group, request.key));
   uploads_.ReleaseAdmission(request.record.version.writer_id);
   partial_chunks_.RemoveChunk(request.record.stripe.id);
-  leases_.HandleCommit(request);
+  const absl::Cleanup end_grant = [&] { leases_.HandleCommit(request); };
   if (!IsStoredAtOrAbove(context_.store.GetRecord(group, request.key), request.record.version)) {
     RETURN_IF_ERROR(CheckFence(group, request.record.version));
     RETURN_IF_ERROR(context_.store.MergeRecord(group, request.key, request.record));
@@ -334,11 +336,12 @@ Result<EmptyReply> DataService::HandleVerifyChunk(const VerifyChunkRequest& requ
 
 Result<ListReply> DataService::HandleList(const ListRequest& request) {
   const GroupIndex group = request.header.group;
+  PendingCommits pending_commits;
   if (request.invalidates_leases) {
-    leases_.InvalidatePrefix(group, request.prefix);
+    pending_commits = leases_.InvalidatePrefix(group, request.prefix);
     context_.store.RecordPrefixDelete(request.prefix);
   }
-  return BuildListReply(context_.store, request);
+  return BuildListReply(context_.store, request, pending_commits);
 }
 
 Result<LossPage> DataService::HandleReadLosses(const ReadLossesRequest& request) {

@@ -41,11 +41,23 @@ std::vector<KeyedRecord> CollectRecords(ObjectStore& store, const ListRequest& r
   return records;
 }
 
+void AddPendingCommit(std::vector<KeyedRecord>& records, const std::string& key,
+                      const Version& version) {
+  auto position = std::ranges::lower_bound(records, key, {}, &KeyedRecord::key);
+  if (position == records.end() || position->key != key) position = records.insert(position, {key});
+  position->record.version = version;
+  if (!position->record.IsValue()) position->record.kind = RecordKind::kLost;
+}
+
 }  // namespace
 
-ListReply BuildListReply(ObjectStore& store, const ListRequest& request) {
+ListReply BuildListReply(ObjectStore& store, const ListRequest& request,
+                         const PendingCommits& pending_commits) {
   const GroupIndex group = request.header.group;
   std::vector<KeyedRecord> records = CollectRecords(store, request);
+  for (const auto& [key, version] : pending_commits) {
+    if (key > request.start_after) AddPendingCommit(records, key, version);
+  }
   ListReply reply{.floor = store.GetVersions(group).floor,
                   .has_more = records.size() > kMaxListedKeyCount};
   if (reply.has_more) records.resize(kMaxListedKeyCount);

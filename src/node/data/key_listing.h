@@ -1,11 +1,19 @@
 // Builds a member's reply to a ListRequest from its records and its LossTable.
 #pragma once
 
+#include <map>
+#include <string>
+
 #include "node/store/object_store.h"
 #include "protocol/data_messages.h"
 
 namespace stripecache {
 
-ListReply BuildListReply(ObjectStore& store, const ListRequest& request);
+// The versions that leased writes may still commit, by key.
+using PendingCommits = std::map<std::string, Version>;
+
+// A key of `pending_commits` appears with that version, and as lost unless it has a value.
+ListReply BuildListReply(ObjectStore& store, const ListRequest& request,
+                         const PendingCommits& pending_commits);
 
 }  // namespace stripecache

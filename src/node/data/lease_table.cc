@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "node/membership/group_table.h"
+#include "node/store/object_store.h"
 #include "placement/configuration.h"
 
 namespace stripecache {
@@ -55,7 +56,11 @@ bool LeaseTable::HandleReserve(const ReserveRequest& request) {
   if (grant == nullptr) return false;
   // The write of a replaced holder is refused, so it must not cost its successor the result.
   if (request.lease_id == 0) grant->is_invalidated = true;
-  return grant->lease_id == request.lease_id && grant->is_witness && !grant->is_invalidated;
+  if (grant->lease_id != request.lease_id || !grant->is_witness || grant->is_invalidated)
+    return false;
+  if (request.precedes_commit)
+    grant->pending_version = std::max(grant->pending_version.value_or(Version()), request.version);
+  return true;
 }
 
 void LeaseTable::HandleCommit(const CommitRequest& request) {
@@ -63,12 +68,15 @@ void LeaseTable::HandleCommit(const CommitRequest& request) {
   if (entry != grants_.end()) EndGrant(entry);
 }
 
-void LeaseTable::InvalidatePrefix(GroupIndex group, const std::string& prefix) {
+PendingCommits LeaseTable::InvalidatePrefix(GroupIndex group, const std::string& prefix) {
+  PendingCommits commits;
   auto entry = grants_.lower_bound({group, prefix});
   while (entry != grants_.end() && entry->first.first == group &&
          entry->first.second.starts_with(prefix)) {
+    if (HasPendingCommit(*entry)) commits[entry->first.second] = *entry->second.pending_version;
     entry = EndGrant(entry);
   }
+  return commits;
 }
 
 void LeaseTable::WriteSnapshot(ByteWriter& writer) const {
@@ -133,7 +141,9 @@ LeaseTable::Grant* LeaseTable::FindGrant(GroupIndex group, const std::string& ke
 Result<LeaseTable::Grant*> LeaseTable::CreateGrant(const LeaseRequest& request) {
   const GroupIndex group = request.header.group;
   std::optional<TimePoint> unstorable_result_time;
+  std::optional<Version> pending_version;
   if (const auto previous = grants_.find({group, request.key}); previous != grants_.end()) {
+    pending_version = previous->second.pending_version;
     if (previous->second.is_holder) context_.environment.CountEvent("lease.takeover");
     unstorable_result_time = previous->second.unstorable_result_time;
     EraseGrant(previous);
@@ -158,7 +168,8 @@ Result<LeaseTable::Grant*> LeaseTable::CreateGrant(const LeaseRequest& request) 
            .unstorable_result_time = unstorable_result_time,
            .join_epoch = slot != nullptr ? slot->join_epoch : Epoch(),
            .generation = configuration->generation,
-           .member_set_number = GetMemberSetNumber(*configuration)};
+           .member_set_number = GetMemberSetNumber(*configuration),
+           .pending_version = pending_version};
   ApplyConfiguration(group, grant);
   return &grant;
 }
@@ -183,12 +194,22 @@ void LeaseTable::ApplyConfiguration(GroupIndex group, Grant& grant) {
   context_.environment.CountEvent("lease.invalidated_by_membership");
 }
 
+// The checkpoint that raised the floor has spread every earlier commit, or fenced it for good.
+bool LeaseTable::HasPendingCommit(const GrantMap::value_type& entry) const {
+  const auto& [group, key] = entry.first;
+  const std::optional<Version>& version = entry.second.pending_version;
+  return version && context_.groups.IsVoter(group) &&
+         *version > std::max(context_.store.GetRecord(group, key).version,
+                             context_.store.GetVersions(group).floor);
+}
+
 LeaseTable::GrantMap::iterator LeaseTable::EndGrant(GrantMap::iterator entry) {
   Grant& grant = entry->second;
-  if (!grant.unstorable_result_time) return EraseGrant(entry);
-  grant = {.expiry = *grant.unstorable_result_time,
+  if (!grant.unstorable_result_time && !HasPendingCommit(*entry)) return EraseGrant(entry);
+  grant = {.expiry = grant.unstorable_result_time.value_or(context_.environment.GetTime()),
            .is_invalidated = true,
-           .unstorable_result_time = grant.unstorable_result_time};
+           .unstorable_result_time = grant.unstorable_result_time,
+           .pending_version = grant.pending_version};
   return std::next(entry);
 }
 
@@ -199,7 +220,8 @@ LeaseTable::GrantMap::iterator LeaseTable::EraseGrant(GrantMap::iterator entry) 
 
 void LeaseTable::EraseGrantsExpiredBefore(TimePoint time) {
   for (auto entry = grants_.begin(); entry != grants_.end();) {
-    entry = entry->second.expiry < time ? EraseGrant(entry) : std::next(entry);
+    entry = entry->second.expiry < time && !HasPendingCommit(*entry) ? EraseGrant(entry)
+                                                                     : std::next(entry);
   }
 }
 

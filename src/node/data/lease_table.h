@@ -7,6 +7,7 @@
 #include <string>
 #include <utility>
 
+#include "node/data/key_listing.h"
 #include "node/node_context.h"
 #include "protocol/lease_messages.h"
 
@@ -24,20 +25,21 @@ class LeaseTable {
   // Call for every admitted ReserveRequest. Returns ReserveReply::is_lease_valid.
   bool HandleReserve(const ReserveRequest& request);
 
-  // Call for every admitted CommitRequest. Ends the key's grant, which can no longer store a
+  // Call after every admitted CommitRequest. Ends the key's grant, which can no longer store a
   // result.
   void HandleCommit(const CommitRequest& request);
 
   // Call before listing keys for a prefix delete. A key that is being computed has no value to
-  // list, but its result must not appear after the delete.
-  void InvalidatePrefix(GroupIndex group, const std::string& prefix);
+  // list, but its result must not appear after the delete. Returns the results whose commits may
+  // still arrive, which only a delete of their keys can supersede.
+  PendingCommits InvalidatePrefix(GroupIndex group, const std::string& prefix);
 
   void WriteSnapshot(ByteWriter& writer) const;
   [[nodiscard]] bool RestoreSnapshot(ByteReader& reader);
 
  private:
   struct Grant {
-    uint64_t lease_id = 0;  // 0 in an entry that remains only for unstorable_result_time.
+    uint64_t lease_id = 0;  // 0 in an entry whose grant has ended.
     uint64_t grant_id = 0;
     TimePoint expiry;
     bool is_holder = false;
@@ -54,9 +56,12 @@ class LeaseTable {
     uint64_t member_set_number = 0;
     size_t max_omitted_member_count = 0;
 
+    // The highest version that a holder was allowed to commit. Passes to the key's next grants.
+    std::optional<Version> pending_version;
+
     STRIPECACHE_SIZED_FIELDS(lease_id, grant_id, expiry, is_holder, is_witness, is_invalidated,
                              unstorable_result_time, join_epoch, generation, member_set_number,
-                             max_omitted_member_count)
+                             max_omitted_member_count, kAppended, pending_version)
   };
   using GrantMap = std::map<std::pair<GroupIndex, std::string>, Grant>;
 
@@ -65,7 +70,9 @@ class LeaseTable {
   Result<Grant*> CreateGrant(const LeaseRequest& request);
   // Invalidates `grant` unless a quorum of witnesses still intersects every earlier quorum.
   void ApplyConfiguration(GroupIndex group, Grant& grant);
-  // Both return the next entry. EndGrant keeps unstorable_result_time.
+  // Returns whether the commit of the entry's pending_version could still change the key's record.
+  bool HasPendingCommit(const GrantMap::value_type& entry) const;
+  // Both return the next entry. EndGrant keeps unstorable_result_time and a pending commit.
   GrantMap::iterator EndGrant(GrantMap::iterator entry);
   GrantMap::iterator EraseGrant(GrantMap::iterator entry);
   void EraseGrantsExpiredBefore(TimePoint time);
