@@ -1,11 +1,16 @@
 #include "gateway/buffer_budget.h"
 
+#include <algorithm>
+
 namespace stripecache {
 namespace {
+
+using Clock = std::chrono::steady_clock;
 
 // A client's buffer from malloc starts a few bytes into a page. On AMD family 25, the kernel's copy
 // into it is much slower if the value starts on a page.
 constexpr uint64_t kValueOffset = 2 * kKiB;
+constexpr Duration kWaitCallbackInterval = 100ms;
 
 }  // namespace
 
@@ -13,50 +18,68 @@ BufferBudget::BufferBudget(uint64_t limit_bytes) : limit_bytes_(limit_bytes) {
   SetBufferPoolLimit(limit_bytes);
 }
 
-Status BufferBudget::WaitForFreeBytes(std::unique_lock<std::mutex>& lock, uint64_t size_bytes,
-                                      Duration timeout) {
-  ++waiter_count_;
-  const bool is_free = size_bytes <= limit_bytes_ && bytes_released_.wait_for(lock, timeout, [&] {
-    return used_bytes_ + size_bytes <= limit_bytes_;
-  });
-  --waiter_count_;
-  if (is_free) return {};
+Result<uint64_t> BufferBudget::WaitForFreeBytes(std::unique_lock<std::mutex>& lock,
+                                                const BudgetAccount& account, uint64_t size_bytes,
+                                                Duration timeout) {
+  const uint64_t sequence_number = next_sequence_number_++;
+  const auto waiter = waiters_.insert(waiters_.end(), {account, sequence_number, size_bytes});
+  const TimePoint deadline = Clock::now() + timeout;
+  const auto can_allocate = [&] { return CanAllocate(*waiter, timeout > 0s); };
+  bool has_waited = false;
+  while (!can_allocate() && size_bytes <= limit_bytes_ && Clock::now() < deadline) {
+    has_waited = true;
+    lock.unlock();
+    const bool may_release_memory = account.on_wait_ && account.on_wait_();
+    lock.lock();
+    waiter->may_release_memory = may_release_memory;
+    if (can_allocate() || (account.held_bytes_ > 0 && IsDeadlocked())) break;
+    state_changed_.wait_until(lock, std::min(deadline, Clock::now() + kWaitCallbackInterval));
+  }
+  const bool is_free = can_allocate();
+  waiters_.erase(waiter);
+  if (has_waited) state_changed_.notify_all();
+  if (is_free) return sequence_number;
   return MakeError(StatusCode::kOverloaded,
                    "the command needs {} bytes, but {} of the {} that the gateway's --memory "
-                   "leaves for values are in use",
-                   size_bytes, used_bytes_, limit_bytes_);
+                   "leaves for values are in use{}",
+                   size_bytes, used_bytes_, limit_bytes_,
+                   waiters_.empty() ? "" : ", and other commands wait");
 }
 
-Result<std::shared_ptr<void>> BufferBudget::ReserveWorkingMemory(uint64_t size_bytes,
-                                                                 Duration timeout) {
-  std::unique_lock lock(mutex_);
-  RETURN_IF_ERROR(WaitForFreeBytes(lock, size_bytes, timeout));
-  used_bytes_ += size_bytes;
-  return std::shared_ptr<void>(this, [this, size_bytes](void*) {
-    const std::lock_guard release_lock(mutex_);
-    used_bytes_ -= size_bytes;
-    bytes_released_.notify_all();
+bool BufferBudget::CanAllocate(const Waiter& waiter, bool can_wait) const {
+  if (used_bytes_ + waiter.size_bytes > limit_bytes_) return false;
+  // Earlier waiters may need the memory that this account frees only when it proceeds.
+  if (can_wait && waiter.account.held_bytes_ > 0) return true;
+  const uint64_t held_bytes = GetBytesHeldByWaiters();
+  return std::ranges::none_of(waiters_, [&](const Waiter& other) {
+    const uint64_t required_bytes =
+        other.size_bytes + (other.account.held_bytes_ > 0 ? held_bytes : 0);
+    return other.sequence_number < waiter.sequence_number &&
+           required_bytes + other.passed_bytes + waiter.size_bytes > limit_bytes_;
   });
 }
 
-Result<Buffer> BufferBudget::AllocateBuffer(uint64_t size_bytes, uint64_t working_bytes,
-                                            Duration timeout) {
-  const uint64_t offset = size_bytes > kHugePageBytes ? kValueOffset : 0;
-  const uint64_t capacity_bytes = ComputeBufferCapacity(offset + size_bytes);
-  std::unique_lock lock(mutex_);
-  RETURN_IF_ERROR(WaitForFreeBytes(
-      lock, capacity_bytes + capacity_bytes / kLimitedPoolExcessDivisor + working_bytes, timeout));
-  ASSIGN_OR_RETURN(Buffer buffer, AllocatePooledBuffer(offset + size_bytes));
-  const uint64_t charged_bytes = buffer.capacity_bytes;
-  used_bytes_ += charged_bytes;
-  auto release = [this, charged_bytes, memory = std::move(buffer.owner)](void*) mutable {
-    const std::lock_guard release_lock(mutex_);
-    memory.reset();
-    used_bytes_ -= charged_bytes;
-    bytes_released_.notify_all();
-  };
-  return Buffer{
-      buffer.bytes.subspan(offset), {buffer.bytes.data(), std::move(release)}, charged_bytes};
+bool BufferBudget::IsDeadlocked() const {
+  const uint64_t held_bytes = GetBytesHeldByWaiters();
+  return std::ranges::all_of(waiters_, [&](const Waiter& waiter) {
+    return waiter.account.held_bytes_ == 0 ||
+           (!waiter.may_release_memory && held_bytes + waiter.size_bytes > limit_bytes_);
+  });
+}
+
+uint64_t BufferBudget::GetBytesHeldByWaiters() const {
+  uint64_t held_bytes = 0;
+  for (const Waiter& waiter : waiters_) held_bytes += waiter.account.held_bytes_;
+  return held_bytes;
+}
+
+void BufferBudget::AddUsedBytes(BudgetAccount& account, uint64_t sequence_number,
+                                int64_t size_bytes) {
+  used_bytes_ += size_bytes;
+  account.held_bytes_ += size_bytes;
+  for (Waiter& waiter : waiters_) {
+    if (waiter.sequence_number < sequence_number) waiter.passed_bytes += size_bytes;
+  }
 }
 
 uint64_t BufferBudget::GetUsedBytes() const {
@@ -66,7 +89,48 @@ uint64_t BufferBudget::GetUsedBytes() const {
 
 bool BufferBudget::HasWaiters() const {
   const std::lock_guard lock(mutex_);
-  return waiter_count_ > 0;
+  return !waiters_.empty();
+}
+
+std::shared_ptr<void> BudgetAccount::ChargeBytes(uint64_t sequence_number, uint64_t size_bytes,
+                                                 std::shared_ptr<void> memory) {
+  const auto signed_size = static_cast<int64_t>(size_bytes);
+  budget_.AddUsedBytes(*this, sequence_number, signed_size);
+  return {this, [this, sequence_number, signed_size, memory = std::move(memory)](void*) mutable {
+            const std::lock_guard lock(budget_.mutex_);
+            memory.reset();
+            budget_.AddUsedBytes(*this, sequence_number, -signed_size);
+            budget_.state_changed_.notify_all();
+          }};
+}
+
+Result<std::shared_ptr<void>> BudgetAccount::ReserveWorkingMemory(uint64_t size_bytes,
+                                                                  Duration timeout) {
+  if (size_bytes == 0) return std::shared_ptr<void>();
+  std::unique_lock lock(budget_.mutex_);
+  ASSIGN_OR_RETURN(const uint64_t sequence_number,
+                   budget_.WaitForFreeBytes(lock, *this, size_bytes, timeout));
+  return ChargeBytes(sequence_number, size_bytes, nullptr);
+}
+
+Result<Buffer> BudgetAccount::AllocateBuffer(uint64_t size_bytes, uint64_t working_bytes,
+                                             Duration timeout) {
+  const uint64_t offset = size_bytes > kHugePageBytes ? kValueOffset : 0;
+  const uint64_t capacity_bytes = ComputeBufferCapacity(offset + size_bytes);
+  const uint64_t required_bytes =
+      capacity_bytes + capacity_bytes / kLimitedPoolExcessDivisor + working_bytes;
+  std::unique_lock lock(budget_.mutex_);
+  ASSIGN_OR_RETURN(const uint64_t sequence_number,
+                   budget_.WaitForFreeBytes(lock, *this, required_bytes, timeout));
+  ASSIGN_OR_RETURN(Buffer buffer, AllocatePooledBuffer(offset + size_bytes));
+  return Buffer{buffer.bytes.subspan(offset),
+                ChargeBytes(sequence_number, buffer.capacity_bytes, std::move(buffer.owner)),
+                buffer.capacity_bytes};
+}
+
+uint64_t BudgetAccount::GetHeldBytes() const {
+  const std::lock_guard lock(budget_.mutex_);
+  return held_bytes_;
 }
 
 }  // namespace stripecache

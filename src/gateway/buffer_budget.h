@@ -1,9 +1,14 @@
 // Limits the memory of all connections' requests and replies, of the client's work on them, and of
 // the buffers kept for reuse.
+//
+// An allocation passes an earlier one that waits only within the memory which that one leaves
+// free, so small commands neither starve a large one nor stop while it waits for a slow client.
 #pragma once
 
 #include <condition_variable>
 #include <cstdint>
+#include <functional>
+#include <list>
 #include <mutex>
 
 #include "client/runtime/buffer_pool.h"
@@ -16,31 +21,76 @@ inline uint64_t GetSetWorkingBytes(uint64_t value_bytes) {
   return value_bytes / 5 * 6 + std::min(value_bytes / 2, kHugePageBytes);
 }
 
-// Thread-safe. Must outlive its buffers.
+class BudgetAccount;
+
+// Thread-safe. Must outlive its accounts.
 class BufferBudget {
  public:
   explicit BufferBudget(uint64_t limit_bytes);
-
-  // Waits until other buffers are released. Fails with kOverloaded after `timeout`, and at once if
-  // the limit is too low. It also waits until `working_bytes` more are free, so the
-  // buffer that was allocated last can always get its ReserveWorkingMemory.
-  Result<Buffer> AllocateBuffer(uint64_t size_bytes, uint64_t working_bytes, Duration timeout);
-  // Counts the client's own buffers for a call, while the result exists.
-  Result<std::shared_ptr<void>> ReserveWorkingMemory(uint64_t size_bytes, Duration timeout);
 
   uint64_t GetLimitBytes() const { return limit_bytes_; }
   uint64_t GetUsedBytes() const;
   bool HasWaiters() const;
 
  private:
-  Status WaitForFreeBytes(std::unique_lock<std::mutex>& lock, uint64_t size_bytes,
-                          Duration timeout);
+  friend class BudgetAccount;
+
+  struct Waiter {
+    const BudgetAccount& account;
+    const uint64_t sequence_number;
+    const uint64_t size_bytes;
+    uint64_t passed_bytes = 0;  // Of the live allocations with higher sequence numbers.
+    bool may_release_memory = true;
+  };
+
+  // Returns the sequence number of the allocation.
+  Result<uint64_t> WaitForFreeBytes(std::unique_lock<std::mutex>& lock,
+                                    const BudgetAccount& account, uint64_t size_bytes,
+                                    Duration timeout);
+  bool CanAllocate(const Waiter& waiter, bool can_wait) const;
+  // Whether the waiters that hold memory all need more than the other accounts could free.
+  bool IsDeadlocked() const;
+  uint64_t GetBytesHeldByWaiters() const;
+  void AddUsedBytes(BudgetAccount& account, uint64_t sequence_number, int64_t size_bytes);
 
   const uint64_t limit_bytes_;
-  std::condition_variable bytes_released_;
-  mutable std::mutex mutex_;  // Guards the members below.
-  size_t waiter_count_ = 0;
+  std::condition_variable state_changed_;
+  mutable std::mutex mutex_;   // Guards the members below, and held_bytes_ of the accounts.
+  std::list<Waiter> waiters_;  // Oldest first.
+  uint64_t next_sequence_number_ = 0;
   uint64_t used_bytes_ = 0;
+};
+
+// The allocations of one owner. Thread-safe, but only one thread may pass a timeout above zero.
+// Must outlive its buffers.
+class BudgetAccount {
+ public:
+  explicit BudgetAccount(BufferBudget& budget) : budget_(budget) {}
+
+  // `callback` runs repeatedly during a wait. It may release memory, and returns whether a later
+  // call may still do so.
+  void SetWaitCallback(std::function<bool()> callback) { on_wait_ = std::move(callback); }
+
+  // Waits until other buffers are released. Fails with kOverloaded after `timeout`, and at once if
+  // waiting cannot help. It also waits until `working_bytes` more are free, so the buffer that was
+  // allocated last can always get its ReserveWorkingMemory.
+  Result<Buffer> AllocateBuffer(uint64_t size_bytes, uint64_t working_bytes, Duration timeout);
+  // Counts the client's own buffers for a call, while the result exists.
+  Result<std::shared_ptr<void>> ReserveWorkingMemory(uint64_t size_bytes, Duration timeout);
+
+  uint64_t GetHeldBytes() const;
+  const BufferBudget& GetBudget() const { return budget_; }
+
+ private:
+  friend class BufferBudget;
+
+  // Requires the budget's mutex. The result holds `memory`, and ends the charge.
+  std::shared_ptr<void> ChargeBytes(uint64_t sequence_number, uint64_t size_bytes,
+                                    std::shared_ptr<void> memory);
+
+  BufferBudget& budget_;
+  std::function<bool()> on_wait_;
+  uint64_t held_bytes_ = 0;
 };
 
 }  // namespace stripecache

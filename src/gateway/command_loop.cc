@@ -15,7 +15,15 @@ const RedisCommand* FindCommand(std::span<const RedisCommand> commands, std::str
 }
 
 Status RunRequest(RedisSession& session, const RespRequest& request) {
-  RETURN_IF_ERROR(request.rejection);
+  if (!request.rejection.IsOk()) {
+    session.is_in_rejected_transaction =
+        request.guards.is_in_transaction.value_or(session.is_in_rejected_transaction);
+    if (request.guards.has_select) {
+      session.database_status = {StatusCode::kInvalidArgument,
+                                 "the last SELECT was not executed; send SELECT 0"};
+    }
+    return request.rejection;
+  }
   if (request.arguments.empty()) return {};
   ++session.gateway.counters.command_count;
   const std::string_view name = request.arguments[0];
@@ -42,7 +50,7 @@ Status RunRequest(RedisSession& session, const RespRequest& request) {
                      "unknown command {}: it is not supported by the stripecache gateway",
                      QuoteText(name));
   }
-  const std::optional<Role> role = session.gateway.credentials.FindRole(session.token);
+  const std::optional<Role> role = session.token.FindRole();
   if (role < command->required_role) {
     if (role)
       return MakeError(StatusCode::kUnauthenticated, "{} requires a write token", command->name);
@@ -60,18 +68,23 @@ Status RunRequest(RedisSession& session, const RespRequest& request) {
 }  // namespace
 
 void ServeConnection(GatewayContext& gateway, int socket, uint64_t connection_id,
-                     std::atomic<bool>& is_authenticated) {
+                     ConnectionToken& token) {
   const GatewayOptions& options = gateway.options;
-  SocketStream stream(socket, options.stall_timeout);
+  BudgetAccount memory(gateway.budget);
+  SocketStream stream(socket, options.stall_timeout, gateway.read_ahead_account);
   stream.SetDeadline(std::chrono::steady_clock::now() + options.authentication_timeout);
-  RedisSession session{gateway, ReplyWriter(stream), connection_id};
-  RequestQueue requests(gateway, stream);
+  RedisSession session{gateway, memory, ReplyWriter(stream), connection_id, token};
+  RequestQueue requests(gateway, token, memory, stream);
+  const auto release_resources = [&] {
+    requests.ReleaseIdleSlot();
+    bool has_buffers = false;
+    for (const auto& release : session.reply_release_callbacks) has_buffers |= release();
+    return has_buffers;
+  };
+  memory.SetWaitCallback(release_resources);
+  stream.SetWaitCallback(release_resources);
   while (!session.is_closing && !stream.HasOutputFailed()) {
-    if (is_authenticated || gateway.credentials.FindRole(session.token)) {
-      is_authenticated = true;
-      stream.SetDeadline(TimePoint::max());
-      requests.EnableLargeRequests();
-    }
+    if (token.FindRole()) stream.SetDeadline(TimePoint::max());
     const Result<RespRequest> request = requests.TakeRequest();
     if (request.GetCode() == StatusCode::kCorrupt) {
       session.reply.WriteError("ERR Protocol error: " + request.GetStatus().GetMessage());

@@ -26,8 +26,8 @@ std::string ServeSilentPeer(const GatewayOptions& options, Credentials credentia
   const FileDescriptor peer(descriptors[1]);
   EXPECT_EQ(send(peer.Get(), input.data(), input.size(), 0), std::ssize(input));
 
-  std::atomic<bool> is_authenticated = false;
-  ServeConnection(gateway, server.Get(), 1, is_authenticated);
+  ConnectionToken token(gateway.credentials);
+  ServeConnection(gateway, server.Get(), 1, token);
 
   EXPECT_EQ(gateway.budget.GetUsedBytes(), 0U);
   std::string replies(1000, '\0');

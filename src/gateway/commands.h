@@ -1,12 +1,12 @@
 // The Redis commands that the gateway implements, and the connection state that they change.
 #pragma once
 
-#include <absl/strings/ascii.h>
-
+#include <functional>
 #include <optional>
 #include <span>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "gateway/gateway_context.h"
 #include "gateway/reply_writer.h"
@@ -15,10 +15,10 @@ namespace stripecache {
 
 struct RedisSession {
   GatewayContext& gateway;
+  BudgetAccount& memory;
   ReplyWriter reply;
   const uint64_t id;
-  // Checked for every command, so that removing a token from its file also ends its sessions.
-  std::string token;
+  ConnectionToken& token;
   std::string client_name;
   // Clients send MULTI, the commands and EXEC together, so those commands must be rejected too.
   bool is_in_rejected_transaction = false;
@@ -26,6 +26,9 @@ struct RedisSession {
   // instead of using database 0.
   Status database_status;
   bool is_closing = false;
+  // Run during every wait of the connection. Each frees buffers of a slow reply if a command waits
+  // for memory, and returns whether it still has any to free.
+  std::vector<std::function<bool()>> reply_release_callbacks;
 };
 
 // Without the command name.
@@ -51,10 +54,5 @@ std::span<const RedisCommand> GetSessionCommands();
 Result<int64_t> ParseBoundedInteger(std::string_view name, std::string_view text, int64_t minimum,
                                     int64_t maximum);
 Status ValidateKeys(RedisArguments keys);
-
-// `keyword` is in upper case, and `argument` in any case.
-inline bool IsKeyword(std::string_view argument, std::string_view keyword) {
-  return std::ranges::equal(argument, keyword, {}, absl::ascii_toupper);
-}
 
 }  // namespace stripecache

@@ -3,16 +3,14 @@
 
 #include <atomic>
 #include <mutex>
-#include <semaphore>
 
 #include "gateway/buffer_budget.h"
+#include "gateway/local_socket_table.h"
+#include "gateway/pipeline_slots.h"
 #include "net/auth/credentials.h"
 #include "stripecache/client.h"
 
 namespace stripecache {
-
-// The connections that may queue a pipeline at the same time; see RequestQueue.
-inline constexpr int kPipelineSlotCount = 2;
 
 struct GatewayOptions {
   // The part of memory_bytes for the codec contexts and staging buffers of the client's threads.
@@ -23,6 +21,7 @@ struct GatewayOptions {
   uint32_t max_connection_count = 4096;
   // Limit on a wait for memory, and on a transfer without progress.
   Duration stall_timeout = 30s;
+  // Limit on the time without a valid token, after the connection or a revocation.
   Duration authentication_timeout = 10s;
 };
 
@@ -58,13 +57,37 @@ class SharedCredentials {
   Credentials credentials_;
 };
 
+// The token that one connection has presented. Thread-safe.
+class ConnectionToken {
+ public:
+  explicit ConnectionToken(const SharedCredentials& credentials) : credentials_(credentials) {}
+
+  void SetToken(std::string_view token) {
+    const std::lock_guard lock(mutex_);
+    token_ = token;
+  }
+
+  // Absent before authentication, and once the token has been removed from its file.
+  std::optional<Role> FindRole() const {
+    const std::lock_guard lock(mutex_);
+    return credentials_.FindRole(token_);
+  }
+
+ private:
+  const SharedCredentials& credentials_;
+  mutable std::mutex mutex_;  // Guards token_.
+  std::string token_;
+};
+
 // Thread-safe.
 struct GatewayContext {
   const GatewayOptions options;
   const Client client;
   SharedCredentials credentials;
   BufferBudget budget{options.memory_bytes - GatewayOptions::kThreadBytes};
-  std::counting_semaphore<kPipelineSlotCount> pipeline_slots{kPipelineSlotCount};
+  BudgetAccount read_ahead_account{budget};
+  PipelineSlots pipeline_slots;
+  LocalSocketTable local_sockets;
   GatewayCounters counters;
 };
 

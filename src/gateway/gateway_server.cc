@@ -27,14 +27,12 @@ class ConnectionThreads {
 
   void AddConnection(FileDescriptor socket) {
     if (!FreeConnectionSlot()) return RejectConnection(socket);
-    Connection& connection = connections_.emplace_back();
-    connection.socket = std::move(socket);
-    connection.is_authenticated = gateway_.credentials.FindRole("").has_value();
+    Connection& connection = connections_.emplace_back(std::move(socket), gateway_.credentials);
     const uint64_t id = ++gateway_.counters.accepted_connection_count;
     try {
       connection.thread = std::jthread([this, &connection, id] {
         ++gateway_.counters.open_connection_count;
-        ServeConnection(gateway_, connection.socket.Get(), id, connection.is_authenticated);
+        ServeConnection(gateway_, connection.socket.Get(), id, connection.token);
         connection.is_finished = true;
         --gateway_.counters.open_connection_count;
       });
@@ -46,29 +44,53 @@ class ConnectionThreads {
   }
 
   void RemoveFinishedConnections() {
-    connections_.remove_if(
-        [](const Connection& connection) { return connection.is_finished.load(); });
+    const auto is_finished = [](const Connection& connection) {
+      return connection.is_finished.load();
+    };
+    connections_.remove_if(is_finished);
+    closed_connections_.remove_if(is_finished);
+  }
+
+  // A client whose token was removed has authentication_timeout to present another.
+  void CloseRevokedConnections() {
+    const TimePoint now = Clock::now();
+    for (auto next = connections_.begin(); next != connections_.end();) {
+      const auto connection = next++;
+      if (connection->token.FindRole()) {
+        connection->authorization_time = now;
+      } else if (now - connection->authorization_time > gateway_.options.authentication_timeout) {
+        CloseConnection(connection);
+      }
+    }
   }
 
  private:
   struct Connection {
+    Connection(FileDescriptor descriptor, const SharedCredentials& credentials)
+        : socket(std::move(descriptor)), token(credentials) {}
+
     FileDescriptor socket;
-    std::atomic<bool> is_authenticated = false;
+    ConnectionToken token;
+    TimePoint authorization_time = Clock::now();  // The latest time at which it had a role.
     std::atomic<bool> is_finished = false;
     std::jthread thread;
   };
 
-  // At the limit, closes the oldest unauthenticated connection, so that peers without a token
-  // cannot keep the others out.
+  // At the limit, closes the oldest connection without a valid token, so that such peers cannot
+  // keep the others out.
   bool FreeConnectionSlot() {
     if (connections_.size() < gateway_.options.max_connection_count) return true;
-    const auto oldest = std::ranges::find(connections_, false, [](const Connection& connection) {
-      return connection.is_authenticated.load();
-    });
+    const auto oldest = std::ranges::find_if(
+        connections_, [](const Connection& connection) { return !connection.token.FindRole(); });
     if (oldest == connections_.end()) return false;
-    shutdown(oldest->socket.Get(), SHUT_RDWR);
-    connections_.erase(oldest);
+    CloseConnection(oldest);
     return true;
+  }
+
+  // Does not wait for the thread, which may be in a call to the cluster.
+  void CloseConnection(std::list<Connection>::iterator connection) {
+    shutdown(connection->socket.Get(), SHUT_RDWR);
+    closed_connections_.splice(closed_connections_.end(), connections_, connection);
   }
 
   void RejectConnection(const FileDescriptor& socket) {
@@ -79,6 +101,7 @@ class ConnectionThreads {
 
   GatewayContext& gateway_;
   std::list<Connection> connections_;  // Oldest first.
+  std::list<Connection> closed_connections_;
 };
 
 }  // namespace
@@ -98,6 +121,7 @@ void RunGatewayServer(GatewayContext& gateway, int listener,
       if (std::exchange(was_reload_successful, status.IsOk()) && !status.IsOk()) {
         spdlog::warn("the previous tokens stay valid: {}", status.GetMessage());
       }
+      threads.CloseRevokedConnections();
     }
     Result<FileDescriptor> socket = AcceptConnection(listener);
     if (!socket.IsOk()) {

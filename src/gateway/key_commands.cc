@@ -1,5 +1,7 @@
-#include "client/write/write_call.h"
+#include <algorithm>
+
 #include "common/text.h"
+#include "gateway/command_writer.h"
 #include "gateway/commands.h"
 #include "gateway/glob.h"
 #include "protocol/record.h"
@@ -19,25 +21,16 @@ Result<std::optional<ObjectInfo>> FindObject(const RedisSession& session, std::s
   return std::optional(*std::move(info));
 }
 
-// A client that has timed out may make a newer write on another connection, which this one must not
-// override. `reply_prefix` is the start of the reply to a success.
-Status RunWrite(RedisSession& session, Write write, std::string_view reply_prefix) {
-  write.check_caller = [&] { return session.reply.GetStream().CheckPeerIsWaiting(reply_prefix); };
-  CallRunner& runner = session.gateway.client.GetCallRunner();
-  return runner.RunCall<Status>([&](const auto& on_done, CallWaiter&) {
-    return StartWrite(runner, std::move(write), on_done);
-  });
-}
-
 Status StoreValue(RedisSession& session, std::string_view key, std::string_view value,
                   std::optional<Duration> time_to_live) {
   GatewayContext& gateway = session.gateway;
+  CommandWriter writer(session, "+OK\r\n");
+  RETURN_IF_ERROR(writer.PrepareConnection());
   const uint64_t working_bytes =
       value.size() > kSmallRequestBytes ? GetSetWorkingBytes(value.size()) : 0;
-  ASSIGN_OR_RETURN(const auto working_memory, gateway.budget.ReserveWorkingMemory(
+  ASSIGN_OR_RETURN(const auto working_memory, session.memory.ReserveWorkingMemory(
                                                   working_bytes, gateway.options.stall_timeout));
-  RETURN_IF_ERROR(
-      RunWrite(session, {std::string(key), Segments{AsBytes(value)}, {time_to_live}}, "+OK\r"));
+  RETURN_IF_ERROR(writer.SetValue({std::string(key), Segments{AsBytes(value)}, {time_to_live}}));
   session.reply.WriteSimpleString("OK");
   return {};
 }
@@ -72,20 +65,19 @@ Status RunSetWithExpiry(RedisSession& session, RedisArguments arguments) {
 }
 
 // Deletes a missing key too, because that cancels the result of a computation in progress.
-Status RunDelete(RedisSession& session, RedisArguments keys) {
-  RETURN_IF_ERROR(ValidateKeys(keys));
+Status RunDelete(RedisSession& session, RedisArguments arguments) {
+  RETURN_IF_ERROR(ValidateKeys(arguments));
+  std::vector<std::string_view> keys(arguments.begin(), arguments.end());
+  std::ranges::sort(keys);
+  keys.erase(std::unique(keys.begin(), keys.end()), keys.end());
   int64_t deleted_count = 0;
-  for (size_t index = 0; index < keys.size(); ++index) {
-    const auto info = FindObject(session, keys[index]);
-    Status status =
-        info.IsOk() ? RunWrite(session, {std::string(keys[index])}, ":") : info.GetStatus();
-    if (!status.IsOk()) {
-      if (index == 0) return status;
-      return MakeError(StatusCode::kOutcomeUnknown, "only the first {} deletes are confirmed: {}",
-                       index, status.GetMessage());
-    }
-    if (info->has_value()) ++deleted_count;
+  for (const std::string_view key : keys) {
+    ASSIGN_OR_RETURN(const auto info, FindObject(session, key));
+    if (info) ++deleted_count;
   }
+  CommandWriter writer(session, fmt::format(":{}\r\n", deleted_count));
+  RETURN_IF_ERROR(writer.PrepareConnection());
+  RETURN_IF_ERROR(writer.DeleteKeys(keys));
   session.reply.WriteInteger(deleted_count);
   return {};
 }

@@ -42,7 +42,7 @@ struct ParsedInput {
   bool operator==(const ParsedInput&) const = default;
 };
 
-inline ParsedInput ParseWholeInput(std::string_view input, BufferBudget* budget,
+inline ParsedInput ParseWholeInput(std::string_view input, BudgetAccount* budget,
                                    size_t fragment_size = SIZE_MAX) {
   StringSource source(input, fragment_size);
   ParsedInput parsed;

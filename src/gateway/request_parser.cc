@@ -17,7 +17,7 @@ constexpr size_t kMinBlockBytes = 128;
 // Allocates the memory of one request in blocks, so that short arguments have no overhead.
 class RequestAllocator {
  public:
-  RequestAllocator(RespRequest& request, BufferBudget* budget, Duration timeout)
+  RequestAllocator(RespRequest& request, BudgetAccount* budget, Duration timeout)
       : request_(request), budget_(budget), timeout_(timeout) {}
 
   // The first allocation is aligned for any type. If the budget is exhausted, returns an empty span
@@ -43,27 +43,32 @@ class RequestAllocator {
                        kSmallRequestBytes);
     } else if (size > kMaxValueBytes) {
       // Most clients read no reply until they have sent the request, so it is skipped.
-      request_ = {.rejection =
-                      MakeError(StatusCode::kInvalidArgument,
+      request_.Reject(MakeError(StatusCode::kInvalidArgument,
                                 "argument of {} bytes exceeds the limit of {} bytes (1 GiB)", size,
-                                kMaxValueBytes)};
+                                kMaxValueBytes));
     } else if (Result<Buffer> buffer = budget_->AllocateBuffer(std::max<size_t>(size, kKiB),
                                                                GetSetWorkingBytes(size), timeout_);
                buffer.IsOk()) {
       request_.owners.push_back(std::move(buffer->owner));
       block_ = buffer->bytes;
     } else {
-      request_ = {.rejection = buffer.GetStatus()};
+      request_.Reject(buffer.GetStatus());
     }
     return {};
   }
 
   RespRequest& request_;
-  BufferBudget* const budget_;
+  BudgetAccount* const budget_;
   const Duration timeout_;
   MutableByteSpan block_;
   size_t unbudgeted_bytes_ = 0;
 };
+
+SessionGuards GetSessionGuards(std::string_view name) {
+  if (IsKeyword(name, "MULTI")) return {.is_in_transaction = true};
+  if (IsKeyword(name, "EXEC") || IsKeyword(name, "DISCARD")) return {.is_in_transaction = false};
+  return {.has_select = IsKeyword(name, "SELECT")};
+}
 
 // Returns the line without its LF or CRLF.
 Result<std::string> ReadLine(ByteSource& source, size_t max_size) {
@@ -116,7 +121,7 @@ Result<std::string_view> ReadBulkString(ByteSource& source, RequestAllocator& al
   return AsText(bytes);
 }
 
-Result<RespRequest> ParseArray(ByteSource& source, BufferBudget* budget, Duration memory_timeout) {
+Result<RespRequest> ParseArray(ByteSource& source, BudgetAccount* budget, Duration memory_timeout) {
   ASSIGN_OR_RETURN(const size_t count,
                    ReadLength(source, '*', "argument count", kMaxArgumentCount));
   RespRequest request;
@@ -127,6 +132,7 @@ Result<RespRequest> ParseArray(ByteSource& source, BufferBudget* budget, Duratio
   for (size_t index = 0; index < count; ++index) {
     ASSIGN_OR_RETURN(const std::string_view argument, ReadBulkString(source, allocator));
     if (request.rejection.IsOk()) std::construct_at(arguments + index, argument);
+    if (index == 0) request.guards = GetSessionGuards(argument);
   }
   if (request.rejection.IsOk()) request.arguments = {arguments, count};
   return request;
@@ -184,12 +190,13 @@ Result<RespRequest> ParseInlineCommand(ByteSource& source) {
   return RespRequest{.arguments = *views,
                      .owners = {words, views},
                      .memory_bytes = line.size() + words->size() * (sizeof(std::string) +
-                                                                    sizeof(std::string_view))};
+                                                                    sizeof(std::string_view)),
+                     .guards = GetSessionGuards(words->empty() ? "" : words->front())};
 }
 
 }  // namespace
 
-Result<RespRequest> ParseRequest(ByteSource& source, BufferBudget* budget,
+Result<RespRequest> ParseRequest(ByteSource& source, BudgetAccount* budget,
                                  Duration memory_timeout) {
   ASSIGN_OR_RETURN(const std::string_view bytes, source.PeekBytes());
   if (bytes.front() != '*') return ParseInlineCommand(source);

@@ -1,6 +1,9 @@
 // Parses RESP requests: arrays of bulk strings, and inline commands.
 #pragma once
 
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
 #include <memory>
 #include <optional>
 #include <string>
@@ -28,6 +31,13 @@ class ByteSource {
   virtual Status ReadBytes(MutableByteSpan destination) = 0;
 };
 
+// The effect that commands have on later ones even if they are rejected. Clients send MULTI or
+// SELECT without waiting for its reply, so the commands after it must fail too.
+struct SessionGuards {
+  std::optional<bool> is_in_transaction;  // True for MULTI, and false for EXEC and DISCARD.
+  bool has_select = false;
+};
+
 struct RespRequest {
   // The command name and its arguments. Empty for a blank line, which gets no reply.
   std::span<const std::string_view> arguments;
@@ -36,13 +46,23 @@ struct RespRequest {
   // Owns the memory of `arguments`.
   std::vector<std::shared_ptr<void>> owners;
   uint64_t memory_bytes = 0;
+  SessionGuards guards;
+
+  // Frees the arguments.
+  void Reject(Status cause) { *this = {.rejection = std::move(cause), .guards = guards}; }
 };
 
 // Fails with kCorrupt if the input is malformed or exceeds a limit; the stream is then unusable.
 // Without a `budget`, the limit is kSmallRequestBytes. Waits at most `memory_timeout` for memory.
-Result<RespRequest> ParseRequest(ByteSource& source, BufferBudget* budget, Duration memory_timeout);
+Result<RespRequest> ParseRequest(ByteSource& source, BudgetAccount* budget,
+                                 Duration memory_timeout);
 
 // Accepts only an optional minus sign and decimal digits.
 std::optional<int64_t> ParseRespInteger(std::string_view text);
+
+// `keyword` is in upper case, and `argument` in any case.
+inline bool IsKeyword(std::string_view argument, std::string_view keyword) {
+  return std::ranges::equal(argument, keyword, {}, absl::ascii_toupper);
+}
 
 }  // namespace stripecache

@@ -15,13 +15,14 @@ class RequestParserTest : public testing::Test {
   void TearDown() override { EXPECT_EQ(budget_.GetUsedBytes(), 0U); }
 
   BufferBudget budget_{kMiB};
+  BudgetAccount account_{budget_};
 };
 
 TEST_F(RequestParserTest, ParsesPipelineInFragmentsOfAnySize) {
   const Words set{"SET", std::string("a\0\r\n", 4), std::string(100 * kKiB, 'v'), ""};
   for (const size_t fragment_size : {1, 2, 3, 1000, 1000000}) {
     const ParsedInput parsed =
-        ParseWholeInput(EncodeRespRequest(set) + "\r\n*0\r\nPING\n", &budget_, fragment_size);
+        ParseWholeInput(EncodeRespRequest(set) + "\r\n*0\r\nPING\n", &account_, fragment_size);
     EXPECT_THAT(parsed.requests, ElementsAre(set, Words{}, Words{}, Words{"PING"}));
     EXPECT_EQ(parsed.final_error, "end of input");
   }
@@ -29,7 +30,7 @@ TEST_F(RequestParserTest, ParsesPipelineInFragmentsOfAnySize) {
 
 TEST_F(RequestParserTest, AppliesQuotingOfInlineCommands) {
   const std::string line = R"(  SET "a b\x41\n\"\xZ" 'c\'\n' "" d\e )";
-  EXPECT_THAT(ParseWholeInput(line + "\r\n", &budget_).requests,
+  EXPECT_THAT(ParseWholeInput(line + "\r\n", &account_).requests,
               ElementsAre(Words{"SET", "a bA\n\"xZ", "c'\\n", "", "d\\e"}));
 }
 
@@ -46,7 +47,7 @@ TEST_F(RequestParserTest, NamesTheCauseOfMalformedInput) {
       {std::string(kSmallRequestBytes + 1, 'a'), "a line exceeds the limit"},
   };
   for (const auto& [input, expected] : cases) {
-    const ParsedInput parsed = ParseWholeInput(input, &budget_);
+    const ParsedInput parsed = ParseWholeInput(input, &account_);
     EXPECT_TRUE(parsed.requests.empty());
     EXPECT_THAT(parsed.final_error, HasSubstr(expected));
   }
@@ -56,7 +57,7 @@ TEST_F(RequestParserTest, NeverReturnsTruncatedRequest) {
   for (const std::string& input :
        {EncodeRespRequest({"SET", "k", "v"}), std::string("DEL k\r\n")}) {
     for (size_t size = 0; size < input.size(); ++size) {
-      EXPECT_TRUE(ParseWholeInput(input.substr(0, size), &budget_).requests.empty()) << size;
+      EXPECT_TRUE(ParseWholeInput(input.substr(0, size), &account_).requests.empty()) << size;
     }
   }
 }
@@ -65,7 +66,7 @@ TEST_F(RequestParserTest, SkipsRequestBeyondBudgetAndContinues) {
   const std::string large_value =
       EncodeRespRequest({"SET", "k", std::string(2 * kMiB, '\n'), "EX"});
   const std::string many_arguments = EncodeRespRequest(Words(100000));
-  EXPECT_THAT(ParseWholeInput(large_value + many_arguments + "PING\r\n", &budget_).requests,
+  EXPECT_THAT(ParseWholeInput(large_value + many_arguments + "PING\r\n", &account_).requests,
               ElementsAre(std::nullopt, std::nullopt, Words{"PING"}));
 }
 

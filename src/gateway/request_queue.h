@@ -15,30 +15,34 @@ namespace stripecache {
 // One thread uses a queue.
 class RequestQueue {
  public:
-  RequestQueue(GatewayContext& gateway, SocketStream& stream)
-      : gateway_(gateway), stream_(stream) {}
+  // While `token` has no role, requests are limited to kSmallRequestBytes and none is queued.
+  RequestQueue(GatewayContext& gateway, const ConnectionToken& token, BudgetAccount& memory,
+               SocketStream& stream);
   ~RequestQueue() { ReleaseSlot(); }
-
-  // Until this call, requests are limited to kSmallRequestBytes and none is queued.
-  void EnableLargeRequests();
 
   // Waits for the next request. Fails as ParseRequest does.
   Result<RespRequest> TakeRequest();
+  // Gives the slot to the next connection if the peer has stopped sending.
+  void ReleaseIdleSlot();
 
  private:
   struct Entry {
     Result<RespRequest> request;
-    uint64_t repeat_count = 1;  // Above 1 only for rejected requests.
+    bool is_beyond_limit = false;
+    uint64_t repeat_count = 1;  // Above 1 only if is_beyond_limit.
   };
 
   bool QueueRequests(Duration blocked_time);
+  void RejectRequest(RespRequest request, uint64_t limit_bytes);
   void ReleaseSlot();
 
   GatewayContext& gateway_;
+  const ConnectionToken& token_;
+  BudgetAccount& memory_;
   SocketStream& stream_;
-  BufferBudget* budget_ = nullptr;
   std::deque<Entry> entries_;
   uint64_t queued_bytes_ = 0;
+  bool has_requested_slot_ = false;
   bool has_slot_ = false;
 };
 

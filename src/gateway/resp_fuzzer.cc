@@ -12,13 +12,15 @@ namespace {
 void CheckInput(std::string_view input) {
   BufferBudget budget(8 * kKiB);
   BufferBudget large_budget(kGiB);
-  const ParsedInput parsed = ParseWholeInput(input, &budget);
-  CHECK(parsed == ParseWholeInput(input, &budget, /*fragment_size=*/1 + input.size() % 7));
+  BudgetAccount account(budget);
+  BudgetAccount large_account(large_budget);
+  const ParsedInput parsed = ParseWholeInput(input, &account);
+  CHECK(parsed == ParseWholeInput(input, &account, /*fragment_size=*/1 + input.size() % 7));
   CHECK(ParseWholeInput(input, nullptr).requests.size() <= parsed.requests.size());
   CHECK(budget.GetUsedBytes() == 0);
   for (const auto& arguments : parsed.requests) {
     if (!arguments || arguments->empty()) continue;
-    CHECK(ParseWholeInput(EncodeRespRequest(*arguments), &large_budget).requests.at(0) ==
+    CHECK(ParseWholeInput(EncodeRespRequest(*arguments), &large_account).requests.at(0) ==
           arguments);
     const GlobPattern pattern(arguments->front().substr(0, 256));
     const std::string key = arguments->back().substr(0, 256);

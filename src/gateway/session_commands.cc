@@ -20,7 +20,7 @@ bool AcceptToken(RedisSession& session, std::string_view token) {
     session.reply.WriteError("WRONGPASS the password is not one of the gateway's tokens");
     return false;
   }
-  session.token = token;
+  session.token.SetToken(token);
   return true;
 }
 
@@ -73,7 +73,7 @@ Status RunHello(RedisSession& session, RedisArguments arguments) {
     }
   }
   if (token && !AcceptToken(session, *token)) return {};
-  if (!session.gateway.credentials.FindRole(session.token)) {
+  if (!session.token.FindRole()) {
     session.reply.WriteError("NOAUTH authentication is required: add AUTH user token to HELLO");
     return {};
   }

@@ -1,6 +1,9 @@
 #include "gateway/socket_stream.h"
 
+#include <linux/sock_diag.h>
 #include <linux/sockios.h>
+#include <linux/tcp.h>
+#include <netinet/in.h>
 #include <poll.h>
 #include <sys/ioctl.h>
 #include <sys/mman.h>
@@ -19,16 +22,33 @@ using Clock = std::chrono::steady_clock;
 
 constexpr size_t kMaxBufferedOutputBytes = 16 * kKiB;
 constexpr Duration kLingerTimeout = 1s;
-constexpr Duration kMinBlockedCheckInterval = 2ms;
+constexpr Duration kMinBlockedCheckInterval = 20us;
+// A shorter wait for the socket buffer does not run the blocked output callback.
+constexpr Duration kSendCallbackDelay = 2ms;
+// The same for an acknowledgement. The callback may take longer than a reserved version stays
+// valid.
+constexpr Duration kAcknowledgementCallbackDelay = 1s;
 constexpr Duration kMaxBlockedCheckInterval = 100ms;
+// More than the socket buffers between a client and the gateway hold, with a proxy's.
+constexpr size_t kMaxBytesBeforeFin = 32 * kMiB;
+constexpr Duration kReadAheadIdleTimeout = 50ms;
+// Well below the nodes' fence delay, since a reserved version waits meanwhile.
+constexpr Duration kReadAheadTimeout = 500ms;
 
 bool IsTransientError() { return errno == EAGAIN || errno == EINTR; }
 
 Status MakeTimeoutError() { return {StatusCode::kUnavailable, "the connection timed out"}; }
 
-bool PollSocket(int socket, int events, int timeout_ms) {
+bool PollSocket(int socket, int events, Duration timeout = 0s) {
   pollfd descriptor{socket, static_cast<int16_t>(events), 0};
-  return poll(&descriptor, 1, timeout_ms) > 0;
+  const timespec time{timeout / 1s, timeout % 1s / 1ns};
+  return ppoll(&descriptor, 1, &time, nullptr) > 0;
+}
+
+size_t GetUnacknowledgedBytes(int socket) {
+  int size_bytes = INT32_MAX;
+  ioctl(socket, SIOCOUTQ, &size_bytes);
+  return size_bytes;
 }
 
 }  // namespace
@@ -57,28 +77,52 @@ Status SocketStream::ReadBytes(MutableByteSpan destination) {
 size_t SocketStream::GetPendingInputBytes() const {
   int socket_bytes = 0;
   ioctl(socket_, FIONREAD, &socket_bytes);
-  return input_.size() + socket_bytes;
+  return input_.size() + read_ahead_.GetSize() + socket_bytes;
 }
 
-bool SocketStream::IsWritable() const { return PollSocket(socket_, POLLOUT, 0); }
+Status SocketStream::CheckInputIsOpen() const {
+  if (!PollSocket(socket_, POLLRDHUP)) return {};
+  return {StatusCode::kUnavailable, "the client has closed the connection or its sending side"};
+}
 
-Status SocketStream::CheckPeerIsWaiting(std::string_view reply_prefix) {
-  if (!PollSocket(socket_, POLLRDHUP, 0)) return {};
-  if (!is_early_byte_unacknowledged_ && early_reply_bytes_.size() < reply_prefix.size()) {
-    early_reply_bytes_ += reply_prefix[early_reply_bytes_.size()];
-    output_ += early_reply_bytes_.back();
-    is_early_byte_unacknowledged_ = true;
+void SocketStream::ReadAheadForFin() {
+  std::array<uint32_t, SK_MEMINFO_VARS> memory{};
+  socklen_t size = sizeof(memory);
+  getsockopt(socket_, SOL_SOCKET, SO_MEMINFO, memory.data(), &size);
+  if (memory[SK_MEMINFO_RMEM_ALLOC] < memory[SK_MEMINFO_RCVBUF] / 2) return;
+  const TimePoint deadline = Clock::now() + kReadAheadTimeout;
+  while (read_ahead_.GetSize() < kMaxBytesBeforeFin && Clock::now() < deadline &&
+         PollSocket(socket_, POLLIN, kReadAheadIdleTimeout) && read_ahead_.ReceiveBytes(socket_)) {
   }
-  if (!output_.empty()) TrySendBytes({}, /*is_by_reference=*/false);
-  int unacknowledged_bytes = 0;
-  ioctl(socket_, SIOCOUTQ, &unacknowledged_bytes);
-  if (HasOutputFailed() || PollSocket(socket_, POLLHUP, 0)) {
-    output_status_ = {StatusCode::kUnavailable, "the client has closed the connection"};
-    return output_status_;
-  }
-  is_early_byte_unacknowledged_ = unacknowledged_bytes > 0 || !output_.empty();
-  if (!is_early_byte_unacknowledged_) return {};
-  return {StatusCode::kNotReady, "the client may have closed the connection"};
+}
+
+void SocketStream::WaitForSendWindow(size_t size_bytes) {
+  SendBytes({}, /*is_by_reference=*/false, [] { return false; });
+  const auto has_room = [this, size_bytes] {
+    tcp_info info{};
+    socklen_t size = sizeof(info);
+    getsockopt(socket_, IPPROTO_TCP, TCP_INFO, &info, &size);
+    return PollSocket(socket_, POLLRDHUP) ||
+           (info.tcpi_notsent_bytes == 0 &&
+            GetUnacknowledgedBytes(socket_) + size_bytes <= info.tcpi_snd_wnd);
+  };
+  WaitForOutput(has_room, POLLRDHUP, kSendCallbackDelay, [] { return false; });
+}
+
+Status SocketStream::ProbePeer(std::string_view reply_bytes) {
+  RETURN_IF_ERROR(CheckInputIsOpen());
+  early_reply_bytes_ += reply_bytes;
+  for (const char& byte : reply_bytes)
+    SendBytes({&byte, 1}, /*is_by_reference=*/false, [] { return false; });
+  const auto is_answered = [this, size = reply_bytes.size()] {
+    if (GetUnacknowledgedBytes(socket_) < size || PollSocket(socket_, POLLRDHUP)) return true;
+    // A peer that is blocked in a send delays its acknowledgement until it can send more.
+    read_ahead_.ReceiveBytes(socket_);
+    return false;
+  };
+  WaitForOutput(is_answered, POLLRDHUP, kAcknowledgementCallbackDelay, [] { return false; });
+  RETURN_IF_ERROR(output_status_);
+  return CheckInputIsOpen();
 }
 
 void SocketStream::WriteBytes(std::string_view bytes) {
@@ -94,28 +138,42 @@ void SocketStream::WriteBytes(std::string_view bytes) {
   }
 }
 
-size_t SocketStream::MoveBytes(MutableByteSpan bytes, absl::FunctionRef<bool()> should_stop) {
+size_t SocketStream::MoveBytes(Buffer buffer) {
+  const MutableByteSpan bytes = buffer.bytes;
   if (bytes.size() <= kMaxBufferedOutputBytes) {
     WriteBytes(AsText(bytes));
     return bytes.size();
   }
+  moving_buffer_ = std::move(buffer);
   size_t sent_size = 0;
   while (sent_size < bytes.size()) {
     const size_t page_offset = reinterpret_cast<uintptr_t>(&bytes[sent_size]) % kHugePageBytes;
     const MutableByteSpan piece = bytes.subspan(
         sent_size, std::min<size_t>(bytes.size() - sent_size, kHugePageBytes - page_offset));
     const bool is_whole_page = piece.size() == kHugePageBytes;
-    const size_t size = SendBytes(AsText(piece), is_whole_page, should_stop);
+    if (is_whole_page) referenced_page_ = piece;
+    const size_t size =
+        SendBytes(AsText(piece), is_whole_page, [this] { return GetMovingBytes() == 0; });
     sent_size += size;
-    if (is_whole_page) {
-      // The kernel reads the page until the peer has consumed it, so the buffer gets a new one. It
-      // is allocated while the peer receives, so that the next fetch does not wait for it.
-      CHECK(madvise(piece.data(), kHugePageBytes, MADV_DONTNEED) == 0);
-      madvise(piece.data(), kHugePageBytes, MADV_POPULATE_WRITE);
-    }
+    ReplaceReferencedPage();
     if (size < piece.size()) break;
   }
+  moving_buffer_ = {};
   return sent_size;
+}
+
+void SocketStream::CancelMove() {
+  ReplaceReferencedPage();
+  moving_buffer_ = {};
+}
+
+// The kernel reads the page until the peer has consumed it, so the buffer gets a new one. It is
+// allocated while the peer receives, so that the next fetch does not wait for it.
+void SocketStream::ReplaceReferencedPage() {
+  const MutableByteSpan page = std::exchange(referenced_page_, {});
+  if (page.empty()) return;
+  CHECK(madvise(page.data(), page.size(), MADV_DONTNEED) == 0);
+  madvise(page.data(), page.size(), MADV_POPULATE_WRITE);
 }
 
 void SocketStream::FinishOutput() {
@@ -138,9 +196,12 @@ Result<size_t> SocketStream::ReceiveBytes(MutableByteSpan destination,
   for (;;) {
     if (!output_.empty() && !HasOutputFailed()) TrySendBytes({}, /*is_by_reference=*/false);
     RETURN_IF_ERROR(output_status_);
+    input_time_ = Clock::now();
+    if (const size_t size = read_ahead_.TakeBytes(destination); size > 0) return size;
     if (!WaitForEvents(output_.empty() ? POLLIN : POLLIN | POLLOUT, timeout))
       return MakeTimeoutError();
     const ssize_t size = recv(socket_, destination.data(), destination.size(), 0);
+    input_time_ = Clock::now();
     if (size > 0) return static_cast<size_t>(size);
     if (size == 0) return Status(StatusCode::kUnavailable, "the peer closed the connection");
     if (!IsTransientError()) return MakeSystemError("recv");
@@ -152,7 +213,9 @@ size_t SocketStream::SendBytes(std::string_view bytes, bool is_by_reference,
   size_t sent_size = 0;
   while (!HasOutputFailed()) {
     sent_size += TrySendBytes(bytes.substr(sent_size), is_by_reference);
-    if ((output_.empty() && sent_size == bytes.size()) || !WaitUntilWritable(should_stop)) break;
+    if (output_.empty() && sent_size == bytes.size()) break;
+    const auto is_writable = [this] { return PollSocket(socket_, POLLOUT); };
+    if (!WaitForOutput(is_writable, POLLOUT, kSendCallbackDelay, should_stop)) break;
   }
   return sent_size;
 }
@@ -176,16 +239,30 @@ size_t SocketStream::TrySendBytes(std::string_view bytes, bool is_by_reference) 
   return *size - flushed_size;
 }
 
-bool SocketStream::WaitUntilWritable(absl::FunctionRef<bool()> should_stop) {
+bool SocketStream::WaitForOutput(std::function<bool()> is_ready, int events,
+                                 Duration callback_delay, absl::FunctionRef<bool()> should_stop) {
+  is_output_ready_ = std::move(is_ready);
   const TimePoint start_time = Clock::now();
   TimePoint stall_deadline = start_time + stall_timeout_;
   while (!HasOutputFailed() && !should_stop()) {
-    if (WaitForEvents(POLLOUT, std::clamp(Clock::now() - start_time, kMinBlockedCheckInterval,
-                                          kMaxBlockedCheckInterval)))
+    if (is_output_ready_()) return true;
+    // No event signals an acknowledgement, so the interval is a small part of the elapsed time.
+    const Duration interval = events == POLLOUT
+                                  ? std::max(Clock::now() - start_time, callback_delay)
+                                  : (Clock::now() - start_time) / 4;
+    if (PollSocket(socket_, events,
+                   std::clamp(interval, kMinBlockedCheckInterval, kMaxBlockedCheckInterval)))
       return true;
-    if (on_blocked_output_ && on_blocked_output_(Clock::now() - start_time))
+    const Duration blocked_time = Clock::now() - start_time;
+    if (on_wait_) on_wait_();
+    if (on_blocked_output_ && blocked_time >= callback_delay && on_blocked_output_(blocked_time))
       stall_deadline = Clock::now() + stall_timeout_;
-    if (Clock::now() >= std::min(stall_deadline, deadline_)) output_status_ = MakeTimeoutError();
+    if (Clock::now() >= std::min(stall_deadline, deadline_)) {
+      output_status_ = MakeTimeoutError();
+      // Makes the close a reset. A FIN would stay behind the output that the peer does not read.
+      const linger option{.l_onoff = 1, .l_linger = 0};
+      setsockopt(socket_, SOL_SOCKET, SO_LINGER, &option, sizeof(option));
+    }
   }
   return false;
 }
@@ -193,8 +270,9 @@ bool SocketStream::WaitUntilWritable(absl::FunctionRef<bool()> should_stop) {
 bool SocketStream::WaitForEvents(int events, std::optional<Duration> timeout) const {
   const TimePoint deadline = timeout ? std::min(deadline_, Clock::now() + *timeout) : deadline_;
   for (TimePoint now = Clock::now(); now < deadline; now = Clock::now()) {
-    const auto timeout_ms = static_cast<int>(std::min<Duration>(deadline - now, 1h) / 1ms) + 1;
-    if (PollSocket(socket_, events, timeout_ms)) return true;
+    const Duration interval = timeout ? kMaxBlockedCheckInterval : 1h;
+    if (PollSocket(socket_, events, std::min(deadline - now, interval))) return true;
+    if (timeout && on_wait_) on_wait_();
   }
   return false;
 }

@@ -8,6 +8,7 @@
 #include <optional>
 #include <string>
 
+#include "gateway/read_ahead_buffer.h"
 #include "gateway/request_parser.h"
 
 namespace stripecache {
@@ -18,8 +19,8 @@ class SocketStream final : public ByteSource {
  public:
   // `socket` is non-blocking and stays the caller's. A transfer fails if it makes no progress for
   // `stall_timeout`.
-  SocketStream(int socket, Duration stall_timeout)
-      : socket_(socket), stall_timeout_(stall_timeout) {}
+  SocketStream(int socket, Duration stall_timeout, BudgetAccount& read_ahead_account)
+      : socket_(socket), stall_timeout_(stall_timeout), read_ahead_(read_ahead_account) {}
 
   // All I/O fails after `deadline`.
   void SetDeadline(TimePoint deadline) { deadline_ = deadline; }
@@ -28,6 +29,9 @@ class SocketStream final : public ByteSource {
   void SetBlockedOutputCallback(std::function<bool(Duration)> callback) {
     on_blocked_output_ = std::move(callback);
   }
+  // `callback` runs repeatedly during every wait that has the stall timeout. It may call
+  // CancelMove, but neither read nor write.
+  void SetWaitCallback(std::function<void()> callback) { on_wait_ = std::move(callback); }
 
   // Waits for input without the stall timeout.
   Status WaitForRequest() { return FillInput(std::nullopt); }
@@ -36,20 +40,33 @@ class SocketStream final : public ByteSource {
   Status ReadBytes(MutableByteSpan destination) override;
   // Returns the bytes that can be read without waiting.
   size_t GetPendingInputBytes() const;
+  Duration GetInputIdleTime() const { return std::chrono::steady_clock::now() - input_time_; }
 
-  bool IsWritable() const;
+  int GetSocket() const { return socket_; }
+  // Whether the condition that the output waits for is still false.
+  bool IsOutputBlocked() const { return !is_output_ready_(); }
   bool HasOutputFailed() const { return !output_status_.IsOk(); }
   void WriteBytes(std::string_view bytes);
-  // Like WriteBytes, but passes the pages of a large buffer to the kernel by reference, and returns
-  // early if `should_stop` is true while the output is blocked. Returns the size of the prefix that
-  // was sent. The contents of `bytes`, which must be anonymous private memory, are then
-  // unspecified.
-  size_t MoveBytes(MutableByteSpan bytes, absl::FunctionRef<bool()> should_stop);
-  // Checks, without waiting, that the peer still awaits a reply that starts with `reply_prefix`.
-  // After the end of the input, only sent bytes tell a half-closed connection from a closed one, so
-  // it then sends one byte of that reply early, and fails with kNotReady until the peer has
-  // acknowledged the byte. The output fails if a different reply follows.
-  Status CheckPeerIsWaiting(std::string_view reply_prefix);
+  // Like WriteBytes, but passes the pages of a large buffer to the kernel by reference. Returns the
+  // size of the prefix that was sent. `buffer` must be anonymous private memory.
+  size_t MoveBytes(Buffer buffer);
+  // Returns the size of the buffer that a running MoveBytes holds.
+  size_t GetMovingBytes() const { return moving_buffer_.bytes.size(); }
+  // Frees that buffer now, and makes MoveBytes return.
+  void CancelMove();
+
+  // Fails if the peer's FIN or RST has arrived. A proxy forwards a close as a FIN alone, so a
+  // closed sending side also fails. Thread-safe.
+  Status CheckInputIsOpen() const;
+  // If the socket's receive buffer is nearly full, reads ahead until the peer stops sending. A
+  // proxy can forward a FIN only after the requests that precede it.
+  void ReadAheadForFin();
+  // Waits until all output is sent and the peer's receive window has room for `size_bytes` more.
+  void WaitForSendWindow(size_t size_bytes);
+  // Sends the next bytes of the next reply early, each in its own segment, and waits for the
+  // acknowledgement of the first. A closed socket answers with RST instead. The output fails if a
+  // different reply follows.
+  Status ProbePeer(std::string_view reply_bytes);
   // Flushes and ends the output. Then briefly discards input, because closing a socket with unread
   // input resets the connection, and the peer may lose the last reply.
   void FinishOutput();
@@ -61,8 +78,11 @@ class SocketStream final : public ByteSource {
   size_t SendBytes(std::string_view bytes, bool is_by_reference,
                    absl::FunctionRef<bool()> should_stop);
   size_t TrySendBytes(std::string_view bytes, bool is_by_reference);
-  // Returns false if it stopped or failed.
-  bool WaitUntilWritable(absl::FunctionRef<bool()> should_stop);
+  // Waits until `is_ready`, which is polled and also checked after `events`. Returns false if it
+  // stopped or failed.
+  bool WaitForOutput(std::function<bool()> is_ready, int events, Duration callback_delay,
+                     absl::FunctionRef<bool()> should_stop);
+  void ReplaceReferencedPage();
   // Returns false after `timeout` or the deadline.
   bool WaitForEvents(int events, std::optional<Duration> timeout) const;
 
@@ -70,12 +90,17 @@ class SocketStream final : public ByteSource {
   const Duration stall_timeout_;
   TimePoint deadline_ = TimePoint::max();
   std::function<bool(Duration)> on_blocked_output_;
+  std::function<void()> on_wait_;
+  std::function<bool()> is_output_ready_;
+  Buffer moving_buffer_;
+  MutableByteSpan referenced_page_;  // Of moving_buffer_. The kernel may have a reference to it.
   Status output_status_;
   std::string output_;
   std::string early_reply_bytes_;  // Those of the next reply that have been sent.
-  bool is_early_byte_unacknowledged_ = false;
   std::array<std::byte, kSmallRequestBytes> input_block_;
-  MutableByteSpan input_;  // The unconsumed part of input_block_.
+  MutableByteSpan input_;       // The unconsumed part of input_block_.
+  ReadAheadBuffer read_ahead_;  // Follows input_.
+  TimePoint input_time_;
 };
 
 }  // namespace stripecache

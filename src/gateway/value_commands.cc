@@ -1,5 +1,7 @@
 // GET, GETRANGE and MGET.
 
+#include <absl/cleanup/cleanup.h>
+
 #include <future>
 
 #include "gateway/commands.h"
@@ -29,16 +31,30 @@ bool IsHitOrMiss(const Result<ValueReply>& value) {
 }
 
 // Reads `size_bytes` at value.offset into a new value.buffer.
-Result<ObjectInfo> ReadRange(GatewayContext& gateway, std::string_view key, uint64_t size_bytes,
+Result<ObjectInfo> ReadRange(RedisSession& session, std::string_view key, uint64_t size_bytes,
                              ValueReply& value) {
+  const GatewayContext& gateway = session.gateway;
   const uint64_t working_bytes = size_bytes + kPartialBlockBytes;
   const Duration timeout = gateway.options.stall_timeout;
   value.buffer = {};
-  ASSIGN_OR_RETURN(value.buffer, gateway.budget.AllocateBuffer(size_bytes, working_bytes, timeout));
+  ASSIGN_OR_RETURN(value.buffer, session.memory.AllocateBuffer(size_bytes, working_bytes, timeout));
   ASSIGN_OR_RETURN(const auto working_memory,
-                   gateway.budget.ReserveWorkingMemory(working_bytes, timeout));
+                   session.memory.ReserveWorkingMemory(working_bytes, timeout));
   const ValueRange range{value.offset, value.buffer.bytes};
   return gateway.client.GetRanges(key, {&range, 1}, value.version);
+}
+
+// Until the result is destroyed, calls `release` once the reply is slow, if `has_buffers` and a
+// command waits for memory. That command may be a later one of the same connection.
+auto RegisterReplyRelease(RedisSession& session, std::function<bool()> has_buffers,
+                          std::function<void()> release) {
+  session.reply_release_callbacks.emplace_back(
+      [&budget = session.gateway.budget, slow_time = Clock::now() + kSlowReplyTime,
+       has_buffers = std::move(has_buffers), release = std::move(release)] {
+        if (has_buffers() && Clock::now() > slow_time && budget.HasWaiters()) release();
+        return has_buffers();
+      });
+  return absl::MakeCleanup([&session] { session.reply_release_callbacks.pop_back(); });
 }
 
 // After a slow reply has given up its buffer, it reads the rest of its version in pieces. If that
@@ -46,22 +62,20 @@ Result<ObjectInfo> ReadRange(GatewayContext& gateway, std::string_view key, uint
 void WriteBulkValue(RedisSession& session, std::string_view key, ValueReply value) {
   GatewayContext& gateway = session.gateway;
   const uint64_t end = value.offset + value.buffer.bytes.size();
-  const TimePoint slow_time = Clock::now() + kSlowReplyTime;
   const auto get_piece_size = [&] {
     return std::clamp(
         gateway.budget.GetLimitBytes() / (4 * gateway.counters.open_connection_count + 4),
         kMinPieceBytes, kMaxPieceBytes);
   };
   SocketStream& stream = session.reply.StartBulkString(end - value.offset);
+  const auto registration = RegisterReplyRelease(
+      session, [&] { return stream.GetMovingBytes() > get_piece_size(); },
+      [&] { stream.CancelMove(); });
   for (;;) {
-    value.offset += stream.MoveBytes(value.buffer.bytes, [&] {
-      return value.buffer.bytes.size() > get_piece_size() && Clock::now() > slow_time &&
-             gateway.budget.HasWaiters();
-    });
-    value.buffer = {};
+    value.offset += stream.MoveBytes(std::exchange(value.buffer, {}));
     if (value.offset == end || stream.HasOutputFailed()) return session.reply.FinishBulkString();
     session.is_closing =
-        !ReadRange(gateway, key, std::min(end - value.offset, get_piece_size()), value).IsOk();
+        !ReadRange(session, key, std::min(end - value.offset, get_piece_size()), value).IsOk();
     if (session.is_closing) return;
   }
 }
@@ -79,21 +93,25 @@ Status WriteValue(RedisSession& session, std::string_view key, Result<ValueReply
 struct GetMemory {
   Buffer buffer;
   std::shared_ptr<void> working_memory;
+  uint64_t working_bytes = 0;
 };
 
-Result<MutableByteSpan> ProvideBuffer(BufferBudget& budget, GetMemory& memory,
+Result<MutableByteSpan> ProvideBuffer(BudgetAccount& account, GetMemory& memory,
                                       const ObjectInfo& info, Duration timeout) {
   const uint64_t size_bytes = info.size_bytes;
   const uint64_t working_bytes =
       info.stored_size_bytes < size_bytes && size_bytes > kSmallRequestBytes
           ? ComputeBufferCapacity(info.stored_size_bytes)
           : 0;
-  memory.working_memory = nullptr;
   if (memory.buffer.bytes.size() < size_bytes) {
-    memory.buffer = {};
-    ASSIGN_OR_RETURN(memory.buffer, budget.AllocateBuffer(size_bytes, working_bytes, timeout));
+    memory = {};
+    ASSIGN_OR_RETURN(memory.buffer, account.AllocateBuffer(size_bytes, working_bytes, timeout));
   }
-  ASSIGN_OR_RETURN(memory.working_memory, budget.ReserveWorkingMemory(working_bytes, timeout));
+  if (memory.working_bytes < working_bytes) {
+    memory = {std::move(memory.buffer)};
+    ASSIGN_OR_RETURN(memory.working_memory, account.ReserveWorkingMemory(working_bytes, timeout));
+    memory.working_bytes = working_bytes;
+  }
   return memory.buffer.bytes;
 }
 
@@ -113,20 +131,20 @@ Status RunGet(RedisSession& session, RedisArguments arguments) {
     const Result<ObjectInfo> info =
         gateway.client.GetWithAllocator(arguments[0], [&](const ObjectInfo& found) {
           latest_info = found;
-          return ProvideBuffer(gateway.budget, memory, found, 0s);
+          return ProvideBuffer(session.memory, memory, found, 0s);
         });
     if (info.GetCode() != StatusCode::kOverloaded) {
       memory.working_memory = nullptr;
       return WriteValue(session, arguments[0], MakeReply(std::move(memory.buffer), info));
     }
     RETURN_IF_ERROR(
-        ProvideBuffer(gateway.budget, memory, latest_info, gateway.options.stall_timeout)
+        ProvideBuffer(session.memory, memory, latest_info, gateway.options.stall_timeout)
             .GetStatus());
   }
 }
 
 // `first` and `last` are inclusive, and count from the end if negative.
-Result<ValueReply> FetchRange(GatewayContext& gateway, std::string_view key, int64_t first,
+Result<ValueReply> FetchRange(RedisSession& session, std::string_view key, int64_t first,
                               int64_t last) {
   const auto resolve_range = [=](int64_t size) {
     const int64_t start = std::clamp<int64_t>(first < 0 ? size + first : first, 0, size);
@@ -137,10 +155,10 @@ Result<ValueReply> FetchRange(GatewayContext& gateway, std::string_view key, int
   const bool is_fixed =
       first >= 0 && last >= first && static_cast<uint64_t>(last - first) < kMaxPieceBytes;
   auto [offset, size_bytes] = resolve_range(is_fixed ? kMaxValueBytes : 0);
-  const TimePoint deadline = Clock::now() + gateway.options.stall_timeout;
+  const TimePoint deadline = Clock::now() + session.gateway.options.stall_timeout;
   while (Clock::now() < deadline) {
     ValueReply value{.offset = offset};
-    ASSIGN_OR_RETURN(const ObjectInfo info, ReadRange(gateway, key, size_bytes, value));
+    ASSIGN_OR_RETURN(const ObjectInfo info, ReadRange(session, key, size_bytes, value));
     std::tie(offset, size_bytes) = resolve_range(info.size_bytes);
     if (size_bytes == 0 || (offset == value.offset && size_bytes <= value.buffer.bytes.size())) {
       value.buffer.bytes = value.buffer.bytes.first(size_bytes);
@@ -156,7 +174,7 @@ Status RunGetRange(RedisSession& session, RedisArguments arguments) {
                    ParseBoundedInteger("start", arguments[1], INT64_MIN, INT64_MAX));
   ASSIGN_OR_RETURN(const int64_t last,
                    ParseBoundedInteger("end", arguments[2], INT64_MIN, INT64_MAX));
-  Result<ValueReply> value = FetchRange(session.gateway, arguments[0], first, last);
+  Result<ValueReply> value = FetchRange(session, arguments[0], first, last);
   if (value.GetCode() != StatusCode::kMiss)
     return WriteValue(session, arguments[0], std::move(value));
   ++session.gateway.counters.miss_count;
@@ -165,7 +183,7 @@ Status RunGetRange(RedisSession& session, RedisArguments arguments) {
 }
 
 // Appends the values of `keys`, up to the first for which no memory is free.
-Status FetchValues(GatewayContext& gateway, RedisArguments keys,
+Status FetchValues(RedisSession& session, RedisArguments keys,
                    std::vector<Result<ValueReply>>& values) {
   std::vector<GetMemory> memories(keys.size());
   std::vector<GetEntry> entries;
@@ -173,12 +191,12 @@ Status FetchValues(GatewayContext& gateway, RedisArguments keys,
   for (size_t index = 0; index < keys.size(); ++index) {
     entries.push_back({std::string(keys[index]),
                        [&, index](const ObjectInfo& info, const BufferCallback& provide_buffer) {
-                         provide_buffer(ProvideBuffer(gateway.budget, memories[index], info, 0s));
+                         provide_buffer(ProvideBuffer(session.memory, memories[index], info, 0s));
                        }});
   }
   const auto promise = std::make_shared<std::promise<std::vector<Result<ObjectInfo>>>>();
   auto future = promise->get_future();
-  gateway.client.GetManyWithAllocatorsAsync(
+  session.gateway.client.GetManyWithAllocatorsAsync(
       entries, [promise](auto infos) { promise->set_value(std::move(infos)); });
   const std::vector<Result<ObjectInfo>> infos = future.get();
   for (size_t index = 0; index < keys.size(); ++index) {
@@ -190,19 +208,23 @@ Status FetchValues(GatewayContext& gateway, RedisArguments keys,
 }
 
 // Clients return an error inside an array as if it were a value, so the values are fetched before
-// the reply starts. Those that do not fit in memory follow one at a time, and a failure among them
-// closes the connection.
+// the reply starts. Those that do not fit in memory, or that a slow reply has given up, follow one
+// at a time, and a failure among them closes the connection.
 Status RunMultiGet(RedisSession& session, RedisArguments keys) {
   RETURN_IF_ERROR(ValidateKeys(keys));
   std::vector<Result<ValueReply>> values;
   while (values.size() < keys.size()) {
     const size_t count = std::min(keys.size() - values.size(), kMaxConcurrentGetCount);
-    const Status status = FetchValues(session.gateway, keys.subspan(values.size(), count), values);
+    const Status status = FetchValues(session, keys.subspan(values.size(), count), values);
     if (status.GetCode() == StatusCode::kOverloaded) break;
     RETURN_IF_ERROR(status);
   }
+  size_t index = 0;
+  const auto registration = RegisterReplyRelease(
+      session, [&] { return index + 1 < values.size(); },
+      [&] { values.erase(values.begin() + static_cast<ptrdiff_t>(index) + 1, values.end()); });
   session.reply.WriteArrayHeader(keys.size());
-  for (size_t index = 0; index < keys.size() && !session.is_closing; ++index) {
+  for (; index < keys.size() && !session.is_closing; ++index) {
     const Status status = index < values.size()
                               ? WriteValue(session, keys[index], std::move(values[index]))
                               : RunGet(session, keys.subspan(index, 1));

@@ -8,7 +8,16 @@ import sys
 
 import pytest
 
-from harness import BUILD_DIRECTORY, IS_SANITIZED, Cluster, Daemon, EtcdServer, ManualCluster
+from gateway_harness import Gateway
+from harness import (
+    BUILD_DIRECTORY,
+    IS_SANITIZED,
+    Cluster,
+    Daemon,
+    EtcdServer,
+    ManualCluster,
+    wait_until,
+)
 
 # Tests must never reach a cluster that the developer's shell is configured for.
 os.environ.pop("STRIPECACHE_ADDRESS", None)
@@ -88,3 +97,21 @@ def reserve_address(exit_stack):
         return f"127.0.0.1:{reservation.getsockname()[1]}"
 
     return reserve
+
+
+@pytest.fixture
+def start_gateway(shared_cluster, start_daemon, reserve_address):
+    def start(*arguments):
+        address = reserve_address()
+        process = start_daemon(
+            "gateway", "--listen", address, "--address", shared_cluster.address, *arguments
+        )
+        wait_until(lambda: "is listening" in process.read_log(), "the gateway listens")
+        return Gateway(address, process)
+
+    return start
+
+
+@pytest.fixture
+def gateway(start_gateway):
+    return start_gateway()

@@ -6,66 +6,14 @@ import re
 import secrets
 import select
 import signal
-import socket
 import subprocess
 import urllib.request
-from pathlib import Path
 
 import pytest
 import redis
 
+from gateway_harness import MIB, Gateway, get_reply_codes
 from harness import wait_until
-
-MIB = 2**20
-
-
-class Gateway:
-    def __init__(self, address, process):
-        self.process = process
-        self.host, self.port = address.split(":")
-
-    def create_client(self, **options):
-        return redis.Redis(self.host, int(self.port), socket_timeout=120, retry=None, **options)
-
-    def open_socket(self):
-        return socket.create_connection((self.host, self.port), timeout=120)
-
-    def exchange_bytes(self, request):
-        """Sends `request` on a new connection, ends the input, and returns the reply lines."""
-        with self.open_socket() as connection, connection.makefile("rb") as replies:
-            connection.sendall(request.encode())
-            connection.shutdown(socket.SHUT_WR)
-            return replies.read().decode().splitlines()
-
-    def read_peak_memory(self):
-        status = Path(f"/proc/{self.process.pid}/status").read_text()
-        return int(re.search(r"VmHWM:\s*(\d+) kB", status)[1]) * 1024
-
-    def run_tool(self, name, *arguments, **options):
-        command = [name, "-h", self.host, "-p", self.port, *arguments]
-        return subprocess.check_output(command, stderr=subprocess.STDOUT, timeout=300, **options)
-
-
-@pytest.fixture
-def start_gateway(shared_cluster, start_daemon, reserve_address):
-    def start(*arguments):
-        address = reserve_address()
-        process = start_daemon(
-            "gateway", "--listen", address, "--address", shared_cluster.address, *arguments
-        )
-        wait_until(lambda: "is listening" in process.read_log(), "the gateway listens")
-        return Gateway(address, process)
-
-    return start
-
-
-@pytest.fixture
-def gateway(start_gateway):
-    return start_gateway()
-
-
-def get_reply_codes(lines):
-    return [line.split()[0] for line in lines]
 
 
 @pytest.mark.parametrize("options", [{}, {"protocol": 3}], ids=["default", "resp3"])
@@ -245,18 +193,12 @@ def test_write_of_a_disconnected_client_never_overrides_a_later_one(
     with gateway.open_socket() as connection:
         connection.sendall(b"PING\r\n")
         assert connection.recv(100) == b"+PONG\r\n"
-        gateway.process.send_signal(signal.SIGSTOP)
-        os.waitpid(gateway.process.pid, os.WUNTRACED)
+        gateway.pause_process()
         connection.sendall(command + b"\r\n")
     shared_cluster.set_value("abandoned", b"newer")
     gateway.process.send_signal(signal.SIGCONT)
     wait_until(lambda: client.info()["connected_clients"] == 1, "the first connection has ended")
     assert client.get("abandoned") == b"newer"
-
-
-def test_writes_of_a_half_closed_connection_take_effect(gateway):
-    requests = "SET half/a 1\r\nSET half/b 2\r\nGET half/b\r\nDEL half/a half/b\r\nGET half/b\r\n"
-    assert gateway.exchange_bytes(requests) == ["+OK", "+OK", "$1", "2", ":2", "$-1"]
 
 
 @pytest.mark.release_only

@@ -163,14 +163,10 @@ void WriteOperation::CheckCaller() {
   if (IsDone()) return;
   Status status = GetContext().CheckCancellation();
   if (status.IsOk() && write_.check_caller) status = write_.check_caller();
-  if (status.GetCode() == StatusCode::kNotReady) {
-    retry_timer_ = environment_.StartTimer(backoff_.GetNextDelay(), [this] { CheckCaller(); });
-    return;
-  }
   if (!status.IsOk()) return Abort(status);
   if (write_.value) return UploadStripe();
   record_.kind = RecordKind::kDeleted;
-  CommitRecord();
+  ConfirmCommit();
 }
 
 int WriteOperation::GetPreferredDataChunkCount() const {
@@ -235,7 +231,7 @@ void WriteOperation::HandleUpload(const Status& status) {
         Serialize(RecordExtension{environment_.GetWallTime().time_since_epoch(),
                                   EncodeRecomputeCost(write_.options.recompute_cost),
                                   write_.options.content_type, uncompressed_bytes_});
-    return write_.lease_id != 0 ? ConfirmLease() : CommitRecord();
+    return write_.lease_id != 0 ? ConfirmLease() : ConfirmCommit();
   }
   if (status.GetCode() == StatusCode::kInvalidArgument &&
       record_.stripe.data_chunk_count < GetPreferredDataChunkCount()) {
@@ -280,15 +276,25 @@ void WriteOperation::ConfirmLease() {
                    .precedes_commit = true},
                   [this](const auto& /*replies*/) {
                     RecordProgress();
-                    CommitRecord();
+                    ConfirmCommit();
                   });
+}
+
+void WriteOperation::ConfirmCommit() {
+  writer_.reset();
+  entry_.reset();
+  ticket_.reset();
+  if (!write_.confirm_commit) return CommitRecord();
+  lifetime_token_ = std::make_shared<bool>();
+  write_.confirm_commit([this, token = std::weak_ptr(lifetime_token_)](const Status& status) {
+    if (token.expired() || IsDone()) return;
+    RecordProgress();
+    status.IsOk() ? CommitRecord() : Abort(status);
+  });
 }
 
 // A fenced commit is retried: it succeeds if a checkpoint spreads the record from another member.
 void WriteOperation::CommitRecord() {
-  writer_.reset();
-  entry_.reset();
-  ticket_.reset();
   commit_.emplace(*this, group_, CommitRequest{{}, write_.key, record_},
                   [this](const auto& replies) {
                     if (!replies.IsOk()) return Abort(replies.GetStatus());

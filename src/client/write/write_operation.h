@@ -21,8 +21,12 @@ struct Write {
   uint64_t lease_id = 0;
   Compression codec = Compression::kNone;  // The result of ChooseCodec for `options`.
   // Runs as a callback after each reservation. A write that starts afterwards gets a higher
-  // version. kNotReady makes it run again shortly, and any other error refuses the write.
+  // version. An error refuses the write.
   std::function<Status()> check_caller;
+  // Runs as a callback once the version is final and the chunks are stored. The commit waits until
+  // a callback calls `resume`, which does nothing after the operation has ended. An error refuses
+  // the write, and the fence then frees its chunks.
+  std::function<void(Callback<Status> resume)> confirm_commit;
 };
 
 // Fails with kInvalidArgument if the key, the value or an option is out of range.
@@ -61,6 +65,7 @@ class WriteOperation final : public Operation<Result<Version>> {
   void UploadStripe();
   void HandleUpload(const Status& status);
   void ConfirmLease();
+  void ConfirmCommit();
   void CommitRecord();
   void SendSavedNotices();
 
@@ -81,6 +86,7 @@ class WriteOperation final : public Operation<Result<Version>> {
   std::optional<QuorumCall<CommitRequest>> commit_;
   Backoff backoff_;
   Handle retry_timer_;
+  std::shared_ptr<void> lifetime_token_;  // Expires with the operation.
 };
 
 }  // namespace stripecache

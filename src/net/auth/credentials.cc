@@ -1,21 +1,42 @@
 #include "net/auth/credentials.h"
 
 #include <nettle/memops.h>
+#include <unistd.h>
 
+#include <cerrno>
+#include <future>
 #include <utility>
 
 #include "common/file.h"
 #include "common/text.h"
+#include "net/loop/worker_pool.h"
 
 namespace stripecache {
 namespace {
 
 constexpr uint64_t kMaxTokenFileBytes = 64 * kKiB;
 
+// Peers can use up the process's descriptors, which must not keep their tokens valid. A thread
+// with its own, empty descriptor table can still open the file.
+Result<std::vector<TextLine>> ReadTokenLines(const std::string& path) {
+  errno = 0;
+  Result<std::vector<TextLine>> lines = ReadTextLines(path, kMaxTokenFileBytes);
+  if (lines.IsOk() || errno != EMFILE) return lines;
+  const auto finished = std::make_shared<std::promise<void>>();
+  const std::future<void> future = finished->get_future();
+  RETURN_IF_ERROR(StartLibraryThread("token-file", [&, finished] {
+    if (close_range(0, ~0U, CLOSE_RANGE_UNSHARE) == 0)
+      lines = ReadTextLines(path, kMaxTokenFileBytes);
+    finished->set_value();
+  }));
+  future.wait();
+  return lines;
+}
+
 Result<std::vector<std::string>> ReadTokenFile(const std::string& path) {
   std::vector<std::string> tokens;
   if (path.empty()) return tokens;
-  ASSIGN_OR_RETURN(std::vector<TextLine> lines, ReadTextLines(path, kMaxTokenFileBytes));
+  ASSIGN_OR_RETURN(std::vector<TextLine> lines, ReadTokenLines(path));
   for (TextLine& line : lines) {
     // Otherwise a comment, which is easy to guess, would be a valid token.
     if (line.text.starts_with('#')) continue;

@@ -1,0 +1,72 @@
+#include "gateway/buffer_budget.h"
+
+#include <gtest/gtest.h>
+
+#include <future>
+#include <thread>
+
+namespace stripecache {
+namespace {
+
+class BufferBudgetTest : public testing::Test {
+ protected:
+  // Returns once the reservation waits.
+  std::future<Result<std::shared_ptr<void>>> StartWaiter(BudgetAccount& account,
+                                                         uint64_t size_bytes) {
+    auto result = std::async(std::launch::async, &BudgetAccount::ReserveWorkingMemory, &account,
+                             size_bytes, 60s);
+    while (!budget_.HasWaiters()) std::this_thread::sleep_for(1ms);
+    return result;
+  }
+
+  BufferBudget budget_{100};
+  BudgetAccount first_{budget_};
+  BudgetAccount second_{budget_};
+  BudgetAccount third_{budget_};
+};
+
+TEST_F(BufferBudgetTest, LaterAllocationsUseOnlyTheMemoryThatAWaiterLeaves) {
+  std::shared_ptr<void> earlier = *first_.ReserveWorkingMemory(30, 0s);
+  auto large = StartWaiter(second_, 80);
+  const auto small = third_.ReserveWorkingMemory(15, 0s);
+  EXPECT_TRUE(small.IsOk());
+  // 55 bytes are free, but 25 in later allocations would leave the waiter only 75.
+  BudgetAccount fourth(budget_);
+  EXPECT_EQ(fourth.ReserveWorkingMemory(10, 1ms).GetCode(), StatusCode::kOverloaded);
+  earlier = nullptr;
+  EXPECT_TRUE(large.get().IsOk());
+}
+
+TEST_F(BufferBudgetTest, AccountWhoseMemoryAWaiterNeedsPassesIt) {
+  std::shared_ptr<void> held = *first_.ReserveWorkingMemory(30, 0s);
+  auto large = StartWaiter(second_, 80);
+  EXPECT_TRUE(first_.ReserveWorkingMemory(40, 1s).IsOk());
+  held = nullptr;
+  EXPECT_TRUE(large.get().IsOk());
+}
+
+TEST_F(BufferBudgetTest, OneOfTwoAccountsThatWaitForEachOtherFails) {
+  std::shared_ptr<void> first_held = *first_.ReserveWorkingMemory(40, 0s);
+  std::shared_ptr<void> second_held = *second_.ReserveWorkingMemory(40, 0s);
+  const auto finish_command = [](BudgetAccount& account, std::shared_ptr<void>& held) {
+    const bool is_ok = account.ReserveWorkingMemory(50, 24h).IsOk();
+    held = nullptr;
+    return is_ok;
+  };
+  auto first = std::async(std::launch::async, [&] { return finish_command(first_, first_held); });
+  const bool is_second_ok = finish_command(second_, second_held);
+  EXPECT_NE(first.get(), is_second_ok);
+}
+
+TEST_F(BufferBudgetTest, WaitCallbackCanFreeTheAccountsOwnMemory) {
+  std::shared_ptr<void> reply = *first_.ReserveWorkingMemory(60, 0s);
+  int call_count = 0;
+  first_.SetWaitCallback([&] {
+    if (++call_count == 2) reply = nullptr;
+    return reply != nullptr;
+  });
+  EXPECT_TRUE(first_.ReserveWorkingMemory(60, 60s).IsOk());
+}
+
+}  // namespace
+}  // namespace stripecache

@@ -1,0 +1,48 @@
+#include "gateway/read_ahead_buffer.h"
+
+#include <sys/socket.h>
+
+#include <algorithm>
+
+namespace stripecache {
+namespace {
+
+constexpr size_t kBlockBytes = 256 * kKiB;
+// The recommended --memory leaves this share free beside a SET of the largest value.
+constexpr uint64_t kBudgetDivisor = 16;
+
+}  // namespace
+
+bool ReadAheadBuffer::ReceiveBytes(int socket) {
+  if (char byte = 0; recv(socket, &byte, 1, MSG_PEEK) <= 0) return false;
+  if (free_bytes_ == 0) {
+    const uint64_t limit_bytes = account_.GetBudget().GetLimitBytes() / kBudgetDivisor;
+    if (account_.GetHeldBytes() + kBlockBytes > limit_bytes) return false;
+    Result<Buffer> block = account_.AllocateBuffer(kBlockBytes, 0, 0s);
+    if (!block.IsOk()) return false;
+    block->bytes = block->bytes.first(0);
+    blocks_.push_back(*std::move(block));
+    free_bytes_ = kBlockBytes;
+  }
+  MutableByteSpan& bytes = blocks_.back().bytes;
+  const size_t size =
+      std::max<ssize_t>(recv(socket, bytes.data() + bytes.size(), free_bytes_, 0), 0);
+  bytes = {bytes.data(), bytes.size() + size};
+  free_bytes_ -= size;
+  size_bytes_ += size;
+  return size > 0;
+}
+
+size_t ReadAheadBuffer::TakeBytes(MutableByteSpan destination) {
+  if (size_bytes_ == 0) return 0;
+  MutableByteSpan& bytes = blocks_.front().bytes;
+  const size_t size = std::min(destination.size(), bytes.size());
+  std::ranges::copy(bytes.first(size), destination.begin());
+  bytes = bytes.subspan(size);
+  size_bytes_ -= size;
+  if (bytes.empty()) blocks_.pop_front();
+  if (blocks_.empty()) free_bytes_ = 0;
+  return size;
+}
+
+}  // namespace stripecache

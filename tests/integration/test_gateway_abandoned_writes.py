@@ -1,0 +1,101 @@
+"""A gateway write commits only if its client was connected after the version was reserved."""
+
+import os
+import signal
+import socket
+
+import pytest
+
+from gateway_harness import MIB, Gateway, encode_command, get_reply_codes
+from harness import wait_until
+
+for_each_client_location = pytest.mark.parametrize(
+    "open_socket", [Gateway.open_socket, Gateway.open_remote_socket], ids=["local", "remote"]
+)
+for_each_write = pytest.mark.parametrize(
+    "command", [b"SET abandoned older\r\n", b"DEL other abandoned\r\n"], ids=["set", "del"]
+)
+
+
+def fill_socket_buffers(connection):
+    """Sends the start of a large SET until a FIN could only be queued behind unsent bytes."""
+    connection.sendall(b"*3\r\n$3\r\nSET\r\n$5\r\nlarge\r\n$%d\r\n" % (256 * MIB))
+    connection.setblocking(False)
+    with pytest.raises(BlockingIOError):
+        for _ in range(200):
+            connection.send(bytes(MIB))
+
+
+@for_each_client_location
+@for_each_write
+def test_close_behind_unsent_bytes_refuses_the_write(gateway, shared_cluster, open_socket, command):
+    client = gateway.create_client()
+    with open_socket(gateway) as connection:
+        connection.sendall(b"PING\r\n")
+        assert connection.recv(100) == b"+PONG\r\n"
+        gateway.pause_process()
+        connection.sendall(command)
+        fill_socket_buffers(connection)
+    shared_cluster.set_value("abandoned", b"newer")
+    gateway.process.send_signal(signal.SIGCONT)
+    wait_until(lambda: client.info()["connected_clients"] == 1, "the first connection has ended")
+    assert client.get("abandoned") == b"newer"
+
+
+@for_each_client_location
+@for_each_write
+def test_half_close_refuses_the_write_but_not_reads(gateway, shared_cluster, open_socket, command):
+    """A proxy forwards its client's close in this way, and acknowledges replies by itself."""
+    with open_socket(gateway) as connection, connection.makefile("rb") as replies:
+        gateway.pause_process()
+        connection.sendall(command + b"GET abandoned\r\n")
+        connection.shutdown(socket.SHUT_WR)
+        shared_cluster.set_value("abandoned", b"newer")
+        gateway.process.send_signal(signal.SIGCONT)
+        lines = replies.read().decode().splitlines()
+    assert get_reply_codes(lines) == ["-REFUSED", "$5", "newer"]
+    assert "sending side" in lines[0]
+
+
+@for_each_client_location
+def test_writes_of_a_connected_client_take_effect(gateway, open_socket):
+    keys = [b"batch/%d" % index for index in range(800)]
+    with open_socket(gateway) as connection, connection.makefile("rb") as replies:
+        for key in keys[::100]:
+            connection.sendall(encode_command(b"SET", key, b"1"))
+            assert replies.readline() == b"+OK\r\n"
+        connection.sendall(b"DEL batch/0 batch/0\r\n" + encode_command(b"DEL", *keys))
+        assert [replies.readline(), replies.readline()] == [b":1\r\n", b":7\r\n"]
+    assert gateway.create_client().keys("batch/*") == []
+
+
+def test_remote_pipeline_completes_although_unread_replies_block_the_probe(gateway):
+    value = os.urandom(MIB)
+    pair = encode_command(b"SET", b"probed", value) + b"GET probed\r\n"
+    with gateway.open_remote_socket() as connection, connection.makefile("rb") as replies:
+        connection.sendall(pair * 24 + b"QUIT\r\n")
+        assert replies.read() == b"+OK\r\n$%d\r\n%s\r\n" % (MIB, value) * 24 + b"+OK\r\n"
+
+
+def test_remote_delete_of_too_many_keys_has_no_effect(gateway):
+    client = gateway.create_client()
+    client.set("limited/0", "kept")
+    keys = [b"limited/%d" % index for index in range(10_001)]
+    with gateway.open_remote_socket() as connection, connection.makefile("rb") as replies:
+        connection.sendall(encode_command(b"DEL", *keys))
+        assert replies.readline().startswith(b"-ERR 10001 keys exceed the limit of 10000")
+    assert client.get("limited/0") == b"kept"
+
+
+def test_half_close_behind_unsent_requests_refuses_the_write(gateway, shared_cluster):
+    """A proxy that still has requests of a closed client forwards them before the close."""
+    with gateway.open_socket() as connection, connection.makefile("rb") as replies:
+        gateway.pause_process()
+        connection.sendall(b"SET abandoned older\r\n")
+        fill_socket_buffers(connection)
+        connection.setblocking(True)
+        connection.shutdown(socket.SHUT_WR)
+        shared_cluster.set_value("abandoned", b"newer")
+        gateway.process.send_signal(signal.SIGCONT)
+        assert replies.readline().startswith(b"-REFUSED")
+    assert gateway.create_client().get("abandoned") == b"newer"
