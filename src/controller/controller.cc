@@ -74,14 +74,22 @@ void Controller::RegisterOperatorHandler(Status (Leader::*execute)(const Request
         if (!AdmitOrReject(responder)) return;
         const auto answer = [this, execute, request, responder] {
           if (!AdmitOrReject(responder)) return;
-          const Status status = (*leader_.*execute)(request);
-          return status.IsOk() ? responder.SendReply({}) : responder.SendError(status);
+          const auto send_reply = [responder](const Status& status) {
+            status.IsOk() ? responder.SendReply({}) : responder.SendError(status);
+          };
+          if (const Status status = (*leader_.*execute)(request); !status.IsOk())
+            return send_reply(status);
+          AwaitConfirmation(
+              [this, request, version = leader_->GetMapVersion()] {
+                return leader_->HaveNodesLearned(request, version);
+              },
+              send_reply);
         };
-        if (!leader_->NeedsFreshHeartbeats(request)) return answer();
-        if (deferred_requests_.size() == kMaxDeferredRequestCount) {
+        if (deferred_requests_.size() + confirmations_.size() >= kMaxDeferredRequestCount) {
           return responder.SendError(
               {StatusCode::kOverloaded, "too many operator requests are queued"});
         }
+        if (!leader_->NeedsFreshHeartbeats(request)) return answer();
         const FailureDetectionOptions& timeouts = options_.failure_detection;
         const auto timer = deferred_requests_.emplace(deferred_requests_.end());
         *timer = environment_.StartTimer(
@@ -91,6 +99,38 @@ void Controller::RegisterOperatorHandler(Status (Leader::*execute)(const Request
               deferred_requests_.erase(timer);
             });
       });
+}
+
+void Controller::AwaitConfirmation(std::function<bool()> have_nodes_learned,
+                                   std::function<void(const Status&)> send_reply) {
+  confirmations_.push_back({leader_->GetNodeRevision(),
+                            environment_.GetTime() + options_.confirmation_timeout,
+                            std::move(have_nodes_learned), std::move(send_reply)});
+  SendConfirmations();
+  if (!confirmations_.empty() && !is_store_cycle_running_) ScheduleStoreCycle(0s);
+}
+
+void Controller::SendConfirmations() {
+  confirmations_.remove_if([this](const Confirmation& confirmation) {
+    if (!IsLeader()) {
+      confirmation.send_reply({StatusCode::kNotReady, "this controller is no longer the leader"});
+    } else if (saved_node_revision_ >= confirmation.node_revision ||
+               confirmation.have_nodes_learned()) {
+      confirmation.send_reply({});
+    } else if (environment_.GetTime() >= confirmation.deadline) {
+      confirmation.send_reply(MakeError(
+          StatusCode::kRefused,
+          "the request is in effect, but a restart or failover of the controller would undo it, "
+          "because the store has not saved it: {}",
+          store_status_.IsOk() ? "the store does not answer" : store_status_.GetMessage()));
+    } else {
+      return false;
+    }
+    return true;
+  });
+  if (confirmations_.empty()) return;
+  confirmation_timer_ =
+      environment_.StartTimer(options_.tick_interval, [this] { SendConfirmations(); });
 }
 
 void Controller::RegisterHandlers() {
@@ -124,7 +164,21 @@ void Controller::RegisterHandlers() {
   });
 }
 
+bool Controller::UpdateYieldState() {
+  const TimePoint now = environment_.GetTime();
+  if (!IsLeader() || !leader_->IsIsolated() || options_.controllers.size() < 2) {
+    yield_start_time_.reset();
+    return false;
+  }
+  if (!yield_start_time_ || now >= *yield_start_time_ + options_.yield_duration) {
+    yield_start_time_ = now + options_.isolation_timeout;
+  }
+  return now >= *yield_start_time_ && confirmations_.empty();
+}
+
 void Controller::StartStoreCycle() {
+  if (UpdateYieldState()) return ScheduleStoreCycle(options_.store_interval);
+  is_store_cycle_running_ = true;
   store_.AcquireLeadership(std::bind_front(&Controller::HandleLeadership, this));
 }
 
@@ -161,6 +215,8 @@ void Controller::LoadState(bool is_elected) {
     if (state->map) {
       standby_map_ = EncodeClusterMap(*state->map);
       next_map_store_time_ = environment_.GetTime() + options_.map_store_interval;
+    } else {
+      standby_map_.clear();
     }
     if (is_elected) StartTerm(*std::move(state));
     FinishStoreCycle({});
@@ -187,15 +243,22 @@ void Controller::SaveChangedState() {
 void Controller::FinishStoreCycle(const Status& status) {
   if (!status.IsOk()) {
     environment_.CountEvent("controller.store_error");
-    if (!has_store_failed_) spdlog::error("the state store failed: {}", status.GetMessage());
-  } else if (has_store_failed_) {
+    if (store_status_.IsOk()) spdlog::error("the state store failed: {}", status.GetMessage());
+  } else if (!store_status_.IsOk()) {
     spdlog::info("the state store works again");
   }
-  has_store_failed_ = !status.IsOk();
-  store_timer_ = environment_.StartTimer(options_.store_interval, [this] { StartStoreCycle(); });
+  store_status_ = status;
+  is_store_cycle_running_ = false;
+  SendConfirmations();
+  ScheduleStoreCycle(status.IsOk() && !confirmations_.empty() ? 0s : options_.store_interval);
+}
+
+void Controller::ScheduleStoreCycle(Duration delay) {
+  store_timer_ = environment_.StartTimer(delay, [this] { StartStoreCycle(); });
 }
 
 void Controller::StartTerm(StoredState state) {
+  SendConfirmations();  // Those of an earlier term fail.
   leader_ = std::make_unique<Leader>(environment_, options_, std::move(state));
   saved_node_revision_.reset();
 }

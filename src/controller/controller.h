@@ -1,6 +1,7 @@
 // The controller: it decides which nodes are the members of each group.
 #pragma once
 
+#include <functional>
 #include <list>
 #include <memory>
 #include <optional>
@@ -39,6 +40,14 @@ class Controller {
   ClusterStatus GetStatus() const;
 
  private:
+  // An operator's request that has taken effect, but would not yet survive a restart.
+  struct Confirmation {
+    uint64_t node_revision = 0;
+    TimePoint deadline;
+    std::function<bool()> have_nodes_learned;
+    std::function<void(const Status&)> send_reply;
+  };
+
   bool HasSeenCluster() const;
   Status EnableFormation(const FormClusterRequest& request);
 
@@ -47,13 +56,20 @@ class Controller {
   bool AdmitOrReject(const Responder<Request>& responder) const;
   template <typename Request>
   void RegisterOperatorHandler(Status (Leader::*execute)(const Request&));
+  void AwaitConfirmation(std::function<bool()> have_nodes_learned,
+                         std::function<void(const Status&)> send_reply);
+  void SendConfirmations();
 
+  // Whether the leader lets its leadership expire, because a standby may reach more nodes. It leads
+  // meanwhile, since there may be no such standby.
+  bool UpdateYieldState();
   // One cycle of store calls: acquire the leadership, then load or save the state if necessary.
   void StartStoreCycle();
   void HandleLeadership(const Result<bool>& is_elected);
   void LoadState(bool is_elected);
   void SaveChangedState();
   void FinishStoreCycle(const Status& status);
+  void ScheduleStoreCycle(Duration delay);
 
   void StartTerm(StoredState state);
   void EndPreemptedTerm();
@@ -71,7 +87,11 @@ class Controller {
   std::optional<uint64_t> saved_node_revision_;
   uint64_t saved_group_revision_ = 0;
   TimePoint next_map_store_time_;  // When a leader may save its groups, or a standby load them.
-  bool has_store_failed_ = false;
+  Status store_status_;            // Of the last cycle.
+  bool is_store_cycle_running_ = false;
+  std::optional<TimePoint> yield_start_time_;  // Present while the leader is isolated.
+  std::list<Confirmation> confirmations_;
+  Handle confirmation_timer_;
   std::list<Handle> deferred_requests_;
   Handle store_timer_;
 };

@@ -48,6 +48,12 @@ struct ControllerOptions {
   Duration store_interval = 500ms;
   // How often it saves changed groups, which it can also recover from the nodes.
   Duration map_store_interval = 10s;
+  // How long the reply to an operator's request waits for the store.
+  Duration confirmation_timeout = 4s;
+  // A leader that has reached few nodes for isolation_timeout does not renew its leadership for
+  // yield_duration, which must exceed the store's lease.
+  Duration isolation_timeout = 3s;
+  Duration yield_duration = 8s;
   // After a term starts, the time for the nodes to report before the controller changes a group.
   Duration recovery_delay = 1s;
   // A controller that is preempted repeatedly starts its next term after 1 to 2 times this delay.

@@ -39,7 +39,8 @@ Result<std::unique_ptr<StateStore>> OpenFileStateStore(EventLoop& loop,
                      "recovers the map from the running nodes",
                      QuoteText(path.string()), state.GetStatus().GetMessage());
   }
-  RETURN_IF_ERROR(store->SaveState(EncodeStoredState(*state)));
+  // The first write checks the path. With a state, the controller can lead while writes fail.
+  if (contents.empty()) RETURN_IF_ERROR(store->SaveState(EncodeStoredState(*state)));
   return MakeAsynchronousStore(loop, std::move(store));
 }
 

@@ -9,7 +9,7 @@
 
 namespace stripecache {
 
-// A missing file is an empty store. Fails if the directory is not writable, or if the file is
+// A missing file is an empty store. Fails if it cannot be created, or if the file is
 // unreadable, corrupt or from a later release. `loop` must outlive the store.
 Result<std::unique_ptr<StateStore>> OpenFileStateStore(EventLoop& loop,
                                                        const std::filesystem::path& path);

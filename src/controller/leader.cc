@@ -19,6 +19,7 @@ Leader::Leader(Environment& environment, const ControllerOptions& options, Store
   environment.CountEvent("controller.term_started");
   spdlog::info("leading in term {:x}", term_.GetNumber());
   for (const StoredNode& node : state.nodes) registry_.AddStoredNode(node);
+  registry_.RestoreDeclarations(state.declared_dead);
   if (state.map) {
     MergeMap(*std::move(state.map));
   } else if (!options.formation) {
@@ -36,6 +37,8 @@ StoredState Leader::ExportState() const {
     if (node.is_draining && node.drain_source == DrainSource::kMap && !node.is_proven_dead)
       continue;
     state.nodes.push_back(node);
+    if (node.is_declared_dead || node.has_stored_declaration)
+      state.declared_dead.push_back(node.GetIncarnation());
     // The next term knows an heir at another address only from its report, which repeats the proof.
     const RegisteredNode* heir = registry_.FindHeir(node.info.member);
     if (heir != nullptr && heir->info.member.address != node.info.member.address) {
@@ -174,6 +177,23 @@ Status Leader::DrainNodes(const DrainRequest& request) {
   // Raises the version even if the drain is cancelled before the next tick.
   publisher.PublishNodes(registry_.ListCurrentNodes());
   return {};
+}
+
+bool Leader::HaveNodesLearned(const DrainRequest& request, const MapVersion& version) const {
+  return absl::c_all_of(registry_.GetNodes(), [&](const RegisteredNode& node) {
+    return node.is_superseded || !absl::c_linear_search(request.node_ids, node.info.node_id) ||
+           (node.map_version >= version && node.reports_drain != request.is_cancellation &&
+            GetMaxFeatureLevel(node) >= FeatureLevel::kLevel3);
+  });
+}
+
+bool Leader::HaveNodesLearned(const RaiseFeatureLevelRequest& /*request*/,
+                              const MapVersion& version) const {
+  return absl::c_all_of(registry_.GetNodes(),
+                        [&](const RegisteredNode& node) {
+                          return !node.IsReachable() || node.map_version >= version;
+                        }) &&
+         std::ranges::any_of(registry_.GetNodes(), &RegisteredNode::IsReachable);
 }
 
 Status Leader::DeclareNodesDead(const DeclareDeadRequest& request) {

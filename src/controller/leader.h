@@ -18,6 +18,11 @@ class Leader {
 
   bool IsPreempted() const { return term_.IsPreempted(); }
   bool HasSeenCluster() const { return cluster_ || has_seen_cluster_; }
+  // Whether it reaches too few nodes to replace any.
+  bool IsIsolated() const { return cluster_ && registry_.IsIsolated(); }
+  MapVersion GetMapVersion() const {
+    return cluster_ ? cluster_->GetPublisher().GetVersion() : MapVersion();
+  }
   StoredState ExportState() const;
   // The first rises when the nodes or the feature level change, and the second when the groups do.
   uint64_t GetNodeRevision() const;
@@ -38,6 +43,15 @@ class Leader {
   bool NeedsFreshHeartbeats(const DrainRequest& request) const;
   bool NeedsFreshHeartbeats(const DeclareDeadRequest& request) const;
   bool NeedsFreshHeartbeats(const RaiseFeatureLevelRequest& request) const;
+
+  // Whether a later term would learn the effect of the request from the nodes. `version` is that of
+  // the map after the request.
+  bool HaveNodesLearned(const DrainRequest& request, const MapVersion& version) const;
+  static bool HaveNodesLearned(const DeclareDeadRequest& /*request*/,
+                               const MapVersion& /*version*/) {
+    return false;
+  }
+  bool HaveNodesLearned(const RaiseFeatureLevelRequest& request, const MapVersion& version) const;
 
  private:
   // Fails if the node is in another cluster. Otherwise learns its term and fetches a newer map.

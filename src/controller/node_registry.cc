@@ -114,6 +114,30 @@ void NodeRegistry::AddMember(const Member& member) {
   }
 }
 
+void NodeRegistry::RestoreDeclarations(const std::vector<IncarnationId>& incarnations) {
+  if (incarnations.empty()) return;
+  for (RegisteredNode& node : nodes_) {
+    node.has_stored_declaration = absl::c_linear_search(incarnations, node.GetIncarnation());
+    if (node.IsReachable()) awaited_reporters_.push_back(node.GetIncarnation());
+  }
+}
+
+void NodeRegistry::ConfirmStoredDeclarations() {
+  bool has_report = false;
+  for (const IncarnationId incarnation : awaited_reporters_) {
+    const RegisteredNode* node = FindNode(incarnation);
+    if (node == nullptr) continue;
+    if (!node->has_reported && !node->is_proven_dead) return;
+    has_report |= node->has_reported;
+  }
+  if (!has_report) return;
+  awaited_reporters_.clear();
+  for (RegisteredNode& node : nodes_) {
+    if (std::exchange(node.has_stored_declaration, false))
+      node.is_declared_dead |= node.is_proven_dead;
+  }
+}
+
 Status NodeRegistry::ValidateNewNode(const SelfReport& report) const {
   const NodeInfo& info = report.node;
   if (info.node_id.empty() || info.node_id.size() > kMaxNameBytes ||
@@ -146,7 +170,8 @@ Status NodeRegistry::RecordHeartbeat(const SelfReport& report) {
   node->time_without_heartbeat = 0s;
   ResolveDrain(*node, report);
   // A heartbeat that ends a stop is from a restarted node, or has been delayed.
-  if (node->needs_probe || node->IsDead() || (node->is_stopping && !report.is_stopping)) {
+  if (node->needs_probe || node->IsDead() || node->is_superseded ||
+      (node->is_stopping && !report.is_stopping)) {
     StartProbe(member.address);
   } else {
     RecordLiveness(*node, report);
@@ -163,9 +188,31 @@ void NodeRegistry::ResolveDrain(RegisteredNode& node, const SelfReport& report) 
   }
 }
 
+// The map has one entry for each id, but a node can return after another has taken its id. It may
+// have needed chunks, and every command must reach it.
+std::string NodeRegistry::ChooseListedId(const RegisteredNode& node,
+                                         const std::string& node_id) const {
+  if (!node.is_superseded && node.info.node_id == node_id) return node_id;
+  const Address& address = node.info.member.address;
+  std::string listed_id = fmt::format("{}@{}", node_id, FormatAddress(address));
+  const bool is_renamed = listed_id == node.info.node_id;
+  const bool is_id_in_use = absl::c_any_of(nodes_, [&](const RegisteredNode& other) {
+    return other.info.node_id == node_id && other.info.member.address != address &&
+           !other.IsDead() && (other.has_reported || is_renamed);
+  });
+  if (!is_id_in_use) return node_id;
+  if (!is_renamed) {
+    spdlog::warn("two nodes have the id {}; one is listed as {}", QuoteText(node_id),
+                 QuoteText(listed_id));
+  }
+  return listed_id;
+}
+
 void NodeRegistry::RecordLiveness(RegisteredNode& node, const SelfReport& report) {
   const NodeState state = node.info.state;
+  std::string listed_id = ChooseListedId(node, report.node.node_id);
   node.info = report.node;
+  node.info.node_id = std::move(listed_id);
   node.info.state = state;
   node.silence = node.suspicion = 0s;
   node.refusal_count = 0;
@@ -192,6 +239,8 @@ void NodeRegistry::RecordLiveness(RegisteredNode& node, const SelfReport& report
   node.max_stripe_chunk_count = report.max_stripe_chunk_count;
   node.peer_delays = report.peer_delays;
   node.memory = report.memory;
+  node.map_version = report.map_version;
+  node.reports_drain = report.is_draining;
   UpdateState(node);
 }
 
@@ -273,7 +322,7 @@ Status NodeRegistry::DeclareDead(const std::vector<std::string>& node_ids) {
   for (RegisteredNode& node : nodes_) {
     if (!node.IsReachable() && absl::c_linear_search(node_ids, node.info.node_id)) {
       environment_.CountEvent("controller.node_declared_dead");
-      node.is_declared_dead = true;
+      revision_ += !std::exchange(node.is_declared_dead, true);
       MarkProvenDead(node);
     }
   }
@@ -377,7 +426,7 @@ void NodeRegistry::ApplyProbeReply(const ProbeTarget& target, const SelfReport& 
   RegisteredNode& node = *FindMutableNode(member.incarnation);
   if (std::exchange(node.is_proven_dead, false)) {
     spdlog::warn("node {} was declared dead, but is running", QuoteText(node.info.node_id));
-    node.is_declared_dead = false;
+    node.is_declared_dead = node.has_stored_declaration = false;
     ++revision_;
   }
   if (!report.is_stopping &&
@@ -404,11 +453,15 @@ void NodeRegistry::ExpireProbes() {
 }
 
 // The more nodes are silent, the likelier it is that the controller is the one that is cut off.
-Duration NodeRegistry::ComputeSuspicionIncrement() const {
+// Incarnations that have left say nothing about that, and could stop the timeouts permanently.
+Duration NodeRegistry::ComputeSuspicionIncrement(
+    absl::FunctionRef<bool(IncarnationId)> is_in_group) const {
   size_t live_count = 0;
   size_t silent_count = 0;
   for (const RegisteredNode& node : nodes_) {
-    if (node.IsDead()) continue;
+    const bool has_left =
+        !node.IsReachable() && (node.is_superseded || !is_in_group(node.GetIncarnation()));
+    if (node.IsDead() || has_left) continue;
     ++live_count;
     silent_count += node.silence >= timeouts_.probe_delay;
   }
@@ -440,24 +493,29 @@ void NodeRegistry::UpdateState(RegisteredNode& node) {
   }
 }
 
-void NodeRegistry::MarkSupersededNodes() {
-  const auto get_rank = [](const RegisteredNode& node) {
-    return std::tuple(node.IsReachable(), !node.IsDead(), !node.is_proven_dead);
+void NodeRegistry::MarkSupersededNodes(absl::FunctionRef<bool(IncarnationId)> is_in_group) {
+  // An incarnation at a former address must not hide a later one that has failed.
+  const auto get_rank = [&](const RegisteredNode& node) {
+    if (node.IsReachable()) return std::tuple(true, true, true, true, true);
+    return std::tuple(false, !node.is_proven_dead, !node.is_superseded,
+                      is_in_group(node.GetIncarnation()), !node.IsDead());
   };
   absl::flat_hash_map<std::string_view, RegisteredNode*> current_nodes;
   for (RegisteredNode& node : nodes_) {
-    node.is_superseded = true;
     // A member that was known only by its address is of no interest once it is proven dead.
     if (node.is_proven_dead && node.info.memory_bytes == 0) continue;
     RegisteredNode*& current = current_nodes[node.info.node_id];
     if (current == nullptr || get_rank(node) >= get_rank(*current)) current = &node;
   }
+  for (RegisteredNode& node : nodes_) node.is_superseded = true;
   for (const auto& [node_id, node] : current_nodes) node->is_superseded = false;
 }
 
 void NodeRegistry::DetectFailures(absl::FunctionRef<bool(IncarnationId)> is_in_group) {
   ExpireProbes();
-  const Duration suspicion_increment = ComputeSuspicionIncrement();
+  const Duration suspicion_increment = ComputeSuspicionIncrement(is_in_group);
+  is_isolated_ = suspicion_increment == 0s;
+  ConfirmStoredDeclarations();
   for (RegisteredNode& node : nodes_) {
     const bool is_silent = node.silence >= timeouts_.probe_delay;
     if (is_silent) node.suspicion += suspicion_increment;
@@ -473,7 +531,7 @@ void NodeRegistry::DetectFailures(absl::FunctionRef<bool(IncarnationId)> is_in_g
     node.silence += options_.tick_interval;
     UpdateState(node);
   }
-  MarkSupersededNodes();
+  MarkSupersededNodes(is_in_group);
   diagnostics_.DiagnoseNodes(nodes_, suspicion_increment);
 
   const size_t removed_count = std::erase_if(nodes_, [&](const RegisteredNode& node) {

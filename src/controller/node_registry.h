@@ -28,8 +28,11 @@ class NodeRegistry {
   const RegisteredNode* FindNode(IncarnationId incarnation) const;
   // The nodes that are not superseded, sorted by node_id.
   std::vector<NodeInfo> ListCurrentNodes() const;
-  // Rises when a node is added or removed, or is_draining or is_proven_dead changes.
+  // Rises when a node is added or removed, or is_draining, is_proven_dead or is_declared_dead
+  // changes.
   uint64_t GetRevision() const { return revision_; }
+  // Whether so many nodes are silent that the timeouts have stopped.
+  bool IsIsolated() const { return is_isolated_; }
   TimePoint GetLastJoinTime() const { return last_join_time_; }
 
   // These require a registered `incarnation`. A failed node is dead or has long been silent.
@@ -52,6 +55,9 @@ class NodeRegistry {
   void AddStoredNode(const StoredNode& stored);
   void AddListedNode(const NodeInfo& info);
   void AddMember(const Member& member);
+  // Call after AddStoredNode. An old store may be from before the reset that a declaration allowed,
+  // so the declarations take effect only when the nodes that it lists as reachable have reported.
+  void RestoreDeclarations(const std::vector<IncarnationId>& incarnations);
 
   // A new incarnation is registered only after it has answered a probe, which shows that it is
   // reachable and that the heartbeat was not delayed. Until then this fails with kNotReady.
@@ -92,7 +98,10 @@ class NodeRegistry {
   // Sets is_draining from the first report of the term, unless the store is newer.
   void ResolveDrain(RegisteredNode& node, const SelfReport& report);
   void RecordLiveness(RegisteredNode& node, const SelfReport& report);
+  // Returns the id under which the map lists `node`, which reports `node_id`.
+  std::string ChooseListedId(const RegisteredNode& node, const std::string& node_id) const;
   bool IsDrainTurnFree() const;
+  void ConfirmStoredDeclarations();
   void MarkProvenDead(RegisteredNode& node);
   ProbeTarget DescribeTarget(const Address& address) const;
   // An indirect probe follows when the direct one fails, or has had no answer by the next tick.
@@ -106,10 +115,10 @@ class NodeRegistry {
   void ApplyProbeReply(const ProbeTarget& target, const SelfReport& report,
                        const std::optional<Address>& relay);
   void ExpireProbes();
-  Duration ComputeSuspicionIncrement() const;
+  Duration ComputeSuspicionIncrement(absl::FunctionRef<bool(IncarnationId)> is_in_group) const;
   NodeState ComputeState(const RegisteredNode& node) const;
   void UpdateState(RegisteredNode& node);
-  void MarkSupersededNodes();
+  void MarkSupersededNodes(absl::FunctionRef<bool(IncarnationId)> is_in_group);
 
   Environment& environment_;
   const ControllerOptions& options_;
@@ -121,6 +130,8 @@ class NodeRegistry {
   std::map<Address, Probe> probes_;
   IndirectProber indirect_prober_{environment_, options_};
   NodeDiagnostics diagnostics_{environment_, options_};
+  std::vector<IncarnationId> awaited_reporters_;  // See RestoreDeclarations.
+  bool is_isolated_ = false;
   uint64_t revision_ = 0;
   TimePoint last_join_time_;
 };

@@ -34,12 +34,15 @@ struct RegisteredNode : StoredNode {
   DrainSource drain_source = DrainSource::kStore;
   bool may_have_inherited_chunks = true;  // From its last report.
   bool has_drain_turn = false;            // It is stopping, and its drain may proceed.
-  bool is_declared_dead = false;          // By an operator, in this term.
+  bool is_declared_dead = false;          // By an operator.
+  bool has_stored_declaration = false;    // It sets is_declared_dead once the store proves current.
   // A running or later incarnation has its node_id, so the map does not list it.
   bool is_superseded = false;
   uint8_t max_stripe_chunk_count = 0;
   TimePoint join_time;
   std::vector<PeerDelay> peer_delays;       // From its last report.
+  MapVersion map_version;                   // From its last report.
+  bool reports_drain = false;               // From its last report.
   MemoryReport memory;                      // From its last report.
   std::vector<IncarnationId> predecessors;  // From its last report.
 

@@ -26,8 +26,9 @@ struct StoredState {
   // The map's version at the latest drain request or cancellation. A node with a higher one knows
   // whether it is draining. Absent in a store of release 0.2.0 or earlier.
   std::optional<MapVersion> drain_version;
+  std::vector<IncarnationId> declared_dead;  // By an operator.
 
-  STRIPECACHE_FIELDS(term, nodes, map, kAppended, drain_version)
+  STRIPECACHE_FIELDS(term, nodes, map, kAppended, drain_version, kAppended, declared_dead)
 };
 
 // Adds a signature, the format version and a checksum. docs/membership.md specifies the format.

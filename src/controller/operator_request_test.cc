@@ -1,0 +1,97 @@
+// What a controller has confirmed to an operator outlives its term.
+
+#include "controller/controller_test_fixture.h"
+
+namespace stripecache {
+namespace {
+
+using ::testing::HasSubstr;
+
+class OperatorRequestTest : public ControllerTestFixture {
+ protected:
+  void FailStore() {
+    leader->store.SetLeadership(Status(StatusCode::kUnavailable, "connection refused"));
+  }
+
+  // Leaves 5 of 16 nodes, which are too few for a reset.
+  void DeclareMostNodesDead() {
+    FormCluster(16);
+    DeclareDeadRequest request;
+    for (size_t index = 5; index < 16; ++index) {
+      nodes[index].process->Crash();
+      request.node_ids.push_back(nodes[index].GetId());
+    }
+    ASSERT_TRUE(CallController(request).IsOk());
+  }
+};
+
+TEST_F(OperatorRequestTest, DrainAndCancellationSurviveAnImmediateRestart) {
+  for (const bool is_store_down : {false, true}) {
+    if (nodes.empty()) FormCluster(20);
+    for (const bool is_cancellation : {false, true}) {
+      if (is_store_down) FailStore();
+      ASSERT_TRUE(CallController(DrainRequest{{"node-0"}, is_cancellation}).IsOk());
+      StartController(stored_state);
+      ASSERT_TRUE(WaitUntilStable());
+      EXPECT_EQ(GetNodeStatus(nodes[0]).node.state,
+                is_cancellation ? NodeState::kUp : NodeState::kDraining);
+    }
+  }
+}
+
+TEST_F(OperatorRequestTest, DeclarationThatTheStoreCannotSaveIsNotConfirmed) {
+  FormCluster(8);
+  FailStore();
+  nodes[0].process->Crash();
+  EXPECT_THAT(CallController(DeclareDeadRequest{{"node-0"}}).GetMessage(),
+              HasSubstr("has not saved it: connection refused"));
+}
+
+TEST_F(OperatorRequestTest, DeclarationSurvivesFailovers) {
+  DeclareMostNodesDead();
+  for (const size_t index : {1, 0}) {
+    leader->process.Crash();
+    StartController(stored_state, index);
+    network.RunFor(5s);
+  }
+  while (nodes.size() < 27) AddNode();
+  EXPECT_TRUE(WaitUntilStable(5min));
+}
+
+TEST_F(OperatorRequestTest, DeclarationInAnOldStoreAllowsNoSecondReset) {
+  FormCluster(16);
+  DeclareDeadRequest request;
+  for (TestNode& node : nodes) {
+    node.process->Crash();
+    request.node_ids.push_back(node.GetId());
+  }
+  ASSERT_TRUE(CallController(request).IsOk());
+  network.RunFor(1s);
+  other_stored_state = stored_state;
+  while (nodes.size() < 23) AddNode();
+  ASSERT_TRUE(WaitUntilStable(5min));
+
+  for (size_t index = 16; index < 23; ++index)
+    network.IsolateAddress(nodes[index].GetMember().address);
+  StartController(other_stored_state);
+  while (nodes.size() < 30) AddNode();
+  network.RunFor(5min);
+  EXPECT_EQ(GetStatus().unavailable_group_count, 8);
+}
+
+TEST_F(OperatorRequestTest, FormerStandbyFormsAClusterOnRequestOnceNobodyKnowsOne) {
+  FormCluster(7);
+  TestController& first = *leader;
+  StartController(stored_state, 1).store.SetLeadership(false);
+  network.RunFor(1s);
+  first.process.Crash();
+  stored_state.clear();
+  for (TestNode& node : nodes) RestartNode(node);
+  leader->store.SetLeadership(true);
+  network.RunFor(5s);
+  EXPECT_EQ(CallController(FormClusterRequest{7, {.group_count = 4}}).GetMessage(), "");
+  EXPECT_TRUE(WaitUntilStable());
+}
+
+}  // namespace
+}  // namespace stripecache
