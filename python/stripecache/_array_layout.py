@@ -6,7 +6,10 @@ from typing import Any
 
 from stripecache._bytecode import ORDER_ARGUMENT
 
-LAYOUT_READERS = frozenset({"as_strided", "flags", "isfortran", "nditer", "strides"})
+LAYOUT_READERS = frozenset(
+    {"as_strided", "flags", "isfortran", "nditer", "strides"}
+    | {"chunk_lengths", "get_chunks", "n_chunks", "to_arrow"}  # Of Polars.
+)
 ORDER_FUNCTIONS = frozenset({ORDER_ARGUMENT, "numpy.ravel", "numpy.reshape"})
 # A result depends on the layout only if `order` is one of these.
 LAYOUT_ORDERS = frozenset("AKak")
@@ -22,7 +25,12 @@ def can_read_layout(used_names: set[str], collect_strings: Callable[[], list[str
 
 
 def get_strides(value: Any) -> object:
-    """Returns None unless `value` is a NumPy array or a pandas DataFrame."""
+    """Returns None unless `value` is a NumPy array, a pandas DataFrame or Polars data."""
+    if polars := sys.modules.get("polars"):
+        if isinstance(value, polars.DataFrame):
+            return list(map(get_strides, value))
+        if isinstance(value, polars.Series):
+            return value.chunk_lengths(), value.flags
     numpy, pandas = sys.modules.get("numpy"), sys.modules.get("pandas")
     if pandas and isinstance(value, pandas.DataFrame):
         blocks = value._mgr.blocks

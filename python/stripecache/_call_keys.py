@@ -3,8 +3,9 @@
 import builtins
 import inspect
 import threading
+import weakref
 from collections.abc import Collection, Iterator
-from contextlib import AbstractAsyncContextManager, ExitStack
+from contextlib import AbstractAsyncContextManager
 from types import FunctionType
 from typing import Any, Self
 
@@ -14,7 +15,12 @@ from stripecache._code_summary import SummaryCache
 from stripecache._content_hash import ContentHasher
 from stripecache._data_hash import DataHasher, UnhashableError
 from stripecache._definitions import read_defaults
-from stripecache._duckdb_state import DUCKDB_QUERY_FUNCTIONS, find_external_duckdb_object
+from stripecache._duckdb_state import (
+    DEFAULT_CONNECTION_NAME,
+    DEFAULT_CONNECTION_USE,
+    probe_default_connection,
+    read_default_connection,
+)
 from stripecache._library_options import read_library_options
 from stripecache._lru_caches import (
     LRU_CACHE_TYPE,
@@ -24,6 +30,7 @@ from stripecache._lru_caches import (
     read_entries,
     subtract_entries,
 )
+from stripecache._observations import HashScope
 from stripecache._packages import (
     STANDARD_LIBRARY,
     identify_export,
@@ -32,12 +39,18 @@ from stripecache._packages import (
     user_packages,
 )
 from stripecache._reference_hash import normalize_module_name
-from stripecache._result_conditions import ResultConditions
 
 LOCK_TYPES = type(threading.Lock()), type(threading.RLock())
-LOCK_TIMEOUT_SECONDS = 60
+# Increase it when keys start to cover an input, so that results stored without it never hit.
+KEY_FORMAT = 2
 
 Arguments = tuple[tuple[object, ...], dict[str, object]]  # Positional and keyword arguments.
+
+# The objects that each function has left in DuckDB's default connection. A hit would not have
+# created them, so they do not change its keys.
+duckdb_objects_by_function: weakref.WeakKeyDictionary[object, set[str]] = (
+    weakref.WeakKeyDictionary()
+)
 
 
 def list_wrapped_functions(function: Any) -> list[Any]:
@@ -147,7 +160,11 @@ class CallKeys:
                 yield name, name, values[name]
 
     def hash_call(self, arguments: Arguments, previous: "CallHasher | None" = None) -> "CallHasher":
-        hasher = CallHasher(self, previous)
+        scope = HashScope(self.client._address, self.is_async, self.ignored_variables)
+        # The check after a computation reuses nothing, so no result is stored under a stale key.
+        hasher = CallHasher(scope, previous, None if previous else self.summaries)
+        hasher.passes_arguments_to_library = self.is_library_function
+        hasher.called_function = self.function
         ignored_names = self.ignored_parameters | self.ignored_variables
         name = ""
         try:
@@ -198,21 +215,19 @@ class CallKeys:
 class CallHasher(ContentHasher):
     """Also hashes clients and memoized functions."""
 
-    def __init__(self, keys: CallKeys, previous: Self | None) -> None:
-        # The check after a computation reuses nothing, so no result is stored under a stale key.
-        super().__init__(previous, None if previous else keys.summaries)
-        self.keys = keys
-        self.ignored_names = keys.ignored_variables
-        self.passes_arguments_to_library = keys.is_library_function
-        self.tokens.append(STANDARD_LIBRARY)
+    def __init__(
+        self, scope: HashScope, previous: Self | None = None, cache: SummaryCache | None = None
+    ) -> None:
+        super().__init__(previous, cache)
+        self.scope = scope
+        self.summary_cache = cache
+        self.ignored_names = scope.ignored_names
+        self.tokens.append((STANDARD_LIBRARY, KEY_FORMAT))
         # Whether each lru_cache has tracked entries, by its wrapper and the names ignored there.
         self.lru_caches: dict[tuple[Any, frozenset[str]], bool] = {}
         self.untracked_entries: dict[object, list[Entry]] = (
             previous.untracked_entries if previous else {}
         )
-        self.unhashable_entry_reason: str | None = None
-        self.all_ignored_names: set[str] = set()  # Also those of other memoized functions.
-        self.conditions = ResultConditions(self.all_ignored_names, self.used_names)
         self.library_options: list[tuple[str, object]] = []
 
     def write_object(self, value: Any) -> None:
@@ -221,10 +236,10 @@ class CallHasher(ContentHasher):
             self.write_memoized_function(value)
         elif ClientBase in bases:
             # Processes can reach the cluster that stores the result through different seeds.
-            is_own_cluster = value._address == self.keys.client._address
+            is_own_cluster = value._address == self.scope.address
             self.tokens.append(("client", None if is_own_cluster else value._address))
             self.write_value(type(value))
-        elif type(value) is threading.local and not self.keys.is_async:
+        elif type(value) is threading.local and not self.scope.is_async:
             # An AsyncClient may hash and compute on different threads.
             self.write_attributes([self.get_name(value) or "local"], vars(value))
         else:
@@ -253,15 +268,18 @@ class CallHasher(ContentHasher):
             # Not a TypeError, because a memoized call on another thread may be about to track it.
             self.restore_checkpoint(checkpoint)
             self.ignored_names, self.records_set_orders = outer_state
-            self.unhashable_entry_reason = (
+            self.incomplete_reason = (
                 f"an earlier result in the lru_cache of {name} cannot be hashed by content: "
                 f"{error}; if it is up to date, pass ignore=[{name!r}] to memoize"
             )
 
-    def track_lru_caches(self) -> str | None:
-        """Records the entries that the call added, or returns why an entry may be stale."""
+    def track_lru_caches(self, is_key_complete: bool) -> str | None:
+        """Records the entries that the call added, or returns why an entry may be stale.
+
+        Unless `is_key_complete`, they can depend on other inputs, so later keys hash their content.
+        """
         for (wrapper, ignored_names), had_tracked_entries in self.lru_caches.items():
-            hasher = CallHasher(self.keys, None)
+            hasher = CallHasher(self.scope, cache=self.summary_cache)
             hasher.ignored_names = ignored_names
             hasher.untracked_entries = self.untracked_entries | {wrapper: []}
             hasher.write_value(wrapper)
@@ -278,27 +296,26 @@ class CallHasher(ContentHasher):
                     f"the lru_cache of {name} has results from before a change to what it "
                     f"references; call {name}.cache_clear()"
                 )
-            untracked = self.untracked_entries[wrapper]
-            tracked.entries = subtract_entries(read_entries(wrapper), untracked)
-        return self.unhashable_entry_reason
+            if is_key_complete:
+                untracked = self.untracked_entries[wrapper]
+                tracked.entries = subtract_entries(read_entries(wrapper), untracked)
+        return None
 
-    def explain_library_state(self) -> str | None:
-        """Describes any state inside a library that the call has used, and that the key omits."""
-        if reason := self.conditions.draw_observer.explain_seeded_draws():
-            return reason
-        name = "duckdb.default_connection"
-        if self.used_names.isdisjoint(DUCKDB_QUERY_FUNCTIONS) or name in self.all_ignored_names:
-            return None
-        with ExitStack() as stack:
-            for lock in self.list_locks():  # A query discards another thread's pending result.
-                if not lock.acquire(timeout=LOCK_TIMEOUT_SECONDS):
-                    return "another thread holds a lock that may guard DuckDB's default connection"
-                stack.callback(lock.release)
-            external = find_external_duckdb_object(self.collect_strings(), self.used_names)
-        return external and (
-            f"{external!r} in DuckDB's default connection cannot be hashed by content; create it "
-            f"in the function, or identify it in `version` and pass ignore=[{name!r}] to memoize"
-        )
+    def read_duckdb_objects(self) -> set[str]:
+        """Returns those of the default connection, if the code uses it."""
+        if DEFAULT_CONNECTION_USE not in self.used_names:
+            return set()
+        return read_default_connection(self.collect_strings(), self.list_locks())
+
+    def list_external_duckdb_objects(self) -> list[str]:
+        """They can hide a variable or a built-in function that the stored result came from."""
+        text = self.query_text
+        if text and text.is_known and not text.fragments:
+            names = set(probe_default_connection(self.collect_strings()))
+        else:
+            names = self.read_duckdb_objects()
+        own_names = duckdb_objects_by_function.get(self.called_function or type(self), set())
+        return sorted(set(map(str.lower, names)).difference(map(str.lower, own_names)))
 
     def list_locks(self) -> list[Any]:
         values = (
@@ -308,22 +325,26 @@ class CallHasher(ContentHasher):
 
     def write_library_options(self) -> None:
         """Writes those from before the call, so that a function may set the options it needs."""
-        self.library_options = (
-            self.previous.library_options
-            if self.previous
-            else list(read_library_options(self.used_names, self.collect_strings))
-        )
+        if self.previous:
+            self.library_options = self.previous.library_options
+        else:
+            strings = self.collect_strings()
+            if "duckdb.connect" in self.used_names and ":default:" in strings:
+                self.record_default_connection_use()
+            self.library_options = list(read_library_options(self.used_names, strings.copy))
+            if DEFAULT_CONNECTION_USE in self.used_names:
+                objects = self.list_external_duckdb_objects()
+                self.library_options.append((DEFAULT_CONNECTION_NAME, objects))
         for name, value in self.library_options:
             if name not in self.ignored_names:
                 self.tokens.append(("option", name))
                 self.write_named(name, value)
 
     def write_memoized_function(self, keys: CallKeys) -> None:
-        """Its `ignore` also applies when another memoized function calls it."""
+        """Its `ignore` applies to its own code, also when another memoized function calls it."""
         user_packages.add(keys.user_package)  # `keys` may have been unpickled.
         outer_ignored_names = self.ignored_names
         self.ignored_names |= keys.ignored_variables
-        self.all_ignored_names |= keys.ignored_variables
         if keys.ignored_parameters:
             for function in filter(inspect.isfunction, list_wrapped_functions(keys.function)):
                 self.ignored_defaults[function] = keys.ignored_parameters

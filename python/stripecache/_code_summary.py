@@ -29,7 +29,7 @@ DefinitionKey = tuple[int, frozenset[str]]  # The id of a function or class, and
 
 
 class UserFunction(NamedTuple):
-    function: FunctionType
+    function: Any  # A FunctionType, which mypy would bind as a method.
     analysis: CodeAnalysis
     names: set[str]  # Those of `analysis`, and the original names of imported functions.
     ignored_names: frozenset[str]

@@ -4,6 +4,7 @@ import bisect
 import functools
 import os
 import re
+import sys
 from typing import Any, Self
 
 from stripecache._array_layout import can_read_layout, get_strides
@@ -22,12 +23,16 @@ from stripecache._definitions import (
     get_annotations,
     list_closure_readers,
 )
+from stripecache._library_patches import find_library_patches
 from stripecache._reference_hash import ReferenceHasher
 from stripecache._text_references import (
     EVALUATING_FUNCTIONS,
-    find_caller_tables,
+    SQL_FUNCTIONS,
+    QueryText,
+    analyze_queries,
     find_environment_variables,
     find_text_references,
+    list_caller_variables,
 )
 
 ANNOTATION_READERS = frozenset(
@@ -62,6 +67,11 @@ class ContentHasher(ReferenceHasher):
         self.user_classes: list[type] = []
         self.parameters_by_argument: dict[str, str] = {}  # They differ for *args and **kwargs.
         self.passes_arguments_to_library = False
+        self.called_function: object = None  # The one whose arguments are hashed.
+        self.query_text: QueryText | None = None  # If the code can run SQL.
+        self.text_variables: set[tuple[int, str]] = set()  # The namespace id and the dotted name.
+        self.environment_names: list[str] = []
+        self.incomplete_reason: str | None = None  # Why no result may be stored under the digest.
 
     def list_growing_collections(self) -> list[Any]:
         lists = self.pending_variables, self.user_functions, self.user_classes
@@ -163,6 +173,9 @@ class ContentHasher(ReferenceHasher):
             for name, extension in find_user_extensions(self.used_names):
                 self.tokens.append(("extension", name))
                 self.write_reference(Reference(name), extension)
+            for name, patch in find_library_patches(self.used_names):
+                self.tokens.append(("patch", name))
+                self.write_reference(Reference(name), patch)
         if "__subclasses__" in self.used_names:
             for cls in self.user_classes:  # This list and the next can grow.
                 self.write_value(type.__subclasses__(cls))
@@ -170,6 +183,7 @@ class ContentHasher(ReferenceHasher):
             for entry in self.user_functions:
                 if not entry.names.isdisjoint(EVALUATING_FUNCTIONS):
                     self.write_text_references(entry)
+        self.write_query_tables()
         if "rvs" in self.used_names:  # See OMITTED_STATE.
             for _, value in list(self.visited.values()):
                 if str(type(value).__module__).startswith("scipy."):
@@ -177,7 +191,9 @@ class ContentHasher(ReferenceHasher):
         if can_read_layout(self.used_names, self.collect_strings):
             self.write_value([get_strides(value) for _, value in list(self.visited.values())])
         if "environ" in self.used_names:
-            for name in find_environment_variables(self.collect_strings(), self.used_names):
+            strings = self.collect_strings()
+            self.environment_names = find_environment_variables(strings, self.used_names)
+            for name in self.environment_names:
                 self.tokens.append(("environment variable", name))
                 self.write_reference(Reference(name), os.environ.get(name))
         if "vars" in self.used_names or "__dict__" in self.used_names:
@@ -229,12 +245,61 @@ class ContentHasher(ReferenceHasher):
         for reference in find_text_references(self.collect_strings(), names, variables):
             self.tokens.append(("text", reference.variable, reference.attributes))
             self.write_reference(reference, variables[reference.variable])
-        uses_polars_sql = not self.used_names.isdisjoint(POLARS_SQL_NAMES)
-        if uses_polars_sql and not names.isdisjoint(("sql", "SQLContext")):
-            for name, table in find_caller_tables(self.collect_strings(), names):
-                self.tokens.append(("caller's table", name))
-                self.write_reference(Reference(name), table)
+            name = ".".join((reference.variable, *reference.attributes))
+            self.text_variables.add((id(function.__globals__), name))
         self.ignored_names = outer_ignored_names
+
+    def write_query_tables(self) -> None:
+        """DuckDB, Polars and pandasql resolve the tables in SQL among their caller's variables."""
+        uses_polars = not self.used_names.isdisjoint(POLARS_SQL_NAMES)
+        uses_engine = uses_polars or not self.used_names.isdisjoint(("duckdb.", "pandasql."))
+        if not uses_engine and self.used_names.isdisjoint(EVALUATING_FUNCTIONS):
+            return
+        functions = [entry.function for entry in self.user_functions]
+        # A recursive call has other arguments.
+        is_recursive = getattr(self.called_function, "__name__", "") in self.used_names
+        owner = None if is_recursive else self.called_function
+        text = analyze_queries(functions, self.collect_strings(), self.used_names, owner)
+        # An ignored value, or the result of a library's function, can be a DuckDB connection.
+        can_use_duckdb = "duckdb" in sys.modules and not self.used_names.isdisjoint(SQL_FUNCTIONS)
+        if not uses_engine and not can_use_duckdb:
+            if "from" not in text.words:
+                return
+            text = text._replace(is_known=True)
+        self.query_text = text
+        scopes = {
+            (id(x.function.__globals__), x.ignored_names): x.function.__globals__
+            for x in self.user_functions
+        }
+        outer_ignored_names = self.ignored_names
+        for (_, self.ignored_names), namespace in scopes.items():
+            self.write_tables(text, namespace, self.list_shadowed_names(namespace))
+        self.ignored_names = outer_ignored_names
+        for variables in list_caller_variables() if uses_polars else ():
+            self.write_tables(text, variables, set())
+
+    def list_shadowed_names(self, namespace: dict[str, Any]) -> set[str]:
+        """Returns the parameters that all functions with this namespace have."""
+        codes = (x.function.__code__ for x in self.user_functions if x[0].__globals__ is namespace)
+        parameters = [set(x.co_varnames[: x.co_argcount + x.co_kwonlyargcount]) for x in codes]
+        return parameters[0].intersection(*parameters)
+
+    def write_tables(self, text: QueryText, variables: dict[str, Any], omitted: set[str]) -> None:
+        for name, is_named in sorted(text.find_tables(variables)):
+            if name in omitted or name in self.ignored_names:
+                continue
+            self.tokens.append(("table", name))
+            checkpoint = self.get_checkpoint()
+            try:
+                self.write_reference(Reference(name), variables.get(name))
+            except UnhashableError as error:
+                if is_named:
+                    raise
+                self.restore_checkpoint(checkpoint)
+                self.incomplete_reason = (
+                    f"a query can read {name!r}, which cannot be hashed by content: {error}; if "
+                    f"none does, pass ignore=[{name!r}] to memoize"
+                )
 
     def collect_strings(self) -> list[str]:
         strings = self.strings + [x for summary in self.summaries.values() for x in summary.strings]

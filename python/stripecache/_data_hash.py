@@ -130,11 +130,13 @@ class DataHasher:
             self.write_elements("tuple", value)
         elif value_type in REPR_TYPES:
             self.tokens.append(("repr", repr(value)))
+            if value_type is pathlib.PosixPath:
+                self.strings.append(str(value))
         elif value_type is frozenset:
             self.write_set(value)
         elif value_type not in (list, dict, set):
             self.write_object(value)
-        elif self.visit_object(id(value), value):
+        elif self.visit_object(value):
             if value_type is dict:
                 self.write_dict(value)
             elif value_type is set:
@@ -142,8 +144,13 @@ class DataHasher:
             else:
                 self.write_elements("list", value)
 
-    def visit_object(self, key: object, value: object) -> bool:
+    def get_visit_key(self, value: object) -> object:
+        """A visit that omitted ignored names does not stand for one that needs them."""
+        return (id(value), self.ignored_names) if self.ignored_names else id(value)
+
+    def visit_object(self, value: object) -> bool:
         """Returns True on the first visit. Later ones write a reference to it."""
+        key = self.get_visit_key(value)
         if key in self.visited:
             self.tokens.append(("reference", self.visited[key][0]))
             return False
@@ -201,6 +208,8 @@ class DataHasher:
             self.tokens.append(("scalars", hash_scalars(values)))
         elif value_type in REPR_TYPES:
             self.tokens.append(("reprs", hash_scalars(list(map(repr, values)))))
+            if value_type is pathlib.PosixPath:
+                self.strings += map(str, values)
         elif value_type is datetime.datetime:
             self.write_elements("datetimes", [value.__reduce_ex__(4)[1] for value in values])
         elif value_type is tuple or (value_type in (list, dict) and self.visit_distinct(values)):
@@ -215,7 +224,8 @@ class DataHasher:
     def visit_distinct(self, values: list[Any]) -> bool:
         """Visits all `values` and returns True, unless that would visit an object twice."""
         positions = zip(repeat(len(self.tokens)), count())
-        entries = dict(zip(map(id, values), zip(positions, values, strict=False), strict=True))
+        keys = map(self.get_visit_key if self.ignored_names else id, values)
+        entries = dict(zip(keys, zip(positions, values, strict=False), strict=True))
         if len(entries) < len(values) or not self.visited.keys().isdisjoint(entries):
             return False
         self.visited.update(entries.items())
@@ -263,7 +273,7 @@ class DataHasher:
         self.tokens.append(("end",))
 
     def write_object(self, value: Any) -> None:
-        if not self.visit_object(id(value), value):
+        if not self.visit_object(value):
             return
         cls: Any = type(value)
         try:
@@ -274,11 +284,14 @@ class DataHasher:
             reason = f"it is or contains a {cls.__module__}.{cls.__qualname__} ({error})"
             raise UnhashableError(reason) from error
         if cls.__hash__ is not None and cls.__eq__ is not object.__eq__:
-            del self.visited[id(value)]  # The identity of an immutable value does not matter.
+            # The identity of an immutable value does not matter.
+            del self.visited[self.get_visit_key(value)]
 
     def write_instance(self, value: Any) -> None:
         cls: Any = type(value)
         name = self.get_name(value)
+        if issubclass(cls, str):
+            self.strings.append(str.__str__(value))
         describe_value, is_array = find_describer(cls)
         # joblib passes a large array to its workers as a memmap.
         is_memmap = is_array and cls.__name__ == "memmap"

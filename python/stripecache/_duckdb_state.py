@@ -1,43 +1,60 @@
 """Reads the state of DuckDB's default connection on which a query can depend."""
 
+import contextlib
 import functools
 import re
 import sys
+from collections.abc import Collection, Iterator
+from typing import Any
 
-from stripecache._text_references import find_table_prefixes
+DEFAULT_CONNECTION_NAME = "duckdb.default_connection"  # For memoize's `ignore`.
+# In a hasher's used_names if code that does not ignore it can use the default connection.
+DEFAULT_CONNECTION_USE = "<default connection>"
+LOCK_TIMEOUT_SECONDS = 60
+# These differ between hosts, or affect only resources and diagnostics. All other settings count.
+OMITTED_SETTING_PATTERN = re.compile(
+    "allocator|cache|checkpoint|duckdb_api|extension|http_|log_|logging|memory|password|profil|"
+    "progress|secret|streaming_buffer|temp_|thread|user"
+)
+FUNCTIONS_QUERY = "select distinct function_name from duckdb_functions() where internal"
+# By the table function, which older versions may lack.
+OBJECT_QUERIES = {
+    "duckdb_tables": "table_name from {} where not internal",
+    "duckdb_views": "view_name from {} where not internal",
+    "duckdb_functions": "function_name from {} where not internal",
+    "duckdb_types": "type_name from {} where not internal",
+    "duckdb_sequences": "sequence_name from {}",
+    "duckdb_databases": "database_name from {} where not internal and database_name != 'memory'",
+    "duckdb_prepared_statements": "name from {}",
+    "duckdb_variables": "'$' || name from {}",
+    "duckdb_settings": "name from {} where name = 'python_scan_all_frames' and value = 'true'",
+}
 
-# These functions of the module use its default connection.
-DUCKDB_QUERY_FUNCTIONS = frozenset(
-    f"duckdb.{name}"
-    for name in (
-        "cursor",
-        "default_connection",
-        "execute",
-        "from_query",
-        "query",
-        "sql",
-        "table",
-        "view",
-    )
-)
-RESULT_SETTINGS = (
-    "Calendar",
-    "TimeZone",
-    "default_collation",
-    "default_null_order",
-    "default_order",
-    "ieee_floating_point_ops",
-    "integer_division",
-    "preserve_identifier_case",
-)
-CREATION_NAMES = frozenset(
-    {"create", "create_function", "create_view", "register", "to_table", "to_view"}
-)
-CREATION_PATTERN = re.compile(
-    r'\bcreate\s[\w\s]*?\b(?:table|view|macro|function)\s+(?:\w+\.)*"?(\w+)'
-)
-TABLES_QUERY = "select table_name from information_schema.tables"
-FUNCTIONS_QUERY = "select distinct function_name from duckdb_functions()"
+
+def read_column(connection: Any, query: str) -> set[str]:
+    return {name for (name,) in connection.sql(query).fetchall()}
+
+
+@functools.cache
+def list_result_settings() -> list[str]:
+    with sys.modules["duckdb"].connect() as connection:
+        names = read_column(connection, "select name from duckdb_settings()")
+    return sorted(name for name in names if not OMITTED_SETTING_PATTERN.search(name))
+
+
+@functools.cache
+def list_builtin_functions(extensions: frozenset[str] = frozenset()) -> set[str]:
+    duckdb = sys.modules["duckdb"]
+    with duckdb.connect() as connection:
+        for extension in extensions:
+            with contextlib.suppress(duckdb.Error):  # Its functions then count as the user's.
+                connection.load_extension(extension)
+        return read_column(connection, FUNCTIONS_QUERY)
+
+
+def list_variable_names(strings: list[str]) -> list[str]:
+    text = "\0".join(strings)
+    return sorted(set(re.findall(r"\w+", text))) if "getvariable" in text.lower() else []
 
 
 def read_duckdb_settings(strings: list[str]) -> list[str]:
@@ -46,35 +63,53 @@ def read_duckdb_settings(strings: list[str]) -> list[str]:
     Running a query would discard the connection's pending result, so this only binds one, whose
     column name contains the values.
     """
-    text = "\0".join(strings)
-    variables = sorted(set(re.findall(r"\w+", text))) if "getvariable" in text.lower() else []
-    values = [f"current_setting('{name}')" for name in RESULT_SETTINGS]
-    values += [f"getvariable('{name}')" for name in variables]
+    values = [f"current_setting('{name}')" for name in list_result_settings()]
+    values += [f"getvariable('{name}')" for name in list_variable_names(strings)]
     query = f"from query('select 1 as x' || hex(row({', '.join(values)})::varchar))"
     return list(sys.modules["duckdb"].sql(query).columns)
 
 
-@functools.cache
-def list_duckdb_words() -> set[str]:
-    """Returns the built-in functions, keywords and types."""
-    others = "select keyword_name from duckdb_keywords() union select type_name from duckdb_types()"
-    with sys.modules["duckdb"].connect() as connection:
-        return {name for (name,) in connection.sql(f"{FUNCTIONS_QUERY} union {others}").fetchall()}
+def list_user_objects(connection: Any) -> set[str]:
+    builtin_functions = list_builtin_functions()
+    queries = (
+        "select " + query.format(f"{function}()")
+        for function, query in OBJECT_QUERIES.items()
+        if function in builtin_functions
+    )
+    # The catalog marks Python functions as internal, like those of extensions.
+    functions = read_column(connection, FUNCTIONS_QUERY) - builtin_functions
+    if functions:
+        query = "select extension_name from duckdb_extensions() where loaded"
+        functions -= list_builtin_functions(frozenset(read_column(connection, query)))
+    return functions | read_column(connection, " union ".join(queries))
 
 
-def find_external_duckdb_object(strings: list[str], used_names: set[str]) -> str | None:
-    """Returns a table or a function that the code names, but does not create."""
-    duckdb, text = sys.modules["duckdb"], "\0".join(strings).lower() + "\0"
-    created_names = set(CREATION_PATTERN.findall(text))
-    if not used_names.isdisjoint(CREATION_NAMES):
-        created_names.update(map(str.lower, strings))
-    names = set(re.findall(r"\w+", text)) - created_names
-    prefixes = tuple(set(find_table_prefixes(text)) - created_names)
-    for (table,) in duckdb.sql(TABLES_QUERY).fetchall():
-        if table.lower() in names or table.lower().startswith(prefixes):
-            return str(table)
-    calls = names.intersection(re.findall(r"(\w+)\s*\(", text))
-    if calls and (calls := calls - list_duckdb_words()):
-        functions = duckdb.sql(FUNCTIONS_QUERY).fetchall()
-        return next((name for (name,) in functions if name.lower() in calls), None)
-    return None
+def read_default_connection(strings: list[str], locks: Collection[Any]) -> set[str]:
+    """Returns the objects that read_duckdb_settings does not cover. Discards a pending result."""
+    with contextlib.ExitStack() as stack:
+        for lock in locks:  # One of them may guard another thread's pending result.
+            if not lock.acquire(timeout=LOCK_TIMEOUT_SECONDS):
+                return {"the state that another thread has locked"}
+            stack.callback(lock.release)
+        names = list_user_objects(sys.modules["duckdb"])
+    return names - {f"${name}" for name in list_variable_names(strings)}
+
+
+def probe_default_connection(strings: list[str]) -> Iterator[str]:
+    """Yields the objects that queries made of `strings` can use. Keeps a pending result."""
+    duckdb = sys.modules["duckdb"]
+    with duckdb.cursor() as cursor:
+        yield from list_user_objects(cursor)
+    text = "\0".join(strings)
+    # A cursor has its own temporary objects, and binding a query does not run it.
+    for name in set(re.findall(r"\b[^\W\d]\w*", text)):
+        with contextlib.suppress(duckdb.Error):
+            duckdb.sql(f'from temp.main."{name}"')
+            yield name
+    for name in set(re.findall(r"\b([^\W\d]\w*)\s*\(", text)):
+        try:
+            duckdb.sql(f'select temp.main."{name}"()')
+        except duckdb.Error as error:
+            if "Macro" not in str(error).partition("\n")[0]:
+                continue
+        yield name

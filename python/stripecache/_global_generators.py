@@ -1,4 +1,4 @@
-"""Finds out whether a result depends on the global generator of `random` or of NumPy.
+"""Finds out whether a result depends on the global generator of `random` or of a library.
 
 Their state cannot be part of a key: a hit does not advance it, so consecutive calls would return
 one draw. A result with draws is instead shared only among callers whose generator has no seed.
@@ -8,14 +8,19 @@ import _random
 import abc
 import contextlib
 import functools
+import inspect
 import random
 import sys
 from collections.abc import Collection, Iterator
 from contextvars import ContextVar
 from typing import Any
 
+from stripecache._observations import wrap_method
+
 WORD_COUNT = 624  # Of the state of a Mersenne Twister.
 WORD_MASK = 2**32 - 1
+# A NumPy generator that is further from its initial state counts as seeded.
+MAX_REPLAYED_STATE_COUNT = 1024
 # These draw from `random` to select workers, delays and samples, which do not affect a result.
 SCHEDULING_MODULES = (
     "dask.sizeof",
@@ -23,6 +28,12 @@ SCHEDULING_MODULES = (
     "distributed.protocol.compression",
     "distributed.scheduler",
     "distributed.utils_comm",
+)
+POLARS_CLASSES = (
+    ("polars", "DataFrame"),
+    ("polars", "Expr"),
+    ("polars", "Series"),
+    ("polars.expr.list", "ExprListNameSpace"),
 )
 
 enclosing_observers: ContextVar[tuple["DrawObserver", ...]] = ContextVar(
@@ -52,7 +63,13 @@ def has_entropy_seed(state: tuple[int, ...]) -> bool:
 
 
 class GlobalGenerator(abc.ABC):
-    name: str  # Of the module.
+    name: str  # For memoize's `ignore`.
+    advice: str  # How a function becomes independent of an earlier seed.
+
+    def report_copy(self) -> None:
+        """Another process can draw from a pickled copy. Pools pickle on their own threads."""
+        for observer in enclosing_observers.get() or active_observers.copy():
+            observer.add_generator(self)
 
     @abc.abstractmethod
     def read_state(self) -> object: ...
@@ -83,6 +100,7 @@ class StandardGenerator(GlobalGenerator):
     """
 
     name = "random"
+    advice = "call random.seed in the function"
 
     def __init__(self) -> None:
         self.has_seed = not has_entropy_seed(random.getstate()[1])
@@ -102,10 +120,12 @@ class StandardGenerator(GlobalGenerator):
                 generator.has_seed = True
 
         instance = vars(random)["_inst"]
-        members = {
-            "__module__": "random",
-            "__reduce__": lambda self: (random.Random, (), self.getstate()),
-        }
+
+        def reduce_instance(self: random.Random) -> object:
+            generator.report_copy()
+            return random.Random, (), self.getstate()
+
+        members = {"__module__": "random", "__reduce__": reduce_instance}
         instance.__class__ = type("Random", (type(instance), SeedReporter), members)
 
     def read_state(self) -> object:
@@ -117,6 +137,7 @@ class StandardGenerator(GlobalGenerator):
 
 class NumpyGenerator(GlobalGenerator):
     name = "numpy.random"
+    advice = "call numpy.random.seed in the function"
     replaced_bit_generator: object = None  # Another thread may still be drawing from it.
 
     def get_instance(self) -> Any:
@@ -159,7 +180,20 @@ def has_program_seed(instance: Any) -> bool:
         words = bit_generator.state["state"].get("key", [0])
         return not has_entropy_seed(tuple(map(int, words)))
     entropy = getattr(bit_generator._seed_seq, "entropy", None)  # By default, 128 random bits.
-    return not isinstance(entropy, int) or entropy < 2**64
+    return not isinstance(entropy, int) or entropy < 2**64 or has_assigned_state(bit_generator)
+
+
+def has_assigned_state(bit_generator: Any) -> bool:
+    """set_state keeps the seed sequence, which then does not lead to the state."""
+    words = bit_generator.state["state"].get("key")
+    if type(bit_generator).__name__ != "MT19937":
+        return True
+    replay = type(bit_generator)(bit_generator._seed_seq)
+    for _ in range(MAX_REPLAYED_STATE_COUNT):
+        if (replay.state["state"]["key"] == words).all():
+            return False
+        replay.random_raw(WORD_COUNT, output=False)
+    return True
 
 
 def flatten_values(state: dict[str, Any]) -> Iterator[Any]:
@@ -186,11 +220,60 @@ def make_reporting_class(base: Any) -> Any:
                 super().__setattr__(name, value)
 
         def __reduce__(self) -> Any:
+            if self.is_global:
+                NUMPY_GENERATOR.report_copy()
             copy = base(0)
             copy.state = self.state
             return copy.__reduce__()
 
     return MT19937
+
+
+class TorchGenerator(GlobalGenerator):
+    """Nothing shows whether it has a seed, or when it got one."""
+
+    name = "torch.random"
+    advice = "pass a torch.Generator"
+
+    def read_state(self) -> object:
+        generator = getattr(sys.modules.get("torch"), "default_generator", None)
+        return generator and generator.get_state().tolist()
+
+    def is_seeded(self) -> bool:
+        return True
+
+
+class PolarsGenerator(GlobalGenerator):
+    """Its state cannot be read, so this counts the calls of the methods that draw from it."""
+
+    name = "polars.random"
+    advice = "pass `seed`, call polars.set_random_seed in the function"
+    draw_count = 0
+
+    def read_state(self) -> object:
+        for module_name, class_name in POLARS_CLASSES:
+            cls = getattr(sys.modules.get(module_name), class_name, None)
+            for name in "rank", "sample", "shuffle":
+                wrap_method(cls, name, self.count_draw)
+        native_module = getattr(sys.modules.get("polars.functions.random"), "plr", None)
+        wrap_method(native_module, "set_random_seed", self.report_seed)
+        return self.draw_count
+
+    def is_seeded(self) -> bool:
+        return True
+
+    def count_draw(self, method: Any, /, *arguments: object, **keywords: object) -> object:
+        result = method(*arguments, **keywords)
+        values = inspect.signature(method).bind_partial(*arguments).arguments | keywords
+        if values.get("seed") is None and (
+            method.__name__ != "rank" or values.get("method") == "random"
+        ):
+            self.draw_count += 1
+        return result
+
+    def report_seed(self, function: Any, /, *arguments: object) -> object:
+        with self.report_replacement(is_restored=False):
+            return function(*arguments)
 
 
 def separate_scheduling_draws() -> None:
@@ -202,7 +285,10 @@ def separate_scheduling_draws() -> None:
 
 
 NUMPY_GENERATOR = NumpyGenerator()
-GENERATORS = {generator.name: generator for generator in (NUMPY_GENERATOR, StandardGenerator())}
+GENERATORS = {
+    generator.name: generator
+    for generator in (NUMPY_GENERATOR, StandardGenerator(), PolarsGenerator(), TorchGenerator())
+}
 
 
 class DrawObserver:
@@ -252,7 +338,7 @@ class DrawObserver:
         for generator in self.drawn_generators & self.seeded_generators:
             return (
                 f"the call drew from the global generator of {generator.name}, which may have a "
-                f"seed from outside it; call {generator.name}.seed in the function, or pass "
+                f"seed from outside it; {generator.advice}, or pass "
                 f"ignore=[{generator.name!r}] to memoize"
             )
         return None

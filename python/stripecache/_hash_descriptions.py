@@ -136,7 +136,12 @@ def describe_arrow_value(value: Any) -> object:
         for chunk in getattr(column, "chunks", [column])
         for dictionary in get_dictionaries(chunk)
     )
-    return hash_stored_bytes(value), *dictionaries
+    # The stored bytes have one chunk, but to_batches and iterchunks expose the boundaries.
+    chunk_lengths = tuple(
+        tuple(map(len, getattr(column, "chunks", ())))
+        for column in getattr(value, "columns", [value])
+    )
+    return hash_stored_bytes(value), chunk_lengths, *dictionaries
 
 
 def replace_categoricals(dtype: Any) -> Any:
@@ -217,11 +222,12 @@ def describe_dask_expression(expression: Any) -> object:
 
 
 def describe_xarray(value: Any) -> object:
+    if not hasattr(type(value), "coords"):
+        return value.dims, value.data, value.attrs, value.encoding
+    indexes = {name: type(index) for name, index in value.xindexes.items()}
     if hasattr(type(value), "data_vars"):
-        return dict(value.variables), list(value.coords), value.attrs
-    if hasattr(type(value), "coords"):
-        return value.name, value.variable, dict(value.coords.variables)
-    return value.dims, value.data, value.attrs
+        return dict(value.variables), list(value.coords), value.attrs, value.encoding, indexes
+    return value.name, value.variable, dict(value.coords.variables), indexes
 
 
 # These affect when and where code runs, or only receive its output.
@@ -229,6 +235,7 @@ STATELESS_TYPES = {
     "_thread": "LockType RLock",
     "threading": "Condition Semaphore Barrier",
     "asyncio": "Lock Condition Semaphore Barrier AbstractEventLoop",
+    "multiprocessing.context": "BaseContext",
     "multiprocessing.synchronize": "SemLock Condition",
     "multiprocessing.managers": "AcquirerProxy",
     "logging": "Handler Manager",

@@ -14,7 +14,11 @@ import time
 from collections.abc import Callable, Iterator
 from typing import Any
 
-from stripecache._duckdb_state import DUCKDB_QUERY_FUNCTIONS, read_duckdb_settings
+from stripecache._duckdb_state import (
+    DEFAULT_CONNECTION_NAME,
+    DEFAULT_CONNECTION_USE,
+    read_duckdb_settings,
+)
 
 LOCAL_TIME_NAMES = frozenset(
     {"astimezone", "ctime", "fromtimestamp", "localtime", "mktime", "now", "timestamp", "today"}
@@ -124,13 +128,13 @@ def parse_locale(description: str) -> list[str]:
 
 def read_package_options(used_names: set[str]) -> Iterator[tuple[str, object]]:
     """Reads the options that count only if the code references their package."""
-    if "sklearn." in used_names:
+    if "sklearn." in used_names and "sklearn" in sys.modules:
         yield "sklearn.config", sys.modules["sklearn"].get_config().get("transform_output")
     if "dask." in used_names:
         config = sys.modules["dask.config"]
         values = [config.get(name, None) for name in DASK_OPTIONS]
         yield "dask.config", config.config if "dask.get" in used_names else values
-    if "csv." in used_names:
+    if "csv." in used_names and "csv" in sys.modules:
         csv = sys.modules["csv"]
         dialects = {name: csv.get_dialect(name) for name in csv.list_dialects()}
         yield "csv.dialects", {name: get_dialect_options(x) for name, x in dialects.items()}
@@ -160,7 +164,9 @@ def read_library_options(
         yield "time.timezone", (time.tzname, time.timezone, time.altzone)
     if not used_names.isdisjoint(WORKING_DIRECTORY_NAMES):
         yield "os.getcwd", os.getcwd()
-    if "expanduser" in used_names or {"Path", "home"} <= used_names:
+    # Libraries expand a leading ~ in a path, also inside a query.
+    has_home_path = "~/" in "\0".join(collect_strings())
+    if has_home_path or "expanduser" in used_names or {"Path", "home"} <= used_names:
         yield "HOME", os.path.expanduser("~")
     if get_modes := getattr(sys.modules.get("numpy"), "geterr", None):
         yield from (
@@ -168,8 +174,8 @@ def read_library_options(
         )
     if categories := parse_locale(locale.setlocale(locale.LC_ALL)):
         yield "locale", categories
-    if not used_names.isdisjoint(DUCKDB_QUERY_FUNCTIONS):
-        yield "duckdb.default_connection", read_duckdb_settings(collect_strings())
+    if DEFAULT_CONNECTION_USE in used_names:
+        yield DEFAULT_CONNECTION_NAME, read_duckdb_settings(collect_strings())
     if not used_names.isdisjoint(FORMATTING_NAMES):
         yield from read_display_options()
     yield from read_pandas_options(is_display=False)

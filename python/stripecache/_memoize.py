@@ -16,6 +16,7 @@ from stripecache._computation import ComputeOptions, read_or_compute
 from stripecache._conversions import fetch_query_result
 from stripecache._global_generators import NUMPY_GENERATOR
 from stripecache._object_calls import encode_typed_value, is_small_scalar
+from stripecache._result_conditions import ResultConditions
 
 F = TypeVar("F", bound=Callable[..., object])
 
@@ -67,17 +68,19 @@ class MemoizedCalls(CallKeys):
         is_small = all(map(is_small_scalar, (*arguments[0], *arguments[1].values())))
         return is_small and self.last_hash_seconds < MAX_INLINE_HASH_SECONDS
 
-    def verify_result(self, result: object, arguments: Arguments, before: CallHasher) -> object:
+    def verify_result(
+        self, result: object, arguments: Arguments, conditions: ResultConditions
+    ) -> object:
         """Returns `result`, or raises InputChangedError."""
-        result = fetch_query_result(result)
+        before = conditions.hasher
         try:
             after = self.hash_call(arguments, before)
             is_unchanged = after.get_digest() == before.get_digest()
-            stale_reason = (
-                (before.track_lru_caches() or before.explain_library_state())
-                if is_unchanged
-                else None
-            )
+            stale_reason = None
+            if is_unchanged:
+                reason = conditions.record_result(result)
+                is_key_complete = not reason and not conditions.conditions
+                stale_reason = before.track_lru_caches(is_key_complete) or reason
         except TypeError as error:
             raise InputChangedError(f"after the call, {error}", result) from None
         if not is_unchanged:
@@ -88,26 +91,34 @@ class MemoizedCalls(CallKeys):
             )
         if stale_reason:
             raise InputChangedError(stale_reason, result)
-        before.conditions.record_result(result)
         return result
 
-    def make_computation(self, arguments: Arguments, before: CallHasher) -> Callable[[], object]:
+    def make_computation(
+        self, arguments: Arguments, conditions: ResultConditions
+    ) -> Callable[[], object]:
         def call_function() -> Any:
             return self.function(*arguments[0], **arguments[1])
 
         async def await_result(pending: Awaitable[object] | None = None) -> object:
-            with before.conditions.observe_call():
+            if pending is None:
+                await self.client._run_function(
+                    self.can_hash_inline(arguments), conditions.prepare_call
+                )
+            with conditions.observe_call():
                 result = await (call_function() if pending is None else pending)
-            runs_inline = self.can_hash_inline(arguments) and is_small_scalar(result)
+                is_small = is_small_scalar(result)
+                result = await self.client._run_function(is_small, fetch_query_result, result)
+            runs_inline = is_small and self.can_hash_inline(arguments)
             return await self.client._run_function(
-                runs_inline, self.verify_result, result, arguments, before
+                runs_inline, self.verify_result, result, arguments, conditions
             )
 
         def compute_result() -> object:
-            with before.conditions.observe_call():
-                result = call_function()
+            conditions.prepare_call()
+            with conditions.observe_call():
+                result = fetch_query_result(call_function())
             if not inspect.isawaitable(result):
-                return self.verify_result(result, arguments, before)
+                return self.verify_result(result, arguments, conditions)
             return await_result(result) if self.is_async else result
 
         is_coroutine = self.is_async and inspect.iscoroutinefunction(self.function)
@@ -115,9 +126,10 @@ class MemoizedCalls(CallKeys):
 
     async def read_or_compute(self, arguments: Arguments) -> object:
         hasher = await self.hash_inputs(arguments)
-        key, compute = self.format_key(hasher), self.make_computation(arguments, hasher)
+        key, conditions = self.format_key(hasher), ResultConditions(hasher)
+        compute = self.make_computation(arguments, conditions)
         try:
-            return await read_or_compute(self.client, key, compute, self.options, hasher.conditions)
+            return await read_or_compute(self.client, key, compute, self.options, conditions)
         except InputChangedError as error:
             logger.warning("the computed value of %r was not saved: %s", key, error)
             return error.result
@@ -125,8 +137,11 @@ class MemoizedCalls(CallKeys):
     async def refresh_result(self, arguments: Arguments) -> object:
         hasher = await self.hash_inputs(arguments)
         key, start_time = self.format_key(hasher), time.monotonic()
+        conditions = ResultConditions(hasher)
         try:
-            result = await self.client._run_computation(self.make_computation(arguments, hasher))
+            result = await self.client._run_computation(
+                self.make_computation(arguments, conditions)
+            )
         except InputChangedError as error:
             return await self.discard_stored_value(key, error.result, error)
         cost = time.monotonic() - start_time
@@ -136,7 +151,7 @@ class MemoizedCalls(CallKeys):
             )
         except Exception as error:  # Pickling can raise any exception.
             return await self.discard_stored_value(key, result, error)
-        content_type = hasher.conditions.label_content_type(content_type)
+        content_type = conditions.label_content_type(content_type)
         options = make_set_options(self.options.ttl, cost, self.options.compression, content_type)
         await self.client._call("set", encode_key(key), parts, options)
         return result

@@ -14,6 +14,7 @@ from typing import Any
 
 STANDARD_LIBRARY = f"{sys.implementation.name} {sys.version_info.major}.{sys.version_info.minor}"
 STANDARD_DIRECTORY = Path(os.__file__).parent
+IMMUTABLE_TYPE_FLAG = 1 << 8
 
 # A package that defines a memoized function is the user's code, even if it is installed.
 user_packages: set[str | None] = set()

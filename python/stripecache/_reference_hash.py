@@ -11,10 +11,18 @@ from typing import Any
 from stripecache._bytecode import Access, Reference, analyze_code
 from stripecache._data_hash import SCALAR_TYPES, DataHasher, UnhashableError
 from stripecache._definitions import UNBOUND, find_member, has_plain_attribute
+from stripecache._duckdb_state import DEFAULT_CONNECTION_NAME, DEFAULT_CONNECTION_USE
 from stripecache._guards import Reader
-from stripecache._packages import identify_export, identify_module, identify_namespace
+from stripecache._observations import ObservedArguments
+from stripecache._packages import (
+    IMMUTABLE_TYPE_FLAG,
+    identify_export,
+    identify_module,
+    identify_namespace,
+)
 
-IMMUTABLE_TYPE_FLAG = 1 << 8
+# In used_names, this precedes "module:name" for each variable that is read through a user's module.
+MODULE_REFERENCE_PREFIX = "<module reference>"
 # Through these, code reaches variables and modules that its bytecode does not name.
 DYNAMIC_LOOKUPS = frozenset(
     {f"builtins.{name}" for name in ("__import__", "eval", "exec", "globals")}
@@ -43,6 +51,16 @@ def is_write_only(value: Any, attributes: tuple[str, ...], access: Access) -> bo
     return access is Access.ITEM_UPDATE and type(value) in (list, *DICT_TYPES)
 
 
+def find_variable_path(module: ModuleType, attributes: tuple[str, ...]) -> str:
+    """Returns the leading `attributes` that can be read without running a descriptor."""
+    value, count = getattr(module, attributes[0], None), 1
+    while count < len(attributes) and (
+        type(value) is ModuleType or has_plain_attribute(value, attributes[count])
+    ):
+        value, count = getattr(value, attributes[count], None), count + 1
+    return ".".join(attributes[:count])
+
+
 def read_assigned_member(cls: type, name: str) -> object:
     """A program can assign to an attribute of an installed class."""
     member = find_member(cls, name)
@@ -53,7 +71,7 @@ class ReferenceHasher(DataHasher, abc.ABC):
     def __init__(self) -> None:
         super().__init__()
         # The globals and attributes that the user's code names. For each installed function or
-        # class, also "package." and "package.name".
+        # class, also "package.", "package.module." and "package.name".
         self.used_names: set[str] = set()
 
     @abc.abstractmethod
@@ -72,6 +90,8 @@ class ReferenceHasher(DataHasher, abc.ABC):
             self.write_module(value)
         elif cls is CodeType:
             self.tokens.append(("code", analyze_code(value).digest))
+        elif cls is ObservedArguments:
+            self.write_value(value.update_original())
         elif value is UNBOUND:
             self.tokens.append(("unbound",))
         elif value is sys.stdout or value is sys.stderr:  # Notebooks replace their classes.
@@ -89,11 +109,18 @@ class ReferenceHasher(DataHasher, abc.ABC):
             raise UnhashableError("it gives access to any variable or module")
         self.tokens.append(("export", package, module, name))
         top_name = module.partition(".")[0].lstrip("_")
-        self.used_names.update((f"{top_name}.", f"{top_name}.{name}"))
+        self.used_names.update((f"{top_name}.", f"{module}.", f"{top_name}.{name}"))
+        # DuckDB's classes have capitalized names, and connect opens another connection.
+        if top_name == "duckdb" and name[:1].islower() and name != "connect":
+            self.record_default_connection_use()
         if top_name == "pydantic_settings":  # It reads each field from the environment.
             self.used_names |= {"environ", "upper"}
         elif name == "expandvars":
             self.used_names.add("environ")
+
+    def record_default_connection_use(self) -> None:
+        if DEFAULT_CONNECTION_NAME not in self.ignored_names:
+            self.used_names.add(DEFAULT_CONNECTION_USE)
 
     def write_method(self, method: Any) -> None:
         owner, name = method.__self__, getattr(method, "__name__", "")
@@ -109,7 +136,10 @@ class ReferenceHasher(DataHasher, abc.ABC):
     def write_module(self, module: ModuleType) -> None:
         if package := identify_namespace(vars(module)):
             self.tokens.append(("module", package, module.__name__))
-        elif self.visit_object((id(module), self.ignored_names), module):
+            self.used_names.add(f"{module.__name__}.")
+            if module.__name__ == "duckdb":
+                self.record_default_connection_use()
+        elif self.visit_object(module):
             attributes = {
                 name: value
                 for name, value in vars(module).copy().items()
@@ -118,6 +148,7 @@ class ReferenceHasher(DataHasher, abc.ABC):
             }
             name = normalize_module_name(module.__name__)
             self.tokens.append(("module", name))
+            self.used_names.add(f"{MODULE_REFERENCE_PREFIX}{name}:")
             self.write_attributes([name], attributes)
 
     def write_definition(self, definition: Any) -> None:
@@ -150,6 +181,12 @@ class ReferenceHasher(DataHasher, abc.ABC):
                 else:
                     names = attributes[0], f"{value.__name__}.{attributes[0]}"
                     is_ignored = not self.ignored_names.isdisjoint(names)
+                    if not is_ignored and not is_write_only(
+                        getattr(value, attributes[0], None), attributes[1:], access
+                    ):
+                        path = find_variable_path(value, attributes)
+                        module = normalize_module_name(value.__name__)
+                        self.used_names.add(f"{MODULE_REFERENCE_PREFIX}{module}:{path}")
             if not is_ignored and (is_module or has_plain_attribute(value, attributes[0])):
                 part = Reference(f"{name}.{attributes[0]}", attributes[1:], access)
                 self.write_variable(part, partial(getattr, value, attributes[0], UNBOUND))

@@ -3,23 +3,31 @@
 In the key, they would prevent sharing for the many calls that do not depend on them.
 """
 
+import contextlib
 import re
 import sys
-from collections.abc import Collection
-from contextlib import AbstractContextManager
+import urllib.parse
 from typing import Any
 
 from stripecache._bytecode import FORMATTED_VALUE
+from stripecache._call_keys import CallHasher, duckdb_objects_by_function
 from stripecache._computation import ResultLabels
 from stripecache._content_hash import compute_digest
-from stripecache._formats import CONDITIONS_PARAMETER
-from stripecache._global_generators import GENERATORS, DrawObserver, accept_stored_draws
+from stripecache._duckdb_state import DEFAULT_CONNECTION_NAME
+from stripecache._formats import CONDITIONS_PARAMETER, FORMATS
+from stripecache._global_generators import GENERATORS, accept_stored_draws
 from stripecache._library_options import read_display_options
+from stripecache._observations import record_input
+from stripecache._observed_inputs import find_inputs, hash_inputs, widen_environment
 from stripecache._packages import identify_module
+from stripecache._worker_checks import SAMPLING_NAMES, WorkerObserver, list_module_references
 
 TEXT_NAMES = frozenset({FORMATTED_VALUE, "format", "format_map", "getvalue", "pformat", "render"})
 # The text of an array has brackets, and that of a table has several lines.
 FORMATTED_DATA_PATTERN = re.compile(r"[\[\n]")
+INPUTS_PREFIX = "inputs-"
+MAX_CONTENT_TYPE_LENGTH = 128
+MAX_CONDITIONS_LENGTH = MAX_CONTENT_TYPE_LENGTH - len(CONDITIONS_PARAMETER + max(FORMATS, key=len))
 
 
 def has_formatted_data(result: object) -> bool:
@@ -53,23 +61,80 @@ def get_display_condition() -> str:
 
 
 class ResultConditions(ResultLabels):
-    """A condition is the name of a generator that must have no seed, or the display options."""
+    """A condition is a generator that must have no seed, the display options, or other inputs."""
 
-    def __init__(self, ignored_names: Collection[str], used_names: Collection[str]) -> None:
-        self.draw_observer = DrawObserver(ignored_names)
-        self.used_names = used_names
+    def __init__(self, hasher: CallHasher) -> None:
+        self.hasher = hasher
         self.display_condition: str | None = None  # From before the call, if it formats values.
+        self.duckdb_objects: set[str] = set()  # From before the call.
         self.conditions: list[str] = []
 
-    def observe_call(self) -> AbstractContextManager[None]:
-        if not TEXT_NAMES.isdisjoint(self.used_names):
+    def prepare_call(self) -> None:
+        """Can block, unlike observe_call."""
+        hasher = self.hasher
+        if not TEXT_NAMES.isdisjoint(hasher.used_names):
             self.display_condition = get_display_condition()
-        return self.draw_observer.observe_draws()
+        self.duckdb_objects = hasher.read_duckdb_objects()
+        references = list_module_references(hasher, hasher.called_function)
+        observer = self.observer = WorkerObserver(hasher.scope, references)
+        names = hasher.used_names
+        observer.can_sample = "seed" not in names and not SAMPLING_NAMES.isdisjoint(names)
 
-    def record_result(self, result: object) -> None:
-        self.conditions = sorted(x.name for x in self.draw_observer.drawn_generators)
+    def observe_call(self) -> contextlib.AbstractContextManager[None]:
+        return self.observer.observe_call()
+
+    def explain_duckdb_objects(self) -> str | None:
+        """DuckDB does not report which objects a query has used, so any of them counts."""
+        if created := self.hasher.read_duckdb_objects() - self.duckdb_objects:
+            duckdb_objects_by_function.setdefault(self.hasher.called_function, set()).update(
+                created
+            )
+        if not self.duckdb_objects:
+            return None
+        return (
+            f"DuckDB's default connection had {sorted(self.duckdb_objects)[:5]} before the call; "
+            "drop them, use duckdb.connect() in the function, or identify them in `version` and "
+            f"pass ignore=[{DEFAULT_CONNECTION_NAME!r}] to memoize"
+        )
+
+    def record_result(self, result: object) -> str | None:
+        """Determines the conditions of `result`, or returns why it must not be stored."""
+        if reason := (
+            self.explain_duckdb_objects()
+            or self.hasher.incomplete_reason
+            or self.observer.draw_observer.explain_seeded_draws()
+            or self.observer.explain_worker_state()
+        ):
+            return reason
+        self.conditions = sorted(x.name for x in self.observer.draw_observer.drawn_generators)
         if self.display_condition and has_formatted_data(result):
             self.conditions.append(self.display_condition)
+        try:
+            return self.record_inputs(find_inputs(self.hasher, self.observer.observations))
+        except (TypeError, ValueError, RecursionError) as error:
+            name = getattr(error, "name", "")
+            return (
+                f"the call read {name!r}, which cannot be hashed: {error}" if name else str(error)
+            )
+
+    def record_inputs(self, inputs: set[str]) -> str | None:
+        if not inputs:
+            return None
+        for names in sorted(inputs), sorted(widen_environment(inputs)):
+            conditions = [*self.conditions, self.format_input_condition(names)]
+            if len(",".join(conditions)) <= MAX_CONDITIONS_LENGTH:
+                self.conditions = conditions
+                return None
+        return (
+            f"the call read more inputs than a result can list: {sorted(inputs)}; name them in the "
+            "function, or pass them as arguments"
+        )
+
+    def format_input_condition(self, names: list[str]) -> str:
+        quoted_names = (urllib.parse.quote(x, "$@&^*:", errors="surrogatepass") for x in names)
+        return "+".join(
+            [f"{INPUTS_PREFIX}{hash_inputs(self.hasher, names).hex():.16}", *quoted_names]
+        )
 
     def label_content_type(self, content_type: str) -> str:
         if not self.conditions:
@@ -78,7 +143,19 @@ class ResultConditions(ResultLabels):
 
     def accept_content_type(self, content_type: str) -> bool:
         conditions = content_type.partition(CONDITIONS_PARAMETER)[2]
-        return not conditions or all(
-            accept_stored_draws(GENERATORS[x]) if x in GENERATORS else x == get_display_condition()
-            for x in conditions.split(",")
-        )
+        return not conditions or all(map(self.accept_condition, conditions.split(",")))
+
+    def accept_condition(self, condition: str) -> bool:
+        if condition in GENERATORS:
+            return accept_stored_draws(GENERATORS[condition])
+        if not condition.startswith(INPUTS_PREFIX):
+            return condition == get_display_condition()
+        try:
+            names = [urllib.parse.unquote(x, errors="surrogatepass") for x in condition.split("+")]
+            if condition != self.format_input_condition(names[1:]):
+                return False
+        except (TypeError, ValueError, RecursionError):
+            return False
+        for name in names[1:]:  # The calls that enclose this one depend on them too.
+            record_input(name)
+        return True

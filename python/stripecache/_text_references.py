@@ -1,7 +1,8 @@
 """Finds the variables that libraries look up by a name in a string.
 
 DuckDB and Polars resolve table names in SQL among the caller's variables, as pandas does for
-`@limit` in a query, and numexpr and Patsy for any name in an expression.
+`@limit` in a query, and numexpr and Patsy for any name in an expression. The latter compile their
+text, so a call is also observed to find the names that are missing here.
 """
 
 import functools
@@ -9,13 +10,19 @@ import os
 import re
 import sys
 import traceback
-from collections.abc import Iterator, Mapping
-from typing import Any, cast
+from collections.abc import Collection, Iterable, Iterator, Mapping
+from types import FunctionType
+from typing import Any, NamedTuple
 
-from stripecache._bytecode import Reference
+from stripecache._bytecode import Reference, analyze_code
 from stripecache._conversions import Types
+from stripecache._query_arguments import analyze_calls, find_name_fragments
 
-SQL_FUNCTIONS = frozenset({"sql", "execute", "executemany", "from_query", "SQLContext"})
+SQL_FUNCTIONS = frozenset({"sql", "execute", "executemany", "from_query", "SQLContext", "sqldf"})
+# These functions of DuckDB take data or paths. All others may take SQL.
+DATA_FUNCTION_PATTERN = re.compile(
+    r"connect|(un)?register|read_\w+|write_\w+|(from|to)_(arrow|csv|df|parquet)"
+)
 EXPRESSION_FUNCTIONS = frozenset({"eval", "exec", "globals", "f_globals", "evaluate"})
 FORMULA_FUNCTIONS = frozenset(
     {"from_formula", "dmatrix", "dmatrices", "ols", "wls", "glm", "logit", "mixedlm"}
@@ -34,60 +41,106 @@ TABLE_TYPES = (
     Types("duckdb", "DuckDBPyRelation"),
     Types("numpy", "ndarray"),
 )
+SQL_PACKAGES = "duckdb.", "pandasql.", "polars."
 DOTTED_NAME = r"[^\W\d]\w*(?:\.\w+)*"
 
 
 @functools.lru_cache(maxsize=1024)
 def is_table_type(value_type: type) -> bool:
-    return any(candidates.contains_type(value_type) for candidates in TABLE_TYPES)
+    is_arrow_source = hasattr(value_type, "__arrow_c_stream__")
+    return is_arrow_source or any(x.contains_type(value_type) for x in TABLE_TYPES)
 
 
-def find_table_prefixes(text: str) -> tuple[str, ...]:
-    """Returns the constant part of each name such as f"sales_{year}"."""
-    return tuple(map("".join, re.findall(r"(?:from|join)\s+(\w+)[\0{%]|\b(\w+_)[\0{%]", text)))
+def is_table(value: Any) -> bool:
+    """DuckDB also scans a dict or a list of arrays."""
+    cls: Any = type(value)
+    if cls not in (dict, list):
+        return is_table_type(cls)
+    numpy, columns = sys.modules.get("numpy"), value.values() if cls is dict else value
+    return bool(numpy and value) and all(isinstance(x, numpy.ndarray) for x in columns)  # type: ignore[union-attr]
 
 
-def find_table_names(text: str, names: set[str], variables: Mapping[str, object]) -> list[str]:
-    """`text` is in lower case, and a NUL ends each of its strings."""
-    words = set(re.findall(r"\w+", text))
-    prefixes = find_table_prefixes(text)
-    has_duckdb, runs_sql = "duckdb" in sys.modules, not names.isdisjoint(SQL_FUNCTIONS)
-    if not (runs_sql or "from" in words or (has_duckdb and "table" in names)):
-        return []
-    tables = [name for name, value in variables.items() if is_table_type(cast(Any, type(value)))]
-    matches = [
-        name for name in tables if name.lower() in words or name.lower().startswith(prefixes)
-    ]
-    has_unknown_name = "from" not in words or re.search(r"\b(from|join)\s+[\0{%]", text)
-    if not matches and has_unknown_name and runs_sql and (has_duckdb or "sql" in names):
-        # The name comes from elsewhere, such as a file. IPython keeps its outputs in _1, _2, ...
-        return [name for name in tables if not name.startswith("_")]
-    return matches
+@functools.cache
+def list_duckdb_functions() -> frozenset[str]:
+    duckdb = sys.modules["duckdb"]
+    owners = duckdb, duckdb.DuckDBPyConnection, duckdb.DuckDBPyRelation
+    return frozenset(
+        name
+        for owner in owners
+        for name in dir(owner)
+        if callable(getattr(owner, name))
+        and not name.startswith("_")
+        and (name[0].islower() or name == "SQLExpression")
+        and not DATA_FUNCTION_PATTERN.fullmatch(name)
+    )
+
+
+class QueryText(NamedTuple):
+    """What is known of the SQL that a call can run."""
+
+    words: set[str]  # In lower case, like `fragments`.
+    fragments: list[str]  # Of names that f-strings assemble.
+    is_known: bool  # False if a query can name any table.
+
+    def find_tables(self, variables: Mapping[str, object]) -> Iterator[tuple[str, bool]]:
+        """Yields each table that a query can read, and whether the text names it."""
+        for name, value in list(variables.items()):
+            is_named = name.lower() in self.words
+            # IPython keeps its outputs in _, __, _1, _oh and Out.
+            can_match = not re.fullmatch(r"_+\d*|_oh|Out", name) and (
+                not self.is_known or any(x in name.lower() for x in self.fragments)
+            )
+            if (is_named or can_match) and is_table(value):
+                yield name, is_named
+
+
+def analyze_queries(
+    functions: Collection[FunctionType],
+    strings: list[str],
+    used_names: set[str],
+    parameter_owner: object,
+) -> QueryText:
+    """The key has the arguments of `parameter_owner`, but not those of other `functions`."""
+    names, fragments = set(SQL_FUNCTIONS), list[str]()
+    words = set(re.findall(r"\w+", "\0".join(strings).lower()))
+    if "duckdb." in used_names:
+        names |= list_duckdb_functions()
+    analyses = [analyze_code(function.__code__) for function in functions]
+    assigned_names = set().union(*(x.assigned_names for x in analyses))
+    loaded_names = set().union(*(x.names for x in analyses))
+    exports = {name.partition(".")[2] for name in used_names if name.startswith(SQL_PACKAGES)}
+    if "getattr" in loaded_names or not exports & names <= loaded_names:  # It has another name.
+        return QueryText(words, [], is_known=False)
+    for function, analysis in zip(functions, analyses, strict=True):
+        unknown_variables = assigned_names.union(
+            () if function is parameter_owner else function.__code__.co_varnames
+        )
+        for name in analysis.names & names:
+            arguments = analyze_calls(function.__code__).list_known_arguments(name)
+            if arguments is None or any(x.variables & unknown_variables for x in arguments):
+                return QueryText(words, [], is_known=False)
+            fragments += (
+                x for value in arguments for x in find_name_fragments(str(value.template))
+            )
+    return QueryText(words, fragments, is_known=True)
 
 
 def find_text_references(
     strings: list[str], names: set[str], variables: Mapping[str, object]
 ) -> Iterator[Reference]:
     """`names` are the globals and attributes that a function uses, and `variables` its scope."""
-    text = "\0".join(strings) + "\0"
-    expressions = set(find_table_names(text.lower(), names, variables))
     has_bare_names = not names.isdisjoint(EXPRESSION_FUNCTIONS | FORMULA_FUNCTIONS)
-    expressions.update(re.findall(DOTTED_NAME if has_bare_names else f"@({DOTTED_NAME})", text))
-    for expression in sorted(expressions):
+    pattern = DOTTED_NAME if has_bare_names else f"@({DOTTED_NAME})"
+    for expression in sorted(set(re.findall(pattern, "\0".join(strings)))):
         variable, *attributes = expression.split(".")
         if variable in variables:
             yield Reference(variable, tuple(attributes))
 
 
-def find_caller_tables(strings: list[str], names: set[str]) -> Iterator[tuple[str, object]]:
+def list_caller_variables() -> Iterable[dict[str, object]]:
     """Polars also searches the local variables of every calling frame."""
-    text = "\0".join(strings).lower() + "\0"
-    for frame, _ in traceback.walk_stack(sys._getframe()):
-        if frame.f_globals.get("__package__") != __package__:
-            variables = dict(frame.f_locals)
-            yield from (
-                (name, variables[name]) for name in find_table_names(text, names, variables)
-            )
+    frames = (frame for frame, _ in traceback.walk_stack(sys._getframe()))
+    return [dict(x.f_locals) for x in frames if x.f_globals.get("__package__") != __package__]
 
 
 def find_environment_variables(strings: list[str], names: set[str]) -> list[str]:

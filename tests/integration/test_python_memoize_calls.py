@@ -210,6 +210,18 @@ def test_ignore_of_a_called_function_applies_to_its_caller(cache, connection):
     assert cache.memoize(lambda: run_query("select 1"))() == [(1,)]
 
 
+def test_attribute_that_a_called_function_ignores_counts_for_its_caller(cache):
+    class Options:
+        def get_size(self):
+            return 1
+
+    options = Options()
+    get_size = cache.memoize(ignore=["Options.rate"])(lambda: options.get_size())
+    get_total = cache.memoize(lambda argument: get_size() * argument.rate)
+    for options.rate in 1, 2:
+        assert get_total(options) == options.rate
+
+
 def test_ignored_parameter_of_a_decorated_function(cache, connection):
     def log_calls(function):
         return functools.wraps(function)(lambda *values, **options: function(*values, **options))

@@ -266,9 +266,12 @@ def test_table_of_the_default_duckdb_connection_counts(cache, caplog):
         assert cache.memoize(read_amount)()[0] == amount
     assert "ignore=['duckdb.default_connection']" in caplog.text
     ignoring = cache.memoize(ignore=["duckdb.default_connection"])(read_amount)
-    for function in ignoring, cache.memoize(register_and_read), cache.memoize(create_and_read):
+    assert ignoring() == ignoring()
+    for function in cache.memoize(register_and_read), cache.memoize(create_and_read):
+        assert function() != function()  # It could read the table before it replaces it.
+        duckdb.sql("drop view orders")
         assert function() == function()
-    duckdb.unregister("orders")
+    duckdb.sql("drop view orders")
 
 
 @pytest.mark.parametrize("convert", [np.asarray, functools.partial(pd.DataFrame, copy=False)])

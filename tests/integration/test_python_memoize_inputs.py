@@ -1,0 +1,256 @@
+"""Inputs that the code of a memoized function does not name, each tested with two processes."""
+
+import subprocess
+import sys
+
+import pytest
+
+ARROW_TABLE = "pyarrow.table({'a': [VALUE]})"
+FRAME = "pandas.DataFrame({'a': [1, 2, 3]})"
+RANGE = "pyarrow.table({'a': range(4)})"
+UNKNOWN_TEXT = "def load_text(data): return data.decode()\n"
+
+# The modules, statements in which VALUE is 1 or 2, and an expression that depends on it.
+STORED_CASES = {
+    "argparse": (
+        "argparse",
+        "sys.argv[1:] = ['VALUE']\ndef parse_rate():\n parser = argparse.ArgumentParser()\n"
+        " parser.add_argument('rate')\n return parser.parse_args().rate",
+        "parse_rate()",
+    ),
+    "computed_environment_name": ("os", "os.environ['RATE'] = 'VALUE'", "os.getenv('ETAR'[::-1])"),
+    "environment_read_in_a_thread": (
+        "concurrent.futures",
+        "os.environ['RATE'] = 'VALUE'\nread_rate = lambda: os.getenv('ETAR'[::-1])",
+        "concurrent.futures.ThreadPoolExecutor().submit(read_rate).result()",
+    ),
+    "input_of_a_stored_inner_call": (
+        "os",
+        "os.environ['RATE'] = 'VALUE'\n"
+        "get_rate = cache.memoize(lambda: os.getenv('ETAR'[::-1]))\nget_rate()",
+        "get_rate()",
+    ),
+    "home_path": (
+        "pandas",
+        "os.environ['HOME'] = os.getcwd() + '/VALUE'\nos.makedirs('VALUE', exist_ok=True)\n"
+        "pandas.Series([VALUE]).to_csv('~/a.csv')",
+        "pandas.read_csv('~/a.csv').iloc[0, 1]",
+    ),
+    "relative_path": (
+        "pathlib",
+        "os.makedirs('VALUE', exist_ok=True)\nos.chdir('VALUE')\n"
+        "pathlib.Path('a').write_text('VALUE')",
+        "pathlib.Path('a').read_text()",
+    ),
+    "unpickled_class": (
+        "pickle",
+        "class Model:\n def get_rate(self): return VALUE\nDATA = pickle.dumps(Model())",
+        "pickle.loads(DATA).get_rate()",
+    ),
+    "arrow_batches": (
+        "pyarrow",
+        f"table = pyarrow.Table.from_batches({RANGE}.to_batches(VALUE))",
+        "len(table.to_batches())",
+    ),
+    "polars_chunks": (
+        "polars",
+        "series = polars.concat([polars.Series([0] * (2 // VALUE))] * VALUE, rechunk=False)",
+        "series.n_chunks()",
+    ),
+    "xarray_encoding": (
+        "xarray",
+        "data = xarray.Dataset({'a': 0})\ndata.a.encoding['dtype'] = 'iVALUE'",
+        "data.a.encoding",
+    ),
+    "input_of_an_lru_cache_that_another_call_filled": (
+        "functools",
+        "os.environ['RATE'] = 'VALUE'\n"
+        "get_rate = functools.cache(lambda: os.getenv('ETAR'[::-1]))\n"
+        "cache.memoize(lambda: get_rate()).refresh()",
+        "get_rate()",
+    ),
+    "patched_method": (
+        "json",
+        "json.JSONEncoder.default = lambda self, value: VALUE",
+        "json.dumps(range(1))",
+    ),
+    "method_that_a_library_calls": (
+        "pandas",
+        "pandas.DataFrame.__len__ = lambda self: VALUE",
+        "len(pandas.DataFrame())",
+    ),
+    "yaml_constructor": (
+        "yaml",
+        "yaml.SafeLoader.add_constructor('!rate', lambda *_: VALUE)",
+        "yaml.safe_load('!rate a')",
+    ),
+    "query_with_computed_variable": (
+        "pandas",
+        f"{UNKNOWN_TEXT}LIMIT = VALUE",
+        f"len({FRAME}.query(load_text(b'a > @LIMIT')))",
+    ),
+    "formula": (
+        "pandas, statsmodels.formula.api",
+        "POWER = VALUE",
+        f"statsmodels.formula.api.poisson('a ~ I(a ** POWER)', {FRAME}).exog[-1, 1]",
+    ),
+    "pandasql": (
+        "pandas, pandasql",
+        "sales = pandas.DataFrame({'a': [VALUE]})",
+        "pandasql.sqldf('select * from sales').a[0]",
+    ),
+    "table_name_with_a_suffix": (
+        "duckdb, pyarrow",
+        f"north_sales = {ARROW_TABLE}\nother = {RANGE}\nREGION = 'north'",
+        "duckdb.sql(f'select sum(a) from {REGION}_sales join other using (a)').fetchall()",
+    ),
+    "unknown_query": (
+        "duckdb, pyarrow",
+        f"{UNKNOWN_TEXT}sales = {ARROW_TABLE}",
+        "duckdb.query(load_text(b'from sales')).fetchall()",
+    ),
+    "dict_as_table": (
+        "duckdb, numpy",
+        "sales = {'a': numpy.array([VALUE])}",
+        "duckdb.sql('from sales').fetchall()",
+    ),
+    "relation_with_subquery": (
+        "duckdb, pyarrow",
+        f"allowed, rows = {ARROW_TABLE}, {RANGE}",
+        "duckdb.from_arrow(rows).filter('a in (from allowed)').fetchall()",
+    ),
+    "relation_with_setting": (
+        "duckdb, pyarrow.parquet",
+        "duckdb.sql('set integer_division = (VALUE = 1)')\n"
+        f"pyarrow.parquet.write_table({RANGE}, 'a')",
+        "duckdb.read_parquet('a').project('a / 2').fetchall()",
+    ),
+    "unlisted_duckdb_setting": (
+        "duckdb",
+        "duckdb.sql('set arrow_large_buffer_size = (VALUE = 1)')",
+        "duckdb.sql(\"select 'a'\").arrow().schema.types",
+    ),
+    "polars_seed_in_the_function": (
+        "polars",
+        "SEED = VALUE",
+        "polars.set_random_seed(SEED), polars.Series(range(99)).shuffle().to_list()",
+    ),
+}
+UNSTORED_CASES = {
+    "table_replaced_from_itself": (
+        "duckdb",
+        "duckdb.sql('create table t as select VALUE')",
+        "duckdb.sql('create or replace table t as from t; from t').fetchall()",
+    ),
+    "quoted_table": (
+        "duckdb",
+        "duckdb.sql('create table \"a b\" as select VALUE')",
+        "duckdb.sql('from \"a b\"').fetchall()",
+    ),
+    "macro_named_as_a_keyword": (
+        "duckdb",
+        "duckdb.sql('create macro cost(x) as VALUE')",
+        "duckdb.sql('select cost(0)').fetchall()",
+    ),
+    "enum_type": (
+        "duckdb",
+        "duckdb.sql(\"create type level as enum ('VALUE')\")",
+        "duckdb.sql('select enum_first(null::level)').fetchall()",
+    ),
+    "connection_that_an_inner_function_ignores": (
+        "duckdb",
+        "duckdb.sql('create table t as select VALUE')\n"
+        "get_one = cache.memoize(ignore=['duckdb.default_connection'])(lambda: 1)",
+        "get_one(), duckdb.sql('from t').fetchall()",
+    ),
+    "generator_that_an_inner_function_ignores": (
+        "random",
+        "get_one = cache.memoize(ignore=['random'])(lambda: 1)\nrandom.seed(VALUE)",
+        "get_one(), random.random()",
+    ),
+    "numpy_state_before_the_decorator": (
+        "numpy.random",
+        "numpy.random.set_state(numpy.random.RandomState(VALUE).get_state())",
+        "numpy.random.random()",
+    ),
+    "polars_seed": (
+        "polars",
+        "polars.set_random_seed(VALUE)",
+        "polars.Series(range(99)).shuffle().to_list()",
+    ),
+    "torch_seed": ("torch", "torch.manual_seed(VALUE)", "torch.rand(1).item()"),
+}
+
+
+@pytest.fixture
+def run_job(shared_cluster, tmp_path):
+    """A function that returns the text of the result, and a token that is new for a computation."""
+
+    def run_process(modules, statements, expression, value, is_memoized=True):
+        source = f"""
+import os, sys, uuid, stripecache, {modules}
+cache = stripecache.Client({shared_cluster.address!r}, timeout=60)
+{statements.replace("VALUE", str(value))}
+def compute_result(): return uuid.uuid4().hex, str(({expression}))
+decorate = cache.memoize(prefix={tmp_path.name!r}) if {is_memoized} else lambda x: x
+print(*decorate(compute_result)())
+"""
+        output = subprocess.check_output([sys.executable, "-c", source], cwd=tmp_path, text=True)
+        return output.split(maxsplit=1)[::-1]
+
+    return run_process
+
+
+def require_modules(names):
+    for name in names.split(", "):
+        pytest.importorskip(name)
+
+
+@pytest.mark.parametrize("name", STORED_CASES)
+def test_result_is_shared_only_with_the_same_input(run_job, name):
+    require_modules(STORED_CASES[name][0])
+    first, repeated, other = (run_job(*STORED_CASES[name], value) for value in (1, 1, 2))
+    assert first == repeated and other[0] != first[0]
+
+
+@pytest.mark.parametrize("name", UNSTORED_CASES)
+def test_result_of_an_unknown_input_is_not_shared(run_job, name):
+    require_modules(UNSTORED_CASES[name][0])
+    first, other = (run_job(*UNSTORED_CASES[name], value) for value in (1, 2))
+    assert other[0] != first[0]
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "duckdb.sql('create table sales as select 5 as a')",
+        "duckdb.register('sales', pyarrow.table({'a': [5]}))",
+        "duckdb.sql('create temp macro abs(x) as 5')",
+    ],
+)
+def test_duckdb_object_that_hides_an_input_prevents_a_hit(run_job, statement):
+    require_modules("duckdb, pyarrow")
+    statements = f"sales = pyarrow.table({{'a': [1]}})\nif VALUE: {statement}"
+    query = "duckdb.sql('select abs(a) from sales').fetchall()"
+    results = [run_job("duckdb, pyarrow", statements, query, value)[0] for value in (0, 1)]
+    assert results == ["[(1,)]\n", "[(5,)]\n"]
+
+
+@pytest.mark.parametrize(
+    "expression",
+    [
+        "duckdb.sql('from sales').fetchall()",
+        "duckdb.connect().execute(QUERY, [DAY]).fetchall()",
+        "duckdb.sql(f'from sales where a > {DAY:d}').order('a').fetchall()",
+        "sales.query(f'a > {DAY}')",
+    ],
+)
+def test_unrelated_inputs_do_not_prevent_sharing(run_job, expression):
+    require_modules("duckdb, pandas")
+    statements = (
+        f"sales, unrelated, DAY = {FRAME}, pandas.DataFrame({{'a': [VALUE]}}), 1\n"
+        "QUERY = 'from sales where a > ?'\nos.environ['OTHER'] = 'VALUE'\nsys.argv += ['VALUE']\n"
+        "duckdb.sql('set threads = VALUE')"
+    )
+    first, second = (run_job("duckdb, pandas", statements, expression, value) for value in (1, 2))
+    assert first == second

@@ -1,0 +1,156 @@
+"""Memoized functions that send work to other processes."""
+
+import subprocess
+import sys
+
+import pytest
+
+HEADER = """
+import concurrent.futures, importlib, multiprocessing, os, pathlib, uuid
+import numpy, stripecache, rates
+
+def draw_number(_): return numpy.random.random()
+def read_constant(_): return rates.CONSTANT
+def edit_module(source):
+    pathlib.Path("rates.py").write_text(source)
+    importlib.reload(rates)
+"""
+# The library, an expression that starts one reusable worker, and one that runs TASK there.
+POOLS = {
+    "fork": ("os", "multiprocessing.get_context('fork').Pool(1)", "pool.map(TASK, [1])[0]"),
+    "spawn": ("os", "multiprocessing.get_context('spawn').Pool(1)", "pool.apply(TASK, [1])"),
+    "executor": (
+        "os",
+        "concurrent.futures.ProcessPoolExecutor(1)",
+        "pool.submit(TASK, 1).result()",
+    ),
+    "joblib": (
+        "joblib.externals.loky",
+        "joblib.externals.loky.get_reusable_executor(1, timeout=600)",
+        "pool.submit(TASK, 1).result()",
+    ),
+    "distributed": (
+        "distributed",
+        "distributed.Client(n_workers=1, host='127.0.0.1', dashboard_address=None)",
+        "pool.submit(TASK, 1, pure=False).result()",
+    ),
+}
+
+
+@pytest.fixture
+def run_script(shared_cluster, tmp_path):
+    def run_source(library, body):
+        pytest.importorskip(library)
+        (tmp_path / "rates.py").write_text("CONSTANT = 1\ndef get_rate(_): return 1")
+        lines = [
+            f"cache = stripecache.Client({shared_cluster.address!r}, timeout=60)",
+            f"memoize = cache.memoize(prefix={tmp_path.name!r})",
+            *body.splitlines(),
+        ]
+        source = f"import {library}{HEADER}\nif __name__ == '__main__':\n " + "\n ".join(lines)
+        (tmp_path / "job.py").write_text(source)
+        subprocess.run([sys.executable, "-B", "job.py"], cwd=tmp_path, check=True, timeout=600)
+
+    return run_source
+
+
+@pytest.mark.parametrize("name", POOLS)
+def test_result_of_a_worker_is_stored_only_if_its_code_is_current(run_script, name):
+    library, pool, expression = POOLS[name]
+    run_script(
+        library,
+        f"""
+get_rate = memoize(lambda: ({expression.replace("TASK", "rates.get_rate")}, uuid.uuid4()))
+get_constant = memoize(lambda: {expression.replace("TASK", "read_constant")})
+with {pool} as pool:
+    assert get_rate() == get_rate() and get_constant() == 1
+    edit_module("CONSTANT = 20\\ndef get_rate(_): return 20")
+    assert get_rate()[0] == get_constant() == 1
+    assert cache.stat(get_rate.get_key()) is cache.stat(get_constant.get_key()) is None
+""",
+    )
+
+
+@pytest.mark.parametrize("name", POOLS)
+def test_pool_that_the_call_starts_does_not_prevent_storing(run_script, name):
+    library, pool, expression = POOLS[name]
+    run_script(
+        library,
+        f"""
+@memoize
+def get_rate():
+    with {pool} as pool:
+        return {expression.replace("TASK", "rates.get_rate")}, uuid.uuid4()
+numpy.random.seed(1)
+assert get_rate() == get_rate()
+""",
+    )
+
+
+def test_joblib_and_dask_tasks_do_not_prevent_storing(run_script):
+    pytest.importorskip("dask")
+    run_script(
+        "joblib",
+        """
+import dask
+@memoize
+def get_rates():
+    rates_of_joblib = joblib.Parallel(2)(joblib.delayed(rates.get_rate)(x) for x in range(100))
+    rate_of_dask = dask.delayed(rates.get_rate)(1).compute(scheduler="processes", num_workers=1)
+    return rates_of_joblib, rate_of_dask, uuid.uuid4()
+assert get_rates() == get_rates()
+""",
+    )
+
+
+@pytest.mark.parametrize("name", ["fork", "executor"])
+def test_seeded_draw_of_a_forked_worker_is_not_shared(run_script, name):
+    _, pool, expression = POOLS[name]
+    run_script(
+        "os",
+        f"""
+multiprocessing.set_start_method("fork")
+@memoize
+def run_simulation(seed=None):
+    if seed:
+        numpy.random.seed(seed)
+    with {pool} as pool:
+        return {expression.replace("TASK", "draw_number")}, uuid.uuid4()
+for seed in 1, 2:
+    numpy.random.seed(seed)
+    assert run_simulation()[0] == numpy.random.RandomState(seed).random()
+assert run_simulation(3) == run_simulation(3)
+""",
+    )
+
+
+@pytest.mark.parametrize("name", ["spawn", "distributed"])
+def test_draw_of_a_worker_that_an_earlier_task_seeded_is_not_stored(run_script, name):
+    library, pool, expression = POOLS[name]
+    run_script(
+        library,
+        f"""
+edit_module("import numpy\\ndef set_seed(seed): numpy.random.seed(seed)")
+run_simulation = memoize(lambda: {expression.replace("TASK", "draw_number")})
+with {pool} as pool:
+    {expression.replace("TASK", "rates.set_seed")}
+    assert [run_simulation(), run_simulation()] == list(numpy.random.RandomState(1).random(2))
+""",
+    )
+
+
+def test_result_of_a_process_outside_of_a_pool_is_not_stored(run_script):
+    run_script(
+        "os",
+        """
+@memoize
+def run_simulation():
+    context = multiprocessing.get_context("fork")
+    queue = context.Queue()
+    context.Process(target=lambda: queue.put(draw_number(0))).start()
+    return queue.get()
+for seed in 1, 2:
+    numpy.random.seed(seed)
+    assert run_simulation() == numpy.random.RandomState(seed).random()
+""",
+    )
