@@ -144,10 +144,14 @@ std::vector<NodeReport> ListNodes(const ClusterObservation& observation) {
 void AnalyzeGroups(const ClusterObservation& observation, ClusterReport& report) {
   std::set<IncarnationId> reachable;
   absl::flat_hash_map<std::pair<GroupIndex, IncarnationId>, Epoch> voter_epochs;
+  // A controller serves the map of an old store until it has heard from the nodes.
+  bool is_map_outdated = false;
   for (const NodeStatistics& statistics : observation.statistics) {
     reachable.insert(statistics.incarnation);
     for (const GroupStatistics& entry : statistics.groups) {
       voter_epochs[{entry.group, statistics.incarnation}] = entry.epoch;
+      is_map_outdated |= entry.group < observation.map.groups.size() &&
+                         entry.epoch > observation.map.groups[entry.group].epoch;
     }
   }
   std::map<IncarnationId, NodeStatus> counts;
@@ -178,9 +182,11 @@ void AnalyzeGroups(const ClusterObservation& observation, ClusterReport& report)
   for (NodeReport& entry : report.nodes) {
     const IncarnationId incarnation = entry.node.member.incarnation;
     // The leader's counts, which `entry` has so far, include the changes that are not published.
-    entry.may_hold_data = !entry.IsDrained() || !counts[incarnation].IsDrained() ||
-                          (entry.statistics ? entry.statistics->chunk_count > 0
-                                            : holder_addresses.contains(entry.node.member.address));
+    entry.may_hold_data =
+        !entry.IsDrained() || !counts[incarnation].IsDrained() ||
+        (entry.statistics ? entry.statistics->chunk_count > 0 || !entry.statistics->groups.empty()
+                          : is_map_outdated || report.unavailable_group_count > 0 ||
+                                holder_addresses.contains(entry.node.member.address));
     entry.slot_count = counts[incarnation].slot_count;
     entry.chunk_source_count = counts[incarnation].chunk_source_count;
     entry.is_safe_to_stop =
@@ -269,6 +275,11 @@ std::vector<std::string> ListWarnings(const ClusterObservation& observation,
         "{} objects are lost unless dead nodes return; `declare-dead` for those nodes frees the "
         "remaining chunks",
         report.redundancy.lost_object_count));
+  }
+  if (report.redundancy.min_redundancy.value_or(0) < 0) {
+    warnings.emplace_back(
+        "some objects have fewer than k reachable chunks, and miss unless unreachable nodes "
+        "return");
   }
   if (!observation.leader_status) {
     warnings.emplace_back(

@@ -38,8 +38,8 @@ struct NodeReport : NodeStatus {
   // Whether killing this one node now would lose no object and leave each of its groups a quorum.
   bool is_safe_to_stop = false;
   std::optional<NodeProblem> problem;
-  // Unless it has no chunk, and no group names it. If it did not answer, a group that names any
-  // incarnation at its address counts too.
+  // Unless it has no chunk or vote, and no group names it. If it did not answer, the members must
+  // confirm the map, which must name no incarnation at its address.
   bool may_hold_data = true;
 };
 

@@ -118,6 +118,21 @@ TEST(ClusterReportTest, NodeWithChunksThatNoGroupNamesIsNotEmpty) {
   EXPECT_FALSE(report.IsHealthy());
 }
 
+TEST(ClusterReportTest, SilentNodeIsNotEmptyByAnOutdatedMap) {
+  ClusterObservation observation = MakeHealthyObservation();
+  observation.leader_status->nodes.back().node.member.address.port = 1;
+  observation.statistics.pop_back();
+  EXPECT_FALSE(BuildClusterReport(observation).nodes.back().may_hold_data);
+  observation.statistics[0].groups[0].epoch.attempt = 1;
+  EXPECT_TRUE(BuildClusterReport(observation).nodes.back().may_hold_data);
+}
+
+TEST(ClusterReportTest, WarnsAboutObjectsThatNeedUnreachableNodes) {
+  ClusterObservation observation = MakeHealthyObservation();
+  observation.redundancy.min_redundancy = -1;
+  EXPECT_THAT(BuildClusterReport(observation).warnings, ElementsAre(HasSubstr("fewer than k")));
+}
+
 TEST(ClusterReportTest, WarnsOnceAboutAllNodesWithoutAKeeper) {
   ClusterObservation observation = MakeHealthyObservation();
   observation.processes["node-0"] = {};

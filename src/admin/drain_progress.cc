@@ -24,9 +24,16 @@ Result<bool> IsDrainComplete(const ClusterReport& report,
   // Without a leader, the map may be from before the drain.
   if (!report.leader_address) return false;
   bool is_complete = true;
-  for (const NodeReport& entry : report.nodes) {
+  for (const std::string& node_id : node_ids) {
+    const auto position = std::ranges::find_if(
+        report.nodes, [&](const NodeReport& entry) { return entry.node.node_id == node_id; });
+    if (position == report.nodes.end()) {
+      return MakeError(StatusCode::kRefused,
+                       "the controller does not list node {}, which may still hold data",
+                       QuoteText(node_id));
+    }
+    const NodeReport& entry = *position;
     const NodeInfo& node = entry.node;
-    if (std::ranges::count(node_ids, node.node_id) == 0) continue;
     if (node.state == NodeState::kUp || node.state == NodeState::kJoining) {
       return MakeError(StatusCode::kRefused,
                        "node {} is no longer draining: it restarted, or the drain was cancelled",

@@ -31,6 +31,9 @@ TEST(DrainProgressTest, DrainIsCompleteOnlyWithoutChunks) {
   EXPECT_FALSE(*check_drain());
   observation.statistics[0].chunk_count = 0;
   EXPECT_TRUE(*check_drain());
+  // An old store may lack a node.
+  EXPECT_EQ(IsDrainComplete(BuildClusterReport(observation), {"node", "other"}).GetCode(),
+            StatusCode::kRefused);
 
   // A dead node may return with the chunks of its predecessor.
   observation.statistics.clear();

@@ -14,6 +14,8 @@ namespace {
 
 constexpr Duration kPollInterval = 200ms;
 constexpr Duration kProgressInterval = 5s;
+// The time for a controller that starts on an old or empty store to learn of the drain.
+constexpr Duration kRecoveryTimeout = 5s;
 
 struct MembershipArguments {
   ClientOptions client_options;
@@ -38,18 +40,25 @@ uint64_t CountUndrainedGroups(const ClusterStatus& status,
 
 Status WaitUntilDrained(AdminClient& client, const std::vector<std::string>& node_ids) {
   DrainProgress progress;
+  std::optional<TimePoint> refusal_time;
   for (TimePoint next_progress_time;; std::this_thread::sleep_for(kPollInterval)) {
     ASSIGN_OR_RETURN(const ClusterStatus status, client.CallLeader(GetClusterStatusRequest()));
+    if (!status.is_formed) continue;
     const uint64_t group_count = CountUndrainedGroups(status, node_ids);
     const TimePoint now = std::chrono::steady_clock::now();
     // An observation occupies every node.
-    if (group_count > 0 && now < next_progress_time) continue;
+    if (group_count > 0 && now < next_progress_time && !refusal_time) continue;
     const Result<ClusterObservation> observation = ObserveCluster(client);
     if (IsTransientError(observation.GetCode())) continue;
     RETURN_IF_ERROR(observation.GetStatus());
-    ASSIGN_OR_RETURN(const bool is_complete,
-                     IsDrainComplete(BuildClusterReport(*observation), node_ids));
-    if (is_complete) return WriteStandardOutput("Drained: the nodes hold no data.\n");
+    const Result<bool> is_complete = IsDrainComplete(BuildClusterReport(*observation), node_ids);
+    if (!is_complete.IsOk()) {
+      if (!refusal_time) refusal_time = now;
+      if (now - *refusal_time >= kRecoveryTimeout) return is_complete.GetStatus();
+      continue;
+    }
+    refusal_time.reset();
+    if (*is_complete) return WriteStandardOutput("Drained: the nodes hold no data.\n");
     if (now < next_progress_time) continue;
     const uint64_t remaining_bytes = EstimateRemainingBytes(*observation, node_ids);
     fmt::print(stderr, "{}\n", progress.DescribeProgress(now, remaining_bytes, group_count));

@@ -9,6 +9,7 @@ namespace stripecache {
 namespace {
 
 constexpr size_t kMaxDeferredRequestCount = 1024;
+constexpr Duration kRecentHeartbeatDuration = 10s;
 
 }  // namespace
 
@@ -50,6 +51,12 @@ ClusterStatus Controller::GetStatus() const {
 
 bool Controller::HasSeenCluster() const {
   return !standby_map_.empty() || (leader_ && leader_->HasSeenCluster());
+}
+
+bool Controller::IsStoredMapForeign() const {
+  const TimePoint now = environment_.GetTime();
+  return !standby_map_.empty() && now < foreign_heartbeat_expiry_time_ &&
+         now >= own_heartbeat_expiry_time_;
 }
 
 Status Controller::EnableFormation(const FormClusterRequest& request) {
@@ -147,6 +154,12 @@ void Controller::RegisterHandlers() {
     if (AdmitOrReject(responder)) responder.SendReply(leader_->GetStatus());
   });
   dispatcher_.RegisterHandler<HeartbeatRequest>([this](const auto& request, const auto& responder) {
+    if (const ClusterId cluster_id = request.report.cluster_id;
+        cluster_id != ClusterId{} && !standby_map_.empty()) {
+      (cluster_id == stored_cluster_id_ ? own_heartbeat_expiry_time_
+                                        : foreign_heartbeat_expiry_time_) =
+          environment_.GetTime() + kRecentHeartbeatDuration;
+    }
     if (!AdmitOrReject(responder)) return;
     const Result<HeartbeatReply> reply = leader_->HandleHeartbeat(request.report);
     return reply.IsOk() ? responder.SendReply(*reply) : responder.SendError(reply.GetStatus());
@@ -158,6 +171,11 @@ void Controller::RegisterHandlers() {
     if (IsLeader()) leader_->RecordClientReport(notice);
   });
   dispatcher_.RegisterHandler<GetEncodedMapRequest>([this](auto, const auto& responder) {
+    // A client keeps a map for as long as anybody serves it.
+    if (IsStoredMapForeign()) {
+      return responder.SendError(
+          {StatusCode::kNotReady, "the controller's store is of another cluster than the nodes"});
+    }
     const std::string* map = leader_ ? leader_->GetEncodedMap() : &standby_map_;
     if (map != nullptr && !map->empty()) return responder.SendReply(*map);
     responder.SendError({StatusCode::kNotReady, "the cluster has not formed"});
@@ -197,6 +215,12 @@ void Controller::HandleLeadership(const Result<bool>& is_elected) {
     leader_.reset();
     preempted_state_.reset();
     if (now >= next_map_store_time_) return LoadState(false);
+  } else if (leader_ && leader_->IsClusterReplaced()) {
+    spdlog::warn("the store is of an earlier cluster; recovering the present one from the nodes");
+    const uint64_t term = leader_->ExportState().term;
+    leader_.reset();
+    standby_map_.clear();
+    StartTerm({.term = term});
   } else if (leader_) {
     return SaveChangedState();
   } else if (!preempted_state_) {
@@ -214,6 +238,10 @@ void Controller::LoadState(bool is_elected) {
     if (!state.IsOk()) return FinishStoreCycle(state.GetStatus());
     if (state->map) {
       standby_map_ = EncodeClusterMap(*state->map);
+      const ClusterId cluster_id = state->map->parameters.cluster_id;
+      if (std::exchange(stored_cluster_id_, cluster_id) != cluster_id) {
+        own_heartbeat_expiry_time_ = foreign_heartbeat_expiry_time_ = TimePoint::min();
+      }
       next_map_store_time_ = environment_.GetTime() + options_.map_store_interval;
     } else {
       standby_map_.clear();

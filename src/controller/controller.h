@@ -49,6 +49,8 @@ class Controller {
   };
 
   bool HasSeenCluster() const;
+  // Whether the recent heartbeats are all from other clusters than that of the stored map.
+  bool IsStoredMapForeign() const;
   Status EnableFormation(const FormClusterRequest& request);
 
   void RegisterHandlers();
@@ -83,6 +85,10 @@ class Controller {
   std::optional<TimePoint> last_preemption_time_;
   int backoff_factor_ = 1;  // Multiplies preemption_backoff at the next preemption.
   TimePoint next_term_time_;
+  ClusterId stored_cluster_id_{};  // Of standby_map_.
+  // Until these times, a heartbeat from that cluster, or from another one, counts as recent.
+  TimePoint own_heartbeat_expiry_time_ = TimePoint::min();
+  TimePoint foreign_heartbeat_expiry_time_ = TimePoint::min();
   std::string standby_map_;  // Encoded, or empty.
   std::optional<uint64_t> saved_node_revision_;
   uint64_t saved_group_revision_ = 0;

@@ -48,6 +48,10 @@ StoredState Leader::ExportState() const {
   return state;
 }
 
+bool Leader::IsClusterReplaced() const {
+  return !has_own_report_ && 2 * foreign_addresses_.size() > registry_.ListCurrentNodes().size();
+}
+
 uint64_t Leader::GetNodeRevision() const {
   if (!cluster_) return registry_.GetRevision();
   return registry_.GetRevision() +
@@ -77,6 +81,7 @@ Status Leader::ObserveReport(const SelfReport& report) {
   }
   max_feature_levels_[report.node.member.address] = report.max_feature_level;
   if (cluster_) {
+    has_own_report_ |= has_cluster;
     // The store may be older than the last upgrade.
     MapPublisher& publisher = cluster_->GetPublisher();
     publisher.RaiseFeatureLevel(std::min(report.feature_level, kMaxFeatureLevel));
@@ -121,7 +126,14 @@ void Leader::MergeMap(ClusterMap map) {
 }
 
 Result<HeartbeatReply> Leader::HandleHeartbeat(const SelfReport& report) {
-  RETURN_IF_ERROR(ObserveReport(report));
+  const Status validity = ObserveReport(report);
+  const Address& address = report.node.member.address;
+  if (validity.GetCode() == StatusCode::kNotMember &&
+      absl::c_any_of(registry_.GetNodes(),
+                     [&](const auto& node) { return node.info.member.address == address; })) {
+    foreign_addresses_.insert(address);
+  }
+  RETURN_IF_ERROR(validity);
   if (IsPreempted()) return Status(StatusCode::kNotReady, "another controller has a higher term");
   RETURN_IF_ERROR(registry_.RecordHeartbeat(report));
   // The registry's flag is the one that keeps new slots away from the node.

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 
 #include "controller/cluster_driver.h"
 #include "controller/node_registry.h"
@@ -23,6 +24,9 @@ class Leader {
   MapVersion GetMapVersion() const {
     return cluster_ ? cluster_->GetPublisher().GetVersion() : MapVersion();
   }
+  // Whether the store is of an earlier cluster: no node of it has reported, and nodes of another
+  // cluster send heartbeats from most of its addresses.
+  bool IsClusterReplaced() const;
   StoredState ExportState() const;
   // The first rises when the nodes or the feature level change, and the second when the groups do.
   uint64_t GetNodeRevision() const;
@@ -72,6 +76,8 @@ class Leader {
   Duration age_{0};                                     // Counted in ticks.
   bool has_seen_cluster_ = false;                       // A node has reported a cluster id.
   std::map<Address, FeatureLevel> max_feature_levels_;  // From the latest report of each address.
+  bool has_own_report_ = false;                         // A node has reported the id of `cluster_`.
+  std::set<Address> foreign_addresses_;  // Of registered nodes; see IsClusterReplaced.
   MapVersion merged_map_version_;
   TimePoint next_map_fetch_time_;
   Handle map_call_;
