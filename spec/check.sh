@@ -61,6 +61,11 @@ for rule in VOLATILE_CHANGE VOLATILE_RESET WITNESS_WITHOUT_FILE NO_WITNESS_QUORU
   expect_result fail reset "$rule"
 done
 
+expect_result pass resumption
+for rule in NO_DECLARATION_WAIT NO_SUSPENSION FORGET_SUSPENSION; do
+  expect_result fail resumption "$rule"
+done
+
 if (($# > 0)); then
   expect_result pass checkpoint DELETE GET CHECKPOINT_COUNT=2
   expect_result pass checkpoint SET SECOND_SET MERGE

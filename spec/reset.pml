@@ -7,8 +7,9 @@
  * A request is one atomic step of its receiver. The new members of a change act as one node, which
  * does not restart. reconfiguration.pml has the details of a change. A declaration of death and a
  * rolled-back state file are outside the model, since each can assert something false.
- * A member that stops with its memory and continues its incarnation only omits steps, as any node
- * may. That requires that no other incarnation has run in between.
+ * A member that stops or crashes with its memory and continues its incarnation only omits steps, as
+ * any node may. That requires that no other incarnation has run in between, and that the crash has
+ * interrupted no step.
  * THIRD_CONTROLLER adds a term, and loses no file, which keeps the search within the memory limit.
  * Every other macro that is tested with #ifdef removes one rule.
  */

@@ -48,6 +48,8 @@ class ByteWriter {
  public:
   // Most messages fit without a reallocation.
   ByteWriter() { bytes_.reserve(160); }
+  // Reuses the capacity of `buffer`, and discards its contents.
+  explicit ByteWriter(std::string buffer) : bytes_(std::move(buffer)) { bytes_.clear(); }
 
   template <typename... Fields>
   void WriteFields(const Fields&... fields) {

@@ -7,6 +7,7 @@
 
 #include "common/time.h"
 #include "protocol/control_messages.h"
+#include "protocol/resumption.h"
 
 namespace stripecache {
 
@@ -22,6 +23,8 @@ struct FailureDetectionOptions {
   Duration dead_timeout = 30min;
   // Until a dead node that no group names is removed from the map.
   Duration removal_timeout = 1h;
+  // For this long after `declare-dead`, a node can still restart with its memory and vote.
+  Duration max_unconfirmed_outage = kMaxUnconfirmedOutage;
 
   // For how much longer a node's peers must find it slow than not, until it is reported as slow and
   // until it loses its slots. Both exceed the pauses that replacement_timeout tolerates.

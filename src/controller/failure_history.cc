@@ -1,6 +1,7 @@
 #include "controller/failure_history.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace stripecache {
 namespace {
@@ -9,9 +10,10 @@ constexpr int kUnstableRunCount = 3;
 
 }  // namespace
 
-void FailureHistory::RecordActivity(IncarnationId incarnation, Activity activity, Duration elapsed,
-                                    const FailureDetectionOptions& options) {
-  if (incarnation != incarnation_ || activity != activity_) {
+void FailureHistory::RecordActivity(IncarnationId incarnation, uint64_t crash_id, Activity activity,
+                                    Duration elapsed, const FailureDetectionOptions& options) {
+  const bool has_crashed = crash_id != 0 && std::exchange(crash_id_, crash_id) != crash_id;
+  if (has_crashed || incarnation != incarnation_ || activity != activity_) {
     if (activity_ == Activity::kRunning && activity != Activity::kStopping &&
         activity_time_ < options.short_run_limit) {
       ++short_run_count_;

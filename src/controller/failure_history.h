@@ -11,9 +11,10 @@ class FailureHistory {
  public:
   enum class Activity : uint8_t { kRunning, kStopping, kFailed };
 
-  // Adds `elapsed` time in which the node's latest incarnation was `incarnation`.
-  void RecordActivity(IncarnationId incarnation, Activity activity, Duration elapsed,
-                      const FailureDetectionOptions& options);
+  // Adds `elapsed` time in which the node's latest incarnation was `incarnation`. See SelfReport
+  // for `crash_id`.
+  void RecordActivity(IncarnationId incarnation, uint64_t crash_id, Activity activity,
+                      Duration elapsed, const FailureDetectionOptions& options);
 
   bool IsUnstable() const;
 
@@ -21,6 +22,7 @@ class FailureHistory {
   void ForgetRuns();
 
   IncarnationId incarnation_{};
+  uint64_t crash_id_ = 0;
   Activity activity_ = Activity::kFailed;
   Duration activity_time_{0};
   int short_run_count_ = 0;

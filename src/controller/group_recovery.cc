@@ -23,6 +23,7 @@ GroupRecovery::GroupRecovery(Environment& environment, const ControllerOptions& 
 
 std::vector<GroupIndex> GroupRecovery::RecoverGroups(FeatureLevel feature_level) {
   uses_state_files_ |= feature_level >= FeatureLevel::kLevel2;
+  UpdateDeclarationAges();
   if (!acceptance_) {
     if (!poll_) StartPoll();
     if (!poll_ || !poll_->PollNodes()) return {};
@@ -65,6 +66,25 @@ bool GroupRecovery::IsDeclaredDead(IncarnationId member) const {
          (!uses_state_files_ || registry_.GetNode(member).is_declared_dead);
 }
 
+void GroupRecovery::UpdateDeclarationAges() {
+  std::map<IncarnationId, Duration> ages;
+  for (const RegisteredNode& node : registry_.GetNodes()) {
+    if (!node.is_declared_dead) continue;
+    const auto previous = declaration_ages_.find(node.GetIncarnation());
+    ages[node.GetIncarnation()] =
+        previous == declaration_ages_.end() ? 0s : previous->second + options_.tick_interval;
+  }
+  declaration_ages_ = std::move(ages);
+}
+
+bool GroupRecovery::MayResume(const Member& member) const {
+  const auto age = declaration_ages_.find(member.incarnation);
+  // Another incarnation at the address has discarded the snapshot. A node that resumes just in time
+  // has call_timeout to report.
+  return age != declaration_ages_.end() && !poll_->HasAnswerFrom(member.address) &&
+         age->second < options_.failure_detection.max_unconfirmed_outage + options_.call_timeout;
+}
+
 bool GroupRecovery::IsAnswerOutstanding(const Address& address) const {
   return !poll_->HasAnswerFrom(address) &&
          absl::c_any_of(registry_.GetNodes(), [&](const RegisteredNode& node) {
@@ -77,11 +97,13 @@ GroupRecovery::Evidence GroupRecovery::GetEvidence(const SealRound& round,
   size_t missing_count = 0;
   size_t declared_count = 0;
   bool may_more_answer = false;
+  bool may_resume = false;
   for (const Slot& slot : members.slots) {
     if (FindWitness(round, slot.member.incarnation)) continue;
     ++missing_count;
     if (IsDeclaredDead(slot.member.incarnation)) {
       ++declared_count;
+      may_resume |= MayResume(slot.member);
       // A declaration covers every dead incarnation of a node, also those that its file has.
       may_more_answer |= uses_state_files_ && IsAnswerOutstanding(slot.member.address);
     } else {
@@ -96,7 +118,8 @@ GroupRecovery::Evidence GroupRecovery::GetEvidence(const SealRound& round,
   if (missing_count <= (may_more_answer ? intersection_size / 2 : intersection_size - 1)) {
     return Evidence::kWitnesses;
   }
-  return !may_more_answer && missing_count - declared_count < intersection_size
+  // Declared members accept no reset, so those that resumed could form a second quorum.
+  return !may_more_answer && !may_resume && missing_count - declared_count < intersection_size
              ? Evidence::kDeclarations
              : Evidence::kInsufficient;
 }

@@ -45,6 +45,9 @@ class GroupRecovery {
   bool IsCurrent(const GroupEpoch& group) const;
   std::optional<IncarnationId> FindWitness(const SealRound& round, IncarnationId member) const;
   bool IsDeclaredDead(IncarnationId member) const;
+  void UpdateDeclarationAges();
+  // Whether a process could still continue the declared incarnation without asking a controller.
+  bool MayResume(const Member& member) const;
   // Whether a node may be running at `address`, and has not answered the poll.
   bool IsAnswerOutstanding(const Address& address) const;
   Evidence GetEvidence(const SealRound& round, const MemberSet& members) const;
@@ -72,6 +75,8 @@ class GroupRecovery {
   std::optional<SealRound> poll_;
   // Only these count as dead: a node that died later may have acted after a witness answered.
   absl::flat_hash_set<IncarnationId> dead_before_poll_;
+  // The time since this term learned of each `declare-dead`, counted in ticks.
+  std::map<IncarnationId, Duration> declaration_ages_;
   // For each group, the reset of the highest term that a node has reported or this term proposed.
   std::map<GroupIndex, AcceptedReset> resets_;
   std::vector<GroupEpoch> proposed_groups_;

@@ -94,7 +94,7 @@ void NodeDiagnostics::UpdateHistories(std::span<RegisteredNode> nodes) {
     FailureHistory& history = histories_[node.info.node_id];
     // An incarnation from a store or a map may have ended long before this term.
     if (node.has_reported) {
-      history.RecordActivity(node.GetIncarnation(), activity, options_.tick_interval,
+      history.RecordActivity(node.GetIncarnation(), node.crash_id, activity, options_.tick_interval,
                              options_.failure_detection);
     }
     node.is_unstable = history.IsUnstable();

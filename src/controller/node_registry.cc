@@ -237,6 +237,7 @@ void NodeRegistry::RecordLiveness(RegisteredNode& node, const SelfReport& report
     node.has_drain_turn = !report.can_await_turn || IsDrainTurnFree();
   }
   node.max_stripe_chunk_count = report.max_stripe_chunk_count;
+  node.crash_id = report.crash_id;
   node.peer_delays = report.peer_delays;
   node.memory = report.memory;
   node.map_version = report.map_version;

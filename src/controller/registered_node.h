@@ -39,6 +39,7 @@ struct RegisteredNode : StoredNode {
   // A running or later incarnation has its node_id, so the map does not list it.
   bool is_superseded = false;
   uint8_t max_stripe_chunk_count = 0;
+  uint64_t crash_id = 0;  // From its last report.
   TimePoint join_time;
   std::vector<PeerDelay> peer_delays;       // From its last report.
   MapVersion map_version;                   // From its last report.

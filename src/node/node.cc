@@ -1,5 +1,7 @@
 #include "node/node.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "node/data/data_service.h"
@@ -12,6 +14,8 @@
 #include "node/maintenance/maintenance_service.h"
 #include "node/membership/group_table.h"
 #include "node/membership/membership_service.h"
+#include "node/reload/crash_state.h"
+#include "node/reload/crash_state_writer.h"
 #include "node/reload/memory_handover.h"
 #include "node/store/object_store.h"
 
@@ -64,6 +68,11 @@ Node::Node(Environment& environment, NodeOptions options, const Predecessor& pre
                           components_->substitutes.RestoreSnapshot(reader) &&
                           components_->membership.RestoreDrainState(reader);
     CHECK(is_valid, "the snapshot does not have handover format {}", kHandoverFormat);
+    if (environment.GetTime() > predecessor.resumption_deadline) {
+      spdlog::warn("the node has been down for long, and votes only once a controller answers");
+      components_->groups.SetSuspended(true);
+    }
+    if (!predecessor.record_checksums.empty()) components_->membership.RecordCrash();
   } else {
     configurations.InheritGroups(components_->handover.GetClusterId());
   }
@@ -111,6 +120,39 @@ std::string Node::EncodeSnapshot() const {
   components_->substitutes.WriteSnapshot(writer);
   components_->membership.WriteDrainState(writer);
   return writer.TakeBytes();
+}
+
+bool Node::HasCrashState() const {
+  return !components_->membership.GetConfigurations().HasUpdateInProgress() &&
+         !components_->store.GetGroups().HasUpdateInProgress() &&
+         !components_->leases.HasUpdateInProgress() && components_->groups.HasMap();
+}
+
+void Node::WriteCrashState(const CrashStateWriter& writer) const {
+  const GroupTable& groups = components_->groups;
+  const auto is_voter = [&](GroupIndex group) { return groups.IsVoter(group); };
+  writer.WriteFields(
+      kCrashStateFormat, components_->self.incarnation,
+      static_cast<uint32_t>(std::ranges::count_if(groups.GetHeldGroups(), is_voter)));
+  for (const GroupIndex group : groups.GetHeldGroups()) {
+    if (is_voter(group)) writer.WriteFields(components_->store.GetChecksums(group));
+  }
+  components_->membership.GetConfigurations().WriteCrashState(writer);
+  // The remaining fields are those of EncodeSnapshot.
+  writer.WriteEncoding([&](ByteWriter& bytes) { components_->membership.WriteSnapshot(bytes); });
+  components_->leases.WriteCrashState(writer);
+  writer.WriteEncoding([&](ByteWriter& bytes) {
+    components_->accesses.WriteSnapshot(bytes);
+    bytes.WriteFields(uint32_t{0});  // No substitutes: they only affect the order of eviction.
+    components_->membership.WriteDrainState(bytes);
+  });
+  writer.WriteFields(kCrashStateTerminator);
+}
+
+TimePoint Node::GetResumptionDeadline() const {
+  if (components_->groups.IsSuspended()) return TimePoint::min();
+  return components_->context.environment.GetTime() +
+         components_->options.membership.max_unconfirmed_outage;
 }
 
 bool Node::HasAllMemory() const { return components_->handover.IsFinished(); }

@@ -11,6 +11,7 @@
 
 namespace stripecache {
 
+class CrashStateWriter;
 class InventoryWriter;
 class MaintenanceService;
 class MembershipService;
@@ -37,6 +38,13 @@ class Node {
   // These two produce the next process's Predecessor. WriteInventory neither allocates nor locks.
   void WriteInventory(const InventoryWriter& writer) const;
   std::string EncodeSnapshot() const;
+  // The next three neither allocate nor lock either. WriteCrashState requires HasCrashState, which
+  // is false without a map, and after a crash that has interrupted an update. DecodeCrashState
+  // turns the output into a snapshot.
+  bool HasCrashState() const;
+  void WriteCrashState(const CrashStateWriter& writer) const;
+  // If the process ends now: until when a successor may vote without asking a controller.
+  TimePoint GetResumptionDeadline() const;
   // False while some chunks are still in the predecessor's memory.
   bool HasAllMemory() const;
 

@@ -61,11 +61,13 @@ struct SelfReport {
   bool is_draining = false;  // From its last HeartbeatReply.
   // If has_inherited_chunks: the ended incarnations whose memory it has, at any address.
   std::vector<IncarnationId> predecessors;
+  // Random if the process continues the incarnation after a crash, and otherwise 0.
+  uint64_t crash_id = 0;
 
   STRIPECACHE_FIELDS(node, cluster_id, promised_term, map_version, is_stopping,
                      max_stripe_chunk_count, kAppended, max_feature_level, feature_level,
                      peer_delays, can_await_turn, has_inherited_chunks, kAppended, keeps_slots,
-                     memory, is_draining, kAppended, predecessors)
+                     memory, is_draining, kAppended, predecessors, kAppended, crash_id)
 };
 
 struct HeartbeatReply {

@@ -1,5 +1,7 @@
 #include "storage/row_table.h"
 
+#include <xxhash.h>
+
 #include <algorithm>
 #include <cstring>
 
@@ -17,6 +19,10 @@ RowHeader ReadHeader(const std::byte* data) {
   return header;
 }
 
+uint64_t ComputeRowHash(std::string_view key, std::string_view value) {
+  return XXH3_64bits_withSeed(value.data(), value.size(), XXH3_64bits(key.data(), key.size()));
+}
+
 }  // namespace
 
 MutableByteSpan RowTable::Row::GetBytes() const {
@@ -32,6 +38,8 @@ std::string_view RowTable::Row::GetValue() const {
   return AsText(GetBytes().last(ReadHeader(data).value_size));
 }
 
+uint64_t RowTable::Row::ComputeHash() const { return ComputeRowHash(GetKey(), GetValue()); }
+
 RowTable::~RowTable() {
   for (const Row& row : rows_) pool_.ResizeRow(row.GetBytes(), 0);
 }
@@ -46,17 +54,21 @@ bool RowTable::PutRow(std::string_view key, std::string_view value) {
   const auto position = rows_.lower_bound(key);
   const bool exists = position != rows_.end() && position->GetKey() == key;
   const RowHeader header{static_cast<uint32_t>(value.size()), static_cast<uint16_t>(key.size())};
+  const uint64_t checksum =
+      checksum_.GetValue() + ComputeRowHash(key, value) - (exists ? position->ComputeHash() : 0);
   const std::optional<MutableByteSpan> bytes = pool_.ResizeRow(
       exists ? position->GetBytes() : MutableByteSpan(), sizeof header + key.size() + value.size());
   if (!bytes) return false;
-  std::memcpy(bytes->data(), &header, sizeof header);
-  char* text = reinterpret_cast<char*>(bytes->data() + sizeof header);
-  std::copy(value.begin(), value.end(), std::copy(key.begin(), key.end(), text));
-  if (exists) {
-    position->data = bytes->data();
-  } else {
-    rows_.insert(position, Row{bytes->data()});
-  }
+  checksum_.ApplyUpdate(checksum, [&] {
+    std::memcpy(bytes->data(), &header, sizeof header);
+    char* text = reinterpret_cast<char*>(bytes->data() + sizeof header);
+    std::copy(value.begin(), value.end(), std::copy(key.begin(), key.end(), text));
+    if (exists) {
+      position->data = bytes->data();
+    } else {
+      rows_.insert(position, Row{bytes->data()});
+    }
+  });
   return true;
 }
 
@@ -64,7 +76,7 @@ void RowTable::EraseRow(std::string_view key) {
   const auto row = rows_.find(key);
   if (row == rows_.end()) return;
   const MutableByteSpan bytes = row->GetBytes();
-  rows_.erase(row);
+  checksum_.ApplyUpdate(checksum_.GetValue() - row->ComputeHash(), [&] { rows_.erase(row); });
   pool_.ResizeRow(bytes, 0);
 }
 
@@ -101,7 +113,10 @@ std::pair<std::string_view, std::string_view> RowTable::ParseRow(MutableByteSpan
 }
 
 bool RowTable::AdoptRow(MutableByteSpan bytes) {
-  return rows_.insert(rows_.end(), Row{bytes.data()})->data == bytes.data();
+  const Row row{bytes.data()};
+  if (rows_.insert(rows_.end(), row)->data != row.data) return false;
+  checksum_ = StateChecksum(checksum_.GetValue() + row.ComputeHash());
+  return true;
 }
 
 void RowTable::RestoreRows() {

@@ -7,6 +7,7 @@
 #include <optional>
 #include <string_view>
 
+#include "storage/crash_consistency.h"
 #include "storage/memory_pool.h"
 
 namespace stripecache {
@@ -22,6 +23,8 @@ class RowTable {
   ~RowTable();
 
   size_t size() const { return rows_.size(); }
+  // Depends on every key and value, but not on their order or location.
+  const StateChecksum& GetChecksum() const { return checksum_; }
   std::optional<std::string_view> FindValue(std::string_view key) const;
   // Inserts or replaces a row; neither argument may point into it. Returns false, without effect,
   // if the row is new or longer and the pool is at its limit.
@@ -52,6 +55,7 @@ class RowTable {
     MutableByteSpan GetBytes() const;
     std::string_view GetKey() const;
     std::string_view GetValue() const;
+    uint64_t ComputeHash() const;
   };
   struct OrderByKey {
     using is_transparent = void;  // NOLINT(readability-identifier-naming)
@@ -64,6 +68,7 @@ class RowTable {
 
   MemoryPool& pool_;
   absl::btree_set<Row, OrderByKey> rows_;
+  StateChecksum checksum_;
 };
 
 }  // namespace stripecache

@@ -1,6 +1,7 @@
 """Running clients after the loss of the controller's state, a restart and a second `init`."""
 
 import concurrent.futures
+import signal
 
 import pytest
 import redis
@@ -39,7 +40,7 @@ class DaemonCluster:
 
     def stop_daemon(self, address):
         daemon = self.daemons.pop(address)
-        daemon.kill()
+        daemon.send_signal(signal.SIGINT)  # After a crash, a node would return to its cluster.
         daemon.wait()
 
     def destroy_cluster(self):

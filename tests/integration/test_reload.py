@@ -259,6 +259,24 @@ def test_sigterm_restarts_of_all_nodes_keep_every_object(supervised_cluster):
     cluster.wait_for_keeper_count(1)
 
 
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGABRT])
+def test_crashes_of_all_nodes_keep_every_object(supervised_cluster, signal_number):
+    cluster = supervised_cluster
+    store_values(cluster, 10)
+    for index in range(3):
+        cluster.set_value(f"key-{index}", b"newer")
+        cluster.run_command("delete", f"key-{index + 3}")
+        del cluster.values[f"key-{index + 3}"]
+        cluster.stop_nodes(signal_number)
+        cluster.start_nodes()
+        cluster.wait_for_logs("inherited")
+    cluster.wait_until_healthy()
+    assert_values_hit(cluster, cluster.values)
+    for index in range(3, 6):
+        cluster.run_command("get", f"key-{index}", expected_exit_code=1)
+    cluster.wait_for_keeper_count(1)
+
+
 def test_sigterm_of_process_groups_just_after_a_reload_keeps_every_object(supervised_cluster):
     cluster = supervised_cluster
     store_values(cluster, 100)
@@ -337,8 +355,11 @@ def test_snapshot_is_not_used_again_after_a_successor_has_served(supervised_clus
     cluster.run_command("get", "key-0", expected_exit_code=1)
 
 
-def test_restart_with_another_id_does_not_continue_the_incarnation(supervised_cluster):
-    supervised_cluster.stop_nodes(signal.SIGTERM)
+@pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGKILL])
+def test_restart_with_another_id_does_not_continue_the_incarnation(
+    supervised_cluster, signal_number
+):
+    supervised_cluster.stop_nodes(signal_number)
     supervised_cluster.start_nodes("--id=other-{address}")
     supervised_cluster.wait_for_logs("starting a new incarnation: a change of --id")
 

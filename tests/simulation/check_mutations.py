@@ -164,6 +164,24 @@ MUTATIONS = [
         "(true || registry_",
     ),
     Mutation(
+        "reset-without-awaiting-resumption",
+        "src/controller/group_recovery.cc",
+        "may_resume |= MayResume(slot.member);",
+        "may_resume |= false;",
+    ),
+    Mutation(
+        "resume-without-confirmation",
+        "src/node/node.cc",
+        "components_->groups.SetSuspended(true);",
+        "",
+    ),
+    Mutation(
+        "resume-without-checksums",
+        "src/node/reload/memory_handover.cc",
+        "return checksums.IsOk() &&",
+        "return checksums.IsOk() ||",
+    ),
+    Mutation(
         "no-margin-for-old-files",
         "src/controller/group_recovery.cc",
         "intersection_size / 2",

@@ -70,7 +70,8 @@ std::vector<RandomFaults::FaultFunction> RandomFaults::DrawFaultKinds() {
   failing_nodes_.clear();
   if (scenario_.has_unlimited_faults && network_.DrawBoolean(0.7)) {
     silent_faults.insert(silent_faults.end(),
-                         {&RandomFaults::PartitionNetwork, &RandomFaults::SilenceRacks});
+                         {&RandomFaults::PartitionNetwork, &RandomFaults::SilenceRacks,
+                          &RandomFaults::CrashManyNodesWithRecords});
     destructive_faults.insert(destructive_faults.end(),
                               {&RandomFaults::CrashManyNodes, &RandomFaults::RestartCluster});
     // Nothing is destroyed then, so every object must outlast the round.

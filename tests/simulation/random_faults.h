@@ -77,6 +77,10 @@ class RandomFaults {
                        const Predecessor& predecessor = {});
   void SendTerminationSignal(SimulatedNode& node, bool keeps_memory);
   void StopWithMemory(SimulatedNode& node, bool restarts_at_once);
+  // For a node that continues its incarnation. `stop_process` ends the process.
+  void ScheduleResumption(std::string_view name, SimulatedNode& node,
+                          absl::FunctionRef<Predecessor()> stop_process);
+  void CrashWithRecords(SimulatedNode& node);
   void ExitDrainedNodes();
   template <typename Request>
   void SendToControllers(const Request& request) {
@@ -103,6 +107,7 @@ class RandomFaults {
   void DelayMessageType();
   void PartitionNetwork();
   void CrashManyNodes();
+  void CrashManyNodesWithRecords();
   void CrashNodesRepeatedly();
   void CrashNodesWithoutController();
   void ReloadNodes();

@@ -98,6 +98,7 @@ void RandomFaults::CrashNodesWithoutController() {
 void RandomFaults::KillAndRestartNode(SimulatedNode& node) {
   if (!node.node || !MayCrashNode()) return;
   if (network_.DrawBoolean(memory_retention_probability_)) {
+    if (network_.DrawBoolean(0.5)) return CrashWithRecords(node);
     return ScheduleRestart("crash with memory", node, CrashWithMemory(node));
   }
   const std::string& old_file = old_state_files_[node.id];
@@ -213,17 +214,42 @@ void RandomFaults::ExitDrainedNodes() {
 void RandomFaults::StopWithMemory(SimulatedNode& node, bool restarts_at_once) {
   if (restarts_at_once) return ReloadNode(node);
   operator_process_.CountEvent("simulation.stop_with_memory");
+  ScheduleResumption("stop with memory", node,
+                     [&node] { return node.StopWithMemory(/*is_reload=*/true); });
+}
+
+void RandomFaults::CrashWithRecords(SimulatedNode& node) {
+  if (!node.node || !node.GetGroups().HasMap() || !MayCrashNode()) return;
+  operator_process_.CountEvent("simulation.crash_with_records");
+  // An exit that has relied on this node could not foresee the crash.
+  groups_.RecordCrash();
+  terminations_.erase(node.member.incarnation);
+  exit_requests_.erase(node.member.incarnation);
+  ScheduleResumption("crash with records", node, [&node] { return node.CrashWithRecords(); });
+}
+
+// No number of such crashes explains a reset or a lost chunk.
+void RandomFaults::CrashManyNodesWithRecords() {
+  if (!network_.DrawBoolean(0.4)) return;
+  const double probability = network_.DrawBoolean(0.5) ? 0.6 : 1;
+  for (SimulatedNode& node : cluster_.GetNodes()) {
+    if (network_.DrawBoolean(probability)) CrashWithRecords(node);
+  }
+  if (network_.DrawBoolean(0.3)) CrashController();
+}
+
+void RandomFaults::ScheduleResumption(std::string_view name, SimulatedNode& node,
+                                      absl::FunctionRef<Predecessor()> stop_process) {
   chunks_.RecordStopWithMemory(node);
   groups_.RecordStopWithMemory(node.member.incarnation);
   evictions_.RecordCrash(node.member.address);
   stopped_node_ids_.insert({node.id, FormatAddress(node.member.address)});
-  ScheduleOutageEnd("stop with memory", {node.member.address},
-                    [this, &node, predecessor = node.StopWithMemory(/*is_reload=*/true)] {
-                      groups_.RecordEndOfStop(node.member.incarnation);
-                      stopped_node_ids_.erase(node.id);
-                      stopped_node_ids_.erase(FormatAddress(node.member.address));
-                      if (!destroyed_node_ids_.contains(node.id)) RestartNode(node, predecessor);
-                    });
+  ScheduleOutageEnd(name, {node.member.address}, [this, &node, predecessor = stop_process()] {
+    groups_.RecordEndOfStop(node.member.incarnation);
+    stopped_node_ids_.erase(node.id);
+    stopped_node_ids_.erase(FormatAddress(node.member.address));
+    if (!destroyed_node_ids_.contains(node.id)) RestartNode(node, predecessor);
+  });
 }
 
 void RandomFaults::TerminateNode() {

@@ -55,6 +55,7 @@ void DrawMembership(Chooser& chooser, ControllerOptions& controller, MembershipO
       .unreachable_timeout = 200ms,
       .replacement_timeout = chooser.ChooseValue<Duration>({200ms, 200ms, 1s}),
       .dead_timeout = chooser.ChooseValue<Duration>({1s, 4s, 30min, 30min, 30min}),
+      .max_unconfirmed_outage = 4s,
       .slow_timeout = 400ms,
       .quarantine_timeout = chooser.ChooseValue<Duration>({600ms, 2s}),
       .short_run_limit = 6s,
@@ -67,6 +68,7 @@ void DrawMembership(Chooser& chooser, ControllerOptions& controller, MembershipO
   controller.preemption_backoff = chooser.ChooseValue<Duration>({100ms, 1s});
   controller.max_preemption_backoff = 4s;
   controller.rebalance_delay = chooser.ChooseValue<Duration>({0s, 300ms});
+  node.max_unconfirmed_outage = controller.failure_detection.max_unconfirmed_outage;
   node.heartbeat_interval = 200ms;
   node.drain_stall_timeout = chooser.ChooseValue<Duration>({500ms, 3s});
   node.retry_interval = 100ms;

@@ -21,6 +21,17 @@ Predecessor SimulatedNode::StopWithMemory(bool is_reload) {
   return MakePredecessor(std::move(node), is_reload, keepers);
 }
 
+Predecessor SimulatedNode::CrashWithRecords() {
+  Result<CrashSnapshot> decoded = DecodeCrashState(EncodeCrashState(*node));
+  CHECK(decoded.IsOk() == GetGroups().HasMap(), "{}", decoded.GetStatus().GetMessage());
+  Predecessor predecessor = StopWithMemory(/*is_reload=*/false);
+  if (decoded.IsOk()) {
+    predecessor.snapshot = std::move(decoded->snapshot);
+    predecessor.record_checksums = std::move(decoded->record_checksums);
+  }
+  return predecessor;
+}
+
 void SimulatedController::Crash() {
   process->Crash();
   controller.reset();

@@ -52,8 +52,10 @@ struct SimulatedNode {
   GroupPage ReadGroup(GroupIndex group) const { return GetStore().ReadPage(group, "", SIZE_MAX); }
   bool IsChunkIntact(GroupIndex group, const ChunkInfo& chunk) const;
   void Crash();
-  // Crashes the process, and returns the argument for RestartNode.
+  // Both crash the process, and return the argument for RestartNode. Without `is_reload`, the first
+  // stands for a crash that interrupts an update, and so ends the incarnation.
   Predecessor StopWithMemory(bool is_reload);
+  Predecessor CrashWithRecords();
 };
 
 // The latest controller at one address.

@@ -5,6 +5,8 @@
 #include <memory>
 
 #include "node/node.h"
+#include "node/reload/crash_state.h"
+#include "node/reload/crash_state_writer.h"
 #include "node/store/inventory_writer.h"
 #include "node/store/object_store.h"
 
@@ -31,11 +33,22 @@ struct SimulatedKeeper final : PreviousMemory {
   bool HasFailed() const override { return node == nullptr; }
 };
 
+// Returns what a keeper sends after a crash that has interrupted no update.
+inline std::string EncodeCrashState(const Node& node) {
+  if (!node.HasCrashState()) return "";
+  std::string crash_state;
+  std::string buffer;
+  const auto append_bytes = [&](ByteSpan bytes) { crash_state += AsText(bytes); };
+  node.WriteCrashState(CrashStateWriter(InventoryWriter(append_bytes), buffer));
+  return crash_state;
+}
+
 // Requires that the process of `node` has crashed. With `is_reload`, the incarnation continues.
 // `keepers` lists those of the earlier processes, and is updated for the next call.
 inline Predecessor MakePredecessor(std::unique_ptr<Node> node, bool is_reload,
                                    std::vector<std::weak_ptr<SimulatedKeeper>>& keepers) {
-  Predecessor predecessor{.snapshot = is_reload ? node->EncodeSnapshot() : ""};
+  Predecessor predecessor{.snapshot = is_reload ? node->EncodeSnapshot() : "",
+                          .resumption_deadline = node->GetResumptionDeadline()};
   node->WriteInventory(
       InventoryWriter([&](ByteSpan bytes) { predecessor.inventory += AsText(bytes); }));
   const auto add_keeper = [&](std::unique_ptr<Node> kept_node) {

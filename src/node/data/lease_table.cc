@@ -54,6 +54,7 @@ LeaseTable::LeaseTable(NodeContext& context) : context_(context) {
 bool LeaseTable::HandleReserve(const ReserveRequest& request) {
   Grant* const grant = FindGrant(request.header.group, request.key);
   if (grant == nullptr) return false;
+  const UpdateMark::Scope update(update_mark_);
   // The write of a replaced holder is refused, so it must not cost its successor the result.
   if (request.lease_id == 0) grant->is_invalidated = true;
   if (grant->lease_id != request.lease_id || !grant->is_witness || grant->is_invalidated)
@@ -80,6 +81,11 @@ PendingCommits LeaseTable::InvalidatePrefix(GroupIndex group, const std::string&
 }
 
 void LeaseTable::WriteSnapshot(ByteWriter& writer) const {
+  writer.WriteFields(last_grant_id_, static_cast<uint32_t>(grants_.size()));
+  for (const auto& [name, grant] : grants_) writer.WriteFields(name.first, name.second, grant);
+}
+
+void LeaseTable::WriteCrashState(const CrashStateWriter& writer) const {
   writer.WriteFields(last_grant_id_, static_cast<uint32_t>(grants_.size()));
   for (const auto& [name, grant] : grants_) writer.WriteFields(name.first, name.second, grant);
 }
@@ -139,6 +145,7 @@ LeaseTable::Grant* LeaseTable::FindGrant(GroupIndex group, const std::string& ke
 }
 
 Result<LeaseTable::Grant*> LeaseTable::CreateGrant(const LeaseRequest& request) {
+  const UpdateMark::Scope update(update_mark_);
   const GroupIndex group = request.header.group;
   std::optional<TimePoint> unstorable_result_time;
   std::optional<Version> pending_version;
@@ -204,6 +211,7 @@ bool LeaseTable::HasPendingCommit(const GrantMap::value_type& entry) const {
 }
 
 LeaseTable::GrantMap::iterator LeaseTable::EndGrant(GrantMap::iterator entry) {
+  const UpdateMark::Scope update(update_mark_);
   Grant& grant = entry->second;
   if (!grant.unstorable_result_time && !HasPendingCommit(*entry)) return EraseGrant(entry);
   grant = {.expiry = grant.unstorable_result_time.value_or(context_.environment.GetTime()),
@@ -214,6 +222,7 @@ LeaseTable::GrantMap::iterator LeaseTable::EndGrant(GrantMap::iterator entry) {
 }
 
 LeaseTable::GrantMap::iterator LeaseTable::EraseGrant(GrantMap::iterator entry) {
+  const UpdateMark::Scope update(update_mark_);
   size_bytes_ -= kGrantOverheadBytes + entry->first.second.size();
   return grants_.erase(entry);
 }

@@ -9,6 +9,7 @@
 
 #include "node/data/key_listing.h"
 #include "node/node_context.h"
+#include "node/reload/crash_state_writer.h"
 #include "protocol/lease_messages.h"
 
 namespace stripecache {
@@ -36,6 +37,9 @@ class LeaseTable {
 
   void WriteSnapshot(ByteWriter& writer) const;
   [[nodiscard]] bool RestoreSnapshot(ByteReader& reader);
+  // See Node. The output is that of WriteSnapshot.
+  bool HasUpdateInProgress() const { return update_mark_.IsSet(); }
+  void WriteCrashState(const CrashStateWriter& writer) const;
 
  private:
   struct Grant {
@@ -80,6 +84,7 @@ class LeaseTable {
 
   NodeContext& context_;
   GrantMap grants_;
+  UpdateMark update_mark_;  // Covers each change to grants_ that takes more than one store.
   uint64_t size_bytes_ = 0;
   uint64_t last_grant_id_ = 0;
   Handle sweep_timer_;

@@ -49,6 +49,7 @@ bool ConfigurationService::PromiseTerm(uint64_t term) {
 }
 
 Status ConfigurationService::ApplyMapUpdate(MapUpdate update) {
+  std::optional<UpdateMark::Scope> node_update(update_mark_);
   if (!table_.HasMap()) {
     RETURN_IF_ERROR(ValidateClusterParameters(update.parameters));
     table_.SetParameters(update.parameters);
@@ -65,6 +66,7 @@ Status ConfigurationService::ApplyMapUpdate(MapUpdate update) {
   } else {
     for (NodeInfo& node : update.nodes) table_.UpdateNode(std::move(node));
   }
+  node_update.reset();
   for (GroupConfiguration& configuration : update.groups.configurations) {
     InstallConfiguration(std::move(configuration));
   }
@@ -107,7 +109,10 @@ void ConfigurationService::HandleConfigure(ConfigureRequest request,
       continue;
     }
     InstallConfiguration(std::move(configuration));
-    if (absl::c_binary_search(request.groups_to_accept, group)) accepted_groups_.insert(group);
+    if (absl::c_binary_search(request.groups_to_accept, group)) {
+      const UpdateMark::Scope update(update_mark_);
+      accepted_groups_.insert(group);
+    }
     reply.reports.push_back(BuildReport(group));
   }
   durable_.ReplyWhenSaved([responder, reply = std::move(reply)] { responder.SendReply(reply); });
@@ -135,7 +140,10 @@ void ConfigurationService::HandleSeal(const SealRequest& request,
       reply.accepted_resets.push_back(*reset);
     }
     if (const GroupConfiguration* configuration = table_.GetConfiguration(group)) {
-      if (IsTransferring(group)) transfers_.at(group).ResumeInEpoch(configuration->epoch);
+      if (IsTransferring(group)) {
+        const UpdateMark::Scope update(update_mark_);
+        transfers_.at(group).ResumeInEpoch(configuration->epoch);
+      }
       reply.groups.reports.push_back(BuildReport(group));
     }
   }
@@ -146,6 +154,7 @@ void ConfigurationService::HandleSeal(const SealRequest& request,
 }
 
 void ConfigurationService::AcceptReset(AcceptedReset reset) {
+  const UpdateMark::Scope update(update_mark_);
   const GroupIndex group = reset.configuration.group;
   durable_.RecordAcceptedReset(std::move(reset));
   // After Q acceptances, fewer than S members have the state, so no term can revive the generation.
@@ -195,6 +204,7 @@ void ConfigurationService::HandleGetMap(const GetEncodedMapRequest& /*request*/,
 void ConfigurationService::InstallConfiguration(GroupConfiguration configuration) {
   const GroupIndex group = configuration.group;
   if (!table_.HasGroup(group) || configuration.epoch <= table_.GetEpoch(group)) return;
+  const UpdateMark::Scope update(update_mark_);
   encoded_map_.clear();
   // The map of an old store may be from before the predecessor had its slot.
   if (!FindNewerConfiguration({group, configuration.epoch})) {
@@ -277,6 +287,7 @@ void ConfigurationService::StartTransfer(const GroupConfiguration& configuration
 }
 
 void ConfigurationService::HandleTransferEnd(GroupIndex group) {
+  const UpdateMark::Scope update(update_mark_);
   if (IsTransferring(group)) {
     StartTransfer(*table_.GetConfiguration(group), table_.IsVoter(group));
   } else if (!table_.IsVoter(group)) {

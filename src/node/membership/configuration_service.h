@@ -37,8 +37,15 @@ class ConfigurationService {
   [[nodiscard]] bool RestoreSnapshot(ByteReader& reader);
 
   void WriteSnapshot(ByteWriter& writer) const;
+  // See Node. The conversion yields what WriteSnapshot would have written, and
+  // DurableState::ListIncarnations.
+  bool HasUpdateInProgress() const { return update_mark_.IsSet(); }
+  void WriteCrashState(const CrashStateWriter& writer) const;
+  [[nodiscard]] static bool ConvertCrashState(ByteReader& reader, ByteWriter& writer,
+                                              std::vector<IncarnationId>& incarnations);
 
  private:
+  struct GroupProgress;
   struct Fetch {
     Handle timer;
     std::vector<Handle> calls;
@@ -49,6 +56,7 @@ class ConfigurationService {
   // Also considers the configurations of earlier incarnations.
   std::optional<GroupConfiguration> FindNewerConfiguration(const GroupEpoch& known) const;
   GroupReport BuildReport(GroupIndex group) const;
+  GroupProgress GetProgress(GroupIndex group) const;
 
   void HandleConfigure(ConfigureRequest request, const Responder<ConfigureRequest>& responder);
   void HandleSeal(const SealRequest& request, const Responder<SealRequest>& responder);
@@ -76,6 +84,8 @@ class ConfigurationService {
 
   NodeContext& context_;
   GroupTable& table_;
+  // Covers each change to the result of WriteCrashState that takes more than one store.
+  UpdateMark update_mark_;
   DurableState durable_;
   InheritedGroups inherited_;
   ResetLosses reset_losses_{context_};

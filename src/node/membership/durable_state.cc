@@ -167,6 +167,27 @@ std::string DurableState::EncodeContents() const {
   return kEnvelope.EncodeState(contents);
 }
 
+void DurableState::WriteCrashState(const CrashStateWriter& writer) const {
+  writer.WriteFields(promised_term_, GetFeatureLevel(), incarnations_,
+                     static_cast<uint32_t>(configurations_.size()));
+  for (const auto& entry : configurations_) writer.WriteFields(*entry.second);
+  writer.WriteFields(static_cast<uint32_t>(accepted_resets_.size()));
+  for (const auto& entry : accepted_resets_) writer.WriteFields(entry.second);
+}
+
+std::optional<std::string> DurableState::ReadCrashState(ByteReader& reader,
+                                                        std::vector<IncarnationId>& incarnations) {
+  Contents contents;
+  if (!reader.ReadFields(contents.promised_term, contents.feature_level, contents.incarnations,
+                         contents.groups.configurations, contents.accepted_resets) ||
+      !absl::c_all_of(contents.groups.configurations, IsValidConfiguration)) {
+    return std::nullopt;
+  }
+  for (const Incarnation& incarnation : contents.incarnations)
+    incarnations.push_back(incarnation.id);
+  return kEnvelope.EncodeState(contents);
+}
+
 void DurableState::StartSave() {
   is_saving_ = true;
   context_.options.membership.state_store->SaveState(

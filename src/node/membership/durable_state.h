@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "node/node_context.h"
+#include "node/reload/crash_state_writer.h"
 #include "protocol/membership_messages.h"
 
 namespace stripecache {
@@ -47,6 +48,10 @@ class DurableState {
   Status RestoreContents(std::string_view bytes);
   // Returns the incarnation that wrote such bytes, or nothing if they are empty or corrupt.
   static std::optional<IncarnationId> ParseLastIncarnation(std::string_view bytes);
+  void WriteCrashState(const CrashStateWriter& writer) const;
+  // Returns what EncodeContents would have, and appends the result of ListIncarnations.
+  static std::optional<std::string> ReadCrashState(ByteReader& reader,
+                                                   std::vector<IncarnationId>& incarnations);
 
  private:
   struct Incarnation {

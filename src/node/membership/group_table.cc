@@ -52,6 +52,10 @@ Status GroupTable::AdmitRequest(const GroupHeader& header, GroupRole required_ro
   if (header.epoch < GetEpoch(header.group)) {
     return MakeError(StatusCode::kStaleEpoch, "group {} has a newer epoch", header.group);
   }
+  if (is_suspended_) {
+    return {StatusCode::kNotReady,
+            "the node has returned from a long outage, and waits for a controller"};
+  }
   if (header.epoch > GetEpoch(header.group)) {
     if (on_newer_epoch_) on_newer_epoch_(header.group, header.epoch);
     return MakeError(StatusCode::kNotReady, "the node has an older epoch of group {}",

@@ -33,6 +33,9 @@ class GroupTable {
   FeatureLevel GetFeatureLevel() const { return feature_level_; }
   // Sorted by node_id. The states lag the controller's by up to one heartbeat interval.
   const std::vector<NodeInfo>& GetNodes() const { return nodes_; }
+  // Whether the node admits no request for a group, because it has returned from an outage in which
+  // it may have been declared dead, and no controller has listed it as running since.
+  bool IsSuspended() const { return is_suspended_; }
   // From the last heartbeat reply. Any later change of a held group clears are_slots_permanent.
   const CapacityState& GetCapacityState() const { return capacity_; }
   // The groups in which the role is not kNone.
@@ -87,6 +90,7 @@ class GroupTable {
   // Call once, before InstallConfiguration.
   void SetParameters(const ClusterParameters& parameters);
   void SetFeatureLevel(FeatureLevel level) { feature_level_ = level; }
+  void SetSuspended(bool is_suspended) { is_suspended_ = is_suspended; }
   void SetCapacityState(CapacityState state) { capacity_ = std::move(state); }
   void SetNodes(std::vector<NodeInfo> nodes) { nodes_ = std::move(nodes); }
   // Adds `node`, or replaces the entry that has its node_id.
@@ -96,6 +100,9 @@ class GroupTable {
   // These require group < group_count, and also cover groups that the node does not hold.
   const Epoch& GetEpoch(GroupIndex group) const { return groups_[group].configuration->epoch; }
   GroupConfiguration CopyConfiguration(GroupIndex group) const;
+  const GroupConfiguration& ViewConfiguration(GroupIndex group) const {
+    return *groups_[group].configuration;
+  }
   std::shared_ptr<const GroupConfiguration> ShareConfiguration(GroupIndex group) const {
     return groups_[group].configuration;
   }
@@ -111,6 +118,7 @@ class GroupTable {
   const Member self_;
   ClusterParameters parameters_;
   FeatureLevel feature_level_ = FeatureLevel::kLevel1;
+  bool is_suspended_ = false;
   std::vector<NodeInfo> nodes_;
   CapacityState capacity_;
   std::vector<Group> groups_;

@@ -7,6 +7,7 @@
 
 #include "common/time.h"
 #include "net/address.h"
+#include "protocol/resumption.h"
 
 namespace stripecache {
 
@@ -29,6 +30,8 @@ struct MembershipOptions {
   // A stopping node waits this long for a controller's answer, and for progress of repair, before
   // it exits without a drain. It exceeds the time that a standby controller needs to take over.
   Duration drain_stall_timeout = 15s;
+  // Must be at most FailureDetectionOptions::max_unconfirmed_outage of the controller.
+  Duration max_unconfirmed_outage = kMaxUnconfirmedOutage;
   // After a request from a newer epoch, how long the node waits for the controller's message before
   // it asks its peers for the configuration.
   Duration configuration_fetch_delay = 20ms;

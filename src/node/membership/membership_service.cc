@@ -34,6 +34,7 @@ MembershipService::MembershipService(NodeContext& context, std::function<bool()>
 
 bool MembershipService::IsReady() const {
   const GroupTable& table = context_.groups;
+  if (table.IsSuspended()) return false;
   const InheritedGroups& inherited = configurations_.GetInheritedGroups();
   if (!table.HasMap() || drain_.HasStarted() || !inherited.IsEmpty()) return false;
   const auto is_predecessor = [&](const Slot& slot) {
@@ -84,7 +85,8 @@ SelfReport MembershipService::BuildReport() const {
           .memory = BuildMemoryReport(context_, is_repair_stalled_()),
           .is_draining = is_draining_,
           .predecessors =
-              inherited.IsEmpty() ? std::vector<IncarnationId>() : inherited.GetPredecessors()};
+              inherited.IsEmpty() ? std::vector<IncarnationId>() : inherited.GetPredecessors(),
+          .crash_id = crash_id_};
 }
 
 const Address& MembershipService::GetControllerAddress() const {
@@ -143,8 +145,19 @@ Status MembershipService::ApplyHeartbeatReply(HeartbeatReply reply) {
   context_.groups.SetCapacityState(reply.capacity);
   // A controller without a map knows of no drain.
   if (reply.map_version.revision > 0) is_draining_ = reply.is_draining;
+  if (reply.map_version.revision > 0) EndSuspensionIfListed();
   drain_.HandleHeartbeatReply(reply);
   return {};
+}
+
+// A map that lists the node as running also has each reset that its absence has allowed.
+void MembershipService::EndSuspensionIfListed() {
+  GroupTable& table = context_.groups;
+  if (!table.IsSuspended()) return;
+  const auto entry = std::ranges::find(table.GetNodes(), context_.self, &NodeInfo::member);
+  if (entry == table.GetNodes().end() || entry->state >= NodeState::kUnreachable) return;
+  spdlog::info("a controller has confirmed that this node is running");
+  table.SetSuspended(false);
 }
 
 void MembershipService::FinishHeartbeat(const Status& status) {

@@ -41,6 +41,9 @@ class MembershipService {
   void ReportReleasableSources(GroupIndex group, const Epoch& epoch,
                                std::vector<IncarnationId> sources);
 
+  // Makes the controller count the end of the previous process as a failure.
+  void RecordCrash() { crash_id_ = context_.environment.GetRandom() | 1; }
+
   // A controller with an empty store fetches the map from the node with the highest version.
   void WriteSnapshot(ByteWriter& writer) const { writer.WriteFields(map_version_); }
   bool RestoreSnapshot(ByteReader& reader) {
@@ -58,6 +61,7 @@ class MembershipService {
   void SendHeartbeat();
   void HandleHeartbeatResponse(bool is_relayed, bool had_map, Response<HeartbeatRequest> response);
   Status ApplyHeartbeatReply(HeartbeatReply reply);
+  void EndSuspensionIfListed();
   void FinishHeartbeat(const Status& status);
 
   NodeContext& context_;
@@ -71,6 +75,7 @@ class MembershipService {
   // Messages to the controller also go through this node, until a direct heartbeat succeeds.
   std::optional<Address> relay_;
   bool is_draining_ = false;  // See SelfReport.
+  uint64_t crash_id_ = 0;     // See SelfReport.
   TimePoint next_warning_time_;
   ExitDrain drain_{context_, configurations_.GetInheritedGroups()};
   std::optional<Handle> direct_heartbeat_call_;

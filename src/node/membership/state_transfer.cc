@@ -1,6 +1,7 @@
 #include "node/membership/state_transfer.h"
 
 #include <algorithm>
+#include <atomic>
 
 #include "node/membership/group_table.h"
 #include "node/node_options.h"
@@ -29,8 +30,8 @@ StateTransfer::StateTransfer(NodeContext& context, const GroupConfiguration& con
   ResumeInEpoch(first_epoch_);
 }
 
-bool StateTransfer::IsComplete() const {
-  return std::cmp_equal(std::ranges::count_if(sources_, &Source::is_complete), required_count_);
+size_t StateTransfer::CountCompleteSources() const {
+  return std::ranges::count_if(sources_, &Source::is_complete);
 }
 
 void StateTransfer::ResumeInEpoch(const Epoch& epoch) {
@@ -116,10 +117,13 @@ void StateTransfer::RequestNextPage(Source& source) {
 }
 
 void StateTransfer::CompleteSource(Source& source) {
+  // The floor rises last, because it makes the store reject the records at or below it. A crash
+  // must not leave a transfer that IsComplete without it.
+  if (CountCompleteSources() + 1 == required_count_)
+    context_.store.RaiseVersions(group_, versions_);
+  std::atomic_signal_fence(std::memory_order_seq_cst);
   source.is_complete = true;
   if (!IsComplete()) return;
-  // The floor rises last, because it makes the store reject the records at or below it.
-  context_.store.RaiseVersions(group_, versions_);
   context_.environment.CountEvent("membership.transfer_completed");
   FinishTransfer();
 }

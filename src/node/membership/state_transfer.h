@@ -20,7 +20,7 @@ class StateTransfer {
   StateTransfer(NodeContext& context, const GroupConfiguration& configuration,
                 std::function<void()> on_done);
 
-  bool IsComplete() const;
+  bool IsComplete() const { return CountCompleteSources() == required_count_; }
   // Keeps the merged pages, but requires new answers from S sources, even after a completion. These
   // prove that no operation has completed with other members since the first page.
   // Requires: `epoch` has the same members in `current` and `next` as the transfer's.
@@ -36,6 +36,7 @@ class StateTransfer {
     std::optional<Handle> call;             // Present while a request is in flight.
   };
 
+  size_t CountCompleteSources() const;
   // Of the incomplete sources that satisfy `is_eligible`, asks the one with the oldest request.
   void StartSource(absl::FunctionRef<bool(const Source&)> is_eligible);
   void StartUnusedSource();

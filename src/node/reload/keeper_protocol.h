@@ -4,6 +4,9 @@
 // consists of blocks with a 32-bit size, the last of which is empty. The successor then sends
 // KeeperRequests.
 //
+// The second section has a string, which is empty after a crash. From release 0.3.1 on, the
+// resumption deadline follows, and then any crash state: ReloadedOptions and Node::WriteCrashState.
+//
 // The keepers of release 0.2 use the single-successor variant. Their socket has the base name,
 // they send only the inventory, and they exit when their first successor disconnects.
 #pragma once

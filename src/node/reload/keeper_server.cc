@@ -12,6 +12,7 @@
 
 #include "common/file_descriptor.h"
 #include "node/node.h"
+#include "node/reload/crash_state_writer.h"
 #include "node/reload/keeper_protocol.h"
 #include "node/store/inventory_writer.h"
 #include "storage/memory_pool.h"
@@ -79,12 +80,17 @@ class KeeperServer {
  public:
   // Stores the inventory at once, because it reads rows whose regions a successor may free.
   explicit KeeperServer(const KeptState& state) : pool_(*state.pool) {
-    if (const Node* node = state.node) {
-      inventory_ = CreateSection([&](const auto& writer) { node->WriteInventory(writer); });
-    }
-    if (const std::string* snapshot = state.snapshot) {
-      snapshot_ = CreateSection([&](const auto& writer) { writer.WriteList(*snapshot); });
-    }
+    const Node* node = state.node;
+    if (node == nullptr) return;
+    inventory_ = CreateSection([&](const auto& writer) { node->WriteInventory(writer); });
+    snapshot_ = CreateSection([&](const InventoryWriter& writer) {
+      const std::string* snapshot = state.snapshot;
+      writer.WriteList(snapshot != nullptr ? std::string_view(*snapshot) : std::string_view());
+      writer.WriteValues(node->GetResumptionDeadline());
+      if (snapshot != nullptr || !node->HasCrashState()) return;
+      writer.WriteBytes(AsBytes(state.encoded_options));
+      node->WriteCrashState(CrashStateWriter(writer, state.crash_state_buffer));
+    });
   }
 
   bool IsEmpty() const {

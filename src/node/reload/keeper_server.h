@@ -21,6 +21,10 @@ struct KeptState {
   std::atomic<const Node*> node = nullptr;
   // Set after the node's last callback.
   std::atomic<const std::string*> snapshot = nullptr;
+  // Both are complete before `node` is set. The first starts the crash state, and the second is for
+  // a CrashStateWriter.
+  std::string encoded_options;
+  mutable std::string crash_state_buffer;
 };
 
 // How long the program that the node has executed may take to connect.

@@ -10,6 +10,12 @@ namespace {
 // A region of 2 MiB takes about 1 ms, so this leaves most of the loop's time to requests.
 constexpr Duration kRegionInterval = 2ms;
 
+bool HasIntactRecords(const ObjectStore& store, std::string_view record_checksums) {
+  const auto checksums = Deserialize<std::vector<VoterChecksums>>(record_checksums);
+  return checksums.IsOk() &&
+         std::ranges::all_of(*checksums, std::bind_front(&ObjectStore::MatchesChecksums, &store));
+}
+
 }  // namespace
 
 void MemoryHandover::WriteInventory(const InventoryWriter& writer, ClusterId cluster_id,
@@ -36,7 +42,17 @@ MemoryHandover::MemoryHandover(Environment& environment, ObjectStore& store,
   is_finished_ = false;
   const bool is_complete = store.AdoptInventory(reader, predecessor.sources);
   if (!is_complete) spdlog::warn("a part of the previous process's memory is invalid");
-  is_reload_ = is_complete && !predecessor.snapshot.empty();
+  const bool has_crashed = !predecessor.record_checksums.empty();
+  is_reload_ = !predecessor.snapshot.empty() &&
+               (has_crashed ? HasIntactRecords(store, predecessor.record_checksums) : is_complete);
+  may_have_corrupt_chunks_ = has_crashed || !is_reload_;
+  if (has_crashed && is_reload_) {
+    environment.CountEvent("handover.resumed_after_crash");
+    spdlog::info("continuing the incarnation of a crashed process, whose records are intact");
+  } else if (has_crashed) {
+    environment.CountEvent("handover.records_rejected");
+    spdlog::warn("starting a new incarnation: the records of the crashed process are damaged");
+  }
   if (!is_reload_) {
     for (const auto& entry : store.GetGroups()) store.DiscardRecords(entry.first);
   }
@@ -57,7 +73,7 @@ void MemoryHandover::RunStep() {
   is_finished_ = true;
   spdlog::info("the memory of the previous process {}",
                has_lost_chunks_ ? "was partly lost" : "has moved");
-  if (has_lost_chunks_ || !is_reload_) verify_chunks_();
+  if (has_lost_chunks_ || may_have_corrupt_chunks_) verify_chunks_();
 }
 
 // All groups are in one step, so that no survey counts a chunk whose loss is known.

@@ -23,7 +23,7 @@ class MemoryHandover {
   MemoryHandover(Environment& environment, ObjectStore& store, const Predecessor& predecessor,
                  std::function<void()> verify_chunks);
 
-  // Whether the store is exactly that of the predecessor's snapshot, so the incarnation continues.
+  // Whether the records are those of the predecessor's snapshot, so the incarnation continues.
   bool IsReload() const { return is_reload_; }
   bool IsFinished() const { return is_finished_; }
   // Of the chunks.
@@ -42,6 +42,7 @@ class MemoryHandover {
   bool is_reload_ = false;
   bool is_finished_ = true;
   bool has_lost_chunks_ = false;
+  bool may_have_corrupt_chunks_ = false;
   GroupIndex next_group_ = 0;  // For RestoreNextRows.
   Handle timer_;
 };

@@ -44,6 +44,9 @@ NodeReloader::NodeReloader(EventLoop& loop, RestartableNode& node,
     AdvanceReload();
   } else if (node.GetSnapshotCause() == SnapshotCause::kReload) {
     FailReload({StatusCode::kRefused, "the program passed its trial, but exited during startup"});
+  } else if (node.GetSnapshotCause() == SnapshotCause::kCrash) {
+    // The incarnation may be the same, so this could otherwise pass for a completed reload.
+    error_message_ = "its process has crashed and restarted; its log has the cause";
   }
 }
 

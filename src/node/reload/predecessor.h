@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "common/time.h"
 #include "storage/previous_memory.h"
 
 namespace stripecache {
@@ -23,9 +24,13 @@ struct Predecessor {
   std::vector<RegionSource> sources;
   // From Node::WriteInventory of the last process that served. Empty if there is no predecessor.
   std::string inventory;
-  // From its Node::EncodeSnapshot, and empty after a crash. Valid only if that process ran no
-  // callback after encoding it, and only until a successor runs one.
+  // From its Node::EncodeSnapshot or from DecodeCrashState, or empty. Valid only if that process
+  // ran no callback after encoding it, and only until a successor runs one.
   std::string snapshot;
+  // Not empty if `snapshot` is from DecodeCrashState, and so valid only if the records match these.
+  std::string record_checksums;
+  // From its Node::GetResumptionDeadline. Releases up to 0.3.0 have none.
+  TimePoint resumption_deadline = TimePoint::max();
   // If set, receives the new node's pool before any region moves into it.
   std::function<void(std::shared_ptr<MemoryPool>)> on_pool_created;
 };

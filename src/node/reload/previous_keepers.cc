@@ -35,6 +35,8 @@ Result<std::set<std::string>> ListKeeperNames(const std::string& base_name) {
 struct KeeperSections {
   std::string inventory;
   std::string snapshot;
+  TimePoint resumption_deadline = TimePoint::max();
+  std::string crash_state;
   PoolRegions regions;
 };
 
@@ -43,11 +45,14 @@ std::optional<KeeperSections> ReceiveSections(int socket) {
   std::string snapshot;
   std::string regions;
   if (!ReceiveSection(socket, sections.inventory) || !ReceiveSection(socket, snapshot) ||
-      !ReceiveSection(socket, regions) ||
-      !ByteReader(snapshot).ReadFields(kAppended, sections.snapshot) ||
-      !ByteReader(regions).ReadFields(sections.regions)) {
+      !ReceiveSection(socket, regions) || !ByteReader(regions).ReadFields(sections.regions)) {
     return {};
   }
+  ByteReader reader(snapshot);
+  if (!reader.ReadFields(kAppended, sections.snapshot, kAppended, sections.resumption_deadline)) {
+    return {};
+  }
+  sections.crash_state = snapshot.substr(snapshot.size() - reader.GetRemainingSize());
   return sections;
 }
 
@@ -113,6 +118,8 @@ Result<Predecessor> PreviousKeepers::FetchPredecessor(const Address& listen_addr
     if (predecessor.inventory.empty()) {
       predecessor.inventory = std::move(sections->inventory);
       predecessor.snapshot = std::move(sections->snapshot);
+      predecessor.resumption_deadline = sections->resumption_deadline;
+      crash_state_ = std::move(sections->crash_state);
     }
   }
   return predecessor;

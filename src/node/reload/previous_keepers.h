@@ -2,6 +2,8 @@
 #pragma once
 
 #include <memory>
+#include <string>
+#include <utility>
 #include <vector>
 
 #include "common/status.h"
@@ -19,6 +21,8 @@ class PreviousKeepers {
   // Call it once, before the process starts a keeper of its own. `retention` is for
   // StartKeeperProxy.
   Result<Predecessor> FetchPredecessor(const Address& listen_address, Duration retention);
+  // Returns the crash state that belongs to the inventory of that predecessor, or an empty string.
+  std::string TakeCrashState() { return std::exchange(crash_state_, {}); }
   // Makes the keepers discard their inventories and snapshots, and drops the references to them.
   // The node must not serve unless this has succeeded.
   Status DiscardStates();
@@ -27,6 +31,7 @@ class PreviousKeepers {
   class KeeperConnection;
 
   std::vector<std::shared_ptr<KeeperConnection>> connections_;
+  std::string crash_state_;
 };
 
 }  // namespace stripecache

@@ -7,6 +7,8 @@
 #include "common/file.h"
 #include "net/connection/socket.h"
 #include "node/membership/membership_service.h"
+#include "node/reload/crash_state.h"
+#include "node/reload/crash_state_writer.h"
 #include "node/reload/keeper_proxy.h"
 #include "protocol/state_envelope.h"
 
@@ -37,16 +39,15 @@ std::optional<IncarnationId> ReadLastIncarnation(const std::string& state_file) 
   return state.IsOk() ? DurableState::ParseLastIncarnation(*state) : std::nullopt;
 }
 
-Result<KeptSnapshot> DecodeSnapshot(std::string_view bytes, const ReloadedOptions& options) {
-  ASSIGN_OR_RETURN(KeptSnapshot snapshot, kEnvelope.DecodeState<KeptSnapshot>(bytes));
+Status ValidateSnapshot(const KeptSnapshot& snapshot, const ReloadedOptions& options) {
   RETURN_IF_ERROR(ValidateReloadedOptions(snapshot.options, MakePathsAbsolute(options)));
   // A later incarnation has proved to the cluster that this one is dead. It has also discarded the
   // snapshot, unless it could not find the keeper, as a process of release 0.2 cannot.
   const std::optional<IncarnationId> last = ReadLastIncarnation(options.state_file);
   if (last && std::ranges::count(snapshot.incarnations, *last) == 0) {
-    return Status(StatusCode::kConflict, "another incarnation has run since the snapshot");
+    return {StatusCode::kConflict, "another incarnation has run since the snapshot"};
   }
-  return snapshot;
+  return {};
 }
 
 }  // namespace
@@ -75,15 +76,8 @@ RestartableNode::RestartableNode(Environment& environment, const Address& listen
 Status RestartableNode::CreateNode(NodeOptions options) {
   ASSIGN_OR_RETURN(Predecessor predecessor,
                    previous_keepers_.FetchPredecessor(listen_address_, retention_));
-  if (!predecessor.snapshot.empty()) {
-    Result<KeptSnapshot> snapshot =
-        DecodeSnapshot(std::exchange(predecessor.snapshot, {}), options_);
-    if (snapshot.IsOk()) {
-      snapshot_cause_ = snapshot->cause;
-      predecessor.snapshot = std::move(snapshot->node_snapshot);
-    } else {
-      spdlog::warn("starting a new incarnation: {}", snapshot.GetStatus().GetMessage());
-    }
+  if (const Status status = PrepareSnapshot(predecessor); !status.IsOk()) {
+    spdlog::warn("starting a new incarnation: {}", status.GetMessage());
   }
   predecessor.on_pool_created = [this](std::shared_ptr<MemoryPool> pool) {
     pool_ = std::move(pool);
@@ -94,7 +88,36 @@ Status RestartableNode::CreateNode(NodeOptions options) {
   return {};
 }
 
+Status RestartableNode::PrepareSnapshot(Predecessor& predecessor) {
+  const std::string crash_state = previous_keepers_.TakeCrashState();
+  KeptSnapshot snapshot{SnapshotCause::kCrash};
+  std::string record_checksums;
+  if (!predecessor.snapshot.empty()) {
+    ASSIGN_OR_RETURN(snapshot,
+                     kEnvelope.DecodeState<KeptSnapshot>(std::exchange(predecessor.snapshot, {})));
+  } else if (ByteReader reader(crash_state); reader.ReadFields(snapshot.options)) {
+    ASSIGN_OR_RETURN(
+        CrashSnapshot decoded,
+        DecodeCrashState(
+            std::string_view(crash_state).substr(crash_state.size() - reader.GetRemainingSize())));
+    snapshot.incarnations = std::move(decoded.incarnations);
+    snapshot.node_snapshot = std::move(decoded.snapshot);
+    record_checksums = std::move(decoded.record_checksums);
+  } else if (predecessor.inventory.empty()) {
+    return {};
+  } else {
+    return {StatusCode::kNotFound, "the previous process has left no consistent membership state"};
+  }
+  RETURN_IF_ERROR(ValidateSnapshot(snapshot, options_));
+  snapshot_cause_ = snapshot.cause;
+  predecessor.snapshot = std::move(snapshot.node_snapshot);
+  predecessor.record_checksums = std::move(record_checksums);
+  return {};
+}
+
 Status RestartableNode::StartServing() {
+  kept_state_.encoded_options = Serialize(MakePathsAbsolute(options_));
+  kept_state_.crash_state_buffer.reserve(CrashStateWriter::kBufferBytes);
   // In this order, some keeper has an inventory at every instant.
   kept_state_.node = &*node_;
   return previous_keepers_.DiscardStates();

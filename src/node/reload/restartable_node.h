@@ -12,7 +12,7 @@
 
 namespace stripecache {
 
-enum class SnapshotCause : uint8_t { kStop, kReload };
+enum class SnapshotCause : uint8_t { kStop, kReload, kCrash };
 
 // A node of release 0.2 passes its snapshot in `reload`, so it would end with this process. Call
 // this before anything else that can fail.
@@ -33,7 +33,7 @@ class RestartableNode {
 
   // Both require CreateNode.
   Node& GetNode() { return *node_; }
-  // Why the snapshot that CreateNode found was taken.
+  // Why the snapshot that CreateNode found was taken. That of a crash is from the keeper.
   std::optional<SnapshotCause> GetSnapshotCause() const { return snapshot_cause_; }
 
   const ReloadedOptions& GetOptions() const { return options_; }
@@ -47,6 +47,8 @@ class RestartableNode {
   void WithdrawSnapshot();
 
  private:
+  // Replaces predecessor.snapshot with that of the node, or clears it if it is not valid here.
+  Status PrepareSnapshot(Predecessor& predecessor);
   void MonitorKeeper();
 
   Environment& environment_;

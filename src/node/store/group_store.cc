@@ -39,9 +39,22 @@ void CountRecord(StoreTotals& totals, std::string_view key, const EntryHeader& h
 }  // namespace
 
 void GroupStore::RaiseVersions(const GroupVersions& versions) {
-  versions_.clock = std::max(versions_.clock, versions.clock);
-  versions_.fence = std::max(versions_.fence, versions.fence);
-  versions_.floor = std::max(versions_.floor, versions.floor);
+  const GroupVersions raised{std::max(versions_.clock, versions.clock),
+                             std::max(versions_.fence, versions.fence),
+                             std::max(versions_.floor, versions.floor)};
+  if (raised != versions_) SetVersions(raised, discard_count_);
+}
+
+uint64_t GroupStore::ComputeChecksum(const GroupVersions& versions, uint8_t discard_count) {
+  const std::string bytes = Serialize(versions);
+  return XXH3_64bits_withSeed(bytes.data(), bytes.size(), discard_count);
+}
+
+void GroupStore::SetVersions(const GroupVersions& versions, uint8_t discard_count) {
+  versions_checksum_.ApplyUpdate(ComputeChecksum(versions, discard_count), [&] {
+    versions_ = versions;
+    discard_count_ = discard_count;
+  });
 }
 
 std::optional<Entry> GroupStore::FindEntry(std::string_view key) const {
@@ -271,9 +284,8 @@ void GroupStore::DiscardRecords() {
     WorkBudget budget;
     RemoveDiscardedRecords(budget);
   }
-  ++discard_count_;
+  SetVersions({}, discard_count_ + 1);
   last_removed_key_.clear();
-  versions_ = {};
   summary_ = {.objects = {.evicted_object_count = summary_.objects.evicted_object_count},
               .chunk_count = summary_.chunk_count,
               .chunk_bytes = summary_.chunk_bytes,

@@ -34,6 +34,14 @@ struct GroupVersions {
   bool operator==(const GroupVersions&) const = default;
 };
 
+// Covers everything on which a member's votes in a group depend.
+struct GroupChecksums {
+  StateChecksum rows;
+  StateChecksum versions;  // Includes the count that tells which rows have a record.
+
+  STRIPECACHE_FIELDS(rows, versions)
+};
+
 // Maintained incrementally, so reading it is free.
 struct GroupSummary {
   ObjectTotals objects;
@@ -86,6 +94,7 @@ class GroupStore {
   void RefreshRange(size_t range_index) { ranges_.RefreshRange(range_index); }
   const GroupVersions& GetVersions() const { return versions_; }
   void RaiseVersions(const GroupVersions& versions);
+  GroupChecksums GetChecksums() const { return {rows_.GetChecksum(), versions_checksum_}; }
 
   // Returns nothing if the key has no record.
   std::optional<Entry> FindEntry(std::string_view key) const;
@@ -152,6 +161,8 @@ class GroupStore {
     bool is_superseded = false;
   };
 
+  static uint64_t ComputeChecksum(const GroupVersions& versions, uint8_t discard_count);
+  void SetVersions(const GroupVersions& versions, uint8_t discard_count);
   bool HasRecord(const EntryHeader& header) const {
     return header.kind != RecordKind::kNoRecord && header.discard_count == discard_count_;
   }
@@ -187,6 +198,7 @@ class GroupStore {
   RangeIndex ranges_{rows_};
   std::optional<SlotNumber> slot_;  // Of the last ListMisplacedKeys.
   uint8_t discard_count_ = 0;
+  StateChecksum versions_checksum_{ComputeChecksum(versions_, discard_count_)};
   // The `discard_count_` at which RemoveDiscardedRecords last finished, and its position since.
   uint8_t removed_discard_count_ = 0;
   std::string last_removed_key_;

@@ -8,14 +8,16 @@ GroupStore* GroupStoreMap::FindGroup(GroupIndex group) const {
 }
 
 std::unique_ptr<GroupStore> GroupStoreMap::ExtractGroup(GroupIndex group) {
+  const UpdateMark::Scope update(update_mark_);
   auto extracted = groups_.extract(group);
   return extracted ? std::move(extracted.mapped()) : nullptr;
 }
 
 GroupStore& GroupStoreMap::GetOrCreateGroup(GroupIndex group) {
-  std::unique_ptr<GroupStore>& store = groups_[group];
-  if (!store) store = std::make_unique<GroupStore>(pool_, totals_);
-  return *store;
+  if (GroupStore* store = FindGroup(group)) return *store;
+  auto store = std::make_unique<GroupStore>(pool_, totals_);
+  const UpdateMark::Scope update(update_mark_);
+  return *(groups_[group] = std::move(store));
 }
 
 bool GroupStoreMap::ScanRanges(ScanCursor& cursor, WorkBudget& budget, RangeFilter filter,

@@ -38,6 +38,8 @@ class GroupStoreMap {
   GroupStore* FindGroup(GroupIndex group) const;
   std::unique_ptr<GroupStore> ExtractGroup(GroupIndex group);
   GroupStore& GetOrCreateGroup(GroupIndex group);
+  // True only after a crash that has interrupted one of the two methods above.
+  bool HasUpdateInProgress() const { return update_mark_.IsSet(); }
 
   // Visits the ranges from `cursor` on that pass `filter`, until `budget` is exhausted. `visit` may
   // change the group, and returns whether it has finished the range. After the last range, resets
@@ -54,6 +56,7 @@ class GroupStoreMap {
   MemoryPool& pool_;
   StoreTotals& totals_;
   absl::btree_map<GroupIndex, std::unique_ptr<GroupStore>> groups_;
+  UpdateMark update_mark_;
 };
 
 }  // namespace stripecache

@@ -49,6 +49,7 @@ bool GroupStore::AdoptInventory(ByteReader& reader, size_t& invalid_count) {
                          summary_.objects.evicted_object_count)) {
     return false;
   }
+  versions_checksum_ = StateChecksum(ComputeChecksum(versions_, discard_count_));
   for (std::optional<Extent> extent(std::in_place); extent;) {
     std::vector<Extent> extents;
     while (extent && extents.size() < PreviousMemory::kMaxRangeCount) {
@@ -142,6 +143,18 @@ void ObjectStore::WriteInventory(const InventoryWriter& writer) const {
   }
   writer.WriteValues(false);
   losses_.WriteInventory(writer);
+}
+
+VoterChecksums ObjectStore::GetChecksums(GroupIndex group) const {
+  const GroupStore* store = groups_.FindGroup(group);
+  return {group, store != nullptr ? std::optional(store->GetChecksums()) : std::nullopt};
+}
+
+bool ObjectStore::MatchesChecksums(const VoterChecksums& expected) const {
+  const std::optional<GroupChecksums> actual = GetChecksums(expected.group).checksums;
+  if (!actual || !expected.checksums) return !actual && !expected.checksums;
+  return expected.checksums->rows.Matches(actual->rows) &&
+         expected.checksums->versions.Matches(actual->versions);
 }
 
 bool ObjectStore::AdoptInventory(ByteReader& reader, std::span<const RegionSource> sources) {

@@ -19,6 +19,7 @@ class InventoryWriter {
   explicit InventoryWriter(absl::FunctionRef<void(ByteSpan)> write_bytes)
       : write_bytes_(write_bytes) {}
 
+  void WriteBytes(ByteSpan bytes) const { write_bytes_(bytes); }
   template <FixedWidthValue... Values>
   void WriteValues(Values... values) const {
     (write_bytes_(std::as_bytes(std::span(&values, 1))), ...);

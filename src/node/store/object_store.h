@@ -43,6 +43,13 @@ struct GroupPage {
   STRIPECACHE_FIELDS(records, chunks, last_key)
 };
 
+struct VoterChecksums {
+  GroupIndex group = 0;
+  std::optional<GroupChecksums> checksums;  // Absent if the group was never written.
+
+  STRIPECACHE_FIELDS(group, checksums)
+};
+
 // Returns the range of `buffer` as a payload that pins it and allows a zero-copy send.
 Payload MakePayload(std::shared_ptr<const ChunkBuffer> buffer, uint64_t offset = 0,
                     uint64_t size = UINT64_MAX);
@@ -149,6 +156,11 @@ class ObjectStore {
   void WriteInventory(const InventoryWriter& writer) const;
   // Fills an empty store from such a list, which may be corrupt. Returns whether all was valid.
   [[nodiscard]] bool AdoptInventory(ByteReader& reader, std::span<const RegionSource> sources);
+  // Neither allocates nor locks. After a crash, requires that GetGroups() has no update in
+  // progress.
+  VoterChecksums GetChecksums(GroupIndex group) const;
+  // Whether AdoptInventory has restored the group as it was before or after its last update.
+  bool MatchesChecksums(const VoterChecksums& expected) const;
   const std::shared_ptr<MemoryPool>& GetPool() { return pool_; }
 
   // The remaining methods serve eviction and maintenance.

@@ -1,0 +1,92 @@
+/* Members that end and continue their incarnations, while an operator declares them dead. N = 3
+ * and Q = 2.
+ *
+ * Invariant: once a reset has started, the old generation has no quorum.
+ *
+ * Time advances in ticks. A controller's restart or pause only delays its count of them. A running
+ * member reports within one tick of a running controller, because the operator has restored the
+ * network before the declaration. reset.pml has the resets that need no declaration.
+ * Every macro that is tested with #ifdef removes one rule.
+ */
+
+#define N 3
+#define Q 2
+#define MAX_OUTAGE 2
+#define ANY_NODE(handler) :: handler(0) :: handler(1) :: handler(2)
+
+#ifdef NO_DECLARATION_WAIT
+#define WAIT 0
+#else
+#define WAIT (MAX_OUTAGE + 1)
+#endif
+
+bool is_ended[N], is_suspended[N], is_declared[N], has_discarded[N];
+byte outage[N], declaration_age[N];
+bool is_reset;
+
+#define VOTES(node) (!is_ended[node] && !is_suspended[node] && !has_discarded[node])
+/* Such a member neither ends nor lets a tick pass before its heartbeat. */
+#define OWES_REPORT(node) (is_declared[node] && VOTES(node))
+#define PERMITS_RESET(node) \
+  (is_declared[node] -> declaration_age[node] >= WAIT : !is_ended[node])
+
+inline end_process(node) {
+  d_step {
+    !is_ended[node] && !OWES_REPORT(node) ->
+    is_ended[node] = true;
+#ifndef FORGET_SUSPENSION
+    outage[node] = (is_suspended[node] -> MAX_OUTAGE + 1 : 0)
+#endif
+  }
+}
+
+inline resume_incarnation(node) {
+  d_step {
+    is_ended[node] ->
+    is_ended[node] = false;
+#ifndef NO_SUSPENSION
+    is_suspended[node] = outage[node] > MAX_OUTAGE;
+#endif
+    outage[node] = 0
+  }
+}
+
+inline declare_dead(node) {
+  d_step { is_ended[node] && !is_declared[node] -> is_declared[node] = true }
+}
+
+/* The reply has the map. */
+inline send_heartbeat(node) {
+  d_step {
+    !is_ended[node] ->
+    is_declared[node] = false; declaration_age[node] = 0;
+    has_discarded[node] = is_reset; is_suspended[node] = false
+  }
+}
+
+active proctype run_cluster() {
+  byte node;
+  do
+  ANY_NODE(end_process)
+  ANY_NODE(resume_incarnation)
+  ANY_NODE(declare_dead)
+  ANY_NODE(send_heartbeat)
+  :: d_step {
+       !OWES_REPORT(0) && !OWES_REPORT(1) && !OWES_REPORT(2) ->
+       for (node : 0 .. N - 1) {
+         outage[node] = outage[node] + (is_ended[node] && outage[node] <= MAX_OUTAGE);
+         declaration_age[node] =
+             declaration_age[node] + (is_declared[node] && declaration_age[node] < WAIT)
+       }
+       node = 0
+     }
+  :: d_step { declaration_age[0] = 0; declaration_age[1] = 0; declaration_age[2] = 0 }
+  :: d_step {
+       !is_reset && PERMITS_RESET(0) && PERMITS_RESET(1) && PERMITS_RESET(2) ->
+       is_reset = true;
+       for (node : 0 .. N - 1) { has_discarded[node] = !is_declared[node] }
+       node = 0
+     }
+  :: assert(!is_reset || VOTES(0) + VOTES(1) + VOTES(2) < Q)
+  od
+}

@@ -1,0 +1,206 @@
+// Nodes that continue their incarnations after a crash or a stop, and those that must not.
+
+#include "node/membership/membership_service.h"
+#include "simulation/populated_cluster_fixture.h"
+#include "simulation/simulated_predecessor.h"
+
+namespace stripecache {
+namespace {
+
+class ResumptionTest : public PopulatedClusterFixture {
+ protected:
+  void CrashNodes(size_t node_count) {
+    while (predecessors.size() < node_count) {
+      predecessors.push_back(GetNode(predecessors.size()).CrashWithRecords());
+    }
+  }
+  void RestartNodes() {
+    for (size_t index = 0; index < predecessors.size(); ++index) {
+      cluster->RestartNode(GetNode(index), predecessors[index]);
+    }
+    predecessors.clear();
+  }
+  uint64_t GetResetCount() { return GetNetwork().GetCounter("controller.group_reset"); }
+
+  // Adds 7 nodes in place of the 7 that have ended, and declares those dead.
+  void ReplaceAllNodes() {
+    DeclareDeadRequest request;
+    for (size_t index = 0; index < 7; ++index) {
+      request.node_ids.push_back(GetNode(index).id);
+      cluster->AddNode();
+    }
+    GetNetwork().RunFor(5s);
+    CallController(request);
+  }
+  // Returns whether `reader` gets any value.
+  bool HasHit(SimulatedClient& reader) {
+    const auto outcome = cluster->RunOperation<ReadOperation>(reader, "key-0", ReadOptions());
+    return outcome.IsOk() && outcome->record.IsValue();
+  }
+
+  std::vector<Predecessor> predecessors;
+};
+
+TEST_F(ResumptionTest, CrashOfMostOrAllNodesLosesNothing) {
+  for (const auto& [node_count, crash_count] : {std::pair(7, 4), {7, 7}, {16, 10}, {24, 24}}) {
+    for (const Duration outage : {0s, 50s}) {
+      SCOPED_TRACE(fmt::format("{} of {} nodes, {} s", crash_count, node_count, ToSeconds(outage)));
+      StartCluster(node_count);
+      WriteObject(0, "second");
+      WriteObject(1, "");
+      CrashNodes(crash_count);
+      if (outage > 0s) cluster->RestartController(GetController());
+      GetNetwork().RunFor(outage);
+      RestartNodes();
+      ExpectConvergence();
+      EXPECT_EQ(CountUnreadableObjects(), 0);
+      EXPECT_EQ(GetResetCount(), 0);
+    }
+  }
+}
+
+TEST_F(ResumptionTest, RepeatedCrashesOfAllNodesNeedNoController) {
+  StartCluster(7);
+  GetController().Crash();
+  for (size_t round = 0; round < 10; ++round) {
+    CrashNodes(7);
+    GetNetwork().RunFor(round * 5s);
+    RestartNodes();
+    WriteObject(round, round % 2 == 0 ? "second" : "");
+  }
+  client = &cluster->AddClient();
+  EXPECT_EQ(CountUnreadableObjects(), 0);
+}
+
+TEST_F(ResumptionTest, CrashesOfAllNodesThroughoutAGrowthLoseNothing) {
+  StartCluster(7);
+  for (int count = 0; count < 12; ++count) cluster->AddNode();
+  GetNetwork().RunFor(1s);
+  for (size_t round = 0; round < 200; ++round) {
+    GetNetwork().RunFor(round % 20 * 10ms + 100ms);
+    CrashNodes(19);
+    RestartNodes();
+  }
+  ExpectConvergence();
+  EXPECT_EQ(CountUnreadableObjects(), 0);
+  EXPECT_EQ(GetResetCount(), 0);
+}
+
+TEST_F(ResumptionTest, CrashStateHasEverythingThatASnapshotHas) {
+  StartCluster(7);
+  for (int count = 0; count < 3; ++count) cluster->AddNode();
+  const Node& node = *GetNode(0).node;
+  for (int step = 0; step < 2000; ++step) {
+    ASSERT_EQ(DecodeCrashState(EncodeCrashState(node))->snapshot, node.EncodeSnapshot());
+    GetNetwork().RunFor(2ms);
+  }
+}
+
+TEST_F(ResumptionTest, TruncatedMembershipStateIsRejected) {
+  StartCluster(7);
+  const std::string crash_state = EncodeCrashState(*GetNode(0).node);
+  for (size_t size = 0; size < crash_state.size(); size += 7) {
+    EXPECT_EQ(DecodeCrashState(crash_state.substr(0, size)).GetStatus().GetCode(),
+              StatusCode::kCorrupt);
+  }
+}
+
+TEST_F(ResumptionTest, RecordsThatDifferFromTheirChecksumsEndTheIncarnation) {
+  const std::vector<std::function<void(ObjectStore&)>> changes = {
+      [](ObjectStore& store) { store.DropGroup(0); },
+      [](ObjectStore& store) { store.DiscardRecords(0); },
+      [](ObjectStore& store) { store.RaiseVersions(0, {.floor = {.counter = UINT64_MAX / 8}}); },
+      [](ObjectStore& store) {
+        store.GetGroups().FindGroup(0)->EraseEntry("key-3", *store.FindEntry(0, "key-3"));
+      },
+      [](ObjectStore& store) {
+        const Version version = store.GetRecord(0, "key-3").version;
+        CHECK(store.MergeRecord(0, "key-3", MakeEvictionRecord(version, RecordKind::kEvicted))
+                  .IsOk());
+      }};
+  for (const auto& change_store : changes) {
+    StartCluster(7, 1);
+    SimulatedNode& node = GetNode(0);
+    const IncarnationId incarnation = node.member.incarnation;
+    const CrashSnapshot intact = *DecodeCrashState(EncodeCrashState(*node.node));
+    change_store(node.GetStore());
+    Predecessor predecessor = node.CrashWithRecords();
+    predecessor.record_checksums = intact.record_checksums;
+    cluster->RestartNode(node, predecessor);
+    EXPECT_NE(node.member.incarnation, incarnation);
+    EXPECT_EQ(node.node->GetStatistics().record_count, 0);
+    ExpectConvergence();
+    EXPECT_EQ(CountUnreadableObjects(), 0);
+  }
+}
+
+TEST_F(ResumptionTest, CrashLoopMakesANodeUnstableAndReloadsDoNot) {
+  StartCluster(20);
+  for (int round = 0; round < 5; ++round) {
+    CrashNodes(1);
+    RestartNodes();
+    cluster->RestartNode(GetNode(1), GetNode(1).StopWithMemory(/*is_reload=*/true));
+    GetNetwork().RunFor(1s);
+  }
+  const auto diagnoses = GetController().controller->GetStatus().diagnoses;
+  ASSERT_EQ(diagnoses.size(), 1);
+  EXPECT_EQ(diagnoses[0].node_id, GetNode(0).id);
+  EXPECT_EQ(diagnoses[0].problem, NodeProblem::kUnstable);
+}
+
+// Each restart is after the reset, and as early as that allows.
+TEST_F(ResumptionTest, NodesThatWereDeclaredDeadFormNoSecondQuorum) {
+  for (const bool has_crash : {false, true}) {
+    SCOPED_TRACE(has_crash);
+    StartCluster(7, 1);
+    SimulatedClient& idle_client = cluster->AddClient();
+    ASSERT_TRUE(HasHit(idle_client));
+    for (SimulatedNode& node : cluster->GetNodes()) {
+      predecessors.push_back(has_crash ? node.CrashWithRecords()
+                                       : node.StopWithMemory(/*is_reload=*/true));
+    }
+    ReplaceAllNodes();
+    ASSERT_TRUE(WaitUntil([&] { return GetResetCount() == 1; }, 2min));
+    GetNetwork().RunFor(1s);
+    WriteObject(0, "");
+    GetController().Crash();
+    RestartNodes();
+    EXPECT_FALSE(HasHit(idle_client));
+    // Another process does not make the outage any shorter.
+    CrashNodes(7);
+    RestartNodes();
+    EXPECT_FALSE(HasHit(idle_client));
+
+    cluster->RestartController(GetController());
+    ExpectConvergence();
+    EXPECT_FALSE(HasHit(idle_client));
+  }
+}
+
+TEST_F(ResumptionTest, NodesThatReturnSoonAfterTheirDeclarationKeepEveryObject) {
+  StartCluster(7, 1);
+  CrashNodes(7);
+  ReplaceAllNodes();
+  GetNetwork().RunFor(50s);
+  RestartNodes();
+  GetNetwork().RunFor(1min);
+  ExpectConvergence();
+  EXPECT_EQ(CountUnreadableObjects(), 0);
+  EXPECT_EQ(GetResetCount(), 0);
+}
+
+TEST_F(ResumptionTest, NodesVoteAfterALongOutageOnceAControllerAnswers) {
+  StartCluster(7);
+  CrashNodes(7);
+  GetController().process->Pause();
+  GetNetwork().RunFor(10min);
+  RestartNodes();
+  EXPECT_FALSE(HasHit(*client));
+  EXPECT_FALSE(GetNode(0).node->GetMembership().IsReady());
+  GetController().process->Resume();
+  EXPECT_EQ(CountUnreadableObjects(), 0);
+  EXPECT_TRUE(GetNode(0).node->GetMembership().IsReady());
+}
+
+}  // namespace
+}  // namespace stripecache
