@@ -62,7 +62,7 @@ for rule in VOLATILE_CHANGE VOLATILE_RESET WITNESS_WITHOUT_FILE NO_WITNESS_QUORU
 done
 
 expect_result pass resumption
-for rule in NO_DECLARATION_WAIT NO_SUSPENSION FORGET_SUSPENSION; do
+for rule in NO_DECLARATION_WAIT NO_SUSPENSION FORGET_SUSPENSION ASK_PEERS_AT_ONCE; do
   expect_result fail resumption "$rule"
 done
 

@@ -3,7 +3,7 @@
  *
  * Invariant: once a reset has started, the old generation has no quorum.
  *
- * Time advances in ticks. A controller's restart or pause only delays its count of them. A running
+ * Time advances in ticks. A controller counts them from the start of its term. A running
  * member reports within one tick of a running controller, because the operator has restored the
  * network before the declaration. reset.pml has the resets that need no declaration.
  * Every macro that is tested with #ifdef removes one rule.
@@ -20,19 +20,26 @@
 #define WAIT (MAX_OUTAGE + 1)
 #endif
 
+#ifdef ASK_PEERS_AT_ONCE
+#define MAY_ASK_PEERS(node) true
+#else
+#define MAY_ASK_PEERS(node) has_waited[node]
+#endif
+
 bool is_ended[N], is_suspended[N], is_declared[N], has_discarded[N];
 byte outage[N], declaration_age[N];
 bool is_reset;
+bool has_waited[N]; /* For a tick, without a heartbeat reply. */
 
 #define VOTES(node) (!is_ended[node] && !is_suspended[node] && !has_discarded[node])
-/* Such a member neither ends nor lets a tick pass before its heartbeat. */
-#define OWES_REPORT(node) (is_declared[node] && VOTES(node))
+/* Such a member sends a heartbeat before the next tick, and before its end unless it is suspended. */
+#define OWES_REPORT(node) (is_declared[node] && !is_ended[node])
 #define PERMITS_RESET(node) \
   (is_declared[node] -> declaration_age[node] >= WAIT : !is_ended[node])
 
 inline end_process(node) {
   d_step {
-    !is_ended[node] && !OWES_REPORT(node) ->
+    !is_ended[node] && (is_suspended[node] || !OWES_REPORT(node)) ->
     is_ended[node] = true;
 #ifndef FORGET_SUSPENSION
     outage[node] = (is_suspended[node] -> MAX_OUTAGE + 1 : 0)
@@ -43,7 +50,7 @@ inline end_process(node) {
 inline resume_incarnation(node) {
   d_step {
     is_ended[node] ->
-    is_ended[node] = false;
+    is_ended[node] = false; has_waited[node] = false;
 #ifndef NO_SUSPENSION
     is_suspended[node] = outage[node] > MAX_OUTAGE;
 #endif
@@ -53,6 +60,14 @@ inline resume_incarnation(node) {
 
 inline declare_dead(node) {
   d_step { is_ended[node] && !is_declared[node] -> is_declared[node] = true }
+}
+
+inline confirm_by_peer(node) {
+  d_step {
+    !is_ended[node] && is_suspended[node] && MAY_ASK_PEERS(node) &&
+    (VOTES((node + 1) % N) || VOTES((node + 2) % N)) ->
+    is_suspended[node] = false
+  }
 }
 
 /* The reply has the map. */
@@ -69,6 +84,7 @@ active proctype run_cluster() {
   do
   ANY_NODE(end_process)
   ANY_NODE(resume_incarnation)
+  ANY_NODE(confirm_by_peer)
   ANY_NODE(declare_dead)
   ANY_NODE(send_heartbeat)
   :: d_step {
@@ -80,7 +96,10 @@ active proctype run_cluster() {
        }
        node = 0
      }
-  :: d_step { declaration_age[0] = 0; declaration_age[1] = 0; declaration_age[2] = 0 }
+  :: d_step { /* The controller is down for a tick, and starts another term. */
+       for (node : 0 .. N - 1) { declaration_age[node] = 0; has_waited[node] = !is_ended[node] }
+       node = 0
+     }
   :: d_step {
        !is_reset && PERMITS_RESET(0) && PERMITS_RESET(1) && PERMITS_RESET(2) ->
        is_reset = true;

@@ -14,6 +14,7 @@
 #include "node/membership/membership_service.h"
 #include "node/membership/node_state_file.h"
 #include "node/reload/node_reloader.h"
+#include "node/reload/trial_address.h"
 #include "protocol/exit_messages.h"
 #include "storage/process_memory.h"
 
@@ -217,10 +218,13 @@ class NodeProcess {
     const Node node(daemon_->GetLoop(), std::move(options));
     // The running node has the present metrics port.
     if (arguments_.daemon.metrics_address != reload_->options.metrics_address) {
+      ASSIGN_OR_RETURN(
+          const std::string trial_address,
+          ChooseTrialAddress(reload_->options.metrics_address, resolved.metrics_address));
       const auto collect = [] { return Status(StatusCode::kNotReady, "the node is reloading"); };
-      RETURN_IF_ERROR(StartMetricsServer({.metrics_address = resolved.metrics_address},
-                                         daemon_->GetCredentials(), collect)
-                          .GetStatus());
+      RETURN_IF_ERROR(
+          StartMetricsServer({.metrics_address = trial_address}, daemon_->GetCredentials(), collect)
+              .GetStatus());
     }
     return ConfirmReloadTrial(*reload_, Serialize(resolved));
   }

@@ -46,7 +46,7 @@ class GroupRecovery {
   std::optional<IncarnationId> FindWitness(const SealRound& round, IncarnationId member) const;
   bool IsDeclaredDead(IncarnationId member) const;
   void UpdateDeclarationAges();
-  // Whether a process could still continue the declared incarnation without asking a controller.
+  // Whether a process could still continue the declared incarnation without a confirmation.
   bool MayResume(const Member& member) const;
   // Whether a node may be running at `address`, and has not answered the poll.
   bool IsAnswerOutstanding(const Address& address) const;

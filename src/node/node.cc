@@ -1,7 +1,5 @@
 #include "node/node.h"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 
 #include "node/data/data_service.h"
@@ -68,10 +66,8 @@ Node::Node(Environment& environment, NodeOptions options, const Predecessor& pre
                           components_->substitutes.RestoreSnapshot(reader) &&
                           components_->membership.RestoreDrainState(reader);
     CHECK(is_valid, "the snapshot does not have handover format {}", kHandoverFormat);
-    if (environment.GetTime() > predecessor.resumption_deadline) {
-      spdlog::warn("the node has been down for long, and votes only once a controller answers");
-      components_->groups.SetSuspended(true);
-    }
+    if (environment.GetTime() > predecessor.resumption_deadline)
+      components_->membership.StartResumptionCheck();
     if (!predecessor.record_checksums.empty()) components_->membership.RecordCrash();
   } else {
     configurations.InheritGroups(components_->handover.GetClusterId());
@@ -150,7 +146,7 @@ void Node::WriteCrashState(const CrashStateWriter& writer) const {
 }
 
 TimePoint Node::GetResumptionDeadline() const {
-  if (components_->groups.IsSuspended()) return TimePoint::min();
+  if (!components_->groups.GetSuspendedGroups().empty()) return TimePoint::min();
   return components_->context.environment.GetTime() +
          components_->options.membership.max_unconfirmed_outage;
 }

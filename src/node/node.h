@@ -43,7 +43,7 @@ class Node {
   // turns the output into a snapshot.
   bool HasCrashState() const;
   void WriteCrashState(const CrashStateWriter& writer) const;
-  // If the process ends now: until when a successor may vote without asking a controller.
+  // If the process ends now: until when a successor may vote without a ResumptionCheck.
   TimePoint GetResumptionDeadline() const;
   // False while some chunks are still in the predecessor's memory.
   bool HasAllMemory() const;

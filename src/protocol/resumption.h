@@ -5,8 +5,8 @@
 
 namespace stripecache {
 
-// A process continues an incarnation without a controller's confirmation only if the previous one
+// A process continues an incarnation without a confirmation only if the previous one
 // ended at most this long ago. A reset that relies on `declare-dead` waits for longer.
-inline constexpr Duration kMaxUnconfirmedOutage = 1min;
+inline constexpr Duration kMaxUnconfirmedOutage = 20s;
 
 }  // namespace stripecache

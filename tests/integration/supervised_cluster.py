@@ -36,18 +36,26 @@ def list_keeper_names(address):
 class SupervisedCluster:
     """Three nodes with m = 1 and stored values, which a test stops and starts all at once."""
 
-    def __init__(self, directory, start_daemon, reserve_address, executable=EXECUTABLE):
+    def __init__(
+        self,
+        directory,
+        start_daemon,
+        reserve_address,
+        executable=EXECUTABLE,
+        controller_executable=EXECUTABLE,
+    ):
         self.start_daemon = start_daemon
         self.program_path = directory / "program"
         self.install_program(executable)
         self.address = reserve_address()
         self.node_addresses = [reserve_address() for _ in range(3)]
-        start_daemon(
+        self.controller = start_daemon(
             "controller",
             f"--listen={self.address}",
             "--initial-nodes=3",
             "--parity=1",
             "--groups=4",
+            executable=controller_executable,
         )
         self.start_nodes()
         self.run_command("status", "--wait")

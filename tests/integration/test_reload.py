@@ -1,6 +1,7 @@
 """Reloads by SIGHUP, and restarts after SIGTERM or a crash, on real processes."""
 
 import os
+import re
 import resource
 import shutil
 import signal
@@ -127,6 +128,37 @@ def test_failed_reloads_leave_the_node_running_until_one_succeeds(tmp_path, rese
         assert "limit of 77" in node.read_log()
         wait_until(lambda: is_listening(metrics_address), "the metrics port is open again")
         assert 'event="reload.completed"} 1' in fetch_http(metrics_address, "/metrics")[1]
+
+
+def test_reload_changes_the_host_of_the_metrics_port(tmp_path, reserve_address):
+    port = int(reserve_address().split(":")[1])
+    token_path = tmp_path / "token"
+    token_path.write_text("a-token-for-the-wildcard-address")
+    secret_path = tmp_path / "secret"
+    secret_path.write_text("a-secret-for-the-wildcard-address")
+    options = {
+        "metrics-listen": f"127.0.0.1:{port}",
+        "admin-token-file": token_path,
+        "node-secret-file": secret_path,
+    }
+    with ConfiguredNode(tmp_path, reserve_address(), **options) as node:
+
+        def reload_node(host):
+            def list_outcomes():
+                return re.findall("reloaded|reload failed", node.read_log())
+
+            count = len(list_outcomes())
+            node.write_configuration(**{"metrics-listen": f"{host}:{port}"})
+            node.send_signal(signal.SIGHUP)
+            return wait_until(lambda: list_outcomes()[count:], "the reload has ended")[0]
+
+        wait_until(lambda: is_listening(f"127.0.0.1:{port}"), "the node serves metrics")
+        with socket.create_server(("127.0.0.3", port)):
+            assert reload_node("0.0.0.0") == "reload failed"
+        for host, reachable_host in [("0.0.0.0", "127.0.0.2"), ("127.0.0.3", "127.0.0.3")]:
+            assert reload_node(host) == "reloaded"
+            wait_until(lambda x=reachable_host: is_listening(f"{x}:{port}"), "the port is open")
+        assert not is_listening(f"127.0.0.2:{port}")
 
 
 @pytest.mark.parametrize(
@@ -289,6 +321,24 @@ def test_sigterm_of_process_groups_just_after_a_reload_keeps_every_object(superv
         node.wait(timeout=120)
     cluster.start_nodes()
     cluster.wait_until_healthy()
+    assert_values_hit(cluster, cluster.values)
+
+
+def test_reload_to_a_program_below_the_feature_level_fails(supervised_cluster, tmp_path):
+    cluster = supervised_cluster
+    store_values(cluster, 2)
+    script_path = tmp_path / "old-release"
+    # The trial of release 0.2 confirms without a result.
+    script_path.write_text("#!/bin/sh\necho 'the reload can proceed'\n")
+    script_path.chmod(0o755)
+    cluster.install_program(script_path)
+    node = cluster.nodes[0]
+    node.send_signal(signal.SIGHUP)
+    wait_until(
+        lambda: node.poll() is not None or "reload failed" in node.read_log(), "it has ended"
+    )
+    assert "the installed program implements only level 2" in node.read_log()
+    assert node.poll() is None
     assert_values_hit(cluster, cluster.values)
 
 

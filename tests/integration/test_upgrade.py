@@ -210,3 +210,19 @@ def test_released_node_keeps_every_chunk_through_crashes_of_its_successors(
 ):
     released_cluster.install_program(EXECUTABLE)
     assert_crashes_keep_every_chunk(released_cluster, is_reload)
+
+
+def test_restart_under_a_released_controller_ends_the_drain(
+    tmp_path, start_daemon, reserve_address
+):
+    cluster = SupervisedCluster(
+        tmp_path, start_daemon, reserve_address, controller_executable=RELEASED_EXECUTABLE
+    )
+    store_values(cluster, 4)
+    node = cluster.nodes[0]
+    node.terminate()
+    node.wait(timeout=120)
+    wait_until(lambda: "is draining" in cluster.controller.read_log(), "the drain has started")
+    wait_for_log(start_daemon(*node.args[1:]).log_path, "has moved")
+    cluster.wait_until_healthy()
+    assert_values_hit(cluster, cluster.values)

@@ -11,6 +11,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 SOURCE_DIRECTORY = Path(__file__).resolve().parents[2]
+TEST_PROGRAMS = ["simulation_test", "client_test"]
 
 
 class Mutation(NamedTuple):
@@ -171,8 +172,8 @@ MUTATIONS = [
     ),
     Mutation(
         "resume-without-confirmation",
-        "src/node/node.cc",
-        "components_->groups.SetSuspended(true);",
+        "src/node/membership/resumption_check.cc",
+        "context_.groups.SuspendGroups();",
         "",
     ),
     Mutation(
@@ -295,6 +296,18 @@ MUTATIONS = [
         "if (request.lease_id == 0) grant->is_invalidated = true;",
         "",
     ),
+    Mutation(
+        "lease-not-confirmed-before-commit",
+        "src/client/write/write_operation.cc",
+        "write_.lease_id != 0 ? ConfirmLease()",
+        "false ? ConfirmLease()",
+    ),
+    Mutation(
+        "prefix-delete-ignores-pending-commits",
+        "src/node/data/lease_table.cc",
+        "if (request.precedes_commit)",
+        "if (false)",
+    ),
 ]
 
 
@@ -310,20 +323,20 @@ def find_failure(command: list[str], pattern: str) -> str | None:
 def run_checks(build: Path, seed_count: int, job_count: int) -> tuple[str | None, str | None]:
     """Returns the first failure of the scripted tests and of the random simulator."""
     subprocess.run(
-        ["ninja", "-C", build, f"-j{job_count}", "simulate", "simulation_test"],
+        ["ninja", "-C", build, f"-j{job_count}", "simulate", *TEST_PROGRAMS],
         check=True,
         stdout=subprocess.DEVNULL,
     )
     seed_options = [f"--count={seed_count}", f"--threads={job_count}", "--max-failures=1"]
-    return (
+    test_failures = (
         find_failure(
-            [
-                f"{build}/bin/simulation_test",
-                "--gtest_filter=-SimulationTest*",
-                "--gtest_fail_fast",
-            ],
+            [f"{build}/bin/{program}", "--gtest_filter=-SimulationTest*", "--gtest_fail_fast"],
             r"FAILED  \] [\w/]+\.(\w+)",
-        ),
+        )
+        for program in TEST_PROGRAMS
+    )
+    return (
+        next(filter(None, test_failures), None),
         find_failure([f"{build}/bin/simulate", "run", *seed_options], r"(seed \d+: .{0,70})"),
     )
 

@@ -64,11 +64,20 @@ TEST_F(ResumptionTest, RepeatedCrashesOfAllNodesNeedNoController) {
   GetController().Crash();
   for (size_t round = 0; round < 10; ++round) {
     CrashNodes(7);
-    GetNetwork().RunFor(round * 5s);
+    GetNetwork().RunFor(round * 2s);
     RestartNodes();
     WriteObject(round, round % 2 == 0 ? "second" : "");
   }
   client = &cluster->AddClient();
+  EXPECT_EQ(CountUnreadableObjects(), 0);
+}
+
+TEST_F(ResumptionTest, OneRunningMemberConfirmsTheOthersAfterALongOutage) {
+  StartCluster(7);
+  GetController().Crash();
+  CrashNodes(6);
+  GetNetwork().RunFor(50s);
+  RestartNodes();
   EXPECT_EQ(CountUnreadableObjects(), 0);
 }
 
@@ -177,11 +186,33 @@ TEST_F(ResumptionTest, NodesThatWereDeclaredDeadFormNoSecondQuorum) {
   }
 }
 
+TEST_F(ResumptionTest, ControllerWithAStoreFromBeforeTheResetConfirmsNoDeclaredNode) {
+  StartCluster(7, 1);
+  SimulatedClient& idle_client = cluster->AddClient(/*timeout=*/1s);
+  ASSERT_TRUE(HasHit(idle_client));
+  GetNetwork().RunFor(15s);
+  const std::string old_state = cluster->GetStoredState();
+  CrashNodes(7);
+  ReplaceAllNodes();
+  ASSERT_TRUE(WaitUntil([&] { return GetResetCount() == 1; }, 2min));
+  GetNetwork().RunFor(1s);
+  WriteObject(0, "");
+  GetController().Crash();
+  RestartNodes();
+  // The nodes of the new generation reach the controller last.
+  for (size_t index = 7; index < 14; ++index) GetNode(index).process->Pause();
+  cluster->GetStoredState() = old_state;
+  cluster->RestartController(GetController());
+  for (int count = 0; count < 2; ++count) EXPECT_FALSE(HasHit(idle_client));
+  for (size_t index = 7; index < 14; ++index) GetNode(index).process->Resume();
+  for (int count = 0; count < 10; ++count) EXPECT_FALSE(HasHit(idle_client));
+}
+
 TEST_F(ResumptionTest, NodesThatReturnSoonAfterTheirDeclarationKeepEveryObject) {
   StartCluster(7, 1);
   CrashNodes(7);
   ReplaceAllNodes();
-  GetNetwork().RunFor(50s);
+  GetNetwork().RunFor(15s);
   RestartNodes();
   GetNetwork().RunFor(1min);
   ExpectConvergence();
@@ -199,7 +230,7 @@ TEST_F(ResumptionTest, NodesVoteAfterALongOutageOnceAControllerAnswers) {
   EXPECT_FALSE(GetNode(0).node->GetMembership().IsReady());
   GetController().process->Resume();
   EXPECT_EQ(CountUnreadableObjects(), 0);
-  EXPECT_TRUE(GetNode(0).node->GetMembership().IsReady());
+  EXPECT_TRUE(WaitUntil([&] { return GetNode(0).node->GetMembership().IsReady(); }, 5s));
 }
 
 }  // namespace

@@ -328,7 +328,7 @@ Result<EmptyReply> DataService::HandleVerifyChunk(const VerifyChunkRequest& requ
         buffer->block_checksums)
       return EmptyReply();
     context_.environment.CountEvent("data.corrupt_chunk_discarded");
-    context_.store.FreeChunk(request.group, request.key, request.chunk);
+    context_.store.FreeDamagedChunk(request.group, request.key, request.chunk);
   }
   return MakeError(StatusCode::kNotFound, "the node has no intact chunk {} of the stripe",
                    request.chunk.index);

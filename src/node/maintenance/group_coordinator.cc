@@ -64,6 +64,20 @@ std::optional<RedundancySummary> GroupCoordinator::GetRedundancy() const {
   return state_ ? state_->summary : std::nullopt;
 }
 
+std::optional<RedundancySummary> GroupCoordinator::GetReusableRedundancy() const {
+  std::optional<RedundancySummary> summary = GetRedundancy();
+  if (summary && state_->has_loss_since_summary) summary->min_redundancy.reset();
+  return summary;
+}
+
+void GroupCoordinator::HandleChunkLoss() {
+  if (!state_) return;
+  state_->has_loss_since_summary = true;
+  if (!std::exchange(state_->has_loss_since_round, true) && !state_->is_round_running) {
+    ScheduleRound(DrawDuration(context_.options.maintenance.busy_round_interval / 2));
+  }
+}
+
 void GroupCoordinator::ScheduleRound(Duration delay) {
   timer_ = context_.environment.StartTimer(delay, [this] { StartRound(); });
 }
@@ -79,6 +93,8 @@ void GroupCoordinator::StartRound() {
                     .interval = options.busy_round_interval});
     for (const Member& member : GetChunkHolders(configuration)) state_->peers.push_back({member});
   }
+  state_->is_round_running = true;
+  if (std::exchange(state_->has_loss_since_round, false)) state_->settled_signature.reset();
   state_->interval = std::min(2 * state_->interval, options.idle_round_interval);
   for (Peer& peer : state_->peers) {
     peer.reply.reset();
@@ -219,6 +235,7 @@ void GroupCoordinator::HandleSurvey(SurveyResult result) {
   state_->survey = nullptr;
   const Duration work_time = EstimateWorkTime(result);
   state_->summary = result.summary;
+  state_->has_loss_since_summary = state_->has_loss_since_round;
   state_->survey_time = context_.environment.GetTime();
   std::vector<IncarnationId> unneeded_sources;
   std::vector<std::pair<Address, FreeSourceChunksNotice>> partial_releases;
@@ -335,6 +352,8 @@ Duration GroupCoordinator::EstimateWorkTime(const SurveyResult& result) const {
 }
 
 void GroupCoordinator::FinishRound(Duration work_time) {
+  state_->is_round_running = false;
+  if (state_->has_loss_since_round) work_time = 0s;
   // The probe has announced state_->interval. After a longer one, another member would take over.
   state_->interval = std::min(
       state_->interval, std::max(work_time, context_.options.maintenance.busy_round_interval));

@@ -32,9 +32,13 @@ class GroupCoordinator {
 
   // Requires: `probe` is of this epoch.
   void HandleProbe(const ProbeRequest& probe);
+  // Call when a holder reports that it has lost chunks.
+  void HandleChunkLoss();
 
   // Returns the result of the last survey, unless the coordinator is passive.
   std::optional<RedundancySummary> GetRedundancy() const;
+  // The same, but without min_redundancy if that survey may have missed a reported loss.
+  std::optional<RedundancySummary> GetReusableRedundancy() const;
 
  private:
   struct Peer {
@@ -64,6 +68,11 @@ class GroupCoordinator {
     bool is_decoding_postponed = false;  // In this round's survey.
     std::optional<RedundancySummary> summary;
     TimePoint survey_time;  // Of `summary`.
+    bool is_round_running = false;
+    // Whether a loss has been reported since the start of the latest round, and of that of
+    // `summary`.
+    bool has_loss_since_round = false;
+    bool has_loss_since_summary = false;
     // Identifies the probe replies before the last survey, if that left nothing to do.
     std::optional<uint64_t> settled_signature;
     // From the last survey, if every member and source answered it.

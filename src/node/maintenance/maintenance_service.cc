@@ -1,5 +1,7 @@
 #include "node/maintenance/maintenance_service.h"
 
+#include "protocol/chunk_loss_messages.h"
+
 namespace stripecache {
 
 MaintenanceService::MaintenanceService(NodeContext& context, const UploadTracker& uploads,
@@ -13,7 +15,7 @@ MaintenanceService::MaintenanceService(NodeContext& context, const UploadTracker
       reporter_(context, [this](GroupIndex group) {
         const auto coordinator = coordinators_.find(group);
         return coordinator == coordinators_.end() ? std::nullopt
-                                                  : coordinator->second.GetRedundancy();
+                                                  : coordinator->second.GetReusableRedundancy();
       }) {
   RegisterCheckpointHandlers(context);
   context.dispatcher.RegisterHandler<ProbeRequest>(
@@ -42,6 +44,14 @@ MaintenanceService::MaintenanceService(NodeContext& context, const UploadTracker
         if (!status.IsOk()) return responder.SendError(status);
         if (context_.groups.GetRole(notice.header.group) == GroupRole::kChunkSource) {
           FreeSourceChunks(context_, notice);
+        }
+        responder.SendReply({});
+      });
+  context.dispatcher.RegisterHandler<ReportChunkLossRequest>(
+      [this](const ReportChunkLossRequest& request, const auto& responder) {
+        for (const GroupIndex group : request.groups) {
+          const auto coordinator = coordinators_.find(group);
+          if (coordinator != coordinators_.end()) coordinator->second.HandleChunkLoss();
         }
         responder.SendReply({});
       });

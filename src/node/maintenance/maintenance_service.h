@@ -4,6 +4,7 @@
 #include <map>
 
 #include "node/data/upload_tracker.h"
+#include "node/maintenance/chunk_loss_reporter.h"
 #include "node/maintenance/group_coordinator.h"
 #include "node/maintenance/redundancy_reporter.h"
 #include "node/maintenance/repair_queue.h"
@@ -35,6 +36,7 @@ class MaintenanceService {
   RepairQueue repair_queue_;
   Scrubber scrubber_;
   RedundancyReporter reporter_;
+  ChunkLossReporter chunk_loss_reporter_{context_};
 };
 
 }  // namespace stripecache

@@ -73,7 +73,7 @@ uint64_t Scrubber::VerifyNextBlock() {
       spdlog::warn("block {} of chunk {} of key {} is corrupt; the chunk will be rebuilt",
                    block_index_, chunk.index, QuoteText(key));
       context_.environment.CountEvent("scrub.corrupt_chunk");
-      context_.store.FreeChunk(group_, key, chunk);
+      context_.store.FreeDamagedChunk(group_, key, chunk);
     } else if (++block_index_ < buffer->block_checksums.size()) {
       return size_bytes;
     }

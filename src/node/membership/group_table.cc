@@ -52,13 +52,14 @@ Status GroupTable::AdmitRequest(const GroupHeader& header, GroupRole required_ro
   if (header.epoch < GetEpoch(header.group)) {
     return MakeError(StatusCode::kStaleEpoch, "group {} has a newer epoch", header.group);
   }
-  if (is_suspended_) {
-    return {StatusCode::kNotReady,
-            "the node has returned from a long outage, and waits for a controller"};
-  }
   if (header.epoch > GetEpoch(header.group)) {
     if (on_newer_epoch_) on_newer_epoch_(header.group, header.epoch);
     return MakeError(StatusCode::kNotReady, "the node has an older epoch of group {}",
+                     header.group);
+  }
+  if (suspended_groups_.contains(header.group)) {
+    return MakeError(StatusCode::kNotReady,
+                     "after a long outage, the node waits for a controller to confirm group {}",
                      header.group);
   }
   if (GetRole(header.group) < required_role) {
@@ -86,6 +87,12 @@ void GroupTable::SetParameters(const ClusterParameters& parameters) {
   groups_.resize(parameters.group_count, {.configuration = std::make_shared<GroupConfiguration>()});
 }
 
+void GroupTable::SuspendGroups() {
+  for (const GroupIndex group : held_groups_) {
+    if (IsVoter(group)) suspended_groups_.insert(group);
+  }
+}
+
 void GroupTable::UpdateNode(NodeInfo node) {
   const auto position = absl::c_partition_point(
       nodes_, [&](const NodeInfo& entry) { return entry.node_id < node.node_id; });
@@ -106,6 +113,7 @@ void GroupTable::InstallConfiguration(GroupConfiguration configuration, bool has
     role = GroupRole::kChunkSource;
   }
   groups_[index] = {role, std::make_shared<GroupConfiguration>(std::move(configuration))};
+  if (role != GroupRole::kVoter) EndSuspension(index);
   if (role != GroupRole::kNone) {
     held_groups_.insert(index);
   } else if (held_groups_.erase(index) == 0) {

@@ -33,9 +33,8 @@ class GroupTable {
   FeatureLevel GetFeatureLevel() const { return feature_level_; }
   // Sorted by node_id. The states lag the controller's by up to one heartbeat interval.
   const std::vector<NodeInfo>& GetNodes() const { return nodes_; }
-  // Whether the node admits no request for a group, because it has returned from an outage in which
-  // it may have been declared dead, and no controller has listed it as running since.
-  bool IsSuspended() const { return is_suspended_; }
+  // The groups in which the node is a voter, but admits no request. See ResumptionCheck.
+  const absl::btree_set<GroupIndex>& GetSuspendedGroups() const { return suspended_groups_; }
   // From the last heartbeat reply. Any later change of a held group clears are_slots_permanent.
   const CapacityState& GetCapacityState() const { return capacity_; }
   // The groups in which the role is not kNone.
@@ -90,7 +89,8 @@ class GroupTable {
   // Call once, before InstallConfiguration.
   void SetParameters(const ClusterParameters& parameters);
   void SetFeatureLevel(FeatureLevel level) { feature_level_ = level; }
-  void SetSuspended(bool is_suspended) { is_suspended_ = is_suspended; }
+  void SuspendGroups();
+  void EndSuspension(GroupIndex group) { suspended_groups_.erase(group); }
   void SetCapacityState(CapacityState state) { capacity_ = std::move(state); }
   void SetNodes(std::vector<NodeInfo> nodes) { nodes_ = std::move(nodes); }
   // Adds `node`, or replaces the entry that has its node_id.
@@ -118,11 +118,11 @@ class GroupTable {
   const Member self_;
   ClusterParameters parameters_;
   FeatureLevel feature_level_ = FeatureLevel::kLevel1;
-  bool is_suspended_ = false;
   std::vector<NodeInfo> nodes_;
   CapacityState capacity_;
   std::vector<Group> groups_;
   absl::btree_set<GroupIndex> held_groups_;
+  absl::btree_set<GroupIndex> suspended_groups_;
   std::vector<std::function<void(GroupIndex)>> listeners_;
   std::function<void(GroupIndex, const Epoch&)> on_newer_epoch_;
 };

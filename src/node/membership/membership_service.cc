@@ -12,6 +12,8 @@ namespace stripecache {
 namespace {
 
 constexpr Duration kWarningInterval = 60s;
+// A controller of release 0.3.0 or later ends the drain of a restarted node in fewer replies.
+constexpr int kMaxStaleDrainReplyCount = 3;
 
 }  // namespace
 
@@ -34,7 +36,7 @@ MembershipService::MembershipService(NodeContext& context, std::function<bool()>
 
 bool MembershipService::IsReady() const {
   const GroupTable& table = context_.groups;
-  if (table.IsSuspended()) return false;
+  if (!table.GetSuspendedGroups().empty()) return false;
   const InheritedGroups& inherited = configurations_.GetInheritedGroups();
   if (!table.HasMap() || drain_.HasStarted() || !inherited.IsEmpty()) return false;
   const auto is_predecessor = [&](const Slot& slot) {
@@ -145,19 +147,26 @@ Status MembershipService::ApplyHeartbeatReply(HeartbeatReply reply) {
   context_.groups.SetCapacityState(reply.capacity);
   // A controller without a map knows of no drain.
   if (reply.map_version.revision > 0) is_draining_ = reply.is_draining;
-  if (reply.map_version.revision > 0) EndSuspensionIfListed();
+  if (reply.map_version.revision > 0) resumption_check_.HandleMap(reply.map_version.term);
+  EndStaleDrain();
   drain_.HandleHeartbeatReply(reply);
   return {};
 }
 
-// A map that lists the node as running also has each reset that its absence has allowed.
-void MembershipService::EndSuspensionIfListed() {
-  GroupTable& table = context_.groups;
-  if (!table.IsSuspended()) return;
+// A controller of release 0.2 remembers a SIGTERM until the end of its term. Any node may promise a
+// higher term, after which the controller starts another.
+void MembershipService::EndStaleDrain() {
+  const GroupTable& table = context_.groups;
+  if (!stale_drain_reply_count_ || table.GetFeatureLevel() >= FeatureLevel::kLevel3) return;
   const auto entry = std::ranges::find(table.GetNodes(), context_.self, &NodeInfo::member);
-  if (entry == table.GetNodes().end() || entry->state >= NodeState::kUnreachable) return;
-  spdlog::info("a controller has confirmed that this node is running");
-  table.SetSuspended(false);
+  if (entry == table.GetNodes().end() || entry->state != NodeState::kDraining || is_draining_ ||
+      drain_.HasStarted()) {
+    stale_drain_reply_count_ = 0;
+  } else if (++*stale_drain_reply_count_ == kMaxStaleDrainReplyCount) {
+    stale_drain_reply_count_.reset();
+    spdlog::info("making the controller start a new term, which ends the drain of a SIGTERM");
+    configurations_.PromiseTerm(configurations_.GetPromisedTerm() + 1);
+  }
 }
 
 void MembershipService::FinishHeartbeat(const Status& status) {

@@ -9,6 +9,7 @@
 #include "node/membership/exit_drain.h"
 #include "node/membership/peer_monitor.h"
 #include "node/membership/relay_service.h"
+#include "node/membership/resumption_check.h"
 #include "node/node_context.h"
 #include "protocol/membership_messages.h"
 
@@ -41,6 +42,7 @@ class MembershipService {
   void ReportReleasableSources(GroupIndex group, const Epoch& epoch,
                                std::vector<IncarnationId> sources);
 
+  void StartResumptionCheck() { resumption_check_.StartCheck(); }
   // Makes the controller count the end of the previous process as a failure.
   void RecordCrash() { crash_id_ = context_.environment.GetRandom() | 1; }
 
@@ -48,6 +50,7 @@ class MembershipService {
   void WriteSnapshot(ByteWriter& writer) const { writer.WriteFields(map_version_); }
   bool RestoreSnapshot(ByteReader& reader) {
     peers_.UpdatePeers();
+    stale_drain_reply_count_ = 0;
     return reader.ReadFields(map_version_);
   }
   // These end the snapshot, because that of release 0.2.0 has no drain state.
@@ -61,7 +64,7 @@ class MembershipService {
   void SendHeartbeat();
   void HandleHeartbeatResponse(bool is_relayed, bool had_map, Response<HeartbeatRequest> response);
   Status ApplyHeartbeatReply(HeartbeatReply reply);
-  void EndSuspensionIfListed();
+  void EndStaleDrain();
   void FinishHeartbeat(const Status& status);
 
   NodeContext& context_;
@@ -70,12 +73,16 @@ class MembershipService {
   MapVersion map_version_;
   PeerMonitor peers_{context_};
   RelayService relay_service_{context_};
+  ResumptionCheck resumption_check_{context_};
   std::vector<Address> controllers_;
   size_t controller_index_ = 0;
   // Messages to the controller also go through this node, until a direct heartbeat succeeds.
   std::optional<Address> relay_;
   bool is_draining_ = false;  // See SelfReport.
   uint64_t crash_id_ = 0;     // See SelfReport.
+  // The consecutive heartbeat replies with a drain that this process has not asked for. Absent if
+  // the incarnation has had no earlier process, or once EndStaleDrain has acted.
+  std::optional<int> stale_drain_reply_count_;
   TimePoint next_warning_time_;
   ExitDrain drain_{context_, configurations_.GetInheritedGroups()};
   std::optional<Handle> direct_heartbeat_call_;

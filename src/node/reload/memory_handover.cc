@@ -81,7 +81,10 @@ void MemoryHandover::FreeLostChunks() {
   const uint64_t previous_bytes = store_.GetTotals().chunk_bytes;
   for (const auto& entry : store_.GetGroups()) {
     entry.second->RestoreRows();
+    const uint64_t previous_count = entry.second->GetSummary().chunk_count;
     entry.second->FreeLostChunks();
+    if (entry.second->GetSummary().chunk_count < previous_count)
+      store_.RecordChunkLoss(entry.first);
   }
   store_.GetPool()->ReuseLostRegions();
   has_lost_chunks_ = true;

@@ -131,7 +131,14 @@ void NodeReloader::PollTrial() {
 Result<std::string> NodeReloader::ReadTrialResult(int wait_status) const {
   ASSIGN_OR_RETURN(const std::string output, ReadDescriptor(trial_output_.Get()));
   if (wait_status == 0 && output.ends_with(kTrialConfirmation)) {
-    return ReadDescriptor(trial_result_.Get());
+    ASSIGN_OR_RETURN(std::string result, ReadDescriptor(trial_result_.Get()));
+    const FeatureLevel cluster_level = node_.GetNode().GetContext().groups.GetFeatureLevel();
+    const FeatureLevel program_level = ParseTrialFeatureLevel(output, result);
+    if (program_level >= cluster_level) return result;
+    return MakeError(StatusCode::kRefused,
+                     "the cluster has feature level {}, but the installed program implements only "
+                     "level {}; install a later release",
+                     static_cast<int>(cluster_level), static_cast<int>(program_level));
   }
   const auto is_message = [](absl::string_view line) {
     return !line.empty() && !absl::StrContains(line, ")[0x");  // Not a frame of a stack trace.

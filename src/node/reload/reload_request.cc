@@ -9,6 +9,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <charconv>
 #include <csignal>
 
 #include "common/file.h"
@@ -21,6 +22,8 @@ namespace {
 
 constexpr StateEnvelope kEnvelope{"stripecache reload\n", kHandoverFormat, "reload"};
 constexpr const char* kDescriptorVariable = "STRIPECACHE_RELOAD_DESCRIPTOR";
+// Starts the line before kTrialConfirmation.
+constexpr std::string_view kFeatureLevelPrefix = "highest feature level: ";
 
 // As the process was started, so that a replaced file or symbolic link takes effect.
 const char* GetProgramPath() {
@@ -127,7 +130,22 @@ Status ConfirmReloadTrial(const ReloadRequest& request, std::string_view result)
   if (request.trial_result_descriptor >= 0) {
     RETURN_IF_ERROR(WriteAllBytes(request.trial_result_descriptor, result, "the trial's result"));
   }
-  return WriteAllBytes(STDOUT_FILENO, kTrialConfirmation, "standard output");
+  return WriteAllBytes(STDOUT_FILENO,
+                       fmt::format("{}{}\n{}", kFeatureLevelPrefix,
+                                   static_cast<int>(kMaxFeatureLevel), kTrialConfirmation),
+                       "standard output");
+}
+
+FeatureLevel ParseTrialFeatureLevel(std::string_view output, std::string_view result) {
+  const size_t position = output.rfind(kFeatureLevelPrefix);
+  // Release 0.3.0 names no level, and release 0.2 has no result either.
+  if (position == std::string_view::npos) {
+    return result.empty() ? FeatureLevel::kLevel2 : FeatureLevel::kLevel3;
+  }
+  uint16_t level = 0;
+  std::from_chars(output.data() + position + kFeatureLevelPrefix.size(),
+                  output.data() + output.size(), level);
+  return FeatureLevel{level};
 }
 
 }  // namespace stripecache

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "common/file_descriptor.h"
+#include "common/release.h"
 #include "net/address.h"
 
 namespace stripecache {
@@ -44,6 +45,9 @@ struct ReloadRequest {
 
 // The end of the output of a successful trial.
 inline constexpr std::string_view kTrialConfirmation = "the reload can proceed\n";
+
+// Returns the highest level that the program of a successful trial implements.
+FeatureLevel ParseTrialFeatureLevel(std::string_view output, std::string_view result);
 
 // This process's program, command line and environment, with a request.
 class ReloadInvocation {

@@ -166,8 +166,10 @@ bool ObjectStore::AdoptInventory(ByteReader& reader, std::span<const RegionSourc
   for (std::optional<GroupIndex> group; is_valid;) {
     is_valid = reader.ReadFields(group);
     if (!is_valid || !group) break;
+    const size_t previous_invalid_count = invalid_count;
     is_valid = groups_.FindGroup(*group) == nullptr &&
                groups_.GetOrCreateGroup(*group).AdoptInventory(reader, invalid_count);
+    if (invalid_count > previous_invalid_count) RecordChunkLoss(*group);
     compactor_.ScheduleRecordRemoval(*group);
   }
   // The inventory of release 0.2.0 ends here.

@@ -224,6 +224,22 @@ void ObjectStore::FreeChunk(GroupIndex group, std::string_view key, ChunkId id) 
   if (GroupStore* state = groups_.FindGroup(group)) state->FreeChunk(key, id);
 }
 
+void ObjectStore::FreeDamagedChunk(GroupIndex group, std::string_view key, ChunkId id) {
+  FreeChunk(group, key, id);
+  RecordChunkLoss(group);
+}
+
+void ObjectStore::RecordChunkLoss(GroupIndex group) {
+  const bool is_first = groups_with_chunk_loss_.empty();
+  groups_with_chunk_loss_.insert(group);
+  if (is_first && on_chunk_loss_) on_chunk_loss_();
+}
+
+void ObjectStore::SetChunkLossListener(std::function<void()> listener) {
+  on_chunk_loss_ = std::move(listener);
+  if (!groups_with_chunk_loss_.empty()) on_chunk_loss_();
+}
+
 void ObjectStore::FreeSupersededChunks(GroupIndex group, std::string_view key,
                                        const Version& version) {
   grace_queue_.AddChunks(group, key, version);

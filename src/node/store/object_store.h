@@ -5,8 +5,10 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "net/environment.h"
@@ -134,6 +136,10 @@ class ObjectStore {
   std::shared_ptr<const ChunkBuffer> PinChunk(GroupIndex group, std::string_view key, ChunkId id);
   // Frees the chunk at once, if it is stored.
   void FreeChunk(GroupIndex group, std::string_view key, ChunkId id);
+  // Like FreeChunk, for a corrupt chunk, which the group may still count.
+  void FreeDamagedChunk(GroupIndex group, std::string_view key, ChunkId id);
+  // Records that chunks of `group` were freed without the group's knowledge.
+  void RecordChunkLoss(GroupIndex group);
   // `version` is on a quorum: frees the key's chunks of lower versions after the grace period.
   void FreeSupersededChunks(GroupIndex group, std::string_view key, const Version& version);
 
@@ -169,6 +175,12 @@ class ObjectStore {
   void SetDeficitListener(std::function<void()> listener) { on_deficit_ = std::move(listener); }
   // `listener` runs before an eviction tombstone replaces a value. It must not change any record.
   void SetEvictionListener(std::function<void()> listener) { on_eviction_ = std::move(listener); }
+  // `listener` runs whenever the result of TakeGroupsWithChunkLoss stops being empty, and at once
+  // if it is not. It must not change the store.
+  void SetChunkLossListener(std::function<void()> listener);
+  std::set<GroupIndex> TakeGroupsWithChunkLoss() {
+    return std::exchange(groups_with_chunk_loss_, {});
+  }
   // Returns the bytes to evict so that the next uploads find free memory.
   uint64_t GetDeficit() const;
   const StoreTotals& GetTotals() const { return totals_; }
@@ -206,6 +218,8 @@ class ObjectStore {
   LossTable losses_;
   std::function<void()> on_deficit_;
   std::function<void()> on_eviction_;
+  std::function<void()> on_chunk_loss_;
+  std::set<GroupIndex> groups_with_chunk_loss_;
   double turnovers_ = 0;
   uint64_t sent_bytes_ = 0;
   Handle tick_timer_;
