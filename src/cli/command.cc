@@ -6,6 +6,7 @@
 #include <charconv>
 #include <cmath>
 #include <set>
+#include <span>
 
 #include "cli/config_file.h"
 #include "common/release.h"
@@ -77,6 +78,15 @@ Status ApplyConfigFile(CLI::App& app, const std::string& path) {
     if (option->count() == 0) option->add_result(value);
   }
   return {};
+}
+
+// CLI11 would take the next argument as the value of `--name=`, as from an unset shell variable.
+void RejectEmptyValues(std::span<const char* const> arguments) {
+  for (const std::string_view argument : arguments) {
+    if (argument == "--") return;
+    if (argument.starts_with("--") && argument.find('=') == argument.size() - 1)
+      throw CLI::ArgumentMismatch(QuoteText(argument) + " has no value");
+  }
 }
 
 }  // namespace
@@ -207,6 +217,7 @@ int RunProgram(int argument_count, const char* const* arguments,
   Command program(&app, &action);
   add_commands(program);
   try {
+    RejectEmptyValues({arguments + 1, arguments + argument_count});
     app.parse(argument_count, arguments);
   } catch (const CLI::Success& request) {
     return app.exit(request);

@@ -85,6 +85,7 @@ Status RunController(const ControllerArguments& arguments) {
   ControllerOptions options{.failure_detection = arguments.failure_detection};
   if (arguments.formation.request.node_count > 0)
     options.formation = arguments.formation.BuildRequest();
+  std::signal(SIGHUP, SIG_IGN);  // It reloads a node, whose program has the same name.
   ASSIGN_OR_RETURN(const auto daemon, ClusterDaemon::Start(arguments.daemon, {}));
   const Address& own_address = daemon->GetAdvertisedAddress();
   ASSIGN_OR_RETURN(const auto names, ResolveControllers(arguments, own_address));

@@ -54,6 +54,7 @@ Status RunGateway(const GatewayCommandOptions& options) {
                      options.gateway.memory_bytes, GatewayOptions::kMinMemoryBytes / kMiB);
   }
   InitializeDaemonProcess(options.daemon);
+  std::signal(SIGHUP, SIG_IGN);  // It reloads a node, whose program has the same name.
   // By default the threshold rises to 32 MiB, and each thread's arena keeps freed buffers below it.
   mallopt(M_MMAP_THRESHOLD, kMiB);
   // With an arena for each thread, all of them would keep their own free memory.

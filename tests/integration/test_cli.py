@@ -134,6 +134,7 @@ def test_output_keeps_permissions_and_follows_links(shared_cluster, tmp_path):
         (["get", "kept", "--output", "missing/output"], "No such file"),
         (["delete"], "KEY or --prefix"),
         (["delete", "--prefix", ""], "must not be empty"),
+        (["delete", "--prefix=", "--timeout=5s"], "'--prefix=' has no value"),
         (["delete", "kept", "--prefix", "k"], "excludes"),
         (["delete", "kept", "extra"], "extra"),
         (["drain", "no-such-node"], "no-such-node"),

@@ -270,3 +270,12 @@ def test_invalid_option_names_the_cause(tmp_path, arguments, expected_message):
         result = run_stripecache(*arguments, cwd=tmp_path, expected_exit_code=2)
     assert expected_message in result.stderr.splitlines()[-1]
     assert token not in result.stderr
+
+
+@pytest.mark.parametrize("arguments", [["controller"], ["gateway", "--address=127.0.0.1:1"]])
+def test_only_nodes_react_to_sighup(start_daemon, arguments):
+    daemon = start_daemon(*arguments, "--listen=127.0.0.1:0")
+    wait_until(lambda: "is listening" in daemon.read_log(), "the daemon listens")
+    daemon.send_signal(signal.SIGHUP)
+    daemon.kill()
+    assert daemon.wait() == -signal.SIGKILL

@@ -6,7 +6,7 @@ import subprocess
 
 import pytest
 
-from harness import run_stripecache, wait_until
+from harness import Cluster, run_stripecache, wait_until
 
 
 @pytest.fixture
@@ -128,3 +128,10 @@ def test_invalid_options_are_rejected(reserve_address, endpoint, arguments, expe
         "controller", "--listen", reserve_address(), "--etcd", url, *arguments, expected_exit_code=2
     )
     assert expected_error in result.stderr
+
+
+def test_local_cluster_does_not_load_the_map_of_an_earlier_one(start_etcd, tmp_path):
+    argument = f"--controller-argument=--etcd={start_etcd().url}"
+    for group_count in (8, 16):
+        with Cluster(tmp_path / "cluster", argument, nodes=3, groups=group_count) as cluster:
+            assert cluster.get_status()["group_count"] == group_count

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <csignal>
+#include <random>
 #include <set>
 #include <thread>
 
@@ -43,6 +44,13 @@ Status CompleteOptions(LocalClusterOptions& options) {
   if (!options.parity_chunk_count) {
     options.parity_chunk_count =
         std::min<int>(ClusterParameters().parity_chunk_count, (options.node_count - 1) / 2);
+  }
+  // etcd outlives the cluster, and the next one must not load this one's map.
+  std::vector<std::string>& arguments = options.controller_arguments;
+  if (FindOptionValue(arguments, "--etcd") && !FindOptionValue(arguments, "--etcd-prefix")) {
+    std::random_device random;
+    arguments.push_back(
+        fmt::format("--etcd-prefix=/stripecache-local/{:08x}{:08x}/", random(), random()));
   }
   std::error_code error;
   if (options.executable_path.empty()) {
