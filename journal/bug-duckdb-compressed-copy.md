@@ -11,7 +11,8 @@
 - **Rejected or failed:** A set in the finalizer cannot fail the statement. A set at the end of the gzip or
   Zstandard stream was built, and saved 399,360 rows of a failed `COPY`: the destructor ends the stream too,
   and in DuckDB 1.5.1 partitioned and batch copies make the same calls after a failure as after a success.
-- **Cost:** Partitioned and exported compressed CSV or JSON raises. A writer of a DuckDB extension that never
+- **Cost:** A compressed file that is in no directory raises, because DuckDB derives an invalid temporary path.
+  Partitioned and exported compressed CSV or JSON raises. A writer of a DuckDB extension that never
   closes an uncompressed file would still only cause a logged warning; CSV, JSON, Parquet and blob files are
   closed.
 - **Test:** `test_compressed_copy_is_saved`, `test_copy_fails_if_its_set_fails`,

@@ -10,4 +10,7 @@
   its call.
 - **Cost:** Concurrent queries on one file system can raise `VersionChangedError` for each other's version. A
   query that names a file twice is bound from the second time on.
+- **Open:** a relation from the Python function `read_csv` keeps the detected columns. Its execution makes the
+  same calls as a new query, so the file system cannot reject one and serve the other
+  (`test_csv_relation_never_applies_its_columns_to_another_version`, expected to fail).
 - **Test:** `test_overwrite_at_any_point_never_swaps_csv_columns` in `test_python_filesystem_duckdb.py`.

@@ -12,11 +12,12 @@ import time
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from types import FrameType
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, Any
 
 from stripecache._callers import get_module_name, get_thread_frames, iterate_frames
 from stripecache._errors import Error, RefusedError
 from stripecache._listing import Listing, fetch_listing, get_directory_prefix
+from stripecache._lost_names import get_hive_prefix
 
 if TYPE_CHECKING:
     from stripecache.filesystem import StripecacheFileSystem
@@ -45,13 +46,16 @@ def get_marker_key(key: str) -> str:
 class DatasetReplacement:
     """One call of write_dataset with existing_data_behavior="delete_matching"."""
 
-    def __init__(self, filesystem: StripecacheFileSystem, directory: str) -> None:
-        self._filesystem, self._prefix = filesystem, get_directory_prefix(directory)
+    def __init__(self, filesystem: StripecacheFileSystem, prefix: str) -> None:
+        self._filesystem, self._prefix = filesystem, prefix
         self.partitions: dict[str, Partition] = {}
         self._new_keys: set[str] = set()
         self._lock = threading.Lock()
         self._listing: Listing | None = None
         self._listing_deadline = 0.0
+
+    def has_partition(self, filesystem: StripecacheFileSystem, directory: str) -> bool:
+        return filesystem is self._filesystem and directory in self.partitions
 
     def _list_partition(self, directory: str) -> Listing:
         """Partitions share a listing, because each listing asks every group."""
@@ -127,49 +131,62 @@ def is_write_dataset_frame(frame: FrameType) -> bool:
     return (get_module_name(frame), frame.f_code.co_name) == ("pyarrow.dataset", "write_dataset")
 
 
-def find_replacements(
-    filesystem: StripecacheFileSystem, directory: str, method_name: str
-) -> list[DatasetReplacement]:
-    """Returns the running calls that replace partitions such as `directory`.
+def list_running_writes(method_name: str) -> list[dict[str, Any]]:
+    """Returns the variables of the calls of write_dataset with delete_matching that may be calling.
 
-    Returns none unless native code of PyArrow has called `method_name` of their FSSpecHandler.
+    Their FSSpecHandler must be in `method_name`, unless the calling thread is in no such handler.
     """
-    qualified_name = f"FSSpecHandler.{method_name}"
-    caller = next((x for x in iterate_frames() if x.f_code.co_qualname == qualified_name), None)
-    if not caller or (caller.f_back and not is_write_dataset_frame(caller.f_back)):
-        return []
-    frames = (x for top in (caller, *get_thread_frames().values()) for x in iterate_frames(top))
-    replacements = []
-    for frame in filter(is_write_dataset_frame, frames):
-        variables = frame.f_locals
-        arrow_filesystem, base_directory = variables["filesystem"], str(variables["base_dir"])
-        while hasattr(arrow_filesystem, "base_fs"):  # A SubTreeFileSystem.
-            base_directory = arrow_filesystem.base_path + base_directory
-            arrow_filesystem = arrow_filesystem.base_fs
-        base_directory = filesystem._strip_protocol(base_directory)
-        if (
-            variables["existing_data_behavior"] == "delete_matching"
-            and getattr(arrow_filesystem, "handler", None) is caller.f_locals["self"]
-            and f"{directory}/".startswith(get_directory_prefix(base_directory))
-        ):
-            replacement = DatasetReplacement(filesystem, base_directory)
-            replacements.append(variables.setdefault(STATE_VARIABLE_NAME, replacement))
-    return replacements
+    handler, forwarding_modules = None, ("stripecache.", "fsspec.", "pyarrow.fs")
+    for frame in iterate_frames():
+        if frame.f_code.co_qualname == f"FSSpecHandler.{method_name}":
+            handler = frame.f_locals["self"]
+        elif is_write_dataset_frame(frame):
+            break
+        elif not get_module_name(frame).startswith(forwarding_modules):
+            return []
+    frames = (x for top in (frame, *get_thread_frames().values()) for x in iterate_frames(top))
+    return [
+        variables
+        for variables in (x.f_locals for x in frames if is_write_dataset_frame(x))
+        if variables["existing_data_behavior"] == "delete_matching"
+        and (handler is None or handler is resolve_target(variables)[0])
+    ]
+
+
+def resolve_target(variables: dict[str, Any]) -> tuple[Any, str]:
+    """Returns the handler and the directory of a call of write_dataset."""
+    filesystem, directory = variables["filesystem"], str(variables["base_dir"])
+    while hasattr(filesystem, "base_fs"):  # A SubTreeFileSystem.
+        filesystem, directory = filesystem.base_fs, filesystem.base_path + directory
+    return getattr(filesystem, "handler", None), directory
 
 
 def defer_partition_deletes(filesystem: StripecacheFileSystem, directory: str) -> bool:
     """Returns False unless write_dataset is emptying `directory` in order to write it."""
-    if not (replacements := find_replacements(filesystem, directory, "delete_dir_contents")):
+    if all(x.f_code.co_qualname != "FSSpecHandler.delete_dir_contents" for x in iterate_frames()):
         return False
-    partition = Partition(set(filesystem._history.remove_directory(directory)))
-    for replacement in replacements:
-        replacement.partitions[directory] = partition
-    return True
+    replacements = []
+    for variables in list_running_writes("delete_dir_contents"):
+        handler, base_directory = resolve_target(variables)
+        prefix = get_directory_prefix(filesystem._strip_protocol(base_directory))
+        if handler.fs is not filesystem:  # A wrapper may have changed the path.
+            prefix = get_hive_prefix(f"{directory}/") or get_directory_prefix(directory)
+        if get_directory_prefix(directory).startswith(prefix):
+            replacement = DatasetReplacement(filesystem, prefix)
+            replacements.append(variables.setdefault(STATE_VARIABLE_NAME, replacement))
+    if replacements:
+        partition = Partition(set(filesystem._history.remove_directory(directory)))
+        for replacement in replacements:
+            replacement.partitions[directory] = partition
+    return bool(replacements)
 
 
 def find_partition_replacement(
     filesystem: StripecacheFileSystem, key: str
 ) -> DatasetReplacement | None:
-    directory = posixpath.dirname(key)
-    replacements = find_replacements(filesystem, directory, "open_output_stream")
-    return next((x for x in replacements if directory in x.partitions), None)
+    """A wrapper such as simplecache opens `key` only when PyArrow closes its own file."""
+    for variables in list_running_writes("open_output_stream"):
+        replacement: DatasetReplacement | None = variables.get(STATE_VARIABLE_NAME)
+        if replacement and replacement.has_partition(filesystem, posixpath.dirname(key)):
+            return replacement
+    return None

@@ -138,10 +138,13 @@ class DuckDbAdapter:
         return datetime.fromtimestamp(get_distinct_second(self._get_file(url)), UTC)
 
     def isfile(self, url: str) -> bool:
-        """Reports any compressed file as present, so that COPY uses a temporary file for it."""
+        """Reports a compressed file as present, so that COPY uses a temporary file for it.
+
+        DuckDB derives an invalid temporary path from a URL without a directory.
+        """
         key = self._get_key(url)
         self._temporary_keys.pop(key, None)
-        if key.endswith(COMPRESSED_SUFFIXES) or self._filesystem.isfile(key):
+        if ("/" in key and key.endswith(COMPRESSED_SUFFIXES)) or self._filesystem.isfile(key):
             insert_entry(self._temporary_keys, get_temporary_key(key), True)
             return True
         self._writes.pop(key, None)

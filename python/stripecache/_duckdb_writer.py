@@ -13,13 +13,15 @@ logger = logging.getLogger("stripecache")
 # EXPORT DATABASE writes each of these with one call, and never closes it.
 EXPORT_SCRIPT_NAMES = ("schema.sql", "load.sql")
 GZIP_HEADER_SIZE = 10
+# Of a frame without a content size, and of an empty one.
+ZSTD_STREAM_HEADERS = (b"\x28\xb5\x2f\xfd\x00", b"\x28\xb5\x2f\xfd\x20\x00")
 PartsHandler = Callable[[list[bytes]], None]
 
 
 def is_compressed_stream(first_data: bytes) -> bool:
     """DuckDB writes a gzip header on its own, and starts a Zstandard frame without a size."""
     is_gzip = first_data.startswith(b"\x1f\x8b") and len(first_data) == GZIP_HEADER_SIZE
-    return is_gzip or first_data.startswith(b"\x28\xb5\x2f\xfd\x00")
+    return is_gzip or first_data.startswith(ZSTD_STREAM_HEADERS)
 
 
 class DuckDbWriter:
@@ -52,8 +54,8 @@ class DuckDbWriter:
             self._value.take_parts()
             raise NotImplementedError(
                 f"DuckDB does not report whether the compressed file {self._key!r} is complete: "
-                "copy to a single file whose name ends with .gz or .zst, or use Parquet or no "
-                "compression"
+                "copy to a single file in a directory, such as stripecache://out/a.csv.gz, whose "
+                "name ends with .gz or .zst, or use Parquet or no compression"
             )
         size = self._value.write(data)
         if posixpath.basename(self._key) in EXPORT_SCRIPT_NAMES:

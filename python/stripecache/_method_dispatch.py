@@ -14,6 +14,7 @@ from stripecache._callers import (
     get_package_name,
     iterate_frames,
 )
+from stripecache._paths import URL_PREFIX
 
 Method = TypeVar("Method", bound=Callable[..., Any])
 
@@ -28,7 +29,7 @@ def get_outer_call_site() -> CallSite:
 
 
 def is_duckdb_path(arguments: tuple[Any, ...]) -> bool:
-    is_url = any(isinstance(x, str) and x.startswith("stripecache://") for x in arguments[:1])
+    is_url = any(isinstance(x, str) and x.startswith(URL_PREFIX) for x in arguments[:1])
     return is_url and "duckdb" in sys.modules
 
 

@@ -9,6 +9,7 @@ from fsspec.utils import common_prefix, other_paths
 
 from stripecache._callers import get_module_name, iterate_frames
 
+URL_PREFIX = "stripecache://"
 # These pass names, never patterns, to rm, cp, mv and cat.
 LITERAL_PATH_MODULES = ("fsspec.mapping", "pyarrow.fs", "zarr.", "dask.dataframe.")
 
@@ -17,6 +18,11 @@ class LiteralPath(str):
     """A path in which *, ? and [ are ordinary characters, even if it does not exist."""
 
     __slots__ = ()
+
+
+def convert_to_list(path: Any) -> Any:
+    """Converts any collection of paths, and returns a single path unchanged."""
+    return path if isinstance(path, str | os.PathLike) else list(path)
 
 
 def make_literal(path: Any) -> Any:
@@ -28,6 +34,7 @@ def mark_library_path(path: Any) -> Any:
     forwarding_modules = ("stripecache.", "fsspec.spec", "fsspec.implementations.")
     module_names = map(get_module_name, iterate_frames())
     caller = next((x for x in module_names if not x.startswith(forwarding_modules)), "")
+    path = convert_to_list(path)
     return make_literal(path) if caller.startswith(LITERAL_PATH_MODULES) else path
 
 
@@ -54,7 +61,7 @@ def pair_paths(
     """Pairs each of the `expanded_paths` of `source` with its target, by the rules of fsspec."""
     if not expanded_paths:
         return []
-    target = target if isinstance(target, list) else os.fspath(target)
+    target = target if isinstance(target, list) else os.fspath(target).removeprefix(URL_PREFIX)
     if isinstance(source, list) or isinstance(target, list):
         targets = other_paths(expanded_paths, target, flatten=True)
         return list(zip(expanded_paths, targets, strict=True))

@@ -25,6 +25,7 @@ from stripecache._losses import raise_if_lost
 from stripecache._lost_names import MIN_TTL_SECONDS
 from stripecache._paths import (
     check_file_key,
+    convert_to_list,
     make_literal,
     mark_library_path,
     pair_paths,
@@ -40,7 +41,7 @@ class TreeOperations(FileChanges):
 
     def rm(self, path: Any, recursive: bool = False, maxdepth: int | None = None) -> None:
         """Also deletes lost files, and works on a dataset that may be incomplete."""
-        paths = mark_library_path(list(path) if isinstance(path, list) else [path])
+        paths = mark_library_path([path] if isinstance(path, str | os.PathLike) else list(path))
         if not self._intrans:
             self._remove_paths(paths, recursive, maxdepth)
             return
@@ -200,9 +201,9 @@ class TreeOperations(FileChanges):
     ) -> None:
         """Deletes exactly the versions that it has copied to another key."""
         self._make_set_options(options)
-        if self._strip_protocol(path1) == self._strip_protocol(path2):
-            return
         source = mark_library_path(path1)
+        if self._strip_protocol(source) == self._strip_protocol(path2):
+            return
         self._apply_copies(
             source,
             path2,
@@ -270,7 +271,7 @@ class TreeOperations(FileChanges):
     ) -> None:
         """Each target is a lost file until it is written, so that a partial upload raises."""
         if not (isinstance(lpath, list) and isinstance(rpath, list)):
-            source: Any = lpath if isinstance(lpath, list) else make_path_posix(os.fspath(lpath))
+            source = make_path_posix(convert_to_list(lpath))
             is_list = isinstance(source, list)
             is_pattern = not is_list and glob.has_magic(source) and not os.path.lexists(source)
             pattern = source if is_list or is_pattern else glob.escape(source)

@@ -8,7 +8,9 @@ from dataclasses import dataclass
 from types import FrameType
 from typing import Any
 
+from stripecache._client import Client
 from stripecache._errors import Error, VersionChangedError
+from stripecache._listing import list_ancestors
 
 PARQUET_MAGIC_NUMBERS = (b"PAR1", b"PARE")
 
@@ -46,7 +48,7 @@ class FooterGuard:
     def remove_open_footer(self, file: object) -> None:
         self._open_footers.pop(id(file), None)
 
-    def check_read(self, key: str, version: str) -> None:
+    def check_read(self, key: str, version: str, client: Client) -> None:
         """For a reader that has not itself read the end of `version`."""
         footers = [
             (key, self._footer_versions.get(key, version)),
@@ -83,8 +85,20 @@ class HandlerFooterGuard(FooterGuard):
         if is_footer and version < self._first_versions.setdefault(key, version):
             self._first_versions[key] = version
 
-    def check_read(self, key: str, version: str) -> None:
-        super().check_read(key, version)
+    def _check_summary_file(self, key: str, version: str, client: Client) -> None:
+        """Without a footer, the offsets come from _metadata, which a rewrite deletes first."""
+        for summary_key in (f"{directory}/_metadata" for directory in list_ancestors(key)):
+            if summary_version := self.opened_versions.get(summary_key):
+                info = client.stat(summary_key)
+                if not info or info.version != summary_version:
+                    raise make_footer_error(summary_key, summary_version)
+                self._first_versions[key] = version
+                return
+
+    def check_read(self, key: str, version: str, client: Client) -> None:
+        super().check_read(key, version, client)
+        if key not in self._first_versions:
+            self._check_summary_file(key, version, client)
         if self._first_versions.get(key, version) != version:
             raise VersionChangedError(
                 f"this PyFileSystem has read the footers of several versions of {key!r}: create "

@@ -155,9 +155,9 @@ class StripecacheFileSystem(TreeOperations):
         """Dask calls this for each Parquet file that it plans to read, or only for _metadata."""
         caller = find_calling_frame()
         plan = caller.f_locals.get("dataset_info") if caller else None
-        if get_package_name(caller) != "dask" or not plan:
+        if get_package_name(caller) != "dask" or not plan or plan["fs"] is not self:
             return int(tokenize(self.info(path)), 16)
-        if not plan["fs"]._is_owned_by_dask:
+        if not self._is_owned_by_dask:
             # The collection's tasks take their file system from the plan.
             plan["fs"] = type(self)(**self._get_resolved_options())
             plan["fs"]._is_owned_by_dask = True
@@ -286,15 +286,15 @@ class StripecacheFileSystem(TreeOperations):
         self._planned_versions.pop(key, None)
         return super()._start_write(key)
 
-    def listdir(self, path: str, detail: bool = True, **options: Any) -> list[Any]:
-        if defer_partition_deletes(self, self._strip_protocol(path)):
+    @dispatch_by_caller
+    def ls(self, path: str, detail: bool = True, **options: Any) -> list[Any]:
+        if not detail and defer_partition_deletes(self, self._strip_protocol(path)):
             return []
-        return super().listdir(path, detail, **options)
+        return super().ls(path, detail, **options)
 
     glob = dispatch_by_caller(DirectoryTree.glob)
     isdir = dispatch_by_caller(DirectoryTree.isdir)
     isfile = dispatch_by_caller(DirectoryTree.isfile)
-    ls = dispatch_by_caller(DirectoryTree.ls)
     modified = dispatch_by_caller(DirectoryTree.modified)
     mv = dispatch_by_caller(TreeOperations.mv)
     rm = dispatch_by_caller(TreeOperations.rm, TreeOperations._remove_literal_path)

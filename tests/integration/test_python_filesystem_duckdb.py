@@ -1,6 +1,7 @@
 """DuckDB saves what it confirms, and reads one current version of each file."""
 
 import concurrent.futures
+import contextlib
 import gzip
 import itertools
 from unittest.mock import Mock
@@ -53,6 +54,12 @@ def test_compressed_copy_is_saved(filesystem, connection, extension):
     assert count_rows(connection, f"out/a.{extension}") == 7
 
 
+@pytest.mark.parametrize("extension", ["gz", "zst"])
+def test_empty_compressed_copy_is_saved(filesystem, connection, extension):
+    connection.execute(f"copy (select 1 where false) to 'stripecache://out/a.json.{extension}'")
+    assert filesystem.size(f"out/a.json.{extension}") > 0
+
+
 @pytest.mark.parametrize("extension", ["csv.gz", "csv.zst", "csv", "parquet"])
 def test_copy_fails_if_its_set_fails(filesystem, connection, monkeypatch, extension):
     monkeypatch.setattr(filesystem, "_set_value", Mock(side_effect=RefusedError("full")))
@@ -95,6 +102,7 @@ def test_failed_copy_of_a_table_creates_no_file(filesystem, connection, extensio
         "copy numbers to 'stripecache://out' (partition_by day, compression {})",
         "copy numbers to 'stripecache://out' (per_thread_output, compression {})",
         "copy numbers to 'stripecache://out/a.csv' (compression {})",
+        "copy numbers to 'stripecache://top.csv.gz' (compression {})",
         "export database 'stripecache://out' (compression {})",
     ],
 )
@@ -190,3 +198,14 @@ def test_overwrite_at_any_point_never_swaps_csv_columns(
             assert overwrites and "VersionChangedError" in str(error)
         if not overwrites:
             break
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="its execution makes the calls of a new query"
+)
+def test_csv_relation_never_applies_its_columns_to_another_version(filesystem, connection):
+    filesystem.pipe("out/a.csv", b"a,b\n1,-1\n")
+    relation = connection.read_csv("stripecache://out/a.csv")
+    filesystem.pipe("out/a.csv", b"b,a\n-2,2\n")
+    with contextlib.suppress(duckdb.Error):
+        assert relation.select("a").fetchall() in ([(1,)], [(2,)])

@@ -233,14 +233,10 @@ def test_losses_raise_after_the_nodes_have_dropped_their_names(start_cluster, mo
     assert not read_datasets("damaged")
 
 
-def test_datasets_raise_after_a_reset_of_some_groups(start_cluster, monkeypatch):
-    cluster = start_cluster(nodes=24, memory="64MB")
-    filesystem = connect_to_cluster(cluster, monkeypatch)
-    keys = {f"reset/day={index}/part" for index in range(200)}
-    filesystem.pipe(dict.fromkeys(keys, b"x"))
+def reset_group(cluster, key):
     nodes = cluster.read_description()["nodes"]
     # Six of this group's 16 members remain, which is too few to know its records.
-    member_ids = cluster.inspect_key(min(keys))["members"][:10]
+    member_ids = cluster.inspect_key(key)["members"][:10]
     for node in nodes:
         if node["id"] in member_ids:
             os.kill(node["pid"], signal.SIGKILL)
@@ -250,6 +246,27 @@ def test_datasets_raise_after_a_reset_of_some_groups(start_cluster, monkeypatch)
         ),
         "the nodes are declared dead",
     )
+
+
+@pytest.mark.xfail(
+    strict=True, raises=DataLostError, reason="a reset group may have had a file of any directory"
+)
+def test_intact_dataset_is_readable_after_a_reset_of_other_groups(start_cluster, monkeypatch):
+    cluster = start_cluster(nodes=24, memory="64MB")
+    filesystem = connect_to_cluster(cluster, monkeypatch)
+    filesystem.client.set_many({f"intact{index}/part": b"x" for index in range(200)})
+    reset_group(cluster, "intact0/part")
+    filesystem = fsspec.filesystem("stripecache", timeout=120)
+    key = next(x for x in filesystem.client.list_keys("intact") if filesystem.client.get(x))
+    assert filesystem.find(key.removesuffix("/part")) == [key]
+
+
+def test_datasets_raise_after_a_reset_of_some_groups(start_cluster, monkeypatch):
+    cluster = start_cluster(nodes=24, memory="64MB")
+    filesystem = connect_to_cluster(cluster, monkeypatch)
+    keys = {f"reset/day={index}/part" for index in range(200)}
+    filesystem.pipe(dict.fromkeys(keys, b"x"))
+    reset_group(cluster, min(keys))
     filesystem = fsspec.filesystem("stripecache", timeout=120)
     assert set() < set(filesystem.client.list_keys("reset/")) < keys
 
@@ -356,6 +373,19 @@ def test_writer_that_continues_after_a_restart_leaves_no_smaller_dataset(
     assert len(pd.read_parquet("stripecache://replaced")) == len(FRAME)
     group.to_zarr("stripecache://created")
     assert xarray.open_zarr("stripecache://created").equals(group)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="no node remembers that the directory had files"
+)
+def test_append_by_another_process_after_a_restart_raises(start_cluster, monkeypatch):
+    cluster = start_cluster(nodes=7)
+    filesystem = connect_to_cluster(cluster, monkeypatch)
+    filesystem.client.set("forgotten/0.csv", b"old")
+    restart_all_nodes(cluster)
+    filesystem.pipe("forgotten/1.csv", b"new")
+    with contextlib.suppress(DataLostError):
+        assert filesystem.cat(filesystem.find("forgotten")).keys() != {"forgotten/1.csv"}
 
 
 def list_earlier_files(root):

@@ -154,6 +154,8 @@ def test_top_level_paths_keep_their_names_in_the_target_directory(filesystem):
     for name in "first", "second", "third":
         filesystem.mv(name, "root/", recursive=True)
     assert filesystem.find("root") == ["root/first", "root/second", "root/third/file"]
+    filesystem.mv("root/first", "stripecache://")
+    assert filesystem.cat("first") == b"1"
 
 
 def test_open_file_whose_version_is_lost_raises(filesystem, monkeypatch):

@@ -223,6 +223,21 @@ def test_replacement_deletes_a_file_that_was_appended_since_the_previous_one(
     assert read_versions("repeated") == [1, 1, 3]
 
 
+@pytest.mark.parametrize("protocol", ["simplecache", "dir"])
+def test_replacement_through_a_wrapper_deletes_the_old_files_after_its_set(
+    filesystem, monkeypatch, protocol
+):
+    options = {"path": "wrapped"} if protocol == "dir" else {}
+    wrapper = fsspec.filesystem(protocol, fs=filesystem, skip_instance_cache=True, **options)
+    path = protocol if protocol == "dir" else f"wrapped/{protocol}"
+    for version in 1, 2:
+        write_partitions(wrapper, path, version, "delete_matching")
+    with monkeypatch.context() as patches, pytest.raises(RefusedError):
+        patches.setattr(filesystem, "_set_value", Mock(side_effect=RefusedError))
+        write_partitions(wrapper, path, 3, "delete_matching")
+    assert read_versions(f"wrapped/{protocol}") == [2, 2, 2]
+
+
 def test_last_replacement_in_a_transaction_wins(filesystem):
     with filesystem.transaction:
         for version in 1, 2:
@@ -397,6 +412,19 @@ def test_dask_collections_that_share_a_filesystem_keep_their_own_versions(
         assert len(dask_dataframe.read_parquet(KEY, **options).compute()) == 2 * ROWS_PER_VERSION
     with pytest.raises(VersionChangedError):
         collection.compute()
+
+
+def test_pyarrow_dataset_from_a_metadata_file_is_bound_to_its_version(filesystem):
+    datasets = []
+    for version in 1, 2:
+        frame = dask_dataframe.from_pandas(
+            pd.DataFrame({"a": [version] * 8 * version}), 2 * version
+        )
+        frame.to_parquet("stripecache://summary", write_metadata_file=True, overwrite=True)
+        datasets.append(arrow_dataset.parquet_dataset("summary/_metadata", filesystem=filesystem))
+    with pytest.raises(VersionChangedError):
+        datasets[0].to_table(columns=["a"])
+    assert datasets[1].to_table(columns=["a"])["a"].to_pylist() == [2] * 16
 
 
 def create_sharded_array(index_location):
