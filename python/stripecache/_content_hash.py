@@ -5,6 +5,7 @@ import functools
 import os
 import re
 import sys
+from types import CodeType
 from typing import Any, Self
 
 from stripecache._array_layout import can_read_layout, get_strides
@@ -23,6 +24,7 @@ from stripecache._definitions import (
     get_annotations,
     list_closure_readers,
 )
+from stripecache._hash_descriptions import describe_polars_plan, find_describer
 from stripecache._library_patches import find_library_patches
 from stripecache._reference_hash import ReferenceHasher
 from stripecache._text_references import (
@@ -71,6 +73,7 @@ class ContentHasher(ReferenceHasher):
         self.query_text: QueryText | None = None  # If the code can run SQL.
         self.text_variables: set[tuple[int, str]] = set()  # The namespace id and the dotted name.
         self.environment_names: list[str] = []
+        self.polars_plans: list[Any] = []  # Expressions and lazy frames.
         self.incomplete_reason: str | None = None  # Why no result may be stored under the digest.
 
     def list_growing_collections(self) -> list[Any]:
@@ -91,6 +94,8 @@ class ContentHasher(ReferenceHasher):
         if type(value) is object and not self.pending_variables:
             raise UnhashableError("it is or contains an object() that the code does not reference")
         super().write_instance(value)
+        if find_describer(type(value))[0] is describe_polars_plan:  # type: ignore[arg-type]
+            self.polars_plans.append(value)
 
     def write_user_definition(self, definition: Any) -> None:
         key = id(definition), self.ignored_names
@@ -279,8 +284,9 @@ class ContentHasher(ReferenceHasher):
             self.write_tables(text, variables, set())
 
     def list_shadowed_names(self, namespace: dict[str, Any]) -> set[str]:
-        """Returns the parameters that all functions with this namespace have."""
-        codes = (x.function.__code__ for x in self.user_functions if x[0].__globals__ is namespace)
+        """Returns the parameters that all code with this namespace has."""
+        codes = [x.function.__code__ for x in self.user_functions if x[0].__globals__ is namespace]
+        codes += [x for code in codes for x in code.co_consts if type(x) is CodeType]
         parameters = [set(x.co_varnames[: x.co_argcount + x.co_kwonlyargcount]) for x in codes]
         return parameters[0].intersection(*parameters)
 

@@ -10,6 +10,7 @@ import contextlib
 import functools
 import inspect
 import random
+import re
 import sys
 from collections.abc import Collection, Iterator
 from contextvars import ContextVar
@@ -29,6 +30,8 @@ SCHEDULING_MODULES = (
     "distributed.scheduler",
     "distributed.utils_comm",
 )
+# A random operation whose seed is null, in the MessagePack or CBOR of a Polars plan.
+POLARS_DRAW_PATTERN = re.compile(rb"(Random|Sample).{0,128}?seed[\xc0\xf6]", re.DOTALL)
 POLARS_CLASSES = (
     ("polars", "DataFrame"),
     ("polars", "Expr"),
@@ -274,6 +277,13 @@ class PolarsGenerator(GlobalGenerator):
     def report_seed(self, function: Any, /, *arguments: object) -> object:
         with self.report_replacement(is_restored=False):
             return function(*arguments)
+
+
+def has_polars_draw(plan: Any) -> bool:
+    """An expression or a lazy frame draws when it runs, which can be long after it was built."""
+    polars = sys.modules["polars"]
+    frame = polars.LazyFrame().select(plan) if isinstance(plan, polars.Expr) else plan
+    return POLARS_DRAW_PATTERN.search(frame.__getstate__()) is not None
 
 
 def separate_scheduling_draws() -> None:

@@ -17,8 +17,9 @@ MAX_REGISTRY_SIZE = 1024
 
 
 def is_user_module(name: object) -> bool:
-    """Code that a library generates has no module."""
-    return type(name) is str and name in sys.modules and identify_module(name) is None
+    """Code that a library generates has no module, and Cython's runtime has no file."""
+    has_file = type(name) is str and "__file__" in getattr(sys.modules.get(name), "__dict__", ())
+    return name == "__main__" or (has_file and identify_module(name) is None)
 
 
 def is_user_code(value: Any) -> bool:

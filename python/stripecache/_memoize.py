@@ -106,9 +106,9 @@ class MemoizedCalls(CallKeys):
                 )
             with conditions.observe_call():
                 result = await (call_function() if pending is None else pending)
-                is_small = is_small_scalar(result)
-                result = await self.client._run_function(is_small, fetch_query_result, result)
-            runs_inline = is_small and self.can_hash_inline(arguments)
+                # After a suspension, another task's query could have ended or replaced its rows.
+                result = fetch_query_result(result)
+            runs_inline = self.can_hash_inline(arguments) and is_small_scalar(result)
             return await self.client._run_function(
                 runs_inline, self.verify_result, result, arguments, conditions
             )

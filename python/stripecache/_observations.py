@@ -205,7 +205,8 @@ def record_unpickled_name(module: str, name: str) -> None:
 
 
 def record_opened_path(path: object, mode: object, flags: int) -> None:
-    is_read = flags & os.O_ACCMODE != os.O_WRONLY and not flags & os.O_DIRECTORY
+    """`mode` is None for os.open, whose path can be relative to a descriptor."""
+    is_read = mode is not None and flags & os.O_ACCMODE != os.O_WRONLY
     if is_read and isinstance(path, (str, bytes, os.PathLike)) and not os.path.isabs(path):
         record_input(DIRECTORY_NAME)
 

@@ -24,6 +24,7 @@ class Operand(NamedTuple):
     template: str | None = None  # None if the value is not known.
     variables: frozenset[str] = frozenset()  # The parameters and globals in `template`.
     name: str = ""  # Of the global or attribute that it was loaded from.
+    is_container: bool = False  # Code can modify it through a local variable.
 
 
 @dataclasses.dataclass
@@ -39,11 +40,11 @@ class CallArguments:
         return [argument for call in calls for argument in call] if is_known else None
 
 
-def join_operands(operands: list[Operand], separator: str) -> Operand:
+def join_operands(operands: list[Operand], is_container: bool) -> Operand:
     if any(x.template is None for x in operands):
         return Operand()
-    template = separator.join(str(x.template) for x in operands)
-    return Operand(template, frozenset().union(*(x.variables for x in operands)))
+    template = (" " if is_container else "").join(str(x.template) for x in operands)
+    return Operand(template, frozenset().union(*(x.variables for x in operands)), "", is_container)
 
 
 def count_inputs(instruction: dis.Instruction) -> int | None:
@@ -98,7 +99,8 @@ def scan_calls(code: CodeType, calls: CallArguments, parameters: tuple[str, ...]
         elif operation.startswith("LOAD_FAST"):
             stack += (values.get(x, Operand()) for x in get_variables(instruction))
         elif operation == "STORE_FAST" and stack and stores[name] == 1:
-            values[name] = stack.pop()._replace(name="")
+            value = stack.pop()
+            values[name] = Operand() if value.is_container else value._replace(name="")
         elif count is None or count > len(stack):
             stack.clear()
         else:
@@ -110,7 +112,7 @@ def scan_calls(code: CodeType, calls: CallArguments, parameters: tuple[str, ...]
             elif operation.startswith("FORMAT"):
                 stack.append(operands[0])
             else:
-                stack.append(join_operands(operands, "" if operation == "BUILD_STRING" else " "))
+                stack.append(join_operands(operands, operation != "BUILD_STRING"))
     for constant in code.co_consts:
         if isinstance(constant, CodeType):
             scan_calls(constant, calls, ())

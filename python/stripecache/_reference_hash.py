@@ -20,6 +20,7 @@ from stripecache._packages import (
     identify_module,
     identify_namespace,
 )
+from stripecache._text_references import RENAMED_SQL_FUNCTION, SQL_PACKAGES
 
 # In used_names, this precedes "module:name" for each variable that is read through a user's module.
 MODULE_REFERENCE_PREFIX = "<module reference>"
@@ -113,6 +114,9 @@ class ReferenceHasher(DataHasher, abc.ABC):
         # DuckDB's classes have capitalized names, and connect opens another connection.
         if top_name == "duckdb" and name[:1].islower() and name != "connect":
             self.record_default_connection_use()
+        is_renamed = self.last_named[0].rpartition(".")[2] != name
+        if is_renamed and top_name in SQL_PACKAGES and name[:1].islower():
+            self.used_names.add(RENAMED_SQL_FUNCTION)
         if top_name == "pydantic_settings":  # It reads each field from the environment.
             self.used_names |= {"environ", "upper"}
         elif name == "expandvars":

@@ -15,7 +15,12 @@ from stripecache._computation import ResultLabels
 from stripecache._content_hash import compute_digest
 from stripecache._duckdb_state import DEFAULT_CONNECTION_NAME
 from stripecache._formats import CONDITIONS_PARAMETER, FORMATS
-from stripecache._global_generators import GENERATORS, accept_stored_draws
+from stripecache._global_generators import (
+    GENERATORS,
+    PolarsGenerator,
+    accept_stored_draws,
+    has_polars_draw,
+)
 from stripecache._library_options import read_display_options
 from stripecache._observations import record_input
 from stripecache._observed_inputs import find_inputs, hash_inputs, widen_environment
@@ -99,6 +104,8 @@ class ResultConditions(ResultLabels):
 
     def record_result(self, result: object) -> str | None:
         """Determines the conditions of `result`, or returns why it must not be stored."""
+        if any(map(has_polars_draw, self.hasher.polars_plans)):
+            self.observer.draw_observer.add_generator(GENERATORS[PolarsGenerator.name])
         if reason := (
             self.explain_duckdb_objects()
             or self.hasher.incomplete_reason

@@ -41,7 +41,9 @@ TABLE_TYPES = (
     Types("duckdb", "DuckDBPyRelation"),
     Types("numpy", "ndarray"),
 )
-SQL_PACKAGES = "duckdb.", "pandasql.", "polars."
+SQL_PACKAGES = "duckdb", "pandasql", "polars"
+# In a hasher's used_names if code can call a function of these under another name.
+RENAMED_SQL_FUNCTION = "<renamed SQL function>"
 DOTTED_NAME = r"[^\W\d]\w*(?:\.\w+)*"
 
 
@@ -102,14 +104,14 @@ def analyze_queries(
 ) -> QueryText:
     """The key has the arguments of `parameter_owner`, but not those of other `functions`."""
     names, fragments = set(SQL_FUNCTIONS), list[str]()
-    words = set(re.findall(r"\w+", "\0".join(strings).lower()))
+    text = "\0".join(strings).lower()
+    words = set(re.findall(r"\w+", text))
     if "duckdb." in used_names:
         names |= list_duckdb_functions()
     analyses = [analyze_code(function.__code__) for function in functions]
     assigned_names = set().union(*(x.assigned_names for x in analyses))
-    loaded_names = set().union(*(x.names for x in analyses))
-    exports = {name.partition(".")[2] for name in used_names if name.startswith(SQL_PACKAGES)}
-    if "getattr" in loaded_names or not exports & names <= loaded_names:  # It has another name.
+    has_computed_name = re.search(r"\bquery(_table)?\s*\(", text)
+    if has_computed_name or "getattr" in used_names or RENAMED_SQL_FUNCTION in used_names:
         return QueryText(words, [], is_known=False)
     for function, analysis in zip(functions, analyses, strict=True):
         unknown_variables = assigned_names.union(

@@ -269,7 +269,8 @@ def start_process(method: Any, process: Any) -> Any:
 
 def submit_dask_graph(method: Any, client: object, /, *values: Any, **named: Any) -> Any:
     for observer in find_observers():
-        observers_by_id[observer.check.call_id].dask_clients.add(client)
+        if isinstance(observer, WorkerObserver):
+            observer.dask_clients.add(client)
     return method(client, *values, **named)
 
 

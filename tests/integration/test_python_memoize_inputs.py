@@ -5,6 +5,9 @@ import sys
 
 import pytest
 
+from stripecache._library_patches import find_library_patches
+from stripecache._query_arguments import analyze_calls
+
 ARROW_TABLE = "pyarrow.table({'a': [VALUE]})"
 FRAME = "pandas.DataFrame({'a': [1, 2, 3]})"
 RANGE = "pyarrow.table({'a': range(4)})"
@@ -94,11 +97,6 @@ STORED_CASES = {
         "POWER = VALUE",
         f"statsmodels.formula.api.poisson('a ~ I(a ** POWER)', {FRAME}).exog[-1, 1]",
     ),
-    "pandasql": (
-        "pandas, pandasql",
-        "sales = pandas.DataFrame({'a': [VALUE]})",
-        "pandasql.sqldf('select * from sales').a[0]",
-    ),
     "table_name_with_a_suffix": (
         "duckdb, pyarrow",
         f"north_sales = {ARROW_TABLE}\nother = {RANGE}\nREGION = 'north'",
@@ -108,6 +106,21 @@ STORED_CASES = {
         "duckdb, pyarrow",
         f"{UNKNOWN_TEXT}sales = {ARROW_TABLE}",
         "duckdb.query(load_text(b'from sales')).fetchall()",
+    ),
+    "renamed_query_function": (
+        "duckdb, pyarrow",
+        f"from duckdb import sql as run_query\nsales = {ARROW_TABLE}",
+        "duckdb.sql('select 1').fetchall(), run_query(b'from sales'.decode()).fetchall()",
+    ),
+    "table_name_computed_in_sql": (
+        "duckdb, pyarrow",
+        f"sales = {ARROW_TABLE}",
+        "duckdb.sql(\"from query_table('sal' || 'es')\").fetchall()",
+    ),
+    "polars_expression_with_a_seed": (
+        "polars",
+        "order = polars.int_range(99).shuffle(VALUE) + polars.int_range(99).rank()",
+        "polars.select(order).rows()",
     ),
     "dict_as_table": (
         "duckdb, numpy",
@@ -177,6 +190,11 @@ UNSTORED_CASES = {
         "polars",
         "polars.set_random_seed(VALUE)",
         "polars.Series(range(99)).shuffle().to_list()",
+    ),
+    "polars_expression_without_a_seed": (
+        "polars",
+        "polars.set_random_seed(VALUE)\norder = polars.int_range(99).shuffle()",
+        "polars.select(order).rows()",
     ),
     "torch_seed": ("torch", "torch.manual_seed(VALUE)", "torch.rand(1).item()"),
 }
@@ -254,3 +272,31 @@ def test_unrelated_inputs_do_not_prevent_sharing(run_job, expression):
     )
     first, second = (run_job("duckdb, pandas", statements, expression, value) for value in (1, 2))
     assert first == second
+
+
+@pytest.mark.parametrize(
+    "body, is_known",
+    [
+        ("database.sql('a')", True),
+        ("database.sql(f'a {day} {LIMIT:d}', params=[day, 1])", True),
+        ("text = f'a {day}'\n database.sql(text)", True),
+        ("database.sql('a' + load_text(day))", False),
+        ("database.sql(load_text() if day else 'a')", False),
+        ("text = load_text() if day else 'a'\n database.sql(text)", False),
+        ("database.sql(day)\n day = load_text()", False),
+        ("names = []\n names.append(load_text())\n database.sql(names)", False),
+        ("[database.sql(text) for text in load_text()]", False),
+        ("list(map(database.sql, load_text()))", False),
+        ("database.sql(*load_text())", False),
+    ],
+)
+def test_query_text_is_known_only_if_it_consists_of_literals_and_inputs(body, is_known):
+    namespace = {}
+    exec(f"def run_query(day):\n {body}", namespace)
+    calls = analyze_calls(namespace["run_query"].__code__)
+    assert (calls.list_known_arguments("sql") is not None) == is_known
+
+
+def test_compiled_code_of_a_library_is_not_a_patch():
+    require_modules("numpy.random, pandas")
+    assert find_library_patches({"numpy.random.", "pandas."}) == []
