@@ -1,5 +1,7 @@
 #include "node/eviction/substitute_table.h"
 
+#include <absl/algorithm/container.h>
+
 #include <algorithm>
 
 #include "node/eviction/memory_shortage.h"
@@ -28,6 +30,11 @@ void SubstituteTable::AddSubstitute(GroupIndex group, const RestoreTask& task) {
     AddressSet uncertain = absent;
     for (const Member& source : configuration.chunk_sources) uncertain.insert(source.address);
     redundancy = static_cast<int8_t>(std::max<ptrdiff_t>(redundancy - std::ssize(uncertain), 0));
+  } else {
+    // These have failed since the survey, which counted their chunks.
+    for (const ChunkHolder& holder : task.holders) {
+      if (absent.contains(holder.address)) --redundancy;
+    }
   }
   bool may_original_return = !task.IsCopy() && !absent.empty();
   if (!may_original_return) {
@@ -56,32 +63,91 @@ void SubstituteTable::AddSubstitute(GroupIndex group, const RestoreTask& task) {
   entry->second.substitutes.push_back({task.key, {task.stripe.id, task.index}, redundancy});
 }
 
+void SubstituteTable::RecordSilentHolders(GroupIndex group,
+                                          const std::vector<IncarnationId>& holders) {
+  for (const Member& holder : GetChunkHolders(*context_.groups.GetConfiguration(group))) {
+    if (absl::c_linear_search(holders, holder.incarnation)) silent_holders_.AddHolder(holder);
+  }
+}
+
 bool SubstituteTable::FreeSubstitutes(uint64_t size_bytes) {
   if (outages_.empty()) return false;
+  if (IsFreeing()) return true;
   const NodeSet reachable = ListReachableNodes();
-  std::vector<std::pair<GroupIndex, std::vector<Substitute>*>> candidates;
+  if (!SelectSubstitutes(size_bytes, reachable)) return false;
+  for (auto& [group, outage] : outages_) {
+    if (!outage.selected.empty()) StartCensus(group, outage, reachable);
+  }
+  return true;
+}
+
+bool SubstituteTable::IsFreeing() const {
+  return std::ranges::any_of(outages_,
+                             [](const auto& entry) { return entry.second.census != nullptr; });
+}
+
+bool SubstituteTable::SelectSubstitutes(uint64_t size_bytes, const NodeSet& reachable) {
+  std::vector<std::pair<GroupIndex, Outage*>> candidates;
   for (auto& [group, outage] : outages_) {
     if (!outage.substitutes.empty() && !HasFurtherFailure(group, outage, reachable) &&
         !HasStoppingSource(group, outage)) {
-      candidates.emplace_back(group, &outage.substitutes);
+      candidates.emplace_back(group, &outage);
     }
   }
   if (candidates.empty()) return false;
-  const uint64_t& stored_bytes = context_.store.GetTotals().chunk_bytes;
-  const uint64_t target_bytes = SubtractSaturating(stored_bytes, size_bytes);
-  for (WorkBudget work;
-       !candidates.empty() && stored_bytes > target_bytes && !work.IsExhausted();) {
-    const auto candidate = std::ranges::max_element(
-        candidates, {}, [](const auto& entry) { return entry.second->back().redundancy; });
-    const auto [group, substitutes] = *candidate;
-    const uint64_t previous_bytes = stored_bytes;
-    context_.store.FreeChunk(group, substitutes->back().key, substitutes->back().chunk);
-    if (stored_bytes < previous_bytes) context_.environment.CountEvent("repair.freed_substitute");
-    work.AddCost(GetChunkReleaseCost(previous_bytes - stored_bytes));
-    substitutes->pop_back();
-    if (substitutes->empty()) candidates.erase(candidate);
+  for (WorkBudget work; !candidates.empty() && size_bytes > 0 && !work.IsExhausted();) {
+    const auto candidate = std::ranges::max_element(candidates, {}, [](const auto& entry) {
+      return entry.second->substitutes.back().redundancy;
+    });
+    const auto [group, outage] = *candidate;
+    Substitute& substitute = outage->substitutes.back();
+    const std::vector<ChunkInfo> chunks = context_.store.GetChunks(group, substitute.key);
+    const auto chunk = std::ranges::find(chunks, substitute.chunk, &ChunkInfo::id);
+    const uint64_t chunk_bytes = chunk == chunks.end() ? 0 : chunk->size_bytes;
+    if (chunk != chunks.end()) outage->selected.push_back(std::move(substitute));
+    size_bytes = SubtractSaturating(size_bytes, chunk_bytes);
+    work.AddCost(GetChunkReleaseCost(chunk_bytes));
+    outage->substitutes.pop_back();
+    if (outage->substitutes.empty()) candidates.erase(candidate);
   }
   return true;
+}
+
+void SubstituteTable::StartCensus(GroupIndex group, Outage& outage, const NodeSet& reachable) {
+  MemberList holders;
+  for (const Member& holder : GetChunkHolders(*context_.groups.GetConfiguration(group))) {
+    if (holder != context_.self && reachable.contains(holder.incarnation))
+      holders.push_back(holder);
+  }
+  if (holders.empty()) return outage.selected.clear();
+  std::vector<std::string> keys;
+  keys.reserve(outage.selected.size());
+  for (const Substitute& substitute : outage.selected) keys.push_back(substitute.key);
+  outage.census = std::make_unique<ChunkCensus>(context_, group, holders, std::move(keys),
+                                                [this, group, &outage](ChunkCensusResult result) {
+                                                  HandleCensus(group, outage, std::move(result));
+                                                });
+}
+
+void SubstituteTable::HandleCensus(GroupIndex group, Outage& outage, ChunkCensusResult result) {
+  outage.census = nullptr;
+  for (const Member& holder : result.silent_holders) silent_holders_.AddHolder(holder);
+  std::vector<Substitute> selected = std::exchange(outage.selected, {});
+  std::ranges::reverse(selected);
+  for (Substitute& substitute : selected) {
+    if (!result.silent_holders.empty() || result.range.IsPastEnd(substitute.key)) {
+      outage.substitutes.push_back(std::move(substitute));
+      continue;
+    }
+    // The chunk becomes an ordinary one if its stripe would have no spare chunk without it.
+    // A chunk source has no record to tell k.
+    const Stripe stripe = context_.store.GetRecord(group, substitute.key).stripe;
+    if (stripe.id != substitute.chunk.stripe_id ||
+        result.indexes[stripe.id].count() > stripe.data_chunk_count) {
+      context_.store.FreeChunk(group, substitute.key, substitute.chunk);
+      context_.environment.CountEvent("repair.freed_substitute");
+    }
+  }
 }
 
 std::vector<Address> SubstituteTable::ListRetainedSources(GroupIndex group) {
@@ -117,6 +183,12 @@ bool SubstituteTable::RestoreSnapshot(ByteReader& reader) {
       return false;
     }
     outage.absent_holders.insert(absent_holders.begin(), absent_holders.end());
+    // The snapshot does not tell which of them are still silent.
+    if (const GroupConfiguration* configuration = context_.groups.GetConfiguration(group)) {
+      for (const Member& holder : GetChunkHolders(*configuration)) {
+        if (outage.absent_holders.contains(holder.address)) silent_holders_.AddHolder(holder);
+      }
+    }
     outages_.emplace(group, std::move(outage));
   }
   return true;
@@ -125,7 +197,10 @@ bool SubstituteTable::RestoreSnapshot(ByteReader& reader) {
 SubstituteTable::NodeSet SubstituteTable::ListReachableNodes() const {
   NodeSet reachable(context_.groups.GetNodes().size());
   for (const NodeInfo& node : context_.groups.GetNodes()) {
-    if (node.state < NodeState::kUnreachable) reachable.insert(node.member.incarnation);
+    const IncarnationId incarnation = node.member.incarnation;
+    if (node.state < NodeState::kUnreachable && !silent_holders_.Contains(incarnation)) {
+      reachable.insert(incarnation);
+    }
   }
   return reachable;
 }

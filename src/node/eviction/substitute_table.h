@@ -5,9 +5,12 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <map>
+#include <memory>
 #include <string>
 #include <vector>
 
+#include "node/eviction/chunk_census.h"
+#include "node/eviction/silent_holder_set.h"
 #include "node/node_context.h"
 #include "protocol/maintenance_messages.h"
 
@@ -22,8 +25,8 @@ struct Substitute {
 };
 
 // A substitute may be freed only while its group lacks no other nodes than when it was restored,
-// because a further failure may have made it indispensable. A copy also stays while its source is
-// stopping, so that the source's drain can finish.
+// because a further failure may have made it indispensable. The holders confirm that each time. A
+// copy also stays while its source is stopping, so that the source's drain can finish.
 class SubstituteTable {
  public:
   explicit SubstituteTable(NodeContext& context);
@@ -31,9 +34,13 @@ class SubstituteTable {
   // Adds the chunk of `task`, unless its stripe would have no spare chunk without it, or no absent,
   // stopping or quarantined node has the original. Requires: `task` is as the coordinator sent it.
   void AddSubstitute(GroupIndex group, const RestoreTask& task);
-  // Frees substitutes of about `size_bytes`, or as many as one callback allows, starting with the
-  // most redundant stripes. Returns false if none may be freed.
+  // Call with RepairNotice::silent_holders. Requires: the node holds `group`.
+  void RecordSilentHolders(GroupIndex group, const std::vector<IncarnationId>& holders);
+  // Unless IsFreeing, starts to free substitutes of about `size_bytes`, or as many as one callback
+  // allows, beginning with the most redundant stripes. Returns false if none may be freed.
   bool FreeSubstitutes(uint64_t size_bytes);
+  // Whether substitutes wait for the replies of the other holders, for at most call_timeout.
+  bool IsFreeing() const;
   // Returns the nodes that `group` must not release, because they have the originals of substitutes
   // that this node may soon have to free.
   std::vector<Address> ListRetainedSources(GroupIndex group);
@@ -55,8 +62,15 @@ class SubstituteTable {
     TimePoint last_absence_time;
     size_t slot_count = 0;
     std::vector<Substitute> substitutes;  // In the order of repair, so roughly by redundancy.
+    std::vector<Substitute> selected;     // Removed from `substitutes` while `census` runs.
+    std::unique_ptr<ChunkCensus> census;
   };
 
+  // Moves substitutes of about `size_bytes` to Outage::selected. Returns false if none may be
+  // freed.
+  bool SelectSubstitutes(uint64_t size_bytes, const NodeSet& reachable);
+  void StartCensus(GroupIndex group, Outage& outage, const NodeSet& reachable);
+  void HandleCensus(GroupIndex group, Outage& outage, ChunkCensusResult result);
   NodeSet ListReachableNodes() const;
   // Omits the nodes whose capacity will not return.
   AddressSet ListAbsentHolders(GroupIndex group, const NodeSet& reachable) const;
@@ -69,6 +83,7 @@ class SubstituteTable {
   void RemoveEndedOutages(GroupIndex group);
 
   NodeContext& context_;
+  SilentHolderSet silent_holders_{context_};
   std::multimap<GroupIndex, Outage> outages_;  // Only of held groups.
 };
 

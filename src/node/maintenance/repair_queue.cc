@@ -93,6 +93,7 @@ void RepairQueue::VerifyNextDuplicate(GroupHeader header) {
 void RepairQueue::HandleNotice(RepairNotice notice) {
   const GroupIndex group = notice.header.group;
   for (const IncarnationId holder : notice.silent_holders) allocator_.RecordSilence(holder);
+  substitutes_.RecordSilentHolders(group, notice.silent_holders);
   for (const KeyedChunk& duplicate : notice.duplicates) FreeDuplicate(notice.header, duplicate);
   verifications_[group].duplicates = std::move(notice.critical_duplicates);
   VerifyNextDuplicate(notice.header);
@@ -121,24 +122,29 @@ void RepairQueue::StartTasks() {
           context_.environment.StartTimer(std::max<Duration>(delay, 1ms), [this] { StartTasks(); });
       return;
     }
-    auto [group, task] = std::move(queue_.begin()->second);
+    const auto& [group, task] = queue_.begin()->second;
+    if (IsTaskNeeded(group, task) && !StartTask(group, task)) {
+      continuation_timer_ = context_.environment.StartTimer(1ms, [this] { StartTasks(); });
+      return;
+    }
     queue_.erase(queue_.begin());
-    if (IsTaskNeeded(group, task)) StartTask(group, std::move(task));
   }
 }
 
-void RepairQueue::StartTask(GroupIndex group, RestoreTask task) {
+bool RepairQueue::StartTask(GroupIndex group, RestoreTask task) {
   const RestorePurpose purpose = allocator_.ClassifyTask(group, task);
   ChunkRestore::Callbacks callbacks{std::bind_front(&RepairQueue::ReserveReads, this)};
   if (purpose == RestorePurpose::kSubstitute || purpose == RestorePurpose::kBackup) {
     callbacks.on_stored =
         std::bind_front(&SubstituteTable::AddSubstitute, &substitutes_, group, task);
   }
-  if (!SelectHolders(task)) return;
+  if (!SelectHolders(task)) return true;
   auto buffer = allocator_.AllocateChunk(group, task, purpose);
   if (!buffer) {
+    if (purpose > RestorePurpose::kSubstitute && substitutes_.IsFreeing()) return false;
     RecordRejection(group, purpose);
-    return context_.environment.CountEvent("repair.out_of_memory");
+    context_.environment.CountEvent("repair.out_of_memory");
+    return true;
   }
 
   const StripeId stripe_id = task.stripe.id;
@@ -152,6 +158,7 @@ void RepairQueue::StartTask(GroupIndex group, RestoreTask task) {
   };
   running_.try_emplace(stripe_id, context_, group, std::move(task), std::move(buffer),
                        std::move(callbacks));
+  return true;
 }
 
 // The running tasks have at most two whole windows.

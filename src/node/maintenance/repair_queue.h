@@ -40,7 +40,8 @@ class RepairQueue {
   Duration GetStallTimeout() const;
   void RecordRejection(GroupIndex group, RestorePurpose purpose);
   void StartTasks();
-  void StartTask(GroupIndex group, RestoreTask task);
+  // Returns false if the task must stay queued, because substitutes are being freed for it.
+  bool StartTask(GroupIndex group, RestoreTask task);
   bool CanStartTask() const;
   bool IsTaskNeeded(GroupIndex group, const RestoreTask& task) const;
   // Reduces task.holders to those that ChunkRestore should read. Returns false if too few remain.

@@ -53,11 +53,7 @@ std::shared_ptr<ChunkBuffer> RestoreAllocator::AllocateChunk(GroupIndex group,
   if (purpose > RestorePurpose::kSubstitute && IsShrinkRepair()) ExtendPeriod(shrink_repair_);
   if (size_bytes <= GetFreeBytes(group)) return store.AllocateFreeChunk(size_bytes);
   if (purpose <= RestorePurpose::kSubstitute) return nullptr;
-  const uint64_t stored_bytes = store.GetTotals().chunk_bytes;
-  if (substitutes_.FreeSubstitutes(size_bytes)) {
-    const bool has_room = store.GetTotals().chunk_bytes + size_bytes <= stored_bytes;
-    return has_room ? store.AllocateFreeChunk(size_bytes) : nullptr;
-  }
+  if (substitutes_.FreeSubstitutes(size_bytes)) return nullptr;
   // Every group was offered the same free memory, so their tasks may exceed it many times.
   if (purpose != RestorePurpose::kFirstSpare && IsDisplaced(group, task)) return nullptr;
   if (purpose == RestorePurpose::kBackup) return nullptr;

@@ -1,0 +1,32 @@
+#include "node/eviction/chunk_census.h"
+
+#include <algorithm>
+
+namespace stripecache {
+
+ChunkCensus::ChunkCensus(NodeContext& context, GroupIndex group, const MemberList& holders,
+                         std::vector<std::string> keys,
+                         std::function<void(ChunkCensusResult)> on_done)
+    : result_{.silent_holders = holders},
+      calls_(context, group, context.options.maintenance.call_timeout) {
+  std::ranges::sort(keys);
+  for (const Member& holder : holders) {
+    calls_.AddCall(
+        holder, InventoryRequest{{}, {}, keys},
+        [this, holder, lowest_key = keys.front()](const InventoryReply& reply) {
+          result_.silent_holders.erase(std::ranges::find(result_.silent_holders, holder));
+          if (!reply.last_key.empty()) {
+            result_.range.TruncateAt(std::max(reply.last_key, lowest_key));
+          }
+          for (const ChunkId& chunk : reply.chunks) {
+            if (chunk.index < kMaxChunkCount) {
+              result_.indexes[chunk.stripe_id].set(chunk.index);
+            }
+          }
+        });
+  }
+  calls_.WaitForReplies(
+      [this, on_done = std::move(on_done)](bool) { on_done(std::move(result_)); });
+}
+
+}  // namespace stripecache

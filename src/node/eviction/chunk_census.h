@@ -1,0 +1,33 @@
+// Asks holders which chunks of a few keys they have now.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <bitset>
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "node/membership/group_calls.h"
+
+namespace stripecache {
+
+struct ChunkCensusResult {
+  MemberList silent_holders;
+  KeyRange range;  // Covered by every reply. Always includes the lowest key.
+  absl::flat_hash_map<StripeId, std::bitset<kMaxChunkCount>> indexes;
+};
+
+class ChunkCensus {
+ public:
+  // `on_done` runs after the constructor, and may destroy this object. Requires: the node holds
+  // `group`, and neither `holders` nor `keys` is empty.
+  ChunkCensus(NodeContext& context, GroupIndex group, const MemberList& holders,
+              std::vector<std::string> keys, std::function<void(ChunkCensusResult)> on_done);
+
+ private:
+  ChunkCensusResult result_;
+  GroupCalls calls_;
+};
+
+}  // namespace stripecache
