@@ -7,9 +7,11 @@ value.
 
 **Cause:** A proxy forwards a close as a half-close, and acknowledges the probe by itself.
 
-**Fix:** The end of the input refuses every write that has not committed. If the receive buffer is half full,
-the gateway first reads ahead, because a proxy forwards the close only after the pending requests. That part
-is bounded by 32 MiB and 0.5 s, and is no proof: RESP has no acknowledgement from end to end.
+**Fix:** The end of the input refuses every write that has not committed. If more requests follow, the gateway first
+reads ahead, because a proxy forwards the close only after them. The first version did so only with a half-full receive
+buffer and up to 32 MiB, and 8 of 24 pipelines through socat still overrode. Reading ahead is bounded by memory and
+0.5 s, and is no proof: RESP has no acknowledgement from end to end. A close behind more input stays undetected,
+as the expected failure in `test_gateway_abandoned_writes.py` shows.
 
 **Cost:** Senders that close their sending side before the reply, such as `nc -N`, get `REFUSED`. Long
 pipelines are copied once more.

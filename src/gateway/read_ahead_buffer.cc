@@ -10,13 +10,17 @@ namespace {
 constexpr size_t kBlockBytes = 256 * kKiB;
 // The recommended --memory leaves this share free beside a SET of the largest value.
 constexpr uint64_t kBudgetDivisor = 16;
+// More than the socket buffers between a client and the gateway hold, with a proxy's. A buffer
+// above this size leaves a quarter of the account's limit to the others.
+constexpr size_t kOrdinaryBytes = 32 * kMiB;
 
 }  // namespace
 
 bool ReadAheadBuffer::ReceiveBytes(int socket) {
   if (char byte = 0; recv(socket, &byte, 1, MSG_PEEK) <= 0) return false;
   if (free_bytes_ == 0) {
-    const uint64_t limit_bytes = account_.GetBudget().GetLimitBytes() / kBudgetDivisor;
+    uint64_t limit_bytes = account_.GetBudget().GetLimitBytes() / kBudgetDivisor;
+    if (size_bytes_ > kOrdinaryBytes) limit_bytes -= limit_bytes / 4;
     if (account_.GetHeldBytes() + kBlockBytes > limit_bytes) return false;
     Result<Buffer> block = account_.AllocateBuffer(kBlockBytes, 0, 0s);
     if (!block.IsOk()) return false;
@@ -30,6 +34,10 @@ bool ReadAheadBuffer::ReceiveBytes(int socket) {
   bytes = {bytes.data(), bytes.size() + size};
   free_bytes_ -= size;
   size_bytes_ += size;
+  if (bytes.empty()) {
+    blocks_.pop_back();
+    free_bytes_ = 0;
+  }
   return size > 0;
 }
 

@@ -14,6 +14,8 @@ class ReadAheadBuffer {
   explicit ReadAheadBuffer(BudgetAccount& account) : account_(account) {}
 
   size_t GetSize() const { return size_bytes_; }
+  // Requires a size above zero.
+  std::byte GetLastByte() const { return blocks_.back().bytes.back(); }
   // Receives once, without waiting. Returns false if `socket` has no bytes, or no memory is free.
   bool ReceiveBytes(int socket);
   // Returns the size of the prefix of `destination` that was filled.

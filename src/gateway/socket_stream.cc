@@ -1,6 +1,5 @@
 #include "gateway/socket_stream.h"
 
-#include <linux/sock_diag.h>
 #include <linux/sockios.h>
 #include <linux/tcp.h>
 #include <netinet/in.h>
@@ -29,9 +28,10 @@ constexpr Duration kSendCallbackDelay = 2ms;
 // valid.
 constexpr Duration kAcknowledgementCallbackDelay = 1s;
 constexpr Duration kMaxBlockedCheckInterval = 100ms;
-// More than the socket buffers between a client and the gateway hold, with a proxy's.
-constexpr size_t kMaxBytesBeforeFin = 32 * kMiB;
-constexpr Duration kReadAheadIdleTimeout = 50ms;
+// How long reading ahead waits for more input. Within a request, the peer is known to have more.
+constexpr Duration kIdleTimeoutInRequest = 200ms;
+constexpr Duration kIdleTimeoutAfterRequest = 5ms;
+constexpr Duration kMinReadAheadPause = 100ms;
 // Well below the nodes' fence delay, since a reserved version waits meanwhile.
 constexpr Duration kReadAheadTimeout = 500ms;
 
@@ -86,14 +86,31 @@ Status SocketStream::CheckInputIsOpen() const {
 }
 
 void SocketStream::ReadAheadForFin() {
-  std::array<uint32_t, SK_MEMINFO_VARS> memory{};
-  socklen_t size = sizeof(memory);
-  getsockopt(socket_, SOL_SOCKET, SO_MEMINFO, memory.data(), &size);
-  if (memory[SK_MEMINFO_RMEM_ALLOC] < memory[SK_MEMINFO_RCVBUF] / 2) return;
-  const TimePoint deadline = Clock::now() + kReadAheadTimeout;
-  while (read_ahead_.GetSize() < kMaxBytesBeforeFin && Clock::now() < deadline &&
-         PollSocket(socket_, POLLIN, kReadAheadIdleTimeout) && read_ahead_.ReceiveBytes(socket_)) {
+  // While writes follow each other closely, these calls leave a proxy no backlog. Waiting at each
+  // would stall a client that never stops sending.
+  const bool may_wait = Clock::now() - read_ahead_time_ >= kMinReadAheadPause;
+  const TimePoint deadline = Clock::now() + (may_wait ? kReadAheadTimeout : 0s);
+  for (;;) {
+    while (ReceiveAhead()) continue;
+    if (Clock::now() >= deadline || (input_.empty() && read_ahead_.GetSize() == 0)) break;
+    // A readable socket yields nothing at the end of the input, and without memory.
+    if (!PollSocket(socket_, POLLIN, GetReadAheadWait()) || !ReceiveAhead()) break;
   }
+  read_ahead_time_ = Clock::now();
+}
+
+bool SocketStream::ReceiveAhead() {
+  if (!read_ahead_.ReceiveBytes(socket_)) return false;
+  input_time_ = Clock::now();
+  return true;
+}
+
+Duration SocketStream::GetReadAheadWait() const {
+  const std::byte last_byte = read_ahead_.GetSize() > 0 ? read_ahead_.GetLastByte() : input_.back();
+  Duration idle_timeout = kIdleTimeoutInRequest;
+  if (last_byte == std::byte{'\n'})
+    idle_timeout = read_ahead_.GetSize() > input_block_.size() ? kIdleTimeoutAfterRequest : 0s;
+  return std::max<Duration>(idle_timeout - GetInputIdleTime(), 0s);
 }
 
 void SocketStream::WaitForSendWindow(size_t size_bytes) {
@@ -117,7 +134,7 @@ Status SocketStream::ProbePeer(std::string_view reply_bytes) {
   const auto is_answered = [this, size = reply_bytes.size()] {
     if (GetUnacknowledgedBytes(socket_) < size || PollSocket(socket_, POLLRDHUP)) return true;
     // A peer that is blocked in a send delays its acknowledgement until it can send more.
-    read_ahead_.ReceiveBytes(socket_);
+    ReceiveAhead();
     return false;
   };
   WaitForOutput(is_answered, POLLRDHUP, kAcknowledgementCallbackDelay, [] { return false; });
@@ -196,7 +213,6 @@ Result<size_t> SocketStream::ReceiveBytes(MutableByteSpan destination,
   for (;;) {
     if (!output_.empty() && !HasOutputFailed()) TrySendBytes({}, /*is_by_reference=*/false);
     RETURN_IF_ERROR(output_status_);
-    input_time_ = Clock::now();
     if (const size_t size = read_ahead_.TakeBytes(destination); size > 0) return size;
     if (!WaitForEvents(output_.empty() ? POLLIN : POLLIN | POLLOUT, timeout))
       return MakeTimeoutError();

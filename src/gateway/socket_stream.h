@@ -58,8 +58,8 @@ class SocketStream final : public ByteSource {
   // Fails if the peer's FIN or RST has arrived. A proxy forwards a close as a FIN alone, so a
   // closed sending side also fails. Thread-safe.
   Status CheckInputIsOpen() const;
-  // If the socket's receive buffer is nearly full, reads ahead until the peer stops sending. A
-  // proxy can forward a FIN only after the requests that precede it.
+  // If requests follow the current one, reads ahead until the peer stops sending. A proxy can
+  // forward a FIN only after the requests that precede it.
   void ReadAheadForFin();
   // Waits until all output is sent and the peer's receive window has room for `size_bytes` more.
   void WaitForSendWindow(size_t size_bytes);
@@ -72,6 +72,9 @@ class SocketStream final : public ByteSource {
   void FinishOutput();
 
  private:
+  bool ReceiveAhead();
+  // Requires unparsed input.
+  Duration GetReadAheadWait() const;
   Status FillInput(std::optional<Duration> timeout);
   Result<size_t> ReceiveBytes(MutableByteSpan destination, std::optional<Duration> timeout);
   // Both send output_ first, and return how much of `bytes` was sent. The second does not wait.
@@ -100,7 +103,8 @@ class SocketStream final : public ByteSource {
   std::array<std::byte, kSmallRequestBytes> input_block_;
   MutableByteSpan input_;       // The unconsumed part of input_block_.
   ReadAheadBuffer read_ahead_;  // Follows input_.
-  TimePoint input_time_;
+  TimePoint read_ahead_time_;   // The end of the latest ReadAheadForFin.
+  TimePoint input_time_;        // Of the latest receive from the socket.
 };
 
 }  // namespace stripecache

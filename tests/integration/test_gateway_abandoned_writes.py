@@ -1,5 +1,6 @@
 """A gateway write commits only if its client was connected after the version was reserved."""
 
+import concurrent.futures
 import os
 import signal
 import socket
@@ -87,15 +88,52 @@ def test_remote_delete_of_too_many_keys_has_no_effect(gateway):
     assert client.get("limited/0") == b"kept"
 
 
-def test_half_close_behind_unsent_requests_refuses_the_write(gateway, shared_cluster):
+@pytest.mark.parametrize("value", [b"older", bytes(MIB // 4)], ids=["short", "long"])
+def test_half_close_behind_unsent_requests_refuses_the_write(gateway, shared_cluster, value):
     """A proxy that still has requests of a closed client forwards them before the close."""
     with gateway.open_socket() as connection, connection.makefile("rb") as replies:
         gateway.pause_process()
-        connection.sendall(b"SET abandoned older\r\n")
+        connection.sendall(encode_command(b"SET", b"abandoned", value))
         fill_socket_buffers(connection)
-        connection.setblocking(True)
+        connection.settimeout(120)
         connection.shutdown(socket.SHUT_WR)
         shared_cluster.set_value("abandoned", b"newer")
         gateway.process.send_signal(signal.SIGCONT)
         assert replies.readline().startswith(b"-REFUSED")
     assert gateway.create_client().get("abandoned") == b"newer"
+
+
+def send_write_behind_backlog(gateway, shared_cluster, backlog_bytes):
+    """Acts as a proxy that has more requests of a closed client to forward before the close.
+
+    Returns the reply to the first request.
+    """
+
+    def forward_backlog():
+        connection.sendall(encode_command(b"SET", b"large", bytes(backlog_bytes)))
+        connection.shutdown(socket.SHUT_WR)
+
+    with gateway.open_socket() as connection, connection.makefile("rb") as replies:
+        gateway.pause_process()
+        connection.sendall(b"SET abandoned older\r\n")
+        with concurrent.futures.ThreadPoolExecutor(1) as pool:
+            pool.submit(forward_backlog)
+            shared_cluster.set_value("abandoned", b"newer")
+            gateway.process.send_signal(signal.SIGCONT)
+            return replies.readline()
+
+
+class UnrefusedWriteError(AssertionError):
+    pass
+
+
+@pytest.mark.xfail(
+    strict=True, raises=UnrefusedWriteError, reason="the close is beyond the read-ahead limit"
+)
+def test_half_close_behind_more_than_the_read_ahead_memory_refuses_the_write(
+    start_gateway, shared_cluster
+):
+    reply = send_write_behind_backlog(start_gateway("--memory", "64MiB"), shared_cluster, 128 * MIB)
+    if reply == b"+OK\r\n":
+        raise UnrefusedWriteError(reply)
+    assert reply.startswith(b"-REFUSED")
