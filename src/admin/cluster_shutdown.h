@@ -5,8 +5,9 @@
 
 namespace stripecache {
 
-// Needs an admin token, but no controller. Returns the number of nodes that were running. Fails
-// with the ids of the nodes that may still run, after it has stopped the others.
+// Needs an admin token, but no controller. Waits for the exits, and returns their number. Fails
+// with the ids of the nodes that may still run or have kept their memory, after it has stopped the
+// others.
 Result<size_t> ShutDownNodes(AdminClient& client, Duration timeout);
 
 }  // namespace stripecache

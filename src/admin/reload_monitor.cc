@@ -18,6 +18,18 @@ Status MakeNodeError(const NodeInfo& node, const Status& cause) {
                    "node {}: {}", QuoteText(node.node_id), cause.GetMessage());
 }
 
+std::string FindLinkError(const NodeProcessState& state, StageRequirements requirements) {
+  if (requirements.reaches_peers && !state.peer_error.empty()) {
+    return "it does not reach the other nodes; check its --node-secret-file: " +
+           EscapeText(state.peer_error);
+  }
+  if (requirements.reaches_controller && !state.controller_error.empty()) {
+    return "it does not reach the leading controller; check its --controllers: " +
+           EscapeText(state.controller_error);
+  }
+  return "";
+}
+
 }  // namespace
 
 Status ReloadMonitor::ValidateNodes(std::span<const NodeInfo> nodes) {
@@ -41,9 +53,11 @@ Status ReloadMonitor::ValidateNodes(std::span<const NodeInfo> nodes) {
   return {};
 }
 
-Status ReloadMonitor::ReloadNodes(std::span<const NodeInfo> nodes) {
+Status ReloadMonitor::ReloadNodes(std::span<const NodeInfo> nodes, StageRequirements requirements) {
   for (const NodeInfo& node : nodes) {
-    watched_nodes_.push_back({node, std::chrono::steady_clock::now()});
+    watched_nodes_.push_back({.node = node,
+                              .reply_time = std::chrono::steady_clock::now(),
+                              .requirements = requirements});
   }
   return WaitUntilHealthy();
 }
@@ -117,7 +131,8 @@ Status ReloadMonitor::HandleState(CallBatch& batch, WatchedNode& watched,
                        state.reload_error);
     }
     // After a transient error, the next poll repeats the request or finds that it took effect.
-    batch.AddCall(watched.node.member.address, StartReloadRequest{state.execution_id},
+    batch.AddCall(watched.node.member.address,
+                  StartReloadRequest{state.execution_id, watched.requirements.keeps_objects},
                   [&watched](const auto& response) {
                     watched.has_accepted_request = response.status.IsOk();
                     if (!IsTransientError(response.status.GetCode()))
@@ -128,7 +143,11 @@ Status ReloadMonitor::HandleState(CallBatch& batch, WatchedNode& watched,
   // A supervisor has restarted a node whose new program failed at startup.
   if (!state.reload_error.empty()) return {StatusCode::kRefused, state.reload_error};
   if (!watched.reload_time) watched.reload_time = watched.reply_time;
-  if (!state.has_all_memory) {
+  if (std::string error = FindLinkError(state, watched.requirements); !error.empty()) {
+    if (watched.reply_time - *watched.reload_time >= reply_timeout_)
+      return {StatusCode::kUnavailable, std::move(error)};
+    watched.obstacle = std::move(error);
+  } else if (!state.has_all_memory) {
     watched.obstacle = "its memory has not moved to the new program";
   } else if (!state.keeper_error.empty()) {
     watched.obstacle = "it has no memory keeper: " + state.keeper_error;

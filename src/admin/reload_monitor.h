@@ -18,6 +18,13 @@ struct ReloadOptions {
   Duration health_timeout = 10min;
 };
 
+// What a staged reload requires of a node, besides a working process.
+struct StageRequirements {
+  bool keeps_objects = false;
+  bool reaches_peers = false;
+  bool reaches_controller = false;
+};
+
 // Uses only the node_id and the address of each NodeInfo. No error has the code kInvalidArgument.
 class ReloadMonitor {
  public:
@@ -31,16 +38,20 @@ class ReloadMonitor {
 
   // Reloads `nodes` at once. Returns when each has its memory and a keeper, and has run for
   // observation_time. Also fails if a node of an earlier call has stopped or restarted.
-  Status ReloadNodes(std::span<const NodeInfo> nodes);
+  Status ReloadNodes(std::span<const NodeInfo> nodes, StageRequirements requirements = {});
 
   // Like ReloadNodes for a node that lacks StartReloadRequest, and has just received SIGHUP.
   Status WaitForSignaledNode(const NodeInfo& node);
+
+  // Polls the nodes of all earlier calls at least once, and fails as ReloadNodes does.
+  Status WaitUntilHealthy();
 
  private:
   struct WatchedNode {
     NodeInfo node;
     TimePoint reply_time;
     std::optional<uint64_t> previous_execution_id;
+    StageRequirements requirements;
     std::optional<NodeProcessState> state;  // The latest.
     bool has_accepted_request = false;
     std::optional<TimePoint> reload_time;  // When the new execution first answered.
@@ -48,7 +59,6 @@ class ReloadMonitor {
     Status failure;
   };
 
-  Status WaitUntilHealthy();
   void PollNode(CallBatch& batch, WatchedNode& watched);
   Status HandleState(CallBatch& batch, WatchedNode& watched, const NodeProcessState& state);
 

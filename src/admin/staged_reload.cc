@@ -71,24 +71,34 @@ std::string FindRegression(const ClusterObservation& initial, const ClusterObser
   return "";
 }
 
+struct Stage {
+  std::vector<NodeInfo> nodes;
+  bool has_leader = false;
+};
+
 // Returns the next stage, which is empty only if `remaining` is. Sets `initial` in the first call.
-Result<std::vector<NodeInfo>> WaitForNextStage(AdminClient& client,
-                                               std::span<const NodeInfo> remaining,
-                                               Duration timeout,
-                                               std::optional<ClusterObservation>& initial) {
+Result<Stage> WaitForNextStage(AdminClient& client, ReloadMonitor& monitor,
+                               std::span<const NodeInfo> remaining, Duration timeout,
+                               std::optional<ClusterObservation>& initial) {
   const TimePoint deadline = std::chrono::steady_clock::now() + timeout;
   std::string obstacle;
   do {
     if (!obstacle.empty()) std::this_thread::sleep_for(kPollInterval);
     const Result<ClusterObservation> observation = ObserveCluster(client);
+    RETURN_IF_ERROR(monitor.WaitUntilHealthy());
     obstacle = observation.IsOk() ? FindSurveyObstacle(BuildClusterReport(*observation))
                                   : observation.GetStatus().GetMessage();
-    if (obstacle.empty() && initial) obstacle = FindRegression(*initial, *observation);
+    if (observation.IsOk() && initial) {
+      Status status = CheckEvictions(*initial, *observation);
+      if (status.GetCode() == StatusCode::kRefused) return status;
+      if (obstacle.empty()) obstacle = status.GetMessage();
+      if (obstacle.empty()) obstacle = FindRegression(*initial, *observation);
+    }
     if (!obstacle.empty()) continue;
     std::vector<NodeInfo> stage = SelectReloadStage(*observation, remaining);
     if (!stage.empty() || remaining.empty()) {
       if (!initial) initial = *observation;
-      return stage;
+      return Stage{std::move(stage), observation->leader_address.has_value()};
     }
     obstacle = "the failure of one more node could make objects unreadable";
   } while (std::chrono::steady_clock::now() < deadline);
@@ -126,6 +136,52 @@ std::vector<NodeInfo> SelectReloadStage(const ClusterObservation& observation,
   return stage;
 }
 
+Status CheckEvictions(const ClusterObservation& initial, const ClusterObservation& current) {
+  std::map<IncarnationId, std::string> names;
+  for (const NodeInfo& node : current.map.nodes)
+    names[node.member.incarnation] = "node " + QuoteText(node.node_id);
+  uint64_t eviction_count = 0;
+  uint64_t process_eviction_count = 0;
+  const NodeStatistics* shrunk_node = nullptr;
+  const NodeStatistics* grown_process = nullptr;
+  Status pending_status;
+  for (const NodeStatistics& after : current.statistics) {
+    const auto before =
+        std::ranges::find(initial.statistics, after.incarnation, &NodeStatistics::incarnation);
+    if (before == initial.statistics.end()) continue;
+    for (size_t cause = 0; cause < after.eviction_counts.size(); ++cause) {
+      // A reload may restart a node's counters.
+      const uint64_t total = after.eviction_counts[cause];
+      const uint64_t count =
+          total - (total >= before->eviction_counts[cause] ? before->eviction_counts[cause] : 0);
+      eviction_count += count;
+      if (count == 0 || static_cast<EvictionCause>(cause) != EvictionCause::kProcessMemory)
+        continue;
+      process_eviction_count += count;
+      grown_process = &after;
+    }
+    if (after.memory_bytes >= before->memory_bytes) continue;
+    shrunk_node = &after;
+    if (std::max(after.used_bytes, after.capacity_bytes) > after.memory_bytes) {
+      pending_status = MakeError(StatusCode::kNotReady, "{} holds more than its --memory of {}",
+                                 names[after.incarnation], FormatSize(after.memory_bytes));
+    }
+  }
+  if (shrunk_node != nullptr && eviction_count > 0) {
+    return MakeError(
+        StatusCode::kRefused, "{} has lowered its --memory to {}, and {} objects were evicted",
+        names[shrunk_node->incarnation], FormatSize(shrunk_node->memory_bytes), eviction_count);
+  }
+  // A full node also evicts a few objects when its heap grows for other reasons.
+  if (process_eviction_count >
+      ComputeClusterTotals(initial.statistics).objects.object_count / 100) {
+    return MakeError(StatusCode::kRefused,
+                     "{} objects were evicted because processes need more memory, as on {}",
+                     process_eviction_count, names[grown_process->incarnation]);
+  }
+  return pending_status;
+}
+
 Status ReloadInStages(AdminClient& client, const std::vector<std::string>& node_ids,
                       const ReloadOptions& options,
                       const std::function<Status(std::string_view line)>& print_progress) {
@@ -138,8 +194,9 @@ Status ReloadInStages(AdminClient& client, const std::vector<std::string>& node_
     RETURN_IF_ERROR(monitor.ValidateNodes(remaining));
     std::optional<ClusterObservation> initial;
     while (true) {
-      ASSIGN_OR_RETURN(std::vector<NodeInfo> stage,
-                       WaitForNextStage(client, remaining, options.health_timeout, initial));
+      ASSIGN_OR_RETURN(Stage next, WaitForNextStage(client, monitor, remaining,
+                                                    options.health_timeout, initial));
+      std::vector<NodeInfo>& stage = next.nodes;
       if (stage.empty()) return {};
       if (remaining.size() == node_count) stage.resize(1);
       std::vector<std::string> stage_ids(stage.size());
@@ -147,7 +204,9 @@ Status ReloadInStages(AdminClient& client, const std::vector<std::string>& node_
       RETURN_IF_ERROR(print_progress(fmt::format("{} of {} nodes are done; reloading {}\n",
                                                  node_count - remaining.size(), node_count,
                                                  fmt::join(stage_ids, " "))));
-      RETURN_IF_ERROR(monitor.ReloadNodes(stage));
+      RETURN_IF_ERROR(monitor.ReloadNodes(
+          stage,
+          {.keeps_objects = true, .reaches_peers = true, .reaches_controller = next.has_leader}));
       for (const NodeInfo& node : stage) std::erase(remaining, node);
     }
   };

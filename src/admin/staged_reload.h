@@ -17,6 +17,10 @@ namespace stripecache {
 std::vector<NodeInfo> SelectReloadStage(const ClusterObservation& observation,
                                         std::span<const NodeInfo> candidates);
 
+// Fails with kRefused if the reload has caused evictions since `initial`, and with kNotReady while
+// a node exceeds its lowered --memory, which may still cause some.
+Status CheckEvictions(const ClusterObservation& initial, const ClusterObservation& current);
+
 // Reloads the nodes with `node_ids`, or without any, all that are not dead. The first stage has one
 // node. A stage starts once all earlier ones are healthy and the redundancy is back at its initial
 // level. Stops at the first failure. Only an unknown id gives kInvalidArgument.

@@ -64,5 +64,39 @@ TEST(StagedReloadTest, ClusterWithoutParityReloadsOneNodeAtATime) {
   EXPECT_THAT(SelectIndexes(observation), ElementsAre(0));
 }
 
+TEST(StagedReloadTest, WaitsForANodeAboveItsLoweredMemoryAndStopsAtAnEviction) {
+  ClusterObservation initial = MakeObservation(2);
+  for (NodeStatistics& statistics : initial.statistics) {
+    statistics.memory_bytes = 1000;
+    statistics.used_bytes = 600;
+  }
+  ClusterObservation current = initial;
+  current.statistics[5].eviction_counts[static_cast<size_t>(EvictionCause::kWrites)] = 9;
+  EXPECT_TRUE(CheckEvictions(initial, current).IsOk());
+
+  initial = current;
+  current.statistics[3].memory_bytes = 500;
+  EXPECT_EQ(CheckEvictions(initial, current).GetCode(), StatusCode::kNotReady);
+  current.statistics[3].used_bytes = 400;
+  EXPECT_TRUE(CheckEvictions(initial, current).IsOk());
+
+  current.statistics[6].eviction_counts[static_cast<size_t>(EvictionCause::kRemovedCapacity)] = 1;
+  const Status status = CheckEvictions(initial, current);
+  EXPECT_EQ(status.GetCode(), StatusCode::kRefused);
+  EXPECT_THAT(status.GetMessage(), testing::HasSubstr("node '3'"));
+}
+
+TEST(StagedReloadTest, StopsWhenTheProcessesEvictMoreThanAHundredthOfTheObjects) {
+  ClusterObservation initial = MakeObservation(2);
+  initial.statistics[0].groups.push_back({.objects = {.object_count = 1000}});
+  ClusterObservation current = initial;
+  uint64_t& count =
+      current.statistics[2].eviction_counts[static_cast<size_t>(EvictionCause::kProcessMemory)];
+  count = 10;
+  EXPECT_TRUE(CheckEvictions(initial, current).IsOk());
+  count = 11;
+  EXPECT_EQ(CheckEvictions(initial, current).GetCode(), StatusCode::kRefused);
+}
+
 }  // namespace
 }  // namespace stripecache

@@ -67,7 +67,10 @@ class ShutdownHandler {
         [this, &loop](const ShutdownRequest& request, const Responder<ShutdownRequest>& responder) {
           const Status status =
               node_.GetContext().groups.ValidateReceiver(request.cluster_id, request.receiver);
-          if (!status.IsOk()) return responder.SendError(status);
+          // A node that restarted without a controller has chunks, but no map.
+          if (!status.IsOk() && status.GetCode() != StatusCode::kNotReady)
+            return responder.SendError(status);
+          if (std::exchange(is_shutting_down_, true)) return responder.SendReply({});
           spdlog::info("an operator is shutting down the cluster");
           responder.SendReply({});
           is_final_ = true;
@@ -97,6 +100,7 @@ class ShutdownHandler {
 
   Node& node_;
   bool is_draining_ = false;
+  bool is_shutting_down_ = false;
   bool is_final_ = false;
   std::optional<Status> outcome_;
   Handle drain_timer_;
@@ -215,6 +219,13 @@ class NodeProcess {
 
   // Takes the remaining steps of a start. The loop never runs, so the node sends and saves nothing.
   Status RunTrial(NodeOptions options, const ResolvedOptions& resolved) {
+    if (options.memory_bytes < reload_->min_memory_bytes) {
+      return MakeError(
+          StatusCode::kRefused,
+          "--memory is {}, but the node's contents need about {}; to lower it although "
+          "that can evict objects, use `systemctl reload` or SIGHUP",
+          FormatSize(options.memory_bytes), FormatSize(reload_->min_memory_bytes));
+    }
     const Node node(daemon_->GetLoop(), std::move(options));
     // The running node has the present metrics port.
     if (arguments_.daemon.metrics_address != reload_->options.metrics_address) {
@@ -245,7 +256,8 @@ class NodeProcess {
       return snapshot;
     };
     ShutdownHandler shutdown(daemon_->GetLoop(), node, arguments_.drain_timeout);
-    NodeReloader reloader(daemon_->GetLoop(), *node_, std::exchange(reload_, {}));
+    NodeReloader reloader(daemon_->GetLoop(), *node_, std::exchange(reload_, {}),
+                          [&shutdown] { return !shutdown.MayRestart(); });
     RETURN_IF_ERROR(daemon_->ServeRequests(
         std::move(handle_request), collect_metrics,
         [&shutdown] { return shutdown.GetOutcome().has_value(); },

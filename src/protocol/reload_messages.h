@@ -18,8 +18,10 @@ struct StartReloadRequest {
 
   // A node with another execution_id ignores the request, so a late one causes no second reload.
   uint64_t execution_id = 0;
+  // The trial fails if it lowers --memory below what the node's contents need.
+  bool must_keep_objects = false;
 
-  STRIPECACHE_FIELDS(execution_id)
+  STRIPECACHE_FIELDS(execution_id, kAppended, must_keep_objects)
 };
 
 struct NodeProcessState {
@@ -36,9 +38,13 @@ struct NodeProcessState {
   std::string keeper_error;
   // Why the latest write of the state file failed. Empty if it succeeded.
   std::string state_file_error;
+  // Why other nodes, and a leading controller, have not answered since a reload started this
+  // execution. Empty if they have, if no reload started it, and in release 0.3.0.
+  std::string peer_error;
+  std::string controller_error;
 
   STRIPECACHE_FIELDS(incarnation, execution_id, is_reloading, reload_error, has_all_memory,
-                     keeper_error, state_file_error)
+                     keeper_error, state_file_error, kAppended, peer_error, controller_error)
 };
 
 struct GetProcessStateRequest {

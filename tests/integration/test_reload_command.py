@@ -6,6 +6,7 @@ import re
 import secrets
 import signal
 import subprocess
+import time
 
 import pytest
 
@@ -54,6 +55,10 @@ class ReloadableCluster:
         self.program_path.unlink()
         self.program_path.write_text(f"#!/bin/sh\n{text}\n")
         self.program_path.chmod(0o755)
+
+    def change_setting(self, name, value):
+        for path in self.directory.glob("node-*.conf"):
+            path.write_text(re.sub(f"(?m)^{name}=.*", f"{name}={value}", path.read_text()))
 
     def count_reloads(self):
         return [node.read_log().count(RELOAD_MESSAGE) for node in self.nodes]
@@ -122,6 +127,49 @@ def test_crash_during_the_observation_stops_the_reload(cluster):
     assert process.returncode == 3
     assert cluster.count_reloads() == [1] + [0] * (NODE_COUNT - 1)
     cluster.assert_value_hits()
+
+
+def test_crash_between_stages_stops_the_reload_before_the_next(cluster):
+    options = [*cluster.list_client_options(), "--observation-time=0s"]
+    # The first node's trial pauses another node, so the command then waits for redundancy.
+    cluster.install_script(f'kill -STOP {cluster.nodes[-1].pid}\nexec "{EXECUTABLE}" "$@"')
+    with subprocess.Popen([EXECUTABLE, "reload", *options], stderr=subprocess.PIPE) as process:
+        try:
+            wait_until(lambda: any(cluster.count_reloads()), "the first node has reloaded")
+            time.sleep(3)  # Lets the stage end. The assertions also hold if it has not.
+            cluster.nodes[0].kill()
+            # The paused node stays so, and only a poll of the first can end the wait.
+            assert b"'node-0'" in process.communicate(timeout=100)[1]
+        finally:
+            process.kill()
+    assert process.returncode == 3
+    assert cluster.count_reloads() == [1] + [0] * (NODE_COUNT - 1)
+
+
+@pytest.mark.parametrize("name", ["node-secret-file", "controllers"])
+def test_setting_that_disconnects_a_node_stops_the_reload(cluster, reserve_address, name):
+    secret_path = cluster.directory / "other-secret"
+    secret_path.write_text(secrets.token_hex(16))
+    cluster.change_setting(name, reserve_address() if name == "controllers" else secret_path)
+    arguments = ["reload", "--observation-time=0s", "--health-timeout=15s"]
+    error = cluster.run_command(*arguments, expected_exit_code=3).stderr
+    assert "'node-0'" in error and f"--{name}" in error
+    assert cluster.count_reloads() == [1] + [0] * (NODE_COUNT - 1)
+    cluster.assert_value_hits()
+
+
+def test_memory_below_the_contents_stops_the_reload_before_any_eviction(cluster):
+    value = random.Random(2).randbytes(32_000_000)
+    for index in range(5):
+        cluster.run_command("set", f"large/{index}", input=value)
+    cluster.change_setting("memory", "32MB")
+    error = cluster.run_command("reload", "--observation-time=0s", expected_exit_code=3).stderr
+    assert "'node-0'" in error and "--memory is 32 MB" in error
+    assert not any(cluster.count_reloads())
+
+    cluster.change_setting("memory", "200MB")
+    cluster.run_command("reload", "node-0", "--observation-time=0s")
+    assert all(cluster.run_command("get", f"large/{index}").stdout == value for index in range(5))
 
 
 def test_no_node_reloads_while_objects_have_no_redundancy(cluster):

@@ -23,13 +23,18 @@ constexpr Duration kPollInterval = 10ms;
 }  // namespace
 
 NodeReloader::NodeReloader(EventLoop& loop, RestartableNode& node,
-                           const std::optional<ReloadRequest>& request)
-    : loop_(loop), node_(node), execution_id_(std::max<uint64_t>(loop.GetRandom(), 1)) {
-  loop.HandleSignal(SIGHUP, [this] { RequestReload(); });
+                           const std::optional<ReloadRequest>& request,
+                           std::function<bool()> is_exiting)
+    : loop_(loop),
+      node_(node),
+      execution_id_(std::max<uint64_t>(loop.GetRandom(), 1)),
+      is_exiting_(std::move(is_exiting)) {
+  loop.HandleSignal(SIGHUP, [this] { RequestReload(/*must_keep_objects=*/false); });
   Dispatcher& dispatcher = node.GetNode().GetContext().dispatcher;
   dispatcher.RegisterHandler<StartReloadRequest>(
       [this](StartReloadRequest start, const Responder<StartReloadRequest>& responder) {
-        if (start.execution_id == execution_id_ && !is_running_) RequestReload();
+        if (start.execution_id == execution_id_ && !is_running_)
+          RequestReload(start.must_keep_objects);
         responder.SendReply({});
       });
   dispatcher.RegisterHandler<GetProcessStateRequest>(
@@ -40,6 +45,7 @@ NodeReloader::NodeReloader(EventLoop& loop, RestartableNode& node,
     loop.CountEvent("reload.completed");
     spdlog::info("reloaded, with a pause of {} ms",
                  (std::chrono::steady_clock::now() - TimePoint(request->pause_start_time)) / 1ms);
+    link_probe_.emplace(node.GetNode().GetContext());
     previous_keeper_pid_ = request->keeper_pid;
     AdvanceReload();
   } else if (node.GetSnapshotCause() == SnapshotCause::kReload) {
@@ -66,10 +72,20 @@ NodeProcessState NodeReloader::GetProcessState() {
           .reload_error = is_reloading ? "" : error_message_,
           .has_all_memory = node.HasAllMemory(),
           .keeper_error = node_.RestoreKeeper().GetMessage(),
-          .state_file_error = durable_state.GetWriteStatus().GetMessage()};
+          .state_file_error = durable_state.GetWriteStatus().GetMessage(),
+          .peer_error = link_probe_ ? link_probe_->PollPeers() : "",
+          .controller_error = link_probe_ ? link_probe_->PollControllers() : ""};
 }
 
-void NodeReloader::RequestReload() {
+uint64_t NodeReloader::ComputeMinMemoryBytes() const {
+  if (!must_keep_objects_) return 0;
+  const NodeStatistics statistics = node_.GetNode().GetStatistics();
+  return SubtractSaturating(statistics.memory_bytes,
+                            SubtractSaturating(statistics.capacity_bytes, statistics.used_bytes));
+}
+
+void NodeReloader::RequestReload(bool must_keep_objects) {
+  must_keep_objects_ = must_keep_objects;
   is_requested_ = true;
   AdvanceReload();
 }
@@ -101,7 +117,8 @@ Status NodeReloader::StartTrial() {
                               .options = node_.GetOptions(),
                               .advertised_port = node_.GetNode().GetContext().self.address.port,
                               .listener_descriptor = unbound_socket.Get(),
-                              .trial_result_descriptor = trial_result_.Get()};
+                              .trial_result_descriptor = trial_result_.Get(),
+                              .min_memory_bytes = ComputeMinMemoryBytes()};
   ASSIGN_OR_RETURN(ReloadInvocation invocation, ReloadInvocation::Create(request));
   ASSIGN_OR_RETURN(trial_pid_, invocation.SpawnProgram(trial_output_.Get()));
   trial_deadline_ = loop_.GetTime() + kTrialTimeout;
@@ -150,7 +167,8 @@ Result<std::string> NodeReloader::ReadTrialResult(int wait_status) const {
 
 Status NodeReloader::ExecuteProgram(const std::string& trial_result) {
   Node& node = node_.GetNode();
-  if (node.GetMembership().IsStopping()) return {StatusCode::kRefused, "the node is stopping"};
+  if (node.GetMembership().IsStopping() || is_exiting_())
+    return {StatusCode::kRefused, "the node is stopping"};
   ReloadRequest request{.options = node_.GetOptions(),
                         .advertised_port = node.GetContext().self.address.port,
                         .listener_descriptor = loop_.GetListenerDescriptor(),

@@ -4,11 +4,13 @@
 
 #include <sys/types.h>
 
+#include <functional>
 #include <optional>
 #include <string>
 
 #include "common/file_descriptor.h"
 #include "net/loop/event_loop.h"
+#include "node/reload/cluster_link_probe.h"
 #include "node/reload/restartable_node.h"
 #include "protocol/reload_messages.h"
 
@@ -18,15 +20,18 @@ namespace stripecache {
 class NodeReloader {
  public:
   // The references must outlive the object. Every thread but that of `loop` must block the node's
-  // signals. `request` is the one that started this program.
-  NodeReloader(EventLoop& loop, RestartableNode& node, const std::optional<ReloadRequest>& request);
+  // signals. `request` is the one that started this program. No reload completes once
+  // `is_exiting`.
+  NodeReloader(EventLoop& loop, RestartableNode& node, const std::optional<ReloadRequest>& request,
+               std::function<bool()> is_exiting);
   NodeReloader(const NodeReloader&) = delete;
   NodeReloader& operator=(const NodeReloader&) = delete;
   ~NodeReloader();
 
  private:
   NodeProcessState GetProcessState();
-  void RequestReload();
+  void RequestReload(bool must_keep_objects);
+  uint64_t ComputeMinMemoryBytes() const;
   void AdvanceReload();
   Status StartTrial();
   void PollTrial();
@@ -38,8 +43,11 @@ class NodeReloader {
   EventLoop& loop_;
   RestartableNode& node_;
   const uint64_t execution_id_;
+  const std::function<bool()> is_exiting_;
+  std::optional<ClusterLinkProbe> link_probe_;  // Present after a reload.
   bool is_requested_ = false;
-  bool is_running_ = false;  // From the start of the trial until a failure.
+  bool must_keep_objects_ = false;  // Of the latest request.
+  bool is_running_ = false;         // From the start of the trial until a failure.
   std::string error_message_;
   pid_t previous_keeper_pid_ = 0;  // Until it has exited.
   pid_t trial_pid_ = 0;

@@ -38,9 +38,12 @@ struct ReloadRequest {
   // The file for the trial's result, and that result, which only the next program interprets.
   int trial_result_descriptor = -1;
   std::string trial_result;
+  // The trial must fail if --memory is lower.
+  uint64_t min_memory_bytes = 0;
 
   STRIPECACHE_FIELDS(is_trial, options, advertised_port, listener_descriptor, keeper_pid,
-                     pause_start_time, snapshot, kAppended, trial_result_descriptor, trial_result)
+                     pause_start_time, snapshot, kAppended, trial_result_descriptor, trial_result,
+                     kAppended, min_memory_bytes)
 };
 
 // The end of the output of a successful trial.
