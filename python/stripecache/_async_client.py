@@ -7,10 +7,12 @@ from __future__ import annotations
 
 import asyncio
 import contextvars
+import functools
 import inspect
+import sys
 from collections.abc import Awaitable, Callable, Coroutine, Hashable, Iterable, Mapping, MutableSet
 from datetime import UTC, datetime, timedelta
-from typing import Any, Self, TypeVar, overload
+from typing import Any, Self, TypeVar, cast, overload
 
 from stripecache._arguments import (
     Compression,
@@ -24,14 +26,34 @@ from stripecache._arguments import (
 from stripecache._batches import raise_if_any_failed, read_values
 from stripecache._column_reads import read_columns
 from stripecache._computation import ComputeOptions, read_or_compute
+from stripecache._computation_threads import run_on_thread
 from stripecache._event_loop import await_native_call, get_loop_resources
 from stripecache._memoize import MemoizingClient
 from stripecache._object_calls import decode_typed_value, decode_typed_values, encode_typed_value
 from stripecache._object_info import ObjectInfo
+from stripecache._query_results import fetch_query_result
 from stripecache._write_history import get_write_history
 
 T = TypeVar("T")
 K = TypeVar("K", bound=Key)
+F = TypeVar("F", bound=Callable[..., object])
+
+
+def fetch_value_when_called(method: F) -> F:
+    """Fetches a query result at the call, because other queries may run before the coroutine."""
+
+    @functools.wraps(method)
+    def call_method(
+        self: object, key: Key, value: object, *arguments: object, **options: object
+    ) -> object:
+        return method(self, key, fetch_query_result(value), *arguments, **options)
+
+    # Frameworks and mocks await the result only of what they detect as a coroutine function.
+    if sys.version_info >= (3, 12):
+        inspect.markcoroutinefunction(call_method)
+    else:
+        call_method._is_coroutine = asyncio.coroutines._is_coroutine  # type: ignore[attr-defined]
+    return cast(F, call_method)
 
 
 class AsyncClient(MemoizingClient):
@@ -150,6 +172,7 @@ class AsyncClient(MemoizingClient):
         get_write_history(self._address).remove_prefix(decode_key(encode_key(prefix)))
         return await self._call("delete_prefix", encode_key(prefix))
 
+    @fetch_value_when_called
     async def set_object(
         self,
         key: Key,
@@ -241,7 +264,7 @@ class AsyncClient(MemoizingClient):
                 raise RuntimeError("compute raised StopIteration") from error
 
         is_async = inspect.iscoroutinefunction(compute)
-        value = compute() if is_async else await asyncio.to_thread(run_blocking)
+        value = compute() if is_async else await run_on_thread(run_blocking)
         return await value if inspect.isawaitable(value) else value
 
     def _adapt_function(self, function: Callable[..., Coroutine[Any, Any, Any]]) -> Any:

@@ -17,7 +17,7 @@ P = ParamSpec("P")
 def make_blocking(
     method: Callable[Concatenate[Any, P], Coroutine[Any, Any, T]],
 ) -> Callable[Concatenate[Any, P], T]:
-    @functools.wraps(method)
+    @functools.wraps(method, updated=())  # Its attributes may mark it as a coroutine function.
     def run_method(self: Any, /, *arguments: P.args, **options: P.kwargs) -> T:
         return run_coroutine(method(self, *arguments, **options))
 

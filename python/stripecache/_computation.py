@@ -3,6 +3,7 @@
 import contextlib
 import logging
 import os
+import weakref
 from collections.abc import Callable
 from contextvars import ContextVar
 from typing import Any
@@ -17,6 +18,7 @@ from stripecache._arguments import (
     make_set_options,
 )
 from stripecache._client_base import ClientBase
+from stripecache._computation_threads import record_nested_wait
 from stripecache._errors import DecodeError, UnavailableError, WaitTimeoutError
 from stripecache._leased_computation import LeasedComputation
 from stripecache._object_calls import decode_typed_value
@@ -24,10 +26,35 @@ from stripecache._objects import decode_object
 
 logger = logging.getLogger("stripecache")
 
-# The process id, address and key of each get_or_compute call that encloses the running code.
-enclosing_computations: ContextVar[tuple[tuple[int, str, bytes], ...]] = ContextVar(
+ComputationIdentity = tuple[int, str, bytes]  # The process id, the address and the key.
+ComputationEntry = tuple[ComputationIdentity, weakref.ref[LeasedComputation]]
+
+# An entry outlives its computation in a task that `compute` started, and after an interruption.
+enclosing_computations: ContextVar[tuple[ComputationEntry, ...]] = ContextVar(
     "enclosing_computations", default=()
 )
+
+
+def get_enclosing_computations() -> dict[ComputationIdentity, weakref.ref[LeasedComputation]]:
+    """Returns the unfinished computations that started the running code."""
+    return {
+        identity: reference
+        for identity, reference in enclosing_computations.get()
+        if (computation := reference()) and computation.is_computing()
+    }
+
+
+async def run_enclosed_computation(
+    client: ClientBase, identity: ComputationIdentity, computation: LeasedComputation
+) -> object:
+    entries = *get_enclosing_computations().items(), (identity, weakref.ref(computation))
+    token = enclosing_computations.set(entries)
+    try:
+        return await computation.compute_result(client)
+    finally:
+        # The garbage collector destroys an unfinished coroutine in another context.
+        with contextlib.suppress(ValueError):
+            enclosing_computations.reset(token)
 
 
 class ResultLabels:
@@ -45,7 +72,8 @@ NO_LABELS = ResultLabels()
 
 async def request_lease(client: ClientBase, key: bytes, *arguments: object) -> Any:
     try:
-        return await client._call("read_or_acquire_lease", key, *arguments)
+        with record_nested_wait():
+            return await client._call("read_or_acquire_lease", key, *arguments)
     except UnavailableError as error:
         raise WaitTimeoutError(str(error)) from None
 
@@ -97,32 +125,34 @@ async def read_or_compute(
     if not callable(compute):
         raise TypeError(f"compute must be callable, not {type(compute).__name__}")
     encoded_key = encode_key(key)
-    computation = (os.getpid(), client._address, encoded_key)
-    if computation in enclosing_computations.get():
+    identity = (os.getpid(), client._address, encoded_key)
+    if identity in get_enclosing_computations():
         raise ValueError(f"the computation of {key!r} would wait for its own result")
-    # The first attempt decodes outside of a callback, which would block an event loop.
-    outcome = await request_lease(client, encoded_key, None, options.wait_timeout_ns)
-    if type(outcome) is tuple:
-        try:
-            if labels.accept_content_type(outcome[0]):
-                return await decode_typed_value(client, outcome, options.allow_pickle)
-        except DecodeError:
-            pass  # The second attempt logs it.
-        outcome = await read_usable_value_or_acquire_lease(client, key, options, labels)
-    if not isinstance(outcome, _native.Lease):
-        return outcome
 
     def make_options(content_type: str) -> _native.SetOptions:
         content_type = labels.label_content_type(content_type)
         return make_set_options(options.ttl, None, options.compression, content_type)
 
-    leased_computation = LeasedComputation(
-        outcome, key, compute, make_options, options.allow_pickle
-    )
-    token = enclosing_computations.set((*enclosing_computations.get(), computation))
+    outcome: Any = None
+    computation = None
     try:
-        return await leased_computation.compute_result(client)
-    finally:
-        # The garbage collector destroys an unfinished coroutine in another context.
-        with contextlib.suppress(ValueError):
-            enclosing_computations.reset(token)
+        # The first attempt decodes outside of a callback, which would block an event loop.
+        outcome = await request_lease(client, encoded_key, None, options.wait_timeout_ns)
+        if type(outcome) is tuple:
+            try:
+                if labels.accept_content_type(outcome[0]):
+                    return await decode_typed_value(client, outcome, options.allow_pickle)
+            except DecodeError:
+                pass  # The second attempt logs it.
+            outcome = await read_usable_value_or_acquire_lease(client, key, options, labels)
+        if not isinstance(outcome, _native.Lease):
+            return outcome
+        computation = LeasedComputation(outcome, key, compute, make_options, options.allow_pickle)
+        return await run_enclosed_computation(client, identity, computation)
+    except BaseException:
+        # A KeyboardInterrupt can occur between any two steps, and its traceback keeps the lease.
+        if computation:
+            computation.detach_caller()
+        elif isinstance(outcome, _native.Lease):
+            outcome.release_in_background()
+        raise

@@ -70,6 +70,14 @@ def encode_datetime(value: datetime.datetime) -> object:
     if value.tzinfo is None:
         return format_time(value)
     zone = describe_time_zone(value.tzinfo)
+    if zone[0] == "pytz":
+        # The decoder derives the local time from the instant.
+        normalized = value.astimezone(datetime.UTC).astimezone(value.tzinfo)
+        if normalized.utcoffset() != value.utcoffset():
+            raise TypeError(
+                f"{value!r} has an offset that its pytz zone does not have at that time; "
+                "call the zone's localize or normalize"
+            )
     # pandas cannot parse an offset with seconds, which many zones had before 1972.
     is_timestamp = type(value) is not datetime.datetime
     return [
@@ -99,7 +107,11 @@ def encode_array(value: Any) -> bytes:
 
 
 def decode_array(data: bytes) -> Any:
-    return import_module("stripecache._numpy_codec").decode_value(memoryview(data)).copy(order="K")
+    return import_module("stripecache._numpy_codec").decode_copy(data)
+
+
+def decode_scalar(data: bytes) -> object:
+    return import_module("stripecache._numpy_codec").decode_value(memoryview(data)).copy()[()]
 
 
 def encode_masked_array(array: Any) -> object:
@@ -109,9 +121,12 @@ def encode_masked_array(array: Any) -> object:
 
 def decode_masked_array(payload: Any) -> object:
     data, mask, fill_value, is_hard = payload
-    return import_module("numpy.ma").array(
-        data, mask=mask, fill_value=fill_value, hard_mask=is_hard
-    )
+    ma = import_module("numpy.ma")
+    # NumPy casts an explicit fill value to the dtype, but not its default, which may not fit.
+    is_uncast = data.dtype.kind in "iufcSU" and fill_value.dtype != data.dtype
+    if is_uncast and fill_value == ma.default_fill_value(data):
+        fill_value = None
+    return ma.array(data, mask=mask, fill_value=fill_value, hard_mask=is_hard)
 
 
 def make_arrow_table(value: Any) -> object:
@@ -188,7 +203,7 @@ JSON_CONVERSIONS = {
     "numpy_scalar": Conversion(
         Types("numpy", "generic", includes_subclasses=True),
         encode_array,
-        lambda data: decode_array(data)[()],
+        decode_scalar,
     ),
 }
 
@@ -256,12 +271,3 @@ def find_conversion_tag(value_type: type) -> str:
         if conversion.types.contains_type(value_type):
             return tag
     raise TypeError(f"objects of type {value_type.__qualname__} are not supported")
-
-
-def fetch_query_result(value: Any) -> Any:
-    """Returns the rows of a lazy or single-use result as a pyarrow.Table, or else `value`."""
-    if Types("duckdb", "DuckDBPyRelation DuckDBPyConnection").contains_type(type(value)):
-        value = value.arrow()  # A table before DuckDB 1.4, and then a reader.
-    if Types("pyarrow", "RecordBatchReader", includes_subclasses=True).contains_type(type(value)):
-        return value.read_all()
-    return value

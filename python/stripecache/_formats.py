@@ -5,6 +5,7 @@ import importlib
 from types import ModuleType
 
 from stripecache._conversions import Types
+from stripecache._fork_guard import get_conversion_lock
 
 NUMPY_CONTENT_TYPE = "application/x-npy"
 DESCRIBED_CONTENT_TYPE = "application/x-stripecache-pandas"
@@ -26,4 +27,5 @@ def find_content_type(value_type: type) -> str | None:
 @functools.cache
 def load_codec(content_type: str) -> ModuleType:
     """Returns the module with encode_value and decode_value, which imports the library."""
-    return importlib.import_module(f"stripecache._{FORMATS[content_type].module}_codec")
+    with get_conversion_lock():
+        return importlib.import_module(f"stripecache._{FORMATS[content_type].module}_codec")

@@ -9,8 +9,8 @@ from stripecache import _native
 from stripecache._arguments import Key
 from stripecache._blocking import StepRunner, run_coroutine
 from stripecache._client_base import ClientBase
-from stripecache._conversions import fetch_query_result
-from stripecache._object_calls import encode_typed_value, is_small_scalar
+from stripecache._object_calls import encode_typed_value
+from stripecache._query_results import fetch_query_result
 
 logger = logging.getLogger("stripecache")
 
@@ -31,6 +31,10 @@ class LeasedComputation:
     has_caller: bool = True
     has_thread: bool = False
     needs_store: bool = True
+    has_result: bool = False
+
+    def is_computing(self) -> bool:
+        return (self.has_caller or self.has_thread) and not self.has_result
 
     async def compute_result(self, client: ClientBase) -> object:
         close_callbacks = client._get_close_callbacks()
@@ -71,7 +75,8 @@ class LeasedComputation:
                 self.lease.release_in_background()
 
     async def store_result(self, runner: StepRunner, value: object) -> object:
-        value = await runner._run_function(is_small_scalar(value), fetch_query_result, value)
+        value = fetch_query_result(value)
+        self.has_result = True
         try:
             content_type, parts = await encode_typed_value(runner, value, self.allow_pickle)
             await runner._call_method(self.lease, "store", parts, self.make_options(content_type))

@@ -13,9 +13,9 @@ from stripecache._arguments import Compression, Seconds, convert_ttl, encode_key
 from stripecache._call_keys import Arguments, CallHasher, CallKeys
 from stripecache._client_base import ClientBase
 from stripecache._computation import ComputeOptions, read_or_compute
-from stripecache._conversions import fetch_query_result
 from stripecache._global_generators import NUMPY_GENERATOR
 from stripecache._object_calls import encode_typed_value, is_small_scalar
+from stripecache._query_results import fetch_query_result
 from stripecache._result_conditions import ResultConditions
 
 F = TypeVar("F", bound=Callable[..., object])

@@ -3,13 +3,14 @@
 import ast
 import math
 import struct
+from itertools import accumulate
 from typing import Any
 
 import numpy as np
 from numpy.lib.format import descr_to_dtype
 from numpy.typing import NDArray
 
-from stripecache._parts import get_padding_size
+from stripecache._parts import ALIGNMENT_BYTES, get_padding_size
 
 MAGIC = b"\x93NUMPY\x02\x00"
 PREFIX = struct.Struct("<8sI")  # MAGIC and the header size.
@@ -97,3 +98,31 @@ def decode_value(data: memoryview) -> NDArray[Any]:
         offset=offset,
         order="F" if fields["fortran_order"] else "C",
     )
+
+
+def allocate_aligned_bytes(size: int) -> NDArray[np.uint8]:
+    storage = np.zeros(size + ALIGNMENT_BYTES, np.uint8)
+    return storage[get_padding_size(storage.ctypes.data) :][:size]
+
+
+def decode_copy(data: bytes) -> NDArray[Any]:
+    """Returns a writable and aligned array."""
+    buffer = allocate_aligned_bytes(len(data)).data
+    buffer[:] = data
+    return decode_value(buffer)
+
+
+def align_vectors(vectors: list[NDArray[Any]]) -> list[NDArray[Any]]:
+    """Returns consecutive slices of an aligned array, or copies of them if some are unaligned."""
+    sizes = [vector.nbytes for vector in vectors]
+    dtype = vectors[0].dtype
+    if dtype.hasobject or not any(map(get_padding_size, sizes)):
+        return vectors
+    offsets = list(accumulate((size + get_padding_size(size) for size in sizes), initial=0))
+    buffer = allocate_aligned_bytes(offsets.pop())
+    copies = []
+    for vector, offset in zip(vectors, offsets, strict=True):
+        copy: NDArray[Any] = np.ndarray(len(vector), dtype, buffer, offset)
+        copy[...] = vector
+        copies.append(copy)
+    return copies

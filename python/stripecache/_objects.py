@@ -6,9 +6,10 @@ from collections.abc import Iterator
 from typing import Any
 
 from stripecache._columns import ByteRanges, ColumnError, Columns, find_columns
-from stripecache._conversions import Types, fetch_query_result
+from stripecache._conversions import Types
 from stripecache._described import prepend_description, split_description
 from stripecache._errors import DecodeError
+from stripecache._fork_guard import get_conversion_lock
 from stripecache._formats import (
     CONDITIONS_PARAMETER,
     DESCRIBED_CONTENT_TYPE,
@@ -19,6 +20,7 @@ from stripecache._formats import (
 )
 from stripecache._packed_values import PACKED_VALUES_TAG, ValueDecoder, ValueEncoder
 from stripecache._parts import AlignedParts
+from stripecache._query_results import fetch_query_result
 
 PICKLE_CONTENT_TYPE = "application/x-python-pickle"
 
@@ -45,7 +47,8 @@ def encode_object(value: object, allow_pickle: bool) -> tuple[str, list[Any]]:
     """Returns the content type and the buffers to store, which may share memory with `value`."""
     value = fetch_query_result(value)
     try:
-        return encode_without_pickle(value)
+        with get_conversion_lock():
+            return encode_without_pickle(value)
     except TypeError as error:
         reason = str(error)
     except RecursionError:
@@ -86,9 +89,10 @@ def decode_object(content_type: str, data: bytes | memoryview, allow_pickle: boo
         raise DecodeError("the value is pickled; pass allow_pickle=True if you trust all writers")
     if content_type.startswith("application/x-stripecache") and content_type not in FORMATS:
         raise DecodeError(f"content type {content_type} requires a later stripecache package")
-    with convert_decoder_errors(content_type):
-        if content_type == PICKLE_CONTENT_TYPE:
+    if content_type == PICKLE_CONTENT_TYPE:
+        with convert_decoder_errors(content_type):
             return pickle.loads(data)
+    with convert_decoder_errors(content_type), get_conversion_lock():
         if is_packed_value(content_type, data):
             description, regions = split_description(memoryview(data)[len(PACKED_VALUE_HEADER) :])
             (value,) = ValueDecoder(regions).decode_values(description)
@@ -116,7 +120,7 @@ def decode_columns(
 ) -> object:
     content_type = remove_conditions(content_type)
     if is_table(content_type, data):
-        with convert_decoder_errors(content_type):
+        with convert_decoder_errors(content_type), get_conversion_lock():
             return load_codec(content_type).decode_value(data, columns)
     value = decode_object(content_type, data, allow_pickle)
     if Types("pyarrow", "RecordBatch Table").contains_type(type(value)):

@@ -166,7 +166,8 @@ class ValueDecoder:
                 return chain.from_iterable(self.decode_batch(joined))
             case ["vectors", lengths, joined]:
                 (vector,) = self.decode_batch(joined)
-                return self.split_sequence(vector, lengths)
+                vectors = self.split_sequence(vector, lengths)
+                return list(load_codec(NUMPY_CONTENT_TYPE).align_vectors(vectors))
             case ["object_arrays", shapes, elements]:
                 values, read_array = self.decode_values(elements), import_module("numpy").fromiter
                 return [

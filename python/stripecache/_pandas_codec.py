@@ -101,8 +101,12 @@ def choose_column_order(dtypes: list[Any]) -> list[int] | None:
 def get_frequency_name(index: pd.Index) -> str | None:
     if not isinstance(index, (pd.DatetimeIndex, pd.TimedeltaIndex)) or index.freq is None:
         return None
-    # Comparing a frequency with a string parses the string.
-    if index.freq != index.freqstr:
+    # Comparing a frequency with a string parses the string, and ignores the calendar.
+    calendar = getattr(index.freq, "calendar", None)
+    has_custom_calendar = calendar is not None and (
+        calendar.holidays.size or (calendar.weekmask != np.busdaycalendar().weekmask).any()
+    )
+    if has_custom_calendar or index.freq != index.freqstr:
         raise TypeError(f"index frequency {index.freq!r} cannot be restored from its name")
     return str(index.freqstr)
 

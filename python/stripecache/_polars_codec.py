@@ -47,11 +47,48 @@ def restore_dtype(dtype: Any, description: Any) -> Any:
     return pl.Categorical("lexical") if is_ordering_lost else dtype
 
 
+def replace_labels_with_strings(dtype: Any) -> Any:
+    if isinstance(dtype, pl.List):
+        return pl.List(replace_labels_with_strings(dtype.inner))
+    if isinstance(dtype, pl.Array):
+        return pl.Array(replace_labels_with_strings(dtype.inner), dtype.size)
+    if isinstance(dtype, pl.Struct):
+        return pl.Struct({x.name: replace_labels_with_strings(x.dtype) for x in dtype.fields})
+    return pl.String if isinstance(dtype, (pl.Enum, pl.Categorical)) else dtype
+
+
+def has_labels_in_array(dtype: Any) -> bool:
+    if isinstance(dtype, pl.Struct):
+        return any(has_labels_in_array(field.dtype) for field in dtype.fields)
+    if isinstance(dtype, pl.List):
+        return has_labels_in_array(dtype.inner)
+    return isinstance(dtype, pl.Array) and replace_labels_with_strings(dtype) != dtype
+
+
 def needs_copy_for_export(column: pl.Series) -> bool:
     """Polars exports an invalid array for a slice of some columns."""
     if column.dtype == pl.Struct and any(map(needs_copy_for_export, column.struct.unnest())):
         return True
     return column.dtype in (pl.Struct, pl.Array, pl.Null) and column.has_nulls()
+
+
+def export_frame(frame: pl.DataFrame) -> pa.Table:
+    names, row_count = frame.columns, frame.height
+    frame = frame.rechunk()
+    # Polars interprets some names as patterns.
+    frame.columns = [str(index) for index in range(frame.width)]
+    # DataFrame.rechunk of Polars 1.17 keeps the empty chunks of a frame with one row, and to_arrow
+    # then exports only the first chunk.
+    if any(column.n_chunks() > 1 for column in frame.get_columns()):
+        frame = pl.DataFrame([column.rechunk() for column in frame.get_columns()])
+    for column in filter(needs_copy_for_export, frame.get_columns()):
+        frame = frame.with_columns(column.gather(pl.int_range(len(column), eager=True)))
+    # This level has no string views, whose buffers are shared with other frames.
+    table = frame.to_arrow(compat_level=pl.CompatLevel.oldest()).rename_columns(names)
+    table.validate()
+    if table.num_rows != row_count:
+        raise TypeError(f"Polars exported {table.num_rows} of the {row_count} rows to Arrow")
+    return table
 
 
 def encode_value(frame: pl.DataFrame) -> list[memoryview]:
@@ -62,18 +99,10 @@ def encode_value(frame: pl.DataFrame) -> list[memoryview]:
                 descriptions[name] = description
         except TypeError as error:
             raise TypeError(f"column {name!r}: {error}") from None
-    schema = frame.schema
-    frame = frame.rechunk()
-    # Polars interprets some names as patterns.
-    frame.columns = [str(index) for index in range(frame.width)]
-    for column in filter(needs_copy_for_export, frame.get_columns()):
-        frame = frame.with_columns(column.gather(pl.int_range(len(column), eager=True)))
     try:
-        # This level has no string views, whose buffers are shared with other frames.
-        table = frame.to_arrow(compat_level=pl.CompatLevel.oldest()).rename_columns(schema.names())
-        table.validate()
+        table = export_frame(frame)
     except (pa.ArrowInvalid, pl.exceptions.PanicException) as error:
-        raise TypeError(f"{schema} has no Arrow representation: {error}") from None
+        raise TypeError(f"{frame.schema} has no Arrow representation: {error}") from None
     metadata = {DTYPES_METADATA_KEY: json.dumps(descriptions)}
     return _pyarrow_codec.encode_value(table.replace_schema_metadata(metadata))
 
@@ -81,8 +110,7 @@ def encode_value(frame: pl.DataFrame) -> list[memoryview]:
 plan_column_read = _pyarrow_codec.plan_column_read
 
 
-def decode_value(data: memoryview, columns: Columns | None = None) -> pl.DataFrame:
-    table = _pyarrow_codec.decode_value(data, columns)
+def import_frame(table: pa.Table) -> pl.DataFrame:
     descriptions = json.loads((table.schema.metadata or {}).get(DTYPES_METADATA_KEY, "{}"))
     # from_arrow would rename a column whose name is empty.
     numbered_table = table.rename_columns([str(index) for index in range(table.num_columns)])
@@ -92,6 +120,15 @@ def decode_value(data: memoryview, columns: Columns | None = None) -> pl.DataFra
             column = frame.to_series(index)
             dtype = restore_dtype(column.dtype, descriptions[name])
             if dtype != column.dtype:
+                if has_labels_in_array(dtype):  # Polars casts those only from strings.
+                    column = column.cast(replace_labels_with_strings(dtype))
                 frame.replace_column(index, column.cast(dtype))
     frame.columns = table.column_names
     return frame
+
+
+def decode_value(data: memoryview, columns: Columns | None = None) -> pl.DataFrame:
+    try:
+        return import_frame(_pyarrow_codec.decode_value(data, columns))
+    except pl.exceptions.PanicException as error:  # It does not derive from Exception.
+        raise ValueError(f"Polars panicked: {error}") from error

@@ -1,0 +1,112 @@
+"""Values with state that a library's own comparison or export ignores. Needs no cluster."""
+
+import datetime
+import subprocess
+import sys
+
+import numpy as np
+import pandas as pd
+import pytest
+
+import stripecache
+from stripecache._objects import encode_object
+
+from object_samples import run_round_trip
+
+
+def test_polars_row_in_a_later_chunk_is_kept():
+    pl = pytest.importorskip("polars")
+    parts = [pl.DataFrame({"id": range(start, start + 1000), "x": 1.5}) for start in (0, 1000)]
+    frame = pl.concat(parts, rechunk=False).lazy().filter(pl.col("id") == 1500).collect()
+    assert run_round_trip(frame).rows() == [(1500, 1.5)]
+
+
+def test_polars_array_of_enum_round_trips():
+    pl = pytest.importorskip("polars")
+    expected = pl.DataFrame({"a": [["b", "b"], None]}, {"a": pl.Array(pl.Enum(["z", "b"]), 2)})
+    actual = run_round_trip(expected)
+    assert actual.schema == expected.schema and actual.rows() == expected.rows()
+
+
+def test_polars_panic_in_the_reader_is_a_decode_error(monkeypatch):
+    pl = pytest.importorskip("polars")
+
+    def raise_panic(*_arguments, **_options):
+        raise pl.exceptions.PanicException("unsupported type")
+
+    monkeypatch.setattr(pl, "from_arrow", raise_panic)
+    with pytest.raises(stripecache.DecodeError, match="unsupported type"):
+        run_round_trip(pl.DataFrame({"a": [1]}))
+
+
+@pytest.mark.parametrize("options", [{"weekmask": "Sun Mon Tue"}, {"holidays": ["2027-02-01"]}])
+@pytest.mark.parametrize("offset", ["CustomBusinessDay", "CustomBusinessMonthEnd"])
+def test_frequency_with_a_custom_calendar_is_refused(offset, options):
+    def make_series(**options):
+        frequency = getattr(pd.offsets, offset)(calendar=np.busdaycalendar(**options))
+        return pd.Series(1, pd.date_range("2027-01-04", periods=2, freq=frequency))
+
+    with pytest.raises(TypeError, match="frequency"):
+        encode_object(make_series(**options), False)
+    pd.testing.assert_series_equal(run_round_trip(make_series()), make_series())
+
+
+def test_pytz_time_is_refused_unless_it_is_normalized():
+    zone = pytest.importorskip("pytz").timezone("America/New_York")
+    time = zone.localize(datetime.datetime(2027, 1, 1, 23, 30)) + datetime.timedelta(180)
+    for value in time, time.replace(tzinfo=zone):
+        with pytest.raises(TypeError, match="normalize"):
+            encode_object(value, False)
+    assert repr(run_round_trip(zone.normalize(time))) == repr(zone.normalize(time))
+
+
+@pytest.mark.parametrize("dtype", ["i1", "u1", "i8", "f2", "f4", "c8", "U1", "U5", "S1"])
+@pytest.mark.parametrize("fill_value", [None, "7"])
+def test_masked_array_keeps_its_fill_value(dtype, fill_value):
+    data = np.array(["1", "2", "7"]).astype(dtype)
+    expected = np.ma.array(data, mask=[0, 1, 0], fill_value=fill_value and data[2])
+    assert repr(run_round_trip(expected).fill_value) == repr(expected.fill_value)
+
+
+@pytest.mark.parametrize("count", [3, 100])
+@pytest.mark.parametrize("dtype", ["i1", "f8", "M8[s]", "i1,f4"])
+@pytest.mark.parametrize("container", [list, pd.Series])
+def test_arrays_in_a_container_are_aligned_and_writable(container, dtype, count):
+    arrays = [np.arange(1 + index % 5).astype(dtype) for index in range(count)]
+    for actual, expected in zip(run_round_trip(container(arrays)), arrays, strict=True):
+        assert actual.dtype == expected.dtype and np.array_equal(actual, expected)
+        assert actual.ctypes.data % 64 == 0 and actual.flags.writeable
+
+
+FORK_DURING_IMPORT = """
+import os, signal, sys, threading
+sys.path.insert(0, sys.argv[1])
+import numpy
+from stripecache._objects import encode_object
+
+is_importing, is_forking = threading.Event(), threading.Event()
+os.register_at_fork(before=is_forking.set)
+
+def pause_import(event, arguments):
+    if event == "exec" and arguments[0].co_filename.endswith("_numpy_codec.py"):
+        is_importing.set()
+        is_forking.wait()
+
+sys.addaudithook(pause_import)
+sys.setswitchinterval(1000)  # The thread resumes only if the fork waits for it.
+threading.Thread(target=encode_object, args=[numpy.ones(1), False]).start()
+is_importing.wait()
+if (pid := os.fork()) == 0:
+    signal.alarm(60)
+    encode_object(numpy.ones(1), False)
+    thread = threading.Thread(target=encode_object, args=[numpy.ones(1), False])
+    thread.start()
+    thread.join()
+    os._exit(0)
+sys.exit(os.waitstatus_to_exitcode(os.waitpid(pid, 0)[1]))
+"""
+
+
+def test_child_forked_during_the_import_of_a_codec_can_use_it():
+    package_directory = stripecache.__path__[0] + "/.."
+    subprocess.run([sys.executable, "-c", FORK_DURING_IMPORT, package_directory], check=True)
