@@ -119,7 +119,9 @@ void EvictionService::RemoveVictims(std::vector<EvictionCandidate> victims, Evic
   for (EvictionCandidate& victim : victims) {
     keys_by_group[victim.group].push_back(std::move(victim.key));
   }
-  for (auto& [group, keys] : keys_by_group) remover_.RemoveObjects(group, std::move(keys), cause);
+  for (auto& [group, keys] : keys_by_group) {
+    if (remover_.ConfirmQuorum(group)) remover_.RemoveObjects(group, std::move(keys), cause);
+  }
 }
 
 }  // namespace stripecache

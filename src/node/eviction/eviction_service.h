@@ -38,7 +38,7 @@ class EvictionService {
   AccessTracker& accesses_;
   ObjectRemover& remover_;
   SubstituteTable& substitutes_;
-  VictimSelector selector_{groups_, store_, accesses_};
+  VictimSelector selector_{groups_, store_, accesses_, remover_};
   TimePoint eviction_time_ = TimePoint::max();
   Handle eviction_timer_;
   Handle overcommit_timer_;

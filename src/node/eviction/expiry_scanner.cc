@@ -36,6 +36,7 @@ bool ExpiryScanner::RemoveExpiredObjects() {
   return store_.GetGroups().ScanRanges(
       cursor_, budget, [&](const RangeSummary& range) { return range.earliest_expiry <= now; },
       [&](GroupIndex group, GroupStore& store, size_t range_index) {
+        if (remover_.IsBlocked(group)) return true;
         store.RefreshRange(range_index);
         std::vector<std::string> keys;
         store.VisitRecords(range_index, [&](const RecordView& record) {

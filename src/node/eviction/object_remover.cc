@@ -8,6 +8,8 @@ namespace stripecache {
 namespace {
 
 constexpr Duration kRetryInterval = 100ms;
+// Also the retry interval of a stalled batch.
+constexpr Duration kStallTimeout = 1s;
 
 }  // namespace
 
@@ -23,10 +25,22 @@ ObjectRemover::ObjectRemover(Environment& environment, Dispatcher& dispatcher, c
 
 void ObjectRemover::RemoveObjects(GroupIndex group, std::vector<std::string> keys,
                                   EvictionCause cause) {
-  const auto batch = batches_.insert(batches_.end(), {group});
+  const auto batch =
+      batches_.insert(batches_.end(), {.group = group, .start_time = environment_.GetTime()});
   for (std::string& key : keys) AddTombstone(*batch, std::move(key), cause);
   SendTombstones(batch);
   ScheduleRetries();
+}
+
+bool ObjectRemover::ConfirmQuorum(GroupIndex group) {
+  if (IsBlocked(group)) return false;
+  if (stalled_counts_.empty() || confirmed_groups_.contains(group)) return true;
+  if (std::ranges::count(batches_, group, &Batch::group) == 0) RemoveObjects(group, {});
+  return false;
+}
+
+size_t ObjectRemover::GetBatchCount() const {
+  return std::ranges::count(batches_, false, &Batch::is_stalled);
 }
 
 size_t ObjectRemover::GetRecentBatchCount() const {
@@ -36,7 +50,7 @@ size_t ObjectRemover::GetRecentBatchCount() const {
 uint64_t ObjectRemover::GetInFlightBytes(uint64_t weight) const {
   uint64_t size_bytes = 0;
   for (const Batch& batch : batches_) {
-    size_bytes += batch.local_bytes * (batch.is_overdue ? 1 : weight);
+    if (!batch.is_stalled) size_bytes += batch.local_bytes * (batch.is_overdue ? 1 : weight);
   }
   return size_bytes;
 }
@@ -98,6 +112,8 @@ void ObjectRemover::HandleAcknowledgement(BatchIterator batch, IncarnationId mem
       })) {
     return;
   }
+  confirmed_groups_.insert(batch->group);
+  if (batch->tombstones.empty()) return EraseBatch(batch);
   const MemberList holders = GetChunkHolders(batch->configuration);
   const auto notify_holders = [&](const auto& notice) {
     for (const Member& holder : holders) {
@@ -116,6 +132,12 @@ void ObjectRemover::HandleAcknowledgement(BatchIterator batch, IncarnationId mem
       notify_holders(SavedNotice{saved.group, key, version});
     }
   }
+  EraseBatch(batch);
+}
+
+void ObjectRemover::EraseBatch(BatchIterator batch) {
+  if (batch->is_stalled && --stalled_counts_[batch->group] == 0)
+    stalled_counts_.erase(batch->group);
   batches_.erase(batch);
 }
 
@@ -133,9 +155,20 @@ void ObjectRemover::ScheduleRetries() {
   if (retry_timer_ || batches_.empty()) return;
   retry_timer_ = environment_.StartTimer(kRetryInterval, [this] {
     retry_timer_.reset();
+    MarkLateBatches();
     RetryBatches();
     ScheduleRetries();
   });
+}
+
+void ObjectRemover::MarkLateBatches() {
+  for (Batch& batch : batches_) {
+    const Duration age = environment_.GetTime() - batch.start_time;
+    batch.is_overdue = age >= kRetryInterval;
+    if (age < kStallTimeout || std::exchange(batch.is_stalled, true)) continue;
+    ++stalled_counts_[batch.group];
+    if (!batch.tombstones.empty()) confirmed_groups_.clear();
+  }
 }
 
 void ObjectRemover::RetryBatches() {
@@ -145,16 +178,18 @@ void ObjectRemover::RetryBatches() {
     const auto batch = batches_.begin();
     batches_.splice(batches_.end(), batches_, batch);
     if (now - batch->send_time < kRetryInterval) continue;
-    batch->is_overdue = true;
     budget.AddCost(kRowWriteCost, batch->tombstones.size());
     // If a record has changed, its writer or a checkpoint frees the chunks.
-    std::erase_if(batch->tombstones, [&](const KeyedRecord& tombstone) {
-      return store_.GetRecord(batch->group, tombstone.key).version != tombstone.record.version;
-    });
-    if (!groups_.IsVoter(batch->group) || batch->tombstones.empty()) {
-      batches_.erase(batch);
-    } else if (batch->has_failed_call ||
+    const size_t changed_count =
+        std::erase_if(batch->tombstones, [&](const KeyedRecord& tombstone) {
+          return store_.GetRecord(batch->group, tombstone.key).version != tombstone.record.version;
+        });
+    if (!groups_.IsVoter(batch->group) || (changed_count > 0 && batch->tombstones.empty())) {
+      EraseBatch(batch);
+    } else if ((batch->has_failed_call &&
+                (!batch->is_stalled || now - batch->send_time >= kStallTimeout)) ||
                groups_.GetEpoch(batch->group) != batch->configuration.epoch) {
+      if (batch->is_stalled) budget.AddCost(kBatchCost);
       environment_.CountEvent("eviction.retry");
       SendTombstones(batch);
     }

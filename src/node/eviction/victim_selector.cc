@@ -116,7 +116,7 @@ double VictimSelector::SampleSizeClass(size_t size_class, double memory_share, u
   const size_t sample_count = store_.GetGroups().SampleValues(
       size_class, static_cast<size_t>(std::ceil(samples_per_victim * victim_count)),
       cursors_[size_class], budget, [&](GroupIndex group, const RecordView& record) {
-        if (!record.header.chunk_index || !groups_.IsVoter(group)) return;
+        if (!record.header.chunk_index || !CanEvict(group)) return;
         budget.AddCost(kSampleCost);
         EvictionCandidate candidate{group, std::string(record.key), 0,
                                     record.header.stripe.GetChunkSize()};
@@ -150,7 +150,7 @@ double VictimSelector::ComputeRank(const Entry& entry, bool observes_reads) cons
 void VictimSelector::EvaluateCandidates(std::vector<EvictionCandidate>& candidates) const {
   for (EvictionCandidate& candidate : std::exchange(candidates, {})) {
     const std::optional<Entry> entry = store_.FindEntry(candidate.group, candidate.key);
-    if (!entry || !entry->header.chunk_index || !groups_.IsVoter(candidate.group)) continue;
+    if (!entry || !entry->header.chunk_index || !CanEvict(candidate.group)) continue;
     candidate.retention_value =
         ComputeRank(*entry, accesses_.ObservesReads(candidate.group, candidate.key));
     candidate.chunk_bytes = entry->header.stripe.GetChunkSize();

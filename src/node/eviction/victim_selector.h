@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "node/eviction/access_tracker.h"
+#include "node/eviction/object_remover.h"
 
 namespace stripecache {
 
@@ -28,8 +29,9 @@ struct VictimSelection {
 // few percent of the memory, however many small keys there are.
 class VictimSelector {
  public:
-  VictimSelector(const GroupTable& groups, ObjectStore& store, const AccessTracker& accesses)
-      : groups_(groups), store_(store), accesses_(accesses) {}
+  VictimSelector(const GroupTable& groups, ObjectStore& store, const AccessTracker& accesses,
+                 const ObjectRemover& remover)
+      : groups_(groups), store_(store), accesses_(accesses), remover_(remover) {}
 
   // Selects objects that hold about `size_bytes` on this node, or as many as one callback allows.
   VictimSelection SelectVictims(uint64_t size_bytes);
@@ -45,12 +47,16 @@ class VictimSelector {
   // Returns the value up to which a victim resembles the recent ones.
   double GetUsualValueLimit() const;
   double ComputeRank(const Entry& entry, bool observes_reads) const;
+  bool CanEvict(GroupIndex group) const {
+    return groups_.IsVoter(group) && !remover_.IsBlocked(group);
+  }
   // Updates the values, and removes the objects that this node cannot evict.
   void EvaluateCandidates(std::vector<EvictionCandidate>& candidates) const;
 
   const GroupTable& groups_;
   ObjectStore& store_;
   const AccessTracker& accesses_;
+  const ObjectRemover& remover_;
   std::array<SampleCursor, kSizeClassCount> cursors_;
   std::vector<EvictionCandidate> candidates_;
   std::array<double, 16> recent_values_{};  // Of the last victim of each recent selection.
