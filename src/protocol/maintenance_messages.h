@@ -206,6 +206,19 @@ struct RepairNotice {
                      silent_holders)
 };
 
+// From the member at the chunk's position, which has just copied it: tells another member to free
+// its copy. If the notice is lost or unknown to the receiver, a survey finds the duplicate.
+struct FreeDuplicateNotice {
+  static constexpr uint16_t kType = 130;
+  static constexpr Role kRole = Role::kNode;
+  using Reply = EmptyReply;
+
+  GroupHeader header;
+  KeyedChunk duplicate;
+
+  STRIPECACHE_FIELDS(header, duplicate)
+};
+
 // Tells a chunk source to free `chunks`, which are in `range`: a member has each of them in this
 // epoch, or every member has a record that supersedes it.
 struct FreeSourceChunksNotice {

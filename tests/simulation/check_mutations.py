@@ -249,6 +249,12 @@ MUTATIONS = [
         "!node.is_needed",
     ),
     Mutation(
+        "free-original-before-move",
+        "src/node/maintenance/repair_queue.cc",
+        "callbacks.on_stored = std::bind_front(&RepairQueue::CompleteMove, this, group, task);",
+        "CompleteMove(group, task);",
+    ),
+    Mutation(
         "release-silent-source",
         "src/controller/node_registry.cc",
         "if (!IsProvenDead(holder.incarnation))",

@@ -44,6 +44,11 @@ RepairQueue::RepairQueue(NodeContext& context, RestoreAllocator& allocator,
         HandleNotice(std::move(notice));
         responder.SendReply({});
       });
+  context.dispatcher.RegisterHandler<FreeDuplicateNotice>(
+      [this](const FreeDuplicateNotice& notice, const auto& responder) {
+        FreeDuplicate(notice.header, notice.duplicate);
+        responder.SendReply({});
+      });
 }
 
 bool RepairQueue::IsStalled() const {
@@ -70,6 +75,22 @@ void RepairQueue::FreeDuplicate(const GroupHeader& header, const KeyedChunk& dup
   if (!context_.groups.AdmitRequest(header).IsOk()) return;
   context_.store.FreeChunk(header.group, duplicate.key, duplicate.chunk);
   context_.environment.CountEvent("repair.freed_duplicate");
+}
+
+// A change of N moves most chunks, whose duplicates would otherwise stay until the next round.
+void RepairQueue::CompleteMove(GroupIndex group, const RestoreTask& task) {
+  const GroupTable& groups = context_.groups;
+  const GroupConfiguration& configuration = *groups.GetConfiguration(group);
+  const auto slot = FindSlotNumber(configuration.current, context_.self);
+  // Only the copy in position is the duplicate of no other, and the epoch may have changed.
+  if (configuration.next || !slot || GetPermutedPosition(task.key, *slot) != task.index) return;
+  for (const Member& member : GetVoters(configuration)) {
+    if (member == context_.self || !task.MayHaveOriginal(member.address)) continue;
+    const GroupHeader header{groups.GetParameters().cluster_id, member.incarnation, group,
+                             configuration.epoch};
+    SendNotice(context_.environment, member.address,
+               FreeDuplicateNotice{header, {task.key, {task.stripe.id, task.index}}});
+  }
 }
 
 // One at a time, because each verification occupies the holder's event loop.
@@ -137,6 +158,8 @@ bool RepairQueue::StartTask(GroupIndex group, RestoreTask task) {
   if (purpose == RestorePurpose::kSubstitute || purpose == RestorePurpose::kBackup) {
     callbacks.on_stored =
         std::bind_front(&SubstituteTable::AddSubstitute, &substitutes_, group, task);
+  } else if (purpose == RestorePurpose::kMove) {
+    callbacks.on_stored = std::bind_front(&RepairQueue::CompleteMove, this, group, task);
   }
   if (!SelectHolders(task)) return true;
   auto buffer = allocator_.AllocateChunk(group, task, purpose);

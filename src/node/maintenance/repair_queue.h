@@ -37,6 +37,7 @@ class RepairQueue {
   void HandleNotice(RepairNotice notice);
   void VerifyNextDuplicate(GroupHeader header);
   void FreeDuplicate(const GroupHeader& header, const KeyedChunk& duplicate);
+  void CompleteMove(GroupIndex group, const RestoreTask& task);
   Duration GetStallTimeout() const;
   void RecordRejection(GroupIndex group, RestorePurpose purpose);
   void StartTasks();
