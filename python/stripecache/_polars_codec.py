@@ -101,6 +101,10 @@ def encode_value(frame: pl.DataFrame) -> list[memoryview]:
             raise TypeError(f"column {name!r}: {error}") from None
     try:
         table = export_frame(frame)
+        # Polars 1.17 builds some nested columns with indices beyond their categories.
+        for name, dtype in frame.schema.items():
+            if replace_labels_with_strings(dtype) != dtype:
+                table[name].validate(full=True)
     except (pa.ArrowInvalid, pl.exceptions.PanicException) as error:
         raise TypeError(f"{frame.schema} has no Arrow representation: {error}") from None
     metadata = {DTYPES_METADATA_KEY: json.dumps(descriptions)}

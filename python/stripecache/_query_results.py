@@ -8,6 +8,7 @@ import weakref
 from typing import Any
 
 from stripecache._conversions import Types
+from stripecache._fork_guard import get_conversion_lock
 
 RELATION_TYPES = Types("duckdb", "DuckDBPyRelation")
 CONNECTION_TYPES = Types("duckdb", "DuckDBPyConnection")
@@ -17,24 +18,31 @@ READER_TYPES = Types("pyarrow", "RecordBatchReader", includes_subclasses=True)
 consumed_readers = weakref.WeakSet[Any]()
 
 
-def has_negative_decimal(column: Any) -> bool:
+def is_changed_by_export(array: Any, duckdb_type_name: str) -> bool:
     import pyarrow as pa
     import pyarrow.compute as pc
 
-    from stripecache._arrow_compaction import walk_array
-
-    arrays = (array for chunk in column.chunks for array in walk_array(chunk))
-    return any(pa.types.is_decimal(x.type) and (pc.min(x).as_py() or 0) < 0 for x in arrays)
+    if pa.types.is_time(array.type):
+        return "TIME WITH TIME ZONE" in duckdb_type_name
+    if pa.types.is_decimal(array.type) and "UHUGEINT" in duckdb_type_name:
+        return bool((pc.min(array).as_py() or 0) < 0)
+    if pa.types.is_interval(array.type) and len(array := array.drop_null()):
+        # DuckDB has microseconds, so a remainder shows that its conversion overflowed.
+        nanoseconds = memoryview(array.buffers()[1]).cast("q")[1::2][array.offset :][: len(array)]
+        return any(count % 1000 for count in nanoseconds)
+    return False
 
 
 def validate_duckdb_export(table: Any, duckdb_types: list[Any]) -> Any:
     """Returns `table`, or raises TypeError if DuckDB's export to Arrow changed a value."""
+    with get_conversion_lock():
+        from stripecache._arrow_compaction import walk_array
+
     for name, column, duckdb_type in zip(
-        table.column_names, table.columns, duckdb_types, strict=True
+        table.column_names, table.columns, map(str, duckdb_types), strict=True
     ):
-        type_name = str(duckdb_type)
-        loses_offset = "TIME WITH TIME ZONE" in type_name and "time64" in str(column.type)
-        if loses_offset or ("UHUGEINT" in type_name and has_negative_decimal(column)):
+        arrays = (array for chunk in column.chunks for array in walk_array(chunk))
+        if any(is_changed_by_export(array, duckdb_type) for array in arrays):
             raise TypeError(
                 f"column {name!r}: DuckDB changes values of type {duckdb_type} when it exports "
                 "them to Arrow; cast them to VARCHAR in the query"

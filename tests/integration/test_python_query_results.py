@@ -98,7 +98,9 @@ def test_repeated_call_does_not_store_a_consumed_reader(cache):
 
 @pytest.mark.parametrize("kind", ["connection", "relation"])
 @pytest.mark.parametrize("template", ["{}", "[{{'field': {}}}]"])
-@pytest.mark.parametrize("expression", ["'12:00:00+05'::timetz", f"'{2**127}'::uhugeint"])
+@pytest.mark.parametrize(
+    "expression", ["'12:00:00+05'::timetz", f"'{2**127}'::uhugeint", "interval 3000000 hours"]
+)
 def test_value_that_duckdb_exports_changed_is_refused(cache, kind, template, expression):
     result = RESULT_MAKERS[kind](duckdb.connect(), f"select {template.format(expression)} as a")
     with pytest.raises(TypeError, match=r"column 'a'.*VARCHAR"):
@@ -110,3 +112,9 @@ def test_uhugeint_that_duckdb_exports_unchanged_is_stored(cache):
     query = f"select '{2**127 - 1}'::uhugeint as a, null::uhugeint as b, -1::hugeint as c"
     cache.set_object("uhugeint", duckdb.connect().sql(query))
     assert cache.get_object("uhugeint").to_pylist() == [{"a": 2**127 - 1, "b": None, "c": -1}]
+
+
+def test_interval_that_duckdb_exports_unchanged_is_stored(cache):
+    query = "from (values (interval '1000 years 3 days -5 microseconds'), (null)) as source(a)"
+    cache.set_object("interval", duckdb.connect().sql(query))
+    assert cache.get_object("interval")["a"].to_pylist() == [(12000, 3, -5000), None]

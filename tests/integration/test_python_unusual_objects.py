@@ -110,3 +110,12 @@ sys.exit(os.waitstatus_to_exitcode(os.waitpid(pid, 0)[1]))
 def test_child_forked_during_the_import_of_a_codec_can_use_it():
     package_directory = stripecache.__path__[0] + "/.."
     subprocess.run([sys.executable, "-c", FORK_DURING_IMPORT, package_directory], check=True)
+
+
+def test_polars_export_with_an_invalid_category_index_is_refused(monkeypatch):
+    pl, pa = pytest.importorskip("polars"), pytest.importorskip("pyarrow")
+    column = pa.DictionaryArray.from_arrays(pa.array([0, 1], pa.uint32()), ["a"], safe=False)
+    frame = pl.DataFrame({"a": ["a", "b"]}, {"a": pl.Categorical})
+    monkeypatch.setattr(pl.DataFrame, "to_arrow", lambda *_, **_options: pa.table({"0": column}))
+    with pytest.raises(TypeError, match="out of bounds"):
+        encode_object(frame, False)
