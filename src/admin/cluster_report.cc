@@ -290,6 +290,11 @@ std::vector<std::string> ListWarnings(const ClusterObservation& observation,
   for (const auto& [node_id, problem] : observation.leader_status->diagnoses) {
     warnings.push_back(fmt::format("node {} {}", QuoteText(node_id), DescribeNodeProblem(problem)));
   }
+  if (!report.drain_refusal.empty()) {
+    warnings.push_back(fmt::format(
+        "too few nodes remain without the draining ones: {}; add nodes, or run `drain --cancel`",
+        EscapeText(report.drain_refusal)));
+  }
   for (const Address& controller : observation.unreachable_controllers) {
     warnings.push_back(
         fmt::format("the standby controller {} did not answer, so it cannot take over",
@@ -358,6 +363,7 @@ ClusterReport BuildClusterReport(const ClusterObservation& observation) {
     report.changing_group_count =
         std::max(report.changing_group_count, status->changing_group_count);
     report.pending_move_count = status->pending_move_count;
+    report.drain_refusal = status->drain_refusal;
   }
   report.feature_level = observation.map.feature_level;
   for (const auto& [address, daemon] : observation.daemons) {

@@ -52,6 +52,7 @@ struct ClusterReport {
   uint32_t unavailable_group_count = 0;  // Without a quorum among the nodes that answered.
   uint32_t changing_group_count = 0;
   uint32_t pending_move_count = 0;
+  std::string drain_refusal;  // See ClusterStatus.
   FeatureLevel feature_level = FeatureLevel::kLevel1;
   std::map<Address, Release> daemon_releases;
   // The time since a client of each release last read or wrote.

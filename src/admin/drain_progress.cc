@@ -46,6 +46,12 @@ Result<bool> IsDrainComplete(const ClusterReport& report,
                        "run `declare-dead`",
                        QuoteText(node.node_id), report.redundancy.lost_object_count);
     }
+    if (node.state == NodeState::kDraining && entry.slot_count > 0 &&
+        !report.drain_refusal.empty()) {
+      return MakeError(StatusCode::kRefused,
+                       "the drain of node {} is suspended until nodes join: {}",
+                       QuoteText(node.node_id), EscapeText(report.drain_refusal));
+    }
     is_complete &= !entry.may_hold_data;
   }
   return is_complete;

@@ -14,7 +14,7 @@ Result<std::vector<std::string>> ListNodesOfRack(const ClusterStatus& status,
                                                  std::string_view rack);
 
 // Returns whether none of `node_ids` holds data. Fails with kRefused if one is not listed as
-// draining, or if it is dead and lost objects may need its chunks.
+// draining, if its drain is suspended, or if it is dead and lost objects may need its chunks.
 Result<bool> IsDrainComplete(const ClusterReport& report, const std::vector<std::string>& node_ids);
 
 // Estimates the chunk bytes that have yet to leave `node_ids`. Their stored bytes are only an upper

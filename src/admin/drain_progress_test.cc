@@ -45,6 +45,19 @@ TEST(DrainProgressTest, DrainIsCompleteOnlyWithoutChunks) {
   EXPECT_EQ(check_drain().GetCode(), StatusCode::kRefused);
 }
 
+TEST(DrainProgressTest, SuspendedDrainFailsWithItsCause) {
+  const Member node{IncarnationId{1}};
+  ClusterObservation observation{.leader_address = Address(),
+                                 .leader_status = ClusterStatus{.drain_refusal = "the cause"}};
+  observation.leader_status->nodes = {{{"node", node, "rack", 1, NodeState::kDraining}}};
+  observation.statistics = {{node.incarnation}};
+  observation.map.groups.emplace_back().current.slots = {{node}};
+  EXPECT_TRUE(IsDrainComplete(BuildClusterReport(observation), {"node"})
+                  .GetStatus()
+                  .GetMessage()
+                  .ends_with("the cause"));
+}
+
 TEST(DrainProgressTest, EstimatesTheTimeOnceBytesHaveMoved) {
   DrainProgress progress;
   EXPECT_EQ(progress.DescribeProgress(TimePoint(5s), 900, 8),

@@ -89,6 +89,11 @@ ClusterStatus ClusterDriver::GetStatus() {
   for (const RegisteredNode& node : registry_.GetNodes()) {
     if (node.problem) status.diagnoses.push_back({node.info.node_id, *node.problem});
   }
+  if (absl::c_any_of(registry_.GetNodes(), [](const RegisteredNode& node) {
+        return node.is_draining && node.IsReachable();
+      })) {
+    status.drain_refusal = scheduler_.ValidateDrain().GetMessage();
+  }
   return status;
 }
 

@@ -36,6 +36,19 @@ void IndirectProber::StartProbe(const Address& address, std::span<const Register
   }
 }
 
+std::optional<Address> IndirectProber::ChooseHeartbeatRelay(
+    std::span<const RegisteredNode> nodes) const {
+  std::vector<Address> relays;
+  for (const RegisteredNode& node : nodes) {
+    if (node.has_reported && node.IsReachable() && !node.relay &&
+        node.time_without_direct_heartbeat < options_.failure_detection.probe_delay) {
+      relays.push_back(node.info.member.address);
+    }
+  }
+  if (relays.empty()) return std::nullopt;
+  return relays[environment_.GetRandom() % relays.size()];
+}
+
 void IndirectProber::ExpireProbes() {
   for (auto& [address, probe] : probes_) probe.age += options_.tick_interval;
   std::erase_if(probes_,

@@ -24,6 +24,8 @@ class IndirectProber {
   // `callback` gets each one's response.
   void StartProbe(const Address& address, std::span<const RegisteredNode> nodes,
                   const Callback& callback);
+  // Returns a random one of `nodes` whose heartbeats arrive directly.
+  std::optional<Address> ChooseHeartbeatRelay(std::span<const RegisteredNode> nodes) const;
   void EndProbe(const Address& address) { probes_.erase(address); }
   // Call once per tick_interval.
   void ExpireProbes();

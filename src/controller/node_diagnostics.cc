@@ -23,6 +23,8 @@ void NodeDiagnostics::DiagnoseNodes(std::span<RegisteredNode> nodes, Duration su
   for (RegisteredNode& node : nodes) {
     node.time_without_heartbeat =
         node.IsReachable() ? node.time_without_heartbeat + options_.tick_interval : 0s;
+    node.time_without_direct_heartbeat =
+        node.IsReachable() ? node.time_without_direct_heartbeat + options_.tick_interval : 0s;
     node.reachable_time = node.IsReachable() ? node.reachable_time + options_.tick_interval : 0s;
     node.silence_reports.AdvanceTime(options_.tick_interval);
     node.slowness_reports.AdvanceTime(options_.tick_interval);
@@ -121,7 +123,7 @@ std::optional<NodeProblem> NodeDiagnostics::ChooseProblem(const RegisteredNode& 
   if (node.responsiveness.IsSlow()) {
     return IsUnreachableByPeers(node) ? NodeProblem::kUnreachableByPeers : NodeProblem::kSlow;
   }
-  if (node.time_without_heartbeat >= options_.failure_detection.slow_timeout)
+  if (node.time_without_direct_heartbeat >= options_.failure_detection.slow_timeout)
     return NodeProblem::kNoHeartbeats;
   if (node.relay && node.IsReachable()) return NodeProblem::kUnreachableByController;
   if (node.silence_reports.HasTwoClients()) return NodeProblem::kUnreachableByClients;

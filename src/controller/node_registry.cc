@@ -168,6 +168,7 @@ Status NodeRegistry::RecordHeartbeat(const SelfReport& report) {
                      FormatAddress(member.address));
   }
   node->time_without_heartbeat = 0s;
+  if (!report.has_relay || node->relay) node->time_without_direct_heartbeat = 0s;
   ResolveDrain(*node, report);
   // A heartbeat that ends a stop is from a restarted node, or has been delayed.
   if (node->needs_probe || node->IsDead() || node->is_superseded ||
@@ -344,7 +345,16 @@ void NodeRegistry::StartProbe(const Address& address) {
   const auto [entry, is_new] = probes_.try_emplace(address);
   if (!is_new && !entry->second.is_backing_off) return StartIndirectProbe(address);
   Probe& probe = entry->second = {DescribeTarget(address)};
-  probe.call = StartCall(environment_, address, IdentifyRequest{},
+  // If only the node's own connections fail, it gets no map and releases no source without a relay.
+  const bool lacks_heartbeats =
+      absl::c_any_of(probe.target.earlier_incarnations, [&](IncarnationId id) {
+        const RegisteredNode& node = GetNode(id);
+        return !node.relay &&
+               node.time_without_heartbeat >= timeouts_.probe_delay + options_.call_timeout;
+      });
+  const IdentifyRequest request{lacks_heartbeats ? indirect_prober_.ChooseHeartbeatRelay(nodes_)
+                                                 : std::nullopt};
+  probe.call = StartCall(environment_, address, request,
                          std::bind_front(&NodeRegistry::HandleProbeResponse, this, address));
 }
 

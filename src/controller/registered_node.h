@@ -49,9 +49,11 @@ struct RegisteredNode : StoredNode {
 
   Responsiveness responsiveness;
   Duration time_without_heartbeat{0};  // While it answers probes.
-  bool is_quarantined = false;         // It runs, but its slots must be reassigned.
-  bool is_unstable = false;            // It gets slots only if the cluster needs it.
-  Duration reachable_time{0};          // Since it was last unreachable.
+  // The same, but a heartbeat through a relay counts only while the controller needs one too.
+  Duration time_without_direct_heartbeat{0};
+  bool is_quarantined = false;  // It runs, but its slots must be reassigned.
+  bool is_unstable = false;     // It gets slots only if the cluster needs it.
+  Duration reachable_time{0};   // Since it was last unreachable.
   ClientReports silence_reports;
   ClientReports slowness_reports;
   std::optional<NodeProblem> problem;

@@ -78,6 +78,30 @@ TEST_F(StalledControlTest, FormerAddressesDoNotStopFailureDetection) {
   EXPECT_EQ(GetNodeStatus(nodes[0]).node.state, NodeState::kDead);
 }
 
+TEST_F(StalledControlTest, DrainCompletesWhileNodesCannotCallTheController) {
+  FormCluster(20, /*group_count=*/32);
+  std::vector<Address> sources;
+  for (size_t index = 5; index < 9; ++index) sources.push_back(nodes[index].GetMember().address);
+  network.SetMessageFilter(
+      [sources, controller = options.controllers[0]](const SentMessage& message) {
+        return MessageFault{.is_dropped = !message.is_reply && message.destination == controller &&
+                                          absl::c_linear_search(sources, message.source)};
+      });
+  ASSERT_TRUE(CallController(DrainRequest{{"node-0", "node-1"}}).IsOk());
+  EXPECT_TRUE(WaitUntil(
+      [&] { return GetNodeStatus(nodes[0]).IsDrained() && GetNodeStatus(nodes[1]).IsDrained(); }));
+}
+
+TEST_F(StalledControlTest, StatusNamesTheCauseOfASuspendedDrain) {
+  FormCluster(8);
+  DropRequests<ConfigureRequest>();
+  ASSERT_TRUE(CallController(DrainRequest{{"node-0"}}).IsOk());
+  EXPECT_EQ(GetStatus().drain_refusal, "");
+  nodes[1].process->Crash();
+  network.RunFor(5s);
+  EXPECT_THAT(GetStatus().drain_refusal, testing::HasSubstr("would leave 6 nodes"));
+}
+
 TEST_F(StalledControlTest, NodeThatReturnsAfterAnotherTookItsIdIsListed) {
   FormCluster(20);
   nodes[0].process->Pause();

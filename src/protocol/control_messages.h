@@ -39,10 +39,12 @@ struct ClusterStatus {
   // The nodes whose dead incarnations block a group, because their state files are missing.
   std::vector<std::string> node_ids_to_declare_dead;
   std::vector<NodeDiagnosis> diagnoses;
+  // Why the nodes that an operator has drained cannot give up slots, or empty.
+  std::string drain_refusal;
 
   STRIPECACHE_FIELDS(is_formed, nodes, unavailable_group_count, changing_group_count,
                      pending_move_count, max_slots_per_rack, kAppended, node_ids_to_declare_dead,
-                     diagnoses)
+                     diagnoses, kAppended, drain_refusal)
   bool IsServing() const { return is_formed && unavailable_group_count == 0; }
   bool IsRebalancing() const { return changing_group_count > 0 || pending_move_count > 0; }
 };

@@ -63,11 +63,13 @@ struct SelfReport {
   std::vector<IncarnationId> predecessors;
   // Random if the process continues the incarnation after a crash, and otherwise 0.
   uint64_t crash_id = 0;
+  bool has_relay = false;  // No direct heartbeat has succeeded since it was given a relay.
 
   STRIPECACHE_FIELDS(node, cluster_id, promised_term, map_version, is_stopping,
                      max_stripe_chunk_count, kAppended, max_feature_level, feature_level,
                      peer_delays, can_await_turn, has_inherited_chunks, kAppended, keeps_slots,
-                     memory, is_draining, kAppended, predecessors, kAppended, crash_id)
+                     memory, is_draining, kAppended, predecessors, kAppended, crash_id, kAppended,
+                     has_relay)
 };
 
 struct HeartbeatReply {
@@ -103,7 +105,8 @@ struct IdentifyRequest {
   static constexpr Role kRole = Role::kNode;
   using Reply = SelfReport;
 
-  // The node that relays this request. The receiver sends its heartbeats through it too.
+  // The node that relays this request, or any node if the receiver's heartbeats do not arrive. The
+  // receiver sends its heartbeats through it too.
   std::optional<Address> relay;
 
   STRIPECACHE_FIELDS(kAppended, relay)

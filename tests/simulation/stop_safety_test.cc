@@ -77,9 +77,9 @@ TEST_F(StopSafetyTest, ObjectsWithInheritedChunksAreNotCountedAsLost) {
 
 TEST_F(StopSafetyTest, RestartsAtNewAddressesKeepTheChunks) {
   for (const bool restarts_controller : {false, true}) {
-    StartCluster(20);
+    StartCluster(48, /*group_count=*/24);
     for (int round = 0; round < 2; ++round) {
-      for (size_t index = 0; index < 6; ++index) RestartAtNewAddress(GetNode(index));
+      for (size_t index = 0; index < 14; ++index) RestartAtNewAddress(GetNode(index));
     }
     GetNetwork().RunFor(50ms);
     if (restarts_controller) cluster->RestartController(GetController());

@@ -88,7 +88,8 @@ SelfReport MembershipService::BuildReport() const {
           .is_draining = is_draining_,
           .predecessors =
               inherited.IsEmpty() ? std::vector<IncarnationId>() : inherited.GetPredecessors(),
-          .crash_id = crash_id_};
+          .crash_id = crash_id_,
+          .has_relay = relay_.has_value()};
 }
 
 const Address& MembershipService::GetControllerAddress() const {
