@@ -9,9 +9,9 @@ import pandas as pd
 import pytest
 
 import stripecache
-from stripecache._objects import encode_object
+from stripecache._objects import decode_object, encode_object
 
-from object_samples import run_round_trip
+from object_samples import copy_to_aligned_view, run_round_trip
 
 
 def test_polars_row_in_a_later_chunk_is_kept():
@@ -82,7 +82,7 @@ FORK_DURING_IMPORT = """
 import os, signal, sys, threading
 sys.path.insert(0, sys.argv[1])
 import numpy
-from stripecache._objects import encode_object
+from stripecache._objects import decode_object, encode_object
 
 is_importing, is_forking = threading.Event(), threading.Event()
 os.register_at_fork(before=is_forking.set)
@@ -119,3 +119,20 @@ def test_polars_export_with_an_invalid_category_index_is_refused(monkeypatch):
     monkeypatch.setattr(pl.DataFrame, "to_arrow", lambda *_, **_options: pa.table({"0": column}))
     with pytest.raises(TypeError, match="out of bounds"):
         encode_object(frame, False)
+
+
+def test_nested_polars_array_of_categorical_from_a_later_version_is_readable(request):
+    pl, pa = pytest.importorskip("polars"), pytest.importorskip("pyarrow")
+    if pl.__version__.startswith("1.17."):
+        reason = "Polars 1.17 cannot construct a nested Array of Categorical"
+        request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
+    labels = pa.DictionaryArray.from_arrays(pa.array([0], "uint32"), pa.array(["a"], "large_utf8"))
+    arrays = pa.FixedSizeListArray.from_arrays(labels, 1)
+    table = pa.table({"a": pa.FixedSizeListArray.from_arrays(arrays, 1)})
+    metadata = {"stripecache.polars_dtypes": '{"a": "lexical"}'}
+    content_type, parts = encode_object(table.replace_schema_metadata(metadata), False)
+    try:
+        frame = decode_object(f"{content_type}; type=polars", copy_to_aligned_view(parts), False)
+    except stripecache.DecodeError as error:
+        raise AssertionError(str(error)) from error
+    assert frame.rows() == [([["a"]],)]
