@@ -71,6 +71,11 @@ class QuorumCall {
   QuorumCall(const QuorumCall&) = delete;
   QuorumCall& operator=(const QuorumCall&) = delete;
 
+  // `check` runs before the call moves to another configuration, and its error ends the call.
+  void SetConfigurationCheck(std::function<Status(const GroupConfiguration&)> check) {
+    check_configuration_ = std::move(check);
+  }
+
   // Returns how long the latest reply took, without the retries before it.
   Duration GetReplyTime() const { return reply_time_; }
 
@@ -92,6 +97,9 @@ class QuorumCall {
       latest = fixed_configuration_;
     }
     if (latest != configuration_) {
+      if (Status status = check_configuration_ ? check_configuration_(*latest) : Status();
+          !status.IsOk())
+        return Finish(std::move(status));
       if (configuration_) context_.environment.CountEvent("quorum.epoch_restart");
       configuration_ = std::move(latest);
       replies_.clear();
@@ -150,6 +158,7 @@ class QuorumCall {
   std::function<void(Result<Replies>)> on_done_;
   const VoteFunction get_vote_;
   const ConfigurationPointer fixed_configuration_;
+  std::function<Status(const GroupConfiguration&)> check_configuration_;
   ConfigurationPointer configuration_;
   std::vector<Voter> voters_;
   Replies replies_;

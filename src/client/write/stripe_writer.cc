@@ -26,7 +26,7 @@ StripeWriter::StripeWriter(OperationBase& owner, UploadScheduler::Entry& entry, 
   timer_.Start(state_.hedge_policy.GetReplyTimeout() / 2);
 }
 
-// An acknowledged chunk stays valid when its holder leaves, because that becomes a chunk source.
+// A holder that leaves becomes a chunk source unless it is dead, which the commit checks.
 void StripeWriter::UpdateTargets() {
   ConfigurationPointer latest = state_.view.GetConfiguration(upload_.group);
   if (latest == configuration_) return;
@@ -98,6 +98,15 @@ void StripeWriter::StartUpload(size_t target_index, int chunk_index) {
       [this, target_index](ResponseBase& response) {
         HandleResponse(targets_[target_index], response);
       });
+}
+
+std::vector<StripeWriter::StoredChunk> StripeWriter::ListStoredChunks() const {
+  std::vector<StoredChunk> chunks;
+  for (const Target& target : targets_) {
+    if (target.state == Target::State::kAcknowledged)
+      chunks.push_back({target.member, *target.chunk_index});
+  }
+  return chunks;
 }
 
 // Bytes that are sent again and again to overloaded members are not progress.

@@ -21,6 +21,11 @@ Duration GetUnreachableDelay(const ClientContext& context);
 
 class StripeWriter {
  public:
+  struct StoredChunk {
+    Member holder;
+    int index = 0;
+  };
+
   struct Upload {
     GroupIndex group = 0;
     std::string key;
@@ -45,6 +50,7 @@ class StripeWriter {
   // stripe was or will be sent.
   void AbandonStripe();
 
+  std::vector<StoredChunk> ListStoredChunks() const;
   // Returns the members that answer but take no chunk. It omits the silent ones, since the fault
   // may be in the client's own link.
   MemberList ListRefusingMembers() const;

@@ -1,16 +1,35 @@
 #include "client/write/write_operation.h"
 
 #include <algorithm>
+#include <bitset>
 #include <utility>
 
 #include "client/recompute_cost.h"
+#include "placement/configuration.h"
 
 namespace stripecache {
 namespace {
 
 constexpr int kMaxAttemptCount = 8;
 constexpr Duration kMaxOverloadBackoff = 400ms;
+// After this long, the writer may have missed the replacement of a holder and the end of repair.
+constexpr Duration kMaxUnconfirmedTime = 1s;
 constexpr Duration kMinLinkOutageTime = 200ms;  // The minimum retransmission timeout of TCP.
+
+// Fails with kUnavailable if `configuration` names the holders of fewer than `min_count` indexes.
+Status CheckHolders(const std::vector<StripeWriter::StoredChunk>& chunks,
+                    const GroupConfiguration& configuration, int min_count) {
+  std::bitset<kMaxChunkCount> indexes;
+  for (const auto& [holder, index] : chunks) {
+    if (FindSlot(configuration, holder.incarnation) != nullptr ||
+        std::ranges::count(configuration.chunk_sources, holder) > 0) {
+      indexes.set(index);
+    }
+  }
+  if (std::cmp_greater_equal(indexes.count(), min_count)) return {};
+  return MakeError(StatusCode::kUnavailable, "only {} chunks are on nodes that remain in the group",
+                   indexes.count());
+}
 
 }  // namespace
 
@@ -222,17 +241,19 @@ void WriteOperation::UploadStripe() {
 }
 
 void WriteOperation::HandleUpload(const Status& status) {
-  if (status.IsOk()) {
-    RecordProgress();
-    record_.stripe.checksum = writer_->ComputeObjectChecksum();
-    record_.kind = RecordKind::kValue;
-    record_.time_to_live = write_.options.time_to_live;
-    record_.extension =
-        Serialize(RecordExtension{environment_.GetWallTime().time_since_epoch(),
-                                  EncodeRecomputeCost(write_.options.recompute_cost),
-                                  write_.options.content_type, uncompressed_bytes_});
-    return write_.lease_id != 0 ? ConfirmLease() : ConfirmCommit();
-  }
+  if (!status.IsOk()) return HandleFailedAttempt(status);
+  RecordProgress();
+  record_.stripe.checksum = writer_->ComputeObjectChecksum();
+  record_.kind = RecordKind::kValue;
+  record_.time_to_live = write_.options.time_to_live;
+  record_.extension = Serialize(RecordExtension{environment_.GetWallTime().time_since_epoch(),
+                                                EncodeRecomputeCost(write_.options.recompute_cost),
+                                                write_.options.content_type, uncompressed_bytes_});
+  const bool is_delayed = environment_.GetTime() - reserve_time_ >= kMaxUnconfirmedTime;
+  write_.lease_id != 0 || is_delayed ? ConfirmReservation() : ConfirmCommit();
+}
+
+void WriteOperation::HandleFailedAttempt(const Status& status) {
   if (status.GetCode() == StatusCode::kInvalidArgument &&
       record_.stripe.data_chunk_count < GetPreferredDataChunkCount()) {
     // The value may fit once more members are reachable.
@@ -268,8 +289,9 @@ void WriteOperation::HandleUpload(const Status& status) {
   RestartAfter(delay);
 }
 
-// A prefix delete either precedes this round, and has ended the lease, or finds the key listed.
-void WriteOperation::ConfirmLease() {
+// The round brings the present configuration. For a leased write, a prefix delete either precedes
+// it and has ended the lease, or finds the key listed.
+void WriteOperation::ConfirmReservation() {
   SendReservation({.key = write_.key,
                    .version = record_.version,
                    .lease_id = write_.lease_id,
@@ -281,6 +303,12 @@ void WriteOperation::ConfirmLease() {
 }
 
 void WriteOperation::ConfirmCommit() {
+  if (writer_) {
+    stored_chunks_ = writer_->ListStoredChunks();
+    const Status status = CheckHolders(stored_chunks_, *state_.view.GetConfiguration(group_),
+                                       record_.stripe.GetChunkCount());
+    if (!status.IsOk()) return HandleFailedAttempt(status);
+  }
   writer_.reset();
   entry_.reset();
   ticket_.reset();
@@ -295,6 +323,13 @@ void WriteOperation::ConfirmCommit() {
 
 // A fenced commit is retried: it succeeds if a checkpoint spreads the record from another member.
 void WriteOperation::CommitRecord() {
+  // The stripe can no longer change, but an unreadable one must not replace the previous value.
+  const auto check_holders = [this](const GroupConfiguration& configuration) {
+    return CheckHolders(stored_chunks_, configuration,
+                        write_.value ? record_.stripe.data_chunk_count : 0);
+  };
+  if (const Status status = check_holders(*state_.view.GetConfiguration(group_)); !status.IsOk())
+    return Abort(status);
   commit_.emplace(*this, group_, CommitRequest{{}, write_.key, record_},
                   [this](const auto& replies) {
                     if (!replies.IsOk()) return Abort(replies.GetStatus());
@@ -303,6 +338,7 @@ void WriteOperation::CommitRecord() {
                       SendSavedNotices();
                     Finish(record_.version);
                   });
+  commit_->SetConfigurationCheck(check_holders);
 }
 
 void WriteOperation::SendSavedNotices() {

@@ -64,7 +64,8 @@ class WriteOperation final : public Operation<Result<Version>> {
   void RestartAfter(Duration delay);
   void UploadStripe();
   void HandleUpload(const Status& status);
-  void ConfirmLease();
+  void HandleFailedAttempt(const Status& status);
+  void ConfirmReservation();
   void ConfirmCommit();
   void CommitRecord();
   void SendSavedNotices();
@@ -83,6 +84,7 @@ class WriteOperation final : public Operation<Result<Version>> {
   std::optional<UploadScheduler::Entry> entry_;
   std::optional<QuorumCall<ReserveRequest>> reservation_;
   std::optional<StripeWriter> writer_;
+  std::vector<StripeWriter::StoredChunk> stored_chunks_;
   std::optional<QuorumCall<CommitRequest>> commit_;
   Backoff backoff_;
   Handle retry_timer_;
