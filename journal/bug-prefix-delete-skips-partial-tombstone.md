@@ -1,6 +1,6 @@
 # A value survived a prefix delete after an interrupted delete
 
-**Found by** reading the listing code during another fix.
+**Found by** reading the listing code during another fix, and by an independent tester (a model), core.
 
 **Symptom.** A delete reached one member and was abandoned. A prefix delete that heard that member took the key for deleted, and
 a later get whose quorum omitted the member returned the value.

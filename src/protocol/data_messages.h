@@ -102,8 +102,10 @@ struct ReadRequest {
   // ignores it, and attaches whole chunks.
   uint64_t prefix_bytes = UINT64_MAX;
   SenderLevel sender;
+  uint32_t reader_id = 0;  // Distinct for each get of a whole value. Range reads share 0.
 
-  STRIPECACHE_FIELDS(header, key, selection, kAppended, access, prefix_bytes, sender)
+  STRIPECACHE_FIELDS(header, key, selection, kAppended, access, prefix_bytes, sender, kAppended,
+                     reader_id)
 
   ReadAccess GetAccess() const { return selection ? ReadAccess::kWholeValue : access; }
 
@@ -141,8 +143,10 @@ struct ReadChunkRequest {
   uint64_t size = UINT64_MAX;  // Truncated at the end of the chunk.
   bool is_background = false;
   bool omits_checksums = false;  // The reader has them from an earlier reply.
+  uint32_t reader_id = 0;        // As in ReadRequest.
 
-  STRIPECACHE_FIELDS(group, key, chunk, offset, size, is_background, kAppended, omits_checksums)
+  STRIPECACHE_FIELDS(group, key, chunk, offset, size, is_background, kAppended, omits_checksums,
+                     kAppended, reader_id)
 };
 
 // Reads a hot chunk from a replica, which first copies it from `holder` if necessary.

@@ -128,3 +128,55 @@ def test_stop_iteration_from_a_blocking_computation_releases_the_lease(cache):
     with pytest.raises(RuntimeError, match="StopIteration"):
         asyncio.run(cache.get_or_compute("stop", iter([]).__next__))
     assert asyncio.run(cache.get_or_compute("stop", lambda: 1, wait_timeout=60)) == 1
+
+
+def test_one_waiter_takes_over_from_a_holder_that_is_cancelled_during_its_store(start_cluster):
+    cache = stripecache.AsyncClient(start_cluster(nodes=7, network_delay="100ms").address, 60)
+    computations = []
+
+    async def cancel_store():
+        async def compute_first():
+            is_computing.set()
+            await asyncio.sleep(2)
+            # The store takes four round trips.
+            asyncio.get_running_loop().call_later(0.05, holder.cancel)
+            return b"first"
+
+        async def compute_again():
+            computations.append(None)
+            await asyncio.sleep(2)
+            return b"second"
+
+        is_computing = asyncio.Event()
+        holder = asyncio.create_task(cache.get_or_compute("key", compute_first))
+        await is_computing.wait()
+        waiters = [cache.get_or_compute("key", compute_again) for _ in range(5)]
+        return set(await asyncio.gather(*waiters))
+
+    assert len(asyncio.run(cancel_store())) == 1
+    assert len(computations) <= 1
+
+
+def test_cancel_of_a_store_does_not_wait_for_a_cluster_without_a_quorum(start_cluster):
+    cluster = start_cluster(nodes=7)
+    cache = stripecache.AsyncClient(cluster.address, 600)
+
+    async def cancel_stores():
+        """Each wait for a release would block the loop for the timeout of a lease round."""
+        barrier = asyncio.Barrier(201)
+
+        async def compute():
+            await barrier.wait()
+            await barrier.wait()
+            return b"value"
+
+        tasks = [asyncio.create_task(cache.get_or_compute(str(x), compute)) for x in range(200)]
+        await barrier.wait()
+        for index in range(7):
+            cluster.inject_fault("pause", index)
+        await barrier.wait()
+        await asyncio.sleep(0.3)
+        return [task.cancel() for task in tasks]
+
+    with ThreadPoolExecutor() as executor:
+        assert all(executor.submit(asyncio.run, cancel_stores()).result(timeout=60))

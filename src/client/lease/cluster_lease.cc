@@ -89,6 +89,22 @@ class LeaseHold {
   std::function<void()> on_released_;
 };
 
+// The outcome of StoreResultAsync, which normally follows the release. A cancelled call does not
+// wait for that, since it takes several timeouts without a quorum. Belongs to the loop.
+struct StoreCompletion {
+  void ReportIfReady() {
+    if (status && may_report && on_done) std::exchange(on_done, nullptr)(*status);
+  }
+  void AllowReport() {
+    may_report = true;
+    ReportIfReady();
+  }
+
+  Callback<Status> on_done;
+  std::optional<Status> status;
+  bool may_report = false;
+};
+
 class ClusterLease final : public Lease {
  public:
   ClusterLease(Client client, Result<LeaseGrant> grant)
@@ -99,28 +115,22 @@ class ClusterLease final : public Lease {
 
   Status StoreResult(std::span<const ByteSpan> parts, SetOptions options) override {
     return runner_.RunCall<Status>([&](const auto& on_done, CallWaiter&) {
-      return StoreResultAsync(parts, std::move(options), on_done);
+      return StartStore(parts, std::move(options),
+                        std::make_shared<StoreCompletion>(StoreCompletion{on_done}));
     });
   }
 
   Call StoreResultAsync(std::span<const ByteSpan> parts, SetOptions options,
                         Callback<Status> on_done) override {
-    if (hold_ == nullptr) {
-      runner_.PostCallback(std::bind_front(
-          std::move(on_done),
-          MakeError(StatusCode::kRefused, "the write was refused without a lease: {}",
-                    grant_.IsOk() ? "it was released" : grant_.GetStatus().GetMessage())));
-      return {};
-    }
-    if (!options.recompute_cost) {
-      options.recompute_cost = std::chrono::steady_clock::now() - start_time_;
-    }
-    return StartWrite(
-        runner_,
-        {grant_->key, Segments(parts.begin(), parts.end()), std::move(options), grant_->lease_id},
-        [hold = std::move(hold_), on_done = std::move(on_done)](const Status& status) {
-          hold->Release(!status.IsOk(), std::bind_front(on_done, status));
-        });
+    const auto completion = std::make_shared<StoreCompletion>(StoreCompletion{std::move(on_done)});
+    return Call([store = StartStore(parts, std::move(options), completion), client = client_,
+                 weak_completion = std::weak_ptr(completion),
+                 fork_count = EventLoop::GetForkCount()] {
+      store.Cancel();
+      if (fork_count != EventLoop::GetForkCount()) return;
+      if (const auto target = weak_completion.lock())
+        client.GetCallRunner().PostCallback([target] { target->AllowReport(); });
+    });
   }
 
   void ReportUnstorableResult() override { WaitForRelease(/*is_result_unstorable=*/true); }
@@ -135,6 +145,30 @@ class ClusterLease final : public Lease {
   }
 
  private:
+  Call StartStore(std::span<const ByteSpan> parts, SetOptions options,
+                  const std::shared_ptr<StoreCompletion>& completion) {
+    if (hold_ == nullptr) {
+      completion->status =
+          MakeError(StatusCode::kRefused, "the write was refused without a lease: {}",
+                    grant_.IsOk() ? "it was released" : grant_.GetStatus().GetMessage());
+      runner_.PostCallback([completion] { completion->AllowReport(); });
+      return {};
+    }
+    if (!options.recompute_cost) {
+      options.recompute_cost = std::chrono::steady_clock::now() - start_time_;
+    }
+    return StartWrite(
+        runner_,
+        {grant_->key, Segments(parts.begin(), parts.end()), std::move(options), grant_->lease_id},
+        [hold = std::move(hold_), completion](const Status& status) {
+          completion->status = status;
+          // After a cancellation, one waiter can take over and store its result.
+          hold->Release(!status.IsOk() && status.GetCode() != StatusCode::kInterrupted,
+                        [completion] { completion->AllowReport(); });
+          completion->ReportIfReady();
+        });
+  }
+
   void WaitForRelease(bool is_result_unstorable) {
     if (hold_ == nullptr) return;
     const std::shared_ptr<LeaseHold> hold = std::move(hold_);

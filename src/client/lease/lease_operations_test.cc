@@ -293,6 +293,21 @@ TEST_F(PrefixDeleteTest, RepeatsADeleteThatReachedOnlySomeMembers) {
   EXPECT_FALSE(HasValue());
 }
 
+TEST_F(PrefixDeleteTest, SupersedesASetThatReachedOnlyAMemberOutsideItsQuorum) {
+  network_.SetMessageFilter([this](const SentMessage& message) {
+    return MessageFault{.is_dropped = message.IsRequest<CommitRequest>() &&
+                                      message.destination != processes_[0]->GetAddress()};
+  });
+  write_.emplace(ClientContext{client_, state_}, Write{"key", Segments(1, AsBytes("value"))});
+  write_->Start();
+  network_.RunFor(5ms);
+  write_.reset();
+  InjectRequestFault(0, 1, {.is_dropped = true});
+  DeletePrefix();
+  InjectRequestFault(10, 16, {.is_dropped = true});
+  EXPECT_FALSE(HasValue());
+}
+
 TEST_F(LeaseTest, SurvivesReplacementOfSixMembers) {
   const LeaseGrant grant = *AcquireLease();
   Reconfigure(6, 22, 10);

@@ -49,6 +49,8 @@ void ReadOperation::StartRequests() {
   if (options_.select_ranges) request.access = ReadAccess::kRanges;
   if (options_.allocate_buffer) {
     request.access = ReadAccess::kWholeValue;
+    request.reader_id = reader_id_ =
+        static_cast<uint32_t>(start_time_.time_since_epoch().count()) + ++state_.get_count;
     uint64_t max_prefix_bytes = options_.max_prefix_bytes;
     if (state_.tuning.share_transfers) {
       sharing_.emplace(GetContext(), key_, [this] { AdvanceState(); });
@@ -111,6 +113,7 @@ void ReadOperation::CreateTransfer() {
                                             .key = key_,
                                             .stripe = record.stripe,
                                             .arrival_position = arrival_position_,
+                                            .reader_id = reader_id_,
                                             .is_whole_value = options_.allocate_buffer != nullptr,
                                             .on_range_final = options_.on_range_final,
                                             .on_block_delivered = notify_followers,

@@ -84,6 +84,7 @@ class ReadOperation final : public Operation<Result<ReadOutcome>> {
   GroupIndex group_ = 0;
   TimePoint start_time_;
   uint64_t arrival_position_ = 0;
+  uint32_t reader_id_ = 0;
   uint64_t prefix_bytes_ = 0;
   // For the prefixes whose replies have not started.
   LinkScheduler::Grant prefix_grant_{state_.scheduler};

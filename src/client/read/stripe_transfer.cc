@@ -176,7 +176,8 @@ bool StripeTransfer::SendNextRequest(uint64_t max_bytes) {
                                                .chunk = chunk,
                                                .offset = offset,
                                                .size = request->size_bytes,
-                                               .omits_checksums = !source.block_checksums.empty()},
+                                               .omits_checksums = !source.block_checksums.empty(),
+                                               .reader_id = options_.reader_id},
                               handle_reply);
   }
   if (!is_lateness_check_scheduled_) ScheduleLatenessCheck(GetSilenceMargin());

@@ -25,6 +25,7 @@ class StripeTransfer final : public ScheduledTransfer {
     const std::string& key;  // Must outlive the transfer.
     Stripe stripe;
     uint64_t arrival_position = 0;  // See ScheduledTransfer.
+    uint32_t reader_id = 0;         // See ReadRequest.
     bool is_whole_value = true;
     RangeCallback on_range_final;
     std::function<void()> on_block_delivered;

@@ -1,5 +1,7 @@
 #include "client/runtime/call_waiter.h"
 
+#include <cxxabi.h>
+
 #include "client/runtime/client_runtime.h"
 
 namespace stripecache {
@@ -21,6 +23,17 @@ void CallWaiter::AddEvent(std::function<void()> step) {
   has_event_ = true;
   event_added_.notify_one();
   if (on_event_) on_event_();
+}
+
+// The call refers to the caller's stack, which must not unwind before the call has ended.
+void CallWaiter::CaptureException(absl::FunctionRef<void()> function) {
+  try {
+    function();
+  } catch (const abi::__forced_unwind&) {
+    throw;
+  } catch (...) {
+    if (!exception_) exception_ = std::current_exception();
+  }
 }
 
 bool CallWaiter::ClaimLoop() {
@@ -63,7 +76,12 @@ void CallWaiter::RunCall(const std::function<Call()>& start,
         std::unique_lock lock(mutex_);
         event_added_.wait_until(lock, poll_time, [this] { return has_event_.load(); });
       }
-      if (RunSteps()) return ReleaseLoop(0);
+      if (RunSteps()) {
+        ReleaseLoop(0);
+        if (exception_) std::rethrow_exception(exception_);
+        return;
+      }
+      if (exception_ && !std::exchange(is_cancelled, true)) call.Cancel();
     } while (get_remaining_time() > 0s);
     if (is_cancelled || !is_interrupted) continue;
     ReleaseLoop(1);

@@ -1,14 +1,18 @@
 // The caller's side of a call: waits for its end, and runs the steps that must not run on the loop.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <atomic>
 #include <condition_variable>
 #include <deque>
+#include <exception>
 #include <functional>
 #include <memory>
 #include <mutex>
 
 #include "stripecache/call.h"
+#include "stripecache/status.h"
 
 namespace stripecache {
 
@@ -23,11 +27,13 @@ class CallWaiter {
   explicit CallWaiter(std::function<void()> on_event) : on_event_(std::move(on_event)) {}
 
   // Runs `on_result(step())` on the caller's thread, unless the call ends first. Only `step` may
-  // block, or make other calls.
+  // block, or make other calls. If it throws, the call is cancelled, and RunCall rethrows at its
+  // end.
   template <typename Step, typename Outcome>
   void DelegateStep(Step step, Callback<Outcome> on_result) {
     AddEvent([this, step = std::move(step), on_result = std::move(on_result)] {
-      Outcome outcome = step();
+      Outcome outcome = Status(StatusCode::kInterrupted, "the caller's function has thrown");
+      CaptureException([&] { outcome = step(); });
       ClaimLoop();
       on_result(std::move(outcome));
     });
@@ -43,13 +49,15 @@ class CallWaiter {
 
  private:
   void AddEvent(std::function<void()> step);
+  void CaptureException(absl::FunctionRef<void()> function);
   bool ClaimLoop();
   void ReleaseLoop(size_t own_call_count);
 
   const std::shared_ptr<ClientRuntime> runtime_;
   const std::function<void()> on_event_;
   bool has_loop_ = false;
-  std::mutex mutex_;  // Guards the members below.
+  std::exception_ptr exception_;  // The first that a step has thrown.
+  std::mutex mutex_;              // Guards the members below.
   std::condition_variable event_added_;
   std::deque<std::function<void()>> steps_;
   bool is_done_ = false;

@@ -54,6 +54,7 @@ struct ClientState {
   SharedTransferTable shared_transfers;
   UploadScheduler uploads;
   BlockIndexCache block_indexes;
+  uint32_t get_count = 0;  // Distinguishes the reader ids of gets that start at the same time.
   // Bounds the requests that wait in connections, where their time counts toward the timeout.
   AdmissionQueue read_admission;
   AdmissionQueue write_admission;

@@ -120,6 +120,21 @@ TEST_F(LinkSchedulerTest, OverwritesDoNotRestartASlowGet) {
   EXPECT_GT(get.latency, 4s);
 }
 
+TEST_F(LinkSchedulerTest, RangeReadsOfOthersDoNotLetAnOverwriteRestartASlowGet) {
+  const std::string value = StoreValue(kLargeSize);
+  const Get& get = StartGet(AddLinkClient({.bytes_per_second = 10 * kBytesPerSecondPerMbit}));
+  network_.RunFor(10ms);
+  std::byte last_byte{};
+  const Stripe stripe = LocateChunks().record.stripe;
+  for (uint64_t index = 1; index < stripe.data_chunk_count; ++index) {
+    const std::vector<ValueRange> ranges = {{index * stripe.GetChunkSize() - 1, {&last_byte, 1}}};
+    const ReadOptions options{.select_ranges = [&](const Record&) { return ranges; }};
+    ASSERT_TRUE(cluster_.RunOperation<ReadOperation>(client_, kKey, options).IsOk());
+  }
+  StoreValue(kLargeSize);
+  EXPECT_TRUE(WaitForValue(get, value));
+}
+
 TEST_F(LinkSchedulerTest, ConcurrentGetsOfOneVersionShareATransfer) {
   const std::string value = StoreValue(kLargeSize);
   SimulatedClient& client = AddLinkClient(kGigabitLink, {});

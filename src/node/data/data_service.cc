@@ -108,7 +108,7 @@ Payload DataService::SelectChunk(const ReadRequest& request, ReadReply& reply) {
   reply.replica = replica_router_.SelectReplica(request, stripe, chunk->index);
   if (reply.replica || request.GetAccess() == ReadAccess::kRanges) return {};
   const uint64_t prefix_size = request.GetPrefixSize(stripe, chunk->index);
-  if (prefix_size < stripe.GetChunkSize()) readers_.AddReader(*chunk);
+  if (prefix_size < stripe.GetChunkSize()) readers_.AddReader(*chunk, request.reader_id);
   if (prefix_size == 0) return {};
   auto buffer = context_.store.PinChunk(request.header.group, request.key, *chunk);
   reply.block_checksums = buffer->block_checksums;
@@ -136,7 +136,8 @@ void DataService::HandleReadChunk(const ReadChunkRequest& request,
   const uint64_t payload_size = GetTotalSize(payload.segments);
   context_.store.CountSentBytes(payload_size);
   if (payload_size > 0 && !request.is_background) {
-    readers_.RecordRequest(request.chunk, request.offset + payload_size == size_bytes);
+    readers_.RecordRequest(request.chunk, request.reader_id,
+                           request.offset + payload_size == size_bytes);
     // Only the fill of a replica has no size.
     if (request.size != UINT64_MAX) replica_router_.RecordSentBytes(request.key, payload_size);
   }

@@ -10,6 +10,22 @@ bool IsInScope(const ListRequest& request, std::string_view key) {
                                                : key.starts_with(request.prefix);
 }
 
+void MarkPendingCommit(Record& record, const Version& version) {
+  if (version <= record.version) return;
+  record.version = version;
+  if (!record.IsValue()) record.kind = RecordKind::kLost;
+}
+
+// A set whose writer has died may be committed on members outside the quorum of a prefix delete.
+// Its k+m holders always intersect that quorum.
+Record GetListedRecord(ObjectStore& store, const ListRequest& request, std::string_view key) {
+  Record record = store.GetRecord(request.header.group, key);
+  if (!request.invalidates_leases) return record;
+  for (const ChunkInfo& chunk : store.GetChunks(request.header.group, key))
+    MarkPendingCommit(record, chunk.version);
+  return record;
+}
+
 // Returns the next records in order: more than a page, unless they end. A key of the LossTable
 // appears as a tombstone of version zero.
 std::vector<KeyedRecord> CollectRecords(ObjectStore& store, const ListRequest& request) {
@@ -18,7 +34,8 @@ std::vector<KeyedRecord> CollectRecords(ObjectStore& store, const ListRequest& r
   std::vector<KeyedRecord> records;
   const auto add_record = [&](std::string_view key) {
     if (!IsInScope(request, key)) return false;
-    if (Record record = store.GetRecord(group, key); record.kind != RecordKind::kNoRecord) {
+    if (Record record = GetListedRecord(store, request, key);
+        record.kind != RecordKind::kNoRecord) {
       records.push_back({std::string(key), std::move(record)});
     }
     return records.size() <= kMaxListedKeyCount;
@@ -45,8 +62,7 @@ void AddPendingCommit(std::vector<KeyedRecord>& records, const std::string& key,
                       const Version& version) {
   auto position = std::ranges::lower_bound(records, key, {}, &KeyedRecord::key);
   if (position == records.end() || position->key != key) position = records.insert(position, {key});
-  position->record.version = version;
-  if (!position->record.IsValue()) position->record.kind = RecordKind::kLost;
+  MarkPendingCommit(position->record, version);
 }
 
 }  // namespace

@@ -12,7 +12,8 @@ namespace stripecache {
 // The versions that leased writes may still commit, by key.
 using PendingCommits = std::map<std::string, Version>;
 
-// A key of `pending_commits` appears with that version, and as lost unless it has a value.
+// For a prefix delete, a key of `pending_commits` or with uncommitted chunks appears with that
+// version, and as lost unless it has a value.
 ListReply BuildListReply(ObjectStore& store, const ListRequest& request,
                          const PendingCommits& pending_commits);
 

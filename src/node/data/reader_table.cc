@@ -1,5 +1,7 @@
 #include "node/data/reader_table.h"
 
+#include <algorithm>
+
 #include "node/node_options.h"
 #include "node/store/object_store.h"
 
@@ -9,28 +11,31 @@ namespace {
 // Equal to the time for which the transport keeps a payload that makes no progress.
 constexpr Duration kReaderTimeout = 10s;
 constexpr Duration kExpiryInterval = 1s;
+constexpr size_t kMaxListedReaderCount = 16;
 // Beyond these limits, an overwrite restarts the get.
 constexpr size_t kMaxChunkEntryCount = 8192;
 constexpr uint64_t kPinnedMemoryDivisor = 64;
 
 }  // namespace
 
-void ReaderTable::AddReader(ChunkId chunk) {
+void ReaderTable::AddReader(ChunkId chunk, uint32_t reader_id) {
   if (readers_.size() == kMaxChunkEntryCount && !readers_.contains(chunk)) return;
   Readers& readers = readers_[chunk];
-  ++readers.count;
+  if (std::ranges::count(readers.ids, reader_id) == 0) {
+    readers.has_unlisted_readers |= readers.ids.size() == kMaxListedReaderCount;
+    if (!readers.has_unlisted_readers) readers.ids.push_back(reader_id);
+  }
   readers.last_request_time = context_.environment.GetTime();
   if (!is_expiry_scheduled_) ScheduleExpiry();
 }
 
-void ReaderTable::RecordRequest(ChunkId chunk, bool includes_last_block) {
+void ReaderTable::RecordRequest(ChunkId chunk, uint32_t reader_id, bool includes_last_block) {
+  if (!includes_last_block) return AddReader(chunk, reader_id);
   const auto entry = readers_.find(chunk);
-  if (entry == readers_.end()) {
-    if (!includes_last_block) AddReader(chunk);
-    return;
-  }
-  entry->second.last_request_time = context_.environment.GetTime();
-  if (includes_last_block && --entry->second.count == 0) RemoveReaders(entry);
+  if (entry == readers_.end()) return;
+  Readers& readers = entry->second;
+  std::erase(readers.ids, reader_id);
+  if (readers.ids.empty() && !readers.has_unlisted_readers) RemoveReaders(entry);
 }
 
 void ReaderTable::PinSupersededChunks(GroupIndex group, std::string_view key,

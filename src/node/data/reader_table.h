@@ -5,6 +5,7 @@
 
 #include <memory>
 #include <string_view>
+#include <vector>
 
 #include "node/node_context.h"
 #include "protocol/record.h"
@@ -20,9 +21,9 @@ class ReaderTable {
   explicit ReaderTable(NodeContext& context) : context_(context) {}
 
   // A get will request more of `chunk`.
-  void AddReader(ChunkId chunk);
+  void AddReader(ChunkId chunk, uint32_t reader_id);
   // A reader ends with its request for the chunk's last block, or after a long time without one.
-  void RecordRequest(ChunkId chunk, bool includes_last_block);
+  void RecordRequest(ChunkId chunk, uint32_t reader_id, bool includes_last_block);
 
   // Call before the store frees the key's chunks below `version`.
   void PinSupersededChunks(GroupIndex group, std::string_view key, const Version& version);
@@ -31,7 +32,8 @@ class ReaderTable {
 
  private:
   struct Readers {
-    uint32_t count = 0;
+    std::vector<uint32_t> ids;
+    bool has_unlisted_readers = false;  // Then only the timeout ends the entry.
     TimePoint last_request_time;
     std::shared_ptr<const ChunkBuffer> buffer;
   };
