@@ -7,6 +7,8 @@
 
 namespace stripecache {
 
+bool HasAddressSpaceLimit();
+
 // Fails with kSystemError unless `size_bytes` can be mapped with room to spare for operator new,
 // whose failure in a library thread would end the process.
 Status CheckAddressSpace(size_t size_bytes);

@@ -326,3 +326,18 @@ def test_address_space_limit_fails_a_call_but_not_the_process(cache, shared_clus
             print(os.waitstatus_to_exitcode(os.wait()[1]), flush=True)
     """
     assert set(run_script(shared_cluster, script).split()) - {"1"} == {"0"}
+
+
+def test_library_thread_needs_address_space_for_its_malloc_arena(cache, shared_cluster):
+    """An arena takes 64 MiB, which could be all that the check for its thread's stack had left."""
+    script = """
+        import os, resource
+        cache.stat("limited")
+        thread_count = len(os.listdir("/proc/self/task"))
+        value = b"".join(b"%d,row" % index for index in range(100_000)) * 8
+        size = int(open("/proc/self/statm").read().split()[0]) * resource.getpagesize()
+        resource.setrlimit(resource.RLIMIT_AS, (size + (128 << 20),) * 2)
+        cache.set("limited", value)
+        print(cache.get("limited") == value, len(os.listdir("/proc/self/task")) - thread_count)
+    """
+    assert run_script(shared_cluster, script).split() == ["True", "0"]

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <condition_variable>
 #include <csignal>
+#include <future>
 #include <mutex>
 #include <thread>
 #include <vector>
@@ -23,6 +24,8 @@ constexpr size_t kMaxWorkerCount = 15;
 // The typical input of a task, by which waiting jobs age.
 constexpr uint64_t kTaskBytes = 128 * kKiB;
 constexpr size_t kDefaultStackBytes = 8 * kMiB;
+// A thread's first malloc maps this much, of which glibc keeps an aligned half as its arena.
+constexpr size_t kArenaMappingBytes = 128 * kMiB;
 
 }  // namespace
 
@@ -123,20 +126,26 @@ class WorkerPool {
 };
 
 Status StartLibraryThread(const char* name, std::function<void()> function) {
-  RETURN_IF_ERROR(CheckAddressSpace(kDefaultStackBytes));
+  RETURN_IF_ERROR(CheckAddressSpace(kDefaultStackBytes + kArenaMappingBytes));
   sigset_t all_signals;
   sigset_t previous_mask;
   sigfillset(&all_signals);
   pthread_sigmask(SIG_SETMASK, &all_signals, &previous_mask);
   const absl::Cleanup restore = [&] { pthread_sigmask(SIG_SETMASK, &previous_mask, nullptr); };
+  std::promise<std::unique_ptr<char>> first_allocation;
+  const auto arena_created = first_allocation.get_future();
   try {
-    std::thread([name, function = std::move(function)] {
+    std::thread([name, function = std::move(function),
+                 first_allocation = std::move(first_allocation)]() mutable {
+      first_allocation.set_value(std::make_unique<char>());
       pthread_setname_np(pthread_self(), name);
       function();
     }).detach();
   } catch (const std::system_error& error) {
     return MakeError(StatusCode::kSystemError, "cannot start a thread: {}", error.what());
   }
+  // Otherwise the next check would count the arena's space as free.
+  if (HasAddressSpaceLimit()) arena_created.wait();
   return {};
 }
 
