@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <sys/shm.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <cstdlib>
 
@@ -21,10 +22,15 @@ std::shared_ptr<HostTable> AttachHostTable() {
   const char* link_name = secure_getenv("STRIPECACHE_LINK");
   // The number is the version of the layout.
   const std::string name =
-      fmt::format("stripecache/2/{}",
+      fmt::format("stripecache/2/user/{}/{}", geteuid(),
                   link_name != nullptr ? link_name : std::to_string(network_namespace.st_ino));
   const int id =
-      shmget(static_cast<key_t>(HashHostTableKey(name) | 1), sizeof(HostTable), IPC_CREAT | 0666);
+      shmget(static_cast<key_t>(HashHostTableKey(name) | 1), sizeof(HostTable), IPC_CREAT | 0600);
+  // Another user can predict the key, and create the segment first.
+  shmid_ds segment{};
+  if (shmctl(id, IPC_STAT, &segment) != 0 || segment.shm_perm.cuid != geteuid() ||
+      (segment.shm_perm.mode & (S_IRWXG | S_IRWXO)) != 0)
+    return nullptr;
   void* memory = shmat(id, nullptr, 0);
   if (reinterpret_cast<intptr_t>(memory) == -1) return nullptr;
   return {static_cast<HostTable*>(memory), shmdt};

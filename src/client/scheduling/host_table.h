@@ -1,6 +1,6 @@
-// The memory through which the client processes of a host schedule its link together.
+// The memory through which a user's client processes on a host schedule its link together.
 //
-// It is advisory, and any local user may write it. So it holds only byte counts, times and hashes
+// It is advisory, and a writer may stop at any step. So it holds only byte counts, times and hashes
 // of node addresses, it has no locks, each entry expires, and readers bound whatever they read.
 #pragma once
 
@@ -45,9 +45,9 @@ struct HostTable {
   std::array<SlowNode, 256> slow_nodes;  // By address_hash.
 };
 
-// Returns the table of the processes in this network namespace, or of those with the same
-// STRIPECACHE_LINK if that is set. Returns null if the system offers no shared memory, and the
-// process then schedules alone.
+// Returns the table of this user's processes in this network namespace, or of those with the same
+// STRIPECACHE_LINK if that is set. Returns null if the system offers no shared memory, or if other
+// users could access it, and the process then schedules alone.
 std::shared_ptr<HostTable> AttachHostTable();
 
 // Returns the same number in every process.

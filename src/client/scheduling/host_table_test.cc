@@ -1,5 +1,9 @@
 // Several client processes behind one link.
+#include <sys/shm.h>
+#include <unistd.h>
+
 #include <cstring>
+#include <fstream>
 
 #include "client/read/read_test_fixture.h"
 
@@ -160,6 +164,33 @@ TEST(AttachHostTableTest, AttachmentsShareMemory) {
   ASSERT_TRUE(first && second && first != second);
   const uint64_t owner_id = ++first->uplink.last_owner_id;
   EXPECT_GE(second->uplink.last_owner_id, owner_id);
+}
+
+// The inode number of a System V mapping is its segment's identifier.
+int FindSegmentId(const void* address) {
+  const std::string prefix = fmt::format("{:x}-", reinterpret_cast<uintptr_t>(address));
+  std::ifstream mappings("/proc/self/maps");
+  int inode = -1;
+  for (std::string line; std::getline(mappings, line);) {
+    if (line.starts_with(prefix)) std::sscanf(line.c_str(), "%*s %*s %*s %*s %d", &inode);
+  }
+  return inode;
+}
+
+TEST(AttachHostTableTest, UsesNoTableThatOtherUsersCanAccess) {
+  setenv("STRIPECACHE_LINK", fmt::format("test-{}", getpid()).c_str(), 1);
+  const std::shared_ptr<HostTable> table = AttachHostTable();
+  ASSERT_TRUE(table);
+  const int id = FindSegmentId(table.get());
+  shmid_ds segment{};
+  ASSERT_EQ(shmctl(id, IPC_STAT, &segment), 0);
+  EXPECT_EQ(segment.shm_perm.mode & 0777, 0600);
+
+  segment.shm_perm.mode = 0666;
+  EXPECT_EQ(shmctl(id, IPC_SET, &segment), 0);
+  EXPECT_EQ(AttachHostTable(), nullptr);
+  shmctl(id, IPC_RMID, nullptr);
+  unsetenv("STRIPECACHE_LINK");
 }
 
 }  // namespace
