@@ -305,8 +305,14 @@ MUTATIONS = [
     Mutation(
         "lease-not-confirmed-before-commit",
         "src/client/write/write_operation.cc",
-        "write_.lease_id != 0 ? ConfirmLease()",
-        "false ? ConfirmLease()",
+        "write_.lease_id != 0 || is_delayed",
+        "is_delayed",
+    ),
+    Mutation(
+        "commit-ignores-dead-holders",
+        "src/client/write/write_operation.cc",
+        "std::cmp_greater_equal(indexes.count(), min_count)",
+        "true",
     ),
     Mutation(
         "prefix-delete-ignores-pending-commits",
