@@ -7,6 +7,7 @@
 #include <string>
 
 #include "buffers.h"
+#include "call_stack.h"
 #include "client/read/entry_list_operation.h"
 #include "client/runtime/call_runner.h"
 #include "completion_queue.h"
@@ -237,8 +238,11 @@ py::object ConvertListing(Result<Listing> outcome) {
                                   details ? ToSeconds(details->creation_time) : 0));
   }
   const std::optional<py::bytes> incomplete_directory(listing.incomplete_directory);
+  py::list deletes;
+  for (const ListedKey& deleted : listing.deletes)
+    deletes.append(py::make_tuple(py::bytes(deleted.key), FormatVersion(deleted.version)));
   return py::make_tuple(entries, ToSeconds(listing.loss_times.direct_time),
-                        ToSeconds(listing.loss_times.nested_time), incomplete_directory);
+                        ToSeconds(listing.loss_times.nested_time), incomplete_directory, deletes);
 }
 
 template <ListScope kScope, bool kStopsAtFirstEntry>
@@ -365,6 +369,7 @@ PYBIND11_MODULE(_native, module) {
   DefineBufferClass(module);
   DefineHashingFunctions(module);
   DefineValuePartsClass(module);
+  module.def("is_library_on_stack", IsLibraryOnStack);
   py::class_<SetOptions>(module, "SetOptions").def(py::init(&MakeSetOptions));
   py::class_<CallHandle>(module, "Call").def("cancel", &CallHandle::Cancel);
   py::class_<CompletionQueue, std::shared_ptr<CompletionQueue>>(module, "CompletionQueue")

@@ -9,9 +9,12 @@ import threading
 from collections.abc import Iterator
 from types import FrameType
 
+from fsspec.spec import AbstractFileSystem
+
 # The identities of a frame and of its code, and the offset of its current instruction.
 CallSite = tuple[int, int, int]
 
+FORWARDING_PACKAGES = ("stripecache", "fsspec")
 # These instructions run other code only by releasing a reference.
 RELEASING_OPCODES = {
     opcode
@@ -67,17 +70,30 @@ def get_package_name(frame: FrameType | None) -> str:
     return get_module_name(frame).partition(".")[0]
 
 
+def get_method_owner(frame: FrameType) -> object:
+    """Returns the first argument. The frame then keeps its current variables until it ends."""
+    code = frame.f_code
+    return frame.f_locals.get(code.co_varnames[0]) if code.co_argcount else None
+
+
+def is_filesystem_method(frame: FrameType) -> bool:
+    """Returns whether a subclass or wrapper runs a method of fsspec's interface in `frame`."""
+    is_interface_name = frame.f_code.co_name in vars(AbstractFileSystem)
+    return is_interface_name and isinstance(get_method_owner(frame), AbstractFileSystem)
+
+
 def find_calling_frame(start: FrameType | None = None) -> FrameType | None:
-    """Returns the innermost frame outside of this package and fsspec, if the thread has one."""
-    packages = ("stripecache", "fsspec")
-    return next((x for x in iterate_frames(start) if get_package_name(x) not in packages), None)
+    """Returns the innermost frame outside of this package, fsspec and other file systems."""
+    frames = (x for x in iterate_frames(start) if get_package_name(x) not in FORWARDING_PACKAGES)
+    return next((x for x in frames if not is_filesystem_method(x)), None)
 
 
 def is_called_by_local_cache() -> bool:
     """Returns whether simplecache or filecache is about to download a file."""
-    caller = next((x for x in iterate_frames() if get_package_name(x) != "stripecache"), None)
-    is_cache = get_module_name(caller) == "fsspec.implementations.cached"
-    return bool(caller and is_cache and caller.f_code.co_name != "exists")
+    caller = next(
+        (x for x in iterate_frames() if get_module_name(x) == "fsspec.implementations.cached"), None
+    )
+    return bool(caller and caller.f_code.co_name == "_open")
 
 
 def is_running_finalizer(frame: FrameType) -> bool:

@@ -7,24 +7,32 @@ from __future__ import annotations
 
 import contextlib
 import posixpath
+import re
 import threading
 import time
+import weakref
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from types import FrameType
 from typing import TYPE_CHECKING, Any
 
-from stripecache._callers import get_module_name, get_thread_frames, iterate_frames
+from stripecache._callers import (
+    get_method_owner,
+    get_module_name,
+    get_thread_frames,
+    iterate_frames,
+)
 from stripecache._errors import Error, RefusedError
-from stripecache._listing import Listing, fetch_listing, get_directory_prefix
+from stripecache._listing import Listing, fetch_listing, get_directory_prefix, get_marker_key
 from stripecache._lost_names import get_hive_prefix
 
 if TYPE_CHECKING:
-    from stripecache.filesystem import StripecacheFileSystem
+    from stripecache._file_changes import FileChanges
 
 MAX_LISTING_AGE_SECONDS = 1.0
 # A frame's f_locals accepts additional names, and keeps them until the call returns.
 STATE_VARIABLE_NAME = "_stripecache_replacement"
+FORWARDING_MODULES = ("fsspec.implementations.dirfs", "fsspec.implementations.cached")
 
 
 @dataclass
@@ -36,17 +44,10 @@ class Partition:
     has_failed: bool = False
 
 
-def get_marker_key(key: str) -> str:
-    """Returns a key that matches the usual patterns for `key`, such as part-*.parquet."""
-    directory, name = posixpath.split(key)
-    stem, dot, extension = name.partition(".")
-    return posixpath.join(directory, f"{stem}.incomplete{dot}{extension}")
-
-
 class DatasetReplacement:
     """One call of write_dataset with existing_data_behavior="delete_matching"."""
 
-    def __init__(self, filesystem: StripecacheFileSystem, prefix: str) -> None:
+    def __init__(self, filesystem: FileChanges, prefix: str) -> None:
         self._filesystem, self._prefix = filesystem, prefix
         self.partitions: dict[str, Partition] = {}
         self._new_keys: set[str] = set()
@@ -54,8 +55,9 @@ class DatasetReplacement:
         self._listing: Listing | None = None
         self._listing_deadline = 0.0
 
-    def has_partition(self, filesystem: StripecacheFileSystem, directory: str) -> bool:
-        return filesystem is self._filesystem and directory in self.partitions
+    def has_partition(self, filesystem: FileChanges, directory: str) -> bool:
+        is_same_cluster = filesystem.client._address == self._filesystem.client._address
+        return is_same_cluster and directory in self.partitions
 
     def _list_partition(self, directory: str) -> Listing:
         """Partitions share a listing, because each listing asks every group."""
@@ -112,6 +114,9 @@ class DatasetReplacement:
             return
         # While the partition has files of both versions, this lost file makes its readers raise.
         marker_key = get_marker_key(key)
+        if marker_key not in old_keys:
+            # If deletes are refused, this fails while the old partition is still readable.
+            filesystem._delete_value(marker_key)
         filesystem._mark_as_lost([marker_key])
         try:
             store_value()
@@ -127,29 +132,18 @@ class DatasetReplacement:
             filesystem._delete_value(old_key)
 
 
-def is_write_dataset_frame(frame: FrameType) -> bool:
-    return (get_module_name(frame), frame.f_code.co_name) == ("pyarrow.dataset", "write_dataset")
+# Includes those of failed calls, whose frames a traceback can keep.
+live_replacements: set[weakref.ref[DatasetReplacement]] = set()
 
 
-def list_running_writes(method_name: str) -> list[dict[str, Any]]:
-    """Returns the variables of the calls of write_dataset with delete_matching that may be calling.
-
-    Their FSSpecHandler must be in `method_name`, unless the calling thread is in no such handler.
-    """
-    handler, forwarding_modules = None, ("stripecache.", "fsspec.", "pyarrow.fs")
-    for frame in iterate_frames():
-        if frame.f_code.co_qualname == f"FSSpecHandler.{method_name}":
-            handler = frame.f_locals["self"]
-        elif is_write_dataset_frame(frame):
-            break
-        elif not get_module_name(frame).startswith(forwarding_modules):
-            return []
-    frames = (x for top in (frame, *get_thread_frames().values()) for x in iterate_frames(top))
+def list_running_writes() -> list[dict[str, Any]]:
+    """Returns the variables of each thread's calls of write_dataset with delete_matching."""
     return [
-        variables
-        for variables in (x.f_locals for x in frames if is_write_dataset_frame(x))
-        if variables["existing_data_behavior"] == "delete_matching"
-        and (handler is None or handler is resolve_target(variables)[0])
+        frame.f_locals
+        for top_frame in (None, *get_thread_frames().values())
+        for frame in iterate_frames(top_frame)
+        if (get_module_name(frame), frame.f_code.co_name) == ("pyarrow.dataset", "write_dataset")
+        and frame.f_locals["existing_data_behavior"] == "delete_matching"
     ]
 
 
@@ -161,19 +155,55 @@ def resolve_target(variables: dict[str, Any]) -> tuple[Any, str]:
     return getattr(filesystem, "handler", None), directory
 
 
-def defer_partition_deletes(filesystem: StripecacheFileSystem, directory: str) -> bool:
+def list_calling_frames() -> list[FrameType]:
+    """Returns the frames of this thread up to PyArrow's native code, innermost first."""
+    frames = []
+    for frame in iterate_frames():
+        if get_module_name(frame) == "pyarrow.dataset":
+            break
+        frames.append(frame)
+    return frames
+
+
+def find_emptying_handler(filesystem: FileChanges) -> Any:
+    """Returns the handler whose delete_dir_contents PyArrow has called, if it can be deferred.
+
+    The new files must arrive before write_dataset returns. That is unknown for a wrapper from
+    outside of fsspec, and false for one that is in a transaction of its own.
+    """
+    if all(x.f_code.co_qualname != "FSSpecHandler._delete_dir_contents" for x in iterate_frames()):
+        return None
+    frames = list_calling_frames()
+    handlers = [get_method_owner(x) for x in frames if x.f_code.co_name == "delete_dir_contents"]
+    # Only PyArrow's native code calls a handler without a frame of Python code below it.
+    if frames[-1].f_code.co_name != "delete_dir_contents":
+        return None
+    wrapper: Any = getattr(handlers[0], "fs", None)
+    while wrapper is not filesystem:
+        classes = type(wrapper).__mro__
+        if not any(x.__module__ in FORWARDING_MODULES for x in classes) or wrapper._intrans:
+            return None
+        wrapper = wrapper.fs
+    return handlers[-1]
+
+
+def defer_partition_deletes(filesystem: FileChanges, directory: str) -> bool:
     """Returns False unless write_dataset is emptying `directory` in order to write it."""
-    if all(x.f_code.co_qualname != "FSSpecHandler.delete_dir_contents" for x in iterate_frames()):
+    if (calling_handler := find_emptying_handler(filesystem)) is None:
         return False
     replacements = []
-    for variables in list_running_writes("delete_dir_contents"):
+    for variables in list_running_writes():
         handler, base_directory = resolve_target(variables)
+        if handler is not calling_handler:
+            continue
         prefix = get_directory_prefix(filesystem._strip_protocol(base_directory))
-        if handler.fs is not filesystem:  # A wrapper may have changed the path.
+        if getattr(handler, "fs", None) is not filesystem:  # A wrapper may have changed the path.
             prefix = get_hive_prefix(f"{directory}/") or get_directory_prefix(directory)
         if get_directory_prefix(directory).startswith(prefix):
             replacement = DatasetReplacement(filesystem, prefix)
-            replacements.append(variables.setdefault(STATE_VARIABLE_NAME, replacement))
+            replacement = variables.setdefault(STATE_VARIABLE_NAME, replacement)
+            live_replacements.add(weakref.ref(replacement, live_replacements.discard))
+            replacements.append(replacement)
     if replacements:
         partition = Partition(set(filesystem._history.remove_directory(directory)))
         for replacement in replacements:
@@ -181,12 +211,24 @@ def defer_partition_deletes(filesystem: StripecacheFileSystem, directory: str) -
     return bool(replacements)
 
 
-def find_partition_replacement(
-    filesystem: StripecacheFileSystem, key: str
-) -> DatasetReplacement | None:
-    """A wrapper such as simplecache opens `key` only when PyArrow closes its own file."""
-    for variables in list_running_writes("open_output_stream"):
+def find_partition_replacement(filesystem: FileChanges, key: str) -> DatasetReplacement | None:
+    """Finds the running call of write_dataset to which the file `key` belongs.
+
+    Either its handler is opening the file, or the name matches its basename_template, because a
+    wrapper such as simplecache opens `key` only when PyArrow closes its own file.
+    """
+    directory, name = posixpath.split(key)
+    replacements = filter(None, (reference() for reference in live_replacements.copy()))
+    if not any(x.has_partition(filesystem, directory) for x in replacements):
+        return None
+    frames = (x for x in list_calling_frames() if x.f_code.co_name == "open_output_stream")
+    handlers, name_match = [get_method_owner(frame) for frame in frames], None
+    for variables in list_running_writes():
         replacement: DatasetReplacement | None = variables.get(STATE_VARIABLE_NAME)
-        if replacement and replacement.has_partition(filesystem, posixpath.dirname(key)):
-            return replacement
-    return None
+        if replacement and replacement.has_partition(filesystem, directory):
+            if any(x is resolve_target(variables)[0] for x in handlers):
+                return replacement
+            template_parts = variables["basename_template"].split("{i}")
+            if re.search(r"\d+".join(map(re.escape, template_parts)), name):
+                name_match = replacement
+    return name_match

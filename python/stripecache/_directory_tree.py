@@ -24,6 +24,7 @@ from stripecache._listing import (
     describe_directory,
     describe_lost_file,
     describe_object,
+    fetch_confirmed_listing,
     fetch_listing,
     get_directory_prefix,
 )
@@ -104,7 +105,7 @@ class DirectoryTree(AbstractFileSystem):
 
     def _get_listing(self, prefix: str) -> Listing:
         if not (listing := self._find_reusable_listing(prefix)):
-            listing = fetch_listing(self.client, prefix)
+            listing = fetch_confirmed_listing(self.client, prefix)
             reusable_listings.get([]).append((self.client, listing))
         return listing
 
@@ -115,8 +116,10 @@ class DirectoryTree(AbstractFileSystem):
         listing = self._find_reusable_listing(prefix) or fetch_listing(
             self.client, prefix, "list_first_entries"
         )
-        if listing.files and not listing.list_paths(1, includes_directories=True):
-            listing = self._get_listing(prefix)  # The first keys were not valid paths.
+        has_records = listing.files or listing.deletes
+        if has_records and not listing.list_paths(1, includes_directories=True):
+            # The first keys were not valid paths, or the files are being replaced.
+            listing = self._get_listing(prefix)
         return bool(
             listing.incomplete_directory or listing.list_paths(1, includes_directories=True)
         )

@@ -5,17 +5,21 @@ from __future__ import annotations
 import contextlib
 import itertools
 import posixpath
+import re
 import threading
 from collections import OrderedDict
 from dataclasses import dataclass
 from datetime import UTC, datetime
 from typing import TYPE_CHECKING, Any
 
+from fsspec.implementations.dirfs import DirFileSystem
+
 from stripecache._callers import CallSite, find_calling_frame, get_call_site, get_thread_frames
-from stripecache._duckdb_writer import DuckDbWriter
-from stripecache._errors import Error, VersionChangedError
+from stripecache._duckdb_writer import DuckDbWriter, ThreadFiles
+from stripecache._errors import Error, RefusedError, VersionChangedError
+from stripecache._file_changes import WRITE_OPTIONS
 from stripecache._listing import Details
-from stripecache._paths import LiteralPath, is_valid_file_key
+from stripecache._paths import LiteralPath
 from stripecache._write_history import insert_entry
 
 if TYPE_CHECKING:
@@ -23,6 +27,7 @@ if TYPE_CHECKING:
 
 NATIVE_THREAD_ID = 0
 COMPRESSED_SUFFIXES = (".gz", ".zst")
+UUID_PATTERN = re.compile("[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}")
 
 # The last version of each key that any DuckDB database has seen, and its reported second.
 reported_seconds: dict[str, tuple[str, int]] = {}
@@ -92,6 +97,7 @@ class QueryVersionGuard:
 class WriteState:
     sequence_number: int
     has_old_file: bool
+    options: dict[str, Any]
     is_saved: bool = False
 
 
@@ -109,24 +115,22 @@ class DuckDbAdapter:
         self._guard = QueryVersionGuard()
         self._writes: OrderedDict[str, WriteState] = OrderedDict()
         self._sequence_numbers = itertools.count()
-        # The temporary key of each file that isfile has reported. The values have no meaning.
+        # The temporary key of each file that isfile has reported, which a prepared statement does
+        # only once. The values have no meaning.
         self._temporary_keys: OrderedDict[str, bool] = OrderedDict()
-        # The key and data of the last temporary file that each thread has released unclosed.
-        self._released_files: dict[int, tuple[str, list[bytes]]] = {}
+        self._thread_files: ThreadFiles = {}
+        # By thread, the absent key that isfile has just reported as present.
+        self._pretended_keys: dict[int, str] = {}
 
     def _get_key(self, url: str) -> str:
-        """DuckDB appends a slash and a name even to a directory that ends with a slash."""
-        key: str = self._filesystem._strip_protocol(url)
-        if not key or is_valid_file_key(key) or self._filesystem.client.stat(key):
-            return key
-        return posixpath.normpath(key)
+        return str(self._filesystem._strip_protocol(url))
 
     def _get_file(self, url: str) -> Details:
         file = self._filesystem._get_file(self._get_key(url))
         self._guard.check_version(file["name"], file["version"])
         return file
 
-    def glob(self, url: str) -> list[str]:
+    def glob(self, url: str, **options: Any) -> list[str]:
         keys: list[str] = self._filesystem.glob(self._get_key(url))
         self._guard.start_query(keys)
         return keys
@@ -140,11 +144,17 @@ class DuckDbAdapter:
     def isfile(self, url: str) -> bool:
         """Reports a compressed file as present, so that COPY uses a temporary file for it.
 
-        DuckDB derives an invalid temporary path from a URL without a directory.
+        DuckDB derives an invalid temporary path from a URL without a directory. With APPEND, it
+        tries names that differ in a UUID until one is absent, so the second one gets the truth.
         """
         key = self._get_key(url)
         self._temporary_keys.pop(key, None)
-        if ("/" in key and key.endswith(COMPRESSED_SUFFIXES)) or self._filesystem.isfile(key):
+        last_key = self._pretended_keys.pop(threading.get_ident(), key)
+        is_retry = last_key != key and UUID_PATTERN.sub("", last_key) == UUID_PATTERN.sub("", key)
+        is_present = self._filesystem.isfile(key)
+        if not is_present and not is_retry and "/" in key and key.endswith(COMPRESSED_SUFFIXES):
+            is_present, self._pretended_keys[threading.get_ident()] = True, key
+        if is_present:
             insert_entry(self._temporary_keys, get_temporary_key(key), True)
             return True
         self._writes.pop(key, None)
@@ -157,7 +167,7 @@ class DuckDbAdapter:
             return not self._filesystem.client.stat(key)
         return self._filesystem.isdir(key)
 
-    def ls(self, url: str, **options: Any) -> list[Details]:
+    def ls(self, url: str, *, wrappers: list[Any], **options: Any) -> list[Details]:
         """DuckDB appends each name to `url`, and removes the files for OVERWRITE."""
         try:
             entries = self._filesystem.ls(self._get_key(url))
@@ -166,29 +176,31 @@ class DuckDbAdapter:
         for entry in entries:
             for key in entry["name"], get_temporary_key(entry["name"]):
                 self._writes.pop(key, None)
-        return [{**entry, "name": posixpath.basename(entry["name"])} for entry in entries]
+        names = [posixpath.basename(entry["name"]) for entry in entries]
+        for wrapper in reversed(wrappers):
+            if isinstance(wrapper, DirFileSystem):  # It removes its directory from each name.
+                names = wrapper._join(names)
+        return [{**entry, "name": name} for entry, name in zip(entries, names, strict=True)]
 
-    def open(self, url: str, mode: str) -> Any:
+    def open(self, url: str, mode: str = "rb", *arguments: Any, **options: Any) -> Any:
         filesystem, key = self._filesystem, self._get_key(url)
         if mode != "wb":
             file = filesystem.open(key, mode)
             self._guard.check_version(key, file.details["version"])
             return file
-        store_value = filesystem._prepare_write(key, False, {})
-        write = WriteState(next(self._sequence_numbers), has_old_file=filesystem.isfile(key))
+        options = {name: options[name] for name in options.keys() & WRITE_OPTIONS}
+        store_value = filesystem._prepare_write(key, False, options)
+        write = WriteState(next(self._sequence_numbers), filesystem.isfile(key), options)
         insert_entry(self._writes, key, write)
 
         def store_parts(parts: list[bytes]) -> None:
             filesystem._apply_change(lambda: store_value(parts), key)
             write.is_saved = True
 
-        def keep_released_parts(parts: list[bytes]) -> None:
-            self._released_files[threading.get_ident()] = key, parts
+        is_temporary = key in self._temporary_keys
+        return DuckDbWriter(key, store_parts, self._thread_files, is_temporary=is_temporary)
 
-        is_temporary = self._temporary_keys.pop(key, False)
-        return DuckDbWriter(key, store_parts, keep_released_parts if is_temporary else None)
-
-    def rm(self, url: str, recursive: bool = False) -> None:
+    def rm(self, url: str, recursive: bool = False, maxdepth: int | None = None) -> None:
         """The cleanup of a failed COPY leaves each old file, or a lost file in its place."""
         filesystem, key = self._filesystem, self._get_key(url)
         write = self._writes.pop(key, None)
@@ -201,16 +213,22 @@ class DuckDbAdapter:
         elif write.is_saved:
             filesystem._apply_change(lambda: filesystem._mark_as_lost([key]), key)
 
-    def mv(self, source_url: str, target_url: str) -> None:
+    def mv(self, source_url: str, target_url: str, **options: Any) -> None:
         filesystem, source = self._filesystem, self._get_key(source_url)
         target = self._get_key(target_url)
-        self._temporary_keys.pop(source, None)
         write = self._writes.pop(source, None)
-        released_key, parts = self._released_files.pop(threading.get_ident(), ("", []))
-        if released_key == source and write and not write.is_saved:
-            store_value = filesystem._prepare_write(target, False, {})
+        for thread_id, pretended_key in self._pretended_keys.copy().items():
+            if pretended_key == target:
+                self._pretended_keys.pop(thread_id, None)
+        compressed_key, value = self._thread_files.pop(threading.get_ident(), ("", None))
+        if value is not None and compressed_key == source:
+            if (parts := value.take_parts()) is None:
+                raise RefusedError(f"the file {target!r} was not saved, because a write failed")
+            store_value = filesystem._prepare_write(target, False, write.options if write else {})
             filesystem._apply_change(lambda: store_value(parts), target)
             return
+        if write and not write.is_saved:
+            raise RefusedError(f"the file {target!r} was not saved, because it was never closed")
         try:
             filesystem.mv([source], [target])
         except Exception:

@@ -2,6 +2,7 @@
 
 import logging
 import posixpath
+import threading
 from collections.abc import Callable
 
 from stripecache import _native
@@ -10,12 +11,12 @@ from stripecache._errors import RefusedError
 
 logger = logging.getLogger("stripecache")
 
-# EXPORT DATABASE writes each of these with one call, and never closes it.
-EXPORT_SCRIPT_NAMES = ("schema.sql", "load.sql")
 GZIP_HEADER_SIZE = 10
 # Of a frame without a content size, and of an empty one.
 ZSTD_STREAM_HEADERS = (b"\x28\xb5\x2f\xfd\x00", b"\x28\xb5\x2f\xfd\x20\x00")
 PartsHandler = Callable[[list[bytes]], None]
+# By thread, the key and value of the compressed file that it wrote last, until a close or move.
+ThreadFiles = dict[int, tuple[str, _native.ValueParts]]
 
 
 def is_compressed_stream(first_data: bytes) -> bool:
@@ -24,33 +25,37 @@ def is_compressed_stream(first_data: bytes) -> bool:
     return is_gzip or first_data.startswith(ZSTD_STREAM_HEADERS)
 
 
+def is_export_script(key: str, first_data: bytes) -> bool:
+    """EXPORT DATABASE writes each of its two scripts with one call, and never closes it."""
+    text = first_data.strip()
+    is_sql = not text or text.startswith((b"CREATE ", b"COPY ")) or text.endswith(b";")
+    return is_sql and posixpath.basename(key) in ("schema.sql", "load.sql")
+
+
 class DuckDbWriter:
     """Sets the value only in a call that can fail the COPY, so never in its finalizer.
 
     DuckDB ends and releases a compressed file in the same way after a success and a failure. Only
-    the move of a temporary file shows a success, for which `keep_released_parts` gets the data.
+    the move of a temporary file shows a success. The thread that ends the stream also moves it.
     """
 
     def __init__(
-        self, key: str, store_parts: PartsHandler, keep_released_parts: PartsHandler | None
+        self, key: str, store_parts: PartsHandler, thread_files: ThreadFiles, *, is_temporary: bool
     ) -> None:
         self._key, self._store_parts = key, store_parts
-        self._keep_released_parts = keep_released_parts
+        self._thread_files, self._is_temporary = thread_files, is_temporary
         self._value = _native.ValueParts(key, MAX_VALUE_SIZE)
-        self._is_closed = self._is_compressed = False
+        self._is_closed = self._is_compressed = self._is_saved = False
 
     def __del__(self) -> None:
-        if (parts := self._value.take_parts()) is None:
-            return
-        if self._is_compressed and self._keep_released_parts:
-            self._keep_released_parts(parts)
-        else:
+        if not (self._is_compressed or self._is_saved) and self._value.take_parts() is not None:
             logger.warning("the file %r was not saved, because it was never closed", self._key)
 
     def write(self, data: bytes) -> int:
-        if not self._value.tell():
+        is_first_write = not self._value.tell()
+        if is_first_write:
             self._is_compressed = is_compressed_stream(data)
-        if self._is_compressed and not self._keep_released_parts:
+        if self._is_compressed and not self._is_temporary:
             self._value.take_parts()
             raise NotImplementedError(
                 f"DuckDB does not report whether the compressed file {self._key!r} is complete: "
@@ -58,8 +63,11 @@ class DuckDbWriter:
                 "name ends with .gz or .zst, or use Parquet or no compression"
             )
         size = self._value.write(data)
-        if posixpath.basename(self._key) in EXPORT_SCRIPT_NAMES:
-            self.close()
+        if self._is_compressed:
+            self._thread_files[threading.get_ident()] = self._key, self._value
+        self._is_saved = is_first_write and is_export_script(self._key, data)
+        if self._is_saved:
+            self._store_parts([data])
         return size
 
     def tell(self) -> int:
@@ -72,6 +80,7 @@ class DuckDbWriter:
         if self._is_closed:
             return
         self._is_closed = True
+        self._thread_files.pop(threading.get_ident(), None)
         self._value.close()
         if (parts := self._value.take_parts()) is None:
             raise RefusedError(f"the file {self._key!r} was not saved, because a write failed")

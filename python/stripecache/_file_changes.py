@@ -9,6 +9,7 @@ from typing import Any
 from stripecache import _native
 from stripecache._arguments import Seconds, encode_key, make_set_options
 from stripecache._client import Client
+from stripecache._deferred_deletes import find_partition_replacement
 from stripecache._directory_tree import (
     DirectoryTree,
     get_literal_prefix,
@@ -21,6 +22,7 @@ from stripecache._lost_names import create_value, mark_as_lost, restore_lost_nam
 from stripecache._write_history import FileWrite
 
 WRITE_OPTIONS = {"ttl", "recompute_cost"}
+StoreMethod = Callable[[str, _native.SetOptions, object], None]
 
 
 def reject_unknown_options(options: dict[str, Any], known_names: set[str]) -> None:
@@ -76,6 +78,14 @@ class FileChanges(DirectoryTree):
 
     def _delete_value(self, key: str) -> None:
         self.client.delete(key)
+
+    def _wrap_store(
+        self, key: str, store: StoreMethod, options: _native.SetOptions
+    ) -> Callable[[object], None]:
+        """Returns the function that stores a value, and runs the deletes that wait for it."""
+        if replacement := find_partition_replacement(self, key):
+            return lambda value: replacement.store_file(key, lambda: store(key, options, value))
+        return lambda value: store(key, options, value)
 
     def _set_value(self, key: str, options: _native.SetOptions, value: object) -> None:
         write = self._start_write(key)

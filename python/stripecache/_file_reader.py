@@ -55,7 +55,7 @@ class ValueReader(AbstractBufferedFile):
             self._read_prefix_size = max(self._read_prefix_size, end)
             end = min(end, self.size)
         elif end != self.size and not self._has_read_end:
-            self._guard.check_read(self.path, version, self.fs.client)
+            self._guard.check_read(self.path, version)
         try:
             data = self._read_through_window(start, min(end, self.size))
         except VersionChangedError:

@@ -2,6 +2,8 @@
 
 import bisect
 import itertools
+import posixpath
+import time
 from dataclasses import dataclass, replace
 from typing import Any, Literal, Self
 
@@ -12,6 +14,7 @@ from stripecache._object_info import ObjectInfo
 # What fsspec's `info` returns. That of a lost file has a "miss_reason".
 Details = dict[str, Any]
 ListMethod = Literal["list_entries", "list_first_entries", "list_one_entry"]
+MAX_CONFIRMATION_COUNT = 3
 
 
 def describe_directory(key: str) -> Details:
@@ -36,6 +39,16 @@ def get_directory_prefix(directory: str) -> str:
     return f"{directory}/" if directory else ""
 
 
+def get_marker_key(key: str) -> str:
+    """Returns the key that is a lost file while `key` replaces the other files of its directory.
+
+    It matches the usual patterns for `key`, such as part-*.parquet.
+    """
+    directory, name = posixpath.split(key)
+    stem, dot, extension = name.partition(".")
+    return posixpath.join(directory, f"{stem}.incomplete{dot}{extension}")
+
+
 def list_ancestors(key: str) -> list[str]:
     """Returns the directories above `key`, innermost first, without the root."""
     return [key[:index] for index in range(len(key) - 1, 0, -1) if key[index] == "/"]
@@ -52,6 +65,8 @@ class Listing:
     """The same for the other files."""
     incomplete_directory: str | None = None
     """One that has certainly lost such a file. Ends with "*" if its name is only partly known."""
+    deletes: frozenset[tuple[str, str]] = frozenset()
+    """The key and version of each recent delete."""
 
     def may_lack_files(self, *, includes_nested: bool = True) -> bool:
         """A loss that is not certain to be in this directory counts if a file predates it."""
@@ -99,7 +114,7 @@ def fetch_listing(client: Client, prefix: str, method: ListMethod = "list_entrie
     if len(encode_key(prefix)) > MAX_KEY_SIZE:
         return Listing(prefix, [])
     list_entries = getattr(client._get_native(), method)
-    entries, direct_time, nested_time, encoded_directory = list_entries(encode_key(prefix))
+    entries, direct_time, nested_time, encoded_directory, deletes = list_entries(encode_key(prefix))
     files = []
     for encoded_key, kind, version, size, timestamp in entries:
         key = decode_key(encoded_key)
@@ -113,4 +128,39 @@ def fetch_listing(client: Client, prefix: str, method: ListMethod = "list_entrie
             files.append(describe_lost_file(key, "lost"))
     files.sort(key=lambda file: file["name"])
     directory = None if encoded_directory is None else decode_key(encoded_directory)
-    return Listing(prefix, files, direct_time, nested_time, directory)
+    decoded_deletes = frozenset((decode_key(key), version) for key, version in deletes)
+    return Listing(prefix, files, direct_time, nested_time, directory, decoded_deletes)
+
+
+def list_removed_files(earlier: Listing, later: Listing) -> list[Details]:
+    """Returns the files that `later` lacks, and that may have existed between the two listings."""
+    files = {
+        key: describe_file(key, 1, version, time.time())
+        for key, version in later.deletes - earlier.deletes
+    }
+    files.update((file["name"], file) for file in earlier.files)
+    for file in later.files:
+        files.pop(file["name"], None)
+    return list(files.values())
+
+
+def fetch_confirmed_listing(client: Client, prefix: str) -> Listing:
+    """Includes each file that existed at one instant. A read of a file that is gone then raises.
+
+    One listing asks the groups at different times, so it can miss both a file and its replacement.
+    """
+    later = fetch_listing(client, prefix)
+    if not later.files and not later.deletes:
+        return later
+    for _ in range(MAX_CONFIRMATION_COUNT):
+        earlier, later = later, fetch_listing(client, prefix)
+        if not (removed_files := list_removed_files(earlier, later)):
+            break
+    files = {file["name"]: file for file in [*removed_files, *later.files]}
+    earlier_versions = {file["name"]: file.get("version") for file in earlier.files}
+    for file in later.files:
+        # The marker of a new file may have been set after the listing asked the marker's group.
+        if "version" in file and file["version"] != earlier_versions.get(file["name"]):
+            marker = fetch_listing(client, get_marker_key(file["name"]), "list_one_entry")
+            files.update((x["name"], x) for x in marker.files)
+    return replace(later, files=[files[key] for key in sorted(files)])

@@ -7,7 +7,7 @@ from typing import Any
 
 from fsspec.utils import common_prefix, other_paths
 
-from stripecache._callers import get_module_name, iterate_frames
+from stripecache._callers import get_module_name, is_filesystem_method, iterate_frames
 
 URL_PREFIX = "stripecache://"
 # These pass names, never patterns, to rm, cp, mv and cat.
@@ -32,8 +32,8 @@ def make_literal(path: Any) -> Any:
 def mark_library_path(path: Any) -> Any:
     """Returns `path`, or a list of paths, as literal if the calling library has no patterns."""
     forwarding_modules = ("stripecache.", "fsspec.spec", "fsspec.implementations.")
-    module_names = map(get_module_name, iterate_frames())
-    caller = next((x for x in module_names if not x.startswith(forwarding_modules)), "")
+    frames = (x for x in iterate_frames() if not get_module_name(x).startswith(forwarding_modules))
+    caller = get_module_name(next((x for x in frames if not is_filesystem_method(x)), None))
     path = convert_to_list(path)
     return make_literal(path) if caller.startswith(LITERAL_PATH_MODULES) else path
 
@@ -46,8 +46,37 @@ def check_file_key(key: str) -> None:
     if not is_valid_file_key(key):
         raise ValueError(
             f"the path {key!r} has an empty, '.' or '..' component, so readers of its directory "
-            "would omit the file: remove the repeated slash or the component"
+            "would omit the file: remove the repeated slash or the component, or delete the files "
+            "that are stored under this spelling"
         )
+
+
+def normalize_key(key: str, is_stored: Callable[[str], bool]) -> str:
+    """Removes the empty and "." components, unless keys with this spelling are stored."""
+    components = key.split("/")
+    normalized_key = "/".join(x for x in components if x not in ("", "."))
+    if normalized_key in (key, ""):
+        return key
+    first_index = next(i for i, x in enumerate(components) if x in ("", "."))
+    # The spelling ends with the next name, which can be a file, a directory or a pattern.
+    names = (i for i, x in enumerate(components) if i > first_index and x not in ("", "."))
+    spelling = "/".join(components[: next(names, len(components)) + 1])
+    return key if is_stored(spelling) else normalized_key
+
+
+def respell_names(result: Any, key: str, spelling: str) -> Any:
+    """Replaces the prefix `key` in a result of ls or find, whose callers expect `spelling`."""
+    if key == spelling:
+        return result
+
+    def respell_entry(entry: Any) -> Any:
+        if isinstance(entry, str):
+            return spelling + entry.removeprefix(key)
+        return {**entry, "name": respell_entry(entry["name"])}
+
+    if isinstance(result, dict):
+        return {respell_entry(name): respell_entry(entry) for name, entry in result.items()}
+    return list(map(respell_entry, result))
 
 
 def pair_paths(

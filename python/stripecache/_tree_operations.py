@@ -4,6 +4,7 @@ import contextlib
 import errno
 import glob
 import os
+import time
 from collections.abc import Callable
 from typing import Any
 
@@ -13,6 +14,7 @@ from fsspec.implementations.local import LocalFileSystem, make_path_posix
 from stripecache._arguments import make_set_options
 from stripecache._directory_tree import (
     make_not_found_error,
+    reusable_listings,
     reuse_listings,
 )
 from stripecache._errors import RefusedError
@@ -32,6 +34,8 @@ from stripecache._paths import (
 )
 
 GENERIC_PUT_OPTIONS = {"mode", "block_size"}
+# A checkpoint drops no tombstone that is younger.
+MIN_TOMBSTONE_SECONDS = 2.5
 
 
 class TreeOperations(FileChanges):
@@ -66,8 +70,8 @@ class TreeOperations(FileChanges):
     @reuse_listings
     def _plan_deletes(
         self, paths: list[str], recursive: bool, maxdepth: int | None
-    ) -> tuple[list[str], list[str]]:
-        """Returns the keys, and the prefixes that have lost files without names."""
+    ) -> tuple[list[str], list[str], list[str]]:
+        """Returns the keys, the listed files among them, and the prefixes with unnamed losses."""
         keys, prefixes = set(), []
         for path in paths:
             key, is_pattern = self._strip_protocol(path), self._is_pattern(path)
@@ -85,21 +89,30 @@ class TreeOperations(FileChanges):
                     prefixes.append(listing.prefix)
         if paths and not keys and not prefixes:
             raise make_not_found_error(paths[0])
-        return sorted(x for x in keys if x and not x.startswith(tuple(prefixes))), prefixes
+        listed_keys = {file["name"] for _, x in reusable_listings.get() for file in x.files}
+        return sorted(filter(None, keys)), sorted(keys & listed_keys), prefixes
 
     def _remove_paths(self, paths: list[str], recursive: bool, maxdepth: int | None) -> None:
-        keys, prefixes = self._plan_deletes(paths, recursive, maxdepth)
+        keys, files, prefixes = self._plan_deletes(paths, recursive, maxdepth)
+        is_marked = len(files) > 1
+        start_time = time.monotonic()
+        if is_marked:
+            self._mark_unfinished_deletes(files)
         for prefix in prefixes:
             self.client.delete_prefix(prefix)
-        if recursive and len(keys) > 1:
-            self._mark_unfinished_delete(keys[-1])
         for key in keys:
-            self._delete_value(key)
+            if not key.startswith(tuple(prefixes)):
+                self._delete_value(key)
+        if is_marked and time.monotonic() - start_time > MIN_TOMBSTONE_SECONDS:
+            # The nodes may have dropped the names of the marked files.
+            with contextlib.suppress(FileNotFoundError):
+                for prefix in self._plan_deletes(paths, recursive, maxdepth)[2]:
+                    self.client.delete_prefix(prefix)
 
-    def _mark_unfinished_delete(self, last_key: str) -> None:
-        """The rest of a dataset then raises if the deletes before that of `last_key` fail."""
+    def _mark_unfinished_deletes(self, keys: list[str]) -> None:
+        """Precedes the first delete, so that a reader of any subset raises after a failure."""
         with contextlib.suppress(RefusedError):  # A cache that refuses sets must permit deletes.
-            self._mark_as_lost([last_key])
+            self._mark_as_lost(keys)
 
     def _pair_paths(
         self, source: Any, target: Any, recursive: bool, maxdepth: int | None, *, is_download: bool
@@ -141,7 +154,7 @@ class TreeOperations(FileChanges):
             compression="auto", content_type=info.content_type, **options
         )
         value = self._read_version(describe_object(source, info), 0, info.size)
-        self._set_value(target, set_options, value)
+        self._wrap_store(target, self._set_value, set_options)(value)
         return info.version
 
     def _copy_values(self, copies: list[tuple[str, str]], options: dict[str, Any]) -> list[str]:
@@ -180,10 +193,10 @@ class TreeOperations(FileChanges):
         Copies nothing from an incomplete dataset, because a partial copy would look complete.
         """
         self._make_set_options(options)
-        source, on_error = (
-            mark_library_path(path1),
-            on_error or ("ignore" if recursive else "raise"),
-        )
+        source = mark_library_path(path1)
+        # A file that disappears after its listing may have been replaced by one that is not listed.
+        is_listed = not (isinstance(source, list) and isinstance(path2, list))
+        on_error = on_error or ("ignore" if recursive and not is_listed else "raise")
         self._apply_copies(
             source,
             path2,
@@ -233,8 +246,9 @@ class TreeOperations(FileChanges):
             info = self.client.stat(key)
             return info is not None and info.version != versions[key]
 
-        if len(sources) > 1 and not is_overwritten(sources[-1]):
-            self._mark_unfinished_delete(sources[-1])
+        for source in sources if len(sources) > 1 else ():
+            if not is_overwritten(source):
+                self._mark_unfinished_deletes([source])
         for source in sources:
             if not is_overwritten(source):
                 self._delete_value(source)

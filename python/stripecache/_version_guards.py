@@ -1,6 +1,7 @@
 """Keeps a library that opens a file several times from reading two of its versions."""
 
 import contextlib
+import sys
 import traceback
 import weakref
 from collections.abc import Callable
@@ -8,11 +9,17 @@ from dataclasses import dataclass
 from types import FrameType
 from typing import Any
 
-from stripecache._client import Client
+from stripecache._callers import get_method_owner, iterate_frames
 from stripecache._errors import Error, VersionChangedError
-from stripecache._listing import list_ancestors
+from stripecache._listing import Details
 
 PARQUET_MAGIC_NUMBERS = (b"PAR1", b"PARE")
+HANDLER_READ_METHODS = {
+    "get_file_info",
+    "get_file_info_selector",
+    "open_input_file",
+    "open_input_stream",
+}
 
 
 def make_footer_error(key: str, version: str) -> VersionChangedError:
@@ -48,7 +55,7 @@ class FooterGuard:
     def remove_open_footer(self, file: object) -> None:
         self._open_footers.pop(id(file), None)
 
-    def check_read(self, key: str, version: str, client: Client) -> None:
+    def check_read(self, key: str, version: str) -> None:
         """For a reader that has not itself read the end of `version`."""
         footers = [
             (key, self._footer_versions.get(key, version)),
@@ -67,6 +74,8 @@ class HandlerFooterGuard(FooterGuard):
         self._first_versions: dict[str, str] = {}
         self.opened_versions: dict[str, str] = {}
         """The first of each key."""
+        # The version of each file at the time when a _metadata above it was opened.
+        self._summarized_versions: dict[str, str] = {}
         # The version and size of each file that was opened since the last discovery of a dataset.
         self._current_files: dict[str, tuple[str, int]] = {}
 
@@ -85,20 +94,20 @@ class HandlerFooterGuard(FooterGuard):
         if is_footer and version < self._first_versions.setdefault(key, version):
             self._first_versions[key] = version
 
-    def _check_summary_file(self, key: str, version: str, client: Client) -> None:
-        """Without a footer, the offsets come from _metadata, which a rewrite deletes first."""
-        for summary_key in (f"{directory}/_metadata" for directory in list_ancestors(key)):
-            if summary_version := self.opened_versions.get(summary_key):
-                info = client.stat(summary_key)
-                if not info or info.version != summary_version:
-                    raise make_footer_error(summary_key, summary_version)
-                self._first_versions[key] = version
-                return
+    def record_summary(self, summary: Details, files: list[Details]) -> None:
+        """`files` were listed after the lookup of `summary`, which a rewrite deletes first."""
+        versions = {file["name"]: file.get("version", "") for file in files}
+        if versions.get(summary["name"]) != summary["version"]:
+            raise make_footer_error(summary["name"], summary["version"])
+        self._summarized_versions = versions | self._summarized_versions
 
-    def check_read(self, key: str, version: str, client: Client) -> None:
-        super().check_read(key, version, client)
-        if key not in self._first_versions:
-            self._check_summary_file(key, version, client)
+    def check_read(self, key: str, version: str) -> None:
+        super().check_read(key, version)
+        # Without a footer, the offsets come from _metadata.
+        if key not in self._first_versions and (
+            self._summarized_versions.get(key, version) != version
+        ):
+            raise make_footer_error(key, self._summarized_versions[key])
         if self._first_versions.get(key, version) != version:
             raise VersionChangedError(
                 f"this PyFileSystem has read the footers of several versions of {key!r}: create "
@@ -115,10 +124,12 @@ def get_handler_guard(handler: object) -> HandlerFooterGuard:
     return attributes.setdefault("_stripecache_footer_guard", HandlerFooterGuard())
 
 
-def find_handler_guard(caller: FrameType | None) -> HandlerFooterGuard | None:
-    if not caller or not caller.f_code.co_qualname.startswith("FSSpecHandler."):
-        return None
-    return get_handler_guard(caller.f_locals["self"])
+def find_handler_frame() -> FrameType | None:
+    """Returns the outermost frame in which a file system handler of PyArrow lists or opens."""
+    module = sys.modules.get("pyarrow.fs")
+    frames = [x for x in iterate_frames() if x.f_code.co_name in HANDLER_READ_METHODS]
+    handler_class = getattr(module, "FSSpecHandler", ())
+    return next((x for x in frames[::-1] if isinstance(get_method_owner(x), handler_class)), None)
 
 
 @dataclass(eq=False)

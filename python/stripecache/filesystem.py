@@ -12,11 +12,12 @@ from fsspec.spec import AbstractBufferedFile, make_instance
 from fsspec.utils import tokenize
 
 from stripecache._arguments import Seconds, make_set_options
-from stripecache._callers import find_calling_frame, get_package_name
+from stripecache._callers import find_calling_frame, get_method_owner, get_package_name
 from stripecache._client import Client
-from stripecache._deferred_deletes import defer_partition_deletes, find_partition_replacement
+from stripecache._deferred_deletes import defer_partition_deletes
 from stripecache._directory_tree import (
     DirectoryTree,
+    get_literal_prefix,
 )
 from stripecache._duckdb_adapter import DuckDbAdapter
 from stripecache._errors import Error
@@ -25,18 +26,23 @@ from stripecache._file_reader import ValueReader
 from stripecache._file_writer import CompressingWriter, ValueWriter
 from stripecache._listing import (
     Details,
+    fetch_confirmed_listing,
+    fetch_listing,
+    get_directory_prefix,
 )
-from stripecache._method_dispatch import dispatch_by_caller
+from stripecache._method_dispatch import dispatch_by_caller, redirect_instance_calls
 from stripecache._paths import (
     check_file_key,
     mark_library_path,
+    normalize_key,
+    respell_names,
 )
 from stripecache._tree_operations import TreeOperations
 from stripecache._version_guards import (
     FooterGuard,
     ShardIndexGuard,
     check_planned_version,
-    find_handler_guard,
+    find_handler_frame,
     get_handler_guard,
 )
 from stripecache._write_history import FileWrite
@@ -106,11 +112,24 @@ class StripecacheFileSystem(TreeOperations):
         attributes: dict[str, DuckDbAdapter] = self.__dict__
         return attributes.setdefault("_duckdb_adapter", DuckDbAdapter(self))
 
+    @redirect_instance_calls("_resolve_path")
     @classmethod
     def _strip_protocol(cls, path: Any) -> Any:
         # Dask joins a top-level directory to its empty parent with a slash.
         key = super()._strip_protocol(path)
         return key if isinstance(key, list) else key.lstrip("/")
+
+    def _resolve_path(self, path: Any) -> Any:
+        if isinstance(path, list):
+            return list(map(self._resolve_path, path))
+        return normalize_key(type(self)._strip_protocol(path), self._is_spelling_stored)
+
+    def _is_spelling_stored(self, spelling: str) -> bool:
+        if self._find_file(spelling):
+            return True
+        prefix = get_literal_prefix(f"{spelling}/")
+        listing = fetch_listing(self.client, prefix, "list_first_entries")
+        return bool(listing.files or listing.incomplete_directory)
 
     def _get_resolved_options(self) -> dict[str, Any]:
         return {
@@ -145,11 +164,13 @@ class StripecacheFileSystem(TreeOperations):
 
     def find(self, path: str, *arguments: Any, **options: Any) -> Any:
         self._record_discovery()
-        return super().find(path, *arguments, **options)
+        key = self._strip_protocol(path)
+        result = super().find(key, *arguments, **options)
+        return respell_names(result, key, type(self)._strip_protocol(path))
 
     def _record_discovery(self) -> None:
-        if guard := find_handler_guard(find_calling_frame()):
-            guard.record_discovery()
+        if frame := find_handler_frame():
+            get_handler_guard(get_method_owner(frame)).record_discovery()
 
     def checksum(self, path: str) -> int:
         """Dask calls this for each Parquet file that it plans to read, or only for _metadata."""
@@ -247,16 +268,19 @@ class StripecacheFileSystem(TreeOperations):
         return ValueWriter(self, path, autocommit, self._prepare_write(path, mode == "xb", options))
 
     def _open_reader(self, key: str) -> ValueReader:
-        file, caller = self._get_file(key), find_calling_frame()
+        file = self._get_file(key)
         if self._is_owned_by_dask:
             self._planned_versions.setdefault(key, file["version"])
             check_planned_version(self._planned_versions, key, file["version"])
-        if caller and (guard := find_handler_guard(caller)):
+        if frame := find_handler_frame():
+            guard = get_handler_guard(get_method_owner(frame))
             # A direct caller of the handler's method reads the footer itself.
-            is_scan = (
-                not caller.f_back or caller.f_code.co_name not in caller.f_back.f_code.co_names
-            )
+            is_scan = not frame.f_back or frame.f_code.co_name not in frame.f_back.f_code.co_names
             guard.check_open(key, file["version"], file["size"], is_scan=is_scan)
+            directory, _, name = key.rpartition("/")
+            if name == "_metadata":
+                listing = fetch_confirmed_listing(self.client, get_directory_prefix(directory))
+                guard.record_summary(file, listing.files)
             return ValueReader(self, file, guard)
         return ValueReader(self, file, self._footer_guard)
 
@@ -278,9 +302,7 @@ class StripecacheFileSystem(TreeOperations):
         if is_exclusive and self.client.stat(key):
             raise FileExistsError(errno.EEXIST, "the key has a value", key)
         store = self._create_value if is_exclusive else self._set_value
-        if replacement := find_partition_replacement(self, key):
-            return lambda value: replacement.store_file(key, lambda: store(key, set_options, value))
-        return lambda value: store(key, set_options, value)
+        return self._wrap_store(key, store, set_options)
 
     def _start_write(self, key: str) -> FileWrite:
         self._planned_versions.pop(key, None)
@@ -288,9 +310,11 @@ class StripecacheFileSystem(TreeOperations):
 
     @dispatch_by_caller
     def ls(self, path: str, detail: bool = True, **options: Any) -> list[Any]:
-        if not detail and defer_partition_deletes(self, self._strip_protocol(path)):
+        key = self._strip_protocol(path)
+        if not detail and defer_partition_deletes(self, key):
             return []
-        return super().ls(path, detail, **options)
+        entries = super().ls(key, detail, **options)
+        return list(respell_names(entries, key, type(self)._strip_protocol(path)))
 
     glob = dispatch_by_caller(DirectoryTree.glob)
     isdir = dispatch_by_caller(DirectoryTree.isdir)

@@ -4,6 +4,7 @@ import concurrent.futures
 import contextlib
 import gzip
 import itertools
+import uuid
 from unittest.mock import Mock
 
 import pandas as pd
@@ -13,8 +14,9 @@ from stripecache import RefusedError
 
 fsspec = pytest.importorskip("fsspec")
 duckdb = pytest.importorskip("duckdb")
-pytest.importorskip("pyarrow")
+pyarrow = pytest.importorskip("pyarrow")
 
+CODECS = {"gz": "gzip", "zst": "zstd"}
 ROWS = "(select range as id, range % 2 as day, hash(range) as noise from range(50000))"
 FAILING_ROWS = (
     "(select if(range < 400000, range, error('failure')) as id, range % 2 as day, 0 as noise "
@@ -119,6 +121,67 @@ def test_blob_that_is_already_compressed_is_saved(filesystem, connection):
     value = gzip.compress(b"value")
     connection.execute("copy (select ?) to 'stripecache://out/a.bin' (format blob)", [value])
     assert filesystem.cat("out/a.bin") == value
+
+
+@pytest.mark.parametrize("extension", ["gz", "zst"])
+def test_compressed_blob_has_the_data_of_its_own_statement(filesystem, connection, extension):
+    target = f"'stripecache://out/a.{extension}' (format blob)"
+    for value in b"first", b"second", b"third":
+        connection.execute(f"copy (select ?) to {target}", [value])
+        with pyarrow.input_stream(filesystem.open(f"out/a.{extension}"), CODECS[extension]) as file:
+            assert file.read() == value
+        with pytest.raises(duckdb.Error, match="failure"):
+            connection.execute(f"copy (select id::varchar::blob from {FAILING_ROWS}) to {target}")
+
+
+@pytest.mark.parametrize("extension", ["gz", "zst"])
+def test_partitioned_append_of_compressed_files_ends(
+    filesystem, connection, monkeypatch, extension
+):
+    adapter, call_indexes = filesystem._get_duckdb_adapter(), itertools.count()
+    isfile = adapter.isfile
+
+    def count_isfile_calls(url):
+        assert next(call_indexes) < 1000, "DuckDB finds no absent file name"
+        return isfile(url)
+
+    monkeypatch.setattr(adapter, "isfile", count_isfile_calls)
+    statement = f"copy {ROWS} to 'stripecache://out' (partition_by day, append, "
+    for _ in range(2):
+        connection.execute(f"{statement} format parquet, file_extension 'parquet.{extension}')")
+    with pytest.raises(duckdb.Error, match="does not report whether"):
+        connection.execute(f"{statement} compression {CODECS[extension]})")
+    files = map(filesystem.open, filesystem.find("out"))
+    assert sum(len(pd.read_parquet(file)) for file in files) == 100_000
+
+
+def test_prepared_compressed_copy_is_saved_each_time(connection):
+    connection.execute("create table numbers (id integer)")
+    connection.execute("prepare save as copy numbers to 'stripecache://out/a.csv.gz'")
+    for row_count in 1, 2, 3:
+        connection.execute("insert into numbers values (0); execute save")
+        assert count_rows(connection, "out/*.csv.gz") == row_count
+
+
+def test_compressed_files_with_generated_names_are_saved(connection):
+    for _ in range(3):
+        connection.execute(f"copy (select 1 as id) to 'stripecache://out/{uuid.uuid4()}.csv.gz'")
+    assert count_rows(connection, "out/*.csv.gz") == 3
+
+
+@pytest.mark.parametrize("name", ["load.sql", "schema.sql"])
+def test_csv_file_can_have_the_name_of_an_export_script(filesystem, connection, name):
+    with pytest.raises(duckdb.Error, match="failure"):
+        connection.execute(f"copy {FAILING_ROWS} to 'stripecache://out/{name}' (format csv)")
+    assert not filesystem.find("out")
+    connection.execute(f"copy {ROWS} to 'stripecache://out/{name}' (format csv)")
+    assert len(pd.read_csv(f"stripecache://out/{name}")) == 50_000
+
+
+def test_export_of_an_empty_database_replaces_the_scripts(filesystem, connection):
+    filesystem.pipe({"out/load.sql": b"old", "out/schema.sql": b"old"})
+    connection.execute("export database 'stripecache://out'")
+    assert [value.strip() for value in filesystem.cat("out/*").values()] == [b"", b""]
 
 
 @pytest.mark.parametrize("suffix", ["", "/"])

@@ -53,8 +53,31 @@ def test_existing_path_is_no_pattern(filesystem, tmp_path, name):
     assert not filesystem.exists("root/a1")
 
 
+@pytest.mark.parametrize("path", ["root//t", "root/./t"])
+def test_path_with_an_empty_component_names_the_normalized_key(filesystem, path):
+    pd = pytest.importorskip("pandas")
+    dask_dataframe = pytest.importorskip("dask.dataframe")
+    parquet = pytest.importorskip("pyarrow.parquet")
+    zarr = pytest.importorskip("zarr")
+    url, frame = f"stripecache://{path}", pd.DataFrame({"a": [1, 2], "day": [1, 2]})
+    for _ in range(2):
+        frame.to_parquet(url, partition_cols=["day"], existing_data_behavior="delete_matching")
+    for spelling in path, "root/t":
+        assert len(pd.read_parquet(f"stripecache://{spelling}")) == 2
+        assert len(parquet.read_table(spelling, filesystem=filesystem)) == 2
+        assert len(dask_dataframe.read_parquet(f"stripecache://{spelling}").compute()) == 2
+        assert len(filesystem.glob(f"{spelling}/*/*.parquet")) == 2
+    zarr.open_group(url, mode="w").create_array("array", shape=(1,), dtype="i8")
+    assert list(zarr.open_group(url)) == ["array"]
+    filesystem.rm(path, recursive=True)
+    filesystem.pipe(path, b"value")
+    assert filesystem.cat(path) == filesystem.cat("root/t") == b"value"
+    assert filesystem.find("root") == ["root/t"]
+
+
 @pytest.mark.parametrize("path", ["root//a", "root/./a", "root/b/../a"])
 def test_path_that_no_reader_would_list_is_rejected(filesystem, path):
+    filesystem.client.set(path, b"stored")
     filesystem.pipe("root/source", b"value")
     for write_file in (
         lambda: filesystem.pipe(path, b""),
@@ -63,7 +86,6 @@ def test_path_that_no_reader_would_list_is_rejected(filesystem, path):
     ):
         with pytest.raises(ValueError, match="component"):
             write_file()
-    filesystem.client.set(path, b"stored")
     assert filesystem.cat(path) == b"stored"
     filesystem.rm("root", recursive=True)
     assert not filesystem.client.list_keys("root/")
@@ -102,13 +124,31 @@ def test_partial_copy_raises_until_it_is_repeated(
 
 
 @pytest.mark.parametrize("arguments", [("rm", "root/source"), ("mv", "root/source", "root/target")])
-def test_partly_deleted_directory_raises(filesystem, monkeypatch, arguments):
+@pytest.mark.parametrize("call_index", [1, 2])
+def test_partly_deleted_directory_raises(filesystem, monkeypatch, arguments, call_index):
     filesystem.pipe(FILES)
-    fail_at_call(monkeypatch, filesystem.client, "delete", 2)
+    fail_at_call(monkeypatch, filesystem.client, "delete", call_index)
     with pytest.raises(RefusedError):
         getattr(filesystem, arguments[0])(*arguments[1:], recursive=True)
-    with pytest.raises(DataLostError):
-        filesystem.cat(filesystem.find("root/source"))
+    # A reader can select any of the files, by a pattern or a partition filter.
+    assert filesystem.find("root/source")
+    for key in filesystem.find("root/source"):
+        with pytest.raises(DataLostError):
+            filesystem.cat(key)
+
+
+def test_recursive_copy_raises_if_a_listed_file_disappears(filesystem, monkeypatch):
+    filesystem.pipe(FILES)
+    stat = filesystem.client.stat
+
+    def delete_and_stat(key):
+        if key == "root/source/b":
+            filesystem.client.delete(key)
+        return stat(key)
+
+    monkeypatch.setattr(filesystem.client, "stat", delete_and_stat)
+    with pytest.raises(FileNotFoundError):
+        filesystem.cp("root/source", "root/target", recursive=True)
 
 
 def test_transaction_applies_its_changes_in_order(filesystem):

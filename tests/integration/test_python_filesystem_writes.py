@@ -1,5 +1,6 @@
 """Interrupted writes keep the old file, and overwrites never make a reader mix two versions."""
 
+import concurrent.futures
 import contextlib
 import gc
 import gzip
@@ -165,21 +166,37 @@ def test_failed_replacement_of_partitions_raises_and_keeps_their_rows(filesystem
     frame.to_parquet(url, **options)
     with pytest.raises(pa.ArrowException):
         frame.assign(a=[{}, {}]).to_parquet(url, **options)
+    monkeypatch.setattr(filesystem.client, "delete", Mock(side_effect=RefusedError))
+    with pytest.raises(RefusedError):
+        frame.assign(a=7).to_parquet(url, **options)
     assert pd.read_parquet(url)["a"].tolist() == [1, 2]
+
+
+def test_replacement_whose_set_fails_keeps_the_old_rows(filesystem, monkeypatch):
+    url, frame = "stripecache://unsaved", pd.DataFrame({"a": [1, 2], "day": [1, 2]})
+    options = {"partition_cols": ["day"], "existing_data_behavior": "delete_matching"}
+    frame.to_parquet(url, **options)
     with monkeypatch.context() as patches, pytest.raises(RefusedError):
         patches.setattr(type(filesystem), "_set_value", Mock(side_effect=RefusedError))
         frame.assign(a=7).to_parquet(url, **options)
     assert pd.read_parquet(url)["a"].tolist() == [1, 2]
 
 
-def test_replacement_that_cannot_delete_the_old_files_raises_until_it_is_repeated(
+def test_replacement_whose_deletes_fail_after_its_set_raises_until_it_is_repeated(
     filesystem, monkeypatch
 ):
     url, frame = "stripecache://undeleted", pd.DataFrame({"a": [1, 2], "day": [1, 2]})
     options = {"partition_cols": ["day"], "existing_data_behavior": "delete_matching"}
     frame.to_parquet(url, **options)
+    old_keys, delete = filesystem.find(url), filesystem.client.delete
+
+    def refuse_old_keys(key):
+        if key in old_keys:
+            raise RefusedError
+        return delete(key)
+
     with monkeypatch.context() as patches, pytest.raises(RefusedError):
-        patches.setattr(filesystem.client, "delete", Mock(side_effect=RefusedError))
+        patches.setattr(filesystem.client, "delete", refuse_old_keys)
         frame.assign(a=7).to_parquet(url, **options)
     with pytest.raises(DataLostError):
         pd.read_parquet(url)
@@ -236,6 +253,22 @@ def test_replacement_through_a_wrapper_deletes_the_old_files_after_its_set(
         patches.setattr(filesystem, "_set_value", Mock(side_effect=RefusedError))
         write_partitions(wrapper, path, 3, "delete_matching")
     assert read_versions(f"wrapped/{protocol}") == [2, 2, 2]
+
+
+def test_concurrent_reader_of_a_replacement_gets_each_partition_once_or_raises(filesystem):
+    def replace_repeatedly():
+        for version in range(150):
+            write_partitions(filesystem, "racing", version, "delete_matching", [0])
+
+    write_partitions(filesystem, "racing", 0, "delete_matching")
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        writer = executor.submit(replace_repeatedly)
+        while not writer.done():
+            keys = filesystem.find("racing")
+            assert {key.split("/")[1] for key in keys} == {"day=0", "day=1", "day=2"}
+            with contextlib.suppress(DataLostError, FileNotFoundError):
+                assert len(filesystem.cat(keys)) == 3
+        writer.result()
 
 
 def test_last_replacement_in_a_transaction_wins(filesystem):
@@ -425,6 +458,17 @@ def test_pyarrow_dataset_from_a_metadata_file_is_bound_to_its_version(filesystem
     with pytest.raises(VersionChangedError):
         datasets[0].to_table(columns=["a"])
     assert datasets[1].to_table(columns=["a"])["a"].to_pylist() == [2] * 16
+
+
+def test_pyarrow_dataset_from_a_metadata_file_is_readable_after_an_append(filesystem):
+    frame = dask_dataframe.from_pandas(pd.DataFrame({"a": range(40_000)}), 2)
+    options = {"write_metadata_file": True, "write_index": False}
+    frame.to_parquet("stripecache://extended", **options)
+    dataset = arrow_dataset.parquet_dataset("extended/_metadata", filesystem=filesystem)
+    frame.to_parquet("stripecache://extended", append=True, **options)
+    assert dataset.to_table()["a"].to_pylist() == list(range(40_000))
+    dataset = arrow_dataset.parquet_dataset("extended/_metadata", filesystem=filesystem)
+    assert len(dataset.to_table()) == 80_000
 
 
 def create_sharded_array(index_location):

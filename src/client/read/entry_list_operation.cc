@@ -151,6 +151,8 @@ std::optional<std::string> EntryListOperation::MergePage(const std::vector<ListR
       entry = {.key = std::string(key), .kind = RecordKind::kDeleted};
     if (entry && (entry->kind == RecordKind::kValue || options_.scope != ListScope::kKeys)) {
       listing_.entries.push_back(*std::move(entry));
+    } else if (options_.scope != ListScope::kKeys && reports.newest_record.listed != nullptr) {
+      listing_.deletes.push_back(*reports.newest_record.listed);
     }
   }
   return last_key;

@@ -38,6 +38,8 @@ struct Listing {
   std::vector<ListEntry> entries;                   // Sorted by key.
   LossTimes loss_times;                             // Includes the resets of groups.
   std::optional<std::string> incomplete_directory;  // As in ListReply.
+  // The tombstones of recent deletes, in no order. Empty for ListScope::kKeys.
+  std::vector<ListedKey> deletes;
 };
 
 // Runs an EntryListOperation as a call of `client`.
