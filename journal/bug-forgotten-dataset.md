@@ -1,4 +1,4 @@
-# A wholly lost dataset is forgotten (open)
+# A wholly lost dataset is forgotten (fixed for merged markers)
 
 - **Found by:** review of the documents.
 - **Symptom:** all files of a dataset are lost, and either every node that knew them has lost its memory, or its
@@ -6,15 +6,24 @@
 - **Test:** `test_append_by_another_process_after_a_restart_raises` in `test_python_filesystem_losses.py`,
   expected to fail.
 
-## Why the cache cannot fix it
+## Why the cache cannot fix a total memory loss
 
 Take two histories: in one, directory D had files, and in the other it never existed. After a memory loss of all
 nodes their states are equal, because no key is written to disk. An append and a first write are the same calls: pandas
 and PyArrow only open a new file. So the read that must raise in the first history also raises in the second, which
 would make every new dataset unreadable after any restart, until its writer deletes the directory.
 
-The same holds for merged markers. A table of b bits has at most 2^b states, and the sets of lost directories are
-unbounded, so two sets share a state. A directory in only one of them is either forgotten, or raises although it is new.
+## Merged markers
+
+- **Cause:** a merged marker applied only to a directory with a file older than the loss, and an append has none.
+- **Fix:** it applies to each directory that it covers and that has a file, unless a later prefix delete is recorded.
+- **Cost:** a new directory under a merged marker raises too, unless it was deleted first. A table of b bits has at
+  most 2^b states, and the sets of lost directories are unbounded, so two sets share a state. A directory in only one
+  of them is either forgotten, or raises although it is new. For a client of 0.3.0, such a directory also `exists`.
+- **Test:** `test_append_to_a_directory_whose_marker_was_merged_raises`. The cost is the expected failure
+  `test_new_directory_among_merged_markers_is_readable`.
+
+## Rejected options
 
 | option | why not |
 | --- | --- |

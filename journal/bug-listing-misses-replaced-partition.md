@@ -2,6 +2,7 @@
 
 - **Found by:** independent tester (a model), datasets
 - **Symptom:** During a `delete_matching` write, a read returned the other partitions without an error.
+  With a writer process that replaced two partitions for 30 s, 7 of 57 successful reads lacked one; with the fix, 0 of 17.
 - **Cause:** A listing asked the new file's group before its set, and the old file's group after its delete.
 - **Fix:** Listings also return tombstones, and are repeated until none is new. After three repetitions the removed
   files stay in the result, so that reading them raises. A file that is new in the last listing has its marker looked

@@ -85,7 +85,7 @@ class TreeOperations(FileChanges):
                 listing = self._get_listing(get_directory_prefix(directory))
                 # These include the keys that are not valid paths.
                 keys.update(file["name"] for file in listing.files)
-                if listing.incomplete_directory:
+                if listing.incomplete_directory or listing.has_merged_marker:
                     prefixes.append(listing.prefix)
         if paths and not keys and not prefixes:
             raise make_not_found_error(paths[0])

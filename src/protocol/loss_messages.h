@@ -30,6 +30,14 @@ struct LossMarker {
   STRIPECACHE_FIELDS(prefix, directory_time, subtree_time)
 };
 
+// Says that the keys that start with `prefix` and were lost until `time` have been deleted.
+struct PrefixDelete {
+  std::string prefix;
+  Duration time{0};
+
+  STRIPECACHE_FIELDS(prefix, time)
+};
+
 // The keys precede the markers, because a key can turn into a marker between two pages.
 struct LossCursor {
   bool is_at_markers = false;
@@ -43,8 +51,9 @@ struct LossPage {
   std::vector<LossMarker> markers;
   Duration reset_time{0};
   std::optional<LossCursor> next_cursor;
+  std::vector<PrefixDelete> prefix_deletes;  // Only in the first page.
 
-  STRIPECACHE_FIELDS(keys, markers, reset_time, next_cursor)
+  STRIPECACHE_FIELDS(keys, markers, reset_time, next_cursor, kAppended, prefix_deletes)
 };
 
 struct ReadLossesRequest {

@@ -432,6 +432,52 @@ def test_dataset_without_files_or_names_raises_until_it_is_rewritten_or_deleted(
         assert len(pd.read_parquet(f"stripecache://{root}")) == len(FRAME)
 
 
+@pytest.fixture
+def forgotten_directories(start_cluster, monkeypatch):
+    """Each has lost its only file, and its marker is merged with others."""
+    filesystem = connect_to_cluster(start_cluster(nodes=7), monkeypatch)
+    directories = [f"jobs/{os.urandom(500).hex()}" for _ in range(1500)]
+    filesystem.client.set_many({f"{x}/0.csv": b"" for x in directories}, ttl=0.001)
+    forgotten = set()
+
+    def find_forgotten_directories():
+        forgotten.update(x for x in directories[:40] if not filesystem.exists(x))
+        return len(forgotten) >= 10
+
+    wait_until(lambda: len(filesystem.find("")) < 500, "the names are dropped")
+    wait_until(find_forgotten_directories, "the markers are merged")
+    return sorted(forgotten)
+
+
+def test_append_to_a_directory_whose_marker_was_merged_raises(forgotten_directories):
+    filesystem, directory = fsspec.filesystem("stripecache"), forgotten_directories[0]
+    key = f"{directory}/1.csv"
+    filesystem.pipe({key: b"new", "jobs/other/0.csv": b"new"})
+    with pytest.raises(DataLostError):
+        filesystem.glob(f"{directory}/*.csv")
+    assert filesystem.cat(key) == b"new"
+    assert filesystem.find("jobs/other") == ["jobs/other/0.csv"]
+
+    def rewrite_directory():
+        """The last losses of the other directories can still follow the delete."""
+        filesystem.rm(directory, recursive=True)
+        filesystem.pipe(key, b"new")
+        with contextlib.suppress(DataLostError):
+            return filesystem.find(directory) == [key]
+
+    wait_until(rewrite_directory, "the delete ends the error")
+
+
+@pytest.mark.xfail(
+    strict=True, raises=DataLostError, reason="a merged marker cannot tell it from a lost directory"
+)
+def test_new_directory_among_merged_markers_is_readable(forgotten_directories):
+    filesystem = fsspec.filesystem("stripecache")
+    for directory in (f"{x[:-1]}x" for x in forgotten_directories):
+        filesystem.pipe(f"{directory}/0.csv", b"new")
+        assert filesystem.find(directory) == [f"{directory}/0.csv"]
+
+
 def test_dataset_that_is_written_during_a_restart_is_complete(start_cluster, monkeypatch):
     cluster = start_cluster(nodes=7)
     connect_to_cluster(cluster, monkeypatch)

@@ -273,6 +273,12 @@ MUTATIONS = [
         "if (driver.IsPublishable())",
     ),
     Mutation(
+        "copy-markers-without-prefix-deletes",
+        "src/node/store/loss_table.cc",
+        "page.prefix_deletes = markers_.ListPrefixDeletes();",
+        "page.prefix_deletes.clear();",
+    ),
+    Mutation(
         "unconfirmed-loss",
         "src/client/read/loss_detector.cc",
         "first_survey_->silent_nodes.empty()",

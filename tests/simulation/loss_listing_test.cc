@@ -42,6 +42,20 @@ class LossListingTest : public PopulatedClusterFixture {
     return kinds;
   }
 
+  // Leaves node 0 with a marker of "table/", as if it had missed the prefix delete.
+  void DeletePrefixWithoutFirstNode() {
+    const LossPage page{.markers = {{.prefix = "\5table", .directory_time = 1s}}};
+    for (size_t index = 1; index < 7; ++index) GetNode(index).GetStore().MergeLosses(0, page);
+    WriteKey("table/appended", RecordKind::kValue);
+    GetNode(0).process->Pause();
+    EXPECT_EQ(ListDataset().incomplete_directory, "table/");
+    GetNode(0).process->Resume();
+    const ListOptions prefix_delete{.prefix = "table/", .invalidates_leases = true};
+    ASSERT_TRUE(cluster->RunOperation<EntryListOperation>(*client, prefix_delete).IsOk());
+    GetNetwork().RunFor(1s);
+    GetNode(0).GetStore().MergeLosses(0, page);
+  }
+
   KindMap expected_kinds;
 };
 
@@ -133,17 +147,42 @@ TEST_F(LossListingTest, InheritedChunksNameTheKeysAfterACrashOfAllNodes) {
 
 TEST_F(LossListingTest, PrefixDeleteEndsAnUnnamedLossAlthoughAMemberMissesIt) {
   StartCluster(7, /*group_count=*/1);
-  const LossPage page{.markers = {{.prefix = "\5table", .directory_time = 1s}}};
-  for (SimulatedNode& node : cluster->GetNodes()) node.GetStore().MergeLosses(0, page);
-  WriteKey("table/appended", RecordKind::kValue);
-  EXPECT_EQ(ListDataset().incomplete_directory, "table/");
-  const ListOptions prefix_delete{.prefix = "table/", .invalidates_leases = true};
-  ASSERT_TRUE(cluster->RunOperation<EntryListOperation>(*client, prefix_delete).IsOk());
-  GetNode(0).GetStore().MergeLosses(0, page);
+  DeletePrefixWithoutFirstNode();
   GetNode(1).process->Pause();
   const Listing listing = ListDataset();
   EXPECT_EQ(listing.loss_times.direct_time, 1s);
   EXPECT_EQ(listing.incomplete_directory, std::nullopt);
+}
+
+TEST_F(LossListingTest, NewMembersDoNotCopyTheMarkerOfAMemberThatMissedAPrefixDelete) {
+  StartCluster(7, /*group_count=*/1);
+  DeletePrefixWithoutFirstNode();
+  for (size_t index = 1; index < 7; ++index) {
+    cluster->RestartNode(GetNode(index));
+    WaitForCheckpoints();
+  }
+  EXPECT_EQ(ListDataset().incomplete_directory, std::nullopt);
+}
+
+TEST_F(LossListingTest, MergedMarkerCoversADirectoryUntilItsDeleteAlsoAfterReloadsAndRestarts) {
+  StartCluster(7, /*group_count=*/1);
+  const LossPage page{.markers = {{.prefix = "\5ta", .subtree_time = 1s}}};
+  for (SimulatedNode& node : cluster->GetNodes()) node.GetStore().MergeLosses(0, page);
+  EXPECT_TRUE(ListDataset().has_merged_marker);
+  const ListOptions prefix_delete{.prefix = "table/", .invalidates_leases = true};
+  ASSERT_TRUE(cluster->RunOperation<EntryListOperation>(*client, prefix_delete).IsOk());
+  EXPECT_FALSE(ListDataset().has_merged_marker);
+  for (SimulatedNode& node : cluster->GetNodes()) {
+    cluster->RestartNode(node, node.StopWithMemory(/*is_reload=*/true));
+  }
+  EXPECT_FALSE(ListDataset().has_merged_marker);
+  for (SimulatedNode& node : cluster->GetNodes()) {
+    cluster->RestartNode(node);
+    WaitForCheckpoints();
+  }
+  EXPECT_FALSE(ListDataset().has_merged_marker);
+  const ListOptions sibling{"tasks/", ListScope::kEntries};
+  EXPECT_TRUE(cluster->RunOperation<EntryListOperation>(*client, sibling)->has_merged_marker);
 }
 
 }  // namespace

@@ -340,6 +340,11 @@ Result<ListReply> DataService::HandleList(const ListRequest& request) {
   PendingCommits pending_commits;
   if (request.invalidates_leases) {
     pending_commits = leases_.InvalidatePrefix(group, request.prefix);
+    // A merged marker, or one that is copied from a member that misses this request, outlives it.
+    if (context_.store.GetLosses().GetMarkers().GetSizeBytes() > 0) {
+      const Duration now = context_.environment.GetWallTime().time_since_epoch();
+      context_.store.MergeLosses(group, {.prefix_deletes = {{request.prefix, now}}});
+    }
     context_.store.RecordPrefixDelete(request.prefix);
   }
   return BuildListReply(context_.store, request, pending_commits);

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "common/units.h"
 #include "node/store/inventory_writer.h"
 
 namespace stripecache {
@@ -13,6 +14,8 @@ namespace {
 constexpr size_t kMergeWindowCount = 1024;
 constexpr size_t kMaxQueryCount = 8192;
 constexpr size_t kMaxPageScanCount = 32768;
+// An eighth of the smallest LossTable.
+constexpr uint64_t kMaxDeleteBytes = 64 * kKiB;
 
 uint64_t GetGroupBit(GroupIndex group) { return uint64_t{1} << group % 64; }
 
@@ -75,12 +78,16 @@ auto FindEnclosingMarker(Map& markers, std::string_view key, Predicate is_match)
 }  // namespace
 
 void LossMarkers::AddKey(GroupIndex group, std::string_view key, Duration loss_time) {
-  InsertMarker(
-      EncodeDirectory(key),
-      {.directory_time = loss_time, .group_mask = GetGroupBit(group), .lost_digest = HashKey(key)});
+  const std::string directory = EncodeDirectory(key);
+  // The loss follows every known delete, whatever the clocks say.
+  InsertMarker(directory,
+               {.directory_time = std::max(loss_time, FindDeleteTime(directory) + Duration(1)),
+                .group_mask = GetGroupBit(group),
+                .lost_digest = HashKey(key)});
 }
 
 void LossMarkers::AddMarker(GroupIndex group, const LossMarker& marker) {
+  if (std::max(marker.directory_time, marker.subtree_time) <= FindDeleteTime(marker.prefix)) return;
   // The source's digest includes groups that this node lacks, so no rewrite may match this one.
   InsertMarker(marker.prefix, {marker.directory_time, marker.subtree_time, GetGroupBit(group),
                                /*lost_digest=*/1});
@@ -112,6 +119,46 @@ void LossMarkers::RemovePrefix(std::string_view prefix) {
   } else {
     VisitSubdirectoryRanges(prefix, erase_range);
   }
+}
+
+void LossMarkers::AddPrefixDelete(const PrefixDelete& prefix_delete) {
+  const std::string& prefix = prefix_delete.prefix;
+  InsertDelete(EncodeDirectory(GetDirectory(prefix) == prefix ? prefix : prefix + '/'),
+               prefix_delete.time);
+}
+
+std::vector<PrefixDelete> LossMarkers::ListPrefixDeletes() const {
+  std::vector<PrefixDelete> deletes;
+  for (const auto& [prefix, time] : delete_times_)
+    deletes.push_back({DecodeDirectory(prefix), time});
+  return deletes;
+}
+
+void LossMarkers::InsertDelete(std::string_view prefix, Duration time) {
+  if (time <= FindDeleteTime(prefix)) return;
+  if (delete_times_.insert_or_assign(std::string(prefix), time).second)
+    delete_bytes_ += GetLossEntryBytes(prefix);
+  for (auto position = markers_.lower_bound(prefix);
+       position != markers_.end() && position->first.starts_with(prefix);) {
+    position =
+        position->second.GetLatestTime() <= time ? EraseMarker(position) : std::next(position);
+  }
+  while (delete_bytes_ > kMaxDeleteBytes) {
+    const auto oldest = std::min_element(
+        delete_times_.begin(), delete_times_.end(),
+        [](const auto& left, const auto& right) { return left.second < right.second; });
+    delete_bytes_ -= GetLossEntryBytes(oldest->first);
+    delete_times_.erase(oldest);
+  }
+}
+
+Duration LossMarkers::FindDeleteTime(std::string_view prefix) const {
+  Duration latest_time{0};
+  FindEnclosingMarker(delete_times_, prefix, [&](std::string_view /*prefix*/, Duration time) {
+    latest_time = std::max(latest_time, time);
+    return false;
+  });
+  return latest_time;
 }
 
 bool LossMarkers::IsDirectoryMarked(std::string_view key) const {
@@ -183,7 +230,19 @@ std::optional<std::string> LossMarkers::FindIncompleteDirectory(GroupIndex group
     }
     return true;
   });
-  return directory;
+  if (directory) return directory;
+
+  const std::string own_prefix = EncodeDirectory(prefix);
+  const Duration delete_time = FindDeleteTime(own_prefix);
+  const auto merged =
+      FindEnclosingMarker(markers_, own_prefix, [&](std::string_view start, const Marker& marker) {
+        return start != own_prefix && marker.subtree_time > delete_time &&
+               (marker.group_mask & GetGroupBit(group)) != 0;
+      });
+  if (merged == markers_.end()) return {};
+  std::string pattern = DecodeDirectory(merged->first);
+  if (!pattern.ends_with('*')) pattern.push_back('*');
+  return pattern;
 }
 
 std::optional<std::string> LossMarkers::ReadPage(GroupIndex group, std::string_view first_prefix,
@@ -200,12 +259,15 @@ std::optional<std::string> LossMarkers::ReadPage(GroupIndex group, std::string_v
 }
 
 void LossMarkers::WriteInventory(const InventoryWriter& writer) const {
-  for (const auto& [prefix, marker] : markers_) {
+  const auto write_marker = [&](const std::string& prefix, const Marker& marker) {
     writer.WriteValues(true);
     writer.WriteList(prefix);
     writer.WriteValues(marker.directory_time, marker.subtree_time, marker.group_mask,
                        marker.lost_digest, marker.rewritten_digest);
-  }
+  };
+  // A delete is a marker of no group, which release 0.3.0 therefore never reports.
+  for (const auto& [prefix, time] : delete_times_) write_marker(prefix, {.directory_time = time});
+  for (const auto& [prefix, marker] : markers_) write_marker(prefix, marker);
   writer.WriteValues(false);
 }
 
@@ -217,7 +279,11 @@ bool LossMarkers::AdoptInventory(ByteReader& reader) {
                            marker.lost_digest, marker.rewritten_digest)) {
       break;
     }
-    InsertMarker(*prefix, marker);
+    if (marker.group_mask != 0) {
+      InsertMarker(*prefix, marker);
+    } else if (marker.subtree_time == 0s) {
+      InsertDelete(*prefix, marker.directory_time);
+    }
   }
   return false;
 }
@@ -290,8 +356,9 @@ void LossMarkers::InsertMergedMarkers(std::span<const PrefixedMarker> markers, s
 
 LossTimes LossMarkers::FindEnclosingTimes(GroupIndex group, std::string_view key) const {
   LossTimes times;
+  const Duration delete_time = FindDeleteTime(key);
   FindEnclosingMarker(markers_, key, [&](std::string_view prefix, const Marker& marker) {
-    if ((marker.group_mask & GetGroupBit(group)) != 0) {
+    if ((marker.group_mask & GetGroupBit(group)) != 0 && marker.GetLatestTime() > delete_time) {
       times.RaiseTimes(
           {prefix == key ? marker.GetLatestTime() : marker.subtree_time, marker.subtree_time});
     }

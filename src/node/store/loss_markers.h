@@ -24,7 +24,7 @@ inline uint64_t GetLossEntryBytes(std::string_view key) { return 128 + key.size(
 // a marker cover more keys, so a query may report a loss that did not occur, but never omits one.
 class LossMarkers {
  public:
-  uint64_t GetSizeBytes() const { return size_bytes_; }
+  uint64_t GetSizeBytes() const { return size_bytes_ + delete_bytes_; }
 
   // Marks the directory of `key`.
   void AddKey(GroupIndex group, std::string_view key, Duration loss_time);
@@ -34,6 +34,10 @@ class LossMarkers {
   void RecordRewrite(std::string_view key);
   // Removes the markers that cover only keys with `prefix`.
   void RemovePrefix(std::string_view prefix);
+  // Ends the earlier losses in the directory that the prefix names, also for markers that cover
+  // other directories or arrive later. Only the latest deletes are kept.
+  void AddPrefixDelete(const PrefixDelete& prefix_delete);
+  std::vector<PrefixDelete> ListPrefixDeletes() const;
   bool IsDirectoryMarked(std::string_view key) const;
   // Removes about a quarter of the next 1,024 markers, by merging the older ones.
   void MergeOldMarkers();
@@ -43,6 +47,7 @@ class LossMarkers {
   // The same for the keys that start with `prefix`.
   LossTimes FindPrefixLossTimes(GroupIndex group, std::string_view prefix) const;
   // See ListReply::incomplete_directory. A name that is only partly known ends with "*".
+  // Without such a directory, returns a merged marker that covers the directory of `prefix`.
   std::optional<std::string> FindIncompleteDirectory(GroupIndex group,
                                                      std::string_view prefix) const;
 
@@ -77,8 +82,13 @@ class LossMarkers {
   void InsertMergedMarkers(std::span<const PrefixedMarker> markers, size_t max_count);
   // Considers only the markers whose prefix is a prefix of `key`.
   LossTimes FindEnclosingTimes(GroupIndex group, std::string_view key) const;
+  void InsertDelete(std::string_view prefix, Duration time);
+  // Returns the time of the latest delete that includes the encoded `prefix`, or 0.
+  Duration FindDeleteTime(std::string_view prefix) const;
 
   MarkerMap markers_;
+  absl::btree_map<std::string, Duration, std::less<>> delete_times_;  // By encoded directory.
+  uint64_t delete_bytes_ = 0;
   std::string next_merged_prefix_;
   Duration latest_time_{0};
   uint64_t size_bytes_ = 0;

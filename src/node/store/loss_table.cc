@@ -79,6 +79,8 @@ void LossTable::RemoveGroup(GroupIndex group) {
 
 LossPage LossTable::ReadPage(GroupIndex group, LossCursor cursor) const {
   LossPage page{.reset_time = GetResetTime(group)};
+  if (!cursor.is_at_markers && cursor.first_key.empty())
+    page.prefix_deletes = markers_.ListPrefixDeletes();
   if (!cursor.is_at_markers) {
     VisitKeys(group, std::exchange(cursor.first_key, ""), [&](LostKey key) {
       if (page.keys.size() == kMaxListedKeyCount) {

@@ -168,12 +168,27 @@ TEST_F(LossTableTest, PrefixDeleteRemovesOnlyTheMarkersThatItCovers) {
   EXPECT_TRUE(table.empty());
 }
 
-TEST_F(LossTableTest, MergedPartitionsLeaveTheirDatasetIncompleteButNoNewDirectory) {
+TEST_F(LossTableTest, PrefixDeletesHaveBoundedMemoryAndHideNoLaterLoss) {
+  LossMarkers& markers = table.GetMarkers();
+  for (int index = 1; index <= 5000; ++index)
+    markers.AddPrefixDelete({fmt::format("jobs/{}/", index), index * 1s});
+  EXPECT_LE(markers.GetSizeBytes(), 64 * kKiB);
+  markers.AddMarker(0, {.prefix = "\4jobs", .subtree_time = 1s});
+  EXPECT_EQ(markers.FindIncompleteDirectory(0, "jobs/2/"), "jobs/*");
+  EXPECT_EQ(markers.FindIncompleteDirectory(0, "jobs/5000/"), std::nullopt);
+  markers.AddKey(0, "jobs/5000/part", /*loss_time=*/1s);
+  EXPECT_GT(markers.FindKeyLossTime(0, "jobs/5000/part"), 5000s);
+}
+
+TEST_F(LossTableTest,
+       MergedPartitionsLeaveTheirDatasetIncompleteAndCoverANewDirectoryUntilADelete) {
   for (int day = 10'000; day < 20'000; ++day) LoseKey(0, fmt::format("sales/day={}/part", day));
   EXPECT_TRUE(table.GetMarkers()
                   .FindIncompleteDirectory(0, "sales/")
                   .value_or("")
                   .starts_with("sales/day=1"));
+  EXPECT_EQ(table.GetMarkers().FindIncompleteDirectory(0, "sales/day=1000x/"), "sales/day=10*");
+  table.GetMarkers().AddPrefixDelete({"sales/day=1000x/", now});
   EXPECT_EQ(table.GetMarkers().FindIncompleteDirectory(0, "sales/day=1000x/"), std::nullopt);
 }
 

@@ -139,6 +139,8 @@ void ObjectStore::DropTombstone(GroupIndex group, std::string_view key, const Ve
 }
 
 void ObjectStore::MergeLosses(GroupIndex group, const LossPage& page) {
+  for (const PrefixDelete& prefix_delete : page.prefix_deletes)
+    losses_.GetMarkers().AddPrefixDelete(prefix_delete);
   for (const LostKey& key : page.keys) {
     if (!FindEntry(group, key.key)) losses_.AddKey(group, key);
     ShrinkLossTable();
