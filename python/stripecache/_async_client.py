@@ -256,7 +256,12 @@ class AsyncClient(MemoizingClient):
     def _get_close_callbacks(self) -> MutableSet[Callable[[], None]]:
         return get_loop_resources().close_callbacks
 
-    async def _run_computation(self, compute: Callable[[], object]) -> object:
+    async def _run_computation(
+        self,
+        compute: Callable[[], object],
+        identity: Hashable = None,
+        on_delay: Callable[[], None] | None = None,
+    ) -> object:
         def run_blocking() -> object:
             try:
                 return compute()
@@ -264,7 +269,7 @@ class AsyncClient(MemoizingClient):
                 raise RuntimeError("compute raised StopIteration") from error
 
         is_async = inspect.iscoroutinefunction(compute)
-        value = compute() if is_async else await run_on_thread(run_blocking)
+        value = compute() if is_async else await run_on_thread(run_blocking, identity, on_delay)
         return await value if inspect.isawaitable(value) else value
 
     def _adapt_function(self, function: Callable[..., Coroutine[Any, Any, Any]]) -> Any:

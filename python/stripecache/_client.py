@@ -2,7 +2,7 @@
 
 import functools
 import inspect
-from collections.abc import Callable, Coroutine
+from collections.abc import Callable, Coroutine, Hashable
 from typing import Any, Concatenate, ParamSpec, Self, TypeVar, overload
 
 from stripecache._arguments import Key
@@ -67,7 +67,12 @@ class Client(MemoizingClient):
         """Returns the keys that start with `prefix`, sorted bytewise, in the type of `prefix`."""
         return run_coroutine(AsyncClient.list_keys(self, prefix))  # type: ignore[call-overload]
 
-    async def _run_computation(self, compute: Callable[[], object]) -> object:
+    async def _run_computation(
+        self,
+        compute: Callable[[], object],
+        identity: Hashable = None,
+        on_delay: Callable[[], None] | None = None,
+    ) -> object:
         value = compute()
         if inspect.iscoroutine(value):
             value.close()

@@ -3,7 +3,7 @@
 import abc
 import functools
 import os
-from collections.abc import Callable, MutableSet
+from collections.abc import Callable, Hashable, MutableSet
 from typing import Any, Self
 
 from stripecache import _native
@@ -58,5 +58,10 @@ class ClientBase(StepRunner, abc.ABC):
         return set()
 
     @abc.abstractmethod
-    async def _run_computation(self, compute: Callable[[], object]) -> object:
-        """Calls the `compute` argument of get_or_compute."""
+    async def _run_computation(
+        self,
+        compute: Callable[[], object],
+        identity: Hashable = None,
+        on_delay: Callable[[], None] | None = None,
+    ) -> object:
+        """Calls the `compute` argument of get_or_compute. run_on_thread takes the others."""

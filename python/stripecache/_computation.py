@@ -1,6 +1,7 @@
 """get_or_compute: reads an object, or computes and stores it under a lease."""
 
 import contextlib
+import functools
 import logging
 import os
 import weakref
@@ -18,9 +19,9 @@ from stripecache._arguments import (
     make_set_options,
 )
 from stripecache._client_base import ClientBase
-from stripecache._computation_threads import record_nested_wait
+from stripecache._computation_threads import run_queued_job
 from stripecache._errors import DecodeError, UnavailableError, WaitTimeoutError
-from stripecache._leased_computation import LeasedComputation
+from stripecache._leased_computation import LeasedComputation, LeaseTakenError
 from stripecache._object_calls import decode_typed_value
 from stripecache._objects import decode_object
 
@@ -70,14 +71,6 @@ class ResultLabels:
 NO_LABELS = ResultLabels()
 
 
-async def request_lease(client: ClientBase, key: bytes, *arguments: object) -> Any:
-    try:
-        with record_nested_wait():
-            return await client._call("read_or_acquire_lease", key, *arguments)
-    except UnavailableError as error:
-        raise WaitTimeoutError(str(error)) from None
-
-
 class ComputeOptions:
     """The validated options of get_or_compute."""
 
@@ -97,22 +90,48 @@ class ComputeOptions:
             self.wait_timeout_ns = convert_duration("wait_timeout", wait_timeout, allow_zero=True)
 
 
-async def read_usable_value_or_acquire_lease(
-    client: ClientBase, key: Key, options: ComputeOptions, labels: ResultLabels
-) -> Any:
-    """Returns the stored object, or a _native.Lease."""
-    objects = []
+class LeaseRequests:
+    """The reads and lease requests of one get_or_compute call."""
 
-    def accept_value(content_type: str, data: bytes | memoryview) -> bool:
+    def __init__(
+        self, client: ClientBase, key: Key, options: ComputeOptions, labels: ResultLabels
+    ) -> None:
+        self.client, self.key, self.options, self.labels = client, key, options, labels
+        self.native_client = client._get_native()  # A running call outlives `close`.
+
+    async def request_lease(self, accept_value: Callable[..., bool] | None) -> Any:
+        arguments = encode_key(self.key), accept_value, self.options.wait_timeout_ns
         try:
-            if labels.accept_content_type(content_type):
-                objects.append(decode_object(content_type, data, options.allow_pickle))
+            return await self.client._call_method(
+                self.native_client, "read_or_acquire_lease", *arguments
+            )
+        except UnavailableError as error:
+            raise WaitTimeoutError(str(error)) from None
+
+    def accept_value(
+        self, objects: list[object], content_type: str, data: bytes | memoryview
+    ) -> bool:
+        """Appends the decoded value to `objects` if the caller can use it."""
+        try:
+            if self.labels.accept_content_type(content_type):
+                objects.append(decode_object(content_type, data, self.options.allow_pickle))
         except DecodeError as error:
-            logger.warning("the stored value of %r counts as a miss: %s", key, error)
+            logger.warning("the stored value of %r counts as a miss: %s", self.key, error)
         return bool(objects)
 
-    lease = await request_lease(client, encode_key(key), accept_value, options.wait_timeout_ns)
-    return lease or objects[0]
+    async def read_usable_value_or_acquire_lease(self) -> Any:
+        """Returns the stored object, or a _native.Lease."""
+        objects: list[object] = []
+        lease = await self.request_lease(functools.partial(self.accept_value, objects))
+        return lease or objects[0]
+
+    def reacquire_lease(self) -> _native.Lease:
+        accept_value = functools.partial(self.accept_value, [])
+        with contextlib.suppress(UnavailableError):
+            lease = self.native_client.read_or_acquire_lease(encode_key(self.key), accept_value, 0)
+            if isinstance(lease, _native.Lease):
+                return lease
+        raise LeaseTakenError
 
 
 async def read_or_compute(
@@ -124,10 +143,20 @@ async def read_or_compute(
 ) -> Any:
     if not callable(compute):
         raise TypeError(f"compute must be callable, not {type(compute).__name__}")
-    encoded_key = encode_key(key)
-    identity = (os.getpid(), client._address, encoded_key)
+    identity = (os.getpid(), client._address, encode_key(key))
     if identity in get_enclosing_computations():
         raise ValueError(f"the computation of {key!r} would wait for its own result")
+    requests = LeaseRequests(client, key, options, labels)
+    run_queued_job(identity)
+    while True:
+        with contextlib.suppress(LeaseTakenError):
+            return await try_read_or_compute(requests, identity, compute)
+
+
+async def try_read_or_compute(
+    requests: LeaseRequests, identity: ComputationIdentity, compute: Callable[[], object]
+) -> Any:
+    client, key, options, labels = requests.client, requests.key, requests.options, requests.labels
 
     def make_options(content_type: str) -> _native.SetOptions:
         content_type = labels.label_content_type(content_type)
@@ -137,17 +166,25 @@ async def read_or_compute(
     computation = None
     try:
         # The first attempt decodes outside of a callback, which would block an event loop.
-        outcome = await request_lease(client, encoded_key, None, options.wait_timeout_ns)
+        outcome = await requests.request_lease(None)
         if type(outcome) is tuple:
             try:
                 if labels.accept_content_type(outcome[0]):
                     return await decode_typed_value(client, outcome, options.allow_pickle)
             except DecodeError:
                 pass  # The second attempt logs it.
-            outcome = await read_usable_value_or_acquire_lease(client, key, options, labels)
+            outcome = await requests.read_usable_value_or_acquire_lease()
         if not isinstance(outcome, _native.Lease):
             return outcome
-        computation = LeasedComputation(outcome, key, compute, make_options, options.allow_pickle)
+        computation = LeasedComputation(
+            outcome,
+            key,
+            compute,
+            make_options,
+            options.allow_pickle,
+            identity,
+            requests.reacquire_lease,
+        )
         return await run_enclosed_computation(client, identity, computation)
     except BaseException:
         # A KeyboardInterrupt can occur between any two steps, and its traceback keeps the lease.

@@ -1,16 +1,20 @@
 """Runs the blocking computations of AsyncClient on the event loop's default executor.
 
-A queued computation already holds its lease, so nested calls that wait for it could occupy all of
-the executor's threads forever. For each computation that waits in a nested call, one queued
-computation may therefore run on an extra thread.
+Every thread of the executor may be waiting for a queued job, and a program may rely on
+`max_workers` for mutual exclusion. So a queued job starts early only in place of a running job
+that waits for it. Otherwise it reports its delay, so that its caller can release the lease.
 """
 
 import asyncio
 import contextlib
 import contextvars
 import os
-from collections.abc import Callable, Iterator
-from concurrent.futures import ThreadPoolExecutor
+import sys
+import threading
+import weakref
+from collections.abc import Callable, Hashable
+from concurrent.futures import Future, ThreadPoolExecutor
+from typing import Any
 
 QUEUE_CHECK_INTERVAL_SECONDS = 1.0
 
@@ -19,63 +23,98 @@ class ThreadJob:
     def __init__(self, function: Callable[[], object]) -> None:
         # Whoever pops the function decides which thread runs it.
         self.unstarted_functions = [function]
+        self.loop = asyncio.get_running_loop()
         self.context = contextvars.copy_context()
-        self.nested_waits: set[object] = set()
+        self.parent = current_job.get()
+        self.result = Future[object]()
+        self.thread_id: int | None = None  # None unless the function is running.
+        self.has_extra_thread = False
 
-    def run_function(self, function: Callable[[], object]) -> object:
-        running_jobs.add(self)
+    def run_once(self) -> None:
+        """Runs the function, unless another thread has started it or `result` is cancelled."""
+        try:
+            function = self.unstarted_functions.pop()
+        except IndexError:
+            return
+        if not self.result.set_running_or_notify_cancel():
+            return
+        self.parent, self.thread_id = None, threading.get_ident()
         try:
             self.context.run(current_job.set, self)
-            return self.context.run(function)
+            self.result.set_result(self.context.run(function))
+        except BaseException as error:
+            self.result.set_exception(error)
         finally:
-            running_jobs.discard(self)
+            # A task that the function started keeps the job, but must not keep its result.
+            self.thread_id = None
+            del self.context, self.result
 
-    def start_on_extra_thread(self) -> asyncio.Future[object]:
-        """Raises IndexError if the job has started."""
-        function = self.unstarted_functions.pop()
-        executor = ThreadPoolExecutor(1, "stripecache")
-        jobs_on_extra_threads.add(self)
-        future = executor.submit(self.run_function, function)
-        future.add_done_callback(lambda _: jobs_on_extra_threads.discard(self))
+    def is_waiting_for_future(self) -> bool:
+        """Tells whether the job's thread is blocked on a concurrent.futures.Future."""
+        frame = sys._current_frames().get(self.thread_id or 0)
+        while frame and frame.f_globals.get("__name__") == "threading":
+            frame = frame.f_back
+        return bool(frame and frame.f_globals.get("__name__") == Future.__module__)
+
+    def start_in_place_of_parent(self) -> bool:
+        """Starts the job on an extra thread if the job that submitted its call is waiting."""
+        parent = self.parent
+        if not parent or parent.loop is not self.loop or parent.has_extra_thread:
+            return False
+        if not parent.is_waiting_for_future():
+            return False
+        # asyncio has no public access to the default executor or to its initializer.
+        default_executor = getattr(self.loop, "_default_executor", None)
+        initializer = getattr(default_executor, "_initializer", None)
+        initializer_arguments = getattr(default_executor, "_initargs", ())
+        executor = ThreadPoolExecutor(1, "stripecache", initializer, initializer_arguments)
+        parent.has_extra_thread = True
+        future = executor.submit(self.run_once)
+        future.add_done_callback(lambda _: setattr(parent, "has_extra_thread", False))
         executor.shutdown(wait=False)
-        return asyncio.wrap_future(future)
+        return True
 
 
 current_job = contextvars.ContextVar[ThreadJob | None]("current_job", default=None)
-running_jobs: set[ThreadJob] = set()
-jobs_on_extra_threads: set[ThreadJob] = set()
-os.register_at_fork(after_in_child=running_jobs.clear)
-os.register_at_fork(after_in_child=jobs_on_extra_threads.clear)
+unfinished_jobs = weakref.WeakValueDictionary[Hashable, ThreadJob]()
+os.register_at_fork(after_in_child=unfinished_jobs.clear)
 
 
-@contextlib.contextmanager
-def record_nested_wait() -> Iterator[None]:
-    job, token = current_job.get(), object()
-    waits = job.nested_waits if job else set()
-    waits.add(token)
-    try:
-        yield
-    finally:
-        waits.discard(token)
+def run_queued_job(identity: Hashable) -> None:
+    """If the caller is a job, runs the job with `identity` that is queued on the same executor."""
+    caller, job = current_job.get(), unfinished_jobs.get(identity)
+    if caller and job and caller.loop is job.loop and caller.thread_id == threading.get_ident():
+        with contextlib.suppress(RuntimeError):
+            asyncio.get_running_loop()
+            return  # The job would block the caller's own event loop.
+        job.run_once()
 
 
-def can_start_extra_thread() -> bool:
-    return len(jobs_on_extra_threads) < sum(bool(job.nested_waits) for job in running_jobs.copy())
-
-
-async def run_on_thread(function: Callable[[], object]) -> object:
+async def run_on_thread(
+    function: Callable[[], object], identity: Hashable, on_delay: Callable[[], None] | None
+) -> object:
+    """Calls `on_delay` after each QUEUE_CHECK_INTERVAL_SECONDS for which `function` is queued."""
     job = ThreadJob(function)
-    future = asyncio.get_running_loop().run_in_executor(
-        None, lambda: job.run_function(job.unstarted_functions.pop())
-    )
+    result = asyncio.wrap_future(concurrent_result := job.result)
+    unfinished_jobs[identity] = job
+    submission = None
     try:
-        with record_nested_wait():
-            while job.unstarted_functions and not future.done():
-                await asyncio.wait([future], timeout=QUEUE_CHECK_INTERVAL_SECONDS)
-                if job.unstarted_functions and can_start_extra_thread():
-                    with contextlib.suppress(IndexError):
-                        queued_future, future = future, job.start_on_extra_thread()
-                        queued_future.cancel()
-        return await future
+        submission = job.loop.run_in_executor(None, job.run_once)
+        while job.unstarted_functions:
+            await asyncio.wait(
+                list[asyncio.Future[Any]]([result, submission]),
+                timeout=QUEUE_CHECK_INTERVAL_SECONDS,
+                return_when=asyncio.FIRST_COMPLETED,
+            )
+            if submission.done():
+                submission.result()  # Raises if the executor has dropped the job.
+            if job.unstarted_functions and not job.start_in_place_of_parent() and on_delay:
+                on_delay()
+        return await result
     finally:
-        future.cancel()
+        if unfinished_jobs.get(identity) is job:
+            unfinished_jobs.pop(identity, None)
+        result.cancel()
+        concurrent_result.cancel()
+        if submission:
+            submission.cancel()

@@ -1,9 +1,12 @@
 """Computes and stores one value under a lease, and releases the lease when neither needs it."""
 
+from __future__ import annotations
+
 import inspect
 import logging
-from collections.abc import Callable
-from dataclasses import dataclass
+import threading
+from collections.abc import Callable, Hashable
+from dataclasses import dataclass, field
 
 from stripecache import _native
 from stripecache._arguments import Key
@@ -13,6 +16,10 @@ from stripecache._object_calls import encode_typed_value
 from stripecache._query_results import fetch_query_result
 
 logger = logging.getLogger("stripecache")
+
+
+class LeaseTakenError(Exception):
+    """Another caller took over while the computation was queued."""
 
 
 @dataclass(eq=False)
@@ -28,6 +35,10 @@ class LeasedComputation:
     compute: Callable[[], object]
     make_options: Callable[[str], _native.SetOptions]  # Takes the content type.
     allow_pickle: bool
+    identity: Hashable
+    reacquire_lease: Callable[[], _native.Lease]  # Blocks, and may raise LeaseTakenError.
+    # Never unlocked. The first of run_blocking and release_queued_lease to lock it owns `lease`.
+    lease_claim: threading.Lock = field(default_factory=threading.Lock)
     has_caller: bool = True
     has_thread: bool = False
     needs_store: bool = True
@@ -41,7 +52,11 @@ class LeasedComputation:
         close_callbacks.add(self.detach_caller)
         try:
             is_async = inspect.iscoroutinefunction(self.compute)
-            value = await client._run_computation(self.compute if is_async else self.run_blocking)
+            value = await client._run_computation(
+                self.compute if is_async else self.run_blocking,
+                self.identity,
+                self.release_queued_lease,
+            )
             return await self.store_result(client, value) if self.needs_store else value
         except GeneratorExit:
             self.detach_caller()  # A coroutine that is being destroyed cannot wait.
@@ -57,9 +72,16 @@ class LeasedComputation:
         if not self.has_thread:
             self.lease.release_in_background()
 
+    def release_queued_lease(self) -> None:
+        """Lets a waiter take over, because it may occupy the thread that run_blocking needs."""
+        if self.lease_claim.acquire(blocking=False):
+            self.lease.release_in_background()
+
     def run_blocking(self) -> object:
         try:
             self.has_thread = True
+            if self.has_caller and not self.lease_claim.acquire(blocking=False):
+                self.lease = self.reacquire_lease()
             if not self.has_caller:
                 return None
             value = self.compute()

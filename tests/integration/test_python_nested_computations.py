@@ -1,14 +1,18 @@
 """get_or_compute calls that start inside a computation, or after an interrupted one."""
 
 import asyncio
+import contextlib
+import functools
 import itertools
 import sys
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 import stripecache
+from stripecache import _computation_threads
 
 TIMEOUT_SECONDS = 60
 
@@ -81,6 +85,116 @@ def test_nested_call_gets_the_result_of_a_queued_computation(cache, async_cache)
         return await asyncio.gather(outer, async_cache.get_or_compute("queued/inner", lambda: 1))
 
     assert asyncio.run(run_calls()) == [2, 1]
+
+
+@pytest.fixture
+def check_interval(monkeypatch):
+    monkeypatch.setattr(_computation_threads, "QUEUE_CHECK_INTERVAL_SECONDS", 0.02)
+    return 0.02
+
+
+@pytest.mark.parametrize("activity", ["other_key", "unawaited_call"])
+def test_executor_of_one_thread_serializes_computations(
+    cache, async_cache, check_interval, activity
+):
+    events, calls, is_leased = [], [], threading.Event()
+
+    def compute_slowly():
+        is_leased.set()
+        time.sleep(25 * check_interval)
+
+    async def run_calls():
+        loop = asyncio.get_running_loop()
+        loop.set_default_executor(ThreadPoolExecutor(1))
+
+        def call_second():
+            return async_cache.get_or_compute(f"{activity}/2", lambda: events.append("second"))
+
+        def compute_first():
+            events.append("first started")
+            if activity == "unawaited_call":
+                calls.append(asyncio.run_coroutine_threadsafe(call_second(), loop))
+                compute_slowly()
+            else:
+                holder = threading.Thread(
+                    target=cache.get_or_compute, args=["other_key/shared", compute_slowly]
+                )
+                holder.start()
+                assert is_leased.wait(TIMEOUT_SECONDS)
+                cache.get_or_compute("other_key/shared", pytest.fail)
+                holder.join()
+            events.append("first ended")
+
+        first = asyncio.create_task(async_cache.get_or_compute(f"{activity}/1", compute_first))
+        while not is_leased.is_set() and not first.done():
+            await asyncio.sleep(0.01)
+        await asyncio.gather(first, asyncio.wrap_future(calls[0]) if calls else call_second())
+
+    asyncio.run(run_calls())
+    assert events == ["first started", "first ended", "second"]
+
+
+@pytest.mark.parametrize("waiter_fails", [False, True])
+def test_waiter_outside_a_computation_takes_over_from_a_queued_one(
+    cache, async_cache, check_interval, waiter_fails
+):
+    key, is_queued = f"takeover/{waiter_fails}", threading.Event()
+
+    class Executor(ThreadPoolExecutor):
+        def submit(self, function, *arguments):
+            if function is not wait_for_key:
+                is_queued.set()
+            return super().submit(function, *arguments)
+
+    def wait_for_key():
+        assert is_queued.wait(TIMEOUT_SECONDS)
+        with contextlib.suppress(ZeroDivisionError):
+            cache.get_or_compute(key, lambda: 1 / (not waiter_fails), wait_timeout=TIMEOUT_SECONDS)
+
+    async def run_calls():
+        loop = asyncio.get_running_loop()
+        loop.set_default_executor(Executor(1))
+        waiter = loop.run_in_executor(None, wait_for_key)
+        return (await asyncio.gather(waiter, async_cache.get_or_compute(key, lambda: 2)))[1]
+
+    assert asyncio.run(run_calls()) == cache.get_object(key) == (2 if waiter_fails else 1)
+
+
+def test_long_queue_computes_each_key_once(async_cache, check_interval):
+    computed_indices = []
+
+    def compute(index):
+        computed_indices.append(index)
+        time.sleep(3 * check_interval)
+        return index
+
+    async def run_calls():
+        asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(2))
+        return await asyncio.gather(
+            *(
+                async_cache.get_or_compute(f"long/{index}", functools.partial(compute, index))
+                for index in [*range(10)] * 3
+            )
+        )
+
+    assert asyncio.run(run_calls()) == [*range(10)] * 3
+    assert sorted(computed_indices) == [*range(10)]
+
+
+def test_extra_thread_runs_the_initializer_of_the_executor(async_cache, check_interval):
+    state = threading.local()
+
+    async def run_calls():
+        loop = asyncio.get_running_loop()
+        loop.set_default_executor(ThreadPoolExecutor(1, "", setattr, (state, "number", 7)))
+
+        def compute_outer():
+            call = async_cache.get_or_compute("initializer/inner", lambda: state.number)
+            return asyncio.run_coroutine_threadsafe(call, loop).result(TIMEOUT_SECONDS)
+
+        return await async_cache.get_or_compute("initializer/outer", compute_outer)
+
+    assert asyncio.run(run_calls()) == 7
 
 
 def interrupt_call(event_index, function, *arguments):
