@@ -7,7 +7,7 @@
 **Cause.** A holder counted the gets that had started on a chunk, and lowered the count at any request for its last block.
 Range reads and hedged requests lowered it without having raised it, so the overwritten chunk was freed.
 
-**Fix.** A get has an id, derived from its start time, and only its own request ends it. A chunk with more than 16 readers stays until they have been
+**Fix.** A get has an id, and only its own request ends it. A chunk with more than 16 readers stays until they have been
 idle for 10 s.
 
 **Cost.** Four appended bytes in Read and ReadChunk. Clients of earlier releases share one id.

@@ -60,6 +60,8 @@ void GetOperation::StartRead() {
     options_.max_prefix_bytes =
         outstanding_bytes < kMaxScratchBytes ? kMaxCopiedPrefixBytes : kBlockBytes;
   }
+  if (options_.allocate_buffer && options_.reader_id == 0)
+    options_.reader_id = CreateReaderId(context_);
   read_.emplace(context_, key_, options_);
   read_->Start([this](const Result<ReadOutcome>& outcome) { HandleOutcome(outcome); });
 }

@@ -8,6 +8,8 @@ namespace {
 
 // How long locate_chunks waits for a silent node.
 constexpr Duration kLocateTimeout = 500ms;
+// Reader ids wrap after 19 hours.
+constexpr Duration kReaderIdUnit = 16us;
 // A larger prefix goes straight to its destination, since its copy would cost more than the faults.
 constexpr uint64_t kMaxScratchPrefixBytes = 4 * kMiB;
 
@@ -31,6 +33,13 @@ Status ValidateBufferSize(ByteSpan buffer, uint64_t value_bytes) {
                    value_bytes);
 }
 
+uint32_t CreateReaderId(const ClientContext& context) {
+  uint64_t& last_id = context.state.last_reader_id;
+  last_id = std::max<uint64_t>(
+      last_id + 1, context.environment.GetWallTime().time_since_epoch() / kReaderIdUnit);
+  return static_cast<uint32_t>(last_id);
+}
+
 uint64_t ReadOperation::GetTransferredBytes() const {
   return (transfer_ ? transfer_->GetProgress() : 0) +
          (sharing_ ? sharing_->GetLeaderProgress() : 0);
@@ -49,8 +58,8 @@ void ReadOperation::StartRequests() {
   if (options_.select_ranges) request.access = ReadAccess::kRanges;
   if (options_.allocate_buffer) {
     request.access = ReadAccess::kWholeValue;
-    request.reader_id = reader_id_ =
-        static_cast<uint32_t>(start_time_.time_since_epoch().count()) + ++state_.get_count;
+    if (options_.reader_id == 0) options_.reader_id = CreateReaderId(GetContext());
+    request.reader_id = options_.reader_id;
     uint64_t max_prefix_bytes = options_.max_prefix_bytes;
     if (state_.tuning.share_transfers) {
       sharing_.emplace(GetContext(), key_, [this] { AdvanceState(); });
@@ -113,7 +122,7 @@ void ReadOperation::CreateTransfer() {
                                             .key = key_,
                                             .stripe = record.stripe,
                                             .arrival_position = arrival_position_,
-                                            .reader_id = reader_id_,
+                                            .reader_id = options_.reader_id,
                                             .is_whole_value = options_.allocate_buffer != nullptr,
                                             .on_range_final = options_.on_range_final,
                                             .on_block_delivered = notify_followers,

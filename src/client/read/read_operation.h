@@ -38,7 +38,12 @@ struct ReadOptions {
   RangeCallback on_range_final;
   // Limits the bytes that can arrive before allocate_buffer has returned, and so need a copy.
   uint64_t max_prefix_bytes = UINT64_MAX;
+  // With allocate_buffer: the id of an earlier read that this one continues, or 0 for a new id.
+  uint32_t reader_id = 0;
 };
+
+// Returns an id for ReadRequest that is younger than those of all earlier calls.
+uint32_t CreateReaderId(const ClientContext& context);
 
 // Fails with kInvalidArgument, naming the required size.
 Status ValidateBufferSize(ByteSpan buffer, uint64_t value_bytes);
@@ -80,11 +85,10 @@ class ReadOperation final : public Operation<Result<ReadOutcome>> {
   void ReleaseTransfer();
 
   const std::string key_;
-  const ReadOptions options_;
+  ReadOptions options_;
   GroupIndex group_ = 0;
   TimePoint start_time_;
   uint64_t arrival_position_ = 0;
-  uint32_t reader_id_ = 0;
   uint64_t prefix_bytes_ = 0;
   // For the prefixes whose replies have not started.
   LinkScheduler::Grant prefix_grant_{state_.scheduler};

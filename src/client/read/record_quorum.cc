@@ -70,10 +70,14 @@ void RecordQuorum::SendFirstRequests(ReadRequest request) {
   probe_timer_ = environment_.StartTimer(0s, [this, probed_indexes] {
     for (const size_t index : probed_indexes) {
       if (!owner_.IsDone() && peers_[index].state == Peer::State::kUnasked) {
-        AskPeer(index, Peer::State::kLate, {.access = first_request_.access});
+        AskPeer(index, Peer::State::kLate, MakeLaterRequest());
       }
     }
   });
+}
+
+ReadRequest RecordQuorum::MakeLaterRequest() const {
+  return {.access = first_request_.access, .reader_id = first_request_.reader_id};
 }
 
 void RecordQuorum::AskPeer(size_t peer_index, Peer::State state, ReadRequest request) {
@@ -107,7 +111,7 @@ void RecordQuorum::AskRemainingPeers() {
   bool has_asked = false;
   for (size_t index = 0; index < peers_.size(); ++index) {
     if (peers_[index].state != Peer::State::kUnasked) continue;
-    AskPeer(index, Peer::State::kPending, {.access = first_request_.access});
+    AskPeer(index, Peer::State::kPending, MakeLaterRequest());
     has_asked = true;
   }
   if (has_asked) {
@@ -292,7 +296,7 @@ void RecordQuorum::RetryPeers() {
       if (needs_survey_ || !peer.HasVoteIn(*configuration_) ||
           now - peer.request_time >= kRefreshInterval) {
         // The access makes a holder keep the newer version that this request may find.
-        AskPeer(index, Peer::State::kLate, {.access = first_request_.access});
+        AskPeer(index, Peer::State::kLate, MakeLaterRequest());
       }
     }
   }

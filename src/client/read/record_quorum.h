@@ -93,6 +93,7 @@ class RecordQuorum {
     }
   };
 
+  ReadRequest MakeLaterRequest() const;
   void AskPeer(size_t peer_index, Peer::State state, ReadRequest request = {});
   void AdoptLatestConfiguration();
   void AskRemainingPeers();

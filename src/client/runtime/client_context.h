@@ -54,7 +54,7 @@ struct ClientState {
   SharedTransferTable shared_transfers;
   UploadScheduler uploads;
   BlockIndexCache block_indexes;
-  uint32_t get_count = 0;  // Distinguishes the reader ids of gets that start at the same time.
+  uint64_t last_reader_id = 0;  // Before its truncation to 32 bits.
   // Bounds the requests that wait in connections, where their time counts toward the timeout.
   AdmissionQueue read_admission;
   AdmissionQueue write_admission;

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "client/read/read_test_fixture.h"
 
 namespace stripecache {
@@ -127,12 +129,54 @@ TEST_F(LinkSchedulerTest, RangeReadsOfOthersDoNotLetAnOverwriteRestartASlowGet) 
   std::byte last_byte{};
   const Stripe stripe = LocateChunks().record.stripe;
   for (uint64_t index = 1; index < stripe.data_chunk_count; ++index) {
-    const std::vector<ValueRange> ranges = {{index * stripe.GetChunkSize() - 1, {&last_byte, 1}}};
+    std::vector<ValueRange> ranges = {{index * stripe.GetChunkSize() - 1, {&last_byte, 1}}};
     const ReadOptions options{.select_ranges = [&](const Record&) { return ranges; }};
     ASSERT_TRUE(cluster_.RunOperation<ReadOperation>(client_, kKey, options).IsOk());
   }
   StoreValue(kLargeSize);
   EXPECT_TRUE(WaitForValue(get, value));
+}
+
+// A holder has room for the overwritten chunks of only two of these gets.
+TEST_F(LinkSchedulerTest, OverwritesStarveNoGetWhenHoldersCannotKeepEveryChunk) {
+  const std::string value = MakeValue(kLargeSize);
+  const std::vector<std::string> keys = {"a", "b", "c", "d"};
+  const auto write_keys = [&] {
+    for (const std::string& key : keys) {
+      const Write write{key, Segments{AsBytes(value)}};
+      ASSERT_TRUE(cluster_.RunOperation<WriteOperation>(client_, write).IsOk());
+    }
+  };
+  write_keys();
+  const LinkOptions link{.bytes_per_second = 10 * kBytesPerSecondPerMbit};
+  const Get& slow_get = StartGet(AddLinkClient(link), keys.back());
+  std::vector<std::pair<SimulatedClient*, const Get*>> readers(keys.size() - 1);
+  for (auto& [client, get] : readers) client = &AddLinkClient(link);
+  for (int round = 0; round < 40 && !slow_get.status; ++round) {
+    for (size_t index = 0; index < readers.size(); ++index) {
+      auto& [client, get] = readers[index];
+      if (get == nullptr || get->status) get = &StartGet(*client, keys[index]);
+    }
+    network_.RunFor(500ms);
+    write_keys();
+  }
+  ASSERT_TRUE(slow_get.status);
+  EXPECT_TRUE(WaitForValue(slow_get, value));
+}
+
+using SlowLinkKnownIssueTest = LinkReadTest;
+
+TEST_F(SlowLinkKnownIssueTest, GetsWhoseRecordsQueueBeyondTheTimeoutSucceed) {
+  const std::string value = StoreValue(100);
+  SimulatedClient& client = AddLinkClient({.bytes_per_second = kBytesPerSecondPerMbit});
+  for (int count = 0; count < 1000; ++count) StartGet(client);
+  int timeout_count = 0;
+  for (const Get& get : gets_) {
+    if (WaitForValue(get, value)) continue;
+    ASSERT_EQ(get.status.value().GetCode(), StatusCode::kUnavailable);
+    ++timeout_count;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(timeout_count, 0), "timeout_count");
 }
 
 TEST_F(LinkSchedulerTest, ConcurrentGetsOfOneVersionShareATransfer) {

@@ -16,6 +16,10 @@ constexpr size_t kMaxListedReaderCount = 16;
 constexpr size_t kMaxChunkEntryCount = 8192;
 constexpr uint64_t kPinnedMemoryDivisor = 64;
 
+bool IsOlder(std::optional<uint32_t> left_id, std::optional<uint32_t> right_id) {
+  return left_id && (!right_id || static_cast<int32_t>(*left_id - *right_id) < 0);
+}
+
 }  // namespace
 
 void ReaderTable::AddReader(ChunkId chunk, uint32_t reader_id) {
@@ -25,6 +29,7 @@ void ReaderTable::AddReader(ChunkId chunk, uint32_t reader_id) {
     readers.has_unlisted_readers |= readers.ids.size() == kMaxListedReaderCount;
     if (!readers.has_unlisted_readers) readers.ids.push_back(reader_id);
   }
+  if (reader_id != 0 && IsOlder(reader_id, readers.oldest_id)) readers.oldest_id = reader_id;
   readers.last_request_time = context_.environment.GetTime();
   if (!is_expiry_scheduled_) ScheduleExpiry();
 }
@@ -44,7 +49,7 @@ void ReaderTable::PinSupersededChunks(GroupIndex group, std::string_view key,
   for (const ChunkInfo& chunk : context_.store.GetChunks(group, key)) {
     const auto entry = readers_.find(chunk.id);
     if (chunk.version >= version || entry == readers_.end() || entry->second.buffer ||
-        pinned_bytes_ >= context_.options.memory_bytes / kPinnedMemoryDivisor) {
+        !MakeRoomFor(entry->second)) {
       continue;
     }
     context_.environment.CountEvent("data.pinned_for_reader");
@@ -58,8 +63,32 @@ std::shared_ptr<const ChunkBuffer> ReaderTable::FindChunk(ChunkId chunk) const {
   return entry == readers_.end() ? nullptr : entry->second.buffer;
 }
 
+// A get that has started again no longer needs the chunk that it requested before.
+bool ReaderTable::HasPriority(const Readers& left, const Readers& right) {
+  if (left.oldest_id && left.oldest_id == right.oldest_id)
+    return left.last_request_time > right.last_request_time;
+  return IsOlder(left.oldest_id, right.oldest_id);
+}
+
+bool ReaderTable::MakeRoomFor(const Readers& readers) {
+  while (pinned_bytes_ >= context_.options.memory_bytes / kPinnedMemoryDivisor) {
+    Readers* youngest = nullptr;
+    for (auto& [chunk, other] : readers_) {
+      if (other.buffer && HasPriority(youngest ? *youngest : readers, other)) youngest = &other;
+    }
+    if (youngest == nullptr) return false;
+    UnpinChunk(*youngest);
+  }
+  return true;
+}
+
+void ReaderTable::UnpinChunk(Readers& readers) {
+  if (readers.buffer) pinned_bytes_ -= GetTotalSize(readers.buffer->segments);
+  readers.buffer.reset();
+}
+
 ReaderTable::ReadersByChunk::iterator ReaderTable::RemoveReaders(ReadersByChunk::iterator entry) {
-  if (entry->second.buffer) pinned_bytes_ -= GetTotalSize(entry->second.buffer->segments);
+  UnpinChunk(entry->second);
   return readers_.erase(entry);
 }
 

@@ -4,6 +4,7 @@
 #include <absl/container/btree_map.h>
 
 #include <memory>
+#include <optional>
 #include <string_view>
 #include <vector>
 
@@ -34,11 +35,16 @@ class ReaderTable {
   struct Readers {
     std::vector<uint32_t> ids;
     bool has_unlisted_readers = false;  // Then only the timeout ends the entry.
+    std::optional<uint32_t> oldest_id;
     TimePoint last_request_time;
     std::shared_ptr<const ChunkBuffer> buffer;
   };
   using ReadersByChunk = absl::btree_map<ChunkId, Readers>;
 
+  static bool HasPriority(const Readers& left, const Readers& right);
+  // Unpins the chunks of younger gets if necessary, so that the oldest get never starts again.
+  bool MakeRoomFor(const Readers& readers);
+  void UnpinChunk(Readers& readers);
   ReadersByChunk::iterator RemoveReaders(ReadersByChunk::iterator entry);
   void ScheduleExpiry();
 
