@@ -1,10 +1,12 @@
 """Running clients after the loss of the controller's state, a restart and a second `init`."""
 
 import concurrent.futures
+import os
 import signal
 
 import pytest
 import redis
+from supervised_cluster import list_keeper_names
 
 import stripecache
 
@@ -12,21 +14,24 @@ from harness import is_listening, run_stripecache, wait_until
 
 
 class DaemonCluster:
-    def __init__(self, state_path, start_daemon, reserve_address):
+    def __init__(self, state_path, start_daemon, reserve_address, stop_mode):
         self.state_path = state_path
+        self.stop_mode = stop_mode
         self.start_daemon = start_daemon
         self.controller_address, *self.node_addresses = (reserve_address() for _ in range(4))
         self.seeds = f"{self.controller_address},{self.node_addresses[0]}"
         self.daemons = {}
 
-    def start_server(self, role, address, option):
-        self.daemons[address] = self.start_daemon(role, f"--listen={address}", option)
+    def start_server(self, role, address, *options):
+        self.daemons[address] = self.start_daemon(role, f"--listen={address}", *options)
         wait_until(lambda: is_listening(address), f"{address} listens")
 
     def form_cluster(self, group_count):
         """Starts `init` before the controller, so that at first only a node answers it."""
         for address in self.node_addresses:
-            self.start_server("node", address, f"--controllers={self.controller_address}")
+            self.start_server(
+                "node", address, f"--controllers={self.controller_address}", "--crash-retention=1s"
+            )
         options = [f"--address={self.seeds}", "--timeout=120s"]
         with concurrent.futures.ThreadPoolExecutor() as executor:
             arguments = ["init", "--nodes=3", "--parity=1", f"--groups={group_count}", *options]
@@ -40,8 +45,13 @@ class DaemonCluster:
 
     def stop_daemon(self, address):
         daemon = self.daemons.pop(address)
-        daemon.send_signal(signal.SIGINT)  # After a crash, a node would return to its cluster.
+        if self.stop_mode == "machine_crash":
+            os.killpg(daemon.pid, signal.SIGKILL)  # The group includes a node's memory keeper.
+        else:
+            daemon.send_signal(signal.SIGINT if self.stop_mode == "interrupt" else signal.SIGKILL)
         daemon.wait()
+        # While its keeper exists, a node would return to its cluster.
+        wait_until(lambda: not list_keeper_names(address), "the keeper exits")
 
     def destroy_cluster(self):
         for address in list(self.daemons):
@@ -50,10 +60,15 @@ class DaemonCluster:
 
 
 @pytest.fixture
-def create_cluster(tmp_path, start_daemon, reserve_address):
-    return lambda name: DaemonCluster(tmp_path / name, start_daemon, reserve_address)
+def create_cluster(request, tmp_path, start_daemon, reserve_address):
+    return lambda name: DaemonCluster(
+        tmp_path / name, start_daemon, reserve_address, getattr(request, "param", "process_crash")
+    )
 
 
+@pytest.mark.parametrize(
+    "create_cluster", ["interrupt", "process_crash", "machine_crash"], indirect=True
+)
 def test_running_clients_and_gateways_move_to_the_new_cluster(
     create_cluster, start_daemon, reserve_address
 ):
