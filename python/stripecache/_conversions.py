@@ -72,7 +72,10 @@ def encode_datetime(value: datetime.datetime) -> object:
     zone = describe_time_zone(value.tzinfo)
     if zone[0] == "pytz":
         # The decoder derives the local time from the instant.
-        normalized = value.astimezone(datetime.UTC).astimezone(value.tzinfo)
+        try:
+            normalized = value.astimezone(datetime.UTC).astimezone(value.tzinfo)
+        except OverflowError:
+            raise TypeError(f"{value!r} is outside the years 1 to 9999 in UTC") from None
         if normalized.utcoffset() != value.utcoffset():
             raise TypeError(
                 f"{value!r} has an offset that its pytz zone does not have at that time; "

@@ -114,6 +114,21 @@ def encode_value(frame: pl.DataFrame) -> list[memoryview]:
 plan_column_read = _pyarrow_codec.plan_column_read
 
 
+def validate_column(column: pl.Series) -> pl.Series:
+    """Versions without Categories build some Arrays of labels that panic only when read."""
+    if not hasattr(pl, "Categories"):
+        column.to_list()
+    return column
+
+
+def cast_array_of_labels(column: pl.Series, dtype: Any) -> pl.Series:
+    try:
+        return validate_column(column if dtype == column.dtype else column.cast(dtype))
+    except (pl.exceptions.PolarsError, pl.exceptions.PanicException):
+        # Polars casts most of them only from strings.
+        return validate_column(column.cast(replace_labels_with_strings(dtype)).cast(dtype))
+
+
 def import_frame(table: pa.Table) -> pl.DataFrame:
     descriptions = json.loads((table.schema.metadata or {}).get(DTYPES_METADATA_KEY, "{}"))
     # from_arrow would rename a column whose name is empty.
@@ -123,9 +138,9 @@ def import_frame(table: pa.Table) -> pl.DataFrame:
         if name in descriptions:
             column = frame.to_series(index)
             dtype = restore_dtype(column.dtype, descriptions[name])
-            if dtype != column.dtype:
-                if has_labels_in_array(dtype):  # Polars casts those only from strings.
-                    column = column.cast(replace_labels_with_strings(dtype))
+            if has_labels_in_array(dtype):
+                frame.replace_column(index, cast_array_of_labels(column, dtype))
+            elif dtype != column.dtype:
                 frame.replace_column(index, column.cast(dtype))
     frame.columns = table.column_names
     return frame

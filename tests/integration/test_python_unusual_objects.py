@@ -136,3 +136,27 @@ def test_nested_polars_array_of_categorical_from_a_later_version_is_readable(req
     except stripecache.DecodeError as error:
         raise AssertionError(str(error)) from error
     assert frame.rows() == [([["a"]],)]
+
+
+def test_polars_reader_returns_no_frame_that_panics():
+    pl, pa = pytest.importorskip("polars"), pytest.importorskip("pyarrow")
+    indices = pa.array([0, 2], "uint8")
+    labels = pa.DictionaryArray.from_arrays(
+        indices, pa.array(["z", "a", "q"], "large_utf8"), ordered=True
+    )
+    structs = pa.StructArray.from_arrays([pa.FixedSizeListArray.from_arrays(labels, 1)], ["a"])
+    table = pa.table({"c": pa.LargeListArray.from_arrays([0, 1, 2], structs)})
+    metadata = {"stripecache.polars_dtypes": '{"c": [{"enum": ["z", "a", "q"]}]}'}
+    content_type, parts = encode_object(table.replace_schema_metadata(metadata), False)
+    try:
+        frame = decode_object(f"{content_type}; type=polars", copy_to_aligned_view(parts), False)
+    except stripecache.DecodeError:
+        assert pl.__version__.startswith("1.17.")
+    else:
+        assert frame["c"].to_list() == [[{"a": ["z"]}], [{"a": ["q"]}]]
+
+
+def test_pytz_time_outside_the_range_of_utc_is_refused():
+    zone = pytest.importorskip("pytz").timezone("Etc/GMT+5")
+    with pytest.raises(TypeError, match="UTC"):
+        encode_object(datetime.datetime(9999, 12, 31, 23, tzinfo=zone), False)
