@@ -6,6 +6,5 @@
 - **Cause:** The rows were fetched after the coroutine had suspended.
 - **Fix:** `set_object` fetches when it is called. The first step of its coroutine would be too late for
   `gather` and `create_task`.
-- **Cost:** The event loop blocks during the fetch. The method is a marked coroutine function, which
-  `inspect.iscoroutinefunction` detects only from Python 3.12; `asyncio.iscoroutinefunction` always does.
+- **Cost:** The event loop blocks during the fetch.
 - **Test:** `test_set_object_fetches_before_its_coroutine_starts`

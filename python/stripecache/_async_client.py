@@ -11,6 +11,7 @@ import functools
 import inspect
 import sys
 from collections.abc import Awaitable, Callable, Coroutine, Hashable, Iterable, Mapping, MutableSet
+from concurrent.futures import Future
 from datetime import UTC, datetime, timedelta
 from typing import Any, Self, TypeVar, cast, overload
 
@@ -31,7 +32,7 @@ from stripecache._event_loop import await_native_call, get_loop_resources
 from stripecache._memoize import MemoizingClient
 from stripecache._object_calls import decode_typed_value, decode_typed_values, encode_typed_value
 from stripecache._object_info import ObjectInfo
-from stripecache._query_results import fetch_query_result
+from stripecache._query_results import can_read_from_duckdb, start_fetch
 from stripecache._write_history import get_write_history
 
 T = TypeVar("T")
@@ -40,19 +41,30 @@ F = TypeVar("F", bound=Callable[..., object])
 
 
 def fetch_value_when_called(method: F) -> F:
-    """Fetches a query result at the call, because other queries may run before the coroutine."""
+    """Fetches a DuckDB result at the call, because other queries may run before the coroutine."""
+
+    async def await_fetch(
+        self: object, key: Key, fetch: Future[object], *arguments: object, **options: object
+    ) -> object:
+        value = await asyncio.wrap_future(fetch)
+        return await cast(Awaitable[object], method(self, key, value, *arguments, **options))
 
     @functools.wraps(method)
     def call_method(
         self: object, key: Key, value: object, *arguments: object, **options: object
     ) -> object:
-        return method(self, key, fetch_query_result(value), *arguments, **options)
+        if isinstance(self, AsyncClient) and can_read_from_duckdb(value):
+            return await_fetch(self, key, start_fetch(value), *arguments, **options)
+        return method(self, key, value, *arguments, **options)
 
     # Frameworks and mocks await the result only of what they detect as a coroutine function.
     if sys.version_info >= (3, 12):
         inspect.markcoroutinefunction(call_method)
     else:
-        call_method._is_coroutine = asyncio.coroutines._is_coroutine  # type: ignore[attr-defined]
+        # inspect reads only this flag. In 3.11 an instruction, not the flag, creates a coroutine.
+        code = call_method.__code__  # type: ignore[attr-defined]
+        code = code.replace(co_flags=code.co_flags | inspect.CO_COROUTINE)
+        call_method.__code__ = code  # type: ignore[attr-defined]
     return cast(F, call_method)
 
 

@@ -9,12 +9,13 @@ import asyncio
 import contextlib
 import contextvars
 import os
-import sys
 import threading
 import weakref
 from collections.abc import Callable, Hashable
 from concurrent.futures import Future, ThreadPoolExecutor
 from typing import Any
+
+from stripecache._thread_stacks import get_stack_modules
 
 QUEUE_CHECK_INTERVAL_SECONDS = 1.0
 
@@ -51,10 +52,8 @@ class ThreadJob:
 
     def is_waiting_for_future(self) -> bool:
         """Tells whether the job's thread is blocked on a concurrent.futures.Future."""
-        frame = sys._current_frames().get(self.thread_id or 0)
-        while frame and frame.f_globals.get("__name__") == "threading":
-            frame = frame.f_back
-        return bool(frame and frame.f_globals.get("__name__") == Future.__module__)
+        modules = [name for name in get_stack_modules(self.thread_id) if name != "threading"]
+        return modules[:1] == [Future.__module__]
 
     def start_in_place_of_parent(self) -> bool:
         """Starts the job on an extra thread if the job that submitted its call is waiting."""

@@ -13,7 +13,11 @@ from stripecache._arguments import Key
 from stripecache._blocking import StepRunner, run_coroutine
 from stripecache._client_base import ClientBase
 from stripecache._object_calls import encode_typed_value
-from stripecache._query_results import fetch_query_result
+from stripecache._query_results import (
+    UnstorableResultError,
+    fetch_computed_result,
+    is_independent_reader,
+)
 
 logger = logging.getLogger("stripecache")
 
@@ -97,12 +101,21 @@ class LeasedComputation:
                 self.lease.release_in_background()
 
     async def store_result(self, runner: StepRunner, value: object) -> object:
-        value = fetch_query_result(value)
+        try:
+            runs_inline = not is_independent_reader(value)
+            value = await runner._run_function(runs_inline, fetch_computed_result, value)
+        except UnstorableResultError as error:
+            await self.report_unstorable_result(runner, error)
+            return error.result
         self.has_result = True
         try:
             content_type, parts = await encode_typed_value(runner, value, self.allow_pickle)
             await runner._call_method(self.lease, "store", parts, self.make_options(content_type))
         except Exception as error:  # No failure to store may cost the caller its result.
-            logger.warning("the computed value of %r was not saved: %s", self.key, error)
-            await runner._call_method(self.lease, "report_unstorable_result")
+            await self.report_unstorable_result(runner, error)
         return value
+
+    async def report_unstorable_result(self, runner: StepRunner, error: Exception) -> None:
+        self.has_result = True
+        logger.warning("the computed value of %r was not saved: %s", self.key, error)
+        await runner._call_method(self.lease, "report_unstorable_result")

@@ -55,7 +55,8 @@ def encode_object(value: object, allow_pickle: bool) -> tuple[str, list[Any]]:
         reason = "the value contains itself or is nested too deeply"
     if not allow_pickle:
         raise TypeError(f"{reason}; convert it, or pass allow_pickle=True")
-    return PICKLE_CONTENT_TYPE, [pickle.dumps(value, protocol=5)]
+    with get_conversion_lock():
+        return PICKLE_CONTENT_TYPE, [pickle.dumps(value, protocol=5)]
 
 
 @contextlib.contextmanager
@@ -89,10 +90,9 @@ def decode_object(content_type: str, data: bytes | memoryview, allow_pickle: boo
         raise DecodeError("the value is pickled; pass allow_pickle=True if you trust all writers")
     if content_type.startswith("application/x-stripecache") and content_type not in FORMATS:
         raise DecodeError(f"content type {content_type} requires a later stripecache package")
-    if content_type == PICKLE_CONTENT_TYPE:
-        with convert_decoder_errors(content_type):
-            return pickle.loads(data)
     with convert_decoder_errors(content_type), get_conversion_lock():
+        if content_type == PICKLE_CONTENT_TYPE:
+            return pickle.loads(data)
         if is_packed_value(content_type, data):
             description, regions = split_description(memoryview(data)[len(PACKED_VALUE_HEADER) :])
             (value,) = ValueDecoder(regions).decode_values(description)

@@ -1,64 +1,74 @@
 """Fetches the rows of lazy and single-use results.
 
-DuckDB ends or replaces a result, without an error, when its connection runs another query. The
-rows must therefore be fetched on the thread that received the result, before it runs other code.
+DuckDB ends or replaces a result, without an error, when its connection runs another query. Its
+rows must therefore be fetched before the thread that received the result runs other code.
 """
 
+import contextvars
+import functools
+import sys
+import threading
 import weakref
+from concurrent.futures import Future, ThreadPoolExecutor, wait
 from typing import Any
 
 from stripecache._conversions import Types
 from stripecache._fork_guard import get_conversion_lock
+from stripecache._thread_stacks import get_stack_modules
 
+DUCKDB_TYPES = Types("duckdb", "DuckDBPyConnection DuckDBPyRelation")
 RELATION_TYPES = Types("duckdb", "DuckDBPyRelation")
-CONNECTION_TYPES = Types("duckdb", "DuckDBPyConnection")
 READER_TYPES = Types("pyarrow", "RecordBatchReader", includes_subclasses=True)
+PLAIN_READER_TYPES = Types("pyarrow", "RecordBatchReader")
+
+READER_CHECK_INTERVAL_SECONDS = 1.0
 
 # A reader that has ended looks like one without rows.
 consumed_readers = weakref.WeakSet[Any]()
 
 
-def is_changed_by_export(array: Any, duckdb_type_name: str) -> bool:
-    import pyarrow as pa
-    import pyarrow.compute as pc
-
-    if pa.types.is_time(array.type):
-        return "TIME WITH TIME ZONE" in duckdb_type_name
-    if pa.types.is_decimal(array.type) and "UHUGEINT" in duckdb_type_name:
-        return bool((pc.min(array).as_py() or 0) < 0)
-    if pa.types.is_interval(array.type) and len(array := array.drop_null()):
-        # DuckDB has microseconds, so a remainder shows that its conversion overflowed.
-        nanoseconds = memoryview(array.buffers()[1]).cast("q")[1::2][array.offset :][: len(array)]
-        return any(count % 1000 for count in nanoseconds)
-    return False
+class LossyExportError(TypeError):
+    column_names: list[str]
+    changed_indices: list[int]
 
 
-def validate_duckdb_export(table: Any, duckdb_types: list[Any]) -> Any:
-    """Returns `table`, or raises TypeError if DuckDB's export to Arrow changed a value."""
+class UnstorableResultError(Exception):
+    """Carries a result that its caller gets, but that must not be stored."""
+
+    def __init__(self, reason: str, result: object) -> None:
+        super().__init__(reason)
+        self.result = result
+
+
+def fetch_duckdb_result(value: Any) -> Any:
+    # DuckDB would import PyArrow during the query, for which a fork must not wait.
     with get_conversion_lock():
-        from stripecache._arrow_compaction import walk_array
+        from stripecache._duckdb_export import find_changed_columns
 
-    for name, column, duckdb_type in zip(
-        table.column_names, table.columns, map(str, duckdb_types), strict=True
-    ):
-        arrays = (array for chunk in column.chunks for array in walk_array(chunk))
-        if any(is_changed_by_export(array, duckdb_type) for array in arrays):
-            raise TypeError(
-                f"column {name!r}: DuckDB changes values of type {duckdb_type} when it exports "
-                "them to Arrow; cast them to VARCHAR in the query"
-            )
+    @functools.cache
+    def get_types() -> list[Any]:
+        # A relation keeps its types when a table is altered, but a projection binds it again.
+        return list(value.select("*").types if is_relation else (x[1] for x in value.description))
+
+    is_relation = RELATION_TYPES.contains_type(type(value))
+    # Without execute, the rows that the caller has fetched from a relation would be missing.
+    # arrow returns a table before DuckDB 1.4, and then a reader.
+    table = value.execute().to_arrow_table() if is_relation else fetch_query_result(value.arrow())
+    if indices := find_changed_columns(table, get_types):
+        error = LossyExportError(
+            f"column {table.column_names[indices[0]]!r}: DuckDB changes values of type "
+            f"{get_types()[indices[0]]} when it exports them to Arrow; cast them to VARCHAR in "
+            "the query"
+        )
+        error.column_names, error.changed_indices = table.column_names, indices
+        raise error
     return table
 
 
 def fetch_query_result(value: Any) -> Any:
     """Returns the rows of a lazy or single-use result as a pyarrow.Table, or else `value`."""
-    if RELATION_TYPES.contains_type(type(value)):
-        # Without execute, the rows that the caller has fetched would be missing.
-        return validate_duckdb_export(value.execute().to_arrow_table(), value.types)
-    if CONNECTION_TYPES.contains_type(type(value)):
-        duckdb_types = [column[1] for column in value.description or []]
-        # arrow returns a table before DuckDB 1.4, and then a reader.
-        return validate_duckdb_export(fetch_query_result(value.arrow()), duckdb_types)
+    if DUCKDB_TYPES.contains_type(type(value)):
+        return fetch_duckdb_result(value)
     if READER_TYPES.contains_type(type(value)):
         if value in consumed_readers:
             raise ValueError(
@@ -68,3 +78,53 @@ def fetch_query_result(value: Any) -> Any:
         consumed_readers.add(value)
         return value.read_all()
     return value
+
+
+def fetch_computed_result(value: Any) -> Any:
+    """Like fetch_query_result, but raises UnstorableResultError for a lossy relation."""
+    try:
+        return fetch_query_result(value)
+    except LossyExportError as error:
+        if not RELATION_TYPES.contains_type(type(value)):
+            raise  # A connection cannot repeat its query.
+        expressions = (
+            f"#{index + 1}" + ("::VARCHAR" if index in error.changed_indices else "")
+            for index in range(len(error.column_names))
+        )
+        table = fetch_query_result(value.select(", ".join(expressions)))
+        raise UnstorableResultError(
+            f"{error}. The caller gets such columns as text",
+            table.rename_columns(error.column_names),
+        ) from None
+
+
+def can_read_from_duckdb(value: object) -> bool:
+    """PyArrow does not show the source of a reader, but DuckDB's is no subclass."""
+    types = DUCKDB_TYPES, PLAIN_READER_TYPES
+    return "duckdb" in sys.modules and any(x.contains_type(type(value)) for x in types)
+
+
+def is_independent_reader(value: object) -> bool:
+    """Tells whether `value` is a reader that no DuckDB query can end."""
+    return READER_TYPES.contains_type(type(value)) and not can_read_from_duckdb(value)
+
+
+def start_fetch(value: object) -> Future[object]:
+    """Blocks until `value` is fetched, or until its reader waits for the caller's event loop."""
+    if not READER_TYPES.contains_type(type(value)):
+        future = Future[object]()
+        try:
+            future.set_result(fetch_query_result(value))
+        except Exception as error:
+            future.set_exception(error)
+        return future
+    executor = ThreadPoolExecutor(1, "stripecache")
+    thread_id = executor.submit(threading.get_ident).result()
+    future = executor.submit(contextvars.copy_context().run, fetch_query_result, value)
+    executor.shutdown(wait=False)
+    while wait([future], READER_CHECK_INTERVAL_SECONDS).not_done:
+        # Queues, events and futures wait in `threading`. DuckDB does so only to read a file.
+        packages = [name.partition(".")[0] for name in get_stack_modules(thread_id)]
+        if packages[:1] == ["threading"] and "fsspec" not in packages:
+            break
+    return future

@@ -1,10 +1,16 @@
 """Lazy and single-use query results as stored values."""
 
 import asyncio
+import contextlib
+import inspect
+import queue
+import subprocess
+import sys
 
 import pytest
 
 import stripecache
+from stripecache import _query_results
 
 duckdb = pytest.importorskip("duckdb")
 pa = pytest.importorskip("pyarrow")
@@ -49,6 +55,7 @@ def test_set_object_fetches_before_its_coroutine_starts(cache, async_cache, kind
 
 def test_only_async_set_object_is_a_coroutine_function(cache, async_cache):
     assert asyncio.iscoroutinefunction(async_cache.set_object)
+    assert inspect.iscoroutinefunction(async_cache.set_object)
     assert not asyncio.iscoroutinefunction(cache.set_object)
 
 
@@ -118,3 +125,156 @@ def test_interval_that_duckdb_exports_unchanged_is_stored(cache):
     query = "from (values (interval '1000 years 3 days -5 microseconds'), (null)) as source(a)"
     cache.set_object("interval", duckdb.connect().sql(query))
     assert cache.get_object("interval")["a"].to_pylist() == [(12000, 3, -5000), None]
+
+
+def test_async_set_object_raises_only_when_awaited(async_cache):
+    call = async_cache.set_object("failing", duckdb.connect().sql("select error('no rows')"))
+    with pytest.raises(duckdb.Error, match="no rows"):
+        asyncio.run(call)
+
+
+@pytest.mark.parametrize(
+    ("method", "has_duckdb"),
+    [
+        ("set_object", False),
+        ("set_object", True),
+        ("get_or_compute", False),
+        pytest.param(
+            "get_or_compute",
+            True,
+            marks=pytest.mark.xfail(
+                strict=True, raises=queue.Empty, reason="the reader may be DuckDB's"
+            ),
+        ),
+    ],
+)
+def test_event_loop_can_feed_a_reader(cache, async_cache, monkeypatch, method, has_duckdb):
+    monkeypatch.setattr(_query_results, "READER_CHECK_INTERVAL_SECONDS", 0.02)
+    if not has_duckdb:
+        monkeypatch.delitem(sys.modules, "duckdb")
+    key, batch, batches = f"fed/{method}/{has_duckdb}", pa.record_batch({"a": [1]}), queue.Queue()
+
+    def generate_batches():
+        # The loop cannot supply a batch while its own thread waits for it.
+        yield batches.get(block=asyncio._get_running_loop() is None, timeout=60)
+
+    async def make_reader():
+        asyncio.get_running_loop().call_soon(batches.put, batch)
+        return pa.RecordBatchReader.from_batches(batch.schema, generate_batches())
+
+    async def store_reader():
+        value = await make_reader() if method == "set_object" else make_reader
+        await getattr(async_cache, method)(key, value)
+
+    asyncio.run(store_reader())
+    assert cache.get_object(key).to_pydict() == {"a": [1]}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it would race with other queries")
+def test_event_loop_runs_during_the_query_of_a_relation(async_cache):
+    events, connection = [], duckdb.connect()
+    connection.create_function(
+        "mark", lambda: events.append("query") or 1, [], int, side_effects=True
+    )
+
+    async def store_relation():
+        asyncio.get_running_loop().call_soon(events.append, "callback")
+        await async_cache.set_object("blocks_loop", connection.sql("select mark()"))
+
+    asyncio.run(store_relation())
+    assert events == ["callback", "query"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="DuckDB hides the fetched chunk")
+def test_partly_fetched_connection_supplies_its_other_rows(cache):
+    connection = duckdb.connect().execute("from range(5000)")
+    connection.fetchone()
+    with contextlib.suppress(TypeError, ValueError):
+        cache.set_object("partly_fetched_connection", connection)
+        assert cache.get_object("partly_fetched_connection").num_rows == 4999
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the overflow leaves no remainder")
+def test_interval_that_overflows_125_times_is_refused(cache):
+    with contextlib.suppress(TypeError):
+        cache.set_object("overflow", duckdb.connect().sql("select to_hours(640511948)"))
+    assert cache.get_object("overflow") is None
+
+
+def test_relation_is_validated_with_the_current_columns_of_its_table(cache):
+    connection = duckdb.connect().execute("create table source as select '12:00'::time as a")
+    relation = connection.sql("from source")
+    connection.execute("alter table source add column b int")
+    cache.set_object("altered", relation)
+    assert cache.get_object("altered").column_names == ["a", "b"]
+    connection.execute("alter table source alter a type timetz")
+    with pytest.raises(TypeError, match="column 'a'"):
+        cache.set_object("altered", relation)
+
+
+@pytest.mark.parametrize("kind", ["connection", "relation"])
+@pytest.mark.parametrize(
+    "template",
+    [
+        "{{'a': -1::hugeint, 'b': {}}}",
+        "map([-1::hugeint], [[{}]::uhugeint[1]])",
+        "[union_value(a := -1::hugeint)::union(a hugeint, b uhugeint), union_value(b := {})]",
+    ],
+)
+def test_each_field_is_validated_with_its_own_type(cache, kind, template):
+    def make_result(number):
+        expression = template.format(f"'{number}'::uhugeint")
+        return RESULT_MAKERS[kind](duckdb.connect(), f"select {expression} as a")
+
+    cache.set_object("fields", make_result(1))
+    with pytest.raises(TypeError, match="VARCHAR"):
+        cache.set_object("fields", make_result(2**127))
+
+
+@pytest.mark.parametrize(
+    "kind",
+    [
+        "relation",
+        pytest.param(
+            "connection",
+            marks=pytest.mark.xfail(strict=True, raises=TypeError, reason="it cannot be repeated"),
+        ),
+    ],
+)
+def test_caller_gets_a_result_that_duckdb_exports_changed(cache, caplog, kind):
+    key, query = f"lossy/{kind}", "select 1 as a, '12:00:00+05'::timetz as b"
+    table = cache.get_or_compute(key, lambda: RESULT_MAKERS[kind](duckdb.connect(), query))
+    assert table.to_pylist() == [{"a": 1, "b": "12:00:00+05"}]
+    assert "was not saved" in caplog.text
+    assert cache.get_object(key) is None
+
+
+IMPORTS_OUTSIDE_FORK_GUARD = """
+import sys
+sys.path.insert(0, sys.argv[1])
+import duckdb
+from stripecache._fork_guard import get_conversion_lock
+from stripecache._objects import PICKLE_CONTENT_TYPE, decode_object, encode_object
+
+query = "select -1::hugeint, '12:00'::time, interval 1 day, now()"
+values = [duckdb.connect().sql(query), duckdb.connect().execute(query)]
+modules = []
+
+def record_import(event, arguments):
+    if event == "import" and not get_conversion_lock()._is_owned():
+        modules.append(arguments[0])
+
+sys.addaudithook(record_import)
+if sys.argv[2] == "pickle":
+    decode_object(PICKLE_CONTENT_TYPE, b"ccolorsys\\nrgb_to_hls\\n.", True)
+else:
+    encode_object(values[sys.argv[2] == "connection"], False)
+assert not modules, modules
+"""
+
+
+@pytest.mark.parametrize("kind", ["connection", "pickle", "relation"])
+def test_fork_waits_for_the_imports_of_a_conversion(kind):
+    package_directory = stripecache.__path__[0] + "/.."
+    command = [sys.executable, "-c", IMPORTS_OUTSIDE_FORK_GUARD, package_directory, kind]
+    subprocess.run(command, check=True)

@@ -1,0 +1,14 @@
+# The validation of DuckDB exports refused valid results (partly open)
+
+- **Found by:** independent tester (a model), clients
+- **Symptom:** A relation raised `ValueError` after `ADD COLUMN`. A struct with a negative decimal and a `UHUGEINT` was
+  refused. `get_or_compute` raised for a `TIMETZ` column, although its caller must get a result.
+- **Cause:** The types were those from the creation of the relation, and were matched by the name of the whole column.
+- **Fix:** The relation is bound again, and each field is compared with its own type. `get_or_compute` repeats a
+  relation with the affected columns as text, and returns that table without storing it.
+- **Open:** A connection cannot repeat its query, and its export has wrong values, so it still raises `TypeError`.
+  An interval that overflows a multiple of 125 times, from 72,000 years of hours, has the same Arrow value as a valid
+  one. Only a second execution of every query with an interval could tell them apart, which a connection does not allow.
+- **Cost:** A second binding for a result with times or negative 38-digit integers, and a second execution if it is lossy.
+- **Test:** `test_relation_is_validated_with_the_current_columns_of_its_table`, `test_each_field_is_validated_with_its_own_type`,
+  `test_caller_gets_a_result_that_duckdb_exports_changed`; `test_interval_that_overflows_125_times_is_refused` is expected to fail

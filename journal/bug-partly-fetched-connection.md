@@ -1,0 +1,13 @@
+# A partly fetched DuckDB connection loses rows (open)
+
+- **Found by:** independent tester (a model), clients
+- **Symptom:** After `fetchone` or `fetchmany`, the stored table lacks up to 2,047 of the other rows.
+- **Cause:** DuckDB 1.5.1 keeps the rest of that chunk where only those methods read it. Its Arrow exports skip it.
+- **Failed attempts:**
+  - Detecting the chunk. `description` and `rowcount` do not change. After each Arrow export, `fetchone` returns
+    `None` or raises, with or without such a chunk. Before the export, it would itself load a chunk.
+  - `fetch_df_chunk` leaves the chunk detectable, but consumes the other rows as pandas types.
+  - Building the table from `fetchall`. That drops nanoseconds and union tags, and turns a month into 30 days
+    and an infinite date into 9999-12-31. 5 million rows of two columns took 2.0 s instead of 0.24 s (one run).
+- **Rejected:** Refusing all connections breaks `set_object(key, connection.execute(query))`, which is documented.
+- **Test:** `test_partly_fetched_connection_supplies_its_other_rows`, expected to fail
