@@ -3,7 +3,6 @@
 import builtins
 import inspect
 import threading
-import weakref
 from collections.abc import Collection, Iterator
 from contextlib import AbstractAsyncContextManager
 from types import FunctionType
@@ -18,6 +17,8 @@ from stripecache._definitions import read_defaults
 from stripecache._duckdb_state import (
     DEFAULT_CONNECTION_NAME,
     DEFAULT_CONNECTION_USE,
+    DEFAULT_SESSION_USE,
+    list_database_objects,
     probe_default_connection,
     read_default_connection,
 )
@@ -42,15 +43,9 @@ from stripecache._reference_hash import normalize_module_name
 
 LOCK_TYPES = type(threading.Lock()), type(threading.RLock())
 # Increase it when keys start to cover an input, so that results stored without it never hit.
-KEY_FORMAT = 2
+KEY_FORMAT = 3
 
 Arguments = tuple[tuple[object, ...], dict[str, object]]  # Positional and keyword arguments.
-
-# The objects that each function has left in DuckDB's default connection. A hit would not have
-# created them, so they do not change its keys.
-duckdb_objects_by_function: weakref.WeakKeyDictionary[object, set[str]] = (
-    weakref.WeakKeyDictionary()
-)
 
 
 def list_wrapped_functions(function: Any) -> list[Any]:
@@ -305,17 +300,18 @@ class CallHasher(ContentHasher):
         """Returns those of the default connection, if the code uses it."""
         if DEFAULT_CONNECTION_USE not in self.used_names:
             return set()
+        if DEFAULT_SESSION_USE not in self.used_names:
+            return list_database_objects()
         return read_default_connection(self.collect_strings(), self.list_locks())
 
     def list_external_duckdb_objects(self) -> list[str]:
         """They can hide a variable or a built-in function that the stored result came from."""
         text = self.query_text
-        if text and text.is_known and not text.fragments:
+        if DEFAULT_SESSION_USE in self.used_names and text and text.is_known and not text.fragments:
             names = set(probe_default_connection(self.collect_strings()))
         else:
             names = self.read_duckdb_objects()
-        own_names = duckdb_objects_by_function.get(self.called_function or type(self), set())
-        return sorted(set(map(str.lower, names)).difference(map(str.lower, own_names)))
+        return sorted(set(map(str.lower, names)))
 
     def list_locks(self) -> list[Any]:
         values = (

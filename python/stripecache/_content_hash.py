@@ -25,7 +25,7 @@ from stripecache._definitions import (
     list_closure_readers,
 )
 from stripecache._hash_descriptions import describe_polars_plan, find_describer
-from stripecache._library_patches import find_library_patches
+from stripecache._library_patches import Patch, find_library_patches, is_user_code
 from stripecache._reference_hash import ReferenceHasher
 from stripecache._text_references import (
     EVALUATING_FUNCTIONS,
@@ -43,6 +43,7 @@ ANNOTATION_READERS = frozenset(
 ATTRIBUTE_READERS = frozenset(
     {"__dict__", "asdict", "astuple", "attrgetter", "getattr", "model_dump", "vars"}
 )
+FORMAT_METHODS = "__format__", "__repr__", "__str__"
 POLARS_SQL_NAMES = "polars.sql", "polars.SQLContext"
 MAX_SUCCESSOR_COUNT = 16
 
@@ -178,9 +179,8 @@ class ContentHasher(ReferenceHasher):
             for name, extension in find_user_extensions(self.used_names):
                 self.tokens.append(("extension", name))
                 self.write_reference(Reference(name), extension)
-            for name, patch in find_library_patches(self.used_names):
-                self.tokens.append(("patch", name))
-                self.write_reference(Reference(name), patch)
+            for patch in find_library_patches(self.used_names):
+                self.write_patch(patch)
         if "__subclasses__" in self.used_names:
             for cls in self.user_classes:  # This list and the next can grow.
                 self.write_value(type.__subclasses__(cls))
@@ -209,6 +209,27 @@ class ContentHasher(ReferenceHasher):
             self.write_value([get_annotations(entry.function) for entry in self.user_functions])
         if self.set_orders:
             self.write_set_orders()
+
+    def write_patch(self, patch: Patch) -> None:
+        self.tokens.append(("patch", patch.name))
+        checkpoint = self.get_checkpoint()
+        outer_state = self.ignored_names, self.records_set_orders
+        names, strings = self.used_names.copy(), set(self.collect_strings())
+        try:
+            self.write_reference(Reference(patch.name), patch.value)
+        except UnhashableError as error:
+            if patch.key in names:
+                raise
+            self.restore_checkpoint(checkpoint)
+            self.ignored_names, self.records_set_orders = outer_state
+            self.used_names = names
+            self.write_value(getattr(patch.value, "__code__", None))
+            if patch.key in strings or patch.is_known_to_library():
+                self.incomplete_reason = (
+                    f"a library can call {patch.name}, whose {error.name!r} cannot be hashed by "
+                    f"content: {error}; if the result does not depend on it, pass "
+                    f"ignore=[{error.name!r}] to memoize"
+                )
 
     def write_set_orders(self) -> None:
         """Writes the iteration order of each set whose innermost name the code can iterate over."""
@@ -264,7 +285,14 @@ class ContentHasher(ReferenceHasher):
         # A recursive call has other arguments.
         is_recursive = getattr(self.called_function, "__name__", "") in self.used_names
         owner = None if is_recursive else self.called_function
-        text = analyze_queries(functions, self.collect_strings(), self.used_names, owner)
+        formats = (vars(cls).get(name) for cls in self.user_classes for name in FORMAT_METHODS)
+        text = analyze_queries(
+            functions,
+            self.collect_strings(),
+            self.used_names,
+            owner,
+            any(map(is_user_code, formats)),
+        )
         # An ignored value, or the result of a library's function, can be a DuckDB connection.
         can_use_duckdb = "duckdb" in sys.modules and not self.used_names.isdisjoint(SQL_FUNCTIONS)
         if not uses_engine and not can_use_duckdb:

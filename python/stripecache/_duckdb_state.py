@@ -2,14 +2,25 @@
 
 import contextlib
 import functools
+import os
 import re
 import sys
+import threading
 from collections.abc import Collection, Iterator
 from typing import Any
 
 DEFAULT_CONNECTION_NAME = "duckdb.default_connection"  # For memoize's `ignore`.
 # In a hasher's used_names if code that does not ignore it can use the default connection.
 DEFAULT_CONNECTION_USE = "<default connection>"
+# There too, unless the code only opens cursors. These have their own session, and are thread-safe.
+DEFAULT_SESSION_USE = "<default session>"
+GENERATOR_NAME = "duckdb.random"  # For memoize's `ignore`.
+# The SQL that draws from the session's generator. A sample can have a seed of its own.
+DRAW_PATTERN = re.compile(
+    r"\b(random|uuid|uuidv\d|gen_random_uuid)\s*\(|\b(using\s+sample|tablesample)\b"
+    r"(?![\w\s%.()]{0,32}(repeatable|\(\s*(bernoulli|reservoir|system)\s*,))",
+    re.IGNORECASE,
+)
 LOCK_TIMEOUT_SECONDS = 60
 # These differ between hosts, or affect only resources and diagnostics. All other settings count.
 OMITTED_SETTING_PATTERN = re.compile(
@@ -22,13 +33,18 @@ OBJECT_QUERIES = {
     "duckdb_tables": "table_name from {} where not internal",
     "duckdb_views": "view_name from {} where not internal",
     "duckdb_functions": "function_name from {} where not internal",
-    "duckdb_types": "type_name from {} where not internal",
+    # Each PIVOT leaves a type with a random name.
+    "duckdb_types": "type_name from {} where not internal and not type_name ^@ '__pivot_enum_'",
     "duckdb_sequences": "sequence_name from {}",
     "duckdb_databases": "database_name from {} where not internal and database_name != 'memory'",
     "duckdb_prepared_statements": "name from {}",
     "duckdb_variables": "'$' || name from {}",
     "duckdb_settings": "name from {} where name = 'python_scan_all_frames' and value = 'true'",
 }
+
+
+session_lock = threading.RLock()  # Concurrent queries of one session end each other's results.
+os.register_at_fork(after_in_child=session_lock._at_fork_reinit)  # type: ignore[attr-defined]
 
 
 def read_column(connection: Any, query: str) -> set[str]:
@@ -57,7 +73,7 @@ def list_variable_names(strings: list[str]) -> list[str]:
     return sorted(set(re.findall(r"\w+", text))) if "getvariable" in text.lower() else []
 
 
-def read_duckdb_settings(strings: list[str]) -> list[str]:
+def read_duckdb_settings(strings: list[str], uses_session: bool) -> list[str]:
     """Includes the variables that `strings` read.
 
     Running a query would discard the connection's pending result, so this only binds one, whose
@@ -66,7 +82,9 @@ def read_duckdb_settings(strings: list[str]) -> list[str]:
     values = [f"current_setting('{name}')" for name in list_result_settings()]
     values += [f"getvariable('{name}')" for name in list_variable_names(strings)]
     query = f"from query('select 1 as x' || hex(row({', '.join(values)})::varchar))"
-    return list(sys.modules["duckdb"].sql(query).columns)
+    duckdb = sys.modules["duckdb"]
+    with contextlib.nullcontext(duckdb) if uses_session else duckdb.cursor() as connection:
+        return list(connection.sql(query).columns)
 
 
 def list_user_objects(connection: Any) -> set[str]:
@@ -84,6 +102,12 @@ def list_user_objects(connection: Any) -> set[str]:
     return functions | read_column(connection, " union ".join(queries))
 
 
+def list_database_objects() -> set[str]:
+    """Omits the temporary and the uncommitted objects of the default session."""
+    with sys.modules["duckdb"].cursor() as cursor:
+        return list_user_objects(cursor)
+
+
 def read_default_connection(strings: list[str], locks: Collection[Any]) -> set[str]:
     """Returns the objects that read_duckdb_settings does not cover. Discards a pending result."""
     with contextlib.ExitStack() as stack:
@@ -91,25 +115,29 @@ def read_default_connection(strings: list[str], locks: Collection[Any]) -> set[s
             if not lock.acquire(timeout=LOCK_TIMEOUT_SECONDS):
                 return {"the state that another thread has locked"}
             stack.callback(lock.release)
-        names = list_user_objects(sys.modules["duckdb"])
+        with session_lock:
+            names = list_user_objects(sys.modules["duckdb"])
     return names - {f"${name}" for name in list_variable_names(strings)}
 
 
 def probe_default_connection(strings: list[str]) -> Iterator[str]:
-    """Yields the objects that queries made of `strings` can use. Keeps a pending result."""
+    """Yields the objects that queries made of `strings` can use. Keeps a pending result.
+
+    Any error but a catalog or binder error would abort the user's transaction. So these queries are
+    not run, scan no Python variable, and bind neither the body of a view nor that of a macro.
+    """
     duckdb = sys.modules["duckdb"]
-    with duckdb.cursor() as cursor:
-        yield from list_user_objects(cursor)
+    yield from list_database_objects()
     text = "\0".join(strings)
-    # A cursor has its own temporary objects, and binding a query does not run it.
     for name in set(re.findall(r"\b[^\W\d]\w*", text)):
         with contextlib.suppress(duckdb.Error):
-            duckdb.sql(f'from temp.main."{name}"')
+            duckdb.sql(f"from pragma_table_info('\"{name}\"')")
             yield name
     for name in set(re.findall(r"\b([^\W\d]\w*)\s*\(", text)):
-        try:
-            duckdb.sql(f'select temp.main."{name}"()')
-        except duckdb.Error as error:
-            if "Macro" not in str(error).partition("\n")[0]:
-                continue
-        yield name
+        for catalog in "memory", "temp":
+            try:
+                duckdb.sql(f'select {catalog}.main."{name}"(undeclared_parameter := 0)')
+            except duckdb.Error as error:
+                if not re.match(r".*(Macro|is a table function)", str(error)):
+                    continue
+            yield name

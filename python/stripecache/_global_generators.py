@@ -43,6 +43,8 @@ enclosing_observers: ContextVar[tuple["DrawObserver", ...]] = ContextVar(
     "enclosing_observers", default=()
 )
 active_observers: set["DrawObserver"] = set()  # Of all threads and tasks.
+# In a Dask worker, those of the calls whose tasks can seed a generator on any thread.
+process_observers: set["DrawObserver"] = set()
 
 
 def has_entropy_seed(state: tuple[int, ...]) -> bool:
@@ -69,8 +71,11 @@ class GlobalGenerator(abc.ABC):
     name: str  # For memoize's `ignore`.
     advice: str  # How a function becomes independent of an earlier seed.
 
-    def report_copy(self) -> None:
-        """Another process can draw from a pickled copy. Pools pickle on their own threads."""
+    def report_draw(self) -> None:
+        """Records a draw that leaves the state here unchanged: of a hit, a worker or a copy.
+
+        A thread inherits no context, so code outside of all calls may work for any of them.
+        """
         for observer in enclosing_observers.get() or active_observers.copy():
             observer.add_generator(self)
 
@@ -83,15 +88,16 @@ class GlobalGenerator(abc.ABC):
     @contextlib.contextmanager
     def report_replacement(self, is_restored: bool) -> Iterator[None]:
         """Encloses a call that seeds the generator, or that restores a saved state."""
-        for observer in enclosing_observers.get():
+        observers = enclosing_observers.get() or tuple(process_observers)
+        for observer in observers:
             observer.record_draws(self)
             observer.reseeded_generators.add(self)
-        for other in active_observers.difference(enclosing_observers.get()):
+        for other in active_observers.difference(observers):
             if self in other.reseeded_generators:
-                for observer in other, *enclosing_observers.get():
+                for observer in other, *observers:
                     observer.contended_generators.add(self)
         yield
-        for observer in enclosing_observers.get():
+        for observer in observers:
             if is_restored and self.read_state() == observer.initial_states[self]:
                 observer.reseeded_generators.discard(self)
 
@@ -125,7 +131,7 @@ class StandardGenerator(GlobalGenerator):
         instance = vars(random)["_inst"]
 
         def reduce_instance(self: random.Random) -> object:
-            generator.report_copy()
+            generator.report_draw()
             return random.Random, (), self.getstate()
 
         members = {"__module__": "random", "__reduce__": reduce_instance}
@@ -224,7 +230,7 @@ def make_reporting_class(base: Any) -> Any:
 
         def __reduce__(self) -> Any:
             if self.is_global:
-                NUMPY_GENERATOR.report_copy()
+                NUMPY_GENERATOR.report_draw()
             copy = base(0)
             copy.state = self.state
             return copy.__reduce__()
@@ -312,12 +318,15 @@ class DrawObserver:
         self.contended_generators: set[GlobalGenerator] = set()  # By it and by concurrent code.
         self.drawn_generators: set[GlobalGenerator] = set()
 
-    @contextlib.contextmanager
-    def observe_draws(self) -> Iterator[None]:
+    def record_initial_states(self) -> None:
         NUMPY_GENERATOR.enable_seed_reports()
         separate_scheduling_draws()
         self.initial_states = {x: x.read_state() for x in GENERATORS.values()}
         self.seeded_generators.update(x for x in GENERATORS.values() if x.is_seeded())
+
+    @contextlib.contextmanager
+    def observe_draws(self) -> Iterator[None]:
+        self.record_initial_states()
         token = enclosing_observers.set((*enclosing_observers.get(), self))
         active_observers.add(self)
         try:
@@ -329,6 +338,8 @@ class DrawObserver:
                 enclosing_observers.reset(token)
         for generator in GENERATORS.values():
             self.record_draws(generator)
+        for drawn_generator in self.drawn_generators.copy():
+            drawn_generator.report_draw()
 
     def record_draws(self, generator: GlobalGenerator) -> None:
         if generator.read_state() != self.initial_states[generator]:
@@ -337,6 +348,9 @@ class DrawObserver:
     def add_generator(self, generator: GlobalGenerator) -> None:
         if generator not in self.reseeded_generators and generator.name not in self.ignored_names:
             self.drawn_generators.add(generator)
+
+    def has_used_generator(self) -> bool:
+        return bool(self.drawn_generators or self.reseeded_generators)
 
     def explain_seeded_draws(self) -> str | None:
         """Returns why the result must not be stored, if so."""
@@ -358,6 +372,5 @@ def accept_stored_draws(generator: GlobalGenerator) -> bool:
     """Returns whether the caller may use a result that drew from `generator` without a seed."""
     if generator.is_seeded():
         return False
-    for observer in enclosing_observers.get():
-        observer.add_generator(generator)
+    generator.report_draw()
     return True

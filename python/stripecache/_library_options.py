@@ -17,6 +17,7 @@ from typing import Any
 from stripecache._duckdb_state import (
     DEFAULT_CONNECTION_NAME,
     DEFAULT_CONNECTION_USE,
+    DEFAULT_SESSION_USE,
     read_duckdb_settings,
 )
 
@@ -175,7 +176,8 @@ def read_library_options(
     if categories := parse_locale(locale.setlocale(locale.LC_ALL)):
         yield "locale", categories
     if DEFAULT_CONNECTION_USE in used_names:
-        yield DEFAULT_CONNECTION_NAME, read_duckdb_settings(collect_strings())
+        uses_session = DEFAULT_SESSION_USE in used_names
+        yield DEFAULT_CONNECTION_NAME, read_duckdb_settings(collect_strings(), uses_session)
     if not used_names.isdisjoint(FORMATTING_NAMES):
         yield from read_display_options()
     yield from read_pandas_options(is_display=False)

@@ -2,12 +2,14 @@
 
 import atexit
 import functools
+import inspect
 import operator
+import re
 import sys
 from collections.abc import Iterator, Mapping
 from itertools import chain
-from types import FunctionType, MethodType
-from typing import Any
+from types import FunctionType, MethodType, ModuleType
+from typing import Any, NamedTuple
 
 from stripecache._packages import IMMUTABLE_TYPE_FLAG, identify_module
 
@@ -35,42 +37,89 @@ def is_user_code(value: Any) -> bool:
     return is_user_module((value if issubclass(cls, type) else cls).__module__)
 
 
-def find_namespaces(module_names: frozenset[str]) -> Iterator[tuple[str, Mapping[Any, object]]]:
-    """Yields those of the modules and of their classes, and the public dicts in the classes."""
+@functools.lru_cache(maxsize=256)
+def is_defined_in_source(owner: Any, name: str) -> bool:
+    """Returns True also if the source of the module or class `owner` is not available."""
+    if name.startswith("_") or any(name in vars(x) for x in getattr(owner, "__mro__", ())[1:]):
+        return True
+    try:
+        source = inspect.getsource(inspect.getmodule(owner) or owner)
+    except (OSError, TypeError):
+        return True
+    # A definition, an attribute, a string, or an element of an import statement.
+    pattern = r"""(def |class |import |[."'])NAME\b|^\s*NAME\s*[:=,]|^from .*(\bNAME\b|\*)"""
+    return re.search(pattern.replace("NAME", re.escape(name)), source, re.MULTILINE) is not None
+
+
+class Patch(NamedTuple):
+    name: str
+    owner: object  # A module or a class, or None for a registry.
+    key: object
+    value: object
+
+    def is_known_to_library(self) -> bool:
+        """Returns False for a new attribute, which only code that names it can call."""
+        return self.owner is None or is_defined_in_source(self.owner, str(self.key))
+
+
+def find_package_modules(packages: set[str]) -> dict[str, ModuleType]:
+    return {
+        name: module
+        for name, module in sys.modules.copy().items()
+        if name.partition(".")[0] in packages and issubclass(type(module), ModuleType)
+    }
+
+
+def find_namespaces(
+    module_names: frozenset[str], packages: set[str]
+) -> Iterator[tuple[str, object, Mapping[Any, object]]]:
+    """Yields those of the modules, of all classes in their packages, and their public dicts."""
     classes: dict[int, type] = {}
-    for name in sorted(module_names):
-        namespace = getattr(sys.modules.get(name), "__dict__", {})
-        yield name, namespace
+    for name, module in find_package_modules(packages).items():
+        namespace = object.__getattribute__(module, "__dict__")  # vars would load a lazy module.
+        if name in module_names:
+            yield name, module, namespace
         for value in list(namespace.values()):
-            if issubclass(type(value), type):
+            if issubclass(type(value), type) and (
+                name in module_names or str(value.__module__).partition(".")[0] in packages
+            ):
                 classes |= {id(cls): cls for cls in value.__mro__}
     for cls in classes.values():
         if not cls.__flags__ & IMMUTABLE_TYPE_FLAG and identify_module(cls.__module__):
-            yield cls.__name__, vars(cls)
+            yield cls.__name__, cls, vars(cls)
             for name, value in list(vars(cls).items()):
                 is_registry = type(value) is dict and len(value) <= MAX_REGISTRY_SIZE
                 if is_registry and not name.startswith("_"):
-                    yield f"{cls.__name__}.{name}", value
+                    yield f"{cls.__name__}.{name}", None, value
 
 
 class PatchScan:
     """The patches of some modules, and a snapshot that shows when to search them again."""
 
     def __init__(self, module_names: frozenset[str]) -> None:
-        namespaces = list(find_namespaces(module_names))
-        self.views = [namespace.values() for _, namespace in namespaces]
+        self.module_count = len(sys.modules)
+        self.packages = {name.partition(".")[0] for name in module_names}
+        self.modules = find_package_modules(self.packages)
+        namespaces = list(find_namespaces(module_names, self.packages))
+        self.views = [namespace.values() for *_, namespace in namespaces]
         self.snapshot = self.read_values()
-        self.patches = [
-            (f"{owner}.{getattr(key, '__name__', key)}", value)
-            for owner, namespace in namespaces
+        patches = (
+            Patch(f"{name}.{getattr(key, '__name__', key)}", owner, key, value)
+            for name, owner, namespace in namespaces
             for key, value in list(namespace.items())
             if is_user_code(value)
-        ]
+        )
+        # The order of imports must not matter, unlike that within a registry.
+        self.patches = sorted(patches, key=lambda x: x.name.rpartition(".")[0])
 
     def read_values(self) -> list[object]:
         return list(chain.from_iterable(self.views))
 
     def is_unchanged(self) -> bool:
+        if (module_count := len(sys.modules)) != self.module_count:
+            if find_package_modules(self.packages) != self.modules:
+                return False
+            self.module_count = module_count
         values = self.read_values()
         return len(values) == len(self.snapshot) and all(map(operator.is_, values, self.snapshot))
 
@@ -84,7 +133,7 @@ def get_last_scan(module_names: frozenset[str]) -> list[PatchScan]:
 atexit.register(get_last_scan.cache_clear)
 
 
-def find_library_patches(used_names: set[str]) -> list[tuple[str, object]]:
+def find_library_patches(used_names: set[str]) -> list[Patch]:
     """`used_names` has "module." for each installed module that the code references."""
     module_names = frozenset(
         name[:-1]

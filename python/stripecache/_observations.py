@@ -2,13 +2,17 @@
 
 import contextlib
 import dataclasses
+import dis
+import enum
 import functools
 import os
+import re
 import sys
 import threading
 import uuid
 from collections.abc import Callable, Iterator
 from contextvars import ContextVar
+from types import CodeType
 from typing import Any, NamedTuple, Self
 
 from stripecache._packages import identify_namespace
@@ -22,7 +26,15 @@ WORKERS_NAME = "multiprocessing"
 ENVIRONMENT_ACCESSORS = frozenset(
     {"_collections_abc", "collections", "collections.abc", "copy", "os", "posixpath", "string"}
 )
+# These start the workers of pools, and pass sys.argv to them.
+SPAWNING_MODULE_PATTERN = re.compile(r"multiprocessing\.\w+|.*\bloky\.backend\.\w+")
 MAX_EXPRESSION_LENGTH = 64 * 1024
+
+
+class EnvironmentReader(enum.Enum):
+    USER = enum.auto()
+    LIBRARY = enum.auto()
+    LIBRARY_WITH_ARGUMENT = enum.auto()  # Other code passed os.environ to it.
 
 
 class HashScope(NamedTuple):
@@ -34,21 +46,26 @@ class HashScope(NamedTuple):
 
 
 class WorkerCheck(NamedTuple):
-    """Tells another process which definitions must equal those of the caller."""
+    """Tells another process which definitions and options must equal those of the caller."""
 
     call_id: str
     scope: HashScope
     references: tuple[str, ...]  # Such as "features:Model.predict".
+    lazy_globals: frozenset[tuple[str, str]]  # The module and name of those that are still None.
+    option_names: frozenset[str]  # The used names that select options.
+    options: frozenset[tuple[str, bytes]]  # The name and digest of those that are not the default.
 
 
 @dataclasses.dataclass
 class Observations:
     inputs: set[str] = dataclasses.field(default_factory=set)  # As _observed_inputs names them.
-    # Each name with its value at the time of the read, and whether the user's code read it.
-    environment: set[tuple[str, str | None, bool]] = dataclasses.field(default_factory=set)
+    # Each name with its value at the time of the read.
+    environment: set[tuple[str, str | None, EnvironmentReader]] = dataclasses.field(
+        default_factory=set
+    )
     expressions: set[str] = dataclasses.field(default_factory=set)
     unpickled_names: set[tuple[str, str]] = dataclasses.field(default_factory=set)
-    # The references that a worker could resolve, and their digest there.
+    # The names of definitions or inputs, and their digest in a worker.
     worker_digests: set[tuple[HashScope, tuple[str, ...], bytes]] = dataclasses.field(
         default_factory=set
     )
@@ -69,8 +86,8 @@ class Observations:
 
 
 class CallObserver:
-    def __init__(self, scope: HashScope, references: tuple[str, ...]) -> None:
-        self.check = WorkerCheck(uuid.uuid4().hex, scope, references)
+    def __init__(self, check: WorkerCheck) -> None:
+        self.check = check._replace(call_id=uuid.uuid4().hex)
         self.observations = Observations()
         self.pending_task_ids: set[object] = set()
 
@@ -81,15 +98,14 @@ class CallObserver:
         with activation_lock:
             install_hooks()
             active_calls.add(self)
-            if type(sys.argv) is list:
-                sys.argv = ObservedArguments(sys.argv)
+            hide_arguments()
         try:
             yield
         finally:
             with activation_lock:
                 active_calls.discard(self)
-                if not active_calls and type(sys.argv) is ObservedArguments:
-                    sys.argv = sys.argv.update_original()
+                if not active_calls:
+                    restore_arguments()
             # The garbage collector destroys an unfinished coroutine in another context.
             with contextlib.suppress(ValueError):
                 enclosing_calls.reset(token)
@@ -140,40 +156,56 @@ def wrap_method(owner: object, name: str, call_method: Callable[..., Any]) -> No
         setattr(owner, name, call_observed)
 
 
-class ObservedArguments(list[str]):
-    """Replaces sys.argv during memoized calls."""
-
-    def __init__(self, original: list[str]) -> None:
-        super().__init__(original)
-        self.original, self.initial_values = original, original.copy()
-
-    def update_original(self) -> list[str]:
-        if (values := list.copy(self)) != self.initial_values:
-            self.original[:] = self.initial_values = values
-        return self.original
-
-    def __reduce__(self) -> tuple[type, tuple[list[str]]]:
-        return list, (list.copy(self),)  # multiprocessing passes it to its workers.
-
-    def __getitem__(self, index: Any) -> Any:
-        if index != 0:  # Libraries read the name of the program for their messages.
-            record_input(ARGUMENTS_NAME)
-        return super().__getitem__(index)
+def hide_arguments() -> None:
+    """Moves sys.argv behind the module's __getattr__. Libraries reject a subclass of list."""
+    if (arguments := vars(sys).get("argv")) is not None:
+        vars(sys)["__getattr__"] = functools.partial(read_hidden_attribute, arguments)
+        vars(sys).pop("argv", None)
 
 
-def read_arguments(method: Callable[..., Any], *arguments: object) -> object:
-    record_input(ARGUMENTS_NAME)
-    return method(*arguments)
+def restore_arguments() -> None:
+    if read_attribute := vars(sys).get("__getattr__"):
+        vars(sys).setdefault("argv", read_attribute("argv"))
+        del vars(sys)["__getattr__"]
+
+
+@functools.lru_cache(maxsize=256)
+def is_program_name_read(code: CodeType, offset: int) -> bool:
+    """Returns whether [0] follows the instruction at `offset`, as in the messages of libraries."""
+    following = [x for x in dis.get_instructions(code) if x.offset > offset][:2]
+    is_subscript = any(x.opname == "BINARY_SUBSCR" or x.argrepr == "[]" for x in following[1:])
+    return is_subscript and following[0].argrepr in ("", "0") and following[0].argval == 0
+
+
+def read_hidden_attribute(arguments: list[str], name: str) -> list[str]:
+    if name != "argv":
+        raise AttributeError(f"module 'sys' has no attribute {name!r}")
+    frame = sys._getframe(1)
+    if not (
+        frame.f_globals.get("__package__") == __package__
+        or SPAWNING_MODULE_PATTERN.fullmatch(str(frame.f_globals.get("__name__")))
+        or is_program_name_read(frame.f_code, frame.f_lasti)
+    ):
+        record_input(ARGUMENTS_NAME)
+    return arguments
 
 
 def record_environment_read(name: str, value: str | None) -> None:
     frame: Any = sys._getframe(3)  # The caller of call_observed.
+    code_names = frame.f_code.co_names
     while frame.f_back and frame.f_globals.get("__name__") in ENVIRONMENT_ACCESSORS:
         frame = frame.f_back
-    if frame.f_globals.get("__package__") != __package__:
-        is_user_code = identify_namespace(frame.f_globals) is None
-        for observer in find_observers():
-            observer.observations.environment.add((name, value, is_user_code))
+        code_names += frame.f_code.co_names
+    if frame.f_globals.get("__package__") == __package__:
+        return
+    if identify_namespace(frame.f_globals) is None:
+        reader = EnvironmentReader.USER
+    elif "environ" in code_names or "environb" in code_names:
+        reader = EnvironmentReader.LIBRARY
+    else:
+        reader = EnvironmentReader.LIBRARY_WITH_ARGUMENT
+    for observer in find_observers():
+        observer.observations.environment.add((name, value, reader))
 
 
 def read_environment_variable(method: Callable[..., Any], environment: object, name: Any) -> object:
@@ -212,7 +244,7 @@ def record_opened_path(path: object, mode: object, flags: int) -> None:
 
 
 def record_fork() -> None:
-    if not str(sys._getframe(2).f_globals.get("__name__")).startswith("multiprocessing."):
+    if not SPAWNING_MODULE_PATTERN.fullmatch(str(sys._getframe(2).f_globals.get("__name__"))):
         record_worker_error("the call used os.fork")
 
 
@@ -234,5 +266,3 @@ def install_hooks() -> None:
     sys.addaudithook(handle_audit_event)
     wrap_method(type(os.environ), "__getitem__", read_environment_variable)
     wrap_method(type(os.environ), "__iter__", list_environment_variables)
-    for name in "__add__", "__contains__", "__iter__", "__len__", "__repr__", "copy", "index":
-        wrap_method(ObservedArguments, name, read_arguments)

@@ -10,12 +10,19 @@ import importlib.util
 import os
 import sys
 from collections.abc import Iterable, Iterator
+from types import FunctionType
 from typing import Any
 
 from stripecache._bytecode import Access, Reference
 from stripecache._call_keys import CallHasher
 from stripecache._definitions import UNBOUND
-from stripecache._observations import ALL_NAMES, ARGUMENTS_NAME, DIRECTORY_NAME, Observations
+from stripecache._observations import (
+    ALL_NAMES,
+    ARGUMENTS_NAME,
+    DIRECTORY_NAME,
+    EnvironmentReader,
+    Observations,
+)
 from stripecache._packages import STANDARD_LIBRARY, identify_file, identify_module
 from stripecache._reference_hash import normalize_module_name
 
@@ -97,8 +104,11 @@ def find_inputs(hasher: CallHasher, observations: Observations) -> set[str]:
         inputs.discard(ARGUMENTS_NAME)
     # A library's own variables, such as its thread count, differ between hosts.
     strings = set(hasher.collect_strings()) - {ALL_NAMES}
-    for name, value, is_user_code in observations.environment.copy():
-        if is_user_code or name in strings:
+    readers = {EnvironmentReader.USER}
+    if "environ" in hasher.used_names:
+        readers.add(EnvironmentReader.LIBRARY_WITH_ARGUMENT)
+    for name, value, reader in observations.environment.copy():
+        if reader in readers or name in strings:
             if os.environ.get(name) != value:
                 raise ValueError(
                     f"the environment variable {name} changed during the call, or has another "
@@ -116,6 +126,23 @@ def widen_environment(inputs: set[str]) -> set[str]:
     return {ENVIRONMENT_PREFIX + ALL_NAMES if x[0] == ENVIRONMENT_PREFIX else x for x in inputs}
 
 
+def widen_definitions(inputs: set[str]) -> set[str]:
+    """Replaces each class or function among `inputs` by all those of its module."""
+
+    def widen_name(name: str) -> str:
+        module, _, path = name[1:].partition(":")
+        if name[0] != DEFINITION_PREFIX or path.partition(".")[0] not in read_definitions(module):
+            return name
+        return f"{DEFINITION_PREFIX}{module}:{ALL_NAMES}"
+
+    return set(map(widen_name, inputs))
+
+
+def read_definitions(module: str) -> dict[str, object]:
+    variables = sorted(getattr(sys.modules.get(module), "__dict__", {}).copy().items())
+    return {name: value for name, value in variables if isinstance(value, (type, FunctionType))}
+
+
 def read_input(name: str) -> object:
     prefix, subject = name[:1], name[1:]
     if name == ARGUMENTS_NAME:
@@ -125,7 +152,8 @@ def read_input(name: str) -> object:
     if prefix == ENVIRONMENT_PREFIX:
         return sorted(os.environ.items()) if subject == ALL_NAMES else os.environ.get(subject)
     if prefix == DEFINITION_PREFIX:
-        return resolve_reference(subject)
+        module, _, path = subject.partition(":")
+        return read_definitions(module) if path == ALL_NAMES else resolve_reference(subject)
     if prefix == PACKAGE_PREFIX and subject.isidentifier():
         specification = importlib.util.find_spec(subject)
         return specification and identify_file(subject, str(specification.origin))

@@ -11,9 +11,12 @@ from typing import Any
 from stripecache._bytecode import Access, Reference, analyze_code
 from stripecache._data_hash import SCALAR_TYPES, DataHasher, UnhashableError
 from stripecache._definitions import UNBOUND, find_member, has_plain_attribute
-from stripecache._duckdb_state import DEFAULT_CONNECTION_NAME, DEFAULT_CONNECTION_USE
+from stripecache._duckdb_state import (
+    DEFAULT_CONNECTION_NAME,
+    DEFAULT_CONNECTION_USE,
+    DEFAULT_SESSION_USE,
+)
 from stripecache._guards import Reader
-from stripecache._observations import ObservedArguments
 from stripecache._packages import (
     IMMUTABLE_TYPE_FLAG,
     identify_export,
@@ -91,8 +94,6 @@ class ReferenceHasher(DataHasher, abc.ABC):
             self.write_module(value)
         elif cls is CodeType:
             self.tokens.append(("code", analyze_code(value).digest))
-        elif cls is ObservedArguments:
-            self.write_value(value.update_original())
         elif value is UNBOUND:
             self.tokens.append(("unbound",))
         elif value is sys.stdout or value is sys.stderr:  # Notebooks replace their classes.
@@ -113,7 +114,7 @@ class ReferenceHasher(DataHasher, abc.ABC):
         self.used_names.update((f"{top_name}.", f"{module}.", f"{top_name}.{name}"))
         # DuckDB's classes have capitalized names, and connect opens another connection.
         if top_name == "duckdb" and name[:1].islower() and name != "connect":
-            self.record_default_connection_use()
+            self.record_default_connection_use(uses_session=name != "cursor")
         is_renamed = self.last_named[0].rpartition(".")[2] != name
         if is_renamed and top_name in SQL_PACKAGES and name[:1].islower():
             self.used_names.add(RENAMED_SQL_FUNCTION)
@@ -122,9 +123,11 @@ class ReferenceHasher(DataHasher, abc.ABC):
         elif name == "expandvars":
             self.used_names.add("environ")
 
-    def record_default_connection_use(self) -> None:
+    def record_default_connection_use(self, uses_session: bool = True) -> None:
         if DEFAULT_CONNECTION_NAME not in self.ignored_names:
             self.used_names.add(DEFAULT_CONNECTION_USE)
+            if uses_session:
+                self.used_names.add(DEFAULT_SESSION_USE)
 
     def write_method(self, method: Any) -> None:
         owner, name = method.__self__, getattr(method, "__name__", "")

@@ -3,6 +3,7 @@
 In the key, they would prevent sharing for the many calls that do not depend on them.
 """
 
+import base64
 import contextlib
 import re
 import sys
@@ -10,10 +11,15 @@ import urllib.parse
 from typing import Any
 
 from stripecache._bytecode import FORMATTED_VALUE
-from stripecache._call_keys import CallHasher, duckdb_objects_by_function
+from stripecache._call_keys import CallHasher
 from stripecache._computation import ResultLabels
 from stripecache._content_hash import compute_digest
-from stripecache._duckdb_state import DEFAULT_CONNECTION_NAME
+from stripecache._duckdb_state import (
+    DEFAULT_CONNECTION_NAME,
+    DEFAULT_SESSION_USE,
+    DRAW_PATTERN,
+    GENERATOR_NAME,
+)
 from stripecache._formats import CONDITIONS_PARAMETER, FORMATS
 from stripecache._global_generators import (
     GENERATORS,
@@ -23,14 +29,20 @@ from stripecache._global_generators import (
 )
 from stripecache._library_options import read_display_options
 from stripecache._observations import record_input
-from stripecache._observed_inputs import find_inputs, hash_inputs, widen_environment
+from stripecache._observed_inputs import (
+    find_inputs,
+    hash_inputs,
+    widen_definitions,
+    widen_environment,
+)
 from stripecache._packages import identify_module
-from stripecache._worker_checks import SAMPLING_NAMES, WorkerObserver, list_module_references
+from stripecache._worker_checks import WorkerObserver
+from stripecache._worker_state import make_worker_check
 
 TEXT_NAMES = frozenset({FORMATTED_VALUE, "format", "format_map", "getvalue", "pformat", "render"})
 # The text of an array has brackets, and that of a table has several lines.
 FORMATTED_DATA_PATTERN = re.compile(r"[\[\n]")
-INPUTS_PREFIX = "inputs-"
+DISPLAY_PREFIX, INPUTS_PREFIX = "d-", "i-"
 MAX_CONTENT_TYPE_LENGTH = 128
 MAX_CONDITIONS_LENGTH = MAX_CONTENT_TYPE_LENGTH - len(CONDITIONS_PARAMETER + max(FORMATS, key=len))
 
@@ -61,8 +73,12 @@ def has_formatted_data(result: object) -> bool:
     return False
 
 
+def format_digest(digest: bytes) -> str:
+    return base64.urlsafe_b64encode(digest).decode()[:11]
+
+
 def get_display_condition() -> str:
-    return f"display-{compute_digest(list(read_display_options())).hex():.16}"
+    return DISPLAY_PREFIX + format_digest(compute_digest(list(read_display_options())))
 
 
 class ResultConditions(ResultLabels):
@@ -80,20 +96,13 @@ class ResultConditions(ResultLabels):
         if not TEXT_NAMES.isdisjoint(hasher.used_names):
             self.display_condition = get_display_condition()
         self.duckdb_objects = hasher.read_duckdb_objects()
-        references = list_module_references(hasher, hasher.called_function)
-        observer = self.observer = WorkerObserver(hasher.scope, references)
-        names = hasher.used_names
-        observer.can_sample = "seed" not in names and not SAMPLING_NAMES.isdisjoint(names)
+        self.observer = WorkerObserver(make_worker_check(hasher), hasher)
 
     def observe_call(self) -> contextlib.AbstractContextManager[None]:
         return self.observer.observe_call()
 
     def explain_duckdb_objects(self) -> str | None:
         """DuckDB does not report which objects a query has used, so any of them counts."""
-        if created := self.hasher.read_duckdb_objects() - self.duckdb_objects:
-            duckdb_objects_by_function.setdefault(self.hasher.called_function, set()).update(
-                created
-            )
         if not self.duckdb_objects:
             return None
         return (
@@ -102,12 +111,26 @@ class ResultConditions(ResultLabels):
             f"pass ignore=[{DEFAULT_CONNECTION_NAME!r}] to memoize"
         )
 
+    def explain_duckdb_draws(self) -> str | None:
+        """Nothing shows whether setseed was called, or whether a query drew."""
+        hasher = self.hasher
+        if DEFAULT_SESSION_USE not in hasher.used_names or GENERATOR_NAME in hasher.ignored_names:
+            return None
+        if not any(map(DRAW_PATTERN.search, hasher.collect_strings())):
+            return None
+        return (
+            "a query can draw from the generator of DuckDB's default connection, which may have a "
+            "seed from outside the call; use duckdb.connect() in the function, or pass "
+            f"ignore=[{GENERATOR_NAME!r}] to memoize"
+        )
+
     def record_result(self, result: object) -> str | None:
         """Determines the conditions of `result`, or returns why it must not be stored."""
         if any(map(has_polars_draw, self.hasher.polars_plans)):
             self.observer.draw_observer.add_generator(GENERATORS[PolarsGenerator.name])
         if reason := (
             self.explain_duckdb_objects()
+            or self.explain_duckdb_draws()
             or self.hasher.incomplete_reason
             or self.observer.draw_observer.explain_seeded_draws()
             or self.observer.explain_worker_state()
@@ -127,8 +150,9 @@ class ResultConditions(ResultLabels):
     def record_inputs(self, inputs: set[str]) -> str | None:
         if not inputs:
             return None
-        for names in sorted(inputs), sorted(widen_environment(inputs)):
-            conditions = [*self.conditions, self.format_input_condition(names)]
+        widened = widen_definitions(inputs)
+        for names in inputs, widened, widen_environment(inputs), widen_environment(widened):
+            conditions = [*self.conditions, self.format_input_condition(sorted(names))]
             if len(",".join(conditions)) <= MAX_CONDITIONS_LENGTH:
                 self.conditions = conditions
                 return None
@@ -139,9 +163,8 @@ class ResultConditions(ResultLabels):
 
     def format_input_condition(self, names: list[str]) -> str:
         quoted_names = (urllib.parse.quote(x, "$@&^*:", errors="surrogatepass") for x in names)
-        return "+".join(
-            [f"{INPUTS_PREFIX}{hash_inputs(self.hasher, names).hex():.16}", *quoted_names]
-        )
+        digest = format_digest(hash_inputs(self.hasher, names))
+        return "+".join([INPUTS_PREFIX + digest, *quoted_names])
 
     def label_content_type(self, content_type: str) -> str:
         if not self.conditions:

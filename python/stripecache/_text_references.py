@@ -101,8 +101,12 @@ def analyze_queries(
     strings: list[str],
     used_names: set[str],
     parameter_owner: object,
+    has_custom_formats: bool,
 ) -> QueryText:
-    """The key has the arguments of `parameter_owner`, but not those of other `functions`."""
+    """The key has the arguments of `parameter_owner`, but not those of other `functions`.
+
+    If `has_custom_formats`, the text of a variable can come from the user's code.
+    """
     names, fragments = set(SQL_FUNCTIONS), list[str]()
     text = "\0".join(strings).lower()
     words = set(re.findall(r"\w+", text))
@@ -119,7 +123,10 @@ def analyze_queries(
         )
         for name in analysis.names & names:
             arguments = analyze_calls(function.__code__).list_known_arguments(name)
-            if arguments is None or any(x.variables & unknown_variables for x in arguments):
+            if arguments is None or any(
+                x.variables if has_custom_formats else x.variables & unknown_variables
+                for x in arguments
+            ):
                 return QueryText(words, [], is_known=False)
             fragments += (
                 x for value in arguments for x in find_name_fragments(str(value.template))
@@ -145,10 +152,12 @@ def list_caller_variables() -> Iterable[dict[str, object]]:
     return [dict(x.f_locals) for x in frames if x.f_globals.get("__package__") != __package__]
 
 
-def find_environment_variables(strings: list[str], names: set[str]) -> list[str]:
+def find_environment_variables(
+    strings: list[str], names: set[str], environment: Collection[str] = os.environ
+) -> list[str]:
     """Returns the variables that are set and whose name, prefix or suffix is among `strings`."""
     if "environ.items" in names and "startswith" not in names:
-        return sorted(os.environ)
+        return sorted(environment)
     candidates = {*strings, *map(str.upper, strings if "upper" in names else ())} - {"_", ""}
     # Templates contain $NAME, {NAME} or %(NAME)s.
     candidates.update(re.findall(r"(?:[${]|%\()(\w\w+)", "\0".join(candidates)))
@@ -162,7 +171,7 @@ def find_environment_variables(strings: list[str], names: set[str]) -> list[str]
 
     return sorted(
         name
-        for name in os.environ
+        for name in environment
         if name in candidates
         or name.startswith(prefixes)
         or name.endswith(suffixes)

@@ -6,20 +6,20 @@ pool therefore returns a report together with its result.
 
 import contextlib
 import functools
-import importlib.util
+import importlib
 import os
 import sys
-import uuid
-from collections.abc import Callable, Iterable, Iterator
+import threading
+from collections.abc import Callable, Iterator
 from typing import Any, NamedTuple
 
 from stripecache._call_keys import CallHasher
-from stripecache._definitions import UNBOUND
-from stripecache._global_generators import GENERATORS, NUMPY_GENERATOR, DrawObserver
+from stripecache._dask_workers import DaskCheck, finish_dask_call, start_dask_call
+from stripecache._global_generators import GENERATORS, DrawObserver
 from stripecache._observations import (
     WORKERS_NAME,
     CallObserver,
-    HashScope,
+    EnvironmentReader,
     Observations,
     WorkerCheck,
     find_observers,
@@ -27,9 +27,9 @@ from stripecache._observations import (
     wrap_method,
     wrapped_methods,
 )
-from stripecache._observed_inputs import resolve_reference
-from stripecache._packages import identify_module
-from stripecache._reference_hash import MODULE_REFERENCE_PREFIX, normalize_module_name
+from stripecache._observed_inputs import DEFINITION_PREFIX
+from stripecache._text_references import find_environment_variables
+from stripecache._worker_state import get_worker_state, hash_names, record_worker_inputs
 
 EXECUTOR_MODULES = (
     "concurrent.futures.process",
@@ -39,70 +39,19 @@ EXECUTOR_MODULES = (
 # The processes of these run no code of the user outside of checked tasks.
 SERVER_MODULES = "distributed.process", "multiprocessing.managers", "multiprocessing.pool"
 SAMPLING_NAMES = frozenset({"random", "rvs", "sample"})
-
-WorkerDigest = tuple[HashScope, tuple[str, ...], bytes]
-
-
-def list_module_references(hasher: CallHasher, function: Any) -> tuple[str, ...]:
-    """Returns the names through which a worker can reach the definitions in the key."""
-    definitions: list[Any] = [entry.function for entry in hasher.user_functions]
-    references = {
-        f"{normalize_module_name(x.__module__)}:{x.__qualname__}"
-        for x in definitions + hasher.user_classes
-        if "<" not in x.__qualname__ and identify_module(x.__module__) is None
-    }
-    if function.__name__ not in hasher.used_names:  # It runs only in the caller.
-        references.discard(f"{normalize_module_name(function.__module__)}:{function.__qualname__}")
-    for name in hasher.used_names:
-        if name.startswith(MODULE_REFERENCE_PREFIX):
-            references.add(name.removeprefix(MODULE_REFERENCE_PREFIX))
-    for entry in hasher.user_functions:
-        for statement in entry.analysis.imports:
-            with contextlib.suppress(ImportError):
-                module = importlib.util.resolve_name(
-                    "." * statement.level + statement.module,
-                    entry.function.__globals__.get("__package__"),
-                )
-                if statement.from_names and identify_module(module) is None:
-                    references.add(f"{module}:{'.'.join(statement.attributes)}")
-    return tuple(sorted(references))
-
-
-def hash_references(scope: HashScope, references: Iterable[str]) -> bytes:
-    hasher = CallHasher(scope)
-    try:
-        for reference in references:
-            hasher.write_named(reference, resolve_reference(reference))
-        hasher.write_indirect_references()
-    except (TypeError, RecursionError):
-        return uuid.uuid4().bytes  # It equals no other digest.
-    return hasher.get_digest()
-
-
-@functools.lru_cache(maxsize=64)
-def hash_once_per_call(check: WorkerCheck, references: tuple[str, ...]) -> WorkerDigest:
-    return check.scope, references, hash_references(check.scope, references)
-
-
-def hash_loaded_references(check: WorkerCheck) -> WorkerDigest:
-    """cloudpickle sends the definitions of __main__ by value, so a worker need not have them."""
-    loaded = (
-        x
-        for x in check.references
-        if x.partition(":")[0] in sys.modules
-        and not (x.startswith("__main__:") and resolve_reference(x) is UNBOUND)
-    )
-    return hash_once_per_call(check, tuple(loaded))
+SEEDING_NAMES = frozenset({"seed", "set_random_seed"})
 
 
 class WorkerObserver(CallObserver):
     """Observes a call or a task, together with the tasks that it sends to other processes."""
 
-    def __init__(self, scope: HashScope, references: tuple[str, ...]) -> None:
-        super().__init__(scope, references)
-        self.draw_observer = DrawObserver(scope.ignored_names)
+    def __init__(self, check: WorkerCheck, hasher: CallHasher | None = None) -> None:
+        """`hasher` has the key of the call, and is None in a worker."""
+        super().__init__(check)
+        self.hasher = hasher or CallHasher(check.scope)
+        self.draw_observer = DrawObserver(check.scope.ignored_names)
         self.dask_clients: set[Any] = set()
-        self.can_sample = False  # Whether the code names a way to draw, and none to seed.
+        self.dask_lock = threading.RLock()  # No task may start before the workers are prepared.
 
     @contextlib.contextmanager
     def observe_call(self) -> Iterator[None]:
@@ -116,32 +65,57 @@ class WorkerObserver(CallObserver):
         finally:
             del observers_by_id[self.check.call_id]
 
-    def check_dask_workers(self, client: Any) -> None:
-        self.dask_clients.discard(client)
+    def make_dask_check(self) -> DaskCheck:
         references = tuple(x for x in self.check.references if not x.startswith("__main__:"))
-        if WORKERS_NAME in self.check.scope.ignored_names or not (references or self.can_sample):
-            return
+        names = self.hasher.used_names
+        return DaskCheck(
+            self.check._replace(references=references),
+            can_sample=not SAMPLING_NAMES.isdisjoint(names),
+            can_seed=not SEEDING_NAMES.isdisjoint(names),
+        )
+
+    def prepare_dask_workers(self, client: Any) -> None:
+        with self.dask_lock:
+            if client not in self.dask_clients:
+                self.dask_clients.add(client)
+                self.run_in_dask_workers(client, start_dask_call)
+
+    def run_in_dask_workers(self, client: Any, function: Callable[[DaskCheck], Any]) -> list[Any]:
         errors = self.observations.worker_errors
         if client.asynchronous:
             errors.add("the workers of an asynchronous Dask client cannot be checked")
-            return
+            return []
         try:
-            reports = client.run(inspect_dask_worker, self.check._replace(references=references))
+            return list(client.run(function, self.make_dask_check()).values())
         except Exception as error:  # A worker can raise any exception, or lack this package.
             errors.add(f"the Dask workers cannot be checked ({error!r})")
-            return
-        for digest, is_seeded in reports.values():
-            self.observations.worker_digests.add(digest)
-            if is_seeded and self.can_sample:
-                errors.add("numpy.random has a seed in a Dask worker")
+            return []
+
+    def check_dask_workers(self, client: Any) -> None:
+        self.dask_clients.discard(client)
+        names = self.hasher.used_names
+        for observations, environment in self.run_in_dask_workers(client, finish_dask_call):
+            self.observations.merge_from(observations)
+            if "environ" in names:
+                named = find_environment_variables(
+                    self.hasher.collect_strings(), names, environment
+                )
+                self.observations.environment.update(
+                    (name, environment.get(name), EnvironmentReader.USER)
+                    for name in named + self.hasher.environment_names
+                )
 
     def explain_worker_state(self) -> str | None:
         """Returns why a result that other processes helped to compute must not be stored."""
         reasons = sorted(self.observations.worker_errors.copy())
-        for scope, references, digest in self.observations.worker_digests.copy():
-            if references and hash_references(scope, references) != digest:
-                modules = sorted({x.partition(":")[0] for x in references})
-                reasons.append(f"a worker has other code or variables in {modules}; restart it")
+        for scope, names, digest in self.observations.worker_digests.copy():
+            # The call may have initialized this process's definitions too.
+            hashers = CallHasher(scope, self.hasher), CallHasher(scope)
+            if names and all(hash_names(hasher, names) != digest for hasher in hashers):
+                owners = sorted(
+                    {x.removeprefix(DEFINITION_PREFIX).partition(":")[0] for x in names}
+                )
+                reasons.append(f"a worker has other code or values in {owners}; restart it")
                 break
         if not reasons:
             return None
@@ -152,13 +126,6 @@ class WorkerObserver(CallObserver):
 
 
 observers_by_id: dict[str, WorkerObserver] = {}  # A forked worker inherits these.
-
-
-def inspect_dask_worker(check: WorkerCheck) -> tuple[WorkerDigest, bool]:
-    is_seeded = (
-        NUMPY_GENERATOR.name not in check.scope.ignored_names and NUMPY_GENERATOR.is_seeded()
-    )
-    return hash_loaded_references(check), is_seeded
 
 
 class TaskReport(NamedTuple):
@@ -191,18 +158,20 @@ class ReportedResult:
 
 @contextlib.contextmanager
 def observe_task(check: WorkerCheck, task_id: bytes) -> Iterator[TaskReport]:
-    observer = WorkerObserver(check.scope, check.references)
+    observer = WorkerObserver(check)
     report = TaskReport(check.call_id, task_id, observer.observations, [])
-    digests = report.observations.worker_digests
+    state = None
     # A process that the call forked has the call's own code, variables and seeds.
     if parent := observers_by_id.get(check.call_id):
         observer.draw_observer.reseeded_generators |= parent.draw_observer.reseeded_generators
     else:
-        digests.add(hash_loaded_references(check))
+        state = get_worker_state(check)
+        state.start_task(report.observations)
     with observer.observe_call():
         yield report
-    if not parent:  # The task may have imported more modules.
-        digests.add(hash_loaded_references(check))
+    if state:
+        record_worker_inputs(check.scope, observer.observations)
+        state.finish_task(report.observations, observer.draw_observer.has_used_generator())
     report.drawn_generators.extend(x.name for x in observer.draw_observer.drawn_generators)
     if reason := observer.draw_observer.explain_seeded_draws():
         report.observations.worker_errors.add(f"in a worker, {reason}")
@@ -268,17 +237,19 @@ def start_process(method: Any, process: Any) -> Any:
 
 
 def submit_dask_graph(method: Any, client: object, /, *values: Any, **named: Any) -> Any:
-    for observer in find_observers():
+    for observer in find_checking_observers():
         if isinstance(observer, WorkerObserver):
-            observer.dask_clients.add(client)
+            observer.prepare_dask_workers(client)
     return method(client, *values, **named)
 
 
-def close_dask_client(method: Any, client: object, /, *values: Any, **named: Any) -> Any:
+def close_dask_owner(method: Any, owner: object, /, *values: Any, **named: Any) -> Any:
+    """`owner` is a client or a cluster."""
     for observer in list(observers_by_id.values()):
-        if client in observer.dask_clients:
-            observer.check_dask_workers(client)
-    return method(client, *values, **named)
+        for client in observer.dask_clients.copy():
+            if owner is client or owner is client.cluster:
+                observer.check_dask_workers(client)
+    return method(owner, *values, **named)
 
 
 def install_worker_hooks() -> None:
@@ -292,4 +263,7 @@ def install_worker_hooks() -> None:
         wrap_method(getattr(module, "ProcessPoolExecutor", None), "submit", submit_task)
     client = getattr(sys.modules.get("distributed.client"), "Client", None)
     wrap_method(client, "_graph_to_futures", submit_dask_graph)
-    wrap_method(client, "close", close_dask_client)
+    wrap_method(client, "close", close_dask_owner)
+    wrap_method(client, "shutdown", close_dask_owner)
+    cluster = getattr(sys.modules.get("distributed.deploy.cluster"), "Cluster", None)
+    wrap_method(cluster, "close", close_dask_owner)

@@ -148,8 +148,65 @@ STORED_CASES = {
         "SEED = VALUE",
         "polars.set_random_seed(SEED), polars.Series(range(99)).shuffle().to_list()",
     ),
+    "arguments_in_yaml": ("yaml", "sys.argv[1:] = ['VALUE']", "yaml.safe_dump(sys.argv)"),
+    "patched_class_of_a_submodule": (
+        "pandas",
+        "pandas.core.groupby.SeriesGroupBy.sum = lambda self: VALUE",
+        f"{FRAME}.groupby('a').a.sum()",
+    ),
+    "unused_patch_with_a_connection": (
+        "pandas, sqlite3",
+        "connection, RATE = sqlite3.connect(':memory:'), VALUE\n"
+        "pandas.DataFrame.save = lambda self: self.to_sql('a', connection)",
+        "pandas.Series([RATE]).sum()",
+    ),
+    "environment_passed_to_a_library": (
+        "configparser",
+        "os.environ['RATE'] = 'VALUE'",
+        "configparser.ConfigParser(os.environ).defaults()['etar'[::-1]]",
+    ),
+    "query_from_a_str_method": (
+        "duckdb, pyarrow",
+        f"sales = {ARROW_TABLE}\n"
+        "class Query:\n def __str__(self): return b'from sales'.decode()\nQUERY = Query()",
+        "duckdb.sql(f'from ({QUERY})').fetchall()",
+    ),
+    "type_that_a_pivot_left": (
+        "duckdb, pyarrow",
+        f"sales = {ARROW_TABLE}\nduckdb.sql('pivot sales on a').fetchall()",
+        "duckdb.sql('from sales').fetchall()",
+    ),
+    "duckdb_sample_with_a_seed": (
+        "duckdb, pyarrow",
+        f"sales = {ARROW_TABLE}",
+        "duckdb.sql('from sales using sample 100% (bernoulli, 1)').fetchall()",
+    ),
+    "three_kinds_of_condition": (
+        "numpy, pathlib",
+        "pathlib.Path('a').write_text('')\nRATE = VALUE",
+        "f'{RATE}\\n{open(chr(97)).read()}{numpy.random.random() < 1}'",
+    ),
+    "many_unpickled_classes": (
+        "pickle",
+        "class LinearRegression: rate = VALUE\nclass StandardScaler: pass\n"
+        "class FeatureSelector: pass\n"
+        "DATA = pickle.dumps([LinearRegression, StandardScaler, FeatureSelector])",
+        "pickle.loads(DATA)[0].rate",
+    ),
 }
 UNSTORED_CASES = {
+    "duckdb_seed": (
+        "duckdb",
+        "duckdb.sql('select setseed(0.VALUE)').fetchall()",
+        "duckdb.sql('select random()').fetchall()",
+    ),
+    "patch_with_a_connection_that_a_library_calls": (
+        "json, sqlite3",
+        "connection = sqlite3.connect(':memory:')\n"
+        "connection.execute('pragma user_version = VALUE')\n"
+        "json.JSONEncoder.default = lambda *_: [*connection.execute('pragma user_version')]",
+        "json.dumps(range(1))",
+    ),
     "table_replaced_from_itself": (
         "duckdb",
         "duckdb.sql('create table t as select VALUE')",
@@ -244,6 +301,8 @@ def test_result_of_an_unknown_input_is_not_shared(run_job, name):
         "duckdb.sql('create table sales as select 5 as a')",
         "duckdb.register('sales', pyarrow.table({'a': [5]}))",
         "duckdb.sql('create temp macro abs(x) as 5')",
+        "duckdb.begin(); duckdb.sql('create table sales as select 5 as a')",
+        "duckdb.begin(); duckdb.sql('create macro abs(x) as 5')",
     ],
 )
 def test_duckdb_object_that_hides_an_input_prevents_a_hit(run_job, statement):
@@ -295,6 +354,58 @@ def test_query_text_is_known_only_if_it_consists_of_literals_and_inputs(body, is
     exec(f"def run_query(day):\n {body}", namespace)
     calls = analyze_calls(namespace["run_query"].__code__)
     assert (calls.list_known_arguments("sql") is not None) == is_known
+
+
+def test_key_keeps_the_open_transaction_of_duckdb(run_job):
+    require_modules("duckdb")
+    statements = """
+run_query = cache.memoize(lambda: duckdb.sql('select 1 as name, 2 as text').fetchall())
+duckdb.begin()
+duckdb.sql('create table log as select 7')
+run_query.get_key()
+duckdb.commit()"""
+    assert run_job("duckdb", statements, "duckdb.sql('from log').fetchall()", 1)[0] == "[(7,)]\n"
+
+
+def test_modified_table_that_the_function_created_prevents_a_hit(run_job):
+    require_modules("duckdb")
+    statements = """
+@cache.memoize
+def read_rates():
+    return duckdb.sql('create table if not exists rates as select 1 as a; from rates').fetchall()
+read_rates.refresh()
+duckdb.sql('update rates set a = 2')
+RATES = read_rates()"""
+    assert run_job("duckdb", statements, "RATES", 1)[0] == "[(2,)]\n"
+
+
+def test_function_with_a_duckdb_cursor_leaves_the_default_session_alone(run_job):
+    require_modules("duckdb")
+    statements = """
+duckdb.execute('select 2')
+ROWS = cache.memoize(lambda: duckdb.cursor().sql('select 1').fetchall()).refresh()
+ROWS += duckdb.fetchall()"""
+    assert run_job("duckdb", statements, "ROWS", 1)[0] == "[(1,), (2,)]\n"
+
+
+def test_name_of_the_program_is_no_condition(run_job):
+    statements = "sys.argv += ['VALUE']"
+    expression = "argparse.ArgumentParser().prog"
+    assert run_job("argparse", statements, expression, 1) == run_job(
+        "argparse", statements, expression, 2
+    )
+
+
+def test_draw_of_a_hit_in_a_thread_is_a_condition_of_the_caller(run_job):
+    require_modules("numpy")
+    case = (
+        "concurrent.futures, numpy",
+        "draw_number = cache.memoize(prefix=os.getcwd())(lambda: numpy.random.random())\n"
+        "draw_number() if VALUE == 1 else numpy.random.seed(0)",
+        "concurrent.futures.ThreadPoolExecutor().submit(draw_number).result()",
+    )
+    run_job(*case, 1)
+    assert run_job(*case, 2)[0] == run_job(*case, 2, is_memoized=False)[0]
 
 
 def test_compiled_code_of_a_library_is_not_a_patch():

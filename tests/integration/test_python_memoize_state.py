@@ -270,7 +270,11 @@ def test_table_of_the_default_duckdb_connection_counts(cache, caplog):
     for function in cache.memoize(register_and_read), cache.memoize(create_and_read):
         assert function() != function()  # It could read the table before it replaces it.
         duckdb.sql("drop view orders")
-        assert function() == function()
+        stored = function()
+        assert function() != stored  # Other code could have replaced the view since.
+        duckdb.sql("drop view orders")
+        assert function() == stored
+        duckdb.register("orders", pd.DataFrame({"amount": [2]}))
     duckdb.sql("drop view orders")
 
 

@@ -6,7 +6,7 @@ import sys
 import pytest
 
 HEADER = """
-import concurrent.futures, importlib, multiprocessing, os, pathlib, uuid
+import concurrent.futures, decimal, importlib, multiprocessing, os, pathlib, uuid
 import numpy, stripecache, rates
 
 def draw_number(_): return numpy.random.random()
@@ -135,6 +135,142 @@ run_simulation = memoize(lambda: {expression.replace("TASK", "draw_number")})
 with {pool} as pool:
     {expression.replace("TASK", "rates.set_seed")}
     assert [run_simulation(), run_simulation()] == list(numpy.random.RandomState(1).random(2))
+""",
+    )
+
+
+def test_draw_of_an_inner_call_in_a_worker_is_a_condition_of_the_caller(run_script):
+    _, pool, expression = POOLS["spawn"]
+    run_script(
+        "os",
+        f"""
+draw_in_worker = memoize(lambda: {expression.replace("TASK", "draw_number")})
+run_simulation = memoize(lambda: draw_in_worker())
+with {pool} as pool:
+    run_simulation()
+assert "numpy.random" in cache.stat(run_simulation.get_key()).content_type
+""",
+    )
+
+
+# Statements that make a worker differ, and an expression that depends on the difference.
+WORKER_STATES = {
+    "directory": ("os.chdir('other')", "open('rates.py').read()"),
+    "arguments": ("sys.argv.append('1')", "argparse.ArgumentParser().parse_known_args()"),
+    "decimal_context": ("decimal.getcontext().prec = 3", "decimal.Decimal(1) / 3"),
+    "pandas_option": (
+        "pandas.set_option('compute.use_numexpr', False)",
+        "pandas.Series([1]).sum()",
+    ),
+    "environment": ("os.environ['RATE'] = '1'", "os.getenv('RATE')"),
+    "unpickled_class": ("Model.rate = 2", "pickle.loads(b'crates\\nModel\\n.').rate"),
+    "lazy_global": ("global model; model = 2", "load_model()"),
+    "optional_seed": ("numpy.random.seed(1)", "seed and numpy.random.seed(1), numpy.random.rand()"),
+}
+
+
+@pytest.mark.parametrize(
+    "name, state",
+    [("joblib", x) for x in WORKER_STATES if x != "optional_seed"]
+    + [
+        ("distributed", x) for x in ("environment", "lazy_global", "optional_seed", "pandas_option")
+    ],
+)
+def test_result_of_a_worker_with_another_state_is_not_stored(run_script, tmp_path, name, state):
+    library, pool, expression = POOLS[name]
+    statement, value = WORKER_STATES[state]
+    (tmp_path / "other").mkdir()
+    (tmp_path / "other/rates.py").write_text("")
+    source = f"""
+import argparse, decimal, os, pickle, sys, numpy, pandas
+class Model: rate = 1
+model = None
+def load_model():
+    global model
+    model = model or 1
+    return model
+def modify_state(_): {statement}
+def read_state(_, seed=None): return {value}
+"""
+    # A lambda is sent by value, so the worker does not hash it with its own environment.
+    task = f"lambda _: {value}" if state == "environment" else "rates.read_state"
+    run_script(
+        library,
+        f"""
+edit_module({source!r})
+read_state = memoize(lambda: [{expression.replace("TASK", task)}] and uuid.uuid4())
+with {pool} as pool:
+    assert read_state() == read_state()
+    {expression.replace("TASK", "rates.modify_state")}
+    read_state.refresh()
+    assert cache.stat(read_state.get_key()) is None
+""",
+    )
+
+
+@pytest.mark.parametrize("name", ["fork", "joblib", "distributed"])
+def test_lazy_initialization_in_a_worker_does_not_prevent_storing(run_script, name):
+    library, pool, expression = POOLS[name]
+    source = """
+import functools
+model = first_argument = None
+def load_model():
+    global model
+    model = model or [1]
+    return model
+load_rate = functools.lru_cache(lambda: 2)
+def get_rate(_): return load_model(), load_rate()
+def keep_argument(value):
+    global first_argument
+    first_argument = first_argument or value
+    return first_argument
+"""
+    run_script(
+        library,
+        f"""
+edit_module({source!r})
+get_rate = memoize(lambda _: ({expression.replace("TASK", "rates.get_rate")}, uuid.uuid4()))
+get_first = memoize(lambda _: ({expression.replace("TASK", "rates.keep_argument")}, uuid.uuid4()))
+with {pool} as pool:
+    assert all(get_rate(index) == get_rate(index) for index in range(3))
+    assert get_first(0) == get_first(0) and get_first(1) != get_first(1)
+""",
+    )
+
+
+def test_dask_task_that_seeds_before_it_draws_is_stored(run_script):
+    run_script(
+        "distributed",
+        """
+def run_trial(seed): return numpy.random.seed(seed), numpy.random.random()
+@memoize
+def run_trials():
+    with distributed.LocalCluster(n_workers=1, host="127.0.0.1", dashboard_address=None) as cluster:
+        return cluster.get_client().submit(run_trial, 1).result(), uuid.uuid4()
+assert run_trials() == run_trials()
+""",
+    )
+
+
+def test_function_of_the_script_is_not_confused_with_one_of_loky(run_script):
+    run_script(
+        "joblib",
+        """
+def process(value): return value
+run_jobs = memoize(lambda: (joblib.Parallel(2)([joblib.delayed(process)(1)]), uuid.uuid4()))
+assert run_jobs() == run_jobs()
+""",
+    )
+
+
+def test_fork_that_starts_a_worker_of_an_old_loky_does_not_prevent_storing(run_script):
+    run_script(
+        "os",
+        """
+edit_module("import os\\ndef fork_exec(): os.waitpid(os.fork() or os._exit(0), 0)")
+rates.__name__ = "joblib.externals.loky.backend.fork_exec"
+run_jobs = memoize(lambda: (rates.fork_exec(), uuid.uuid4()))
+assert run_jobs() == run_jobs()
 """,
     )
 
