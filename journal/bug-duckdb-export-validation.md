@@ -5,7 +5,7 @@
   refused. `get_or_compute` raised for a `TIMETZ` column, although its caller must get a result.
 - **Cause:** The types were those from the creation of the relation, and were matched by the name of the whole column.
 - **Fix:** The relation is bound again, and each field is compared with its own type. `get_or_compute` repeats a
-  relation with the affected columns as text, and returns that table without storing it.
+  relation with the affected columns as text, and returns that table without storing it. So does `memoize`.
 - **Open:** A connection cannot repeat its query, and its export has wrong values, so it still raises `TypeError`.
   An interval that overflows a multiple of 125 times, from 72,000 years of hours, has the same Arrow value as a valid
   one. Only a second execution of every query with an interval could tell them apart, which a connection does not allow.

@@ -13,11 +13,7 @@ from stripecache._arguments import Key
 from stripecache._blocking import StepRunner, run_coroutine
 from stripecache._client_base import ClientBase
 from stripecache._object_calls import encode_typed_value
-from stripecache._query_results import (
-    UnstorableResultError,
-    fetch_computed_result,
-    is_independent_reader,
-)
+from stripecache._query_results import UnstorableResultError, await_computed_result
 
 logger = logging.getLogger("stripecache")
 
@@ -102,8 +98,7 @@ class LeasedComputation:
 
     async def store_result(self, runner: StepRunner, value: object) -> object:
         try:
-            runs_inline = not is_independent_reader(value)
-            value = await runner._run_function(runs_inline, fetch_computed_result, value)
+            value = await await_computed_result(runner, value)
         except UnstorableResultError as error:
             await self.report_unstorable_result(runner, error)
             return error.result

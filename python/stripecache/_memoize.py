@@ -15,7 +15,11 @@ from stripecache._client_base import ClientBase
 from stripecache._computation import ComputeOptions, read_or_compute
 from stripecache._global_generators import NUMPY_GENERATOR
 from stripecache._object_calls import encode_typed_value, is_small_scalar
-from stripecache._query_results import fetch_query_result
+from stripecache._query_results import (
+    UnstorableResultError,
+    await_computed_result,
+    fetch_computed_result,
+)
 from stripecache._result_conditions import ResultConditions
 
 F = TypeVar("F", bound=Callable[..., object])
@@ -26,16 +30,12 @@ logger = logging.getLogger("stripecache")
 MAX_INLINE_HASH_SECONDS = 0.001
 
 
-class InputChangedError(Exception):
+class InputChangedError(UnstorableResultError):
     """Carries a result that must not be stored.
 
     If another thread changed the input, the result may not be that of the key. If the function did,
     as by drawing from a random generator, a hit would omit an effect on which later calls depend.
     """
-
-    def __init__(self, reason: str, result: object) -> None:
-        super().__init__(reason)
-        self.result = result
 
 
 class MemoizedCalls(CallKeys):
@@ -107,7 +107,7 @@ class MemoizedCalls(CallKeys):
             with conditions.observe_call():
                 result = await (call_function() if pending is None else pending)
                 # After a suspension, another task's query could have ended or replaced its rows.
-                result = fetch_query_result(result)
+                result = await await_computed_result(self.client, result)
             runs_inline = self.can_hash_inline(arguments) and is_small_scalar(result)
             return await self.client._run_function(
                 runs_inline, self.verify_result, result, arguments, conditions
@@ -116,7 +116,7 @@ class MemoizedCalls(CallKeys):
         def compute_result() -> object:
             conditions.prepare_call()
             with conditions.observe_call():
-                result = fetch_query_result(call_function())
+                result = fetch_computed_result(call_function())
             if not inspect.isawaitable(result):
                 return self.verify_result(result, arguments, conditions)
             return await_result(result) if self.is_async else result
@@ -130,7 +130,7 @@ class MemoizedCalls(CallKeys):
         compute = self.make_computation(arguments, conditions)
         try:
             return await read_or_compute(self.client, key, compute, self.options, conditions)
-        except InputChangedError as error:
+        except UnstorableResultError as error:
             logger.warning("the computed value of %r was not saved: %s", key, error)
             return error.result
 
@@ -142,7 +142,7 @@ class MemoizedCalls(CallKeys):
             result = await self.client._run_computation(
                 self.make_computation(arguments, conditions)
             )
-        except InputChangedError as error:
+        except UnstorableResultError as error:
             return await self.discard_stored_value(key, error.result, error)
         cost = time.monotonic() - start_time
         try:

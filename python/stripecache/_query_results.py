@@ -12,6 +12,7 @@ import weakref
 from concurrent.futures import Future, ThreadPoolExecutor, wait
 from typing import Any
 
+from stripecache._blocking import StepRunner
 from stripecache._conversions import Types
 from stripecache._fork_guard import get_conversion_lock
 from stripecache._thread_stacks import get_stack_modules
@@ -104,9 +105,10 @@ def can_read_from_duckdb(value: object) -> bool:
     return "duckdb" in sys.modules and any(x.contains_type(type(value)) for x in types)
 
 
-def is_independent_reader(value: object) -> bool:
-    """Tells whether `value` is a reader that no DuckDB query can end."""
-    return READER_TYPES.contains_type(type(value)) and not can_read_from_duckdb(value)
+async def await_computed_result(runner: StepRunner, value: object) -> Any:
+    """Runs fetch_computed_result, and suspends only for a reader that no DuckDB query can end."""
+    runs_inline = not READER_TYPES.contains_type(type(value)) or can_read_from_duckdb(value)
+    return await runner._run_function(runs_inline, fetch_computed_result, value)
 
 
 def start_fetch(value: object) -> Future[object]:

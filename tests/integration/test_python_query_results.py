@@ -139,6 +139,7 @@ def test_async_set_object_raises_only_when_awaited(async_cache):
         ("set_object", False),
         ("set_object", True),
         ("get_or_compute", False),
+        ("memoize", False),
         pytest.param(
             "get_or_compute",
             True,
@@ -161,6 +162,11 @@ def test_event_loop_can_feed_a_reader(cache, async_cache, monkeypatch, method, h
     async def make_reader():
         asyncio.get_running_loop().call_soon(batches.put, batch)
         return pa.RecordBatchReader.from_batches(batch.schema, generate_batches())
+
+    if method == "memoize":
+        memoized = async_cache.memoize(ignore=["batches", "generate_batches"])(make_reader)
+        assert asyncio.run(memoized()).to_pydict() == {"a": [1]}
+        return
 
     async def store_reader():
         value = await make_reader() if method == "set_object" else make_reader
@@ -247,6 +253,17 @@ def test_caller_gets_a_result_that_duckdb_exports_changed(cache, caplog, kind):
     assert table.to_pylist() == [{"a": 1, "b": "12:00:00+05"}]
     assert "was not saved" in caplog.text
     assert cache.get_object(key) is None
+
+
+def test_memoize_returns_a_result_that_duckdb_exports_changed(cache, caplog):
+    @cache.memoize
+    def select_time():
+        return duckdb.connect().sql("select '12:00:00+05'::timetz as a")
+
+    for call in select_time, select_time.refresh:
+        caplog.clear()
+        assert call().to_pylist() == [{"a": "12:00:00+05"}]
+        assert "as text" in caplog.text
 
 
 IMPORTS_OUTSIDE_FORK_GUARD = """
