@@ -5,6 +5,8 @@ import random
 import signal
 from pathlib import Path
 
+import pytest
+
 from harness import EXECUTABLE, run_stripecache, wait_until
 
 
@@ -25,6 +27,11 @@ def assert_values_hit(cluster, values):
 
 def wait_for_log(path, text, count=1):
     wait_until(lambda: path.read_text().count(text) >= count, f"{path.name} has {text!r}")
+
+
+def expect_known_issue(request, reason):
+    """Marks the rest of the test as expected to fail, so that a failed set-up still counts."""
+    request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
 
 
 def list_keeper_names(address):

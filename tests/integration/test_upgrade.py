@@ -12,9 +12,13 @@ from supervised_cluster import (
     SupervisedCluster,
     assert_crashes_keep_every_chunk,
     assert_values_hit,
+    expect_known_issue,
     store_values,
     wait_for_log,
 )
+
+import stripecache
+from stripecache._listing import fetch_listing
 
 from harness import BUILD_DIRECTORY, EXECUTABLE, run_stripecache, wait_until
 
@@ -225,4 +229,74 @@ def test_restart_under_a_released_controller_ends_the_drain(
     wait_until(lambda: "is draining" in cluster.controller.read_log(), "the drain has started")
     wait_for_log(start_daemon(*node.args[1:]).log_path, "has moved")
     cluster.wait_until_healthy()
+    assert_values_hit(cluster, cluster.values)
+
+
+def test_lost_files_outlast_a_rollback(released_cluster):
+    cluster = released_cluster
+
+    def reload_nodes(executable, count):
+        cluster.install_program(executable)
+        for node in cluster.nodes:
+            node.send_signal(signal.SIGHUP)
+            wait_for_log(node.log_path, "has moved", count)
+        cluster.wait_until_healthy()
+
+    def count_records():
+        status = json.loads(cluster.run_command("status", "--json").stdout)
+        return sum(node["record_count"] for node in status["nodes"])
+
+    reload_nodes(EXECUTABLE, 1)
+    client = stripecache.Client(cluster.address, timeout=120)
+    # Their names take several rows.
+    keys = [f"dataset-{index}/{'x' * 500}" for index in range(20)]
+    for key in keys:
+        client.set(key, b"value", 0.1)
+    wait_until(lambda: count_records() == 3 * len(cluster.values), "the tombstones are gone")
+    reload_nodes(RELEASED_EXECUTABLE, 2)
+    client.set(keys[0], b"rewritten")
+    reload_nodes(EXECUTABLE, 3)
+    files = fetch_listing(client, "dataset-").files
+    reasons = {file["name"]: file.get("miss_reason") for file in files}
+    assert reasons == dict.fromkeys(keys, "expired") | {keys[0]: None}
+    assert count_records() == 3 * (len(cluster.values) + 1)
+
+
+def mark_known_issue_of_0_2(request, reason):
+    if read_version(RELEASED_EXECUTABLE) == "0.2.0":
+        expect_known_issue(request, reason)
+
+
+def test_restart_on_the_released_program_keeps_the_chunks(
+    request, tmp_path, start_daemon, reserve_address
+):
+    cluster = SupervisedCluster(tmp_path, start_daemon, reserve_address)
+    store_values(cluster, 2)
+    cluster.stop_nodes(signal.SIGKILL)
+    cluster.install_program(RELEASED_EXECUTABLE)
+    cluster.start_nodes()
+    node = cluster.nodes[0]
+    wait_until(
+        lambda: "heartbeat" in node.read_log() or "has moved" in node.read_log(), "the node serves"
+    )
+    mark_known_issue_of_0_2(request, "release 0.2.0 does not find a newer keeper")
+    assert "inherited" in node.read_log()
+
+
+def test_released_node_keeps_its_records_if_its_successor_never_starts(
+    request, released_cluster, tmp_path
+):
+    cluster = released_cluster
+    script_path = tmp_path / "exit-after-trial"
+    script_path.write_text(
+        f'#!/bin/sh\n[ $PPID = {os.getpid()} ] && exit 1\nexec {EXECUTABLE} "$@"\n'
+    )
+    script_path.chmod(0o755)
+    cluster.install_program(script_path)
+    cluster.stop_nodes(signal.SIGHUP)
+    cluster.install_program(EXECUTABLE)
+    cluster.start_nodes()
+    cluster.wait_for_logs("has moved")
+    cluster.wait_until_healthy()
+    mark_known_issue_of_0_2(request, "release 0.2.0 passes its snapshot only to the next program")
     assert_values_hit(cluster, cluster.values)

@@ -178,8 +178,10 @@ Status NodeReloader::ExecuteProgram(const std::string& trial_result) {
   const bool has_single_successor = trial_result.empty();
   const absl::Cleanup undo = [&] {
     has_single_successor ? node_.GetKeeper().StopProcess() : node_.WithdrawSnapshot();
+    node.GetContext().store.DropLossArchive();
   };
   if (has_single_successor) {
+    RETURN_IF_ERROR(node.GetContext().store.ArchiveLosses());
     RETURN_IF_ERROR(node_.GetKeeper().StartProcess(KeeperProtocol::kSingleSuccessor));
     request.snapshot = node.EncodeSnapshot();
   } else {

@@ -116,6 +116,10 @@ class ObjectStore {
   void RecordReset(GroupIndex group, Duration time) { losses_.AddReset(group, time); }
   // Records that every key with `prefix` is being deleted, including those without a known name.
   void RecordPrefixDelete(std::string_view prefix) { losses_.GetMarkers().RemovePrefix(prefix); }
+  // Copies the LossTable into rows that release 0.2 keeps, and from which a later AdoptInventory
+  // restores it. Call DropLossArchive if the process continues.
+  Status ArchiveLosses();
+  void DropLossArchive();
 
   // Returns memory for a chunk, which counts toward the limit until it is released. The caller
   // fills the segments and sets block_checksums; a hot replica just keeps the pointer. Fails with
@@ -201,6 +205,7 @@ class ObjectStore {
   uint32_t GetTimeSeconds() const;
   Duration GetWallTime() const { return environment_.GetWallTime().time_since_epoch(); }
   void ShrinkLossTable();
+  void RestoreArchivedLosses();
   void ConvertKeysToLosses(GroupIndex group);
   // If memory is short, ends grace periods and starts eviction and compaction.
   void ReclaimMemory();
