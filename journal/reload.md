@@ -30,7 +30,7 @@ small values, but would stop filling the holes between small chunks.
 
 The keeper walks the dead process's B-trees without locks or allocation. A crash in mid-update can give it duplicate or
 stale entries, so the new process validates each row, and claims each extent at most once. If the keeper faults, the node
-starts empty. Records are never reused after a crash, since nothing verifies them.
+starts empty. Records are reused after a crash only if their checksums hold; see `bug-crash-resets-group.md`.
 
 ## Same process id, or a true rollback
 

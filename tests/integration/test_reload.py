@@ -14,6 +14,7 @@ from supervised_cluster import (
     SupervisedCluster,
     assert_crashes_keep_every_chunk,
     assert_values_hit,
+    expect_known_issue,
     store_values,
     wait_for_log,
 )
@@ -340,6 +341,57 @@ def test_reload_to_a_program_below_the_feature_level_fails(supervised_cluster, t
     assert "the installed program implements only level 2" in node.read_log()
     assert node.poll() is None
     assert_values_hit(cluster, cluster.values)
+
+
+def test_node_continues_its_stopped_keeper(supervised_cluster):
+    cluster = supervised_cluster
+    store_values(cluster, 4)
+    for node in cluster.nodes:
+        os.kill(find_keeper(node.pid), signal.SIGSTOP)
+    cluster.wait_for_logs("sending it SIGCONT")
+    for node in cluster.nodes:
+        node.send_signal(signal.SIGHUP)
+    cluster.wait_for_logs("has moved")
+    assert_values_hit(cluster, cluster.values)
+
+
+@pytest.mark.release_only
+def test_successor_waits_for_a_stopped_keeper(supervised_cluster):
+    cluster = supervised_cluster
+    store_values(cluster, 4)
+    keepers = [find_keeper(node.pid) for node in cluster.nodes]
+    cluster.stop_nodes(signal.SIGTERM)
+    for keeper in keepers:
+        os.kill(keeper, signal.SIGSTOP)
+    cluster.start_nodes()
+    for node in cluster.nodes:
+        wait_for_log(node.log_path, "does not respond", count=4)
+    for keeper in keepers:
+        os.kill(keeper, signal.SIGCONT)
+    cluster.wait_for_logs("has moved")
+    cluster.wait_until_healthy()
+    assert_values_hit(cluster, cluster.values)
+
+
+@pytest.mark.release_only
+def test_first_process_of_a_pid_namespace_keeps_its_memory(request, reserve_address, start_daemon):
+    options = ["--map-root-user", "--pid", "--fork"]
+    if subprocess.run(["unshare", *options, "true"]).returncode != 0:
+        pytest.skip("needs private namespaces")
+    address = reserve_address()
+    command = [*options, EXECUTABLE, "node", f"--listen={address}", f"--controllers={address}"]
+
+    def start_node():
+        parent = start_daemon(*command, executable="unshare")
+        wait_until(lambda: "heartbeat to controller" in parent.read_log(), "the node serves")
+        return parent
+
+    parent = start_node()
+    os.kill(list_children(parent.pid)[0], signal.SIGKILL)
+    parent.wait(timeout=120)
+    log = start_node().read_log()
+    expect_known_issue(request, "the kernel ends the keeper with the PID namespace")
+    assert "inherited" in log
 
 
 def test_shutdown_command_frees_the_memory_at_once(supervised_cluster):

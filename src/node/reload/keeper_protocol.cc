@@ -82,9 +82,6 @@ Result<std::map<std::string, FileDescriptor>> ConnectToKeepers(std::vector<std::
         if (errno == EAGAIN) names.push_back(name);
       } else if (IsPeerSameUser(connection.Get())) {
         fcntl(connection.Get(), F_SETFL, 0);
-        for (const int option : {SO_RCVTIMEO, SO_SNDTIMEO}) {
-          setsockopt(connection.Get(), SOL_SOCKET, option, &kKeeperTimeout, sizeof kKeeperTimeout);
-        }
         sockets[name] = std::move(connection);
       }
     }

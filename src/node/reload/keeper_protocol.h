@@ -25,9 +25,6 @@
 
 namespace stripecache {
 
-// A keeper that is silent for this long has failed.
-inline constexpr timeval kKeeperTimeout{.tv_sec = 30};
-
 // Asks for `sent_bytes` at `address`, or to free the region there.
 struct KeeperRequest {
   uint64_t address = 0;
@@ -48,7 +45,8 @@ std::string GenerateKeeperName(std::string_view base_name);
 
 // After a failure, the result is invalid and errno has the cause.
 FileDescriptor CreateKeeperListener(std::string_view name);
-// Returns a blocking socket for each of `names` on which a process of this user listens.
+// Returns a blocking socket for each of `names` on which a process of this user listens. It has no
+// timeout: a keeper that is only stopped still has the memory.
 Result<std::map<std::string, FileDescriptor>> ConnectToKeepers(std::vector<std::string> names);
 bool IsPeerSameUser(int socket);
 

@@ -21,6 +21,7 @@ namespace stripecache {
 namespace {
 
 constexpr int kPollIntervalMs = 50;
+constexpr unsigned kSectionTimeoutSeconds = 30;
 
 // Combines short writes. Drops all bytes after a failure.
 class BufferedWriter {
@@ -55,7 +56,7 @@ FileDescriptor CreateSection(absl::FunctionRef<void(const InventoryWriter&)> wri
   BufferedWriter output(file.Get());
   const auto write_bytes = [&](ByteSpan bytes) { output.WriteBytes(bytes); };
   // A structure that was in mid-update may have a cycle.
-  alarm(kKeeperTimeout.tv_sec);
+  alarm(kSectionTimeoutSeconds);
   write_contents(InventoryWriter(write_bytes));
   alarm(0);
   output.Flush();
@@ -86,7 +87,7 @@ class KeeperServer {
     snapshot_ = CreateSection([&](const InventoryWriter& writer) {
       const std::string* snapshot = state.snapshot;
       writer.WriteList(snapshot != nullptr ? std::string_view(*snapshot) : std::string_view());
-      writer.WriteValues(node->GetResumptionDeadline());
+      writer.WriteValues(state.resumption_deadline.load());
       if (snapshot != nullptr || !node->HasCrashState()) return;
       writer.WriteBytes(AsBytes(state.encoded_options));
       node->WriteCrashState(CrashStateWriter(writer, state.crash_state_buffer));
@@ -159,9 +160,13 @@ FileDescriptor AcceptSuccessor(const KeeperServerOptions& options) {
     const bool is_node_running = getppid() == options.node_pid;
     if (is_node_running && now - start_time < kSuccessorStartupTimeout) exit_time = now;
     if (!is_node_running) std::signal(SIGTERM, SIG_DFL);
-    if (now - exit_time > options.retention) return {};
+    // A successor may have been waiting while the keeper was stopped.
+    const bool has_expired = now - exit_time > options.retention;
     pollfd event{.fd = options.listener, .events = POLLIN};
-    if (poll(&event, 1, kPollIntervalMs) != 1) continue;
+    if (poll(&event, 1, has_expired ? 0 : kPollIntervalMs) != 1) {
+      if (has_expired) return {};
+      continue;
+    }
     FileDescriptor socket(accept(options.listener, nullptr, nullptr));
     if (!IsPeerSameUser(socket.Get())) continue;
     std::signal(SIGTERM, SIG_IGN);

@@ -21,6 +21,8 @@ struct KeptState {
   std::atomic<const Node*> node = nullptr;
   // Set after the node's last callback.
   std::atomic<const std::string*> snapshot = nullptr;
+  // Renewed by the node every second, because a stopped keeper learns of the exit late.
+  std::atomic<TimePoint> resumption_deadline = TimePoint::min();
   // Both are complete before `node` is set. The first starts the crash state, and the second is for
   // a CrashStateWriter.
   std::string encoded_options;

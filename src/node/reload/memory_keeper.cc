@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sched.h>
+#include <spdlog/spdlog.h>
 #include <sys/prctl.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
@@ -32,7 +33,14 @@ MemoryKeeper::MemoryKeeper(const Address& listen_address, Duration retention,
       thread_stack_(stack_.get() + kStackBytes / 2) {}
 
 bool MemoryKeeper::PollProcess() {
-  if (pid_ != 0 && waitpid(pid_, nullptr, WNOHANG) != 0) pid_ = 0;
+  int wait_status = 0;
+  if (pid_ == 0 || waitpid(pid_, &wait_status, WNOHANG | WUNTRACED) == 0) return pid_ != 0;
+  if (WIFSTOPPED(wait_status)) {
+    spdlog::warn("the memory keeper with pid {} was stopped; sending it SIGCONT", pid_);
+    kill(pid_, SIGCONT);
+  } else {
+    pid_ = 0;
+  }
   return pid_ != 0;
 }
 

@@ -29,7 +29,8 @@ class MemoryKeeper {
 
   // Replaces the keeper if one is running. Call it on the main thread.
   Status StartProcess(KeeperProtocol protocol = KeeperProtocol::kManySuccessors);
-  // Reaps the keeper if it has exited, and returns whether it is still running.
+  // Reaps the keeper if it has exited, or continues it if it was stopped, because the next process
+  // would wait for it. Returns whether it is still running.
   bool PollProcess();
   void StopProcess();
   pid_t GetPid() const { return pid_; }

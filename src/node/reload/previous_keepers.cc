@@ -2,6 +2,7 @@
 
 #include <absl/strings/str_split.h>
 #include <poll.h>
+#include <spdlog/spdlog.h>
 #include <sys/mman.h>
 
 #include <set>
@@ -32,6 +33,17 @@ Result<std::set<std::string>> ListKeeperNames(const std::string& base_name) {
   return names;
 }
 
+// Returns once the keeper has sent something or has exited.
+void WaitForKeeper(int socket) {
+  constexpr int kWarningIntervalMs = 10'000;
+  pollfd event{.fd = socket, .events = POLLIN};
+  while (TEMP_FAILURE_RETRY(poll(&event, 1, kWarningIntervalMs)) == 0) {
+    spdlog::error(
+        "the memory-keeper of a previous process does not respond; send it SIGCONT, or SIGKILL to "
+        "discard its memory");
+  }
+}
+
 struct KeeperSections {
   std::string inventory;
   std::string snapshot;
@@ -44,6 +56,7 @@ std::optional<KeeperSections> ReceiveSections(int socket) {
   KeeperSections sections;
   std::string snapshot;
   std::string regions;
+  WaitForKeeper(socket);
   if (!ReceiveSection(socket, sections.inventory) || !ReceiveSection(socket, snapshot) ||
       !ReceiveSection(socket, regions) || !ByteReader(regions).ReadFields(sections.regions)) {
     return {};
@@ -75,6 +88,7 @@ class PreviousKeepers::KeeperConnection final : public PreviousMemory {
     if (!SendRequests(requests)) return false;
     // One call for a region is cheaper than its page faults, and overlaps with the keeper's work.
     if (ranges.size() == 1) madvise(destination.data(), destination.size(), MADV_POPULATE_WRITE);
+    if (!destination.empty()) WaitForKeeper(socket_.Get());
     has_failed_ = !ReceiveBytes(socket_.Get(), destination);
     return !has_failed_;
   }
@@ -111,7 +125,7 @@ Result<Predecessor> PreviousKeepers::FetchPredecessor(const Address& listen_addr
   while (!sockets.empty()) {  // The newest is first.
     FileDescriptor socket = std::move(sockets.extract(std::prev(sockets.end())).mapped());
     std::optional<KeeperSections> sections = ReceiveSections(socket.Get());
-    // A stalled keeper must also discard its snapshot, which it does as soon as it continues.
+    // A keeper whose sections are invalid must also discard its snapshot.
     connections_.push_back(std::make_shared<KeeperConnection>(std::move(socket)));
     if (!sections) continue;
     predecessor.sources.push_back({connections_.back(), std::move(sections->regions)});
@@ -128,9 +142,7 @@ Result<Predecessor> PreviousKeepers::FetchPredecessor(const Address& listen_addr
 Status PreviousKeepers::DiscardStates() {
   for (const std::shared_ptr<KeeperConnection>& connection : connections_) {
     if (!connection->SendRequests({&kDiscardStateRequest, 1}) && !connection->HasExited()) {
-      return MakeError(StatusCode::kUnavailable,
-                       "the memory keeper of a previous process has not responded for {} s",
-                       kKeeperTimeout.tv_sec);
+      return {StatusCode::kUnavailable, "cannot write to the memory keeper of a previous process"};
     }
   }
   connections_.clear();

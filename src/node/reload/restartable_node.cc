@@ -116,6 +116,7 @@ Status RestartableNode::PrepareSnapshot(Predecessor& predecessor) {
 }
 
 Status RestartableNode::StartServing() {
+  kept_state_.resumption_deadline = node_->GetResumptionDeadline();
   kept_state_.encoded_options = Serialize(MakePathsAbsolute(options_));
   kept_state_.crash_state_buffer.reserve(CrashStateWriter::kBufferBytes);
   // In this order, some keeper has an inventory at every instant.
@@ -139,6 +140,7 @@ Status RestartableNode::RestoreKeeper() {
 
 void RestartableNode::MonitorKeeper() {
   if (!RestoreKeeper().IsOk()) environment_.CountEvent("keeper.start_failed");
+  if (node_) kept_state_.resumption_deadline = node_->GetResumptionDeadline();
   monitor_timer_ = environment_.StartTimer(kMonitorInterval, [this] { MonitorKeeper(); });
 }
 
@@ -147,6 +149,7 @@ Status RestartableNode::PublishSnapshot(SnapshotCause cause) {
   const DurableState& state = node_->GetMembership().GetConfigurations().GetDurableState();
   snapshot_ = kEnvelope.EncodeState(KeptSnapshot{
       cause, MakePathsAbsolute(options_), state.ListIncarnations(), node_->EncodeSnapshot()});
+  kept_state_.resumption_deadline = node_->GetResumptionDeadline();
   kept_state_.snapshot = &snapshot_;
   return {};
 }
