@@ -14,7 +14,7 @@ These options were compared by reasoning. Only the last was built.
 | Reserve the version before computing | Safe, but a checkpoint fences that version long before the computation ends. Holding back the fence keeps every tombstone of the group for as long as any computation runs |
 | Members grant a lease, any write invalidates it, and the final set needs a quorum of valid grants | **Unsafe**, see below |
 | The same, and later grants count after a renewal has shown that no write occurred | Unsafe: a delete reserves on 6 late members before their grants and on 4 others after the renewal. 12 members then report a valid lease |
-| Only grants that reached the holder before the computation count (witnesses) | Chosen. A lease cannot gain witnesses, so it survives the loss of 6 members and no more |
+| Only grants that reached the holder before the computation count (witnesses) | Chosen. A lease cannot gain witnesses, so it survives the loss of 6 members and no more. `bug-lease-lost-by-membership-change.md` later added inheritance |
 
 The counterexample to the first design: 10 of 16 members grant, and the requests to the other 6 are
 delayed. A delete completes on 4 of the former and the latter 6. The delayed requests then arrive,

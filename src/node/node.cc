@@ -38,8 +38,8 @@ struct Node::Components {
   NodeContext context;
   uint64_t request_count = 0;
 
-  MembershipService membership{context, [this] { return maintenance.IsRepairStalled(); }};
   LeaseTable leases{context};
+  MembershipService membership{context, leases, [this] { return maintenance.IsRepairStalled(); }};
   AccessTracker accesses{self, groups, store};
   ObjectRemover remover{context.environment, dispatcher, self, groups, store};
   ExpiryScanner expiry{context.environment, groups, store, remover};

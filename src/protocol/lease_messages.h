@@ -3,12 +3,14 @@
 // A lease has two jobs. Mutual exclusion depends on timeouts, and its failure costs a duplicate
 // computation. Detection of other writes does not: a *witness* is a member whose grant reached the
 // holder before the computation began, and the holder's set needs a quorum of witnesses that have
-// seen no other write to the key. docs/leases.md has the argument.
+// seen no other write to the key. A new member becomes a witness before it votes, if the others
+// prove that there was no such write. docs/leases.md has the argument.
 #pragma once
 
 #include <cstdint>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "protocol/data_messages.h"
 
@@ -39,9 +41,11 @@ struct LeaseReply {
   bool is_value_committed = false;
   // The time since a holder last released the key's lease with is_result_unstorable.
   std::optional<Duration> unstorable_result_age;
+  // Whether the member is a valid witness of the request's lease_id, also by inheritance.
+  bool is_valid_witness = false;
 
   STRIPECACHE_FIELDS(grant_id, is_held_by_other, is_value_committed, kAppended,
-                     unstorable_result_age)
+                     unstorable_result_age, kAppended, is_valid_witness)
 };
 
 // Fails with kOverloaded if the member's lease table is full.
@@ -63,6 +67,36 @@ struct LeaseRequest {
 
   STRIPECACHE_FIELDS(header, key, mode, lease_id, duration, witness_grant_id, kAppended,
                      is_result_unstorable)
+};
+
+// The grant of a valid witness.
+struct WitnessGrant {
+  std::string key;
+  uint64_t lease_id = 0;
+  Duration remaining_time{0};
+  // The most members that a quorum could omit while a write may have missed the witness.
+  uint8_t max_omitted_member_count = 0;
+
+  STRIPECACHE_FIELDS(key, lease_id, remaining_time, max_omitted_member_count)
+};
+
+struct ReadWitnessesReply {
+  std::vector<WitnessGrant> grants;
+  std::string last_key;  // The `start_after` of the next page. Empty in the last page.
+
+  STRIPECACHE_FIELDS(grants, last_key)
+};
+
+// Node to voter: reads one page of the grants of a group for which it is a valid witness.
+struct ReadWitnessesRequest {
+  static constexpr uint16_t kType = 148;
+  static constexpr Role kRole = Role::kNode;
+  using Reply = ReadWitnessesReply;
+
+  GroupHeader header;
+  std::string start_after;
+
+  STRIPECACHE_FIELDS(header, start_after)
 };
 
 }  // namespace stripecache

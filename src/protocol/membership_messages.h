@@ -212,6 +212,14 @@ struct GetConfigurationRequest {
   STRIPECACHE_FIELDS(cluster_id, known)
 };
 
+// A version of `key` that a leased write may still commit.
+struct PendingCommit {
+  std::string key;
+  Version version;
+
+  STRIPECACHE_FIELDS(key, version)
+};
+
 struct ReadStateReply {
   Version clock;
   Version fence;
@@ -221,9 +229,12 @@ struct ReadStateReply {
   bool has_losses = false;  // The state continues with ReadLossesRequest.
   // Present in a joint epoch. Each higher epoch that the sender has had has the present members.
   std::optional<Epoch> epoch_before_proposal;
+  bool has_witnesses = false;  // The state continues with ReadWitnessesRequest.
+  // Only in the first page, because a commit turns an entry into a record.
+  std::vector<PendingCommit> pending_commits;
 
   STRIPECACHE_FIELDS(clock, fence, floor, records, last_key, kAppended, has_losses,
-                     epoch_before_proposal)
+                     epoch_before_proposal, kAppended, has_witnesses, pending_commits)
 };
 
 // Node to voter: reads one page of a group's state.

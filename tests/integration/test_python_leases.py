@@ -257,3 +257,36 @@ def test_invalid_call_fails_before_computing(cache):
         cache.get_or_compute("invalid", b"value")
     with pytest.raises(ValueError, match="its own result"):
         cache.get_or_compute("invalid", lambda: cache.get_or_compute("invalid", pytest.fail))
+
+
+def replace_every_member(cluster):
+    cluster.run_command("drain", "--wait", *cluster.inspect_key("key")["members"])
+
+
+def grow_to_16_members(cluster):
+    cluster.add_nodes(9)
+    wait_until(lambda: len(cluster.inspect_key("key")["members"]) == 16, "the group has grown")
+
+
+def shrink_to_7_members(cluster):
+    cluster.run_command("drain", "--wait", *cluster.inspect_key("key")["members"][7:])
+
+
+@pytest.mark.parametrize(
+    ("node_count", "change_members"),
+    [(32, replace_every_member), (7, grow_to_16_members), (16, shrink_to_7_members)],
+)
+def test_lease_outlasts_changes_of_the_members(start_cluster, node_count, change_members):
+    cluster = start_cluster(nodes=node_count, groups=1, memory="64MB")
+    cache = stripecache.Client(cluster.address, timeout=60)
+    waiter_results = []
+
+    with concurrent.futures.ThreadPoolExecutor() as pool:
+
+        def compute():
+            waiter_results.append(pool.submit(cache.get_or_compute, "key", lambda: b"waiter"))
+            change_members(cluster)
+            return b"holder"
+
+        assert cache.get_or_compute("key", compute) == b"holder"
+    assert waiter_results[0].result() == cache.get("key") == b"holder"

@@ -14,7 +14,7 @@ constexpr std::array kDelayableTypes = {
     ConfigureRequest::kType, ReadStateRequest::kType,      ReleaseSourcesNotice::kType,
     SealRequest::kType,      ProbeRequest::kType,          CollectRequest::kType,
     DropRequest::kType,      InstallRecordsRequest::kType, InventoryRequest::kType,
-    RepairNotice::kType,     LeaseRequest::kType};
+    RepairNotice::kType,     LeaseRequest::kType,          ReadWitnessesRequest::kType};
 
 }  // namespace
 

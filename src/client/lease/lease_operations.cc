@@ -69,9 +69,12 @@ void AcquireLeaseOperation::WithdrawCandidacy() {
 
 void RenewLeaseOperation::StartRequests() {
   round_.emplace(*this, grant_, LeaseMode::kHolder, [this] {
+    // Otherwise the grants would expire while the epoch changes between any two renewals.
+    if (round_->IsOutdated()) return StartRequests();
     const auto may_be_witness = [this](const LeaseRound::Voter& voter) {
       const uint64_t grant_id = grant_.GetWitnessGrantId(voter.member);
-      return grant_id != 0 && (!voter.reply || voter.reply->grant_id == grant_id);
+      return !voter.reply || voter.reply->is_valid_witness ||
+             (grant_id != 0 && voter.reply->grant_id == grant_id);
     };
     if (round_->HasQuorumWhere(may_be_witness)) return Finish({});
     environment_.CountEvent("lease.lost");
@@ -80,7 +83,8 @@ void RenewLeaseOperation::StartRequests() {
 }
 
 void ReleaseLeaseOperation::StartRequests() {
-  round_.emplace(*this, grant_, LeaseMode::kRelease, [this] { Finish({}); });
+  round_.emplace(*this, grant_, LeaseMode::kRelease,
+                 [this] { round_->IsOutdated() ? StartRequests() : Finish({}); });
 }
 
 void QueryLeaseOperation::StartRequests() {

@@ -38,7 +38,8 @@ class AcquireLeaseOperation final : public Operation<Result<LeaseGrant>> {
   Handle retry_timer_;
 };
 
-// Makes one attempt. Fails with kConflict if too few witnesses remain to store a result.
+// Makes one attempt in each epoch. Fails with kConflict if too few witnesses remain to store a
+// result.
 class RenewLeaseOperation final : public Operation<Status> {
  public:
   RenewLeaseOperation(ClientContext context, LeaseGrant grant)
@@ -51,7 +52,7 @@ class RenewLeaseOperation final : public Operation<Status> {
   std::optional<LeaseRound> round_;
 };
 
-// Makes one attempt. A grant that it does not reach expires.
+// Makes one attempt in each epoch. A grant that it does not reach expires.
 class ReleaseLeaseOperation final : public Operation<Status> {
  public:
   ReleaseLeaseOperation(ClientContext context, LeaseGrant grant)

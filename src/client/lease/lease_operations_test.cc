@@ -9,7 +9,9 @@
 #include "client/write/write_operation.h"
 #include "node/data/lease_table.h"
 #include "node/membership/group_table.h"
+#include "node/membership/membership_service.h"
 #include "node/node.h"
+#include "placement/configuration.h"
 #include "simulation/simulated_network.h"
 
 namespace stripecache {
@@ -19,10 +21,11 @@ namespace {
 class LeaseTest : public testing::Test {
  protected:
   LeaseTest() {
-    for (int index = 0; index < 23; ++index) {
+    for (int index = 0; index < 32; ++index) {
       SimulatedProcess& process = *processes_.emplace_back(&network_.AddProcess());
-      Node& node = *nodes_.emplace_back(std::make_unique<Node>(
-          process, NodeOptions{std::to_string(index), process.GetAddress()}));
+      NodeOptions options{std::to_string(index), process.GetAddress()};
+      options.membership.transfer_page_key_count = 2;
+      Node& node = *nodes_.emplace_back(std::make_unique<Node>(process, std::move(options)));
       node.GetContext().groups.SetParameters(parameters_);
       process.ServeRequests(node);
     }
@@ -33,18 +36,45 @@ class LeaseTest : public testing::Test {
   // The members become the nodes from `first_index` to `end_index` - 1. Paused nodes miss it.
   void Reconfigure(int first_index, int end_index, uint8_t quorum_size) {
     configuration_.epoch.configuration_number += 2;
-    const std::vector<Slot> old_slots = std::exchange(configuration_.current.slots, {});
-    configuration_.current.quorum_size = quorum_size;
-    for (int index = first_index; index < end_index; ++index) {
-      const Member& member = nodes_[index]->GetContext().self;
-      const auto old_slot = std::ranges::find(old_slots, member, &Slot::member);
-      configuration_.current.slots.push_back(
-          old_slot == old_slots.end() ? Slot{member, configuration_.epoch} : *old_slot);
-    }
+    configuration_.current = BuildMemberSet(first_index, end_index, quorum_size);
     for (size_t index = 0; index < nodes_.size(); ++index) {
       if (processes_[index]->IsPaused()) continue;
       nodes_[index]->GetContext().groups.InstallConfiguration(configuration_);
     }
+    UpdateClientMap();
+  }
+
+  MemberSet BuildMemberSet(int first_index, int end_index, uint8_t quorum_size) const {
+    MemberSet members{.quorum_size = quorum_size};
+    for (int index = first_index; index < end_index; ++index) {
+      const Member& member = nodes_[index]->GetContext().self;
+      const Slot* old_slot = FindSlot(configuration_.current, member.incarnation);
+      members.slots.push_back(old_slot != nullptr ? *old_slot : Slot{member, configuration_.epoch});
+    }
+    return members;
+  }
+
+  // Like Reconfigure, but with a joint epoch and its transfers. The client learns nothing.
+  void ChangeMembers(int first_index, int end_index, uint8_t quorum_size) {
+    const uint64_t number = configuration_.epoch.configuration_number;
+    configuration_.epoch = {.configuration_number = number + 1, .attempt = 1};
+    configuration_.next = BuildMemberSet(first_index, end_index, quorum_size);
+    PublishConfiguration();
+    configuration_.epoch = {.configuration_number = number + 2};
+    configuration_.current = *std::exchange(configuration_.next, std::nullopt);
+    PublishConfiguration();
+  }
+
+  void PublishConfiguration() {
+    for (size_t index = 0; index < nodes_.size(); ++index) {
+      if (processes_[index]->IsPaused()) continue;
+      const MapUpdate update{.parameters = parameters_, .groups = {{configuration_}}};
+      ASSERT_TRUE(nodes_[index]->GetMembership().GetConfigurations().ApplyMapUpdate(update).IsOk());
+    }
+    network_.RunFor(200ms);
+  }
+
+  void UpdateClientMap() {
     ASSERT_TRUE(
         state_.view.MergeMap({.parameters = parameters_, .groups = {configuration_}}).IsOk());
   }
@@ -277,6 +307,18 @@ TEST_F(PrefixDeleteTest, SupersedesACommittingResultAfterAnInterruptedPrefixDele
   EXPECT_FALSE(DoesResultAppear());
 }
 
+TEST_F(PrefixDeleteTest, SupersedesACommittingResultAfterItsWitnessesHaveLeft) {
+  StartResultUpTo<CommitRequest>();
+  network_.SetMessageFilter([](const SentMessage& message) {
+    return MessageFault{.is_held = message.IsRequest<CommitRequest>()};
+  });
+  ChangeMembers(16, 32, 10);
+  network_.SetMessageFilter(nullptr);
+  UpdateClientMap();
+  DeletePrefix();
+  EXPECT_FALSE(DoesResultAppear());
+}
+
 TEST_F(PrefixDeleteTest, RepeatsADeleteThatReachedOnlySomeMembers) {
   ASSERT_TRUE(RunOperation<WriteOperation>(Write{"key", Segments(1, AsBytes("value"))}).IsOk());
   network_.SetMessageFilter([this](const SentMessage& message) {
@@ -319,6 +361,69 @@ TEST_F(LeaseTest, IsLostAfterReplacementOfSevenMembers) {
   const LeaseGrant grant = *AcquireLease();
   Reconfigure(7, 23, 10);
   EXPECT_EQ(RenewLease(grant), StatusCode::kConflict);
+  EXPECT_EQ(StoreResult(grant), StatusCode::kRefused);
+}
+
+TEST_F(LeaseTest, OutlastsEveryWitnessWhileEachRenewalStartsInAnOldEpoch) {
+  InjectRequestFault(13, 16, {.is_dropped = true});  // These sources are no witnesses.
+  const LeaseGrant grant = *AcquireLease();
+  EndRequestFaults();
+  for (int index = 1; index <= 16; ++index) {
+    ChangeMembers(index, index + 16, 10);
+    network_.RunFor(kLeaseRenewalInterval);
+    ASSERT_EQ(RenewLease(grant), StatusCode::kOk);
+  }
+  EXPECT_EQ(AcquireLease().GetCode(), StatusCode::kConflict);
+  for (int index = 16; index < 22; ++index) processes_[index]->Crash();
+  EXPECT_EQ(StoreResult(grant), StatusCode::kOk);
+}
+
+TEST_F(LeaseTest, NewMembersInheritSeveralPagesOfLeasesWithTheirExpiry) {
+  const std::vector<std::string> keys = {"a", "b", "c", "d", "e"};
+  for (const std::string& key : keys) ASSERT_TRUE(RunOperation<AcquireLeaseOperation>(key).IsOk());
+  network_.RunFor(kLeaseDuration / 2);
+  ChangeMembers(16, 32, 10);
+  UpdateClientMap();
+  for (const StatusCode expected : {StatusCode::kConflict, StatusCode::kOk}) {
+    for (const std::string& key : keys)
+      EXPECT_EQ(RunOperation<AcquireLeaseOperation>(key).GetCode(), expected);
+    network_.RunFor(kLeaseDuration / 2);
+  }
+}
+
+TEST_F(LeaseTest, OutlastsShrinkingAndGrowth) {
+  const LeaseGrant grant = *AcquireLease();
+  ChangeMembers(0, 10, 6);
+  ChangeMembers(0, 7, 4);
+  ChangeMembers(0, 16, 10);
+  EXPECT_EQ(RenewLease(grant), StatusCode::kOk);
+  EXPECT_EQ(StoreResult(grant), StatusCode::kOk);
+}
+
+TEST_F(LeaseTest, ReleaseFromAnOlderEpochReachesNewMembers) {
+  const LeaseGrant grant = *AcquireLease();
+  ChangeMembers(16, 32, 10);
+  ASSERT_TRUE(RunOperation<ReleaseLeaseOperation>(grant).IsOk());
+  EXPECT_TRUE(AcquireLease().IsOk());
+}
+
+TEST_F(LeaseTest, NewMembersDoNotHideDelete) {
+  const LeaseGrant grant = *AcquireLease();
+  InjectRequestFault(0, 6, {.is_dropped = true});
+  ASSERT_EQ(DeleteKey(), StatusCode::kOk);
+  // The witnesses that missed the delete answer first.
+  InjectRequestFault(6, 16, {.extra_delay = 10ms});
+  ChangeMembers(16, 32, 10);
+  EndRequestFaults();
+  EXPECT_EQ(StoreResult(grant), StatusCode::kRefused);
+}
+
+TEST_F(LeaseTest, ShrinkingDoesNotHideDelete) {
+  const LeaseGrant grant = *AcquireLease();
+  InjectRequestFault(0, 6, {.is_dropped = true});
+  ASSERT_EQ(DeleteKey(), StatusCode::kOk);
+  EndRequestFaults();
+  ChangeMembers(0, 7, 4);
   EXPECT_EQ(StoreResult(grant), StatusCode::kRefused);
 }
 

@@ -65,6 +65,11 @@ bool LeaseRound::IsHeldByOther() const {
   });
 }
 
+bool LeaseRound::IsOutdated() const {
+  return owner_.GetContext().state.view.GetConfiguration(configuration_->group)->epoch !=
+         configuration_->epoch;
+}
+
 void LeaseRound::HandleResponse(Voter& voter, Response<LeaseRequest>& response) {
   if (response.status.IsOk()) {
     voter.reply = response.reply;

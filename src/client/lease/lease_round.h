@@ -51,6 +51,8 @@ class LeaseRound {
   bool IsAnsweredByQuorum() const;
   bool IsGrantedByQuorum() const;
   bool IsHeldByOther() const;
+  // Whether the client has learned another configuration since the round began.
+  bool IsOutdated() const;
   // Returns the last error that a retry cannot change, or OK.
   const Status& GetRejection() const { return rejection_; }
 

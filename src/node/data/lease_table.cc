@@ -11,8 +11,9 @@ namespace {
 
 constexpr uint64_t kGrantOverheadBytes = 192;
 
-const Slot* FindCurrentSlot(const GroupConfiguration* configuration, const Member& member) {
-  return configuration ? FindSlot(configuration->current, member.incarnation) : nullptr;
+// Each proposal gives its new members another join_epoch, so their grants end if it is superseded.
+const Slot* FindMemberSlot(const GroupConfiguration* configuration, const Member& member) {
+  return configuration ? FindSlot(*configuration, member.incarnation) : nullptr;
 }
 
 // Configurations 2n and 2n+1 have the same `current`.
@@ -35,13 +36,25 @@ Status ValidateLeaseRequest(const LeaseRequest& request) {
 LeaseTable::LeaseTable(NodeContext& context) : context_(context) {
   context_.dispatcher.RegisterHandler<LeaseRequest>(
       [this](const LeaseRequest& request, const Responder<LeaseRequest>& responder) {
-        // A release is sent once, and is safe in any epoch because it names its grant.
+        // A release is safe in any epoch, because it names its grant.
         const bool is_release = request.mode == LeaseMode::kRelease &&
                                 FindGrant(request.header.group, request.key) != nullptr;
         if (!is_release && !context_.groups.AdmitOrReject(request.header, responder)) return;
         const Result<LeaseReply> reply = HandleLease(request);
         if (!reply.IsOk()) return responder.SendError(reply.GetStatus());
+        // The members of a newer epoch may have inherited the grant.
+        if (request.header.epoch < context_.groups.GetEpoch(request.header.group) &&
+            !context_.groups.AdmitOrReject(request.header, responder)) {
+          return;
+        }
         responder.SendReply(*reply);
+      });
+  context_.dispatcher.RegisterHandler<ReadWitnessesRequest>(
+      [this](const ReadWitnessesRequest& request,
+             const Responder<ReadWitnessesRequest>& responder) {
+        if (!context_.groups.AdmitOrReject(request.header, responder)) return;
+        responder.SendReply(ReadWitnesses(request.header.group, request.start_after,
+                                          context_.options.membership.transfer_page_key_count));
       });
   context_.groups.AddListener([this](GroupIndex group) {
     for (auto entry = grants_.lower_bound({group, ""});
@@ -57,8 +70,7 @@ bool LeaseTable::HandleReserve(const ReserveRequest& request) {
   const UpdateMark::Scope update(update_mark_);
   // The write of a replaced holder is refused, so it must not cost its successor the result.
   if (request.lease_id == 0) grant->is_invalidated = true;
-  if (grant->lease_id != request.lease_id || !grant->is_witness || grant->is_invalidated)
-    return false;
+  if (grant->lease_id != request.lease_id || !grant->IsValidWitness()) return false;
   if (request.precedes_commit)
     grant->pending_version = std::max(grant->pending_version.value_or(Version()), request.version);
   return true;
@@ -78,6 +90,57 @@ PendingCommits LeaseTable::InvalidatePrefix(GroupIndex group, const std::string&
     entry = EndGrant(entry);
   }
   return commits;
+}
+
+std::vector<PendingCommit> LeaseTable::ListPendingCommits(GroupIndex group) const {
+  std::vector<PendingCommit> commits;
+  for (auto entry = grants_.lower_bound({group, ""});
+       entry != grants_.end() && entry->first.first == group; ++entry) {
+    if (HasPendingCommit(*entry))
+      commits.push_back({entry->first.second, *entry->second.pending_version});
+  }
+  return commits;
+}
+
+void LeaseTable::MergePendingCommit(GroupIndex group, const PendingCommit& commit) {
+  const UpdateMark::Scope update(update_mark_);
+  Grant* grant = FindGrant(group, commit.key);
+  if (grant == nullptr) {
+    grant = &InsertGrant(group, commit.key,
+                         {.expiry = context_.environment.GetTime(), .is_invalidated = true});
+  }
+  grant->pending_version = std::max(grant->pending_version.value_or(Version()), commit.version);
+}
+
+void LeaseTable::ConfirmLease(GroupIndex group, const WitnessGrant& lease) {
+  const UpdateMark::Scope update(update_mark_);
+  Grant* grant = FindGrant(group, lease.key);
+  if (!context_.groups.IsVoter(group)) {
+    const Result<Grant*> inherited = CreateGrant(group, lease.key, lease.lease_id);
+    if (!inherited.IsOk()) return;
+    context_.environment.CountEvent("lease.inherited");
+    grant = *inherited;
+    grant->expiry = context_.environment.GetTime() + lease.remaining_time;
+    grant->is_holder = true;
+    grant->is_witness = true;
+  }
+  if (grant != nullptr && grant->lease_id == lease.lease_id)
+    grant->confirmation_epoch = context_.groups.GetEpoch(group);
+}
+
+ReadWitnessesReply LeaseTable::ReadWitnesses(GroupIndex group, const std::string& start_after,
+                                             size_t max_grant_count) const {
+  ReadWitnessesReply page;
+  for (auto entry = grants_.upper_bound({group, start_after});
+       entry != grants_.end() && entry->first.first == group && page.last_key.empty(); ++entry) {
+    const Grant& grant = entry->second;
+    if (!grant.IsValidWitness()) continue;
+    page.grants.push_back({entry->first.second, grant.lease_id,
+                           grant.expiry - context_.environment.GetTime(),
+                           static_cast<uint8_t>(grant.max_omitted_member_count)});
+    if (page.grants.size() >= max_grant_count) page.last_key = entry->first.second;
+  }
+  return page;
 }
 
 void LeaseTable::WriteSnapshot(ByteWriter& writer) const {
@@ -131,12 +194,13 @@ Result<LeaseReply> LeaseTable::HandleLease(const LeaseRequest& request) {
   }
 
   if (!is_own_grant) {
-    ASSIGN_OR_RETURN(grant, CreateGrant(request));
+    if (grant != nullptr && grant->is_holder) context_.environment.CountEvent("lease.takeover");
+    ASSIGN_OR_RETURN(grant, CreateGrant(request.header.group, request.key, request.lease_id));
   }
   grant->expiry = std::max(grant->expiry, now + request.duration);
   grant->is_holder |= is_holder;
   grant->is_witness |= request.witness_grant_id == grant->grant_id;
-  return LeaseReply{grant->grant_id};
+  return LeaseReply{.grant_id = grant->grant_id, .is_valid_witness = grant->IsValidWitness()};
 }
 
 LeaseTable::Grant* LeaseTable::FindGrant(GroupIndex group, const std::string& key) {
@@ -144,47 +208,47 @@ LeaseTable::Grant* LeaseTable::FindGrant(GroupIndex group, const std::string& ke
   return entry == grants_.end() ? nullptr : &entry->second;
 }
 
-Result<LeaseTable::Grant*> LeaseTable::CreateGrant(const LeaseRequest& request) {
+Result<LeaseTable::Grant*> LeaseTable::CreateGrant(GroupIndex group, const std::string& key,
+                                                   uint64_t lease_id) {
   const UpdateMark::Scope update(update_mark_);
-  const GroupIndex group = request.header.group;
-  std::optional<TimePoint> unstorable_result_time;
-  std::optional<Version> pending_version;
-  if (const auto previous = grants_.find({group, request.key}); previous != grants_.end()) {
-    pending_version = previous->second.pending_version;
-    if (previous->second.is_holder) context_.environment.CountEvent("lease.takeover");
-    unstorable_result_time = previous->second.unstorable_result_time;
-    EraseGrant(previous);
+  Grant* grant = FindGrant(group, key);
+  if (grant == nullptr) {
+    const uint64_t grant_bytes = kGrantOverheadBytes + key.size();
+    if (size_bytes_ + grant_bytes > kMaxSizeBytes) {
+      EraseGrantsExpiredBefore(context_.environment.GetTime());
+    }
+    if (size_bytes_ + grant_bytes > kMaxSizeBytes) {
+      context_.environment.CountEvent("lease.table_full");
+      return MakeError(StatusCode::kOverloaded, "the lease table is full with {} grants",
+                       grants_.size());
+    }
+    grant = &InsertGrant(group, key, {});
   }
-  const uint64_t grant_bytes = kGrantOverheadBytes + request.key.size();
-  if (size_bytes_ + grant_bytes > kMaxSizeBytes) {
-    EraseGrantsExpiredBefore(context_.environment.GetTime());
-  }
-  if (size_bytes_ + grant_bytes > kMaxSizeBytes) {
-    context_.environment.CountEvent("lease.table_full");
-    return MakeError(StatusCode::kOverloaded, "the lease table is full with {} grants",
-                     grants_.size());
-  }
-  if (grants_.empty()) ScheduleSweep();
-  size_bytes_ += grant_bytes;
-
   const GroupConfiguration* configuration = context_.groups.GetConfiguration(group);
-  const Slot* slot = FindCurrentSlot(configuration, context_.self);
-  Grant& grant = grants_[{group, request.key}];
-  grant = {.lease_id = request.lease_id,
-           .grant_id = ++last_grant_id_,
-           .unstorable_result_time = unstorable_result_time,
-           .join_epoch = slot != nullptr ? slot->join_epoch : Epoch(),
-           .generation = configuration->generation,
-           .member_set_number = GetMemberSetNumber(*configuration),
-           .pending_version = pending_version};
-  ApplyConfiguration(group, grant);
-  return &grant;
+  const Slot* slot = FindMemberSlot(configuration, context_.self);
+  *grant = {.lease_id = lease_id,
+            .grant_id = ++last_grant_id_,
+            .unstorable_result_time = grant->unstorable_result_time,
+            .join_epoch = slot != nullptr ? slot->join_epoch : Epoch(),
+            .generation = configuration->generation,
+            .member_set_number = GetMemberSetNumber(*configuration),
+            .pending_version = grant->pending_version};
+  ApplyConfiguration(group, *grant);
+  return grant;
+}
+
+LeaseTable::Grant& LeaseTable::InsertGrant(GroupIndex group, const std::string& key,
+                                           const Grant& grant) {
+  if (grants_.empty()) ScheduleSweep();
+  size_bytes_ += kGrantOverheadBytes + key.size();
+  return grants_[{group, key}] = grant;
 }
 
 void LeaseTable::ApplyConfiguration(GroupIndex group, Grant& grant) {
   if (grant.is_invalidated) return;
+  const UpdateMark::Scope update(update_mark_);
   const GroupConfiguration* configuration = context_.groups.GetConfiguration(group);
-  const Slot* slot = FindCurrentSlot(configuration, context_.self);
+  const Slot* slot = FindMemberSlot(configuration, context_.self);
   if (slot != nullptr && slot->join_epoch == grant.join_epoch &&
       configuration->generation == grant.generation) {
     const MemberSet& members = configuration->current;
@@ -194,6 +258,10 @@ void LeaseTable::ApplyConfiguration(GroupIndex group, Grant& grant) {
     const size_t omitted_member_count = grant.member_set_number > previous_number + 1
                                             ? (kMaxSlotCount - 1) / 2
                                             : members.slots.size() - members.quorum_size;
+    // No write preceded the confirmation, and a later one has reached a quorum of these members.
+    if (grant.confirmation_epoch && grant.member_set_number == previous_number + 1)
+      grant.max_omitted_member_count = 0;
+    if (grant.confirmation_epoch != configuration->epoch) grant.confirmation_epoch.reset();
     grant.max_omitted_member_count = std::max(grant.max_omitted_member_count, omitted_member_count);
     if (members.quorum_size > grant.max_omitted_member_count) return;
   }
@@ -205,7 +273,7 @@ void LeaseTable::ApplyConfiguration(GroupIndex group, Grant& grant) {
 bool LeaseTable::HasPendingCommit(const GrantMap::value_type& entry) const {
   const auto& [group, key] = entry.first;
   const std::optional<Version>& version = entry.second.pending_version;
-  return version && context_.groups.IsVoter(group) &&
+  return version && context_.groups.GetRole(group) >= GroupRole::kJoining &&
          *version > std::max(context_.store.GetRecord(group, key).version,
                              context_.store.GetVersions(group).floor);
 }

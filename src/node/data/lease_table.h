@@ -1,4 +1,4 @@
-// The leases that this node has granted. They are volatile and never transferred to other nodes.
+// The leases that this node has granted, or has inherited as a new member of their groups.
 #pragma once
 
 #include <cstdint>
@@ -6,11 +6,13 @@
 #include <optional>
 #include <string>
 #include <utility>
+#include <vector>
 
 #include "node/data/key_listing.h"
 #include "node/node_context.h"
 #include "node/reload/crash_state_writer.h"
 #include "protocol/lease_messages.h"
+#include "protocol/membership_messages.h"
 
 namespace stripecache {
 
@@ -35,6 +37,14 @@ class LeaseTable {
   // still arrive, which only a delete of their keys can supersede.
   PendingCommits InvalidatePrefix(GroupIndex group, const std::string& prefix);
 
+  // These four are for a StateTransfer and its sources.
+  bool HasWitnesses(GroupIndex group) const { return !ReadWitnesses(group, "", 1).grants.empty(); }
+  std::vector<PendingCommit> ListPendingCommits(GroupIndex group) const;
+  void MergePendingCommit(GroupIndex group, const PendingCommit& commit);
+  // Call if a WitnessSurvey in the group's present epoch has confirmed `lease`. The node becomes a
+  // witness unless it already votes, because it may then have acknowledged a write.
+  void ConfirmLease(GroupIndex group, const WitnessGrant& lease);
+
   void WriteSnapshot(ByteWriter& writer) const;
   [[nodiscard]] bool RestoreSnapshot(ByteReader& reader);
   // See Node. The output is that of WriteSnapshot.
@@ -56,22 +66,32 @@ class LeaseTable {
     // The membership when the grant was made.
     Epoch join_epoch;
     uint32_t generation = 0;
-    // The latest member set, and the most members that a quorum could omit since the grant.
+    // The latest member set, and the most members that a quorum could omit since the grant, or
+    // since the change in which a survey confirmed it.
     uint64_t member_set_number = 0;
     size_t max_omitted_member_count = 0;
 
     // The highest version that a holder was allowed to commit. Passes to the key's next grants.
     std::optional<Version> pending_version;
+    // The present epoch, if a survey has confirmed the lease in it.
+    std::optional<Epoch> confirmation_epoch;
+
+    bool IsValidWitness() const { return is_witness && !is_invalidated; }
 
     STRIPECACHE_SIZED_FIELDS(lease_id, grant_id, expiry, is_holder, is_witness, is_invalidated,
                              unstorable_result_time, join_epoch, generation, member_set_number,
-                             max_omitted_member_count, kAppended, pending_version)
+                             max_omitted_member_count, kAppended, pending_version,
+                             confirmation_epoch)
   };
   using GrantMap = std::map<std::pair<GroupIndex, std::string>, Grant>;
 
   Result<LeaseReply> HandleLease(const LeaseRequest& request);
+  ReadWitnessesReply ReadWitnesses(GroupIndex group, const std::string& start_after,
+                                   size_t max_grant_count) const;
   Grant* FindGrant(GroupIndex group, const std::string& key);
-  Result<Grant*> CreateGrant(const LeaseRequest& request);
+  Result<Grant*> CreateGrant(GroupIndex group, const std::string& key, uint64_t lease_id);
+  // Ignores kMaxSizeBytes. The key must have no entry.
+  Grant& InsertGrant(GroupIndex group, const std::string& key, const Grant& grant);
   // Invalidates `grant` unless a quorum of witnesses still intersects every earlier quorum.
   void ApplyConfiguration(GroupIndex group, Grant& grant);
   // Returns whether the commit of the entry's pending_version could still change the key's record.

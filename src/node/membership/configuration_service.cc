@@ -24,8 +24,8 @@ bool RepeatsProposal(const GroupConfiguration& previous, const GroupConfiguratio
 
 }  // namespace
 
-ConfigurationService::ConfigurationService(NodeContext& context)
-    : context_(context), table_(context.groups), durable_(context) {
+ConfigurationService::ConfigurationService(NodeContext& context, LeaseTable& leases)
+    : context_(context), table_(context.groups), leases_(leases), durable_(context) {
   Dispatcher& dispatcher = context.dispatcher;
   dispatcher.RegisterHandler<ConfigureRequest>(
       std::bind_front(&ConfigurationService::HandleConfigure, this));
@@ -185,7 +185,10 @@ void ConfigurationService::HandleReadState(const ReadStateRequest& request,
   responder.SendReply(
       {versions.clock, versions.fence, versions.floor, std::move(page.records),
        std::move(page.last_key), !context_.store.GetLosses().empty(),
-       entry != epochs_before_proposal_.end() ? std::optional(entry->second) : std::nullopt});
+       entry != epochs_before_proposal_.end() ? std::optional(entry->second) : std::nullopt,
+       leases_.HasWitnesses(group),
+       request.start_after.empty() ? leases_.ListPendingCommits(group)
+                                   : std::vector<PendingCommit>()});
 }
 
 void ConfigurationService::HandleGetMap(const GetEncodedMapRequest& /*request*/,
@@ -282,7 +285,7 @@ void ConfigurationService::StartTransfer(const GroupConfiguration& configuration
   // A resumed transfer may have left records from before the join epoch.
   if (!is_voter) context_.store.DiscardRecords(group);
   transfers_.erase(group);
-  transfers_.try_emplace(group, context_, configuration,
+  transfers_.try_emplace(group, context_, leases_, configuration,
                          [this, group] { HandleTransferEnd(group); });
 }
 

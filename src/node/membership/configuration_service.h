@@ -20,7 +20,7 @@ namespace stripecache {
 // the records and chunks of groups that the node leaves.
 class ConfigurationService {
  public:
-  explicit ConfigurationService(NodeContext& context);
+  ConfigurationService(NodeContext& context, LeaseTable& leases);
 
   DurableState& GetDurableState() { return durable_; }
   uint64_t GetPromisedTerm() const { return durable_.GetPromisedTerm(); }
@@ -84,6 +84,7 @@ class ConfigurationService {
 
   NodeContext& context_;
   GroupTable& table_;
+  LeaseTable& leases_;
   // Covers each change to the result of WriteCrashState that takes more than one store.
   UpdateMark update_mark_;
   DurableState durable_;

@@ -17,10 +17,11 @@ constexpr int kMaxStaleDrainReplyCount = 3;
 
 }  // namespace
 
-MembershipService::MembershipService(NodeContext& context, std::function<bool()> is_repair_stalled)
+MembershipService::MembershipService(NodeContext& context, LeaseTable& leases,
+                                     std::function<bool()> is_repair_stalled)
     : context_(context),
       is_repair_stalled_(std::move(is_repair_stalled)),
-      configurations_(context),
+      configurations_(context, leases),
       controllers_(context.options.controllers),
       next_warning_time_(context.environment.GetTime() +
                          context.options.membership.heartbeat_timeout) {

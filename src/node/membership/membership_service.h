@@ -21,7 +21,8 @@ inline constexpr Duration kDefaultDrainTimeout = 5min;
 class MembershipService {
  public:
   // `is_repair_stalled` gives MemoryReport::is_stalled. The constructor does not call it.
-  MembershipService(NodeContext& context, std::function<bool()> is_repair_stalled);
+  MembershipService(NodeContext& context, LeaseTable& leases,
+                    std::function<bool()> is_repair_stalled);
 
   // Whether the node has the map, has the state of all its groups, and is not about to exit. Its
   // groups include those that still name a predecessor, and the first one that it is joining.

@@ -14,10 +14,12 @@ constexpr int kMaxHedgeDelayFactor = 8;
 
 }  // namespace
 
-StateTransfer::StateTransfer(NodeContext& context, const GroupConfiguration& configuration,
-                             std::function<void()> on_done)
+StateTransfer::StateTransfer(NodeContext& context, LeaseTable& leases,
+                             const GroupConfiguration& configuration, std::function<void()> on_done)
     : context_(context),
+      leases_(leases),
       group_(configuration.group),
+      members_(configuration.current),
       first_epoch_(configuration.epoch),
       required_count_(GetIntersectionSize(configuration.current)),
       on_done_(std::move(on_done)) {
@@ -43,6 +45,11 @@ void StateTransfer::ResumeInEpoch(const Epoch& epoch) {
   });
   for (Source& source : sources_) source = {source.member, std::move(source.start_after)};
   for (size_t count = 0; count < required_count_; ++count) StartUnusedSource();
+  survey_.reset();
+  // The change may end before a retained member has its pages. A new member surveys last, so that
+  // it also finds the leases that begin during its transfer.
+  if (FindSlot(members_, context_.self.incarnation) != nullptr && leases_.HasWitnesses(group_))
+    StartSurvey();
   StartHedgeTimer(context_.options.membership.transfer_hedge_delay);
 }
 
@@ -119,13 +126,22 @@ void StateTransfer::RequestNextPage(Source& source) {
 void StateTransfer::CompleteSource(Source& source) {
   // The floor rises last, because it makes the store reject the records at or below it. A crash
   // must not leave a transfer that IsComplete without it.
-  if (CountCompleteSources() + 1 == required_count_)
+  if (CountCompleteSources() + 1 == required_count_) {
     context_.store.RaiseVersions(group_, versions_);
+    CancelRequests();
+    if (has_witnesses_ && !survey_) StartSurvey();
+    context_.environment.CountEvent("membership.transfer_completed");
+  }
   std::atomic_signal_fence(std::memory_order_seq_cst);
   source.is_complete = true;
-  if (!IsComplete()) return;
-  context_.environment.CountEvent("membership.transfer_completed");
-  FinishTransfer();
+  if (IsComplete()) FinishTransfer();
+}
+
+void StateTransfer::StartSurvey() {
+  survey_.emplace(context_, group_, epoch_, members_, [this](const auto& confirmed_leases) {
+    for (const WitnessGrant& lease : confirmed_leases) leases_.ConfirmLease(group_, lease);
+    if (IsComplete()) FinishTransfer();
+  });
 }
 
 Status StateTransfer::MergePage(const ReadStateReply& page) {
@@ -133,6 +149,9 @@ Status StateTransfer::MergePage(const ReadStateReply& page) {
     Status status = context_.store.MergeRecord(group_, entry.key, entry.record);
     if (!status.IsOk() && status.GetCode() != StatusCode::kFenced) return status;
   }
+  for (const PendingCommit& commit : page.pending_commits)
+    leases_.MergePendingCommit(group_, commit);
+  has_witnesses_ |= page.has_witnesses;
   versions_.clock = std::max(versions_.clock, page.clock);
   versions_.fence = std::max(versions_.fence, page.fence);
   versions_.floor = std::max(versions_.floor, page.floor);
@@ -148,9 +167,13 @@ void StateTransfer::StartHedgeTimer(Duration delay) {
   });
 }
 
-void StateTransfer::FinishTransfer() {
+void StateTransfer::CancelRequests() {
   hedge_timer_ = {};
   for (Source& source : sources_) source.call.reset();
+}
+
+void StateTransfer::FinishTransfer() {
+  CancelRequests();
   const std::function<void()> on_done = on_done_;  // The call may destroy on_done_.
   on_done();
 }

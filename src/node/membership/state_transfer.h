@@ -1,10 +1,13 @@
-// Merges a group's records, clock, fence, floor and losses from S members into the local store.
+// Merges a group's records, clock, fence, floor and losses from S members into the local store, and
+// its leases into the LeaseTable.
 #pragma once
 
 #include <functional>
 #include <string>
 #include <vector>
 
+#include "node/data/lease_table.h"
+#include "node/membership/witness_survey.h"
 #include "node/node_context.h"
 #include "node/store/object_store.h"
 #include "protocol/membership_messages.h"
@@ -17,10 +20,12 @@ class StateTransfer {
  public:
   // `on_done` runs on completion, or when a source shows that the pages from before ResumeInEpoch
   // may be outdated. It runs only from the Environment, and may destroy the transfer.
-  StateTransfer(NodeContext& context, const GroupConfiguration& configuration,
+  StateTransfer(NodeContext& context, LeaseTable& leases, const GroupConfiguration& configuration,
                 std::function<void()> on_done);
 
-  bool IsComplete() const { return CountCompleteSources() == required_count_; }
+  bool IsComplete() const {
+    return CountCompleteSources() == required_count_ && (!survey_ || survey_->IsDone());
+  }
   // Keeps the merged pages, but requires new answers from S sources, even after a completion. These
   // prove that no operation has completed with other members since the first page.
   // Requires: `epoch` has the same members in `current` and `next` as the transfer's.
@@ -48,16 +53,22 @@ class StateTransfer {
   void CompleteSource(Source& source);
   Status MergePage(const ReadStateReply& page);
   void StartHedgeTimer(Duration delay);
+  void StartSurvey();
+  void CancelRequests();
   void FinishTransfer();
 
   NodeContext& context_;
+  LeaseTable& leases_;
   const GroupIndex group_;
+  const MemberSet members_;
   const Epoch first_epoch_;
   const size_t required_count_;
   const std::function<void()> on_done_;
   Epoch epoch_;
   std::vector<Source> sources_;
   GroupVersions versions_;
+  bool has_witnesses_ = false;  // Whether a source has reported any.
+  std::optional<WitnessSurvey> survey_;
   Handle hedge_timer_;
 };
 
