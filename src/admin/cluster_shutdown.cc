@@ -109,7 +109,9 @@ Result<size_t> SummarizeTargets(const Targets& targets) {
   for (const auto& [address, target] : targets) {
     const bool has_acknowledged = target.stopping_incarnation.has_value();
     stopped_count += has_acknowledged && target.is_absent;
-    if (target.node.state == NodeState::kDead && !has_acknowledged) continue;
+    // A node is dead 2 s after its exit, while its memory waits for a restart.
+    if (target.node.state == NodeState::kDead && !has_acknowledged && !target.may_hold_chunks)
+      continue;
     if (!target.is_absent) {
       running_ids.insert(QuoteText(target.node.node_id));
       error = target.error;

@@ -11,12 +11,10 @@ Result<std::vector<std::string>> ListNodesOfRack(const ClusterStatus& status,
                                                  std::string_view rack) {
   std::vector<std::string> node_ids;
   for (const NodeStatus& entry : status.nodes) {
-    if (entry.node.rack == rack && entry.node.state != NodeState::kDead) {
-      node_ids.push_back(entry.node.node_id);
-    }
+    if (entry.node.rack == rack) node_ids.push_back(entry.node.node_id);
   }
   if (!node_ids.empty()) return node_ids;
-  return MakeError(StatusCode::kInvalidArgument, "no live node is in rack {}", QuoteText(rack));
+  return MakeError(StatusCode::kInvalidArgument, "no node is in rack {}", QuoteText(rack));
 }
 
 Result<bool> IsDrainComplete(const ClusterReport& report,

@@ -9,7 +9,8 @@
 
 namespace stripecache {
 
-// Returns the ids of the nodes in `rack` that are not dead. Fails with kInvalidArgument if none is.
+// Returns the ids of the nodes in `rack`, including the dead ones, which may restart with their
+// memory. Fails with kInvalidArgument if it has none.
 Result<std::vector<std::string>> ListNodesOfRack(const ClusterStatus& status,
                                                  std::string_view rack);
 

@@ -58,6 +58,13 @@ TEST(DrainProgressTest, SuspendedDrainFailsWithItsCause) {
                   .ends_with("the cause"));
 }
 
+TEST(DrainProgressTest, RackIncludesItsDeadNodes) {
+  const ClusterStatus status{.nodes = {{{"dead", {}, "rack", 1, NodeState::kDead}},
+                                       {{"other", {}, "other-rack"}},
+                                       {{"up", {}, "rack"}}}};
+  EXPECT_EQ(*ListNodesOfRack(status, "rack"), (std::vector<std::string>{"dead", "up"}));
+}
+
 TEST(DrainProgressTest, EstimatesTheTimeOnceBytesHaveMoved) {
   DrainProgress progress;
   EXPECT_EQ(progress.DescribeProgress(TimePoint(5s), 900, 8),

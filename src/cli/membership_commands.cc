@@ -38,12 +38,19 @@ uint64_t CountUndrainedGroups(const ClusterStatus& status,
   return group_count;
 }
 
-Status WaitUntilDrained(AdminClient& client, const std::vector<std::string>& node_ids) {
+// A node that joins `rack` meanwhile counts as one of `node_ids`.
+Status WaitUntilDrained(AdminClient& client, std::vector<std::string> node_ids,
+                        const std::string& rack) {
   DrainProgress progress;
   std::optional<TimePoint> refusal_time;
   for (TimePoint next_progress_time;; std::this_thread::sleep_for(kPollInterval)) {
     ASSIGN_OR_RETURN(const ClusterStatus status, client.CallLeader(GetClusterStatusRequest()));
     if (!status.is_formed) continue;
+    if (const auto rack_ids = ListNodesOfRack(status, rack); !rack.empty() && rack_ids.IsOk()) {
+      std::ranges::copy_if(*rack_ids, std::back_inserter(node_ids), [&](const std::string& id) {
+        return std::ranges::count(node_ids, id) == 0;
+      });
+    }
     const uint64_t group_count = CountUndrainedGroups(status, node_ids);
     const TimePoint now = std::chrono::steady_clock::now();
     // An observation occupies every node.
@@ -78,7 +85,7 @@ Status DrainNodes(const MembershipArguments& arguments) {
     ASSIGN_OR_RETURN(request.node_ids, ListNodesOfRack(status, arguments.rack));
   }
   RETURN_IF_ERROR(client.CallLeader(request).GetStatus());
-  if (arguments.should_wait) return WaitUntilDrained(client, request.node_ids);
+  if (arguments.should_wait) return WaitUntilDrained(client, request.node_ids, arguments.rack);
   return WriteStandardOutput(
       arguments.is_cancellation
           ? "The drain is cancelled.\n"

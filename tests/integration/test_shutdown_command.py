@@ -85,6 +85,14 @@ def test_node_that_may_have_kept_its_memory_is_named(cluster):
     assert "stopped 2 nodes" in error and "'node-2'" in error and "--crash-retention" in error
 
 
+def test_dead_node_that_may_have_kept_its_memory_is_named(cluster):
+    cluster.nodes[2].kill()
+    wait_until(lambda: "is dead" in cluster.controller.read_log(), "the node is dead")
+    time.sleep(2)  # Heartbeats deliver the map.
+    error = cluster.run_command("shutdown", "--discard-data", expected_exit_code=3).stderr
+    assert "stopped 2 nodes" in error and "'node-2'" in error and "--crash-retention" in error
+
+
 def test_node_that_the_seeds_map_lacks_is_stopped(cluster):
     cluster.nodes[0].send_signal(signal.SIGSTOP)
     cluster.nodes.append(cluster.start_node(3))
