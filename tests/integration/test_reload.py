@@ -394,6 +394,35 @@ def test_first_process_of_a_pid_namespace_keeps_its_memory(request, reserve_addr
     assert "inherited" in log
 
 
+@pytest.mark.release_only
+@pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGTERM])
+def test_node_exits_while_its_disk_is_stalled(
+    signal_number, tmp_path, start_daemon, reserve_address
+):
+    library = tmp_path / "stalled_fsync.so"
+    source = """
+        #include <unistd.h>
+        extern "C" int fsync(int) { write(2, "in fsync\\n", 9); for (;;) pause(); }
+    """
+    command = ["g++", "-w", "-shared", "-fPIC", "-xc++", "-", "-o", library]
+    subprocess.run(command, input=source, text=True, check=True)
+    address = reserve_address()
+    start_daemon("controller", f"--listen={address}")
+    arguments = "node", "--listen=127.0.0.1:0", f"--controllers={address}"
+    node = start_daemon(f"LD_PRELOAD={library}", EXECUTABLE, *arguments, executable="env")
+    wait_for_log(node.log_path, "in fsync")
+    node.send_signal(signal_number)
+    assert node.wait(timeout=60) == 0
+
+
+def test_reload_keeps_the_drain_of_an_operator(start_cluster):
+    cluster = start_cluster(nodes=8, groups=16)
+    cluster.run_command("drain", "--wait", "node-3")
+    cluster.run_command("reload", "node-3")
+    nodes = cluster.get_status()["nodes"]
+    assert [node["id"] for node in nodes if node["drained"]] == ["node-3"]
+
+
 def test_shutdown_command_frees_the_memory_at_once(supervised_cluster):
     store_values(supervised_cluster, 2)
     supervised_cluster.run_command("shutdown", "--discard-data")

@@ -6,6 +6,8 @@
 
 #include <algorithm>
 #include <future>
+#include <mutex>
+#include <thread>
 
 #include "common/file.h"
 #include "common/signal_blocker.h"
@@ -14,6 +16,8 @@
 
 namespace stripecache {
 namespace {
+
+constexpr Duration kExitWriteTimeout = 1s;
 
 // Whether `contents` start with the signature, apart from what a power failure or a few flipped
 // bits can leave of it.
@@ -41,51 +45,78 @@ Status MakeForeignFileError(const std::filesystem::path& path) {
                    QuoteText(path.native()));
 }
 
+struct WriteOutcome {
+  bool is_unrecognized = false;
+  Status write_status;
+  Status save_status;  // OK if the file has the state, or can no longer speak for the node.
+};
+
+WriteOutcome WriteOrRemove(const std::filesystem::path& path, const std::string& state,
+                           bool was_unrecognized) {
+  // Such a file may be somebody's data, and can speak for no incarnation, so it stays.
+  if (was_unrecognized && access(path.c_str(), F_OK) == 0)
+    return {true, MakeForeignFileError(path)};
+  const Status status = WriteFileAtomically(path, state);
+  return {false, status, status.IsOk() ? status : RemoveFileDurably(path)};
+}
+
 class NodeStateFile final : public NodeStateStore {
  public:
   NodeStateFile(EventLoop& loop, std::filesystem::path path, std::string contents)
-      : loop_(loop),
-        path_(std::move(path)),
+      : path_(std::move(path)),
         initial_contents_(std::move(contents)),
-        is_unrecognized_(!HasSignature(initial_contents_)) {}
+        last_outcome_{.is_unrecognized = !HasSignature(initial_contents_)} {
+    receiver_->loop = &loop;
+  }
+
+  // Abandons a write that a stalled disk blocks, so that the process can exit.
+  ~NodeStateFile() override {
+    if (write_.valid()) write_.wait_for(kExitWriteTimeout);
+    const std::scoped_lock lock(receiver_->mutex);
+    receiver_->loop = nullptr;
+  }
 
   std::string LoadState() override { return std::move(initial_contents_); }
 
   void SaveState(std::string state, std::function<void(Status)> callback) override {
+    const auto on_done = [this, callback = std::move(callback)](const WriteOutcome& outcome) {
+      RecordOutcome(outcome);
+      callback(outcome.save_status);
+    };
+    std::packaged_task<void()> write([path = path_, state = std::move(state), receiver = receiver_,
+                                      was_unrecognized = last_outcome_.is_unrecognized, on_done] {
+      const WriteOutcome outcome = WriteOrRemove(path, state, was_unrecognized);
+      const std::scoped_lock lock(receiver->mutex);
+      if (receiver->loop != nullptr) receiver->loop->Post(std::bind_front(on_done, outcome));
+    });
+    write_ = write.get_future();
     const SignalBlocker signal_blocker;
-    write_ = std::async(std::launch::async,
-                        [this, state = std::move(state), callback = std::move(callback)] {
-                          loop_.Post(std::bind_front(callback, WriteOrRemove(state)));
-                        });
+    std::thread(std::move(write)).detach();
   }
 
-  Status GetWriteStatus() const override { return write_status_; }
+  Status GetWriteStatus() const override { return last_outcome_.write_status; }
 
  private:
-  Status WriteOrRemove(const std::string& state) {
-    // Such a file may be somebody's data, and can speak for no incarnation, so it stays.
-    is_unrecognized_ = is_unrecognized_ && access(path_.c_str(), F_OK) == 0;
-    if (is_unrecognized_) {
-      if (write_status_.IsOk()) spdlog::error("{}", MakeForeignFileError(path_).GetMessage());
-      write_status_ = MakeForeignFileError(path_);
-      return {};
-    }
-    const Status status = WriteFileAtomically(path_, state);
-    const bool had_failed = !std::exchange(write_status_, status).IsOk();
-    if (!had_failed && !status.IsOk()) {
-      spdlog::error("{}; set --state-file to a writable path", status.GetMessage());
-    } else if (had_failed && status.IsOk()) {
+  struct Receiver {
+    std::mutex mutex;
+    EventLoop* loop = nullptr;  // Null once the write is abandoned.
+  };
+
+  void RecordOutcome(const WriteOutcome& outcome) {
+    const bool had_failed = !std::exchange(last_outcome_, outcome).write_status.IsOk();
+    if (!had_failed && !outcome.write_status.IsOk()) {
+      spdlog::error("{}{}", outcome.write_status.GetMessage(),
+                    outcome.is_unrecognized ? "" : "; set --state-file to a writable path");
+    } else if (had_failed && outcome.write_status.IsOk()) {
       spdlog::info("restored the state file {}", QuoteText(path_.native()));
     }
-    return status.IsOk() ? status : RemoveFileDurably(path_);
   }
 
-  EventLoop& loop_;
   const std::filesystem::path path_;
   std::string initial_contents_;
-  bool is_unrecognized_;
-  Status write_status_;
-  std::future<void> write_;  // Its destructor joins the thread, so it is declared last.
+  WriteOutcome last_outcome_;
+  const std::shared_ptr<Receiver> receiver_ = std::make_shared<Receiver>();
+  std::future<void> write_;
 };
 
 }  // namespace
