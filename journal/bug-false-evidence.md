@@ -17,3 +17,9 @@ serve again without an operator. With fewer restored files, a true one may be am
 3 of 16 silent, and 7 files name a successor, so it can outvote 3 false ones; waiting for more members would raise that
 number only by giving up the restart with three members away. A counter outside the disk, as in a TPM, would detect the
 restore. An inode number would not, since an image of the disk restores it too.
+
+**Version order.** A reset raises the generation above the latest one that the store or any state file has, so an old store alone keeps
+the order (`VersionsRiseAcrossResetsThatOnlyTheStateFilesKnow`). If all of them have lost an earlier reset, only a clock could order the next
+one after it. A generation taken from the wall clock was rejected by reasoning: a restored machine can repeat a time, and a delayed write of
+the equal generation would then override later sets. The random step prevents that, and gets and sets do not depend on the order.
+`ForgottenResetKnownIssueTest` shows a lower version.

@@ -56,7 +56,7 @@ struct SetOptions {
 struct ObjectInfo {
   uint64_t size_bytes = 0;
   // Unique for each set. Versions of one key compare bytewise in the order of their sets, except
-  // across a restart of all nodes on an old controller store.
+  // if the controller's store and all state files have lost a reset of the key's group.
   std::string version;
   int data_chunk_count = 0;
   int parity_chunk_count = 0;

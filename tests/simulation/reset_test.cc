@@ -1,6 +1,7 @@
 // Scripted executions for the rules by which state files replace dead members.
 
 #include <absl/algorithm/container.h>
+#include <gtest/gtest-spi.h>
 
 #include "simulation/scripted_test_fixture.h"
 
@@ -208,6 +209,34 @@ TEST_P(ForgottenResetTest, ClientWithOldMapDeletesInPresentGeneration) {
 }
 
 INSTANTIATE_TEST_SUITE_P(ResetCount, ForgottenResetTest, testing::Values(1, 10));
+
+TEST_F(ResetTest, VersionsRiseAcrossResetsThatOnlyTheStateFilesKnow) {
+  StartClusterWithBackup(3, 3);
+  for (int count = 0; count < 10; ++count) {
+    const Version previous = GetRecord(members[0]).version;
+    RestartControllerOnOldStore();
+    RestartMembers();
+    ExpectConvergence();
+    ASSERT_EQ(SetValue("later"), StatusCode::kOk);
+    ExpectConvergence();
+    EXPECT_GT(GetRecord(members[0]).version, previous);
+  }
+}
+
+using ForgottenResetKnownIssueTest = ForgottenResetTest;
+
+// See journal/bug-false-evidence.md.
+TEST_P(ForgottenResetKnownIssueTest, LaterSetHasAHigherVersion) {
+  ExpectConvergence();
+  const Version forgotten = GetRecord(members[0]).version;
+  RestartOnInitialStore();
+  client = &AddClient();
+  ASSERT_EQ(SetValue("later"), StatusCode::kOk);
+  ExpectConvergence();
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(GetRecord(members[0]).version, forgotten), "forgotten");
+}
+
+INSTANTIATE_TEST_SUITE_P(ResetCount, ForgottenResetKnownIssueTest, testing::Values(10));
 
 }  // namespace
 }  // namespace stripecache
