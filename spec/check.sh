@@ -62,9 +62,16 @@ for rule in VOLATILE_CHANGE VOLATILE_RESET WITNESS_WITHOUT_FILE NO_WITNESS_QUORU
 done
 
 expect_result pass resumption
-for rule in NO_DECLARATION_WAIT NO_SUSPENSION FORGET_SUSPENSION ASK_PEERS_AT_ONCE; do
+for rule in NO_DECLARATION_WAIT NO_SUSPENSION FORGET_SUSPENSION ASK_PEERS_AT_ONCE \
+  RESET_BEFORE_SAVE; do
   expect_result fail resumption "$rule"
 done
+
+expect_result pass holder_reads CHECK_REPLACEMENT
+expect_result fail holder_reads CHECK_HITS
+expect_result fail holder_reads HOLDER_READS
+expect_result pass holder_reads HOLDER_READS AWAIT_HOLDERS CHECK_HITS
+expect_result fail holder_reads HOLDER_READS AWAIT_HOLDERS CHECK_REPLACEMENT
 
 if (($# > 0)); then
   expect_result pass checkpoint DELETE GET CHECKPOINT_COUNT=2

@@ -6,6 +6,7 @@
  * Time advances in ticks. A controller counts them from the start of its term. A running
  * member reports within one tick of a running controller, because the operator has restored the
  * network before the declaration. reset.pml has the resets that need no declaration.
+ * The controller's store is current.
  * Every macro that is tested with #ifdef removes one rule.
  */
 
@@ -29,6 +30,7 @@
 bool is_ended[N], is_suspended[N], is_declared[N], has_discarded[N];
 byte outage[N], declaration_age[N];
 bool is_reset;
+bool is_reset_in_map; /* Of the controller. */
 bool has_waited[N]; /* For a tick, without a heartbeat reply. */
 
 #define VOTES(node) (!is_ended[node] && !is_suspended[node] && !has_discarded[node])
@@ -75,7 +77,7 @@ inline send_heartbeat(node) {
   d_step {
     !is_ended[node] ->
     is_declared[node] = false; declaration_age[node] = 0;
-    has_discarded[node] = is_reset; is_suspended[node] = false
+    has_discarded[node] = has_discarded[node] || is_reset_in_map; is_suspended[node] = false
   }
 }
 
@@ -98,11 +100,14 @@ active proctype run_cluster() {
      }
   :: d_step { /* The controller is down for a tick, and starts another term. */
        for (node : 0 .. N - 1) { declaration_age[node] = 0; has_waited[node] = !is_ended[node] }
+#ifdef RESET_BEFORE_SAVE
+       is_reset_in_map = false;
+#endif
        node = 0
      }
   :: d_step {
        !is_reset && PERMITS_RESET(0) && PERMITS_RESET(1) && PERMITS_RESET(2) ->
-       is_reset = true;
+       is_reset = true; is_reset_in_map = true;
        for (node : 0 .. N - 1) { has_discarded[node] = !is_declared[node] }
        node = 0
      }

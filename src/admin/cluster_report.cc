@@ -283,10 +283,17 @@ std::vector<std::string> ListWarnings(const ClusterObservation& observation,
   }
   if (!observation.leader_status) {
     warnings.emplace_back(
-        "no leading controller answered: gets and sets continue, but failed nodes are not "
-        "replaced");
+        report.unavailable_group_count > 0
+            ? "no leading controller answered: failed nodes are not replaced, and groups whose "
+              "members were all down for over 20 s stay unavailable"
+            : "no leading controller answered: gets and sets continue, but failed nodes are not "
+              "replaced");
     return warnings;
   }
+  AppendDaemonWarning(
+      "the controller's store fails", "`declare-dead` fails, and no standby may take over",
+      {{FormatAddress(*observation.leader_address), observation.leader_status->store_error}},
+      warnings);
   for (const auto& [node_id, problem] : observation.leader_status->diagnoses) {
     warnings.push_back(fmt::format("node {} {}", QuoteText(node_id), DescribeNodeProblem(problem)));
   }

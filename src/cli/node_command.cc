@@ -176,7 +176,7 @@ class NodeProcess {
     keeps_memory_ = true;
     node_.emplace(daemon_->GetLoop(), daemon_->GetListenAddress(), reloaded_options,
                   arguments_.crash_retention);
-    RETURN_IF_ERROR(node_->CreateNode(std::move(options)));
+    RETURN_IF_ERROR(node_->CreateNode(std::move(options), /*is_reload=*/reload_.has_value()));
     return ServeRequests(/*has_fixed_port=*/!resolved.listen_address.ends_with(":0"));
   }
 

@@ -97,6 +97,35 @@ ClusterStatus ClusterDriver::GetStatus() {
   return status;
 }
 
+bool ClusterDriver::HasUnpublishedReset(GroupIndex group) const {
+  return drivers_[group].GetConfiguration().generation !=
+         publisher_.GetMap().groups[group].generation;
+}
+
+ClusterMap ClusterDriver::ExportMap() const {
+  ClusterMap map = publisher_.GetMap();
+  for (GroupIndex group = 0; group < drivers_.size(); ++group) {
+    if (HasUnpublishedReset(group)) map.groups[group] = drivers_[group].GetConfiguration();
+  }
+  return map;
+}
+
+void ClusterDriver::ReleaseSavedResets(uint64_t reset_revision) {
+  std::erase_if(unsaved_reset_revisions_,
+                [&](const auto& entry) { return entry.second <= reset_revision; });
+}
+
+bool ClusterDriver::MayLackReset() const {
+  // If the store is old, the silent nodes may be all members of a later generation.
+  const size_t silent_count = absl::c_count_if(registry_.GetNodes(), [](const auto& node) {
+    return !node.IsDead() && !node.is_superseded && !(node.has_reported && node.IsReachable());
+  });
+  if (silent_count >= GetMinSlotCount(parameters_)) return true;
+  return absl::c_any_of(drivers_, [this](const GroupDriver& driver) {
+    return HasUnpublishedReset(driver.GetConfiguration().group);
+  });
+}
+
 void ClusterDriver::AdoptConfigurations(std::vector<GroupConfiguration> configurations) {
   for (GroupConfiguration& configuration : configurations) {
     const GroupIndex group = configuration.group;
@@ -130,7 +159,9 @@ void ClusterDriver::ReleaseChunkSources(const ReleaseSourcesNotice& notice) {
 void ClusterDriver::AdvanceGroups(bool may_start_changes) {
   ExpireCalls();
   if (may_start_changes) {
-    for (const GroupIndex group : recovery_.RecoverGroups(publisher_.GetMap().feature_level)) {
+    for (const auto& [group, relies_on_declarations] :
+         recovery_.RecoverGroups(publisher_.GetMap().feature_level)) {
+      if (relies_on_declarations) unsaved_reset_revisions_[group] = ++reset_revision_;
       RegisterHolders(drivers_[group].GetConfiguration());
       is_group_confirmed_[group] = false;
     }
@@ -227,7 +258,8 @@ void ClusterDriver::SendQueuedRequests() {
     std::vector<GroupConfiguration>& configurations = request.groups.configurations;
     while (!channel.queued_groups.empty() && configurations.size() < kMaxGroupsPerRequest) {
       const GroupIndex group = channel.queued_groups.extract(channel.queued_groups.begin()).value();
-      if (!drivers_[group].NeedsRequest(incarnation)) continue;
+      if (!drivers_[group].NeedsRequest(incarnation) || unsaved_reset_revisions_.contains(group))
+        continue;
       configurations.push_back(drivers_[group].GetConfiguration());
       if (drivers_[group].NeedsAcceptance(incarnation)) request.groups_to_accept.push_back(group);
     }

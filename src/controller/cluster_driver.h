@@ -33,6 +33,15 @@ class ClusterDriver {
   bool IsInGroup(IncarnationId incarnation) const { return holders_.contains(incarnation); }
   ClusterStatus GetStatus();
 
+  // The published map, with the resets that are not yet published.
+  ClusterMap ExportMap() const;
+  // Rises with each reset that must be in the store before any node learns of it.
+  uint64_t GetResetRevision() const { return reset_revision_; }
+  // Call once the store has the result of ExportMap at `reset_revision`.
+  void ReleaseSavedResets(uint64_t reset_revision);
+  // Whether a reset on `declare-dead` may exist that the published map lacks.
+  bool MayLackReset() const;
+
   // Adopts those of `configurations` that are newer.
   void AdoptConfigurations(std::vector<GroupConfiguration> configurations);
   void ReleaseChunkSources(const ReleaseSourcesNotice& notice);
@@ -50,6 +59,7 @@ class ClusterDriver {
 
   bool IsDead(IncarnationId incarnation) const { return registry_.GetNode(incarnation).IsDead(); }
   bool IsReachable(IncarnationId incarnation) const;
+  bool HasUnpublishedReset(GroupIndex group) const;
   void RegisterHolders(const GroupConfiguration& configuration);
 
   void StartChanges();
@@ -71,6 +81,8 @@ class ClusterDriver {
   std::vector<GroupDriver> drivers_;
   // Whether every reachable member has reported in this term since the last adoption or reset.
   std::vector<bool> is_group_confirmed_;
+  uint64_t reset_revision_ = 0;
+  std::map<GroupIndex, uint64_t> unsaved_reset_revisions_;
   ChangeScheduler scheduler_;
   GroupRecovery recovery_;
   std::map<IncarnationId, Channel> channels_;

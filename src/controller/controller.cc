@@ -46,7 +46,10 @@ PayloadReceiver Controller::HandleRequest(const IncomingMessage& message,
 bool Controller::IsLeader() const { return leader_ && !leader_->IsPreempted(); }
 
 ClusterStatus Controller::GetStatus() const {
-  return IsLeader() ? leader_->GetStatus() : ClusterStatus();
+  if (!IsLeader()) return {};
+  ClusterStatus status = leader_->GetStatus();
+  status.store_error = store_status_.GetMessage();
+  return status;
 }
 
 bool Controller::HasSeenCluster() const {
@@ -151,7 +154,7 @@ void Controller::RegisterHandlers() {
         return status.IsOk() ? responder.SendReply({}) : responder.SendError(status);
       });
   dispatcher_.RegisterHandler<GetClusterStatusRequest>([this](auto, const auto& responder) {
-    if (AdmitOrReject(responder)) responder.SendReply(leader_->GetStatus());
+    if (AdmitOrReject(responder)) responder.SendReply(GetStatus());
   });
   dispatcher_.RegisterHandler<HeartbeatRequest>([this](const auto& request, const auto& responder) {
     if (const ClusterId cluster_id = request.report.cluster_id;
@@ -226,7 +229,10 @@ void Controller::HandleLeadership(const Result<bool>& is_elected) {
   } else if (!preempted_state_) {
     return LoadState(true);
   } else if (now >= next_term_time_) {
-    StartTerm(*std::exchange(preempted_state_, std::nullopt));
+    return CheckStoredTerm([this] {
+      StartTerm(*std::exchange(preempted_state_, std::nullopt));
+      FinishStoreCycle({});
+    });
   }
   FinishStoreCycle({});
 }
@@ -236,6 +242,8 @@ void Controller::LoadState(bool is_elected) {
     if (!contents.IsOk()) return FinishStoreCycle(contents.GetStatus());
     Result<StoredState> state = DecodeStoredState(*contents);
     if (!state.IsOk()) return FinishStoreCycle(state.GetStatus());
+    stored_term_ = state->term;
+    stored_state_hash_ = std::hash<std::string>()(*contents);
     if (state->map) {
       standby_map_ = EncodeClusterMap(*state->map);
       const ClusterId cluster_id = state->map->parameters.cluster_id;
@@ -251,21 +259,46 @@ void Controller::LoadState(bool is_elected) {
   });
 }
 
+void Controller::CheckStoredTerm(std::function<void()> continue_cycle) {
+  store_.LoadState(
+      [this, continue_cycle = std::move(continue_cycle)](const Result<std::string>& contents) {
+        if (!contents.IsOk()) return FinishStoreCycle(contents.GetStatus());
+        if (std::hash<std::string>()(*contents) == stored_state_hash_) return continue_cycle();
+        const Result<StoredState> state = DecodeStoredState(*contents);
+        if (!state.IsOk() || state->term <= stored_term_) return continue_cycle();
+        spdlog::info("another controller has led meanwhile; continuing from its state");
+        leader_.reset();
+        preempted_state_.reset();
+        LoadState(/*is_elected=*/true);
+      });
+}
+
 void Controller::SaveChangedState() {
-  const uint64_t node_revision = leader_->GetNodeRevision();
-  const uint64_t group_revision = leader_->GetGroupRevision();
-  const bool are_groups_due =
-      group_revision != saved_group_revision_ && environment_.GetTime() >= next_map_store_time_;
-  if (node_revision == saved_node_revision_ && !are_groups_due) return FinishStoreCycle({});
-  store_.SaveState(EncodeStoredState(leader_->ExportState()),
-                   [this, node_revision, group_revision](const Status& status) {
-                     if (status.IsOk()) {
-                       saved_node_revision_ = node_revision;
-                       saved_group_revision_ = group_revision;
-                       next_map_store_time_ = environment_.GetTime() + options_.map_store_interval;
-                     }
-                     FinishStoreCycle(status);
-                   });
+  const bool are_groups_due = leader_->GetGroupRevision() != saved_group_revision_ &&
+                              environment_.GetTime() >= next_map_store_time_;
+  if (leader_->GetNodeRevision() == saved_node_revision_ && !are_groups_due)
+    return FinishStoreCycle({});
+  CheckStoredTerm([this] { SaveState(); });
+}
+
+void Controller::SaveState() {
+  const StoredState state = leader_->ExportState();
+  std::string contents = EncodeStoredState(state);
+  auto on_done = [this, term = state.term, hash = std::hash<std::string>()(contents),
+                  node_revision = leader_->GetNodeRevision(),
+                  group_revision = leader_->GetGroupRevision(),
+                  on_saved = leader_->MakeSaveCallback()](const Status& status) {
+    if (status.IsOk()) {
+      stored_term_ = term;
+      stored_state_hash_ = hash;
+      saved_node_revision_ = node_revision;
+      saved_group_revision_ = group_revision;
+      next_map_store_time_ = environment_.GetTime() + options_.map_store_interval;
+      on_saved();
+    }
+    FinishStoreCycle(status);
+  };
+  store_.SaveState(std::move(contents), std::move(on_done));
 }
 
 void Controller::FinishStoreCycle(const Status& status) {

@@ -69,7 +69,11 @@ class Controller {
   void StartStoreCycle();
   void HandleLeadership(const Result<bool>& is_elected);
   void LoadState(bool is_elected);
+  // Runs `continue_cycle` unless another leader has written the store since this controller last
+  // used it. The next term then starts from that state, which may have confirmed requests.
+  void CheckStoredTerm(std::function<void()> continue_cycle);
   void SaveChangedState();
+  void SaveState();
   void FinishStoreCycle(const Status& status);
   void ScheduleStoreCycle(Duration delay);
 
@@ -90,6 +94,9 @@ class Controller {
   TimePoint own_heartbeat_expiry_time_ = TimePoint::min();
   TimePoint foreign_heartbeat_expiry_time_ = TimePoint::min();
   std::string standby_map_;  // Encoded, or empty.
+  // Of the state that this controller has last loaded or saved.
+  uint64_t stored_term_ = 0;
+  size_t stored_state_hash_ = 0;
   std::optional<uint64_t> saved_node_revision_;
   uint64_t saved_group_revision_ = 0;
   TimePoint next_map_store_time_;  // When a leader may save its groups, or a standby load them.

@@ -31,6 +31,19 @@ TEST_F(ForeignStoreTest, LeaderRecoversTheClusterThatRunsAtItsAddresses) {
   EXPECT_EQ(FetchMap().parameters, expected);
 }
 
+TEST_F(ForeignStoreTest, NodeWithoutAMapDoesNotJoinTheStoredCluster) {
+  options.controllers.resize(1);
+  FormSecondCluster(/*keeps_addresses=*/true);
+  const ClusterParameters expected = FetchMap().parameters;
+  leader->process.Crash();
+  RestartNode(nodes[0]);
+  network.RunFor(1s);
+  StartController(other_stored_state);
+  ASSERT_TRUE(WaitUntilStable());
+  EXPECT_EQ(FetchMap().parameters, expected);
+  EXPECT_EQ(nodes[0].GetTable().GetParameters(), expected);
+}
+
 TEST_F(ForeignStoreTest, NoControllerServesAMapThatOnlyTheStoreKnows) {
   FormSecondCluster(/*keeps_addresses=*/false);
   StartController(other_stored_state);

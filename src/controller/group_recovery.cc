@@ -21,9 +21,14 @@ GroupRecovery::GroupRecovery(Environment& environment, const ControllerOptions& 
       on_reports_(std::move(on_reports)),
       poll_request_{header} {}
 
-std::vector<GroupIndex> GroupRecovery::RecoverGroups(FeatureLevel feature_level) {
+std::vector<GroupRecovery::Reset> GroupRecovery::RecoverGroups(FeatureLevel feature_level) {
   uses_state_files_ |= feature_level >= FeatureLevel::kLevel2;
   UpdateDeclarationAges();
+  // A declared member that has returned may answer the poll, with all its records.
+  absl::erase_if(dead_before_poll_, [this](IncarnationId member) {
+    const RegisteredNode* node = registry_.FindNode(member);
+    return node != nullptr && !node->is_proven_dead;
+  });
   if (!acceptance_) {
     if (!poll_) StartPoll();
     if (!poll_ || !poll_->PollNodes()) return {};
@@ -250,14 +255,14 @@ void GroupRecovery::ProposeReset(const GroupEpoch& known) {
   }
 }
 
-std::vector<GroupIndex> GroupRecovery::StartAcceptedResets() {
-  std::vector<GroupIndex> reset_groups;
+std::vector<GroupRecovery::Reset> GroupRecovery::StartAcceptedResets() {
+  std::vector<Reset> reset_groups;
   for (const GroupEpoch& known : std::exchange(proposed_groups_, {})) {
-    if (!IsCurrent(known) || GetEvidence(*acceptance_, known.group) == Evidence::kInsufficient) {
-      continue;
-    }
+    if (!IsCurrent(known)) continue;
+    const Evidence evidence = GetEvidence(*acceptance_, known.group);
+    if (evidence == Evidence::kInsufficient) continue;
     drivers_[known.group].StartReset(resets_.extract(known.group).mapped().configuration);
-    reset_groups.push_back(known.group);
+    reset_groups.push_back({known.group, evidence == Evidence::kDeclarations});
   }
   poll_.reset();
   acceptance_.reset();

@@ -22,6 +22,11 @@ namespace stripecache {
 // docs/membership.md has the rules, and spec/reset.pml a model.
 class GroupRecovery {
  public:
+  struct Reset {
+    GroupIndex group = 0;
+    bool relies_on_declarations = false;  // Too few former members know of it.
+  };
+
   // The references must outlive the object. `on_reports` must adopt the newer configurations.
   GroupRecovery(Environment& environment, const ControllerOptions& options,
                 const TermHeader& header, const NodeRegistry& registry,
@@ -29,7 +34,7 @@ class GroupRecovery {
                 std::function<void(IncarnationId, ConfigureReply)> on_reports);
 
   // Call once per tick_interval. Returns the groups that it has reset.
-  std::vector<GroupIndex> RecoverGroups(FeatureLevel feature_level);
+  std::vector<Reset> RecoverGroups(FeatureLevel feature_level);
 
   // The nodes whose dead incarnations block a group, because no node has their state files.
   const std::set<std::string>& GetNodeIdsToDeclareDead() const { return node_ids_to_declare_dead_; }
@@ -60,7 +65,7 @@ class GroupRecovery {
   void EvaluatePoll();
   void ListMissingStateFiles(GroupIndex group, std::set<std::string>& node_ids) const;
   void ProposeReset(const GroupEpoch& known);
-  std::vector<GroupIndex> StartAcceptedResets();
+  std::vector<Reset> StartAcceptedResets();
 
   Environment& environment_;
   const ControllerOptions& options_;

@@ -31,7 +31,7 @@ Leader::Leader(Environment& environment, const ControllerOptions& options, Store
 
 StoredState Leader::ExportState() const {
   if (!cluster_) return {.term = term_.GetHighestKnown(), .drain_version = drain_version_};
-  StoredState state{term_.GetHighestKnown(), {}, cluster_->GetPublisher().GetMap(), drain_version_};
+  StoredState state{term_.GetHighestKnown(), {}, cluster_->ExportMap(), drain_version_};
   for (const RegisteredNode& node : registry_.GetNodes()) {
     // A stored drain counts as an operator's, so the next term must read this one from the map too.
     if (node.is_draining && node.drain_source == DrainSource::kMap && !node.is_proven_dead)
@@ -52,9 +52,22 @@ bool Leader::IsClusterReplaced() const {
   return !has_own_report_ && 2 * foreign_addresses_.size() > registry_.ListCurrentNodes().size();
 }
 
+bool Leader::MayHaveForeignMap() const {
+  // The nodes of another cluster retry quickly, unless a silent controller delays them.
+  const Duration delay =
+      options_.recovery_delay + (foreign_addresses_.empty() ? 0s : 2 * options_.call_timeout);
+  return !has_own_report_ && (age_ < delay || IsClusterReplaced());
+}
+
+std::function<void()> Leader::MakeSaveCallback() {
+  if (!cluster_) return [] {};
+  return std::bind_front(&ClusterDriver::ReleaseSavedResets, &*cluster_,
+                         cluster_->GetResetRevision());
+}
+
 uint64_t Leader::GetNodeRevision() const {
   if (!cluster_) return registry_.GetRevision();
-  return registry_.GetRevision() +
+  return registry_.GetRevision() + cluster_->GetResetRevision() +
          static_cast<uint64_t>(cluster_->GetPublisher().GetMap().feature_level);
 }
 
@@ -143,10 +156,14 @@ Result<HeartbeatReply> Leader::HandleHeartbeat(const SelfReport& report) {
   if (!cluster_) {
     return HeartbeatReply{.map_version = {term_.GetNumber()}, .is_drained = is_stopping};
   }
+  if (MayHaveForeignMap()) {
+    return Status(StatusCode::kNotReady, "no node has confirmed the controller's cluster yet");
+  }
   const MapPublisher& publisher = cluster_->GetPublisher();
   HeartbeatReply reply{publisher.GetVersion(), publisher.BuildUpdate(report.map_version)};
   reply.feature_level = publisher.GetMap().feature_level;
   reply.is_draining = node.is_draining;
+  reply.may_lack_reset = report.has_suspended_groups && cluster_->MayLackReset();
   reply.capacity = cluster_->GetScheduler().GetCapacityState(report.node);
   if (is_stopping && age_ >= options_.recovery_delay) {
     reply.is_drained = !cluster_->IsInGroup(incarnation);
@@ -273,6 +290,7 @@ void Leader::FormCluster() {
   map.nodes = registry_.ListCurrentNodes();
   spdlog::info("formed a cluster of {} nodes with N = {}, Q = {} and m = {}", input.nodes.size(),
                input.slot_count, quorum_size, map.parameters.parity_chunk_count);
+  has_own_report_ = true;
   MergeMap(std::move(map));
 }
 

@@ -28,7 +28,10 @@ class Leader {
   // cluster send heartbeats from most of its addresses.
   bool IsClusterReplaced() const;
   StoredState ExportState() const;
-  // The first rises when the nodes or the feature level change, and the second when the groups do.
+  // Returns the function to call once the store has the present result of ExportState.
+  std::function<void()> MakeSaveCallback();
+  // The first rises when the nodes or the feature level change, or a reset awaits the store. The
+  // second rises when the groups change.
   uint64_t GetNodeRevision() const;
   uint64_t GetGroupRevision() const;
 
@@ -63,6 +66,8 @@ class Leader {
   FeatureLevel GetMaxFeatureLevel(const RegisteredNode& node) const;
   // Fails unless every node that is alive or in a group is known to implement `level`.
   Status ValidateFeatureLevel(FeatureLevel level) const;
+  // Whether a node without a map must wait, because the store may be of an earlier cluster.
+  bool MayHaveForeignMap() const;
   void MergeMap(ClusterMap map);
   void FormCluster();
   void RunTick();
@@ -76,7 +81,7 @@ class Leader {
   Duration age_{0};                                     // Counted in ticks.
   bool has_seen_cluster_ = false;                       // A node has reported a cluster id.
   std::map<Address, FeatureLevel> max_feature_levels_;  // From the latest report of each address.
-  bool has_own_report_ = false;                         // A node has reported the id of `cluster_`.
+  bool has_own_report_ = false;          // A node has reported that it is in `cluster_`.
   std::set<Address> foreign_addresses_;  // Of registered nodes; see IsClusterReplaced.
   MapVersion merged_map_version_;
   TimePoint next_map_fetch_time_;

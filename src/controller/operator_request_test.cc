@@ -45,6 +45,7 @@ TEST_F(OperatorRequestTest, DeclarationThatTheStoreCannotSaveIsNotConfirmed) {
   nodes[0].process->Crash();
   EXPECT_THAT(CallController(DeclareDeadRequest{{"node-0"}}).GetMessage(),
               HasSubstr("has not saved it: connection refused"));
+  EXPECT_EQ(GetStatus().store_error, "connection refused");
 }
 
 TEST_F(OperatorRequestTest, DeclarationSurvivesFailovers) {
@@ -54,6 +55,26 @@ TEST_F(OperatorRequestTest, DeclarationSurvivesFailovers) {
     StartController(stored_state, index);
     network.RunFor(5s);
   }
+  while (nodes.size() < 27) AddNode();
+  EXPECT_TRUE(WaitUntilStable(5min));
+}
+
+TEST_F(OperatorRequestTest, FormerLeaderKeepsTheDeclarationOfAnInterimLeader) {
+  FormCluster(16);
+  TestController& first = *leader;
+  first.process.Pause();
+  StartController(stored_state, 1);
+  network.RunFor(5s);
+  DeclareDeadRequest request;
+  for (size_t index = 5; index < 16; ++index) {
+    nodes[index].process->Crash();
+    request.node_ids.push_back(nodes[index].GetId());
+  }
+  ASSERT_TRUE(CallController(request).IsOk());
+  leader->process.Crash();
+  first.process.Resume();
+  leader = &first;
+  network.RunFor(5s);
   while (nodes.size() < 27) AddNode();
   EXPECT_TRUE(WaitUntilStable(5min));
 }

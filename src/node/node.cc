@@ -163,7 +163,7 @@ NodeStatistics Node::GetStatistics() const {
   statistics.eviction_age = components_->remover.GetEvictionAge();
   statistics.read_counts = components_->data.GetReadCounts();
   for (const GroupIndex group : groups.GetHeldGroups()) {
-    if (groups.IsVoter(group)) {
+    if (groups.CanVote(group)) {
       statistics.groups.push_back({group, groups.GetEpoch(group), store.GetSummary(group).objects});
       statistics.group_stored_bytes.push_back(statistics.groups.back().objects.stored_bytes);
     }

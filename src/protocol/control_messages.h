@@ -41,10 +41,11 @@ struct ClusterStatus {
   std::vector<NodeDiagnosis> diagnoses;
   // Why the nodes that an operator has drained cannot give up slots, or empty.
   std::string drain_refusal;
+  std::string store_error;  // Of the leader's last use of its store, or empty.
 
   STRIPECACHE_FIELDS(is_formed, nodes, unavailable_group_count, changing_group_count,
                      pending_move_count, max_slots_per_rack, kAppended, node_ids_to_declare_dead,
-                     diagnoses, kAppended, drain_refusal)
+                     diagnoses, kAppended, drain_refusal, kAppended, store_error)
   bool IsServing() const { return is_formed && unavailable_group_count == 0; }
   bool IsRebalancing() const { return changing_group_count > 0 || pending_move_count > 0; }
 };

@@ -64,12 +64,13 @@ struct SelfReport {
   // Random if the process continues the incarnation after a crash, and otherwise 0.
   uint64_t crash_id = 0;
   bool has_relay = false;  // No direct heartbeat has succeeded since it was given a relay.
+  bool has_suspended_groups = false;  // After a long outage, it awaits a confirmation.
 
   STRIPECACHE_FIELDS(node, cluster_id, promised_term, map_version, is_stopping,
                      max_stripe_chunk_count, kAppended, max_feature_level, feature_level,
                      peer_delays, can_await_turn, has_inherited_chunks, kAppended, keeps_slots,
                      memory, is_draining, kAppended, predecessors, kAppended, crash_id, kAppended,
-                     has_relay)
+                     has_relay, kAppended, has_suspended_groups)
 };
 
 struct HeartbeatReply {
@@ -81,9 +82,11 @@ struct HeartbeatReply {
   FeatureLevel feature_level = FeatureLevel::kLevel1;
   CapacityState capacity;
   bool is_draining = false;  // At an operator's request.
+  // For a node with has_suspended_groups: the map is no evidence that its groups still exist.
+  bool may_lack_reset = false;
 
   STRIPECACHE_FIELDS(map_version, map_update, is_drained, drain_refusal, kAppended, feature_level,
-                     kAppended, capacity, is_draining)
+                     kAppended, capacity, is_draining, kAppended, may_lack_reset)
 };
 
 // Node to controller. Fails with kNotReady if the controller is not the leader, with kNotMember if

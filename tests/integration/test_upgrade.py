@@ -232,6 +232,22 @@ def test_restart_under_a_released_controller_ends_the_drain(
     assert_values_hit(cluster, cluster.values)
 
 
+def test_outage_of_unknown_length_needs_a_confirmation(released_cluster):
+    if read_version(RELEASED_EXECUTABLE) != "0.3.0":
+        pytest.skip("only this release keeps the records across a restart, but not its time")
+    cluster = released_cluster
+    cluster.stop_nodes(signal.SIGTERM)
+    cluster.controller.send_signal(signal.SIGSTOP)
+    cluster.install_program(EXECUTABLE)
+    cluster.start_nodes()
+    cluster.wait_for_logs("has moved")
+    arguments = "get", "key-0", f"--address={cluster.node_addresses[0]}", "--timeout=1s"
+    run_stripecache(*arguments, expected_exit_code=3)
+    cluster.controller.send_signal(signal.SIGCONT)
+    cluster.wait_until_healthy()
+    assert_values_hit(cluster, cluster.values)
+
+
 def test_lost_files_outlast_a_rollback(released_cluster):
     cluster = released_cluster
 

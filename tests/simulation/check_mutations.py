@@ -177,6 +177,18 @@ MUTATIONS = [
         "",
     ),
     Mutation(
+        "reset-before-save",
+        "src/controller/cluster_driver.cc",
+        "if (relies_on_declarations)",
+        "if (false)",
+    ),
+    Mutation(
+        "confirm-despite-silent-nodes",
+        "src/controller/cluster_driver.cc",
+        "if (silent_count >= GetMinSlotCount(parameters_))",
+        "if (false)",
+    ),
+    Mutation(
         "resume-without-checksums",
         "src/node/reload/memory_handover.cc",
         "return checksums.IsOk() &&",
@@ -307,6 +319,12 @@ MUTATIONS = [
         "src/node/data/lease_table.cc",
         "if (request.lease_id == 0) grant->is_invalidated = true;",
         "",
+    ),
+    Mutation(
+        "lease-inherited-from-too-few-witnesses",
+        "src/node/membership/witness_survey.cc",
+        "++witness_count > omitted_member_count && witness_count >= intersection_size_",
+        "true",
     ),
     Mutation(
         "lease-not-confirmed-before-commit",

@@ -1,6 +1,9 @@
 // Nodes that continue their incarnations after a crash or a stop, and those that must not.
 
+#include <gtest/gtest-spi.h>
+
 #include "node/membership/membership_service.h"
+#include "protocol/exit_messages.h"
 #include "simulation/populated_cluster_fixture.h"
 #include "simulation/simulated_predecessor.h"
 
@@ -38,8 +41,25 @@ class ResumptionTest : public PopulatedClusterFixture {
     return outcome.IsOk() && outcome->record.IsValue();
   }
 
+  // Resets the group of the 7 crashed nodes, and deletes a key. They then restart with a
+  // controller, while the new members are paused. Returns whether a client that knows only them
+  // gets the value.
+  bool HasStaleReadAfterReset(const std::optional<std::string>& old_state) {
+    EXPECT_TRUE(WaitUntil([&] { return GetResetCount() == 1; }, 2min));
+    WriteObject(0, "");
+    GetController().Crash();
+    for (size_t index = 7; index < 14; ++index) GetNode(index).process->Pause();
+    if (old_state) cluster->GetStoredState() = *old_state;
+    RestartNodes();
+    cluster->RestartController(GetController());
+    GetNetwork().RunFor(5min);
+    return HasHit(cluster->AddClient());
+  }
+
   std::vector<Predecessor> predecessors;
 };
+
+using ResumptionKnownIssueTest = ResumptionTest;
 
 TEST_F(ResumptionTest, CrashOfMostOrAllNodesLosesNothing) {
   for (const auto& [node_count, crash_count] : {std::pair(7, 4), {7, 7}, {16, 10}, {24, 24}}) {
@@ -208,6 +228,50 @@ TEST_F(ResumptionTest, ControllerWithAStoreFromBeforeTheResetConfirmsNoDeclaredN
   for (int count = 0; count < 10; ++count) EXPECT_FALSE(HasHit(idle_client));
 }
 
+TEST_F(ResumptionTest, ResetOnDeclarationsOutlastsAnImmediateCrashOfTheController) {
+  controller_options.failure_detection.dead_timeout = 20s;  // Dead nodes delay no confirmation.
+  StartCluster(7, 1);
+  CrashNodes(7);
+  ReplaceAllNodes();
+  GetNetwork().RunFor(18s);
+  // The next periodic save of the groups is then after the reset.
+  CallController(DrainRequest{{GetNode(7).id}, /*is_cancellation=*/true});
+  EXPECT_FALSE(HasStaleReadAfterReset(std::nullopt));
+}
+
+TEST_F(ResumptionTest, OldStoreConfirmsNoNodeWhileEnoughForAResetAreSilent) {
+  StartCluster(7, 1);
+  CrashNodes(7);
+  ReplaceAllNodes();
+  EXPECT_FALSE(HasStaleReadAfterReset(std::string(cluster->GetStoredState())));
+}
+
+// See journal/bug-old-store-confirms-declared-nodes.md.
+TEST_F(ResumptionKnownIssueTest, StoreFromBeforeTheNewMembersExistedCausesNoStaleRead) {
+  StartCluster(7, 1);
+  const std::string old_state = cluster->GetStoredState();
+  CrashNodes(7);
+  ReplaceAllNodes();
+  const bool is_stale = HasStaleReadAfterReset(old_state);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_stale), "is_stale");
+}
+
+TEST_F(ResumptionTest, DeclaredMembersThatReturnDuringAPollKeepEveryObject) {
+  for (Duration delay = 0s; delay < 1s; delay += 100ms) {
+    SCOPED_TRACE(ToSeconds(delay));
+    StartCluster(16, 1);
+    CrashNodes(10);
+    DeclareDeadRequest request;
+    for (size_t index = 0; index < 10; ++index) request.node_ids.push_back(GetNode(index).id);
+    CallController(request);
+    GetNetwork().RunFor(1s + delay);
+    RestartNodes();
+    ExpectConvergence();
+    EXPECT_EQ(GetResetCount(), 0);
+    EXPECT_EQ(CountUnreadableObjects(), 0);
+  }
+}
+
 TEST_F(ResumptionTest, NodesThatReturnSoonAfterTheirDeclarationKeepEveryObject) {
   StartCluster(7, 1);
   CrashNodes(7);
@@ -228,6 +292,12 @@ TEST_F(ResumptionTest, NodesVoteAfterALongOutageOnceAControllerAnswers) {
   RestartNodes();
   EXPECT_FALSE(HasHit(*client));
   EXPECT_FALSE(GetNode(0).node->GetMembership().IsReady());
+  // `status` and the check before an exit count these votes.
+  EXPECT_TRUE(GetNode(0).node->GetStatistics().groups.empty());
+  const GetExitStateRequest request{.lists_votes = true};
+  const auto response =
+      GetNetwork().AddProcess(Role::kNode).CallAndWait(GetNode(0).member.address, request);
+  EXPECT_TRUE(response.reply.votes && response.reply.votes->empty());
   GetController().process->Resume();
   EXPECT_EQ(CountUnreadableObjects(), 0);
   EXPECT_TRUE(WaitUntil([&] { return GetNode(0).node->GetMembership().IsReady(); }, 5s));

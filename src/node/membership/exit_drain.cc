@@ -32,7 +32,7 @@ ExitDrain::ExitDrain(NodeContext& context, const InheritedGroups& inherited)
         if (request.lists_votes) {
           state.votes.emplace();
           for (const GroupIndex group : context_.groups.GetHeldGroups()) {
-            if (context_.groups.IsVoter(group))
+            if (context_.groups.CanVote(group))
               state.votes->push_back({group, context_.groups.GetEpoch(group)});
           }
         }

@@ -46,6 +46,9 @@ class GroupTable {
   bool HasGroup(GroupIndex group) const { return group < groups_.size(); }
   GroupRole GetRole(GroupIndex group) const;
   bool IsVoter(GroupIndex group) const { return GetRole(group) == GroupRole::kVoter; }
+  bool CanVote(GroupIndex group) const {
+    return IsVoter(group) && !suspended_groups_.contains(group);
+  }
   const GroupConfiguration* GetConfiguration(GroupIndex group) const;
 
   // Fails with kNotMember for another cluster or incarnation, and with kNotReady without a map.

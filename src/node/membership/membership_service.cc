@@ -90,7 +90,8 @@ SelfReport MembershipService::BuildReport() const {
           .predecessors =
               inherited.IsEmpty() ? std::vector<IncarnationId>() : inherited.GetPredecessors(),
           .crash_id = crash_id_,
-          .has_relay = relay_.has_value()};
+          .has_relay = relay_.has_value(),
+          .has_suspended_groups = !context_.groups.GetSuspendedGroups().empty()};
 }
 
 const Address& MembershipService::GetControllerAddress() const {
@@ -149,7 +150,7 @@ Status MembershipService::ApplyHeartbeatReply(HeartbeatReply reply) {
   context_.groups.SetCapacityState(reply.capacity);
   // A controller without a map knows of no drain.
   if (reply.map_version.revision > 0) is_draining_ = reply.is_draining;
-  if (reply.map_version.revision > 0) resumption_check_.HandleMap(reply.map_version.term);
+  if (reply.map_version.revision > 0) resumption_check_.HandleMap(reply);
   EndStaleDrain();
   drain_.HandleHeartbeatReply(reply);
   return {};

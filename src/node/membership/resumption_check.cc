@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "placement/key_placement.h"
-#include "protocol/membership_messages.h"
 
 namespace stripecache {
 
@@ -45,15 +44,17 @@ void ResumptionCheck::AskMembers(Duration interval) {
   });
 }
 
-void ResumptionCheck::HandleMap(uint64_t term) {
+void ResumptionCheck::HandleMap(const HeartbeatReply& reply) {
   GroupTable& table = context_.groups;
   if (table.GetSuspendedGroups().empty()) return;
   const auto entry = std::ranges::find(table.GetNodes(), context_.self, &NodeInfo::member);
-  if (entry == table.GetNodes().end() || entry->state >= NodeState::kUnreachable) {
+  if (entry == table.GetNodes().end() || entry->state >= NodeState::kUnreachable ||
+      reply.may_lack_reset) {
     return listing_.reset();
   }
-  // No further reset relies on the declaration. The controller needs some time to publish one that
-  // it has started, or to learn of one that its store lacks.
+  // No further reset relies on the declaration. The controller needs some time to fetch one that
+  // its store lacks.
+  const uint64_t term = reply.map_version.term;
   const TimePoint now = context_.environment.GetTime();
   if (!listing_ || listing_->term != term) listing_ = {term, now};
   if (now - listing_->start_time < context_.options.membership.heartbeat_timeout) return;

@@ -6,11 +6,13 @@
 #include <vector>
 
 #include "node/node_context.h"
+#include "protocol/membership_messages.h"
 
 namespace stripecache {
 
 // Such a reset makes every member stop voting that was not declared dead. One member that still
-// votes is therefore evidence for its group. A controller's map is evidence for all groups.
+// votes is therefore evidence for its group. A controller's map is evidence for all groups, unless
+// it may lack a reset.
 class ResumptionCheck {
  public:
   explicit ResumptionCheck(NodeContext& context) : context_(context) {}
@@ -18,7 +20,7 @@ class ResumptionCheck {
   // Suspends the groups in which the node votes.
   void StartCheck();
   // Call after each heartbeat reply of a controller that has a map.
-  void HandleMap(uint64_t term);
+  void HandleMap(const HeartbeatReply& reply);
 
  private:
   struct Listing {

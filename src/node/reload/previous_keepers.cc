@@ -47,13 +47,14 @@ void WaitForKeeper(int socket) {
 struct KeeperSections {
   std::string inventory;
   std::string snapshot;
-  TimePoint resumption_deadline = TimePoint::max();
+  TimePoint resumption_deadline;
   std::string crash_state;
   PoolRegions regions;
 };
 
-std::optional<KeeperSections> ReceiveSections(int socket) {
-  KeeperSections sections;
+std::optional<KeeperSections> ReceiveSections(int socket, bool is_reload) {
+  // The keepers of releases before 0.3.1 do not say how long the node has been down.
+  KeeperSections sections{.resumption_deadline = is_reload ? TimePoint::max() : TimePoint::min()};
   std::string snapshot;
   std::string regions;
   WaitForKeeper(socket);
@@ -112,7 +113,7 @@ class PreviousKeepers::KeeperConnection final : public PreviousMemory {
 };
 
 Result<Predecessor> PreviousKeepers::FetchPredecessor(const Address& listen_address,
-                                                      Duration retention) {
+                                                      Duration retention, bool is_reload) {
   const std::string base_name = GetKeeperBaseName(listen_address);
   ASSIGN_OR_RETURN(std::set<std::string> names, ListKeeperNames(base_name));
   if (names.contains(base_name)) {
@@ -124,7 +125,7 @@ Result<Predecessor> PreviousKeepers::FetchPredecessor(const Address& listen_addr
   Predecessor predecessor;
   while (!sockets.empty()) {  // The newest is first.
     FileDescriptor socket = std::move(sockets.extract(std::prev(sockets.end())).mapped());
-    std::optional<KeeperSections> sections = ReceiveSections(socket.Get());
+    std::optional<KeeperSections> sections = ReceiveSections(socket.Get(), is_reload);
     // A keeper whose sections are invalid must also discard its snapshot.
     connections_.push_back(std::make_shared<KeeperConnection>(std::move(socket)));
     if (!sections) continue;

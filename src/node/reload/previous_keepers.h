@@ -19,8 +19,9 @@ class PreviousKeepers {
  public:
   // Connects to this user's keepers for `listen_address`, on which the process must be listening.
   // Call it once, before the process starts a keeper of its own. `retention` is for
-  // StartKeeperProxy.
-  Result<Predecessor> FetchPredecessor(const Address& listen_address, Duration retention);
+  // StartKeeperProxy. `is_reload` says that the previous program has executed this one.
+  Result<Predecessor> FetchPredecessor(const Address& listen_address, Duration retention,
+                                       bool is_reload);
   // Returns the crash state that belongs to the inventory of that predecessor, or an empty string.
   std::string TakeCrashState() { return std::exchange(crash_state_, {}); }
   // Makes the keepers discard their inventories and snapshots, and drops the references to them.

@@ -73,9 +73,9 @@ RestartableNode::RestartableNode(Environment& environment, const Address& listen
       retention_(retention),
       keeper_(listen_address, retention, kept_state_) {}
 
-Status RestartableNode::CreateNode(NodeOptions options) {
+Status RestartableNode::CreateNode(NodeOptions options, bool is_reload) {
   ASSIGN_OR_RETURN(Predecessor predecessor,
-                   previous_keepers_.FetchPredecessor(listen_address_, retention_));
+                   previous_keepers_.FetchPredecessor(listen_address_, retention_, is_reload));
   if (const Status status = PrepareSnapshot(predecessor); !status.IsOk()) {
     spdlog::warn("starting a new incarnation: {}", status.GetMessage());
   }

@@ -26,7 +26,7 @@ class RestartableNode {
                   Duration retention);
 
   // Builds the node from the memory of the previous processes. Call once.
-  Status CreateNode(NodeOptions options);
+  Status CreateNode(NodeOptions options, bool is_reload);
   // Call immediately before the node's first callback, which must not run after a failure. If the
   // process ends before this call, the next one starts from the same snapshot, and never after it.
   Status StartServing();

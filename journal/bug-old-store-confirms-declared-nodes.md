@@ -1,0 +1,19 @@
+# A controller whose store lacked a reset confirmed nodes that were declared dead (partly open)
+
+**Found by** two independent testers (models), core and operator's tools. Seven nodes were declared dead, and their groups were reset on new
+nodes. The controller restarted while those were cut off, and confirmed the old nodes when they restarted. 32 of 32 gets were stale, and a saved set was lost.
+
+**Cause.** The former members never learn of such a reset, and the store got it up to 10 s after the new ones. A crash in between was enough; so was a backup.
+
+**Fix.** A reset that relies on declarations goes to the store before any node. The controller confirms no node while a reset is unpublished, or
+while 2m+1 listed nodes, enough for a reset, have not answered it and are not `dead`.
+
+**Cost.** Such a reset waits for the store. A group whose members were all down for over 20 s stays unavailable while 2m+1 other nodes are
+silent, until they return, are declared dead or reach `--dead-timeout`. Two appended fields in heartbeats.
+
+**Open.** An old or empty store that does not list the new members, while all of those are cut off and the declared nodes restart. Every byte that the
+controller and those nodes have is then that of a cluster that was merely restarted, which must serve without an operator. Delaying the reset
+until their memory has expired does not help: they would restart empty, and be reset into a second quorum. The same holds once the silent members are `dead`.
+
+**Tests.** `ResetOnDeclarationsOutlastsAnImmediateCrashOfTheController`, `OldStoreConfirmsNoNodeWhileEnoughForAResetAreSilent`, `spec/resumption.pml`, and
+the mutations `reset-before-save` and `confirm-despite-silent-nodes`. `ResumptionKnownIssueTest` shows the open case.
