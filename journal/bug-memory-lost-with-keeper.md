@@ -1,14 +1,21 @@
-# Four ways to lose a node's memory or records at a restart (open)
+# Ways to lose a node's memory or records at a restart (partly open)
 
-**Found by** review of the documents. Each costs what the loss of that node costs, so objects are lost only if it happens to
-more than m holders before repair. A crash of a 0.2.0 node also still loses its records.
+**Found by** review of the documents, and by two independent testers (models), core and operator's tools.
 
-| case | why it stays | test, expected to fail |
-| --- | --- | --- |
-| The successor of a 0.2.0 node dies before its first step. | That release puts its snapshot in a descriptor that only the successor has, and its keeper sends only the inventory. No later code runs before the loss. | `test_released_node_keeps_its_records_if_its_successor_never_starts` |
-| A restart on 0.2.0. | That release connects only to the base name. A keeper that also listened there would be taken for one of 0.2.0 by a process of 0.3.0, which would connect to it twice and block. It could pass only chunks, since 0.2.0 takes a snapshot only from a reload. | `test_restart_on_the_released_program_keeps_the_chunks` |
-| The node is the first process of a PID namespace. | The kernel kills the namespace's other processes when it ends, and none can be started outside. An init process in the container avoids that. | `test_first_process_of_a_pid_namespace_keeps_its_memory` |
-| An OOM kill. | The kernel kills every process that shares the victim's address space, in order to free that memory. | none: it needs a memory cgroup |
+**Fixed: a restart on 0.2.0 lost the chunks.** That release connects only to the base name. Until the upgrade is finalized, the keeper of an
+ended node that had all its memory now listens there too. A later release tries that name through its proxy, which would get no records, so the keeper
+refuses a peer with the proxy's process name, or one that it cannot identify. The cost is one fork at such a start. 0.2.0 still takes no records,
+as at its own restarts. `test_restart_before_the_upgrade_is_final_keeps_the_memory`.
 
-The last two need memory that outlives every process, such as a file in `/dev/shm`. `reload.md` has why the node does not use
-one. These conclusions are from reading the code; no fix was built.
+**Open.** Chunks cost objects only if more than m holders lose them before repair, and records only if 10 of 16 members do. These conclusions are
+from reading the code; no fix was built.
+
+| case | loses | why it stays | test, expected to fail |
+| --- | --- | --- | --- |
+| The successor of a 0.2.0 node dies before its first step. | records | That release puts its snapshot in a descriptor that only the successor has, and its keeper sends only the inventory. No later code runs before the loss. | `test_released_node_keeps_its_records_if_its_successor_never_starts` |
+| A node crashes, and restarts on another release, one of which is 0.3.0 or earlier. | records | An old keeper sends no membership state. An old successor verifies no checksums, so a snapshot for it could make it vote with torn records. | `test_crash_of_all_nodes_and_a_rollback_keep_every_object` |
+| A node crashes during a change of its membership state. A faulty release may do that on every node. | records | The state is torn, and the state file has no transfers or acceptances. Only an undo log of each such change could restore it. | `ResumptionKnownIssueTest.CrashOfAllNodesDuringAnUpdateLosesNothing` |
+| The node is the first process of a PID namespace. | all | The kernel kills the namespace's other processes when it ends, and none can be started outside. An init process in the container avoids that. | `test_first_process_of_a_pid_namespace_keeps_its_memory` |
+| An OOM kill. | all | The kernel kills every process that shares the victim's address space, in order to free that memory. | none: it needs a memory cgroup |
+
+The last two need memory that outlives every process, such as a file in `/dev/shm`. `reload.md` has why the node does not use one.

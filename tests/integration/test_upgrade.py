@@ -5,6 +5,7 @@ import os
 import signal
 import subprocess
 import sys
+import time
 from pathlib import Path
 
 import pytest
@@ -13,6 +14,7 @@ from supervised_cluster import (
     assert_crashes_keep_every_chunk,
     assert_values_hit,
     expect_known_issue,
+    list_keeper_names,
     store_values,
     wait_for_log,
 )
@@ -278,25 +280,27 @@ def test_lost_files_outlast_a_rollback(released_cluster):
     assert count_records() == 3 * (len(cluster.values) + 1)
 
 
-def mark_known_issue_of_0_2(request, reason):
-    if read_version(RELEASED_EXECUTABLE) == "0.2.0":
-        expect_known_issue(request, reason)
-
-
-def test_restart_on_the_released_program_keeps_the_chunks(
-    request, tmp_path, start_daemon, reserve_address
-):
-    cluster = SupervisedCluster(tmp_path, start_daemon, reserve_address)
-    store_values(cluster, 2)
-    cluster.stop_nodes(signal.SIGKILL)
-    cluster.install_program(RELEASED_EXECUTABLE)
-    cluster.start_nodes()
+@pytest.mark.parametrize("is_rollback", [False, True])
+def test_restart_before_the_upgrade_is_final_keeps_the_memory(released_cluster, is_rollback):
+    cluster = released_cluster
+    cluster.install_program(EXECUTABLE)
+    for node in cluster.nodes:
+        node.send_signal(signal.SIGHUP)
+    cluster.wait_for_logs("has moved")
+    cluster.wait_until_healthy()
+    time.sleep(2)  # A node updates its keeper every second.
     node = cluster.nodes[0]
-    wait_until(
-        lambda: "heartbeat" in node.read_log() or "has moved" in node.read_log(), "the node serves"
-    )
-    mark_known_issue_of_0_2(request, "release 0.2.0 does not find a newer keeper")
-    assert "inherited" in node.read_log()
+    node.terminate()
+    node.wait(timeout=120)
+    if read_version(RELEASED_EXECUTABLE) == "0.2.0":
+        wait_until(lambda: len(list_keeper_names(cluster.node_addresses[0])) == 2, "both listen")
+    if is_rollback:
+        cluster.install_program(RELEASED_EXECUTABLE)
+    node = cluster.start_daemon(*node.args[1:], executable=cluster.program_path)
+    wait_for_log(node.log_path, "has moved")
+    assert "inherited 0 B" not in node.read_log() and "new incarnation" not in node.read_log()
+    cluster.wait_until_healthy()
+    assert_values_hit(cluster, cluster.values)
 
 
 def test_released_node_keeps_its_records_if_its_successor_never_starts(
@@ -314,5 +318,21 @@ def test_released_node_keeps_its_records_if_its_successor_never_starts(
     cluster.start_nodes()
     cluster.wait_for_logs("has moved")
     cluster.wait_until_healthy()
-    mark_known_issue_of_0_2(request, "release 0.2.0 passes its snapshot only to the next program")
+    if read_version(RELEASED_EXECUTABLE) == "0.2.0":
+        expect_known_issue(request, "that release passes its snapshot only to the next program")
+    assert_values_hit(cluster, cluster.values)
+
+
+def test_crash_of_all_nodes_and_a_rollback_keep_every_object(request, released_cluster):
+    cluster = released_cluster
+    cluster.install_program(EXECUTABLE)
+    for node in cluster.nodes:
+        node.send_signal(signal.SIGHUP)
+    cluster.wait_for_logs("has moved")
+    cluster.stop_nodes(signal.SIGKILL)
+    cluster.install_program(RELEASED_EXECUTABLE)
+    cluster.start_nodes()
+    cluster.wait_until_healthy()
+    if read_version(RELEASED_EXECUTABLE) in ("0.2.0", "0.3.0"):
+        expect_known_issue(request, "these releases discard the records of a crashed process")
     assert_values_hit(cluster, cluster.values)

@@ -1,10 +1,12 @@
 #include "node/reload/keeper_protocol.h"
 
+#include <absl/strings/numbers.h>
 #include <fcntl.h>
 #include <sys/random.h>
 #include <sys/un.h>
 #include <unistd.h>
 
+#include <array>
 #include <thread>
 
 #include "storage/arena.h"
@@ -22,6 +24,21 @@ bool AttachSocket(decltype(&connect) attach, int socket, std::string_view name) 
   const size_t size = name.copy(&address.sun_path[1], sizeof address.sun_path - 1);
   return attach(socket, reinterpret_cast<const sockaddr*>(&address),
                 offsetof(sockaddr_un, sun_path) + 1 + size) == 0;
+}
+
+std::optional<ucred> GetPeerCredentials(int socket) {
+  ucred peer{};
+  socklen_t size = sizeof peer;
+  if (getsockopt(socket, SOL_SOCKET, SO_PEERCRED, &peer, &size) != 0) return std::nullopt;
+  return peer;
+}
+
+// Whether /proc has the process ids of the caller's namespace.
+bool IsProcOfOwnNamespace() {
+  std::array<char, 16> text{};
+  pid_t pid = 0;
+  return readlink("/proc/self", text.data(), text.size() - 1) > 0 &&
+         absl::SimpleAtoi(text.data(), &pid) && pid == getpid();
 }
 
 }  // namespace
@@ -47,9 +64,19 @@ FileDescriptor CreateKeeperListener(std::string_view name) {
 }
 
 bool IsPeerSameUser(int socket) {
-  ucred peer{};
-  socklen_t size = sizeof peer;
-  return getsockopt(socket, SOL_SOCKET, SO_PEERCRED, &peer, &size) == 0 && peer.uid == geteuid();
+  const std::optional<ucred> peer = GetPeerCredentials(socket);
+  return peer && peer->uid == geteuid();
+}
+
+bool MayPeerBeProxy(int socket) {
+  const std::optional<ucred> peer = GetPeerCredentials(socket);
+  if (!peer || !IsProcOfOwnNamespace()) return true;
+  std::array<char, 32> path{};
+  fmt::format_to_n(path.data(), path.size() - 1, "/proc/{}/comm", peer->pid);
+  const FileDescriptor file(open(path.data(), O_RDONLY));
+  std::array<char, 32> name{};
+  return read(file.Get(), name.data(), name.size() - 1) <= 0 ||
+         std::string_view(name.data()).starts_with(kKeeperProcessName);
 }
 
 bool SendBytes(int socket, ByteSpan bytes) {

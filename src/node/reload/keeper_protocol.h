@@ -25,6 +25,8 @@
 
 namespace stripecache {
 
+inline constexpr const char* kKeeperProcessName = "memory-keeper";
+
 // Asks for `sent_bytes` at `address`, or to free the region there.
 struct KeeperRequest {
   uint64_t address = 0;
@@ -49,6 +51,8 @@ FileDescriptor CreateKeeperListener(std::string_view name);
 // timeout: a keeper that is only stopped still has the memory.
 Result<std::map<std::string, FileDescriptor>> ConnectToKeepers(std::vector<std::string> names);
 bool IsPeerSameUser(int socket);
+// Returns false only if the peer is certain not to be a KeeperProxy. Does not allocate.
+bool MayPeerBeProxy(int socket);
 
 void SendSection(int socket, std::string_view section);
 bool ReceiveSection(int socket, std::string& section);

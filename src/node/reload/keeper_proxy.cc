@@ -81,7 +81,7 @@ class KeeperProxy {
 // Returns 0 or an errno value. The proxy itself is a child of the caller, so no node must reap it.
 int SpawnProxy(const Address& listen_address, const std::string& snapshot, Duration retention) {
   close_range(0, ~0U, 0);
-  prctl(PR_SET_NAME, "memory-keeper");
+  prctl(PR_SET_NAME, kKeeperProcessName);
   sigset_t all_signals;
   sigfillset(&all_signals);
   pthread_sigmask(SIG_SETMASK, &all_signals, nullptr);
@@ -99,7 +99,7 @@ int SpawnProxy(const Address& listen_address, const std::string& snapshot, Durat
   KeeperProxy proxy(sockets->at(base_name).Get(), std::move(inventory), snapshot);
   for (Duration timeout = std::max(retention, kSuccessorStartupTimeout);; timeout = retention) {
     const FileDescriptor socket =
-        AcceptSuccessor({.retention = timeout, .listener = listener.Get()});
+        AcceptSuccessor({.retention = timeout, .listener = listener.Get()}).socket;
     if (!socket.IsValid() || !proxy.ServeSuccessor(socket.Get())) return 0;
   }
 }

@@ -153,40 +153,47 @@ void ConfigureKeeperProcess() {
   pthread_sigmask(SIG_UNBLOCK, &signals, nullptr);
 }
 
-FileDescriptor AcceptSuccessor(const KeeperServerOptions& options) {
+Successor AcceptSuccessor(const KeeperServerOptions& options) {
   const TimePoint start_time = std::chrono::steady_clock::now();
+  FileDescriptor base_listener;
   for (TimePoint exit_time = start_time;;) {
     const TimePoint now = std::chrono::steady_clock::now();
     const bool is_node_running = getppid() == options.node_pid;
     if (is_node_running && now - start_time < kSuccessorStartupTimeout) exit_time = now;
     if (!is_node_running) std::signal(SIGTERM, SIG_DFL);
+    if (!is_node_running && !options.base_name.empty() && !base_listener.IsValid())
+      base_listener = CreateKeeperListener(options.base_name);
     // A successor may have been waiting while the keeper was stopped.
     const bool has_expired = now - exit_time > options.retention;
-    pollfd event{.fd = options.listener, .events = POLLIN};
-    if (poll(&event, 1, has_expired ? 0 : kPollIntervalMs) != 1) {
+    std::array events = {pollfd{.fd = options.listener, .events = POLLIN},
+                         pollfd{.fd = base_listener.Get(), .events = POLLIN}};
+    if (poll(events.data(), events.size(), has_expired ? 0 : kPollIntervalMs) <= 0) {
       if (has_expired) return {};
       continue;
     }
-    FileDescriptor socket(accept(options.listener, nullptr, nullptr));
-    if (!IsPeerSameUser(socket.Get())) continue;
+    const bool is_base = events[0].revents == 0;
+    FileDescriptor socket(accept(events[is_base ? 1 : 0].fd, nullptr, nullptr));
+    // A later release tries the base name through a proxy, and then the name that has the records.
+    if (!IsPeerSameUser(socket.Get()) || (is_base && MayPeerBeProxy(socket.Get()))) continue;
     std::signal(SIGTERM, SIG_IGN);
-    return socket;
+    return {std::move(socket), is_base || options.has_single_successor};
   }
 }
 
-[[gnu::noinline]] void ServeSuccessors(const KeptState& state, const KeeperServerOptions& options) {
+[[gnu::noinline]] void ServeSuccessors(const KeptState& state, KeeperServerOptions options) {
   if (state.pool == nullptr) return;
   ConfigureKeeperProcess();
-  for (KeeperServer server(state); !server.IsEmpty();) {
-    const FileDescriptor socket = AcceptSuccessor(options);
+  if (options.has_single_successor || !state.is_usable_by_release_0_2) options.base_name = {};
+  for (KeeperServer server(state); !server.IsEmpty(); options.base_name = {}) {
+    const auto [socket, is_single] = AcceptSuccessor(options);
     if (!socket.IsValid()) return;
-    if (options.has_single_successor) {
-      close(options.listener);  // The successor's own keeper needs the name.
+    if (is_single) {
+      close(options.listener);  // The successor's own keeper needs the base name.
       server.SendInventory(socket.Get());
     } else {
       server.SendAllSections(socket.Get());
     }
-    if (!server.HandleRequests(socket.Get()) || options.has_single_successor) return;
+    if (!server.HandleRequests(socket.Get()) || is_single) return;
   }
 }
 

@@ -5,6 +5,7 @@
 
 #include <atomic>
 #include <string>
+#include <string_view>
 
 #include "common/file_descriptor.h"
 #include "common/time.h"
@@ -23,6 +24,8 @@ struct KeptState {
   std::atomic<const std::string*> snapshot = nullptr;
   // Renewed by the node every second, because a stopped keeper learns of the exit late.
   std::atomic<TimePoint> resumption_deadline = TimePoint::min();
+  // Also renewed. That release reads from one keeper only, and implements only feature level 2.
+  std::atomic<bool> is_usable_by_release_0_2 = false;
   // Both are complete before `node` is set. The first starts the crash state, and the second is for
   // a CrashStateWriter.
   std::string encoded_options;
@@ -37,21 +40,28 @@ struct KeeperServerOptions {
   Duration retention{0};
   int listener = -1;
   bool has_single_successor = false;
+  // If not empty, a restarted process of release 0.2 may connect to this name.
+  std::string_view base_name;
+};
+
+struct Successor {
+  FileDescriptor socket;
+  bool is_single = false;  // It uses the single-successor variant of the protocol.
 };
 
 // Prevents a core dump, ignores SIGTERM, and lets SIGALRM end the process.
 void ConfigureKeeperProcess();
 
-// Returns a connection from a process of the same user. The result is invalid if the node has not
+// Returns a connection from a process of the same user. The socket is invalid if the node has not
 // run for options.retention. SIGTERM ends the keeper only during this call, once the node has
 // exited, because a supervisor may send it to the whole process group of a node that needs the
 // memory.
-FileDescriptor AcceptSuccessor(const KeeperServerOptions& options);
+Successor AcceptSuccessor(const KeeperServerOptions& options);
 
 // Serves `state` to one process of the same user after another. Returns when nothing is left, when
 // a successor asks for that, or when neither the node nor a successor has run for
 // options.retention. Neither allocates nor locks, because the node may have ended at any
 // instruction.
-void ServeSuccessors(const KeptState& state, const KeeperServerOptions& options);
+void ServeSuccessors(const KeptState& state, KeeperServerOptions options);
 
 }  // namespace stripecache

@@ -28,7 +28,7 @@ MemoryKeeper::MemoryKeeper(const Address& listen_address, Duration retention,
                            const KeptState& state)
     : base_name_(GetKeeperBaseName(listen_address)),
       state_(state),
-      server_options_{getpid(), retention},
+      server_options_{.node_pid = getpid(), .retention = retention, .base_name = base_name_},
       stack_(new std::byte[kStackBytes]),
       thread_stack_(stack_.get() + kStackBytes / 2) {}
 
@@ -88,7 +88,7 @@ Status MemoryKeeper::StartProcess(KeeperProtocol protocol) {
   const int listener = self->server_options_.listener;
   const int lower = reader < listener ? reader : listener;
   const int upper = reader + listener - lower;
-  syscall(SYS_prctl, PR_SET_NAME, "memory-keeper");
+  syscall(SYS_prctl, PR_SET_NAME, kKeeperProcessName);
   if (lower > 0) syscall(SYS_close_range, 0, lower - 1, 0);
   if (lower + 1 < upper) syscall(SYS_close_range, lower + 1, upper - 1, 0);
   if (syscall(SYS_close_range, upper + 1, ~0U, 0) != 0) return 1;

@@ -116,12 +116,19 @@ Status RestartableNode::PrepareSnapshot(Predecessor& predecessor) {
 }
 
 Status RestartableNode::StartServing() {
-  kept_state_.resumption_deadline = node_->GetResumptionDeadline();
+  RenewKeptState();
   kept_state_.encoded_options = Serialize(MakePathsAbsolute(options_));
   kept_state_.crash_state_buffer.reserve(CrashStateWriter::kBufferBytes);
   // In this order, some keeper has an inventory at every instant.
   kept_state_.node = &*node_;
   return previous_keepers_.DiscardStates();
+}
+
+void RestartableNode::RenewKeptState() {
+  kept_state_.resumption_deadline = node_->GetResumptionDeadline();
+  const GroupTable& groups = node_->GetContext().groups;
+  kept_state_.is_usable_by_release_0_2 =
+      node_->HasAllMemory() && groups.HasMap() && groups.GetFeatureLevel() < FeatureLevel::kLevel3;
 }
 
 Status RestartableNode::RestoreKeeper() {
@@ -140,7 +147,7 @@ Status RestartableNode::RestoreKeeper() {
 
 void RestartableNode::MonitorKeeper() {
   if (!RestoreKeeper().IsOk()) environment_.CountEvent("keeper.start_failed");
-  if (node_) kept_state_.resumption_deadline = node_->GetResumptionDeadline();
+  if (node_) RenewKeptState();
   monitor_timer_ = environment_.StartTimer(kMonitorInterval, [this] { MonitorKeeper(); });
 }
 
@@ -149,7 +156,7 @@ Status RestartableNode::PublishSnapshot(SnapshotCause cause) {
   const DurableState& state = node_->GetMembership().GetConfigurations().GetDurableState();
   snapshot_ = kEnvelope.EncodeState(KeptSnapshot{
       cause, MakePathsAbsolute(options_), state.ListIncarnations(), node_->EncodeSnapshot()});
-  kept_state_.resumption_deadline = node_->GetResumptionDeadline();
+  RenewKeptState();
   kept_state_.snapshot = &snapshot_;
   return {};
 }

@@ -49,6 +49,7 @@ class RestartableNode {
  private:
   // Replaces predecessor.snapshot with that of the node, or clears it if it is not valid here.
   Status PrepareSnapshot(Predecessor& predecessor);
+  void RenewKeptState();
   void MonitorKeeper();
 
   Environment& environment_;
