@@ -25,4 +25,4 @@ after the operator has acted, and again after each failover.
 monotonic clocks run at about the same rate, and that the network is restored before `declare-dead`, as the command requires.
 
 **Tests.** `ResumptionTest.NodesThatWereDeclaredDeadFormNoSecondQuorum`, `spec/resumption.pml`, and the mutations
-`reset-without-awaiting-resumption` and `resume-without-confirmation`.
+`reset-without-awaiting-resumption` and `resume-without-confirmation`. `ResumptionKnownIssueTest.NodesServeAfterALongOutageWithoutAController` shows the cost.

@@ -256,6 +256,33 @@ TEST_F(ResumptionKnownIssueTest, StoreFromBeforeTheNewMembersExistedCausesNoStal
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_stale), "is_stale");
 }
 
+// See journal/bug-resumption-after-declaration.md.
+TEST_F(ResumptionKnownIssueTest, NodesServeAfterALongOutageWithoutAController) {
+  StartCluster(7, 1);
+  GetController().Crash();
+  CrashNodes(7);
+  GetNetwork().RunFor(30s);
+  RestartNodes();
+  GetNetwork().RunFor(1min);
+  const bool has_hit = HasHit(*client);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_hit), "has_hit");
+}
+
+// See journal/bug-memory-lost-with-keeper.md.
+TEST_F(ResumptionKnownIssueTest, CrashOfAllNodesDuringAnUpdateLosesNothing) {
+  StartCluster(7, 1);
+  CrashNodes(7);
+  // A keeper sends no crash state unless Node::HasCrashState.
+  for (Predecessor& predecessor : predecessors) {
+    predecessor.snapshot.clear();
+    predecessor.record_checksums.clear();
+  }
+  RestartNodes();
+  ExpectConvergence();
+  const size_t lost_count = CountUnreadableObjects();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost_count, 0), "lost_count");
+}
+
 TEST_F(ResumptionTest, DeclaredMembersThatReturnDuringAPollKeepEveryObject) {
   for (Duration delay = 0s; delay < 1s; delay += 100ms) {
     SCOPED_TRACE(ToSeconds(delay));

@@ -56,6 +56,19 @@ TEST_F(StateTransferTest, CompletesAlthoughEveryTermIsShorter) {
   EXPECT_EQ(FindNewMembers()[0]->ReadGroup(0).records.size(), kPageCount);
 }
 
+TEST_F(StateTransferTest, CrashBetweenTheLastPageAndTheFirstVoteRepeatsTheTransfer) {
+  StartCluster();
+  cluster->GetControllers()[0].Crash();
+  SimulatedNode& added = *other_nodes[0];
+  ProposeReplacement(members[0], &added);
+  WaitUntil([&] { return added.GetGroups().IsVoter(0); });
+  // Undoes the last step of the transfer.
+  GroupTable& table = added.node->GetContext().groups;
+  table.InstallConfiguration(table.CopyConfiguration(0), /*has_state=*/false);
+  cluster->RestartNode(added, added.CrashWithRecords());
+  EXPECT_TRUE(GetNetwork().RunUntil([&] { return added.GetGroups().IsVoter(0); }, 1min));
+}
+
 TEST_F(StateTransferTest, RepeatedProposalAfterCompletionNeedsOneRoundTrip) {
   StartClusterWithManyPages();
   cluster->GetControllers()[0].Crash();

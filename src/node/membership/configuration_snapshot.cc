@@ -15,7 +15,10 @@ struct ConfigurationService::GroupProgress {
 };
 
 ConfigurationService::GroupProgress ConfigurationService::GetProgress(GroupIndex group) const {
-  return {table_.IsVoter(group), IsTransferring(group), accepted_groups_.contains(group)};
+  // A crash can come between the end of a transfer and the member's first vote.
+  const bool is_voter = table_.IsVoter(group);
+  return {is_voter, is_voter ? IsTransferring(group) : transfers_.contains(group),
+          accepted_groups_.contains(group)};
 }
 
 void ConfigurationService::WriteSnapshot(ByteWriter& writer) const {
