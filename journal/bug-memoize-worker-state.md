@@ -9,6 +9,7 @@
 - **Fix:** Workers report the digest of each input and unpickled class, and compare their options with the
   caller's. Dask's workers record their generators before the first task, so a draw before a task's seed shows,
   and return their environment.
+  They also observe their inputs during the call. A DuckDB table in a spawned worker prevents storing.
 - **Cost:** A call that uses Dask makes two requests to each worker, and is stored only if they have
   `stripecache` and the client is blocking.
 - **Test:** `test_result_of_a_worker_with_another_state_is_not_stored`.

@@ -1,6 +1,7 @@
 """Derives the key of a memoized call from the function and its arguments."""
 
 import builtins
+import contextlib
 import inspect
 import threading
 from collections.abc import Collection, Iterator
@@ -18,10 +19,13 @@ from stripecache._duckdb_state import (
     DEFAULT_CONNECTION_NAME,
     DEFAULT_CONNECTION_USE,
     DEFAULT_SESSION_USE,
+    LOCKED_STATE,
     list_database_objects,
+    lock_session,
     probe_default_connection,
     read_default_connection,
 )
+from stripecache._global_generators import POLARS_GENERATOR
 from stripecache._library_options import read_library_options
 from stripecache._lru_caches import (
     LRU_CACHE_TYPE,
@@ -40,12 +44,17 @@ from stripecache._packages import (
     user_packages,
 )
 from stripecache._reference_hash import normalize_module_name
+from stripecache._registered_views import find_registered_views
 
 LOCK_TYPES = type(threading.Lock()), type(threading.RLock())
 # Increase it when keys start to cover an input, so that results stored without it never hit.
 KEY_FORMAT = 3
 
 Arguments = tuple[tuple[object, ...], dict[str, object]]  # Positional and keyword arguments.
+
+
+class SessionUseError(Exception):
+    """The key needs DuckDB's default session, which the current thread must not use."""
 
 
 def list_wrapped_functions(function: Any) -> list[Any]:
@@ -112,6 +121,7 @@ class CallKeys:
             self.forwarded_names = [x.name for x in declared.values() if x.kind < x.VAR_POSITIONAL]
         self.check_ignored_variables()
         user_packages.add(self.user_package)
+        POLARS_GENERATOR.wrap_methods()  # During a call, it would change the key of a bound method.
         self.is_library_function = identify_namespace(function.__globals__) is not None
 
     def check_ignored_variables(self) -> None:
@@ -154,7 +164,12 @@ class CallKeys:
             else:
                 yield name, name, values[name]
 
-    def hash_call(self, arguments: Arguments, previous: "CallHasher | None" = None) -> "CallHasher":
+    def hash_call(
+        self,
+        arguments: Arguments,
+        previous: "CallHasher | None" = None,
+        can_use_session: bool = True,
+    ) -> "CallHasher":
         scope = HashScope(self.client._address, self.is_async, self.ignored_variables)
         # The check after a computation reuses nothing, so no result is stored under a stale key.
         hasher = CallHasher(scope, previous, None if previous else self.summaries)
@@ -172,7 +187,7 @@ class CallKeys:
                     hasher.parameters_by_argument[name] = parameter
             name = ""
             hasher.write_indirect_references()
-            hasher.write_library_options()
+            hasher.write_library_options(can_use_session)
         except UnhashableError as error:
             raise TypeError(self.explain_error(error, name)) from None
         except RecursionError:
@@ -279,9 +294,7 @@ class CallHasher(ContentHasher):
             hasher.untracked_entries = self.untracked_entries | {wrapper: []}
             hasher.write_value(wrapper)
             hasher.write_indirect_references()
-            hasher.write_value(
-                list(read_library_options(hasher.used_names, hasher.collect_strings))
-            )
+            hasher.write_value(hasher.read_options(includes_objects=False))
             tracked, digest = get_tracked_entries(wrapper), hasher.get_digest()
             if not had_tracked_entries:
                 tracked.digests.clear()
@@ -302,16 +315,35 @@ class CallHasher(ContentHasher):
             return set()
         if DEFAULT_SESSION_USE not in self.used_names:
             return list_database_objects()
-        return read_default_connection(self.collect_strings(), self.list_locks())
+        try:
+            with lock_session(self.list_locks()):
+                views = set(find_registered_views(self))
+                return read_default_connection(self.collect_strings(), views)
+        except TimeoutError:
+            return {LOCKED_STATE}
 
     def list_external_duckdb_objects(self) -> list[str]:
         """They can hide a variable or a built-in function that the stored result came from."""
-        text = self.query_text
-        if DEFAULT_SESSION_USE in self.used_names and text and text.is_known and not text.fragments:
-            names = set(probe_default_connection(self.collect_strings()))
+        text, strings = self.query_text, self.collect_strings()
+        if DEFAULT_SESSION_USE not in self.used_names:
+            names = list_database_objects()
+        elif text and text.is_known and not text.fragments:
+            names = set(probe_default_connection(strings, set(find_registered_views(self))))
         else:
-            names = self.read_duckdb_objects()
+            names = read_default_connection(strings, set(find_registered_views(self)))
         return sorted(set(map(str.lower, names)))
+
+    def read_options(self, includes_objects: bool) -> list[tuple[str, object]]:
+        uses_session = DEFAULT_SESSION_USE in self.used_names
+        try:
+            with lock_session(self.list_locks()) if uses_session else contextlib.nullcontext():
+                options = list(read_library_options(self.used_names, self.collect_strings))
+                if includes_objects and DEFAULT_CONNECTION_USE in self.used_names:
+                    options.append((DEFAULT_CONNECTION_NAME, self.list_external_duckdb_objects()))
+                return options
+        except TimeoutError:
+            self.incomplete_reason = f"DuckDB's default connection has {LOCKED_STATE}"
+            return [(DEFAULT_CONNECTION_NAME, LOCKED_STATE)]
 
     def list_locks(self) -> list[Any]:
         values = (
@@ -319,18 +351,16 @@ class CallHasher(ContentHasher):
         )
         return sorted({value for value in values if type(value) in LOCK_TYPES}, key=id)
 
-    def write_library_options(self) -> None:
+    def write_library_options(self, can_use_session: bool = True) -> None:
         """Writes those from before the call, so that a function may set the options it needs."""
         if self.previous:
             self.library_options = self.previous.library_options
         else:
-            strings = self.collect_strings()
-            if "duckdb.connect" in self.used_names and ":default:" in strings:
+            if "duckdb.connect" in self.used_names and ":default:" in self.collect_strings():
                 self.record_default_connection_use()
-            self.library_options = list(read_library_options(self.used_names, strings.copy))
-            if DEFAULT_CONNECTION_USE in self.used_names:
-                objects = self.list_external_duckdb_objects()
-                self.library_options.append((DEFAULT_CONNECTION_NAME, objects))
+            if DEFAULT_SESSION_USE in self.used_names and not can_use_session:
+                raise SessionUseError
+            self.library_options = self.read_options(includes_objects=True)
         for name, value in self.library_options:
             if name not in self.ignored_names:
                 self.tokens.append(("option", name))

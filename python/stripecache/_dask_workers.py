@@ -10,8 +10,14 @@ from stripecache._global_generators import (
     StandardGenerator,
     process_observers,
 )
-from stripecache._observations import Observations, WorkerCheck, active_calls
-from stripecache._worker_state import MAX_STATE_COUNT, WorkerState, get_worker_state
+from stripecache._observations import CallObserver, Observations, WorkerCheck, active_calls
+from stripecache._packages import identify_module
+from stripecache._worker_state import (
+    MAX_STATE_COUNT,
+    WorkerState,
+    get_worker_state,
+    record_worker_inputs,
+)
 
 
 class DaskCheck(NamedTuple):
@@ -22,8 +28,12 @@ class DaskCheck(NamedTuple):
 
 class DaskCall(NamedTuple):
     state: WorkerState
-    observations: Observations
+    observer: CallObserver  # It gets the inputs of all threads.
     draw_observer: DrawObserver
+
+    def stop_observing(self) -> None:
+        self.observer.stop_observing()
+        process_observers.discard(self.draw_observer)
 
 
 dask_calls: dict[str, DaskCall] = {}
@@ -38,15 +48,16 @@ def start_dask_call(dask_check: DaskCheck) -> None:
     check = dask_check.check
     if is_calling_process(check) or check.call_id in dask_calls:
         return
-    if len(dask_calls) >= MAX_STATE_COUNT:  # A call that raises leaves its entry.
-        process_observers.discard(dask_calls.pop(next(iter(dask_calls))).draw_observer)
+    if len(dask_calls) >= MAX_STATE_COUNT:  # A client that is killed leaves its entry.
+        dask_calls.pop(next(iter(dask_calls))).stop_observing()
     # The worker itself draws from `random`.
     ignored_names = check.scope.ignored_names.union(
         () if dask_check.can_sample else [StandardGenerator.name]
     )
-    call = DaskCall(get_worker_state(check), Observations(), DrawObserver(ignored_names))
+    call = DaskCall(get_worker_state(check), CallObserver(check), DrawObserver(ignored_names))
     dask_calls[check.call_id] = call
-    call.state.start_task(call.observations)
+    call.state.start_task(call.observer.observations)
+    call.observer.start_observing()
     call.draw_observer.record_initial_states()
     if dask_check.can_seed:  # Otherwise a seed comes from other tasks.
         process_observers.add(call.draw_observer)
@@ -59,8 +70,15 @@ def finish_dask_call(dask_check: DaskCheck) -> tuple[Observations, dict[str, str
         return Observations(), dict(os.environ)
     has_joined_late = check.call_id not in dask_calls
     start_dask_call(dask_check)
-    state, observations, draw_observer = dask_calls.pop(check.call_id)
-    process_observers.discard(draw_observer)
+    call = dask_calls.pop(check.call_id)
+    call.stop_observing()
+    state, observations, draw_observer = call.state, call.observer.observations, call.draw_observer
+    observations.remove_ignored(check.scope.ignored_names)
+    record_worker_inputs(check, observations)
+    # The worker also unpickles the tasks, whose packages are in the key.
+    observations.unpickled_names = {
+        x for x in observations.unpickled_names if identify_module(x[0]) is None
+    }
     for generator in GENERATORS.values():
         draw_observer.record_draws(generator)
         if not dask_check.can_seed and generator.is_seeded():

@@ -22,6 +22,7 @@ DRAW_PATTERN = re.compile(
     re.IGNORECASE,
 )
 LOCK_TIMEOUT_SECONDS = 60
+LOCKED_STATE = "the state that another thread has locked"  # Counts as an object.
 # These differ between hosts, or affect only resources and diagnostics. All other settings count.
 OMITTED_SETTING_PATTERN = re.compile(
     "allocator|cache|checkpoint|duckdb_api|extension|http_|log_|logging|memory|password|profil|"
@@ -31,7 +32,7 @@ FUNCTIONS_QUERY = "select distinct function_name from duckdb_functions() where i
 # By the table function, which older versions may lack.
 OBJECT_QUERIES = {
     "duckdb_tables": "table_name from {} where not internal",
-    "duckdb_views": "view_name from {} where not internal",
+    "duckdb_views": "view_name from {} where not internal and not (temporary and {is_replaced})",
     "duckdb_functions": "function_name from {} where not internal",
     # Each PIVOT leaves a type with a random name.
     "duckdb_types": "type_name from {} where not internal and not type_name ^@ '__pivot_enum_'",
@@ -87,10 +88,12 @@ def read_duckdb_settings(strings: list[str], uses_session: bool) -> list[str]:
         return list(connection.sql(query).columns)
 
 
-def list_user_objects(connection: Any) -> set[str]:
+def list_user_objects(connection: Any, replaced_views: Collection[str] = ()) -> set[str]:
+    literals = ("'" + name.replace("'", "''") + "'" for name in ("", *replaced_views))
+    is_replaced = f"lower(view_name) in ({', '.join(literals)})"
     builtin_functions = list_builtin_functions()
     queries = (
-        "select " + query.format(f"{function}()")
+        "select " + query.format(f"{function}()", is_replaced=is_replaced)
         for function, query in OBJECT_QUERIES.items()
         if function in builtin_functions
     )
@@ -108,19 +111,27 @@ def list_database_objects() -> set[str]:
         return list_user_objects(cursor)
 
 
-def read_default_connection(strings: list[str], locks: Collection[Any]) -> set[str]:
-    """Returns the objects that read_duckdb_settings does not cover. Discards a pending result."""
+@contextlib.contextmanager
+def lock_session(locks: Collection[Any]) -> Iterator[None]:
+    """One of the user's `locks` may guard the session. Raises TimeoutError.
+
+    DuckDB deadlocks if a thread binds a query while another thread's query scans a frame.
+    """
     with contextlib.ExitStack() as stack:
-        for lock in locks:  # One of them may guard another thread's pending result.
+        for lock in *locks, session_lock:
             if not lock.acquire(timeout=LOCK_TIMEOUT_SECONDS):
-                return {"the state that another thread has locked"}
+                raise TimeoutError
             stack.callback(lock.release)
-        with session_lock:
-            names = list_user_objects(sys.modules["duckdb"])
+        yield
+
+
+def read_default_connection(strings: list[str], replaced_views: Collection[str]) -> set[str]:
+    """Returns the objects that read_duckdb_settings does not cover. Discards a pending result."""
+    names = list_user_objects(sys.modules["duckdb"], replaced_views)
     return names - {f"${name}" for name in list_variable_names(strings)}
 
 
-def probe_default_connection(strings: list[str]) -> Iterator[str]:
+def probe_default_connection(strings: list[str], replaced_views: Collection[str]) -> Iterator[str]:
     """Yields the objects that queries made of `strings` can use. Keeps a pending result.
 
     Any error but a catalog or binder error would abort the user's transaction. So these queries are
@@ -131,7 +142,8 @@ def probe_default_connection(strings: list[str]) -> Iterator[str]:
     text = "\0".join(strings)
     for name in set(re.findall(r"\b[^\W\d]\w*", text)):
         with contextlib.suppress(duckdb.Error):
-            duckdb.sql(f"from pragma_table_info('\"{name}\"')")
+            schema = "memory.main." if name.lower() in replaced_views else ""
+            duckdb.sql(f"from pragma_table_info('{schema}\"{name}\"')")
             yield name
     for name in set(re.findall(r"\b([^\W\d]\w*)\s*\(", text)):
         for catalog in "memory", "temp":

@@ -16,7 +16,7 @@ from collections.abc import Collection, Iterator
 from contextvars import ContextVar
 from typing import Any
 
-from stripecache._observations import wrap_method
+from stripecache._observations import wrap_method, wrapped_methods
 
 WORD_COUNT = 624  # Of the state of a Mersenne Twister.
 WORD_MASK = 2**32 - 1
@@ -259,13 +259,21 @@ class PolarsGenerator(GlobalGenerator):
     advice = "pass `seed`, call polars.set_random_seed in the function"
     draw_count = 0
 
-    def read_state(self) -> object:
+    def wrap_methods(self) -> None:
         for module_name, class_name in POLARS_CLASSES:
             cls = getattr(sys.modules.get(module_name), class_name, None)
             for name in "rank", "sample", "shuffle":
                 wrap_method(cls, name, self.count_draw)
         native_module = getattr(sys.modules.get("polars.functions.random"), "plr", None)
         wrap_method(native_module, "set_random_seed", self.report_seed)
+
+    def list_unobserved_functions(self) -> list[object]:
+        """Code can have kept a reference to a method from before wrap_methods."""
+        classes = [getattr(sys.modules.get(module), name, None) for module, name in POLARS_CLASSES]
+        return [method for (owner, _), method in wrapped_methods.copy().items() if owner in classes]
+
+    def read_state(self) -> object:
+        self.wrap_methods()
         return self.draw_count
 
     def is_seeded(self) -> bool:
@@ -301,9 +309,10 @@ def separate_scheduling_draws() -> None:
 
 
 NUMPY_GENERATOR = NumpyGenerator()
+POLARS_GENERATOR = PolarsGenerator()
 GENERATORS = {
     generator.name: generator
-    for generator in (NUMPY_GENERATOR, StandardGenerator(), PolarsGenerator(), TorchGenerator())
+    for generator in (NUMPY_GENERATOR, StandardGenerator(), POLARS_GENERATOR, TorchGenerator())
 }
 
 

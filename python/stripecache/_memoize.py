@@ -7,10 +7,10 @@ import logging
 import math
 import time
 from collections.abc import Awaitable, Callable, Collection, Coroutine
-from typing import Any, TypeVar, overload
+from typing import Any, TypeVar, cast, overload
 
 from stripecache._arguments import Compression, Seconds, convert_ttl, encode_key, make_set_options
-from stripecache._call_keys import Arguments, CallHasher, CallKeys
+from stripecache._call_keys import Arguments, CallHasher, CallKeys, SessionUseError
 from stripecache._client_base import ClientBase
 from stripecache._computation import ComputeOptions, read_or_compute
 from stripecache._global_generators import NUMPY_GENERATOR
@@ -53,16 +53,29 @@ class MemoizedCalls(CallKeys):
         super().__init__(client, function, prefix, (version, convert_ttl(options.ttl)), ignore)
         self.options = options
         self.last_hash_seconds = math.inf
+        self.uses_duckdb_session = False
         NUMPY_GENERATOR.enable_seed_reports()  # Nothing else shows a later set_state.
 
     async def hash_inputs(self, arguments: Arguments) -> CallHasher:
-        def hash_and_measure() -> CallHasher:
+        """Only the thread that would run the function may use DuckDB's default session."""
+
+        def hash_and_measure(can_use_session: bool = True) -> CallHasher:
             start_time = time.perf_counter()
-            hasher = self.hash_call(arguments)
+            hasher = self.hash_call(arguments, can_use_session=can_use_session)
             self.last_hash_seconds = time.perf_counter() - start_time
             return hasher
 
-        return await self.client._run_function(self.can_hash_inline(arguments), hash_and_measure)
+        if not self.uses_duckdb_session:
+            try:
+                runs_inline = self.can_hash_inline(arguments)
+                return await self.client._run_function(
+                    runs_inline, hash_and_measure, not self.is_async
+                )
+            except SessionUseError:
+                self.uses_duckdb_session = True
+        if inspect.iscoroutinefunction(self.function):
+            return hash_and_measure()
+        return cast(CallHasher, await self.client._run_computation(hash_and_measure))
 
     def can_hash_inline(self, arguments: Arguments) -> bool:
         is_small = all(map(is_small_scalar, (*arguments[0], *arguments[1].values())))
@@ -101,16 +114,19 @@ class MemoizedCalls(CallKeys):
 
         async def await_result(pending: Awaitable[object] | None = None) -> object:
             if pending is None:
-                await self.client._run_function(
-                    self.can_hash_inline(arguments), conditions.prepare_call
-                )
+                runs_inline = self.uses_duckdb_session or self.can_hash_inline(arguments)
+                await self.client._run_function(runs_inline, conditions.prepare_call)
             with conditions.observe_call():
                 result = await (call_function() if pending is None else pending)
                 # After a suspension, another task's query could have ended or replaced its rows.
                 result = await await_computed_result(self.client, result)
             runs_inline = self.can_hash_inline(arguments) and is_small_scalar(result)
             return await self.client._run_function(
-                runs_inline, self.verify_result, result, arguments, conditions
+                runs_inline or self.uses_duckdb_session,
+                self.verify_result,
+                result,
+                arguments,
+                conditions,
             )
 
         def compute_result() -> object:

@@ -91,21 +91,27 @@ class CallObserver:
         self.observations = Observations()
         self.pending_task_ids: set[object] = set()
 
-    @contextlib.contextmanager
-    def observe_inputs(self) -> Iterator[None]:
-        """Afterwards, the calls that can depend on this one get its observations."""
-        token = enclosing_calls.set((*enclosing_calls.get(), self))
+    def start_observing(self) -> None:
         with activation_lock:
             install_hooks()
             active_calls.add(self)
             hide_arguments()
+
+    def stop_observing(self) -> None:
+        with activation_lock:
+            active_calls.discard(self)
+            if not active_calls:
+                restore_arguments()
+
+    @contextlib.contextmanager
+    def observe_inputs(self) -> Iterator[None]:
+        """Afterwards, the calls that can depend on this one get its observations."""
+        token = enclosing_calls.set((*enclosing_calls.get(), self))
+        self.start_observing()
         try:
             yield
         finally:
-            with activation_lock:
-                active_calls.discard(self)
-                if not active_calls:
-                    restore_arguments()
+            self.stop_observing()
             # The garbage collector destroys an unfinished coroutine in another context.
             with contextlib.suppress(ValueError):
                 enclosing_calls.reset(token)
@@ -120,7 +126,7 @@ enclosing_calls: ContextVar[tuple[CallObserver, ...]] = ContextVar("enclosing_ca
 active_calls: set[CallObserver] = set()  # Of all threads and tasks.
 activation_lock = threading.RLock()
 os.register_at_fork(after_in_child=activation_lock._at_fork_reinit)  # type: ignore[attr-defined]
-wrapped_methods: set[tuple[object, str]] = set()
+wrapped_methods: dict[tuple[object, str], object] = {}  # The originals, by owner and name.
 
 
 def find_observers() -> list[CallObserver]:
@@ -144,8 +150,7 @@ def wrap_method(owner: object, name: str, call_method: Callable[..., Any]) -> No
     with activation_lock:
         if (owner, name) in wrapped_methods or not hasattr(owner, name):
             return
-        wrapped_methods.add((owner, name))
-        method = getattr(owner, name)
+        method = wrapped_methods[owner, name] = getattr(owner, name)
 
         @functools.wraps(method)
         def call_observed(*arguments: object, **keywords: object) -> object:

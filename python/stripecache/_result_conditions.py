@@ -23,7 +23,7 @@ from stripecache._duckdb_state import (
 from stripecache._formats import CONDITIONS_PARAMETER, FORMATS
 from stripecache._global_generators import (
     GENERATORS,
-    PolarsGenerator,
+    POLARS_GENERATOR,
     accept_stored_draws,
     has_polars_draw,
 )
@@ -126,8 +126,11 @@ class ResultConditions(ResultLabels):
 
     def record_result(self, result: object) -> str | None:
         """Determines the conditions of `result`, or returns why it must not be stored."""
-        if any(map(has_polars_draw, self.hasher.polars_plans)):
-            self.observer.draw_observer.add_generator(GENERATORS[PolarsGenerator.name])
+        hashed_ids = {definition_id for definition_id, _ in self.hasher.definition_indexes}
+        if any(map(has_polars_draw, self.hasher.polars_plans)) or any(
+            id(x) in hashed_ids for x in POLARS_GENERATOR.list_unobserved_functions()
+        ):
+            self.observer.draw_observer.add_generator(POLARS_GENERATOR)
         if reason := (
             self.explain_duckdb_objects()
             or self.explain_duckdb_draws()

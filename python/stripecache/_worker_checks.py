@@ -59,11 +59,18 @@ class WorkerObserver(CallObserver):
         observers_by_id[self.check.call_id] = self
         try:
             with self.observe_inputs(), self.draw_observer.observe_draws():
-                yield
-                for client in self.dask_clients.copy():
-                    self.check_dask_workers(client)
+                try:
+                    yield
+                except Exception:
+                    self.check_dask_clients()  # Otherwise the workers would keep observing.
+                    raise
+                self.check_dask_clients()
         finally:
             del observers_by_id[self.check.call_id]
+
+    def check_dask_clients(self) -> None:
+        for client in self.dask_clients.copy():
+            self.check_dask_workers(client)
 
     def make_dask_check(self) -> DaskCheck:
         references = tuple(x for x in self.check.references if not x.startswith("__main__:"))
@@ -170,7 +177,7 @@ def observe_task(check: WorkerCheck, task_id: bytes) -> Iterator[TaskReport]:
     with observer.observe_call():
         yield report
     if state:
-        record_worker_inputs(check.scope, observer.observations)
+        record_worker_inputs(check, observer.observations)
         state.finish_task(report.observations, observer.draw_observer.has_used_generator())
     report.drawn_generators.extend(x.name for x in observer.draw_observer.drawn_generators)
     if reason := observer.draw_observer.explain_seeded_draws():

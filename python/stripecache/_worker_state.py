@@ -12,6 +12,11 @@ from typing import Any
 from stripecache._call_keys import CallHasher
 from stripecache._content_hash import compute_digest
 from stripecache._definitions import UNBOUND
+from stripecache._duckdb_state import (
+    DEFAULT_CONNECTION_NAME,
+    DEFAULT_CONNECTION_USE,
+    list_database_objects,
+)
 from stripecache._library_options import (
     FORMATTING_NAMES,
     LOCAL_TIME_NAMES,
@@ -37,7 +42,7 @@ from stripecache._observed_inputs import (
 from stripecache._packages import identify_module
 from stripecache._reference_hash import MODULE_REFERENCE_PREFIX, normalize_module_name
 
-OPTION_NAMES = FORMATTING_NAMES | LOCAL_TIME_NAMES | PLOTTING_NAMES | WORKING_DIRECTORY_NAMES
+OPTION_NAMES = {*FORMATTING_NAMES, *LOCAL_TIME_NAMES, *PLOTTING_NAMES, *WORKING_DIRECTORY_NAMES}
 MAX_STATE_COUNT = 64
 
 LazyVariables = dict[tuple[int, str], dict[str, Any]]  # The namespace, by its id and the name.
@@ -83,13 +88,13 @@ def hash_or_randomize(value: object) -> bytes:
 def hash_options(scope: HashScope, used_names: frozenset[str]) -> frozenset[tuple[str, bytes]]:
     return frozenset(
         (name, hash_or_randomize(value))
-        for name, value in read_library_options(set(used_names), list)
+        for name, value in read_library_options(OPTION_NAMES & used_names, list)
         if name not in scope.ignored_names
     )
 
 
 def make_worker_check(hasher: CallHasher) -> WorkerCheck:
-    option_names = OPTION_NAMES.intersection(hasher.used_names)
+    option_names = frozenset({*OPTION_NAMES, DEFAULT_CONNECTION_USE} & hasher.used_names)
     lazy_globals = frozenset(
         (str(namespace.get("__name__")), name)
         for (_, name), namespace in find_lazy_variables(hasher).items()
@@ -126,8 +131,9 @@ def is_loaded(reference: str) -> bool:
     )
 
 
-def record_worker_inputs(scope: HashScope, observations: Observations) -> None:
+def record_worker_inputs(check: WorkerCheck, observations: Observations) -> None:
     """The conditions of the result will have the caller's values of the inputs that a task read."""
+    scope = check.scope
     names = {x for x in observations.inputs.copy() if not x.startswith(VARIABLE_PREFIX)}
     if (ALL_NAMES, None, EnvironmentReader.USER) in observations.environment:
         names.add(ENVIRONMENT_PREFIX + ALL_NAMES)
@@ -138,7 +144,7 @@ def record_worker_inputs(scope: HashScope, observations: Observations) -> None:
         and identify_module(module) is None
         and scope.ignored_names.isdisjoint((name, f"{module}.{name}"))
     )
-    for name in names:
+    for name in names.difference(DEFINITION_PREFIX + x for x in check.references):
         observations.worker_digests.add((scope, (name,), hash_names(CallHasher(scope), [name])))
 
 
@@ -170,6 +176,9 @@ class WorkerState:
             self.different_options = sorted({name for name, _ in options ^ check.options})
         else:
             self.different_options = sorted(name for name, _ in options - check.options)
+            uses_duckdb = DEFAULT_CONNECTION_USE in check.option_names and "duckdb" in sys.modules
+            if uses_duckdb and list_database_objects():
+                self.different_options.append(DEFAULT_CONNECTION_NAME)
 
     def read_lazy_values(self) -> list[tuple[str, object]]:
         values = ((name, x.get(name)) for (_, name), x in self.lazy_variables.items())

@@ -253,6 +253,12 @@ UNSTORED_CASES = {
         "polars.set_random_seed(VALUE)\norder = polars.int_range(99).shuffle()",
         "polars.select(order).rows()",
     ),
+    "polars_method_from_before_the_decorator": (
+        "polars",
+        "polars.set_random_seed(VALUE)\nshuffle = polars.int_range(99).shuffle\n"
+        "cache.memoize(lambda: 1).refresh()",
+        "polars.select(shuffle()).rows()",
+    ),
     "torch_seed": ("torch", "torch.manual_seed(VALUE)", "torch.rand(1).item()"),
 }
 
@@ -386,6 +392,86 @@ duckdb.execute('select 2')
 ROWS = cache.memoize(lambda: duckdb.cursor().sql('select 1').fetchall()).refresh()
 ROWS += duckdb.fetchall()"""
     assert run_job("duckdb", statements, "ROWS", 1)[0] == "[(1,), (2,)]\n"
+
+
+@pytest.mark.parametrize(
+    "body, is_stored",
+    [
+        ("duckdb.register('t', pyarrow.table({'a': [n]}))", True),
+        ("rows = pyarrow.table({'a': [n]}); duckdb.register('T', rows)", True),
+        ("duckdb.sql('from t'); duckdb.register('t', pyarrow.table({'a': [n]}))", False),
+        ("duckdb.register('t', duckdb.sql('from t').to_arrow_table())", False),
+        ("duckdb.register('t', read_rows())", False),
+        ("n > 1 and duckdb.register('t', pyarrow.table({'a': [n]}))", False),
+        ("duckdb.register('t' + str(n), pyarrow.table({'a': [n]}))", False),
+    ],
+)
+def test_view_does_not_count_if_the_function_registers_it_first(run_job, body, is_stored):
+    require_modules("duckdb, pyarrow")
+    statements = f"""
+def read_rows(): return duckdb.sql('from t').to_arrow_table()
+@cache.memoize(prefix=os.getcwd())
+def run_query(n):
+    {body}
+    return duckdb.sql('from t').fetchall(), uuid.uuid4()
+duckdb.register('t', pyarrow.table({{'a': [0]}}))
+HITS = [run_query(n) == run_query(n) for n in range(2)]"""
+    assert run_job("duckdb, pyarrow", statements, "HITS", 1)[0] == f"{[is_stored] * 2}\n"
+
+
+@pytest.mark.parametrize("keyword", ["async def", "def"])
+def test_async_client_uses_the_duckdb_session_only_on_the_thread_of_the_function(run_job, keyword):
+    require_modules("duckdb")
+    statements = f"""
+import asyncio, concurrent.futures, threading
+thread_ids, original = set(), duckdb.sql
+def record_query(query):
+    thread_ids.add(threading.get_ident())
+    return original(query)
+{keyword} run_query(): return duckdb.execute('select 1').fetchall()
+async def call_function():
+    asyncio.get_running_loop().set_default_executor(concurrent.futures.ThreadPoolExecutor(1))
+    async with stripecache.AsyncClient(cache._address, timeout=60) as client:
+        await client.memoize(prefix=os.getcwd(), ignore=['thread_ids'])(run_query)()
+duckdb.sql = record_query
+asyncio.run(call_function())
+ON_MAIN_THREAD = [x == threading.get_ident() for x in thread_ids]"""
+    assert run_job("duckdb", statements, "ON_MAIN_THREAD", 1)[0] == f"{[keyword != 'def']}\n"
+
+
+def test_key_holds_the_lock_that_guards_the_duckdb_session(run_job):
+    require_modules("duckdb")
+    statements = """
+import threading
+lock, lock_states, original = threading.Lock(), set(), duckdb.sql
+def record_query(query):
+    lock_states.add(lock.locked())
+    return original(query)
+def run_query():
+    with lock:
+        return duckdb.execute('select 1').fetchall()
+duckdb.sql = record_query
+cache.memoize(run_query).get_key()"""
+    assert run_job("duckdb", statements, "lock_states", 1)[0] == "{True}\n"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the library's state is not observed")
+@pytest.mark.parametrize(
+    "case",
+    [
+        ("json", "json.JSONEncoder.key_separator = 'VALUE'", "json.dumps({0: 0}, indent=0)"),
+        ("json", "json.encoder.encode_basestring_ascii = lambda _: 'VALUE'", "json.dumps('')"),
+        (
+            "duckdb",
+            "duckdb.sql('select setseed(0.VALUE)').fetchall()",
+            "duckdb.sql(b'select random()'.decode()).fetchall()",
+        ),
+    ],
+    ids=["class_attribute", "function_of_a_submodule", "duckdb_seed_with_unknown_text"],
+)
+def test_hidden_state_of_a_library_counts(run_job, case):
+    require_modules(case[0])
+    assert run_job(*case, 1)[0] != run_job(*case, 2)[0]
 
 
 def test_name_of_the_program_is_no_condition(run_job):

@@ -164,6 +164,11 @@ WORKER_STATES = {
     ),
     "environment": ("os.environ['RATE'] = '1'", "os.getenv('RATE')"),
     "unpickled_class": ("Model.rate = 2", "pickle.loads(b'crates\\nModel\\n.').rate"),
+    "computed_environment_name": ("os.environ['RATE'] = '1'", "os.getenv('ETAR'[::-1])"),
+    "duckdb_table": (
+        "duckdb.sql('create table t as select 1')",
+        "duckdb.sql('show tables').fetchall()",
+    ),
     "lazy_global": ("global model; model = 2", "load_model()"),
     "optional_seed": ("numpy.random.seed(1)", "seed and numpy.random.seed(1), numpy.random.rand()"),
 }
@@ -172,17 +177,16 @@ WORKER_STATES = {
 @pytest.mark.parametrize(
     "name, state",
     [("joblib", x) for x in WORKER_STATES if x != "optional_seed"]
-    + [
-        ("distributed", x) for x in ("environment", "lazy_global", "optional_seed", "pandas_option")
-    ],
+    + [("distributed", x) for x in WORKER_STATES if x != "decimal_context"],
 )
 def test_result_of_a_worker_with_another_state_is_not_stored(run_script, tmp_path, name, state):
     library, pool, expression = POOLS[name]
     statement, value = WORKER_STATES[state]
+    module = pytest.importorskip("duckdb" if state == "duckdb_table" else "pandas").__name__
     (tmp_path / "other").mkdir()
     (tmp_path / "other/rates.py").write_text("")
     source = f"""
-import argparse, decimal, os, pickle, sys, numpy, pandas
+import argparse, decimal, os, pickle, sys, numpy, {module}
 class Model: rate = 1
 model = None
 def load_model():
@@ -273,6 +277,50 @@ run_jobs = memoize(lambda: (rates.fork_exec(), uuid.uuid4()))
 assert run_jobs() == run_jobs()
 """,
     )
+
+
+# The modules, and statements whose `result` is False because a worker differs from the caller.
+UNOBSERVED_WORKERS = {
+    "other_framework": (
+        "subprocess, sys",
+        """
+pathlib.Path("rates.py").write_text("def get_rate(_): return 20")
+command = [sys.executable, "-Bc", "import rates; print(rates.get_rate(0))"]
+get_value = memoize(lambda: int(subprocess.check_output(command)) == rates.get_rate(0))
+result = get_value()""",
+    ),
+    "duckdb_session": (
+        "duckdb",
+        """
+edit_module("import duckdb\\ndef run_query(text): return duckdb.execute(text).fetchall()")
+get_value = memoize(lambda: pool.apply(rates.run_query, ["select 1 / 2"]) == [(0.5,)])
+with multiprocessing.get_context("spawn").Pool(1) as pool:
+    pool.apply(rates.run_query, ["set integer_division = true"])
+    result = get_value()""",
+    ),
+    "default_option_of_a_spawned_worker": (
+        "os",
+        """
+edit_module("import decimal\\ndef get_precision(): return decimal.getcontext().prec")
+decimal.getcontext().prec = 3
+get_value = memoize(lambda: pool.apply(rates.get_precision) == 3)
+with multiprocessing.get_context("spawn").Pool(1) as pool:
+    result = get_value()""",
+    ),
+}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the worker's state is not observed")
+@pytest.mark.parametrize("name", UNOBSERVED_WORKERS)
+def test_result_of_an_unobserved_worker_is_not_stored(run_script, tmp_path, name):
+    libraries, body = UNOBSERVED_WORKERS[name]
+    run_script(
+        libraries.partition(",")[0],
+        f"""import {libraries}{body}
+if not result and cache.stat(get_value.get_key()):
+    pathlib.Path("stored").touch()""",
+    )
+    assert not (tmp_path / "stored").exists()
 
 
 def test_result_of_a_process_outside_of_a_pool_is_not_stored(run_script):
