@@ -117,12 +117,15 @@ Result<Buffer> BudgetAccount::AllocateBuffer(uint64_t size_bytes, uint64_t worki
                                              Duration timeout) {
   const uint64_t offset = size_bytes > kHugePageBytes ? kValueOffset : 0;
   const uint64_t capacity_bytes = ComputeBufferCapacity(offset + size_bytes);
-  const uint64_t required_bytes =
-      capacity_bytes + capacity_bytes / kLimitedPoolExcessDivisor + working_bytes;
+  const uint64_t exact_bytes = capacity_bytes + working_bytes;
+  const uint64_t reuse_bytes = exact_bytes + capacity_bytes / kLimitedPoolExcessDivisor;
+  // Input that was read ahead may be freed only after this allocation, so it has to fit beside it.
+  const bool may_be_larger = reuse_bytes + budget_.GetReadAheadLimitBytes() <= budget_.limit_bytes_;
+  const uint64_t required_bytes = may_be_larger ? reuse_bytes : exact_bytes;
   std::unique_lock lock(budget_.mutex_);
   ASSIGN_OR_RETURN(const uint64_t sequence_number,
                    budget_.WaitForFreeBytes(lock, *this, required_bytes, timeout));
-  ASSIGN_OR_RETURN(Buffer buffer, AllocatePooledBuffer(offset + size_bytes));
+  ASSIGN_OR_RETURN(Buffer buffer, AllocatePooledBuffer(offset + size_bytes, may_be_larger));
   return Buffer{buffer.bytes.subspan(offset),
                 ChargeBytes(sequence_number, buffer.capacity_bytes, std::move(buffer.owner)),
                 buffer.capacity_bytes};

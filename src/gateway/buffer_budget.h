@@ -29,6 +29,9 @@ class BufferBudget {
   explicit BufferBudget(uint64_t limit_bytes);
 
   uint64_t GetLimitBytes() const { return limit_bytes_; }
+  // Returns the limit on the input that all connections have read ahead. The recommended --memory
+  // leaves this much free beside a SET of the largest value.
+  uint64_t GetReadAheadLimitBytes() const { return limit_bytes_ / 16; }
   uint64_t GetUsedBytes() const;
   bool HasWaiters() const;
 

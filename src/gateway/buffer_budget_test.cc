@@ -25,6 +25,19 @@ class BufferBudgetTest : public testing::Test {
   BudgetAccount third_{budget_};
 };
 
+TEST(BufferBudgetSizeTest, LargestSetFitsBesideTheInputThatWasReadAhead) {
+  constexpr uint64_t kValueBytes = 200 * kMiB;
+  // The recommended --memory, without the part for the client's threads.
+  BufferBudget budget(16 * kMiB + kValueBytes / 5 * 12);
+  BudgetAccount read_ahead(budget);
+  BudgetAccount connection(budget);
+  const auto input = *read_ahead.ReserveWorkingMemory(budget.GetReadAheadLimitBytes(), 0s);
+  const uint64_t working_bytes = GetSetWorkingBytes(kValueBytes);
+  const Result<Buffer> value = connection.AllocateBuffer(kValueBytes, working_bytes, 0s);
+  ASSERT_TRUE(value.IsOk());
+  EXPECT_TRUE(connection.ReserveWorkingMemory(working_bytes, 0s).IsOk());
+}
+
 TEST_F(BufferBudgetTest, LaterAllocationsUseOnlyTheMemoryThatAWaiterLeaves) {
   std::shared_ptr<void> earlier = *first_.ReserveWorkingMemory(30, 0s);
   auto large = StartWaiter(second_, 80);

@@ -8,20 +8,17 @@ namespace stripecache {
 namespace {
 
 constexpr size_t kBlockBytes = 256 * kKiB;
-// The recommended --memory leaves this share free beside a SET of the largest value.
-constexpr uint64_t kBudgetDivisor = 16;
-// More than the socket buffers between a client and the gateway hold, with a proxy's. A buffer
-// above this size leaves a quarter of the account's limit to the others.
-constexpr size_t kOrdinaryBytes = 32 * kMiB;
+// A buffer grows to at most this multiple of the memory that it leaves to the others.
+constexpr uint64_t kMaxSizeToFreeRatio = 3;
 
 }  // namespace
 
 bool ReadAheadBuffer::ReceiveBytes(int socket) {
   if (char byte = 0; recv(socket, &byte, 1, MSG_PEEK) <= 0) return false;
   if (free_bytes_ == 0) {
-    uint64_t limit_bytes = account_.GetBudget().GetLimitBytes() / kBudgetDivisor;
-    if (size_bytes_ > kOrdinaryBytes) limit_bytes -= limit_bytes / 4;
-    if (account_.GetHeldBytes() + kBlockBytes > limit_bytes) return false;
+    if (account_.GetHeldBytes() + kBlockBytes + size_bytes_ / kMaxSizeToFreeRatio >
+        account_.GetBudget().GetReadAheadLimitBytes())
+      return false;
     Result<Buffer> block = account_.AllocateBuffer(kBlockBytes, 0, 0s);
     if (!block.IsOk()) return false;
     block->bytes = block->bytes.first(0);

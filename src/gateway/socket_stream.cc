@@ -28,9 +28,10 @@ constexpr Duration kSendCallbackDelay = 2ms;
 // valid.
 constexpr Duration kAcknowledgementCallbackDelay = 1s;
 constexpr Duration kMaxBlockedCheckInterval = 100ms;
-// How long reading ahead waits for more input. Within a request, the peer is known to have more.
-constexpr Duration kIdleTimeoutInRequest = 200ms;
-constexpr Duration kIdleTimeoutAfterRequest = 5ms;
+// How long reading ahead waits for more input.
+constexpr Duration kReadAheadIdleTimeout = 200ms;
+// A pipeline up to this size fits in the initial receive window, so a FIN does not wait behind it.
+constexpr size_t kMaxUnblockedPipelineBytes = 16 * kKiB;
 constexpr Duration kMinReadAheadPause = 100ms;
 // Well below the nodes' fence delay, since a reserved version waits meanwhile.
 constexpr Duration kReadAheadTimeout = 500ms;
@@ -52,6 +53,12 @@ size_t GetUnacknowledgedBytes(int socket) {
 }
 
 }  // namespace
+
+Status SocketStream::WaitForRequest() {
+  if (input_.empty() && read_ahead_.GetSize() == 0 && !PollSocket(socket_, POLLIN))
+    pipeline_bytes_ = 0;
+  return FillInput(std::nullopt);
+}
 
 Result<std::string_view> SocketStream::PeekBytes() {
   RETURN_IF_ERROR(FillInput(stall_timeout_));
@@ -89,28 +96,30 @@ void SocketStream::ReadAheadForFin() {
   // While writes follow each other closely, these calls leave a proxy no backlog. Waiting at each
   // would stall a client that never stops sending.
   const bool may_wait = Clock::now() - read_ahead_time_ >= kMinReadAheadPause;
-  const TimePoint deadline = Clock::now() + (may_wait ? kReadAheadTimeout : 0s);
+  const TimePoint deadline = Clock::now() + kReadAheadTimeout;
   for (;;) {
     while (ReceiveAhead()) continue;
-    if (Clock::now() >= deadline || (input_.empty() && read_ahead_.GetSize() == 0)) break;
+    if (!may_wait || Clock::now() >= deadline || (input_.empty() && read_ahead_.GetSize() == 0)) break;
     // A readable socket yields nothing at the end of the input, and without memory.
     if (!PollSocket(socket_, POLLIN, GetReadAheadWait()) || !ReceiveAhead()) break;
   }
-  read_ahead_time_ = Clock::now();
+  // Time beyond the longest possible wait is a pause of the process.
+  read_ahead_time_ = std::min(Clock::now(), deadline + kReadAheadIdleTimeout);
 }
 
 bool SocketStream::ReceiveAhead() {
+  const size_t previous_size = read_ahead_.GetSize();
   if (!read_ahead_.ReceiveBytes(socket_)) return false;
+  pipeline_bytes_ += read_ahead_.GetSize() - previous_size;
   input_time_ = Clock::now();
   return true;
 }
 
 Duration SocketStream::GetReadAheadWait() const {
   const std::byte last_byte = read_ahead_.GetSize() > 0 ? read_ahead_.GetLastByte() : input_.back();
-  Duration idle_timeout = kIdleTimeoutInRequest;
-  if (last_byte == std::byte{'\n'})
-    idle_timeout = read_ahead_.GetSize() > input_block_.size() ? kIdleTimeoutAfterRequest : 0s;
-  return std::max<Duration>(idle_timeout - GetInputIdleTime(), 0s);
+  // A longer pipeline can pause at any byte, also at the end of a request.
+  if (last_byte == std::byte{'\n'} && pipeline_bytes_ <= kMaxUnblockedPipelineBytes) return 0s;
+  return std::max<Duration>(kReadAheadIdleTimeout - GetInputIdleTime(), 0s);
 }
 
 void SocketStream::WaitForSendWindow(size_t size_bytes) {
@@ -218,7 +227,10 @@ Result<size_t> SocketStream::ReceiveBytes(MutableByteSpan destination,
       return MakeTimeoutError();
     const ssize_t size = recv(socket_, destination.data(), destination.size(), 0);
     input_time_ = Clock::now();
-    if (size > 0) return static_cast<size_t>(size);
+    if (size > 0) {
+      pipeline_bytes_ += size;
+      return static_cast<size_t>(size);
+    }
     if (size == 0) return Status(StatusCode::kUnavailable, "the peer closed the connection");
     if (!IsTransientError()) return MakeSystemError("recv");
   }

@@ -34,7 +34,7 @@ class SocketStream final : public ByteSource {
   void SetWaitCallback(std::function<void()> callback) { on_wait_ = std::move(callback); }
 
   // Waits for input without the stall timeout.
-  Status WaitForRequest() { return FillInput(std::nullopt); }
+  Status WaitForRequest();
   Result<std::string_view> PeekBytes() override;
   void ConsumeBytes(size_t size) override { input_ = input_.subspan(size); }
   Status ReadBytes(MutableByteSpan destination) override;
@@ -105,6 +105,7 @@ class SocketStream final : public ByteSource {
   ReadAheadBuffer read_ahead_;  // Follows input_.
   TimePoint read_ahead_time_;   // The end of the latest ReadAheadForFin.
   TimePoint input_time_;        // Of the latest receive from the socket.
+  size_t pipeline_bytes_ = 0;   // Received since WaitForRequest last found no input.
 };
 
 }  // namespace stripecache

@@ -4,6 +4,7 @@ import concurrent.futures
 import os
 import signal
 import socket
+import time
 
 import pytest
 
@@ -88,9 +89,11 @@ def test_remote_delete_of_too_many_keys_has_no_effect(gateway):
     assert client.get("limited/0") == b"kept"
 
 
-@pytest.mark.parametrize("value", [b"older", bytes(MIB // 4)], ids=["short", "long"])
-def test_half_close_behind_unsent_requests_refuses_the_write(gateway, shared_cluster, value):
-    """A proxy that still has requests of a closed client forwards them before the close."""
+def send_write_before_unsent_requests(gateway, shared_cluster, value):
+    """Acts as a proxy whose socket buffer has requests of a closed client before the close.
+
+    Returns the reply to the first request.
+    """
     with gateway.open_socket() as connection, connection.makefile("rb") as replies:
         gateway.pause_process()
         connection.sendall(encode_command(b"SET", b"abandoned", value))
@@ -99,7 +102,12 @@ def test_half_close_behind_unsent_requests_refuses_the_write(gateway, shared_clu
         connection.shutdown(socket.SHUT_WR)
         shared_cluster.set_value("abandoned", b"newer")
         gateway.process.send_signal(signal.SIGCONT)
-        assert replies.readline().startswith(b"-REFUSED")
+        return replies.readline()
+
+
+@pytest.mark.parametrize("value", [b"older", bytes(MIB // 4)], ids=["short", "long"])
+def test_half_close_behind_unsent_requests_refuses_the_write(gateway, shared_cluster, value):
+    assert send_write_before_unsent_requests(gateway, shared_cluster, value).startswith(b"-REFUSED")
     assert gateway.create_client().get("abandoned") == b"newer"
 
 
@@ -137,3 +145,62 @@ def test_half_close_behind_more_than_the_read_ahead_memory_refuses_the_write(
     if reply == b"+OK\r\n":
         raise UnrefusedWriteError(reply)
     assert reply.startswith(b"-REFUSED")
+
+
+@pytest.mark.parametrize(
+    "backlog_count",
+    [
+        1,
+        pytest.param(
+            4,
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=UnrefusedWriteError,
+                reason="the other connections hold the read-ahead memory",
+            ),
+        ),
+    ],
+)
+def test_backlogs_of_other_connections_do_not_hide_a_half_close(
+    start_gateway, shared_cluster, exit_stack, backlog_count
+):
+    read_ahead_bytes = 32 * MIB
+    gateway = start_gateway("--memory", f"{48 + 16 * read_ahead_bytes // MIB}MiB")
+    client = gateway.create_client()
+    pool = exit_stack.enter_context(concurrent.futures.ThreadPoolExecutor(backlog_count))
+    for index in range(backlog_count):
+        connection = exit_stack.enter_context(gateway.open_socket())
+        exit_stack.callback(connection.shutdown, socket.SHUT_RDWR)
+        pool.submit(connection.sendall, b"SET backlog 1\r\n" * (read_ahead_bytes // 8))
+        # Each connection takes at least three quarters of the free read-ahead memory.
+        expected_bytes = read_ahead_bytes - read_ahead_bytes // 4 ** (index + 1) - MIB // 2
+        wait_until(
+            lambda size=expected_bytes: client.info()["used_memory"] >= size,
+            "the gateway has read ahead",
+        )
+    reply = send_write_before_unsent_requests(gateway, shared_cluster, b"older")
+    if reply == b"+OK\r\n":
+        raise UnrefusedWriteError(reply)
+    assert reply.startswith(b"-REFUSED")
+
+
+class DelayedAcknowledgementError(AssertionError):
+    pass
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=DelayedAcknowledgementError,
+    reason="a peer with unread replies delays the acknowledgement of each probe by 40 ms",
+)
+def test_remote_pipeline_is_stored_before_its_replies_are_read(gateway):
+    """At 40 ms for each write, the pipeline takes over a minute."""
+    client = gateway.create_client()
+    client.delete("unread/last")
+    with gateway.open_remote_socket() as connection:
+        connection.sendall(b"SET unread/other 1\r\n" * 2000 + b"SET unread/last 1\r\n")
+        deadline = time.monotonic() + 5
+        while not client.exists("unread/last"):
+            if time.monotonic() > deadline:
+                raise DelayedAcknowledgementError("2,000 SETs take more than 5 s")
+            time.sleep(0.1)

@@ -57,10 +57,10 @@ void UnmapBlock(MutableByteSpan block) { munmap(block.data(), block.size()); }
 class FreeList {
  public:
   // Prefers the most recently used block that is not much larger than `size_bytes`.
-  Result<MutableByteSpan> TakeBlock(size_t size_bytes) {
+  Result<MutableByteSpan> TakeBlock(size_t size_bytes, bool may_be_larger) {
     std::unique_lock lock(mutex_);
-    const size_t max_bytes =
-        size_bytes + (limit_bytes_ ? size_bytes / kLimitedPoolExcessDivisor : size_bytes);
+    const size_t excess_bytes = limit_bytes_ ? size_bytes / kLimitedPoolExcessDivisor : size_bytes;
+    const size_t max_bytes = size_bytes + (may_be_larger ? excess_bytes : 0);
     const auto match = std::ranges::find_if(blocks_, [&](const FreeBlock& block) {
       return block.bytes.size() >= size_bytes && block.bytes.size() <= max_bytes;
     });
@@ -147,14 +147,14 @@ size_t ComputeBufferCapacity(size_t size_bytes) {
 
 void SetBufferPoolLimit(size_t limit_bytes) { GetFreeList().SetLimit(limit_bytes); }
 
-Result<Buffer> AllocatePooledBuffer(size_t size_bytes) {
+Result<Buffer> AllocatePooledBuffer(size_t size_bytes, bool may_be_larger) {
   const size_t capacity = ComputeBufferCapacity(size_bytes);
   if (capacity < kMinPooledBytes) {
     void* memory = std::aligned_alloc(ChooseAlignment(size_bytes), capacity);
     if (memory == nullptr) return MakeSystemError(fmt::format("allocate {} bytes", capacity));
     return Buffer{{static_cast<std::byte*>(memory), size_bytes}, {memory, std::free}, capacity};
   }
-  ASSIGN_OR_RETURN(const MutableByteSpan block, GetFreeList().TakeBlock(capacity));
+  ASSIGN_OR_RETURN(const MutableByteSpan block, GetFreeList().TakeBlock(capacity, may_be_larger));
   auto release = [block](void*) { GetFreeList().ReleaseBlock(block); };
   return Buffer{block.first(size_bytes), {block.data(), release}, block.size()};
 }

@@ -17,8 +17,9 @@ struct Buffer {
 };
 
 // Large buffers use huge pages and are reused throughout the process, because the first write to
-// new memory costs as much as the transfer.
-Result<Buffer> AllocatePooledBuffer(size_t size_bytes);
+// new memory costs as much as the transfer. Without `may_be_larger`, the capacity is that of a new
+// buffer.
+Result<Buffer> AllocatePooledBuffer(size_t size_bytes, bool may_be_larger = true);
 // Returns the capacity of a new buffer. That of a reused one is up to twice as large.
 size_t ComputeBufferCapacity(size_t size_bytes);
 // Keeps buffers for reuse only while they and those in use together fit in `limit_bytes`, and
