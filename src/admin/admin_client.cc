@@ -1,7 +1,7 @@
 #include "admin/admin_client.h"
 
 #include <algorithm>
-#include <thread>
+#include <functional>
 
 #include "admin/call_batch.h"
 #include "common/units.h"
@@ -11,39 +11,90 @@ namespace stripecache {
 namespace {
 
 constexpr Duration kRetryInterval = 100ms;
-// Limits how long a paused former leader delays the next attempt. A leader may wait 2.3 s for
-// heartbeats before it replies.
-constexpr Duration kLeaderAttemptTimeout = 5s;
+// After this long without a reply, the request is sent again. A leader may wait 2.3 s for
+// heartbeats, and then 4 s for its store, before it replies.
+constexpr Duration kLeaderAttemptTimeout = 10s;
+// Limits how long a silent controller, which may be the leader, delays another one's refusal.
+constexpr Duration kRefusalDelay = 5s;
+
+// Keeps the first successful reply in `result`, or else the most specific error.
+template <typename Request>
+void MergeResponse(Response<Request> response, Result<typename Request::Reply>& result) {
+  // `init` goes to the seeds, and a node answers a controller's message type with this code.
+  if (std::is_same_v<Request, FormClusterRequest> &&
+      response.status.GetCode() == StatusCode::kInvalidArgument) {
+    response.status = {StatusCode::kUnavailable,
+                       "none of the addresses is that of the leading controller"};
+  }
+  if (result.IsOk()) return;
+  if (response.status.IsOk()) {
+    result = std::move(response.reply);
+  } else if (result.GetCode() == StatusCode::kUnavailable ||
+             (IsTransientError(result.GetCode()) && !IsTransientError(response.status.GetCode()))) {
+    result = response.status;
+  }
+}
+
+Status MakeNoReplyError(const std::vector<Address>& addresses, Duration timeout) {
+  if (addresses.empty()) return MakeError(StatusCode::kUnavailable, "no address is known");
+  return MakeError(StatusCode::kUnavailable, "{} did not reply within {}",
+                   FormatAddress(addresses.front()), FormatDuration(timeout));
+}
 
 // Returns the first successful reply, or else the most specific error.
 template <typename Request>
 Result<typename Request::Reply> CallAnyAddress(EventLoop& loop,
                                                const std::vector<Address>& addresses,
                                                const Request& request, Duration timeout) {
-  if (addresses.empty()) return MakeError(StatusCode::kUnavailable, "no address is known");
-  Result<typename Request::Reply> result =
-      MakeError(StatusCode::kUnavailable, "{} did not reply within {}",
-                FormatAddress(addresses.front()), FormatDuration(timeout));
+  Result<typename Request::Reply> result = MakeNoReplyError(addresses, timeout);
   CallBatch batch(loop, timeout);
   for (const Address& address : addresses) {
     batch.AddCall(address, request, [&](Response<Request> response) {
-      // `init` goes to the seeds, and a node answers a controller's message type with this code.
-      if (std::is_same_v<Request, FormClusterRequest> &&
-          response.status.GetCode() == StatusCode::kInvalidArgument) {
-        response.status = {StatusCode::kUnavailable,
-                           "none of the addresses is that of the leading controller"};
-      }
-      if (response.status.IsOk()) {
-        result = std::move(response.reply);
-        batch.FinishEarly();
-      } else if (result.GetCode() == StatusCode::kUnavailable ||
-                 (IsTransientError(result.GetCode()) &&
-                  !IsTransientError(response.status.GetCode()))) {
-        result = response.status;
-      }
+      MergeResponse(std::move(response), result);
+      if (result.IsOk()) batch.FinishEarly();
     });
   }
   batch.WaitForResponses();
+  return result;
+}
+
+// Like CallAnyAddress, but repeats the request after a transient error. Each address has its own
+// attempts, so a silent one does not delay those of the others.
+template <typename Request>
+Result<typename Request::Reply> CallAnyAddressWithRetries(EventLoop& loop,
+                                                          const std::vector<Address>& addresses,
+                                                          const Request& request,
+                                                          Duration timeout) {
+  struct Attempt {
+    Handle call;
+    Handle retry_timer;
+    bool is_pending = false;
+  };
+  Result<typename Request::Reply> result = MakeNoReplyError(addresses, timeout);
+  std::vector<Attempt> attempts(addresses.size());
+  std::function<void(size_t)> start_attempt;
+  const auto schedule_attempt = [&](size_t index, Duration delay) {
+    attempts[index].retry_timer = loop.StartTimer(delay, [&, index] { start_attempt(index); });
+  };
+  start_attempt = [&](size_t index) {
+    if (!IsTransientError(result.GetCode())) return;
+    attempts[index].is_pending = true;
+    schedule_attempt(index, kLeaderAttemptTimeout);
+    attempts[index].call =
+        StartCall(loop, addresses[index], request, [&, index](Response<Request> response) {
+          attempts[index].is_pending = false;
+          MergeResponse(std::move(response), result);
+          schedule_attempt(index, kRetryInterval);
+        });
+  };
+  bool has_timed_out = false;
+  const Handle timer = loop.StartTimer(timeout, [&] { has_timed_out = true; });
+  for (size_t index = 0; index < addresses.size(); ++index) start_attempt(index);
+  loop.RunUntil([&] { return has_timed_out || !IsTransientError(result.GetCode()); });
+  const Handle refusal_timer = loop.StartTimer(kRefusalDelay, [&] { has_timed_out = true; });
+  loop.RunUntil([&] {
+    return has_timed_out || result.IsOk() || std::ranges::none_of(attempts, &Attempt::is_pending);
+  });
   return result;
 }
 
@@ -77,17 +128,10 @@ Result<typename Request::Reply> AdminClient::CallLeader(const Request& request) 
     ASSIGN_OR_RETURN(const ClusterMap map, FetchMap());
     controllers_ = map.controllers;
   }
-  const TimePoint deadline = std::chrono::steady_clock::now() + timeout_;
-  while (true) {
-    auto result =
-        CallAnyAddress(*loop_, controllers_, request, std::min(timeout_, kLeaderAttemptTimeout));
-    if (!IsTransientError(result.GetCode())) return result;
-    if (std::chrono::steady_clock::now() >= deadline) {
-      return MakeError(StatusCode::kUnavailable, "no controller is available after {}: {}",
-                       FormatDuration(timeout_), result.GetStatus().GetMessage());
-    }
-    std::this_thread::sleep_for(kRetryInterval);
-  }
+  auto result = CallAnyAddressWithRetries(*loop_, controllers_, request, timeout_);
+  if (!IsTransientError(result.GetCode())) return result;
+  return MakeError(StatusCode::kUnavailable, "no controller is available after {}: {}",
+                   FormatDuration(timeout_), result.GetStatus().GetMessage());
 }
 
 Status AdminClient::FormCluster(const FormClusterRequest& request) {

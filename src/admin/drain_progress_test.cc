@@ -58,6 +58,17 @@ TEST(DrainProgressTest, SuspendedDrainFailsWithItsCause) {
                   .ends_with("the cause"));
 }
 
+TEST(DrainProgressTest, SuspendedDrainOfAChunkSourceFails) {
+  const Member node{IncarnationId{1}};
+  ClusterObservation observation{.leader_address = Address(),
+                                 .leader_status = ClusterStatus{.drain_refusal = "the cause"}};
+  observation.leader_status->nodes = {{{"node", node, "rack", 1, NodeState::kDraining}}};
+  observation.statistics = {{.incarnation = node.incarnation, .chunk_count = 1}};
+  observation.map.groups.emplace_back().chunk_sources = {node};
+  EXPECT_EQ(IsDrainComplete(BuildClusterReport(observation), {"node"}).GetCode(),
+            StatusCode::kRefused);
+}
+
 TEST(DrainProgressTest, RackIncludesItsDeadNodes) {
   const ClusterStatus status{.nodes = {{{"dead", {}, "rack", 1, NodeState::kDead}},
                                        {{"other", {}, "other-rack"}},

@@ -99,7 +99,8 @@ void SocketStream::ReadAheadForFin() {
   const TimePoint deadline = Clock::now() + kReadAheadTimeout;
   for (;;) {
     while (ReceiveAhead()) continue;
-    if (!may_wait || Clock::now() >= deadline || (input_.empty() && read_ahead_.GetSize() == 0)) break;
+    if (!may_wait || Clock::now() >= deadline || (input_.empty() && read_ahead_.GetSize() == 0))
+      break;
     // A readable socket yields nothing at the end of the input, and without memory.
     if (!PollSocket(socket_, POLLIN, GetReadAheadWait()) || !ReceiveAhead()) break;
   }

@@ -1,0 +1,14 @@
+# `drain --wait` waited forever for a chunk source
+
+**Found by:** an independent tester (a model), operator.
+
+**Symptom:** Two of 15 nodes had given up their slots when a third was lost. With stripes of 13 chunks, the command
+printed its progress without end.
+
+**Cause:** It reported a suspended drain only for a node with slots, but chunks without a receiver stay too.
+
+**Fix:** It does so for every draining node that a group names.
+
+**Cost:** None.
+
+**Test:** `DrainProgressTest.SuspendedDrainOfAChunkSourceFails`.
