@@ -7,8 +7,10 @@ printed its progress without end.
 
 **Cause:** It reported a suspended drain only for a node with slots, but chunks without a receiver stay too.
 
-**Fix:** It does so for every draining node that a group names.
+**Fix:** It does so for every node that a group names. That includes a dead one, whose chunks repair cannot rebuild
+either: the command hung for it in the same way, and the controller now gives the cause for it too.
 
 **Cost:** None.
 
-**Test:** `DrainProgressTest.SuspendedDrainOfAChunkSourceFails`.
+**Test:** `DrainProgressTest.SuspendedDrainOfAChunkSourceFails` and
+`StalledControlTest.StatusNamesTheCauseOfADeadChunkSourcesSuspendedDrain`.

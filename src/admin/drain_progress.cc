@@ -44,7 +44,8 @@ Result<bool> IsDrainComplete(const ClusterReport& report,
                        "run `declare-dead`",
                        QuoteText(node.node_id), report.redundancy.lost_object_count);
     }
-    if (node.state == NodeState::kDraining && !entry.IsDrained() && !report.drain_refusal.empty()) {
+    if ((node.state == NodeState::kDraining || node.state == NodeState::kDead) &&
+        !entry.IsDrained() && !report.drain_refusal.empty()) {
       return MakeError(StatusCode::kRefused,
                        "the drain of node {} is suspended until nodes join: {}",
                        QuoteText(node.node_id), EscapeText(report.drain_refusal));

@@ -65,8 +65,11 @@ TEST(DrainProgressTest, SuspendedDrainOfAChunkSourceFails) {
   observation.leader_status->nodes = {{{"node", node, "rack", 1, NodeState::kDraining}}};
   observation.statistics = {{.incarnation = node.incarnation, .chunk_count = 1}};
   observation.map.groups.emplace_back().chunk_sources = {node};
-  EXPECT_EQ(IsDrainComplete(BuildClusterReport(observation), {"node"}).GetCode(),
-            StatusCode::kRefused);
+  for (const NodeState state : {NodeState::kDraining, NodeState::kDead}) {
+    observation.leader_status->nodes[0].node.state = state;
+    EXPECT_EQ(IsDrainComplete(BuildClusterReport(observation), {"node"}).GetCode(),
+              StatusCode::kRefused);
+  }
 }
 
 TEST(DrainProgressTest, RackIncludesItsDeadNodes) {

@@ -89,8 +89,9 @@ ClusterStatus ClusterDriver::GetStatus() {
   for (const RegisteredNode& node : registry_.GetNodes()) {
     if (node.problem) status.diagnoses.push_back({node.info.node_id, *node.problem});
   }
-  if (absl::c_any_of(registry_.GetNodes(), [](const RegisteredNode& node) {
-        return node.is_draining && node.IsReachable();
+  if (absl::c_any_of(registry_.GetNodes(), [&](const RegisteredNode& node) {
+        return node.is_draining &&
+               (node.IsReachable() || node_statuses[node.GetIncarnation()].chunk_source_count > 0);
       })) {
     status.drain_refusal = scheduler_.ValidateDrain().GetMessage();
   }

@@ -102,6 +102,17 @@ TEST_F(StalledControlTest, StatusNamesTheCauseOfASuspendedDrain) {
   EXPECT_THAT(GetStatus().drain_refusal, testing::HasSubstr("would leave 6 nodes"));
 }
 
+TEST_F(StalledControlTest, StatusNamesTheCauseOfADeadChunkSourcesSuspendedDrain) {
+  FormCluster(8);
+  ASSERT_TRUE(CallController(DrainRequest{{"node-0"}}).IsOk());
+  DropRequests<ReleaseSourcesNotice>();
+  nodes[0].process->Crash();
+  nodes[1].process->Crash();
+  network.RunFor(5s);
+  ASSERT_GT(GetNodeStatus(nodes[0]).chunk_source_count, 0);
+  EXPECT_THAT(GetStatus().drain_refusal, testing::HasSubstr("would leave 6 nodes"));
+}
+
 TEST_F(StalledControlTest, NodeThatReturnsAfterAnotherTookItsIdIsListed) {
   FormCluster(20);
   nodes[0].process->Pause();
