@@ -4,6 +4,8 @@
 
 #include <future>
 
+#include "coding/checksum.h"
+#include "coding/reed_solomon.h"
 #include "gateway/commands.h"
 
 namespace stripecache {
@@ -30,11 +32,19 @@ bool IsHitOrMiss(const Result<ValueReply>& value) {
   return value.IsOk() || value.GetCode() == StatusCode::kMiss;
 }
 
+// If a holder fails or is late, each block of the range is decoded from one of every other chunk.
+// That part is limited to the share of `budget` that stays free beside the queued pipelines.
+uint64_t GetRangeWorkingBytes(const BufferBudget& budget, uint64_t size_bytes) {
+  const uint64_t decoding_bytes = kMaxChunkCount * (size_bytes + 2 * kBlockBytes);
+  return std::max(size_bytes + kPartialBlockBytes,
+                  std::min(decoding_bytes, budget.GetLimitBytes() / 4));
+}
+
 // Reads `size_bytes` at value.offset into a new value.buffer.
 Result<ObjectInfo> ReadRange(RedisSession& session, std::string_view key, uint64_t size_bytes,
                              ValueReply& value) {
   const GatewayContext& gateway = session.gateway;
-  const uint64_t working_bytes = size_bytes + kPartialBlockBytes;
+  const uint64_t working_bytes = GetRangeWorkingBytes(gateway.budget, size_bytes);
   const Duration timeout = gateway.options.stall_timeout;
   value.buffer = {};
   ASSIGN_OR_RETURN(value.buffer, session.memory.AllocateBuffer(size_bytes, working_bytes, timeout));

@@ -1,0 +1,62 @@
+"""--memory also covers the blocks from which the gateway decodes a range."""
+
+import concurrent.futures
+import os
+
+import pytest
+
+from gateway_harness import MIB, Gateway
+from harness import wait_until
+
+pytestmark = pytest.mark.release_only
+
+
+class MemoryLimitError(AssertionError):
+    pass
+
+
+@pytest.mark.parametrize(
+    ("killed_count", "limit_mib", "range_bytes"),
+    [
+        (1, 128, MIB),
+        pytest.param(
+            3,
+            64,
+            4096,
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=MemoryLimitError,
+                reason="with exactly k chunks, a range reads the whole stripe into scratch memory",
+            ),
+        ),
+    ],
+)
+def test_ranges_of_a_degraded_value_stay_within_the_memory_limit(
+    start_cluster, start_daemon, reserve_address, killed_count, limit_mib, range_bytes
+):
+    cluster = start_cluster(nodes=16, memory="128MB", groups=16)
+    value = os.urandom(80 * MIB)
+    cluster.set_value("degraded", value)
+    cluster.wait_for_exact_stripe("degraded")
+    holders = cluster.get_holder_indexes("degraded")
+    cluster.inject_fault("pause", 0, "controller")  # Prevents the repair.
+    for index in holders[:killed_count]:
+        cluster.inject_fault("kill", index)
+    address = reserve_address()
+    process = start_daemon(
+        "gateway", f"--listen={address}", f"--address={cluster.address}", f"--memory={limit_mib}MiB"
+    )
+    wait_until(lambda: "is listening" in process.read_log(), "the gateway listens")
+    gateway = Gateway(address, process)
+    idle_bytes = gateway.read_peak_memory()
+
+    def read_range(_):
+        return gateway.create_client().getrange("degraded", 0, range_bytes - 1)
+
+    with concurrent.futures.ThreadPoolExecutor(32) as pool:
+        for _ in range(4):
+            assert set(pool.map(read_range, range(32))) == {value[:range_bytes]}
+            # The stacks and small buffers of the connections are outside the limit.
+            used_mib = (gateway.read_peak_memory() - idle_bytes) // MIB
+            if used_mib > limit_mib + 8:
+                raise MemoryLimitError(f"the peak is {used_mib} MiB, and the limit {limit_mib} MiB")
