@@ -303,6 +303,34 @@ def test_restart_before_the_upgrade_is_final_keeps_the_memory(released_cluster, 
     assert_values_hit(cluster, cluster.values)
 
 
+@pytest.mark.parametrize(
+    "executables",
+    [(RELEASED_EXECUTABLE, EXECUTABLE), (EXECUTABLE, RELEASED_EXECUTABLE)],
+    ids=["upgrade", "rollback"],
+)
+def test_crash_of_all_nodes_keeps_the_records_if_the_release_changes(
+    request, released_cluster, executables
+):
+    cluster = released_cluster
+    crashing_executable, next_executable = executables
+    if crashing_executable != RELEASED_EXECUTABLE:
+        cluster.install_program(crashing_executable)
+        for node in cluster.nodes:
+            node.send_signal(signal.SIGHUP)
+        cluster.wait_for_logs("has moved")
+        cluster.wait_until_healthy()
+    assert_values_hit(cluster, cluster.values)
+    cluster.stop_nodes(signal.SIGKILL)
+    cluster.install_program(next_executable)
+    cluster.start_nodes()
+    cluster.wait_until_healthy()
+    for key, value in cluster.values.items():
+        result = cluster.run_command("get", key, expected_exit_code=None)
+        assert result.stdout == value or "no_record" in result.stderr
+    expect_known_issue(request, "earlier releases neither write nor read the state of a crash")
+    assert_values_hit(cluster, cluster.values)
+
+
 def test_released_node_keeps_its_records_if_its_successor_never_starts(
     request, released_cluster, tmp_path
 ):
