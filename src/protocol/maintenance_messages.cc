@@ -12,7 +12,8 @@ bool RestoreTask::IsCopy() const {
 }
 
 bool RestoreTask::MayHaveOriginal(const Address& node) const {
-  return (std::ranges::count(holders, node, &ChunkHolder::address) > 0) == IsCopy();
+  const auto holder = std::ranges::find(holders, node, &ChunkHolder::address);
+  return holder == holders.end() ? !IsCopy() : holder->index == index;
 }
 
 void RedundancySummary::Add(const RedundancySummary& other) {

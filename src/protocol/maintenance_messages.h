@@ -43,10 +43,13 @@ struct ProbeReply {
   std::vector<Address> retained_sources;
   // From a chunk source that needs memory for its slots. It asks for FreeSourceChunksNotice.
   bool requests_partial_release = false;
+  // A holder has recently failed a read of this node. Its tasks that copy from a chunk source may
+  // then name all holders of the stripe, so that it can decode instead.
+  bool has_failed_reads = false;
 
   STRIPECACHE_FIELDS(is_voter, clock, oldest_upload, has_garbage, record_digest, modification_count,
                      source_group_count, kAppended, misplaced_keys, kAppended, free_bytes,
-                     retained_sources, requests_partial_release)
+                     retained_sources, requests_partial_release, kAppended, has_failed_reads)
 };
 
 // Starts a maintenance round. The addressed incarnation answers in any epoch.
@@ -162,7 +165,7 @@ struct RestoreTask {
 
   STRIPECACHE_FIELDS(key, stripe, index, redundancy, holders)
   bool IsCopy() const;
-  // The original of a copy is on one of `holders`, and that of a decoded chunk on none of them.
+  // The original of a copy is on a holder of `index`, and that of a decoded chunk on no holder.
   bool MayHaveOriginal(const Address& node) const;
 };
 

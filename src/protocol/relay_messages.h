@@ -10,7 +10,7 @@ namespace stripecache {
 
 // Asks a node to send `body` to `destination` as a request of `type`, and to answer with the reply
 // or error that it gets. Fails with kUnreachableCode if it gets none within `timeout`, with
-// kInvalidArgument for a type that controllers and nodes do not exchange, and with kOverloaded.
+// kInvalidArgument for a type outside membership and maintenance rounds, and with kOverloaded.
 struct RelayRequest {
   static constexpr uint16_t kType = 90;
   static constexpr Role kRole = Role::kNode;

@@ -116,7 +116,7 @@ void RegisterCheckpointHandlers(NodeContext& context) {
       });
 }
 
-Checkpoint::Checkpoint(NodeContext& context, GroupIndex group, MemberList members,
+Checkpoint::Checkpoint(NodeContext& context, GroupIndex group, MemberList members, RelayMap relays,
                        std::optional<Version> fence, std::function<void(bool)> on_done)
     : context_(context),
       group_(group),
@@ -124,7 +124,7 @@ Checkpoint::Checkpoint(NodeContext& context, GroupIndex group, MemberList member
       fence_(fence),
       base_(context.store.GetVersions(group).floor),
       on_done_(std::move(on_done)),
-      calls_(context, group, context.options.maintenance.call_timeout) {
+      calls_(context, group, context.options.maintenance.call_timeout, std::move(relays)) {
   CollectPage("");
 }
 
@@ -221,7 +221,7 @@ void Checkpoint::SendSavedNotices(std::vector<KeyVersion> records) {
     return;
   }
   const SavedBatchNotice notice{group_, std::move(records)};
-  for (const Member& member : members_) SendNotice(context_.environment, member.address, notice);
+  for (const Member& member : members_) calls_.SendRoutedNotice(member.address, notice);
 }
 
 void Checkpoint::DropNextPage() {

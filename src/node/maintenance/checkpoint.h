@@ -26,7 +26,7 @@ class Checkpoint {
   // records of `members` are merged, and only superseded chunks are freed. `on_done` receives
   // whether every phase was acknowledged, and may destroy this object. Requires: the node votes in
   // `group`, and `members` is not empty.
-  Checkpoint(NodeContext& context, GroupIndex group, MemberList members,
+  Checkpoint(NodeContext& context, GroupIndex group, MemberList members, RelayMap relays,
              std::optional<Version> fence, std::function<void(bool)> on_done);
 
  private:

@@ -9,6 +9,12 @@
 #include "node/store/object_store.h"
 
 namespace stripecache {
+namespace {
+
+// Limits the time of one window, in multiples of call_timeout, while its holders keep sending.
+constexpr int kMaxSilenceCheckCount = 30;
+
+}  // namespace
 
 ChunkRestore::ChunkRestore(NodeContext& context, GroupIndex group, RestoreTask task,
                            std::shared_ptr<ChunkBuffer> buffer, Callbacks callbacks)
@@ -58,11 +64,21 @@ void ChunkRestore::ReadWindow() {
         ReadChunkRequest{group_, task_.key, source.id, offset_, size, /*is_background=*/true},
         std::bind_front(&ChunkRestore::HandleReadReply, this, index));
   }
-  timer_ = context_.environment.StartTimer(context_.options.maintenance.call_timeout, [this] {
+  ScheduleSilenceCheck(kMaxSilenceCheckCount);
+}
+
+// On a saturated link, a window can take longer than call_timeout in every attempt.
+void ChunkRestore::ScheduleSilenceCheck(int check_count) {
+  const TimePoint start_time = context_.environment.GetTime();
+  timer_ = context_.environment.StartTimer(context_.options.maintenance.call_timeout, [=, this] {
     std::vector<Address> silent_holders;
     for (size_t index = 0; index < sources_.size(); ++index) {
-      if (sources_[index].is_pending) silent_holders.push_back(task_.holders[index].address);
+      const Address& address = task_.holders[index].address;
+      const TimePoint receive_time = context_.environment.GetLastReceiveTime(address);
+      if (sources_[index].is_pending && (check_count == 1 || receive_time <= start_time))
+        silent_holders.push_back(address);
     }
+    if (silent_holders.empty()) return ScheduleSilenceCheck(check_count - 1);
     FinishRestore("repair.read_timeout", silent_holders);
   });
 }

@@ -49,6 +49,9 @@ class ChunkRestore {
 
   void ScheduleWindow();
   void ReadWindow();
+  // Fails the restore once a holder has sent nothing for call_timeout, or after `check_count`
+  // times.
+  void ScheduleSilenceCheck(int check_count);
   PayloadReceiver HandleReadReply(size_t source_index, Response<ReadChunkRequest> response);
   void HandleWindowReceived(size_t source_index, const Status& status);
   void DecodeWindow();

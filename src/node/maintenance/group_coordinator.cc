@@ -96,17 +96,47 @@ void GroupCoordinator::StartRound() {
   state_->is_round_running = true;
   if (std::exchange(state_->has_loss_since_round, false)) state_->settled_signature.reset();
   state_->interval = std::min(2 * state_->interval, options.idle_round_interval);
+  SendProbes();
+}
+
+void GroupCoordinator::SendProbes() {
+  std::vector<Address> candidates;
+  for (const Peer& peer : state_->peers) {
+    if (!peer.needs_relay && peer.member != context_.self)
+      candidates.push_back(peer.member.address);
+  }
+  const ProbeRequest probe{{}, context_.self.incarnation, state_->interval};
   for (Peer& peer : state_->peers) {
     peer.reply.reset();
     if (!peer.silent_since) peer.silent_since = context_.environment.GetTime();
-    state_->calls.AddCall(peer.member,
-                          ProbeRequest{{}, context_.self.incarnation, state_->interval},
-                          [&peer](const ProbeReply& reply) {
-                            peer.reply = reply;
-                            peer.silent_since.reset();
-                          });
+    std::optional<Address> relay = std::exchange(peer.relay, std::nullopt);
+    if (!relay && peer.needs_relay && !candidates.empty() &&
+        GetNodeState(context_.groups, peer.member) < NodeState::kUnreachable) {
+      relay = candidates[context_.environment.GetRandom() % candidates.size()];
+    }
+    peer.needs_relay = true;
+    const auto send_probe = [&](std::optional<Address> route) {
+      state_->calls.AddRoutedCall(peer.member, route, probe,
+                                  [&peer, route](const ProbeReply& reply) {
+                                    if (!peer.needs_relay) return;
+                                    peer.needs_relay = route.has_value();
+                                    peer.relay = route;
+                                    peer.reply = reply;
+                                    peer.silent_since.reset();
+                                  });
+    };
+    send_probe(std::nullopt);
+    if (relay) send_probe(relay);
   }
-  state_->calls.WaitForReplies([this](bool) { HandleProbeReplies(); });
+  state_->calls.WaitForReplies([this](bool) {
+    RelayMap relays;
+    for (const Peer& peer : state_->peers) {
+      if (peer.relay) relays[peer.member.address] = *peer.relay;
+    }
+    if (!relays.empty()) context_.environment.CountEvent("repair.relayed_round");
+    state_->calls.SetRelays(std::move(relays));
+    HandleProbeReplies();
+  });
 }
 
 void GroupCoordinator::HandleProbeReplies() {
@@ -158,16 +188,16 @@ void GroupCoordinator::HandleProbeReplies() {
 }
 
 void GroupCoordinator::StartCheckpoint(std::function<void(bool)> on_done) {
-  state_->checkpoint =
-      std::make_unique<Checkpoint>(context_, group_, state_->voters, state_->fence,
-                                   [this, on_done = std::move(on_done)](bool is_complete) {
-                                     state_->checkpoint = nullptr;
-                                     for (Peer& peer : state_->peers) {
-                                       if (is_complete && peer.reply && peer.reply->is_voter)
-                                         peer.may_lack_saved_notices = false;
-                                     }
-                                     on_done(is_complete);
-                                   });
+  state_->checkpoint = std::make_unique<Checkpoint>(
+      context_, group_, state_->voters, state_->calls.GetRelays(), state_->fence,
+      [this, on_done = std::move(on_done)](bool is_complete) {
+        state_->checkpoint = nullptr;
+        for (Peer& peer : state_->peers) {
+          if (is_complete && peer.reply && peer.reply->is_voter)
+            peer.may_lack_saved_notices = false;
+        }
+        on_done(is_complete);
+      });
 }
 
 Version GroupCoordinator::ChooseFence(const Version& clock) {
@@ -204,6 +234,7 @@ void GroupCoordinator::StartSurvey() {
   const MaintenanceOptions& options = context_.options.maintenance;
   GroupSurvey::Options survey_options{options.call_timeout, options.max_assigned_task_count};
   survey_options.keys = CollectMisplacedKeys();
+  survey_options.relays = state_->calls.GetRelays();
   uint32_t& source_group_count = state_->source_group_count;
   source_group_count = 1;
   std::vector<SurveyedNode> nodes;
@@ -217,6 +248,7 @@ void GroupCoordinator::StartSurvey() {
     if (peer.reply) {
       source_group_count = std::max(source_group_count, peer.reply->source_group_count);
       node.free_bytes = peer.reply->free_bytes;
+      node.has_failed_reads = peer.reply->has_failed_reads;
     }
     node.is_needed = is_source && IsSourceRetained(peer);
     node.lists_unneeded_chunks = is_source && !node.is_needed && state_->are_sources_fenced &&
@@ -270,7 +302,7 @@ void GroupCoordinator::HandleSurvey(SurveyResult result) {
       has_work = true;
       node.work.header = state_->calls.MakeHeader(node.member);
       node.work.silent_holders = silent_holders;
-      SendNotice(context_.environment, node.member.address, node.work);
+      state_->calls.SendRoutedNotice(node.member.address, node.work);
     }
   }
 
@@ -294,7 +326,7 @@ void GroupCoordinator::HandleSurvey(SurveyResult result) {
   StartCheckpoint([this, unneeded_sources, delay,
                    partial_releases = std::move(partial_releases)](bool is_complete) {
     for (const auto& [address, notice] : partial_releases) {
-      if (is_complete) SendNotice(context_.environment, address, notice);
+      if (is_complete) state_->calls.SendRoutedNotice(address, notice);
     }
     if (unneeded_sources.empty()) return FinishRound(delay);
     if (is_complete) {

@@ -44,6 +44,8 @@ class GroupCoordinator {
   struct Peer {
     Member member;
     std::optional<ProbeReply> reply;  // In this round.
+    bool needs_relay = false;         // It has not answered the latest direct probe.
+    std::optional<Address> relay;     // Of `reply`, unless that came directly.
     std::optional<TimePoint> silent_since;
     bool may_lack_saved_notices = true;  // It has completed no checkpoint since it began to vote.
   };
@@ -85,6 +87,8 @@ class GroupCoordinator {
 
   void ScheduleRound(Duration delay);
   void StartRound();
+  // Probes every peer directly, and also through a relay if the previous direct probe has failed.
+  void SendProbes();
   void HandleProbeReplies();
   void StartCheckpoint(std::function<void(bool)> on_done);
   Version ChooseFence(const Version& clock);

@@ -69,7 +69,7 @@ GroupSurvey::GroupSurvey(NodeContext& context, GroupIndex group, std::vector<Sur
       scan_(MakeScan(context, group, options_.keys)),
       indexed_slots_(context.groups.GetConfiguration(group)->current),
       on_done_(std::move(on_done)),
-      calls_(context, group, options.call_timeout),
+      calls_(context, group, options_.call_timeout, options_.relays),
       result_{.nodes = std::move(nodes)} {
   for (size_t index = 0; index < indexed_slots_.slots.size(); ++index) {
     indexed_slots_.slots[index].member.incarnation = static_cast<IncarnationId>(index);
@@ -222,13 +222,15 @@ void GroupSurvey::EvaluateStripe(const EntryView& entry, size_t row) {
     RestoreTask task{std::string(entry.key), stripe, static_cast<uint8_t>(restore.index),
                      static_cast<int8_t>(redundancy)};
     if (!is_copy && redundancy == 0 && std::exchange(has_first_spare, true)) task.redundancy = 1;
-    task.holders.reserve(is_copy ? 1 : reachable_count);
+    SurveyedNode& receiver = get_node(restore.position);
+    const bool may_decode =
+        !is_copy || (receiver.has_failed_reads && !plan.indexes_on_voters[restore.index]);
+    task.holders.reserve(may_decode ? reachable_count : 1);
     for (size_t position = 0; position < holdings.size(); ++position) {
       const int index = holdings[position].index;
-      if (is_copy ? index != restore.index : index == kNoChunk) continue;
+      if (may_decode ? index == kNoChunk : index != restore.index) continue;
       task.holders.push_back({get_node(position).member.address, static_cast<uint8_t>(index)});
     }
-    SurveyedNode& receiver = get_node(restore.position);
     result_.has_task_with_room |= holdings[restore.position].has_room;
     receiver.free_bytes = SubtractSaturating(receiver.free_bytes, stripe.GetChunkSize());
     AddTask(receiver, std::move(task));

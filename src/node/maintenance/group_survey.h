@@ -24,6 +24,7 @@ struct SurveyedNode {
   uint64_t free_bytes = UINT64_MAX;  // The survey subtracts the chunks that it assigns.
   bool is_dead = false;              // See IsHolderDead. The survey sets it.
   bool lists_unneeded_chunks = false;
+  bool has_failed_reads = false;  // See ProbeReply.
 
   RepairNotice work;  // Without a header. Has the most urgent tasks, in no order.
   // Whether the node holds, or may hold if it is unreachable, a referenced chunk that no voter has.
@@ -71,6 +72,7 @@ class GroupSurvey {
     Duration move_budget{0};
     // If set, every other stripe is known to have all its chunks in position. Sorted.
     std::optional<std::vector<std::string>> keys;
+    RelayMap relays;
   };
 
   // `nodes` follows GetChunkHolders of the group's configuration. `on_done` may destroy this

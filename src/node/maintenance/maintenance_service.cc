@@ -26,6 +26,7 @@ MaintenanceService::MaintenanceService(NodeContext& context, const UploadTracker
         ProbeReply reply = DescribeGroup(context_, uploads, request.header);
         reply.free_bytes = allocator_.OfferFreeBytes(request.header.group);
         reply.retained_sources = substitutes.ListRetainedSources(request.header.group);
+        reply.has_failed_reads = repair_queue_.HasFailedReads();
         const auto coordinator = coordinators_.find(request.header.group);
         if (reply.is_voter && coordinator != coordinators_.end()) {
           coordinator->second.HandleProbe(request);

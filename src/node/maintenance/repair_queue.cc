@@ -143,8 +143,8 @@ void RepairQueue::StartTasks() {
           context_.environment.StartTimer(std::max<Duration>(delay, 1ms), [this] { StartTasks(); });
       return;
     }
-    const auto& [group, task] = queue_.begin()->second;
-    if (IsTaskNeeded(group, task) && !StartTask(group, task)) {
+    const QueuedTask& next = queue_.begin()->second;
+    if (IsTaskNeeded(next.group, next.task) && !StartTask(next)) {
       continuation_timer_ = context_.environment.StartTimer(1ms, [this] { StartTasks(); });
       return;
     }
@@ -152,7 +152,9 @@ void RepairQueue::StartTasks() {
   }
 }
 
-bool RepairQueue::StartTask(GroupIndex group, RestoreTask task) {
+bool RepairQueue::StartTask(const QueuedTask& queued) {
+  const GroupIndex group = queued.group;
+  RestoreTask task = queued.task;
   const RestorePurpose purpose = allocator_.ClassifyTask(group, task);
   ChunkRestore::Callbacks callbacks{std::bind_front(&RepairQueue::ReserveReads, this)};
   if (purpose == RestorePurpose::kSubstitute || purpose == RestorePurpose::kBackup) {
@@ -171,10 +173,18 @@ bool RepairQueue::StartTask(GroupIndex group, RestoreTask task) {
   }
 
   const StripeId stripe_id = task.stripe.id;
-  callbacks.on_done = [this, stripe_id](const std::vector<Address>& failed_holders) {
+  callbacks.on_done = [this, stripe_id, queued](const std::vector<Address>& failed_holders) {
+    const TimePoint now = context_.environment.GetTime();
     for (const Address& address : failed_holders) {
-      avoided_holders_[address] =
-          context_.environment.GetTime() + 2 * context_.options.maintenance.call_timeout;
+      avoided_holders_[address] = now + 2 * context_.options.maintenance.call_timeout;
+      failed_reads_end_time_ = now + GetStallTimeout();
+    }
+    // The next round may come only after the holder's entry has expired. The retry therefore also
+    // precedes the queued tasks of the same redundancy.
+    if (!failed_holders.empty() && !queued.is_retry) {
+      const int8_t redundancy = queued.task.redundancy;
+      queue_.emplace_hint(queue_.lower_bound(redundancy), redundancy,
+                          QueuedTask{queued.group, queued.task, /*is_retry=*/true});
     }
     running_.erase(stripe_id);
     StartTasks();

@@ -14,7 +14,8 @@ namespace stripecache {
 // limits.
 Duration GetRepairCost(const NodeOptions& options, size_t read_count, uint64_t size_bytes);
 
-// A task that fails or does not fit is forgotten, because the group's next round assigns it again.
+// A task whose holder fails is repeated once without that holder. Otherwise, a task that fails or
+// does not fit is forgotten, because the group's next round assigns it again.
 class RepairQueue {
  public:
   // Registers the handler of RepairNotice.
@@ -22,11 +23,14 @@ class RepairQueue {
 
   // See MemoryReport::is_stalled.
   bool IsStalled() const;
+  // See ProbeReply::has_failed_reads.
+  bool HasFailedReads() const { return context_.environment.GetTime() < failed_reads_end_time_; }
 
  private:
   struct QueuedTask {
     GroupIndex group = 0;
     RestoreTask task;
+    bool is_retry = false;
   };
 
   struct Verification {
@@ -42,7 +46,7 @@ class RepairQueue {
   void RecordRejection(GroupIndex group, RestorePurpose purpose);
   void StartTasks();
   // Returns false if the task must stay queued, because substitutes are being freed for it.
-  bool StartTask(GroupIndex group, RestoreTask task);
+  bool StartTask(const QueuedTask& queued);
   bool CanStartTask() const;
   bool IsTaskNeeded(GroupIndex group, const RestoreTask& task) const;
   // Reduces task.holders to those that ChunkRestore should read. Returns false if too few remain.
@@ -57,6 +61,7 @@ class RepairQueue {
   std::map<GroupIndex, Verification> verifications_;
   // Holders that failed a read, and when they may be tried again.
   std::map<Address, TimePoint> avoided_holders_;
+  TimePoint failed_reads_end_time_ = TimePoint::min();
   // Of the latest series of tasks that found no memory.
   TimePoint first_rejection_time_;
   TimePoint last_rejection_time_;

@@ -2,24 +2,31 @@
 #pragma once
 
 #include <functional>
+#include <map>
+#include <optional>
 #include <utility>
 #include <vector>
 
 #include "node/membership/group_table.h"
 #include "node/node_context.h"
 #include "protocol/maintenance_messages.h"
+#include "protocol/relay_messages.h"
 
 namespace stripecache {
+
+// The relay for each address that this node cannot reach directly.
+using RelayMap = std::map<Address, Address>;
 
 // Bound to the epoch that the group has at construction. Reusable after each WaitForReplies.
 class GroupCalls {
  public:
   // Requires: the node holds `group`.
-  GroupCalls(NodeContext& context, GroupIndex group, Duration timeout)
+  GroupCalls(NodeContext& context, GroupIndex group, Duration timeout, RelayMap relays = {})
       : context_(context),
         group_(group),
         epoch_(context.groups.GetEpoch(group)),
-        timeout_(timeout) {}
+        timeout_(timeout),
+        relays_(std::move(relays)) {}
 
   GroupHeader MakeHeader(const Member& receiver) const {
     return {context_.groups.GetParameters().cluster_id, receiver.incarnation, group_, epoch_};
@@ -28,6 +35,13 @@ class GroupCalls {
   // Sets request.header and sends it. `on_reply` takes the reply, and runs only on success.
   template <typename Request, typename Callback>
   void AddCall(const Member& receiver, Request request, Callback on_reply) {
+    AddRoutedCall(receiver, FindRelay(receiver.address), std::move(request), std::move(on_reply));
+  }
+
+  // Like AddCall, but `relay` replaces the entry of the RelayMap.
+  template <typename Request, typename Callback>
+  void AddRoutedCall(const Member& receiver, const std::optional<Address>& relay, Request request,
+                     Callback on_reply) {
     request.header = MakeHeader(receiver);
     auto on_response = [this, on_reply = std::move(on_reply)](Response<Request> response) {
       if (response.status.IsOk()) {
@@ -36,9 +50,19 @@ class GroupCalls {
       }
       if (++response_count_ == calls_.size()) FinishCalls();
     };
-    calls_.push_back(
-        StartCall(context_.environment, receiver.address, request, std::move(on_response)));
+    calls_.push_back(StartRoutedCall(context_.environment, receiver.address, relay, request,
+                                     std::move(on_response), timeout_));
   }
+
+  template <typename Notice>
+  void SendRoutedNotice(const Address& address, const Notice& notice) const {
+    const std::optional<Address> relay = FindRelay(address);
+    if (!relay) return SendNotice(context_.environment, address, notice);
+    SendNotice(context_.environment, *relay, RelayedRequest(address, notice));
+  }
+
+  const RelayMap& GetRelays() const { return relays_; }
+  void SetRelays(RelayMap relays) { relays_ = std::move(relays); }
 
   // Runs `on_done` when every call has ended, at once if there is none, or at the timeout. Its
   // argument is whether all succeeded. It may destroy this object.
@@ -56,6 +80,11 @@ class GroupCalls {
   }
 
  private:
+  std::optional<Address> FindRelay(const Address& address) const {
+    const auto entry = relays_.find(address);
+    return entry != relays_.end() ? std::optional(entry->second) : std::nullopt;
+  }
+
   void FinishCalls() {
     const bool is_success = success_count_ == calls_.size();
     CancelCalls();
@@ -66,6 +95,7 @@ class GroupCalls {
   const GroupIndex group_;
   const Epoch epoch_;
   const Duration timeout_;
+  RelayMap relays_;
   std::vector<Handle> calls_;
   Handle timer_;
   size_t response_count_ = 0;

@@ -2,7 +2,9 @@
 
 #include <algorithm>
 
+#include "protocol/maintenance_messages.h"
 #include "protocol/membership_messages.h"
+#include "protocol/storage_messages.h"
 
 namespace stripecache {
 namespace {
@@ -15,6 +17,11 @@ struct UnparsedRequest : RelayRequest::Body {
   static constexpr uint16_t kType = Request::kType;
   using Reply = RelayRequest::Body;
 };
+
+template <typename Notice>
+void ForwardNotice(Environment& environment, RelayRequest request) {
+  SendNotice(environment, request.destination, UnparsedRequest<Notice>{{std::move(request.body)}});
+}
 
 }  // namespace
 
@@ -63,9 +70,24 @@ void RelayService::HandleRequest(RelayRequest request, const Responder<RelayRequ
       return ForwardCall<SealRequest>(std::move(request), responder);
     case GetMapRequest::kType:
       return ForwardCall<GetMapRequest>(std::move(request), responder);
+    case ProbeRequest::kType:
+      return ForwardCall<ProbeRequest>(std::move(request), responder);
+    case CollectRequest::kType:
+      return ForwardCall<CollectRequest>(std::move(request), responder);
+    case InstallRecordsRequest::kType:
+      return ForwardCall<InstallRecordsRequest>(std::move(request), responder);
+    case DropRequest::kType:
+      return ForwardCall<DropRequest>(std::move(request), responder);
+    case InventoryRequest::kType:
+      return ForwardCall<InventoryRequest>(std::move(request), responder);
     case ReleaseSourcesNotice::kType:
-      return SendNotice(context_.environment, request.destination,
-                        UnparsedRequest<ReleaseSourcesNotice>{{std::move(request.body)}});
+      return ForwardNotice<ReleaseSourcesNotice>(context_.environment, std::move(request));
+    case RepairNotice::kType:
+      return ForwardNotice<RepairNotice>(context_.environment, std::move(request));
+    case FreeSourceChunksNotice::kType:
+      return ForwardNotice<FreeSourceChunksNotice>(context_.environment, std::move(request));
+    case SavedBatchNotice::kType:
+      return ForwardNotice<SavedBatchNotice>(context_.environment, std::move(request));
     default:
       responder.SendError(MakeError(StatusCode::kInvalidArgument,
                                     "nodes do not relay message type {}", request.type));

@@ -1,4 +1,4 @@
-// Forwards requests between a controller and the nodes that it cannot reach directly.
+// Forwards requests from a controller or a coordinator to the nodes that it cannot reach directly.
 #pragma once
 
 #include <list>
