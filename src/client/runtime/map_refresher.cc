@@ -95,8 +95,11 @@ std::vector<Address> MapRefresher::ListSources(const ClientContext& context) con
   return sources;
 }
 
-void MapRefresher::FetchMap(const ClientContext& context) {
+Address MapRefresher::TakeNextSource(const ClientContext& context) {
   Environment& environment = context.environment;
+  // A suggested source may have an old map, so it gets only every second fetch.
+  was_source_suggested_ = suggested_source_ && !was_source_suggested_;
+  if (was_source_suggested_) return *std::exchange(suggested_source_, std::nullopt);
   if (untried_sources_.empty()) untried_sources_ = ListSources(context);
   std::swap(untried_sources_[environment.GetRandom() % untried_sources_.size()],
             untried_sources_.back());
@@ -107,6 +110,12 @@ void MapRefresher::FetchMap(const ClientContext& context) {
   if (unsuspected != untried_sources_.rend()) std::swap(*unsuspected, untried_sources_.back());
   const Address source = untried_sources_.back();
   untried_sources_.pop_back();
+  return source;
+}
+
+void MapRefresher::FetchMap(const ClientContext& context) {
+  Environment& environment = context.environment;
+  const Address source = TakeNextSource(context);
   last_event_time_ = environment.GetTime();
   // Many processes may start at once behind a slow link, which repeated requests would overload.
   if (!context.state.view.GetParameters()) {

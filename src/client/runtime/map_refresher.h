@@ -31,6 +31,8 @@ class MapRefresher {
   void RequestRefresh(const ClientContext& context);
   // Lets the next map replace this configuration even with an older one.
   void ReportFailingEpoch(GroupIndex group, const Epoch& epoch) { failing_epochs_[group] = epoch; }
+  // Makes `address`, which has just rejected a request as outdated, the next source.
+  void SuggestSource(const Address& address) { suggested_source_ = address; }
   // Fetches the map about once a minute while its feature level can still rise.
   void PollFeatureLevel(const ClientContext& context);
   // Asks the controllers at once, because an outage can end with entirely new members.
@@ -46,6 +48,7 @@ class MapRefresher {
 
   std::vector<Address> GetSeeds(const ClientContext& context) const;
   std::vector<Address> ListSources(const ClientContext& context) const;
+  Address TakeNextSource(const ClientContext& context);
   void FetchMap(const ClientContext& context);
   void FetchMapFrom(const ClientContext& context, const Address& source);
   void HandleMap(const ClientContext& context, const Address& source,
@@ -63,6 +66,8 @@ class MapRefresher {
   std::optional<NameResolver> seed_names_;
   std::vector<std::weak_ptr<Waiter>> waiters_;
   std::vector<Address> untried_sources_;
+  std::optional<Address> suggested_source_;
+  bool was_source_suggested_ = false;  // In the latest fetch.
   std::set<Address> failed_sources_;
   FailingEpochs failing_epochs_;
   std::deque<Handle> calls_;

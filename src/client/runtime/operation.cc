@@ -10,6 +10,8 @@ constexpr Duration kProgressCheckInterval = 50ms;
 constexpr Duration kFirstCheckDelay = 80ms;
 // A stall becomes a suspected outage after a quarter of the timeout, or at most this long.
 constexpr Duration kMaxProbeDelay = 2500ms;
+// How many newer epochs restart the timeout of one operation.
+constexpr int kMaxProgressEpochCount = 4;
 
 }  // namespace
 
@@ -42,11 +44,25 @@ void OperationBase::MarkDone() {
   map_waiter_ = nullptr;
 }
 
+GroupHeader OperationBase::MakeHeader(const GroupConfiguration& configuration,
+                                      const Member& receiver) {
+  // On a slow link, each epoch costs a round trip that is no silence of the members.
+  if (last_group_ == configuration.group && configuration.epoch > last_epoch_ &&
+      ++epoch_change_count_ <= kMaxProgressEpochCount) {
+    RecordProgress();
+  }
+  last_group_ = configuration.group;
+  last_epoch_ = configuration.epoch;
+  return {parameters_.cluster_id, receiver.incarnation, configuration.group, configuration.epoch};
+}
+
 void OperationBase::RecordFailure(const Address& address, ResponseBase& response) {
   last_failure_ = DescribeFailure(address, response.status);
   if (response.newer_configuration) {
     state_.view.MergeConfiguration(*std::exchange(response.newer_configuration, std::nullopt));
   }
+  if (response.status.GetCode() == StatusCode::kNotMember)
+    state_.map_refresher.SuggestSource(address);
   if (response.status.GetCode() == StatusCode::kUnavailable) {
     state_.health.SuspectNode(address, environment_.GetTime());
   }

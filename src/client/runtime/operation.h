@@ -57,11 +57,8 @@ class OperationBase {
     return {environment_, state_, timeout_, buffer_guard_, batch_index_};
   }
   Duration GetTimeout() const { return timeout_; }
-  GroupHeader MakeHeader(const GroupConfiguration& configuration, const Member& receiver) {
-    last_group_ = configuration.group;
-    last_epoch_ = configuration.epoch;
-    return {parameters_.cluster_id, receiver.incarnation, configuration.group, configuration.epoch};
-  }
+  // The first few moves to a newer epoch of the group count as progress.
+  GroupHeader MakeHeader(const GroupConfiguration& configuration, const Member& receiver);
   // Learns from a failed call: a newer configuration, a suspect, and the cause for a timeout.
   void RecordFailure(const Address& address, ResponseBase& response);
   // Restarts the timeout.
@@ -107,6 +104,7 @@ class OperationBase {
   std::shared_ptr<MapRefresher::Waiter> map_waiter_;
   std::optional<GroupIndex> last_group_;  // These two are those of the latest request.
   Epoch last_epoch_;
+  int epoch_change_count_ = 0;
 };
 
 // OutcomeType is Status or a Result.
