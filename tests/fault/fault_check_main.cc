@@ -15,7 +15,7 @@ namespace stripecache {
 namespace {
 
 struct Options : LocalCheckOptions {
-  Duration repair_time = 2min;
+  std::optional<Duration> repair_time;
   int restart_percent = 100;
   Duration drain_timeout = 5min;
   Duration abort_delay{0};
@@ -55,7 +55,8 @@ void PrintGetStatistics(const std::vector<KeyedCall>& calls, Duration start_time
   std::vector<double> latencies;
   std::map<int64_t, std::vector<double>> latencies_by_second;
   double total_bytes = 0;
-  for (const auto& [key_index, call, value_bytes, scheduled_time, is_lost, is_cancelled] : calls) {
+  for (const auto& [key_index, call, value_bytes, scheduled_time, miss_kind, is_cancelled] :
+       calls) {
     if (call.type != CallType::kGet || is_cancelled || scheduled_time < start_time ||
         scheduled_time >= end_time) {
       continue;
@@ -155,8 +156,13 @@ void AddCommands(Command& program, Options& options) {
     return command;
   };
   Command local = add_local_command("local", "Check a local cluster under continuous faults");
-  local.AddOption("--repair-time", &options.repair_time, "Time that repair may take");
-  local.SetAction([&] { return CheckContinuousFaults(options, options.repair_time); });
+  local.AddOption(
+      "--repair-time", &options.repair_time,
+      "Time that repair may take. Default: 30s, or 15/32 of --copy-time if that is more");
+  local.SetAction([&] {
+    return CheckContinuousFaults(options, options.repair_time.value_or(std::max<Duration>(
+                                              30s, options.copy_time * 15 / 32)));
+  });
 
   Command outage = add_local_command("outage", "Cut off racks of a local cluster for --duration");
   outage.AddOption("--failed-racks", &options.rack_count, "Number of racks; 0 measures a baseline")

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
 namespace stripecache {
 namespace {
@@ -24,9 +25,50 @@ size_t RemoveExplainedMisses(const Outage& outage, std::vector<KeyedCall>& calls
     }
   }
   return std::erase_if(calls, [&](const KeyedCall& entry) {
-    return is_affected && entry.is_lost && entry.call.end_time >= outage.start_time &&
-           entry.call.start_time <= end_time;
+    return is_affected && entry.miss_kind == RecordKind::kLost &&
+           entry.call.end_time >= outage.start_time && entry.call.start_time <= end_time;
   });
+}
+
+bool MayFail(const KeyedCall& entry, const std::optional<Outage>& outage) {
+  return entry.is_cancelled ||
+         (outage && outage->lacks_quorum(entry.key_index) &&
+          entry.call.end_time >= outage->start_time &&
+          entry.call.start_time <=
+              std::min(outage->end_time, outage->get_replacement_time(entry.key_index)));
+}
+
+// Lets the values of one key end at any time, unless a get has returned them after `end_time`, or
+// they were set after it.
+void AllowEvictions(Duration end_time, std::vector<KeyedCall>& calls) {
+  std::set<uint64_t> surviving_ids;
+  for (const KeyedCall& entry : calls) {
+    if (entry.call.start_time >= end_time) surviving_ids.insert(entry.call.value_id);
+  }
+  for (KeyedCall& entry : calls) {
+    if (!surviving_ids.contains(entry.call.value_id))
+      entry.call.earliest_loss_time = entry.call.start_time;
+  }
+}
+
+// Checks the reasons that exclude an eviction, in the calls of one key.
+Status CheckMissReasons(const std::vector<KeyedCall>& calls) {
+  Duration delete_time = Duration::max();
+  Duration expiry_time = Duration::max();
+  for (const KeyedCall& entry : calls) {
+    if (entry.call.type == CallType::kDelete)
+      delete_time = std::min(delete_time, entry.call.start_time);
+    expiry_time = std::min(expiry_time, entry.call.earliest_loss_time);
+  }
+  for (const KeyedCall& entry : calls) {
+    if (entry.miss_kind == RecordKind::kLost ||
+        (entry.miss_kind == RecordKind::kDeleted && entry.call.end_time < delete_time) ||
+        (entry.miss_kind == RecordKind::kExpired && entry.call.end_time < expiry_time)) {
+      return MakeError(StatusCode::kCorrupt, "nothing explains the reason `{}` of {}",
+                       GetRecordKindName(entry.miss_kind), FormatCall(entry.call));
+    }
+  }
+  return {};
 }
 
 }  // namespace
@@ -38,12 +80,7 @@ Status CheckHistory(const std::vector<KeyedCall>& calls, const HistoryCheckOptio
   for (KeyedCall entry : calls) {
     RecordedCall& call = entry.call;
     ++counts[{call.type, entry.is_cancelled ? StatusCode::kInterrupted : call.code}];
-    const std::optional<Outage>& outage = options.outage;
-    const bool may_fail = entry.is_cancelled || (outage && outage->lacks_quorum(entry.key_index) &&
-                                                 call.end_time >= outage->start_time &&
-                                                 call.start_time <= outage->end_time);
-    if (!call.IsComplete() && !may_fail) ++error_count;
-    if (options.allows_eviction) call.earliest_loss_time = call.start_time;
+    if (!call.IsComplete() && !MayFail(entry, options.outage)) ++error_count;
     call.start_time -= options.max_clock_error;
     call.end_time += options.max_clock_error;
     if (call.earliest_loss_time != Duration::max()) {
@@ -60,14 +97,11 @@ Status CheckHistory(const std::vector<KeyedCall>& calls, const HistoryCheckOptio
   uint64_t violation_count = 0;
   for (auto& [key_index, entries] : calls_by_key) {
     if (options.outage) explained_miss_count += RemoveExplainedMisses(*options.outage, entries);
+    Status status = CheckMissReasons(entries);
+    if (options.allows_eviction) AllowEvictions(options.eviction_end_time, entries);
     std::vector<RecordedCall> key_calls;
     for (const KeyedCall& entry : entries) key_calls.push_back(entry.call);
-    Status status = CheckLinearizability(key_calls);
-    if (const auto miss = std::ranges::find_if(entries, &KeyedCall::is_lost);
-        status.IsOk() && miss != entries.end()) {
-      status = {StatusCode::kCorrupt,
-                "no fault explains the reason `lost` of " + FormatCall(miss->call)};
-    }
+    if (status.IsOk()) status = CheckLinearizability(key_calls);
     if (!status.IsOk() && ++violation_count <= 3) {
       fmt::print("key {}: {}\n", key_index, status.GetMessage());
     }

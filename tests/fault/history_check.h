@@ -16,12 +16,18 @@ struct Outage {
   std::function<bool(uint64_t key_index)> is_key_affected = [](uint64_t) { return true; };
   // Whether they included more than N-Q members of the key's group.
   std::function<bool(uint64_t key_index)> lacks_quorum = [](uint64_t) { return false; };
+  // From when the controller must have replaced the absent members of the key's group.
+  std::function<Duration(uint64_t key_index)> get_replacement_time = [](uint64_t) {
+    return Duration::max();
+  };
 };
 
 struct HistoryCheckOptions {
   Duration max_clock_error{0};
   bool allows_errors = false;
   bool allows_eviction = false;
+  // Nothing is evicted afterwards. A get of each key must start between this time and any fault.
+  Duration eviction_end_time = Duration::max();
   std::optional<Outage> outage;
 };
 

@@ -13,15 +13,19 @@ class OutageHistoryTest : public testing::Test {
   void AddCall(Duration time, CallType type, uint64_t value_id) {
     calls_.push_back({.call = {type, StatusCode::kOk, value_id, time, time + 1s}});
   }
-  void AddMiss(Duration time, bool is_lost = true) {
+  void AddMiss(Duration time, RecordKind kind = RecordKind::kLost) {
     calls_.push_back(
-        {.call = {CallType::kGet, StatusCode::kMiss, 0, time, time + 1s}, .is_lost = is_lost});
+        {.call = {CallType::kGet, StatusCode::kMiss, 0, time, time + 1s}, .miss_kind = kind});
   }
   bool IsAccepted() const {
-    return CheckHistory(calls_, {.allows_eviction = allows_eviction_, .outage = outage_}).IsOk();
+    return CheckHistory(calls_, {.allows_eviction = allows_eviction_,
+                                 .eviction_end_time = eviction_end_time_,
+                                 .outage = outage_})
+        .IsOk();
   }
 
   bool allows_eviction_ = false;
+  Duration eviction_end_time_ = Duration::max();
   Outage outage_{10s, 11s, 100s};
   std::vector<KeyedCall> calls_;
 };
@@ -38,7 +42,7 @@ TEST_F(OutageHistoryTest, RejectsMissAfterOutage) {
 }
 
 TEST_F(OutageHistoryTest, RejectsMissWithOtherReason) {
-  AddMiss(50s, /*is_lost=*/false);
+  AddMiss(50s, RecordKind::kEvicted);
   EXPECT_FALSE(IsAccepted());
 }
 
@@ -62,7 +66,7 @@ TEST_F(OutageHistoryTest, RejectsReturnOfValueThatWasDeletedDuringOutage) {
 
 TEST_F(OutageHistoryTest, AcceptsOnlyPermanentMissAsEviction) {
   allows_eviction_ = true;
-  AddMiss(50s, /*is_lost=*/false);
+  AddMiss(50s, RecordKind::kEvicted);
   EXPECT_TRUE(IsAccepted());
   AddCall(101s, CallType::kGet, /*value_id=*/1);
   EXPECT_FALSE(IsAccepted());
@@ -71,6 +75,34 @@ TEST_F(OutageHistoryTest, AcceptsOnlyPermanentMissAsEviction) {
 TEST_F(OutageHistoryTest, RejectsLossInFullCache) {
   allows_eviction_ = true;
   AddMiss(101s);
+  EXPECT_FALSE(IsAccepted());
+}
+
+TEST_F(OutageHistoryTest, RejectsEvictionOfValueThatOutlastedTheEvictions) {
+  allows_eviction_ = true;
+  eviction_end_time_ = 3s;
+  AddMiss(101s, RecordKind::kNoRecord);
+  EXPECT_TRUE(IsAccepted());
+  AddCall(4s, CallType::kGet, /*value_id=*/1);
+  EXPECT_FALSE(IsAccepted());
+}
+
+TEST_F(OutageHistoryTest, RejectsDeleteOrExpiryWithoutCauseInFullCache) {
+  allows_eviction_ = true;
+  AddMiss(101s, RecordKind::kDeleted);
+  EXPECT_FALSE(IsAccepted());
+  calls_.back().miss_kind = RecordKind::kExpired;
+  EXPECT_FALSE(IsAccepted());
+  calls_.front().call.earliest_loss_time = 100s;
+  EXPECT_TRUE(IsAccepted());
+}
+
+TEST_F(OutageHistoryTest, RejectsErrorAfterReplacementOfAbsentMembers) {
+  outage_.lacks_quorum = [](uint64_t) { return true; };
+  outage_.get_replacement_time = [](uint64_t) { return Duration(60s); };
+  calls_.push_back({.call = {CallType::kGet, StatusCode::kUnavailable, 0, 59s, 69s}});
+  EXPECT_TRUE(IsAccepted());
+  calls_.push_back({.call = {CallType::kGet, StatusCode::kUnavailable, 0, 61s, 62s}});
   EXPECT_FALSE(IsAccepted());
 }
 

@@ -4,6 +4,7 @@
 
 #include <csignal>
 #include <future>
+#include <numeric>
 
 #include "common/file.h"
 #include "fault/eviction_check.h"
@@ -26,6 +27,8 @@ constexpr Duration kExitTimeout = 280s;
 constexpr Duration kRollbackDelay = 20s;
 // An outage of at most this duration must not evict, even for a first spare chunk.
 constexpr Duration kMaxTemporaryOutage = 20min;
+// With over a quarter of the nodes silent, their replacement starts after 34 s.
+constexpr Duration kReplacementTime = 45s;
 constexpr int kUnavailableExitCode = 3;
 constexpr auto kEveryKey = [](uint64_t /*key_index*/) { return true; };
 
@@ -69,6 +72,8 @@ struct LocalRun {
   ClusterDescription description;  // At the start.
   std::unique_ptr<Workload> workload;
   bool is_full = false;
+  Duration fill_end_time{0};    // The evictions for the fill have ended.
+  bool keeps_counters = false;  // No node restarts or reloads.
   MemoryDemand demand;
   std::vector<NodeStatistics> initial_statistics;
   FillerTotals initially_evicted;
@@ -94,6 +99,7 @@ Status StartRun(LocalCheckOptions options, LocalRun& run) {
   // The evictions for the last sets of the fill may still be in progress.
   for (bool is_settled = false; !is_settled;) {
     ASSIGN_OR_RETURN(const ClusterObservation before, run.workload->ObserveAllNodes());
+    run.fill_end_time = run.workload->GetTime();
     run.initially_evicted = run.workload->GetAllKeys();
     ASSIGN_OR_RETURN(ClusterObservation after, run.workload->ObserveAllNodes());
     is_settled = CountEvictions(before.statistics,
@@ -113,12 +119,17 @@ Status CheckMissingObjects(const LocalRun& run) {
   MemoryDemand demand = run.demand;
   demand.added_bytes = run.workload->GetFillerBytes() - demand.initial_bytes;
   const uint64_t missing_bytes = missing.size_bytes - run.initially_evicted.size_bytes;
+  const uint64_t missing_count = missing.object_count - run.initially_evicted.object_count;
   fmt::print("filler bytes: {}\nadded bytes: {}\nmissing bytes: {}\nmissing objects: {}\n",
-             demand.initial_bytes, demand.added_bytes, missing_bytes,
-             missing.object_count - run.initially_evicted.object_count);
+             demand.initial_bytes, demand.added_bytes, missing_bytes, missing_count);
   const EvictionCounts counts = CountEvictions(run.initial_statistics, observation.statistics);
   for (size_t index = 0; index < counts.size(); ++index) {
     fmt::print("evictions for {}: {}\n", kEvictionCauseNames[index], counts[index]);
+  }
+  const uint64_t eviction_count = std::reduce(counts.begin(), counts.end(), uint64_t{0});
+  if (run.keeps_counters && missing_count > eviction_count) {
+    return MakeError(StatusCode::kCorrupt, "{} objects are missing, but only {} were evicted",
+                     missing_count, eviction_count);
   }
   return CheckEvictions(counts, missing_bytes, demand);
 }
@@ -149,8 +160,10 @@ Status FinishRun(const LocalRun& run, const std::optional<Outage>& outage = std:
   const Duration elapsed_time = workload.GetTime() - start_time;
   // Repair may have discarded an object since the first pass.
   const Status evictions = CheckMissingObjects(run);
-  RETURN_IF_ERROR(
-      CheckHistory(workload.CopyCalls(), {.allows_eviction = run.is_full, .outage = outage}));
+  HistoryCheckOptions check{.allows_eviction = run.is_full, .outage = outage};
+  if (workload.GetFillerBytes() == run.demand.initial_bytes && run.demand.first_spare_bytes == 0)
+    check.eviction_end_time = run.fill_end_time;
+  RETURN_IF_ERROR(CheckHistory(workload.CopyCalls(), check));
   RETURN_IF_ERROR(evictions);
   RETURN_IF_ERROR(redundancy);
   RETURN_IF_ERROR(CheckPeakMemory(run.cluster->GetDescription()));
@@ -267,6 +280,17 @@ Status CheckRackOutage(const LocalCheckOptions& options, int rack_count, bool pa
           [&](uint64_t index) { return index < keys.size() && lacks_chunks(keys[index]); },
       .lacks_quorum =
           [&](uint64_t index) { return index < keys.size() && lacks_quorum(keys[index]); }};
+  // The controller needs fewer than Q absent members, 2m+1 nodes, and a quarter of all nodes.
+  const size_t present_count = run.description.nodes.size() - nodes.size();
+  outage.get_replacement_time = [&](uint64_t index) {
+    const std::set<std::string>& members = keys.at(index).members;
+    const bool is_replaceable =
+        count_absent(members) < ChooseQuorumSize(members.size(), parameters) &&
+        present_count > 2U * parameters.parity_chunk_count &&
+        4 * present_count >= run.description.nodes.size();
+    return is_replaceable ? outage.complete_time + kReplacementTime : Duration::max();
+  };
+  run.keeps_counters = true;
   RETURN_IF_ERROR(RunUnderLoad(workload, [&]() -> Status {
     std::this_thread::sleep_for(1s);
     outage.start_time = workload.GetTime();
@@ -300,6 +324,7 @@ Status CheckMassStop(const LocalCheckOptions& options) {
 Status CheckControllerFaults(const LocalCheckOptions& options) {
   LocalRun run;
   RETURN_IF_ERROR(StartRun(options, run));
+  run.keeps_counters = true;
   const auto inject_fault = [&](Fault fault, Duration duration) {
     Status status = run.cluster->InjectControllerFault(fault, 0);
     std::this_thread::sleep_for(duration);

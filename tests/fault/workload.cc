@@ -61,6 +61,14 @@ class ArrivalSchedule {
   TimePoint time_ = steady_clock::now();
 };
 
+RecordKind ParseMissKind(const Status& status) {
+  using enum RecordKind;
+  for (const RecordKind kind : {kDeleted, kEvicted, kExpired, kLost}) {
+    if (status.GetMessage() == GetRecordKindName(kind)) return kind;
+  }
+  return kNoRecord;
+}
+
 bool HasFullRedundancy(const Inspection& inspection) {
   if (!inspection.info) return true;
   std::set<int> indexes;
@@ -242,7 +250,7 @@ class Workload::Worker {
                    status.GetMessage());
     }
     calls_.push_back({options_.first_key_index + key_index, call, value_bytes, scheduled_time_,
-                      status.GetMessage() == "lost", is_cancelled});
+                      ParseMissKind(status), is_cancelled});
   }
 
   Duration GetTime() const { return steady_clock::now() - time_origin_; }

@@ -21,7 +21,7 @@ struct KeyedCall {
   uint64_t value_bytes = 0;
   // When the call was due. Zero for the initial sets and the final gets.
   Duration scheduled_time{0};
-  bool is_lost = false;  // A miss with the reason "lost".
+  RecordKind miss_kind = RecordKind::kNoRecord;  // The reason, if the call is a miss.
   bool is_cancelled = false;
 };
 

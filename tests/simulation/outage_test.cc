@@ -91,13 +91,12 @@ TEST_F(OutageTest, PauseBeyondEveryTimeoutLosesNothingAndCausesNoSurveys) {
   controller_options.failure_detection = {.dead_timeout = 210s, .removal_timeout = 5min};
   StartCluster(kNodeCount);
   for (size_t index = 0; index < kAbsentCount; ++index) GetNode(index).process->Pause();
-  // With N lowered, the chunks reach their new positions in up to 26 rounds.
-  GetNetwork().RunFor(8min);
+  GetNetwork().RunFor(3min);
   const size_t unreadable_count = CountUnreadableObjects();
   EXPECT_GT(unreadable_count, 0);
   EXPECT_EQ(SumRedundancy().degraded_object_count, unreadable_count);
   const uint64_t survey_count = GetNetwork().GetCounter("repair.survey");
-  GetNetwork().RunFor(2min);
+  GetNetwork().RunFor(10min);
   EXPECT_EQ(GetNetwork().GetCounter("repair.survey"), survey_count);
 
   ASSERT_TRUE(WaitUntil([&] { return GetNodeStatus(0).node.state == NodeState::kDead; }, 5min));

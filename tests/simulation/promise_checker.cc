@@ -48,7 +48,16 @@ void PromiseChecker::ObserveMessage(const SentMessage& message) {
     const auto reply = Deserialize<ReadStateReply>(message.body);
     for (const KeyedRecord& entry : reply->records)
       ObserveRecord(message.source, entry.key, entry.record);
+  } else if (message.is_error &&
+             (message.IsReplyTo<UploadRequest>() || message.IsReplyTo<CommitRequest>()) &&
+             Deserialize<ErrorReply>(message.body)->code == StatusCode::kFenced) {
+    last_fence_times_[message.destination] = cluster_.GetElapsedTime();
   }
+}
+
+bool PromiseChecker::WasWriteFenced(const Address& client, Duration start_time) const {
+  const auto entry = last_fence_times_.find(client);
+  return entry != last_fence_times_.end() && entry->second >= start_time;
 }
 
 void PromiseChecker::ObserveRecord(const Address& sender, const std::string& key,

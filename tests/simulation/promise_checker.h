@@ -27,6 +27,9 @@ class PromiseChecker {
   // Call it for every message.
   void ObserveMessage(const SentMessage& message);
 
+  // Whether a member has rejected an upload or commit of `client` as fenced since `start_time`.
+  bool WasWriteFenced(const Address& client, Duration start_time) const;
+
   uint64_t CreateValueId() { return ++last_value_id_; }
   // `record` is null if no commit was sent. `computation_start_time` is present for the result of a
   // leased computation.
@@ -69,6 +72,7 @@ class PromiseChecker {
   Status violation_;
   uint64_t last_value_id_ = 0;
   std::map<std::string, std::vector<ObservedCall>> calls_by_key_;
+  std::map<Address, Duration> last_fence_times_;  // By client.
   std::map<Version, Stripe> committed_stripes_;
   std::map<Version, RemovalTimes> removal_times_;  // By the value's version.
 };

@@ -26,7 +26,7 @@ void RandomClient::VerifyGet(int key_index) {
 }
 
 void RandomClient::VerifyWrite(int key_index, CallType type) {
-  BeginCall(key_index, !scenario_.has_early_fences);
+  BeginCall(key_index, /*must_succeed=*/true);
   StartWrite(type);
 }
 
@@ -67,7 +67,6 @@ void RandomClient::StartRandomCall() {
                                           : network_.DrawInteger(0, max_key_index)),
             !scenario_.has_unlimited_faults);
   if (is_read) return StartRead(/*transfers_value=*/network_.DrawBoolean(0.9));
-  must_succeed_ &= !scenario_.has_early_fences;
   if (!is_delete && network_.DrawBoolean(scenario_.lease_probability)) return StartComputation();
   StartWrite(is_delete ? CallType::kDelete : CallType::kSet);
   if (network_.DrawBoolean(scenario_.abandon_probability)) {
@@ -167,7 +166,10 @@ void RandomClient::FinishWrite(const Status& status) {
   call_.end_time = cluster_.GetElapsedTime();
   call_.code = status.GetCode();
   client_.process.CountEvent("simulation.write");
-  if (must_succeed_ && !status.IsOk()) {
+  const bool is_fenced_early =
+      scenario_.has_early_fences &&
+      checker_.WasWriteFenced(client_.process.GetAddress(), call_.start_time);
+  if (must_succeed_ && !status.IsOk() && !is_fenced_early) {
     checker_.ReportViolation(
         "failed_write",
         fmt::format("a write of {} by {} failed: {}", key_,

@@ -21,10 +21,12 @@ class RandomClient {
   void StopCalls() { is_stopped_ = true; }
   bool IsReadOnly() const { return is_read_only_; }
   bool IsIdle() const { return is_idle_; }
+  bool HasLastCallSucceeded() const { return call_.IsComplete(); }
   // Records a write in progress as if its client had crashed.
   void AbandonWrite();
 
-  // Each starts one call, which must succeed. Requires IsIdle() and a cluster without faults.
+  // Each starts one call, which must succeed unless Scenario::has_early_fences makes a member fence
+  // it. Requires IsIdle() and a cluster without faults.
   void VerifyGet(int key_index);
   void VerifyWrite(int key_index, CallType type);
 

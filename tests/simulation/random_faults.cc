@@ -107,7 +107,9 @@ void RandomFaults::RunRound() {
 // The nodes reach each other throughout, so none may lose a slot.
 void RandomFaults::RunControllerFaults() {
   operator_process_.CountEvent("simulation.controller_round");
-  const bool is_stable = WaitForStableSlots(cluster_);
+  if (!WaitForStableSlots(cluster_)) {
+    return checker_.ReportViolation("no_convergence", "slots move for 5 minutes without a fault");
+  }
   std::vector<GroupConfiguration> configurations;
   for (GroupIndex group = 0; group < scenario_.cluster.parameters.group_count; ++group) {
     configurations.push_back(cluster_.GetLatestConfiguration(group));
@@ -121,7 +123,6 @@ void RandomFaults::RunControllerFaults() {
       &RandomFaults::ChangeLeadership};
   std::erase_if(faults, [&](FaultFunction) { return network_.DrawBoolean(0.7); });
   RunFaults(faults, /*has_long_outage=*/true);
-  if (!is_stable) return operator_process_.CountEvent("simulation.unchecked_controller_round");
   for (const GroupConfiguration& previous : configurations) {
     const GroupConfiguration latest = cluster_.GetLatestConfiguration(previous.group);
     if (ListMembers(latest.current) != ListMembers(previous.current)) {
@@ -200,7 +201,7 @@ bool RandomFaults::HasTolerableLosses() const {
   for (const SimulatedNode& node : cluster_.GetNodes()) {
     if (destroyed_node_ids_.contains(node.id)) destroyed_addresses.insert(node.member.address);
   }
-  return has_lost_state_file_ && !groups_.MayNeedOperator(destroyed_addresses);
+  return !groups_.MayNeedOperator(destroyed_addresses);
 }
 
 void RandomFaults::RunOperatorCommands() {

@@ -148,7 +148,6 @@ class RandomFaults {
   Duration drain_timeout_{0};
   std::set<std::string> stopped_node_ids_;  // Of the nodes that will continue their incarnation.
   const bool loses_state_files_ = network_.DrawBoolean(0.25);
-  bool has_lost_state_file_ = false;
   std::map<std::string, std::string> old_state_files_;  // By node id.
   const SimulatedNode* rolled_back_node_ = nullptr;
   bool has_emptied_store_ = false;

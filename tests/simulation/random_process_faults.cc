@@ -120,7 +120,6 @@ void RandomFaults::KillAndRestartNode(SimulatedNode& node) {
 void RandomFaults::LoseStateFile(const SimulatedNode& node) {
   cluster_.LogEvent("fault: {} loses its state file", node.member.address.ip.back());
   groups_.RecordStateFileLoss(node.member.address);
-  has_lost_state_file_ = true;
 }
 
 // A rollback is undetectable. A group outvotes one if S is at least 3, and S is at least m+1.

@@ -13,6 +13,8 @@ constexpr Duration kRecoveryTimeout = 90s;
 constexpr Duration kRepairStallTimeout = 20s;
 // Three times what a node needs to decode all its chunks with k = 10.
 constexpr Duration kRepairTimeout = 3 * 10 * 256s;
+// With Scenario::has_early_fences, a checkpoint can fence a write in a cluster without faults.
+constexpr int kMaxFencedWriteCount = 8;
 
 Duration GetConvergenceTimeout(const Scenario& scenario) {
   // Small pages make a round take seconds, and it may repair or declare lost only one key.
@@ -100,9 +102,16 @@ class Simulation {
   }
 
   void VerifyWrite(int key_index, CallType type) {
-    RandomClient& writer = network_.DrawElement(clients_);
-    (writer.IsReadOnly() ? clients_.front() : writer).VerifyWrite(key_index, type);
-    WaitForClients();
+    RandomClient& candidate = network_.DrawElement(clients_);
+    RandomClient& writer = candidate.IsReadOnly() ? clients_.front() : candidate;
+    for (int count = 0; count < kMaxFencedWriteCount; ++count) {
+      writer.VerifyWrite(key_index, type);
+      WaitForClients();
+      if (checker_.HasViolation() || writer.HasLastCallSucceeded()) return;
+    }
+    checker_.ReportViolation(
+        "failed_write", fmt::format("{} consecutive writes of {} were fenced", kMaxFencedWriteCount,
+                                    GetScenarioKey(key_index)));
   }
 
   void FillCache() {
