@@ -82,19 +82,60 @@ TEST_F(HostTableTest, ProcessThatClaimsTheLinkWithoutUsingItDelaysOthersForMilli
   EXPECT_LT(get.latency, GetLinkTime(kLargeSize) + 15ms);
 }
 
-TEST_F(HostTableTest, ShortGetPassesAProcessThatTakesTheOthersForStalled) {
-  SimulatedClient& first = AddProcess();
-  SimulatedClient& second = AddProcess();
-  LinkShare stalled_process(table_->downlink);
-  stalled_process.PublishState(first_process_->GetTime(), 100ms, 1, {});
-  for (int count = 0; count < 3; ++count) StartGet(first);
-  const Get& short_get = StartGet(second, "short");
-  network_.RunFor(12ms);
-  second.process.Pause();
-  network_.RunFor(25ms);
-  second.process.Resume();
-  ASSERT_TRUE(WaitForValue(short_get, short_value_));
-  EXPECT_LT(short_get.latency, 37ms + GetLinkTime(2 * kMiB) + 3ms);
+// The process of a short get is paused, and another process fills the window meanwhile.
+class StalledHostTableTest : public HostTableTest {
+ protected:
+  // The simulated link queues one piece of a payload at a time, of at most one block, so later
+  // requests would overtake the rest. Each of these chunks therefore crosses it as one piece.
+  static constexpr uint64_t kShortBytes = 10 * kBlockBytes;
+
+  StalledHostTableTest() {
+    CHECK(cluster_.RunOperation<WriteOperation>(client_, Write{"short", Segments{AsBytes(value_)}})
+              .IsOk());
+    network_.SetMessageFilter(
+        [](const SentMessage&) { return MessageFault{.max_piece_bytes = 1024 * kGiB}; });
+    // A get of kLargeSize would soon have fewer remaining bytes than the short one, and precede it.
+    StoreValue(2 * kLargeSize);
+  }
+
+  void StartLongGets() {
+    stalled_process_.PublishState(first_process_->GetTime(), 100ms, 1, {});
+    for (int count = 0; count < 3; ++count) StartGet(first_);
+  }
+  // Returns the time from the end of the pause to the end of `short_get`.
+  Duration PauseAndFinishGet(const Get& short_get) {
+    second_.process.Pause();
+    network_.RunFor(25ms);
+    second_.process.Resume();
+    const TimePoint resume_time = network_.GetTime();
+    EXPECT_TRUE(WaitForValue(short_get, value_));
+    return network_.GetTime() - resume_time;
+  }
+
+  const std::string value_ = MakeValue(kShortBytes);
+  SimulatedClient& first_ = AddProcess();
+  SimulatedClient& second_ = AddProcess();
+  LinkShare stalled_process_{table_->downlink};
+};
+
+TEST_F(StalledHostTableTest, ShortGetPassesAProcessThatTakesTheOthersForStalled) {
+  StartLongGets();
+  const Get& short_get = StartGet(second_, "short");
+  const LinkScheduler& scheduler = second_.state.scheduler;
+  ASSERT_TRUE(network_.RunUntil(
+      [&] { return scheduler.HasBacklog() && scheduler.GetOutstandingBytes() > kBlockBytes; }));
+  // The queue on the link has 1 MiB.
+  EXPECT_LT(PauseAndFinishGet(short_get), GetLinkTime(kMiB + kShortBytes) + 3ms);
+}
+
+TEST_F(StalledHostTableTest, ShortGetWithoutOutstandingBytesEndsTheStallWithOneRequest) {
+  stalled_process_.PublishState(first_process_->GetTime(), 100ms, kGiB, {0, kGiB});
+  const Get& short_get = StartGet(second_, "short");
+  network_.RunFor(5ms);
+  ASSERT_EQ(second_.state.scheduler.GetOutstandingBytes(), 0);
+  StartLongGets();
+  // That request waits for one queue, and the others for a second one.
+  EXPECT_LT(PauseAndFinishGet(short_get), GetLinkTime(2 * kMiB) + 3ms);
 }
 
 TEST_F(HostTableTest, ProcessesThatNoticeAStallTogetherSendOneRequestEach) {
