@@ -134,7 +134,7 @@ def assert_crashes_keep_every_chunk(cluster, is_reload):
         node.wait()
         node = cluster.start_daemon(*node.args[1:])
     inherited_sizes = set()
-    for _ in range(6):
+    for _ in range(12):
         wait_for_log(node.log_path, "of chunks from the previous process")
         assert "invalid" not in node.read_log()
         inherited_sizes.add(node.read_log().split("inherited ")[1].split(" of chunks")[0])

@@ -518,6 +518,6 @@ def test_snapshot_is_not_used_after_an_incarnation_that_missed_its_keeper(
 
 def test_crashes_while_memory_is_moving_keep_every_chunk(supervised_cluster):
     cluster = supervised_cluster
-    store_values(cluster, 24)
+    store_values(cluster, 40)
     cluster.wait_until_healthy()
     assert_crashes_keep_every_chunk(cluster, is_reload=True)
