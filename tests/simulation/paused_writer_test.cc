@@ -45,5 +45,38 @@ TEST_F(PausedWriterTest, DelayedCommitOfAnUnreadableStripeKeepsThePreviousValue)
   EXPECT_EQ(GetValue(), "v1");
 }
 
+class DelayedWriterTest : public ScriptedTestFixture {
+ protected:
+  DelayedWriterTest() {
+    options.node.maintenance.idle_round_interval = 1s;
+    StartCluster(/*slot_count=*/3, /*node_count=*/3);
+  }
+};
+
+TEST_F(DelayedWriterTest, SetsSucceedWhileEachRoundTripIsJustBelowTheFenceDelay) {
+  AddRule({.extra_delay = 2200ms}, [](const SentMessage& message) {
+    return message.IsReplyTo<ReserveRequest>() || message.IsReplyTo<UploadRequest>();
+  });
+  // Some checkpoint falls between the last chunk and the commit of one of these sets.
+  for (int count = 0; count < 20; ++count) {
+    StartWrite(nullptr, {}, "other");
+    GetNetwork().RunFor(count * 300ms);
+    EXPECT_EQ(SetValue("v2"), StatusCode::kOk);
+  }
+  EXPECT_EQ(GetNetwork().GetCounter("data.fenced"), 0);
+}
+
+TEST_F(DelayedWriterTest, StartsAgainIfItsVersionWasFencedBeforeTheCommit) {
+  AddRule(kHold, [](const SentMessage& message) { return message.IsReplyTo<UploadRequest>(); });
+  WriteOperation& write = StartWrite("v2");
+  WaitUntil([&] { return held_count == 3; });
+  client->process.Pause();
+  ReleaseMessages();
+  GetNetwork().RunFor(60s);
+  client->process.Resume();
+  EXPECT_EQ(FinishWrite(write), StatusCode::kOk);
+  EXPECT_EQ(GetValue(), "v2");
+}
+
 }  // namespace
 }  // namespace stripecache

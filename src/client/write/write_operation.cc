@@ -143,11 +143,14 @@ void WriteOperation::SendReservation(
       *this, group_, std::move(request),
       [this, on_accepted = std::move(on_accepted)](const auto& replies) {
         if (replies.IsOk()) return on_accepted(*replies);
+        if (replies.GetCode() == StatusCode::kFenced && writer_)
+          return HandleFailedAttempt(replies.GetStatus());
         Abort(replies.GetCode() == StatusCode::kConflict
                   ? Status(StatusCode::kConflict, "the lease expired, or the key was written")
                   : replies.GetStatus());
       },
       [this](const Response<ReserveRequest>& response) {
+        if (response.status.GetCode() == StatusCode::kFenced && writer_) return Vote::kAbort;
         return response.status.IsOk() && write_.lease_id != 0 && !response.reply.is_lease_valid
                    ? Vote::kReject
                    : GetDefaultVote(response);

@@ -264,6 +264,11 @@ Result<ReserveReply> DataService::HandleReserve(const ReserveRequest& request) {
       !status.IsOk() && status.GetCode() != StatusCode::kFenced) {
     return status;
   }
+  if (request.precedes_commit) {
+    // The writer can still start again, which it cannot after its commit.
+    RETURN_IF_ERROR(CheckFence(group, request.version));
+    uploads_.ExpectCommit(group, request.version, context_.options.maintenance.fence_delay);
+  }
   return ReserveReply{previous_clock, leases_.HandleReserve(request)};
 }
 
