@@ -4,11 +4,11 @@
 - **Symptom:** `set_object`, or a coroutine's result, blocked the loop forever.
 - **Cause:** The fix for DuckDB's results read every `RecordBatchReader` on the loop's thread.
 - **Fix:** A reader that cannot be DuckDB's, because `duckdb` is not imported or it is a subclass, is read on a
-  conversion thread. `set_object` reads any other on a new thread, and blocks the loop only until it sees that
-  thread waiting in `threading`, outside fsspec.
-- **Open:** With `duckdb` imported, a coroutine's result is still read on the loop's thread, and `set_object` does not
-  detect waits in C code, such as `SimpleQueue.get`. DuckDB's reader and one from `from_batches` have the same type and
+  conversion thread. Any other is read on a new thread, and the loop is blocked only until that
+  thread waits in `threading`, outside fsspec.
+- **Open:** With `duckdb` imported, a wait in C code, such as `SimpleQueue.get`,
+  is not detected. DuckDB's reader and one from `from_batches` have the same type and
   no visible referents, and another query ends DuckDB's without an error, so a wrong guess would store a truncated table.
 - **Cost:** With `duckdb` imported, such a call blocks the loop for 1 s. A generator that reads from DuckDB and also waits
   in `threading` is not protected from other queries.
-- **Test:** `test_event_loop_can_feed_a_reader`, of which one case is expected to fail
+- **Test:** `test_event_loop_can_feed_a_reader`; `test_event_loop_can_feed_a_reader_that_waits_in_c_code` is expected to fail

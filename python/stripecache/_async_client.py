@@ -265,6 +265,9 @@ class AsyncClient(MemoizingClient):
             resources.conversion_executor, contextvars.copy_context().run, function, *arguments
         )
 
+    def _runs_on_event_loop(self) -> bool:
+        return True
+
     def _get_close_callbacks(self) -> MutableSet[Callable[[], None]]:
         return get_loop_resources().close_callbacks
 

@@ -7,7 +7,7 @@ T = TypeVar("T")
 
 
 class StepRunner:
-    """Runs the steps of a call without suspending. AsyncClient overrides both methods."""
+    """Runs the steps of a call without suspending. AsyncClient overrides the methods."""
 
     async def _call_method(self, target: object, method: str, *arguments: object) -> Any:
         """Calls a method of the native client or of a lease."""
@@ -18,6 +18,9 @@ class StepRunner:
     ) -> T:
         """Calls a function that would block an event loop, unless `runs_inline`."""
         return function(*arguments)
+
+    def _runs_on_event_loop(self) -> bool:
+        return False
 
 
 def run_coroutine(coroutine: Coroutine[Any, Any, T]) -> T:

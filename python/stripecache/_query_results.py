@@ -107,8 +107,11 @@ def can_read_from_duckdb(value: object) -> bool:
 
 async def await_computed_result(runner: StepRunner, value: object) -> Any:
     """Runs fetch_computed_result, and suspends only for a reader that no DuckDB query can end."""
-    runs_inline = not READER_TYPES.contains_type(type(value)) or can_read_from_duckdb(value)
-    return await runner._run_function(runs_inline, fetch_computed_result, value)
+    is_reader = READER_TYPES.contains_type(type(value))
+    if is_reader and can_read_from_duckdb(value) and runner._runs_on_event_loop():
+        future = start_fetch(value)
+        return await runner._run_function(future.done(), future.result)
+    return await runner._run_function(not is_reader, fetch_computed_result, value)
 
 
 def start_fetch(value: object) -> Future[object]:

@@ -6,6 +6,7 @@ import inspect
 import queue
 import subprocess
 import sys
+import time
 
 import pytest
 
@@ -64,9 +65,7 @@ def test_result_of_a_coroutine_is_fetched_before_other_callbacks_run(async_cache
     events = []
 
     def generate_batches():
-        # Another thread would give the event loop time for its callback.
-        if asyncio._get_running_loop() is None:
-            events.append("other thread")
+        time.sleep(0.2)  # An event loop that is not blocked runs its callback meanwhile.
         events.append("fetch")
         yield pa.record_batch({"number": [1]})
 
@@ -133,22 +132,8 @@ def test_async_set_object_raises_only_when_awaited(async_cache):
         asyncio.run(call)
 
 
-@pytest.mark.parametrize(
-    ("method", "has_duckdb"),
-    [
-        ("set_object", False),
-        ("set_object", True),
-        ("get_or_compute", False),
-        ("memoize", False),
-        pytest.param(
-            "get_or_compute",
-            True,
-            marks=pytest.mark.xfail(
-                strict=True, raises=queue.Empty, reason="the reader may be DuckDB's"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("has_duckdb", [False, True])
+@pytest.mark.parametrize("method", ["set_object", "get_or_compute", "memoize"])
 def test_event_loop_can_feed_a_reader(cache, async_cache, monkeypatch, method, has_duckdb):
     monkeypatch.setattr(_query_results, "READER_CHECK_INTERVAL_SECONDS", 0.02)
     if not has_duckdb:
@@ -174,6 +159,21 @@ def test_event_loop_can_feed_a_reader(cache, async_cache, monkeypatch, method, h
 
     asyncio.run(store_reader())
     assert cache.get_object(key).to_pydict() == {"a": [1]}
+
+
+@pytest.mark.xfail(strict=True, raises=queue.Empty, reason="DuckDB also waits in C code")
+def test_event_loop_can_feed_a_reader_that_waits_in_c_code(async_cache, monkeypatch):
+    monkeypatch.setattr(_query_results, "READER_CHECK_INTERVAL_SECONDS", 0.02)
+    batch, batches = pa.record_batch({"a": [1]}), queue.SimpleQueue()
+
+    async def store_reader():
+        asyncio.get_running_loop().call_soon(batches.put, batch)
+        source = (batches.get(timeout=1) for _ in range(1))
+        reader = pa.RecordBatchReader.from_batches(batch.schema, source)
+        await async_cache.set_object("fed/simple_queue", reader)
+        return await async_cache.get_object("fed/simple_queue")
+
+    assert asyncio.run(store_reader()).to_pydict() == {"a": [1]}
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it would race with other queries")
