@@ -188,7 +188,7 @@ void AddControllerCommand(Command& program) {
   command.AddOption("--replacement-timeout", &detection.replacement_timeout,
                     "Time until other nodes take over from a silent one");
   command.AddOption("--dead-timeout", &detection.dead_timeout,
-                    "Time until a silent node is shown as dead");
+                    "Time until a silent node is dead, and repair may evict for it");
   command.SetAction([arguments] { return RunController(*arguments); });
 }
 
