@@ -33,9 +33,9 @@ struct ClientOptions {
   std::chrono::nanoseconds timeout = std::chrono::seconds(10);
   // Polled on the calling thread every 50 ms while a call waits. True ends it with kInterrupted.
   std::function<bool()> is_interrupted;
-  // Limit on open connections. 0 selects three quarters of the file descriptor limit.
+  // Limit on open connections. 0 selects half of the file descriptor limit.
   size_t max_connection_count = 0;
-  // Comma-separated name=value overrides for benchmarks, such as "read_policy=all". The names are
+  // Comma-separated name=value overrides for benchmarks, such as "share_transfers=0". The names are
   // listed in docs/client.md.
   std::string tuning;
   // Whether to share connections with the process's other Clients that have the same token, tuning
@@ -127,8 +127,10 @@ class CallRunner;
 // A connection to one cluster. Thread-safe and usable after fork.
 //
 // Reads fail with kMiss or kUnavailable, and writes with kRefused or kOutcomeUnknown. Every call
-// can also fail with kInvalidArgument, kUnauthenticated or kInterrupted. No call accesses a buffer
-// after it returns. After a failed read, the contents of the buffer are unspecified.
+// can also fail with kInvalidArgument, kUnauthenticated or kInterrupted, or with kSystemError if
+// the process lacks memory, threads or descriptors. A read of bytes that fail verification ends with
+// kCorrupt. No call accesses a buffer after it returns. After a failed read, the contents of the
+// buffer are unspecified.
 class Client {
  public:
   // Validates `options`. Connections open on first use.
