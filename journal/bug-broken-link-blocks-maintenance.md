@@ -15,5 +15,6 @@ without the failed holder, and so decodes.
 
 **Cost.** One more probe in each round for a silent node that the map calls up. One appended byte in the probe's reply. Nodes of
 0.3.0 relay none of these requests. An optional move between the two ends of the link, or the removal of a duplicate, still waits for it.
+A member that only a relay reaches counts as a holder, so its chunks are rebuilt only once the controller replaces it.
 
 **Tests.** `BrokenLinkTest`.

@@ -261,6 +261,12 @@ MUTATIONS = [
         "!node.is_needed",
     ),
     Mutation(
+        "round-without-relay",
+        "src/node/maintenance/group_coordinator.cc",
+        "if (relay) send_probe(relay);",
+        "",
+    ),
+    Mutation(
         "free-original-before-move",
         "src/node/maintenance/repair_queue.cc",
         "callbacks.on_stored = std::bind_front(&RepairQueue::CompleteMove, this, group, task);",

@@ -27,6 +27,13 @@ class LinkReadTest : public ClientTest {
     return client;
   }
 
+  // Payloads then cross a link in pieces of its window_bytes. Each piece queues anew, so random
+  // ones would add milliseconds to a latency.
+  void DisableRandomPieces() {
+    network_.SetMessageFilter(
+        [](const SentMessage&) { return MessageFault{.max_piece_bytes = 1024 * kGiB}; });
+  }
+
   Get& StartGet(SimulatedClient& client, const std::string& key = kKey) {
     Get& get = gets_.emplace_back();
     get.operation.emplace(client.GetContext(), key, MakeGetOptions(get.buffer));

@@ -92,8 +92,7 @@ class StalledHostTableTest : public HostTableTest {
   StalledHostTableTest() {
     CHECK(cluster_.RunOperation<WriteOperation>(client_, Write{"short", Segments{AsBytes(value_)}})
               .IsOk());
-    network_.SetMessageFilter(
-        [](const SentMessage&) { return MessageFault{.max_piece_bytes = 1024 * kGiB}; });
+    DisableRandomPieces();
     // A get of kLargeSize would soon have fewer remaining bytes than the short one, and precede it.
     StoreValue(2 * kLargeSize);
   }

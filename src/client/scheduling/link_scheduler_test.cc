@@ -37,6 +37,7 @@ TEST_F(LinkSchedulerTest, GetsThatQueueBeyondTheTimeoutFillTheLinkWithoutWaste) 
 }
 
 TEST_F(LinkSchedulerTest, ShortGetPassesLongOnes) {
+  DisableRandomPieces();
   const std::string long_value = StoreValue(kLargeSize);
   const std::string short_value = MakeValue(kMiB);
   ASSERT_TRUE(
@@ -47,8 +48,8 @@ TEST_F(LinkSchedulerTest, ShortGetPassesLongOnes) {
   network_.RunFor(15ms);
   const Get& short_get = StartGet(client, "short");
   ASSERT_TRUE(WaitForValue(short_get, short_value));
-  // It waits for two round trips and for the queue on the link, which is at most 1 MiB.
-  EXPECT_LT(ToSeconds(short_get.latency - 2ms), GetLinkSeconds(kGigabitLink, 2 * kMiB));
+  // It waits for the queue on the link, which is at most 1 MiB.
+  EXPECT_LT(ToSeconds(short_get.latency), GetLinkSeconds(kGigabitLink, 2 * kMiB));
   EXPECT_TRUE(WaitForValue(gets_.front(), long_value));
 }
 
