@@ -4,7 +4,7 @@
 
 **Fixed: a restart on 0.2.0 lost the chunks.** That release connects only to the base name. Until the upgrade is finalized, the keeper of an
 ended node that had all its memory now listens there too. A later release tries that name through its proxy, which would get no records, so the keeper
-refuses a peer with the proxy's process name, or one that it cannot identify. The cost is one fork at such a start. 0.2.0 still takes no records,
+refuses a peer with the proxy's process name, or one that it cannot identify. It binds the name before it lists the rows, which took longer than a restart. The cost is one fork at such a start or reload. 0.2.0 still takes no records,
 as at its own restarts. `test_restart_before_the_upgrade_is_final_keeps_the_memory`.
 
 **Open.** Chunks cost objects only if more than m holders lose them before repair, and records only if 10 of 16 members do. These conclusions are
@@ -13,7 +13,7 @@ from reading the code; no fix was built.
 | case | loses | why it stays | test, expected to fail |
 | --- | --- | --- | --- |
 | The successor of a 0.2.0 node dies before its first step. | records | That release puts its snapshot in a descriptor that only the successor has, and its keeper sends only the inventory. No later code runs before the loss. | `test_released_node_keeps_its_records_if_its_successor_never_starts` |
-| A node crashes, and restarts on another release, one of which is 0.3.0 or earlier. | records | An old keeper sends no membership state. An old successor verifies no checksums, so a snapshot for it could make it vote with torn records. | `test_crash_of_all_nodes_and_a_rollback_keep_every_object` |
+| A node crashes, and restarts on another release, one of which is 0.3.0 or earlier. | records | An old keeper sends no membership state. An old successor verifies no checksums, so a snapshot for it could make it vote with torn records. | `test_crash_of_all_nodes_keeps_the_records_if_the_release_changes` |
 | A node crashes during a change of its membership state. A faulty release may do that on every node. | records | The state is torn, and the state file has no transfers or acceptances. Only an undo log of each such change could restore it. | `ResumptionKnownIssueTest.CrashOfAllNodesDuringAnUpdateLosesNothing` |
 | The node is the first process of a PID namespace. | all | The kernel kills the namespace's other processes when it ends, and none can be started outside. An init process in the container avoids that. | `test_first_process_of_a_pid_namespace_keeps_its_memory` |
 | An OOM kill. | all | The kernel kills every process that shares the victim's address space, in order to free that memory. | none: it needs a memory cgroup |

@@ -6,14 +6,15 @@ nodes. The controller restarted while those were cut off, and confirmed the old 
 **Cause.** The former members never learn of such a reset, and the store got it up to 10 s after the new ones. A crash in between was enough; so was a backup.
 
 **Fix.** A reset that relies on declarations goes to the store before any node. The controller confirms no node while a reset is unpublished, or
-while 2m+1 listed nodes, enough for a reset, have not answered it and are not `dead`.
+while 2m+1 listed nodes, enough for a reset, have not reported in its term, and are neither drained nor `dead`. Without a current election, a node that
+has gone silent since its report counts too. The first version always counted those and the drained ones, so a rack that was off blocked a restart of the others.
 
-**Cost.** Such a reset waits for the store. A group whose members were all down for over 20 s stays unavailable while 2m+1 other nodes are
-silent, until they return, are declared dead or reach `--dead-timeout`. Two appended fields in heartbeats.
+**Cost.** Such a reset waits for the store. A group whose members were all down for over 20 s stays unavailable while 2m+1 other nodes
+count, until they return, are declared dead or reach `--dead-timeout`. Two appended fields in heartbeats.
 
 **Open.** An old or empty store that does not list the new members, while all of those are cut off and the declared nodes restart. Every byte that the
 controller and those nodes have is then that of a cluster that was merely restarted, which must serve without an operator. Delaying the reset
-until their memory has expired does not help: they would restart empty, and be reset into a second quorum. The same holds once the silent members are `dead`.
+until their memory has expired does not help: they would restart empty, and be reset into a second quorum. The same holds if the store lists the silent members as drained, or once they are `dead`.
 
 **Tests.** `ResetOnDeclarationsOutlastsAnImmediateCrashOfTheController`, `OldStoreConfirmsNoNodeWhileEnoughForAResetAreSilent`, `spec/resumption.pml`, and
 the mutations `reset-before-save` and `confirm-despite-silent-nodes`. `ResumptionKnownIssueTest` shows the open case.

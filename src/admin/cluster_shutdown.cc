@@ -11,6 +11,7 @@
 #include "admin/call_batch.h"
 #include "common/text.h"
 #include "common/units.h"
+#include "placement/configuration.h"
 #include "protocol/data_messages.h"
 #include "protocol/exit_messages.h"
 #include "protocol/maintenance_messages.h"
@@ -27,6 +28,7 @@ constexpr size_t kMapSampleSize = 16;
 struct Target {
   NodeInfo node;
   bool may_hold_chunks = false;
+  bool is_in_restorable_group = false;
   // The incarnation that has acknowledged a ShutdownRequest.
   std::optional<IncarnationId> stopping_incarnation;
   // The address refuses connections, or has another incarnation than stopping_incarnation.
@@ -40,8 +42,31 @@ void AddNode(const NodeInfo& node, Targets& targets) {
   if (!is_new && entry->second.node.state == NodeState::kDead) entry->second.node = node;
 }
 
+// Marks the holders of each group that keeps its records if its dead members restart with theirs.
+// A node is dead 2 s after its exit, while its memory waits for that.
+void MarkRestorableGroups(const ClusterMap& map, Targets& targets) {
+  std::set<Address> live_addresses;
+  for (const NodeInfo& node : map.nodes) {
+    if (node.state != NodeState::kDead) live_addresses.insert(node.member.address);
+  }
+  const auto is_restorable = [&](const MemberSet& members) {
+    const size_t dead_count = std::ranges::count_if(members.slots, [&](const Slot& slot) {
+      return !live_addresses.contains(slot.member.address);
+    });
+    return dead_count >= GetIntersectionSize(members);
+  };
+  for (const GroupConfiguration& group : map.groups) {
+    if (!is_restorable(group.current) && !(group.next && is_restorable(*group.next))) continue;
+    for (const Member& holder : GetChunkHolders(group)) {
+      const auto entry = targets.find(holder.address);
+      if (entry != targets.end()) entry->second.is_in_restorable_group = true;
+    }
+  }
+}
+
 void AddNodes(const ClusterMap& map, Targets& targets) {
   for (const NodeInfo& node : map.nodes) AddNode(node, targets);
+  MarkRestorableGroups(map, targets);
   for (const GroupConfiguration& group : map.groups) {
     for (const Member& holder : GetChunkHolders(group)) {
       const auto entry = targets.find(holder.address);
@@ -109,8 +134,8 @@ Result<size_t> SummarizeTargets(const Targets& targets) {
   for (const auto& [address, target] : targets) {
     const bool has_acknowledged = target.stopping_incarnation.has_value();
     stopped_count += has_acknowledged && target.is_absent;
-    // A node is dead 2 s after its exit, while its memory waits for a restart.
-    if (target.node.state == NodeState::kDead && !has_acknowledged && !target.may_hold_chunks)
+    if (target.node.state == NodeState::kDead && !has_acknowledged &&
+        !target.is_in_restorable_group)
       continue;
     if (!target.is_absent) {
       running_ids.insert(QuoteText(target.node.node_id));

@@ -116,10 +116,12 @@ void ClusterDriver::ReleaseSavedResets(uint64_t reset_revision) {
                 [&](const auto& entry) { return entry.second <= reset_revision; });
 }
 
-bool ClusterDriver::MayLackReset() const {
-  // If the store is old, the silent nodes may be all members of a later generation.
-  const size_t silent_count = absl::c_count_if(registry_.GetNodes(), [](const auto& node) {
-    return !node.IsDead() && !node.is_superseded && !(node.has_reported && node.IsReachable());
+bool ClusterDriver::MayLackReset(bool is_elected) const {
+  // The silent nodes may be all members of a generation that another term has started. A report
+  // rules out the earlier terms, and the election the later ones.
+  const size_t silent_count = absl::c_count_if(registry_.GetNodes(), [&](const auto& node) {
+    return !node.IsDead() && !node.is_superseded && !node.is_draining &&
+           !(node.has_reported && (is_elected || node.IsReachable()));
   });
   if (silent_count >= GetMinSlotCount(parameters_)) return true;
   return absl::c_any_of(drivers_, [this](const GroupDriver& driver) {

@@ -164,7 +164,8 @@ void Controller::RegisterHandlers() {
           environment_.GetTime() + kRecentHeartbeatDuration;
     }
     if (!AdmitOrReject(responder)) return;
-    const Result<HeartbeatReply> reply = leader_->HandleHeartbeat(request.report);
+    const bool is_elected = store_status_.IsOk() && !yield_start_time_;
+    const Result<HeartbeatReply> reply = leader_->HandleHeartbeat(request.report, is_elected);
     return reply.IsOk() ? responder.SendReply(*reply) : responder.SendError(reply.GetStatus());
   });
   dispatcher_.RegisterHandler<ReleaseSourcesNotice>([this](const auto& notice, const auto&) {

@@ -138,7 +138,7 @@ void Leader::MergeMap(ClusterMap map) {
   cluster_.emplace(environment_, options_, term_, registry_, std::move(map));
 }
 
-Result<HeartbeatReply> Leader::HandleHeartbeat(const SelfReport& report) {
+Result<HeartbeatReply> Leader::HandleHeartbeat(const SelfReport& report, bool is_elected) {
   const Status validity = ObserveReport(report);
   const Address& address = report.node.member.address;
   if (validity.GetCode() == StatusCode::kNotMember &&
@@ -163,7 +163,12 @@ Result<HeartbeatReply> Leader::HandleHeartbeat(const SelfReport& report) {
   HeartbeatReply reply{publisher.GetVersion(), publisher.BuildUpdate(report.map_version)};
   reply.feature_level = publisher.GetMap().feature_level;
   reply.is_draining = node.is_draining;
-  reply.may_lack_reset = report.has_suspended_groups && cluster_->MayLackReset();
+  reply.may_lack_reset = report.has_suspended_groups && cluster_->MayLackReset(is_elected);
+  if (reply.may_lack_reset && !std::exchange(has_withheld_confirmation_, true)) {
+    spdlog::warn(
+        "nodes that were down for long do not vote while 2m+1 others, which may have their groups, "
+        "are silent; restore the network, or run `declare-dead` for those that are off");
+  }
   reply.capacity = cluster_->GetScheduler().GetCapacityState(report.node);
   if (is_stopping && age_ >= options_.recovery_delay) {
     reply.is_drained = !cluster_->IsInGroup(incarnation);

@@ -39,7 +39,8 @@ class Leader {
   // Returns null until the cluster has formed.
   const std::string* GetEncodedMap();
 
-  Result<HeartbeatReply> HandleHeartbeat(const SelfReport& report);
+  // See ClusterDriver::MayLackReset for `is_elected`.
+  Result<HeartbeatReply> HandleHeartbeat(const SelfReport& report, bool is_elected);
   void ReleaseChunkSources(const ReleaseSourcesNotice& notice);
   void RecordClientReport(const SilentNodesNotice& notice) { registry_.RecordClientReport(notice); }
   Status DrainNodes(const DrainRequest& request);
@@ -83,6 +84,7 @@ class Leader {
   std::map<Address, FeatureLevel> max_feature_levels_;  // From the latest report of each address.
   bool has_own_report_ = false;          // A node has reported that it is in `cluster_`.
   std::set<Address> foreign_addresses_;  // Of registered nodes; see IsClusterReplaced.
+  bool has_withheld_confirmation_ = false;
   MapVersion merged_map_version_;
   TimePoint next_map_fetch_time_;
   Handle map_call_;

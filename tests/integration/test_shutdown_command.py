@@ -85,12 +85,22 @@ def test_node_that_may_have_kept_its_memory_is_named(cluster):
     assert "stopped 2 nodes" in error and "'node-2'" in error and "--crash-retention" in error
 
 
-def test_dead_node_that_may_have_kept_its_memory_is_named(cluster):
-    cluster.nodes[2].kill()
-    wait_until(lambda: "is dead" in cluster.controller.read_log(), "the node is dead")
+def kill_until_dead(cluster, count):
+    for _ in range(count):
+        cluster.nodes.pop().kill()
+    wait_until(lambda: cluster.controller.read_log().count("is dead") == count, "they are dead")
     time.sleep(2)  # Heartbeats deliver the map.
+
+
+def test_dead_nodes_that_could_restore_a_group_are_named(cluster):
+    kill_until_dead(cluster, 2)
     error = cluster.run_command("shutdown", "--discard-data", expected_exit_code=3).stderr
-    assert "stopped 2 nodes" in error and "'node-2'" in error and "--crash-retention" in error
+    assert "stopped 1 nodes" in error and "'node-1', 'node-2'" in error
+
+
+def test_dead_node_that_could_restore_no_group_is_ignored(cluster):
+    kill_until_dead(cluster, 1)
+    cluster.assert_shutdown_stops_all_nodes()
 
 
 def test_node_that_the_seeds_map_lacks_is_stopped(cluster):

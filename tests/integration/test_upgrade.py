@@ -349,18 +349,3 @@ def test_released_node_keeps_its_records_if_its_successor_never_starts(
     if read_version(RELEASED_EXECUTABLE) == "0.2.0":
         expect_known_issue(request, "that release passes its snapshot only to the next program")
     assert_values_hit(cluster, cluster.values)
-
-
-def test_crash_of_all_nodes_and_a_rollback_keep_every_object(request, released_cluster):
-    cluster = released_cluster
-    cluster.install_program(EXECUTABLE)
-    for node in cluster.nodes:
-        node.send_signal(signal.SIGHUP)
-    cluster.wait_for_logs("has moved")
-    cluster.stop_nodes(signal.SIGKILL)
-    cluster.install_program(RELEASED_EXECUTABLE)
-    cluster.start_nodes()
-    cluster.wait_until_healthy()
-    if read_version(RELEASED_EXECUTABLE) in ("0.2.0", "0.3.0"):
-        expect_known_issue(request, "these releases discard the records of a crashed process")
-    assert_values_hit(cluster, cluster.values)

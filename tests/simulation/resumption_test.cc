@@ -283,6 +283,38 @@ TEST_F(ResumptionKnownIssueTest, CrashOfAllNodesDuringAnUpdateLosesNothing) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost_count, 0), "lost_count");
 }
 
+TEST_F(ResumptionTest, SilentNodesThatCannotHaveAResetDelayNoConfirmation) {
+  for (const bool is_drained : {false, true}) {
+    SCOPED_TRACE(is_drained);
+    controller_options.max_slot_count = 7;
+    StartCluster(7, 1);
+    DrainRequest request;
+    for (size_t index = 7; index < 14; ++index) request.node_ids.push_back(cluster->AddNode().id);
+    GetNetwork().RunFor(1s);
+    if (is_drained) CallController(request);
+    for (size_t index = 7; index < 14; ++index) GetNode(index).process->Pause();
+    GetNetwork().RunFor(15s);
+    CrashNodes(7);
+    // Otherwise the leader has heard from those nodes, and has led ever since.
+    if (is_drained) cluster->RestartController(GetController());
+    GetNetwork().RunFor(30s);
+    RestartNodes();
+    EXPECT_TRUE(HasHit(*client));
+  }
+}
+
+TEST_F(ResumptionTest, LeaderThatHasLostItsStoreConfirmsNoNodeWhileEnoughForAResetAreSilent) {
+  StartCluster(7, 1);
+  CrashNodes(7);
+  while (cluster->GetNodes().size() < 14) cluster->AddNode();
+  GetNetwork().RunFor(30s);
+  for (size_t index = 7; index < 14; ++index) GetNode(index).process->Pause();
+  GetController().store->SetLeadership(Status(StatusCode::kUnavailable, "no reply"));
+  GetNetwork().RunFor(5s);
+  RestartNodes();
+  EXPECT_FALSE(HasHit(*client));
+}
+
 TEST_F(ResumptionTest, DeclaredMembersThatReturnDuringAPollKeepEveryObject) {
   for (Duration delay = 0s; delay < 1s; delay += 100ms) {
     SCOPED_TRACE(ToSeconds(delay));

@@ -153,16 +153,13 @@ void ConfigureKeeperProcess() {
   pthread_sigmask(SIG_UNBLOCK, &signals, nullptr);
 }
 
-Successor AcceptSuccessor(const KeeperServerOptions& options) {
+Successor AcceptSuccessor(const KeeperServerOptions& options, const FileDescriptor& base_listener) {
   const TimePoint start_time = std::chrono::steady_clock::now();
-  FileDescriptor base_listener;
   for (TimePoint exit_time = start_time;;) {
     const TimePoint now = std::chrono::steady_clock::now();
     const bool is_node_running = getppid() == options.node_pid;
     if (is_node_running && now - start_time < kSuccessorStartupTimeout) exit_time = now;
     if (!is_node_running) std::signal(SIGTERM, SIG_DFL);
-    if (!is_node_running && !options.base_name.empty() && !base_listener.IsValid())
-      base_listener = CreateKeeperListener(options.base_name);
     // A successor may have been waiting while the keeper was stopped.
     const bool has_expired = now - exit_time > options.retention;
     std::array events = {pollfd{.fd = options.listener, .events = POLLIN},
@@ -180,12 +177,16 @@ Successor AcceptSuccessor(const KeeperServerOptions& options) {
   }
 }
 
-[[gnu::noinline]] void ServeSuccessors(const KeptState& state, KeeperServerOptions options) {
+[[gnu::noinline]] void ServeSuccessors(const KeptState& state, const KeeperServerOptions& options) {
   if (state.pool == nullptr) return;
   ConfigureKeeperProcess();
-  if (options.has_single_successor || !state.is_usable_by_release_0_2) options.base_name = {};
-  for (KeeperServer server(state); !server.IsEmpty(); options.base_name = {}) {
-    const auto [socket, is_single] = AcceptSuccessor(options);
+  // Release 0.2 connects only once, so this must not wait for the inventory.
+  FileDescriptor base_listener;
+  if (!options.has_single_successor && state.is_usable_by_release_0_2)
+    base_listener = CreateKeeperListener(options.base_name);
+  for (KeeperServer server(state); !server.IsEmpty();) {
+    const auto [socket, is_single] = AcceptSuccessor(options, base_listener);
+    base_listener = {};
     if (!socket.IsValid()) return;
     if (is_single) {
       close(options.listener);  // The successor's own keeper needs the base name.

@@ -40,7 +40,7 @@ struct KeeperServerOptions {
   Duration retention{0};
   int listener = -1;
   bool has_single_successor = false;
-  // If not empty, a restarted process of release 0.2 may connect to this name.
+  // A restarted process of release 0.2 connects to this name.
   std::string_view base_name;
 };
 
@@ -56,12 +56,13 @@ void ConfigureKeeperProcess();
 // run for options.retention. SIGTERM ends the keeper only during this call, once the node has
 // exited, because a supervisor may send it to the whole process group of a node that needs the
 // memory.
-Successor AcceptSuccessor(const KeeperServerOptions& options);
+Successor AcceptSuccessor(const KeeperServerOptions& options,
+                          const FileDescriptor& base_listener = {});
 
 // Serves `state` to one process of the same user after another. Returns when nothing is left, when
 // a successor asks for that, or when neither the node nor a successor has run for
 // options.retention. Neither allocates nor locks, because the node may have ended at any
 // instruction.
-void ServeSuccessors(const KeptState& state, KeeperServerOptions options);
+void ServeSuccessors(const KeptState& state, const KeeperServerOptions& options);
 
 }  // namespace stripecache
