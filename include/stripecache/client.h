@@ -128,9 +128,9 @@ class CallRunner;
 //
 // Reads fail with kMiss or kUnavailable, and writes with kRefused or kOutcomeUnknown. Every call
 // can also fail with kInvalidArgument, kUnauthenticated or kInterrupted, or with kSystemError if
-// the process lacks memory, threads or descriptors. A read of bytes that fail verification ends with
-// kCorrupt. No call accesses a buffer after it returns. After a failed read, the contents of the
-// buffer are unspecified.
+// the process lacks memory, threads or descriptors. A read of bytes that fail verification ends
+// with kCorrupt. No call accesses a buffer after it returns. After a failed read, the contents of
+// the buffer are unspecified.
 class Client {
  public:
   // Validates `options`. Connections open on first use.
