@@ -178,6 +178,14 @@ void AnalyzeGroups(const ClusterObservation& observation, ClusterReport& report)
       ++counts[source.incarnation].chunk_source_count;
     for (const Member& holder : GetChunkHolders(group)) holder_addresses.insert(holder.address);
   }
+  // A node that answers at an address has whatever memory was left there.
+  std::erase_if(holder_addresses, [&](const Address& address) {
+    const auto answer = observation.incarnations.find(address);
+    return answer != observation.incarnations.end() &&
+           std::ranges::any_of(report.nodes, [&](const NodeReport& entry) {
+             return entry.node.member.incarnation == answer->second;
+           });
+  });
   const bool can_lose_any_chunk = report.redundancy.ValidateChunkLoss().IsOk();
   for (NodeReport& entry : report.nodes) {
     const IncarnationId incarnation = entry.node.member.incarnation;

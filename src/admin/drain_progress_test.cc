@@ -72,6 +72,20 @@ TEST(DrainProgressTest, SuspendedDrainOfAChunkSourceFails) {
   }
 }
 
+TEST(DrainProgressTest, DeadNodeHoldsNoDataOnceAnotherAnswersAtItsAddress) {
+  const Address address{.port = 1};
+  const Member successor{IncarnationId{2}, address};
+  ClusterObservation observation{.leader_address = Address(), .leader_status = ClusterStatus()};
+  observation.leader_status->nodes = {
+      {{"dead", {IncarnationId{1}, address}, "rack", 1, NodeState::kDead}}};
+  observation.map.groups.emplace_back().chunk_sources = {successor};
+  EXPECT_FALSE(*IsDrainComplete(BuildClusterReport(observation), {"dead"}));
+  observation.leader_status->nodes.push_back({{"successor", successor, "other-rack"}});
+  observation.statistics = {{successor.incarnation}};
+  observation.incarnations[address] = successor.incarnation;
+  EXPECT_TRUE(*IsDrainComplete(BuildClusterReport(observation), {"dead"}));
+}
+
 TEST(DrainProgressTest, RackIncludesItsDeadNodes) {
   const ClusterStatus status{.nodes = {{{"dead", {}, "rack", 1, NodeState::kDead}},
                                        {{"other", {}, "other-rack"}},

@@ -244,7 +244,7 @@ void Controller::LoadState(bool is_elected) {
     Result<StoredState> state = DecodeStoredState(*contents);
     if (!state.IsOk()) return FinishStoreCycle(state.GetStatus());
     stored_term_ = state->term;
-    stored_state_hash_ = std::hash<std::string>()(*contents);
+    own_state_hashes_ = {std::hash<std::string>()(*contents)};
     if (state->map) {
       standby_map_ = EncodeClusterMap(*state->map);
       const ClusterId cluster_id = state->map->parameters.cluster_id;
@@ -264,7 +264,8 @@ void Controller::CheckStoredTerm(std::function<void()> continue_cycle) {
   store_.LoadState(
       [this, continue_cycle = std::move(continue_cycle)](const Result<std::string>& contents) {
         if (!contents.IsOk()) return FinishStoreCycle(contents.GetStatus());
-        if (std::hash<std::string>()(*contents) == stored_state_hash_) return continue_cycle();
+        if (own_state_hashes_.contains(std::hash<std::string>()(*contents)))
+          return continue_cycle();
         const Result<StoredState> state = DecodeStoredState(*contents);
         if (!state.IsOk() || state->term <= stored_term_) return continue_cycle();
         spdlog::info("another controller has led meanwhile; continuing from its state");
@@ -289,9 +290,10 @@ void Controller::SaveState() {
                   node_revision = leader_->GetNodeRevision(),
                   group_revision = leader_->GetGroupRevision(),
                   on_saved = leader_->MakeSaveCallback()](const Status& status) {
+    own_state_hashes_.insert(hash);
     if (status.IsOk()) {
       stored_term_ = term;
-      stored_state_hash_ = hash;
+      own_state_hashes_ = {hash};
       saved_node_revision_ = node_revision;
       saved_group_revision_ = group_revision;
       next_map_store_time_ = environment_.GetTime() + options_.map_store_interval;

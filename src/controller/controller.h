@@ -5,6 +5,7 @@
 #include <list>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "controller/controller_options.h"
@@ -93,10 +94,10 @@ class Controller {
   // Until these times, a heartbeat from that cluster, or from another one, counts as recent.
   TimePoint own_heartbeat_expiry_time_ = TimePoint::min();
   TimePoint foreign_heartbeat_expiry_time_ = TimePoint::min();
-  std::string standby_map_;  // Encoded, or empty.
-  // Of the state that this controller has last loaded or saved.
-  uint64_t stored_term_ = 0;
-  size_t stored_state_hash_ = 0;
+  std::string standby_map_;   // Encoded, or empty.
+  uint64_t stored_term_ = 0;  // Of the state that this controller has last loaded or saved.
+  // Of that state, and of the later ones whose saves have failed, but may have taken effect.
+  std::set<size_t> own_state_hashes_;
   std::optional<uint64_t> saved_node_revision_;
   uint64_t saved_group_revision_ = 0;
   TimePoint next_map_store_time_;  // When a leader may save its groups, or a standby load them.

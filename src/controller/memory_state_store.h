@@ -17,6 +17,8 @@ class MemoryStateStore final : public StateStore {
 
   // Sets the result of later AcquireLeadership calls, which is initially true.
   void SetLeadership(Result<bool> leadership) { leadership_ = std::move(leadership); }
+  // Sets the result of later SaveState calls, which save the state in any case.
+  void SetSaveStatus(Status status) { save_status_ = std::move(status); }
 
   void AcquireLeadership(std::function<void(Result<bool>)> callback) override {
     timer_ = environment_.StartTimer(0s, [this, callback] { callback(leadership_); });
@@ -26,13 +28,14 @@ class MemoryStateStore final : public StateStore {
   }
   void SaveState(std::string state, std::function<void(Status)> callback) override {
     contents_ = std::move(state);
-    timer_ = environment_.StartTimer(0s, [callback] { callback({}); });
+    timer_ = environment_.StartTimer(0s, [this, callback] { callback(save_status_); });
   }
 
  private:
   Environment& environment_;
   std::string& contents_;
   Result<bool> leadership_ = true;
+  Status save_status_;
   Handle timer_;
 };
 

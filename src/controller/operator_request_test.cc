@@ -79,6 +79,16 @@ TEST_F(OperatorRequestTest, FormerLeaderKeepsTheDeclarationOfAnInterimLeader) {
   EXPECT_TRUE(WaitUntilStable(5min));
 }
 
+TEST_F(OperatorRequestTest, SavesWhoseRepliesAreLostEndNoTerm) {
+  FormCluster(20);
+  const uint64_t term_count = network.GetCounter("controller.term_started");
+  StartController(stored_state).store.SetSaveStatus({StatusCode::kUnavailable, "no reply"});
+  nodes[0].process->Pause();
+  network.RunFor(30s);
+  EXPECT_EQ(GetNodeStatus(nodes[0]).slot_count, 0);
+  EXPECT_EQ(network.GetCounter("controller.term_started"), term_count + 1);
+}
+
 TEST_F(OperatorRequestTest, DeclarationInAnOldStoreAllowsNoSecondReset) {
   FormCluster(16);
   DeclareDeadRequest request;
