@@ -21,7 +21,7 @@ from stripecache._arguments import (
 from stripecache._client_base import ClientBase
 from stripecache._computation_threads import run_queued_job
 from stripecache._errors import DecodeError, UnavailableError, WaitTimeoutError
-from stripecache._leased_computation import LeasedComputation, LeaseTakenError
+from stripecache._leased_computation import LeasedComputation, LeaseTakenError, QueueDelay
 from stripecache._object_calls import decode_typed_value
 from stripecache._objects import decode_object
 
@@ -98,6 +98,7 @@ class LeaseRequests:
     ) -> None:
         self.client, self.key, self.options, self.labels = client, key, options, labels
         self.native_client = client._get_native()  # A running call outlives `close`.
+        self.queue_delay = QueueDelay()
 
     async def request_lease(self, accept_value: Callable[..., bool] | None) -> Any:
         arguments = encode_key(self.key), accept_value, self.options.wait_timeout_ns
@@ -184,6 +185,7 @@ async def try_read_or_compute(
             options.allow_pickle,
             identity,
             requests.reacquire_lease,
+            requests.queue_delay,
         )
         return await run_enclosed_computation(client, identity, computation)
     except BaseException:

@@ -5,6 +5,8 @@ from __future__ import annotations
 import inspect
 import logging
 import threading
+import time
+import weakref
 from collections.abc import Callable, Hashable
 from dataclasses import dataclass, field
 
@@ -22,6 +24,15 @@ class LeaseTakenError(Exception):
     """Another caller took over while the computation was queued."""
 
 
+@dataclass
+class QueueDelay:
+    seconds: float = 0
+
+
+# The latest delay that ended in LeaseTakenError, by identity, while the call that had it lasts.
+queue_delays = weakref.WeakValueDictionary[Hashable, QueueDelay]()
+
+
 @dataclass(eq=False)
 class LeasedComputation:
     """A cancellation cannot stop a blocking `compute`, so its thread also stores the result.
@@ -37,6 +48,8 @@ class LeasedComputation:
     allow_pickle: bool
     identity: Hashable
     reacquire_lease: Callable[[], _native.Lease]  # Blocks, and may raise LeaseTakenError.
+    queue_delay: QueueDelay  # Shared by the attempts of one call.
+    start_time: float = field(default_factory=time.monotonic)
     # Never unlocked. The first of run_blocking and release_queued_lease to lock it owns `lease`.
     lease_claim: threading.Lock = field(default_factory=threading.Lock)
     has_caller: bool = True
@@ -73,7 +86,14 @@ class LeasedComputation:
             self.lease.release_in_background()
 
     def release_queued_lease(self) -> None:
-        """Lets a waiter take over, because it may occupy the thread that run_blocking needs."""
+        """Lets a waiter take over, because it may occupy the thread that run_blocking needs.
+
+        A job in `queue_delays` got a thread, so the queue moves. Callers that always released
+        sooner than that would take the lease from each other forever.
+        """
+        delay = queue_delays.get(self.identity)
+        if delay and time.monotonic() - self.start_time < 2 * delay.seconds:
+            return
         if self.lease_claim.acquire(blocking=False):
             self.lease.release_in_background()
 
@@ -81,7 +101,12 @@ class LeasedComputation:
         try:
             self.has_thread = True
             if self.has_caller and not self.lease_claim.acquire(blocking=False):
-                self.lease = self.reacquire_lease()
+                try:
+                    self.lease = self.reacquire_lease()
+                except LeaseTakenError:
+                    self.queue_delay.seconds = time.monotonic() - self.start_time
+                    queue_delays[self.identity] = self.queue_delay
+                    raise
             if not self.has_caller:
                 return None
             value = self.compute()

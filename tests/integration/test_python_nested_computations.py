@@ -181,6 +181,35 @@ def test_long_queue_computes_each_key_once(async_cache, check_interval):
     assert sorted(computed_indices) == [*range(10)]
 
 
+@pytest.mark.parametrize("caller_count", [3, 8])
+def test_queued_callers_of_one_key_do_not_take_over_forever(
+    async_cache, check_interval, caller_count
+):
+    key, computed_keys = f"backlog/{caller_count}", []
+
+    class Executor(ThreadPoolExecutor):
+        """Delays each job until another caller has acquired the lease, or for 25 intervals."""
+
+        next_submission = threading.Event()
+
+        def submit(self, function, *arguments):
+            self.next_submission.set()
+            self.next_submission = threading.Event()
+            super().submit(self.next_submission.wait, 25 * check_interval)
+            return super().submit(function, *arguments)
+
+    async def run_calls():
+        asyncio.get_running_loop().set_default_executor(Executor(1))
+        calls = (
+            async_cache.get_or_compute(key, lambda: computed_keys.append(key) or 1)
+            for _ in range(caller_count)
+        )
+        return await asyncio.wait_for(asyncio.gather(*calls), TIMEOUT_SECONDS)
+
+    assert asyncio.run(run_calls()) == [1] * caller_count
+    assert computed_keys == [key]
+
+
 def test_extra_thread_runs_the_initializer_of_the_executor(async_cache, check_interval):
     state = threading.local()
 
