@@ -13,4 +13,5 @@ where clients of every release look.
 
 **Cost.** A new notice, one for each moved chunk. A node of an earlier release ignores it, and frees the copy after the next survey.
 
-**Tests.** `SlotCountChangeTest`, and the mutation `free-original-before-move`, which seed 117 detects.
+**Tests.** `SlotCountChangeTest`, and the mutation `free-original-before-move`, which seed 117 detects. The tester's two
+scripts, for the memory and for the evictions at 85%, each passed three of three runs.

@@ -64,7 +64,8 @@ Node::Node(Environment& environment, NodeOptions options, const Predecessor& pre
                           components_->leases.RestoreSnapshot(reader) &&
                           components_->accesses.RestoreSnapshot(reader) &&
                           components_->substitutes.RestoreSnapshot(reader) &&
-                          components_->membership.RestoreDrainState(reader);
+                          components_->membership.RestoreDrainState(reader) &&
+                          components_->store.GetBudget().RestoreSnapshot(reader);
     CHECK(is_valid, "the snapshot does not have handover format {}", kHandoverFormat);
     if (environment.GetTime() > predecessor.resumption_deadline)
       components_->membership.StartResumptionCheck();
@@ -115,6 +116,7 @@ std::string Node::EncodeSnapshot() const {
   components_->accesses.WriteSnapshot(writer);
   components_->substitutes.WriteSnapshot(writer);
   components_->membership.WriteDrainState(writer);
+  components_->store.GetBudget().WriteSnapshot(writer);
   return writer.TakeBytes();
 }
 
@@ -141,6 +143,7 @@ void Node::WriteCrashState(const CrashStateWriter& writer) const {
     components_->accesses.WriteSnapshot(bytes);
     bytes.WriteFields(uint32_t{0});  // No substitutes: they only affect the order of eviction.
     components_->membership.WriteDrainState(bytes);
+    components_->store.GetBudget().WriteSnapshot(bytes);
   });
   writer.WriteFields(kCrashStateTerminator);
 }

@@ -60,7 +60,7 @@ std::shared_ptr<ChunkBuffer> RestoreAllocator::AllocateChunk(GroupIndex group,
   if (purpose == RestorePurpose::kFirstSpare && !AdmitFirstSpareEviction(group)) return nullptr;
   if (purpose == RestorePurpose::kRebalance) {
     const CapacityState& capacity = context_.groups.GetCapacityState();
-    if (!capacity.are_slots_permanent) return nullptr;
+    if (!capacity.are_slots_permanent || (AwaitsRefill(group) && !IsShrinkRepair())) return nullptr;
     if (ExtendPeriod(shortages_[purpose]) < kReleaseTimeout &&
         IsReleasingMemory(context_.groups, store)) {
       return nullptr;
@@ -94,7 +94,18 @@ uint64_t RestoreAllocator::GetFreeBytes(GroupIndex group) const {
         return GetNodeState(groups, source) < NodeState::kDraining || IsNodeRemoved(groups, source);
       });
   const MemoryBudget& budget = context_.store.GetBudget();
-  return is_settled ? budget.GetFreeBytes() : budget.GetSpareBytes();
+  return is_settled && !AwaitsRefill(group) ? budget.GetFreeBytes() : budget.GetSpareBytes();
+}
+
+bool RestoreAllocator::AwaitsRefill(GroupIndex group) const {
+  const GroupTable& groups = context_.groups;
+  const auto is_joining = [&](const NodeInfo& node) { return node.state == NodeState::kJoining; };
+  const auto is_reachable = [&](const Member& source) {
+    return GetNodeState(groups, source) < NodeState::kUnreachable;
+  };
+  return std::ranges::any_of(groups.GetNodes(), is_joining) &&
+         GetNodeState(groups, context_.self) != NodeState::kJoining &&
+         std::ranges::none_of(groups.GetConfiguration(group)->chunk_sources, is_reachable);
 }
 
 bool RestoreAllocator::IsShrinkRepair() const {

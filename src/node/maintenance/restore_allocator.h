@@ -43,6 +43,9 @@ class RestoreAllocator {
   };
 
   uint64_t GetFreeBytes(GroupIndex group) const;
+  // Whether another node is still receiving slots, and `group` has no chunks to copy. Its repair
+  // then leaves a margin, because writes would evict for memory that those moves are about to free.
+  bool AwaitsRefill(GroupIndex group) const;
   // Whether `task` belongs to another member, and came here only because of OfferFreeBytes.
   bool IsDisplaced(GroupIndex group, const RestoreTask& task) const;
   // Returns whether the node has had tasks without interruption since the cluster shrank. They may

@@ -77,7 +77,8 @@ bool MemoryBudget::UpdateLimit(TimePoint now) {
   }
   UpdateUsualLimit();
   if (GetObjectBytes() + GetHeadroom() <= limit_bytes_) EndOvercommit();
-  limit_bytes_ = std::max(limit_bytes_, overcommit_limit_bytes_);
+  inherited_bytes_ = std::min(inherited_bytes_, GetObjectBytes() + GetHeadroom());
+  limit_bytes_ = std::max(GetInheritedLimit(), overcommit_limit_bytes_);
   highest_limit_bytes_ = std::max(highest_limit_bytes_, limit_bytes_);
   pool_.SetLimit(limit_bytes_);
   pool_.SetMaxRetainedBytes(std::max(GetOverheadAllowance() / 4, totals_.chunk_bytes / 200));
@@ -88,6 +89,13 @@ void MemoryBudget::UpdateUsualLimit() {
   const uint64_t tolerance_bytes =
       LimitsProcess(options_) ? heap_reserve_bytes_ + limit_bytes_ / kHeadroomDivisor / 4 : 0;
   const uint64_t min_bytes = SubtractSaturating(limit_bytes_, tolerance_bytes);
+  if (tick_count_ == 0 && peak_object_bytes_ > 0) {
+    // After an adoption, the first measurements lack the code and include the inventory.
+    usual_limit_bytes_ =
+        std::clamp(predecessor_limit_bytes_.value_or(std::max(GetPeakLimit(), limit_bytes_)),
+                   min_bytes, limit_bytes_ + tolerance_bytes);
+    return;
+  }
   const bool is_nearly_full = GetObjectBytes() + GetHeadroom() + heap_reserve_bytes_ > min_bytes;
   usual_limit_bytes_ =
       is_nearly_full ? std::clamp(usual_limit_bytes_, min_bytes, limit_bytes_ + tolerance_bytes)
@@ -99,27 +107,63 @@ void MemoryBudget::AverageUsualLimit() {
     return usual_limit_bytes_ +
            static_cast<int64_t>(limit_bytes_ - usual_limit_bytes_) / tick_count;
   };
-  tick_count_ = std::min(tick_count_ + 1, kMaxAveragedTickCount);
+  tick_count_ = predecessor_limit_bytes_ ? kMaxAveragedTickCount
+                                         : std::min(tick_count_ + 1, kMaxAveragedTickCount);
   peak_object_bytes_ = std::max(peak_object_bytes_, GetObjectBytes());
   // A new process is still loading its code, so it adapts faster, as far as that displaces no
-  // object.
-  const uint64_t filled_bytes = peak_object_bytes_ + GetHeadroom() + heap_reserve_bytes_;
-  usual_limit_bytes_ = std::max(compute_average(tick_count_),
-                                std::min(filled_bytes, compute_average(kMaxAveragedTickCount)));
+  // object. In a full cache, any decrease does.
+  const uint64_t slow_average = compute_average(kMaxAveragedTickCount);
+  usual_limit_bytes_ =
+      std::max(compute_average(tick_count_),
+               IsCacheFull() ? slow_average : std::min(GetPeakLimit(), slow_average));
+}
+
+uint64_t MemoryBudget::GetPeakLimit() const {
+  return peak_object_bytes_ + GetHeadroom() + heap_reserve_bytes_;
+}
+
+uint64_t MemoryBudget::GetInheritedLimit() const {
+  return std::clamp(inherited_bytes_, limit_bytes_, limit_bytes_ + kMinMarginBytes / 2);
 }
 
 uint64_t MemoryBudget::GetFillLimit() const {
-  return IsOvercommitted() ? limit_bytes_
-                           : SubtractSaturating(usual_limit_bytes_, heap_reserve_bytes_);
+  if (IsOvercommitted()) return limit_bytes_;
+  const uint64_t limit_bytes = std::clamp(limit_at_last_write_bytes_, usual_limit_bytes_,
+                                          usual_limit_bytes_ + heap_reserve_bytes_ / 2);
+  return SubtractSaturating(limit_bytes, heap_reserve_bytes_);
+}
+
+void MemoryBudget::RecordDemand(EvictionCause cause) {
+  demand_cause_ = cause;
+  if (cause != EvictionCause::kFirstSpare)
+    limit_at_last_write_bytes_ = IsCacheFull() ? usual_limit_bytes_ : 0;
 }
 
 void MemoryBudget::StartOvercommit() {
   const MemoryUsage usage = pool_.GetUsage();
-  if (usage.GetOccupiedBytes() <= limit_bytes_) return;
-  overcommit_limit_bytes_ =
-      std::max(usage.committed_bytes, usage.GetOccupiedBytes() + GetHeadroom());
-  highest_limit_bytes_ = limit_bytes_ = overcommit_limit_bytes_;
+  peak_object_bytes_ = GetObjectBytes();
+  if (LimitsProcess(options_)) inherited_bytes_ = GetObjectBytes() + GetHeadroom();
+  limit_bytes_ = GetInheritedLimit();
+  if (usage.GetOccupiedBytes() > limit_bytes_) {
+    limit_bytes_ = overcommit_limit_bytes_ =
+        std::max(usage.committed_bytes, usage.GetOccupiedBytes() + GetHeadroom());
+  }
+  highest_limit_bytes_ = std::max(highest_limit_bytes_, limit_bytes_);
   pool_.SetLimit(limit_bytes_);
+}
+
+void MemoryBudget::WriteSnapshot(ByteWriter& writer) const {
+  writer.WriteFields(options_.memory_bytes, usual_limit_bytes_);
+}
+
+bool MemoryBudget::RestoreSnapshot(ByteReader& reader) {
+  uint64_t memory_bytes = 0;
+  uint64_t limit_bytes = 0;
+  if (!reader.ReadFields(kAppended, memory_bytes, limit_bytes)) return false;
+  if (memory_bytes == options_.memory_bytes) {
+    predecessor_limit_bytes_ = usual_limit_bytes_ = limit_bytes;
+  }
+  return true;
 }
 
 Status MemoryBudget::ValidateChunkSize(uint64_t size_bytes) const {
@@ -155,14 +199,24 @@ void MemoryBudget::HandleTick() {
   if (!IsOvercommitted()) AverageUsualLimit();
   highest_limit_bytes_ -= (highest_limit_bytes_ - limit_bytes_) / 8;
   unusable_bytes_ -= unusable_bytes_ / 4;
-  if (GetDeficit() == 0) demand_cause_.reset();
-  if (GetObjectBytes() < full_object_bytes_ - full_object_bytes_ / 16) full_object_bytes_ = 0;
+  if (demand_cause_ && GetDeficit() == 0) {
+    demand_cause_.reset();
+    inherited_bytes_ = 0;
+  }
+  if (GetObjectBytes() < full_object_bytes_ - full_object_bytes_ / 16) {
+    full_object_bytes_ = limit_at_last_write_bytes_ = 0;
+  }
 }
 
 // Superseded chunks are freed on demand, so they displace nothing.
 uint64_t MemoryBudget::GetDeficit() const {
   const uint64_t used_bytes = GetObjectBytes() + std::min(GetTransientBytes(), GetTransientLimit());
-  if (demand_cause_) return SubtractSaturating(used_bytes + GetHeadroom(), GetFillLimit());
+  if (demand_cause_) {
+    // Like the heap, transient bytes shrink again, so some of them may use its reserve.
+    const uint64_t reserve_bytes =
+        IsOvercommitted() ? 0 : std::min(GetTransientBytes(), heap_reserve_bytes_ / 4);
+    return SubtractSaturating(used_bytes + GetHeadroom(), GetFillLimit() + reserve_bytes);
+  }
   // The records of new slots may use a part of the pool's reserve.
   return SubtractSaturating(
       used_bytes, limit_bytes_ + std::min(MemoryPool::kReserveBytes / 2, limit_bytes_ / 8));

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <optional>
 
+#include "common/serialization.h"
 #include "node/store/store_totals.h"
 #include "protocol/eviction_cause.h"
 #include "storage/memory_pool.h"
@@ -26,18 +27,22 @@ class MemoryBudget {
   uint64_t GetResidentBytes() const;
   // Measures the process. Returns false instead if it did so in the last few milliseconds.
   bool UpdateLimit(TimePoint now);
-  // If a predecessor with a higher limit has left more than fits, raises the limit to that size
-  // until the contents fit or EndOvercommit is called.
+  // Call once the objects of a predecessor are adopted. They may use half of the safety margin,
+  // because its process may have been smaller. If even more is needed, as after a higher limit,
+  // raises the limit to that size until the contents fit or EndOvercommit is called.
   void StartOvercommit();
   void EndOvercommit() { overcommit_limit_bytes_ = 0; }
   bool IsOvercommitted() const { return overcommit_limit_bytes_ > 0; }
+  // The next process keeps the fill limit, because its own first measurements are erratic.
+  void WriteSnapshot(ByteWriter& writer) const;
+  [[nodiscard]] bool RestoreSnapshot(ByteReader& reader);
 
   // Fails with kInvalidArgument if evicting everything would not make room for the chunk.
   Status ValidateChunkSize(uint64_t size_bytes) const;
   // Fails with kOverloaded if unfinished calls and `admitted_bytes` use all that uploads can get.
   Status CheckRoomForUpload(uint64_t chunk_bytes, uint64_t admitted_bytes) const;
   // Makes GetDeficit include the free memory for the next uploads, until that is available.
-  void RecordDemand(EvictionCause cause) { demand_cause_ = cause; }
+  void RecordDemand(EvictionCause cause);
   void RecordRejection(uint64_t size_bytes);
   // Call when any node has evicted an object of this node's groups.
   void RecordEviction() { full_object_bytes_ = GetObjectBytes(); }
@@ -71,6 +76,10 @@ class MemoryBudget {
   // Applies a new limit_bytes_ to usual_limit_bytes_, as far as it does so without delay.
   void UpdateUsualLimit();
   void AverageUsualLimit();
+  // Returns the lowest usual_limit_bytes_ at which peak_object_bytes_ cause no eviction.
+  uint64_t GetPeakLimit() const;
+  // Returns limit_bytes_, plus the part of the safety margin that inherited_bytes_ needs.
+  uint64_t GetInheritedLimit() const;
   uint64_t GetFillLimit() const;
   // The free memory that the next uploads need.
   uint64_t GetHeadroom() const;
@@ -89,6 +98,10 @@ class MemoryBudget {
   TimePoint next_heap_trim_time_;
   uint64_t limit_bytes_ = 0;
   uint64_t usual_limit_bytes_ = 0;  // On a nearly full node, a moving average of limit_bytes_.
+  // usual_limit_bytes_ at the last write to a full cache, or 0. A first spare does not evict for
+  // the growth of the heap since then.
+  uint64_t limit_at_last_write_bytes_ = 0;
+  std::optional<uint64_t> predecessor_limit_bytes_;  // Its usual_limit_bytes_.
   int64_t tick_count_ = 0;
   uint64_t peak_object_bytes_ = 0;
   uint64_t file_bytes_ = 0;     // Of mapped files, which are mostly code.
@@ -97,6 +110,8 @@ class MemoryBudget {
   uint64_t unusable_bytes_ = 0;       // Were free at a rejection, but in holes that did not fit.
   uint64_t full_object_bytes_ = 0;    // GetObjectBytes at the last eviction, or 0.
   uint64_t overcommit_limit_bytes_ = 0;
+  // What the objects of a predecessor need, until writes have evicted for the heap reserve.
+  uint64_t inherited_bytes_ = 0;
   std::optional<EvictionCause> demand_cause_;
 };
 

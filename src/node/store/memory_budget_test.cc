@@ -84,6 +84,78 @@ TEST_P(MemoryBudgetTest, EvictsBeforeProcessReachesItsLimit) {
   EXPECT_EQ(budget.GetDeficitCause(), EvictionCause::kProcessMemory);
 }
 
+// The new process needs 1 MiB more than its predecessor has left free.
+TEST_P(MemoryBudgetTest, InheritedObjectsUseMarginUntilWritesEvict) {
+  budget.StartOvercommit();
+  heap_bytes += budget.GetLimit() - pool->GetUsage().GetOccupiedBytes() + kMiB;
+  AdvanceTime(1h);
+  EXPECT_EQ(budget.GetDeficit(), 0);
+  EXPECT_FALSE(budget.IsOvercommitted());
+  EXPECT_LE(budget.GetLimit() + heap_bytes + kMiB, options.memory_bytes);
+
+  heap_bytes += kMiB;
+  AdvanceTime(1s);
+  EXPECT_GT(budget.GetDeficit(), 0);
+  EXPECT_EQ(budget.GetDeficitCause(), EvictionCause::kProcessMemory);
+  EXPECT_GT(GetDeficitOfWrite(), 2 * kMiB);
+}
+
+// A process constructs its budget before it has loaded its code.
+TEST_P(MemoryBudgetTest, NewProcessDoesNotFillItsHeapReserve) {
+  const uint64_t free_bytes = budget.GetFreeBytes();
+  heap_bytes -= 5 * kMiB;
+  MemoryBudget successor{options, *pool, totals};
+  successor.StartOvercommit();
+  heap_bytes += 5 * kMiB;
+  ASSERT_TRUE(successor.UpdateLimit(now += 100ms));
+  EXPECT_LE(successor.GetFreeBytes(), free_bytes);
+}
+
+TEST_P(MemoryBudgetTest, SuccessorKeepsTheFillLimit) {
+  heap_bytes -= kMiB;
+  AdvanceTime(1s);
+  ByteWriter writer;
+  budget.WriteSnapshot(writer);
+  const std::string snapshot = writer.TakeBytes();
+  heap_bytes += kMiB;
+  MemoryBudget successor{options, *pool, totals};
+  successor.StartOvercommit();
+  ByteReader reader(snapshot);
+  ASSERT_TRUE(successor.RestoreSnapshot(reader));
+  for (int count = 0; count < 10; ++count) {
+    ASSERT_TRUE(successor.UpdateLimit(now += 1s));
+    successor.HandleTick();
+    EXPECT_NEAR(successor.GetFreeBytes(), budget.GetFreeBytes(), 32 * kKiB);
+  }
+}
+
+TEST_P(MemoryBudgetTest, HeapGrowthOfNewProcessTakesNoFreeMemoryOfFullCache) {
+  heap_bytes -= kMiB;
+  AdvanceTime(1s);
+  budget.RecordEviction();
+  const uint64_t free_bytes = budget.GetFreeBytes();
+  heap_bytes += kMiB;
+  AdvanceTime(30s);
+  EXPECT_NEAR(budget.GetFreeBytes(), free_bytes, 32 * kKiB);
+}
+
+TEST_P(MemoryBudgetTest, FewTransientBuffersEvictNothing) {
+  std::array<std::shared_ptr<ChunkBuffer>, 4> buffers;
+  for (auto& buffer : buffers)
+    ASSERT_NE(buffer = pool->AllocateBuffer(kMinLargeChunkBytes), nullptr);
+  EXPECT_EQ(GetDeficitOfWrite(), 0);
+}
+
+TEST_P(MemoryBudgetTest, FirstSpareDoesNotEvictForHeapGrowthSinceTheLastWrite) {
+  AdvanceTime(1s);
+  budget.RecordEviction();
+  ASSERT_EQ(GetDeficitOfWrite(), 0);
+  heap_bytes += kMiB;
+  AdvanceTime(25min);
+  budget.RecordDemand(EvictionCause::kFirstSpare);
+  EXPECT_EQ(budget.GetDeficit(), 0);
+}
+
 // The last growth is that of 100,000 connections.
 INSTANTIATE_TEST_SUITE_P(NodeSizes, MemoryBudgetTest,
                          testing::Values(HeapGrowth{48'000'000, 2'000'000},
