@@ -98,6 +98,7 @@ PlannerInput ChangeScheduler::BuildPlannerInput() const {
                                    node.info.member);
                       });
     }
+    planned.is_stalled = node.memory.is_stalled;
     bool counts_toward_slots = true;
     if (registry_.NeedsReplacement(node.GetIncarnation())) {
       planned.disposition = NodeDisposition::kFailed;
@@ -152,6 +153,8 @@ void ChangeScheduler::UpdatePlan() {
   for (PlannerNode& node : input.nodes) {
     const RegisteredNode& registered = registry_.GetNode(node.member.incarnation);
     node.is_full = registered.memory.is_full;
+    node.slot_sizes = registered.memory.slot_sizes;
+    node.unassigned_bytes = registered.memory.unassigned_bytes;
     node.is_full_chunk_source = node.IsEligible() && IsFullChunkSource(drivers_, registered);
   }
   std::vector<std::vector<Member>> groups;

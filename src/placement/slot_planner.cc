@@ -68,6 +68,9 @@ class Planner {
     std::vector<bool> is_rack_exhausted(rack_count_);
     while (MoveOneSlot(is_rack_exhausted)) {
     }
+    for (const NodeIndex node : eligible_nodes_) {
+      if (input_.nodes[node].is_stalled) MoveSlotOfStalledNode(node);
+    }
     for (std::vector<SlotChange>& changes : plan_) {
       std::ranges::stable_sort(changes, {}, &SlotChange::reason);
     }
@@ -80,6 +83,7 @@ class Planner {
     double weight = 0;
     size_t slot_count = 0;
     size_t rebuild_count = 0;                // Slots inherited from failed nodes in this plan.
+    bool has_changes = false;                // Then its reported memory is outdated.
     std::vector<GroupIndex> movable_groups;  // Those that it had before this plan, and still has.
   };
 
@@ -181,11 +185,13 @@ class Planner {
       groups_[group].removed_members.push_back(*removed);
       std::erase(nodes_[*removed].movable_groups, group);
       --nodes_[*removed].slot_count;
+      nodes_[*removed].has_changes = true;
     }
     if (added) {
       change.added = input_.nodes[*added].member;
       groups_[group].members.push_back(*added);
       ++nodes_[*added].slot_count;
+      nodes_[*added].has_changes = true;
       nodes_[*added].rebuild_count += reason == ChangeReason::kFailure;
     }
   }
@@ -304,6 +310,25 @@ class Planner {
       if (!rack_has_room) is_rack_exhausted[nodes_[receiver].rack] = true;
     }
     return false;
+  }
+
+  // Groups differ in size. The largest slot that fits elsewhere moves, unless MoveOneSlot would
+  // undo that.
+  void MoveSlotOfStalledNode(NodeIndex donor) {
+    if (nodes_[donor].has_changes) return;
+    std::vector<SlotSize> slots = input_.nodes[donor].slot_sizes;
+    std::ranges::stable_sort(slots, std::greater(), &SlotSize::size_bytes);
+    for (const auto& [group, size_bytes] : slots) {
+      if (size_bytes == 0 || !absl::c_linear_search(nodes_[donor].movable_groups, group)) continue;
+      for (const auto& [load, receiver] : receivers_) {
+        if (load > GetDonorLoad(donor)) break;
+        if (!nodes_[receiver].has_changes &&
+            size_bytes <= input_.nodes[receiver].unassigned_bytes &&
+            CanReplace(group, donor, receiver)) {
+          return MoveSlot(group, donor, receiver);
+        }
+      }
+    }
   }
 
   const PlannerInput& input_;

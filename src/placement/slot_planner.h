@@ -8,6 +8,7 @@
 
 #include "placement/cluster_map.h"
 #include "placement/former_slot.h"
+#include "placement/slot_size.h"
 
 namespace stripecache {
 
@@ -24,6 +25,11 @@ struct PlannerNode {
   // It is full of chunks that it cannot evict, so it replaces a failed member only as a last
   // resort.
   bool is_full_chunk_source = false;
+  // Its chunks do not fit. It gives one of `slot_sizes` to a node with that many
+  // `unassigned_bytes`, if the slot counts stay as proportional as they are.
+  bool is_stalled = false;
+  std::vector<SlotSize> slot_sizes;
+  uint64_t unassigned_bytes = 0;
 
   bool operator==(const PlannerNode&) const = default;
   bool IsEligible() const { return disposition == NodeDisposition::kStaying && memory_bytes > 0; }

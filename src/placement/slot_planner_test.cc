@@ -225,5 +225,22 @@ TEST_F(SlotPlannerTest, RandomTopologiesConvergeToDistinctEligibleMembers) {
   }
 }
 
+TEST_F(SlotPlannerTest, StalledNodeGivesUpASlotOnlyIfItFitsAndKeepsTheBalance) {
+  AddRacks(3, 1);
+  input.slot_count = 1;
+  input.rack_slot_limit = 1;
+  const auto get_member = [&](size_t index) { return input.nodes[index].member; };
+  groups = {{get_member(0)}, {get_member(0)}, {get_member(1)}, {get_member(1)}, {get_member(2)}};
+  input.nodes[0].is_stalled = true;
+  input.nodes[0].slot_sizes = {{0, 70}, {1, 40}};
+  input.nodes[1].unassigned_bytes = 90;
+  input.nodes[2].unassigned_bytes = 39;
+  EXPECT_TRUE(ApplyPlansUntilStable().empty());
+
+  input.nodes[2].unassigned_bytes = 40;
+  EXPECT_EQ(ApplyPlansUntilStable().size(), 1);
+  EXPECT_EQ(groups[1], std::vector{get_member(2)});
+}
+
 }  // namespace
 }  // namespace stripecache

@@ -6,6 +6,7 @@
 
 #include "placement/cluster_map.h"
 #include "placement/former_slot.h"
+#include "placement/slot_size.h"
 
 namespace stripecache {
 
@@ -15,8 +16,11 @@ struct MemoryReport {
   std::vector<FormerSlot> former_slots;
   // For several rounds, the chunks of its new slots have found no memory.
   bool is_stalled = false;
+  std::vector<SlotSize> slot_sizes;  // Empty unless `is_stalled`.
+  uint64_t unassigned_bytes = 0;     // Free memory that none of its slots needs.
 
-  STRIPECACHE_SIZED_FIELDS(is_full, is_overcommitted, former_slots, is_stalled)
+  STRIPECACHE_SIZED_FIELDS(is_full, is_overcommitted, former_slots, is_stalled, kAppended,
+                           slot_sizes, unassigned_bytes)
 };
 
 // What the controller knows of capacity that will not return.

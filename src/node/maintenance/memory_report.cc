@@ -31,6 +31,12 @@ std::optional<uint8_t> InferSlotIndex(const NodeContext& context, GroupIndex gro
   return (best - vote_counts.begin()) % kMaxSlotCount;
 }
 
+uint64_t EstimateSlotBytes(const NodeContext& context, GroupIndex group) {
+  const ObjectTotals objects = context.store.GetSummary(group).objects;
+  return objects.coded_bytes / context.groups.GetConfiguration(group)->current.slots.size() +
+         objects.object_count * kObjectOverheadBytes;
+}
+
 }  // namespace
 
 MemoryReport BuildMemoryReport(const NodeContext& context, bool is_stalled) {
@@ -38,12 +44,20 @@ MemoryReport BuildMemoryReport(const NodeContext& context, bool is_stalled) {
   MemoryReport report{.is_full = budget.GetSpareBytes() == 0,
                       .is_overcommitted = budget.IsOvercommitted(),
                       .is_stalled = is_stalled};
+  uint64_t assigned_bytes = 0;
   for (const GroupIndex group : context.groups.GetHeldGroups()) {
+    if (context.groups.IsVoter(group)) {
+      const uint64_t size_bytes = EstimateSlotBytes(context, group);
+      assigned_bytes += size_bytes;
+      if (is_stalled) report.slot_sizes.push_back({group, size_bytes});
+    }
     if (context.groups.GetRole(group) != GroupRole::kChunkSource) continue;
     if (const std::optional<uint8_t> index = InferSlotIndex(context, group)) {
       report.former_slots.push_back({group, *index});
     }
   }
+  report.unassigned_bytes =
+      std::min(budget.GetSpareBytes(), SubtractSaturating(budget.GetCapacity(), assigned_bytes));
   return report;
 }
 

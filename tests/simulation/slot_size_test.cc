@@ -1,0 +1,74 @@
+// Groups of different sizes, whose slots do not fit on every node.
+
+#include <gtest/gtest-spi.h>
+
+#include "placement/key_placement.h"
+#include "simulation/full_cache_fixture.h"
+
+namespace stripecache {
+namespace {
+
+class SlotSizeTest : public FullCacheFixture {
+ protected:
+  // Each stripe has a chunk on every member.
+  void StartEmptyCluster(uint32_t initial_group_count, uint32_t node_count) {
+    group_count = initial_group_count;
+    controller_options.max_slot_count = 13;
+    maintenance_options.repair_bytes_per_second = kMemoryBytes;
+    StartCluster(0, node_count, node_count);
+  }
+
+  void FillGroup(GroupIndex group, double memory_fraction) {
+    const std::string value = MakeValue(0);
+    auto count = static_cast<int>(memory_fraction * kMemoryBytes / kChunkBytes);
+    for (int index = 0; count > 0; ++index) {
+      const std::string key = std::to_string(index);
+      if (GetGroupIndex(key, group_count) != group) continue;
+      Write write{.key = key, .value = Segments(1, AsBytes(value))};
+      ASSERT_TRUE(cluster->RunOperation<WriteOperation>(*client, std::move(write)).IsOk());
+      --count;
+    }
+  }
+
+  SimulatedNode& FindNodeWithMostSlots() {
+    return *std::ranges::max_element(cluster->GetNodes(), {}, [](const SimulatedNode& node) {
+      return node.GetGroups().GetHeldGroups().size();
+    });
+  }
+};
+
+// 38 nodes have 39 slots. Only the two smaller groups fit on one node.
+TEST_F(SlotSizeTest, SlotThatDoesNotFitMovesToANodeWithMemory) {
+  StartEmptyCluster(3, 38);
+  for (GroupIndex group = 0; group < group_count; ++group) {
+    FillGroup(group, FindNodeWithMostSlots().GetGroups().IsVoter(group) ? 0.35 : 0.7);
+  }
+  for (int count = 0; count < 6; ++count) {
+    SimulatedNode& node = FindNodeWithMostSlots();
+    node.Crash();
+    cluster->RestartNode(node);
+    GetNetwork().RunFor(5s);
+    ExpectConvergence(5min);
+  }
+  EXPECT_EQ(CountEvictions(), 0);
+}
+
+using SlotSizeKnownIssueTest = SlotSizeTest;
+
+// The small node has the fewest slots for its memory, but the members of group 1 store nothing.
+TEST_F(SlotSizeKnownIssueTest, RepairUsesNodesWithMoreSlotsAndFreeMemory) {
+  StartEmptyCluster(2, 26);
+  FillGroup(0, 0.7);
+  SimulatedNode& small_node = cluster->AddNode();
+  small_node.memory_bytes = kMemoryBytes / 2;
+  cluster->RestartNode(small_node);
+  GetNetwork().RunFor(30s);
+  cluster->FindNode(cluster->GetLatestConfiguration(0).current.slots[0].member.incarnation)
+      ->Crash();
+  GetNetwork().RunFor(5min);
+  ASSERT_TRUE(small_node.GetGroups().IsVoter(0));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(ListKeysBelow(3).size(), 0), "ListKeysBelow(3)");
+}
+
+}  // namespace
+}  // namespace stripecache
