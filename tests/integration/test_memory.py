@@ -10,6 +10,10 @@ from harness import SOURCE_DIRECTORY, wait_until
 pytestmark = pytest.mark.release_only
 
 
+class MemoryOverheadError(Exception):
+    """Pss exceeds the coded bytes by more than the 10% of promise P5."""
+
+
 @pytest.fixture
 def memory(monkeypatch):
     monkeypatch.syspath_prepend(SOURCE_DIRECTORY / "benchmarks")
@@ -25,7 +29,15 @@ def start_measured_cluster(start_cluster, memory):
     return start
 
 
-@pytest.mark.parametrize(("memory_limit", "scale_divisor"), [("256MB", 8), ("64MB", 64)])
+EXCEEDS_OVERHEAD_BOUND = pytest.mark.xfail(
+    strict=True, raises=MemoryOverheadError, reason="the process does not shrink with the node"
+)
+
+
+@pytest.mark.parametrize(
+    ("memory_limit", "scale_divisor"),
+    [("256MB", 8), pytest.param("64MB", 64, marks=EXCEEDS_OVERHEAD_BOUND)],
+)
 def test_churn_stays_under_limit_and_deletion_returns_memory(
     memory, start_measured_cluster, memory_limit, scale_divisor
 ):
@@ -39,10 +51,14 @@ def test_churn_stays_under_limit_and_deletion_returns_memory(
     assert [cause for cause, count in status["evictions_by_cause"].items() if count] == ["writes"]
     for node in status["nodes"]:
         assert 0.7 * node["memory_bytes"] < node["capacity_bytes"] < node["memory_bytes"]
-    for phase in [figures["after_churn"], figures["after_deleting_half"]]:
+    phases = [figures["after_churn"], figures["after_deleting_half"]]
+    for phase in phases:
         assert phase["highest_peak_share_of_limit"] <= 1
         assert phase["surplus_chunk_bytes"] == 0
         assert phase["pss_bytes"] <= 1.03 * phase["coded_bytes"] + fixed_bytes
+    ratios = [phase["pss_per_coded_byte"] for phase in phases]
+    if max(ratios) > 1.1:
+        raise MemoryOverheadError(f"Pss per coded byte: {ratios}")
 
 
 def test_killed_uploads_and_stalled_readers_stay_under_limit(memory, start_measured_cluster):
