@@ -16,14 +16,6 @@ void GroupLedger::WatchNode(SimulatedNode& node) {
                     "one epoch has two configurations: " + FormatConfiguration(configuration));
     }
     const std::pair id(group, node.member.incarnation);
-    // A member stops voting within an epoch only when it accepts a reset. The cause of that reset
-    // must exist now, even if the group starts another epoch before the reset does.
-    if (voters_.contains(id) && installed_[id] == &entry->second &&
-        !node.GetGroups().IsVoter(group)) {
-      cluster_.LogEvent("{} accepts a reset of group {}", node.member.address.ip.back(), group);
-      generations_[group][configuration.generation].has_lost_records |=
-          HasLostRecords(group, configuration.generation);
-    }
     installed_[id] = &entry->second;
     voters_.erase(id);
     if (!node.GetGroups().IsVoter(group)) return;
