@@ -9,6 +9,7 @@ nodes waited for 30 s, started empty and told the keepers to exit. Every object 
 keeper that loops still ends by its own alarm. A keeper serves a waiting successor even if its retention has passed. The node,
 not the keeper, now records when it last ran, so a stopped keeper cannot make an outage look shorter.
 
-**Cost.** A node whose earlier keeper stays stopped does not serve until that keeper is continued or killed.
+**Cost.** A node whose earlier keeper stays stopped does not serve until that keeper is continued or killed. The first
+version also ignored SIGTERM and SIGINT meanwhile; they now end the process within 10 s.
 
-**Tests.** `test_node_continues_its_stopped_keeper`, `test_successor_waits_for_a_stopped_keeper`.
+**Tests.** `test_node_continues_its_stopped_keeper`, `test_successor_waits_for_a_stopped_keeper`, `test_signal_ends_the_wait_for_a_stopped_keeper`.

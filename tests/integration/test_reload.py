@@ -374,6 +374,24 @@ def test_successor_waits_for_a_stopped_keeper(supervised_cluster):
 
 
 @pytest.mark.release_only
+def test_signal_ends_the_wait_for_a_stopped_keeper(supervised_cluster):
+    cluster = supervised_cluster
+    store_values(cluster, 4)
+    keepers = [find_keeper(node.pid) for node in cluster.nodes]
+    cluster.stop_nodes(signal.SIGKILL)
+    for keeper in keepers:
+        os.kill(keeper, signal.SIGSTOP)
+    cluster.start_nodes()
+    cluster.wait_for_logs("has a memory limit")
+    assert cluster.stop_nodes(signal.SIGTERM) == {3}
+    for keeper in keepers:
+        os.kill(keeper, signal.SIGCONT)
+    cluster.start_nodes()
+    cluster.wait_until_healthy()
+    assert_values_hit(cluster, cluster.values)
+
+
+@pytest.mark.release_only
 def test_first_process_of_a_pid_namespace_keeps_its_memory(request, reserve_address, start_daemon):
     options = ["--map-root-user", "--pid", "--fork"]
     if subprocess.run(["unshare", *options, "true"]).returncode != 0:

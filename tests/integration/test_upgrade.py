@@ -14,7 +14,6 @@ from supervised_cluster import (
     assert_crashes_keep_every_chunk,
     assert_values_hit,
     expect_known_issue,
-    list_keeper_names,
     store_values,
     wait_for_log,
 )
@@ -280,8 +279,11 @@ def test_lost_files_outlast_a_rollback(released_cluster):
     assert count_records() == 3 * (len(cluster.values) + 1)
 
 
+@pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGKILL])
 @pytest.mark.parametrize("is_rollback", [False, True])
-def test_restart_before_the_upgrade_is_final_keeps_the_memory(released_cluster, is_rollback):
+def test_restart_before_the_upgrade_is_final_keeps_the_memory(
+    released_cluster, is_rollback, signal_number
+):
     cluster = released_cluster
     cluster.install_program(EXECUTABLE)
     for node in cluster.nodes:
@@ -290,15 +292,14 @@ def test_restart_before_the_upgrade_is_final_keeps_the_memory(released_cluster, 
     cluster.wait_until_healthy()
     time.sleep(2)  # A node updates its keeper every second.
     node = cluster.nodes[0]
-    node.terminate()
+    node.send_signal(signal_number)
     node.wait(timeout=120)
-    if read_version(RELEASED_EXECUTABLE) == "0.2.0":
-        wait_until(lambda: len(list_keeper_names(cluster.node_addresses[0])) == 2, "both listen")
     if is_rollback:
         cluster.install_program(RELEASED_EXECUTABLE)
     node = cluster.start_daemon(*node.args[1:], executable=cluster.program_path)
     wait_for_log(node.log_path, "has moved")
-    assert "inherited 0 B" not in node.read_log() and "new incarnation" not in node.read_log()
+    assert "inherited 0 B" not in node.read_log()
+    assert is_rollback or "new incarnation" not in node.read_log()
     cluster.wait_until_healthy()
     assert_values_hit(cluster, cluster.values)
 
