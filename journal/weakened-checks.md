@@ -16,6 +16,7 @@ A model that wrote none of them judged each one. Restoring them exposed three de
 | `--fill 100` | Any miss but `lost`. | `deleted` and `expired` need their cause. If nothing needed memory, no value may end that outlasted the fill. In `outage` and `controller`, no more objects may be missing than the nodes have evicted. |
 | `f8966bd` | 2 minutes for repair instead of 30 s, at any repair rate. | 30 s, or 15/32 of `--copy-time` if that is more, which is 2 minutes only at the slow default rate. A run of 150 s with `--copy-time 4s` passes. |
 | `1601ed4` | Half of a crash loop. | 40 values and 12 crashes. |
+| `24ece88`, memory budget | A write's deficit of 1/300 of a brief heap growth, in a test that had moved to a new process. | The case of an hour-old process is back, with a deficit of 0. |
 | `b6cee9e` | 2 ms in `ShortGetPassesLongOnes`, which still failed for 16 of 100 random streams. | The original bound, which holds for all 100 once the simulated link does not split payloads at random. |
 
 One gap remains at `--fill 100` with writes and restarts. A restart resets a node's eviction counts, and a dropped tombstone has
@@ -46,7 +47,7 @@ Each test was seen to fail without its rule.
 
 - The first long get had by then fewer bytes left than the short one, so it rightly went first.
 - The simulated link queues each random piece of a payload anew, so later requests overtook the last bytes.
-- The paused process had outstanding bytes, and so never needed the rule under test. Removing the rule added only 2 ms.
+- The paused process had outstanding bytes, and so never needed the rule under test. Removing the rule added under 3 ms.
 
 `StalledHostTableTest` has both cases. The first keeps the bound of one queue, the value and 3 ms, and passes for 199 of 200 streams; the other
 exceeds it by 0.1 ms. The second needs the rule, keeps the original 19.8 ms for a value of 640 KiB, and passes for all 200.

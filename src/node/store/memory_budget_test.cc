@@ -59,6 +59,13 @@ TEST_P(MemoryBudgetTest, HeapGrowthWithoutWritesNeverEvicts) {
   EXPECT_LE(budget.GetResidentBytes() + 3 * kMiB, options.memory_bytes);
 }
 
+TEST_P(MemoryBudgetTest, BriefHeapGrowthOfOldProcessMakesNoWriteEvict) {
+  AdvanceTime(1h);
+  heap_bytes += growth_bytes;
+  AdvanceTime(5s);
+  EXPECT_EQ(GetDeficitOfWrite(), 0);
+}
+
 TEST_P(MemoryBudgetTest, WritesRestoreReserveOnlyAfterLastingHeapGrowth) {
   heap_bytes += growth_bytes;
   AdvanceTime(5s);
