@@ -6,7 +6,7 @@ import glob
 import os
 import time
 from collections.abc import Callable
-from typing import Any
+from typing import Any, NamedTuple
 
 from fsspec.callbacks import DEFAULT_CALLBACK
 from fsspec.implementations.local import LocalFileSystem, make_path_posix
@@ -32,10 +32,20 @@ from stripecache._paths import (
     mark_library_path,
     pair_paths,
 )
+from stripecache._pending_files import MIN_TOMBSTONE_SECONDS, PendingFiles, get_write_order
 
 GENERIC_PUT_OPTIONS = {"mode", "block_size"}
-# A checkpoint drops no tombstone that is younger.
-MIN_TOMBSTONE_SECONDS = 2.5
+
+
+class DeletePlan(NamedTuple):
+    keys: list[str]
+    """In the order of their deletes."""
+    files: set[str]
+    """The listed ones among `keys`."""
+    prefixes: tuple[str, ...]
+    """Those of the directories that are deleted entirely."""
+    incomplete_prefixes: tuple[str, ...]
+    """The `prefixes` with unnamed losses."""
 
 
 class TreeOperations(FileChanges):
@@ -68,11 +78,8 @@ class TreeOperations(FileChanges):
         self.rm(make_literal(path), recursive, maxdepth)
 
     @reuse_listings
-    def _plan_deletes(
-        self, paths: list[str], recursive: bool, maxdepth: int | None
-    ) -> tuple[list[str], list[str], list[str]]:
-        """Returns the keys, the listed files among them, and the prefixes with unnamed losses."""
-        keys, prefixes = set(), []
+    def _plan_deletes(self, paths: list[str], recursive: bool, maxdepth: int | None) -> DeletePlan:
+        keys, prefixes, incomplete_prefixes = set(), [], []
         for path in paths:
             key, is_pattern = self._strip_protocol(path), self._is_pattern(path)
             with contextlib.suppress(FileNotFoundError):
@@ -85,28 +92,40 @@ class TreeOperations(FileChanges):
                 listing = self._get_listing(get_directory_prefix(directory))
                 # These include the keys that are not valid paths.
                 keys.update(file["name"] for file in listing.files)
-                if listing.incomplete_directory or listing.has_merged_marker:
-                    prefixes.append(listing.prefix)
-        if paths and not keys and not prefixes:
+                prefixes.append(listing.prefix)
+                if listing.incomplete_directory:
+                    incomplete_prefixes.append(listing.prefix)
+        if paths and not keys and not incomplete_prefixes:
             raise make_not_found_error(paths[0])
         listed_keys = {file["name"] for _, x in reusable_listings.get() for file in x.files}
-        return sorted(filter(None, keys)), sorted(keys & listed_keys), prefixes
+        sorted_keys = sorted(filter(None, keys), key=get_write_order, reverse=True)
+        return DeletePlan(
+            sorted_keys, keys & listed_keys, tuple(prefixes), tuple(incomplete_prefixes)
+        )
 
     def _remove_paths(self, paths: list[str], recursive: bool, maxdepth: int | None) -> None:
-        keys, files, prefixes = self._plan_deletes(paths, recursive, maxdepth)
-        is_marked = len(files) > 1
+        plan = self._plan_deletes(paths, recursive, maxdepth)
+        files = plan.files if len(plan.files) > 1 else set()
+        # Any number of these can be marked, because a prefix delete removes the resulting markers.
+        marked_files = {key for key in files if key.startswith(plan.prefixes)}
+        other_files = files - marked_files
+        pending_files = PendingFiles(
+            [key for key in plan.keys if key in other_files], self._mark_unfinished_deletes
+        )
         start_time = time.monotonic()
-        if is_marked:
-            self._mark_unfinished_deletes(files)
-        for prefix in prefixes:
+        if marked_files:
+            self._mark_unfinished_deletes(sorted(marked_files))
+        for prefix in plan.incomplete_prefixes:
             self.client.delete_prefix(prefix)
-        for key in keys:
-            if not key.startswith(tuple(prefixes)):
+        for key in plan.keys:
+            if key in other_files:
+                pending_files.start_next_file()
+            if not key.startswith(plan.incomplete_prefixes):
                 self._delete_value(key)
-        if is_marked and time.monotonic() - start_time > MIN_TOMBSTONE_SECONDS:
+        if marked_files and time.monotonic() - start_time > MIN_TOMBSTONE_SECONDS:
             # The nodes may have dropped the names of the marked files.
             with contextlib.suppress(FileNotFoundError):
-                for prefix in self._plan_deletes(paths, recursive, maxdepth)[2]:
+                for prefix in self._plan_deletes(paths, recursive, maxdepth).incomplete_prefixes:
                     self.client.delete_prefix(prefix)
 
     def _mark_unfinished_deletes(self, keys: list[str]) -> None:
@@ -143,6 +162,8 @@ class TreeOperations(FileChanges):
                 copies.append((source_key, target_key))
             elif on_error == "raise":
                 raise make_not_found_error(source_key)
+        if {source for source, _ in copies}.isdisjoint(target for _, target in copies):
+            copies.sort(key=lambda copy: get_write_order(copy[1]))
         return copies
 
     def _copy_value(self, source: str, target: str, options: dict[str, Any]) -> str:
@@ -158,11 +179,17 @@ class TreeOperations(FileChanges):
         return info.version
 
     def _copy_values(self, copies: list[tuple[str, str]], options: dict[str, Any]) -> list[str]:
-        """Each target is a lost file until it is copied, so that a partial copy raises."""
-        if len(copies) > 1:
-            sources = {source for source, _ in copies}
-            self._mark_as_lost([target for _, target in copies if target not in sources])
-        return [self._copy_value(source, target, options) for source, target in copies]
+        """The next targets are lost files, so that a partial copy raises."""
+        sources = {source for source, _ in copies}
+        pending_files = PendingFiles(
+            [target for _, target in copies if target not in sources], self._mark_as_lost
+        )
+        versions = []
+        for source, target in copies:
+            if len(copies) > 1 and target not in sources:
+                pending_files.start_next_file()
+            versions.append(self._copy_value(source, target, options))
+        return versions
 
     def _apply_copies(
         self,
@@ -246,10 +273,15 @@ class TreeOperations(FileChanges):
             info = self.client.stat(key)
             return info is not None and info.version != versions[key]
 
-        for source in sources if len(sources) > 1 else ():
-            if not is_overwritten(source):
-                self._mark_unfinished_deletes([source])
+        def mark_sources(keys: list[str]) -> None:
+            for key in keys:
+                if not is_overwritten(key):
+                    self._mark_unfinished_deletes([key])
+
+        sources.sort(key=get_write_order, reverse=True)
+        pending_files = PendingFiles(sources if len(sources) > 1 else [], mark_sources)
         for source in sources:
+            pending_files.start_next_file()
             if not is_overwritten(source):
                 self._delete_value(source)
 
@@ -283,7 +315,7 @@ class TreeOperations(FileChanges):
         maxdepth: int | None = None,
         **options: Any,
     ) -> None:
-        """Each target is a lost file until it is written, so that a partial upload raises."""
+        """The next targets are lost files, so that a partial upload raises."""
         if not (isinstance(lpath, list) and isinstance(rpath, list)):
             source = make_path_posix(convert_to_list(lpath))
             is_list = isinstance(source, list)
@@ -297,11 +329,18 @@ class TreeOperations(FileChanges):
             )
             lpath, rpath = [x for x, _ in pairs], [x for _, x in pairs]
         files = [(x, y) for x, y in zip(lpath, rpath, strict=True) if not os.path.isdir(x)]
-        if len(files) > 1 and options.get("mode") != "create":
-            self._make_set_options({x: options[x] for x in options.keys() - GENERIC_PUT_OPTIONS})
-            keys = self._strip_protocol([target for _, target in files])
-            for (source, _), key in zip(files, keys, strict=True):
-                os.stat(source)
-                check_file_key(key)
-            self._apply_change(lambda: self._mark_as_lost(keys))
-        super().put(lpath, rpath, recursive, callback, maxdepth, **options)
+        if len(files) <= 1 or options.get("mode") == "create":
+            super().put(lpath, rpath, recursive, callback, maxdepth, **options)
+            return
+        self._make_set_options({x: options[x] for x in options.keys() - GENERIC_PUT_OPTIONS})
+        uploads = [(source, self._strip_protocol(target)) for source, target in files]
+        uploads.sort(key=lambda upload: get_write_order(upload[1]))
+        for source, key in uploads:
+            os.stat(source)
+            check_file_key(key)
+        pending_files = PendingFiles([key for _, key in uploads], self._mark_as_lost)
+        callback.set_size(len(uploads))
+        for source, key in callback.wrap(uploads):
+            self._apply_change(pending_files.start_next_file)
+            with callback.branched(source, key) as file_callback:
+                self.put_file(source, key, callback=file_callback, **options)

@@ -235,9 +235,14 @@ def test_operations_on_a_tree_do_not_list_each_directory(filesystem, monkeypatch
     fetch_confirmed_listing = Mock(wraps=module.fetch_confirmed_listing)
     monkeypatch.setattr(module, "fetch_listing", fetch_listing)
     monkeypatch.setattr(module, "fetch_confirmed_listing", fetch_confirmed_listing)
+    listing_module = pytest.importorskip("stripecache._listing")
+    fetch_repeated_listing = Mock(wraps=listing_module.fetch_listing)
+    monkeypatch.setattr(listing_module, "fetch_listing", fetch_repeated_listing)
     assert filesystem.glob("events/**/part") == keys
     assert sum(len(files) for _, _, files in filesystem.walk("events")) == len(keys)
     assert filesystem.du("events") == len(keys)
     filesystem.get("events", str(tmp_path), recursive=True)
     filesystem.rm("events/*", recursive=True)
     assert fetch_listing.call_count + fetch_confirmed_listing.call_count == 5
+    # Without concurrent changes, one repetition confirms a listing.
+    assert fetch_repeated_listing.call_count == 2 * fetch_confirmed_listing.call_count

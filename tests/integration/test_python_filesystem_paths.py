@@ -1,5 +1,6 @@
 """Unusual names are literal, and an operation on many files never leaves a partial dataset."""
 
+import contextlib
 import itertools
 from unittest.mock import Mock
 
@@ -91,6 +92,12 @@ def test_path_that_no_reader_would_list_is_rejected(filesystem, path):
     assert not filesystem.client.list_keys("root/")
 
 
+def test_write_to_a_new_path_with_a_parent_component_is_rejected(filesystem):
+    with pytest.raises(ValueError, match="component"):
+        filesystem.pipe("root/b/../a", b"")
+    assert not filesystem.client.list_keys("root/")
+
+
 def fail_at_call(monkeypatch, target, name, call_index):
     """The failure persists, as in an outage."""
     method, indexes = getattr(target, name), itertools.count()
@@ -135,6 +142,90 @@ def test_partly_deleted_directory_raises(filesystem, monkeypatch, arguments, cal
     for key in filesystem.find("root/source"):
         with pytest.raises(DataLostError):
             filesystem.cat(key)
+
+
+BULK_NAMES = [f"day={index // 100}/{index:03}.csv" for index in range(300)]
+
+
+def run_bulk_operation(filesystem, method, directory):
+    if method == "rm":
+        filesystem.rm("root/source/*/*.csv")
+    else:
+        source = f"{directory}/" if method == "put" else "root/source/"
+        getattr(filesystem, method)(source, "root/target", recursive=True)
+
+
+@pytest.fixture
+def bulk_directory(filesystem, tmp_path):
+    """A local copy of root/source."""
+    filesystem.client.set_many({f"root/source/{name}": b"x" for name in BULK_NAMES})
+    filesystem.get("root/source/", str(tmp_path), recursive=True)
+    return tmp_path
+
+
+@pytest.mark.parametrize("method", ["put", "cp", "mv", "rm"])
+def test_bulk_operation_marks_a_bounded_number_of_files(
+    filesystem, monkeypatch, bulk_directory, method
+):
+    """More lost files would overflow the loss table, whose markers outlast the operation."""
+    calls = Mock()
+    for owner, name in (
+        (filesystem, "_mark_as_lost"),
+        (filesystem, "_set_value"),
+        (filesystem.client, "delete"),
+    ):
+        calls.attach_mock(Mock(wraps=getattr(owner, name)), name)
+        monkeypatch.setattr(owner, name, getattr(calls, name))
+    run_bulk_operation(filesystem, method, bulk_directory)
+    lost_keys = set()
+    for name, arguments, _ in calls.mock_calls:
+        if name == "_mark_as_lost":
+            lost_keys.update(arguments[0])
+        else:
+            lost_keys.remove(arguments[0])
+        assert len(lost_keys) <= 128
+    directories = {"rm": [], "mv": ["target"]}.get(method, ["source", "target"])
+    expected = [f"root/{x}/{name}" for x in directories for name in BULK_NAMES]
+    assert filesystem.find("root") == expected
+    assert filesystem.client.list_keys("root/") == expected
+
+
+@pytest.mark.parametrize("call_index", [128, 250])
+@pytest.mark.parametrize("method", ["put", "cp", "mv", "rm"])
+def test_failed_bulk_operation_leaves_each_partition_whole_or_raising(
+    filesystem, monkeypatch, bulk_directory, method, call_index
+):
+    is_delete = method in ("mv", "rm")
+    owner, name = (filesystem.client, "delete") if is_delete else (filesystem, "_set_value")
+    fail_at_call(monkeypatch, owner, name, call_index)
+    with pytest.raises(RefusedError):
+        run_bulk_operation(filesystem, method, bulk_directory)
+    directory = "root/source" if is_delete else "root/target"
+    with pytest.raises(DataLostError):
+        filesystem.cat(filesystem.find(directory))
+    for partition in filesystem.ls(directory, detail=False):
+        with contextlib.suppress(DataLostError):
+            assert len(filesystem.cat(filesystem.find(partition))) == 100
+
+
+def test_slow_operation_renews_its_marks_before_they_enter_the_loss_table(monkeypatch):
+    module = pytest.importorskip("stripecache._pending_files")
+    monkeypatch.setattr(module, "time", Mock())
+    mark_keys = Mock()
+    pending_files = module.PendingFiles(["a", "b", "c"], mark_keys)
+    for seconds in 0, 1, 2:
+        module.time.monotonic.return_value = seconds
+        pending_files.start_next_file()
+    assert [call.args[0] for call in mark_keys.call_args_list] == [["a", "b", "c"], ["c"]]
+
+
+def test_partial_copy_of_a_zarr_array_has_no_metadata(filesystem, monkeypatch):
+    names = [".zarray", *map(str, range(300))]
+    filesystem.client.set_many({f"root/source/{name}": b"x" for name in names})
+    fail_at_call(monkeypatch, filesystem, "_set_value", 2)
+    with pytest.raises(RefusedError):
+        filesystem.cp("root/source/", "root/target", recursive=True)
+    assert not filesystem.exists("root/target/.zarray")
 
 
 def test_recursive_copy_raises_if_a_listed_file_disappears(filesystem, monkeypatch):
