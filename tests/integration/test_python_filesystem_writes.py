@@ -6,6 +6,7 @@ import gc
 import gzip
 import itertools
 import pickle
+import threading
 import time
 from unittest.mock import Mock
 
@@ -204,6 +205,34 @@ def test_replacement_whose_deletes_fail_after_its_set_raises_until_it_is_repeate
     assert pd.read_parquet(url)["a"].tolist() == [8, 8]
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="PyArrow does not tell which file is the last"
+)
+def test_replacement_that_fails_after_its_first_file_raises_or_keeps_the_old_rows(filesystem):
+    def generate_batches():
+        for _ in range(1200):
+            yield from pa.table({"a": [2]}).to_batches()
+            time.sleep(0.05)
+            if not filesystem.client.stat(old_key):
+                break
+        raise ZeroDivisionError
+
+    old_key = "split/old.parquet"
+    pd.DataFrame({"a": [1, 1, 1]}).to_parquet(f"stripecache://{old_key}")
+    options = {"format": "parquet", "max_rows_per_file": 1, "max_rows_per_group": 1}
+    with pytest.raises(ZeroDivisionError):
+        arrow_dataset.write_dataset(
+            generate_batches(),
+            "split",
+            schema=TABLE.schema,
+            filesystem=filesystem,
+            existing_data_behavior="delete_matching",
+            **options,
+        )
+    with contextlib.suppress(DataLostError):
+        assert pd.read_parquet("stripecache://split")["a"].tolist() == [1, 1, 1]
+
+
 def write_partitions(filesystem, path, version, behavior, days=(0, 1, 2), **columns):
     table = pa.table({"day": days, "version": [version] * len(days), **columns})
     parquet.write_to_dataset(
@@ -360,12 +389,15 @@ READERS = {
 @contextlib.contextmanager
 def overwrite_before_call(client, call_index, values):
     """Yields a list that is empty unless the client has made that many reads."""
-    indexes, overwrites = itertools.count(), []
+    indexes, overwrites, lock = itertools.count(), [], threading.Lock()
 
     def wrap_method(method):
         def call_method(*arguments, **options):
             if next(indexes) == call_index:
-                overwrites.append(client.set_many(values))
+                with lock:
+                    # Another thread can read the new version before set_many returns.
+                    overwrites.append(call_index)
+                    client.set_many(values)
             return method(*arguments, **options)
 
         return call_method
@@ -374,6 +406,8 @@ def overwrite_before_call(client, call_index, values):
         for name in "stat", "get", "get_range":
             monkeypatch.setattr(client, name, wrap_method(getattr(client, name)))
         yield overwrites
+    with lock:  # A failed reader does not wait for its other threads.
+        pass
 
 
 @pytest.mark.parametrize("versions", [(2, 3), (3, 2)], ids=["longer", "shorter"])

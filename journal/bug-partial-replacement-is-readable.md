@@ -1,0 +1,13 @@
+# A failed replacement leaves a part of a partition (open)
+
+- **Found by:** independent tester (a model), datasets
+- **Symptom:** A `delete_matching` writer with `max_rows_per_file` was killed after two of a partition's ten files. pandas
+  returned 200 of 1,000 rows, as it would on disk.
+- **Cause:** The old files and the partition's lost file are deleted when the first new file is saved.
+- **Why the file system cannot fix it:** PyArrow makes no call after a partition's last file, or at the end of
+  `write_dataset`. So a complete write of two files and a killed write of ten can make the same calls. A state that raises
+  after the second would also raise after the first.
+- **Not built:** A wrapper around `write_dataset` would know the end, but replaces a function of PyArrow, and misses
+  callers that have imported it already. A finalizer of the call's frame also runs after a failure, and cannot raise.
+- **Test:** `test_replacement_that_fails_after_its_first_file_raises_or_keeps_the_old_rows` in
+  `test_python_filesystem_writes.py`, expected to fail.
