@@ -1,10 +1,10 @@
-# A wholly lost dataset is forgotten (fixed for merged markers)
+# A wholly lost dataset is forgotten (open)
 
 - **Found by:** review of the documents.
 - **Symptom:** all files of a dataset are lost, and either every node that knew them has lost its memory, or its
   marker was merged with those of many similar directories. Another process appends. Readers get only the new rows.
-- **Test:** `test_append_by_another_process_after_a_restart_raises` in `test_python_filesystem_losses.py`,
-  expected to fail.
+- **Test:** `test_append_by_another_process_after_a_restart_raises` and
+  `test_append_to_a_directory_whose_marker_was_merged_raises` in `test_python_filesystem_losses.py`, expected to fail.
 
 ## Why the cache cannot fix a total memory loss
 
@@ -15,13 +15,23 @@ would make every new dataset unreadable after any restart, until its writer dele
 
 ## Merged markers
 
-- **Cause:** a merged marker applied only to a directory with a file older than the loss, and an append has none.
-- **Fix:** it applies to each directory that it covers and that has a file, unless a later prefix delete is recorded.
-- **Cost:** a new directory under a merged marker raises too, unless it was deleted first. A table of b bits has at
-  most 2^b states, and the sets of lost directories are unbounded, so two sets share a state. A directory in only one
-  of them is either forgotten, or raises although it is new. For a client of 0.3.0, such a directory also `exists`.
-- **Test:** `test_append_to_a_directory_whose_marker_was_merged_raises`. The cost is the expected failure
-  `test_new_directory_among_merged_markers_is_readable`.
+A merged marker applies only to a directory with a file older than the loss, and an append has none. A table of b bits
+has at most 2^b states, and the sets of lost directories are unbounded, so two sets share a state. A directory in only
+one of them is either forgotten, or raises although it is new.
+
+**Failed attempt:** commit 1b30c08 applied the marker to each directory that it covers and that has a file, unless a
+later prefix delete was recorded. An independent tester (a model, datasets) let 12,000 directories `jobs/UUID/` expire,
+and then wrote and read new ones:
+
+| job | failures of 10, with the attempt | in release 0.3.0 |
+| --- | --- | --- |
+| pandas with `delete_matching`; Dask with `overwrite=True`; DuckDB with `OVERWRITE` | 10 each | 0 each |
+| a sparse Zarr array | 6 | 0 |
+| `delete_prefix` before the write, and a read after 450 unrelated prefix deletes, which displace its record | 10 | not reported |
+
+That breaks normal use, so the rule was removed. `test_new_directory_among_merged_markers_is_readable` covers it. The
+records of prefix deletes stay, for [another bug](bug-false-data-lost-error.md). A pattern for several such
+directories [raises](bug-pattern-omits-lost-partitions.md).
 
 ## Rejected options
 

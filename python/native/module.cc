@@ -242,8 +242,7 @@ py::object ConvertListing(Result<Listing> outcome) {
   for (const ListedKey& deleted : listing.deletes)
     deletes.append(py::make_tuple(py::bytes(deleted.key), FormatVersion(deleted.version)));
   return py::make_tuple(entries, ToSeconds(listing.loss_times.direct_time),
-                        ToSeconds(listing.loss_times.nested_time), incomplete_directory, deletes,
-                        listing.has_merged_marker);
+                        ToSeconds(listing.loss_times.nested_time), incomplete_directory, deletes);
 }
 
 template <ListScope kScope, bool kStopsAtFirstEntry>

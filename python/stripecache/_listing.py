@@ -67,13 +67,9 @@ class Listing:
     """One that has certainly lost such a file. Ends with "*" if its name is only partly known."""
     deletes: frozenset[tuple[str, str]] = frozenset()
     """The key and version of each recent delete."""
-    has_merged_marker: bool = False
-    """Whether the directory is one of many similar ones, of which some have lost files."""
 
     def may_lack_files(self, *, includes_nested: bool = True) -> bool:
-        """A reset counts if a file predates it."""
-        if self.has_merged_marker and self.files:
-            return True
+        """A loss that is not certain to be in this directory counts if a file predates it."""
         if self.incomplete_directory is not None and (
             includes_nested
             or self.incomplete_directory == self.prefix[: self.prefix.rfind("/") + 1]
@@ -118,9 +114,7 @@ def fetch_listing(client: Client, prefix: str, method: ListMethod = "list_entrie
     if len(encode_key(prefix)) > MAX_KEY_SIZE:
         return Listing(prefix, [])
     list_entries = getattr(client._get_native(), method)
-    entries, direct_time, nested_time, encoded_directory, deletes, has_merged_marker = list_entries(
-        encode_key(prefix)
-    )
+    entries, direct_time, nested_time, encoded_directory, deletes = list_entries(encode_key(prefix))
     files = []
     for encoded_key, kind, version, size, timestamp in entries:
         key = decode_key(encoded_key)
@@ -135,9 +129,7 @@ def fetch_listing(client: Client, prefix: str, method: ListMethod = "list_entrie
     files.sort(key=lambda file: file["name"])
     directory = None if encoded_directory is None else decode_key(encoded_directory)
     decoded_deletes = frozenset((decode_key(key), version) for key, version in deletes)
-    return Listing(
-        prefix, files, direct_time, nested_time, directory, decoded_deletes, has_merged_marker
-    )
+    return Listing(prefix, files, direct_time, nested_time, directory, decoded_deletes)
 
 
 def list_removed_files(earlier: Listing, later: Listing) -> list[Details]:

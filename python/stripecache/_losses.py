@@ -127,7 +127,7 @@ class MissClassifier:
         if self._oldest_write_times.get(directory, 0) > loss_time:
             return False
         listing = fetch_listing(self._client, f"{directory}/")
-        if listing.incomplete_directory is not None or listing.has_merged_marker:
+        if listing.incomplete_directory is not None:
             return True
         if len(self._oldest_write_times) >= MAX_CACHED_HIERARCHY_COUNT:
             self._oldest_write_times.clear()

@@ -7,7 +7,7 @@ _TypedValue: TypeAlias = tuple[str, bytes | memoryview]
 _Info: TypeAlias = tuple[int, str, float, float | None, str, float | None, int]
 _Values: TypeAlias = list[bytes | _TypedValue | Exception | None]
 _Entry: TypeAlias = tuple[bytes, str, str, int | None, float]
-_Listing: TypeAlias = tuple[list[_Entry], float, float, bytes | None, list[tuple[bytes, str]], bool]
+_Listing: TypeAlias = tuple[list[_Entry], float, float, bytes | None, list[tuple[bytes, str]]]
 
 def compute_fingerprint(buffers: tuple[object, ...], /) -> bytes:
     """Returns the UMAC-128 of the concatenation, under a random key of this process."""

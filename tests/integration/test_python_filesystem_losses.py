@@ -449,28 +449,26 @@ def forgotten_directories(start_cluster, monkeypatch):
     return sorted(forgotten)
 
 
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.fail.Exception,
+    reason="a merged marker cannot tell it from a new directory",
+)
 def test_append_to_a_directory_whose_marker_was_merged_raises(forgotten_directories):
     filesystem, directory = fsspec.filesystem("stripecache"), forgotten_directories[0]
-    key = f"{directory}/1.csv"
-    filesystem.pipe({key: b"new", "jobs/other/0.csv": b"new"})
+    filesystem.pipe(f"{directory}/1.csv", b"new")
     with pytest.raises(DataLostError):
         filesystem.glob(f"{directory}/*.csv")
-    assert filesystem.cat(key) == b"new"
-    assert filesystem.find("jobs/other") == ["jobs/other/0.csv"]
-
-    def rewrite_directory():
-        """The last losses of the other directories can still follow the delete."""
-        filesystem.rm(directory, recursive=True)
-        filesystem.pipe(key, b"new")
-        with contextlib.suppress(DataLostError):
-            return filesystem.find(directory) == [key]
-
-    wait_until(rewrite_directory, "the delete ends the error")
 
 
-@pytest.mark.xfail(
-    strict=True, raises=DataLostError, reason="a merged marker cannot tell it from a lost directory"
-)
+def test_pattern_for_directories_whose_markers_were_merged_raises(forgotten_directories):
+    filesystem, directory = fsspec.filesystem("stripecache"), forgotten_directories[0]
+    filesystem.pipe({f"{directory}/1.csv": b"new", "jobs/other/0.csv": b"new"})
+    with pytest.raises(DataLostError):
+        filesystem.glob(f"{directory[:-1]}*/*.csv")
+    assert filesystem.glob("jobs/other/*.csv") == ["jobs/other/0.csv"]
+
+
 def test_new_directory_among_merged_markers_is_readable(forgotten_directories):
     filesystem = fsspec.filesystem("stripecache")
     for directory in (f"{x[:-1]}x" for x in forgotten_directories):

@@ -297,6 +297,12 @@ MUTATIONS = [
         "page.prefix_deletes.clear();",
     ),
     Mutation(
+        "prefix-delete-keeps-lost-keys",
+        "src/node/data/data_service.cc",
+        "context_.store.RemoveLostKeys(group, request.prefix);",
+        "return reply;",
+    ),
+    Mutation(
         "unconfirmed-loss",
         "src/client/read/loss_detector.cc",
         "first_survey_->silent_nodes.empty()",

@@ -168,21 +168,35 @@ TEST_F(LossListingTest, MergedMarkerCoversADirectoryUntilItsDeleteAlsoAfterReloa
   StartCluster(7, /*group_count=*/1);
   const LossPage page{.markers = {{.prefix = "\5ta", .subtree_time = 1s}}};
   for (SimulatedNode& node : cluster->GetNodes()) node.GetStore().MergeLosses(0, page);
-  EXPECT_TRUE(ListDataset().has_merged_marker);
+  EXPECT_EQ(ListDataset().loss_times.direct_time, 1s);
   const ListOptions prefix_delete{.prefix = "table/", .invalidates_leases = true};
   ASSERT_TRUE(cluster->RunOperation<EntryListOperation>(*client, prefix_delete).IsOk());
-  EXPECT_FALSE(ListDataset().has_merged_marker);
+  EXPECT_EQ(ListDataset().loss_times.direct_time, 0s);
   for (SimulatedNode& node : cluster->GetNodes()) {
     cluster->RestartNode(node, node.StopWithMemory(/*is_reload=*/true));
   }
-  EXPECT_FALSE(ListDataset().has_merged_marker);
+  EXPECT_EQ(ListDataset().loss_times.direct_time, 0s);
   for (SimulatedNode& node : cluster->GetNodes()) {
     cluster->RestartNode(node);
     WaitForCheckpoints();
   }
-  EXPECT_FALSE(ListDataset().has_merged_marker);
+  EXPECT_EQ(ListDataset().loss_times.direct_time, 0s);
   const ListOptions sibling{"tasks/", ListScope::kEntries};
-  EXPECT_TRUE(cluster->RunOperation<EntryListOperation>(*client, sibling)->has_merged_marker);
+  EXPECT_EQ(cluster->RunOperation<EntryListOperation>(*client, sibling)->loss_times.direct_time,
+            1s);
+}
+
+TEST_F(LossListingTest, PrefixDeleteRemovesLostKeysThatOnlyMembersOutsideItsQuorumHave) {
+  StartCluster(7, /*group_count=*/1);
+  for (size_t index = 0; index < 7; ++index) {
+    GetNode(index).GetStore().MergeLosses(
+        0, {.keys = {{fmt::format("table/{}", index), RecordKind::kExpired, 1s}}});
+  }
+  const ListOptions prefix_delete{
+      .prefix = "table/", .scope = ListScope::kEntries, .invalidates_leases = true};
+  EXPECT_FALSE(cluster->RunOperation<EntryListOperation>(*client, prefix_delete)->entries.empty());
+  GetNetwork().RunFor(1s);
+  for (SimulatedNode& node : cluster->GetNodes()) EXPECT_TRUE(node.GetStore().GetLosses().empty());
 }
 
 }  // namespace

@@ -166,13 +166,9 @@ void EntryListOperation::MergeUnnamedLosses(GroupIndex group,
   // Every member learns of a loss, but up to S - 1 miss the delete or rewrite that ends it.
   if (replies.size() - std::ranges::count_if(replies, ExcludesLoss) < intersection_size) return;
   std::optional<std::string>& directory = listing_.incomplete_directory;
-  const std::string own_directory = options_.prefix.substr(0, options_.prefix.rfind('/') + 1);
   for (const ListReply& reply : replies) {
-    if (!reply.incomplete_directory) continue;
-    if (!reply.incomplete_directory->starts_with(own_directory)) {
-      listing_.has_merged_marker = true;
-    } else if (!directory || reply.incomplete_directory < directory) {
-      // The directory of the prefix precedes its subdirectories.
+    // The directory of the prefix precedes its subdirectories.
+    if (reply.incomplete_directory && (!directory || reply.incomplete_directory < directory)) {
       directory = reply.incomplete_directory;
     }
   }

@@ -38,8 +38,6 @@ struct Listing {
   std::vector<ListEntry> entries;                   // Sorted by key.
   LossTimes loss_times;                             // Includes the resets of groups.
   std::optional<std::string> incomplete_directory;  // As in ListReply.
-  // Whether a lost key may have had this directory, because a merged marker covers it.
-  bool has_merged_marker = false;
   // The tombstones of recent deletes, in no order. Empty for ListScope::kKeys.
   std::vector<ListedKey> deletes;
 };

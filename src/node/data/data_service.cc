@@ -352,7 +352,11 @@ Result<ListReply> DataService::HandleList(const ListRequest& request) {
     }
     context_.store.RecordPrefixDelete(request.prefix);
   }
-  return BuildListReply(context_.store, request, pending_commits);
+  ListReply reply = BuildListReply(context_.store, request, pending_commits);
+  // The client deletes only the keys that its quorum lists, whose members may have markers instead.
+  if (request.invalidates_leases && request.scope == ListScope::kEntries && !reply.has_more)
+    context_.store.RemoveLostKeys(group, request.prefix);
+  return reply;
 }
 
 Result<LossPage> DataService::HandleReadLosses(const ReadLossesRequest& request) {

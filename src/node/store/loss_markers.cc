@@ -230,19 +230,24 @@ std::optional<std::string> LossMarkers::FindIncompleteDirectory(GroupIndex group
     }
     return true;
   });
-  if (directory) return directory;
+  if (directory || GetDirectory(prefix) == prefix) return directory;
 
+  // The prefix selects some subdirectories of a directory in which markers were merged. A marker
+  // above that directory is no evidence, because it also covers new directories.
   const std::string own_prefix = EncodeDirectory(prefix);
-  const Duration delete_time = FindDeleteTime(own_prefix);
-  const auto merged =
-      FindEnclosingMarker(markers_, own_prefix, [&](std::string_view start, const Marker& marker) {
-        return start != own_prefix && marker.subtree_time > delete_time &&
-               (marker.group_mask & GetGroupBit(group)) != 0;
-      });
-  if (merged == markers_.end()) return {};
-  std::string pattern = DecodeDirectory(merged->first);
-  if (!pattern.ends_with('*')) pattern.push_back('*');
-  return pattern;
+  const auto find_merged_marker = [&](const std::string& start) {
+    const Duration delete_time = FindDeleteTime(start);
+    const auto merged = FindEnclosingMarker(
+        markers_, start, [&](std::string_view marker_prefix, const Marker& marker) {
+          return marker_prefix.size() >= own_prefix.size() && marker.subtree_time > delete_time &&
+                 (marker.group_mask & GetGroupBit(group)) != 0;
+        });
+    if (merged != markers_.end()) directory = DecodeDirectory(merged->first);
+    return !directory;
+  };
+  if (find_merged_marker(own_prefix)) VisitSubdirectoryRanges(prefix, find_merged_marker);
+  if (directory && !directory->ends_with('*')) directory->push_back('*');
+  return directory;
 }
 
 std::optional<std::string> LossMarkers::ReadPage(GroupIndex group, std::string_view first_prefix,

@@ -47,7 +47,7 @@ class LossMarkers {
   // The same for the keys that start with `prefix`.
   LossTimes FindPrefixLossTimes(GroupIndex group, std::string_view prefix) const;
   // See ListReply::incomplete_directory. A name that is only partly known ends with "*".
-  // Without such a directory, returns a merged marker that covers the directory of `prefix`.
+  // If `prefix` ends within a name, a merged marker in its directory that covers it also counts.
   std::optional<std::string> FindIncompleteDirectory(GroupIndex group,
                                                      std::string_view prefix) const;
 

@@ -53,6 +53,14 @@ void LossTable::RemoveKey(GroupIndex group, std::string_view key) {
   }
 }
 
+void LossTable::RemoveKeys(GroupIndex group, std::string_view prefix) {
+  auto position = keys_.lower_bound({group, std::string(prefix)});
+  while (position != keys_.end() && position->first.first == group &&
+         position->first.second.starts_with(prefix)) {
+    position = EraseKey(position);
+  }
+}
+
 void LossTable::VisitKeys(GroupIndex group, std::string_view first_key,
                           absl::FunctionRef<bool(LostKey)> visit) const {
   for (auto position = keys_.lower_bound({group, std::string(first_key)});
@@ -72,8 +80,7 @@ Duration LossTable::GetResetTime(GroupIndex group) const {
 }
 
 void LossTable::RemoveGroup(GroupIndex group) {
-  auto position = keys_.lower_bound({group, ""});
-  while (position != keys_.end() && position->first.first == group) position = EraseKey(position);
+  RemoveKeys(group, "");
   RemoveReset(group);
 }
 

@@ -30,6 +30,8 @@ class LossTable {
   void AddKeyWithinLimit(GroupIndex group, LostKey key, uint64_t limit_bytes);
   // Call it when a key without a record gets one, which then tells its state.
   void RemoveKey(GroupIndex group, std::string_view key);
+  // Removes the group's keys that start with `prefix`.
+  void RemoveKeys(GroupIndex group, std::string_view prefix);
   // Visits the keys from `first_key` on in order, while `visit` returns true.
   void VisitKeys(GroupIndex group, std::string_view first_key,
                  absl::FunctionRef<bool(LostKey)> visit) const;

@@ -174,21 +174,28 @@ TEST_F(LossTableTest, PrefixDeletesHaveBoundedMemoryAndHideNoLaterLoss) {
     markers.AddPrefixDelete({fmt::format("jobs/{}/", index), index * 1s});
   EXPECT_LE(markers.GetSizeBytes(), 64 * kKiB);
   markers.AddMarker(0, {.prefix = "\4jobs", .subtree_time = 1s});
-  EXPECT_EQ(markers.FindIncompleteDirectory(0, "jobs/2/"), "jobs/*");
-  EXPECT_EQ(markers.FindIncompleteDirectory(0, "jobs/5000/"), std::nullopt);
+  EXPECT_EQ(FindLossTimes("jobs/2/").direct_time, 1s);
+  EXPECT_EQ(FindLossTimes("jobs/5000/").direct_time, 0s);
   markers.AddKey(0, "jobs/5000/part", /*loss_time=*/1s);
   EXPECT_GT(markers.FindKeyLossTime(0, "jobs/5000/part"), 5000s);
 }
 
-TEST_F(LossTableTest,
-       MergedPartitionsLeaveTheirDatasetIncompleteAndCoverANewDirectoryUntilADelete) {
+TEST_F(LossTableTest, MergedMarkerInADirectoryAppliesToALongerPrefixOfItsSubdirectories) {
+  LossMarkers& markers = table.GetMarkers();
+  markers.AddMarker(0, {.prefix = "\5sales\7day=1", .subtree_time = 1s});
+  markers.AddMarker(0, {.prefix = "\4logs", .subtree_time = 1s});
+  EXPECT_EQ(markers.FindIncompleteDirectory(0, "sales/day=12"), "sales/day=1*");
+  EXPECT_EQ(markers.FindIncompleteDirectory(0, "logs/day=12"), "logs/*");
+  for (const char* prefix : {"sales/day=2", "sales/day=1234", "sales/day=123/part-", "logs/a/b"})
+    EXPECT_EQ(markers.FindIncompleteDirectory(0, prefix), std::nullopt) << prefix;
+}
+
+TEST_F(LossTableTest, MergedPartitionsLeaveTheirDatasetIncompleteButNoNewDirectory) {
   for (int day = 10'000; day < 20'000; ++day) LoseKey(0, fmt::format("sales/day={}/part", day));
   EXPECT_TRUE(table.GetMarkers()
                   .FindIncompleteDirectory(0, "sales/")
                   .value_or("")
                   .starts_with("sales/day=1"));
-  EXPECT_EQ(table.GetMarkers().FindIncompleteDirectory(0, "sales/day=1000x/"), "sales/day=10*");
-  table.GetMarkers().AddPrefixDelete({"sales/day=1000x/", now});
   EXPECT_EQ(table.GetMarkers().FindIncompleteDirectory(0, "sales/day=1000x/"), std::nullopt);
 }
 

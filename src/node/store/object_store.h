@@ -116,6 +116,10 @@ class ObjectStore {
   void RecordReset(GroupIndex group, Duration time) { losses_.AddReset(group, time); }
   // Records that every key with `prefix` is being deleted, including those without a known name.
   void RecordPrefixDelete(std::string_view prefix) { losses_.GetMarkers().RemovePrefix(prefix); }
+  // Removes the lost keys with `prefix` from the LossTable, once a prefix delete has listed them.
+  void RemoveLostKeys(GroupIndex group, std::string_view prefix) {
+    losses_.RemoveKeys(group, prefix);
+  }
   // Copies the LossTable into rows that release 0.2 keeps, and from which a later AdoptInventory
   // restores it. Call DropLossArchive if the process continues.
   Status ArchiveLosses();
