@@ -139,9 +139,9 @@ void Node::WriteCrashState(const CrashStateWriter& writer) const {
   // The remaining fields are those of EncodeSnapshot.
   writer.WriteEncoding([&](ByteWriter& bytes) { components_->membership.WriteSnapshot(bytes); });
   components_->leases.WriteCrashState(writer);
+  writer.WriteEncoding([&](ByteWriter& bytes) { components_->accesses.WriteSnapshot(bytes); });
+  components_->substitutes.WriteCrashState(writer);
   writer.WriteEncoding([&](ByteWriter& bytes) {
-    components_->accesses.WriteSnapshot(bytes);
-    bytes.WriteFields(uint32_t{0});  // No substitutes: they only affect the order of eviction.
     components_->membership.WriteDrainState(bytes);
     components_->store.GetBudget().WriteSnapshot(bytes);
   });

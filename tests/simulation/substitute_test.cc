@@ -69,6 +69,18 @@ TEST_F(SubstituteTest, StaysIfRunningHoldersHaveLostChunks) {
   EXPECT_THAT(ListKeysBelow(0), testing::IsSubsetOf(unreadable_keys));
 }
 
+TEST_F(SubstituteTest, IsFreedBeforeAnyObjectAfterACrashOfItsHolder) {
+  StartRackOutage();
+  for (SimulatedNode& node : cluster->GetNodes()) {
+    if (paused_nodes.contains(node.id)) continue;
+    cluster->RestartNode(node, node.CrashWithRecords());
+    GetNetwork().RunFor(1s);
+  }
+  WriteObjects(0.06, 10s);
+  EXPECT_EQ(CountEvictions(), 0);
+  EXPECT_THAT(ListKeysBelow(1), testing::IsEmpty());
+}
+
 TEST_F(SubstituteTest, IsFreedBeforeAnyObjectWithoutAController) {
   for (const bool reloads_nodes : {false, true}) {
     SCOPED_TRACE(reloads_nodes);

@@ -45,6 +45,7 @@ void SubstituteTable::AddSubstitute(GroupIndex group, const RestoreTask& task) {
     }
   }
   if (!may_original_return || redundancy <= 0) return;
+  const UpdateMark::Scope update(update_mark_);
   const auto [begin, end] = outages_.equal_range(group);
   auto entry = std::find_if(begin, end, [&](const auto& other) {
     return other.second.absent_holders == absent &&
@@ -95,6 +96,7 @@ bool SubstituteTable::SelectSubstitutes(uint64_t size_bytes, const NodeSet& reac
     }
   }
   if (candidates.empty()) return false;
+  const UpdateMark::Scope update(update_mark_);
   for (WorkBudget work; !candidates.empty() && size_bytes > 0 && !work.IsExhausted();) {
     const auto candidate = std::ranges::max_element(candidates, {}, [](const auto& entry) {
       return entry.second->substitutes.back().redundancy;
@@ -119,6 +121,7 @@ void SubstituteTable::StartCensus(GroupIndex group, Outage& outage, const NodeSe
     if (holder != context_.self && reachable.contains(holder.incarnation))
       holders.push_back(holder);
   }
+  const UpdateMark::Scope update(update_mark_);
   if (holders.empty()) return outage.selected.clear();
   std::vector<std::string> keys;
   keys.reserve(outage.selected.size());
@@ -130,6 +133,7 @@ void SubstituteTable::StartCensus(GroupIndex group, Outage& outage, const NodeSe
 }
 
 void SubstituteTable::HandleCensus(GroupIndex group, Outage& outage, ChunkCensusResult result) {
+  const UpdateMark::Scope update(update_mark_);
   outage.census = nullptr;
   for (const Member& holder : result.silent_holders) silent_holders_.AddHolder(holder);
   std::vector<Substitute> selected = std::exchange(outage.selected, {});
@@ -162,16 +166,29 @@ std::vector<Address> SubstituteTable::ListRetainedSources(GroupIndex group) {
   return {sources.begin(), sources.end()};
 }
 
-void SubstituteTable::WriteSnapshot(ByteWriter& writer) const {
+// Writes lists by element, because a CrashStateWriter has a small buffer and must not allocate.
+template <typename Writer>
+void SubstituteTable::WriteOutages(Writer& writer) const {
   writer.WriteFields(static_cast<uint32_t>(outages_.size()));
   for (const auto& [group, outage] : outages_) {
-    writer.WriteFields(
-        group, std::vector(outage.absent_holders.begin(), outage.absent_holders.end()),
-        outage.present_members, outage.last_absence_time, outage.slot_count, outage.substitutes);
+    writer.WriteFields(group, static_cast<uint32_t>(outage.absent_holders.size()));
+    for (const Address& holder : outage.absent_holders) writer.WriteFields(holder);
+    writer.WriteFields(outage.present_members, outage.last_absence_time, outage.slot_count,
+                       static_cast<uint32_t>(outage.substitutes.size() + outage.selected.size()));
+    for (const Substitute& substitute : outage.substitutes) writer.WriteFields(substitute);
+    for (const Substitute& substitute : outage.selected) writer.WriteFields(substitute);
   }
 }
 
+void SubstituteTable::WriteSnapshot(ByteWriter& writer) const { WriteOutages(writer); }
+
+void SubstituteTable::WriteCrashState(const CrashStateWriter& writer) const {
+  if (update_mark_.IsSet()) return writer.WriteFields(uint32_t{0});
+  WriteOutages(writer);
+}
+
 bool SubstituteTable::RestoreSnapshot(ByteReader& reader) {
+  const UpdateMark::Scope update(update_mark_);
   uint32_t outage_count = 0;
   if (!reader.ReadFields(kAppended, outage_count)) return false;
   for (; outage_count > 0; --outage_count) {
@@ -250,6 +267,7 @@ bool SubstituteTable::HasFurtherFailure(GroupIndex group, const Outage& outage,
 void SubstituteTable::RemoveEndedOutages(GroupIndex group) {
   const GroupConfiguration* configuration = context_.groups.GetConfiguration(group);
   if (configuration == nullptr) {
+    const UpdateMark::Scope update(update_mark_);
     outages_.erase(group);
     return;
   }
@@ -261,6 +279,7 @@ void SubstituteTable::RemoveEndedOutages(GroupIndex group) {
   for (const Member& holder : GetChunkHolders(*configuration)) {
     if (!IsNodeRemoved(context_.groups, holder)) holders.insert(holder.address);
   }
+  const UpdateMark::Scope update(update_mark_);
   for (auto [entry, end] = outages_.equal_range(group); entry != end;) {
     Outage& outage = entry->second;
     if (std::ranges::includes(absent, outage.absent_holders)) outage.last_absence_time = now;

@@ -12,7 +12,9 @@
 #include "node/eviction/chunk_census.h"
 #include "node/eviction/silent_holder_set.h"
 #include "node/node_context.h"
+#include "node/reload/crash_state_writer.h"
 #include "protocol/maintenance_messages.h"
+#include "storage/crash_consistency.h"
 
 namespace stripecache {
 
@@ -46,6 +48,8 @@ class SubstituteTable {
   std::vector<Address> ListRetainedSources(GroupIndex group);
 
   void WriteSnapshot(ByteWriter& writer) const;
+  // The output is that of WriteSnapshot, or of an empty table if a crash has interrupted an update.
+  void WriteCrashState(const CrashStateWriter& writer) const;
   // Returns false if the input is invalid. An empty input, as release 0.2.0 leaves, is valid.
   bool RestoreSnapshot(ByteReader& reader);
 
@@ -71,6 +75,8 @@ class SubstituteTable {
   bool SelectSubstitutes(uint64_t size_bytes, const NodeSet& reachable);
   void StartCensus(GroupIndex group, Outage& outage, const NodeSet& reachable);
   void HandleCensus(GroupIndex group, Outage& outage, ChunkCensusResult result);
+  template <typename Writer>
+  void WriteOutages(Writer& writer) const;
   NodeSet ListReachableNodes() const;
   // Omits the nodes whose capacity will not return.
   AddressSet ListAbsentHolders(GroupIndex group, const NodeSet& reachable) const;
@@ -85,6 +91,7 @@ class SubstituteTable {
   NodeContext& context_;
   SilentHolderSet silent_holders_{context_};
   std::multimap<GroupIndex, Outage> outages_;  // Only of held groups.
+  UpdateMark update_mark_;                     // Covers each change to outages_.
 };
 
 }  // namespace stripecache
