@@ -8,7 +8,8 @@
   of the probe, and its `InvalidInputException` invalidates a transaction. Other tables were listed through a
   cursor, which has its own transaction.
 - **Fix:** The probe binds `pragma_table_info`, which scans no variable and binds no view, and calls macros with
-  an undeclared parameter. Both raise only catalog and binder errors, and see uncommitted objects.
+  an undeclared parameter. Both see uncommitted objects, and raise only catalog and binder errors, except for
+  [the functions of extensions](bug-memoize-duckdb-extension-probe.md).
 - **Failed attempt:** Detecting a transaction with `txid_current()`: a pending result also keeps one open.
 - **Test:** `test_key_keeps_the_open_transaction_of_duckdb`, and the `begin` cases of
   `test_duckdb_object_that_hides_an_input_prevents_a_hit`.

@@ -9,6 +9,8 @@ import threading
 from collections.abc import Collection, Iterator
 from typing import Any
 
+from stripecache._held_locks import is_held_by_caller
+
 DEFAULT_CONNECTION_NAME = "duckdb.default_connection"  # For memoize's `ignore`.
 # In a hasher's used_names if code that does not ignore it can use the default connection.
 DEFAULT_CONNECTION_USE = "<default connection>"
@@ -23,6 +25,13 @@ DRAW_PATTERN = re.compile(
 )
 LOCK_TIMEOUT_SECONDS = 60
 LOCKED_STATE = "the state that another thread has locked"  # Counts as an object.
+MAX_PROBED_NAMES = 256  # For more, reading the catalog is faster.
+# Such a database fails where another would load or download an extension.
+ISOLATED_SETTINGS = {
+    "autoinstall_known_extensions": False,
+    "enable_external_access": False,
+    "threads": 1,
+}
 # These differ between hosts, or affect only resources and diagnostics. All other settings count.
 OMITTED_SETTING_PATTERN = re.compile(
     "allocator|cache|checkpoint|duckdb_api|extension|http_|log_|logging|memory|password|profil|"
@@ -62,7 +71,7 @@ def list_result_settings() -> list[str]:
 @functools.cache
 def list_builtin_functions(extensions: frozenset[str] = frozenset()) -> set[str]:
     duckdb = sys.modules["duckdb"]
-    with duckdb.connect() as connection:
+    with duckdb.connect(config={"autoinstall_known_extensions": False}) as connection:
         for extension in extensions:
             with contextlib.suppress(duckdb.Error):  # Its functions then count as the user's.
                 connection.load_extension(extension)
@@ -88,6 +97,15 @@ def read_duckdb_settings(strings: list[str], uses_session: bool) -> list[str]:
         return list(connection.sql(query).columns)
 
 
+def list_loaded_extensions() -> frozenset[str]:
+    """Uses a cursor, because the query fails if the file system is not accessible."""
+    duckdb = sys.modules["duckdb"]
+    with duckdb.cursor() as cursor, contextlib.suppress(duckdb.Error):
+        query = "select extension_name from duckdb_extensions() where loaded"
+        return frozenset(read_column(cursor, query))
+    return frozenset()
+
+
 def list_user_objects(connection: Any, replaced_views: Collection[str] = ()) -> set[str]:
     literals = ("'" + name.replace("'", "''") + "'" for name in ("", *replaced_views))
     is_replaced = f"lower(view_name) in ({', '.join(literals)})"
@@ -100,8 +118,7 @@ def list_user_objects(connection: Any, replaced_views: Collection[str] = ()) -> 
     # The catalog marks Python functions as internal, like those of extensions.
     functions = read_column(connection, FUNCTIONS_QUERY) - builtin_functions
     if functions:
-        query = "select extension_name from duckdb_extensions() where loaded"
-        functions -= list_builtin_functions(frozenset(read_column(connection, query)))
+        functions -= list_builtin_functions(list_loaded_extensions())
     return functions | read_column(connection, " union ".join(queries))
 
 
@@ -119,8 +136,11 @@ def lock_session(locks: Collection[Any]) -> Iterator[None]:
     """
     with contextlib.ExitStack() as stack:
         for lock in *locks, session_lock:
-            if not lock.acquire(timeout=LOCK_TIMEOUT_SECONDS):
-                raise TimeoutError
+            if not lock.acquire(blocking=False):
+                if is_held_by_caller(lock):
+                    continue
+                if not lock.acquire(timeout=LOCK_TIMEOUT_SECONDS):
+                    raise TimeoutError
             stack.callback(lock.release)
         yield
 
@@ -131,25 +151,51 @@ def read_default_connection(strings: list[str], replaced_views: Collection[str])
     return names - {f"${name}" for name in list_variable_names(strings)}
 
 
+def format_macro_probe(catalog: str, name: str) -> str:
+    return f'select {catalog}.main."{name}"(undeclared_parameter := 0)'
+
+
+@functools.lru_cache(maxsize=256)
+def can_probe_macros(names: frozenset[str]) -> bool:
+    """Tries the probes on a private database. Looking up an extension's function would load it."""
+    duckdb = sys.modules["duckdb"]
+    with duckdb.connect(config=ISOLATED_SETTINGS) as connection:
+        try:
+            for name in names:
+                with contextlib.suppress(duckdb.BinderException, duckdb.CatalogException):
+                    connection.sql(format_macro_probe("memory", name))
+        except duckdb.Error:
+            return False
+    return True
+
+
 def probe_default_connection(strings: list[str], replaced_views: Collection[str]) -> Iterator[str]:
-    """Yields the objects that queries made of `strings` can use. Keeps a pending result.
+    """Yields the objects that queries made of `strings` can use. The probes keep a pending result.
 
     Any error but a catalog or binder error would abort the user's transaction. So these queries are
-    not run, scan no Python variable, and bind neither the body of a view nor that of a macro.
+    not run, scan no Python variable, load no extension, and bind the body of no view or macro.
     """
     duckdb = sys.modules["duckdb"]
-    yield from list_database_objects()
     text = "\0".join(strings)
-    for name in set(re.findall(r"\b[^\W\d]\w*", text)):
-        with contextlib.suppress(duckdb.Error):
+    names = set(re.findall(r"\b[^\W\d]\w*", text))
+    called_names = frozenset(re.findall(r"\b([^\W\d]\w*)\s*\(", text))
+    if (
+        len(names) > MAX_PROBED_NAMES
+        or list_database_objects()  # A probe could reach an attached database.
+        or (called_names and not can_probe_macros(called_names))
+    ):
+        yield from read_default_connection(strings, replaced_views)
+        return
+    for name in names:
+        with contextlib.suppress(duckdb.BinderException, duckdb.CatalogException):
             schema = "memory.main." if name.lower() in replaced_views else ""
             duckdb.sql(f"from pragma_table_info('{schema}\"{name}\"')")
             yield name
-    for name in set(re.findall(r"\b([^\W\d]\w*)\s*\(", text)):
+    for name in called_names:
         for catalog in "memory", "temp":
             try:
-                duckdb.sql(f'select {catalog}.main."{name}"(undeclared_parameter := 0)')
-            except duckdb.Error as error:
+                duckdb.sql(format_macro_probe(catalog, name))
+            except (duckdb.BinderException, duckdb.CatalogException) as error:
                 if not re.match(r".*(Macro|is a table function)", str(error)):
                     continue
             yield name

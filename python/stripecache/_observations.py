@@ -22,6 +22,8 @@ ALL_NAMES = "*"
 ARGUMENTS_NAME = "sys.argv"
 DIRECTORY_NAME = "os.getcwd"
 WORKERS_NAME = "multiprocessing"
+PROGRAM_NAME = "sys.argv.0"  # Another input, which `ignore` covers with ARGUMENTS_NAME.
+ARGUMENT_PARSERS = frozenset({"argparse", "optparse"})  # Their results can contain sys.argv[0].
 # These read the environment on behalf of their caller.
 ENVIRONMENT_ACCESSORS = frozenset(
     {"_collections_abc", "collections", "collections.abc", "copy", "os", "posixpath", "string"}
@@ -76,7 +78,7 @@ class Observations:
             vars(self)[name].update(entries)
 
     def remove_ignored(self, names: frozenset[str]) -> None:
-        self.inputs -= names
+        self.inputs -= names | {PROGRAM_NAME} if ARGUMENTS_NAME in names else names
         self.environment -= {
             x for x in self.environment.copy() if x[0] in names or "os.environ" in names
         }
@@ -94,8 +96,13 @@ class CallObserver:
     def start_observing(self) -> None:
         with activation_lock:
             install_hooks()
+            is_first_call = not active_calls
             active_calls.add(self)
-            hide_arguments()
+            if is_first_call:
+                hide_arguments()
+            elif "argv" in vars(sys):
+                # Another call assigned it, and may delete it again. No read is observed meanwhile.
+                self.observations.inputs.update((ARGUMENTS_NAME, PROGRAM_NAME))
 
     def stop_observing(self) -> None:
         with activation_lock:
@@ -186,12 +193,14 @@ def read_hidden_attribute(arguments: list[str], name: str) -> list[str]:
     if name != "argv":
         raise AttributeError(f"module 'sys' has no attribute {name!r}")
     frame = sys._getframe(1)
-    if not (
-        frame.f_globals.get("__package__") == __package__
-        or SPAWNING_MODULE_PATTERN.fullmatch(str(frame.f_globals.get("__name__")))
-        or is_program_name_read(frame.f_code, frame.f_lasti)
-    ):
+    module = str(frame.f_globals.get("__name__"))
+    is_own_read = frame.f_globals.get("__package__") == __package__
+    if is_own_read or SPAWNING_MODULE_PATTERN.fullmatch(module):
+        return arguments
+    if not is_program_name_read(frame.f_code, frame.f_lasti):
         record_input(ARGUMENTS_NAME)
+    elif module in ARGUMENT_PARSERS:
+        record_input(PROGRAM_NAME)
     return arguments
 
 

@@ -1,7 +1,7 @@
 """Names the observed inputs of a call that its key omits, and hashes their current values.
 
-A name is sys.argv, os.getcwd, or a prefix followed by that of an environment variable, a global
-variable, a definition or a package. It can come from the cluster, so reading one imports nothing.
+A name is sys.argv, sys.argv.0, os.getcwd, or a prefix followed by that of an environment variable,
+a global, a definition or a package. It can come from the cluster, so reading one imports nothing.
 """
 
 import ast
@@ -20,6 +20,7 @@ from stripecache._observations import (
     ALL_NAMES,
     ARGUMENTS_NAME,
     DIRECTORY_NAME,
+    PROGRAM_NAME,
     EnvironmentReader,
     Observations,
 )
@@ -101,7 +102,7 @@ def find_inputs(hasher: CallHasher, observations: Observations) -> set[str]:
     """Raises ValueError if the call read a value that this process does not have now."""
     inputs = observations.inputs.copy()
     if any(value is sys.argv for _, value in hasher.visited.values()):
-        inputs.discard(ARGUMENTS_NAME)
+        inputs -= {ARGUMENTS_NAME, PROGRAM_NAME}
     # A library's own variables, such as its thread count, differ between hosts.
     strings = set(hasher.collect_strings()) - {ALL_NAMES}
     readers = {EnvironmentReader.USER}
@@ -147,8 +148,13 @@ def read_input(name: str) -> object:
     prefix, subject = name[:1], name[1:]
     if name == ARGUMENTS_NAME:
         return sys.argv[1:]
+    if name == PROGRAM_NAME:
+        return list(map(os.path.basename, sys.argv[:1]))
     if name == DIRECTORY_NAME:
-        return os.getcwd()
+        try:
+            return os.getcwd()
+        except OSError as error:
+            raise ValueError(f"the call read a relative path, but getcwd failed: {error}") from None
     if prefix == ENVIRONMENT_PREFIX:
         return sorted(os.environ.items()) if subject == ALL_NAMES else os.environ.get(subject)
     if prefix == DEFINITION_PREFIX:

@@ -21,6 +21,7 @@ STORED_CASES = {
         " parser.add_argument('rate')\n return parser.parse_args().rate",
         "parse_rate()",
     ),
+    "program_name": ("argparse", "sys.argv[0] = 'toolVALUE'", "argparse.ArgumentParser().prog"),
     "computed_environment_name": ("os", "os.environ['RATE'] = 'VALUE'", "os.getenv('ETAR'[::-1])"),
     "environment_read_in_a_thread": (
         "concurrent.futures",
@@ -362,15 +363,84 @@ def test_query_text_is_known_only_if_it_consists_of_literals_and_inputs(body, is
     assert (calls.list_known_arguments("sql") is not None) == is_known
 
 
-def test_key_keeps_the_open_transaction_of_duckdb(run_job):
-    require_modules("duckdb")
-    statements = """
-run_query = cache.memoize(lambda: duckdb.sql('select 1 as name, 2 as text').fetchall())
+@pytest.mark.parametrize(
+    "setup, label",
+    [
+        ("", ""),
+        ("", "family (2 adults)"),  # A function of the inet extension.
+        ("", "read_xlsx(path)"),
+        (
+            "duckdb.create_function('get_one', lambda: 1, [], 'BIGINT')\n"
+            "duckdb.sql('set enable_external_access = false')",
+            "query(text)",
+        ),
+    ],
+    ids=["column_names", "extension_function", "extension_table_function", "no_external_access"],
+)
+def test_key_keeps_the_open_transaction_of_duckdb(run_job, setup, label):
+    require_modules("duckdb, numpy")
+    statements = f"""
+duckdb.sql('set autoinstall_known_extensions = false')
+{setup}
+run_query = cache.memoize(lambda label: duckdb.sql('select 1 as name, 2 as text').fetchall())
 duckdb.begin()
 duckdb.sql('create table log as select 7')
-run_query.get_key()
+run_query.get_key({label!r})
 duckdb.commit()"""
     assert run_job("duckdb", statements, "duckdb.sql('from log').fetchall()", 1)[0] == "[(7,)]\n"
+
+
+def test_macro_with_the_name_of_an_extension_function_changes_the_key(run_job):
+    require_modules("duckdb")
+    statements = """
+duckdb.sql('set autoinstall_known_extensions = false')
+run_query = cache.memoize(lambda: duckdb.sql('select family(1)').fetchall())
+KEYS = {run_query.get_key()}
+duckdb.sql('create temp macro family(x) as x')
+KEYS.add(run_query.get_key())"""
+    assert run_job("duckdb", statements, "len(KEYS)", 1)[0] == "2\n"
+
+
+def test_key_does_not_bind_a_query_for_each_word_of_a_large_argument(run_job):
+    require_modules("duckdb")
+    statements = """
+run_query = cache.memoize(lambda ids: duckdb.sql('select len(?)', params=[ids]).fetchall())
+functions = []
+sys.setprofile(lambda frame, event, function: event == 'c_call' and functions.append(function))
+run_query.get_key([f'user_{index}' for index in range(1000)])
+sys.setprofile(None)
+QUERY_COUNT = functions.count(duckdb.sql)"""
+    assert 0 < int(run_job("duckdb", statements, "QUERY_COUNT", 1)[0]) < 10
+
+
+def test_inner_call_reads_a_patched_command_line(run_job):
+    statements = """
+from unittest import mock
+@cache.memoize(prefix=os.getcwd())
+def parse_name():
+    parser = argparse.ArgumentParser()
+    parser.add_argument('name')
+    return parser.parse_args().name
+@cache.memoize(prefix=os.getcwd())
+def run_tool(name):
+    with mock.patch('sys.argv', ['tool', name]):
+        return parse_name()
+NAMES = run_tool('a'), run_tool('b'), sys.argv[1:]"""
+    assert run_job("argparse", statements, "NAMES", 1)[0] == "('a', 'b', [])\n"
+
+
+def test_call_returns_its_result_if_the_working_directory_is_removed(run_job):
+    statements = """
+directory = os.getcwd()
+@cache.memoize(prefix=directory)
+def read_output():
+    with tempfile.TemporaryDirectory() as temporary_directory:
+        os.chdir(temporary_directory)
+        pathlib.Path('output').write_text('x')
+        return pathlib.Path('output').read_text()
+TEXT = read_output()
+os.chdir(directory)"""
+    assert run_job("pathlib, tempfile", statements, "TEXT", 1)[0] == "x\n"
 
 
 def test_modified_table_that_the_function_created_prevents_a_hit(run_job):
@@ -419,7 +489,20 @@ HITS = [run_query(n) == run_query(n) for n in range(2)]"""
     assert run_job("duckdb, pyarrow", statements, "HITS", 1)[0] == f"{[is_stored] * 2}\n"
 
 
-@pytest.mark.parametrize("keyword", ["async def", "def"])
+@pytest.mark.parametrize(
+    "keyword",
+    [
+        "async def",
+        "def",
+        pytest.param(
+            "@lambda function: lambda: function()\nasync def",
+            id="coroutine_behind_a_blocking_decorator",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="the key is computed on the executor"
+            ),
+        ),
+    ],
+)
 def test_async_client_uses_the_duckdb_session_only_on_the_thread_of_the_function(run_job, keyword):
     require_modules("duckdb")
     statements = f"""
@@ -439,9 +522,43 @@ ON_MAIN_THREAD = [x == threading.get_ident() for x in thread_ids]"""
     assert run_job("duckdb", statements, "ON_MAIN_THREAD", 1)[0] == f"{[keyword != 'def']}\n"
 
 
-def test_key_holds_the_lock_that_guards_the_duckdb_session(run_job):
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the key is queued on the executor")
+def test_computation_does_not_delay_a_hit_of_a_blocking_duckdb_function(run_job):
     require_modules("duckdb")
     statements = """
+import asyncio, concurrent.futures, threading
+def run_query(): return duckdb.sql('select 1').fetchall()
+async def check_hit():
+    loop, release = asyncio.get_running_loop(), threading.Event()
+    loop.set_default_executor(concurrent.futures.ThreadPoolExecutor(1))
+    async with stripecache.AsyncClient(cache._address, timeout=60) as client:
+        function = client.memoize(prefix=os.getcwd())(run_query)
+        await function()
+        loop.run_in_executor(None, release.wait)
+        done, _ = await asyncio.wait([task := asyncio.create_task(function())], timeout=3)
+        release.set()
+        await task
+        return bool(done)
+IS_DONE = asyncio.run(check_hit())"""
+    assert run_job("duckdb", statements, "IS_DONE", 1)[0] == "True\n"
+
+
+@pytest.mark.parametrize(
+    "ignore",
+    [
+        [],
+        pytest.param(
+            ["lock"],
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="an ignored variable is not read"
+            ),
+        ),
+    ],
+    ids=["referenced", "ignored"],
+)
+def test_key_holds_the_lock_that_guards_the_duckdb_session(run_job, ignore):
+    require_modules("duckdb")
+    statements = f"""
 import threading
 lock, lock_states, original = threading.Lock(), set(), duckdb.sql
 def record_query(query):
@@ -451,8 +568,46 @@ def run_query():
     with lock:
         return duckdb.execute('select 1').fetchall()
 duckdb.sql = record_query
-cache.memoize(run_query).get_key()"""
+cache.memoize(ignore={ignore})(run_query).get_key()"""
     assert run_job("duckdb", statements, "lock_states", 1)[0] == "{True}\n"
+
+
+@pytest.mark.parametrize(
+    "statement, is_stored",
+    [
+        ("with self.lock:\n            return self.run_query()", True),
+        ("with ALIAS:\n            return self.run_query()", True),
+        ("with self.lock:\n            pass\n        return self.run_while_locked()", False),
+        pytest.param(
+            "self.lock.acquire()\n        try: return self.run_query()\n"
+            "        finally: self.lock.release()",
+            True,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="threading.Lock records no owner"
+            ),
+        ),
+    ],
+    ids=["attribute", "global", "other_thread", "acquire"],
+)
+def test_key_waits_only_for_the_locks_of_other_threads(run_job, tmp_path, statement, is_stored):
+    require_modules("duckdb")
+    source = f"""
+import concurrent.futures, threading
+stripecache._duckdb_state.LOCK_TIMEOUT_SECONDS = 0.1
+class Reports:
+    lock = threading.Lock()
+    @cache.memoize(prefix=os.getcwd())
+    def run_query(self): return duckdb.sql('select 1').fetchall(), uuid.uuid4()
+    def run_while_locked(self):
+        with self.lock, concurrent.futures.ThreadPoolExecutor(1) as pool:
+            return pool.submit(lambda: self.run_query()).result()
+    def get_report(self):
+        {statement}
+ALIAS = Reports.lock
+IS_HIT = Reports().get_report() == Reports().get_report()"""
+    (tmp_path / "reports.py").write_text(source)
+    statements = "exec(compile(open('reports.py').read(), 'reports.py', 'exec'))"
+    assert run_job("duckdb", statements, "IS_HIT", 1)[0] == f"{is_stored}\n"
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the library's state is not observed")

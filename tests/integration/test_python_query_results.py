@@ -6,6 +6,7 @@ import inspect
 import queue
 import subprocess
 import sys
+import threading
 import time
 
 import pytest
@@ -174,6 +175,29 @@ def test_event_loop_can_feed_a_reader_that_waits_in_c_code(async_cache, monkeypa
         return await async_cache.get_object("fed/simple_queue")
 
     assert asyncio.run(store_reader()).to_pydict() == {"a": [1]}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a wait for the loop")
+def test_event_loop_is_blocked_while_a_duckdb_function_waits(async_cache, monkeypatch):
+    monkeypatch.setattr(_query_results, "READER_CHECK_INTERVAL_SECONDS", 0.02)
+    has_callback_run, is_fetching, wait_results = threading.Event(), threading.Event(), []
+
+    def look_up(values):
+        if is_fetching.is_set() and not wait_results:
+            wait_results.append(has_callback_run.wait(30))
+        return values
+
+    connection = duckdb.connect(config={"threads": 1})
+    connection.create_function("look_up", look_up, ["BIGINT"], "BIGINT", type="arrow")
+
+    async def store_reader():
+        reader = connection.execute("select look_up(range) from range(1000000)").arrow()
+        is_fetching.set()
+        asyncio.get_running_loop().call_soon(has_callback_run.set)
+        await async_cache.set_object("waiting_function", reader)
+
+    asyncio.run(store_reader())
+    assert not any(wait_results)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it would race with other queries")
