@@ -249,12 +249,16 @@ def test_outage_of_unknown_length_needs_a_confirmation(released_cluster):
     assert_values_hit(cluster, cluster.values)
 
 
-def test_lost_files_outlast_a_rollback(released_cluster):
+@pytest.mark.parametrize("has_crashes", [False, True])
+def test_lost_files_outlast_a_rollback(request, released_cluster, has_crashes):
+    if has_crashes and read_version(RELEASED_EXECUTABLE) != "0.2.0":
+        pytest.skip("later releases have a loss table of their own")
     cluster = released_cluster
 
-    def reload_nodes(executable, count):
+    def reload_nodes(executable):
         cluster.install_program(executable)
         for node in cluster.nodes:
+            count = node.read_log().count("has moved") + 1
             node.send_signal(signal.SIGHUP)
             wait_for_log(node.log_path, "has moved", count)
         cluster.wait_until_healthy()
@@ -263,18 +267,29 @@ def test_lost_files_outlast_a_rollback(released_cluster):
         status = json.loads(cluster.run_command("status", "--json").stdout)
         return sum(node["record_count"] for node in status["nodes"])
 
-    reload_nodes(EXECUTABLE, 1)
+    reload_nodes(EXECUTABLE)
     client = stripecache.Client(cluster.address, timeout=120)
     # Their names take several rows.
     keys = [f"dataset-{index}/{'x' * 500}" for index in range(20)]
     for key in keys:
         client.set(key, b"value", 0.1)
     wait_until(lambda: count_records() == 3 * len(cluster.values), "the tombstones are gone")
-    reload_nodes(RELEASED_EXECUTABLE, 2)
+    reload_nodes(RELEASED_EXECUTABLE)
     client.set(keys[0], b"rewritten")
-    reload_nodes(EXECUTABLE, 3)
+    for index, node in enumerate(cluster.nodes if has_crashes else []):
+        registration_count = cluster.controller.read_log().count("registered at")
+        node.kill()
+        node.wait(timeout=120)
+        cluster.nodes[index] = cluster.start_daemon(*node.args[1:], executable=cluster.program_path)
+        wait_for_log(cluster.controller.log_path, "registered at", registration_count + 1)
+        cluster.wait_until_healthy()
+    reload_nodes(EXECUTABLE)
     files = fetch_listing(client, "dataset-").files
     reasons = {file["name"]: file.get("miss_reason") for file in files}
+    if has_crashes:
+        expect_known_issue(
+            request, "that release copies no names of lost files to a restarted node"
+        )
     assert reasons == dict.fromkeys(keys, "expired") | {keys[0]: None}
     assert count_records() == 3 * (len(cluster.values) + 1)
 
