@@ -11,6 +11,7 @@
 #include "node/membership/group_table.h"
 #include "node/membership/membership_service.h"
 #include "node/node.h"
+#include "node/store/object_store.h"
 #include "placement/configuration.h"
 #include "simulation/simulated_network.h"
 
@@ -248,12 +249,12 @@ class PrefixDeleteTest : public LeaseTest {
  protected:
   // Starts to store the result of a new lease, up to its first Request.
   template <typename Request>
-  void StartResultUpTo() {
+  void StartResultUpTo(ClientState* writer_state = nullptr) {
     const LeaseGrant grant = *AcquireLease();
     network_.SetMessageFilter([](const SentMessage& message) {
       return MessageFault{.is_held = message.IsRequest<Request>()};
     });
-    write_.emplace(ClientContext{client_, state_},
+    write_.emplace(ClientContext{client_, writer_state != nullptr ? *writer_state : state_},
                    Write{"key", Segments(1, AsBytes("result")), {}, grant.lease_id});
     write_->Start();
     network_.RunFor(5ms);
@@ -276,6 +277,8 @@ class PrefixDeleteTest : public LeaseTest {
     return HasValue();
   }
 
+  // The holders of its stripes need not intersect a quorum.
+  ClientState narrow_state_{client_, {client_.GetAddress()}, 10s, {.data_chunk_count = 1}};
   std::optional<WriteOperation> write_;
 };
 
@@ -294,6 +297,22 @@ TEST_F(PrefixDeleteTest, SupersedesAResultThatIsCommitting) {
   ASSERT_EQ(DeleteKey(), StatusCode::kOk);
   StartResultUpTo<CommitRequest>();
   DeletePrefix();
+  EXPECT_FALSE(DoesResultAppear());
+}
+
+TEST_F(PrefixDeleteTest, SupersedesACommittingResultWithoutAnAnswerFromItsHolders) {
+  ASSERT_TRUE(
+      narrow_state_.view.MergeMap({.parameters = parameters_, .groups = {configuration_}}).IsOk());
+  StartResultUpTo<CommitRequest>(&narrow_state_);
+  std::vector<SimulatedProcess*> holders;
+  for (size_t index = 0; index < 16; ++index) {
+    if (!nodes_[index]->GetContext().store.GetChunks(0, "key").empty())
+      holders.push_back(processes_[index]);
+  }
+  ASSERT_EQ(holders.size(), 4);
+  for (SimulatedProcess* holder : holders) holder->Pause();
+  DeletePrefix();
+  for (SimulatedProcess* holder : holders) holder->Resume();
   EXPECT_FALSE(DoesResultAppear());
 }
 
