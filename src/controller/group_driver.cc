@@ -110,8 +110,10 @@ bool GroupDriver::AdvanceChange(IncarnationPredicate is_exempt, IncarnationPredi
   const MemberSet& next = *configuration_.next;
   if (!is_accepting_) {
     // Waiting for every new member keeps the change open to superseding if one of them fails.
+    // A retained member that has not merged would stop being a witness of leases.
     const size_t awaited_count = CountMembers(next, [&](IncarnationId member) {
-      return !HasMerged(member) && FindSlot(current, member) == nullptr && !is_exempt(member);
+      return !HasMerged(member) && !is_exempt(member) &&
+             (FindSlot(current, member) == nullptr || MustRetainedMembersMerge(configuration_));
     });
     is_accepting_ = awaited_count == 0 && HaveEnoughMerged(is_proven_dead);
     return is_accepting_;

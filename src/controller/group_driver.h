@@ -54,7 +54,7 @@ class GroupDriver {
   // Counts the promises of the nodes that have the state files of dead members.
   void RecordWitnessPromises(IncarnationPredicate has_witness);
   // Takes the next step that the reports allow, and returns whether there was one. A change waits
-  // for the state transfer of each new member that does not satisfy `is_exempt`.
+  // for the state transfer of each merging member that does not satisfy `is_exempt`.
   bool AdvanceChange(IncarnationPredicate is_exempt, IncarnationPredicate is_proven_dead,
                      ChunkOwnerFinder find_owner);
 

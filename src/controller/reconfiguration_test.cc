@@ -153,6 +153,24 @@ TEST_F(ReconfigurationTest, ShrinkingGroupMergesTheOnlySurvivingCopyIntoAQuorum)
   ExpectRecordsSaved();
 }
 
+// A retained member that has not merged stops counting as a witness of leases.
+TEST_F(ReconfigurationTest, ShrinkingWaitsForARetainedMemberUntilItFails) {
+  FormCluster(16, 1);
+  SaveRecords();
+  const TestNode& stalled = *FindMembers().back();
+  network.SetMessageFilter([&](const SentMessage& message) {
+    return MessageFault{.is_dropped = message.IsRequest<ReadStateRequest>() &&
+                                      message.source == stalled.GetMember().address};
+  });
+  KillMembers(4);
+  network.RunFor(60s);
+  ASSERT_TRUE(FetchMap().groups[0].next);
+
+  stalled.process->Pause();
+  ASSERT_TRUE(WaitUntil([&] { return FindMembers().size() == 11; }));
+  ExpectRecordsSaved();
+}
+
 TEST_F(ReconfigurationTest, MemberThatMissedItsRemovalAndReturnDiscardsItsRecords) {
   FormCluster(16, 1);
   SaveRecords();
