@@ -55,6 +55,23 @@ Result<bool> IsDrainComplete(const ClusterReport& report,
   return is_complete;
 }
 
+void RemoveExpiredNodes(const ClusterReport& report, std::vector<std::string>& node_ids,
+                        std::set<std::string>& empty_dead_ids) {
+  if (!report.leader_address) return;
+  std::set<std::string> expired_ids = empty_dead_ids;
+  for (const NodeReport& entry : report.nodes) {
+    expired_ids.erase(entry.node.node_id);
+    if (entry.node.state == NodeState::kDead && !entry.may_hold_data)
+      empty_dead_ids.insert(entry.node.node_id);
+  }
+  // A node can be listed with several incarnations.
+  for (const NodeReport& entry : report.nodes) {
+    if (entry.node.state != NodeState::kDead || entry.may_hold_data)
+      empty_dead_ids.erase(entry.node.node_id);
+  }
+  std::erase_if(node_ids, [&](const std::string& id) { return expired_ids.contains(id); });
+}
+
 uint64_t EstimateRemainingBytes(const ClusterObservation& observation,
                                 const std::vector<std::string>& node_ids) {
   uint64_t stored_bytes = 0;

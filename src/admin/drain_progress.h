@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -17,6 +18,11 @@ Result<std::vector<std::string>> ListNodesOfRack(const ClusterStatus& status,
 // Returns whether none of `node_ids` holds data. Fails with kRefused if one is not listed as
 // draining, if its drain is suspended, or if it is dead and lost objects may need its chunks.
 Result<bool> IsDrainComplete(const ClusterReport& report, const std::vector<std::string>& node_ids);
+
+// The controller stops listing a dead node after its removal_timeout. Removes such a node from
+// `node_ids` if it held no data when it was last listed, which `empty_dead_ids` records.
+void RemoveExpiredNodes(const ClusterReport& report, std::vector<std::string>& node_ids,
+                        std::set<std::string>& empty_dead_ids);
 
 // Estimates the chunk bytes that have yet to leave `node_ids`. Their stored bytes are only an upper
 // bound, because a node frees a group's chunks when the last one has been copied.

@@ -86,6 +86,23 @@ TEST(DrainProgressTest, DeadNodeHoldsNoDataOnceAnotherAnswersAtItsAddress) {
   EXPECT_TRUE(*IsDrainComplete(BuildClusterReport(observation), {"dead"}));
 }
 
+TEST(DrainProgressTest, UnlistedNodeIsDrainedOnlyIfItWasDeadAndEmpty) {
+  for (const bool may_hold_data : {false, true}) {
+    ClusterReport report;
+    report.leader_address = Address();
+    NodeReport& entry = report.nodes.emplace_back();
+    entry.node = {"dead", {}, "rack", 1, NodeState::kDead};
+    entry.may_hold_data = may_hold_data;
+    std::vector<std::string> node_ids{"dead"};
+    std::set<std::string> empty_dead_ids;
+    RemoveExpiredNodes(report, node_ids, empty_dead_ids);
+    EXPECT_EQ(node_ids.size(), 1);
+    report.nodes.clear();
+    RemoveExpiredNodes(report, node_ids, empty_dead_ids);
+    EXPECT_EQ(IsDrainComplete(report, node_ids).IsOk(), !may_hold_data);
+  }
+}
+
 TEST(DrainProgressTest, RackIncludesItsDeadNodes) {
   const ClusterStatus status{.nodes = {{{"dead", {}, "rack", 1, NodeState::kDead}},
                                        {{"other", {}, "other-rack"}},

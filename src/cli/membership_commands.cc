@@ -42,6 +42,7 @@ uint64_t CountUndrainedGroups(const ClusterStatus& status,
 Status WaitUntilDrained(AdminClient& client, std::vector<std::string> node_ids,
                         const std::string& rack) {
   DrainProgress progress;
+  std::set<std::string> empty_dead_ids;
   std::optional<TimePoint> refusal_time;
   for (TimePoint next_progress_time;; std::this_thread::sleep_for(kPollInterval)) {
     ASSIGN_OR_RETURN(const ClusterStatus status, client.CallLeader(GetClusterStatusRequest()));
@@ -58,7 +59,9 @@ Status WaitUntilDrained(AdminClient& client, std::vector<std::string> node_ids,
     const Result<ClusterObservation> observation = ObserveCluster(client);
     if (IsTransientError(observation.GetCode())) continue;
     RETURN_IF_ERROR(observation.GetStatus());
-    const Result<bool> is_complete = IsDrainComplete(BuildClusterReport(*observation), node_ids);
+    const ClusterReport report = BuildClusterReport(*observation);
+    RemoveExpiredNodes(report, node_ids, empty_dead_ids);
+    const Result<bool> is_complete = IsDrainComplete(report, node_ids);
     if (!is_complete.IsOk()) {
       if (!refusal_time) refusal_time = now;
       if (now - *refusal_time >= kRecoveryTimeout) return is_complete.GetStatus();
