@@ -11,8 +11,9 @@ peak resident size to 115 to 143 MiB on a loaded machine. An idle gateway has 10
 `StripeAssembler::AllocateRun`: up to ten blocks of 4 MiB beside two replies of 24 MiB. A get reserves nothing for it.
 A range whose holder is dead or late takes k+1 blocks for each of its own, and with exactly k chunks it reads the whole stripe.
 
-**Partial fix:** A range reserves 16 blocks for each of its own, up to a quarter of the value memory. The ranges of 1 MiB then
-took 75 to 78 MiB. The cost is that fewer ranges are fetched at once. A longer range (one of 16 MiB took 200 MiB), a range with
+**Partial fix:** A range reserves 16 blocks for each of its own, up to a quarter of a second budget as large as the value memory.
+The ranges of 1 MiB then took 84 MiB. The cost is that fewer ranges are fetched at once. Both budgets can be full together: sharing one
+[closed replies on a healthy cluster](bug-gateway-ranges-close-slow-reply.md). A longer range (one of 16 MiB took 200 MiB), a range with
 exactly k chunks, and a whole get can still exceed the limit.
 
 **Failed attempts:** None of these lowered the peak measurably, so none was kept.

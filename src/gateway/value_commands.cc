@@ -33,23 +33,26 @@ bool IsHitOrMiss(const Result<ValueReply>& value) {
 }
 
 // If a holder fails or is late, each block of the range is decoded from one of every other chunk.
-// That part is limited to the share of `budget` that stays free beside the queued pipelines.
-uint64_t GetRangeWorkingBytes(const BufferBudget& budget, uint64_t size_bytes) {
-  const uint64_t decoding_bytes = kMaxChunkCount * (size_bytes + 2 * kBlockBytes);
-  return std::max(size_bytes + kPartialBlockBytes,
-                  std::min(decoding_bytes, budget.GetLimitBytes() / 4));
+// One range reserves at most a quarter of `budget`, so that it does not block the others.
+uint64_t GetRangeDecodingBytes(const BufferBudget& budget, uint64_t size_bytes) {
+  return std::min(kMaxChunkCount * (size_bytes + 2 * kBlockBytes), budget.GetLimitBytes() / 4);
 }
 
 // Reads `size_bytes` at value.offset into a new value.buffer.
 Result<ObjectInfo> ReadRange(RedisSession& session, std::string_view key, uint64_t size_bytes,
                              ValueReply& value) {
-  const GatewayContext& gateway = session.gateway;
-  const uint64_t working_bytes = GetRangeWorkingBytes(gateway.budget, size_bytes);
+  GatewayContext& gateway = session.gateway;
+  const uint64_t working_bytes = size_bytes + kPartialBlockBytes;
   const Duration timeout = gateway.options.stall_timeout;
   value.buffer = {};
   ASSIGN_OR_RETURN(value.buffer, session.memory.AllocateBuffer(size_bytes, working_bytes, timeout));
   ASSIGN_OR_RETURN(const auto working_memory,
                    session.memory.ReserveWorkingMemory(working_bytes, timeout));
+  // Reserved last, so that its holders wait only for the cluster.
+  BudgetAccount decoding_account(gateway.decoding_budget);
+  const uint64_t decoding_bytes = GetRangeDecodingBytes(gateway.decoding_budget, size_bytes);
+  ASSIGN_OR_RETURN(const auto decoding_memory,
+                   decoding_account.ReserveWorkingMemory(decoding_bytes, timeout));
   const ValueRange range{value.offset, value.buffer.bytes};
   return gateway.client.GetRanges(key, {&range, 1}, value.version);
 }

@@ -2,6 +2,7 @@
 
 import concurrent.futures
 import os
+import time
 
 import pytest
 
@@ -60,3 +61,26 @@ def test_ranges_of_a_degraded_value_stay_within_the_memory_limit(
             used_mib = (gateway.read_peak_memory() - idle_bytes) // MIB
             if used_mib > limit_mib + 8:
                 raise MemoryLimitError(f"the peak is {used_mib} MiB, and the limit {limit_mib} MiB")
+
+
+def test_ranges_of_a_healthy_value_do_not_end_a_slow_reply(start_gateway):
+    gateway = start_gateway("--memory", "218MiB")
+    client = gateway.create_client()
+    value = os.urandom(16 * MIB)
+    client.set("slow-reply", value)
+    with gateway.open_socket() as connection, connection.makefile("rb") as replies:
+        connection.sendall(b"GET slow-reply\r\n")
+        assert replies.readline() == b"$%d\r\n" % len(value)
+        client.set("slow-reply", value[: 4 * MIB])
+        deadline = time.monotonic() + 3  # A reply counts as slow after 1 s.
+
+        def read_ranges(_):
+            range_client = gateway.create_client()
+            while time.monotonic() < deadline:
+                assert range_client.getrange("slow-reply", 0, 2 * MIB - 1) == value[: 2 * MIB]
+
+        with concurrent.futures.ThreadPoolExecutor(12) as pool:
+            list(pool.map(read_ranges, range(12)))
+        reply = replies.read(len(value))
+    assert len(reply) == len(value)
+    assert reply == value
