@@ -146,7 +146,7 @@ Status CommandWriter::RunBatch(std::vector<Write> writes, size_t probe_size) {
 }
 
 Status CommandWriter::ConfirmClient(size_t probe_size) {
-  stream_.ReadAheadForFin();
+  stream_.ReadAheadForFin(is_client_local_);
   if (!is_client_local_) {
     const size_t offset = std::exchange(probe_offset_, probe_offset_ + probe_size);
     return stream_.ProbePeer(std::string_view(success_reply_).substr(offset, probe_size));

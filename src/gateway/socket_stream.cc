@@ -32,6 +32,10 @@ constexpr Duration kMaxBlockedCheckInterval = 100ms;
 constexpr Duration kReadAheadIdleTimeout = 200ms;
 // A pipeline up to this size fits in the initial receive window, so a FIN does not wait behind it.
 constexpr size_t kMaxUnblockedPipelineBytes = 16 * kKiB;
+// A pipeline that began to arrive this long ago may have blocked a proxy, whose client has closed.
+constexpr Duration kDelayedPipelineAge = 50ms;
+// Without that delay, a local proxy forwards what it has received with gaps shorter than this.
+constexpr Duration kLocalPeerIdleTimeout = 5ms;
 constexpr Duration kMinReadAheadPause = 100ms;
 // Well below the nodes' fence delay, since a reserved version waits meanwhile.
 constexpr Duration kReadAheadTimeout = 500ms;
@@ -50,6 +54,13 @@ size_t GetUnacknowledgedBytes(int socket) {
   int size_bytes = INT32_MAX;
   ioctl(socket, SIOCOUTQ, &size_bytes);
   return size_bytes;
+}
+
+tcp_info GetTcpInfo(int socket) {
+  tcp_info info{};
+  socklen_t size = sizeof(info);
+  getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
+  return info;
 }
 
 }  // namespace
@@ -92,17 +103,19 @@ Status SocketStream::CheckInputIsOpen() const {
   return {StatusCode::kUnavailable, "the client has closed the connection or its sending side"};
 }
 
-void SocketStream::ReadAheadForFin() {
+void SocketStream::ReadAheadForFin(bool is_peer_local) {
   // While writes follow each other closely, these calls leave a proxy no backlog. Waiting at each
   // would stall a client that never stops sending.
   const bool may_wait = Clock::now() - read_ahead_time_ >= kMinReadAheadPause;
-  const TimePoint deadline = Clock::now() + kReadAheadTimeout;
+  const TimePoint start_time = Clock::now();
+  const TimePoint deadline = start_time + kReadAheadTimeout;
   for (;;) {
     while (ReceiveAhead()) continue;
     if (!may_wait || Clock::now() >= deadline || (input_.empty() && read_ahead_.GetSize() == 0))
       break;
     // A readable socket yields nothing at the end of the input, and without memory.
-    if (!PollSocket(socket_, POLLIN, GetReadAheadWait()) || !ReceiveAhead()) break;
+    const Duration wait = std::max<Duration>(GetReadAheadWait(start_time, is_peer_local), 0s);
+    if (!PollSocket(socket_, POLLIN, wait) || !ReceiveAhead()) break;
   }
   // Time beyond the longest possible wait is a pause of the process.
   read_ahead_time_ = std::min(Clock::now(), deadline + kReadAheadIdleTimeout);
@@ -116,19 +129,25 @@ bool SocketStream::ReceiveAhead() {
   return true;
 }
 
-Duration SocketStream::GetReadAheadWait() const {
+Duration SocketStream::GetReadAheadWait(TimePoint start_time, bool is_peer_local) const {
   const std::byte last_byte = read_ahead_.GetSize() > 0 ? read_ahead_.GetLastByte() : input_.back();
-  // A longer pipeline can pause at any byte, also at the end of a request.
-  if (last_byte == std::byte{'\n'} && pipeline_bytes_ <= kMaxUnblockedPipelineBytes) return 0s;
-  return std::max<Duration>(kReadAheadIdleTimeout - GetInputIdleTime(), 0s);
+  const bool may_have_blocked_peer = pipeline_bytes_ > kMaxUnblockedPipelineBytes &&
+                                     start_time - pipeline_start_time_ >= kDelayedPipelineAge;
+  // A blocked or remote peer can pause at any byte of a long pipeline, also after a request.
+  if (last_byte == std::byte{'\n'} && !may_have_blocked_peer) {
+    if (input_.size() + read_ahead_.GetSize() <= kMaxUnblockedPipelineBytes) return 0s;
+    if (is_peer_local) {
+      return std::min(input_time_ + kLocalPeerIdleTimeout, start_time + kDelayedPipelineAge) -
+             Clock::now();
+    }
+  }
+  return kReadAheadIdleTimeout - GetInputIdleTime();
 }
 
 void SocketStream::WaitForSendWindow(size_t size_bytes) {
   SendBytes({}, /*is_by_reference=*/false, [] { return false; });
   const auto has_room = [this, size_bytes] {
-    tcp_info info{};
-    socklen_t size = sizeof(info);
-    getsockopt(socket_, IPPROTO_TCP, TCP_INFO, &info, &size);
+    const tcp_info info = GetTcpInfo(socket_);
     return PollSocket(socket_, POLLRDHUP) ||
            (info.tcpi_notsent_bytes == 0 &&
             GetUnacknowledgedBytes(socket_) + size_bytes <= info.tcpi_snd_wnd);
@@ -226,6 +245,10 @@ Result<size_t> SocketStream::ReceiveBytes(MutableByteSpan destination,
     if (const size_t size = read_ahead_.TakeBytes(destination); size > 0) return size;
     if (!WaitForEvents(output_.empty() ? POLLIN : POLLIN | POLLOUT, timeout))
       return MakeTimeoutError();
+    if (pipeline_bytes_ == 0) {
+      // The input may have been in the socket buffer during a pause of this process.
+      pipeline_start_time_ = Clock::now() - GetTcpInfo(socket_).tcpi_last_data_recv * 1ms;
+    }
     const ssize_t size = recv(socket_, destination.data(), destination.size(), 0);
     input_time_ = Clock::now();
     if (size > 0) {

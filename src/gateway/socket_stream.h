@@ -60,7 +60,7 @@ class SocketStream final : public ByteSource {
   Status CheckInputIsOpen() const;
   // If requests follow the current one, reads ahead until the peer stops sending. A proxy can
   // forward a FIN only after the requests that precede it.
-  void ReadAheadForFin();
+  void ReadAheadForFin(bool is_peer_local);
   // Waits until all output is sent and the peer's receive window has room for `size_bytes` more.
   void WaitForSendWindow(size_t size_bytes);
   // Sends the next bytes of the next reply early, each in its own segment, and waits for the
@@ -73,8 +73,8 @@ class SocketStream final : public ByteSource {
 
  private:
   bool ReceiveAhead();
-  // Requires unparsed input.
-  Duration GetReadAheadWait() const;
+  // Requires unparsed input. `start_time` is that of ReadAheadForFin. The result may be negative.
+  Duration GetReadAheadWait(TimePoint start_time, bool is_peer_local) const;
   Status FillInput(std::optional<Duration> timeout);
   Result<size_t> ReceiveBytes(MutableByteSpan destination, std::optional<Duration> timeout);
   // Both send output_ first, and return how much of `bytes` was sent. The second does not wait.
@@ -101,11 +101,12 @@ class SocketStream final : public ByteSource {
   std::string output_;
   std::string early_reply_bytes_;  // Those of the next reply that have been sent.
   std::array<std::byte, kSmallRequestBytes> input_block_;
-  MutableByteSpan input_;       // The unconsumed part of input_block_.
-  ReadAheadBuffer read_ahead_;  // Follows input_.
-  TimePoint read_ahead_time_;   // The end of the latest ReadAheadForFin.
-  TimePoint input_time_;        // Of the latest receive from the socket.
-  size_t pipeline_bytes_ = 0;   // Received since WaitForRequest last found no input.
+  MutableByteSpan input_;          // The unconsumed part of input_block_.
+  ReadAheadBuffer read_ahead_;     // Follows input_.
+  TimePoint read_ahead_time_;      // The end of the latest ReadAheadForFin.
+  TimePoint input_time_;           // Of the latest receive from the socket.
+  size_t pipeline_bytes_ = 0;      // Received since WaitForRequest last found no input.
+  TimePoint pipeline_start_time_;  // The first of those bytes arrived no later.
 };
 
 }  // namespace stripecache

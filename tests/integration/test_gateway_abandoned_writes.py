@@ -204,3 +204,40 @@ def test_remote_pipeline_is_stored_before_its_replies_are_read(gateway):
             if time.monotonic() > deadline:
                 raise DelayedAcknowledgementError("2,000 SETs take more than 5 s")
             time.sleep(0.1)
+
+
+class ReadAheadDelayError(AssertionError):
+    pass
+
+
+@pytest.mark.release_only
+@pytest.mark.parametrize(
+    ("open_socket", "second_value_bytes"),
+    [
+        (Gateway.open_socket, 1),
+        (Gateway.open_socket, 20_000),
+        (Gateway.open_remote_socket, 1),
+        pytest.param(
+            Gateway.open_remote_socket,
+            20_000,
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=ReadAheadDelayError,
+                reason="a remote peer may be a proxy whose close is still on a slow link",
+            ),
+        ),
+    ],
+    ids=["local-short", "local-long", "remote-short", "remote-long"],
+)
+def test_complete_pipeline_does_not_wait_for_more_input(gateway, open_socket, second_value_bytes):
+    """The wait lasts at least 0.2 s, so one faster attempt shows its absence."""
+    pipeline = encode_command(b"SET", b"first", bytes(20_000))
+    pipeline += encode_command(b"SET", b"second", bytes(second_value_bytes))
+    for _ in range(20):
+        with open_socket(gateway) as connection, connection.makefile("rb") as replies:
+            start_time = time.monotonic()
+            connection.sendall(pipeline)
+            assert replies.read(10) == b"+OK\r\n" * 2
+            if time.monotonic() - start_time < 0.2:
+                return
+    raise ReadAheadDelayError("each of 20 pipelines took at least 0.2 s")
