@@ -70,5 +70,26 @@ TEST_F(SlotSizeKnownIssueTest, RepairUsesNodesWithMoreSlotsAndFreeMemory) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(ListKeysBelow(3).size(), 0), "ListKeysBelow(3)");
 }
 
+// Repair puts the chunks that do not fit on spare members, so no node reports a stall.
+TEST_F(SlotSizeKnownIssueTest, OverwritesEvictNothingWhileOtherNodesAreEmpty) {
+  group_count = 3;
+  maintenance_options.repair_bytes_per_second = kMemoryBytes;
+  StartCluster(0, 48, 48);
+  const auto write_values = [this] {
+    for (const GroupIndex group : {0, 1}) FillGroup(group, 0.8);
+  };
+  write_values();
+  GetNetwork().RunFor(1min);
+  write_values();
+  ASSERT_EQ(CountEvictions(), 0);
+  for (int count = 0; count < 6 && CountEvictions() == 0; ++count) {
+    cluster->FindNode(cluster->GetLatestConfiguration(0).current.slots[count].member.incarnation)
+        ->Crash();
+    GetNetwork().RunFor(1min);
+    write_values();
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(CountEvictions(), 0), "CountEvictions");
+}
+
 }  // namespace
 }  // namespace stripecache
