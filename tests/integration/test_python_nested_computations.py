@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import functools
+import gc
 import itertools
 import sys
 import threading
@@ -234,12 +235,15 @@ def interrupt_call(event_index, function, *arguments):
         if event in ("call", "c_return") and next(counter) == event_index:
             raise KeyboardInterrupt
 
+    gc.disable()  # Python discards an exception in the finalizer of another test's garbage.
     try:
         sys.setprofile(raise_interrupt)
         function(*arguments)
         sys.setprofile(None)
     except KeyboardInterrupt as error:
         return error
+    finally:
+        gc.enable()
     assert next(counter) <= event_index + 1
     return None
 
