@@ -9,5 +9,3 @@
 - **Queries race with the key if an `async def` is behind a blocking decorator.** The key is computed on the executor. Whether the
   decorator returns the coroutine or runs it on its own thread is known only after the call, and the wrong thread races in either case.
   Test: `coroutine_behind_a_blocking_decorator` in `test_python_memoize_inputs.py`.
-- **They also race if their lock is in `ignore`.** The key does not read an ignored variable, so it finds no lock in it. No fix was
-  attempted. A lock needs no `ignore`. Test: the `ignored` case of `test_key_holds_the_lock_that_guards_the_duckdb_session`.

@@ -35,6 +35,7 @@ from stripecache._lru_caches import (
     read_entries,
     subtract_entries,
 )
+from stripecache._named_locks import LOCK_TYPES, find_named_locks, read_function_variables
 from stripecache._observations import HashScope
 from stripecache._packages import (
     STANDARD_LIBRARY,
@@ -46,7 +47,6 @@ from stripecache._packages import (
 from stripecache._reference_hash import normalize_module_name
 from stripecache._registered_views import find_registered_views
 
-LOCK_TYPES = type(threading.Lock()), type(threading.RLock())
 # Increase it when keys start to cover an input, so that results stored without it never hit.
 KEY_FORMAT = 3
 
@@ -185,6 +185,8 @@ class CallKeys:
                     hasher.write_value(name)
                     hasher.write_named(name, value)
                     hasher.parameters_by_argument[name] = parameter
+                else:
+                    hasher.ignored_arguments.append(value)
             name = ""
             hasher.write_indirect_references()
             hasher.write_library_options(can_use_session)
@@ -239,6 +241,7 @@ class CallHasher(ContentHasher):
             previous.untracked_entries if previous else {}
         )
         self.library_options: list[tuple[str, object]] = []
+        self.ignored_arguments: list[object] = []
 
     def write_object(self, value: Any) -> None:
         bases = type(value).__mro__
@@ -346,9 +349,13 @@ class CallHasher(ContentHasher):
             return [(DEFAULT_CONNECTION_NAME, LOCKED_STATE)]
 
     def list_locks(self) -> list[Any]:
-        values = (
+        values = [
             x for hasher in (self, *self.summaries.values()) for _, x in hasher.visited.values()
-        )
+        ]
+        if self.ignored_arguments or any(x.ignored_names for x in self.user_functions):
+            variables = (x for entry in self.user_functions for x in read_function_variables(entry))
+            names = self.used_names.union(self.collect_strings())
+            values += find_named_locks([*values, *self.ignored_arguments, *variables], names)
         return sorted({value for value in values if type(value) in LOCK_TYPES}, key=id)
 
     def write_library_options(self, can_use_session: bool = True) -> None:
@@ -360,7 +367,7 @@ class CallHasher(ContentHasher):
                 self.record_default_connection_use()
             if DEFAULT_SESSION_USE in self.used_names and not can_use_session:
                 raise SessionUseError
-            self.library_options = self.read_options(includes_objects=True)
+            self.library_options = self.read_options(includes_objects=True) + self.class_settings
         for name, value in self.library_options:
             if name not in self.ignored_names:
                 self.tokens.append(("option", name))

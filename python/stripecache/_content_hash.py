@@ -25,7 +25,7 @@ from stripecache._definitions import (
     list_closure_readers,
 )
 from stripecache._hash_descriptions import describe_polars_plan, find_describer
-from stripecache._library_patches import Patch, find_library_patches, is_user_code
+from stripecache._library_patches import Patch, get_current_scan, is_user_code
 from stripecache._reference_hash import ReferenceHasher
 from stripecache._text_references import (
     EVALUATING_FUNCTIONS,
@@ -75,6 +75,7 @@ class ContentHasher(ReferenceHasher):
         self.text_variables: set[tuple[int, str]] = set()  # The namespace id and the dotted name.
         self.environment_names: list[str] = []
         self.polars_plans: list[Any] = []  # Expressions and lazy frames.
+        self.class_settings: list[tuple[str, object]] = []  # Of libraries. Not in the digest.
         self.incomplete_reason: str | None = None  # Why no result may be stored under the digest.
 
     def list_growing_collections(self) -> list[Any]:
@@ -179,8 +180,10 @@ class ContentHasher(ReferenceHasher):
             for name, extension in find_user_extensions(self.used_names):
                 self.tokens.append(("extension", name))
                 self.write_reference(Reference(name), extension)
-            for patch in find_library_patches(self.used_names):
-                self.write_patch(patch)
+            if scan := get_current_scan(self.used_names):
+                self.class_settings = scan.class_settings
+                for patch in scan.patches:
+                    self.write_patch(patch)
         if "__subclasses__" in self.used_names:
             for cls in self.user_classes:  # This list and the next can grow.
                 self.write_value(type.__subclasses__(cls))

@@ -6,6 +6,7 @@ import os
 import re
 import sys
 import threading
+import time
 from collections.abc import Collection, Iterator
 from typing import Any
 
@@ -24,6 +25,7 @@ DRAW_PATTERN = re.compile(
     re.IGNORECASE,
 )
 LOCK_TIMEOUT_SECONDS = 60
+NESTED_LOCK_TIMEOUT_SECONDS = 0.05  # While the key holds another lock of the user.
 LOCKED_STATE = "the state that another thread has locked"  # Counts as an object.
 MAX_PROBED_NAMES = 256  # For more, reading the catalog is faster.
 # Such a database fails where another would load or download an extension.
@@ -128,20 +130,34 @@ def list_database_objects() -> set[str]:
         return list_user_objects(cursor)
 
 
+def acquire_locks(locks: list[Any]) -> contextlib.ExitStack:
+    """Raises TimeoutError. The order in which other threads acquire `locks` is not known.
+
+    So a lock that stays busy becomes the first of a new attempt, after the others are released.
+    """
+    deadline = time.monotonic() + LOCK_TIMEOUT_SECONDS
+    while True:
+        timeout = max(0, deadline - time.monotonic())
+        with contextlib.ExitStack() as stack:
+            for index, lock in enumerate(locks):
+                if not lock.acquire(timeout=NESTED_LOCK_TIMEOUT_SECONDS if index else timeout):
+                    locks = locks[index:] + locks[:index]
+                    break
+                stack.callback(lock.release)
+            else:
+                return stack.pop_all()
+        if time.monotonic() >= deadline:
+            raise TimeoutError
+
+
 @contextlib.contextmanager
 def lock_session(locks: Collection[Any]) -> Iterator[None]:
     """One of the user's `locks` may guard the session. Raises TimeoutError.
 
     DuckDB deadlocks if a thread binds a query while another thread's query scans a frame.
     """
-    with contextlib.ExitStack() as stack:
-        for lock in *locks, session_lock:
-            if not lock.acquire(blocking=False):
-                if is_held_by_caller(lock):
-                    continue
-                if not lock.acquire(timeout=LOCK_TIMEOUT_SECONDS):
-                    raise TimeoutError
-            stack.callback(lock.release)
+    other_locks = [lock for lock in locks if not is_held_by_caller(lock)]
+    with acquire_locks(other_locks), acquire_locks([session_lock]):
         yield
 
 

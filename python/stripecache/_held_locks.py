@@ -5,16 +5,53 @@ import functools
 import inspect
 import linecache
 import sys
+import threading
 import traceback
+from collections.abc import Iterator
 from types import FrameType
+from typing import Any, NamedTuple
+
+PLAIN_LOCK_TYPE = type(threading.Lock())
+
+
+class CriticalSection(NamedTuple):
+    lock: ast.expr
+    start_line: int  # Of the `with` or `try`.
+    locked_lines: range
+
+
+def find_receiver(node: ast.AST, method_names: tuple[str, ...]) -> ast.expr | None:
+    """Returns the object on which `node` calls one of these methods, if it does."""
+    match node:
+        case ast.Call(func=ast.Attribute(value=receiver, attr=name)) if name in method_names:
+            return receiver
+    return None
+
+
+def list_critical_sections(node: ast.With | ast.Try) -> Iterator[CriticalSection]:
+    """A `try` whose `finally` releases a lock holds it after its last `acquire` or `release`."""
+    first_line = node.body[0].lineno
+    locks: list[ast.expr | None]
+    if isinstance(node, ast.With):
+        locks = [item.context_expr for item in node.items]
+        first_line = max(first_line, node.lineno + 1)
+    else:
+        calls = (x.value for x in node.finalbody if isinstance(x, ast.Expr))
+        locks = [find_receiver(call, ("release",)) for call in calls]
+        for statement in node.body + node.orelse:
+            if any(find_receiver(x, ("acquire", "release")) for x in ast.walk(statement)):
+                first_line = (statement.end_lineno or statement.lineno) + 1
+    lines = range(first_line, (node.body[-1].end_lineno or 0) + 1)
+    return (CriticalSection(lock, node.lineno, lines) for lock in locks if lock)
 
 
 @functools.lru_cache(maxsize=64)
-def find_with_statements(source: str) -> list[ast.With]:
+def find_critical_sections(source: str) -> list[CriticalSection]:
     try:
-        return [node for node in ast.walk(ast.parse(source)) if isinstance(node, ast.With)]
+        nodes = [x for x in ast.walk(ast.parse(source)) if isinstance(x, ast.With | ast.Try)]
     except (SyntaxError, ValueError):
         return []
+    return [section for node in nodes for section in list_critical_sections(node)]
 
 
 def resolve_expression(node: ast.expr, frame: FrameType) -> object:
@@ -26,16 +63,18 @@ def resolve_expression(node: ast.expr, frame: FrameType) -> object:
     return None
 
 
-def is_held_by_caller(lock: object) -> bool:
-    """Returns whether a frame of this thread is in the body of a `with` statement of `lock`."""
+def is_held_by_caller(lock: Any) -> bool:
+    """Returns whether `lock` is no RLock, and a frame of this thread is in its critical section."""
+    if type(lock) is not PLAIN_LOCK_TYPE or not lock.locked():
+        return False
     for frame, line_number in traceback.walk_stack(sys._getframe()):
         code = frame.f_code
-        for node in find_with_statements("".join(linecache.getlines(code.co_filename))):
+        for section in find_critical_sections("".join(linecache.getlines(code.co_filename))):
             # A function that is defined in the body can run on another thread, or later.
             if (
-                code.co_firstlineno < node.lineno < node.body[0].lineno
-                and node.body[0].lineno <= (line_number or 0) <= (node.end_lineno or 0)
-                and any(resolve_expression(x.context_expr, frame) is lock for x in node.items)
+                code.co_firstlineno < section.start_line
+                and line_number in section.locked_lines
+                and resolve_expression(section.lock, frame) is lock
             ):
                 return True
     return False

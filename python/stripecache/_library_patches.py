@@ -1,7 +1,9 @@
 """Finds the user's code that is assigned to an installed module or class, or registered there."""
 
+import ast
 import atexit
 import functools
+import importlib.util
 import inspect
 import operator
 import re
@@ -11,7 +13,8 @@ from itertools import chain
 from types import FunctionType, MethodType, ModuleType
 from typing import Any, NamedTuple
 
-from stripecache._packages import IMMUTABLE_TYPE_FLAG, identify_module
+from stripecache._class_settings import find_class_settings
+from stripecache._packages import IMMUTABLE_TYPE_FLAG, identify_module, identify_namespace
 
 # Interactive shells and test runners assign to these, and a key has the built-ins that it names.
 OMITTED_MODULES = frozenset({"builtins", "sys", __package__})
@@ -34,7 +37,7 @@ def is_user_code(value: Any) -> bool:
         return is_user_code(value.func)
     if cls is property:
         return is_user_code(value.fget)
-    return is_user_module((value if issubclass(cls, type) else cls).__module__)
+    return is_user_module(getattr(value if issubclass(cls, type) else cls, "__module__", None))
 
 
 @functools.lru_cache(maxsize=256)
@@ -49,6 +52,33 @@ def is_defined_in_source(owner: Any, name: str) -> bool:
     # A definition, an attribute, a string, or an element of an import statement.
     pattern = r"""(def |class |import |[."'])NAME\b|^\s*NAME\s*[:=,]|^from .*(\bNAME\b|\*)"""
     return re.search(pattern.replace("NAME", re.escape(name)), source, re.MULTILINE) is not None
+
+
+@functools.lru_cache(maxsize=256)
+def list_import_origins(module: ModuleType, name: str) -> list[tuple[str, str]]:
+    """Returns the module and the attribute of each `from` statement that can assign `name`."""
+    try:
+        nodes = ast.walk(ast.parse(inspect.getsource(module)))
+        return [
+            (
+                importlib.util.resolve_name("." * x.level + (x.module or ""), module.__package__),
+                alias.name if alias.asname else name,
+            )
+            for x in nodes
+            if isinstance(x, ast.ImportFrom)
+            for alias in x.names
+            if (alias.asname or alias.name) in (name, "*")
+        ]
+    except (ImportError, OSError, SyntaxError, TypeError):
+        return []
+
+
+def is_imported(module: ModuleType, name: str, value: object) -> bool:
+    """A library can import from a package that counts as the user's code. That is no patch."""
+    return any(
+        inspect.getattr_static(sys.modules.get(origin), attribute, None) is value
+        for origin, attribute in list_import_origins(module, name)
+    )
 
 
 class Patch(NamedTuple):
@@ -70,13 +100,19 @@ def find_package_modules(packages: set[str]) -> dict[str, ModuleType]:
     }
 
 
+def get_namespace(module: ModuleType) -> dict[str, Any]:
+    """vars would load a lazy module."""
+    namespace: dict[str, Any] = object.__getattribute__(module, "__dict__")
+    return namespace
+
+
 def find_namespaces(
     module_names: frozenset[str], packages: set[str]
-) -> Iterator[tuple[str, object, Mapping[Any, object]]]:
+) -> Iterator[tuple[str, Any, Mapping[Any, object]]]:
     """Yields those of the modules, of all classes in their packages, and their public dicts."""
     classes: dict[int, type] = {}
     for name, module in find_package_modules(packages).items():
-        namespace = object.__getattribute__(module, "__dict__")  # vars would load a lazy module.
+        namespace = get_namespace(module)
         if name in module_names:
             yield name, module, namespace
         for value in list(namespace.values()):
@@ -102,18 +138,37 @@ class PatchScan:
         self.modules = find_package_modules(self.packages)
         namespaces = list(find_namespaces(module_names, self.packages))
         self.views = [namespace.values() for *_, namespace in namespaces]
+        # The other variables of a submodule are state that the library changes by itself.
+        callables = [
+            (name, module, key, value)
+            for name, module in self.modules.items()
+            if name not in module_names and identify_namespace(get_namespace(module))
+            for key, value in list(get_namespace(module).items())
+            if callable(value)
+        ]
+        self.callable_namespaces = [get_namespace(module) for _, module, _, _ in callables]
+        self.callable_names = [key for _, _, key, _ in callables]
         self.snapshot = self.read_values()
-        patches = (
+        patches = [
             Patch(f"{name}.{getattr(key, '__name__', key)}", owner, key, value)
             for name, owner, namespace in namespaces
             for key, value in list(namespace.items())
             if is_user_code(value)
+        ]
+        patches += (
+            Patch(f"{name}.{key}", module, key, value)
+            for name, module, key, value in callables
+            if is_user_code(value) and not is_imported(module, key, value)
         )
         # The order of imports must not matter, unlike that within a registry.
         self.patches = sorted(patches, key=lambda x: x.name.rpartition(".")[0])
+        classes = (owner for _, owner, _ in namespaces if issubclass(type(owner), type))
+        settings = chain.from_iterable(map(find_class_settings, classes))
+        self.class_settings = sorted(settings, key=operator.itemgetter(0))
 
     def read_values(self) -> list[object]:
-        return list(chain.from_iterable(self.views))
+        callables = map(dict.get, self.callable_namespaces, self.callable_names)
+        return [*chain.from_iterable(self.views), *callables]
 
     def is_unchanged(self) -> bool:
         if (module_count := len(sys.modules)) != self.module_count:
@@ -133,7 +188,7 @@ def get_last_scan(module_names: frozenset[str]) -> list[PatchScan]:
 atexit.register(get_last_scan.cache_clear)
 
 
-def find_library_patches(used_names: set[str]) -> list[Patch]:
+def get_current_scan(used_names: set[str]) -> PatchScan | None:
     """`used_names` has "module." for each installed module that the code references."""
     module_names = frozenset(
         name[:-1]
@@ -141,8 +196,8 @@ def find_library_patches(used_names: set[str]) -> list[Patch]:
         if name.endswith(".") and name.partition(".")[0] not in OMITTED_MODULES
     )
     if not module_names:
-        return []
+        return None
     scans = get_last_scan(module_names)
     if not scans[0].is_unchanged():
         scans[0] = PatchScan(module_names)
-    return scans[0].patches
+    return scans[0]

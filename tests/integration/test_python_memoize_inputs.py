@@ -5,7 +5,7 @@ import sys
 
 import pytest
 
-from stripecache._library_patches import find_library_patches
+from stripecache._library_patches import get_current_scan
 from stripecache._query_arguments import analyze_calls
 
 ARROW_TABLE = "pyarrow.table({'a': [VALUE]})"
@@ -154,6 +154,22 @@ STORED_CASES = {
         "pandas",
         "pandas.core.groupby.SeriesGroupBy.sum = lambda self: VALUE",
         f"{FRAME}.groupby('a').a.sum()",
+    ),
+    "patched_function_of_a_submodule": (
+        "json",
+        "json.encoder.encode_basestring_ascii = lambda _: 'VALUE'",
+        "json.dumps('')",
+    ),
+    "patched_import_of_a_submodule_after_a_call": (
+        "tomllib",
+        "cache.memoize(lambda: str((uuid.uuid4(), tomllib.loads))).get_key()\n"
+        "tomllib._re.date = lambda *_: VALUE",
+        "tomllib.loads('day = 2025-01-01')",
+    ),
+    "class_attribute": (
+        "json",
+        "json.JSONEncoder.key_separator = 'VALUE'",
+        "json.dumps({0: 0}, indent=0)",
     ),
     "unused_patch_with_a_connection": (
         "pandas, sqlite3",
@@ -544,32 +560,57 @@ IS_DONE = asyncio.run(check_hit())"""
 
 
 @pytest.mark.parametrize(
-    "ignore",
+    "expression, ignore, is_held",
     [
-        [],
-        pytest.param(
-            ["lock"],
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="an ignored variable is not read"
-            ),
-        ),
+        ("lock", [], True),
+        ("lock", ["lock"], True),
+        ("lock", ["__main__.lock"], True),
+        ("database.lock", ["database"], True),
+        ("database.get_lock()", ["Database.lock"], True),
+        ("options['guard']", ["options['guard']"], True),
+        ("argument.lock", ["argument"], True),
+        ("argument.other_lock", ["argument"], False),
     ],
-    ids=["referenced", "ignored"],
 )
-def test_key_holds_the_lock_that_guards_the_duckdb_session(run_job, ignore):
+def test_key_holds_the_lock_that_guards_the_duckdb_session(run_job, expression, ignore, is_held):
     require_modules("duckdb")
     statements = f"""
 import threading
 lock, lock_states, original = threading.Lock(), set(), duckdb.sql
+class Database:
+    __slots__ = 'lock', 'other_lock'
+    def get_lock(self): return self.lock
+database, options = Database(), dict(guard=lock)
+database.lock = lock
 def record_query(query):
     lock_states.add(lock.locked())
     return original(query)
-def run_query():
-    with lock:
+def run_query(argument):
+    with {expression}:
         return duckdb.execute('select 1').fetchall()
-duckdb.sql = record_query
-cache.memoize(ignore={ignore})(run_query).get_key()"""
-    assert run_job("duckdb", statements, "lock_states", 1)[0] == "{True}\n"
+duckdb.sql = unittest.mock.Mock(wraps=record_query)  # The key would hash a function and its lock.
+cache.memoize(ignore={ignore})(run_query).get_key(database if {"argument" in ignore} else None)"""
+    assert run_job("duckdb, unittest.mock", statements, "lock_states", 1)[0] == f"{ {is_held} }\n"
+
+
+def test_key_does_not_deadlock_with_a_thread_that_nests_two_locks(run_job):
+    require_modules("duckdb")
+    statements = """
+import concurrent.futures, threading, time
+inner_lock, outer_lock = sorted([threading.Lock(), threading.Lock()], key=id)
+@cache.memoize
+def run_query():
+    with outer_lock, inner_lock:
+        return duckdb.sql('select 1').fetchall()
+expected_key = run_query.get_key()
+with concurrent.futures.ThreadPoolExecutor(1) as pool, outer_lock:
+    key = pool.submit(run_query.get_key)
+    for _ in range(50):
+        time.sleep(0.01)
+        with inner_lock:
+            pass
+IS_EXPECTED = key.result() == expected_key"""
+    assert run_job("duckdb", statements, "IS_EXPECTED", 1)[0] == "True\n"
 
 
 @pytest.mark.parametrize(
@@ -578,21 +619,38 @@ cache.memoize(ignore={ignore})(run_query).get_key()"""
         ("with self.lock:\n            return self.run_query()", True),
         ("with ALIAS:\n            return self.run_query()", True),
         ("with self.lock:\n            pass\n        return self.run_while_locked()", False),
-        pytest.param(
+        (
             "self.lock.acquire()\n        try: return self.run_query()\n"
             "        finally: self.lock.release()",
+            True,
+        ),
+        (
+            "try:\n            ALIAS.acquire()\n            return self.run_query()\n"
+            "        finally: ALIAS.release()",
+            True,
+        ),
+        (
+            "concurrent.futures.ThreadPoolExecutor(1).submit(ALIAS.acquire).result()\n"
+            "        try:\n            result = self.run_query()\n"
+            "            ALIAS.acquire(blocking=False)\n            return result\n"
+            "        finally: ALIAS.release()",
+            False,
+        ),
+        pytest.param(
+            "with contextlib.ExitStack() as stack:\n            stack.enter_context(self.lock)\n"
+            "            return self.run_query()",
             True,
             marks=pytest.mark.xfail(
                 strict=True, raises=AssertionError, reason="threading.Lock records no owner"
             ),
         ),
     ],
-    ids=["attribute", "global", "other_thread", "acquire"],
+    ids=["attribute", "global", "other_thread", "acquire", "in_try", "later_acquire", "helper"],
 )
 def test_key_waits_only_for_the_locks_of_other_threads(run_job, tmp_path, statement, is_stored):
     require_modules("duckdb")
     source = f"""
-import concurrent.futures, threading
+import concurrent.futures, contextlib, threading
 stripecache._duckdb_state.LOCK_TIMEOUT_SECONDS = 0.1
 class Reports:
     lock = threading.Lock()
@@ -614,19 +672,57 @@ IS_HIT = Reports().get_report() == Reports().get_report()"""
 @pytest.mark.parametrize(
     "case",
     [
-        ("json", "json.JSONEncoder.key_separator = 'VALUE'", "json.dumps({0: 0}, indent=0)"),
-        ("json", "json.encoder.encode_basestring_ascii = lambda _: 'VALUE'", "json.dumps('')"),
+        (
+            "textwrap",
+            "textwrap.TextWrapper.unicode_whitespace_trans = {97: 'VALUE'}",
+            "textwrap.fill('a')",
+        ),
         (
             "duckdb",
             "duckdb.sql('select setseed(0.VALUE)').fetchall()",
             "duckdb.sql(b'select random()'.decode()).fetchall()",
         ),
     ],
-    ids=["class_attribute", "function_of_a_submodule", "duckdb_seed_with_unknown_text"],
+    ids=["computed_class_attribute", "duckdb_seed_with_unknown_text"],
 )
 def test_hidden_state_of_a_library_counts(run_job, case):
     require_modules(case[0])
     assert run_job(*case, 1)[0] != run_job(*case, 2)[0]
+
+
+def test_import_of_a_submodule_from_a_user_package_is_no_patch(run_job):
+    statements = """
+stripecache._packages.user_packages.add('string')
+assert stripecache._library_patches.is_user_code(logging.Template)
+PATCHES = stripecache._library_patches.get_current_scan({'logging.handlers.'}).patches"""
+    assert run_job("logging.handlers", statements, "len(PATCHES)", 1, False)[0] == "0\n"
+
+
+def test_class_attribute_counts_only_while_it_differs_from_its_literal(run_job):
+    statements = """
+get_key = cache.memoize(lambda: json.dumps({0: 0}, indent=0)).get_key
+keys = [get_key()]
+for json.JSONEncoder.key_separator in '=', ': ':
+    keys.append(get_key())
+INDEXES = list(map(keys.index, keys))"""
+    assert run_job("json", statements, "INDEXES", 1)[0] == "[0, 1, 0]\n"
+
+
+def test_state_that_a_library_assigns_is_no_class_setting(run_job, tmp_path):
+    (tmp_path / "library.py").write_text("""
+class Symbol:
+    instance_count = 0
+    width = 1 if __name__ else 2
+    prefix = 'a'
+    def __init__(self):
+        type(self).instance_count += 1
+        self.prefix = 'b'
+""")
+    statements = """
+library.Symbol()
+library.Symbol.prefix = 'c'
+SETTINGS = list(stripecache._class_settings.find_class_settings(library.Symbol))"""
+    assert run_job("library", statements, "SETTINGS", 1)[0] == "[('library.Symbol.prefix', 'c')]\n"
 
 
 def test_name_of_the_program_is_no_condition(run_job):
@@ -651,4 +747,4 @@ def test_draw_of_a_hit_in_a_thread_is_a_condition_of_the_caller(run_job):
 
 def test_compiled_code_of_a_library_is_not_a_patch():
     require_modules("numpy.random, pandas")
-    assert find_library_patches({"numpy.random.", "pandas."}) == []
+    assert get_current_scan({"numpy.random.", "pandas."}).patches == []

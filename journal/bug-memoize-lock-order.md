@@ -1,0 +1,8 @@
+# The key deadlocked with a thread that nests two locks
+
+- **Found by:** a developer (a model), in a review of `lock_session`. Release 0.3.0 does not have it.
+- **Symptom:** A function uses DuckDB's default connection inside `with outer, inner`. That statement and the key of another
+  thread's call waited for each other for 60 s, and the call then missed.
+- **Cause:** The key acquired the locks in the order of their addresses.
+- **Fix:** While it holds one, it waits only 50 ms for the next. It then releases them all, and starts again with the busy one.
+- **Test:** `test_key_does_not_deadlock_with_a_thread_that_nests_two_locks`.
