@@ -8,7 +8,10 @@
   relation with the affected columns as text, and returns that table without storing it. So does `memoize`.
 - **Open:** A connection cannot repeat its query, and its export has wrong values, so it still raises `TypeError`.
   An interval that overflows a multiple of 125 times, from 72,000 years of hours, has the same Arrow value as a valid
-  one. Only a second execution of every query with an interval could tell them apart, which a connection does not allow.
+  one. A connection allows no second execution that could tell them apart.
+- **Failed attempts:** `arrow_lossless_conversion` does not change intervals, or a `TIMETZ` result that is already pending. An added column that
+  searches the text of each interval found the overflow, but only for a relation. It also refused a valid struct with the string `123456789:00:00`,
+  and 5 million intervals took 0.55 to 0.63 s instead of 0.11 to 0.23 s (three runs).
 - **Cost:** A second binding for a result with times or negative 38-digit integers, and a second execution if it is lossy.
 - **Test:** `test_relation_is_validated_with_the_current_columns_of_its_table`, `test_each_field_is_validated_with_its_own_type`,
   `test_caller_gets_a_result_that_duckdb_exports_changed`; `test_interval_that_overflows_125_times_is_refused` is expected to fail

@@ -18,3 +18,10 @@ Both have a strict expected failure in the same file.
 | --- | --- |
 | A wrapper forwards its calls on another thread, and a PyArrow dataset applies its footer to a version whose footer a second reader has read. | The old dataset and the second reader then make the same call: open, and read a range. Nothing identifies the reader, so rejecting one rejects both, for good. |
 | A `delete_matching` write through a wrapper of another class fails, and the old partition is gone, as on disk. | Such a wrapper may upload after `write_dataset` has returned, when no deferred delete is left to run. The old rows would stay silently, as they did for `simplecache` in a transaction. |
+
+**Failed attempts:**
+
+- The file system's shared guard kept the first version of each footer, as a handler's does. A new `read_table` through the wrapper then
+  raised after an overwrite, without any older dataset. Test: `test_pyarrow_dataset_never_applies_its_footer_to_another_version[threaded proxy]`.
+- Deferring the deletes behind every wrapper made `test_failed_replacement_keeps_the_old_rows[proxy]` pass, but a wrapper that uploads later
+  got the rows of both writes (`test_replacement_in_a_transaction_of_a_local_cache_deletes_the_old_rows`).

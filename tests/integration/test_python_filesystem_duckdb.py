@@ -5,7 +5,7 @@ import contextlib
 import gzip
 import itertools
 import uuid
-from unittest.mock import Mock
+from unittest.mock import DEFAULT, Mock
 
 import pandas as pd
 import pytest
@@ -219,6 +219,37 @@ def test_failed_copy_keeps_the_files_that_it_has_not_replaced(connection, file_f
     with pytest.raises(duckdb.Error, match="failure"):
         connection.execute(f"copy {FAILING_ROWS} to {target}")
     assert count_rows(connection, f"out/**/*.{file_format}") == 50_000
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="DuckDB deletes the old files first")
+def test_failed_overwrite_keeps_the_old_files(filesystem, connection):
+    target = "'stripecache://out' (format parquet, partition_by day, overwrite)"
+    connection.execute(f"copy {ROWS} to {target}")
+    expected_keys = filesystem.find("out")
+    with pytest.raises(duckdb.Error, match="failure"):
+        connection.execute(f"copy {FAILING_ROWS} to {target}")
+    assert filesystem.find("out") == expected_keys
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="DuckDB does not tell which file is the last"
+)
+def test_copy_that_loses_the_cache_after_its_first_file_leaves_no_partial_dataset(
+    filesystem, connection, monkeypatch
+):
+    def refuse_later_files(*_):
+        if filesystem.client.list_keys("out/"):
+            raise RefusedError
+        return DEFAULT
+
+    connection.execute("set threads = 1")
+    with monkeypatch.context() as patches, pytest.raises(duckdb.Error, match="RefusedError"):
+        set_value = Mock(wraps=filesystem._set_value, side_effect=refuse_later_files)
+        patches.setattr(filesystem, "_set_value", set_value)
+        patches.setattr(filesystem.client, "delete", Mock(side_effect=RefusedError))
+        connection.execute(f"copy {ROWS} to 'stripecache://out' (format parquet, partition_by day)")
+    with contextlib.suppress(duckdb.Error):
+        assert count_rows(connection, "out/*/*.parquet") == 50_000
 
 
 def test_versions_of_one_second_have_different_modification_times(filesystem, connection):

@@ -1,16 +1,19 @@
 """Libraries return a whole dataset or raise, after eviction, expiry, pauses and resets."""
 
 import contextlib
+import dataclasses
 import itertools
 import os
 import pickle
 import signal
+import time
+import types
 
 import numpy as np
 import pandas as pd
 import pytest
 
-from stripecache import DataLostError, OutcomeUnknownError, RefusedError
+from stripecache import DataLostError, OutcomeUnknownError, RefusedError, _listing
 
 from harness import wait_until
 
@@ -261,6 +264,31 @@ def test_intact_dataset_is_readable_after_a_reset_of_other_groups(start_cluster,
     assert filesystem.find(key.removesuffix("/part")) == [key]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a checkpoint drops the tombstone")
+def test_slow_listings_include_a_partition_that_is_replaced_twice(shared_cluster, monkeypatch):
+    filesystem = connect_to_cluster(shared_cluster, monkeypatch)
+    keys = [f"slow/day=0/{index}.csv" for index in range(3)]
+    filesystem.client.set_many({keys[0]: b"x", "slow/day=1/0.csv": b"x"})
+    fetch_listing = _listing.fetch_listing
+
+    def fetch_slow_listing(client, prefix, *arguments):
+        """The new file's group answers before the replacement, and the old file's long after it."""
+        if arguments or len(keys) == 1:
+            return fetch_listing(client, prefix, *arguments)
+        old_key = keys.pop(0)
+        client.set(keys[0], b"x")
+        client.delete(old_key)
+        wait_for_checkpoints(shared_cluster, [old_key])
+        listing = fetch_listing(client, prefix)
+        # Other members can drop the tombstone later than those that were inspected.
+        files = [file for file in listing.files if file["name"] != keys[0]]
+        return dataclasses.replace(listing, files=files, deletes=frozenset())
+
+    monkeypatch.setattr(_listing, "fetch_listing", fetch_slow_listing)
+    with contextlib.suppress(DataLostError):
+        assert {key.split("/")[1] for key in filesystem.find("slow")} == {"day=0", "day=1"}
+
+
 def test_datasets_raise_after_a_reset_of_some_groups(start_cluster, monkeypatch):
     cluster = start_cluster(nodes=24, memory="64MB")
     filesystem = connect_to_cluster(cluster, monkeypatch)
@@ -386,6 +414,24 @@ def test_append_by_another_process_after_a_restart_raises(start_cluster, monkeyp
     filesystem.pipe("forgotten/1.csv", b"new")
     with contextlib.suppress(DataLostError):
         assert filesystem.cat(filesystem.find("forgotten")).keys() != {"forgotten/1.csv"}
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="its first file seems to be newer than the reset"
+)
+def test_append_after_a_restart_raises_if_the_clock_of_the_writer_is_ahead(
+    start_cluster, monkeypatch
+):
+    cluster = start_cluster(nodes=7)
+    filesystem = connect_to_cluster(cluster, monkeypatch)
+    clock = types.SimpleNamespace(time=lambda: time.time() + 3600)
+    for module_name in "_file_changes", "_lost_names":
+        monkeypatch.setattr(f"stripecache.{module_name}.time", clock)
+    filesystem.pipe("skewed/0.csv", b"old")
+    restart_all_nodes(cluster)
+    filesystem.pipe("skewed/1.csv", b"new")
+    with contextlib.suppress(DataLostError):
+        assert filesystem.cat(filesystem.find("skewed")).keys() != {"skewed/1.csv"}
 
 
 def list_earlier_files(root):

@@ -208,6 +208,17 @@ def test_failed_bulk_operation_leaves_each_partition_whole_or_raising(
             assert len(filesystem.cat(filesystem.find(partition))) == 100
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the next 128 files are marked")
+def test_pattern_of_a_failed_bulk_copy_gets_all_its_files_or_raises(filesystem, monkeypatch):
+    names = [*BULK_NAMES, *(f"day={day}/summary.json" for day in (0, 2))]
+    filesystem.client.set_many({f"root/source/{name}": b"x" for name in names})
+    fail_at_call(monkeypatch, filesystem, "_set_value", 101)
+    with pytest.raises(RefusedError):
+        filesystem.cp("root/source/", "root/target", recursive=True)
+    with contextlib.suppress(DataLostError):
+        assert len(filesystem.cat("root/target/*/*.json")) == 2
+
+
 def test_slow_operation_renews_its_marks_before_they_enter_the_loss_table(monkeypatch):
     module = pytest.importorskip("stripecache._pending_files")
     monkeypatch.setattr(module, "time", Mock())
@@ -270,6 +281,20 @@ def test_move_keeps_a_source_that_was_overwritten_after_its_copy(filesystem, mon
     monkeypatch.setattr(filesystem.client, "get_range", read_and_overwrite)
     filesystem.mv("root/source", "root/target")
     assert filesystem.cat("root/*") == {"root/source": b"new", "root/target": b"old"}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="there is no conditional delete")
+def test_move_keeps_a_write_that_just_precedes_its_delete(filesystem, monkeypatch):
+    filesystem.pipe("root/source", b"old")
+    delete = filesystem.client.delete
+
+    def overwrite_and_delete(key):
+        filesystem.client.set(key, b"new")
+        return delete(key)
+
+    monkeypatch.setattr(filesystem.client, "delete", overwrite_and_delete)
+    filesystem.mv("root/source", "root/target")
+    assert b"new" in filesystem.cat("root/*").values()
 
 
 def test_move_of_a_directory_needs_no_option_and_adds_no_ttl(filesystem):
