@@ -11,11 +11,11 @@ slot fewer had the memory.
 the largest slot that fits elsewhere, if the slot counts stay as proportional as before. The balancing therefore never moves it back, and
 the controller needs no new state.
 
-**Still open.** Of six seeds that stalled, the fix resolved the one at 85% (9100818). The other five are 100% full. In two of them,
+**Limits.** Of six seeds that stalled, the fix resolved the one at 85% (9100818). The other five are 100% full. In two of them,
 every node is in every group and one has lowered its `--memory`, so no plan can help. In the other three, no such move exists. The
-simulator therefore still deletes objects in such a stall. A move that unbalances the counts was not built: the next plan would undo it,
-unless every controller planned by bytes, which change with each write and would move slots without any fault.
+simulator therefore still deletes objects in such a stall. A [later fix](bug-overwrites-evict-on-uneven-groups.md) also moves a large slot
+if that unbalances the counts.
 
 **Cost.** `MemoryReport` has two appended fields. Nodes of earlier releases neither give nor receive such a slot.
 
-**Tests.** `SlotSizeTest` and `SlotPlannerTest.StalledNodeGivesUpASlotOnlyIfItFitsAndKeepsTheBalance`. `SlotSizeKnownIssueTest` is expected to fail.
+**Tests.** `SlotSizeTest` and `SlotPlannerTest.StalledNodeGivesUpASlotOnlyIfItFitsAndKeepsTheBalance`.

@@ -22,6 +22,8 @@ constexpr int kMaxReturnCount = 4;
 constexpr int kMaxRebalanceDelayFactor = 5;
 // After this time without any new change, a stalled node's slots move regardless of other limits.
 constexpr Duration kStallTimeout = 10s;
+// A completed plan that depends on the sizes of slots is repeated at this interval.
+constexpr Duration kReplanInterval = 5s;
 
 bool IsChunkHolder(const std::vector<GroupDriver>& drivers, const Member& node) {
   return absl::c_any_of(drivers, [&](const GroupDriver& driver) {
@@ -53,6 +55,7 @@ ChangeScheduler::ChangeScheduler(Environment& environment, const ControllerOptio
       parameters_(parameters),
       registry_(registry),
       drivers_(drivers),
+      slot_bytes_(parameters.group_count),
       plan_(parameters.group_count) {}
 
 bool ChangeScheduler::IsReachable(const Member& member) const {
@@ -145,10 +148,37 @@ SlotPlan ChangeScheduler::PlanInheritedSlots(std::vector<std::vector<Member>>& g
   return plan;
 }
 
+void ChangeScheduler::AddReportedSizes(PlannerInput& input) {
+  for (PlannerNode& planned : input.nodes) {
+    const RegisteredNode& node = registry_.GetNode(planned.member.incarnation);
+    // An earlier release reports no capacity, and an overcommitted node one above its limit.
+    const uint64_t capacity_bytes = node.memory.capacity_bytes;
+    planned.capacity_bytes =
+        std::min(capacity_bytes > 0 ? capacity_bytes : UINT64_MAX, node.info.memory_bytes);
+    if (!node.IsReachable()) continue;
+    for (const auto& [group, size_bytes] : node.memory.slot_sizes) {
+      if (group < slot_bytes_.size()) slot_bytes_[group] = size_bytes;
+    }
+  }
+  input.slot_bytes = slot_bytes_;
+}
+
 void ChangeScheduler::UpdatePlan() {
+  const TimePoint now = environment_.GetTime();
   PlannerInput input = BuildPlannerInput();
-  if (input == planned_input_) return;
-  planned_input_ = input;
+  const bool has_input_changed = input != planned_input_;
+  if (has_input_changed) {
+    planned_input_ = input;
+    plan_seed_ = environment_.GetRandom();
+  }
+  AddReportedSizes(input);
+  const bool has_large_slot = input.HasLargeSlot();
+  const bool are_sizes_outdated =
+      (has_large_slot || has_plan_used_sizes_) &&
+      (!plan_time_ || (pending_slot_counts_.empty() && now - *plan_time_ >= kReplanInterval));
+  if (!has_input_changed && !are_sizes_outdated) return;
+  has_plan_used_sizes_ = has_large_slot;
+  plan_time_ = MayPlanBeOutdated() ? std::nullopt : std::optional(now);
   // Free memory changes too often to be a reason for a new plan.
   for (PlannerNode& node : input.nodes) {
     const RegisteredNode& registered = registry_.GetNode(node.member.incarnation);
@@ -162,7 +192,7 @@ void ChangeScheduler::UpdatePlan() {
   for (const GroupDriver& driver : drivers_)
     groups.push_back(ListMembers(driver.GetTargetMembers()));
   const SlotPlan inherited = PlanInheritedSlots(groups);
-  plan_ = PlanSlotChanges(input, groups, environment_.GetRandom());
+  plan_ = PlanSlotChanges(input, groups, plan_seed_);
   for (GroupIndex group = 0; group < plan_.size(); ++group) {
     plan_[group].insert(plan_[group].begin(), inherited[group].begin(), inherited[group].end());
   }

@@ -32,7 +32,8 @@ class ChangeScheduler {
 
   // Call when a group's target members changed other than by a Proposal.
   void InvalidatePlan() { planned_input_.reset(); }
-  // Plans again if the plan is invalid or the nodes have changed.
+  // Plans again if the plan is invalid or the nodes have changed, and periodically while a slot is
+  // large.
   void UpdatePlan();
 
   // These two require UpdatePlan first. The caller must propose everything that it takes.
@@ -51,6 +52,8 @@ class ChangeScheduler {
   using NodeCounts = absl::flat_hash_map<IncarnationId, int>;
 
   PlannerInput BuildPlannerInput() const;
+  // Sets the sizes of the slots and the capacities of the nodes.
+  void AddReportedSizes(PlannerInput& input);
   // Gives the slots of dead members to the nodes that have their chunks, also in `groups`.
   SlotPlan PlanInheritedSlots(std::vector<std::vector<Member>>& groups) const;
   // Returns how many more slots each node may start to receive for rebalancing.
@@ -74,6 +77,11 @@ class ChangeScheduler {
   const std::vector<GroupDriver>& drivers_;
   CapacityTracker capacity_{options_.failure_detection, registry_};
   std::optional<PlannerInput> planned_input_;
+  std::vector<uint64_t> slot_bytes_;  // By group. The last report outlasts its sender.
+  bool has_plan_used_sizes_ = false;
+  uint64_t plan_seed_ = 0;
+  // Absent if the plan was made before all nodes had reported.
+  std::optional<TimePoint> plan_time_;
   SlotPlan plan_;
   NodeCounts pending_slot_counts_;
   TimePoint last_proposal_time_ = environment_.GetTime();

@@ -5,6 +5,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
+#include <limits>
 #include <random>
 #include <tuple>
 
@@ -16,8 +17,23 @@ namespace {
 // A node inherits at most this multiple of its proportional share of the failed nodes' slots.
 // Without a limit an empty node would get them all, and would rebuild every chunk by itself.
 constexpr double kMaxRebuildShareFactor = 4;
+// A slot is large from this fraction of the smallest node's capacity on.
+constexpr double kLargeSlotFraction = 1.0 / 8;
+// A node is overloaded if its slots need more than this fraction of its capacity.
+constexpr double kMaxUtilization = 7.0 / 8;
+// It gives a large slot only to a node whose utilization stays this far below its own.
+constexpr double kMinUtilizationGain = 1.0 / 8;
 
 using NodeIndex = size_t;
+
+double GetMinLargeSlotBytes(const PlannerInput& input) {
+  double capacity_bytes = std::numeric_limits<double>::infinity();
+  for (const PlannerNode& node : input.nodes) {
+    if (node.IsEligible() && node.capacity_bytes > 0)
+      capacity_bytes = std::min(capacity_bytes, static_cast<double>(node.capacity_bytes));
+  }
+  return kLargeSlotFraction * capacity_bytes;
+}
 
 class Planner {
  public:
@@ -42,6 +58,7 @@ class Planner {
         groups_[group].members.push_back(node);
         nodes_[node].movable_groups.push_back(group);
         ++nodes_[node].slot_count;
+        nodes_[node].assigned_bytes += GetSlotBytes(group);
         failed_slot_count_ += HasFailed(node);
       }
     }
@@ -70,6 +87,7 @@ class Planner {
     }
     for (const NodeIndex node : eligible_nodes_) {
       if (input_.nodes[node].is_stalled) MoveSlotOfStalledNode(node);
+      MoveSlotOfOverloadedNode(node);
     }
     for (std::vector<SlotChange>& changes : plan_) {
       std::ranges::stable_sort(changes, {}, &SlotChange::reason);
@@ -82,6 +100,7 @@ class Planner {
     size_t rack = 0;
     double weight = 0;
     size_t slot_count = 0;
+    double assigned_bytes = 0;
     size_t rebuild_count = 0;                // Slots inherited from failed nodes in this plan.
     bool has_changes = false;                // Then its reported memory is outdated.
     std::vector<GroupIndex> movable_groups;  // Those that it had before this plan, and still has.
@@ -109,6 +128,28 @@ class Planner {
   }
   double GetDonorLoad(NodeIndex node) const {
     return (static_cast<double>(nodes_[node].slot_count) - 0.5) / nodes_[node].weight;
+  }
+
+  double GetSlotBytes(GroupIndex group) const {
+    return input_.slot_bytes.empty() ? 0 : static_cast<double>(input_.slot_bytes[group]);
+  }
+  bool IsSlotLarge(GroupIndex group) const { return GetSlotBytes(group) >= min_large_slot_bytes_; }
+
+  // Returns the fraction of its capacity that the node's slots and `added_bytes` need.
+  double GetUtilization(NodeIndex node, double added_bytes = 0) const {
+    return (nodes_[node].assigned_bytes + added_bytes) /
+           static_cast<double>(std::max<uint64_t>(input_.nodes[node].capacity_bytes, 1));
+  }
+
+  // Returns the utilization above kMaxUtilization with a slot of `group`, or 0 unless it is large.
+  double PredictOverload(GroupIndex group, NodeIndex receiver) const {
+    if (!IsSlotLarge(group)) return 0;
+    return std::max(0.0, GetUtilization(receiver, GetSlotBytes(group)) - kMaxUtilization);
+  }
+
+  bool WouldRaiseOverload(GroupIndex group, NodeIndex donor, NodeIndex receiver) const {
+    const double overload = PredictOverload(group, receiver);
+    return overload > 0 && overload > GetUtilization(donor) - kMaxUtilization;
   }
 
   size_t CountRackSlots(GroupIndex group, size_t rack) const {
@@ -153,21 +194,22 @@ class Planner {
     const double rebuild_limit_per_byte =
         kMaxRebuildShareFactor * static_cast<double>(failed_slot_count_) / total_weight_;
     std::optional<NodeIndex> best;
-    std::tuple<size_t, bool, bool, double, bool, size_t, uint64_t> best_cost;
+    std::tuple<size_t, bool, double, bool, double, bool, size_t, uint64_t> best_cost;
     for (const NodeIndex node : eligible_nodes_) {
       const bool is_saturated = is_rebuild && static_cast<double>(nodes_[node].rebuild_count) >=
                                                   rebuild_limit_per_byte * nodes_[node].weight;
       const bool rejects_chunks = is_rebuild && input_.nodes[node].is_full_chunk_source;
+      const double overload = PredictOverload(group, node);
       const double load = GetReceiverLoad(node);
       // Most nodes lose even with the most favorable rack, which saves counting its slots.
-      if (best && decltype(best_cost)(rack_slot_limit_, rejects_chunks, is_saturated, load, false,
-                                      0, 0) > best_cost) {
+      if (best && decltype(best_cost)(rack_slot_limit_, rejects_chunks, overload, is_saturated,
+                                      load, false, 0, 0) > best_cost) {
         continue;
       }
       const size_t rack_slots = PredictRackSlots(group, removed, node);
       const decltype(best_cost) cost(std::max(rack_slots, rack_slot_limit_), rejects_chunks,
-                                     is_saturated, load, input_.nodes[node].is_full, rack_slots,
-                                     random_());
+                                     overload, is_saturated, load, input_.nodes[node].is_full,
+                                     rack_slots, random_());
       if ((!best || cost < best_cost) && CanJoinGroup(node, group)) {
         best = node;
         best_cost = cost;
@@ -185,12 +227,14 @@ class Planner {
       groups_[group].removed_members.push_back(*removed);
       std::erase(nodes_[*removed].movable_groups, group);
       --nodes_[*removed].slot_count;
+      nodes_[*removed].assigned_bytes -= GetSlotBytes(group);
       nodes_[*removed].has_changes = true;
     }
     if (added) {
       change.added = input_.nodes[*added].member;
       groups_[group].members.push_back(*added);
       ++nodes_[*added].slot_count;
+      nodes_[*added].assigned_bytes += GetSlotBytes(group);
       nodes_[*added].has_changes = true;
       nodes_[*added].rebuild_count += reason == ChangeReason::kFailure;
     }
@@ -231,7 +275,7 @@ class Planner {
     for (const auto& [donor_load, group, donor, receiver] : candidates) {
       if (GetReceiverLoad(receiver) < donor_load &&
           absl::c_linear_search(nodes_[donor].movable_groups, group) &&
-          CanReplace(group, donor, receiver)) {
+          CanReplace(group, donor, receiver) && !WouldRaiseOverload(group, donor, receiver)) {
         AddChange(group, ChangeReason::kReturn, donor, receiver);
       }
     }
@@ -284,6 +328,7 @@ class Planner {
       const size_t rack_slots = PredictRackSlots(group, donor, receiver);
       if (rack_slots > rack_slot_limit_) continue;
       rack_has_room = true;
+      if (WouldRaiseOverload(group, donor, receiver)) continue;
       const decltype(best_cost) cost(!IsFormerMember(receiver, group), plan_[group].size(),
                                      rack_slots, random_());
       if ((!best || cost < best_cost) && CanJoinGroup(receiver, group)) {
@@ -312,6 +357,10 @@ class Planner {
     return false;
   }
 
+  bool CanReceiveBytes(NodeIndex node, uint64_t size_bytes) const {
+    return !nodes_[node].has_changes && size_bytes <= input_.nodes[node].unassigned_bytes;
+  }
+
   // Groups differ in size. The largest slot that fits elsewhere moves, unless MoveOneSlot would
   // undo that.
   void MoveSlotOfStalledNode(NodeIndex donor) {
@@ -322,16 +371,36 @@ class Planner {
       if (size_bytes == 0 || !absl::c_linear_search(nodes_[donor].movable_groups, group)) continue;
       for (const auto& [load, receiver] : receivers_) {
         if (load > GetDonorLoad(donor)) break;
-        if (!nodes_[receiver].has_changes &&
-            size_bytes <= input_.nodes[receiver].unassigned_bytes &&
-            CanReplace(group, donor, receiver)) {
+        if (CanReceiveBytes(receiver, size_bytes) && CanReplace(group, donor, receiver)) {
           return MoveSlot(group, donor, receiver);
         }
       }
     }
   }
 
+  // Chooses the move that leaves the lowest utilization on the fuller of the two nodes. It may
+  // unbalance the slot counts, because WouldRaiseOverload keeps later plans from undoing it.
+  void MoveSlotOfOverloadedNode(NodeIndex donor) {
+    if (nodes_[donor].has_changes || GetUtilization(donor) <= kMaxUtilization) return;
+    std::optional<std::tuple<double, double, GroupIndex, NodeIndex>> best;
+    for (const GroupIndex group : nodes_[donor].movable_groups) {
+      if (!IsSlotLarge(group)) continue;
+      for (const NodeIndex receiver : eligible_nodes_) {
+        const double utilization = GetUtilization(receiver, GetSlotBytes(group));
+        const std::tuple move(std::max(utilization, GetUtilization(donor, -GetSlotBytes(group))),
+                              utilization, group, receiver);
+        if (utilization + kMinUtilizationGain <= GetUtilization(donor) && (!best || move < *best) &&
+            CanReceiveBytes(receiver, input_.slot_bytes[group]) &&
+            CanReplace(group, donor, receiver)) {
+          best = move;
+        }
+      }
+    }
+    if (best) MoveSlot(std::get<2>(*best), donor, std::get<3>(*best));
+  }
+
   const PlannerInput& input_;
+  const double min_large_slot_bytes_ = GetMinLargeSlotBytes(input_);
   std::minstd_rand random_;
   std::vector<Node> nodes_;  // Parallel to input_.nodes.
   std::vector<NodeIndex> eligible_nodes_;
@@ -346,6 +415,11 @@ class Planner {
 };
 
 }  // namespace
+
+bool PlannerInput::HasLargeSlot() const {
+  return !slot_bytes.empty() &&
+         static_cast<double>(std::ranges::max(slot_bytes)) >= GetMinLargeSlotBytes(*this);
+}
 
 SlotPlan PlanSlotChanges(const PlannerInput& input, const std::vector<std::vector<Member>>& groups,
                          uint64_t seed) {

@@ -30,6 +30,7 @@ struct PlannerNode {
   bool is_stalled = false;
   std::vector<SlotSize> slot_sizes;
   uint64_t unassigned_bytes = 0;
+  uint64_t capacity_bytes = 0;  // The part of memory_bytes that its slots can fill.
 
   bool operator==(const PlannerNode&) const = default;
   bool IsEligible() const { return disposition == NodeDisposition::kStaying && memory_bytes > 0; }
@@ -40,8 +41,11 @@ struct PlannerInput {
   size_t slot_count = 0;           // The intended N.
   // The most slots of a group in one rack. ChooseRackSlotLimit may raise it.
   size_t rack_slot_limit = 0;
+  std::vector<uint64_t> slot_bytes;  // By group, or empty. Ignored unless HasLargeSlot.
 
   bool operator==(const PlannerInput&) const = default;
+  // Whether one slot fills so much of a node that slot counts are no measure of its memory use.
+  bool HasLargeSlot() const;
 };
 
 // In order of urgency. kReturn is a rebalancing whose receiver has chunks of the group.
@@ -59,8 +63,8 @@ using SlotPlan = std::vector<std::vector<SlotChange>>;
 
 // Returns the changes that take failed and draining nodes out of `groups`, give each group
 // slot_count members as far as nodes exist, restore the rack limit, and make the nodes' slot counts
-// proportional to their memory. A plan changes a slot at most once, so a second plan may improve
-// the balance by a few moves. `seed` breaks ties.
+// proportional to their memory, except where a large slot would overload a node. A plan changes a
+// slot at most once, so a second plan may improve the balance by a few moves. `seed` breaks ties.
 SlotPlan PlanSlotChanges(const PlannerInput& input, const std::vector<std::vector<Member>>& groups,
                          uint64_t seed);
 

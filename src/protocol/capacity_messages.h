@@ -16,11 +16,13 @@ struct MemoryReport {
   std::vector<FormerSlot> former_slots;
   // For several rounds, the chunks of its new slots have found no memory.
   bool is_stalled = false;
-  std::vector<SlotSize> slot_sizes;  // Empty unless `is_stalled`.
-  uint64_t unassigned_bytes = 0;     // Free memory that none of its slots needs.
+  // All of its slots if `is_stalled`. Otherwise, only one member reports each group.
+  std::vector<SlotSize> slot_sizes;
+  uint64_t unassigned_bytes = 0;  // Free memory that none of its slots needs.
+  uint64_t capacity_bytes = 0;    // The total size of its slots at which writes evict.
 
   STRIPECACHE_SIZED_FIELDS(is_full, is_overcommitted, former_slots, is_stalled, kAppended,
-                           slot_sizes, unassigned_bytes)
+                           slot_sizes, unassigned_bytes, capacity_bytes)
 };
 
 // What the controller knows of capacity that will not return.

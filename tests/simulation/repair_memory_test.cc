@@ -1,7 +1,5 @@
 // Full chunk sources, copies whose originals may return, and the permission to evict.
 
-#include <gtest/gtest-spi.h>
-
 #include "controller/stored_state.h"
 #include "node/membership/membership_service.h"
 #include "placement/configuration.h"
@@ -224,13 +222,17 @@ TEST_F(FullChunkSourceTest, DoesNotReplaceAFailedMember) {
   ExpectRecovery();
 }
 
-using FullChunkSourceKnownIssueTest = FullChunkSourceTest;
-
-// The source's share now rounds up to one slot, which it gets while it is still full.
-TEST_F(FullChunkSourceKnownIssueTest, EvictsNothingWhileOtherNodesHaveRoom) {
+// The source's share now rounds up to one slot, which would fill it.
+TEST_F(FullChunkSourceTest, EvictsNothingWhileOtherNodesHaveRoom) {
   FailMemberBesideFullSource(0.4);
   // Decoding reads ten times 40% of a node's memory, which takes 17 minutes.
-  EXPECT_NONFATAL_FAILURE(ExpectRecovery(0, 20min), "CountEvictions");
+  GetNetwork().RunFor(19min);
+  EXPECT_TRUE(ListKeysBelow(3).empty());
+  // The replacement is over 3/4 full, so its group retains the crashed node until that is removed.
+  for (const SimulatedNode& node : cluster->GetNodes()) {
+    if (!node.node) CallController(DeclareDeadRequest{{node.id}});
+  }
+  ExpectRecovery(0, 1min);
 }
 
 TEST_F(RepairMemoryTest, WritesTakeTheMemoryOfCopiesFromANodeThatRestarts) {

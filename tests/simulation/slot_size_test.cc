@@ -1,7 +1,5 @@
 // Groups of different sizes, whose slots do not fit on every node.
 
-#include <gtest/gtest-spi.h>
-
 #include "placement/key_placement.h"
 #include "simulation/full_cache_fixture.h"
 
@@ -53,10 +51,8 @@ TEST_F(SlotSizeTest, SlotThatDoesNotFitMovesToANodeWithMemory) {
   EXPECT_EQ(CountEvictions(), 0);
 }
 
-using SlotSizeKnownIssueTest = SlotSizeTest;
-
 // The small node has the fewest slots for its memory, but the members of group 1 store nothing.
-TEST_F(SlotSizeKnownIssueTest, RepairUsesNodesWithMoreSlotsAndFreeMemory) {
+TEST_F(SlotSizeTest, RepairUsesNodesWithMoreSlotsAndFreeMemory) {
   StartEmptyCluster(2, 26);
   FillGroup(0, 0.7);
   SimulatedNode& small_node = cluster->AddNode();
@@ -66,12 +62,11 @@ TEST_F(SlotSizeKnownIssueTest, RepairUsesNodesWithMoreSlotsAndFreeMemory) {
   cluster->FindNode(cluster->GetLatestConfiguration(0).current.slots[0].member.incarnation)
       ->Crash();
   GetNetwork().RunFor(5min);
-  ASSERT_TRUE(small_node.GetGroups().IsVoter(0));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(ListKeysBelow(3).size(), 0), "ListKeysBelow(3)");
+  EXPECT_EQ(ListKeysBelow(3).size(), 0);
 }
 
 // Repair puts the chunks that do not fit on spare members, so no node reports a stall.
-TEST_F(SlotSizeKnownIssueTest, OverwritesEvictNothingWhileOtherNodesAreEmpty) {
+TEST_F(SlotSizeTest, OverwritesEvictNothingWhileOtherNodesAreEmpty) {
   group_count = 3;
   maintenance_options.repair_bytes_per_second = kMemoryBytes;
   StartCluster(0, 48, 48);
@@ -88,7 +83,35 @@ TEST_F(SlotSizeKnownIssueTest, OverwritesEvictNothingWhileOtherNodesAreEmpty) {
     GetNetwork().RunFor(1min);
     write_values();
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(CountEvictions(), 0), "CountEvictions");
+  EXPECT_EQ(CountEvictions(), 0);
+}
+
+TEST_F(SlotSizeTest, SlotMovesBeforeGrowingGroupsFillTheirNode) {
+  StartEmptyCluster(3, 38);
+  const auto groups = FindNodeWithMostSlots().GetGroups().GetHeldGroups();
+  for (const double memory_fraction : {0.45, 0.7}) {
+    for (const GroupIndex group : groups) FillGroup(group, memory_fraction);
+    GetNetwork().RunFor(1min);
+  }
+  ExpectConvergence(1min);
+  EXPECT_EQ(CountEvictions(), 0);
+}
+
+TEST_F(SlotSizeTest, NoControllerReturnsASlotThatDoesNotFit) {
+  StartEmptyCluster(2, 26);
+  SimulatedNode& small_node =
+      *cluster->FindNode(cluster->GetLatestConfiguration(0).current.slots[1].member.incarnation);
+  small_node.memory_bytes = kMemoryBytes / 2;
+  cluster->RestartNode(small_node, small_node.StopWithMemory(/*is_reload=*/true));
+  ExpectConvergence();
+  FillGroup(0, 0.45);
+  GetNetwork().RunFor(1min);
+  for (int count = 0; count < 3; ++count) {
+    ASSERT_FALSE(GetNetwork().RunUntil([&] { return small_node.GetGroups().IsVoter(0); }, 1min));
+    cluster->RestartController(cluster->GetControllers()[0]);
+  }
+  ExpectConvergence(1min);
+  EXPECT_EQ(CountEvictions(), 0);
 }
 
 }  // namespace

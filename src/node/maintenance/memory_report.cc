@@ -37,19 +37,26 @@ uint64_t EstimateSlotBytes(const NodeContext& context, GroupIndex group) {
          objects.object_count * kObjectOverheadBytes;
 }
 
+bool IsSizeReporter(const NodeContext& context, GroupIndex group) {
+  const std::vector<Slot>& slots = context.groups.GetConfiguration(group)->current.slots;
+  return slots[group % slots.size()].member == context.self;
+}
+
 }  // namespace
 
 MemoryReport BuildMemoryReport(const NodeContext& context, bool is_stalled) {
   const MemoryBudget& budget = context.store.GetBudget();
   MemoryReport report{.is_full = budget.GetSpareBytes() == 0,
                       .is_overcommitted = budget.IsOvercommitted(),
-                      .is_stalled = is_stalled};
+                      .is_stalled = is_stalled,
+                      .capacity_bytes = budget.GetCapacity()};
   uint64_t assigned_bytes = 0;
   for (const GroupIndex group : context.groups.GetHeldGroups()) {
     if (context.groups.IsVoter(group)) {
       const uint64_t size_bytes = EstimateSlotBytes(context, group);
       assigned_bytes += size_bytes;
-      if (is_stalled) report.slot_sizes.push_back({group, size_bytes});
+      if (is_stalled || IsSizeReporter(context, group))
+        report.slot_sizes.push_back({group, size_bytes});
     }
     if (context.groups.GetRole(group) != GroupRole::kChunkSource) continue;
     if (const std::optional<uint8_t> index = InferSlotIndex(context, group)) {
