@@ -1,5 +1,7 @@
 // Maintenance while two nodes cannot reach each other, and every other link works.
 
+#include <gtest/gtest-spi.h>
+
 #include <set>
 
 #include "node/maintenance/chunk_restore.h"
@@ -32,6 +34,15 @@ class BrokenLinkTest : public PopulatedClusterFixture {
     EXPECT_TRUE(WaitUntil([&] { return node->GetGroups().GetHeldGroups().empty(); }, 2min));
     ExpectConvergence();
     EXPECT_EQ(CountUnreadableObjects(), 0);
+  }
+  size_t CountDistinctChunks() {
+    std::set<std::pair<std::string, int>> chunks;
+    for (const SimulatedNode& node : cluster->GetNodes()) {
+      if (!node.node) continue;
+      for (const ChunkInfo& chunk : node.ReadGroup(0).chunks)
+        chunks.emplace(chunk.key, chunk.id.index);
+    }
+    return chunks.size();
   }
 
   std::vector<SimulatedNode*> members;  // In the order in which they become the coordinator.
@@ -99,6 +110,45 @@ TEST_F(BrokenLinkTest, LinkToAHolderBlocksNoDecoding) {
   GetNetwork().RunFor(5s);
   EXPECT_EQ(WaitForConvergence(*cluster, 2min).GetMessage(), "");
   GetNetwork().SetMessageFilter(nullptr);
+}
+
+TEST_F(BrokenLinkTest, OtherMembersDecodeForAReplacementThatReachesTooFewHolders) {
+  for (size_t index = 6; index < 10; ++index) BreakLink(members[index], spare);
+  members[12]->Crash();
+  GetNetwork().RunFor(3min);
+  EXPECT_EQ(CountDistinctChunks(), kObjectCount * 13);
+}
+
+using BrokenLinkKnownIssueTest = BrokenLinkTest;
+
+// Only the coordinator reaches both halves, and it already has a chunk of most stripes.
+TEST_F(BrokenLinkKnownIssueTest, RepairCompletesIfNoSpareReachesEnoughHolders) {
+  members.push_back(spare);
+  for (size_t left = 1; left < 9; ++left) {
+    for (size_t right = 9; right < members.size(); ++right)
+      BreakLink(members[left], members[right]);
+  }
+  members[12]->Crash();
+  GetNetwork().RunFor(5min);
+  EXPECT_EQ(CountUnreadableObjects(), 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(CountDistinctChunks(), kObjectCount * 13),
+                          "CountDistinctChunks");
+  GetNetwork().HealAllLinks();
+  ExpectConvergence();
+}
+
+TEST_F(BrokenLinkTest, StatusSurveyUsesTheRelaysOfTheCoordinator) {
+  BreakLink(members[0], members[5]);
+  GetNetwork().RunFor(1min);
+  // An unreachable node makes the coordinator survey again.
+  std::vector<IncarnationId> reachable;
+  for (const SimulatedNode* member : std::span(members).first(15))
+    reachable.push_back(member->member.incarnation);
+  const auto [address, request] =
+      PlanRedundancyRequests({.groups = {cluster->GetLatestConfiguration(0)}}, reachable).at(0);
+  const RedundancySummary summary = client->process.CallAndWait(address, request).reply;
+  EXPECT_EQ(summary.min_redundancy, 2);
+  EXPECT_EQ(summary.degraded_object_count, members[15]->ReadGroup(0).chunks.size());
 }
 
 TEST_F(BrokenLinkTest, SaturatedLinkOfAReplacementOnlyDelaysRepair) {

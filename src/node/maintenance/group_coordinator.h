@@ -39,6 +39,8 @@ class GroupCoordinator {
   std::optional<RedundancySummary> GetRedundancy() const;
   // The same, but without min_redundancy if that survey may have missed a reported loss.
   std::optional<RedundancySummary> GetReusableRedundancy() const;
+  // Returns those of the latest round.
+  RelayMap GetRelays() const { return state_ ? state_->calls.GetRelays() : RelayMap(); }
 
  private:
   struct Peer {

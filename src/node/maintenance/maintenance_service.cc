@@ -12,11 +12,18 @@ MaintenanceService::MaintenanceService(NodeContext& context, const UploadTracker
       allocator_(context, substitutes),
       repair_queue_(context, allocator_, substitutes),
       scrubber_(context),
-      reporter_(context, [this](GroupIndex group) {
-        const auto coordinator = coordinators_.find(group);
-        return coordinator == coordinators_.end() ? std::nullopt
-                                                  : coordinator->second.GetReusableRedundancy();
-      }) {
+      reporter_(
+          context,
+          [this](GroupIndex group) {
+            const auto coordinator = coordinators_.find(group);
+            return coordinator == coordinators_.end() ? std::nullopt
+                                                      : coordinator->second.GetReusableRedundancy();
+          },
+          [this](GroupIndex group) {
+            const auto coordinator = coordinators_.find(group);
+            return coordinator == coordinators_.end() ? RelayMap()
+                                                      : coordinator->second.GetRelays();
+          }) {
   RegisterCheckpointHandlers(context);
   context.dispatcher.RegisterHandler<ProbeRequest>(
       [this, &uploads, &substitutes](const ProbeRequest& request,
@@ -25,6 +32,8 @@ MaintenanceService::MaintenanceService(NodeContext& context, const UploadTracker
         if (!status.IsOk()) return responder.SendError(status);
         ProbeReply reply = DescribeGroup(context_, uploads, request.header);
         reply.free_bytes = allocator_.OfferFreeBytes(request.header.group);
+        // The coordinator then assigns this node's chunks to spares, whose links may work.
+        if (repair_queue_.LacksHolders()) reply.free_bytes = 0;
         reply.retained_sources = substitutes.ListRetainedSources(request.header.group);
         reply.has_failed_reads = repair_queue_.HasFailedReads();
         const auto coordinator = coordinators_.find(request.header.group);

@@ -12,8 +12,11 @@ constexpr size_t kMaxSurveyCountPerQuery = 8;
 
 }  // namespace
 
-RedundancyReporter::RedundancyReporter(NodeContext& context, SummaryLookup get_last_summary)
-    : context_(context), get_last_summary_(std::move(get_last_summary)) {
+RedundancyReporter::RedundancyReporter(NodeContext& context, SummaryLookup get_last_summary,
+                                       RelayLookup get_relays)
+    : context_(context),
+      get_last_summary_(std::move(get_last_summary)),
+      get_relays_(std::move(get_relays)) {
   context.dispatcher.RegisterHandler<GetRedundancyRequest>(
       [this](GetRedundancyRequest request, const Responder<GetRedundancyRequest>& responder) {
         if (queries_.size() == kMaxQueryCount) {
@@ -78,7 +81,8 @@ void RedundancyReporter::StartSurvey(QueryIterator query, const GroupReachabilit
   }
   query->surveys.try_emplace(
       group, context_, group, std::move(nodes),
-      GroupSurvey::Options{.call_timeout = context_.options.maintenance.status_timeout * 3 / 4},
+      GroupSurvey::Options{.call_timeout = context_.options.maintenance.status_timeout * 3 / 4,
+                           .relays = get_relays_(group)},
       [this, query, group, epoch = configuration.epoch](const SurveyResult& result) {
         // A node that has left the group has discarded the records that it was surveying.
         const bool is_outdated =

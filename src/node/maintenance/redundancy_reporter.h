@@ -13,9 +13,10 @@ class RedundancyReporter {
  public:
   // Returns the group's last survey in its current epoch, if this node coordinates the group.
   using SummaryLookup = std::function<std::optional<RedundancySummary>(GroupIndex)>;
+  using RelayLookup = std::function<RelayMap(GroupIndex)>;
 
   // Registers the handler.
-  RedundancyReporter(NodeContext& context, SummaryLookup get_last_summary);
+  RedundancyReporter(NodeContext& context, SummaryLookup get_last_summary, RelayLookup get_relays);
 
  private:
   struct Query {
@@ -37,6 +38,7 @@ class RedundancyReporter {
 
   NodeContext& context_;
   const SummaryLookup get_last_summary_;
+  const RelayLookup get_relays_;
   std::list<Query> queries_;
 };
 

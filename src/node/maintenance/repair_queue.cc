@@ -52,8 +52,8 @@ RepairQueue::RepairQueue(NodeContext& context, RestoreAllocator& allocator,
 }
 
 bool RepairQueue::IsStalled() const {
-  return context_.environment.GetTime() - last_rejection_time_ < GetStallTimeout() &&
-         last_rejection_time_ - first_rejection_time_ >= GetStallTimeout();
+  return context_.environment.GetTime() - rejections_.last_time < GetStallTimeout() &&
+         rejections_.last_time - rejections_.first_time >= GetStallTimeout();
 }
 
 Duration RepairQueue::GetStallTimeout() const {
@@ -66,9 +66,23 @@ void RepairQueue::RecordRejection(GroupIndex group, RestorePurpose purpose) {
                                              : purpose < RestorePurpose::kRebalance) {
     return;
   }
+  ExtendSeries(rejections_);
+}
+
+void RepairQueue::RecordHolderShortage(RestorePurpose purpose) {
+  // Outlasts a failed series on each spare of a stripe.
+  constexpr int kShortageTimeoutFactor = 6;
+  if (purpose == RestorePurpose::kMove || ExtendSeries(holder_shortages_) < GetStallTimeout())
+    return;
+  holder_shortage_end_time_ =
+      holder_shortages_.last_time + kShortageTimeoutFactor * GetStallTimeout();
+}
+
+Duration RepairQueue::ExtendSeries(FailureSeries& series) const {
   const TimePoint now = context_.environment.GetTime();
-  if (now - last_rejection_time_ >= GetStallTimeout()) first_rejection_time_ = now;
-  last_rejection_time_ = now;
+  if (now - series.last_time >= GetStallTimeout()) series.first_time = now;
+  series.last_time = now;
+  return now - series.first_time;
 }
 
 void RepairQueue::FreeDuplicate(const GroupHeader& header, const KeyedChunk& duplicate) {
@@ -163,7 +177,10 @@ bool RepairQueue::StartTask(const QueuedTask& queued) {
   } else if (purpose == RestorePurpose::kMove) {
     callbacks.on_stored = std::bind_front(&RepairQueue::CompleteMove, this, group, task);
   }
-  if (!SelectHolders(task)) return true;
+  if (!SelectHolders(task)) {
+    RecordHolderShortage(purpose);
+    return true;
+  }
   auto buffer = allocator_.AllocateChunk(group, task, purpose);
   if (!buffer) {
     if (purpose > RestorePurpose::kSubstitute && substitutes_.IsFreeing()) return false;
@@ -173,7 +190,8 @@ bool RepairQueue::StartTask(const QueuedTask& queued) {
   }
 
   const StripeId stripe_id = task.stripe.id;
-  callbacks.on_done = [this, stripe_id, queued](const std::vector<Address>& failed_holders) {
+  callbacks.on_done = [this, stripe_id, queued,
+                       purpose](const std::vector<Address>& failed_holders) {
     const TimePoint now = context_.environment.GetTime();
     for (const Address& address : failed_holders) {
       avoided_holders_[address] = now + 2 * context_.options.maintenance.call_timeout;
@@ -185,6 +203,8 @@ bool RepairQueue::StartTask(const QueuedTask& queued) {
       const int8_t redundancy = queued.task.redundancy;
       queue_.emplace_hint(queue_.lower_bound(redundancy), redundancy,
                           QueuedTask{queued.group, queued.task, /*is_retry=*/true});
+    } else if (!failed_holders.empty()) {
+      RecordHolderShortage(purpose);
     }
     running_.erase(stripe_id);
     StartTasks();

@@ -25,6 +25,8 @@ class RepairQueue {
   bool IsStalled() const;
   // See ProbeReply::has_failed_reads.
   bool HasFailedReads() const { return context_.environment.GetTime() < failed_reads_end_time_; }
+  // Whether this node has lately reached too few holders for its tasks, in several rounds.
+  bool LacksHolders() const { return context_.environment.GetTime() < holder_shortage_end_time_; }
 
  private:
   struct QueuedTask {
@@ -38,12 +40,21 @@ class RepairQueue {
     Handle call;
   };
 
+  // Failures that are less than GetStallTimeout apart.
+  struct FailureSeries {
+    TimePoint first_time;
+    TimePoint last_time;
+  };
+
   void HandleNotice(RepairNotice notice);
   void VerifyNextDuplicate(GroupHeader header);
   void FreeDuplicate(const GroupHeader& header, const KeyedChunk& duplicate);
   void CompleteMove(GroupIndex group, const RestoreTask& task);
   Duration GetStallTimeout() const;
   void RecordRejection(GroupIndex group, RestorePurpose purpose);
+  void RecordHolderShortage(RestorePurpose purpose);
+  // Returns the new length of `series`.
+  Duration ExtendSeries(FailureSeries& series) const;
   void StartTasks();
   // Returns false if the task must stay queued, because substitutes are being freed for it.
   bool StartTask(const QueuedTask& queued);
@@ -62,9 +73,9 @@ class RepairQueue {
   // Holders that failed a read, and when they may be tried again.
   std::map<Address, TimePoint> avoided_holders_;
   TimePoint failed_reads_end_time_ = TimePoint::min();
-  // Of the latest series of tasks that found no memory.
-  TimePoint first_rejection_time_;
-  TimePoint last_rejection_time_;
+  FailureSeries rejections_;        // Tasks that found no memory.
+  FailureSeries holder_shortages_;  // Tasks that reached too few holders.
+  TimePoint holder_shortage_end_time_ = TimePoint::min();
   TimePoint next_read_time_;
   Handle continuation_timer_;
 };
