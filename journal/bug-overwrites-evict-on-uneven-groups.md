@@ -27,5 +27,8 @@ be split.
 **Cost.** Heartbeats carry 12 bytes for each group of the cluster and 8 for each node. With a large slot, the controller plans every 5 s,
 slots can move without a fault, and slot counts can be uneven. Without one, plans are as before.
 
+**Measured.** 48 node processes of 48 MB held 176 objects in two of three groups. Six kills, with overwrites after each pair, caused 210 evictions
+before the fix and none after it (one run each).
+
 **Tests.** `SlotSizeTest`. Without the fix, `OverwritesEvictNothingWhileOtherNodesAreEmpty` evicts 415 objects and
 `SlotMovesBeforeGrowingGroupsFillTheirNode` 356.
