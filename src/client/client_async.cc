@@ -4,6 +4,7 @@
 #include "client/read/get_operation.h"
 #include "client/read/inspect_operation.h"
 #include "client/read/list_operation.h"
+#include "client/read/range_read_call.h"
 #include "client/runtime/call_runner.h"
 #include "client/write/delete_prefix_operation.h"
 #include "client/write/write_call.h"
@@ -115,18 +116,24 @@ Call Client::GetManyWithAllocatorsAsync(std::span<const GetEntry> entries,
 
 Call Client::GetRangesAsync(std::string_view key, std::span<const ValueRange> ranges,
                             std::string_view version, Callback<Result<ObjectInfo>> on_done) const {
+  return StartRangeRead(*runner_, key, ranges, version, ScratchAllocator(), std::move(on_done));
+}
+
+Call StartRangeRead(CallRunner& runner, std::string_view key, std::span<const ValueRange> ranges,
+                    std::string_view version, ScratchAllocator scratch_allocator,
+                    Callback<Result<ObjectInfo>> on_done) {
   const Status conflict =
       version.empty() ? Status()
                       : MakeError(StatusCode::kConflict, "version {} of {} was replaced or removed",
                                   QuoteText(version), QuoteText(key));
-  ReadOptions options;
+  ReadOptions options{.scratch_allocator = std::move(scratch_allocator)};
   options.select_ranges =
       [value_ranges = std::vector(ranges.begin(), ranges.end()), conflict,
        version = std::string(version)](const Record& record) -> Result<std::vector<ValueRange>> {
     if (!version.empty() && version != FormatVersion(record.version)) return conflict;
     return value_ranges;
   };
-  return StartRead(*runner_, key, std::move(options),
+  return StartRead(runner, key, std::move(options),
                    [conflict, on_done = std::move(on_done)](Result<ObjectInfo> info) {
                      // A lost version is still the current one, and returns with its holders.
                      if (info.GetCode() == StatusCode::kMiss && !conflict.IsOk() &&

@@ -12,6 +12,10 @@ using Clock = std::chrono::steady_clock;
 constexpr uint64_t kValueOffset = 2 * kKiB;
 constexpr Duration kWaitCallbackInterval = 100ms;
 
+uint64_t GetValueOffset(uint64_t size_bytes) {
+  return size_bytes > kHugePageBytes ? kValueOffset : 0;
+}
+
 }  // namespace
 
 BufferBudget::BufferBudget(uint64_t limit_bytes) : limit_bytes_(limit_bytes) {
@@ -82,6 +86,11 @@ void BufferBudget::AddUsedBytes(BudgetAccount& account, uint64_t sequence_number
   }
 }
 
+uint64_t BufferBudget::GetMaxWorkingBytes(uint64_t size_bytes) const {
+  const uint64_t capacity_bytes = ComputeBufferCapacity(GetValueOffset(size_bytes) + size_bytes);
+  return limit_bytes_ - std::min(limit_bytes_, capacity_bytes + GetReadAheadLimitBytes());
+}
+
 uint64_t BufferBudget::GetUsedBytes() const {
   const std::lock_guard lock(mutex_);
   return used_bytes_;
@@ -115,7 +124,7 @@ Result<std::shared_ptr<void>> BudgetAccount::ReserveWorkingMemory(uint64_t size_
 
 Result<Buffer> BudgetAccount::AllocateBuffer(uint64_t size_bytes, uint64_t working_bytes,
                                              Duration timeout) {
-  const uint64_t offset = size_bytes > kHugePageBytes ? kValueOffset : 0;
+  const uint64_t offset = GetValueOffset(size_bytes);
   const uint64_t capacity_bytes = ComputeBufferCapacity(offset + size_bytes);
   const uint64_t exact_bytes = capacity_bytes + working_bytes;
   const uint64_t reuse_bytes = exact_bytes + capacity_bytes / kLimitedPoolExcessDivisor;

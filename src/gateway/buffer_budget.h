@@ -32,6 +32,8 @@ class BufferBudget {
   // Returns the limit on the input that all connections have read ahead. The recommended --memory
   // leaves this much free beside a SET of the largest value.
   uint64_t GetReadAheadLimitBytes() const { return limit_bytes_ / 16; }
+  // Returns the working memory that fits beside a buffer of `size_bytes` and that input.
+  uint64_t GetMaxWorkingBytes(uint64_t size_bytes) const;
   uint64_t GetUsedBytes() const;
   bool HasWaiters() const;
 

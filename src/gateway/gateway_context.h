@@ -86,9 +86,6 @@ struct GatewayContext {
   SharedCredentials credentials;
   BufferBudget budget{options.memory_bytes - GatewayOptions::kThreadBytes};
   BudgetAccount read_ahead_account{budget};
-  // For the blocks from which ranges may have to be decoded. A healthy cluster leaves it unused, so
-  // it is separate from `budget`, whose waiters make slow replies free their buffers.
-  BufferBudget decoding_budget{budget.GetLimitBytes()};
   PipelineSlots pipeline_slots;
   LocalSocketTable local_sockets;
   GatewayCounters counters;

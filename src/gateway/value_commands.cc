@@ -4,8 +4,7 @@
 
 #include <future>
 
-#include "coding/checksum.h"
-#include "coding/reed_solomon.h"
+#include "client/read/range_read_call.h"
 #include "gateway/commands.h"
 
 namespace stripecache {
@@ -20,6 +19,7 @@ constexpr uint64_t kMaxPieceBytes = 2 * kMiB;
 constexpr size_t kMaxConcurrentGetCount = 256;
 // The client reads whole blocks at both ends of a range, of the chunks and of the compressed value.
 constexpr uint64_t kPartialBlockBytes = 512 * kKiB;
+constexpr uint64_t kMinWorkingIncrementBytes = 4 * kMiB;
 
 // The bytes of one version from `offset` on.
 struct ValueReply {
@@ -32,29 +32,36 @@ bool IsHitOrMiss(const Result<ValueReply>& value) {
   return value.IsOk() || value.GetCode() == StatusCode::kMiss;
 }
 
-// If a holder fails or is late, each block of the range is decoded from one of every other chunk.
-// One range reserves at most a quarter of `budget`, so that it does not block the others.
-uint64_t GetRangeDecodingBytes(const BufferBudget& budget, uint64_t size_bytes) {
-  return std::min(kMaxChunkCount * (size_bytes + 2 * kBlockBytes), budget.GetLimitBytes() / 4);
-}
-
-// Reads `size_bytes` at value.offset into a new value.buffer.
+// Reads `size_bytes` at value.offset into a new value.buffer. A read that needs more working
+// memory, usually for decoding, starts again: reserving that in advance would make commands wait,
+// and slow replies free their buffers, on a healthy cluster.
 Result<ObjectInfo> ReadRange(RedisSession& session, std::string_view key, uint64_t size_bytes,
                              ValueReply& value) {
   GatewayContext& gateway = session.gateway;
-  const uint64_t working_bytes = size_bytes + kPartialBlockBytes;
+  CallRunner& runner = gateway.client.GetCallRunner();
   const Duration timeout = gateway.options.stall_timeout;
-  value.buffer = {};
-  ASSIGN_OR_RETURN(value.buffer, session.memory.AllocateBuffer(size_bytes, working_bytes, timeout));
-  ASSIGN_OR_RETURN(const auto working_memory,
-                   session.memory.ReserveWorkingMemory(working_bytes, timeout));
-  // Reserved last, so that its holders wait only for the cluster.
-  BudgetAccount decoding_account(gateway.decoding_budget);
-  const uint64_t decoding_bytes = GetRangeDecodingBytes(gateway.decoding_budget, size_bytes);
-  ASSIGN_OR_RETURN(const auto decoding_memory,
-                   decoding_account.ReserveWorkingMemory(decoding_bytes, timeout));
-  const ValueRange range{value.offset, value.buffer.bytes};
-  return gateway.client.GetRanges(key, {&range, 1}, value.version);
+  const uint64_t max_working_bytes = gateway.budget.GetMaxWorkingBytes(size_bytes);
+  uint64_t working_bytes = size_bytes + kPartialBlockBytes;
+  for (;;) {
+    value.buffer = {};
+    ASSIGN_OR_RETURN(value.buffer,
+                     session.memory.AllocateBuffer(size_bytes, working_bytes, timeout));
+    ASSIGN_OR_RETURN(const auto working_memory,
+                     session.memory.ReserveWorkingMemory(working_bytes, timeout));
+    const ValueRange range{value.offset, value.buffer.bytes};
+    auto info = runner.RunCall<Result<ObjectInfo>>([&](const auto& on_done, CallWaiter&) {
+      return StartRangeRead(runner, key, {&range, 1}, value.version,
+                            ScratchAllocator(working_bytes), on_done);
+    });
+    if (info.GetCode() != StatusCode::kOverloaded) return info;
+    if (working_bytes >= max_working_bytes) {
+      return MakeError(StatusCode::kOverloaded,
+                       "a range of {} bytes exceeds the gateway's --memory: {}", size_bytes,
+                       info.GetStatus().GetMessage());
+    }
+    working_bytes = std::min(working_bytes + std::max(kMinWorkingIncrementBytes, working_bytes / 4),
+                             max_working_bytes);
+  }
 }
 
 // Until the result is destroyed, calls `release` once the reply is slow, if `has_buffers` and a

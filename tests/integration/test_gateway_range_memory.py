@@ -12,25 +12,9 @@ from harness import wait_until
 pytestmark = pytest.mark.release_only
 
 
-class MemoryLimitError(AssertionError):
-    pass
-
-
 @pytest.mark.parametrize(
     ("killed_count", "limit_mib", "range_bytes"),
-    [
-        (1, 128, MIB),
-        pytest.param(
-            3,
-            64,
-            4096,
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=MemoryLimitError,
-                reason="with exactly k chunks, a range reads the whole stripe into scratch memory",
-            ),
-        ),
-    ],
+    [(1, 128, MIB), (3, 64, 4096)],
 )
 def test_ranges_of_a_degraded_value_stay_within_the_memory_limit(
     start_cluster, start_daemon, reserve_address, killed_count, limit_mib, range_bytes
@@ -59,8 +43,7 @@ def test_ranges_of_a_degraded_value_stay_within_the_memory_limit(
             assert set(pool.map(read_range, range(32))) == {value[:range_bytes]}
             # The stacks and small buffers of the connections are outside the limit.
             used_mib = (gateway.read_peak_memory() - idle_bytes) // MIB
-            if used_mib > limit_mib + 8:
-                raise MemoryLimitError(f"the peak is {used_mib} MiB, and the limit {limit_mib} MiB")
+            assert used_mib <= limit_mib + 8
 
 
 def test_ranges_of_a_healthy_value_do_not_end_a_slow_reply(start_gateway):

@@ -83,6 +83,14 @@ bool BlockPlan::CanComplete(const ChunkAvailability& availability) const {
                      [&](const Row& row) { return ChooseBlocks(row, availability).has_value(); });
 }
 
+uint32_t BlockPlan::FindEndOfIncompleteRows(uint64_t row_count) const {
+  uint32_t end_row = 0;
+  for (; end_row < rows_.size() && row_count > 0; ++end_row) {
+    if (!IsRowComplete(end_row)) --row_count;
+  }
+  return end_row;
+}
+
 bool BlockPlan::IsUnrequested(const BlockRun& run) const {
   return std::none_of(rows_.begin() + run.first_row, rows_.begin() + run.end_row,
                       [&](const Row& row) {

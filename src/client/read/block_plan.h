@@ -44,6 +44,9 @@ class BlockPlan {
   // Returns whether the available chunks and the requested blocks can complete every row.
   bool CanComplete(const ChunkAvailability& availability) const;
   bool IsComplete() const { return incomplete_row_count_ == 0; }
+  uint32_t GetIncompleteRowCount() const { return incomplete_row_count_; }
+  // Returns the row that follows the first `row_count` incomplete rows, or the end of the stripe.
+  uint32_t FindEndOfIncompleteRows(uint64_t row_count) const;
   // Returns a lower bound, which is exact while no holder has failed.
   uint64_t GetUnrequestedBlockCount() const { return unrequested_block_count_; }
 

@@ -30,7 +30,8 @@ class RangeReadTest : public LinkReadTest {
     const auto outcome = cluster_.RunOperation<ReadOperation>(
         reader_, kKey,
         ReadOptions{.select_ranges = [&](const Record&) { return ranges; },
-                    .on_range_final = on_range_final});
+                    .on_range_final = on_range_final,
+                    .scratch_allocator = scratch_allocator_});
     link_bytes_ = reader_.process.GetIncomingLink().GetByteCount() - start_bytes;
     if (!outcome.IsOk()) return std::string(GetStatusCodeName(outcome.GetCode()));
     if (!outcome->record.IsValue()) return std::string(GetRecordKindName(outcome->record.kind));
@@ -46,6 +47,24 @@ class RangeReadTest : public LinkReadTest {
     return std::string_view(value_).substr(std::min(offset, value_.size()), size);
   }
 
+  void ReadRandomRangesWithPausedHolders() {
+    for (int trial = 0; trial < 40; ++trial) {
+      std::set<size_t> positions;
+      while (std::ssize(positions) < trial % 4) positions.insert(network_.DrawInteger(0, 12));
+      for (const size_t position : positions) GetMember(position).Pause();
+      OffsetsAndSizes parts(network_.DrawInteger(1, 6));
+      for (auto& part : parts) {
+        part = {network_.DrawInteger(0, kLargeSize),
+                network_.DrawInteger(1, 2 * kMiB) >> network_.DrawInteger(0, 8)};
+      }
+      EXPECT_EQ(ReadRanges(parts), "hit") << "trial " << trial;
+      for (const size_t position : positions) GetMember(position).Resume();
+    }
+    EXPECT_GT(network_.GetCounter("get.decode"),
+              network_.GetCounter("get.range_reads_whole_stripe"));
+  }
+
+  ScratchAllocator scratch_allocator_;
   uint64_t link_bytes_ = 0;
   std::string value_ = StoreValue(kLargeSize);
   SimulatedClient& reader_ = AddLinkClient({.bytes_per_second = 10'000 * kBytesPerSecondPerMbit});
@@ -68,19 +87,22 @@ TEST_F(RangeReadTest, TransfersLittleMoreThanTheRange) {
 }
 
 TEST_F(RangeReadTest, ReadsOverlappingRangesWithUpToMFailedHolders) {
-  for (int trial = 0; trial < 40; ++trial) {
-    std::set<size_t> positions;
-    while (std::ssize(positions) < trial % 4) positions.insert(network_.DrawInteger(0, 12));
-    for (const size_t position : positions) GetMember(position).Pause();
-    OffsetsAndSizes parts(network_.DrawInteger(1, 6));
-    for (auto& part : parts) {
-      part = {network_.DrawInteger(0, kLargeSize),
-              network_.DrawInteger(1, 2 * kMiB) >> network_.DrawInteger(0, 8)};
-    }
-    EXPECT_EQ(ReadRanges(parts), "hit") << "trial " << trial;
-    for (const size_t position : positions) GetMember(position).Resume();
-  }
-  EXPECT_GT(network_.GetCounter("get.decode"), network_.GetCounter("get.range_reads_whole_stripe"));
+  ReadRandomRangesWithPausedHolders();
+}
+
+TEST_F(RangeReadTest, DecodesWithinTheScratchLimit) {
+  scratch_allocator_ = ScratchAllocator(5 * kMiB);
+  ReadRandomRangesWithPausedHolders();
+  network_.RunFor(1s);
+  EXPECT_EQ(scratch_allocator_.GetFreeBytes(), 5 * kMiB);
+}
+
+TEST_F(RangeReadTest, FailsIfTheScratchLimitIsTooLowForDecoding) {
+  scratch_allocator_ = ScratchAllocator(512 * kKiB);
+  EXPECT_EQ(ReadRanges({{10, kLargeSize - 20}}), "hit");
+  GetMember(0).Crash();
+  EXPECT_EQ(ReadRanges({{10, 1000}}), "overloaded");
+  EXPECT_LT(link_bytes_, kBlockBytes);
 }
 
 TEST_F(RangeReadTest, DecodesOnlyTheRangeUntilNoChunkIsLeftToCheckIt) {

@@ -124,6 +124,7 @@ void ReadOperation::CreateTransfer() {
                                             .arrival_position = arrival_position_,
                                             .reader_id = options_.reader_id,
                                             .is_whole_value = options_.allocate_buffer != nullptr,
+                                            .scratch_allocator = options_.scratch_allocator,
                                             .on_range_final = options_.on_range_final,
                                             .on_block_delivered = notify_followers,
                                             .on_expected_chunks_late =

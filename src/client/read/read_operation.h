@@ -40,6 +40,9 @@ struct ReadOptions {
   uint64_t max_prefix_bytes = UINT64_MAX;
   // With allocate_buffer: the id of an earlier read that this one continues, or 0 for a new id.
   uint32_t reader_id = 0;
+  // With a limit, which requires select_ranges, the read decodes only as many rows at a time as
+  // fit. It fails with kOverloaded if it needs more memory.
+  ScratchAllocator scratch_allocator;
 };
 
 // Returns an id for ReadRequest that is younger than those of all earlier calls.

@@ -15,13 +15,14 @@ constexpr uint32_t kMaxPopulatedRowCount = 32;
 }  // namespace
 
 StripeAssembler::StripeAssembler(ClientContext context, const Stripe& stripe, const BlockPlan& plan,
-                                 RangeCallback on_range_final,
+                                 ScratchAllocator scratch_allocator, RangeCallback on_range_final,
                                  std::function<void()> on_block_delivered,
                                  std::function<void(Status)> on_event)
     : context_(context),
       stripe_(stripe),
       chunk_size_(stripe.GetChunkSize()),
       plan_(plan),
+      scratch_allocator_(std::move(scratch_allocator)),
       on_range_final_(std::move(on_range_final)),
       on_block_delivered_(std::move(on_block_delivered)),
       on_event_(std::move(on_event)),
@@ -126,6 +127,16 @@ MutableByteSpan StripeAssembler::GetBlockBytes(int chunk_index, uint32_t row) co
   return block != scratch.end() ? block->buffer.bytes : FindDestination(chunk_index, row);
 }
 
+bool StripeAssembler::HasDestinations(const BlockRun& run) const {
+  for (uint32_t row = run.first_row; row < run.end_row; ++row) {
+    bool has_destination = false;
+    VisitDestinations(run.chunk_index, row,
+                      [&](uint64_t, MutableByteSpan) { has_destination = true; });
+    if (!has_destination) return false;
+  }
+  return true;
+}
+
 Result<StripeAssembler::RunBuffer> StripeAssembler::AllocateRun(const BlockRun& run) {
   uint64_t scratch_size = 0;
   for (uint32_t row = run.first_row; row < run.end_row; ++row) {
@@ -133,7 +144,7 @@ Result<StripeAssembler::RunBuffer> StripeAssembler::AllocateRun(const BlockRun& 
   }
   Buffer scratch;
   if (scratch_size > 0) {
-    ASSIGN_OR_RETURN(scratch, AllocatePooledBuffer(scratch_size));
+    ASSIGN_OR_RETURN(scratch, scratch_allocator_.AllocateBuffer(scratch_size));
   }
   RunBuffer buffer{.scratch_owner = scratch.owner};
   for (uint32_t row = run.first_row; row < run.end_row; ++row) {

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "client/read/block_plan.h"
+#include "client/read/scratch_allocator.h"
 #include "client/runtime/client_context.h"
 #include "coding/row_decoder.h"
 #include "stripecache/value_range.h"
@@ -34,8 +35,8 @@ class StripeAssembler {
   // it. `on_event` runs after rows have been decoded or have become writable, and may destroy the
   // assembler. `plan` must outlive it.
   StripeAssembler(ClientContext context, const Stripe& stripe, const BlockPlan& plan,
-                  RangeCallback on_range_final, std::function<void()> on_block_delivered,
-                  std::function<void(Status)> on_event);
+                  ScratchAllocator scratch_allocator, RangeCallback on_range_final,
+                  std::function<void()> on_block_delivered, std::function<void(Status)> on_event);
 
   // Call once. `ranges` are within the value, and may overlap. With `populates_pages`, worker
   // threads first take the page faults of new memory, which would stall every get on the same
@@ -46,6 +47,8 @@ class StripeAssembler {
   // memory.
   uint32_t GetWritableRowCount() const { return writable_row_count_; }
 
+  // Returns whether each block of `run` overlaps a range.
+  bool HasDestinations(const BlockRun& run) const;
   // Returns the memory for the blocks of `run`, of which none is present.
   Result<RunBuffer> AllocateRun(const BlockRun& run);
   // Records that the block has arrived in that memory, and has `checksum`.
@@ -100,6 +103,7 @@ class StripeAssembler {
   const Stripe stripe_;
   const uint64_t chunk_size_;
   const BlockPlan& plan_;
+  const ScratchAllocator scratch_allocator_;
   const RangeCallback on_range_final_;
   const std::function<void()> on_block_delivered_;
   const std::function<void(Status)> on_event_;

@@ -9,6 +9,10 @@ namespace {
 
 // How long a range read looks for a chunk beyond k before it reads the whole stripe instead.
 constexpr Duration kCheckChunkTimeout = 100ms;
+// Each row window takes a round trip, so a read fails rather than use a smaller one.
+constexpr uint32_t kMinWindowRowCount = 2;
+// The capacity of a longer run's buffer would be rounded up to huge pages.
+constexpr uint32_t kMaxWindowRunRowCount = kHugePageBytes / kBlockBytes / 2;
 
 }  // namespace
 
@@ -23,8 +27,8 @@ StripeTransfer::StripeTransfer(OperationBase& owner, Options options)
       chunk_size_(options_.stripe.GetChunkSize()),
       sources_(context_),
       plan_(options_.stripe),
-      assembler_(context_, options_.stripe, plan_, options_.on_range_final,
-                 options_.on_block_delivered,
+      assembler_(context_, options_.stripe, plan_, options_.scratch_allocator,
+                 options_.on_range_final, options_.on_block_delivered,
                  std::bind_front(&StripeTransfer::HandleAssemblerEvent, this)) {
   if (options_.is_whole_value) plan_.RequireWholeStripe();
 }
@@ -104,6 +108,7 @@ void StripeTransfer::ContinueTransfer() {
         std::popcount(GetAvailability().requestable) >= options_.stripe.data_chunk_count) {
       environment_.CountEvent("get.range_reads_whole_stripe");
       plan_.RequireWholeStripe();
+      window_end_row_.reset();
       DecodeRows(0, GetBlockCount(chunk_size_));
     }
   } else {
@@ -142,14 +147,45 @@ void StripeTransfer::RecordError(const Status& status) {
   if (!status.IsOk() && !result_) result_ = status;
 }
 
+std::optional<BlockRun> StripeTransfer::ChooseRun(const ChunkAvailability& availability,
+                                                  uint32_t max_row_count) {
+  const uint32_t end_row = assembler_.GetWritableRowCount();
+  if (!window_end_row_) {
+    const std::optional<BlockRun> run = plan_.ChooseRun(availability, max_row_count, end_row);
+    if (!run || !options_.scratch_allocator.HasLimit() || assembler_.HasDestinations(*run))
+      return run;
+    window_end_row_ = 0;
+  }
+  if (plan_.FindEndOfIncompleteRows(1) > *window_end_row_ && !assembler_.HasPendingWork())
+    AdvanceRowWindow();
+  return plan_.ChooseRun(availability, std::min(max_row_count, kMaxWindowRunRowCount),
+                         std::min(end_row, *window_end_row_));
+}
+
+void StripeTransfer::AdvanceRowWindow() {
+  // The margin is for the excess capacity of the buffers, and for the replies to late requests.
+  const uint64_t row_bytes =
+      options_.stripe.GetChunkCount() * std::min(kBlockBytes, chunk_size_) * 3 / 2;
+  const uint64_t free_bytes = options_.scratch_allocator.GetFreeBytes();
+  const uint64_t required_bytes =
+      row_bytes * std::min(kMinWindowRowCount, plan_.GetIncompleteRowCount());
+  if (free_bytes >= required_bytes) {
+    window_end_row_ = plan_.FindEndOfIncompleteRows(free_bytes / row_bytes);
+    return;
+  }
+  RecordError(MakeError(StatusCode::kOverloaded,
+                        "decoding needs {} bytes of scratch memory, but its limit leaves {}",
+                        required_bytes, free_bytes));
+  ScheduleLatenessCheck(0s);  // Notifies the owner from outside the scheduler.
+}
+
 bool StripeTransfer::SendNextRequest(uint64_t max_bytes) {
   ChunkAvailability availability = GetAvailability();
   for (const Request& request : requests_) {
     if (!request.is_late && IsOvertaken(request))
       availability.postponed |= 1U << request.run.chunk_index;
   }
-  const std::optional<BlockRun> run =
-      plan_.ChooseRun(availability, max_bytes / kBlockBytes, assembler_.GetWritableRowCount());
+  const std::optional<BlockRun> run = ChooseRun(availability, max_bytes / kBlockBytes);
   if (!run) return false;
   const size_t source_index = sources_.ChooseSource(run->chunk_index);
   // Another source of the chunk may have a late request for the same memory.

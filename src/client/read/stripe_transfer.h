@@ -27,6 +27,7 @@ class StripeTransfer final : public ScheduledTransfer {
     uint64_t arrival_position = 0;  // See ScheduledTransfer.
     uint32_t reader_id = 0;         // See ReadRequest.
     bool is_whole_value = true;
+    ScratchAllocator scratch_allocator;
     RangeCallback on_range_final;
     std::function<void()> on_block_delivered;
     std::function<void()> on_expected_chunks_late;
@@ -100,6 +101,9 @@ class StripeTransfer final : public ScheduledTransfer {
   uint64_t GetUnrequestedBytes() const override;
   bool SendNextRequest(uint64_t max_bytes) override;
 
+  // Like BlockPlan::ChooseRun, within the limit of the scratch allocator.
+  std::optional<BlockRun> ChooseRun(const ChunkAvailability& availability, uint32_t max_row_count);
+  void AdvanceRowWindow();
   ChunkId GetChunkId(int chunk_index) const;
   ChunkAvailability GetAvailability() const;
   RequestIterator AddRequest(size_t source_index, const BlockRun& run, TimePoint request_time);
@@ -143,6 +147,9 @@ class StripeTransfer final : public ScheduledTransfer {
   mutable uint64_t awaited_bytes_ = 0;
   mutable uint64_t sampled_position_ = scheduler_.GetDeliveredBytes();
   uint32_t writable_row_count_ = 0;  // As of the latest HandleAssemblerEvent.
+  // With a scratch limit, once decoding is necessary: no later row is requested until all earlier
+  // ones are complete and decoded.
+  std::optional<uint32_t> window_end_row_;
   bool has_decoded_ = false;
   bool is_copying_ = false;
 

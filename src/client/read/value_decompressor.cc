@@ -8,9 +8,11 @@
 namespace stripecache {
 
 ValueDecompressor::ValueDecompressor(const ClientContext& context, uint64_t stored_bytes,
-                                     uint64_t value_bytes, const std::vector<ValueRange>& ranges)
+                                     uint64_t value_bytes, const std::vector<ValueRange>& ranges,
+                                     ScratchAllocator scratch_allocator)
     : environment_(context.environment),
       guard_(context.buffer_guard),
+      scratch_allocator_(std::move(scratch_allocator)),
       call_bytes_(context.GetCallBytes(value_bytes)),
       stored_bytes_(stored_bytes),
       value_bytes_(value_bytes),
@@ -30,7 +32,7 @@ ValueDecompressor::ValueDecompressor(const ClientContext& context, uint64_t stor
 }
 
 Result<ValueRange> ValueDecompressor::AllocatePrefix(uint64_t size_bytes) {
-  ASSIGN_OR_RETURN(buffer_, AllocatePooledBuffer(size_bytes));
+  ASSIGN_OR_RETURN(buffer_, scratch_allocator_.AllocateBuffer(size_bytes));
   return ValueRange{0, buffer_.bytes};
 }
 
@@ -42,7 +44,7 @@ Result<std::vector<ValueRange>> ValueDecompressor::AllocateNeededBlocks(ByteSpan
     blocks_[block].buffer_offset = size_bytes;
     if (!blocks_[block].outputs.empty()) size_bytes += index_->GetSize(block);
   }
-  ASSIGN_OR_RETURN(buffer_, AllocatePooledBuffer(size_bytes));
+  ASSIGN_OR_RETURN(buffer_, scratch_allocator_.AllocateBuffer(size_bytes));
   std::vector<ValueRange> ranges;
   for (size_t block = 0; block < blocks_.size(); ++block) {
     if (blocks_[block].outputs.empty()) continue;

@@ -17,7 +17,7 @@ class ValueDecompressor {
  public:
   // `ranges` are in the uncompressed value, and are truncated at its end.
   ValueDecompressor(const ClientContext& context, uint64_t stored_bytes, uint64_t value_bytes,
-                    const std::vector<ValueRange>& ranges);
+                    const std::vector<ValueRange>& ranges, ScratchAllocator scratch_allocator = {});
 
   // Returns whether the ranges need at least half of the blocks.
   bool NeedsMostBlocks() const { return 2 * remaining_block_count_ >= blocks_.size(); }
@@ -52,6 +52,7 @@ class ValueDecompressor {
 
   Environment& environment_;
   BufferGuard* const guard_;
+  const ScratchAllocator scratch_allocator_;
   const uint64_t call_bytes_;
   const uint64_t stored_bytes_;
   const uint64_t value_bytes_;

@@ -37,10 +37,12 @@ Result<std::vector<ValueRange>> ValueReadOperation::SelectStoredRanges(const Rec
   CreateDecompressor(record, ranges);
   const ByteSpan index = context_.state.block_indexes.FindIndex(record.stripe.id);
   if (!index.empty()) return decompressor_->AllocateNeededBlocks(index);
+  const bool prefers_whole_value = decompressor_->NeedsMostBlocks() &&
+                                   options_.scratch_allocator.CanAllocate(record.stripe.size_bytes);
   // After an overwrite between the two reads, one read takes everything, so that overwrites cannot
   // starve it.
-  is_reading_index_ = !has_read_index_ && !decompressor_->NeedsMostBlocks() &&
-                      record.stripe.size_bytes > kCompressionBlockBytes;
+  is_reading_index_ =
+      !has_read_index_ && !prefers_whole_value && record.stripe.size_bytes > kCompressionBlockBytes;
   ASSIGN_OR_RETURN(const ValueRange stored, is_reading_index_
                                                 ? decompressor_->AllocateIndex()
                                                 : decompressor_->AllocateWholeValue());
@@ -49,7 +51,8 @@ Result<std::vector<ValueRange>> ValueReadOperation::SelectStoredRanges(const Rec
 
 void ValueReadOperation::CreateDecompressor(const Record& record,
                                             const std::vector<ValueRange>& ranges) {
-  decompressor_.emplace(context_, record.stripe.size_bytes, GetValueSize(record), ranges);
+  decompressor_.emplace(context_, record.stripe.size_bytes, GetValueSize(record), ranges,
+                        options_.scratch_allocator);
 }
 
 void ValueReadOperation::HandleOutcome(Result<ReadOutcome> outcome) {

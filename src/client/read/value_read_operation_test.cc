@@ -24,8 +24,8 @@ class CompressedReadTest : public ClientTest {
     return *std::move(outcome);
   }
 
-  void ExpectRanges(const std::string& value,
-                    const std::vector<std::pair<size_t, size_t>>& ranges) {
+  void ExpectRanges(const std::string& value, const std::vector<std::pair<size_t, size_t>>& ranges,
+                    const ScratchAllocator& scratch_allocator = {}) {
     std::deque<std::string> buffers;
     std::vector<ValueRange> destinations;
     destinations.reserve(ranges.size());
@@ -33,7 +33,9 @@ class CompressedReadTest : public ClientTest {
       destinations.push_back(
           {offset, std::as_writable_bytes(std::span(buffers.emplace_back(size, 'x')))});
     }
-    ASSERT_TRUE(RunRead({.select_ranges = [&](const Record&) { return destinations; }}).IsOk());
+    ASSERT_TRUE(RunRead({.select_ranges = [&](const Record&) { return destinations; },
+                         .scratch_allocator = scratch_allocator})
+                    .IsOk());
     for (size_t index = 0; index < ranges.size(); ++index) {
       std::string expected =
           value.substr(std::min(ranges[index].first, value.size()), ranges[index].second);
@@ -63,6 +65,18 @@ TEST_F(CompressedReadTest, ReadsValueAndRangesWithThreeDeadHolders) {
 
 TEST_F(CompressedReadTest, DoesNotApplyTheIndexOfAnOverwrittenValue) {
   for (int round = 0; round < 3; ++round) ExpectRanges(StoreCompressedValue(), {{4 * kMiB, 1000}});
+}
+
+TEST_F(CompressedReadTest, CompressedBytesCountTowardTheScratchLimit) {
+  std::string value = StoreCompressedValue();
+  // The limit suffices for the blocks of this range, but not for the whole stored value.
+  const ScratchAllocator scratch_allocator(2 * kMiB);
+  ExpectRanges(value, {{0, 3 * kMiB}}, scratch_allocator);
+  const std::vector ranges{ValueRange{0, std::as_writable_bytes(std::span(value))}};
+  EXPECT_EQ(RunRead({.select_ranges = [&](const Record&) { return ranges; },
+                     .scratch_allocator = scratch_allocator})
+                .GetCode(),
+            StatusCode::kOverloaded);
 }
 
 TEST_F(CompressedReadTest, CancelledReadCachesNoIndex) {
