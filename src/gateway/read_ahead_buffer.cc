@@ -38,6 +38,12 @@ bool ReadAheadBuffer::ReceiveBytes(int socket) {
   return size > 0;
 }
 
+std::string ReadAheadBuffer::CopyBytes() const {
+  std::string bytes;
+  for (const Buffer& block : blocks_) bytes += AsText(block.bytes);
+  return bytes;
+}
+
 size_t ReadAheadBuffer::TakeBytes(MutableByteSpan destination) {
   if (size_bytes_ == 0) return 0;
   MutableByteSpan& bytes = blocks_.front().bytes;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <string>
 
 #include "gateway/buffer_budget.h"
 
@@ -16,6 +17,7 @@ class ReadAheadBuffer {
   size_t GetSize() const { return size_bytes_; }
   // Requires a size above zero.
   std::byte GetLastByte() const { return blocks_.back().bytes.back(); }
+  std::string CopyBytes() const;
   // Receives once, without waiting. Returns false if `socket` has no bytes, or no memory is free.
   bool ReceiveBytes(int socket);
   // Returns the size of the prefix of `destination` that was filled.

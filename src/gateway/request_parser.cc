@@ -6,6 +6,7 @@
 #include <charconv>
 
 #include "common/text.h"
+#include "gateway/string_source.h"
 #include "stripecache/client.h"
 
 namespace stripecache {
@@ -13,6 +14,7 @@ namespace {
 
 constexpr size_t kMaxLengthLineBytes = 32;
 constexpr size_t kMinBlockBytes = 128;
+constexpr std::string_view kBulkTerminator = "\r\n";
 
 // Allocates the memory of one request in blocks, so that short arguments have no overhead.
 class RequestAllocator {
@@ -99,6 +101,14 @@ Result<size_t> ReadLength(ByteSource& source, char marker, std::string_view name
   return static_cast<size_t>(*length);
 }
 
+Result<size_t> ReadArgumentCount(ByteSource& source) {
+  return ReadLength(source, '*', "argument count", kMaxArgumentCount);
+}
+
+Result<size_t> ReadBulkLength(ByteSource& source) {
+  return ReadLength(source, '$', "bulk length", INT64_MAX);
+}
+
 Status SkipBytes(ByteSource& source, size_t size) {
   while (size > 0) {
     ASSIGN_OR_RETURN(const std::string_view bytes, source.PeekBytes());
@@ -110,20 +120,19 @@ Status SkipBytes(ByteSource& source, size_t size) {
 }
 
 Result<std::string_view> ReadBulkString(ByteSource& source, RequestAllocator& allocator) {
-  ASSIGN_OR_RETURN(const size_t size, ReadLength(source, '$', "bulk length", INT64_MAX));
+  ASSIGN_OR_RETURN(const size_t size, ReadBulkLength(source));
   ASSIGN_OR_RETURN(const MutableByteSpan bytes, allocator.AllocateBytes(size));
   RETURN_IF_ERROR(bytes.empty() ? SkipBytes(source, size) : source.ReadBytes(bytes));
-  std::array<std::byte, 2> terminator{};
+  std::array<std::byte, kBulkTerminator.size()> terminator{};
   RETURN_IF_ERROR(source.ReadBytes(terminator));
-  if (AsText(terminator) != "\r\n") {
+  if (AsText(terminator) != kBulkTerminator) {
     return MakeError(StatusCode::kCorrupt, "expected CRLF after a bulk string of {} bytes", size);
   }
   return AsText(bytes);
 }
 
 Result<RespRequest> ParseArray(ByteSource& source, BudgetAccount* budget, Duration memory_timeout) {
-  ASSIGN_OR_RETURN(const size_t count,
-                   ReadLength(source, '*', "argument count", kMaxArgumentCount));
+  ASSIGN_OR_RETURN(const size_t count, ReadArgumentCount(source));
   RespRequest request;
   RequestAllocator allocator(request, budget, memory_timeout);
   ASSIGN_OR_RETURN(const MutableByteSpan table,
@@ -194,7 +203,26 @@ Result<RespRequest> ParseInlineCommand(ByteSource& source) {
                      .guards = GetSessionGuards(words->empty() ? "" : words->front())};
 }
 
+Status SkipRequest(ByteSource& source) {
+  ASSIGN_OR_RETURN(const std::string_view bytes, source.PeekBytes());
+  if (bytes.front() != '*') return ReadLine(source, kSmallRequestBytes).GetStatus();
+  ASSIGN_OR_RETURN(const size_t count, ReadArgumentCount(source));
+  for (size_t index = 0; index < count; ++index) {
+    ASSIGN_OR_RETURN(const size_t size, ReadBulkLength(source));
+    RETURN_IF_ERROR(SkipBytes(source, size + kBulkTerminator.size()));
+  }
+  return {};
+}
+
 }  // namespace
+
+bool EndsAtRequestBoundary(std::string_view input) {
+  StringSource source(input, input.size());
+  while (source.PeekBytes().IsOk()) {
+    if (!SkipRequest(source).IsOk()) return false;
+  }
+  return true;
+}
 
 Result<RespRequest> ParseRequest(ByteSource& source, BudgetAccount* budget,
                                  Duration memory_timeout) {

@@ -57,6 +57,9 @@ struct RespRequest {
 Result<RespRequest> ParseRequest(ByteSource& source, BudgetAccount* budget,
                                  Duration memory_timeout);
 
+// Returns whether `input` consists of whole requests.
+bool EndsAtRequestBoundary(std::string_view input);
+
 // Accepts only an optional minus sign and decimal digits.
 std::optional<int64_t> ParseRespInteger(std::string_view text);
 

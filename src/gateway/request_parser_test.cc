@@ -76,5 +76,17 @@ TEST_F(RequestParserTest, LimitsRequestBeforeAuthentication) {
   }
 }
 
+TEST(RequestBoundaryTest, FindsOnlyTheEndsOfRequests) {
+  std::string input;
+  for (const std::string& request :
+       {EncodeRespRequest({"SET", "", "a,b\n\r\n*0\r\n"}), std::string("GET key\n"),
+        std::string("\r\n"), EncodeRespRequest({})}) {
+    for (size_t size = 1; size < request.size(); ++size)
+      EXPECT_FALSE(EndsAtRequestBoundary(input + request.substr(0, size))) << request << size;
+    input += request;
+    EXPECT_TRUE(EndsAtRequestBoundary(input)) << request;
+  }
+}
+
 }  // namespace
 }  // namespace stripecache

@@ -106,19 +106,29 @@ Status SocketStream::CheckInputIsOpen() const {
 void SocketStream::ReadAheadForFin(bool is_peer_local) {
   // While writes follow each other closely, these calls leave a proxy no backlog. Waiting at each
   // would stall a client that never stops sending.
-  const bool may_wait = Clock::now() - read_ahead_time_ >= kMinReadAheadPause;
+  const TimePoint now = Clock::now();
+  fin_search_ = {now, is_peer_local, /*may_wait=*/now - read_ahead_time_ >= kMinReadAheadPause};
+  read_ahead_time_ = now;
+  ContinueFinSearch();
+}
+
+void SocketStream::ContinueFinSearch() {
   const TimePoint start_time = Clock::now();
-  const TimePoint deadline = start_time + kReadAheadTimeout;
+  const TimePoint deadline = fin_search_.start_time + kReadAheadTimeout;
   for (;;) {
     while (ReceiveAhead()) continue;
-    if (!may_wait || Clock::now() >= deadline || (input_.empty() && read_ahead_.GetSize() == 0))
+    if (!fin_search_.may_wait || Clock::now() >= deadline ||
+        (input_.empty() && read_ahead_.GetSize() == 0))
       break;
+    const bool is_inside_request = EndsInsideRequest();
+    fin_search_.has_paused_inside_request |= is_inside_request;
     // A readable socket yields nothing at the end of the input, and without memory.
-    const Duration wait = std::max<Duration>(GetReadAheadWait(start_time, is_peer_local), 0s);
+    const Duration wait = std::max<Duration>(GetReadAheadWait(is_inside_request), 0s);
     if (!PollSocket(socket_, POLLIN, wait) || !ReceiveAhead()) break;
   }
   // Time beyond the longest possible wait is a pause of the process.
-  read_ahead_time_ = std::min(Clock::now(), deadline + kReadAheadIdleTimeout);
+  read_ahead_time_ =
+      std::min(read_ahead_time_ + (Clock::now() - start_time), deadline + kReadAheadIdleTimeout);
 }
 
 bool SocketStream::ReceiveAhead() {
@@ -129,14 +139,22 @@ bool SocketStream::ReceiveAhead() {
   return true;
 }
 
-Duration SocketStream::GetReadAheadWait(TimePoint start_time, bool is_peer_local) const {
+bool SocketStream::EndsInsideRequest() const {
   const std::byte last_byte = read_ahead_.GetSize() > 0 ? read_ahead_.GetLastByte() : input_.back();
+  if (last_byte != std::byte{'\n'}) return true;
+  return input_.size() + read_ahead_.GetSize() <= kMaxUnblockedPipelineBytes &&
+         !EndsAtRequestBoundary(std::string(AsText(input_)) + read_ahead_.CopyBytes());
+}
+
+Duration SocketStream::GetReadAheadWait(bool is_inside_request) const {
+  const TimePoint start_time = fin_search_.start_time;
   const bool may_have_blocked_peer = pipeline_bytes_ > kMaxUnblockedPipelineBytes &&
                                      start_time - pipeline_start_time_ >= kDelayedPipelineAge;
+  const bool is_link_slow = !fin_search_.is_peer_local && fin_search_.has_paused_inside_request;
   // A blocked or remote peer can pause at any byte of a long pipeline, also after a request.
-  if (last_byte == std::byte{'\n'} && !may_have_blocked_peer) {
+  if (!is_inside_request && !may_have_blocked_peer && !is_link_slow) {
     if (input_.size() + read_ahead_.GetSize() <= kMaxUnblockedPipelineBytes) return 0s;
-    if (is_peer_local) {
+    if (fin_search_.is_peer_local) {
       return std::min(input_time_ + kLocalPeerIdleTimeout, start_time + kDelayedPipelineAge) -
              Clock::now();
     }
@@ -168,6 +186,7 @@ Status SocketStream::ProbePeer(std::string_view reply_bytes) {
   };
   WaitForOutput(is_answered, POLLRDHUP, kAcknowledgementCallbackDelay, [] { return false; });
   RETURN_IF_ERROR(output_status_);
+  ContinueFinSearch();
   return CheckInputIsOpen();
 }
 

@@ -65,16 +65,27 @@ class SocketStream final : public ByteSource {
   void WaitForSendWindow(size_t size_bytes);
   // Sends the next bytes of the next reply early, each in its own segment, and waits for the
   // acknowledgement of the first. A closed socket answers with RST instead. The output fails if a
-  // different reply follows.
+  // different reply follows. The acknowledgement follows the input that was in transit, so the
+  // latest ReadAheadForFin then continues.
   Status ProbePeer(std::string_view reply_bytes);
   // Flushes and ends the output. Then briefly discards input, because closing a socket with unread
   // input resets the connection, and the peer may lose the last reply.
   void FinishOutput();
 
  private:
+  // The state of the latest ReadAheadForFin.
+  struct FinSearch {
+    TimePoint start_time;
+    bool is_peer_local = false;
+    bool may_wait = false;
+    bool has_paused_inside_request = false;
+  };
+
+  void ContinueFinSearch();
   bool ReceiveAhead();
-  // Requires unparsed input. `start_time` is that of ReadAheadForFin. The result may be negative.
-  Duration GetReadAheadWait(TimePoint start_time, bool is_peer_local) const;
+  // Both require unparsed input. Of a long one, the first examines only the last byte.
+  bool EndsInsideRequest() const;
+  Duration GetReadAheadWait(bool is_inside_request) const;  // May be negative.
   Status FillInput(std::optional<Duration> timeout);
   Result<size_t> ReceiveBytes(MutableByteSpan destination, std::optional<Duration> timeout);
   // Both send output_ first, and return how much of `bytes` was sent. The second does not wait.
@@ -101,9 +112,10 @@ class SocketStream final : public ByteSource {
   std::string output_;
   std::string early_reply_bytes_;  // Those of the next reply that have been sent.
   std::array<std::byte, kSmallRequestBytes> input_block_;
-  MutableByteSpan input_;          // The unconsumed part of input_block_.
-  ReadAheadBuffer read_ahead_;     // Follows input_.
-  TimePoint read_ahead_time_;      // The end of the latest ReadAheadForFin.
+  MutableByteSpan input_;       // The unconsumed part of input_block_.
+  ReadAheadBuffer read_ahead_;  // Follows input_.
+  FinSearch fin_search_;
+  TimePoint read_ahead_time_;      // The start of fin_search_ plus the time spent in it.
   TimePoint input_time_;           // Of the latest receive from the socket.
   size_t pipeline_bytes_ = 0;      // Received since WaitForRequest last found no input.
   TimePoint pipeline_start_time_;  // The first of those bytes arrived no later.

@@ -31,9 +31,9 @@ TEST(SocketStreamTest, ReadAheadWaitsAfterALongPipelineThatEndsWithAWholeRequest
   EXPECT_GE(stream.GetInputIdleTime(), 200ms);
 }
 
-TEST(SocketStreamTest, ReadAheadWaitsAfterALocalPipelineThatArrivedDuringAPause) {
+void ConnectSockets(FileDescriptor& peer, FileDescriptor& connection) {
   const FileDescriptor listener(socket(AF_INET, SOCK_STREAM, 0));
-  const FileDescriptor peer(socket(AF_INET, SOCK_STREAM, 0));
+  peer = FileDescriptor(socket(AF_INET, SOCK_STREAM, 0));
   sockaddr_in address{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
   auto* const generic_address = reinterpret_cast<sockaddr*>(&address);
   socklen_t size = sizeof(address);
@@ -41,7 +41,13 @@ TEST(SocketStreamTest, ReadAheadWaitsAfterALocalPipelineThatArrivedDuringAPause)
   ASSERT_EQ(listen(listener.Get(), 1), 0);
   ASSERT_EQ(getsockname(listener.Get(), generic_address, &size), 0);
   ASSERT_EQ(connect(peer.Get(), generic_address, size), 0);
-  const FileDescriptor connection(accept4(listener.Get(), nullptr, nullptr, SOCK_NONBLOCK));
+  connection = FileDescriptor(accept4(listener.Get(), nullptr, nullptr, SOCK_NONBLOCK));
+}
+
+TEST(SocketStreamTest, ReadAheadWaitsAfterALocalPipelineThatArrivedDuringAPause) {
+  FileDescriptor peer;
+  FileDescriptor connection;
+  ASSERT_NO_FATAL_FAILURE(ConnectSockets(peer, connection));
   std::string pipeline;
   while (pipeline.size() < 20 * kKiB) pipeline += "SET key value\r\n";
   ASSERT_EQ(send(peer.Get(), pipeline.data(), pipeline.size(), 0), std::ssize(pipeline));
@@ -54,6 +60,53 @@ TEST(SocketStreamTest, ReadAheadWaitsAfterALocalPipelineThatArrivedDuringAPause)
   ASSERT_TRUE(ParseRequest(stream, nullptr, 0s).IsOk());
   stream.ReadAheadForFin(/*is_peer_local=*/true);
   EXPECT_GE(stream.GetInputIdleTime(), 200ms);
+}
+
+// A write has been parsed, and the tests send what follows it.
+class RemoteReadAheadTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_NO_FATAL_FAILURE(ConnectSockets(peer_, connection_));
+    stream_ = std::make_unique<SocketStream>(connection_.Get(), 60s, account_);
+    DeliverInput("SET key value\r\n");
+    ASSERT_TRUE(ParseRequest(*stream_, nullptr, 0s).IsOk());
+  }
+
+  void DeliverInput(std::string_view bytes) {
+    const size_t expected_bytes = stream_->GetPendingInputBytes() + bytes.size();
+    ASSERT_EQ(send(peer_.Get(), bytes.data(), bytes.size(), 0), std::ssize(bytes));
+    while (stream_->GetPendingInputBytes() < expected_bytes) std::this_thread::sleep_for(1ms);
+  }
+
+  Duration GetElapsedTime() const { return std::chrono::steady_clock::now() - start_time_; }
+
+  const TimePoint start_time_ = std::chrono::steady_clock::now();
+  FileDescriptor peer_;
+  FileDescriptor connection_;
+  BufferBudget budget_{16 * kMiB};
+  BudgetAccount account_{budget_};
+  std::unique_ptr<SocketStream> stream_;
+};
+
+TEST_F(RemoteReadAheadTest, WaitsAfterANewlineInsideARequest) {
+  DeliverInput("*2\r\n$3\r\nGET\r\n");
+  stream_->ReadAheadForFin(/*is_peer_local=*/false);
+  EXPECT_GE(GetElapsedTime(), 200ms);
+}
+
+TEST_F(RemoteReadAheadTest, WaitsAfterInputThatArrivedDuringTheProbe) {
+  stream_->ReadAheadForFin(/*is_peer_local=*/false);
+  DeliverInput("GET k");
+  ASSERT_TRUE(stream_->ProbePeer("+O").IsOk());
+  EXPECT_GE(GetElapsedTime(), 200ms);
+}
+
+TEST_F(RemoteReadAheadTest, WaitsAfterAWholeRequestIfTheInputHasPausedInsideOne) {
+  DeliverInput("GET k");
+  stream_->ReadAheadForFin(/*is_peer_local=*/false);
+  DeliverInput("ey\r\n");
+  ASSERT_TRUE(stream_->ProbePeer("+O").IsOk());
+  EXPECT_GE(GetElapsedTime(), 2 * 200ms);
 }
 
 }  // namespace
