@@ -116,13 +116,25 @@ struct GetMemory {
   uint64_t working_bytes = 0;
 };
 
+// Returns the client's memory for the compressed bytes of a get, and for the parity that replaces
+// failed or late holders. The parity leaves a quarter of `budget` to queued requests and to the
+// pieces of slow replies, so it does not make a value too large.
+uint64_t ComputeGetWorkingBytes(const BufferBudget& budget, const ObjectInfo& info) {
+  if (info.size_bytes <= kSmallRequestBytes) return 0;
+  const uint64_t stored_bytes = info.stored_size_bytes;
+  const uint64_t compressed_bytes =
+      stored_bytes < info.size_bytes ? ComputeBufferCapacity(stored_bytes) : 0;
+  const uint64_t parity_bytes = stored_bytes / info.data_chunk_count *
+                                std::min(info.parity_chunk_count, info.data_chunk_count);
+  const uint64_t max_working_bytes =
+      budget.GetMaxWorkingBytes(info.size_bytes + budget.GetLimitBytes() / 4);
+  return std::max(compressed_bytes, std::min(compressed_bytes + parity_bytes, max_working_bytes));
+}
+
 Result<MutableByteSpan> ProvideBuffer(BudgetAccount& account, GetMemory& memory,
                                       const ObjectInfo& info, Duration timeout) {
   const uint64_t size_bytes = info.size_bytes;
-  const uint64_t working_bytes =
-      info.stored_size_bytes < size_bytes && size_bytes > kSmallRequestBytes
-          ? ComputeBufferCapacity(info.stored_size_bytes)
-          : 0;
+  const uint64_t working_bytes = ComputeGetWorkingBytes(account.GetBudget(), info);
   if (memory.buffer.bytes.size() < size_bytes) {
     memory = {};
     ASSIGN_OR_RETURN(memory.buffer, account.AllocateBuffer(size_bytes, working_bytes, timeout));

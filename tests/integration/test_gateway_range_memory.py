@@ -1,4 +1,4 @@
-"""--memory also covers the blocks from which the gateway decodes a range."""
+"""--memory also covers the blocks from which the gateway decodes a range or a value."""
 
 import concurrent.futures
 import os
@@ -12,27 +12,37 @@ from harness import wait_until
 pytestmark = pytest.mark.release_only
 
 
+@pytest.fixture
+def start_degraded_gateway(start_daemon, reserve_address):
+    def start_gateway(cluster, key, killed_count, limit_mib):
+        cluster.wait_for_exact_stripe(key)
+        holders = cluster.get_holder_indexes(key)
+        cluster.inject_fault("pause", 0, "controller")  # Prevents the repair.
+        for index in holders[:killed_count]:
+            cluster.inject_fault("kill", index)
+        address = reserve_address()
+        process = start_daemon(
+            "gateway",
+            f"--listen={address}",
+            f"--address={cluster.address}",
+            f"--memory={limit_mib}MiB",
+        )
+        wait_until(lambda: "is listening" in process.read_log(), "the gateway listens")
+        return Gateway(address, process)
+
+    return start_gateway
+
+
 @pytest.mark.parametrize(
-    ("killed_count", "limit_mib", "range_bytes"),
-    [(1, 128, MIB), (3, 64, 4096)],
+    ("killed_count", "limit_mib", "range_bytes"), [(1, 128, MIB), (3, 64, 4096)]
 )
 def test_ranges_of_a_degraded_value_stay_within_the_memory_limit(
-    start_cluster, start_daemon, reserve_address, killed_count, limit_mib, range_bytes
+    start_cluster, start_degraded_gateway, killed_count, limit_mib, range_bytes
 ):
     cluster = start_cluster(nodes=16, memory="128MB", groups=16)
     value = os.urandom(80 * MIB)
     cluster.set_value("degraded", value)
-    cluster.wait_for_exact_stripe("degraded")
-    holders = cluster.get_holder_indexes("degraded")
-    cluster.inject_fault("pause", 0, "controller")  # Prevents the repair.
-    for index in holders[:killed_count]:
-        cluster.inject_fault("kill", index)
-    address = reserve_address()
-    process = start_daemon(
-        "gateway", f"--listen={address}", f"--address={cluster.address}", f"--memory={limit_mib}MiB"
-    )
-    wait_until(lambda: "is listening" in process.read_log(), "the gateway listens")
-    gateway = Gateway(address, process)
+    gateway = start_degraded_gateway(cluster, "degraded", killed_count, limit_mib)
     idle_bytes = gateway.read_peak_memory()
 
     def read_range(_):
@@ -44,6 +54,22 @@ def test_ranges_of_a_degraded_value_stay_within_the_memory_limit(
             # The stacks and small buffers of the connections are outside the limit.
             used_mib = (gateway.read_peak_memory() - idle_bytes) // MIB
             assert used_mib <= limit_mib + 8
+
+
+def test_gets_of_degraded_values_stay_within_the_memory_limit(
+    start_cluster, start_degraded_gateway
+):
+    cluster = start_cluster(nodes=7, memory="256MB", groups=1)
+    value = os.urandom(64 * MIB)
+    keys = [f"degraded/{index}" for index in range(6)]
+    for key in keys:
+        cluster.set_value(key, value)
+    limit_mib = 456  # Enough for all values, but not with their parity.
+    gateway = start_degraded_gateway(cluster, keys[0], 3, limit_mib)
+    idle_bytes = gateway.read_peak_memory()
+    with concurrent.futures.ThreadPoolExecutor(len(keys)) as pool:
+        assert all(pool.map(lambda key: gateway.create_client().get(key) == value, keys * 3))
+    assert (gateway.read_peak_memory() - idle_bytes) // MIB <= limit_mib + 8
 
 
 def test_ranges_of_a_healthy_value_do_not_end_a_slow_reply(start_gateway):
