@@ -1,28 +1,33 @@
-# The gateway exceeds its memory limit (open)
+# The gateway exceeded its memory limit
 
 **Found by:** an independent tester (a model), gateway, as a lead.
 
-**Symptom:** With `--memory 128MiB`, 32 clients that mix `SET`, `GET`, `MGET` and `GETRANGE` of 1 to 24 MiB raised the
-peak resident size to 115 to 143 MiB on a loaded machine. An idle gateway has 10 MiB. With a dead holder, concurrent
-`GETRANGE`s of 1 MiB raised it by 268 to 297 MiB. With m dead holders, four of 4 KiB from a value of 160 MiB raised it by 520 to
-632 MiB at `--memory 64MiB`.
+**Symptom:** With m dead holders, four `GETRANGE`s of 4 KiB from a value of 160 MiB raised the peak resident size by 520 to
+632 MiB at `--memory 64MiB`. `GET`s of degraded values exceeded the limit too.
 
-**Cause:** An instrumented buffer pool held up to 111 MiB against its 80 MiB. The excess was the scratch memory of
-`StripeAssembler::AllocateRun`: up to ten blocks of 4 MiB beside two replies of 24 MiB. A get reserves nothing for it.
-A range whose holder is dead or late takes k+1 blocks for each of its own, and with exactly k chunks it reads the whole stripe.
+**Cause:** The scratch memory of `StripeAssembler::AllocateRun` had no reservation and no bound. A range whose holder is dead or
+late takes k+1 blocks for each of its own, and with exactly k chunks it reads the whole stripe. A get receives its parity there.
 
-**Partial fix:** A range reserves 16 blocks for each of its own, up to a quarter of a second budget as large as the value memory.
-The ranges of 1 MiB then took 84 MiB. The cost is that fewer ranges are fetched at once. Both budgets can be full together: sharing one
-[closed replies on a healthy cluster](bug-gateway-ranges-close-slow-reply.md). A longer range (one of 16 MiB took 200 MiB), a range with
-exactly k chunks, and a whole get can still exceed the limit.
+**Fix:** A range's scratch memory and compressed bytes come from a `ScratchAllocator`, whose limit is the range's reservation. Once
+it has to decode, the transfer requests only as many rows at a time as fit. If fewer than two fit, or an allocation does not, the
+read fails, and the gateway repeats it with a larger reservation. A `GET` reserves its parity.
 
-**Failed attempts:** None of these lowered the peak measurably, so none was kept.
+| three dead holders, loaded machine | `--memory` | peak before | peak after |
+| --- | --- | --- | --- |
+| 32 ranges of 4 KiB from 24 MiB | 64 MiB | 252 MiB | 10 MiB |
+| 32 ranges of 16 MiB from 24 MiB, compressed | 128 MiB | 330 MiB | 85 MiB |
+| Six `GET`s of 64 MiB on 7 nodes, five runs | 456 MiB | 589 to 631 MiB | 410 MiB |
 
-- Counting a block before it is mapped, and unmapping under the pool's lock.
-- Reserving m chunks for each get. It also refused large values that fit today.
-- Limiting the prefix that a lone get receives before it has its buffer.
+**Failed attempts:**
 
-Reserving the whole stored size for each get would bound it, but halves the largest value that a small gateway can
-return. A complete fix needs a limit on scratch memory in the client's scheduler, which has not been tried.
+- Counting a block before it is mapped, and limiting the prefix that a lone get receives, did not lower the peak measurably.
+- Reserving for decoding in advance [closed replies on a healthy cluster](bug-gateway-ranges-close-slow-reply.md). A second
+  budget for it could be full beside the first, and covered neither long ranges nor exactly k chunks.
+- Always reserving all parity refused large values that fit. It now counts only while the `GET` stays within about two thirds of
+  the value memory.
 
-**Test:** `test_ranges_of_a_degraded_value_stay_within_the_memory_limit`. Its case with exactly k chunks is an expected failure.
+**Cost:** A short range of a degraded value is read twice, and decodes about three rows for each round trip: the first row of the
+table took 1.4 s instead of 0.6 s, in one run each. Near the limit, fewer `GET`s are fetched at once, also on a healthy cluster.
+
+**Tests:** `test_ranges_of_a_degraded_value_stay_within_the_memory_limit`, `test_gets_of_degraded_values_stay_within_the_memory_limit`,
+and the `*ScratchLimit*` tests of the client.

@@ -7,9 +7,8 @@
 **Cause:** Each range reserved up to a quarter of the value memory for a decoding that did not happen. Later ranges waited, so
 every slow reply freed its buffer, and could not read its version again.
 
-**Fix:** The reservation for decoding has its own budget of the same size, whose waiters free no replies. It is taken last, so it cannot deadlock.
+**Fix:** A range reserves the memory for decoding only once it has to decode. The first fix, a second budget, could exceed `--memory`.
 
-**Cost:** While a holder has failed, decoding can exceed `--memory` by up to the value memory if other commands fill it. See
-[bug-gateway-above-memory-limit.md](bug-gateway-above-memory-limit.md).
+**Cost:** See [bug-gateway-above-memory-limit.md](bug-gateway-above-memory-limit.md).
 
 **Test:** `test_ranges_of_a_healthy_value_do_not_end_a_slow_reply`.

@@ -10,8 +10,8 @@ acknowledges two short segments at once only when the application has read them.
 tail loss probes force acknowledgements, until the sender's estimate of the round trip reaches the delay of 40 ms.
 
 **Failed attempts:** On a bare pair of sockets, each of these still ended at 44 ms for each probe: three segments, the
-rest of the previous reply in the first segment, `TCP_QUICKACK`, keepalive, and thin-stream timeouts. A full segment
-would force an acknowledgement, but a reply has 5 bytes.
+rest of the previous reply in the first segment, `TCP_QUICKACK`, keepalive, thin-stream timeouts, and a `TCP_RTO_MIN_US` of 8 or
+20 ms (the kernel refused 2 and 4 ms). A full segment would force an acknowledgement, but a reply has 5 bytes.
 
 One probe for several writes needs all their versions before the first commit. A later command could then lose to another
 client's write that ended before the earlier command took effect, which breaks the order of a connection's commands.

@@ -72,7 +72,7 @@ TEST_F(CompressedReadTest, CompressedBytesCountTowardTheScratchLimit) {
   // The limit suffices for the blocks of this range, but not for the whole stored value.
   const ScratchAllocator scratch_allocator(2 * kMiB);
   ExpectRanges(value, {{0, 3 * kMiB}}, scratch_allocator);
-  const std::vector ranges{ValueRange{0, std::as_writable_bytes(std::span(value))}};
+  std::vector ranges{ValueRange{0, std::as_writable_bytes(std::span(value))}};
   EXPECT_EQ(RunRead({.select_ranges = [&](const Record&) { return ranges; },
                      .scratch_allocator = scratch_allocator})
                 .GetCode(),
