@@ -1,5 +1,6 @@
 #include "controller/node_diagnostics.h"
 
+#include <absl/container/flat_hash_set.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -13,6 +14,26 @@ namespace {
 // which a quarantine adds to the other nodes.
 constexpr size_t kSlowQuarantineDivisor = 16;
 constexpr size_t kUnreachableQuarantineDivisor = 3;
+
+// A node that pauses answers its peers when it answers the controller, so within this time.
+Duration GetMaxPauseDelay(const FailureDetectionOptions& timeouts) {
+  return timeouts.probe_delay + timeouts.replacement_timeout;
+}
+
+// Returns the lowest delay of the node's own pings to `responsive_nodes`, or zero if those are too
+// few to tell a fault of the node from broken links.
+Duration ComputeOutgoingDelay(const RegisteredNode& node,
+                              const absl::flat_hash_set<IncarnationId>& responsive_nodes) {
+  constexpr size_t kMinPeerCount = 3;
+  size_t peer_count = 0;
+  Duration min_delay = Duration::max();
+  for (const auto& [peer, delay] : node.peer_delays) {
+    if (!responsive_nodes.contains(peer)) continue;
+    ++peer_count;
+    min_delay = std::min(min_delay, delay);
+  }
+  return peer_count >= kMinPeerCount ? min_delay : 0s;
+}
 
 }  // namespace
 
@@ -46,9 +67,12 @@ void NodeDiagnostics::UpdateResponsiveness(std::span<RegisteredNode> nodes,
   }
   std::vector<Duration> delays;
   std::vector<Duration> reachable_delays;
+  absl::flat_hash_set<IncarnationId> responsive_nodes;
   for (const RegisteredNode& node : nodes) {
     delays.push_back(ComputeMajorityDelay(std::move(observations[node.GetIncarnation()])));
-    if (node.IsReachable()) reachable_delays.push_back(delays.back());
+    if (!node.IsReachable()) continue;
+    reachable_delays.push_back(delays.back());
+    if (delays.back() <= timeouts.probe_delay) responsive_nodes.insert(node.GetIncarnation());
   }
   const Duration typical_delay = ComputeMajorityDelay(std::move(reachable_delays));
   for (size_t index = 0; index < nodes.size(); ++index) {
@@ -58,6 +82,10 @@ void NodeDiagnostics::UpdateResponsiveness(std::span<RegisteredNode> nodes,
       if (!node.is_quarantined) node.responsiveness = {};
       continue;
     }
+    // A node that reaches no peer can neither join a group nor repair, although it answers.
+    const Duration outgoing_delay = ComputeOutgoingDelay(node, responsive_nodes);
+    if (node.IsReachable() && outgoing_delay > GetMaxPauseDelay(timeouts))
+      delays[index] = std::max(delays[index], outgoing_delay);
     node.responsiveness.RecordDelay(
         delays[index], typical_delay,
         node.IsReachable() ? options_.tick_interval : suspicion_increment, timeouts);
@@ -109,11 +137,9 @@ void NodeDiagnostics::UpdateHistories(std::span<RegisteredNode> nodes) {
   });
 }
 
-// A node that pauses answers its peers when it answers the controller, so within this time.
 bool NodeDiagnostics::IsUnreachableByPeers(const RegisteredNode& node) const {
-  const FailureDetectionOptions& timeouts = options_.failure_detection;
   return node.IsReachable() &&
-         node.responsiveness.GetDelay() > timeouts.probe_delay + timeouts.replacement_timeout;
+         node.responsiveness.GetDelay() > GetMaxPauseDelay(options_.failure_detection);
 }
 
 std::optional<NodeProblem> NodeDiagnostics::ChooseProblem(const RegisteredNode& node) const {

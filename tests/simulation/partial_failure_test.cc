@@ -79,6 +79,23 @@ TEST_F(PartialFailureTest, NodeThatOnlyTheControllerReachesIsReplacedAndBlocksNo
   ExpectRecovery();
 }
 
+TEST_F(PartialFailureTest, NodeThatReachesNoPeerIsReplacedAndBlocksNoDrain) {
+  StartCluster(17);
+  const Address controller = GetController().process->GetAddress();
+  GetNetwork().SetMessageFilter([&](const SentMessage& message) {
+    return MessageFault{.is_dropped = !message.is_reply &&
+                                      message.source == GetNode(0).member.address &&
+                                      message.destination != controller};
+  });
+  CallController(DrainRequest{{GetNode(5).id}});
+  GetNetwork().RunFor(90s);
+  ExpectProblemOfFirstNode(NodeProblem::kUnreachableByPeers);
+  EXPECT_TRUE(GetNodeStatus(0).IsDrained());
+  EXPECT_TRUE(GetNodeStatus(5).IsDrained());
+  GetNetwork().SetMessageFilter(nullptr);
+  ExpectRecovery();
+}
+
 TEST_F(PartialFailureTest, ReplacementOfMoreThanMNodesLosesNothing) {
   StartCluster(24);
   DropRequestsToFirstNodes(6);
