@@ -7,6 +7,6 @@ witnesses, so they later gave up their grants, and fewer than Q witnesses remain
 
 **Fix.** Such a change waits for every retained member that has not failed, as it does for new ones. The test then passed 25 of 25 runs under the same load.
 
-**Cost.** A retained member that answers the controller but cannot read the state delays the change. The group keeps serving meanwhile.
+**Cost.** A retained member that answers the controller but cannot read the state delays the change [by 10 s](bug-shrink-blocks-repair.md). The group keeps serving meanwhile, but repairs nothing.
 
-**Test.** `ReconfigurationTest.ShrinkingWaitsForARetainedMemberUntilItFails`.
+**Test.** `StalledShrinkTest`.

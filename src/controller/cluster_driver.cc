@@ -228,7 +228,8 @@ void ClusterDriver::AdvanceGroup(GroupIndex group, bool must_await_failed_member
     return (!must_await_failed_members && has_failed(member)) ||
            CountMembers(current, has_failed) >= GetIntersectionSize(current);
   };
-  while (driver.AdvanceChange(is_exempt, std::bind_front(&NodeRegistry::IsProvenDead, &registry_),
+  while (driver.AdvanceChange(environment_.GetTime(), is_exempt,
+                              std::bind_front(&NodeRegistry::IsProvenDead, &registry_),
                               std::bind_front(&NodeRegistry::FindChunkOwner, &registry_))) {
     // A step can name the new owner of a dead source's chunks before anything is published.
     RegisterHolders(driver.GetConfiguration());

@@ -97,8 +97,8 @@ bool GroupDriver::HaveEnoughMerged(IncarnationPredicate is_proven_dead) const {
                                             merged_count + dead_count >= next.quorum_size);
 }
 
-bool GroupDriver::AdvanceChange(IncarnationPredicate is_exempt, IncarnationPredicate is_proven_dead,
-                                ChunkOwnerFinder find_owner) {
+bool GroupDriver::AdvanceChange(TimePoint now, IncarnationPredicate is_exempt,
+                                IncarnationPredicate is_proven_dead, ChunkOwnerFinder find_owner) {
   const MemberSet& current = configuration_.current;
   const size_t intersection_size = GetIntersectionSize(current);
   if (!is_publishable_) {
@@ -110,12 +110,19 @@ bool GroupDriver::AdvanceChange(IncarnationPredicate is_exempt, IncarnationPredi
   const MemberSet& next = *configuration_.next;
   if (!is_accepting_) {
     // Waiting for every new member keeps the change open to superseding if one of them fails.
-    // A retained member that has not merged would stop being a witness of leases.
-    const size_t awaited_count = CountMembers(next, [&](IncarnationId member) {
-      return !HasMerged(member) && !is_exempt(member) &&
-             (FindSlot(current, member) == nullptr || MustRetainedMembersMerge(configuration_));
+    const auto is_awaited = [&](IncarnationId member) {
+      return !HasMerged(member) && !is_exempt(member);
+    };
+    const size_t new_member_count = CountMembers(next, [&](IncarnationId member) {
+      return FindSlot(current, member) == nullptr && is_awaited(member);
     });
-    is_accepting_ = awaited_count == 0 && HaveEnoughMerged(is_proven_dead);
+    if (new_member_count > 0 || !HaveEnoughMerged(is_proven_dead)) return false;
+    // A retained member that has not merged would stop being a witness of leases. The wait has a
+    // timeout, because a joint configuration has no repair.
+    constexpr Duration kRetainedMergeTimeout = 10s;
+    if (!merge_deadline_) merge_deadline_ = now + kRetainedMergeTimeout;
+    is_accepting_ = !MustRetainedMembersMerge(configuration_) || now >= *merge_deadline_ ||
+                    CountMembers(next, is_awaited) == 0;
     return is_accepting_;
   }
   const size_t accept_count =
@@ -204,6 +211,7 @@ void GroupDriver::CarryOverChunkSources(GroupConfiguration& successor,
 }
 
 void GroupDriver::StartEpoch(GroupConfiguration successor) {
+  merge_deadline_.reset();
   CHECK(successor.epoch > configuration_.epoch, "group {}", successor.group);
   std::vector<IncarnationId> voters;
   for (const Slot& slot : successor.current.slots) {

@@ -54,9 +54,10 @@ class GroupDriver {
   // Counts the promises of the nodes that have the state files of dead members.
   void RecordWitnessPromises(IncarnationPredicate has_witness);
   // Takes the next step that the reports allow, and returns whether there was one. A change waits
-  // for the state transfer of each merging member that does not satisfy `is_exempt`.
-  bool AdvanceChange(IncarnationPredicate is_exempt, IncarnationPredicate is_proven_dead,
-                     ChunkOwnerFinder find_owner);
+  // for the state transfer of each merging member that does not satisfy `is_exempt`, but for a
+  // retained member only until a timeout.
+  bool AdvanceChange(TimePoint now, IncarnationPredicate is_exempt,
+                     IncarnationPredicate is_proven_dead, ChunkOwnerFinder find_owner);
 
   // Publishes a joint configuration, superseding any earlier one. Requires CanPropose, and the
   // members of `next` if IsBound.
@@ -86,6 +87,7 @@ class GroupDriver {
   uint64_t term_;
   absl::flat_hash_map<IncarnationId, GroupReport> reports_;
   std::vector<IncarnationId> retained_voters_;  // They had the state when the epoch started.
+  std::optional<TimePoint> merge_deadline_;  // Present once only retained members delay the change.
   bool is_idle_ = false;
   bool is_publishable_ = true;
   bool is_promised_ = false;

@@ -153,8 +153,11 @@ TEST_F(ReconfigurationTest, ShrinkingGroupMergesTheOnlySurvivingCopyIntoAQuorum)
   ExpectRecordsSaved();
 }
 
-// A retained member that has not merged stops counting as a witness of leases.
-TEST_F(ReconfigurationTest, ShrinkingWaitsForARetainedMemberUntilItFails) {
+// A retained member that has not merged stops counting as a witness of leases. But a group that
+// waits for it has no repair.
+class StalledShrinkTest : public ReconfigurationTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(StalledShrinkTest, WaitsForARetainedMemberUntilItFailsOrATimeout) {
   FormCluster(16, 1);
   SaveRecords();
   const TestNode& stalled = *FindMembers().back();
@@ -163,13 +166,22 @@ TEST_F(ReconfigurationTest, ShrinkingWaitsForARetainedMemberUntilItFails) {
                                       message.source == stalled.GetMember().address};
   });
   KillMembers(4);
-  network.RunFor(60s);
+  ASSERT_TRUE(WaitUntil([&] { return FetchMap().groups[0].next.has_value(); }));
+  network.RunFor(9s);
   ASSERT_TRUE(FetchMap().groups[0].next);
 
-  stalled.process->Pause();
-  ASSERT_TRUE(WaitUntil([&] { return FindMembers().size() == 11; }));
+  if (const bool has_failure = GetParam(); has_failure) {
+    stalled.process->Pause();
+    ASSERT_TRUE(WaitUntil([&] { return FindMembers().size() == 11; }));
+  } else {
+    network.RunFor(5s);
+    EXPECT_FALSE(FetchMap().groups[0].next);
+    EXPECT_EQ(FindMembers().size(), 12);
+  }
   ExpectRecordsSaved();
 }
+
+INSTANTIATE_TEST_SUITE_P(Failure, StalledShrinkTest, testing::Bool());
 
 TEST_F(ReconfigurationTest, MemberThatMissedItsRemovalAndReturnDiscardsItsRecords) {
   FormCluster(16, 1);
