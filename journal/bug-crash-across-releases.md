@@ -1,4 +1,4 @@
-# A crash of most nodes empties the cache if the release changes at the restart (open)
+# A crash of most nodes empties the cache if the release changes at the restart (partly open)
 
 **Found by:** an independent tester (a model), operator.
 
@@ -12,12 +12,16 @@ interrupted update. Release 0.3.0 neither writes nor reads it, so the groups are
 successor cannot tell a complete table from one that lacks an acknowledged commit or delete, and a quorum of such tables
 would return stale values. A miss is the only safe answer.
 
-**After a crash of 0.3.1, none was attempted.** Release 0.3.0 resumes only from an ordinary snapshot, and trusts the rows
-that come with it. So the keeper would have to verify the rows and convert the crash state, which its successor does today. Both
-steps allocate, and the keeper has only the heap of the crashed process. It would have to run a new process of the faulty
-release after every crash, since a successor of 0.3.0 does not name its release. That successor also
-[resumes after `declare-dead`](bug-resumption-after-declaration.md), so a miss could become a stale read.
+**Fixed: a crash of 0.3.1, and a restart on 0.3.0.** That release resumes only from an ordinary snapshot, and checks nothing. So the keeper verifies the
+checksums and the [limit of 20 s](bug-resumption-after-declaration.md) itself. The conversion allocates, which the keeper cannot, so it runs the crashed program through
+`/proc/self/exe`, which also works after a rollback has replaced the file. Later releases give their socket a name, so only a successor of 0.3.0 causes this work.
+If a step fails, that successor gets only the chunks, as before.
 
-**Workaround:** Start the crashed program once more, and then reload to 0.3.0. That kept all 100 objects.
+**Cost.** One pass over the rows and one short process at such a restart. The limit applies when 0.3.0 connects, not when it has read the rows,
+so it counts as a running node from then on. It verifies chunks when they are read or scrubbed, not at once.
 
-**Test:** `test_crash_of_all_nodes_keeps_the_records_if_the_release_changes`, an expected failure in both directions.
+**Open, with no safe fix.** After 20 s the node may have been declared dead, and 0.3.0 would vote without a confirmation, so a miss could become a stale read.
+A restarted 0.2.0 reads no snapshot at all. In both cases, start the crashed program once more, and then reload.
+
+**Tests.** `test_crash_of_all_nodes_keeps_the_records_if_the_release_changes` (an expected failure except for the rollback to 0.3.0),
+`test_rollback_after_a_crash_keeps_the_latest_writes` and `test_rollback_after_a_crash_takes_no_records_that_need_a_check`.

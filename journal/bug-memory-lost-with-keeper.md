@@ -13,9 +13,11 @@ from reading the code; no fix was built.
 | case | loses | why it stays | test, expected to fail |
 | --- | --- | --- | --- |
 | The successor of a 0.2.0 node dies before its first step. | records | That release puts its snapshot in a descriptor that only the successor has, and its keeper sends only the inventory. No later code runs before the loss. | `test_released_node_keeps_its_records_if_its_successor_never_starts` |
-| A node crashes, and restarts on another release, one of which is 0.3.0 or earlier. | records | An old keeper sends no membership state. An old successor verifies no checksums, so a snapshot for it could make it vote with torn records. | `test_crash_of_all_nodes_keeps_the_records_if_the_release_changes` |
-| A node crashes during a change of its membership state. A faulty release may do that on every node. | records | The state is torn, and the state file has no transfers or acceptances. Only an undo log of each such change could restore it. | `ResumptionKnownIssueTest.CrashOfAllNodesDuringAnUpdateLosesNothing` |
-| The node is the first process of a PID namespace. | all | The kernel kills the namespace's other processes when it ends, and none can be started outside. An init process in the container avoids that. | `test_first_process_of_a_pid_namespace_keeps_its_memory` |
-| An OOM kill. | all | The kernel kills every process that shares the victim's address space, in order to free that memory. | none: it needs a memory cgroup |
+| A node crashes on 0.3.0 or earlier, or restarts on 0.2.0, or on 0.3.0 after 20 s. | records | See `bug-crash-across-releases.md`. | `test_crash_of_all_nodes_keeps_the_records_if_the_release_changes` |
+| A node crashes inside the write of one row, lease or entry of the `GroupStoreMap`. | records | The entry or its tree is torn. Only containers with an undo log would avoid that, which was not attempted. The [rest of a membership change](bug-crash-during-membership-change.md) is safe. | `ResumptionKnownIssueTest.CrashOfAllNodesDuringAnUpdateLosesNothing` |
+| The node is the first process of a PID namespace. | all | The kernel kills the namespace's other processes when it ends, and none can be started outside. A supervisor in the container avoids that. | `test_first_process_of_a_pid_namespace_keeps_its_memory` |
+| An OOM kill. | all | The kernel kills every process that shares the victim's address space, in order to free that memory. | `test_oom_kill_keeps_the_memory`, which sends the OOM killer's signals itself |
 
-The last two need memory that outlives every process, such as a file in `/dev/shm`. `reload.md` has why the node does not use one.
+**The last two have no fix with private memory.** It lives only as long as a process has its address space, and the kernel ends all of those. A forked keeper has another
+address space, but only the pages from before the fork, and it ends with a PID namespace too. What remains is a file in `/dev/shm`, which the node does not use for the reasons in `reload.md`.
+It would also fail in these very cases: a container's `/dev/shm` ends with the container by default, and an OOM kill would free nothing, so the kernel would go on to kill the successor or other programs.

@@ -121,21 +121,22 @@ std::string Node::EncodeSnapshot() const {
 }
 
 bool Node::HasCrashState() const {
-  return !components_->membership.GetConfigurations().HasUpdateInProgress() &&
+  return components_->membership.GetConfigurations().GetCommittedMembership() != nullptr &&
          !components_->store.GetGroups().HasUpdateInProgress() &&
-         !components_->leases.HasUpdateInProgress() && components_->groups.HasMap();
+         !components_->leases.HasUpdateInProgress();
 }
 
 void Node::WriteCrashState(const CrashStateWriter& writer) const {
-  const GroupTable& groups = components_->groups;
-  const auto is_voter = [&](GroupIndex group) { return groups.IsVoter(group); };
-  writer.WriteFields(
-      kCrashStateFormat, components_->self.incarnation,
-      static_cast<uint32_t>(std::ranges::count_if(groups.GetHeldGroups(), is_voter)));
-  for (const GroupIndex group : groups.GetHeldGroups()) {
-    if (is_voter(group)) writer.WriteFields(components_->store.GetChecksums(group));
+  const ConfigurationService& configurations = components_->membership.GetConfigurations();
+  const CommittedMembership& committed = *configurations.GetCommittedMembership();
+  const auto is_voter = [](const CommittedGroup& state) { return state.progress.is_voter; };
+  writer.WriteFields(kCrashStateFormat, components_->self.incarnation,
+                     committed.CountGroups(is_voter));
+  for (GroupIndex group = 0; group < committed.GetGroupCount(); ++group) {
+    if (is_voter(committed.GetGroup(group)))
+      writer.WriteFields(components_->store.GetChecksums(group));
   }
-  components_->membership.GetConfigurations().WriteCrashState(writer);
+  configurations.WriteCrashState(writer);
   // The remaining fields are those of EncodeSnapshot.
   writer.WriteEncoding([&](ByteWriter& bytes) { components_->membership.WriteSnapshot(bytes); });
   components_->leases.WriteCrashState(writer);
@@ -146,6 +147,11 @@ void Node::WriteCrashState(const CrashStateWriter& writer) const {
     components_->store.GetBudget().WriteSnapshot(bytes);
   });
   writer.WriteFields(kCrashStateTerminator);
+}
+
+bool Node::HasIntactRecords() const {
+  return std::ranges::all_of(components_->store.GetGroups(),
+                             [](const auto& entry) { return entry.second->MatchesChecksums(); });
 }
 
 TimePoint Node::GetResumptionDeadline() const {

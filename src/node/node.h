@@ -38,11 +38,13 @@ class Node {
   // These two produce the next process's Predecessor. WriteInventory neither allocates nor locks.
   void WriteInventory(const InventoryWriter& writer) const;
   std::string EncodeSnapshot() const;
-  // The next three neither allocate nor lock either. WriteCrashState requires HasCrashState, which
-  // is false without a map, and after a crash that has interrupted an update. DecodeCrashState
-  // turns the output into a snapshot.
+  // The next four neither allocate nor lock either. WriteCrashState requires HasCrashState, which
+  // is false without a map, and after a crash that has interrupted an update of the lease table or
+  // the GroupStoreMap. DecodeCrashState turns the output into a snapshot.
   bool HasCrashState() const;
   void WriteCrashState(const CrashStateWriter& writer) const;
+  // Requires HasCrashState. Verifies the checksums for a successor that does not.
+  bool HasIntactRecords() const;
   // If the process ends now: until when a successor may vote without a ResumptionCheck.
   TimePoint GetResumptionDeadline() const;
   // False while some chunks are still in the predecessor's memory.

@@ -2,9 +2,11 @@
 // reads only after the updating thread has ended, so compiler barriers order the stores.
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <cstdint>
 #include <exception>
+#include <utility>
 
 #include "common/serialization.h"
 
@@ -37,6 +39,24 @@ class UpdateMark {
   }
 
   int depth_ = 0;
+};
+
+// A crash during SetValue leaves either the previous value or the next one.
+template <typename Value>
+class CrashSafeValue {
+ public:
+  const Value& GetValue() const { return values_[index_]; }
+  void SetValue(Value value) {
+    values_[1 - index_] = std::move(value);
+    std::atomic_signal_fence(std::memory_order_seq_cst);
+    index_ = 1 - index_;
+    std::atomic_signal_fence(std::memory_order_seq_cst);
+    std::exchange(values_[1 - index_], Value());  // An assignment may keep the allocation.
+  }
+
+ private:
+  std::array<Value, 2> values_{};
+  size_t index_ = 0;
 };
 
 // Unlike an UpdateMark, also detects corruption, and rejects an interrupted update only if that has

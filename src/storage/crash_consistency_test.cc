@@ -53,5 +53,14 @@ TEST(StateChecksumTest, RowTableChecksumDependsOnlyOnTheRows) {
   EXPECT_TRUE(table.GetChecksum().Matches(other.GetChecksum()));
 }
 
+TEST(StateChecksumTest, RowTableDetectsACorruptRow) {
+  const auto pool = std::make_shared<MemoryPool>(kMiB);
+  RowTable table(*pool);
+  ASSERT_TRUE(table.PutRow("a", "first") && table.PutRow("b", "second"));
+  EXPECT_TRUE(table.MatchesChecksum());
+  const_cast<char&>(table.FindValue("b")->back()) = 'e';
+  EXPECT_FALSE(table.MatchesChecksum());
+}
+
 }  // namespace
 }  // namespace stripecache

@@ -44,6 +44,12 @@ RowTable::~RowTable() {
   for (const Row& row : rows_) pool_.ResizeRow(row.GetBytes(), 0);
 }
 
+bool RowTable::MatchesChecksum() const {
+  uint64_t sum = 0;
+  for (const Row& row : rows_) sum += row.ComputeHash();
+  return checksum_.Matches(StateChecksum(sum));
+}
+
 std::optional<std::string_view> RowTable::FindValue(std::string_view key) const {
   const auto row = rows_.find(key);
   if (row == rows_.end()) return {};

@@ -25,6 +25,8 @@ class RowTable {
   size_t size() const { return rows_.size(); }
   // Depends on every key and value, but not on their order or location.
   const StateChecksum& GetChecksum() const { return checksum_; }
+  // Reads every row. Does not allocate.
+  bool MatchesChecksum() const;
   std::optional<std::string_view> FindValue(std::string_view key) const;
   // Inserts or replaces a row; neither argument may point into it. Returns false, without effect,
   // if the row is new or longer and the pool is at its limit.

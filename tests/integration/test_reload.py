@@ -30,6 +30,12 @@ def find_keeper(pid):
     return wait_until(lambda: list_children(pid), "the node has a keeper")[0]
 
 
+def compile_library(source, output_path):
+    command = ["g++", "-w", "-shared", "-fPIC", "-xc++", "-", "-o", output_path]
+    subprocess.run(command, input=source, text=True, check=True)
+    return output_path
+
+
 def has_exited(pid):
     try:
         status = Path(f"/proc/{pid}/status").read_text()
@@ -392,6 +398,52 @@ def test_signal_ends_the_wait_for_a_stopped_keeper(supervised_cluster):
 
 
 @pytest.mark.release_only
+def test_signal_ends_the_wait_for_a_keeper_with_the_name_of_release_0_2(
+    reserve_address, start_daemon
+):
+    address = reserve_address()
+    with socket.socket(socket.AF_UNIX) as listener:
+        listener.bind(f"\0stripecache-memory-{address}")
+        listener.listen()
+        node = start_daemon("node", f"--listen={address}", f"--controllers={address}")
+        wait_for_log(node.log_path, "has a memory limit")
+        node.terminate()
+        assert node.wait(timeout=120) == 3
+
+
+@pytest.mark.release_only
+def test_signal_ends_the_wait_for_a_keeper_that_stops_while_memory_moves(
+    supervised_cluster, tmp_path
+):
+    cluster = supervised_cluster
+    store_values(cluster, 24)
+    node = cluster.nodes[0]
+    keeper = find_keeper(node.pid)
+    # The successor sends this request immediately before it serves.
+    source = f"""
+        #include <signal.h>
+        #include <sys/socket.h>
+        extern "C" ssize_t send(int socket, const void* bytes, size_t size, int flags) {{
+          if (size == 24 && *static_cast<const long*>(bytes) == 1) kill({keeper}, SIGSTOP);
+          return sendto(socket, bytes, size, flags, nullptr, 0);
+        }}
+    """
+    library = compile_library(source, tmp_path / "stop_keeper.so")
+    node.kill()
+    node.wait(timeout=120)
+    node = cluster.start_daemon(f"LD_PRELOAD={library}", *node.args, executable="env")
+    try:
+        wait_for_log(node.log_path, "does not respond")
+        node.terminate()
+        assert node.wait(timeout=120) == 3
+    finally:
+        os.kill(keeper, signal.SIGCONT)
+    cluster.nodes[0] = cluster.start_daemon(*node.args[3:])
+    wait_for_log(cluster.nodes[0].log_path, "has moved")
+    assert_values_hit(cluster, cluster.values)
+
+
+@pytest.mark.release_only
 def test_first_process_of_a_pid_namespace_keeps_its_memory(request, reserve_address, start_daemon):
     options = ["--map-root-user", "--pid", "--fork"]
     if subprocess.run(["unshare", *options, "true"]).returncode != 0:
@@ -413,17 +465,41 @@ def test_first_process_of_a_pid_namespace_keeps_its_memory(request, reserve_addr
 
 
 @pytest.mark.release_only
+def test_oom_kill_keeps_the_memory(request, reserve_address, start_daemon):
+    """Sends the signals of the kernel's OOM killer, which kills all users of an address space."""
+
+    def read_mappings(pid):
+        return {path.read_text() for path in Path(f"/proc/{pid}/task").glob("*/maps")} - {""}
+
+    def start_node():
+        node = start_daemon("node", f"--listen={address}", f"--controllers={address}")
+        wait_for_log(node.log_path, "heartbeat to controller")
+        return node
+
+    address = reserve_address()
+    node = start_node()
+    node.send_signal(signal.SIGSTOP)
+    os.waitpid(node.pid, os.WUNTRACED)
+    for pid in list_children(node.pid):
+        if read_mappings(pid) == read_mappings(node.pid):
+            os.kill(pid, signal.SIGKILL)
+    node.kill()
+    node.wait(timeout=120)
+    log = start_node().read_log()
+    expect_known_issue(request, "the keeper shares the address space of the node")
+    assert "inherited" in log
+
+
+@pytest.mark.release_only
 @pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGTERM])
 def test_node_exits_while_its_disk_is_stalled(
     signal_number, tmp_path, start_daemon, reserve_address
 ):
-    library = tmp_path / "stalled_fsync.so"
     source = """
         #include <unistd.h>
         extern "C" int fsync(int) { write(2, "in fsync\\n", 9); for (;;) pause(); }
     """
-    command = ["g++", "-w", "-shared", "-fPIC", "-xc++", "-", "-o", library]
-    subprocess.run(command, input=source, text=True, check=True)
+    library = compile_library(source, tmp_path / "stalled_fsync.so")
     address = reserve_address()
     start_daemon("controller", f"--listen={address}")
     arguments = "node", "--listen=127.0.0.1:0", f"--controllers={address}"

@@ -2,6 +2,8 @@
 
 import json
 import os
+import re
+import shutil
 import signal
 import subprocess
 import sys
@@ -182,11 +184,7 @@ os.execv("{executable}", ["{executable}", *sys.argv[1:], *options])
 """
 
 
-@pytest.mark.parametrize("fails_first", [True, False])
-def test_released_nodes_lose_nothing_to_successors_that_fail_at_startup(
-    released_cluster, tmp_path, fails_first
-):
-    cluster = released_cluster
+def reload_to_failing_successors(cluster, tmp_path, fails_first):
     script_path = tmp_path / "fail-after-trial"
     script_path.write_text(
         FAILING_SUCCESSOR.format(
@@ -199,6 +197,25 @@ def test_released_nodes_lose_nothing_to_successors_that_fail_at_startup(
     script_path.chmod(0o755)
     cluster.install_program(script_path)
     assert 0 not in cluster.stop_nodes(signal.SIGHUP)
+
+
+def test_rollback_before_the_memory_has_moved_keeps_the_chunks(request, released_cluster, tmp_path):
+    cluster = released_cluster
+    reload_to_failing_successors(cluster, tmp_path, fails_first=False)
+    cluster.install_program(RELEASED_EXECUTABLE)
+    cluster.start_nodes()
+    cluster.wait_until_healthy()
+    if read_version(RELEASED_EXECUTABLE) == "0.2.0":
+        expect_known_issue(request, "that release reads from only one keeper")
+    assert all(re.search("inherited [1-9]", node.read_log()) for node in cluster.nodes)
+
+
+@pytest.mark.parametrize("fails_first", [True, False])
+def test_released_nodes_lose_nothing_to_successors_that_fail_at_startup(
+    released_cluster, tmp_path, fails_first
+):
+    cluster = released_cluster
+    reload_to_failing_successors(cluster, tmp_path, fails_first)
     cluster.start_nodes()
     assert all(node.wait(timeout=120) != 0 for node in cluster.nodes)
     cluster.install_program(EXECUTABLE)
@@ -305,7 +322,6 @@ def test_restart_before_the_upgrade_is_final_keeps_the_memory(
         node.send_signal(signal.SIGHUP)
     cluster.wait_for_logs("has moved")
     cluster.wait_until_healthy()
-    time.sleep(2)  # A node updates its keeper every second.
     node = cluster.nodes[0]
     node.send_signal(signal_number)
     node.wait(timeout=120)
@@ -319,6 +335,14 @@ def test_restart_before_the_upgrade_is_final_keeps_the_memory(
     assert_values_hit(cluster, cluster.values)
 
 
+def reload_all_nodes(cluster, executable):
+    cluster.install_program(executable)
+    for node in cluster.nodes:
+        node.send_signal(signal.SIGHUP)
+    cluster.wait_for_logs("has moved")
+    cluster.wait_until_healthy()
+
+
 @pytest.mark.parametrize(
     "executables",
     [(RELEASED_EXECUTABLE, EXECUTABLE), (EXECUTABLE, RELEASED_EXECUTABLE)],
@@ -330,11 +354,7 @@ def test_crash_of_all_nodes_keeps_the_records_if_the_release_changes(
     cluster = released_cluster
     crashing_executable, next_executable = executables
     if crashing_executable != RELEASED_EXECUTABLE:
-        cluster.install_program(crashing_executable)
-        for node in cluster.nodes:
-            node.send_signal(signal.SIGHUP)
-        cluster.wait_for_logs("has moved")
-        cluster.wait_until_healthy()
+        reload_all_nodes(cluster, crashing_executable)
     assert_values_hit(cluster, cluster.values)
     cluster.stop_nodes(signal.SIGKILL)
     cluster.install_program(next_executable)
@@ -343,8 +363,67 @@ def test_crash_of_all_nodes_keeps_the_records_if_the_release_changes(
     for key, value in cluster.values.items():
         result = cluster.run_command("get", key, expected_exit_code=None)
         assert result.stdout == value or "no_record" in result.stderr
-    expect_known_issue(request, "earlier releases neither write nor read the state of a crash")
+    if crashing_executable == RELEASED_EXECUTABLE:
+        expect_known_issue(request, "earlier releases leave no membership state after a crash")
+    elif read_version(next_executable) == "0.2.0":
+        expect_known_issue(request, "that release takes a snapshot only in a reload")
     assert_values_hit(cluster, cluster.values)
+
+
+@pytest.fixture
+def upgraded_cluster(request, tmp_path):
+    """The nodes have reloaded from 0.3.0, and a rollback has replaced their program's file."""
+    if read_version(RELEASED_EXECUTABLE) != "0.3.0":
+        pytest.skip("only this release gets a converted crash state")
+    cluster = request.getfixturevalue("released_cluster")
+    copy_path = Path(shutil.copy(EXECUTABLE, tmp_path / "faulty-release"))
+    reload_all_nodes(cluster, copy_path)
+    copy_path.unlink()
+    cluster.install_program(RELEASED_EXECUTABLE)
+    return cluster
+
+
+def test_rollback_after_a_crash_keeps_the_latest_writes(upgraded_cluster):
+    cluster = upgraded_cluster
+    cluster.set_value("key-0", b"overwritten")
+    cluster.run_command("delete", "key-1")
+    del cluster.values["key-1"]
+    cluster.stop_nodes(signal.SIGKILL)
+    cluster.start_nodes()
+    cluster.wait_for_logs("has moved")
+    cluster.wait_until_healthy()
+    assert_values_hit(cluster, cluster.values)
+    cluster.run_command("get", "key-1", expected_exit_code=1)
+
+
+def replace_in_memory(pid, original, replacement):
+    with open(f"/proc/{pid}/mem", "r+b", buffering=0) as memory:
+        for line in Path(f"/proc/{pid}/maps").read_text().splitlines():
+            addresses, permissions, *fields = line.split()
+            if permissions != "rw-p" or len(fields) > 3:  # Rows are in an anonymous mapping.
+                continue
+            start, end = (int(address, 16) for address in addresses.split("-"))
+            contents = os.pread(memory.fileno(), min(end - start, 2**28), start)
+            for match in re.finditer(original, contents):
+                os.pwrite(memory.fileno(), replacement, start + match.start())
+
+
+@pytest.mark.parametrize("fault", ["corrupt row", "long outage"])
+def test_rollback_after_a_crash_takes_no_records_that_need_a_check(upgraded_cluster, fault):
+    cluster = upgraded_cluster
+    if fault == "corrupt row":
+        for node in cluster.nodes:
+            node.send_signal(signal.SIGSTOP)
+            os.waitpid(node.pid, os.WUNTRACED)
+            replace_in_memory(node.pid, b"key-23", b"key-24")
+    cluster.stop_nodes(signal.SIGKILL)
+    if fault == "long outage":
+        time.sleep(21)  # After max_unconfirmed_outage, the nodes may have been declared dead.
+    cluster.start_nodes()
+    cluster.wait_for_logs("has moved")
+    cluster.wait_until_healthy()
+    assert all("inherited 0 B" not in node.read_log() for node in cluster.nodes)
+    assert "no_record" in cluster.run_command("get", "key-0", expected_exit_code=1).stderr
 
 
 def test_released_node_keeps_its_records_if_its_successor_never_starts(

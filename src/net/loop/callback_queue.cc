@@ -52,6 +52,10 @@ void CallbackQueue::HandleSignal(int signal_number, std::function<void()> callba
         signal_number);
 }
 
+bool CallbackQueue::HasUnhandledSignal(int signal_number) {
+  return signal_sequence_numbers[signal_number] != 0;
+}
+
 void CallbackQueue::RunCallbacks() {
   eventfd_t count = 0;
   eventfd_read(event_.Get(), &count);

@@ -22,6 +22,8 @@ class CallbackQueue {
   void PostCallback(std::function<void()> callback);
   // At most one instance of a process handles signals.
   void HandleSignal(int signal_number, std::function<void()> callback);
+  // Whether the signal has arrived since the last RunCallbacks.
+  static bool HasUnhandledSignal(int signal_number);
 
   // Becomes readable when RunCallbacks has work.
   int GetDescriptor() const { return event_.Get(); }

@@ -1,6 +1,7 @@
 #include "node/data/lease_table.h"
 
 #include <algorithm>
+#include <atomic>
 
 #include "node/membership/group_table.h"
 #include "node/store/object_store.h"
@@ -67,10 +68,10 @@ LeaseTable::LeaseTable(NodeContext& context) : context_(context) {
 bool LeaseTable::HandleReserve(const ReserveRequest& request) {
   Grant* const grant = FindGrant(request.header.group, request.key);
   if (grant == nullptr) return false;
-  const UpdateMark::Scope update(update_mark_);
   // The write of a replaced holder is refused, so it must not cost its successor the result.
   if (request.lease_id == 0) grant->is_invalidated = true;
   if (grant->lease_id != request.lease_id || !grant->IsValidWitness()) return false;
+  const UpdateMark::Scope update(update_mark_);
   if (request.precedes_commit)
     grant->pending_version = std::max(grant->pending_version.value_or(Version()), request.version);
   return true;
@@ -103,29 +104,30 @@ std::vector<PendingCommit> LeaseTable::ListPendingCommits(GroupIndex group) cons
 }
 
 void LeaseTable::MergePendingCommit(GroupIndex group, const PendingCommit& commit) {
-  const UpdateMark::Scope update(update_mark_);
   Grant* grant = FindGrant(group, commit.key);
   if (grant == nullptr) {
     grant = &InsertGrant(group, commit.key,
                          {.expiry = context_.environment.GetTime(), .is_invalidated = true});
   }
+  const UpdateMark::Scope update(update_mark_);
   grant->pending_version = std::max(grant->pending_version.value_or(Version()), commit.version);
 }
 
 void LeaseTable::ConfirmLease(GroupIndex group, const WitnessGrant& lease) {
-  const UpdateMark::Scope update(update_mark_);
   Grant* grant = FindGrant(group, lease.key);
   if (!context_.groups.IsVoter(group)) {
     const Result<Grant*> inherited = CreateGrant(group, lease.key, lease.lease_id);
     if (!inherited.IsOk()) return;
     context_.environment.CountEvent("lease.inherited");
     grant = *inherited;
+    const UpdateMark::Scope update(update_mark_);
     grant->expiry = context_.environment.GetTime() + lease.remaining_time;
     grant->is_holder = true;
     grant->is_witness = true;
   }
-  if (grant != nullptr && grant->lease_id == lease.lease_id)
-    grant->confirmation_epoch = context_.groups.GetEpoch(group);
+  if (grant == nullptr || grant->lease_id != lease.lease_id) return;
+  const UpdateMark::Scope update(update_mark_);
+  grant->confirmation_epoch = context_.groups.GetEpoch(group);
 }
 
 ReadWitnessesReply LeaseTable::ReadWitnesses(GroupIndex group, const std::string& start_after,
@@ -210,9 +212,8 @@ LeaseTable::Grant* LeaseTable::FindGrant(GroupIndex group, const std::string& ke
 
 Result<LeaseTable::Grant*> LeaseTable::CreateGrant(GroupIndex group, const std::string& key,
                                                    uint64_t lease_id) {
-  const UpdateMark::Scope update(update_mark_);
-  Grant* grant = FindGrant(group, key);
-  if (grant == nullptr) {
+  Grant* const previous = FindGrant(group, key);
+  if (previous == nullptr) {
     const uint64_t grant_bytes = kGrantOverheadBytes + key.size();
     if (size_bytes_ + grant_bytes > kMaxSizeBytes) {
       EraseGrantsExpiredBefore(context_.environment.GetTime());
@@ -222,31 +223,35 @@ Result<LeaseTable::Grant*> LeaseTable::CreateGrant(GroupIndex group, const std::
       return MakeError(StatusCode::kOverloaded, "the lease table is full with {} grants",
                        grants_.size());
     }
-    grant = &InsertGrant(group, key, {});
   }
   const GroupConfiguration* configuration = context_.groups.GetConfiguration(group);
   const Slot* slot = FindMemberSlot(configuration, context_.self);
-  *grant = {.lease_id = lease_id,
-            .grant_id = ++last_grant_id_,
-            .unstorable_result_time = grant->unstorable_result_time,
-            .join_epoch = slot != nullptr ? slot->join_epoch : Epoch(),
-            .generation = configuration->generation,
-            .member_set_number = GetMemberSetNumber(*configuration),
-            .pending_version = grant->pending_version};
-  ApplyConfiguration(group, *grant);
-  return grant;
+  Grant grant{.lease_id = lease_id,
+              .grant_id = ++last_grant_id_,
+              .join_epoch = slot != nullptr ? slot->join_epoch : Epoch(),
+              .generation = configuration->generation,
+              .member_set_number = GetMemberSetNumber(*configuration)};
+  ApplyConfiguration(group, grant);
+  if (previous == nullptr) return &InsertGrant(group, key, grant);
+  grant.unstorable_result_time = previous->unstorable_result_time;
+  grant.pending_version = previous->pending_version;
+  const UpdateMark::Scope update(update_mark_);
+  *previous = grant;
+  return previous;
 }
 
 LeaseTable::Grant& LeaseTable::InsertGrant(GroupIndex group, const std::string& key,
                                            const Grant& grant) {
   if (grants_.empty()) ScheduleSweep();
   size_bytes_ += kGrantOverheadBytes + key.size();
+  const UpdateMark::Scope update(update_mark_);
   return grants_[{group, key}] = grant;
 }
 
 void LeaseTable::ApplyConfiguration(GroupIndex group, Grant& grant) {
-  if (grant.is_invalidated) return;
-  const UpdateMark::Scope update(update_mark_);
+  // A crash in this function leaves the grant invalidated, which is safe whatever its other fields.
+  if (std::exchange(grant.is_invalidated, true)) return;
+  std::atomic_signal_fence(std::memory_order_seq_cst);
   const GroupConfiguration* configuration = context_.groups.GetConfiguration(group);
   const Slot* slot = FindMemberSlot(configuration, context_.self);
   if (slot != nullptr && slot->join_epoch == grant.join_epoch &&
@@ -263,10 +268,10 @@ void LeaseTable::ApplyConfiguration(GroupIndex group, Grant& grant) {
       grant.max_omitted_member_count = 0;
     if (grant.confirmation_epoch != configuration->epoch) grant.confirmation_epoch.reset();
     grant.max_omitted_member_count = std::max(grant.max_omitted_member_count, omitted_member_count);
-    if (members.quorum_size > grant.max_omitted_member_count) return;
+    std::atomic_signal_fence(std::memory_order_seq_cst);
+    grant.is_invalidated = members.quorum_size <= grant.max_omitted_member_count;
   }
-  grant.is_invalidated = true;
-  context_.environment.CountEvent("lease.invalidated_by_membership");
+  if (grant.is_invalidated) context_.environment.CountEvent("lease.invalidated_by_membership");
 }
 
 // The checkpoint that raised the floor has spread every earlier commit, or fenced it for good.
@@ -279,13 +284,14 @@ bool LeaseTable::HasPendingCommit(const GrantMap::value_type& entry) const {
 }
 
 LeaseTable::GrantMap::iterator LeaseTable::EndGrant(GrantMap::iterator entry) {
-  const UpdateMark::Scope update(update_mark_);
   Grant& grant = entry->second;
   if (!grant.unstorable_result_time && !HasPendingCommit(*entry)) return EraseGrant(entry);
-  grant = {.expiry = grant.unstorable_result_time.value_or(context_.environment.GetTime()),
-           .is_invalidated = true,
-           .unstorable_result_time = grant.unstorable_result_time,
-           .pending_version = grant.pending_version};
+  const Grant ended{.expiry = grant.unstorable_result_time.value_or(context_.environment.GetTime()),
+                    .is_invalidated = true,
+                    .unstorable_result_time = grant.unstorable_result_time,
+                    .pending_version = grant.pending_version};
+  const UpdateMark::Scope update(update_mark_);
+  grant = ended;
   return std::next(entry);
 }
 

@@ -49,7 +49,6 @@ bool ConfigurationService::PromiseTerm(uint64_t term) {
 }
 
 Status ConfigurationService::ApplyMapUpdate(MapUpdate update) {
-  std::optional<UpdateMark::Scope> node_update(update_mark_);
   if (!table_.HasMap()) {
     RETURN_IF_ERROR(ValidateClusterParameters(update.parameters));
     table_.SetParameters(update.parameters);
@@ -66,7 +65,7 @@ Status ConfigurationService::ApplyMapUpdate(MapUpdate update) {
   } else {
     for (NodeInfo& node : update.nodes) table_.UpdateNode(std::move(node));
   }
-  node_update.reset();
+  committed_.GetValue() ? CommitNodes(*committed_.GetValue()) : CommitAllState();
   for (GroupConfiguration& configuration : update.groups.configurations) {
     InstallConfiguration(std::move(configuration));
   }
@@ -110,8 +109,8 @@ void ConfigurationService::HandleConfigure(ConfigureRequest request,
     }
     InstallConfiguration(std::move(configuration));
     if (absl::c_binary_search(request.groups_to_accept, group)) {
-      const UpdateMark::Scope update(update_mark_);
       accepted_groups_.insert(group);
+      CommitGroup(group);
     }
     reply.reports.push_back(BuildReport(group));
   }
@@ -140,10 +139,7 @@ void ConfigurationService::HandleSeal(const SealRequest& request,
       reply.accepted_resets.push_back(*reset);
     }
     if (const GroupConfiguration* configuration = table_.GetConfiguration(group)) {
-      if (IsTransferring(group)) {
-        const UpdateMark::Scope update(update_mark_);
-        transfers_.at(group).ResumeInEpoch(configuration->epoch);
-      }
+      if (IsTransferring(group)) transfers_.at(group).ResumeInEpoch(configuration->epoch);
       reply.groups.reports.push_back(BuildReport(group));
     }
   }
@@ -154,11 +150,11 @@ void ConfigurationService::HandleSeal(const SealRequest& request,
 }
 
 void ConfigurationService::AcceptReset(AcceptedReset reset) {
-  const UpdateMark::Scope update(update_mark_);
   const GroupIndex group = reset.configuration.group;
   durable_.RecordAcceptedReset(std::move(reset));
   // After Q acceptances, fewer than S members have the state, so no term can revive the generation.
   transfers_.erase(group);
+  CommitGroup(group, /*is_discarding=*/true);
   if (!table_.IsVoter(group)) return;
   context_.store.DiscardRecords(group, /*keeps_names=*/true);
   table_.InstallConfiguration(table_.CopyConfiguration(group), /*has_state=*/false);
@@ -207,13 +203,15 @@ void ConfigurationService::HandleGetMap(const GetEncodedMapRequest& /*request*/,
 void ConfigurationService::InstallConfiguration(GroupConfiguration configuration) {
   const GroupIndex group = configuration.group;
   if (!table_.HasGroup(group) || configuration.epoch <= table_.GetEpoch(group)) return;
-  const UpdateMark::Scope update(update_mark_);
   encoded_map_.clear();
+  durable_.RecordConfiguration(configuration);
+  // No successor could undo the loss of the records. It answers a seal with `configuration`.
+  if (table_.IsVoter(group) && !KeepsSlot(configuration))
+    CommitGroup(group, /*is_discarding=*/true);
   // The map of an old store may be from before the predecessor had its slot.
   if (!FindNewerConfiguration({group, configuration.epoch})) {
     inherited_.ApplyConfiguration(configuration, context_);
   }
-  durable_.RecordConfiguration(configuration);
   // Once S members have accepted a proposal, every later term repeats it. A different proposal
   // therefore proves that the accepted one was not chosen.
   const GroupConfiguration* previous = table_.GetConfiguration(group);
@@ -233,8 +231,9 @@ void ConfigurationService::InstallConfiguration(GroupConfiguration configuration
     // Every term repeats an incomplete change, so a restart could starve a long transfer.
     context_.environment.CountEvent("membership.transfer_resumed");
     transfer->second.ResumeInEpoch(configuration.epoch);
-    return table_.InstallConfiguration(std::move(configuration),
-                                       /*has_state=*/is_current_member && table_.IsVoter(group));
+    table_.InstallConfiguration(std::move(configuration),
+                                /*has_state=*/is_current_member && table_.IsVoter(group));
+    return CommitGroup(group);
   }
 
   const bool has_state = PrepareStore(configuration);
@@ -243,18 +242,24 @@ void ConfigurationService::InstallConfiguration(GroupConfiguration configuration
     StartTransfer(configuration, has_state);
   }
   table_.InstallConfiguration(std::move(configuration), has_state);
+  CommitGroup(group);
+}
+
+bool ConfigurationService::KeepsSlot(const GroupConfiguration& configuration) const {
+  const GroupConfiguration* previous = table_.GetConfiguration(configuration.group);
+  if (previous == nullptr) return false;
+  const Slot* slot = FindSlot(configuration, context_.self.incarnation);
+  const Slot* previous_slot = FindSlot(*previous, context_.self.incarnation);
+  // An equal join_epoch proves that the node was also a member in the epochs that it missed.
+  return slot != nullptr && previous_slot != nullptr &&
+         slot->join_epoch == previous_slot->join_epoch;
 }
 
 bool ConfigurationService::PrepareStore(const GroupConfiguration& configuration) {
   const GroupIndex group = configuration.group;
+  if (KeepsSlot(configuration)) return table_.IsVoter(group);
   const Slot* slot = FindSlot(configuration, context_.self.incarnation);
   if (const GroupConfiguration* previous = table_.GetConfiguration(group)) {
-    // An equal join_epoch proves that the node was also a member in the epochs that it missed.
-    const Slot* previous_slot = FindSlot(*previous, context_.self.incarnation);
-    if (slot != nullptr && previous_slot != nullptr &&
-        slot->join_epoch == previous_slot->join_epoch) {
-      return table_.IsVoter(group);
-    }
     const bool is_holder =
         slot != nullptr || absl::c_linear_search(configuration.chunk_sources, context_.self);
     if (is_holder && configuration.generation == previous->generation) {
@@ -290,12 +295,12 @@ void ConfigurationService::StartTransfer(const GroupConfiguration& configuration
 }
 
 void ConfigurationService::HandleTransferEnd(GroupIndex group) {
-  const UpdateMark::Scope update(update_mark_);
   if (IsTransferring(group)) {
     StartTransfer(*table_.GetConfiguration(group), table_.IsVoter(group));
   } else if (!table_.IsVoter(group)) {
     table_.InstallConfiguration(table_.CopyConfiguration(group));
   }
+  CommitGroup(group);
 }
 
 void ConfigurationService::ScheduleFetch(GroupIndex group, const Epoch& epoch) {

@@ -4,9 +4,11 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <map>
+#include <memory>
 #include <string>
 #include <vector>
 
+#include "node/membership/committed_membership.h"
 #include "node/membership/durable_state.h"
 #include "node/membership/inherited_groups.h"
 #include "node/membership/reset_losses.h"
@@ -37,15 +39,15 @@ class ConfigurationService {
   [[nodiscard]] bool RestoreSnapshot(ByteReader& reader);
 
   void WriteSnapshot(ByteWriter& writer) const;
+  // Null until the node has a map.
+  const CommittedMembership* GetCommittedMembership() const { return committed_.GetValue().get(); }
   // See Node. The conversion yields what WriteSnapshot would have written, and
   // DurableState::ListIncarnations.
-  bool HasUpdateInProgress() const { return update_mark_.IsSet(); }
   void WriteCrashState(const CrashStateWriter& writer) const;
   [[nodiscard]] static bool ConvertCrashState(ByteReader& reader, ByteWriter& writer,
                                               std::vector<IncarnationId>& incarnations);
 
  private:
-  struct GroupProgress;
   struct Fetch {
     Handle timer;
     std::vector<Handle> calls;
@@ -57,6 +59,13 @@ class ConfigurationService {
   std::optional<GroupConfiguration> FindNewerConfiguration(const GroupEpoch& known) const;
   GroupReport BuildReport(GroupIndex group) const;
   GroupProgress GetProgress(GroupIndex group) const;
+
+  // These update committed_. Call one after each change, before a message can reveal it.
+  void CommitAllState();
+  void CommitNodes(CommittedMembership& committed) const;
+  // With `is_discarding`, a successor does not vote, because the records may be incomplete.
+  void CommitGroup(GroupIndex group, bool is_discarding = false);
+  CommittedGroup CopyGroupState(GroupIndex group) const;
 
   void HandleConfigure(ConfigureRequest request, const Responder<ConfigureRequest>& responder);
   void HandleSeal(const SealRequest& request, const Responder<SealRequest>& responder);
@@ -70,6 +79,8 @@ class ConfigurationService {
 
   // Does nothing unless `configuration` is newer than the table's.
   void InstallConfiguration(GroupConfiguration configuration);
+  // Whether the node has been a member in every epoch from the table's to that of `configuration`.
+  bool KeepsSlot(const GroupConfiguration& configuration) const;
   // Discards the state that `configuration` invalidates. Returns whether the node may vote in it.
   bool PrepareStore(const GroupConfiguration& configuration);
   bool IsTransferring(GroupIndex group) const;
@@ -85,8 +96,7 @@ class ConfigurationService {
   NodeContext& context_;
   GroupTable& table_;
   LeaseTable& leases_;
-  // Covers each change to the result of WriteCrashState that takes more than one store.
-  UpdateMark update_mark_;
+  CrashSafeValue<std::unique_ptr<CommittedMembership>> committed_;
   DurableState durable_;
   InheritedGroups inherited_;
   ResetLosses reset_losses_{context_};

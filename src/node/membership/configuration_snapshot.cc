@@ -6,19 +6,40 @@
 
 namespace stripecache {
 
-struct ConfigurationService::GroupProgress {
-  bool is_voter = false;
-  bool is_transferring = false;
-  bool has_accepted = false;
+GroupProgress ConfigurationService::GetProgress(GroupIndex group) const {
+  return {table_.IsVoter(group), IsTransferring(group), accepted_groups_.contains(group)};
+}
 
-  STRIPECACHE_FIELDS(is_voter, is_transferring, has_accepted)
-};
+void ConfigurationService::CommitAllState() {
+  auto committed = std::make_unique<CommittedMembership>(table_.GetParameters().group_count);
+  CommitNodes(*committed);
+  committed->inherited_groups.SetValue(inherited_);
+  for (GroupIndex group = 0; table_.HasGroup(group); ++group) {
+    committed->SetGroup(group, CopyGroupState(group));
+  }
+  committed_.SetValue(std::move(committed));
+}
 
-ConfigurationService::GroupProgress ConfigurationService::GetProgress(GroupIndex group) const {
-  // A crash can come between the end of a transfer and the member's first vote.
-  const bool is_voter = table_.IsVoter(group);
-  return {is_voter, is_voter ? IsTransferring(group) : transfers_.contains(group),
-          accepted_groups_.contains(group)};
+void ConfigurationService::CommitNodes(CommittedMembership& committed) const {
+  committed.controllers.SetValue(controllers_);
+  committed.encoded_nodes.SetValue(Serialize(table_.GetNodes()));
+}
+
+void ConfigurationService::CommitGroup(GroupIndex group, bool is_discarding) {
+  CommittedMembership* committed = committed_.GetValue().get();
+  if (committed == nullptr) return;
+  CommittedGroup state = CopyGroupState(group);
+  if (is_discarding) state.progress = {.has_accepted = state.progress.has_accepted};
+  // This is first, because a successor may drop an inherited group whatever its role there.
+  if (!committed->inherited_groups.GetValue().IsEmpty())
+    committed->inherited_groups.SetValue(inherited_);
+  committed->SetGroup(group, std::move(state));
+}
+
+CommittedGroup ConfigurationService::CopyGroupState(GroupIndex group) const {
+  const AcceptedReset* reset = durable_.FindAcceptedReset(group);
+  return {table_.ShareConfiguration(group), durable_.ShareConfiguration(group),
+          reset != nullptr ? std::make_shared<AcceptedReset>(*reset) : nullptr, GetProgress(group)};
 }
 
 void ConfigurationService::WriteSnapshot(ByteWriter& writer) const {
@@ -30,12 +51,15 @@ void ConfigurationService::WriteSnapshot(ByteWriter& writer) const {
 }
 
 void ConfigurationService::WriteCrashState(const CrashStateWriter& writer) const {
-  durable_.WriteCrashState(writer);
-  writer.WriteFields(sealed_term_, controllers_, inherited_, table_.GetParameters(),
-                     table_.GetFeatureLevel(), static_cast<uint32_t>(table_.GetNodes().size()));
-  for (const NodeInfo& node : table_.GetNodes()) writer.WriteFields(node);
-  for (GroupIndex group = 0; table_.HasGroup(group); ++group) {
-    writer.WriteFields(table_.ViewConfiguration(group), GetProgress(group));
+  const CommittedMembership& committed = *committed_.GetValue();
+  durable_.WriteCrashState(writer, committed);
+  writer.WriteFields(sealed_term_, committed.controllers.GetValue(),
+                     committed.inherited_groups.GetValue(), table_.GetParameters(),
+                     table_.GetFeatureLevel());
+  writer.WriteBytes(AsBytes(committed.encoded_nodes.GetValue()));
+  for (GroupIndex group = 0; group < committed.GetGroupCount(); ++group) {
+    const CommittedGroup& state = committed.GetGroup(group);
+    writer.WriteFields(*state.configuration, state.progress);
   }
 }
 
@@ -89,6 +113,7 @@ bool ConfigurationService::RestoreSnapshot(ByteReader& reader) {
     }
     table_.InstallConfiguration(std::move(configuration), progress.is_voter);
   }
+  CommitAllState();
   return true;
 }
 

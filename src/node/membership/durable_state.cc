@@ -93,8 +93,12 @@ std::vector<IncarnationId> DurableState::ListIncarnations() const {
 }
 
 const GroupConfiguration* DurableState::FindConfiguration(GroupIndex group) const {
+  return ShareConfiguration(group).get();
+}
+
+std::shared_ptr<const GroupConfiguration> DurableState::ShareConfiguration(GroupIndex group) const {
   const auto entry = configurations_.find(group);
-  return entry == configurations_.end() ? nullptr : entry->second.get();
+  return entry == configurations_.end() ? nullptr : entry->second;
 }
 
 const AcceptedReset* DurableState::FindAcceptedReset(GroupIndex group) const {
@@ -167,12 +171,18 @@ std::string DurableState::EncodeContents() const {
   return kEnvelope.EncodeState(contents);
 }
 
-void DurableState::WriteCrashState(const CrashStateWriter& writer) const {
-  writer.WriteFields(promised_term_, GetFeatureLevel(), incarnations_,
-                     static_cast<uint32_t>(configurations_.size()));
-  for (const auto& entry : configurations_) writer.WriteFields(*entry.second);
-  writer.WriteFields(static_cast<uint32_t>(accepted_resets_.size()));
-  for (const auto& entry : accepted_resets_) writer.WriteFields(entry.second);
+void DurableState::WriteCrashState(const CrashStateWriter& writer,
+                                   const CommittedMembership& committed) const {
+  writer.WriteFields(promised_term_, GetFeatureLevel(), incarnations_);
+  const auto write_list = [&](auto field) {
+    writer.WriteFields(committed.CountGroups(
+        [&](const CommittedGroup& state) { return state.*field != nullptr; }));
+    for (GroupIndex group = 0; group < committed.GetGroupCount(); ++group) {
+      if (const auto& value = committed.GetGroup(group).*field) writer.WriteFields(*value);
+    }
+  };
+  write_list(&CommittedGroup::saved_configuration);
+  write_list(&CommittedGroup::accepted_reset);
 }
 
 std::optional<std::string> DurableState::ReadCrashState(ByteReader& reader,

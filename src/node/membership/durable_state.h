@@ -9,6 +9,7 @@
 #include <string_view>
 #include <vector>
 
+#include "node/membership/committed_membership.h"
 #include "node/node_context.h"
 #include "node/reload/crash_state_writer.h"
 #include "protocol/membership_messages.h"
@@ -29,6 +30,7 @@ class DurableState {
   std::vector<IncarnationId> ListIncarnations() const;
   // Returns the latest configuration, or null if the node has never had a part in the group.
   const GroupConfiguration* FindConfiguration(GroupIndex group) const;
+  std::shared_ptr<const GroupConfiguration> ShareConfiguration(GroupIndex group) const;
   const AcceptedReset* FindAcceptedReset(GroupIndex group) const;
   // The outcome of the latest write to the store. A failed write is repeated until it succeeds.
   const Status& GetWriteStatus() const { return write_status_; }
@@ -48,7 +50,7 @@ class DurableState {
   Status RestoreContents(std::string_view bytes);
   // Returns the incarnation that wrote such bytes, or nothing if they are empty or corrupt.
   static std::optional<IncarnationId> ParseLastIncarnation(std::string_view bytes);
-  void WriteCrashState(const CrashStateWriter& writer) const;
+  void WriteCrashState(const CrashStateWriter& writer, const CommittedMembership& committed) const;
   // Returns what EncodeContents would have, and appends the result of ListIncarnations.
   static std::optional<std::string> ReadCrashState(ByteReader& reader,
                                                    std::vector<IncarnationId>& incarnations);

@@ -25,8 +25,9 @@ class CrashStateWriter {
     ByteWriter writer(std::move(buffer_));
     encode(writer);
     buffer_ = writer.TakeBytes();
-    output_.WriteBytes(AsBytes(buffer_));
+    WriteBytes(AsBytes(buffer_));
   }
+  void WriteBytes(ByteSpan bytes) const { output_.WriteBytes(bytes); }
 
  private:
   const InventoryWriter& output_;

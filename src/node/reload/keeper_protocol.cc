@@ -2,13 +2,18 @@
 
 #include <absl/strings/numbers.h>
 #include <fcntl.h>
+#include <poll.h>
+#include <spdlog/spdlog.h>
 #include <sys/random.h>
 #include <sys/un.h>
 #include <unistd.h>
 
 #include <array>
+#include <csignal>
+#include <cstdlib>
 #include <thread>
 
+#include "net/loop/callback_queue.h"
 #include "storage/arena.h"
 
 namespace stripecache {
@@ -26,6 +31,12 @@ bool AttachSocket(decltype(&connect) attach, int socket, std::string_view name) 
                 offsetof(sockaddr_un, sun_path) + 1 + size) == 0;
 }
 
+// The kernel chooses the name.
+bool BindToAnyName(int socket) {
+  const sockaddr address{.sa_family = AF_UNIX};
+  return bind(socket, &address, sizeof address.sa_family) == 0;
+}
+
 std::optional<ucred> GetPeerCredentials(int socket) {
   ucred peer{};
   socklen_t size = sizeof peer;
@@ -39,6 +50,13 @@ bool IsProcOfOwnNamespace() {
   pid_t pid = 0;
   return readlink("/proc/self", text.data(), text.size() - 1) > 0 &&
          absl::SimpleAtoi(text.data(), &pid) && pid == getpid();
+}
+
+bool IsTerminationPending() {
+  sigset_t pending;
+  sigpending(&pending);
+  return sigismember(&pending, SIGINT) == 1 || sigismember(&pending, SIGTERM) == 1 ||
+         CallbackQueue::HasUnhandledSignal(SIGINT) || CallbackQueue::HasUnhandledSignal(SIGTERM);
 }
 
 }  // namespace
@@ -66,6 +84,13 @@ FileDescriptor CreateKeeperListener(std::string_view name) {
 bool IsPeerSameUser(int socket) {
   const std::optional<ucred> peer = GetPeerCredentials(socket);
   return peer && peer->uid == geteuid();
+}
+
+bool IsPeerUnnamed(int socket) {
+  sockaddr_un address{};
+  socklen_t size = sizeof address;
+  return getpeername(socket, reinterpret_cast<sockaddr*>(&address), &size) == 0 &&
+         size == sizeof address.sun_family;
 }
 
 bool MayPeerBeProxy(int socket) {
@@ -105,6 +130,7 @@ Result<std::map<std::string, FileDescriptor>> ConnectToKeepers(std::vector<std::
     for (const std::string& name : std::exchange(names, {})) {
       FileDescriptor connection(socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0));
       if (!connection.IsValid()) return MakeSystemError("socket");
+      if (!BindToAnyName(connection.Get())) return MakeSystemError("bind");
       if (!AttachSocket(connect, connection.Get(), name)) {
         if (errno == EAGAIN) names.push_back(name);
       } else if (IsPeerSameUser(connection.Get())) {
@@ -114,6 +140,18 @@ Result<std::map<std::string, FileDescriptor>> ConnectToKeepers(std::vector<std::
     }
     if (names.empty() || std::chrono::steady_clock::now() >= deadline) return sockets;
     std::this_thread::sleep_for(10ms);
+  }
+}
+
+void WaitForKeeper(int descriptor) {
+  constexpr int kWarningIntervalMs = 10'000;
+  constexpr int kIncompleteDrainExitCode = 3;
+  pollfd event{.fd = descriptor, .events = POLLIN};
+  while (TEMP_FAILURE_RETRY(poll(&event, 1, kWarningIntervalMs)) == 0) {
+    spdlog::error(
+        "the memory-keeper of a previous process does not respond; send it SIGCONT, or SIGKILL to "
+        "discard its memory");
+    if (IsTerminationPending()) std::_Exit(kIncompleteDrainExitCode);
   }
 }
 

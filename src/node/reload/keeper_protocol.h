@@ -6,6 +6,8 @@
 //
 // The second section has a string, which is empty after a crash. From release 0.3.1 on, the
 // resumption deadline follows, and then any crash state: ReloadedOptions and Node::WriteCrashState.
+// Release 0.3.0 ignores those, so it gets the crash state converted to that string. Its socket has
+// no name, unlike those of later releases.
 //
 // The keepers of release 0.2 use the single-successor variant. Their socket has the base name,
 // they send only the inventory, and they exit when their first successor disconnects.
@@ -51,9 +53,13 @@ FileDescriptor CreateKeeperListener(std::string_view name);
 // timeout: a keeper that is only stopped still has the memory.
 Result<std::map<std::string, FileDescriptor>> ConnectToKeepers(std::vector<std::string> names);
 bool IsPeerSameUser(int socket);
+bool IsPeerUnnamed(int socket);
 // Returns false only if the peer is certain not to be a KeeperProxy. Does not allocate.
 bool MayPeerBeProxy(int socket);
 
+// Returns once a keeper has made `descriptor` readable. The event loop cannot handle a signal
+// meanwhile, so one ends the process as a crash does, which leaves the memory with the keepers.
+void WaitForKeeper(int descriptor);
 void SendSection(int socket, std::string_view section);
 bool ReceiveSection(int socket, std::string& section);
 

@@ -1,6 +1,7 @@
 #include "node/reload/keeper_proxy.h"
 
 #include <sys/prctl.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -111,6 +112,9 @@ Status StartKeeperProxy(const Address& listen_address, const std::string& snapsh
   const pid_t pid = fork();
   if (pid == 0) _exit(SpawnProxy(listen_address, snapshot, retention));
   if (pid > 0) {
+    // The child exits only after the keeper has answered.
+    const FileDescriptor child(static_cast<int>(syscall(SYS_pidfd_open, pid, 0)));
+    if (child.IsValid()) WaitForKeeper(child.Get());
     int wait_status = 0;
     TEMP_FAILURE_RETRY(waitpid(pid, &wait_status, 0));
     if (wait_status == 0) return {};

@@ -4,6 +4,7 @@
 #include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/sendfile.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
 #include <array>
@@ -77,10 +78,31 @@ void SendSection(int socket, const FileDescriptor& file) {
   send_size(0);
 }
 
+// The conversion allocates, so it needs a new process. /proc has the crashed program even if its
+// file has been replaced. The result is invalid after a failure.
+FileDescriptor ConvertCrashSection(const FileDescriptor& section) {
+  FileDescriptor converted(memfd_create("keeper-section", 0));
+  std::array<char, 16> input_text{};
+  std::array<char, 16> output_text{};
+  fmt::format_to(input_text.data(), "{}", section.Get());
+  fmt::format_to(output_text.data(), "{}", converted.Get());
+  // fork would copy the page tables of all chunks, and posix_spawn may take a lock.
+  const pid_t pid = vfork();  // NOLINT(*vfork,*unsafe-functions)
+  if (pid == 0) {
+    execl("/proc/self/exe", kKeeperProcessName, kConversionCommand, input_text.data(),
+          output_text.data(), nullptr);
+    _exit(1);
+  }
+  int wait_status = 0;
+  if (pid < 0 || TEMP_FAILURE_RETRY(waitpid(pid, &wait_status, 0)) != pid || wait_status != 0)
+    return {};
+  return converted;
+}
+
 class KeeperServer {
  public:
   // Stores the inventory at once, because it reads rows whose regions a successor may free.
-  explicit KeeperServer(const KeptState& state) : pool_(*state.pool) {
+  explicit KeeperServer(const KeptState& state) : state_(state), pool_(*state.pool) {
     const Node* node = state.node;
     if (node == nullptr) return;
     inventory_ = CreateSection([&](const auto& writer) { node->WriteInventory(writer); });
@@ -109,7 +131,8 @@ class KeeperServer {
 
   void SendAllSections(int socket) const {
     SendInventory(socket);
-    SendSection(socket, snapshot_);
+    const FileDescriptor converted = IsPeerUnnamed(socket) ? ConvertCrashState() : FileDescriptor();
+    SendSection(socket, converted.IsValid() ? converted : snapshot_);
     SendSection(socket, CreateSection([&](const auto& writer) { writer.WriteRegions(pool_); }));
   }
 
@@ -134,6 +157,20 @@ class KeeperServer {
   }
 
  private:
+  // Release 0.3.0 votes at once with any snapshot, so this makes the checks of a later successor.
+  // The result is invalid if one fails, as it does once a successor has freed a region with rows.
+  FileDescriptor ConvertCrashState() const {
+    const Node* node = state_.node;
+    if (!snapshot_.IsValid() || state_.snapshot != nullptr || !node->HasCrashState() ||
+        !node->HasIntactRecords()) {
+      return {};
+    }
+    FileDescriptor converted = ConvertCrashSection(snapshot_);
+    if (std::chrono::steady_clock::now() > state_.resumption_deadline.load()) return {};
+    return converted;
+  }
+
+  const KeptState& state_;
   MemoryPool& pool_;
   FileDescriptor inventory_;
   FileDescriptor snapshot_;
@@ -182,8 +219,12 @@ Successor AcceptSuccessor(const KeeperServerOptions& options, const FileDescript
   ConfigureKeeperProcess();
   // Release 0.2 connects only once, so this must not wait for the inventory.
   FileDescriptor base_listener;
-  if (!options.has_single_successor && state.is_usable_by_release_0_2)
+  const Node* node = state.node;
+  // It also reads from only one keeper.
+  if (!options.has_single_successor && state.has_level_of_release_0_2 && node != nullptr &&
+      node->HasAllMemory()) {
     base_listener = CreateKeeperListener(options.base_name);
+  }
   for (KeeperServer server(state); !server.IsEmpty();) {
     const auto [socket, is_single] = AcceptSuccessor(options, base_listener);
     base_listener = {};

@@ -24,8 +24,8 @@ struct KeptState {
   std::atomic<const std::string*> snapshot = nullptr;
   // Renewed by the node every second, because a stopped keeper learns of the exit late.
   std::atomic<TimePoint> resumption_deadline = TimePoint::min();
-  // Also renewed. That release reads from one keeper only, and implements only feature level 2.
-  std::atomic<bool> is_usable_by_release_0_2 = false;
+  // Also renewed. That release implements only feature level 2.
+  std::atomic<bool> has_level_of_release_0_2 = false;
   // Both are complete before `node` is set. The first starts the crash state, and the second is for
   // a CrashStateWriter.
   std::string encoded_options;
@@ -34,6 +34,9 @@ struct KeptState {
 
 // How long the program that the node has executed may take to connect.
 inline constexpr Duration kSuccessorStartupTimeout = 5min;
+
+// The first argument with which a keeper runs its node's program, for RunCrashStateConversion.
+inline constexpr const char* kConversionCommand = "internal-convert-crash-state";
 
 struct KeeperServerOptions {
   pid_t node_pid = -1;  // Set if the node is the keeper's parent.

@@ -2,11 +2,8 @@
 
 #include <absl/strings/str_split.h>
 #include <poll.h>
-#include <spdlog/spdlog.h>
 #include <sys/mman.h>
 
-#include <csignal>
-#include <cstdlib>
 #include <set>
 
 #include "common/file.h"
@@ -33,26 +30,6 @@ Result<std::set<std::string>> ListKeeperNames(const std::string& base_name) {
     return name != base_name && !name.starts_with(base_name + "-");
   });
   return names;
-}
-
-bool IsTerminationPending() {
-  sigset_t pending;
-  sigpending(&pending);
-  return sigismember(&pending, SIGINT) == 1 || sigismember(&pending, SIGTERM) == 1;
-}
-
-// Returns once the keeper has sent something or has exited. The event loop cannot handle a signal
-// meanwhile, so one ends the process as a crash does, which leaves the memory with the keepers.
-void WaitForKeeper(int socket) {
-  constexpr int kWarningIntervalMs = 10'000;
-  constexpr int kIncompleteDrainExitCode = 3;
-  pollfd event{.fd = socket, .events = POLLIN};
-  while (TEMP_FAILURE_RETRY(poll(&event, 1, kWarningIntervalMs)) == 0) {
-    spdlog::error(
-        "the memory-keeper of a previous process does not respond; send it SIGCONT, or SIGKILL to "
-        "discard its memory");
-    if (IsTerminationPending()) std::_Exit(kIncompleteDrainExitCode);
-  }
 }
 
 struct KeeperSections {

@@ -1,6 +1,8 @@
 #include "node/reload/restartable_node.h"
 
+#include <absl/strings/numbers.h>
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
 #include <filesystem>
 
@@ -17,6 +19,8 @@ namespace {
 
 constexpr StateEnvelope kEnvelope{"stripecache snapshot\n", kHandoverFormat, "node snapshot"};
 constexpr Duration kMonitorInterval = 1s;
+// Release 0.3.0 discards the memory of a keeper that is silent for 30 s.
+constexpr unsigned kConversionTimeoutSeconds = 15;
 
 struct KeptSnapshot {
   SnapshotCause cause = SnapshotCause::kStop;
@@ -50,7 +54,49 @@ Status ValidateSnapshot(const KeptSnapshot& snapshot, const ReloadedOptions& opt
   return {};
 }
 
+// `crash_state` is from a keeper. Also sets `record_checksums`, as in Predecessor.
+Result<KeptSnapshot> DecodeKeptCrashState(std::string_view crash_state,
+                                          std::string& record_checksums) {
+  ByteReader reader(crash_state);
+  ReloadedOptions options;
+  if (!reader.ReadFields(options)) {
+    return Status(StatusCode::kNotFound,
+                  "the previous process has left no consistent membership state");
+  }
+  ASSIGN_OR_RETURN(
+      CrashSnapshot decoded,
+      DecodeCrashState(crash_state.substr(crash_state.size() - reader.GetRemainingSize())));
+  record_checksums = std::move(decoded.record_checksums);
+  return KeptSnapshot{SnapshotCause::kCrash, std::move(options), std::move(decoded.incarnations),
+                      std::move(decoded.snapshot)};
+}
+
 }  // namespace
+
+Status RunCrashStateConversion(const char* input_text, const char* output_text) {
+  alarm(kConversionTimeoutSeconds);
+  int input_descriptor = -1;
+  int output_descriptor = -1;
+  if (!absl::SimpleAtoi(input_text, &input_descriptor) ||
+      !absl::SimpleAtoi(output_text, &output_descriptor)) {
+    return {StatusCode::kInvalidArgument, "input_text and output_text must be file descriptors"};
+  }
+  ASSIGN_OR_RETURN(const std::string section, ReadDescriptor(input_descriptor));
+  ByteReader reader(section);
+  std::string empty_snapshot;
+  TimePoint resumption_deadline;
+  if (!reader.ReadFields(empty_snapshot, resumption_deadline)) {
+    return {StatusCode::kCorrupt, "the keeper's section is truncated"};
+  }
+  std::string record_checksums;
+  ASSIGN_OR_RETURN(KeptSnapshot snapshot,
+                   DecodeKeptCrashState(section.substr(section.size() - reader.GetRemainingSize()),
+                                        record_checksums));
+  snapshot.cause = SnapshotCause::kStop;  // Release 0.3.0 has no kCrash.
+  ByteWriter writer;
+  writer.WriteFields(kEnvelope.EncodeState(snapshot), resumption_deadline);
+  return WriteAllBytes(output_descriptor, writer.TakeBytes(), "the snapshot");
+}
 
 Status MoveSnapshotToKeeper(ReloadRequest& reload, Duration retention) {
   if (reload.snapshot.empty()) return {};
@@ -90,23 +136,15 @@ Status RestartableNode::CreateNode(NodeOptions options, bool is_reload) {
 
 Status RestartableNode::PrepareSnapshot(Predecessor& predecessor) {
   const std::string crash_state = previous_keepers_.TakeCrashState();
-  KeptSnapshot snapshot{SnapshotCause::kCrash};
+  KeptSnapshot snapshot;
   std::string record_checksums;
   if (!predecessor.snapshot.empty()) {
     ASSIGN_OR_RETURN(snapshot,
                      kEnvelope.DecodeState<KeptSnapshot>(std::exchange(predecessor.snapshot, {})));
-  } else if (ByteReader reader(crash_state); reader.ReadFields(snapshot.options)) {
-    ASSIGN_OR_RETURN(
-        CrashSnapshot decoded,
-        DecodeCrashState(
-            std::string_view(crash_state).substr(crash_state.size() - reader.GetRemainingSize())));
-    snapshot.incarnations = std::move(decoded.incarnations);
-    snapshot.node_snapshot = std::move(decoded.snapshot);
-    record_checksums = std::move(decoded.record_checksums);
   } else if (predecessor.inventory.empty()) {
     return {};
   } else {
-    return {StatusCode::kNotFound, "the previous process has left no consistent membership state"};
+    ASSIGN_OR_RETURN(snapshot, DecodeKeptCrashState(crash_state, record_checksums));
   }
   RETURN_IF_ERROR(ValidateSnapshot(snapshot, options_));
   snapshot_cause_ = snapshot.cause;
@@ -127,8 +165,8 @@ Status RestartableNode::StartServing() {
 void RestartableNode::RenewKeptState() {
   kept_state_.resumption_deadline = node_->GetResumptionDeadline();
   const GroupTable& groups = node_->GetContext().groups;
-  kept_state_.is_usable_by_release_0_2 =
-      node_->HasAllMemory() && groups.HasMap() && groups.GetFeatureLevel() < FeatureLevel::kLevel3;
+  kept_state_.has_level_of_release_0_2 =
+      groups.HasMap() && groups.GetFeatureLevel() < FeatureLevel::kLevel3;
 }
 
 Status RestartableNode::RestoreKeeper() {

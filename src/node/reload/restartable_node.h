@@ -18,6 +18,10 @@ enum class SnapshotCause : uint8_t { kStop, kReload, kCrash };
 // this before anything else that can fail.
 Status MoveSnapshotToKeeper(ReloadRequest& reload, Duration retention);
 
+// Reads a keeper's second section, which has a crash state, and writes one that has a snapshot
+// instead. The arguments are the numbers of file descriptors.
+Status RunCrashStateConversion(const char* input_text, const char* output_text);
+
 // The memory outlives the process at whichever instruction that ends. Only the destruction of this
 // object frees it. Use it on the main thread.
 class RestartableNode {

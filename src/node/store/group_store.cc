@@ -3,7 +3,10 @@
 #include <xxhash.h>
 
 #include <algorithm>
+#include <array>
 #include <utility>
+
+#include "node/store/inventory_writer.h"
 
 namespace stripecache {
 namespace {
@@ -46,8 +49,18 @@ void GroupStore::RaiseVersions(const GroupVersions& versions) {
 }
 
 uint64_t GroupStore::ComputeChecksum(const GroupVersions& versions, uint8_t discard_count) {
-  const std::string bytes = Serialize(versions);
-  return XXH3_64bits_withSeed(bytes.data(), bytes.size(), discard_count);
+  std::array<std::byte, sizeof versions> bytes{};
+  std::byte* end = bytes.data();
+  const auto append_bytes = [&](ByteSpan field) { end = std::ranges::copy(field, end).out; };
+  for (const Version& version : {versions.clock, versions.fence, versions.floor}) {
+    InventoryWriter(append_bytes).WriteVersion(version);
+  }
+  return XXH3_64bits_withSeed(bytes.data(), end - bytes.data(), discard_count);
+}
+
+bool GroupStore::MatchesChecksums() const {
+  return rows_.MatchesChecksum() &&
+         versions_checksum_.Matches(StateChecksum(ComputeChecksum(versions_, discard_count_)));
 }
 
 void GroupStore::SetVersions(const GroupVersions& versions, uint8_t discard_count) {

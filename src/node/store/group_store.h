@@ -95,6 +95,8 @@ class GroupStore {
   const GroupVersions& GetVersions() const { return versions_; }
   void RaiseVersions(const GroupVersions& versions);
   GroupChecksums GetChecksums() const { return {rows_.GetChecksum(), versions_checksum_}; }
+  // Reads every row. Does not allocate.
+  bool MatchesChecksums() const;
 
   // Returns nothing if the key has no record.
   std::optional<Entry> FindEntry(std::string_view key) const;
