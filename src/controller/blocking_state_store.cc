@@ -13,6 +13,7 @@ class AsynchronousStore final : public StateStore {
   void AcquireLeadership(std::function<void(Result<bool>)> callback) override {
     StartOperation([this] { return store_->AcquireLeadership(); }, std::move(callback));
   }
+  bool HasElection() const override { return store_->HasElection(); }
   void LoadState(std::function<void(Result<std::string>)> callback) override {
     StartOperation([this] { return store_->LoadState(); }, std::move(callback));
   }

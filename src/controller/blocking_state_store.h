@@ -15,6 +15,7 @@ class BlockingStateStore {
   virtual ~BlockingStateStore() = default;
 
   virtual Result<bool> AcquireLeadership() = 0;
+  virtual bool HasElection() const { return true; }
   virtual Result<std::string> LoadState() = 0;
   virtual Status SaveState(const std::string& state) = 0;
 };

@@ -40,7 +40,7 @@ class ClusterDriver {
   // Call once the store has the result of ExportMap at `reset_revision`.
   void ReleaseSavedResets(uint64_t reset_revision);
   // Whether a reset on `declare-dead` may exist that the published map lacks.
-  // `is_elected` says that the store has just renewed this controller's leadership.
+  // `is_elected` is Controller::IsSoleLeader.
   bool MayLackReset(bool is_elected) const;
 
   // Adopts those of `configurations` that are newer.

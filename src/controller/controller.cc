@@ -164,8 +164,7 @@ void Controller::RegisterHandlers() {
           environment_.GetTime() + kRecentHeartbeatDuration;
     }
     if (!AdmitOrReject(responder)) return;
-    const bool is_elected = store_status_.IsOk() && !yield_start_time_;
-    const Result<HeartbeatReply> reply = leader_->HandleHeartbeat(request.report, is_elected);
+    const Result<HeartbeatReply> reply = leader_->HandleHeartbeat(request.report, IsSoleLeader());
     return reply.IsOk() ? responder.SendReply(*reply) : responder.SendError(reply.GetStatus());
   });
   dispatcher_.RegisterHandler<ReleaseSourcesNotice>([this](const auto& notice, const auto&) {
@@ -201,16 +200,28 @@ bool Controller::UpdateYieldState() {
 void Controller::StartStoreCycle() {
   if (UpdateYieldState()) return ScheduleStoreCycle(options_.store_interval);
   is_store_cycle_running_ = true;
-  store_.AcquireLeadership(std::bind_front(&Controller::HandleLeadership, this));
+  store_.AcquireLeadership(
+      std::bind_front(&Controller::HandleLeadership, this, environment_.GetTime()));
 }
 
-void Controller::HandleLeadership(const Result<bool>& is_elected) {
+bool Controller::IsSoleLeader() const {
+  // Shorter than etcd's lease. store_status_ alone is outdated after a pause of this process.
+  constexpr Duration kMaxRenewalAge = 3s;
+  return store_.HasElection() && store_status_.IsOk() && !yield_start_time_ && !has_renewal_gap_ &&
+         environment_.GetTime() < renewal_time_ + kMaxRenewalAge;
+}
+
+void Controller::HandleLeadership(TimePoint request_time, const Result<bool>& is_elected) {
   // A process that has known a cluster must not form another one if its store is emptied later.
   if (HasSeenCluster()) options_.formation.reset();
   if (leader_ && leader_->IsPreempted()) EndPreemptedTerm();
   // A leader continues while the store is down. If the store elects another, the nodes preempt it.
   if (!is_elected.IsOk()) return FinishStoreCycle(is_elected.GetStatus());
   const TimePoint now = environment_.GetTime();
+  if (*is_elected) {
+    has_renewal_gap_ |= now > renewal_time_ + options_.failure_detection.max_unconfirmed_outage;
+    renewal_time_ = request_time;
+  }
   if (!*is_elected) {
     if (leader_) {
       spdlog::info("another controller has been elected");
@@ -325,6 +336,7 @@ void Controller::StartTerm(StoredState state) {
   SendConfirmations();  // Those of an earlier term fail.
   leader_ = std::make_unique<Leader>(environment_, options_, std::move(state));
   saved_node_revision_.reset();
+  has_renewal_gap_ = false;
 }
 
 void Controller::EndPreemptedTerm() {

@@ -68,7 +68,9 @@ class Controller {
   bool UpdateYieldState();
   // One cycle of store calls: acquire the leadership, then load or save the state if necessary.
   void StartStoreCycle();
-  void HandleLeadership(const Result<bool>& is_elected);
+  void HandleLeadership(TimePoint request_time, const Result<bool>& is_elected);
+  // Whether no other controller can have reset a group on `declare-dead` since the term started.
+  bool IsSoleLeader() const;
   void LoadState(bool is_elected);
   // Runs `continue_cycle` unless another leader has written the store since this controller last
   // used it. The next term then starts from that state, which may have confirmed requests.
@@ -102,6 +104,8 @@ class Controller {
   uint64_t saved_group_revision_ = 0;
   TimePoint next_map_store_time_;  // When a leader may save its groups, or a standby load them.
   Status store_status_;            // Of the last cycle.
+  TimePoint renewal_time_ = TimePoint::min();  // When the last granted AcquireLeadership started.
+  bool has_renewal_gap_ = false;  // Two renewals of the term were max_unconfirmed_outage apart.
   bool is_store_cycle_running_ = false;
   std::optional<TimePoint> yield_start_time_;  // Present while the leader is isolated.
   std::list<Confirmation> confirmations_;

@@ -13,6 +13,8 @@ class FileStateStore final : public BlockingStateStore {
   explicit FileStateStore(std::filesystem::path path) : path_(std::move(path)) {}
 
   Result<bool> AcquireLeadership() override { return true; }
+  // A replacement of this controller may lead with another file.
+  bool HasElection() const override { return false; }
 
   Result<std::string> LoadState() override {
     std::error_code error;

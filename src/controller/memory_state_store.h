@@ -17,12 +17,17 @@ class MemoryStateStore final : public StateStore {
 
   // Sets the result of later AcquireLeadership calls, which is initially true.
   void SetLeadership(Result<bool> leadership) { leadership_ = std::move(leadership); }
+  void SetLeadershipDelay(Duration delay) { leadership_delay_ = delay; }
+  // Makes the store behave like a file.
+  void DisableElection() { has_election_ = false; }
   // Sets the result of later SaveState calls, which save the state in any case.
   void SetSaveStatus(Status status) { save_status_ = std::move(status); }
 
   void AcquireLeadership(std::function<void(Result<bool>)> callback) override {
-    timer_ = environment_.StartTimer(0s, [this, callback] { callback(leadership_); });
+    timer_ =
+        environment_.StartTimer(leadership_delay_, [this, callback] { callback(leadership_); });
   }
+  bool HasElection() const override { return has_election_; }
   void LoadState(std::function<void(Result<std::string>)> callback) override {
     timer_ = environment_.StartTimer(0s, [this, callback] { callback(contents_); });
   }
@@ -35,6 +40,8 @@ class MemoryStateStore final : public StateStore {
   Environment& environment_;
   std::string& contents_;
   Result<bool> leadership_ = true;
+  Duration leadership_delay_{0};
+  bool has_election_ = true;
   Status save_status_;
   Handle timer_;
 };

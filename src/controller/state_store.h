@@ -18,6 +18,8 @@ class StateStore {
 
   // Acquires or renews the leadership if possible, and reports whether this controller has it.
   virtual void AcquireLeadership(std::function<void(Result<bool>)> callback) = 0;
+  // Whether a grant of the leadership shows that no other controller leads.
+  virtual bool HasElection() const { return true; }
   // Reports the last saved state, or an empty string if there is none.
   virtual void LoadState(std::function<void(Result<std::string>)> callback) = 0;
   virtual void SaveState(std::string state, std::function<void(Status)> callback) = 0;

@@ -195,6 +195,12 @@ MUTATIONS = [
         "return checksums.IsOk() ||",
     ),
     Mutation(
+        "undo-discard-of-records",
+        "src/node/membership/configuration_snapshot.cc",
+        "if (is_discarding)",
+        "if (is_discarding && false)",
+    ),
+    Mutation(
         "no-margin-for-old-files",
         "src/controller/group_recovery.cc",
         "intersection_size / 2",

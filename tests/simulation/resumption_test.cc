@@ -4,6 +4,7 @@
 
 #include "node/membership/membership_service.h"
 #include "protocol/exit_messages.h"
+#include "protocol/lease_messages.h"
 #include "simulation/populated_cluster_fixture.h"
 #include "simulation/simulated_predecessor.h"
 
@@ -60,6 +61,155 @@ class ResumptionTest : public PopulatedClusterFixture {
 };
 
 using ResumptionKnownIssueTest = ResumptionTest;
+
+// Crashes nodes in the middle of their callbacks.
+class InterruptionTest : public ResumptionTest {
+ protected:
+  static constexpr size_t kMaxFaultyRestartCount = 200;
+
+  struct Interruption : std::exception {
+    explicit Interruption(SimulatedNode& interrupted_node) : node(&interrupted_node) {}
+    SimulatedNode* node;
+  };
+
+  // Applies `install_fault` to the processes of each node, and restarts the node after an
+  // Interruption. Returns their number. Finally reloads all nodes, which removes the faults.
+  size_t RunWithFault(Duration duration, absl::FunctionRef<void(SimulatedNode&)> install_fault) {
+    for (SimulatedNode& node : cluster->GetNodes()) install_fault(node);
+    size_t crash_count = 0;
+    for (const TimePoint end = GetNetwork().GetTime() + duration; GetNetwork().GetTime() < end;) {
+      try {
+        GetNetwork().RunFor(end - GetNetwork().GetTime());
+      } catch (const Interruption& interruption) {
+        SimulatedNode& node = *interruption.node;
+        const IncarnationId incarnation = node.member.incarnation;
+        cluster->RestartNode(node, node.node->HasCrashState()
+                                       ? node.CrashWithRecords()
+                                       : node.StopWithMemory(/*is_reload=*/false));
+        new_incarnation_count += node.member.incarnation != incarnation;
+        if (++crash_count < kMaxFaultyRestartCount) install_fault(node);
+      }
+    }
+    for (SimulatedNode& node : cluster->GetNodes()) {
+      cluster->RestartNode(node, node.StopWithMemory(/*is_reload=*/true));
+    }
+    return crash_count;
+  }
+
+  // Each process ends after `change_count` changes of its GroupTable, before the last is complete.
+  size_t RunWithFaultyListener(Duration duration, int change_count) {
+    return RunWithFault(duration, [=](SimulatedNode& node) {
+      node.node->GetContext().groups.AddListener([&node, count = change_count](GroupIndex) mutable {
+        if (--count == 0) throw Interruption(node);
+      });
+    });
+  }
+
+  // Each process ends when it counts `event`.
+  size_t RunWithFaultAfterEvent(Duration duration, std::string_view event) {
+    return RunWithFault(duration, [=](SimulatedNode& node) {
+      node.process->SetCounterListener([&node, event](std::string_view name) {
+        if (name == event) throw Interruption(node);
+      });
+    });
+  }
+
+  void ExpectNoLoss() {
+    ExpectConvergence();
+    EXPECT_EQ(new_incarnation_count, 0);
+    EXPECT_EQ(CountUnreadableObjects(), 0);
+    EXPECT_EQ(GetResetCount(), 0);
+  }
+
+  // Starts to move both groups from 7 nodes to 7 others.
+  void StartReplacement() {
+    controller_options.max_slot_count = 7;
+    StartCluster(7, 2);
+    WriteObject(0, "second");
+    WriteObject(1, "");
+    DrainRequest request;
+    for (size_t index = 0; index < 7; ++index) {
+      request.node_ids.push_back(GetNode(index).id);
+      cluster->AddNode();
+    }
+    GetNetwork().RunFor(100ms);
+    CallController(request);
+  }
+
+  size_t new_incarnation_count = 0;
+};
+
+TEST_F(InterruptionTest, CrashesOfAllNodesDuringMembershipChangesLoseNothing) {
+  for (const int change_count : {1, 2, 3}) {
+    SCOPED_TRACE(change_count);
+    StartReplacement();
+    EXPECT_GE(RunWithFaultyListener(20s, change_count), 7);
+    ExpectNoLoss();
+  }
+}
+
+TEST_F(InterruptionTest, CrashesWhileMembersJoinOrLeaveLoseNothing) {
+  for (const char* event : {"membership.transfer_completed", "membership.records_discarded",
+                            "membership.group_dropped"}) {
+    SCOPED_TRACE(event);
+    StartReplacement();
+    EXPECT_GT(RunWithFaultAfterEvent(1min, event), 0);
+    ExpectNoLoss();
+  }
+}
+
+TEST_F(InterruptionTest, MemberThatHasStartedToDiscardItsRecordsDoesNotVoteAgain) {
+  StartReplacement();
+  const size_t crash_count = RunWithFault(20s, [](SimulatedNode& node) {
+    for (const GroupIndex group : node.GetGroups().GetHeldGroups()) {
+      EXPECT_FALSE(node.GetGroups().IsVoter(group) &&
+                   node.GetStore().GetSummary(group).objects.object_count == 0);
+    }
+    node.node->GetContext().groups.AddListener([&node](GroupIndex group) {
+      if (node.GetGroups().GetRole(group) < GroupRole::kJoining) throw Interruption(node);
+    });
+  });
+  EXPECT_GT(crash_count, 0);
+  ExpectNoLoss();
+}
+
+TEST_F(InterruptionTest, CrashOfAllNodesDuringALeaseRequestLosesNothing) {
+  StartCluster(7, 1);
+  constexpr size_t kKeyBytes = 1000;
+  constexpr size_t kMinGrantBytes = kKeyBytes + 185;
+  for (size_t index = 0; index < LeaseTable::kMaxSizeBytes / kMinGrantBytes; ++index) {
+    const std::string key = fmt::format("{:-<{}}", index, kKeyBytes);
+    for (SimulatedNode& node : cluster->GetNodes()) {
+      const GroupTable& groups = node.GetGroups();
+      const GroupHeader header{groups.GetParameters().cluster_id, node.member.incarnation, 0,
+                               groups.GetEpoch(0)};
+      SendNotice(client->process, node.member.address,
+                 LeaseRequest{header, key, LeaseMode::kHolder, /*lease_id=*/1, kMaxLeaseDuration});
+    }
+  }
+  EXPECT_GE(RunWithFaultAfterEvent(1s, "lease.table_full"), 7);
+  ExpectNoLoss();
+}
+
+TEST_F(InterruptionTest, AcceptanceOfAResetOutlastsItsInterruption) {
+  StartCluster(7, 1);
+  for (size_t index = 0; index < 4; ++index) cluster->RestartNode(GetNode(index));
+  std::set<std::string> started_ids;
+  const size_t crash_count = RunWithFault(20s, [&](SimulatedNode& node) {
+    const DurableState& state = node.node->GetMembership().GetConfigurations().GetDurableState();
+    if (!started_ids.insert(node.id).second) {
+      EXPECT_FALSE(node.GetGroups().IsVoter(0));
+      EXPECT_NE(state.FindAcceptedReset(0), nullptr);
+    }
+    node.node->GetContext().groups.AddListener([&node, &state](GroupIndex group) {
+      if (state.FindAcceptedReset(group) != nullptr) throw Interruption(node);
+    });
+  });
+  EXPECT_EQ(crash_count, 3);
+  ExpectConvergence();
+  EXPECT_EQ(new_incarnation_count, 0);
+  EXPECT_EQ(GetResetCount(), 1);
+}
 
 TEST_F(ResumptionTest, CrashOfMostOrAllNodesLosesNothing) {
   for (const auto& [node_count, crash_count] : {std::pair(7, 4), {7, 7}, {16, 10}, {24, 24}}) {
@@ -313,6 +463,30 @@ TEST_F(ResumptionTest, LeaderThatHasLostItsStoreConfirmsNoNodeWhileEnoughForARes
   GetNetwork().RunFor(5s);
   RestartNodes();
   EXPECT_FALSE(HasHit(*client));
+}
+
+// Another controller may have reset the group on the silent nodes.
+TEST_F(ResumptionTest, LeaderThatMayHaveHadARivalConfirmsNoNodeWhileEnoughForAResetAreSilent) {
+  const std::map<std::string, std::function<void(MemoryStateStore&)>> faults = {
+      {"no election", [](MemoryStateStore& store) { store.DisableElection(); }},
+      {"unanswered renewal", [](MemoryStateStore& store) { store.SetLeadershipDelay(1h); }},
+      {"gap between renewals", [this](MemoryStateStore& store) {
+         store.SetLeadership(Status(StatusCode::kUnavailable, "no reply"));
+         GetNetwork().RunFor(30s);
+         store.SetLeadership(true);
+       }}};
+  for (const auto& [name, apply_fault] : faults) {
+    SCOPED_TRACE(name);
+    StartCluster(7, 1);
+    CrashNodes(7);
+    while (cluster->GetNodes().size() < 14) cluster->AddNode();
+    GetNetwork().RunFor(30s);
+    for (size_t index = 7; index < 14; ++index) GetNode(index).process->Pause();
+    apply_fault(*GetController().store);
+    GetNetwork().RunFor(5s);
+    RestartNodes();
+    EXPECT_FALSE(HasHit(*client));
+  }
 }
 
 TEST_F(ResumptionTest, DeclaredMembersThatReturnDuringAPollKeepEveryObject) {

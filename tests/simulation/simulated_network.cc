@@ -521,6 +521,7 @@ void SimulatedProcess::AddToCounter(std::string_view name, uint64_t amount) {
   spdlog::trace("{:.6f} {} counts {}", ToSeconds(network_.GetElapsedTime()), address_.ip.back(),
                 name);
   counters_[name] += amount;
+  if (counter_listener_) counter_listener_(name);
 }
 
 WallTime SimulatedProcess::GetWallTime() {

@@ -292,6 +292,12 @@ class SimulatedProcess final : public Environment {
 
   uint64_t GetCounter(std::string_view name) const;
 
+  // `listener` gets the name in each AddToCounter. It may throw to interrupt the process's
+  // callback, after which the process must crash.
+  void SetCounterListener(std::function<void(std::string_view)> listener) {
+    counter_listener_ = std::move(listener);
+  }
+
   // Runs the network until the reply and its payload have arrived. The status is kUnavailable if
   // that takes longer than `timeout`.
   template <typename Request>
@@ -329,6 +335,7 @@ class SimulatedProcess final : public Environment {
   bool is_paused_ = false;
   bool is_crashed_ = false;
   RequestCallback request_callback_;
+  std::function<void(std::string_view)> counter_listener_;
   std::map<uint64_t, std::function<void()>> timers_;
   std::vector<SimulatedNetwork::Event> deferred_events_;
   absl::flat_hash_map<Address, TimePoint> last_receive_times_;
