@@ -27,7 +27,7 @@ os.environ["PYTHONPATH"] = str(BUILD_DIRECTORY / "python")
 sys.path.insert(0, os.environ["PYTHONPATH"])
 
 # An interpreter without the sanitizer runtime cannot import a sanitized extension module.
-collect_ignore_glob = ["test_python*"] if IS_SANITIZED else []
+collect_ignore_glob = ["test_python*", "test_upgrade.py"] if IS_SANITIZED else []
 
 
 def pytest_runtest_setup(item):
