@@ -10,6 +10,7 @@
 | --- | --- |
 | Another value that is assigned to a library's class or module | Libraries keep settings, caches and counters in the same attributes. A computed initial value is not recorded, and only running the module again would yield it. |
 | DuckDB's `setseed`, with SQL of unknown text | The generator cannot be read without a draw. **Attempt:** such SQL counted as a draw. No query from a file or a helper's parameter was stored then (`unknown_query` failed). |
+| The options of a file system that is registered with DuckDB | DuckDB lists only its protocol. Not storing such calls would exclude every query of a connection that can read `stripecache://`. |
 | The code of a process outside of `multiprocessing`, joblib and Dask | It is reached through a socket or a command line, like a database, and runs no check. The caller makes the same calls whatever that code is. |
 | The settings or temporary objects of a worker's DuckDB session | **Attempt:** the worker compared its session's settings with those of a new cursor. A task that starts with its own `SET` leaves them different, so the pool's later calls were not stored. Another thread may also be using the session, and DuckDB can hang in a worker that was forked before the call. |
 | Whether a spawned worker has an option of the caller, or the default | **Attempt:** the options had to be equal. A spawned worker inherits none, so that refuses every use of such a pool after one `pandas.set_option`. A caller cannot ask the workers before a hit either. |

@@ -92,7 +92,8 @@ def read_duckdb_settings(strings: list[str], uses_session: bool) -> list[str]:
     column name contains the values.
     """
     values = [f"current_setting('{name}')" for name in list_result_settings()]
-    values += [f"getvariable('{name}')" for name in list_variable_names(strings)]
+    for name in list_variable_names(strings):
+        values += f"getvariable('{name}')", f"typeof(getvariable('{name}'))"
     query = f"from query('select 1 as x' || hex(row({', '.join(values)})::varchar))"
     duckdb = sys.modules["duckdb"]
     with contextlib.nullcontext(duckdb) if uses_session else duckdb.cursor() as connection:

@@ -169,15 +169,33 @@ class NumpyGenerator(GlobalGenerator):
     def enable_seed_reports(self) -> None:
         """Replaces the bit generator by an instance of a subclass, with the same state."""
         instance = self.get_instance()
-        if not instance or type(instance._bit_generator) is not sys.modules[self.name].MT19937:
+        if not instance or type(instance._bit_generator) is not sys.modules["numpy.random"].MT19937:
             return
         original = self.replaced_bit_generator = instance._bit_generator
-        replacement = make_reporting_class(original.__class__)(original._seed_seq)
+        replacement = make_reporting_class(original.__class__, self)(original._seed_seq)
         replacement.has_seed = has_program_seed(instance)
         state = instance.get_state()
         instance.__init__(replacement)
         instance.set_state(state)
         replacement.is_global = True
+
+
+class DaskGenerator(NumpyGenerator):
+    """The functions of dask.array.random share a RandomState, which their first call creates."""
+
+    name = "dask.random"
+    advice = "call dask.array.random.seed in the function"
+
+    def get_instance(self) -> Any:
+        states = getattr(sys.modules.get("dask.array.random"), "_cached_states", {})
+        return getattr(states.get("numpy"), "_numpy_state", None)
+
+    def enable_seed_reports(self) -> None:
+        module: Any = sys.modules.get("dask.array.random")
+        if hasattr(module, "_cached_states") and not self.get_instance():
+            state = module.RandomState(RandomState=sys.modules["numpy"].random.RandomState)
+            module._cached_states.setdefault("numpy", state)
+        super().enable_seed_reports()
 
 
 def has_program_seed(instance: Any) -> bool:
@@ -211,26 +229,26 @@ def flatten_values(state: dict[str, Any]) -> Iterator[Any]:
 
 
 @functools.cache
-def make_reporting_class(base: Any) -> Any:
+def make_reporting_class(base: Any, generator: GlobalGenerator) -> Any:
     class MT19937(base):  # type: ignore[misc]
         __module__ = base.__module__
         is_global = False
 
         def _legacy_seeding(self, seed: object) -> None:
-            with NUMPY_GENERATOR.report_replacement(is_restored=False):
+            with generator.report_replacement(is_restored=False):
                 super()._legacy_seeding(seed)
             self.has_seed = seed is not None
 
         def __setattr__(self, name: str, value: object) -> None:
             with contextlib.ExitStack() as stack:
                 if name == "state" and self.is_global:
-                    stack.enter_context(NUMPY_GENERATOR.report_replacement(is_restored=True))
+                    stack.enter_context(generator.report_replacement(is_restored=True))
                     self.has_seed = True
                 super().__setattr__(name, value)
 
         def __reduce__(self) -> Any:
             if self.is_global:
-                NUMPY_GENERATOR.report_draw()
+                generator.report_draw()
             copy = base(0)
             copy.state = self.state
             return copy.__reduce__()
@@ -309,10 +327,17 @@ def separate_scheduling_draws() -> None:
 
 
 NUMPY_GENERATOR = NumpyGenerator()
+DASK_GENERATOR = DaskGenerator()
 POLARS_GENERATOR = PolarsGenerator()
 GENERATORS = {
     generator.name: generator
-    for generator in (NUMPY_GENERATOR, StandardGenerator(), POLARS_GENERATOR, TorchGenerator())
+    for generator in (
+        NUMPY_GENERATOR,
+        DASK_GENERATOR,
+        StandardGenerator(),
+        POLARS_GENERATOR,
+        TorchGenerator(),
+    )
 }
 
 
@@ -329,6 +354,7 @@ class DrawObserver:
 
     def record_initial_states(self) -> None:
         NUMPY_GENERATOR.enable_seed_reports()
+        DASK_GENERATOR.enable_seed_reports()
         separate_scheduling_draws()
         self.initial_states = {x: x.read_state() for x in GENERATORS.values()}
         self.seeded_generators.update(x for x in GENERATORS.values() if x.is_seeded())

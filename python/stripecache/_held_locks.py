@@ -4,6 +4,7 @@ import ast
 import functools
 import inspect
 import linecache
+import re
 import sys
 import threading
 import traceback
@@ -54,12 +55,20 @@ def find_critical_sections(source: str) -> list[CriticalSection]:
     return [section for node in nodes for section in list_critical_sections(node)]
 
 
+def mangle_name(name: str, frame: FrameType) -> str:
+    """Returns the attribute that `name` denotes in the innermost class around the frame's code."""
+    class_names = re.findall(r"(\w+)\.(?!<locals>)", frame.f_code.co_qualname)
+    is_private = name.startswith("__") and not name.endswith("__")
+    return f"_{class_names[-1].lstrip('_')}{name}" if is_private and class_names else name
+
+
 def resolve_expression(node: ast.expr, frame: FrameType) -> object:
     """Returns the value of a dotted name without running code, or None."""
     if isinstance(node, ast.Name):
         return frame.f_locals.get(node.id, frame.f_globals.get(node.id))
     if isinstance(node, ast.Attribute):
-        return inspect.getattr_static(resolve_expression(node.value, frame), node.attr, None)
+        owner = resolve_expression(node.value, frame)
+        return inspect.getattr_static(owner, mangle_name(node.attr, frame), None)
     return None
 
 

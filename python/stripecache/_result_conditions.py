@@ -124,6 +124,20 @@ class ResultConditions(ResultLabels):
             f"ignore=[{GENERATOR_NAME!r}] to memoize"
         )
 
+    def explain_arrow_functions(self) -> str | None:
+        """PyArrow hides a registered function's code. Built-in ones are in pyarrow.compute."""
+        hasher, compute = self.hasher, sys.modules.get("pyarrow.compute")
+        if not compute or "call_function" not in hasher.used_names:
+            return None
+        for name in sorted(set(compute.list_functions()).intersection(hasher.collect_strings())):
+            is_builtin = hasattr(compute, name) or name.startswith(("hash_", "count_all"))
+            if not is_builtin and name not in hasher.ignored_names:
+                return (
+                    f"the code of PyArrow's registered function {name!r} is not known; identify it "
+                    f"in `version` and pass ignore=[{name!r}] to memoize"
+                )
+        return None
+
     def record_result(self, result: object) -> str | None:
         """Determines the conditions of `result`, or returns why it must not be stored."""
         hashed_ids = {definition_id for definition_id, _ in self.hasher.definition_indexes}
@@ -134,6 +148,7 @@ class ResultConditions(ResultLabels):
         if reason := (
             self.explain_duckdb_objects()
             or self.explain_duckdb_draws()
+            or self.explain_arrow_functions()
             or self.hasher.incomplete_reason
             or self.observer.draw_observer.explain_seeded_draws()
             or self.observer.explain_worker_state()

@@ -149,6 +149,21 @@ STORED_CASES = {
         "SEED = VALUE",
         "polars.set_random_seed(SEED), polars.Series(range(99)).shuffle().to_list()",
     ),
+    "dask_seed_in_the_function": (
+        "dask.array",
+        "SEED = VALUE\ndask.array.random.seed(os.getpid())",
+        "dask.array.random.seed(SEED), dask.array.random.random(2).compute().tolist()",
+    ),
+    "type_of_a_duckdb_variable": (
+        "duckdb",
+        "duckdb.sql('set variable rate = 1::' + ['int', 'varchar'][VALUE - 1])",
+        "duckdb.sql(\"select getvariable('rate')\").fetchall()",
+    ),
+    "builtin_arrow_function": (
+        "pyarrow.compute",
+        "RATE = VALUE",
+        "pyarrow.compute.call_function('abs', [RATE])",
+    ),
     "arguments_in_yaml": ("yaml", "sys.argv[1:] = ['VALUE']", "yaml.safe_dump(sys.argv)"),
     "patched_class_of_a_submodule": (
         "pandas",
@@ -275,6 +290,17 @@ UNSTORED_CASES = {
         "polars.set_random_seed(VALUE)\nshuffle = polars.int_range(99).shuffle\n"
         "cache.memoize(lambda: 1).refresh()",
         "polars.select(shuffle()).rows()",
+    ),
+    "dask_seed": (
+        "dask.array",
+        "dask.array.random.seed(VALUE)",
+        "dask.array.random.random(2).compute().tolist()",
+    ),
+    "registered_arrow_function": (
+        "pyarrow.compute",
+        "pyarrow.compute.register_scalar_function(lambda _: pyarrow.array([VALUE]), 'rate', "
+        "{'summary': '', 'description': ''}, {}, pyarrow.int64())",
+        "pyarrow.compute.call_function('rate', [], length=1)",
     ),
     "torch_seed": ("torch", "torch.manual_seed(VALUE)", "torch.rand(1).item()"),
 }
@@ -617,6 +643,7 @@ IS_EXPECTED = key.result() == expected_key"""
     "statement, is_stored",
     [
         ("with self.lock:\n            return self.run_query()", True),
+        ("with self.__lock:\n            return self.run_query()", True),
         ("with ALIAS:\n            return self.run_query()", True),
         ("with self.lock:\n            pass\n        return self.run_while_locked()", False),
         (
@@ -645,7 +672,16 @@ IS_EXPECTED = key.result() == expected_key"""
             ),
         ),
     ],
-    ids=["attribute", "global", "other_thread", "acquire", "in_try", "later_acquire", "helper"],
+    ids=[
+        "attribute",
+        "private",
+        "global",
+        "other_thread",
+        "acquire",
+        "in_try",
+        "later_acquire",
+        "helper",
+    ],
 )
 def test_key_waits_only_for_the_locks_of_other_threads(run_job, tmp_path, statement, is_stored):
     require_modules("duckdb")
@@ -653,7 +689,7 @@ def test_key_waits_only_for_the_locks_of_other_threads(run_job, tmp_path, statem
 import concurrent.futures, contextlib, threading
 stripecache._duckdb_state.LOCK_TIMEOUT_SECONDS = 0.1
 class Reports:
-    lock = threading.Lock()
+    lock = __lock = threading.Lock()
     @cache.memoize(prefix=os.getcwd())
     def run_query(self): return duckdb.sql('select 1').fetchall(), uuid.uuid4()
     def run_while_locked(self):
@@ -682,8 +718,14 @@ IS_HIT = Reports().get_report() == Reports().get_report()"""
             "duckdb.sql('select setseed(0.VALUE)').fetchall()",
             "duckdb.sql(b'select random()'.decode()).fetchall()",
         ),
+        (
+            "duckdb, fsspec, pathlib",
+            "os.mkdir('VALUE')\npathlib.Path('VALUE/a.csv').write_text('VALUE')\n"
+            "duckdb.register_filesystem(fsspec.filesystem('dir', path=os.getcwd() + '/VALUE'))",
+            "duckdb.sql(\"from 'dir://a.csv'\").fetchall()",
+        ),
     ],
-    ids=["computed_class_attribute", "duckdb_seed_with_unknown_text"],
+    ids=["computed_class_attribute", "duckdb_seed_with_unknown_text", "duckdb_filesystem"],
 )
 def test_hidden_state_of_a_library_counts(run_job, case):
     require_modules(case[0])
@@ -723,6 +765,17 @@ library.Symbol()
 library.Symbol.prefix = 'c'
 SETTINGS = list(stripecache._class_settings.find_class_settings(library.Symbol))"""
     assert run_job("library", statements, "SETTINGS", 1)[0] == "[('library.Symbol.prefix', 'c')]\n"
+
+
+def test_draw_of_dask_is_shared_only_without_a_seed(run_job):
+    require_modules("dask.array")
+    case = (
+        "dask.array",
+        "if VALUE: dask.array.random.seed(1)",
+        "dask.array.random.random().compute()",
+    )
+    first, repeated, seeded = (run_job(*case, value) for value in (0, 0, 1))
+    assert first == repeated and seeded[0] == run_job(*case, 1, is_memoized=False)[0]
 
 
 def test_name_of_the_program_is_no_condition(run_job):
