@@ -5,7 +5,7 @@
   files, varying between calls.
 - **Cause:** Each member turns names into markers on its own, so only a few may have a name. A prefix delete deletes the
   keys that its quorum lists, and a later listing with another quorum reported the others.
-- **Fix:** A member removes its names with the prefix when it answers the last page of a prefix delete's listing.
-- **Cost:** A member that misses that request, or has more pages than the quorum, can still keep a name that no member
+- **Fix:** A member removes its names with the prefix when it answers the [second listing](bug-failed-prefix-delete-forgets-losses.md) of a prefix delete.
+- **Cost:** A member that misses that request can still keep a name that no member
   of the quorum has. Deleting that file, or the directory again, ends the error.
 - **Test:** `LossListingTest.PrefixDeleteRemovesLostKeysThatOnlyMembersOutsideItsQuorumHave`.

@@ -360,8 +360,12 @@ struct ListRequest {
   // Set by a prefix delete, to refuse the results of computations in progress. Needs Role::kWrite.
   bool invalidates_leases = false;
   ListScope scope = ListScope::kKeys;
+  // If true, removes the lost keys and the loss markers with `prefix`, which needs Role::kWrite.
+  // If absent, as from release 0.3.0, `invalidates_leases` removes the markers.
+  std::optional<bool> removes_losses;
 
-  STRIPECACHE_FIELDS(header, prefix, start_after, invalidates_leases, kAppended, scope)
+  STRIPECACHE_FIELDS(header, prefix, start_after, invalidates_leases, kAppended, scope, kAppended,
+                     removes_losses)
 };
 
 }  // namespace stripecache

@@ -1,8 +1,10 @@
 """Tokens on a cluster of real nodes and a controller."""
 
 import contextlib
+import functools
 import json
 import secrets
+import struct
 
 import pytest
 import wire_client as wire
@@ -15,6 +17,7 @@ ROLE_OPTIONS = {
     "admin": "--admin-token-file",
     "node": "--node-secret-file",
 }
+LIST = 27
 UNAUTHENTICATED = 6
 DRAIN, DECLARE_DEAD, FORM_CLUSTER, HEARTBEAT, CONFIGURE, DROP = 65, 66, 67, 80, 82, 115
 INIT = ["init", "--nodes=3", "--parity=1", "--groups=4"]
@@ -105,6 +108,25 @@ def test_node_and_controller_reject_missing_wrong_and_insufficient_tokens(cluste
         with pytest.raises(wire.WireError, match=expected_error) as error:
             wire.call_server(address, message_type, token=cluster.tokens.get(token_name))
         assert error.value.code == UNAUTHENTICATED
+
+
+@pytest.mark.parametrize(
+    "flags", [b"\1", b"\0\0\1\1"], ids=["invalidates_leases", "removes_losses"]
+)
+def test_listing_of_a_prefix_delete_requires_a_write_token(cluster, monkeypatch, flags):
+    call_server = functools.partial(wire.call_server, token=cluster.tokens["read"])
+    monkeypatch.setattr(wire, "call_server", call_server)
+
+    def is_rejected():
+        """A member first checks the header, which it can reject until it has the configuration."""
+        cluster_id, _, (group, *_) = wire.fetch_map(cluster.address)
+        member = group.members[0]
+        header = struct.pack("<QQI", cluster_id, member.incarnation, group.index) + group.epoch
+        with pytest.raises(wire.WireError) as error:
+            call_server(member.address, LIST, header + wire.encode_string(b"") * 2 + flags)
+        return "requires a write token" in str(error.value)
+
+    wait_until(is_rejected, "the member rejects the token")
 
 
 def test_commands_name_the_missing_permission_and_change_nothing(cluster):

@@ -1,6 +1,7 @@
 // Listings that report the keys whose values expired or were lost, after their tombstones are gone.
 
 #include "client/read/entry_list_operation.h"
+#include "client/write/delete_prefix_operation.h"
 #include "simulation/populated_cluster_fixture.h"
 
 namespace stripecache {
@@ -40,6 +41,14 @@ class LossListingTest : public PopulatedClusterFixture {
       EXPECT_TRUE(kinds.emplace(entry.key, entry.kind).second);
     }
     return kinds;
+  }
+
+  Status DeleteDataset() {
+    std::optional<Status> status;
+    DeletePrefixOperation operation(client->GetContext(), "table/");
+    operation.Start([&](const Result<uint64_t>& count) { status = count.GetStatus(); });
+    CHECK(GetNetwork().RunUntil([&] { return status.has_value(); }));
+    return *status;
   }
 
   // Leaves node 0 with a marker of "table/", as if it had missed the prefix delete.
@@ -192,11 +201,29 @@ TEST_F(LossListingTest, PrefixDeleteRemovesLostKeysThatOnlyMembersOutsideItsQuor
     GetNode(index).GetStore().MergeLosses(
         0, {.keys = {{fmt::format("table/{}", index), RecordKind::kExpired, 1s}}});
   }
-  const ListOptions prefix_delete{
-      .prefix = "table/", .scope = ListScope::kEntries, .invalidates_leases = true};
-  EXPECT_FALSE(cluster->RunOperation<EntryListOperation>(*client, prefix_delete)->entries.empty());
+  EXPECT_FALSE(ListDataset().entries.empty());
+  ASSERT_TRUE(DeleteDataset().IsOk());
   GetNetwork().RunFor(1s);
   for (SimulatedNode& node : cluster->GetNodes()) EXPECT_TRUE(node.GetStore().GetLosses().empty());
+}
+
+TEST_F(LossListingTest, FailedPrefixDeleteKeepsTheLostKeysAndMarkers) {
+  StartCluster(7, /*group_count=*/1);
+  WriteDataset(2);
+  const LossPage page{.markers = {{.prefix = "\5table", .directory_time = 1s}}};
+  for (SimulatedNode& node : cluster->GetNodes()) node.GetStore().MergeLosses(0, page);
+  GetNetwork().SetMessageFilter([](const SentMessage& message) {
+    return MessageFault{.is_dropped = message.IsRequest<CommitRequest>() &&
+                                      message.body.find("table/1") != std::string_view::npos};
+  });
+  ASSERT_FALSE(DeleteDataset().IsOk());
+  EXPECT_EQ(ListKinds(), expected_kinds);
+  EXPECT_EQ(ListDataset().incomplete_directory, "table/");
+
+  GetNetwork().SetMessageFilter(nullptr);
+  ASSERT_TRUE(DeleteDataset().IsOk());
+  EXPECT_EQ(ListKinds(), KindMap());
+  EXPECT_EQ(ListDataset().incomplete_directory, std::nullopt);
 }
 
 }  // namespace

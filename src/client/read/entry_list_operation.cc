@@ -110,8 +110,12 @@ void EntryListOperation::ListNextGroup(PageCall& call) {
 }
 
 void EntryListOperation::RequestPage(PageCall& call, GroupIndex group, std::string start_after) {
-  ListRequest request{
-      {}, options_.prefix, std::move(start_after), options_.invalidates_leases, options_.scope};
+  ListRequest request{{},
+                      options_.prefix,
+                      std::move(start_after),
+                      options_.invalidates_leases,
+                      options_.scope,
+                      options_.removes_losses};
   call.emplace(*this, group, std::move(request), [this, &call, group](const auto& replies) {
     if (!replies.IsOk()) return Abort(replies.GetStatus());
     RecordProgress();

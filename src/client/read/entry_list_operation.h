@@ -19,6 +19,7 @@ struct ListOptions {
   bool stops_at_first_entry = false;
   // For a prefix delete. Also lists the keys that may yet get a value without a new write.
   bool invalidates_leases = false;
+  std::optional<bool> removes_losses;  // As in ListRequest.
   // The groups from first_group to end_group - 1, as far as they exist. Ignored by kOneEntry.
   GroupIndex first_group = 0;
   GroupIndex end_group = UINT32_MAX;

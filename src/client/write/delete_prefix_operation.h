@@ -3,6 +3,7 @@
 
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "client/read/entry_list_operation.h"
 #include "client/runtime/composite_operation.h"
@@ -11,38 +12,58 @@
 namespace stripecache {
 
 // Succeeds with the number of values, or has the error of EntryListOperation or
-// BulkDeleteOperation. Also deletes the keys that have lost their value, so that a new dataset with
-// the prefix does not count as incomplete.
+// BulkDeleteOperation. Also removes the lost keys and the loss markers, so that a new dataset with
+// the prefix does not count as incomplete. They go last, so that after a failure the remaining
+// values do not count as complete.
 class DeletePrefixOperation final : public CompositeOperation<Result<uint64_t>> {
  public:
-  DeletePrefixOperation(ClientContext context, std::string prefix)
+  DeletePrefixOperation(ClientContext context, const std::string& prefix)
       : CompositeOperation(context),
-        list_(context, {.prefix = std::move(prefix),
+        list_(context, {.prefix = prefix,
                         .scope = ListScope::kEntries,
-                        .invalidates_leases = true}) {}
+                        .invalidates_leases = true,
+                        .removes_losses = false}),
+        loss_removal_(context, {.prefix = prefix, .removes_losses = true}) {}
 
   void Abort(const Status& cause) override { Finish(cause); }
-  bool IsClusterReplaced() const override { return list_.IsClusterReplaced(); }
+  bool IsClusterReplaced() const override {
+    return list_.IsClusterReplaced() || loss_removal_.IsClusterReplaced();
+  }
 
  private:
   void StartSteps() override {
     list_.Start([this](Result<Listing> listing) {
       if (!listing.IsOk()) return Finish(listing.GetStatus());
       std::vector<std::string> keys;
-      uint64_t value_count = 0;
+      std::vector<std::string> lost_keys;
       for (ListEntry& entry : listing->entries) {
-        if (entry.kind == RecordKind::kValue) ++value_count;
-        keys.push_back(std::move(entry.key));
+        const bool is_value = entry.kind == RecordKind::kValue;
+        if (is_value) ++value_count_;
+        const bool is_lost = !is_value && entry.kind != RecordKind::kDeleted;
+        (is_lost ? lost_keys : keys).push_back(std::move(entry.key));
       }
-      deletes_.emplace(context_, std::move(keys));
-      deletes_->Start([this, value_count](const Result<uint64_t>& count) {
-        count.IsOk() ? Finish(value_count) : Finish(count.GetStatus());
+      value_deletes_.emplace(context_, std::move(keys));
+      lost_key_deletes_.emplace(context_, std::move(lost_keys));
+      value_deletes_->Start([this](const Result<uint64_t>& count) {
+        count.IsOk() ? RemoveLosses() : Finish(count.GetStatus());
+      });
+    });
+  }
+
+  void RemoveLosses() {
+    lost_key_deletes_->Start([this](const Result<uint64_t>& count) {
+      if (!count.IsOk()) return Finish(count.GetStatus());
+      loss_removal_.Start([this](const Result<Listing>& listing) {
+        listing.IsOk() ? Finish(value_count_) : Finish(listing.GetStatus());
       });
     });
   }
 
   EntryListOperation list_;
-  std::optional<BulkDeleteOperation> deletes_;
+  std::optional<BulkDeleteOperation> value_deletes_;
+  std::optional<BulkDeleteOperation> lost_key_deletes_;
+  EntryListOperation loss_removal_;
+  uint64_t value_count_ = 0;
 };
 
 }  // namespace stripecache

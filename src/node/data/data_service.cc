@@ -48,7 +48,8 @@ void DataService::RegisterHandler(
           if (!context_.groups.AdmitOrReject(request.header, responder)) return;
         }
         if constexpr (std::is_same_v<Request, ListRequest>) {
-          if (request.invalidates_leases && responder.GetPeerRole() < Role::kWrite) {
+          if ((request.invalidates_leases || request.removes_losses.value_or(false)) &&
+              responder.GetPeerRole() < Role::kWrite) {
             return responder.SendError(
                 {StatusCode::kUnauthenticated, "a prefix delete requires a write token"});
           }
@@ -345,6 +346,8 @@ Result<ListReply> DataService::HandleList(const ListRequest& request) {
   PendingCommits pending_commits;
   if (request.invalidates_leases) {
     pending_commits = leases_.InvalidatePrefix(group, request.prefix);
+  }
+  if (request.removes_losses.value_or(request.invalidates_leases)) {
     // A merged marker, or one that is copied from a member that misses this request, outlives it.
     if (context_.store.GetLosses().GetMarkers().GetSizeBytes() > 0) {
       const Duration now = context_.environment.GetWallTime().time_since_epoch();
@@ -354,8 +357,7 @@ Result<ListReply> DataService::HandleList(const ListRequest& request) {
   }
   ListReply reply = BuildListReply(context_.store, request, pending_commits);
   // The client deletes only the keys that its quorum lists, whose members may have markers instead.
-  if (request.invalidates_leases && request.scope == ListScope::kEntries && !reply.has_more)
-    context_.store.RemoveLostKeys(group, request.prefix);
+  if (request.removes_losses.value_or(false)) context_.store.RemoveLostKeys(group, request.prefix);
   return reply;
 }
 
