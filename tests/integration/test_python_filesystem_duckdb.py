@@ -1,16 +1,20 @@
 """DuckDB saves what it confirms, and reads one current version of each file."""
 
+import _thread
 import concurrent.futures
 import contextlib
 import gzip
 import itertools
+import operator
+import queue
 import uuid
+from functools import partial
 from unittest.mock import DEFAULT, Mock
 
 import pandas as pd
 import pytest
 
-from stripecache import RefusedError
+from stripecache import RefusedError, VersionChangedError
 
 fsspec = pytest.importorskip("fsspec")
 duckdb = pytest.importorskip("duckdb")
@@ -303,3 +307,24 @@ def test_csv_relation_never_applies_its_columns_to_another_version(filesystem, c
     filesystem.pipe("out/a.csv", b"b,a\n-2,2\n")
     with contextlib.suppress(duckdb.Error):
         assert relation.select("a").fetchall() in ([(1,)], [(2,)])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the first query seems to be running")
+def test_query_that_starts_on_a_worker_thread_is_not_bound_by_an_earlier_one():
+    """Replays the calls of sniff_csv, because DuckDB selects their thread at random."""
+    guard = pytest.importorskip("stripecache._duckdb_adapter").QueryVersionGuard()
+    results = queue.SimpleQueue()
+
+    def open_new_version():
+        try:
+            results.put(guard.check_version("a.csv", "2"))
+        except VersionChangedError as error:
+            results.put(error)
+
+    start_query = partial(guard.start_query, ["a.csv"])
+    worker_calls = map(operator.call, [start_query, open_new_version])
+    first_query = start_query, partial(guard.check_version, "a.csv", "1")
+    second_query = partial(_thread.start_new_thread, list, (worker_calls,)), results.get
+    for calls in first_query, second_query:
+        _, error = list(map(operator.call, calls))
+    assert error is None

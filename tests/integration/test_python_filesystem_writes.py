@@ -16,6 +16,8 @@ import pytest
 
 from stripecache import DataLostError, RefusedError, VersionChangedError
 
+from harness import SOURCE_DIRECTORY
+
 fsspec = pytest.importorskip("fsspec")
 dask_dataframe = pytest.importorskip("dask.dataframe")
 duckdb = pytest.importorskip("duckdb")
@@ -231,6 +233,19 @@ def test_replacement_that_fails_after_its_first_file_raises_or_keeps_the_old_row
         )
     with contextlib.suppress(DataLostError):
         assert pd.read_parquet("stripecache://split")["a"].tolist() == [1, 1, 1]
+
+
+def test_concurrent_runs_of_the_documented_recovery_store_each_row_once(filesystem):
+    text = (SOURCE_DIRECTORY / "docs/datasets.md").read_text()
+    example = next(x for x in text.split("```") if "compute_sales" in x).removeprefix("python")
+
+    def run_example(compute_sales):
+        variables = {"cache": filesystem.client, "compute_sales": compute_sales}
+        exec(f"import pandas, stripecache{example}", variables)
+        return variables["frame"]
+
+    run_example(lambda: run_example(lambda: pd.DataFrame({"day": [1, 2], "amount": 1})))
+    assert pd.read_parquet("stripecache://sales")["amount"].tolist() == [1, 1]
 
 
 def write_partitions(filesystem, path, version, behavior, days=(0, 1, 2), **columns):
