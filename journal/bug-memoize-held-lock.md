@@ -5,7 +5,7 @@
 - **Cause:** The key acquires each lock that the function references, because one may guard the connection.
 - **Fix:** A busy lock is skipped if a frame of the thread is in the body of a `with` statement that names it, or of a `try` whose
   `finally` releases it, after the last `acquire` or `release` of that body. Private names, as in `self.__lock`, are mangled first.
-- **Open:** `threading.Lock` records no owner. So the key still waits if the caller used a helper, `acquire()` without `finally` or a one-line `with`, has
+- **Open:** `threading.Lock` records no owner. So the key still waits if the caller used a helper such as a `contextmanager`, `acquire()` without `finally` or a one-line `with`, has
   no source, or is a coroutine whose key is computed on the executor. An `RLock` avoids that on one thread.
 - **Rejected:** Skipping every busy lock, or each that a caller's code mentions: if another thread holds it, the key would end
   that thread's pending result.
