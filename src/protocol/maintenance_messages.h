@@ -128,8 +128,10 @@ struct InventoryReply {
   bool is_voter = false;  // Whether the node votes in the request's epoch.
   std::vector<ChunkId> chunks;
   std::string last_key;  // Earlier than the request's if the range exceeds one page.
+  // The group's substitutes that the node is about to free. Absent before release 0.3.1.
+  std::optional<std::vector<ChunkId>> selected_substitutes;
 
-  STRIPECACHE_FIELDS(is_voter, chunks, last_key)
+  STRIPECACHE_FIELDS(is_voter, chunks, last_key, kAppended, selected_substitutes)
 };
 
 // Lists the stored chunks of the keys in `range`. The addressed incarnation answers in any epoch.

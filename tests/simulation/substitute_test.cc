@@ -81,6 +81,33 @@ TEST_F(SubstituteTest, IsFreedBeforeAnyObjectAfterACrashOfItsHolder) {
   EXPECT_THAT(ListKeysBelow(1), testing::IsEmpty());
 }
 
+TEST_F(SubstituteTest, IsFreedBeforeAnyObjectDuringASecondFailure) {
+  StartCluster(0.8, 24, 24);
+  PauseRacks(0, 2);
+  GetNetwork().RunFor(10min);
+  PauseRacks(2, 1);
+  GetNetwork().RunFor(30s);
+  WriteObjects(0.07, 10s);
+  EXPECT_THAT(ListKeysBelow(1), testing::IsEmpty());
+  ResumeNodes();
+  ExpectRecovery();
+}
+
+TEST_F(SubstituteTest, StaysIfAllHoldersNeedMemoryAtOnceDuringASecondFailure) {
+  StartRackOutage();
+  PauseRacks(1, 1);
+  GetNetwork().RunFor(30s);
+  const std::set<std::string> keys_without_spare = ListKeysBelow(1);
+  std::vector<Result<std::shared_ptr<ChunkBuffer>>> uploads;
+  for (SimulatedNode& node : cluster->GetNodes()) {
+    if (!paused_nodes.contains(node.id))
+      uploads.push_back(node.node->GetContext().store.AllocateChunk(kMemoryBytes / 16));
+  }
+  GetNetwork().RunFor(3s);
+  EXPECT_GT(GetNetwork().GetCounter("repair.freed_substitute"), 0);
+  EXPECT_THAT(ListKeysBelow(1), testing::IsSubsetOf(keys_without_spare));
+}
+
 TEST_F(SubstituteTest, IsFreedBeforeAnyObjectWithoutAController) {
   for (const bool reloads_nodes : {false, true}) {
     SCOPED_TRACE(reloads_nodes);

@@ -1,5 +1,7 @@
 #include "node/eviction/chunk_census.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 
 namespace stripecache {
@@ -18,8 +20,12 @@ ChunkCensus::ChunkCensus(NodeContext& context, GroupIndex group, const MemberLis
           if (!reply.last_key.empty()) {
             result_.range.TruncateAt(std::max(reply.last_key, lowest_key));
           }
+          result_.has_all_selections &= reply.selected_substitutes.has_value();
+          absl::flat_hash_set<StripeId> selected;
+          for (const ChunkId& chunk : reply.selected_substitutes.value_or(std::vector<ChunkId>()))
+            selected.insert(chunk.stripe_id);
           for (const ChunkId& chunk : reply.chunks) {
-            if (chunk.index < kMaxChunkCount) {
+            if (chunk.index < kMaxChunkCount && !selected.contains(chunk.stripe_id)) {
               result_.indexes[chunk.stripe_id].set(chunk.index);
             }
           }

@@ -15,7 +15,10 @@ namespace stripecache {
 struct ChunkCensusResult {
   MemberList silent_holders;
   KeyRange range;  // Covered by every reply. Always includes the lowest key.
+  // Omits the substitutes that their holders are about to free. Each holder selects before it asks,
+  // so two never both count the other's.
   absl::flat_hash_map<StripeId, std::bitset<kMaxChunkCount>> indexes;
+  bool has_all_selections = true;  // False if a holder of an earlier release has answered.
 };
 
 class ChunkCensus {

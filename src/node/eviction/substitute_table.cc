@@ -61,7 +61,8 @@ void SubstituteTable::AddSubstitute(GroupIndex group, const RestoreTask& task) {
     }
     entry = outages_.emplace(group, std::move(outage));
   }
-  entry->second.substitutes.push_back({task.key, {task.stripe.id, task.index}, redundancy});
+  entry->second.substitutes.push_back(
+      {task.key, {task.stripe.id, task.index}, redundancy, task.stripe.data_chunk_count});
 }
 
 void SubstituteTable::RecordSilentHolders(GroupIndex group,
@@ -87,16 +88,25 @@ bool SubstituteTable::IsFreeing() const {
                              [](const auto& entry) { return entry.second.census != nullptr; });
 }
 
+std::vector<ChunkId> SubstituteTable::ListSelectedChunks(GroupIndex group) const {
+  std::vector<ChunkId> chunks;
+  for (auto [entry, end] = outages_.equal_range(group); entry != end; ++entry) {
+    for (const Substitute& substitute : entry->second.selected) chunks.push_back(substitute.chunk);
+  }
+  return chunks;
+}
+
 bool SubstituteTable::SelectSubstitutes(uint64_t size_bytes, const NodeSet& reachable) {
+  const UpdateMark::Scope update(update_mark_);
   std::vector<std::pair<GroupIndex, Outage*>> candidates;
   for (auto& [group, outage] : outages_) {
-    if (!outage.substitutes.empty() && !HasFurtherFailure(group, outage, reachable) &&
-        !HasStoppingSource(group, outage)) {
+    if (!outage.deferred.empty() && !HasFurtherFailure(group, outage, reachable))
+      std::ranges::move(std::exchange(outage.deferred, {}), std::back_inserter(outage.substitutes));
+    if (!outage.substitutes.empty() && !HasStoppingSource(group, outage)) {
       candidates.emplace_back(group, &outage);
     }
   }
   if (candidates.empty()) return false;
-  const UpdateMark::Scope update(update_mark_);
   for (WorkBudget work; !candidates.empty() && size_bytes > 0 && !work.IsExhausted();) {
     const auto candidate = std::ranges::max_element(candidates, {}, [](const auto& entry) {
       return entry.second->substitutes.back().redundancy;
@@ -122,7 +132,11 @@ void SubstituteTable::StartCensus(GroupIndex group, Outage& outage, const NodeSe
       holders.push_back(holder);
   }
   const UpdateMark::Scope update(update_mark_);
-  if (holders.empty()) return outage.selected.clear();
+  if (holders.empty()) {
+    if (!HasFurtherFailure(group, outage, reachable)) outage.selected.clear();
+    std::ranges::move(std::exchange(outage.selected, {}), std::back_inserter(outage.deferred));
+    return;
+  }
   std::vector<std::string> keys;
   keys.reserve(outage.selected.size());
   for (const Substitute& substitute : outage.selected) keys.push_back(substitute.key);
@@ -138,18 +152,28 @@ void SubstituteTable::HandleCensus(GroupIndex group, Outage& outage, ChunkCensus
   for (const Member& holder : result.silent_holders) silent_holders_.AddHolder(holder);
   std::vector<Substitute> selected = std::exchange(outage.selected, {});
   std::ranges::reverse(selected);
+  const bool has_further_failure = HasFurtherFailure(group, outage, ListReachableNodes());
+  const bool is_count_reliable = result.has_all_selections || !has_further_failure;
   for (Substitute& substitute : selected) {
     if (!result.silent_holders.empty() || result.range.IsPastEnd(substitute.key)) {
       outage.substitutes.push_back(std::move(substitute));
       continue;
     }
-    // The chunk becomes an ordinary one if its stripe would have no spare chunk without it.
-    // A chunk source has no record to tell k.
     const Stripe stripe = context_.store.GetRecord(group, substitute.key).stripe;
-    if (stripe.id != substitute.chunk.stripe_id ||
-        result.indexes[stripe.id].count() > stripe.data_chunk_count) {
+    const size_t other_count = result.indexes[substitute.chunk.stripe_id].count();
+    size_t data_chunk_count = 0;  // Unknown, or the stripe is superseded.
+    if (stripe.id == substitute.chunk.stripe_id) {
+      data_chunk_count = stripe.data_chunk_count;
+    } else if (!context_.groups.IsVoter(group) && other_count > 0) {
+      data_chunk_count = substitute.data_chunk_count;
+    }
+    // A needed chunk becomes an ordinary one, unless a further failure explains the need.
+    if (data_chunk_count > 0 ? is_count_reliable && other_count > data_chunk_count
+                             : !has_further_failure) {
       context_.store.FreeChunk(group, substitute.key, substitute.chunk);
       context_.environment.CountEvent("repair.freed_substitute");
+    } else if (has_further_failure) {
+      outage.deferred.push_back(std::move(substitute));
     }
   }
 }
@@ -174,7 +198,9 @@ void SubstituteTable::WriteOutages(Writer& writer) const {
     writer.WriteFields(group, static_cast<uint32_t>(outage.absent_holders.size()));
     for (const Address& holder : outage.absent_holders) writer.WriteFields(holder);
     writer.WriteFields(outage.present_members, outage.last_absence_time, outage.slot_count,
-                       static_cast<uint32_t>(outage.substitutes.size() + outage.selected.size()));
+                       static_cast<uint32_t>(outage.substitutes.size() + outage.selected.size() +
+                                             outage.deferred.size()));
+    for (const Substitute& substitute : outage.deferred) writer.WriteFields(substitute);
     for (const Substitute& substitute : outage.substitutes) writer.WriteFields(substitute);
     for (const Substitute& substitute : outage.selected) writer.WriteFields(substitute);
   }

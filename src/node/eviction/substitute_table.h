@@ -21,14 +21,15 @@ namespace stripecache {
 struct Substitute {
   std::string key;
   ChunkId chunk;
-  int8_t redundancy = 0;  // Of the stripe without this chunk. Must be positive.
+  int8_t redundancy = 0;         // Of the stripe without this chunk. Must be positive.
+  uint8_t data_chunk_count = 0;  // For a chunk source, which has no record. 0 after a handover.
 
   STRIPECACHE_FIELDS(key, chunk, redundancy)
 };
 
-// A substitute may be freed only while its group lacks no other nodes than when it was restored,
-// because a further failure may have made it indispensable. The holders confirm that each time. A
-// copy also stays while its source is stopping, so that the source's drain can finish.
+// A substitute is freed only if the other holders confirm that its stripe keeps a spare chunk,
+// because a further failure may have made it indispensable. A copy also stays while its source is
+// stopping, so that the source's drain can finish.
 class SubstituteTable {
  public:
   explicit SubstituteTable(NodeContext& context);
@@ -43,6 +44,8 @@ class SubstituteTable {
   bool FreeSubstitutes(uint64_t size_bytes);
   // Whether substitutes wait for the replies of the other holders, for at most call_timeout.
   bool IsFreeing() const;
+  // Returns those substitutes of `group`.
+  std::vector<ChunkId> ListSelectedChunks(GroupIndex group) const;
   // Returns the nodes that `group` must not release, because they have the originals of substitutes
   // that this node may soon have to free.
   std::vector<Address> ListRetainedSources(GroupIndex group);
@@ -67,6 +70,7 @@ class SubstituteTable {
     size_t slot_count = 0;
     std::vector<Substitute> substitutes;  // In the order of repair, so roughly by redundancy.
     std::vector<Substitute> selected;     // Removed from `substitutes` while `census` runs.
+    std::vector<Substitute> deferred;     // Needed until a further failure ends.
     std::unique_ptr<ChunkCensus> census;
   };
 

@@ -43,10 +43,13 @@ MaintenanceService::MaintenanceService(NodeContext& context, const UploadTracker
         responder.SendReply(reply);
       });
   context.dispatcher.RegisterHandler<InventoryRequest>(
-      [this](const InventoryRequest& request, const Responder<InventoryRequest>& responder) {
+      [this, &substitutes](const InventoryRequest& request,
+                           const Responder<InventoryRequest>& responder) {
         const Status status = CheckReceiver(request.header);
         if (!status.IsOk()) return responder.SendError(status);
-        responder.SendReply(ListInventory(context_, request));
+        InventoryReply reply = ListInventory(context_, request);
+        reply.selected_substitutes = substitutes.ListSelectedChunks(request.header.group);
+        responder.SendReply(reply);
       });
   context.dispatcher.RegisterHandler<FreeSourceChunksNotice>(
       [this](const FreeSourceChunksNotice& notice, const auto& responder) {
