@@ -22,7 +22,7 @@ constexpr double kLargeSlotFraction = 1.0 / 8;
 // A node is overloaded if its slots need more than this fraction of its capacity.
 constexpr double kMaxUtilization = 7.0 / 8;
 // It gives a large slot only to a node whose utilization stays this far below its own.
-constexpr double kMinUtilizationGain = 1.0 / 8;
+constexpr double kMinUtilizationGain = 1.0 / 4;
 
 using NodeIndex = size_t;
 

@@ -279,6 +279,12 @@ MUTATIONS = [
         "CompleteMove(group, task);",
     ),
     Mutation(
+        "census-counts-selected-substitutes",
+        "src/node/eviction/chunk_census.cc",
+        "&& !selected.contains(chunk.stripe_id)",
+        "",
+    ),
+    Mutation(
         "release-silent-source",
         "src/controller/node_registry.cc",
         "if (!IsProvenDead(holder.incarnation))",
