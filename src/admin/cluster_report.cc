@@ -178,6 +178,14 @@ void AnalyzeGroups(const ClusterObservation& observation, ClusterReport& report)
       ++counts[source.incarnation].chunk_source_count;
     for (const Member& holder : GetChunkHolders(group)) holder_addresses.insert(holder.address);
   }
+  // Until its first heartbeat, a member that the store lacks is listed under its address. It may be
+  // the running incarnation of any node that does not answer.
+  is_map_outdated |= std::ranges::any_of(report.nodes, [&](const NodeReport& entry) {
+    const NodeInfo& node = entry.node;
+    return entry.statistics && node.memory_bytes == 0 &&
+           node.node_id == FormatAddress(node.member.address) &&
+           holder_addresses.contains(node.member.address);
+  });
   // A node that answers at an address has whatever memory was left there.
   std::erase_if(holder_addresses, [&](const Address& address) {
     const auto answer = observation.incarnations.find(address);

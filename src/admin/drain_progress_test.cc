@@ -86,6 +86,20 @@ TEST(DrainProgressTest, DeadNodeHoldsNoDataOnceAnotherAnswersAtItsAddress) {
   EXPECT_TRUE(*IsDrainComplete(BuildClusterReport(observation), {"dead"}));
 }
 
+TEST(DrainProgressTest, SilentNodeMayBeAMemberThatAnOldStoreKnowsOnlyByItsAddress) {
+  const Address stored_address{.port = 1};
+  for (const Address& address : {stored_address, Address{.port = 2}}) {
+    const Member member{IncarnationId{2}, address};
+    ClusterObservation observation{.leader_address = Address(), .leader_status = ClusterStatus()};
+    observation.leader_status->nodes = {{{"node", {IncarnationId{1}, stored_address}, "rack", 1}},
+                                        {{FormatAddress(address), member}}};
+    observation.map.groups.emplace_back().chunk_sources = {member};
+    observation.statistics = {{.incarnation = member.incarnation, .chunk_count = 1}};
+    observation.incarnations[address] = member.incarnation;
+    EXPECT_FALSE(*IsDrainComplete(BuildClusterReport(observation), {"node"}));
+  }
+}
+
 TEST(DrainProgressTest, UnlistedNodeIsDrainedOnlyIfItWasDeadAndEmpty) {
   for (const bool may_hold_data : {false, true}) {
     ClusterReport report;
