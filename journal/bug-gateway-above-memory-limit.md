@@ -24,7 +24,7 @@ read fails, and the gateway repeats it with a larger reservation. A `GET` reserv
 - Reserving for decoding in advance [closed replies on a healthy cluster](bug-gateway-ranges-close-slow-reply.md). A second
   budget for it could be full beside the first, and covered neither long ranges nor exactly k chunks.
 - Always reserving all parity refused large values that fit. It now counts only while the `GET` stays within about two thirds of
-  the value memory.
+  the value memory, and is [omitted if the `GET` would fail](bug-gateway-parity-causes-oom.md).
 
 **Cost:** A short range of a degraded value is read twice, and decodes about three rows for each round trip: the first row of the
 table took 1.4 s instead of 0.6 s, in one run each. Near the limit, fewer `GET`s are fetched at once, also on a healthy cluster.

@@ -36,7 +36,7 @@ Result<uint64_t> BufferBudget::WaitForFreeBytes(std::unique_lock<std::mutex>& lo
     const bool may_release_memory = account.on_wait_ && account.on_wait_();
     lock.lock();
     waiter->may_release_memory = may_release_memory;
-    if (can_allocate() || (account.held_bytes_ > 0 && IsDeadlocked())) break;
+    if (can_allocate() || (account.held_bytes_ > 0 && IsDeadlocked(account))) break;
     state_changed_.wait_until(lock, std::min(deadline, Clock::now() + kWaitCallbackInterval));
   }
   const bool is_free = can_allocate();
@@ -63,11 +63,15 @@ bool BufferBudget::CanAllocate(const Waiter& waiter, bool can_wait) const {
   });
 }
 
-bool BufferBudget::IsDeadlocked() const {
+bool BufferBudget::IsDeadlocked(const BudgetAccount& account) const {
   const uint64_t held_bytes = GetBytesHeldByWaiters();
   return std::ranges::all_of(waiters_, [&](const Waiter& waiter) {
-    return waiter.account.held_bytes_ == 0 ||
-           (!waiter.may_release_memory && held_bytes + waiter.size_bytes > limit_bytes_);
+    if (waiter.account.held_bytes_ == 0) return true;
+    if (waiter.may_release_memory) return false;
+    if (!waiter.account.has_fallback_) return held_bytes + waiter.size_bytes > limit_bytes_;
+    // The waiters may also hold input that was read ahead.
+    return account.has_fallback_ &&
+           held_bytes + GetReadAheadLimitBytes() + waiter.size_bytes > limit_bytes_;
   });
 }
 

@@ -5,6 +5,7 @@
 // free, so small commands neither starve a large one nor stop while it waits for a slow client.
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <cstdint>
 #include <functional>
@@ -53,8 +54,9 @@ class BufferBudget {
                                     const BudgetAccount& account, uint64_t size_bytes,
                                     Duration timeout);
   bool CanAllocate(const Waiter& waiter, bool can_wait) const;
-  // Whether the waiters that hold memory all need more than the other accounts could free.
-  bool IsDeadlocked() const;
+  // Whether the waiters that hold memory all need more than the other accounts could free, and the
+  // wait of `account` is to fail for that.
+  bool IsDeadlocked(const BudgetAccount& account) const;
   uint64_t GetBytesHeldByWaiters() const;
   void AddUsedBytes(BudgetAccount& account, uint64_t sequence_number, int64_t size_bytes);
 
@@ -75,6 +77,9 @@ class BudgetAccount {
   // `callback` runs repeatedly during a wait. It may release memory, and returns whether a later
   // call may still do so.
   void SetWaitCallback(std::function<bool()> callback) { on_wait_ = std::move(callback); }
+  // While `has_fallback`, the owner repeats a failed wait for fewer bytes, so a deadlock ends its
+  // wait before any other.
+  void SetFallback(bool has_fallback) { has_fallback_ = has_fallback; }
 
   // Waits until other buffers are released. Fails with kOverloaded after `timeout`, and at once if
   // waiting cannot help. It also waits until `working_bytes` more are free, so the buffer that was
@@ -95,6 +100,7 @@ class BudgetAccount {
 
   BufferBudget& budget_;
   std::function<bool()> on_wait_;
+  std::atomic<bool> has_fallback_ = false;
   uint64_t held_bytes_ = 0;
 };
 

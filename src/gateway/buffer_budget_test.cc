@@ -71,6 +71,17 @@ TEST_F(BufferBudgetTest, OneOfTwoAccountsThatWaitForEachOtherFails) {
   EXPECT_NE(first.get(), is_second_ok);
 }
 
+TEST_F(BufferBudgetTest, DeadlockEndsTheWaitThatHasAFallback) {
+  std::shared_ptr<void> first_held = *first_.ReserveWorkingMemory(40, 0s);
+  const std::shared_ptr<void> second_held = *second_.ReserveWorkingMemory(40, 0s);
+  first_.SetFallback(true);
+  auto first = StartWaiter(first_, 50);
+  auto second = StartWaiter(second_, 50);
+  EXPECT_EQ(first.get().GetCode(), StatusCode::kOverloaded);
+  first_held = nullptr;
+  EXPECT_TRUE(second.get().IsOk());
+}
+
 TEST_F(BufferBudgetTest, WaitCallbackCanFreeTheAccountsOwnMemory) {
   std::shared_ptr<void> reply = *first_.ReserveWorkingMemory(60, 0s);
   int call_count = 0;

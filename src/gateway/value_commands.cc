@@ -119,11 +119,13 @@ struct GetMemory {
 // Returns the client's memory for the compressed bytes of a get, and for the parity that replaces
 // failed or late holders. The parity leaves a quarter of `budget` to queued requests and to the
 // pieces of slow replies, so it does not make a value too large.
-uint64_t ComputeGetWorkingBytes(const BufferBudget& budget, const ObjectInfo& info) {
+uint64_t ComputeGetWorkingBytes(const BufferBudget& budget, const ObjectInfo& info,
+                                bool includes_parity) {
   if (info.size_bytes <= kSmallRequestBytes) return 0;
   const uint64_t stored_bytes = info.stored_size_bytes;
   const uint64_t compressed_bytes =
       stored_bytes < info.size_bytes ? ComputeBufferCapacity(stored_bytes) : 0;
+  if (!includes_parity) return compressed_bytes;
   const uint64_t parity_bytes = stored_bytes / info.data_chunk_count *
                                 std::min(info.parity_chunk_count, info.data_chunk_count);
   const uint64_t max_working_bytes =
@@ -132,9 +134,10 @@ uint64_t ComputeGetWorkingBytes(const BufferBudget& budget, const ObjectInfo& in
 }
 
 Result<MutableByteSpan> ProvideBuffer(BudgetAccount& account, GetMemory& memory,
-                                      const ObjectInfo& info, Duration timeout) {
+                                      const ObjectInfo& info, Duration timeout,
+                                      bool includes_parity = true) {
   const uint64_t size_bytes = info.size_bytes;
-  const uint64_t working_bytes = ComputeGetWorkingBytes(account.GetBudget(), info);
+  const uint64_t working_bytes = ComputeGetWorkingBytes(account.GetBudget(), info, includes_parity);
   if (memory.buffer.bytes.size() < size_bytes) {
     memory = {};
     ASSIGN_OR_RETURN(memory.buffer, account.AllocateBuffer(size_bytes, working_bytes, timeout));
@@ -158,20 +161,28 @@ Status RunGet(RedisSession& session, RedisArguments arguments) {
   GatewayContext& gateway = session.gateway;
   std::array<std::byte, kSmallRequestBytes> small_buffer;
   GetMemory memory{{small_buffer}};
+  bool includes_parity = true;
   for (;;) {
     ObjectInfo latest_info;
     const Result<ObjectInfo> info =
         gateway.client.GetWithAllocator(arguments[0], [&](const ObjectInfo& found) {
           latest_info = found;
-          return ProvideBuffer(session.memory, memory, found, 0s);
+          return ProvideBuffer(session.memory, memory, found, 0s, includes_parity);
         });
     if (info.GetCode() != StatusCode::kOverloaded) {
       memory.working_memory = nullptr;
       return WriteValue(session, arguments[0], MakeReply(std::move(memory.buffer), info));
     }
-    RETURN_IF_ERROR(
-        ProvideBuffer(session.memory, memory, latest_info, gateway.options.stall_timeout)
-            .GetStatus());
+    const auto wait_for_memory = [&, deadline = Clock::now() + gateway.options.stall_timeout] {
+      return ProvideBuffer(session.memory, memory, latest_info, deadline - Clock::now(),
+                           includes_parity)
+          .GetStatus();
+    };
+    // The get omits the reservation for its parity rather than fail.
+    session.memory.SetFallback(true);
+    includes_parity = includes_parity && wait_for_memory().IsOk();
+    session.memory.SetFallback(false);
+    if (!includes_parity) RETURN_IF_ERROR(wait_for_memory());
   }
 }
 

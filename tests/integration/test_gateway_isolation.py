@@ -21,6 +21,20 @@ def test_queued_set_gets_the_memory_of_its_own_pipelines_reply(start_gateway, ke
     assert pipeline.execute() == [[expected] * len(keys), True]
 
 
+def test_parity_of_a_get_does_not_cause_oom_beside_two_queued_pipelines(start_gateway, exit_stack):
+    gateway = start_gateway("--memory", "134MiB")
+    value = os.urandom(32 * MIB)
+    gateway.create_client().set("parity", value)
+    requests = b"GET parity\r\n" * 2 + encode_command(b"PING", bytes(MIB)) * 21 + b"QUIT\r\n"
+    expected = b"$%d\r\n%s\r\n" % (len(value), value) * 2
+    expected += b"$%d\r\n%s\r\n" % (MIB, bytes(MIB)) * 21 + b"+OK\r\n"
+    connections = [exit_stack.enter_context(gateway.open_socket()) for _ in range(2)]
+    for connection in connections:
+        connection.sendall(requests)
+    with concurrent.futures.ThreadPoolExecutor(2) as pool:
+        assert all(pool.map(lambda peer: peer.makefile("rb").read() == expected, connections))
+
+
 def test_unread_mget_reply_frees_the_values_that_it_has_not_sent(start_gateway):
     gateway = start_gateway("--memory", "94MiB")
     client = gateway.create_client()
