@@ -3,7 +3,9 @@
 import contextlib
 import itertools
 import os
+import re
 import socket
+import subprocess
 import sys
 
 import pytest
@@ -16,6 +18,8 @@ from harness import (
     Daemon,
     EtcdServer,
     ManualCluster,
+    assert_no_crash_report,
+    run_stripecache,
     wait_until,
 )
 
@@ -115,3 +119,25 @@ def start_gateway(shared_cluster, start_daemon, reserve_address):
 @pytest.fixture
 def gateway(start_gateway):
     return start_gateway()
+
+
+@pytest.fixture
+def run_fault_check(tmp_path):
+    """A function that runs a command of fault_check on 24 small nodes, and returns its output."""
+
+    def run_command(name, *options):
+        command = [BUILD_DIRECTORY / "bin" / "fault_check", name, "--directory", tmp_path]
+        command += ["--nodes=24", "--racks=6", "--groups=96", "--memory=48MB"]
+        command += ["--scale-divisor=32", "--keys=300", "--threads=4", "--timeout=60s", *options]
+
+        result = subprocess.run(command, capture_output=True, text=True, timeout=1200)
+
+        assert_no_crash_report(result.stderr, "fault_check")
+        for path in tmp_path.glob("logs/*"):
+            assert_no_crash_report(path.read_text(errors="replace"), path.name)
+        assert result.returncode == 0, result.stdout + result.stderr
+        assert int(re.search(r"^linearizable keys: (\d+)", result.stdout, re.MULTILINE)[1]) > 1000
+        return result.stdout
+
+    yield run_command
+    run_stripecache("cluster", "down", "--directory", tmp_path)
