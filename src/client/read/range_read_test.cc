@@ -118,6 +118,32 @@ TEST_F(RangeReadTest, DecodesOnlyTheRangeUntilNoChunkIsLeftToCheckIt) {
   EXPECT_EQ(ReadRanges({{kLargeSize - 1000, 1000}}), "hit");
 }
 
+TEST_F(RangeReadTest, HitsWithKChunksIfBothHoldersOfAnotherStall) {
+  const Record record = LocateChunks().record;
+  const ChunkId chunk{record.stripe.id, 0};
+  ObjectStore& store = std::ranges::find_if(cluster_.GetNodes(), [&](const SimulatedNode& node) {
+                         return node.member.address == GetMember(13).GetAddress();
+                       })->GetStore();
+  const auto copy = *store.AllocateChunk(record.stripe.GetChunkSize());
+  ByteSpan bytes = AsBytes(value_);
+  for (const MutableByteSpan segment : copy->segments) {
+    std::ranges::copy(bytes.first(segment.size()), segment.begin());
+    bytes = bytes.subspan(segment.size());
+  }
+  copy->block_checksums = ComputeBlockChecksums(chunk, AsConstSegments(copy->segments));
+  ASSERT_TRUE(store.InsertChunk(0, kKey, record.version, chunk, copy).IsOk());
+  GetMember(1).Crash();
+  GetMember(2).Crash();
+  const std::set holders{GetMember(0).GetAddress(), GetMember(13).GetAddress()};
+  network_.SetMessageFilter([holders](const SentMessage& message) {
+    const bool is_stalled = holders.contains(message.source) && message.payload_size > 0;
+    return is_stalled ? MessageFault{.stall_offset = 0} : MessageFault();
+  });
+  const TimePoint start_time = network_.GetTime();
+  EXPECT_EQ(ReadRanges({{10, 1000}}), "hit");
+  EXPECT_LT(network_.GetTime() - start_time, 1s) << "the read waited for repair";
+}
+
 TEST_F(RangeReadTest, RejectsBytesDecodedFromWrongParityWithValidChecksums) {
   const ChunkId parity{LocateChunks().record.stripe.id, 10};
   for (const SimulatedNode& node : cluster_.GetNodes()) {

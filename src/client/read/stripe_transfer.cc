@@ -99,8 +99,16 @@ uint64_t StripeTransfer::GetUnrequestedBytes() const {
   return plan_.GetUnrequestedBlockCount() * std::min(kBlockBytes, chunk_size_);
 }
 
+// A holder becomes requestable again with each answer for its record, even if it sends no block.
+bool StripeTransfer::LacksCheckChunk() const {
+  return !HasEnoughSources() ||
+         (failing_chunks_ != 0 && !result_ && !plan_.IsComplete() &&
+          std::popcount(sources_.GetRequestableChunks() & ~failing_chunks_) ==
+              options_.stripe.data_chunk_count);
+}
+
 void StripeTransfer::ContinueTransfer() {
-  if (!plan_.IsWholeStripe() && !HasEnoughSources()) {
+  if (!plan_.IsWholeStripe() && LacksCheckChunk()) {
     const TimePoint now = environment_.GetTime();
     if (!shortage_start_time_) shortage_start_time_ = now;
     // With exactly k chunks, only the object's checksum can verify decoded bytes.
@@ -301,6 +309,7 @@ void StripeTransfer::HandleProgress(RequestIterator request, std::optional<Statu
   const int chunk_index = request->run.chunk_index;
   const auto end_row = static_cast<uint32_t>(GetBlockCount(sink.GetVerifiedOffset()));
   const uint32_t first_row = std::exchange(request->run.first_row, end_row);
+  if (first_row < end_row) failing_chunks_ &= ~(1U << chunk_index);
   for (uint32_t row = first_row; row < end_row; ++row) {
     // The row's scratch memory may be gone.
     if (plan_.IsRowComplete(row)) {
@@ -336,6 +345,7 @@ void StripeTransfer::FailRequest(RequestIterator request, Status status) {
   environment_.CountEvent("get.failed_transfer");
   ChunkSource& source = sources_[request->source_index];
   source.has_failed = true;
+  if (!source.replica) failing_chunks_ |= 1U << source.chunk_index;
   ResponseBase failure{std::move(status)};
   owner_.RecordFailure(source.GetAddress(), failure);
   RemoveRequest(request);

@@ -118,6 +118,7 @@ class StripeTransfer final : public ScheduledTransfer {
   void HandleAssemblerEvent(const Status& status);
   void DecodeRows(uint32_t first_row, uint32_t end_row);
   void RecordError(const Status& status);
+  bool LacksCheckChunk() const;
   void ContinueAndNotify();
 
   // Defined in stripe_transfer_lateness.cc.
@@ -157,6 +158,8 @@ class StripeTransfer final : public ScheduledTransfer {
   TimePoint expectation_time_;
   // The durations of the latest requests that completed in time, each for one block.
   absl::InlinedVector<Duration, kMaxChunkCount> block_durations_;
+  // Chunks with a failed or late request to a holder since their last verified block.
+  ChunkMask failing_chunks_ = 0;
   std::optional<TimePoint> shortage_start_time_;  // Since when the sources have not sufficed.
   bool is_lateness_check_scheduled_ = false;
   Handle lateness_timer_;

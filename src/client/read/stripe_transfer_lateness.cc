@@ -138,6 +138,7 @@ void StripeTransfer::MarkLate(Request& request) {
   ChunkSource& source = sources_[request.source_index];
   source.was_late = true;
   ++source.late_request_count;
+  if (!source.replica) failing_chunks_ |= 1U << source.chunk_index;
   if (context_.state.health.RecordLateRequest(source.GetAddress(), request.request_time,
                                               environment_.GetTime())) {
     scheduler_.RecordRequestOutcome(/*is_late=*/true);
