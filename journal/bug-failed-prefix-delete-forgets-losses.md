@@ -7,5 +7,7 @@
   lost keys and values in one pass.
 - **Fix:** The client deletes the values, then the lost keys, and then sends a second listing with the appended field `removes_losses`.
   That listing invalidates no lease, because a caller may already be computing a deleted key again.
+- **Regression:** A tester found that a failure of that listing was `unavailable`, which means no effect. It is now `outcome_unknown`
+  (`PrefixDeleteThatFailsAfterItsDeletesHasAnUnknownOutcome`).
 - **Cost:** One more listing for each prefix delete. With a client or nodes of 0.3.0, the first listing still removes the markers.
 - **Test:** `LossListingTest.FailedPrefixDeleteKeepsTheLostKeysAndMarkers`; the mutation `prefix-delete-removes-losses-first`.

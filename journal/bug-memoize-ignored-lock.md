@@ -5,5 +5,5 @@
 - **Cause:** The key acquired only the locks that it had hashed.
 - **Fix:** If anything is ignored, the key also follows the variables, attributes and `dict` keys that the code names.
 - **Rejected:** Every lock inside an ignored value. A `Thread` holds one for as long as it runs.
-- **Cost:** A hit also waits for such a lock. Keys are unchanged.
+- **Cost:** A hit also waits for such a lock, even if its own caller holds it [through a helper](bug-memoize-held-lock.md). Keys are unchanged.
 - **Test:** `test_key_holds_the_lock_that_guards_the_duckdb_session`.

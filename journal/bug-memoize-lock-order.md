@@ -5,4 +5,6 @@
   thread's call waited for each other for 60 s, and the call then missed.
 - **Cause:** The key acquired the locks in the order of their addresses.
 - **Fix:** While it holds one, it waits only 50 ms for the next. It then releases them all, and starts again with the busy one.
+- **Regression:** A tester found that the key then never got two locks that were each busy for 1 s at a time. The wait now doubles with each
+  attempt (`test_key_acquires_two_locks_that_are_each_busy_for_a_second`).
 - **Test:** `test_key_does_not_deadlock_with_a_thread_that_nests_two_locks`.

@@ -135,13 +135,16 @@ def acquire_locks(locks: list[Any]) -> contextlib.ExitStack:
     """Raises TimeoutError. The order in which other threads acquire `locks` is not known.
 
     So a lock that stays busy becomes the first of a new attempt, after the others are released.
+    Each attempt waits twice as long, because several locks can be busy most of the time.
     """
     deadline = time.monotonic() + LOCK_TIMEOUT_SECONDS
+    nested_timeout = NESTED_LOCK_TIMEOUT_SECONDS
     while True:
-        timeout = max(0, deadline - time.monotonic())
         with contextlib.ExitStack() as stack:
             for index, lock in enumerate(locks):
-                if not lock.acquire(timeout=NESTED_LOCK_TIMEOUT_SECONDS if index else timeout):
+                timeout = max(0, deadline - time.monotonic())
+                if not lock.acquire(timeout=min(timeout, nested_timeout) if index else timeout):
+                    nested_timeout *= 2
                     locks = locks[index:] + locks[:index]
                     break
                 stack.callback(lock.release)

@@ -9,6 +9,7 @@ import abc
 import contextlib
 import functools
 import inspect
+import os
 import random
 import re
 import sys
@@ -185,6 +186,8 @@ class DaskGenerator(NumpyGenerator):
 
     name = "dask.random"
     advice = "call dask.array.random.seed in the function"
+    initial_state: object = None  # If enable_seed_reports created the generator.
+    is_unused_at_fork = False
 
     def get_instance(self) -> Any:
         states = getattr(sys.modules.get("dask.array.random"), "_cached_states", {})
@@ -195,7 +198,18 @@ class DaskGenerator(NumpyGenerator):
         if hasattr(module, "_cached_states") and not self.get_instance():
             state = module.RandomState(RandomState=sys.modules["numpy"].random.RandomState)
             module._cached_states.setdefault("numpy", state)
+            self.initial_state = self.read_state()
         super().enable_seed_reports()
+
+    def prepare_fork(self) -> None:
+        """In the child, reading the state could wait for the lock of a thread that has ended."""
+        has_initial_state = self.initial_state is not None
+        self.is_unused_at_fork = has_initial_state and self.read_state() == self.initial_state
+
+    def discard_unused_instance(self) -> None:
+        """Without memoize, each forked process would create its own from new entropy."""
+        if self.is_unused_at_fork:
+            sys.modules["dask.array.random"]._cached_states.pop("numpy", None)
 
 
 def has_program_seed(instance: Any) -> bool:
@@ -328,6 +342,9 @@ def separate_scheduling_draws() -> None:
 
 NUMPY_GENERATOR = NumpyGenerator()
 DASK_GENERATOR = DaskGenerator()
+os.register_at_fork(
+    before=DASK_GENERATOR.prepare_fork, after_in_child=DASK_GENERATOR.discard_unused_instance
+)
 POLARS_GENERATOR = PolarsGenerator()
 GENERATORS = {
     generator.name: generator

@@ -2,9 +2,11 @@
 
 import subprocess
 import sys
+from unittest.mock import Mock
 
 import pytest
 
+from stripecache._duckdb_state import acquire_locks
 from stripecache._library_patches import get_current_scan
 from stripecache._query_arguments import analyze_calls
 
@@ -776,6 +778,28 @@ def test_draw_of_dask_is_shared_only_without_a_seed(run_job):
     )
     first, repeated, seeded = (run_job(*case, value) for value in (0, 0, 1))
     assert first == repeated and seeded[0] == run_job(*case, 1, is_memoized=False)[0]
+
+
+@pytest.mark.parametrize("has_seed, expected_count", [(False, 2), (True, 1)])
+def test_forked_processes_share_the_numbers_of_dask_only_after_a_seed(
+    run_job, has_seed, expected_count
+):
+    require_modules("dask.array")
+    statements = """
+if VALUE: dask.array.random.seed(1)
+cache.memoize(lambda: 1).refresh()
+def draw_number(): return float(dask.array.random.random().compute(scheduler='sync'))
+NUMBERS = set()
+for _ in range(2):
+    with multiprocessing.get_context('fork').Pool(1) as pool:
+        NUMBERS.add(pool.apply(draw_number))"""
+    output = run_job("dask.array, multiprocessing", statements, "len(NUMBERS)", has_seed)
+    assert output[0] == f"{expected_count}\n"
+
+
+def test_key_acquires_two_locks_that_are_each_busy_for_a_second():
+    locks = [Mock(acquire=lambda timeout: timeout >= 1, release=lambda: None) for _ in range(2)]
+    assert acquire_locks(locks)
 
 
 def test_name_of_the_program_is_no_condition(run_job):

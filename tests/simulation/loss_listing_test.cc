@@ -226,5 +226,17 @@ TEST_F(LossListingTest, FailedPrefixDeleteKeepsTheLostKeysAndMarkers) {
   EXPECT_EQ(ListDataset().incomplete_directory, std::nullopt);
 }
 
+TEST_F(LossListingTest, PrefixDeleteThatFailsAfterItsDeletesHasAnUnknownOutcome) {
+  StartCluster(7, /*group_count=*/1);
+  WriteKey("table/0", RecordKind::kValue);
+  GetNetwork().SetMessageFilter([has_committed = false](const SentMessage& message) mutable {
+    has_committed = has_committed || message.IsRequest<CommitRequest>();
+    return MessageFault{.is_dropped = has_committed && message.IsRequest<ListRequest>()};
+  });
+  EXPECT_EQ(DeleteDataset().GetCode(), StatusCode::kOutcomeUnknown);
+  GetNetwork().SetMessageFilter(nullptr);
+  EXPECT_EQ(ListKinds(), KindMap());
+}
+
 }  // namespace
 }  // namespace stripecache

@@ -4,11 +4,21 @@
 #include <array>
 #include <memory>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "client/write/write_operation.h"
 
 namespace stripecache {
+
+// Returns the error of a call that `cause` has ended after it may have deleted keys.
+inline Status MakePartialDeleteError(const Status& cause, std::string_view progress) {
+  if (cause.GetCode() == StatusCode::kInterrupted ||
+      cause.GetCode() == StatusCode::kUnauthenticated) {
+    return cause;
+  }
+  return MakeError(StatusCode::kOutcomeUnknown, "{}: {}", progress, cause.GetMessage());
+}
 
 // Succeeds with the number of keys. A failure is kOutcomeUnknown, since some keys may be deleted.
 class BulkDeleteOperation final : public Operation<Result<uint64_t>> {
@@ -20,12 +30,8 @@ class BulkDeleteOperation final : public Operation<Result<uint64_t>> {
         keys_(std::move(keys)) {}
 
   void Abort(const Status& cause) override {
-    if (cause.GetCode() == StatusCode::kInterrupted ||
-        cause.GetCode() == StatusCode::kUnauthenticated) {
-      return Finish(cause);
-    }
-    Finish(MakeError(StatusCode::kOutcomeUnknown, "only {} of {} deletes are confirmed: {}",
-                     deleted_count_, keys_.size(), cause.GetMessage()));
+    Finish(MakePartialDeleteError(
+        cause, fmt::format("only {} of {} deletes are confirmed", deleted_count_, keys_.size())));
   }
 
  private:

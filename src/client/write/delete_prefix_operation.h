@@ -54,7 +54,9 @@ class DeletePrefixOperation final : public CompositeOperation<Result<uint64_t>> 
     lost_key_deletes_->Start([this](const Result<uint64_t>& count) {
       if (!count.IsOk()) return Finish(count.GetStatus());
       loss_removal_.Start([this](const Result<Listing>& listing) {
-        listing.IsOk() ? Finish(value_count_) : Finish(listing.GetStatus());
+        if (listing.IsOk()) return Finish(value_count_);
+        Finish(MakePartialDeleteError(listing.GetStatus(),
+                                      "the keys are deleted, but loss markers may remain"));
       });
     });
   }
