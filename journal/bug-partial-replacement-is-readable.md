@@ -11,3 +11,6 @@
   callers that have imported it already. A finalizer of the call's frame also runs after a failure, and cannot raise.
 - **Test:** `test_replacement_that_fails_after_its_first_file_raises_or_keeps_the_old_rows` in
   `test_python_filesystem_writes.py`, expected to fail.
+
+A second tester showed the same for a new dataset: after a killed `to_parquet`, pandas returned 3 of 365 partitions. A reader during the
+write also gets a part. The same argument applies. `test_new_dataset_whose_second_file_fails_is_not_readable` is expected to fail.

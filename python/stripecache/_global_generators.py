@@ -189,12 +189,16 @@ class DaskGenerator(NumpyGenerator):
     initial_state: object = None  # If enable_seed_reports created the generator.
     is_unused_at_fork = False
 
+    def get_module(self) -> Any:
+        """Dask's option array.query-planning selects one of two."""
+        return getattr(sys.modules.get("dask.array"), "random", None)
+
     def get_instance(self) -> Any:
-        states = getattr(sys.modules.get("dask.array.random"), "_cached_states", {})
+        states = getattr(self.get_module(), "_cached_states", {})
         return getattr(states.get("numpy"), "_numpy_state", None)
 
     def enable_seed_reports(self) -> None:
-        module: Any = sys.modules.get("dask.array.random")
+        module = self.get_module()
         if hasattr(module, "_cached_states") and not self.get_instance():
             state = module.RandomState(RandomState=sys.modules["numpy"].random.RandomState)
             module._cached_states.setdefault("numpy", state)
@@ -209,7 +213,7 @@ class DaskGenerator(NumpyGenerator):
     def discard_unused_instance(self) -> None:
         """Without memoize, each forked process would create its own from new entropy."""
         if self.is_unused_at_fork:
-            sys.modules["dask.array.random"]._cached_states.pop("numpy", None)
+            self.get_module()._cached_states.pop("numpy", None)
 
 
 def has_program_seed(instance: Any) -> bool:

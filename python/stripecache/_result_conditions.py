@@ -42,6 +42,16 @@ from stripecache._worker_state import make_worker_check
 TEXT_NAMES = frozenset({FORMATTED_VALUE, "format", "format_map", "getvalue", "pformat", "render"})
 # The text of an array has brackets, and that of a table has several lines.
 FORMATTED_DATA_PATTERN = re.compile(r"[\[\n]")
+ARROW_LOOKUP_NAMES = frozenset(
+    {
+        "AggregateNodeOptions",
+        "_call",
+        "aggregate",
+        "call_function",
+        "call_tabular_function",
+        "get_function",
+    }
+)
 DISPLAY_PREFIX, INPUTS_PREFIX = "d-", "i-"
 MAX_CONTENT_TYPE_LENGTH = 128
 MAX_CONDITIONS_LENGTH = MAX_CONTENT_TYPE_LENGTH - len(CONDITIONS_PARAMETER + max(FORMATS, key=len))
@@ -127,10 +137,15 @@ class ResultConditions(ResultLabels):
     def explain_arrow_functions(self) -> str | None:
         """PyArrow hides a registered function's code. Built-in ones are in pyarrow.compute."""
         hasher, compute = self.hasher, sys.modules.get("pyarrow.compute")
-        if not compute or "call_function" not in hasher.used_names:
+        if not compute or ARROW_LOOKUP_NAMES.isdisjoint(hasher.used_names):
             return None
-        for name in sorted(set(compute.list_functions()).intersection(hasher.collect_strings())):
-            is_builtin = hasattr(compute, name) or name.startswith(("hash_", "count_all"))
+        strings = set(hasher.collect_strings())
+        for name in compute.list_functions():
+            # A registered aggregate also has a grouped variant, with this prefix.
+            if strings.isdisjoint((name, f"hash_{name}")):
+                continue
+            is_grouped = compute.get_function(name).kind == "hash_aggregate"
+            is_builtin = is_grouped or hasattr(compute, name) or name == "count_all"
             if not is_builtin and name not in hasher.ignored_names:
                 return (
                     f"the code of PyArrow's registered function {name!r} is not known; identify it "

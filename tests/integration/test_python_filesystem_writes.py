@@ -16,7 +16,7 @@ import pytest
 
 from stripecache import DataLostError, RefusedError, VersionChangedError
 
-from harness import SOURCE_DIRECTORY
+from harness import SOURCE_DIRECTORY, wait_until
 
 fsspec = pytest.importorskip("fsspec")
 dask_dataframe = pytest.importorskip("dask.dataframe")
@@ -246,6 +246,25 @@ def test_concurrent_runs_of_the_documented_recovery_store_each_row_once(filesyst
 
     run_example(lambda: run_example(lambda: pd.DataFrame({"day": [1, 2], "amount": 1})))
     assert pd.read_parquet("stripecache://sales")["amount"].tolist() == [1, 1]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="PyArrow does not tell which file is the last"
+)
+def test_new_dataset_whose_second_file_fails_is_not_readable(filesystem, monkeypatch):
+    set_value, first_file_lock = filesystem._set_value, threading.Lock()
+
+    def refuse_later_files(*arguments):
+        if not first_file_lock.acquire(blocking=False):
+            wait_until(lambda: filesystem.client.list_keys("unfinished/"), "one file is saved")
+            raise RefusedError
+        set_value(*arguments)
+
+    monkeypatch.setattr(filesystem, "_set_value", refuse_later_files)
+    with pytest.raises(RefusedError):
+        write_partitions(filesystem, "unfinished", 1, "overwrite_or_ignore", [0, 1])
+    with contextlib.suppress(DataLostError, FileNotFoundError):
+        assert read_versions("unfinished") == [1, 1]
 
 
 def write_partitions(filesystem, path, version, behavior, days=(0, 1, 2), **columns):

@@ -166,6 +166,11 @@ STORED_CASES = {
         "RATE = VALUE",
         "pyarrow.compute.call_function('abs', [RATE])",
     ),
+    "builtin_arrow_aggregates": (
+        "pyarrow",
+        f"sales = {ARROW_TABLE}",
+        "sales.group_by('a').aggregate([('a', 'list'), ([], 'count_all')]).to_pylist()",
+    ),
     "arguments_in_yaml": ("yaml", "sys.argv[1:] = ['VALUE']", "yaml.safe_dump(sys.argv)"),
     "patched_class_of_a_submodule": (
         "pandas",
@@ -303,6 +308,18 @@ UNSTORED_CASES = {
         "pyarrow.compute.register_scalar_function(lambda _: pyarrow.array([VALUE]), 'rate', "
         "{'summary': '', 'description': ''}, {}, pyarrow.int64())",
         "pyarrow.compute.call_function('rate', [], length=1)",
+    ),
+    "registered_arrow_aggregate": (
+        "pyarrow.compute",
+        "pyarrow.compute.register_aggregate_function(lambda _, a: pyarrow.scalar(VALUE), "
+        "'hash_rows', {'summary': '', 'description': ''}, {'a': pyarrow.int64()}, pyarrow.int64())",
+        "pyarrow.compute.get_function('hash_rows').call([pyarrow.array([1])])",
+    ),
+    "dask_seed_with_query_planning": (
+        "dask",
+        "dask.config.set({'array.query-planning': True})\nimport dask.array\n"
+        "dask.array.random.seed(VALUE)",
+        "dask.array.random.random(2).compute().tolist()",
     ),
     "torch_seed": ("torch", "torch.manual_seed(VALUE)", "torch.rand(1).item()"),
 }
