@@ -186,7 +186,8 @@ struct ReserveRequest {
   Version version;
   uint64_t lease_id = 0;     // Not zero if the write stores the result of a leased computation.
   uint64_t chunk_bytes = 0;  // The expected size of each upload, for admission control.
-  // The leased write has uploaded its chunks. A valid witness lists the key to prefix deletes.
+  // The write has uploaded its chunks. The member lists the key to prefix deletes, unless the write
+  // has a lease of which the member is no valid witness.
   bool precedes_commit = false;
 
   STRIPECACHE_FIELDS(header, key, version, lease_id, chunk_bytes, kAppended, precedes_commit)

@@ -369,6 +369,32 @@ TEST_F(PrefixDeleteTest, SupersedesASetThatReachedOnlyAMemberOutsideItsQuorum) {
   EXPECT_FALSE(HasValue());
 }
 
+TEST_F(PrefixDeleteTest, SupersedesAPartialSetWhoseHoldersAreOutsideItsQuorum) {
+  ASSERT_TRUE(
+      narrow_state_.view.MergeMap({.parameters = parameters_, .groups = {configuration_}}).IsOk());
+  const MemberList members = GetPermutedMembers("key", configuration_.current);
+  const auto drop_requests = [&](std::span<const Member> receivers) {
+    network_.SetMessageFilter([receivers](const SentMessage& message) {
+      return MessageFault{
+          .is_dropped = std::ranges::count(receivers, message.destination, &Member::address) > 0};
+    });
+  };
+  network_.SetMessageFilter([&](const SentMessage& message) {
+    return MessageFault{.is_dropped = message.IsRequest<CommitRequest>() &&
+                                      message.destination != members[0].address};
+  });
+  write_.emplace(ClientContext{client_, narrow_state_},
+                 Write{"key", Segments(1, AsBytes("value"))});
+  write_->Start();
+  network_.RunFor(5ms);
+  write_.reset();
+  drop_requests(std::span(members).first(4));
+  DeletePrefix();
+  drop_requests(std::span(members).last(6));
+  EXPECT_FALSE(HasValue());
+  network_.SetMessageFilter(nullptr);
+}
+
 TEST_F(LeaseTest, SurvivesReplacementOfSixMembers) {
   const LeaseGrant grant = *AcquireLease();
   Reconfigure(6, 22, 10);

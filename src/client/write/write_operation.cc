@@ -31,6 +31,15 @@ Status CheckHolders(const std::vector<StripeWriter::StoredChunk>& chunks,
                    indexes.count());
 }
 
+// A prefix delete learns of an uncommitted set from the holders in its quorum.
+bool CanQuorumOmitHolders(const std::vector<StripeWriter::StoredChunk>& chunks,
+                          const GroupConfiguration& configuration) {
+  return HasQuorum(configuration, [&](IncarnationId member) {
+    return std::ranges::none_of(
+        chunks, [&](const auto& chunk) { return chunk.holder.incarnation == member; });
+  });
+}
+
 }  // namespace
 
 Status ValidateWrite(const Write& write) {
@@ -253,7 +262,9 @@ void WriteOperation::HandleUpload(const Status& status) {
                                                 EncodeRecomputeCost(write_.options.recompute_cost),
                                                 write_.options.content_type, uncompressed_bytes_});
   const bool is_delayed = environment_.GetTime() - reserve_time_ >= kMaxUnconfirmedTime;
-  write_.lease_id != 0 || is_delayed ? ConfirmReservation() : ConfirmCommit();
+  const bool is_narrow =
+      CanQuorumOmitHolders(writer_->ListStoredChunks(), *state_.view.GetConfiguration(group_));
+  write_.lease_id != 0 || is_delayed || is_narrow ? ConfirmReservation() : ConfirmCommit();
 }
 
 void WriteOperation::HandleFailedAttempt(const Status& status) {
@@ -292,8 +303,8 @@ void WriteOperation::HandleFailedAttempt(const Status& status) {
   RestartAfter(delay);
 }
 
-// The round brings the present configuration. For a leased write, a prefix delete either precedes
-// it and has ended the lease, or finds the key listed.
+// The round brings the present configuration. A later prefix delete finds the key listed, and an
+// earlier one has ended the write's lease.
 void WriteOperation::ConfirmReservation() {
   SendReservation({.key = write_.key,
                    .version = record_.version,

@@ -268,6 +268,8 @@ Result<ReserveReply> DataService::HandleReserve(const ReserveRequest& request) {
   if (request.precedes_commit) {
     // The writer can still start again, which it cannot after its commit.
     RETURN_IF_ERROR(CheckFence(group, request.version));
+    if (request.lease_id == 0)
+      RETURN_IF_ERROR(leases_.AddPendingCommit(group, {request.key, request.version}));
     uploads_.ExpectCommit(group, request.version, context_.options.maintenance.fence_delay);
   }
   return ReserveReply{previous_clock, leases_.HandleReserve(request)};

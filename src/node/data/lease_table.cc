@@ -77,6 +77,13 @@ bool LeaseTable::HandleReserve(const ReserveRequest& request) {
   return true;
 }
 
+Status LeaseTable::AddPendingCommit(GroupIndex group, const PendingCommit& commit) {
+  // A table that is full of leases must not refuse sets.
+  RETURN_IF_ERROR(AdmitEntry(commit.key, 2 * kMaxSizeBytes));
+  MergePendingCommit(group, commit);
+  return {};
+}
+
 void LeaseTable::HandleCommit(const CommitRequest& request) {
   const auto entry = grants_.find({request.header.group, request.key});
   if (entry != grants_.end()) EndGrant(entry);
@@ -214,15 +221,7 @@ Result<LeaseTable::Grant*> LeaseTable::CreateGrant(GroupIndex group, const std::
                                                    uint64_t lease_id) {
   Grant* const previous = FindGrant(group, key);
   if (previous == nullptr) {
-    const uint64_t grant_bytes = kGrantOverheadBytes + key.size();
-    if (size_bytes_ + grant_bytes > kMaxSizeBytes) {
-      EraseGrantsExpiredBefore(context_.environment.GetTime());
-    }
-    if (size_bytes_ + grant_bytes > kMaxSizeBytes) {
-      context_.environment.CountEvent("lease.table_full");
-      return MakeError(StatusCode::kOverloaded, "the lease table is full with {} grants",
-                       grants_.size());
-    }
+    RETURN_IF_ERROR(AdmitEntry(key, kMaxSizeBytes));
   }
   const GroupConfiguration* configuration = context_.groups.GetConfiguration(group);
   const Slot* slot = FindMemberSlot(configuration, context_.self);
@@ -238,6 +237,16 @@ Result<LeaseTable::Grant*> LeaseTable::CreateGrant(GroupIndex group, const std::
   const UpdateMark::Scope update(update_mark_);
   *previous = grant;
   return previous;
+}
+
+Status LeaseTable::AdmitEntry(const std::string& key, uint64_t max_size_bytes) {
+  const uint64_t grant_bytes = kGrantOverheadBytes + key.size();
+  if (size_bytes_ + grant_bytes > max_size_bytes)
+    EraseGrantsExpiredBefore(context_.environment.GetTime());
+  if (size_bytes_ + grant_bytes <= max_size_bytes) return {};
+  context_.environment.CountEvent("lease.table_full");
+  return MakeError(StatusCode::kOverloaded, "the lease table is full with {} grants",
+                   grants_.size());
 }
 
 LeaseTable::Grant& LeaseTable::InsertGrant(GroupIndex group, const std::string& key,

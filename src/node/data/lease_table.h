@@ -28,6 +28,9 @@ class LeaseTable {
   // Call for every admitted ReserveRequest. Returns ReserveReply::is_lease_valid.
   bool HandleReserve(const ReserveRequest& request);
 
+  // Makes InvalidatePrefix return a write that has no lease. Fails with kOverloaded.
+  Status AddPendingCommit(GroupIndex group, const PendingCommit& commit);
+
   // Call after every admitted CommitRequest. Ends the key's grant, which can no longer store a
   // result.
   void HandleCommit(const CommitRequest& request);
@@ -90,6 +93,8 @@ class LeaseTable {
                                    size_t max_grant_count) const;
   Grant* FindGrant(GroupIndex group, const std::string& key);
   Result<Grant*> CreateGrant(GroupIndex group, const std::string& key, uint64_t lease_id);
+  // Fails with kOverloaded if the unexpired entries and one for `key` exceed `max_size_bytes`.
+  Status AdmitEntry(const std::string& key, uint64_t max_size_bytes);
   // Ignores kMaxSizeBytes. The key must have no entry.
   Grant& InsertGrant(GroupIndex group, const std::string& key, const Grant& grant);
   // Invalidates `grant` unless a quorum of witnesses still intersects every earlier quorum.
