@@ -215,12 +215,21 @@ struct GetConfigurationRequest {
   STRIPECACHE_FIELDS(cluster_id, known)
 };
 
-// A version of `key` that a leased write may still commit.
+// A version of `key` that a write may still commit.
 struct PendingCommit {
   std::string key;
   Version version;
 
   STRIPECACHE_FIELDS(key, version)
+};
+
+// An AccessHistory that does not depend on the clock of its node.
+struct RelativeHistory {
+  uint32_t age_ticks = 0;
+  uint8_t read_count = 0;
+  bool is_read = false;
+
+  STRIPECACHE_FIELDS(age_ticks, read_count, is_read)
 };
 
 struct ReadStateReply {
@@ -235,9 +244,10 @@ struct ReadStateReply {
   bool has_witnesses = false;  // The state continues with ReadWitnessesRequest.
   // Only in the first page, because a commit turns an entry into a record.
   std::vector<PendingCommit> pending_commits;
+  std::vector<RelativeHistory> histories;  // Parallel to `records`.
 
   STRIPECACHE_FIELDS(clock, fence, floor, records, last_key, kAppended, has_losses,
-                     epoch_before_proposal, kAppended, has_witnesses, pending_commits)
+                     epoch_before_proposal, kAppended, has_witnesses, pending_commits, histories)
 };
 
 // Node to voter: reads one page of a group's state.

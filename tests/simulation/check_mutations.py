@@ -368,6 +368,18 @@ MUTATIONS = [
         "if (request.precedes_commit)",
         "if (false)",
     ),
+    Mutation(
+        "narrow-stripe-without-pending-commit",
+        "src/client/write/write_operation.cc",
+        "is_delayed || is_narrow",
+        "is_delayed || (is_narrow && false)",
+    ),
+    Mutation(
+        "transfer-without-histories",
+        "src/node/membership/state_transfer.cc",
+        "MergeHistories(context_.store, group_, page);",
+        "",
+    ),
 ]
 
 

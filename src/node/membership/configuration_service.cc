@@ -2,6 +2,7 @@
 
 #include <absl/algorithm/container.h>
 
+#include "node/eviction/history_transfer.h"
 #include "node/membership/group_table.h"
 #include "node/node_options.h"
 #include "placement/configuration.h"
@@ -178,13 +179,15 @@ void ConfigurationService::HandleReadState(const ReadStateRequest& request,
                                            context_.options.membership.transfer_page_key_count);
   const GroupVersions versions = context_.store.GetVersions(group);
   const auto entry = epochs_before_proposal_.find(group);
+  std::vector<RelativeHistory> histories = ExportHistories(context_.store, group, page.records);
   responder.SendReply(
       {versions.clock, versions.fence, versions.floor, std::move(page.records),
        std::move(page.last_key), !context_.store.GetLosses().empty(),
        entry != epochs_before_proposal_.end() ? std::optional(entry->second) : std::nullopt,
        leases_.HasWitnesses(group),
        request.start_after.empty() ? leases_.ListPendingCommits(group)
-                                   : std::vector<PendingCommit>()});
+                                   : std::vector<PendingCommit>(),
+       std::move(histories)});
 }
 
 void ConfigurationService::HandleGetMap(const GetEncodedMapRequest& /*request*/,

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <atomic>
 
+#include "node/eviction/history_transfer.h"
 #include "node/membership/group_table.h"
 #include "node/node_options.h"
 #include "placement/configuration.h"
@@ -149,6 +150,7 @@ Status StateTransfer::MergePage(const ReadStateReply& page) {
     Status status = context_.store.MergeRecord(group_, entry.key, entry.record);
     if (!status.IsOk() && status.GetCode() != StatusCode::kFenced) return status;
   }
+  MergeHistories(context_.store, group_, page);
   for (const PendingCommit& commit : page.pending_commits)
     leases_.MergePendingCommit(group_, commit);
   has_witnesses_ |= page.has_witnesses;

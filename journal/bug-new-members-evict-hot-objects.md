@@ -1,0 +1,19 @@
+# A refilled node evicted hot objects (open)
+
+**Found by** a developer (a model), from a lead in the code. Simulator only.
+
+**Symptom.** On 16 nodes that were 85% full, every fifth object was read six times. Nodes then restarted without their memory, one at a time,
+and writes added half of the capacity. They evicted none of the read objects without a restart, 9 after one, 20 after four and 50 after 16.
+LRU would evict none.
+
+**Cause.** A state transfer copied records without their access histories. To a new member, all objects were unread and equally old.
+
+**Fix.** Each page has the age and read count of its values, and the history with the most reads wins. Q members see every get of a key, so
+one of the S sources does. The learned hit rates are not copied. A new node starts from the prior, which rises with the read count.
+
+**Still open.** The same runs now evict 0, 1 and 0 hot objects. The refill itself counts as 0.85 turnovers of age, which adds up with each
+copy of a history. Restored chunks should not advance the clock in `ObjectStore::InsertChunk`. That has not been tried.
+
+**Cost.** Six appended bytes and one more lookup on each side for each transferred record.
+
+**Test.** `AccessHistoryTest`; the mutation `transfer-without-histories`. `AccessHistoryKnownIssueTest` is expected to fail.
