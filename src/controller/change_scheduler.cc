@@ -151,7 +151,7 @@ SlotPlan ChangeScheduler::PlanInheritedSlots(std::vector<std::vector<Member>>& g
 void ChangeScheduler::AddReportedSizes(PlannerInput& input) {
   for (PlannerNode& planned : input.nodes) {
     const RegisteredNode& node = registry_.GetNode(planned.member.incarnation);
-    // An earlier release reports no capacity, and an overcommitted node one above its limit.
+    // An earlier release reports no capacity.
     const uint64_t capacity_bytes = node.memory.capacity_bytes;
     planned.capacity_bytes =
         std::min(capacity_bytes > 0 ? capacity_bytes : UINT64_MAX, node.info.memory_bytes);
@@ -182,6 +182,7 @@ void ChangeScheduler::UpdatePlan() {
   // Free memory changes too often to be a reason for a new plan.
   for (PlannerNode& node : input.nodes) {
     const RegisteredNode& registered = registry_.GetNode(node.member.incarnation);
+    node.is_overcommitted = registered.memory.is_overcommitted;
     node.is_full = registered.memory.is_full;
     node.slot_sizes = registered.memory.slot_sizes;
     node.unassigned_bytes = registered.memory.unassigned_bytes;

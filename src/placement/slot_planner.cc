@@ -148,6 +148,7 @@ class Planner {
   }
 
   bool WouldRaiseOverload(GroupIndex group, NodeIndex donor, NodeIndex receiver) const {
+    if (input_.nodes[donor].is_overcommitted) return false;
     const double overload = PredictOverload(group, receiver);
     return overload > 0 && overload > GetUtilization(donor) - kMaxUtilization;
   }

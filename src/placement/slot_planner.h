@@ -31,6 +31,8 @@ struct PlannerNode {
   std::vector<SlotSize> slot_sizes;
   uint64_t unassigned_bytes = 0;
   uint64_t capacity_bytes = 0;  // The part of memory_bytes that its slots can fill.
+  // It has just lowered its memory, so capacity_bytes is inexact, and it evicts what it keeps.
+  bool is_overcommitted = false;
 
   bool operator==(const PlannerNode&) const = default;
   bool IsEligible() const { return disposition == NodeDisposition::kStaying && memory_bytes > 0; }

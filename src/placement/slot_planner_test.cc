@@ -225,6 +225,20 @@ TEST_F(SlotPlannerTest, RandomTopologiesConvergeToDistinctEligibleMembers) {
   }
 }
 
+TEST_F(SlotPlannerTest, SizesKeepNoSurplusSlotOnAnOvercommittedNode) {
+  AddRacks(1, 1, 30);
+  AddRacks(1, 1, 100);
+  input.slot_count = 1;
+  input.rack_slot_limit = 1;
+  for (PlannerNode& node : input.nodes) node.capacity_bytes = node.memory_bytes;
+  groups = {{input.nodes[0].member}, {input.nodes[1].member}};
+  input.slot_bytes = {25, 70};
+  EXPECT_TRUE(ApplyPlansUntilStable().empty());
+
+  input.nodes[0].is_overcommitted = true;
+  EXPECT_EQ(ApplyPlansUntilStable().size(), 1);
+}
+
 TEST_F(SlotPlannerTest, StalledNodeGivesUpASlotOnlyIfItFitsAndKeepsTheBalance) {
   AddRacks(3, 1);
   input.slot_count = 1;

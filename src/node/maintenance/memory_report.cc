@@ -49,7 +49,7 @@ MemoryReport BuildMemoryReport(const NodeContext& context, bool is_stalled) {
   MemoryReport report{.is_full = budget.GetSpareBytes() == 0,
                       .is_overcommitted = budget.IsOvercommitted(),
                       .is_stalled = is_stalled,
-                      .capacity_bytes = budget.GetCapacity()};
+                      .capacity_bytes = budget.GetPermanentCapacity()};
   uint64_t assigned_bytes = 0;
   for (const GroupIndex group : context.groups.GetHeldGroups()) {
     if (context.groups.IsVoter(group)) {

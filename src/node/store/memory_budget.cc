@@ -46,6 +46,12 @@ uint64_t MemoryBudget::GetCapacity() const {
   return SubtractSaturating(GetFillLimit(), limit_bytes_ / kHeadroomDivisor);
 }
 
+uint64_t MemoryBudget::GetPermanentCapacity() const {
+  if (!IsOvercommitted()) return GetCapacity();
+  return SubtractSaturating(usual_limit_bytes_,
+                            heap_reserve_bytes_ + usual_limit_bytes_ / kHeadroomDivisor);
+}
+
 uint64_t MemoryBudget::GetResidentBytes() const {
   return options_.storage.read_resident_bytes
              ? options_.storage.read_resident_bytes() + pool_.GetUsage().absent_bytes

@@ -24,6 +24,8 @@ class MemoryBudget {
   uint64_t GetLimit() const { return limit_bytes_; }
   // What the chunks and records of a node that writes have filled occupy at most.
   uint64_t GetCapacity() const;
+  // About what GetCapacity returns once an overcommit has ended.
+  uint64_t GetPermanentCapacity() const;
   uint64_t GetResidentBytes() const;
   // Measures the process. Returns false instead if it did so in the last few milliseconds.
   bool UpdateLimit(TimePoint now);
