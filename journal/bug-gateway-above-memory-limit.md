@@ -1,4 +1,4 @@
-# The gateway exceeded its memory limit
+# The gateway exceeded its memory limit (partly open)
 
 **Found by:** an independent tester (a model), gateway, as a lead.
 
@@ -31,3 +31,6 @@ table took 1.4 s instead of 0.6 s, in one run each. Near the limit, fewer `GET`s
 
 **Tests:** `test_ranges_of_a_degraded_value_stay_within_the_memory_limit`, `test_gets_of_degraded_values_stay_within_the_memory_limit`,
 and the `*ScratchLimit*` tests of the client.
+
+**Open:** One `GET` of a degraded value of 128 MiB on 7 nodes peaks at 228 to 260 MiB with `--memory 190MiB`, in five runs.
+`test_get_of_the_largest_degraded_value_stays_within_the_memory_limit` is expected to fail. A scratch limit for whole values was not tried.

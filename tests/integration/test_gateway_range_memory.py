@@ -5,6 +5,7 @@ import os
 import time
 
 import pytest
+from supervised_cluster import expect_known_issue
 
 from gateway_harness import MIB, Gateway
 from harness import wait_until
@@ -70,6 +71,24 @@ def test_gets_of_degraded_values_stay_within_the_memory_limit(
     with concurrent.futures.ThreadPoolExecutor(len(keys)) as pool:
         assert all(pool.map(lambda key: gateway.create_client().get(key) == value, keys * 3))
     assert (gateway.read_peak_memory() - idle_bytes) // MIB <= limit_mib + 8
+
+
+def test_get_of_the_largest_degraded_value_stays_within_the_memory_limit(
+    request, start_cluster, start_degraded_gateway
+):
+    cluster = start_cluster(nodes=7, memory="256MB", groups=1)
+    value = os.urandom(128 * MIB)
+    cluster.set_value("degraded", value)
+    limit_mib = 190  # Enough for the value, but not with its parity.
+    gateway = start_degraded_gateway(cluster, "degraded", 3, limit_mib)
+    idle_bytes = gateway.read_peak_memory()
+    client = gateway.create_client()
+    assert client.get("degraded") == value
+    expect_known_issue(request, "the parity of a value that barely fits has no reservation")
+    # The peak depends on the order in which the blocks arrive.
+    for _ in range(30):
+        client.get("degraded")
+        assert (gateway.read_peak_memory() - idle_bytes) // MIB <= limit_mib + 8
 
 
 def test_ranges_of_a_healthy_value_do_not_end_a_slow_reply(start_gateway):
