@@ -315,6 +315,12 @@ MUTATIONS = [
         "return reply;",
     ),
     Mutation(
+        "prefix-delete-removes-losses-first",
+        "src/node/data/data_service.cc",
+        "request.removes_losses.value_or(request.invalidates_leases)",
+        "request.invalidates_leases",
+    ),
+    Mutation(
         "unconfirmed-loss",
         "src/client/read/loss_detector.cc",
         "first_survey_->silent_nodes.empty()",
