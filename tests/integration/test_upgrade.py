@@ -266,49 +266,81 @@ def test_outage_of_unknown_length_needs_a_confirmation(released_cluster):
     assert_values_hit(cluster, cluster.values)
 
 
-@pytest.mark.parametrize("has_crashes", [False, True])
-def test_lost_files_outlast_a_rollback(request, released_cluster, has_crashes):
-    if has_crashes and read_version(RELEASED_EXECUTABLE) != "0.2.0":
-        pytest.skip("later releases have a loss table of their own")
-    cluster = released_cluster
+def reload_each_node(cluster, executable):
+    cluster.install_program(executable)
+    for node in cluster.nodes:
+        count = node.read_log().count("has moved") + 1
+        node.send_signal(signal.SIGHUP)
+        wait_for_log(node.log_path, "has moved", count)
+    cluster.wait_until_healthy()
 
-    def reload_nodes(executable):
-        cluster.install_program(executable)
-        for node in cluster.nodes:
-            count = node.read_log().count("has moved") + 1
-            node.send_signal(signal.SIGHUP)
-            wait_for_log(node.log_path, "has moved", count)
-        cluster.wait_until_healthy()
 
-    def count_records():
-        status = json.loads(cluster.run_command("status", "--json").stdout)
-        return sum(node["record_count"] for node in status["nodes"])
-
-    reload_nodes(EXECUTABLE)
-    client = stripecache.Client(cluster.address, timeout=120)
-    # Their names take several rows.
-    keys = [f"dataset-{index}/{'x' * 500}" for index in range(20)]
-    for key in keys:
-        client.set(key, b"value", 0.1)
-    wait_until(lambda: count_records() == 3 * len(cluster.values), "the tombstones are gone")
-    reload_nodes(RELEASED_EXECUTABLE)
-    client.set(keys[0], b"rewritten")
-    for index, node in enumerate(cluster.nodes if has_crashes else []):
+def crash_each_node(cluster, node_count):
+    """Requires that they run release 0.2.0, so that each restart is a new incarnation."""
+    for index, node in enumerate(cluster.nodes[:node_count]):
         registration_count = cluster.controller.read_log().count("registered at")
         node.kill()
         node.wait(timeout=120)
         cluster.nodes[index] = cluster.start_daemon(*node.args[1:], executable=cluster.program_path)
         wait_for_log(cluster.controller.log_path, "registered at", registration_count + 1)
         cluster.wait_until_healthy()
-    reload_nodes(EXECUTABLE)
+
+
+def count_records(cluster):
+    status = json.loads(cluster.run_command("status", "--json").stdout)
+    return sum(node["record_count"] for node in status["nodes"])
+
+
+def roll_back_after_expiry(cluster, keys):
+    """Returns a client."""
+    reload_each_node(cluster, EXECUTABLE)
+    client = stripecache.Client(cluster.address, timeout=120)
+    for key in keys:
+        client.set(key, b"value", 0.1)
+    wait_until(lambda: count_records(cluster) == 3 * len(cluster.values), "the tombstones are gone")
+    reload_each_node(cluster, RELEASED_EXECUTABLE)
+    return client
+
+
+@pytest.mark.parametrize("has_crashes", [False, True])
+def test_lost_files_outlast_a_rollback(released_cluster, has_crashes):
+    if has_crashes and read_version(RELEASED_EXECUTABLE) != "0.2.0":
+        pytest.skip("later releases have a loss table of their own")
+    cluster = released_cluster
+    # Their names take several rows.
+    keys = [f"dataset-{index}/{'x' * 500}" for index in range(20)]
+    keys += [f"dataset-long/{index:x>1011}" for index in range(10)]
+    client = roll_back_after_expiry(cluster, keys)
+    client.set(keys[0], b"rewritten")
+    crash_each_node(cluster, 3 if has_crashes else 0)
+    reload_each_node(cluster, EXECUTABLE)
     files = fetch_listing(client, "dataset-").files
     reasons = {file["name"]: file.get("miss_reason") for file in files}
-    if has_crashes:
-        expect_known_issue(
-            request, "that release copies no names of lost files to a restarted node"
-        )
     assert reasons == dict.fromkeys(keys, "expired") | {keys[0]: None}
-    assert count_records() == 3 * (len(cluster.values) + 1)
+    assert count_records(cluster) == 3 * (len(cluster.values) + 1)
+    assert_values_hit(cluster, store_values(cluster, 8))
+
+
+@pytest.mark.parametrize(("directory_count", "is_reload"), [(1, True), (1000, True), (1000, False)])
+def test_unnamed_losses_outlast_crashes_after_a_rollback(request, directory_count, is_reload):
+    """The names of 1,000 long keys exceed the loss table, which marks their directories instead."""
+    if read_version(RELEASED_EXECUTABLE) != "0.2.0":
+        pytest.skip("later releases have a loss table of their own")
+    cluster = request.getfixturevalue("released_cluster")
+    keys = [f"dataset-{index % directory_count}/{index:x>1000}" for index in range(1000)]
+    client = roll_back_after_expiry(cluster, keys)
+    if is_reload:
+        crash_each_node(cluster, 3)
+        reload_each_node(cluster, EXECUTABLE)
+    else:
+        cluster.install_program(EXECUTABLE)
+        crash_each_node(cluster, 3)
+    unnamed_keys = set(keys) - {file["name"] for file in fetch_listing(client, "dataset-").files}
+    directories = {key[: key.index("/") + 1] for key in unnamed_keys}
+    assert directories
+    if directory_count == 1:
+        assert fetch_listing(client, "intact/").direct_loss_time == 0
+    assert all(fetch_listing(client, directory).direct_loss_time > 0 for directory in directories)
 
 
 @pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGKILL])
@@ -322,15 +354,23 @@ def test_restart_before_the_upgrade_is_final_keeps_the_memory(
         node.send_signal(signal.SIGHUP)
     cluster.wait_for_logs("has moved")
     cluster.wait_until_healthy()
-    node = cluster.nodes[0]
-    node.send_signal(signal_number)
-    node.wait(timeout=120)
+    # A restarted 0.2.0 takes no records, so the other nodes must keep theirs.
+    keeps_records = not is_rollback or read_version(RELEASED_EXECUTABLE) != "0.2.0"
+    nodes = cluster.nodes if keeps_records else cluster.nodes[:1]
+    for node in nodes:
+        node.send_signal(signal_number)
+    for node in nodes:
+        node.wait(timeout=120)
     if is_rollback:
         cluster.install_program(RELEASED_EXECUTABLE)
-    node = cluster.start_daemon(*node.args[1:], executable=cluster.program_path)
-    wait_for_log(node.log_path, "has moved")
-    assert "inherited 0 B" not in node.read_log()
-    assert is_rollback or "new incarnation" not in node.read_log()
+    successors = [
+        cluster.start_daemon(*node.args[1:], executable=cluster.program_path) for node in nodes
+    ]
+    for node, successor in zip(nodes, successors, strict=True):
+        wait_for_log(successor.log_path, "has moved")
+        assert re.search("inherited .* of chunks", node.read_log())[0] in successor.read_log()
+        assert "inherited 0 B" not in successor.read_log()
+        assert "new incarnation" not in successor.read_log()
     cluster.wait_until_healthy()
     assert_values_hit(cluster, cluster.values)
 

@@ -33,6 +33,12 @@ bool StorePieces(const LossTable& losses, GroupStore& archive) {
 
 Status ObjectStore::ArchiveLosses() {
   if (losses_.empty()) return {};
+  RETURN_IF_ERROR(StoreLocalArchive());
+  StoreLossRecords();
+  return {};
+}
+
+Status ObjectStore::StoreLocalArchive() {
   if (StorePieces(losses_, groups_.GetOrCreateGroup(kArchiveGroup))) return {};
   // A much shorter table says that any key may have been lost.
   LossTable summary;
@@ -46,6 +52,7 @@ Status ObjectStore::ArchiveLosses() {
 }
 
 void ObjectStore::DropLossArchive() {
+  EraseLossRecords();
   const std::unique_ptr<GroupStore> archive = groups_.ExtractGroup(kArchiveGroup);
   for (bool is_empty = archive == nullptr; !is_empty;) {
     WorkBudget budget;
@@ -58,11 +65,12 @@ void ObjectStore::RestoreArchivedLosses() {
   for (size_t index = 0; const auto piece = FindEntry(kArchiveGroup, GetPieceKey(index)); ++index) {
     bytes += piece->extension;
   }
-  DropLossArchive();
-  if (bytes.empty()) return;
   ByteReader reader(bytes);
   // The entries before a missing piece are still true.
-  std::ignore = losses_.AdoptInventory(reader);
+  if (!bytes.empty()) std::ignore = losses_.AdoptInventory(reader);
+  MergeStoredLossRecords();
+  DropLossArchive();
+  if (bytes.empty()) return;
   for (const auto& entry : groups_) {
     std::vector<std::string> rewritten_keys;
     losses_.VisitKeys(entry.first, "", [&](LostKey key) {

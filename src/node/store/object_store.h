@@ -45,6 +45,10 @@ struct GroupPage {
   STRIPECACHE_FIELDS(records, chunks, last_key)
 };
 
+// Of the tombstones in loss_records.cc. No floor reaches it, so release 0.2 never drops them.
+// MergeRecord does not store them.
+inline constexpr Version kLossRecordVersion{UINT32_MAX, 1, 0x4f1d'93b7'c25e'680a};
+
 struct VoterChecksums {
   GroupIndex group = 0;
   std::optional<GroupChecksums> checksums;  // Absent if the group was never written.
@@ -209,7 +213,12 @@ class ObjectStore {
   uint32_t GetTimeSeconds() const;
   Duration GetWallTime() const { return environment_.GetWallTime().time_since_epoch(); }
   void ShrinkLossTable();
+  Status StoreLocalArchive();
   void RestoreArchivedLosses();
+  void StoreLossRecords();
+  void MergeLossRecord(GroupIndex group, std::string_view key, const Record& record);
+  void MergeStoredLossRecords();
+  void EraseLossRecords();
   void ConvertKeysToLosses(GroupIndex group);
   // If memory is short, ends grace periods and starts eviction and compaction.
   void ReclaimMemory();

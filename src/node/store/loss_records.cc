@@ -1,0 +1,143 @@
+// The methods that copy a LossTable into tombstones of its groups. Unlike the rows of
+// loss_archive.cc, release 0.2 replicates these, so they outlast its restarts and new members.
+
+#include <xxhash.h>
+
+#include <algorithm>
+
+#include "node/store/object_store.h"
+#include "stripecache/client.h"
+
+namespace stripecache {
+namespace {
+
+// A key has kKeyPrefix, an ItemType, the hash of a name, and that name's first kMaxNameBytes. The
+// extension is the item with the rest of the name.
+constexpr std::string_view kKeyPrefix = "\x01stripecache-loss\x01";
+constexpr size_t kNameOffset = kKeyPrefix.size() + 1 + sizeof(uint64_t);
+constexpr size_t kMaxNameBytes = kMaxKeyBytes - kNameOffset;
+
+// The last two have only a time. kIncomplete says that some of the group's losses have no record.
+enum class ItemType : char { kKey = 'k', kMarker = 'm', kReset = 'r', kIncomplete = 'i' };
+
+std::string MakeRecordKey(ItemType type, std::string_view name = "") {
+  return fmt::format("{}{}{}{}", kKeyPrefix, static_cast<char>(type),
+                     Serialize(uint64_t{XXH3_64bits(name.data(), name.size())}),
+                     name.substr(0, kMaxNameBytes));
+}
+
+// These return false if memory is exhausted.
+bool StoreRecord(GroupStore& store, const std::string& key, std::string extension) {
+  return store.ReplaceEntry(key, store.FindEntry(key),
+                            {.version = kLossRecordVersion, .kind = RecordKind::kDeleted},
+                            std::move(extension));
+}
+
+template <typename Item>
+bool StoreItems(GroupStore& store, ItemType type, const std::vector<Item>& items,
+                std::string Item::*name) {
+  return std::ranges::all_of(items, [&](Item item) {
+    const std::string key = MakeRecordKey(type, item.*name);
+    (item.*name).erase(0, kMaxNameBytes);
+    return StoreRecord(store, key, Serialize(item));
+  });
+}
+
+// Also returns false if the group has more than `max_marker_count` markers.
+bool StoreGroupLosses(const LossTable& losses, GroupIndex group, GroupStore& store,
+                      size_t max_marker_count) {
+  const Duration reset_time = losses.GetResetTime(group);
+  if (reset_time > 0s &&
+      !StoreRecord(store, MakeRecordKey(ItemType::kReset), Serialize(reset_time)))
+    return false;
+  size_t marker_count = 0;
+  for (std::optional<LossCursor> cursor(std::in_place); cursor;) {
+    const LossPage page = losses.ReadPage(group, *cursor);
+    marker_count += page.markers.size();
+    if (!StoreItems(store, ItemType::kKey, page.keys, &LostKey::key) ||
+        marker_count > max_marker_count ||
+        !StoreItems(store, ItemType::kMarker, page.markers, &LossMarker::prefix)) {
+      return false;
+    }
+    cursor = page.next_cursor;
+  }
+  return true;
+}
+
+std::vector<std::string> ListRecordKeys(const GroupStore& store) {
+  std::vector<std::string> keys;
+  store.VisitEntries(kKeyPrefix, [&](const EntryView& entry) {
+    if (entry.version == kLossRecordVersion && entry.kind == RecordKind::kDeleted)
+      keys.emplace_back(entry.key);
+    return entry.key.starts_with(kKeyPrefix);
+  });
+  return keys;
+}
+
+}  // namespace
+
+void ObjectStore::StoreLossRecords() {
+  // The members of a group have different markers, and each will store those of all.
+  constexpr uint64_t kLimitBytesPerMarker = 512;
+  constexpr uint64_t kMinMarkerCount = 16;
+  const uint64_t total_marker_count =
+      LossTable::GetLimitBytes(totals_.chunk_bytes) / kLimitBytesPerMarker;
+  const std::string incomplete_key = MakeRecordKey(ItemType::kIncomplete);
+  std::vector<std::pair<GroupIndex, GroupStore*>> real_groups;
+  for (const auto& [group, store] : groups_) {
+    if (group < kMaxGroupCount) real_groups.emplace_back(group, store.get());
+  }
+  // These records are first, because the others may exhaust the memory.
+  for (const auto& entry : real_groups)
+    StoreRecord(*entry.second, incomplete_key, Serialize(GetWallTime()));
+  for (const auto& [group, store] : real_groups) {
+    if (!StoreGroupLosses(losses_, group, *store,
+                          std::max(kMinMarkerCount, total_marker_count / groups_.size())))
+      continue;
+    if (auto entry = store->FindEntry(incomplete_key))
+      store->EraseEntry(incomplete_key, *std::move(entry));
+  }
+}
+
+void ObjectStore::MergeLossRecord(GroupIndex group, std::string_view key, const Record& record) {
+  if (key.size() < kNameOffset) return;
+  const std::string_view name_start = key.substr(kNameOffset);
+  ByteReader reader(record.extension);
+  LossPage page;
+  if (const ItemType type{key[kKeyPrefix.size()]}; type == ItemType::kKey) {
+    if (!reader.ReadFields(page.keys.emplace_back())) return;
+    page.keys[0].key.insert(0, name_start);
+  } else if (type == ItemType::kMarker) {
+    if (!reader.ReadFields(page.markers.emplace_back())) return;
+    page.markers[0].prefix.insert(0, name_start);
+  } else if (!reader.ReadFields(page.reset_time)) {
+    return;
+  }
+  MergeLosses(group, page);
+}
+
+void ObjectStore::MergeStoredLossRecords() {
+  // A group whose losses the node already has needs no kIncomplete, which fails all older datasets.
+  std::vector<std::pair<GroupIndex, std::vector<std::string>>> keys_by_group;
+  for (const auto& [group, store] : groups_) {
+    std::vector<std::string> keys = ListRecordKeys(*store);
+    if (keys.empty()) continue;
+    if (const LossPage page = losses_.ReadPage(group, {});
+        !page.keys.empty() || !page.markers.empty() || page.next_cursor) {
+      std::erase(keys, MakeRecordKey(ItemType::kIncomplete));
+    }
+    keys_by_group.emplace_back(group, std::move(keys));
+  }
+  for (const auto& [group, keys] : keys_by_group) {
+    for (const std::string& key : keys) MergeLossRecord(group, key, GetRecord(group, key));
+  }
+}
+
+void ObjectStore::EraseLossRecords() {
+  for (const auto& [group, store] : groups_) {
+    for (const std::string& key : ListRecordKeys(*store))
+      store->EraseEntry(key, *store->FindEntry(key));
+  }
+}
+
+}  // namespace stripecache
