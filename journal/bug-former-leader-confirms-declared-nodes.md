@@ -1,4 +1,4 @@
-# A former leader confirmed nodes that its successor had declared dead
+# A former leader confirmed nodes that its successor had declared dead (partly open)
 
 **Found by** an independent tester (a model), recovery. The declared nodes restarted on the former leader's side of a partition, and 12 of 12 gets were stale.
 
@@ -6,6 +6,11 @@
 
 **Fix.** It ignores them only if its store has an election, a granted renewal started within 3 s, and no two renewals of its term were 20 s apart, which a rival needs for such a reset.
 
-**Cost.** With a state file, or after such a gap, a group whose members were all down for over 20 s waits while 2m+1 other nodes are silent, until they return, are declared dead or reach `--dead-timeout`.
+A second tester made the former leader run slowly. Nodes then stayed reachable for it, because it counts silence in ticks. Their reports must now be under 2.5 s old by the clock.
 
-**Test.** `LeaderThatMayHaveHadARivalConfirmsNoNodeWhileEnoughForAResetAreSilent`.
+**Cost.** With a state file, or after such a gap, a group whose members were all down for over 20 s, or restarted from 0.3.0, waits while 2m+1 other nodes are silent, until they return, are declared dead or reach `--dead-timeout`.
+
+**Open, with no attempt.** If the partition refuses connections, the former leader takes the new members for `dead`, and confirms the declared nodes.
+Counting `dead` nodes too would make every restart wait for `declare-dead` once 2m+1 nodes have ended.
+
+**Tests.** `LeaderThatMayHaveHadARivalConfirmsNoNodeWhileEnoughForAResetAreSilent`, `SlowLeaderDoesNotCountOldReportsAsAnswers`, and `ResumptionKnownIssueTest.FormerLeaderBehindARejectingFirewallConfirmsNoNode`.

@@ -13,6 +13,6 @@ The same script then lost no object.
 **Limit,** from reading the code. A state transfer uses no relay. It still waits if the new member reaches fewer than S members, but one of
 the peers that it pings, and most of its observers reach it.
 
-**Cost.** That fault now moves the node's chunks, although clients could still use it.
+**Cost.** That fault now moves the node's chunks, although clients could still use it. A nearly full cache then [evicts](bug-blocked-outgoing-links.md).
 
 **Test.** `PartialFailureTest.NodeThatReachesNoPeerIsReplacedAndBlocksNoDrain`.

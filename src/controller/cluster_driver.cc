@@ -119,9 +119,12 @@ void ClusterDriver::ReleaseSavedResets(uint64_t reset_revision) {
 bool ClusterDriver::MayLackReset(bool is_elected) const {
   // The silent nodes may be all members of a generation that another term has started. A report
   // rules out the earlier terms, and the election the later ones.
+  constexpr Duration kMaxReportAge = 2500ms;  // A confirmation takes a node 3 s.
+  const TimePoint min_report_time = environment_.GetTime() - kMaxReportAge;
   const size_t silent_count = absl::c_count_if(registry_.GetNodes(), [&](const auto& node) {
     return !node.IsDead() && !node.is_superseded && !node.is_draining &&
-           !(node.has_reported && (is_elected || node.IsReachable()));
+           !(node.has_reported &&
+             (is_elected || (node.IsReachable() && node.report_time > min_report_time)));
   });
   if (silent_count >= GetMinSlotCount(parameters_)) return true;
   return absl::c_any_of(drivers_, [this](const GroupDriver& driver) {

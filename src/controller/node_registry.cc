@@ -220,6 +220,7 @@ void NodeRegistry::RecordLiveness(RegisteredNode& node, const SelfReport& report
   node.is_failure_confirmed = false;
   node.needs_probe = false;
   node.has_reported = true;
+  node.report_time = environment_.GetTime();
   node.may_have_inherited_chunks = report.has_inherited_chunks;
   node.predecessors = report.predecessors;
   for (const IncarnationId incarnation : report.predecessors) {

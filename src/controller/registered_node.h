@@ -28,6 +28,7 @@ struct RegisteredNode : StoredNode {
   // A call to the node failed, so its heartbeats count only after it has answered a probe.
   bool needs_probe = false;
   bool has_reported = false;  // In this term. Until then, its stored state may be outdated.
+  TimePoint report_time;      // Of the latest report. Unlike `silence`, it ages during a pause.
   bool has_map = false;       // Only then can it complete a state transfer without the controller.
   bool is_joining = false;    // It has not yet received its share of the slots.
   bool is_stopping = false;

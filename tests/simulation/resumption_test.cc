@@ -489,6 +489,45 @@ TEST_F(ResumptionTest, LeaderThatMayHaveHadARivalConfirmsNoNodeWhileEnoughForARe
   }
 }
 
+TEST_F(ResumptionTest, SlowLeaderDoesNotCountOldReportsAsAnswers) {
+  StartCluster(7, 1);
+  CrashNodes(7);
+  while (cluster->GetNodes().size() < 14) cluster->AddNode();
+  GetNetwork().RunFor(30s);
+  GetController().store->DisableElection();
+  for (size_t index = 7; index < 14; ++index) GetNode(index).process->Pause();
+  GetNetwork().RunFor(10ms);
+  SimulatedProcess& controller = *GetController().process;
+  controller.Pause();
+  GetNetwork().RunFor(30s);
+  RestartNodes();
+  for (int count = 0; count < 30; ++count) {
+    controller.Pause();
+    GetNetwork().RunFor(500ms);
+    controller.Resume();
+    GetNetwork().RunFor(10ms);
+  }
+  EXPECT_FALSE(HasHit(*client));
+}
+
+// See journal/bug-former-leader-confirms-declared-nodes.md.
+TEST_F(ResumptionKnownIssueTest, FormerLeaderBehindARejectingFirewallConfirmsNoNode) {
+  StartCluster(7, 1);
+  CrashNodes(7);
+  while (cluster->GetNodes().size() < 14) cluster->AddNode();
+  GetNetwork().RunFor(30s);
+  GetController().store->SetLeadership(Status(StatusCode::kUnavailable, "no reply"));
+  for (size_t index = 7; index < 14; ++index) {
+    GetNode(index).process->Pause();
+    GetNetwork().RejectLink(GetController().process->GetAddress(), GetNode(index).member.address,
+                            ConnectionError::kRefused);
+  }
+  GetNetwork().RunFor(30s);
+  RestartNodes();
+  const bool has_hit = HasHit(*client);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_hit), "has_hit");
+}
+
 TEST_F(ResumptionTest, DeclaredMembersThatReturnDuringAPollKeepEveryObject) {
   for (Duration delay = 0s; delay < 1s; delay += 100ms) {
     SCOPED_TRACE(ToSeconds(delay));
