@@ -3,6 +3,7 @@
 - **Found by:** independent tester (a model), Python.
 - **Symptom:** After an edit of a function for `register_scalar_function`, a memoized `call_function` returned the old result.
 - **Cause:** PyArrow's native registry does not expose the function.
-- **Fix:** A call is not stored if its code uses `call_function`, `get_function`, `aggregate` or a similar lookup, and has the name of a registered function in a string.
-- **Cost:** To be stored, such a call needs that name in `ignore`.
-- **Test:** The `registered_arrow_*` and `builtin_arrow_*` cases in `test_python_memoize_inputs.py`.
+- **Fix:** A call is not stored if a string or a PyArrow expression in its key has the name of a registered function.
+- **Failed attempt:** That rule first applied only to code that names `call_function` or a similar lookup. A tester evaded it with an alias, a `partial` and global objects.
+- **Cost:** To be stored, such a call needs that name in `ignore`, even if the string only names a column.
+- **Test:** The `registered_arrow_*` and `builtin_arrow_*` cases and `test_indirect_use_of_a_registered_arrow_function_is_not_shared` in `test_python_memoize_inputs.py`.

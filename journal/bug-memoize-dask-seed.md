@@ -7,3 +7,5 @@
 - **Regression:** A tester found that forked workers inherited that generator, and so drew equal numbers. A child now discards it if it is
   unused (`test_forked_processes_share_the_numbers_of_dask_only_after_a_seed`).
 - **Test:** `dask_seed`, `dask_seed_in_the_function` and `test_draw_of_dask_is_shared_only_without_a_seed` in `test_python_memoize_inputs.py`.
+- **Later find:** With `array.query-planning`, Dask has two such modules, and only one was observed. Each now has its own generator
+  (`test_seed_of_the_dask_submodule_counts_with_query_planning`).

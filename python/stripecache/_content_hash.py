@@ -98,6 +98,8 @@ class ContentHasher(ReferenceHasher):
         super().write_instance(value)
         if find_describer(type(value))[0] is describe_polars_plan:  # type: ignore[arg-type]
             self.polars_plans.append(value)
+        if type(value) is getattr(sys.modules.get("pyarrow.compute"), "Expression", None):
+            self.strings += re.findall(r"(\w+)\(", str(value))  # The names of its functions.
 
     def write_user_definition(self, definition: Any) -> None:
         key = id(definition), self.ignored_names

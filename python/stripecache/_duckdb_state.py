@@ -134,7 +134,8 @@ def list_database_objects() -> set[str]:
 def acquire_locks(locks: list[Any]) -> contextlib.ExitStack:
     """Raises TimeoutError. The order in which other threads acquire `locks` is not known.
 
-    So a lock that stays busy becomes the first of a new attempt, after the others are released.
+    So if a lock stays busy, this releases the others and waits for it before a new attempt. All
+    attempts use one order, because concurrent calls with different orders would block each other.
     Each attempt waits twice as long, because several locks can be busy most of the time.
     """
     deadline = time.monotonic() + LOCK_TIMEOUT_SECONDS
@@ -145,7 +146,9 @@ def acquire_locks(locks: list[Any]) -> contextlib.ExitStack:
                 timeout = max(0, deadline - time.monotonic())
                 if not lock.acquire(timeout=min(timeout, nested_timeout) if index else timeout):
                     nested_timeout *= 2
-                    locks = locks[index:] + locks[:index]
+                    stack.close()
+                    if lock.acquire(timeout=max(0, deadline - time.monotonic())):
+                        lock.release()
                     break
                 stack.callback(lock.release)
             else:

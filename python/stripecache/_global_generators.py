@@ -216,6 +216,16 @@ class DaskGenerator(NumpyGenerator):
             self.get_module()._cached_states.pop("numpy", None)
 
 
+class DaskSubmoduleGenerator(DaskGenerator):
+    """With array.query-planning, an import from dask.array.random still gets the other module."""
+
+    name = "dask.array.random"
+
+    def get_module(self) -> Any:
+        module = sys.modules.get(self.name)
+        return None if module is super().get_module() else module
+
+
 def has_program_seed(instance: Any) -> bool:
     """`instance` is a numpy.random.RandomState."""
     bit_generator = instance._bit_generator
@@ -345,16 +355,17 @@ def separate_scheduling_draws() -> None:
 
 
 NUMPY_GENERATOR = NumpyGenerator()
-DASK_GENERATOR = DaskGenerator()
-os.register_at_fork(
-    before=DASK_GENERATOR.prepare_fork, after_in_child=DASK_GENERATOR.discard_unused_instance
-)
+DASK_GENERATORS = (DaskGenerator(), DaskSubmoduleGenerator())
+for dask_generator in DASK_GENERATORS:
+    os.register_at_fork(
+        before=dask_generator.prepare_fork, after_in_child=dask_generator.discard_unused_instance
+    )
 POLARS_GENERATOR = PolarsGenerator()
 GENERATORS = {
     generator.name: generator
     for generator in (
         NUMPY_GENERATOR,
-        DASK_GENERATOR,
+        *DASK_GENERATORS,
         StandardGenerator(),
         POLARS_GENERATOR,
         TorchGenerator(),
@@ -374,8 +385,8 @@ class DrawObserver:
         self.drawn_generators: set[GlobalGenerator] = set()
 
     def record_initial_states(self) -> None:
-        NUMPY_GENERATOR.enable_seed_reports()
-        DASK_GENERATOR.enable_seed_reports()
+        for generator in NUMPY_GENERATOR, *DASK_GENERATORS:
+            generator.enable_seed_reports()
         separate_scheduling_draws()
         self.initial_states = {x: x.read_state() for x in GENERATORS.values()}
         self.seeded_generators.update(x for x in GENERATORS.values() if x.is_seeded())

@@ -42,16 +42,6 @@ from stripecache._worker_state import make_worker_check
 TEXT_NAMES = frozenset({FORMATTED_VALUE, "format", "format_map", "getvalue", "pformat", "render"})
 # The text of an array has brackets, and that of a table has several lines.
 FORMATTED_DATA_PATTERN = re.compile(r"[\[\n]")
-ARROW_LOOKUP_NAMES = frozenset(
-    {
-        "AggregateNodeOptions",
-        "_call",
-        "aggregate",
-        "call_function",
-        "call_tabular_function",
-        "get_function",
-    }
-)
 DISPLAY_PREFIX, INPUTS_PREFIX = "d-", "i-"
 MAX_CONTENT_TYPE_LENGTH = 128
 MAX_CONDITIONS_LENGTH = MAX_CONTENT_TYPE_LENGTH - len(CONDITIONS_PARAMETER + max(FORMATS, key=len))
@@ -137,7 +127,7 @@ class ResultConditions(ResultLabels):
     def explain_arrow_functions(self) -> str | None:
         """PyArrow hides a registered function's code. Built-in ones are in pyarrow.compute."""
         hasher, compute = self.hasher, sys.modules.get("pyarrow.compute")
-        if not compute or ARROW_LOOKUP_NAMES.isdisjoint(hasher.used_names):
+        if not compute:
             return None
         strings = set(hasher.collect_strings())
         for name in compute.list_functions():

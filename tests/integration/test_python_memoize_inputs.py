@@ -356,6 +356,26 @@ def test_result_is_shared_only_with_the_same_input(run_job, name):
     assert first == repeated and other[0] != first[0]
 
 
+@pytest.mark.parametrize(
+    "reference, expression",
+    [
+        ("pyarrow.compute.get_function('scale')", "scale.call([pyarrow.array([1])])"),
+        ("pyarrow.compute.call_function", "scale('scale', [pyarrow.array([1])])"),
+        ("pyarrow.compute.Expression._call('scale', [column])", f"{RANGE}.filter(scale == 2)"),
+    ],
+    ids=["function", "alias", "expression"],
+)
+def test_indirect_use_of_a_registered_arrow_function_is_not_shared(run_job, reference, expression):
+    require_modules("pyarrow.compute")
+    statements = f"""
+pyarrow.compute.register_scalar_function(lambda _, a: pyarrow.compute.multiply(a, VALUE), 'scale',
+    dict(summary='', description=''), dict(a=pyarrow.int64()), pyarrow.int64())
+column = pyarrow.compute.field('a')
+scale = {reference}"""
+    first, other = (run_job("pyarrow.compute", statements, expression, value) for value in (1, 2))
+    assert other[0] != first[0]
+
+
 @pytest.mark.parametrize("name", UNSTORED_CASES)
 def test_result_of_an_unknown_input_is_not_shared(run_job, name):
     require_modules(UNSTORED_CASES[name][0])
@@ -797,6 +817,16 @@ def test_draw_of_dask_is_shared_only_without_a_seed(run_job):
     assert first == repeated and seeded[0] == run_job(*case, 1, is_memoized=False)[0]
 
 
+def test_seed_of_the_dask_submodule_counts_with_query_planning(run_job):
+    require_modules("dask.array")
+    statements = """
+dask.config.set({'array.query-planning': True})
+from dask.array.random import random, seed
+seed(VALUE)"""
+    first, other = (run_job("dask", statements, "random(2).compute()", value) for value in (1, 2))
+    assert other[0] != first[0]
+
+
 @pytest.mark.parametrize("has_seed, expected_count", [(False, 2), (True, 1)])
 def test_forked_processes_share_the_numbers_of_dask_only_after_a_seed(
     run_job, has_seed, expected_count
@@ -817,6 +847,21 @@ for _ in range(2):
 def test_key_acquires_two_locks_that_are_each_busy_for_a_second():
     locks = [Mock(acquire=lambda timeout: timeout >= 1, release=lambda: None) for _ in range(2)]
     assert acquire_locks(locks)
+
+
+def test_concurrent_keys_acquire_two_locks_after_one_was_busy(run_job):
+    statements = """
+stripecache._duckdb_state.LOCK_TIMEOUT_SECONDS = 5
+locks = [threading.Lock(), threading.Lock()]
+def read_session():
+    with stripecache._duckdb_state.lock_session(locks):
+        time.sleep(0.01)
+with concurrent.futures.ThreadPoolExecutor(32) as pool, locks[1]:
+    futures = [pool.submit(read_session) for _ in range(32)]
+    time.sleep(0.8)  # About half of the threads fail an attempt.
+TIMEOUT_COUNT = sum(future.exception() is not None for future in futures)"""
+    modules = "concurrent.futures, stripecache._duckdb_state, threading, time"
+    assert run_job(modules, statements, "TIMEOUT_COUNT", 1)[0] == "0\n"
 
 
 def test_name_of_the_program_is_no_condition(run_job):
