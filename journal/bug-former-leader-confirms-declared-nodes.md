@@ -10,7 +10,11 @@ A second tester made the former leader run slowly. Nodes then stayed reachable f
 
 **Cost.** With a state file, or after such a gap, a group whose members were all down for over 20 s, or restarted from 0.3.0, waits while 2m+1 other nodes are silent, until they return, are declared dead or reach `--dead-timeout`.
 
-**Open, with no attempt.** If the partition refuses connections, the former leader takes the new members for `dead`, and confirms the declared nodes.
-Counting `dead` nodes too would make every restart wait for `declare-dead` once 2m+1 nodes have ended.
+**Refused connections.** If the partition refuses connections, the former leader took the new members for `dead`, and confirmed the declared nodes.
+A leader whose etcd election is in doubt now exempts only nodes that are proven dead. Its restarted groups then wait for `declare-dead` if 2m+1 nodes have ended.
 
-**Tests.** `LeaderThatMayHaveHadARivalConfirmsNoNodeWhileEnoughForAResetAreSilent`, `SlowLeaderDoesNotCountOldReportsAsAnswers`, and `ResumptionKnownIssueTest.FormerLeaderBehindARejectingFirewallConfirmsNoNode`.
+**Open.** Two controllers with separate state files still have that last case, because nothing tells one of the other. The same rule for them
+would make every long restart wait for `declare-dead` once 2m+1 nodes have ended.
+
+**Tests.** `LeaderThatMayHaveHadARivalConfirmsNoNodeWhileEnoughForAResetAreSilent`, `SlowLeaderDoesNotCountOldReportsAsAnswers` and
+`FormerLeaderBehindARejectingFirewallConfirmsNoNode`. `ResumptionKnownIssueTest.FormerLeaderWithAStateFileConfirmsNoNode` is expected to fail.

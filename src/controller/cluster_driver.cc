@@ -116,15 +116,18 @@ void ClusterDriver::ReleaseSavedResets(uint64_t reset_revision) {
                 [&](const auto& entry) { return entry.second <= reset_revision; });
 }
 
-bool ClusterDriver::MayLackReset(bool is_elected) const {
+bool ClusterDriver::MayLackReset(ElectionState election) const {
   // The silent nodes may be all members of a generation that another term has started. A report
   // rules out the earlier terms, and the election the later ones.
   constexpr Duration kMaxReportAge = 2500ms;  // A confirmation takes a node 3 s.
   const TimePoint min_report_time = environment_.GetTime() - kMaxReportAge;
   const size_t silent_count = absl::c_count_if(registry_.GetNodes(), [&](const auto& node) {
-    return !node.IsDead() && !node.is_superseded && !node.is_draining &&
-           !(node.has_reported &&
-             (is_elected || (node.IsReachable() && node.report_time > min_report_time)));
+    // A firewall between this leader and a rival can refuse the connections to running nodes.
+    const bool is_dead =
+        election == ElectionState::kPossibleRival ? node.is_proven_dead : node.IsDead();
+    return !is_dead && !node.is_superseded && !node.is_draining &&
+           !(node.has_reported && (election == ElectionState::kSoleLeader ||
+                                   (node.IsReachable() && node.report_time > min_report_time)));
   });
   if (silent_count >= GetMinSlotCount(parameters_)) return true;
   return absl::c_any_of(drivers_, [this](const GroupDriver& driver) {

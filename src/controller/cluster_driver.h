@@ -13,6 +13,7 @@
 #include "controller/group_recovery.h"
 #include "controller/map_publisher.h"
 #include "controller/node_registry.h"
+#include "controller/state_store.h"
 #include "controller/term.h"
 #include "protocol/control_messages.h"
 
@@ -40,8 +41,7 @@ class ClusterDriver {
   // Call once the store has the result of ExportMap at `reset_revision`.
   void ReleaseSavedResets(uint64_t reset_revision);
   // Whether a reset on `declare-dead` may exist that the published map lacks.
-  // `is_elected` is Controller::IsSoleLeader.
-  bool MayLackReset(bool is_elected) const;
+  bool MayLackReset(ElectionState election) const;
 
   // Adopts those of `configurations` that are newer.
   void AdoptConfigurations(std::vector<GroupConfiguration> configurations);

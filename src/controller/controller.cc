@@ -164,7 +164,8 @@ void Controller::RegisterHandlers() {
           environment_.GetTime() + kRecentHeartbeatDuration;
     }
     if (!AdmitOrReject(responder)) return;
-    const Result<HeartbeatReply> reply = leader_->HandleHeartbeat(request.report, IsSoleLeader());
+    const Result<HeartbeatReply> reply =
+        leader_->HandleHeartbeat(request.report, GetElectionState());
     return reply.IsOk() ? responder.SendReply(*reply) : responder.SendError(reply.GetStatus());
   });
   dispatcher_.RegisterHandler<ReleaseSourcesNotice>([this](const auto& notice, const auto&) {
@@ -204,11 +205,13 @@ void Controller::StartStoreCycle() {
       std::bind_front(&Controller::HandleLeadership, this, environment_.GetTime()));
 }
 
-bool Controller::IsSoleLeader() const {
+ElectionState Controller::GetElectionState() const {
+  if (!store_.HasElection()) return ElectionState::kNoElection;
   // Shorter than etcd's lease. store_status_ alone is outdated after a pause of this process.
   constexpr Duration kMaxRenewalAge = 3s;
-  return store_.HasElection() && store_status_.IsOk() && !yield_start_time_ && !has_renewal_gap_ &&
-         environment_.GetTime() < renewal_time_ + kMaxRenewalAge;
+  const bool is_sole_leader = store_status_.IsOk() && !yield_start_time_ && !has_renewal_gap_ &&
+                              environment_.GetTime() < renewal_time_ + kMaxRenewalAge;
+  return is_sole_leader ? ElectionState::kSoleLeader : ElectionState::kPossibleRival;
 }
 
 void Controller::HandleLeadership(TimePoint request_time, const Result<bool>& is_elected) {

@@ -69,8 +69,7 @@ class Controller {
   // One cycle of store calls: acquire the leadership, then load or save the state if necessary.
   void StartStoreCycle();
   void HandleLeadership(TimePoint request_time, const Result<bool>& is_elected);
-  // Whether no other controller can have reset a group on `declare-dead` since the term started.
-  bool IsSoleLeader() const;
+  ElectionState GetElectionState() const;
   void LoadState(bool is_elected);
   // Runs `continue_cycle` unless another leader has written the store since this controller last
   // used it. The next term then starts from that state, which may have confirmed requests.

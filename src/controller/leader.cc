@@ -138,7 +138,7 @@ void Leader::MergeMap(ClusterMap map) {
   cluster_.emplace(environment_, options_, term_, registry_, std::move(map));
 }
 
-Result<HeartbeatReply> Leader::HandleHeartbeat(const SelfReport& report, bool is_elected) {
+Result<HeartbeatReply> Leader::HandleHeartbeat(const SelfReport& report, ElectionState election) {
   const Status validity = ObserveReport(report);
   const Address& address = report.node.member.address;
   if (validity.GetCode() == StatusCode::kNotMember &&
@@ -163,7 +163,7 @@ Result<HeartbeatReply> Leader::HandleHeartbeat(const SelfReport& report, bool is
   HeartbeatReply reply{publisher.GetVersion(), publisher.BuildUpdate(report.map_version)};
   reply.feature_level = publisher.GetMap().feature_level;
   reply.is_draining = node.is_draining;
-  reply.may_lack_reset = report.has_suspended_groups && cluster_->MayLackReset(is_elected);
+  reply.may_lack_reset = report.has_suspended_groups && cluster_->MayLackReset(election);
   if (reply.may_lack_reset && !std::exchange(has_withheld_confirmation_, true)) {
     spdlog::warn(
         "nodes that were down for long do not vote while 2m+1 others, which may have their groups, "

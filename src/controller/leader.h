@@ -39,8 +39,7 @@ class Leader {
   // Returns null until the cluster has formed.
   const std::string* GetEncodedMap();
 
-  // See ClusterDriver::MayLackReset for `is_elected`.
-  Result<HeartbeatReply> HandleHeartbeat(const SelfReport& report, bool is_elected);
+  Result<HeartbeatReply> HandleHeartbeat(const SelfReport& report, ElectionState election);
   void ReleaseChunkSources(const ReleaseSourcesNotice& notice);
   void RecordClientReport(const SilentNodesNotice& notice) { registry_.RecordClientReport(notice); }
   Status DrainNodes(const DrainRequest& request);

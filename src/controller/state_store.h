@@ -8,6 +8,9 @@
 
 namespace stripecache {
 
+// What the store shows about other controllers that may have reset a group during a leader's term.
+enum class ElectionState : uint8_t { kNoElection, kSoleLeader, kPossibleRival };
+
 // Safety does not depend on the store: it may be old or empty, and may elect two leaders.
 //
 // The controller makes one call at a time. Each callback runs exactly once, on the controller's

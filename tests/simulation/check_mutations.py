@@ -189,6 +189,12 @@ MUTATIONS = [
         "if (false)",
     ),
     Mutation(
+        "former-leader-trusts-refused-connections",
+        "src/controller/cluster_driver.cc",
+        "node.is_proven_dead : node.IsDead()",
+        "node.IsDead() : node.IsDead()",
+    ),
+    Mutation(
         "resume-without-checksums",
         "src/node/reload/memory_handover.cc",
         "return checksums.IsOk() &&",

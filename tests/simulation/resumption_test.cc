@@ -58,6 +58,23 @@ class ResumptionTest : public PopulatedClusterFixture {
   }
 
   std::vector<Predecessor> predecessors;
+
+  // Restarts the members while the leader's connections to 7 other running nodes are refused.
+  bool HasHitBehindRejectingFirewall(const std::function<void(MemoryStateStore&)>& change_store) {
+    StartCluster(7, 1);
+    CrashNodes(7);
+    while (cluster->GetNodes().size() < 14) cluster->AddNode();
+    GetNetwork().RunFor(30s);
+    change_store(*GetController().store);
+    for (size_t index = 7; index < 14; ++index) {
+      GetNode(index).process->Pause();
+      GetNetwork().RejectLink(GetController().process->GetAddress(), GetNode(index).member.address,
+                              ConnectionError::kRefused);
+    }
+    GetNetwork().RunFor(30s);
+    RestartNodes();
+    return HasHit(*client);
+  }
 };
 
 using ResumptionKnownIssueTest = ResumptionTest;
@@ -510,21 +527,15 @@ TEST_F(ResumptionTest, SlowLeaderDoesNotCountOldReportsAsAnswers) {
   EXPECT_FALSE(HasHit(*client));
 }
 
+TEST_F(ResumptionTest, FormerLeaderBehindARejectingFirewallConfirmsNoNode) {
+  EXPECT_FALSE(HasHitBehindRejectingFirewall([](MemoryStateStore& store) {
+    store.SetLeadership(Status(StatusCode::kUnavailable, "no reply"));
+  }));
+}
+
 // See journal/bug-former-leader-confirms-declared-nodes.md.
-TEST_F(ResumptionKnownIssueTest, FormerLeaderBehindARejectingFirewallConfirmsNoNode) {
-  StartCluster(7, 1);
-  CrashNodes(7);
-  while (cluster->GetNodes().size() < 14) cluster->AddNode();
-  GetNetwork().RunFor(30s);
-  GetController().store->SetLeadership(Status(StatusCode::kUnavailable, "no reply"));
-  for (size_t index = 7; index < 14; ++index) {
-    GetNode(index).process->Pause();
-    GetNetwork().RejectLink(GetController().process->GetAddress(), GetNode(index).member.address,
-                            ConnectionError::kRefused);
-  }
-  GetNetwork().RunFor(30s);
-  RestartNodes();
-  const bool has_hit = HasHit(*client);
+TEST_F(ResumptionKnownIssueTest, FormerLeaderWithAStateFileConfirmsNoNode) {
+  const bool has_hit = HasHitBehindRejectingFirewall(&MemoryStateStore::DisableElection);
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_hit), "has_hit");
 }
 
