@@ -8,6 +8,9 @@
 
 A second tester made the former leader run slowly. Nodes then stayed reachable for it, because it counts silence in ticks. Their reports must now be under 2.5 s old by the clock.
 
+A third tester let heartbeats queue during the leader's pause, so that they looked recent for 2.5 s, and delayed one reply to complete a node's 3 s.
+The node now measures those up to the time at which it sent the confirming heartbeat (`HeartbeatsQueuedDuringAPauseConfirmNoNode`).
+
 **Cost.** With a state file, or after such a gap, a group whose members were all down for over 20 s, or restarted from 0.3.0, waits while 2m+1 other nodes are silent, until they return, are declared dead or reach `--dead-timeout`.
 
 **Refused connections.** If the partition refuses connections, the former leader took the new members for `dead`, and confirmed the declared nodes.

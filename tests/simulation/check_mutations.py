@@ -195,6 +195,12 @@ MUTATIONS = [
         "node.IsDead() : node.IsDead()",
     ),
     Mutation(
+        "confirm-by-delayed-reply",
+        "src/node/membership/resumption_check.cc",
+        "if (request_time - listing_",
+        "if (std::max(now, request_time) - listing_",
+    ),
+    Mutation(
         "resume-without-checksums",
         "src/node/reload/memory_handover.cc",
         "return checksums.IsOk() &&",

@@ -539,6 +539,28 @@ TEST_F(ResumptionKnownIssueTest, FormerLeaderWithAStateFileConfirmsNoNode) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_hit), "has_hit");
 }
 
+// The paused nodes may have formed a new generation under another leader.
+TEST_F(ResumptionTest, HeartbeatsQueuedDuringAPauseConfirmNoNode) {
+  StartCluster(7, 1);
+  CrashNodes(7);
+  while (cluster->GetNodes().size() < 14) cluster->AddNode();
+  GetNetwork().RunFor(30s);
+  GetController().store->DisableElection();
+  GetController().process->Pause();
+  GetNetwork().RunFor(1500ms);
+  for (size_t index = 7; index < 14; ++index) GetNode(index).process->Pause();
+  GetNetwork().RunFor(30s);
+  RestartNodes();
+  GetController().process->Resume();
+  GetNetwork().RunFor(1400ms);
+  GetNetwork().SetMessageFilter([](const SentMessage& message) {
+    return MessageFault{.extra_delay = message.is_reply ? 2400ms : 0ms};
+  });
+  GetNetwork().RunFor(1s);
+  GetNetwork().SetMessageFilter(nullptr);
+  EXPECT_FALSE(HasHit(*client));
+}
+
 TEST_F(ResumptionTest, DeclaredMembersThatReturnDuringAPollKeepEveryObject) {
   for (Duration delay = 0s; delay < 1s; delay += 100ms) {
     SCOPED_TRACE(ToSeconds(delay));

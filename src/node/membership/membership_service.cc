@@ -105,9 +105,10 @@ void MembershipService::ScheduleHeartbeat(Duration delay) {
 void MembershipService::SendHeartbeat() {
   const HeartbeatRequest request{BuildReport()};
   const auto start_call = [&](const std::optional<Address>& relay) {
-    return StartRoutedCall(context_.environment, GetControllerAddress(), relay, request,
-                           std::bind_front(&MembershipService::HandleHeartbeatResponse, this,
-                                           relay.has_value(), context_.groups.HasMap()));
+    return StartRoutedCall(
+        context_.environment, GetControllerAddress(), relay, request,
+        std::bind_front(&MembershipService::HandleHeartbeatResponse, this, relay.has_value(),
+                        context_.groups.HasMap(), context_.environment.GetTime()));
   };
   direct_heartbeat_call_ = start_call(std::nullopt);
   if (relay_) relayed_heartbeat_call_ = start_call(relay_);
@@ -118,6 +119,7 @@ void MembershipService::SendHeartbeat() {
 }
 
 void MembershipService::HandleHeartbeatResponse(bool is_relayed, bool had_map,
+                                                TimePoint request_time,
                                                 Response<HeartbeatRequest> response) {
   (is_relayed ? relayed_heartbeat_call_ : direct_heartbeat_call_).reset();
   const StatusCode code = response.status.GetCode();
@@ -127,13 +129,14 @@ void MembershipService::HandleHeartbeatResponse(bool is_relayed, bool had_map,
                                     : code == StatusCode::kUnavailable;
   if (has_route_failed && (direct_heartbeat_call_ || relayed_heartbeat_call_)) return;
   if (!is_relayed && response.status.IsOk()) relay_.reset();
-  FinishHeartbeat(response.status.IsOk() ? ApplyHeartbeatReply(std::move(response.reply))
-                                         : response.status);
+  FinishHeartbeat(response.status.IsOk()
+                      ? ApplyHeartbeatReply(std::move(response.reply), request_time)
+                      : response.status);
   // The controller assigns no slot until it knows that the node has the map.
   if (!had_map && context_.groups.HasMap()) ScheduleHeartbeat(0s);
 }
 
-Status MembershipService::ApplyHeartbeatReply(HeartbeatReply reply) {
+Status MembershipService::ApplyHeartbeatReply(HeartbeatReply reply, TimePoint request_time) {
   if (reply.map_update && reply.feature_level < context_.groups.GetFeatureLevel()) {
     return {StatusCode::kRefused,
             "the controller's release lacks the cluster's feature level; upgrade it"};
@@ -150,7 +153,7 @@ Status MembershipService::ApplyHeartbeatReply(HeartbeatReply reply) {
   context_.groups.SetCapacityState(reply.capacity);
   // A controller without a map knows of no drain.
   if (reply.map_version.revision > 0) is_draining_ = reply.is_draining;
-  if (reply.map_version.revision > 0) resumption_check_.HandleMap(reply);
+  if (reply.map_version.revision > 0) resumption_check_.HandleMap(reply, request_time);
   EndStaleDrain();
   drain_.HandleHeartbeatReply(reply);
   return {};

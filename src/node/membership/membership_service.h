@@ -63,8 +63,9 @@ class MembershipService {
   const Address& GetControllerAddress() const;
   void ScheduleHeartbeat(Duration delay);
   void SendHeartbeat();
-  void HandleHeartbeatResponse(bool is_relayed, bool had_map, Response<HeartbeatRequest> response);
-  Status ApplyHeartbeatReply(HeartbeatReply reply);
+  void HandleHeartbeatResponse(bool is_relayed, bool had_map, TimePoint request_time,
+                               Response<HeartbeatRequest> response);
+  Status ApplyHeartbeatReply(HeartbeatReply reply, TimePoint request_time);
   void EndStaleDrain();
   void FinishHeartbeat(const Status& status);
 

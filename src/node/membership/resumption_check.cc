@@ -44,7 +44,7 @@ void ResumptionCheck::AskMembers(Duration interval) {
   });
 }
 
-void ResumptionCheck::HandleMap(const HeartbeatReply& reply) {
+void ResumptionCheck::HandleMap(const HeartbeatReply& reply, TimePoint request_time) {
   GroupTable& table = context_.groups;
   if (table.GetSuspendedGroups().empty()) return;
   const auto entry = std::ranges::find(table.GetNodes(), context_.self, &NodeInfo::member);
@@ -57,7 +57,8 @@ void ResumptionCheck::HandleMap(const HeartbeatReply& reply) {
   const uint64_t term = reply.map_version.term;
   const TimePoint now = context_.environment.GetTime();
   if (!listing_ || listing_->term != term) listing_ = {term, now};
-  if (now - listing_->start_time < context_.options.membership.heartbeat_timeout) return;
+  // The reply may be as old as its request.
+  if (request_time - listing_->start_time < context_.options.membership.heartbeat_timeout) return;
   while (!table.GetSuspendedGroups().empty())
     table.EndSuspension(*table.GetSuspendedGroups().begin());
 }

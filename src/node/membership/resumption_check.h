@@ -20,7 +20,7 @@ class ResumptionCheck {
   // Suspends the groups in which the node votes.
   void StartCheck();
   // Call after each heartbeat reply of a controller that has a map.
-  void HandleMap(const HeartbeatReply& reply);
+  void HandleMap(const HeartbeatReply& reply, TimePoint request_time);
 
  private:
   struct Listing {
