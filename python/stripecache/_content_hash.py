@@ -75,6 +75,7 @@ class ContentHasher(ReferenceHasher):
         self.text_variables: set[tuple[int, str]] = set()  # The namespace id and the dotted name.
         self.environment_names: list[str] = []
         self.polars_plans: list[Any] = []  # Expressions and lazy frames.
+        self.has_arrow_expression = False
         self.class_settings: list[tuple[str, object]] = []  # Of libraries. Not in the digest.
         self.incomplete_reason: str | None = None  # Why no result may be stored under the digest.
 
@@ -99,7 +100,7 @@ class ContentHasher(ReferenceHasher):
         if find_describer(type(value))[0] is describe_polars_plan:  # type: ignore[arg-type]
             self.polars_plans.append(value)
         if type(value) is getattr(sys.modules.get("pyarrow.compute"), "Expression", None):
-            self.strings += re.findall(r"(\w+)\(", str(value))  # The names of its functions.
+            self.has_arrow_expression = True
 
     def write_user_definition(self, definition: Any) -> None:
         key = id(definition), self.ignored_names

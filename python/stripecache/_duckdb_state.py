@@ -131,30 +131,36 @@ def list_database_objects() -> set[str]:
         return list_user_objects(cursor)
 
 
+acquisition_locks: dict[tuple[int, ...], Any] = {}  # By the ids of the user's locks.
+os.register_at_fork(after_in_child=acquisition_locks.clear)
+
+
 def acquire_locks(locks: list[Any]) -> contextlib.ExitStack:
     """Raises TimeoutError. The order in which other threads acquire `locks` is not known.
 
-    So if a lock stays busy, this releases the others and waits for it before a new attempt. All
-    attempts use one order, because concurrent calls with different orders would block each other.
+    So a lock that stays busy becomes the first of a new attempt, after the others are released.
+    Calls with equal `locks` run one at a time, because different orders would block each other.
     Each attempt waits twice as long, because several locks can be busy most of the time.
     """
     deadline = time.monotonic() + LOCK_TIMEOUT_SECONDS
     nested_timeout = NESTED_LOCK_TIMEOUT_SECONDS
-    while True:
-        with contextlib.ExitStack() as stack:
-            for index, lock in enumerate(locks):
-                timeout = max(0, deadline - time.monotonic())
-                if not lock.acquire(timeout=min(timeout, nested_timeout) if index else timeout):
-                    nested_timeout *= 2
-                    stack.close()
-                    if lock.acquire(timeout=max(0, deadline - time.monotonic())):
-                        lock.release()
-                    break
-                stack.callback(lock.release)
-            else:
-                return stack.pop_all()
-        if time.monotonic() >= deadline:
-            raise TimeoutError
+    with contextlib.ExitStack() as acquisition:
+        if len(locks) > 1:
+            key = tuple(map(id, locks))
+            acquisition.push(acquire_locks([acquisition_locks.setdefault(key, threading.Lock())]))
+        while True:
+            with contextlib.ExitStack() as stack:
+                for index, lock in enumerate(locks):
+                    timeout = max(0, deadline - time.monotonic())
+                    if not lock.acquire(timeout=min(timeout, nested_timeout) if index else timeout):
+                        nested_timeout *= 2
+                        locks = locks[index:] + locks[:index]
+                        break
+                    stack.callback(lock.release)
+                else:
+                    return stack.pop_all()
+            if time.monotonic() >= deadline:
+                raise TimeoutError
 
 
 @contextlib.contextmanager

@@ -42,6 +42,7 @@ from stripecache._worker_state import make_worker_check
 TEXT_NAMES = frozenset({FORMATTED_VALUE, "format", "format_map", "getvalue", "pformat", "render"})
 # The text of an array has brackets, and that of a table has several lines.
 FORMATTED_DATA_PATTERN = re.compile(r"[\[\n]")
+ARROW_LOOKUP_NAMES = frozenset({"_call", "call_function", "call_tabular_function", "get_function"})
 DISPLAY_PREFIX, INPUTS_PREFIX = "d-", "i-"
 MAX_CONTENT_TYPE_LENGTH = 128
 MAX_CONDITIONS_LENGTH = MAX_CONTENT_TYPE_LENGTH - len(CONDITIONS_PARAMETER + max(FORMATS, key=len))
@@ -130,6 +131,8 @@ class ResultConditions(ResultLabels):
         if not compute:
             return None
         strings = set(hasher.collect_strings())
+        if hasher.has_arrow_expression or not ARROW_LOOKUP_NAMES.isdisjoint(hasher.used_names):
+            strings.update(compute.list_functions())  # No string need have the whole name.
         for name in compute.list_functions():
             # A registered aggregate also has a grouped variant, with this prefix.
             if strings.isdisjoint((name, f"hash_{name}")):

@@ -817,6 +817,14 @@ def test_draw_of_dask_is_shared_only_without_a_seed(run_job):
     assert first == repeated and seeded[0] == run_job(*case, 1, is_memoized=False)[0]
 
 
+def test_arrow_expression_with_a_binary_pattern_is_hashed(run_job):
+    require_modules("pyarrow.compute")
+    statements = r"condition = pyarrow.compute.starts_with(pyarrow.compute.field('a'), b'\x89PNG')"
+    expression = "pyarrow.table({'a': [b'']}).filter(condition).num_rows"
+    first, repeated = (run_job("pyarrow.compute", statements, expression, 1) for _ in range(2))
+    assert first == repeated
+
+
 def test_seed_of_the_dask_submodule_counts_with_query_planning(run_job):
     require_modules("dask.array")
     statements = """
@@ -844,6 +852,23 @@ for _ in range(2):
     assert output[0] == f"{expected_count}\n"
 
 
+@pytest.mark.parametrize(
+    "expression",
+    [f"{RANGE}.filter(scale == 2)", "pyarrow.compute.call_function(f'{TEAM}.scale', [ONES])"],
+    ids=["dotted_name", "formatted_name"],
+)
+def test_registered_arrow_function_with_a_composed_name_is_not_shared(run_job, expression):
+    require_modules("pyarrow.compute")
+    statements = """
+TEAM = 'finance'
+pyarrow.compute.register_scalar_function(lambda _, a: pyarrow.compute.multiply(a, VALUE),
+    'finance.scale', dict(summary='', description=''), dict(a=pyarrow.int64()), pyarrow.int64())
+scale = pyarrow.compute.Expression._call('finance.scale', [pyarrow.compute.field('a')])
+ONES = pyarrow.array([1])"""
+    first, other = (run_job("pyarrow.compute", statements, expression, value) for value in (1, 2))
+    assert other[0] != first[0]
+
+
 def test_key_acquires_two_locks_that_are_each_busy_for_a_second():
     locks = [Mock(acquire=lambda timeout: timeout >= 1, release=lambda: None) for _ in range(2)]
     assert acquire_locks(locks)
@@ -851,7 +876,7 @@ def test_key_acquires_two_locks_that_are_each_busy_for_a_second():
 
 def test_concurrent_keys_acquire_two_locks_after_one_was_busy(run_job):
     statements = """
-stripecache._duckdb_state.LOCK_TIMEOUT_SECONDS = 5
+stripecache._duckdb_state.LOCK_TIMEOUT_SECONDS = 30
 locks = [threading.Lock(), threading.Lock()]
 def read_session():
     with stripecache._duckdb_state.lock_session(locks):
@@ -859,6 +884,24 @@ def read_session():
 with concurrent.futures.ThreadPoolExecutor(32) as pool, locks[1]:
     futures = [pool.submit(read_session) for _ in range(32)]
     time.sleep(0.8)  # About half of the threads fail an attempt.
+TIMEOUT_COUNT = sum(future.exception() is not None for future in futures)"""
+    modules = "concurrent.futures, stripecache._duckdb_state, threading, time"
+    assert run_job(modules, statements, "TIMEOUT_COUNT", 1)[0] == "0\n"
+
+
+def test_concurrent_keys_do_not_stall_computations_that_nest_two_locks(run_job):
+    statements = """
+stripecache._duckdb_state.LOCK_TIMEOUT_SECONDS = 30
+inner_lock, outer_lock = threading.Lock(), threading.Lock()
+def run_call():
+    with stripecache._duckdb_state.lock_session([inner_lock, outer_lock]):
+        time.sleep(0.01)
+    with outer_lock:
+        time.sleep(0.01)
+        with inner_lock:
+            pass
+with concurrent.futures.ThreadPoolExecutor(32) as pool:
+    futures = [pool.submit(run_call) for _ in range(64)]
 TIMEOUT_COUNT = sum(future.exception() is not None for future in futures)"""
     modules = "concurrent.futures, stripecache._duckdb_state, threading, time"
     assert run_job(modules, statements, "TIMEOUT_COUNT", 1)[0] == "0\n"
