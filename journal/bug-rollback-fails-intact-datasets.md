@@ -7,4 +7,4 @@
   tombstone for omitted markers to a reset time, even if other sources supply the complete loss table.
 - **State:** No fix was attempted. The transfer could apply that tombstone only if no source has the table. The earlier fix stays, because
   the bug that it removed was silent.
-- **Test:** `test_new_member_beside_a_rolled_back_node_reports_no_loss_in_an_intact_directory`, expected to fail. It rolls back all nodes, so that change alone would not satisfy it.
+- **Test:** `test_new_member_beside_a_rolled_back_node_reports_no_loss_in_an_intact_directory`, expected to fail. It rolls back and then restarts all nodes, so that change alone would not satisfy it.

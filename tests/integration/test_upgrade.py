@@ -347,11 +347,10 @@ def test_new_member_beside_a_rolled_back_node_reports_no_loss_in_an_intact_direc
     if read_version(RELEASED_EXECUTABLE) != "0.2.0":
         pytest.skip("later releases have a loss table of their own")
     cluster = request.getfixturevalue("released_cluster")
-    keys = [f"dataset-{index}/{index:x>1000}" for index in range(1000)]
+    keys = [f"dataset-{index}/{index:x>1000}" for index in range(2000)]
     client = roll_back_after_expiry(cluster, keys)
     cluster.install_program(EXECUTABLE)
-    crash_each_node(cluster, 1)
-    reload_each_node(cluster, EXECUTABLE)
+    crash_each_node(cluster, 3)
     loss_times = {fetch_listing(client, "intact/").direct_loss_time for _ in range(5)}
     expect_known_issue(request, "a state transfer converts kIncomplete to a reset time")
     assert loss_times == {0}
