@@ -9,6 +9,8 @@
   attempt (`test_key_acquires_two_locks_that_are_each_busy_for_a_second`).
 - **Regression:** Another tester found that concurrent keys then held the locks in opposite
   orders, and blocked each other for 60 s (`test_concurrent_keys_acquire_two_locks_after_one_was_busy`). Keys with the same locks now acquire them one at a time.
-  Keys with unequal sets that share two locks are not serialized; that case is untested.
+  Keys with unequal sets that share two locks are not serialized; one run of that case passed.
+- **Regression:** The owner of an `RLock` then queued behind a key that waited for it. A key now omits the `RLock`s that its thread owns
+  (`test_owner_of_an_rlock_does_not_wait_for_the_key_of_another_thread`).
 - **Failed attempt:** One fixed order stalled computations that nest the locks in the other (`test_concurrent_keys_do_not_stall_computations_that_nest_two_locks`).
 - **Test:** `test_key_does_not_deadlock_with_a_thread_that_nests_two_locks`.

@@ -78,6 +78,8 @@ def get_instance_attributes(value: object) -> dict[str, object]:
 
 @functools.lru_cache(maxsize=1024)
 def has_native_state(cls: type) -> bool:
+    if str(cls.__module__).startswith("_cython_"):  # Cython's function types have no __new__.
+        return True
     constructors = (vars(base).get("__new__") for base in cls.__mro__[:-1])
     return any(isinstance(function, types.BuiltinFunctionType) for function in constructors)
 

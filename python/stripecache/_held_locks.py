@@ -73,7 +73,9 @@ def resolve_expression(node: ast.expr, frame: FrameType) -> object:
 
 
 def is_held_by_caller(lock: Any) -> bool:
-    """Returns whether `lock` is no RLock, and a frame of this thread is in its critical section."""
+    """Returns whether this thread owns the RLock `lock`, or is in a Lock's critical section."""
+    if hasattr(lock, "_is_owned"):
+        return bool(lock._is_owned())
     if type(lock) is not PLAIN_LOCK_TYPE or not lock.locked():
         return False
     for frame, line_number in traceback.walk_stack(sys._getframe()):

@@ -106,6 +106,11 @@ class ReferenceHasher(DataHasher, abc.ABC):
             raise UnhashableError("it gives access to any module")
         super().write_dict(mapping)
 
+    def write_global(self, value: Any, name: str) -> None:
+        super().write_global(value, name)
+        if getattr(value, "__module__", None) == "pyarrow._compute":  # The code can use an alias.
+            self.used_names.add(name.rpartition(".")[2])
+
     def write_export(self, package: str, module: str, name: str) -> None:
         if f"{module}.{name}" in DYNAMIC_LOOKUPS:
             raise UnhashableError("it gives access to any variable or module")

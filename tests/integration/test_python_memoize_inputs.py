@@ -907,6 +907,41 @@ TIMEOUT_COUNT = sum(future.exception() is not None for future in futures)"""
     assert run_job(modules, statements, "TIMEOUT_COUNT", 1)[0] == "0\n"
 
 
+def test_owner_of_an_rlock_does_not_wait_for_the_key_of_another_thread(run_job):
+    statements = """
+stripecache._duckdb_state.LOCK_TIMEOUT_SECONDS = 20
+locks = [threading.RLock(), threading.Lock()]
+def read_session():
+    with stripecache._duckdb_state.lock_session(locks):
+        pass
+with concurrent.futures.ThreadPoolExecutor(1) as pool, locks[0]:
+    future = pool.submit(read_session)
+    time.sleep(0.5)  # The other thread then waits for locks[0].
+    read_session()
+ERROR = repr(future.exception())"""
+    modules = "concurrent.futures, stripecache._duckdb_state, threading, time"
+    assert run_job(modules, statements, "ERROR", 1)[0] == "None\n"
+
+
+def test_different_cython_functions_have_different_keys(run_job):
+    require_modules("pyarrow")
+    case = "pyarrow", "make_type = [pyarrow.float32, pyarrow.float64][VALUE]", "make_type()"
+    first, repeated, other = (run_job(*case, value) for value in (0, 0, 1))
+    assert first == repeated and other[0] != first[0]
+
+
+def test_alias_of_an_arrow_lookup_with_a_composed_name_is_not_shared(run_job):
+    require_modules("pyarrow.compute")
+    statements = """
+from pyarrow.compute import call_function as call
+UNIT = 'euro'
+pyarrow.compute.register_scalar_function(lambda _, a: pyarrow.compute.multiply(a, VALUE),
+    'scale_euro', dict(summary='', description=''), dict(a=pyarrow.int64()), pyarrow.int64())"""
+    expression = "call(f'scale_{UNIT}', [pyarrow.array([1])])"
+    first, other = (run_job("pyarrow.compute", statements, expression, value) for value in (1, 2))
+    assert other[0] != first[0]
+
+
 def test_name_of_the_program_is_no_condition(run_job):
     statements = "sys.argv += ['VALUE']"
     expression = "argparse.ArgumentParser().prog"
