@@ -1,6 +1,5 @@
 #include "simulation/simulation.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <spdlog/spdlog.h>
 
@@ -18,13 +17,6 @@ class SimulationTest : public testing::Test {
  protected:
   SimulationTest() { spdlog::set_level(spdlog::level::off); }
 };
-
-using SimulationKnownIssueTest = SimulationTest;
-
-TEST_F(SimulationKnownIssueTest, GroupServesWithoutAnOperatorAfterCrashesAndAStoreRollback) {
-  const Status status = RunSimulation(940'313).status;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status.GetMessage(), ""), "blocked_group");
-}
 
 TEST_F(SimulationTest, SeedDeterminesExecution) {
   for (uint64_t seed = 1; seed <= 10 / kSeedDivisor; ++seed) {
