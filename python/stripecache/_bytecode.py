@@ -265,15 +265,12 @@ def find_order_uses(
             analysis.order_uses[name] = max(use, analysis.order_uses.get(name, use))
 
 
-def find_operations(code: CodeType, instructions: list[dis.Instruction]) -> Iterator[str]:
-    has_template = any(type(x) is str and ("%s" in x or "%r" in x) for x in code.co_consts)
+def find_operations(instructions: list[dis.Instruction]) -> Iterator[str]:
     for instruction, following in itertools.pairwise(instructions):
         if instruction.opname in ATTRIBUTE_LOADS and instruction.argval in FLATTENING_METHODS:
             if following.opname not in ("PRECALL", "CALL") or following.arg:
                 yield ORDER_ARGUMENT
-        elif instruction.opname.startswith("FORMAT_") or (
-            has_template and instruction.argrepr == "%"
-        ):
+        elif instruction.opname.startswith("FORMAT_") or instruction.argrepr == "%":
             yield FORMATTED_VALUE
 
 
@@ -321,7 +318,7 @@ def scan_code(code: CodeType, analysis: CodeAnalysis) -> object:
     if code.co_name not in UNORDERED_METHODS:
         find_order_uses(code, instructions, analysis)
     analysis.imports += find_imports(instructions)
-    analysis.names.update(code.co_names, find_operations(code, instructions))
+    analysis.names.update(code.co_names, find_operations(instructions))
     analysis.forwards_arguments = is_forwarding_arguments(code, instructions)
     return {
         "signature": (code.co_argcount, code.co_posonlyargcount, code.co_kwonlyargcount),

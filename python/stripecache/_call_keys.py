@@ -11,7 +11,7 @@ from typing import Any, Self
 
 from stripecache._bytecode import analyze_code
 from stripecache._client_base import ClientBase
-from stripecache._code_summary import SummaryCache
+from stripecache._code_summary import CLICK_CONTEXT_READER, SummaryCache
 from stripecache._content_hash import ContentHasher
 from stripecache._data_hash import DataHasher, UnhashableError
 from stripecache._definitions import read_defaults
@@ -26,7 +26,11 @@ from stripecache._duckdb_state import (
     read_default_connection,
 )
 from stripecache._global_generators import POLARS_GENERATOR
-from stripecache._library_options import read_library_options
+from stripecache._library_options import (
+    CLICK_CONTEXT_NAME,
+    read_click_contexts,
+    read_library_options,
+)
 from stripecache._lru_caches import (
     LRU_CACHE_TYPE,
     Entry,
@@ -48,7 +52,7 @@ from stripecache._reference_hash import normalize_module_name
 from stripecache._registered_views import find_registered_views
 
 # Increase it when keys start to cover an input, so that results stored without it never hit.
-KEY_FORMAT = 3
+KEY_FORMAT = 4
 
 Arguments = tuple[tuple[object, ...], dict[str, object]]  # Positional and keyword arguments.
 
@@ -269,21 +273,46 @@ class CallHasher(ContentHasher):
             wrapper, subtract_entries(entries, get_tracked_entries(wrapper).entries)
         )
         self.lru_caches[wrapper, self.ignored_names] = len(entries) > len(untracked)
+        if untracked:
+            self.tokens.append(("lru_cache",))
+            content = [(describe_arguments(key), x) for key, x in untracked]
+            # Not a TypeError, because a memoized call on another thread may be about to track it.
+            if error := self.try_write_named(name, content):
+                self.tokens.pop()
+                self.incomplete_reason = (
+                    f"an earlier result in the lru_cache of {name} cannot be hashed by content: "
+                    f"{error}; if it is up to date, pass ignore=[{name!r}] to memoize"
+                )
+
+    def try_write_named(self, name: str, value: object) -> str | None:
+        """Writes nothing and returns the reason if `value` has no known content."""
         checkpoint, outer_state = (
             self.get_checkpoint(),
             (self.ignored_names, self.records_set_orders),
         )
         try:
-            if untracked:
-                self.tokens.append(("lru_cache",))
-                self.write_named(name, [(describe_arguments(key), x) for key, x in untracked])
+            self.write_named(name, value)
         except UnhashableError as error:
-            # Not a TypeError, because a memoized call on another thread may be about to track it.
             self.restore_checkpoint(checkpoint)
             self.ignored_names, self.records_set_orders = outer_state
+            return str(error)
+        return None
+
+    def write_indirect_references(self) -> None:
+        reads_context = CLICK_CONTEXT_READER in self.used_names
+        if reads_context and CLICK_CONTEXT_NAME not in self.ignored_names:
+            self.write_click_contexts()
+        super().write_indirect_references()
+
+    def write_click_contexts(self) -> None:
+        self.tokens.append(("click",))
+        error: str | None = "it belongs to one thread, and an AsyncClient uses several"
+        if not self.scope.is_async:
+            error = self.try_write_named(CLICK_CONTEXT_NAME, list(read_click_contexts()))
+        if error:
             self.incomplete_reason = (
-                f"an earlier result in the lru_cache of {name} cannot be hashed by content: "
-                f"{error}; if it is up to date, pass ignore=[{name!r}] to memoize"
+                f"the context of click cannot be hashed by content: {error}; pass its values as "
+                f"arguments, and ignore=[{CLICK_CONTEXT_NAME!r}] to memoize"
             )
 
     def track_lru_caches(self, is_key_complete: bool) -> str | None:

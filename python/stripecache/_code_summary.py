@@ -23,6 +23,7 @@ from stripecache._text_references import EVALUATING_FUNCTIONS
 
 FUNCTION_TYPES = FunctionType, BuiltinFunctionType
 METADATA_NAMES = "__dataclass_fields__", "__dataclass_params__", "_member_map_"
+CLICK_CONTEXT_READER = "click.get_current_context"
 ANNOTATION_NAMES = "__annotations__", "__annotations_cache__"
 
 DefinitionKey = tuple[int, frozenset[str]]  # The id of a function or class, and the ignored names.
@@ -195,6 +196,8 @@ class CodeSummary(ReferenceHasher):
             self.write_members(code.co_name, {"registry": partial(dict, attributes["registry"])})
         elif package:  # The names of its variables must not match those that the user ignores.
             self.write_members(code.co_name, defaults | list_closure_readers(function))
+            if package.startswith("click ") and "get_current_context" in analysis.names:
+                self.used_names.add(CLICK_CONTEXT_READER)  # A decorator such as click.pass_obj.
         else:
             ignored_names = self.ignored_names.union(self.ignored_defaults.get(function, ()))
             for name, read_value in defaults.items():

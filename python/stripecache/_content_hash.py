@@ -26,7 +26,7 @@ from stripecache._definitions import (
 )
 from stripecache._hash_descriptions import describe_polars_plan, find_describer
 from stripecache._library_patches import Patch, get_current_scan, is_user_code
-from stripecache._reference_hash import ReferenceHasher
+from stripecache._reference_hash import MODULE_VALUE_PREFIX, ReferenceHasher
 from stripecache._text_references import (
     EVALUATING_FUNCTIONS,
     SQL_FUNCTIONS,
@@ -43,6 +43,7 @@ ANNOTATION_READERS = frozenset(
 ATTRIBUTE_READERS = frozenset(
     {"__dict__", "asdict", "astuple", "attrgetter", "getattr", "model_dump", "vars"}
 )
+ATTRIBUTE_LOOKUPS = frozenset({"attrgetter", "getattr", "methodcaller"})
 FORMAT_METHODS = "__format__", "__repr__", "__str__"
 POLARS_SQL_NAMES = "polars.sql", "polars.SQLContext"
 MAX_SUCCESSOR_COUNT = 16
@@ -187,6 +188,7 @@ class ContentHasher(ReferenceHasher):
                 self.class_settings = scan.class_settings
                 for patch in scan.patches:
                     self.write_patch(patch)
+        self.record_indirect_names()
         if "__subclasses__" in self.used_names:
             for cls in self.user_classes:  # This list and the next can grow.
                 self.write_value(type.__subclasses__(cls))
@@ -215,6 +217,16 @@ class ContentHasher(ReferenceHasher):
             self.write_value([get_annotations(entry.function) for entry in self.user_functions])
         if self.set_orders:
             self.write_set_orders()
+
+    def record_indirect_names(self) -> None:
+        """Adds the attributes that strings name, and those of modules in local variables."""
+        names = self.used_names
+        modules = [x.partition(">")[2] for x in names if x.startswith(MODULE_VALUE_PREFIX)]
+        if not names.isdisjoint(ATTRIBUTE_LOOKUPS):
+            names.update(filter(str.isidentifier, self.collect_strings()))
+        for module in modules:
+            members = names.intersection(getattr(sys.modules.get(module), "__dict__", ()))
+            names.update(f"{module.partition('.')[0]}.{name}" for name in ("", *members))
 
     def write_patch(self, patch: Patch) -> None:
         self.tokens.append(("patch", patch.name))

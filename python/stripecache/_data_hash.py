@@ -333,6 +333,9 @@ class DataHasher:
         if isinstance(reduced, str):
             self.write_global(value, reduced)
             return
+        if reduced[0] is getattr and len(reduced) == len(reduced[1]) == 2:
+            self.write_member(*reduced[1])
+            return
         constructor, arguments, state, elements, items = (*reduced, None, None, None)[:5]
         if type(state) is dict:
             state = {name: x for name, x in state.items() if not is_omitted_state(cls, name)}
@@ -342,12 +345,18 @@ class DataHasher:
         # A decorator's object can pickle its function by name.
         self.write_value(attributes.get("__wrapped__"))
 
+    def write_member(self, owner: object, name: str) -> None:
+        self.write_elements("member", (owner, name))
+
+    def write_export(self, package: str, module: str, name: str) -> None:
+        self.tokens.append(("export", package, module, name))
+
     def write_global(self, value: Any, name: str) -> None:
         """Writes an object that pickle would store as `name`."""
         # SciPy's ufuncs do not record their module.
         for module in getattr(value, "__module__", None), type(value).__module__, "scipy.special":
             if package := identify_export(value, module, name):
-                self.tokens.append(("export", package, module, name))
+                self.write_export(package, str(module), name)
                 return
         if not hasattr(value, "__wrapped__"):
             raise TypeError(f"no installed package exports {name!r}")

@@ -73,7 +73,13 @@ get_dialect_options = operator.attrgetter(
     *("delimiter", "doublequote", "escapechar", "lineterminator", "quotechar", "quoting"),
     *("skipinitialspace", "strict"),
 )
-DEFAULT_XARRAY_OPTIONS = {"arithmetic_join": "inner", "keep_attrs": "default"}
+XARRAY_RESOURCE_OPTIONS = "file_cache_maxsize", "warn_for_unclosed_files"
+ZARR_NAMES = frozenset({"from_zarr", "open_zarr", "to_zarr", "zarr."})
+ZARR_RESOURCE_SECTIONS = "async", "threading"
+CLICK_CONTEXT_NAME = "click.context"  # For memoize's `ignore`.
+get_context_values = operator.attrgetter(
+    "command.name", "params", "args", "obj", "meta", "default_map", "invoked_subcommand"
+)
 
 
 @functools.cache
@@ -92,11 +98,11 @@ def get_pandas_defaults(config: Any, option_count: int) -> dict[str, Any]:
 def find_changed_options(name: str, value: Any, default: Any) -> Iterator[tuple[str, object]]:
     if value == default:
         return
-    if type(default) is not dict:
+    if type(default) is not dict or type(value) is not dict:
         yield name, value
         return
     for key in sorted(default):
-        yield from find_changed_options(f"{name}.{key}", value[key], default[key])
+        yield from find_changed_options(f"{name}.{key}", value.get(key), default[key])
 
 
 def read_pandas_options(is_display: bool) -> Iterator[tuple[str, object]]:
@@ -108,8 +114,47 @@ def read_pandas_options(is_display: bool) -> Iterator[tuple[str, object]]:
                 yield name, value
 
 
+@functools.cache
+def load_xarray_defaults(module: Any, is_display: bool) -> dict[str, object]:
+    """xarray keeps no copy of them, so this runs its small `module` in a new namespace."""
+    namespace = {"__name__": module.__name__, "__package__": module.__package__}
+    exec(module.__spec__.loader.get_code(module.__name__), namespace)
+    return {
+        name: value
+        for name, value in namespace["OPTIONS"].items()
+        if is_display == name.startswith("display_") and name not in XARRAY_RESOURCE_OPTIONS
+    }
+
+
+def read_xarray_options(is_display: bool) -> Iterator[tuple[str, object]]:
+    module = sys.modules.get("xarray.core.options")
+    if options := getattr(module, "OPTIONS", None):
+        defaults = load_xarray_defaults(module, is_display)
+        yield from find_changed_options(
+            "xarray.options", {x: options[x] for x in defaults}, defaults
+        )
+
+
+def read_zarr_options() -> Iterator[tuple[str, object]]:
+    if config := getattr(sys.modules.get("zarr.core.config"), "config", None):  # Since Zarr 3.
+        for name, default in sorted(config.defaults[0].items()):
+            if name not in ZARR_RESOURCE_SECTIONS:
+                yield from find_changed_options(
+                    f"zarr.config.{name}", config.get(name, None), default
+                )
+
+
+def read_click_contexts() -> Iterator[object]:
+    """Yields the values of this thread's current command, and then those of its groups."""
+    context = sys.modules["click"].get_current_context(silent=True)
+    while context is not None:
+        yield get_context_values(context)
+        context = context.parent
+
+
 def read_display_options() -> Iterator[tuple[str, object]]:
     yield from read_pandas_options(is_display=True)
+    yield from read_xarray_options(is_display=True)
     if get_options := getattr(sys.modules.get("numpy"), "get_printoptions", None):
         yield from find_changed_options(
             "numpy.printoptions", get_options(), DEFAULT_NUMPY_PRINT_OPTIONS
@@ -139,6 +184,8 @@ def read_package_options(used_names: set[str]) -> Iterator[tuple[str, object]]:
         csv = sys.modules["csv"]
         dialects = {name: csv.get_dialect(name) for name in csv.list_dialects()}
         yield "csv.dialects", {name: get_dialect_options(x) for name, x in dialects.items()}
+    if not used_names.isdisjoint(ZARR_NAMES):
+        yield from read_zarr_options()
     if "locale." in used_names:
         yield "locale", locale.setlocale(locale.LC_CTYPE)
     if not used_names.isdisjoint(PLOTTING_NAMES) and (module := sys.modules.get("matplotlib")):
@@ -182,5 +229,4 @@ def read_library_options(
         yield from read_display_options()
     yield from read_pandas_options(is_display=False)
     yield from read_package_options(used_names)
-    if options := getattr(sys.modules.get("xarray.core.options"), "OPTIONS", None):
-        yield from find_changed_options("xarray.options", options, DEFAULT_XARRAY_OPTIONS)
+    yield from read_xarray_options(is_display=False)

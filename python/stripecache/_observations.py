@@ -30,6 +30,8 @@ ENVIRONMENT_ACCESSORS = frozenset(
 )
 # These start the workers of pools, and pass sys.argv to them.
 SPAWNING_MODULE_PATTERN = re.compile(r"multiprocessing\.\w+|.*\bloky\.backend\.\w+")
+# These list the entries of sys.path, which can be relative.
+IMPORTING_MODULE_PATTERN = re.compile(r".*importlib.*|pkgutil|pkg_resources")
 MAX_EXPRESSION_LENGTH = 64 * 1024
 
 
@@ -66,6 +68,7 @@ class Observations:
         default_factory=set
     )
     expressions: set[str] = dataclasses.field(default_factory=set)
+    opened_paths: set[str] = dataclasses.field(default_factory=set)  # For reading.
     unpickled_names: set[tuple[str, str]] = dataclasses.field(default_factory=set)
     # The names of definitions or inputs, and their digest in a worker.
     worker_digests: set[tuple[HashScope, tuple[str, ...], bytes]] = dataclasses.field(
@@ -253,7 +256,18 @@ def record_unpickled_name(module: str, name: str) -> None:
 def record_opened_path(path: object, mode: object, flags: int) -> None:
     """`mode` is None for os.open, whose path can be relative to a descriptor."""
     is_read = mode is not None and flags & os.O_ACCMODE != os.O_WRONLY
-    if is_read and isinstance(path, (str, bytes, os.PathLike)) and not os.path.isabs(path):
+    if is_read and isinstance(path, (str, bytes, os.PathLike)):
+        for observer in find_observers():
+            observer.observations.opened_paths.add(os.fsdecode(path))
+        if not os.path.isabs(path):
+            record_input(DIRECTORY_NAME)
+
+
+def record_listed_path(path: Any) -> None:
+    """`path` is None for the working directory, and an int for a descriptor."""
+    if isinstance(path, int) or os.path.isabs(path or ""):
+        return
+    if not IMPORTING_MODULE_PATTERN.fullmatch(str(sys._getframe(2).f_globals.get("__name__"))):
         record_input(DIRECTORY_NAME)
 
 
@@ -266,6 +280,8 @@ AUDIT_HANDLERS: dict[str, Callable[..., None]] = {
     "compile": record_expression,
     "open": record_opened_path,
     "os.fork": record_fork,
+    "os.listdir": record_listed_path,
+    "os.scandir": record_listed_path,
     "pickle.find_class": record_unpickled_name,
 }
 

@@ -26,6 +26,7 @@ from stripecache._observations import (
 )
 from stripecache._packages import STANDARD_LIBRARY, identify_file, identify_module
 from stripecache._reference_hash import normalize_module_name
+from stripecache._relative_paths import can_read_relative_path
 
 ENVIRONMENT_PREFIX, VARIABLE_PREFIX, DEFINITION_PREFIX, PACKAGE_PREFIX = "$@&^"
 PANDAS_VARIABLE_PREFIX = "__pd_eval_local_"  # Replaces the @ of a query.
@@ -103,6 +104,8 @@ def find_inputs(hasher: CallHasher, observations: Observations) -> set[str]:
     inputs = observations.inputs.copy()
     if any(value is sys.argv for _, value in hasher.visited.values()):
         inputs -= {ARGUMENTS_NAME, PROGRAM_NAME}
+    if DIRECTORY_NAME not in inputs | hasher.scope.ignored_names and can_read_relative_path(hasher):
+        inputs.add(DIRECTORY_NAME)
     # A library's own variables, such as its thread count, differ between hosts.
     strings = set(hasher.collect_strings()) - {ALL_NAMES}
     readers = {EnvironmentReader.USER}

@@ -8,7 +8,14 @@ from functools import partial
 from types import BuiltinFunctionType, CodeType, FunctionType, MethodType, ModuleType
 from typing import Any
 
-from stripecache._bytecode import Access, Reference, analyze_code
+from stripecache._bytecode import (
+    FLATTENING_METHODS,
+    FORMATTED_VALUE,
+    ORDER_ARGUMENT,
+    Access,
+    Reference,
+    analyze_code,
+)
 from stripecache._data_hash import SCALAR_TYPES, DataHasher, UnhashableError
 from stripecache._definitions import UNBOUND, find_member, has_plain_attribute
 from stripecache._duckdb_state import (
@@ -27,6 +34,8 @@ from stripecache._text_references import RENAMED_SQL_FUNCTION, SQL_PACKAGES
 
 # In used_names, this precedes "module:name" for each variable that is read through a user's module.
 MODULE_REFERENCE_PREFIX = "<module reference>"
+# There, this precedes the name of each installed module that the code uses as a value.
+MODULE_VALUE_PREFIX = "<module value>"
 # Through these, code reaches variables and modules that its bytecode does not name.
 DYNAMIC_LOOKUPS = frozenset(
     {f"builtins.{name}" for name in ("__import__", "eval", "exec", "globals")}
@@ -75,7 +84,7 @@ class ReferenceHasher(DataHasher, abc.ABC):
     def __init__(self) -> None:
         super().__init__()
         # The globals and attributes that the user's code names. For each installed function or
-        # class, also "package.", "package.module." and "package.name".
+        # class, also "package.", "package.module.", "package.name" and "name".
         self.used_names: set[str] = set()
 
     @abc.abstractmethod
@@ -106,15 +115,22 @@ class ReferenceHasher(DataHasher, abc.ABC):
             raise UnhashableError("it gives access to any module")
         super().write_dict(mapping)
 
-    def write_global(self, value: Any, name: str) -> None:
-        super().write_global(value, name)
-        if getattr(value, "__module__", None) == "pyarrow._compute":  # The code can use an alias.
-            self.used_names.add(name.rpartition(".")[2])
+    def record_original_name(self, name: str) -> None:
+        """The code can reach a function through an alias, an argument or a container."""
+        # As a value, str is mostly an annotation or a data type, and needs only a condition.
+        self.used_names.add(FORMATTED_VALUE if name == "str" else name)
+        if name in FLATTENING_METHODS:
+            self.used_names.add(ORDER_ARGUMENT)
+
+    def write_member(self, owner: object, name: str) -> None:
+        super().write_member(owner, name)
+        self.record_original_name(name)
 
     def write_export(self, package: str, module: str, name: str) -> None:
         if f"{module}.{name}" in DYNAMIC_LOOKUPS:
             raise UnhashableError("it gives access to any variable or module")
-        self.tokens.append(("export", package, module, name))
+        super().write_export(package, module, name)
+        self.record_original_name(name.rpartition(".")[2])
         top_name = module.partition(".")[0].lstrip("_")
         self.used_names.update((f"{top_name}.", f"{module}.", f"{top_name}.{name}"))
         # DuckDB's classes have capitalized names, and connect opens another connection.
@@ -141,6 +157,7 @@ class ReferenceHasher(DataHasher, abc.ABC):
             if package := identify_export(method, module, name):
                 self.write_export(package, str(module), name)
                 return
+        self.record_original_name(name)
         self.write_elements(
             "method", (getattr(method, "__func__", None) or method.__qualname__, owner)
         )
@@ -148,7 +165,7 @@ class ReferenceHasher(DataHasher, abc.ABC):
     def write_module(self, module: ModuleType) -> None:
         if package := identify_namespace(vars(module)):
             self.tokens.append(("module", package, module.__name__))
-            self.used_names.add(f"{module.__name__}.")
+            self.used_names |= {f"{module.__name__}.", MODULE_VALUE_PREFIX + module.__name__}
             if module.__name__ == "duckdb":
                 self.record_default_connection_use()
         elif self.visit_object(module):

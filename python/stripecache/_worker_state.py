@@ -22,6 +22,7 @@ from stripecache._library_options import (
     LOCAL_TIME_NAMES,
     PLOTTING_NAMES,
     WORKING_DIRECTORY_NAMES,
+    ZARR_NAMES,
     read_library_options,
 )
 from stripecache._observations import (
@@ -42,7 +43,13 @@ from stripecache._observed_inputs import (
 from stripecache._packages import identify_module
 from stripecache._reference_hash import MODULE_REFERENCE_PREFIX, normalize_module_name
 
-OPTION_NAMES = {*FORMATTING_NAMES, *LOCAL_TIME_NAMES, *PLOTTING_NAMES, *WORKING_DIRECTORY_NAMES}
+OPTION_NAMES = {
+    *FORMATTING_NAMES,
+    *LOCAL_TIME_NAMES,
+    *PLOTTING_NAMES,
+    *WORKING_DIRECTORY_NAMES,
+    *ZARR_NAMES,
+}
 MAX_STATE_COUNT = 64
 
 LazyVariables = dict[tuple[int, str], dict[str, Any]]  # The namespace, by its id and the name.

@@ -14,6 +14,9 @@ ARROW_TABLE = "pyarrow.table({'a': [VALUE]})"
 FRAME = "pandas.DataFrame({'a': [1, 2, 3]})"
 RANGE = "pyarrow.table({'a': range(4)})"
 UNKNOWN_TEXT = "def load_text(data): return data.decode()\n"
+CHANGE_DIRECTORY = "os.makedirs('VALUE', exist_ok=True)\nos.chdir('VALUE')\n"
+SET_TIME_ZONE = "os.environ['TZ'] = 'ABC-VALUE'\ntime.tzset()\n"
+SET_LAYOUT = "matrix = numpy.array([[1, 2], [3, 4]], order=' CF'[VALUE])\n"
 
 # The modules, statements in which VALUE is 1 or 2, and an expression that depends on it.
 STORED_CASES = {
@@ -232,8 +235,106 @@ STORED_CASES = {
         "DATA = pickle.dumps([LinearRegression, StandardScaler, FeatureSelector])",
         "pickle.loads(DATA)[0].rate",
     ),
+    "alias_of_a_builtin_function": (
+        "os",
+        f"{CHANGE_DIRECTORY}from os import getcwd as get_directory",
+        "get_directory()",
+    ),
+    "alias_of_a_builtin_class_method": (
+        "datetime, time",
+        f"{SET_TIME_ZONE}parse_time = datetime.datetime.fromtimestamp",
+        "parse_time(0)",
+    ),
+    "alias_of_a_method_descriptor": (
+        "datetime, time",
+        f"{SET_TIME_ZONE}get_seconds = datetime.datetime.timestamp",
+        "get_seconds(datetime.datetime(2025, 1, 1))",
+    ),
+    "alias_of_a_cython_method": (
+        "pandas, time",
+        f"{SET_TIME_ZONE}parse_time = pandas.Timestamp.fromtimestamp",
+        "parse_time(0)",
+    ),
+    "alias_of_a_class": (
+        "pathlib",
+        "os.environ['HOME'] = '/VALUE'\nfrom pathlib import Path as FilePath",
+        "FilePath.home()",
+    ),
+    "function_in_a_partial": (
+        "functools",
+        f"{CHANGE_DIRECTORY}get_path = functools.partial(os.path.abspath, 'a')",
+        "get_path()",
+    ),
+    "alias_of_an_annotation_reader": (
+        "typing",
+        "from typing import get_type_hints as get_hints\ndef scale(x: (0, int, bool)[VALUE]): ...",
+        "get_hints(scale)",
+    ),
+    "alias_of_subclasses": (
+        "os",
+        "class Model: pass\nclass ModelVALUE(Model): pass\nlist_models = Model.__subclasses__",
+        "list_models()",
+    ),
+    "imported_numpy_function": (
+        "numpy",
+        f"{SET_LAYOUT}from numpy import ravel",
+        "ravel(matrix, 'K')",
+    ),
+    "positional_order_of_reshape": ("numpy", SET_LAYOUT, "numpy.reshape(matrix, 4, 'A')"),
+    "alias_of_a_flattening_method": (
+        "numpy",
+        f"{SET_LAYOUT}list_elements = matrix.flatten",
+        "list_elements('K')",
+    ),
+    "attribute_in_a_string": ("numpy", SET_LAYOUT, "getattr(matrix, 'strides')"),
+    "method_in_a_string": (
+        "datetime, operator, time",
+        f"{SET_TIME_ZONE}get_seconds = operator.methodcaller('timestamp')",
+        "get_seconds(datetime.datetime(2025, 1, 1))",
+    ),
+    "module_in_a_parameter": ("time", SET_TIME_ZONE, "(lambda x: x.strftime('%z'))(time)"),
+    "click_parameter": (
+        "click",
+        "command = click.Command('a', params=[click.Argument(['rate'])])\n"
+        "click.Context(click.Command('b'), command.make_context('a', ['VALUE'])).__enter__()",
+        "click.get_current_context().parent.params",
+    ),
+    "click_object": (
+        "click",
+        "click.Context(click.Command('a'), obj=VALUE).__enter__()\n"
+        "get_rate = click.pass_obj(lambda rate: rate)",
+        "get_rate()",
+    ),
+    "zarr_option": (
+        "zarr",
+        "zarr.config.set({'array.order': ' CF'[VALUE]})",
+        "zarr.zeros(1).order",
+    ),
+    "xarray_option": (
+        "xarray",
+        "xarray.set_options(use_new_combine_kwarg_defaults=VALUE == 1)\n"
+        "data = xarray.Dataset({'a': ('x', [1]), 'b': 0})",
+        "xarray.concat([data, data], 'x').b.dims",
+    ),
+    "xarray_display_option": (
+        "xarray",
+        "xarray.set_options(display_max_rows=VALUE)",
+        "xarray.Dataset(dict.fromkeys('abcd', 0))",
+    ),
 }
 UNSTORED_CASES = {
+    "click_object_with_a_connection": (
+        "click, sqlite3",
+        "context = click.Context(click.Command('a'), obj=sqlite3.connect(':memory:')).__enter__()\n"
+        "context.obj.execute('pragma user_version = VALUE')",
+        "[*click.get_current_context().obj.execute('pragma user_version')]",
+    ),
+    "duckdb_seed_with_a_query_file": (
+        "duckdb, pathlib",
+        "pathlib.Path('query').write_text('select random()')\n"
+        "duckdb.sql('select setseed(0.VALUE)').fetchall()",
+        "duckdb.sql(pathlib.Path('query').read_text()).fetchall()",
+    ),
     "duckdb_seed": (
         "duckdb",
         "duckdb.sql('select setseed(0.VALUE)').fetchall()",
@@ -940,6 +1041,49 @@ pyarrow.compute.register_scalar_function(lambda _, a: pyarrow.compute.multiply(a
     expression = "call(f'scale_{UNIT}', [pyarrow.array([1])])"
     first, other = (run_job("pyarrow.compute", statements, expression, value) for value in (1, 2))
     assert other[0] != first[0]
+
+
+WRITE_FILES = f"""{CHANGE_DIRECTORY}os.makedirs('data', exist_ok=True)
+for path in 'rates.csv', 'day_7.csv', 'data/7.csv', 'data/VALUE.txt', 'VALUE.txt':
+    with open(path, 'w') as file: file.write('rate\\n' + 'VALUE' * VALUE)
+DAY = 7
+"""
+
+
+@pytest.mark.parametrize(
+    "modules, statements, expression",
+    [
+        ("polars", "", "polars.read_csv('rates.csv').rows()"),
+        ("polars", "", "polars.read_csv(f'day_{DAY}.csv').rows()"),
+        ("polars", "", "polars.read_csv('day_{}.csv'.format(DAY)).rows()"),
+        ("polars", "", "polars.scan_csv('./data/*.csv').collect().rows()"),
+        ("polars", "rates = polars.scan_csv('rates.csv')", "rates.collect().rows()"),
+        ("pyarrow.csv", "", "pyarrow.csv.read_csv(os.path.join('data', '7.csv'))"),
+        ("duckdb", "", "duckdb.connect().sql(\"from 'rate*.csv'\").fetchall()"),
+        ("fsspec", "", "fsspec.open('rates.csv').open().read()"),
+        ("glob", "", "glob.glob('*/*.txt')"),
+        ("os", "", "sorted(os.listdir())"),
+        ("os", "", "os.path.getsize('rates.csv')"),
+    ],
+)
+def test_relative_path_is_shared_only_in_one_directory(run_job, modules, statements, expression):
+    require_modules(modules)
+    case = modules, WRITE_FILES + statements, expression
+    first, repeated, other = (run_job(*case, value) for value in (1, 1, 2))
+    assert first == repeated and other[0] != first[0]
+
+
+@pytest.mark.parametrize(
+    "expression",
+    [
+        "{'data': 'rates.csv'}",
+        "os.path.getsize(ROOT + '/1/rates.csv'), 'a.b'.split('.'), '*'",
+        "len([*importlib.metadata.distributions(name='data')])",
+    ],
+)
+def test_call_without_a_relative_path_is_shared_between_directories(run_job, expression):
+    case = "importlib.metadata", f"ROOT = os.getcwd()\n{WRITE_FILES}", expression
+    assert run_job(*case, 1) == run_job(*case, 2)
 
 
 def test_name_of_the_program_is_no_condition(run_job):

@@ -59,6 +59,21 @@ DUCKDB_SCRIPTS = {
     "schema": ("sql('create schema s; create table s.t as select VALUE')", "from s.t"),
     "table_prefix": ("sql('create table t_2026 as select VALUE')", "from t_{2026}"),
 }
+FORMATTERS = {
+    "str": "str",
+    "repr": "repr",
+    "template": "'{}'.format",
+    "array2string": "numpy.array2string",
+    "special_method": "lambda x: x.__str__()",
+    "computed_method": "lambda x: getattr(x, '__' + 'rts'[::-1] + '__')()",
+    "percent_template": "lambda x, template='%s': template % x",
+}
+for name, formatter in FORMATTERS.items():
+    SCRIPTS[f"formatter_{name}"] = (
+        "numpy",
+        f"numpy.set_printoptions(VALUE); format_array = {formatter}",
+        "format_array(numpy.ones(1) / 3)",
+    )
 for name, (call, query) in DUCKDB_SCRIPTS.items():
     SCRIPTS[f"duckdb_{name}"] = "duckdb", f"duckdb.{call}", f"duckdb.sql(f{query!r}).fetchall()"
 
@@ -98,3 +113,12 @@ def test_display_options_do_not_count_for_a_formatted_number(shared_cluster):
     for precision in 1, 2:
         with pd.option_context("display.precision", precision):
             assert format_path(7) == "7.parquet" and days == [7]
+
+
+def test_display_options_do_not_count_for_str_as_a_data_type(shared_cluster):
+    pd, data_types = pytest.importorskip("pandas"), {"day": str}
+    cache = stripecache.Client(shared_cluster.address, timeout=60)
+    get_key = cache.memoize(lambda: pd.DataFrame({"day": [7]}).astype(data_types)).get_key
+    expected_key = get_key()
+    with pd.option_context("display.precision", 1):
+        assert get_key() == expected_key

@@ -1,0 +1,11 @@
+# An alias hid a function's inputs from memoize
+
+- **Found by:** a developer (a model), from a lead of an independent tester (a model), Python.
+- **Symptom:** After `parse_time = datetime.fromtimestamp`, processes in different time zones shared a result. Aliases, partials,
+  bound methods and `getattr` likewise hid the working directory, display options, annotations and array layouts. `numpy.reshape` never counted.
+- **Cause:** These inputs count only if the code uses certain names, and only the names in its bytecode were collected.
+- **Fix:** Each installed function, class and method in a key adds its own name. With `getattr`, `attrgetter` or `methodcaller`, so does each string.
+  A module that is used as a value qualifies the names that it has. Any `%` can format text.
+- **Rejected:** `str` as a value is mostly an annotation or a data type. It makes the display options a condition of text results, not a part of the key.
+- **Cost:** With `getattr`, a string such as `"timestamp"` separates the results of different time zones.
+- **Test:** `alias_of_*`, `*_in_a_string` and their neighbors in `test_python_memoize_inputs.py`; `formatter_*` in `test_python_memoize_options.py`.

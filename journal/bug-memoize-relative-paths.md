@@ -1,0 +1,10 @@
+# memoize shared the results of relative paths between directories
+
+- **Found by:** independent tester (a model), Python.
+- **Symptom:** `polars.read_csv("rates.csv")` returned the rows of another directory's file. So did PyArrow, DuckDB, fsspec, `glob` and `os.listdir`.
+- **Cause:** Only Python's `open` of a relative path made the working directory a condition.
+- **Fix:** Listings are observed too. Native reads have no audit event, so the directory also counts if the code can access files,
+  and a string or a Polars plan in its key can name an entry of that directory.
+- **Rejected:** Counting the directory for every reader. Processes in different directories would replace each other's results for absolute paths and URLs.
+- **Cost:** A column name that equals an entry also adds the condition. A computation that can access files lists the working directory.
+- **Test:** `test_relative_path_is_shared_only_in_one_directory`, `test_call_without_a_relative_path_is_shared_between_directories`.

@@ -1,0 +1,68 @@
+"""Finds the relative paths that native code can have read, for which Python has no audit event."""
+
+import fnmatch
+import os
+import re
+from collections.abc import Iterator
+from typing import Any
+
+from stripecache._content_hash import ContentHasher
+
+# Matches the used_names of code that can pass a path to native code.
+FILE_ACCESS_PATTERN = re.compile(
+    r"\w+\.((load|open|read|scan)_\w+|imread)|(?!io\.)\w+\.open|sqlite3\.connect"
+    r"|(fsspec|h5py|netCDF4|tables|zarr)\.|from_zarr|HDFStore"
+    r"|pyarrow\.(_?(dataset|fs|orc|parquet)\..*|input_stream|memory_map|OSFile)"
+    r"|exists|get(size|[acm]time)|is_?(dir|file)|l?stat"
+)
+QUOTED_TEXT_PATTERN = re.compile(r"""['"]([^'"]+)""")
+PLACEHOLDER_PATTERN = re.compile(r"\{[^{}]*\}|%\d*[A-Za-z]")
+WILDCARD_PATTERN = re.compile(r"(?=.*\w)(?=.*[*?[])\S{1,255}")
+# The literal parts of an f-string such as f"day={day}" or f"{day}.csv".
+PREFIX_PATTERN = re.compile(r"[^\W_]\S*[-.=_]")
+SUFFIX_PATTERN = re.compile(r"[-._]\S*[^\W_]")
+PLAN_SOURCE_PATTERN = re.compile(rb"sources..Paths([^/]{0,300})", re.DOTALL)
+
+
+def list_first_components(strings: list[str]) -> Iterator[str]:
+    """Takes each string, and each quoted part of a query, for a path."""
+    for string in set(strings):
+        for path in string, *QUOTED_TEXT_PATTERN.findall(string):
+            component, separator, _ = path.partition("/")
+            yield os.pardir if separator and component in (".", "*", "**") else component
+
+
+def can_name_entry(strings: list[str], entries: list[str]) -> bool:
+    components = set(list_first_components(strings))
+    prefixes = tuple(filter(PREFIX_PATTERN.fullmatch, components))
+    suffixes = tuple(filter(SUFFIX_PATTERN.fullmatch, components))
+    patterns = (PLACEHOLDER_PATTERN.sub("*", x) for x in components)
+    return (
+        not components.isdisjoint([os.pardir, *entries])
+        or any(x.startswith(prefixes) or x.endswith(suffixes) for x in entries)
+        or any(fnmatch.filter(entries, x) for x in patterns if WILDCARD_PATTERN.fullmatch(x))
+    )
+
+
+def can_scan_entry(polars_plan: Any, entries: list[str]) -> bool:
+    """The encoding of a path in a plan depends on the version of Polars."""
+    sources = PLAN_SOURCE_PATTERN.findall(polars_plan.__getstate__())
+    return any(
+        source.endswith(".") or "*" in source or any(x in source for x in entries)
+        for source in map(os.fsdecode, sources)
+        if not source.endswith(":")  # The scheme of a URL.
+    )
+
+
+def can_read_relative_path(hasher: ContentHasher) -> bool:
+    """Returns whether the code can access files, and names an entry of the working directory."""
+    accesses_files = hasher.query_text or any(map(FILE_ACCESS_PATTERN.fullmatch, hasher.used_names))
+    if not accesses_files and not hasher.polars_plans:
+        return False
+    try:
+        entries = os.listdir(os.getcwd())
+    except OSError:
+        return False
+    if accesses_files and can_name_entry(hasher.collect_strings(), entries):
+        return True
+    return any(can_scan_entry(plan, entries) for plan in hasher.polars_plans)
