@@ -16,12 +16,25 @@ void GroupLedger::WatchNode(SimulatedNode& node) {
                     "one epoch has two configurations: " + FormatConfiguration(configuration));
     }
     const std::pair id(group, node.member.incarnation);
-    installed_[id] = &entry->second;
-    voters_.erase(id);
-    if (!node.GetGroups().IsVoter(group)) return;
+    const bool is_same_epoch = std::exchange(installed_[id], &entry->second) == &entry->second;
+    const bool was_voter = voters_.erase(id) > 0;
+    if (!node.GetGroups().IsVoter(group)) {
+      // Only the acceptance of a reset ends a vote within an epoch.
+      if (was_voter && is_same_epoch) RecordResetAcceptance(configuration, id.second);
+      return;
+    }
     voters_.insert(id);
     filled_slots_.insert({group, id.second, FindSlot(configuration, id.second)->join_epoch});
   });
+}
+
+void GroupLedger::RecordResetAcceptance(const GroupConfiguration& configuration,
+                                        IncarnationId member) {
+  if (!HasLostRecords(configuration.group, configuration.generation)) return;
+  const Slot& slot = *FindSlot(configuration, member);
+  cluster_.LogEvent("{} accepted a justified reset of group {}", FormatAddress(slot.member.address),
+                    configuration.group);
+  filled_slots_.erase({configuration.group, member, slot.join_epoch});
 }
 
 void GroupLedger::RecordExit(const SimulatedNode& node, Duration signal_time) {

@@ -65,6 +65,9 @@ class GroupLedger {
   bool HasLostRecords(const GroupConfiguration& configuration, IncarnationId ending_member) const;
   bool HasLostRecords(GroupIndex group, uint32_t generation,
                       IncarnationId ending_member = {}) const;
+  // The member has discarded its records, also if a change then completes instead of the reset.
+  // That explains a later reset only if the injected faults explain the accepted one.
+  void RecordResetAcceptance(const GroupConfiguration& configuration, IncarnationId member);
   void CheckConfiguration(const GroupConfiguration& configuration);
   void CheckReset(const GroupConfiguration& configuration);
 
