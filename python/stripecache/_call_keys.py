@@ -39,7 +39,7 @@ from stripecache._lru_caches import (
     read_entries,
     subtract_entries,
 )
-from stripecache._named_locks import LOCK_TYPES, find_named_locks, read_function_variables
+from stripecache._named_locks import find_named_locks, read_function_variables, select_locks
 from stripecache._observations import HashScope
 from stripecache._packages import (
     STANDARD_LIBRARY,
@@ -385,7 +385,7 @@ class CallHasher(ContentHasher):
             variables = (x for entry in self.user_functions for x in read_function_variables(entry))
             names = self.used_names.union(self.collect_strings())
             values += find_named_locks([*values, *self.ignored_arguments, *variables], names)
-        return sorted({value for value in values if type(value) in LOCK_TYPES}, key=id)
+        return sorted(set(select_locks(values)), key=id)
 
     def write_library_options(self, can_use_session: bool = True) -> None:
         """Writes those from before the call, so that a function may set the options it needs."""

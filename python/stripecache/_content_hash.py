@@ -17,14 +17,14 @@ from stripecache._code_summary import (
     UserFunction,
     Variable,
 )
-from stripecache._data_hash import UnhashableError, hash_scalars
+from stripecache._data_hash import UnhashableError, get_instance_attributes, hash_scalars
 from stripecache._definitions import (
     find_member,
     find_user_extensions,
     get_annotations,
     list_closure_readers,
 )
-from stripecache._hash_descriptions import describe_polars_plan, find_describer
+from stripecache._hash_descriptions import describe_polars_plan, describe_xarray, find_describer
 from stripecache._library_patches import Patch, get_current_scan, is_user_code
 from stripecache._reference_hash import MODULE_VALUE_PREFIX, ReferenceHasher
 from stripecache._text_references import (
@@ -39,6 +39,8 @@ from stripecache._text_references import (
 
 ANNOTATION_READERS = frozenset(
     {"__annotations__", "get_annotations", "get_type_hints", "signature"}
+    | {"beartype", "create_function", "getfullargspec", "typechecked"}
+    | {"validate_arguments", "validate_call"}
 )
 ATTRIBUTE_READERS = frozenset(
     {"__dict__", "asdict", "astuple", "attrgetter", "getattr", "model_dump", "vars"}
@@ -98,10 +100,24 @@ class ContentHasher(ReferenceHasher):
         if type(value) is object and not self.pending_variables:
             raise UnhashableError("it is or contains an object() that the code does not reference")
         super().write_instance(value)
-        if find_describer(type(value))[0] is describe_polars_plan:  # type: ignore[arg-type]
+        describer = find_describer(type(value))[0]  # type: ignore[arg-type]
+        if describer is describe_polars_plan:
             self.polars_plans.append(value)
+        elif describer is describe_xarray:
+            self.write_accessors(value)
         if type(value) is getattr(sys.modules.get("pyarrow.compute"), "Expression", None):
             self.has_arrow_expression = True
+
+    def write_accessors(self, owner: object) -> None:
+        """xarray creates an object's accessors lazily, and keeps them with their attributes."""
+        for name, accessor in sorted(getattr(owner, "_cache", {}).items()):
+            is_new = self.previous and id(accessor) not in self.previous.attributes_by_id
+            if is_new or not is_user_code(accessor):
+                continue
+            if any(
+                x is not owner and x is not None for x in get_instance_attributes(accessor).values()
+            ):
+                self.write_named(name, accessor)
 
     def write_user_definition(self, definition: Any) -> None:
         key = id(definition), self.ignored_names
@@ -181,7 +197,7 @@ class ContentHasher(ReferenceHasher):
         name_count = 0
         while name_count < len(self.used_names):
             name_count = len(self.used_names)
-            for name, extension in find_user_extensions(self.used_names):
+            for name, extension in find_user_extensions(self.list_attribute_names()):
                 self.tokens.append(("extension", name))
                 self.write_reference(Reference(name), extension)
             if scan := get_current_scan(self.used_names):
@@ -217,6 +233,12 @@ class ContentHasher(ReferenceHasher):
             self.write_value([get_annotations(entry.function) for entry in self.user_functions])
         if self.set_orders:
             self.write_set_orders()
+
+    def list_attribute_names(self) -> set[str]:
+        """Includes those in the text of a pandas expression or of a lookup."""
+        if self.used_names.isdisjoint(("eval", "query", *ATTRIBUTE_LOOKUPS)):
+            return self.used_names
+        return self.used_names.union(re.findall(r"\w+", "\0".join(self.collect_strings())))
 
     def record_indirect_names(self) -> None:
         """Adds the attributes that strings name, and those of modules in local variables."""

@@ -31,7 +31,7 @@ MARSHAL_VERSION = 2
 OMITTED_STATE = {
     "scipy": ["_random_state"],
     "pandas": ["_cache"],
-    "networkx": ["__networkx_cache__", "adj", "degree", "edges", "nodes", "pred", "succ"],
+    "networkx": ["__networkx_cache__"],
     "sklearn": ["_stop_words_id"],
     "dask": [
         "_all_external_keys",
@@ -84,11 +84,16 @@ def has_native_state(cls: type) -> bool:
     return any(isinstance(function, types.BuiltinFunctionType) for function in constructors)
 
 
+def is_enum_internal(attribute_name: str) -> bool:
+    return attribute_name.startswith("_") and attribute_name.endswith("_")
+
+
 def is_omitted_state(cls: type, name: object) -> bool:
-    if name in OMITTED_STATE.get(cls.__module__.partition(".")[0], ()):
+    package = cls.__module__.partition(".")[0]
+    if name in OMITTED_STATE.get(package, ()):
         return True
-    is_private = isinstance(name, str) and name.startswith("_")
-    return is_private and isinstance(getattr(cls, str(name), None), functools.cached_property)
+    is_derived = package == "networkx" or (isinstance(name, str) and name.startswith("_"))
+    return is_derived and isinstance(getattr(cls, str(name), None), functools.cached_property)
 
 
 class DataHasher:
@@ -314,7 +319,9 @@ class DataHasher:
             self.records_set_orders = outer_records_set_orders
         if is_user_object:
             attributes = self.read_attributes(value)
-            if describe_value or issubclass(cls, enum.Enum):  # Omits the base class's internals.
+            if issubclass(cls, enum.Enum):
+                attributes = {key: x for key, x in attributes.items() if not is_enum_internal(key)}
+            elif describe_value:  # Omits the base class's internals.
                 attributes = {key: x for key, x in attributes.items() if not key.startswith("_")}
             owners = [name or cls.__name__, *(base.__name__ for base in cls.__mro__)]
             self.write_attributes(owners, attributes)

@@ -22,13 +22,14 @@ PLAIN_ATTRIBUTE_GETTERS: tuple[object, ...] = (
 EXTENSIBLE_CLASSES = {
     "pandas": ("DataFrame", "Series", "Index"),
     "polars": ("DataFrame", "LazyFrame", "Series", "Expr"),
-    "xarray": ("Dataset", "DataArray"),
+    "xarray": ("Dataset", "DataArray", "DataTree"),
+    "dask.dataframe": ("DataFrame", "Series", "Index"),
 }
 # Caches, source positions, and what the interpreter or a library derives from other attributes.
 DERIVED_CLASS_ATTRIBUTE_PATTERN = re.compile(
     r"_abc_impl|__(dict|weakref|module|firstlineno|static_attributes|slotnames|abstractmethods"
     r"|annotations|annotate|annotate_func|annotations_cache|classdictcell|signature"
-    r"|pydantic_(?!fields__|decorators)\w+)__"
+    r"|pydantic_(?!config__|fields__|decorators)\w+)__"
 )
 
 
@@ -45,6 +46,13 @@ def get_annotations(definition: Any) -> dict[str, object]:
     except NameError:  # Since Python 3.14, an annotation may contain an undefined name.
         library = import_module("annotationlib")
         return dict(library.get_annotations(definition, format=library.Format.STRING))
+
+
+def is_generated_by_enum(name: str, value: object) -> bool:
+    if type(value) in (FunctionType, classmethod, staticmethod):
+        return False
+    is_native = isinstance(value, types.WrapperDescriptorType | types.MethodDescriptorType)
+    return is_native or re.fullmatch(r"_[^_]\w*_|__doc__", name) is not None
 
 
 def list_class_attributes(cls: Any) -> list[str]:
@@ -65,8 +73,7 @@ def list_class_attributes(cls: Any) -> list[str]:
         attributes = {
             name: value
             for name, value in attributes.items()
-            if name not in members
-            and (type(value) in (FunctionType, classmethod) or not name.endswith("_"))
+            if name not in members and not is_generated_by_enum(name, value)
         }
         attributes["_member_map_"] = members
     return list(attributes)
@@ -103,6 +110,12 @@ def read_defaults(function: FunctionType) -> dict[str, Any]:
 
 def find_user_extensions(names: set[str]) -> Iterator[tuple[str, object]]:
     """Yields the user's functions and classes that EXTENSIBLE_CLASSES have under `names`."""
+    if "pandas.get_calendar" in names:  # It finds each subclass by its name.
+        for name, calendar in sorted(
+            import_module("pandas.tseries.holiday").holiday_calendars.items()
+        ):
+            if identify_module(calendar.__module__) is None:
+                yield name, calendar
     for module, class_names in EXTENSIBLE_CLASSES.items():
         for class_name in class_names if module in sys.modules else ():
             members = vars(getattr(sys.modules[module], class_name, object))

@@ -9,7 +9,7 @@ from collections.abc import Callable, Collection, Iterable
 from functools import partial
 from typing import Any
 
-from stripecache._data_hash import REPR_TYPES, SCALAR_TYPES
+from stripecache._data_hash import REPR_TYPES, SCALAR_TYPES, is_enum_internal
 from stripecache._definitions import UNBOUND
 from stripecache._hash_descriptions import CONSTANT_DESCRIBERS, find_describer
 from stripecache._packages import identify_module, identify_namespace
@@ -126,7 +126,7 @@ class Guards:
             keys = self.watch_keys(value)
             parts = *keys, *(self.read_item(value, key) for key in keys)
         elif issubclass(type(value), enum.Enum):
-            names = [x for x in self.watch_keys(vars(value)) if not x.startswith("_")]
+            names = [x for x in self.watch_keys(vars(value)) if not is_enum_internal(x)]
             parts = (self.read_attribute(value, x) for x in ("_name_", "_value_", *names))
         elif type(value) in (dataclasses.Field, vars(dataclasses)["_DataclassParams"]):
             parts = (self.read_attribute(value, name) for name in value.__slots__)

@@ -127,6 +127,21 @@ def describe_pandas_frame(frame: Any) -> object:
     )
 
 
+def list_extension_classes(data_type: Any) -> list[type]:
+    pa = import_module("pyarrow")
+    if isinstance(data_type, pa.BaseExtensionType):
+        return [type(data_type), *list_extension_classes(data_type.storage_type)]
+    children = (data_type.field(index).type for index in range(data_type.num_fields))
+    return [cls for child in children for cls in list_extension_classes(child)]
+
+
+def describe_arrow_scalar(scalar: Any) -> object:
+    """Its pickled state is a Python value, which can lack nanoseconds."""
+    if "[ns" in str(scalar.type):
+        return import_module("pyarrow").repeat(scalar, 1)
+    return scalar.__reduce_ex__(4)
+
+
 def describe_arrow_value(value: Any) -> object:
     """The stored bytes omit unused dictionary entries, which pandas turns into categories."""
     get_dictionaries = import_module("stripecache._arrow_compaction").get_dictionaries
@@ -141,7 +156,9 @@ def describe_arrow_value(value: Any) -> object:
         tuple(map(len, getattr(column, "chunks", ())))
         for column in getattr(value, "columns", [value])
     )
-    return hash_stored_bytes(value), chunk_lengths, *dictionaries
+    data_types = value.schema.types if hasattr(value, "schema") else [value.type]
+    classes = (cls for data_type in data_types for cls in list_extension_classes(data_type))
+    return hash_stored_bytes(value), chunk_lengths, *dictionaries, *classes
 
 
 def replace_categoricals(dtype: Any) -> Any:
@@ -246,6 +263,10 @@ STATELESS_TYPES = {
     "structlog": "BoundLoggerBase",
 }
 
+CUSTOM_OFFSET_NAMES = (
+    "CustomBusinessDay CustomBusinessHour CustomBusinessMonthBegin CustomBusinessMonthEnd"
+)
+
 Describer = Callable[[Any], object]
 get_attributes = operator.attrgetter
 describe_descriptor = get_attributes("__objclass__", "__name__")
@@ -314,6 +335,12 @@ LIBRARY_DESCRIBERS: dict[Types, Describer] = {
     Types("concurrent.futures", "Executor", True): describe_pool,
     Types("joblib", "Parallel", True): describe_joblib_pool,
     Types("pyarrow.dataset", "InMemoryDataset"): lambda dataset: dataset.to_table(),
+    Types("pyarrow.dataset", "UnionDataset"): get_attributes("schema", "children", "_scan_options"),
+    Types("pyarrow", "Scalar", True): describe_arrow_scalar,
+    Types("toolz", "curry", True): get_attributes("func", "args", "keywords"),
+    Types("cytoolz", "curry", True): get_attributes("func", "args", "keywords"),
+    Types("numpy", "busdaycalendar"): get_attributes("weekmask", "holidays"),
+    Types("pandas.tseries.offsets", CUSTOM_OFFSET_NAMES): get_attributes("n", "normalize", "kwds"),
     # Their pickled state counts queries.
     Types("sklearn.neighbors", "BallTree KDTree"): lambda tree: (
         tree.get_arrays(),

@@ -12,7 +12,10 @@ from collections.abc import Iterator
 from types import FrameType
 from typing import Any, NamedTuple
 
+from stripecache._conversions import Types
+
 PLAIN_LOCK_TYPE = type(threading.Lock())
+CONDITION_TYPES = Types("threading", "Condition"), Types("multiprocessing.synchronize", "Condition")
 
 
 class CriticalSection(NamedTuple):
@@ -72,11 +75,16 @@ def resolve_expression(node: ast.expr, frame: FrameType) -> object:
     return None
 
 
+def unwrap_condition(value: Any) -> Any:
+    """Returns the lock of a condition variable, or else `value`."""
+    return value._lock if any(x.contains_type(type(value)) for x in CONDITION_TYPES) else value
+
+
 def is_held_by_caller(lock: Any) -> bool:
-    """Returns whether this thread owns the RLock `lock`, or is in a Lock's critical section."""
+    """Returns whether this thread owns the RLock `lock`, or is in its critical section."""
     if hasattr(lock, "_is_owned"):
         return bool(lock._is_owned())
-    if type(lock) is not PLAIN_LOCK_TYPE or not lock.locked():
+    if type(lock) is PLAIN_LOCK_TYPE and not lock.locked():
         return False
     for frame, line_number in traceback.walk_stack(sys._getframe()):
         code = frame.f_code
@@ -85,7 +93,7 @@ def is_held_by_caller(lock: Any) -> bool:
             if (
                 code.co_firstlineno < section.start_line
                 and line_number in section.locked_lines
-                and resolve_expression(section.lock, frame) is lock
+                and unwrap_condition(resolve_expression(section.lock, frame)) is lock
             ):
                 return True
     return False

@@ -8,10 +8,23 @@ from types import MemberDescriptorType, ModuleType, SimpleNamespace
 from typing import Any
 
 from stripecache._code_summary import UserFunction
+from stripecache._conversions import Types
 from stripecache._definitions import list_closure_readers, read_defaults
+from stripecache._held_locks import unwrap_condition
 from stripecache._library_patches import is_user_module
 
-LOCK_TYPES = type(threading.Lock()), type(threading.RLock())
+LOCK_TYPES = type(threading.Lock()), type(threading.RLock()), threading.Semaphore
+PROCESS_LOCK_TYPES = Types("multiprocessing.synchronize", "SemLock", True)
+
+
+def select_locks(values: Iterable[Any]) -> Iterator[Any]:
+    """Yields the `values` that can exclude other threads, and the lock of each condition."""
+    for value in map(unwrap_condition, values):
+        cls = type(value)
+        if issubclass(cls, LOCK_TYPES) or (
+            PROCESS_LOCK_TYPES.contains_type(cls) and threading.active_count() > 1
+        ):
+            yield value
 
 
 def read_function_variables(entry: UserFunction) -> Iterator[object]:
@@ -51,4 +64,4 @@ def find_named_locks(roots: Iterable[object], names: set[str]) -> set[Any]:
         if id(value := pending.pop()) not in visited:
             visited[id(value)] = value
             pending += read_named_members(value, names)
-    return {value for value in visited.values() if type(value) in LOCK_TYPES}
+    return set(select_locks(visited.values()))

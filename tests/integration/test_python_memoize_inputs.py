@@ -16,6 +16,7 @@ RANGE = "pyarrow.table({'a': range(4)})"
 UNKNOWN_TEXT = "def load_text(data): return data.decode()\n"
 CHANGE_DIRECTORY = "os.makedirs('VALUE', exist_ok=True)\nos.chdir('VALUE')\n"
 SET_TIME_ZONE = "os.environ['TZ'] = 'ABC-VALUE'\ntime.tzset()\n"
+ACCESSOR = "class Sales:\n rate = VALUE\n def __init__(self, data): pass\n"
 SET_LAYOUT = "matrix = numpy.array([[1, 2], [3, 4]], order=' CF'[VALUE])\n"
 
 # The modules, statements in which VALUE is 1 or 2, and an expression that depends on it.
@@ -320,6 +321,106 @@ STORED_CASES = {
         "xarray",
         "xarray.set_options(display_max_rows=VALUE)",
         "xarray.Dataset(dict.fromkeys('abcd', 0))",
+    ),
+    "curried_function": (
+        "toolz",
+        "@toolz.curry\ndef scale(factor, value): return factor * value * VALUE",
+        "scale(2)(3)",
+    ),
+    "curried_function_of_cytoolz": (
+        "cytoolz",
+        "@cytoolz.curry\ndef scale(factor, x): return factor * x * VALUE\ndouble = scale(2)",
+        "double(3)",
+    ),
+    "enum_member_with_a_private_attribute": (
+        "enum",
+        "class Plan(enum.Enum):\n BASIC = 1\nPlan.BASIC._rate = VALUE",
+        "Plan(1)._rate",
+    ),
+    "enum_property_with_a_trailing_underscore": (
+        "enum",
+        "class Penalty(enum.Enum):\n RIDGE = 1\n lambda_ = property(lambda _: VALUE)",
+        "Penalty.RIDGE.lambda_",
+    ),
+    "enum_constant": (
+        "enum",
+        "class Plan(enum.Enum):\n __rates__ = [VALUE]\n BASIC = 1",
+        "Plan(1).__rates__",
+    ),
+    "enum_static_method": (
+        "enum",
+        "class Plan(enum.Enum):\n A, B = 1, 2\n _missing_ = staticmethod(lambda _: Plan(VALUE))",
+        "Plan(7)",
+    ),
+    "subgraph": ("networkx", "graph = networkx.path_graph(3).subgraph([VALUE])", "graph.nodes"),
+    "filtered_union_dataset": (
+        "pyarrow.dataset",
+        f"rows = pyarrow.dataset.dataset([pyarrow.dataset.dataset({RANGE})] * 2)\n"
+        "rows = rows.filter(pyarrow.dataset.field('a') == VALUE)",
+        "rows.to_table()",
+    ),
+    "weekmask_of_a_calendar": (
+        "numpy, pandas",
+        "calendar = numpy.busdaycalendar((0, 'Mon', 'Tue')[VALUE])\n"
+        "step = pandas.offsets.CustomBusinessDay(calendar=calendar)",
+        "pandas.Timestamp('2024-01-04') + step",
+    ),
+    "nanoseconds_of_an_arrow_scalar": (
+        "pyarrow",
+        "time = pyarrow.scalar(VALUE, pyarrow.time64('ns'))",
+        "time.value",
+    ),
+    "annotation_that_duckdb_reads": (
+        "duckdb, numpy",
+        "def get_rate() -> (0, int, float)[VALUE]: return 1.25",
+        "duckdb.connect().create_function('rate', get_rate).execute('select rate()').fetchall()",
+    ),
+    "annotation_that_pydantic_reads": (
+        "pydantic",
+        "def parse_number(text: (0, int, float)[VALUE]): return text",
+        "pydantic.validate_call(parse_number)('3')",
+    ),
+    "config_of_a_pydantic_dataclass": (
+        "pydantic",
+        "@pydantic.dataclasses.dataclass(config={'str_to_lower': VALUE == 1})\nclass Row: a: str",
+        "Row('A')",
+    ),
+    "accessor_of_dask": (
+        "dask.dataframe, pandas",
+        f"{ACCESSOR}dask.dataframe.extensions.register_dataframe_accessor('sales')(Sales)",
+        f"dask.dataframe.from_pandas({FRAME}).sales.rate",
+    ),
+    "accessor_of_a_data_tree": (
+        "xarray",
+        f"{ACCESSOR}xarray.register_datatree_accessor('sales')(Sales)",
+        "xarray.DataTree().sales.rate",
+    ),
+    "accessor_in_a_query": (
+        "pandas",
+        f"{ACCESSOR}pandas.api.extensions.register_series_accessor('sales')(Sales)",
+        f"len({FRAME}.query('a > a.sales.rate'))",
+    ),
+    "accessor_with_state": (
+        "xarray",
+        "@xarray.register_dataset_accessor('sales')\n"
+        "class Sales:\n def __init__(self, data): self.data, self.rate = data, 0\n"
+        "data, other = xarray.Dataset(), xarray.Dataset()\ndata.sales.rate = VALUE",
+        "data.sales.rate, other.sales.rate",
+    ),
+    "holiday_calendar_by_name": (
+        "pandas.tseries.holiday",
+        "class Company(pandas.tseries.holiday.AbstractHolidayCalendar): rules = [VALUE]",
+        "pandas.tseries.holiday.get_calendar('Company').rules",
+    ),
+    "class_of_an_arrow_extension_type": (
+        "pyarrow",
+        "class Money(pyarrow.ExtensionType):\n scale = VALUE\n"
+        " def __init__(self): super().__init__(pyarrow.int64(), 'money')\n"
+        " def __arrow_ext_serialize__(self): return b''\n"
+        " __arrow_ext_deserialize__ = classmethod(lambda cls, *_: cls())\n"
+        "pyarrow.register_extension_type(Money())\n"
+        "table = pyarrow.table({'a': Money().wrap_array(pyarrow.array([1]))})",
+        "table['a'].type.scale",
     ),
 }
 UNSTORED_CASES = {
@@ -757,6 +858,37 @@ def run_query(argument):
 duckdb.sql = unittest.mock.Mock(wraps=record_query)  # The key would hash a function and its lock.
 cache.memoize(ignore={ignore})(run_query).get_key(database if {"argument" in ignore} else None)"""
     assert run_job("duckdb, unittest.mock", statements, "lock_states", 1)[0] == f"{ {is_held} }\n"
+
+
+@pytest.mark.parametrize(
+    "constructor",
+    [
+        "threading.BoundedSemaphore()",
+        "threading.Condition()",
+        "threading.Condition(threading.Lock())",
+        "multiprocessing.Lock()",
+        "multiprocessing.Condition()",
+    ],
+)
+def test_key_waits_for_other_kinds_of_lock_unless_its_caller_holds_them(
+    run_job, tmp_path, constructor
+):
+    require_modules("duckdb")
+    source = f"""
+stripecache._duckdb_state.LOCK_TIMEOUT_SECONDS = 0.1
+lock = {constructor}
+@cache.memoize
+def run_query():
+    with lock:
+        return duckdb.sql('select 1').fetchall()
+def get_keys():
+    with lock, concurrent.futures.ThreadPoolExecutor(1) as pool:
+        return run_query.get_key(), pool.submit(run_query.get_key).result()
+HAS_READ_SESSION = [key == run_query.get_key() for key in get_keys()]"""
+    (tmp_path / "job.py").write_text(source)
+    statements = "exec(compile(open('job.py').read(), 'job.py', 'exec'))"
+    modules = "concurrent.futures, duckdb, multiprocessing, threading"
+    assert run_job(modules, statements, "HAS_READ_SESSION", 1)[0] == "[True, False]\n"
 
 
 def test_key_does_not_deadlock_with_a_thread_that_nests_two_locks(run_job):
