@@ -5,4 +5,6 @@
 - **Cause:** The manual said to repeat the operation. By fsspec's rule, as on disk, a directory goes inside a target that exists.
   Release 0.3.0 broke that rule for a top-level source, which was [another bug](bug-move-semantics.md).
 - **Fix:** The manual says to end the source with `/`. The code is unchanged, because the repetition is the same call as a deliberate move into that directory.
-- **Test:** `test_partial_copy_raises_until_it_is_repeated` already repeats each operation in that way.
+- **Failed attempt:** The first advice kept the target. If that had existed, the files belonged in `sales/staging/`, and the repetition overwrote those of `sales`.
+  The manual now says to name the directory that got the files.
+- **Tests:** `test_partial_copy_raises_until_it_is_repeated` and `test_partial_copy_into_a_directory_is_repeated_with_the_full_target`.

@@ -5,9 +5,11 @@ which outlast the operation. See journal/bug-bulk-copy-leaves-incomplete-dataset
 """
 
 import posixpath
+import sys
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 
+from stripecache._listing import list_ancestors
 from stripecache._losses import ZARR_OPTIONAL_NAMES
 
 MAX_MARKED_COUNT = 128
@@ -16,13 +18,23 @@ MIN_TOMBSTONE_SECONDS = 2.5
 RENEWAL_SECONDS = MIN_TOMBSTONE_SECONDS / 2
 
 
-def get_write_order(key: str) -> tuple[bool, str]:
-    """Returns the sort key of a copy's target. Deletes use the reverse order.
+def is_zarr_metadata(key: str) -> bool:
+    return posixpath.basename(key) in ZARR_OPTIONAL_NAMES
+
+
+def get_write_order(key: str) -> str:
+    """Returns the sort key of a copy's target.
 
     In key order, a prefix with both finished and pending files contains the next pending file. Zarr
-    lists no chunks, so an array gets its metadata after all chunks.
+    lists no chunks, so metadata follows all other files in and below its directory.
     """
-    return posixpath.basename(key) in ZARR_OPTIONAL_NAMES, key
+    directory, name = posixpath.split(key)
+    return posixpath.join(directory, chr(sys.maxunicode) + name) if is_zarr_metadata(key) else key
+
+
+def sort_deletes(keys: Iterable[str]) -> list[str]:
+    """Returns Zarr metadata first, and then the other keys in reverse order."""
+    return sorted(keys, key=lambda key: (is_zarr_metadata(key), key), reverse=True)
 
 
 class PendingFiles:
@@ -32,6 +44,16 @@ class PendingFiles:
         self._keys, self._mark_keys = keys, mark_keys
         self._next_index = self._marked_end = 0
         self._renewal_time = float("-inf")
+        self._metadata_indexes: dict[str, list[int]] = {}  # By directory.
+        for index, key in enumerate(keys):
+            if is_zarr_metadata(key):
+                self._metadata_indexes.setdefault(posixpath.dirname(key), []).append(index)
+
+    def _list_enclosing_metadata(self, keys: list[str], first_index: int) -> list[str]:
+        """With its old metadata, an array would return both old and new chunks."""
+        directories = {"", *(x for key in keys for x in list_ancestors(key))}
+        indexes = (index for x in directories for index in self._metadata_indexes.get(x, ()))
+        return [self._keys[index] for index in sorted(indexes) if index >= first_index]
 
     def start_next_file(self) -> None:
         """Call it once for each key, before its write or delete."""
@@ -42,7 +64,7 @@ class PendingFiles:
             return
         end = index + MAX_MARKED_COUNT
         if keys := self._keys[index if is_renewal else self._marked_end : end]:
-            self._mark_keys(keys)
+            self._mark_keys(keys + self._list_enclosing_metadata(keys, end))
         self._marked_end = end
         if is_renewal:
             # On a slow network, renewals take at most half of the time.

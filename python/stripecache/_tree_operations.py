@@ -32,7 +32,12 @@ from stripecache._paths import (
     mark_library_path,
     pair_paths,
 )
-from stripecache._pending_files import MIN_TOMBSTONE_SECONDS, PendingFiles, get_write_order
+from stripecache._pending_files import (
+    MIN_TOMBSTONE_SECONDS,
+    PendingFiles,
+    get_write_order,
+    sort_deletes,
+)
 
 GENERIC_PUT_OPTIONS = {"mode", "block_size"}
 
@@ -98,7 +103,7 @@ class TreeOperations(FileChanges):
         if paths and not keys and not incomplete_prefixes:
             raise make_not_found_error(paths[0])
         listed_keys = {file["name"] for _, x in reusable_listings.get() for file in x.files}
-        sorted_keys = sorted(filter(None, keys), key=get_write_order, reverse=True)
+        sorted_keys = sort_deletes(filter(None, keys))
         return DeletePlan(
             sorted_keys, keys & listed_keys, tuple(prefixes), tuple(incomplete_prefixes)
         )
@@ -278,7 +283,7 @@ class TreeOperations(FileChanges):
                 if not is_overwritten(key):
                     self._mark_unfinished_deletes([key])
 
-        sources.sort(key=get_write_order, reverse=True)
+        sources = sort_deletes(sources)
         pending_files = PendingFiles(sources if len(sources) > 1 else [], mark_sources)
         for source in sources:
             pending_files.start_next_file()

@@ -130,6 +130,24 @@ def test_partial_copy_raises_until_it_is_repeated(
     assert filesystem.cat(filesystem.find("root/target")) == expected
 
 
+@pytest.mark.parametrize("target", ["root/target", "root/new/"])
+@pytest.mark.parametrize("method", ["cp", "mv", "put"])
+def test_partial_copy_into_a_directory_is_repeated_with_the_full_target(
+    filesystem, monkeypatch, tmp_path, method, target
+):
+    filesystem.pipe({**FILES, "root/target/a": b"other"})
+    filesystem.get("root/source", str(tmp_path), recursive=True)
+    source = f"{tmp_path}/source" if method == "put" else "root/source"
+    with monkeypatch.context() as patches, pytest.raises(RefusedError):
+        fail_at_call(patches, filesystem, "_set_value", 2)
+        getattr(filesystem, method)(source, target, recursive=True)
+    full_target = f"{target.rstrip('/')}/source"
+    getattr(filesystem, method)(f"{source}/", full_target, recursive=True)
+    expected = {key.replace("root/source", full_target): value for key, value in FILES.items()}
+    keys = [key for key in filesystem.find("root") if key not in FILES]
+    assert filesystem.cat(keys) == {**expected, "root/target/a": b"other"}
+
+
 @pytest.mark.parametrize("arguments", [("rm", "root/source"), ("mv", "root/source", "root/target")])
 @pytest.mark.parametrize("call_index", [1, 2])
 def test_partly_deleted_directory_raises(filesystem, monkeypatch, arguments, call_index):
@@ -237,6 +255,44 @@ def test_partial_copy_of_a_zarr_array_has_no_metadata(filesystem, monkeypatch):
     with pytest.raises(RefusedError):
         filesystem.cp("root/source/", "root/target", recursive=True)
     assert not filesystem.exists("root/target/.zarray")
+
+
+@pytest.mark.parametrize("zarr_format", [2, 3])
+@pytest.mark.parametrize("method", ["cp", "mv", "put"])
+def test_partial_copy_over_a_zarr_group_never_mixes_versions(
+    filesystem, monkeypatch, tmp_path, method, zarr_format
+):
+    zarr = pytest.importorskip("zarr")
+    monkeypatch.setattr("stripecache._pending_files.MAX_MARKED_COUNT", 2)
+    for directory, value in ("target", 1), ("source", 2):
+        url = f"stripecache://root/{directory}"
+        group = zarr.open_group(url, mode="w", zarr_format=zarr_format)
+        for name in "a", "b":
+            group.create_array(name, shape=(6,), chunks=(1,), dtype="i8")[:] = value
+    filesystem.get("root/source/", str(tmp_path), recursive=True)
+    with monkeypatch.context() as patches, pytest.raises(RefusedError):
+        fail_at_call(patches, filesystem, "_set_value", 1)
+        run_bulk_operation(filesystem, method, tmp_path)
+    with pytest.raises(DataLostError):
+        zarr.open_array("stripecache://root/target/a", mode="r").oindex[[0, 5]]
+    with pytest.raises(DataLostError):
+        zarr.open_group("stripecache://root/target", mode="r")
+    run_bulk_operation(filesystem, method, tmp_path)
+    group = zarr.open_group("stripecache://root/target", mode="r")
+    assert group["a"][:].tolist() == group["b"][:].tolist() == [2] * 6
+
+
+def test_copy_of_many_zarr_arrays_marks_a_bounded_number_of_files():
+    module = pytest.importorskip("stripecache._pending_files")
+    keys = [f"group/{index}/{name}" for index in range(300) for name in (".zarray", "0", "1")]
+    keys = sorted([*keys, "group/.zgroup"], key=module.get_write_order)
+    lost_keys = set()
+    pending_files = module.PendingFiles(keys, lost_keys.update)
+    for key in keys:
+        pending_files.start_next_file()
+        assert "group/.zgroup" in lost_keys and len(lost_keys) <= 128 + 2
+        lost_keys.remove(key)
+    assert not lost_keys
 
 
 def test_recursive_copy_raises_if_a_listed_file_disappears(filesystem, monkeypatch):
