@@ -507,6 +507,26 @@ def test_append_to_a_directory_whose_marker_was_merged_raises(forgotten_director
         filesystem.glob(f"{directory}/*.csv")
 
 
+def test_directory_whose_marker_was_merged_is_readable_after_its_delete(forgotten_directories):
+    filesystem, directory = fsspec.filesystem("stripecache"), forgotten_directories[0]
+    key = f"{directory}/1.csv"
+    filesystem.pipe({key: b"new", "jobs/other/0.csv": b"new"})
+    assert filesystem.cat(key) == b"new"
+    assert filesystem.find("jobs/other") == ["jobs/other/0.csv"]
+
+    def rewrite_directory(path):
+        """The last losses of the other directories can still follow the delete."""
+        filesystem.rm(path, recursive=True)
+        filesystem.pipe(key, b"new")
+        with contextlib.suppress(DataLostError):
+            return filesystem.find(path) == [key]
+
+    wait_until(lambda: rewrite_directory(directory), "the directory is readable")
+    with pytest.raises(DataLostError):
+        filesystem.find("jobs")
+    wait_until(lambda: rewrite_directory("jobs"), "the delete ends the error of the parent")
+
+
 def test_pattern_for_directories_whose_markers_were_merged_raises(forgotten_directories):
     filesystem, directory = fsspec.filesystem("stripecache"), forgotten_directories[0]
     filesystem.pipe({f"{directory}/1.csv": b"new", "jobs/other/0.csv": b"new"})
