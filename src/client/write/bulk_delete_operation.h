@@ -1,6 +1,7 @@
 // The state machine that deletes many keys, several at a time.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <memory>
 #include <string>
@@ -13,14 +14,12 @@ namespace stripecache {
 
 // Returns the error of a call that `cause` has ended after it may have deleted keys.
 inline Status MakePartialDeleteError(const Status& cause, std::string_view progress) {
-  if (cause.GetCode() == StatusCode::kInterrupted ||
-      cause.GetCode() == StatusCode::kUnauthenticated) {
-    return cause;
-  }
+  if (cause.GetCode() == StatusCode::kInterrupted) return cause;
   return MakeError(StatusCode::kOutcomeUnknown, "{}: {}", progress, cause.GetMessage());
 }
 
 // Succeeds with the number of keys. A failure is kOutcomeUnknown, since some keys may be deleted.
+// It is kUnauthenticated only if no commit was sent.
 class BulkDeleteOperation final : public Operation<Result<uint64_t>> {
  public:
   // Only the single deletes have a timeout, which excludes their wait for admission.
@@ -30,8 +29,15 @@ class BulkDeleteOperation final : public Operation<Result<uint64_t>> {
         keys_(std::move(keys)) {}
 
   void Abort(const Status& cause) override {
+    if (cause.GetCode() == StatusCode::kUnauthenticated && !HasSentCommit()) return Finish(cause);
     Finish(MakePartialDeleteError(
         cause, fmt::format("only {} of {} deletes are confirmed", deleted_count_, keys_.size())));
+  }
+
+  bool HasSentCommit() const {
+    return deleted_count_ > 0 || std::ranges::any_of(writes_, [](const auto& write) {
+             return write && write->GetCommittedRecord() != nullptr;
+           });
   }
 
  private:

@@ -52,6 +52,10 @@ class DeletePrefixOperation final : public CompositeOperation<Result<uint64_t>> 
 
   void RemoveLosses() {
     lost_key_deletes_->Start([this](const Result<uint64_t>& count) {
+      if (!count.IsOk() && value_deletes_->HasSentCommit()) {
+        return Finish(MakePartialDeleteError(count.GetStatus(),
+                                             "the values are deleted, but lost keys may remain"));
+      }
       if (!count.IsOk()) return Finish(count.GetStatus());
       loss_removal_.Start([this](const Result<Listing>& listing) {
         if (listing.IsOk()) return Finish(value_count_);

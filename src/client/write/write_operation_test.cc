@@ -5,6 +5,7 @@
 #include "client/client_test_fixture.h"
 #include "client/read/entry_list_operation.h"
 #include "client/write/bulk_delete_operation.h"
+#include "client/write/delete_prefix_operation.h"
 
 namespace stripecache {
 namespace {
@@ -131,6 +132,53 @@ TEST_F(WriteOperationTest, BulkDeleteOutlastsItsWaitForAdmission) {
   ASSERT_TRUE(network_.RunUntil([&] { return deletes.IsDone(); }));
   EXPECT_TRUE(deletes.TakeOutcome().IsOk());
   EXPECT_NE(ReadValue(client_, value), "hit");
+}
+
+TEST_F(WriteOperationTest, PrefixDeleteIsUnauthenticatedOnlyWithoutAnEffect) {
+  // A node's requests are the listing, the reservation, the commit and the removal of losses.
+  for (int accepted_count = 0; accepted_count <= 3; ++accepted_count) {
+    const std::string value = StoreValue(1);
+    const auto is_revoking = std::make_shared<bool>(true);
+    for (SimulatedNode& node : cluster_.GetNodes()) {
+      node.process->SetRequestCallback(
+          [&node, is_revoking, remaining_count = accepted_count](
+              const IncomingMessage& message, std::shared_ptr<ReplyChannel> channel) mutable {
+            const bool is_counted = message.type == ListRequest::kType ||
+                                    message.type == ReserveRequest::kType ||
+                                    message.type == CommitRequest::kType;
+            if (!*is_revoking || !is_counted || remaining_count-- > 0)
+              return node.node->HandleRequest(message, std::move(channel));
+            SendErrorReply(*channel, {StatusCode::kUnauthenticated, "the token was revoked"});
+            return PayloadReceiver();
+          });
+    }
+    std::optional<StatusCode> code;
+    DeletePrefixOperation operation(client_.GetContext(), kKey);
+    operation.Start([&](const Result<uint64_t>& count) { code = count.GetCode(); });
+    ASSERT_TRUE(network_.RunUntil([&] { return code.has_value(); }));
+    *is_revoking = false;
+    EXPECT_EQ(ReadValue(client_, value) == "hit", accepted_count < 3);
+    EXPECT_EQ(code,
+              accepted_count < 2 ? StatusCode::kUnauthenticated : StatusCode::kOutcomeUnknown);
+  }
+}
+
+TEST_F(WriteOperationTest, BulkDeleteIsNotUnauthenticatedOnceACommitIsSent) {
+  for (SimulatedNode& node : cluster_.GetNodes()) {
+    node.process->SetRequestCallback(
+        [&node, has_commit = false](const IncomingMessage& message,
+                                    std::shared_ptr<ReplyChannel> channel) mutable {
+          has_commit |= message.type == CommitRequest::kType;
+          if (!has_commit || message.type != ReserveRequest::kType)
+            return node.node->HandleRequest(message, std::move(channel));
+          SendErrorReply(*channel, {StatusCode::kUnauthenticated, "the token was revoked"});
+          return PayloadReceiver();
+        });
+  }
+  std::vector<std::string> keys(100);
+  for (size_t index = 0; index < keys.size(); ++index) keys[index] = std::to_string(index);
+  EXPECT_EQ(cluster_.RunOperation<BulkDeleteOperation>(client_, keys).GetCode(),
+            StatusCode::kOutcomeUnknown);
 }
 
 TEST_F(WriteOperationTest, SlowLinkThatKeepsDeliveringDoesNotTimeOut) {
