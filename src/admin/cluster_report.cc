@@ -283,7 +283,8 @@ std::vector<std::string> ListWarnings(const ClusterObservation& observation,
   }
   if (report.redundancy.unsurveyed_group_count > 0) {
     warnings.push_back(fmt::format(
-        "the redundancy of {} groups is unknown, because their members did not report in time",
+        "the redundancy of {} groups is unknown, because their members did not report in time or "
+        "cannot reach each other",
         report.redundancy.unsurveyed_group_count));
   }
   if (report.redundancy.lost_object_count > 0) {

@@ -10,6 +10,22 @@ namespace {
 constexpr size_t kMaxQueryCount = 16;
 constexpr size_t kMaxSurveyCountPerQuery = 8;
 
+int CountReachableNodes(const std::vector<SurveyedNode>& nodes) {
+  return static_cast<int>(std::ranges::count(nodes, true, &SurveyedNode::is_reachable));
+}
+
+// A holder that answers the caller but not this node may have a chunk that an object seems to lack.
+RedundancySummary SummarizeSurvey(const SurveyResult& result, int expected_reply_count) {
+  RedundancySummary summary = result.summary;
+  const int silent_count = expected_reply_count - CountReachableNodes(result.nodes);
+  const int min_redundancy = summary.min_redundancy.value_or(0);
+  if (min_redundancy < 0 && min_redundancy + silent_count >= 0) {
+    summary.min_redundancy.reset();
+    summary.unsurveyed_group_count = 1;
+  }
+  return summary;
+}
+
 }  // namespace
 
 RedundancyReporter::RedundancyReporter(NodeContext& context, SummaryLookup get_last_summary,
@@ -79,17 +95,19 @@ void RedundancyReporter::StartSurvey(QueryIterator query, const GroupReachabilit
     }
     nodes.push_back({member, is_reachable, is_member ? HolderState::kVoter : HolderState::kGone});
   }
+  const int expected_reply_count = CountReachableNodes(nodes);
   query->surveys.try_emplace(
       group, context_, group, std::move(nodes),
       GroupSurvey::Options{.call_timeout = context_.options.maintenance.status_timeout * 3 / 4,
                            .relays = get_relays_(group)},
-      [this, query, group, epoch = configuration.epoch](const SurveyResult& result) {
+      [this, query, group, expected_reply_count,
+       epoch = configuration.epoch](const SurveyResult& result) {
         // A node that has left the group has discarded the records that it was surveying.
         const bool is_outdated =
             !context_.groups.IsVoter(group) ||
             (query->requires_same_epoch && epoch != context_.groups.GetEpoch(group));
         query->total.Add(is_outdated ? RedundancySummary{.unsurveyed_group_count = 1}
-                                     : result.summary);
+                                     : SummarizeSurvey(result, expected_reply_count));
         query->surveys.erase(group);
         AdvanceQuery(query);
       });

@@ -85,6 +85,21 @@ TEST_F(RepairTest, DegradedCountIsExactFromTheKillUntilTheRepair) {
   EXPECT_EQ(nodes[1]->GetMaintenance().GetRedundancy().min_redundancy, 3);
 }
 
+TEST_F(RepairTest, RedundancyIsUnknownIfOnlyTheSurveyorCannotReachTheHolders) {
+  StartNodes();
+  SaveObjects(10);
+  processes[15]->Pause();
+  for (size_t node = 1; node < kMemberCount; ++node)
+    network.BlockLink(GetMember(0).address, GetMember(node).address);
+  const RedundancySummary summary = QueryRedundancy();
+  EXPECT_EQ(summary.min_redundancy, std::nullopt);
+  EXPECT_EQ(summary.unsurveyed_group_count, 1);
+
+  // The objects are now unreadable even with a chunk on each of the other members.
+  for (size_t node = 9; node < 15; ++node) processes[node]->Pause();
+  EXPECT_LT(QueryRedundancy().min_redundancy.value_or(0), 0);
+}
+
 TEST_F(RepairTest, ShortPauseCausesNoRebuildAndLongOneUsesSpare) {
   StartNodes();
   const TestObject object = SaveObject("key", 1000, 10);
