@@ -6,13 +6,19 @@
 
 #include <nlohmann/json.hpp>
 
+#include "coding/checksum.h"
 #include "common/text.h"
+#include "common/units.h"
 #include "controller/blocking_state_store.h"
 
 namespace stripecache {
 namespace {
 
 using Json = nlohmann::json;
+
+// etcd's default limit for a request is 1.5 MiB, including the keys.
+constexpr size_t kMaxValueBytes = 1532 * kKiB;
+constexpr std::string_view kPartsSignature = "stripecache state parts\n";
 
 // Returns the string at `pointer`, or "" if there is none. The gateway omits fields that have their
 // default value, and encodes 64-bit integers as strings and bytes as base64.
@@ -23,6 +29,22 @@ std::string GetString(const Json& reply, const char* pointer) {
 
 bool HasTransactionSucceeded(const Json& reply) {
   return reply.contains("succeeded") && reply["succeeded"] == Json(true);
+}
+
+// Returns the value in the reply to a range request, or "" if the key does not exist.
+Result<std::string> DecodeValue(const Json& reply) {
+  std::string value;
+  if (absl::Base64Unescape(GetString(reply, "/kvs/0/value"), &value)) return value;
+  return Status(StatusCode::kCorrupt, "etcd returned a value that is not base64");
+}
+
+Json MakePut(const std::string& base64_key, const std::string& value) {
+  return {{"request_put", {{"key", base64_key}, {"value", absl::Base64Escape(value)}}}};
+}
+
+Json MakeDelete(const std::string& begin_key, const std::string& end_key) {
+  return {{"request_delete_range",
+           {{"key", absl::Base64Escape(begin_key)}, {"range_end", absl::Base64Escape(end_key)}}}};
 }
 
 struct Endpoint {
@@ -64,6 +86,7 @@ class EtcdStateStore final : public BlockingStateStore {
         request_timeout_(options.request_timeout),
         leader_key_(absl::Base64Escape(options.key_prefix + "leader")),
         state_key_(absl::Base64Escape(options.key_prefix + "state")),
+        parts_prefix_(options.key_prefix + "state-parts"),
         lease_time_to_live_(options.lease_time_to_live) {}
 
   // Revoking the lease lets a standby take over without waiting for its expiry.
@@ -87,25 +110,55 @@ class EtcdStateStore final : public BlockingStateStore {
 
   Result<std::string> LoadState() override {
     ASSIGN_OR_RETURN(const Json reply, PostRequest("/v3/kv/range", {{"key", state_key_}}));
+    ASSIGN_OR_RETURN(std::string value, DecodeValue(reply));
+    if (!value.starts_with(kPartsSignature)) return value;
+    const std::string state_id = value.substr(kPartsSignature.size());
     std::string state;
-    if (!absl::Base64Unescape(GetString(reply, "/kvs/0/value"), &state)) {
-      return Status(StatusCode::kCorrupt, "etcd returned a value that is not base64");
+    for (size_t index = 0;; ++index) {
+      // At a later revision, another save may have deleted the parts.
+      const Json request = {{"key", GetPartKey(state_id, index)},
+                            {"revision", GetString(reply, "/header/revision")}};
+      ASSIGN_OR_RETURN(const Json part_reply, PostRequest("/v3/kv/range", request));
+      ASSIGN_OR_RETURN(const std::string part, DecodeValue(part_reply));
+      if (part.empty()) break;
+      state += part;
     }
+    if (state.empty()) return Status(StatusCode::kCorrupt, "etcd lacks the parts of the state");
     return state;
   }
 
+  // A state that exceeds one request goes to several keys, and then their id to the state key.
   Status SaveState(const std::string& state) override {
-    const Json is_leader = {{"key", leader_key_}, {"target", "VALUE"}, {"value", GetLeaderValue()}};
-    const Json put = {{"request_put", {{"key", state_key_}, {"value", absl::Base64Escape(state)}}}};
-    ASSIGN_OR_RETURN(const Json reply,
-                     PostRequest("/v3/kv/txn", {{"compare", Json::array({is_leader})},
-                                                {"success", Json::array({put})}}));
-    if (HasTransactionSucceeded(reply)) return {};
-    return {StatusCode::kConflict, "this controller no longer holds the leader key in etcd"};
+    const std::string parts_begin = parts_prefix_ + "/";
+    const std::string parts_end = parts_prefix_ + "0";  // '0' follows '/'.
+    if (state.size() <= kMaxValueBytes) {
+      return WriteAsLeader({MakePut(state_key_, state), MakeDelete(parts_begin, parts_end)});
+    }
+    const std::string state_id = fmt::format("{:016x}", ExtendChecksum(0, AsBytes(state)));
+    for (size_t index = 0; index * kMaxValueBytes < state.size(); ++index) {
+      const std::string part = state.substr(index * kMaxValueBytes, kMaxValueBytes);
+      RETURN_IF_ERROR(WriteAsLeader({MakePut(GetPartKey(state_id, index), part)}));
+    }
+    return WriteAsLeader({MakePut(state_key_, std::string(kPartsSignature) + state_id),
+                          MakeDelete(parts_begin, parts_begin + state_id),
+                          MakeDelete(parts_begin + state_id + "0", parts_end)});
   }
 
  private:
   std::string GetLeaderValue() const { return absl::Base64Escape(lease_id_); }
+  std::string GetPartKey(const std::string& state_id, size_t index) const {
+    return absl::Base64Escape(fmt::format("{}/{}/{}", parts_prefix_, state_id, index));
+  }
+
+  // Applies `operations` in one transaction.
+  Status WriteAsLeader(std::initializer_list<Json> operations) {
+    const Json is_leader = {{"key", leader_key_}, {"target", "VALUE"}, {"value", GetLeaderValue()}};
+    ASSIGN_OR_RETURN(const Json reply,
+                     PostRequest("/v3/kv/txn", {{"compare", Json::array({is_leader})},
+                                                {"success", Json::array_t(operations)}}));
+    if (HasTransactionSucceeded(reply)) return {};
+    return {StatusCode::kConflict, "this controller no longer holds the leader key in etcd"};
+  }
 
   Status RenewLease() {
     if (!lease_id_.empty()) {
@@ -144,6 +197,7 @@ class EtcdStateStore final : public BlockingStateStore {
   const Duration request_timeout_;
   const std::string leader_key_;
   const std::string state_key_;
+  const std::string parts_prefix_;  // Unlike the keys, it is not in base64.
   const std::chrono::seconds lease_time_to_live_;
   size_t endpoint_index_ = 0;
   std::string lease_id_;

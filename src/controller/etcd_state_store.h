@@ -1,4 +1,4 @@
-// The state store of replicated controllers: two keys in etcd, through its JSON gateway.
+// The state store of replicated controllers: keys in etcd, through its JSON gateway.
 #pragma once
 
 #include <chrono>

@@ -1,7 +1,13 @@
 """The controller's connection to a real etcd that requires TLS client certificates."""
 
+import base64
 import codecs
+import contextlib
+import http.client
+import json
+import lzma
 import shutil
+import struct
 import subprocess
 
 import pytest
@@ -135,3 +141,65 @@ def test_local_cluster_does_not_load_the_map_of_an_earlier_one(start_etcd, tmp_p
     for group_count in (8, 16):
         with Cluster(tmp_path / "cluster", argument, nodes=3, groups=group_count) as cluster:
             assert cluster.get_status()["group_count"] == group_count
+
+
+def call_etcd(etcd, operation, **fields):
+    request = {name: base64.b64encode(value).decode() for name, value in fields.items()}
+    address = etcd.url.removeprefix("http://")
+    with contextlib.closing(http.client.HTTPConnection(address, timeout=120)) as connection:
+        connection.request("POST", f"/v3/kv/{operation}", json.dumps(request))
+        reply = json.load(connection.getresponse())
+    assert "error" not in reply
+    return reply
+
+
+def encode_state_with_dead_nodes(node_count, rack):
+    """Returns a state without a map, in the format of docs/membership.md."""
+
+    def encode_string(value):
+        return struct.pack("<I", len(value)) + value
+
+    body = struct.pack("<QI", 100 << 32, node_count)  # No node has promised a higher term.
+    for index in range(node_count):
+        body += encode_string(b"dead-%d" % index) + struct.pack("<Q18x", index + 1)
+        body += encode_string(rack) + struct.pack("<QB??", 1, 4, False, True)
+    body += b"\0"
+    # An xz stream has the CRC-64/XZ of its data before the index, whose size is in the footer.
+    stream = lzma.compress(body, check=lzma.CHECK_CRC64, preset=0)
+    index_offset = -12 - 4 * (int.from_bytes(stream[-8:-4], "little") + 1)
+    checksum = stream[index_offset - 8 : index_offset]
+    return b"stripecache state\n" + struct.pack("<I", 1) + checksum + encode_string(body)
+
+
+def test_state_above_the_request_limit_is_saved_and_loaded(
+    start_etcd, start_cluster, start_daemon, reserve_address
+):
+    etcd = start_etcd()
+    arguments = [f"--etcd={etcd.url}", "--etcd-prefix=/test/"]
+    cluster = start_cluster(
+        *(f"--controller-argument={argument}" for argument in arguments), nodes=3, groups=4
+    )
+    cluster.inject_fault("kill", 0, "controller")
+    wait_until(lambda: "kvs" not in call_etcd(etcd, "range", key=b"/test/leader"), "the lease ends")
+    # The next term also lists these nodes in its map, which doubles their 0.9 MB.
+    state = encode_state_with_dead_nodes(30, rack=b"r" * 30_000)
+    call_etcd(etcd, "put", key=b"/test/state", value=state)
+    cluster.inject_fault("restart", 0, "controller")
+
+    def list_keys():
+        reply = call_etcd(etcd, "range", key=b"/test/state", range_end=b"/test/t")
+        return {entry["key"] for entry in reply["kvs"]}
+
+    wait_until(lambda: len(list_keys()) == 3, "the state has two parts")
+    first_keys = list_keys()
+    cluster.add_nodes(1)
+    wait_until(lambda: len(list_keys() & first_keys) == 1, "the next save has deleted the parts")
+
+    # A standby serves only the stored map.
+    address = reserve_address()
+    start_daemon("controller", "--listen", address, *arguments)
+    command = ["status", "--json", "--address", address]
+    wait_until(
+        lambda: b"dead-29" in run_stripecache(*command, expected_exit_code=None).stdout,
+        "the standby serves the map",
+    )
