@@ -1,13 +1,20 @@
-# A group waits for an operator after crashes and a store rollback (open)
+# A drain counted nodes that were gone, and blocked a reset
 
-**Found by** a developer (a model), in simulator seed 940313, one of 2,700. It also fails at `8c55c8f`, and was not reproduced on real processes.
-Seed 44000062, one of another 2,000, has the same violation with three nodes and two competing controllers.
+**Found by** a developer (a model), in simulator seeds 940313 and 44000062, where a group was still unavailable 98 s after the faults.
+An independent tester (a model), operator's tools, saw a drain accepted that left 5 nodes, just after a restore of the controller's store.
 
-**Symptom.** All three members crash without their memory, one of them for good. The store of two competing controllers rolls back, and
-one member restarts again. The group is still unavailable 99 s after the faults, although the checker expects no need for `declare-dead`.
-No answer is wrong.
+**Cause.** In both seeds the controller had enough witnesses, but only 2m running nodes that were not drained, so it had no members for the reset.
+`ValidateDrain` counted every node that had not yet failed: unreachable ones, and those that an old store listed.
 
-**Cause.** Not known, and no fix was attempted.
+Two related mistakes showed in scripted executions. A drain at the start of a term marked the stored incarnation and not the running one, so it was
+confirmed and forgotten. And a cancellation overtook a drain that was waiting for fresh heartbeats, which then stayed in effect.
 
-**Test.** `SimulationKnownIssueTest` runs the seed and is expected to fail. A seed changes its meaning with the code, so if it passes after an
-unrelated change, script the execution from the log at `8c55c8f`.
+**Fix.** A new drain counts only reachable nodes that have reported in the term. A drain or cancellation waits for the first reports of a term.
+An operator's request that arrives behind a deferred one is deferred too.
+
+**Rejected.** A reset onto drained nodes: the operator may switch those off at any time. If a node fails after a valid drain and 2m remain, the reset
+still needs another node or `drain --cancel`, and `status` warns.
+
+**Cost.** Those requests take 2.3 s longer. A drain that needs a paused node to reach the minimum is refused.
+
+**Tests.** `OperatorRequestTest.DrainDoesNotCount*`, `DrainOnAnOldStoreAppliesToTheRunningIncarnation` and `CancellationDoesNotOvertakeADeferredDrain`.

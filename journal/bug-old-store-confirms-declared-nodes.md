@@ -14,7 +14,11 @@ count, until they return, are declared dead or reach `--dead-timeout`. Two appen
 
 **Open.** An old or empty store that does not list the new members, while all of those are cut off and the declared nodes restart. Every byte that the
 controller and those nodes have is then that of a cluster that was merely restarted, which must serve without an operator. Delaying the reset
-until their memory has expired does not help: they would restart empty, and be reset into a second quorum. The same holds if the store lists the silent members as drained, or once they are `dead`.
+until their memory has expired does not help: they would restart empty, and be reset into a second quorum. The same holds if the store lists the silent members as drained, or, for a leader that etcd has elected, once they are `dead`.
+
+If the declared nodes restart without their memory, their state files are witnesses that know no successor, and any store from before the reset lets the group be reset
+a second time. Each side of the partition then misses the other's sets. Waiting for the silent nodes would break the promise that a rebooted cluster
+serves while three members of each group stay away, which gives the controller the same inputs.
 
 **Tests.** `ResetOnDeclarationsOutlastsAnImmediateCrashOfTheController`, `OldStoreConfirmsNoNodeWhileEnoughForAResetAreSilent`, `spec/resumption.pml`, and
-the mutations `reset-before-save` and `confirm-despite-silent-nodes`. `ResumptionKnownIssueTest` shows the open case.
+the mutations `reset-before-save` and `confirm-despite-silent-nodes`. `ResumptionKnownIssueTest.StoreFromBefore*` shows the open cases.

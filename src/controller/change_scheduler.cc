@@ -68,6 +68,8 @@ Status ChangeScheduler::ValidateDrain(const std::vector<std::string>& node_ids) 
   for (const RegisteredNode& node : registry_.GetNodes()) {
     if (registry_.NeedsReplacement(node.GetIncarnation())) continue;
     stripe_chunk_count = std::max<size_t>(stripe_chunk_count, node.max_stripe_chunk_count);
+    // A silent node may be gone, or be an earlier incarnation from an old store.
+    if (!node_ids.empty() && !(node.has_reported && node.IsReachable())) continue;
     remaining_count += !node.IsLeaving() && !node.is_unstable &&
                        !absl::c_linear_search(node_ids, node.info.node_id);
   }

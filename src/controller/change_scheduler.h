@@ -27,7 +27,8 @@ class ChangeScheduler {
                   const ClusterParameters& parameters, const NodeRegistry& registry,
                   const std::vector<GroupDriver>& drivers);
 
-  // Fails with kRefused if too few nodes remain without the leaving nodes and `node_ids`.
+  // Fails with kRefused if too few nodes remain without the leaving nodes and `node_ids`. A silent
+  // node counts only if `node_ids` is empty, so that a short pause stops no drain in progress.
   Status ValidateDrain(const std::vector<std::string>& node_ids = {}) const;
 
   // Call when a group's target members changed other than by a Proposal.

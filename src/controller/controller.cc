@@ -99,7 +99,8 @@ void Controller::RegisterOperatorHandler(Status (Leader::*execute)(const Request
           return responder.SendError(
               {StatusCode::kOverloaded, "too many operator requests are queued"});
         }
-        if (!leader_->NeedsFreshHeartbeats(request)) return answer();
+        // A cancellation must not overtake the deferred drain that it cancels.
+        if (deferred_requests_.empty() && !leader_->NeedsFreshHeartbeats(request)) return answer();
         const FailureDetectionOptions& timeouts = options_.failure_detection;
         const auto timer = deferred_requests_.emplace(deferred_requests_.end());
         *timer = environment_.StartTimer(
@@ -206,12 +207,13 @@ void Controller::StartStoreCycle() {
 }
 
 ElectionState Controller::GetElectionState() const {
-  if (!store_.HasElection()) return ElectionState::kNoElection;
   // Shorter than etcd's lease. store_status_ alone is outdated after a pause of this process.
   constexpr Duration kMaxRenewalAge = 3s;
-  const bool is_sole_leader = store_status_.IsOk() && !yield_start_time_ && !has_renewal_gap_ &&
-                              environment_.GetTime() < renewal_time_ + kMaxRenewalAge;
-  return is_sole_leader ? ElectionState::kSoleLeader : ElectionState::kPossibleRival;
+  const bool is_elected = store_.HasElection() && store_status_.IsOk() && !yield_start_time_ &&
+                          environment_.GetTime() < renewal_time_ + kMaxRenewalAge;
+  if (!is_elected) return ElectionState::kPossibleRival;
+  if (!has_renewal_gap_) return ElectionState::kSoleLeader;
+  return saved_node_revision_ ? ElectionState::kReelected : ElectionState::kPossibleRival;
 }
 
 void Controller::HandleLeadership(TimePoint request_time, const Result<bool>& is_elected) {
@@ -222,7 +224,10 @@ void Controller::HandleLeadership(TimePoint request_time, const Result<bool>& is
   if (!is_elected.IsOk()) return FinishStoreCycle(is_elected.GetStatus());
   const TimePoint now = environment_.GetTime();
   if (*is_elected) {
-    has_renewal_gap_ |= now > renewal_time_ + options_.failure_detection.max_unconfirmed_outage;
+    if (now > renewal_time_ + options_.failure_detection.max_unconfirmed_outage) {
+      has_renewal_gap_ = true;
+      saved_node_revision_.reset();  // The save first checks for the state of another leader.
+    }
     renewal_time_ = request_time;
   }
   if (!*is_elected) {

@@ -164,10 +164,12 @@ Result<HeartbeatReply> Leader::HandleHeartbeat(const SelfReport& report, Electio
   reply.feature_level = publisher.GetMap().feature_level;
   reply.is_draining = node.is_draining;
   reply.may_lack_reset = report.has_suspended_groups && cluster_->MayLackReset(election);
+  // The dead nodes that MayLackReset has counted must not leave the registry.
+  if (reply.may_lack_reset) registry_.PostponeRemovals();
   if (reply.may_lack_reset && !std::exchange(has_withheld_confirmation_, true)) {
     spdlog::warn(
         "nodes that were down for long do not vote while 2m+1 others, which may have their groups, "
-        "are silent; restore the network, or run `declare-dead` for those that are off");
+        "do not answer; restore the network, or run `declare-dead` for those that are off");
   }
   reply.capacity = cluster_->GetScheduler().GetCapacityState(report.node);
   if (is_stopping && age_ >= options_.recovery_delay) {
@@ -182,10 +184,17 @@ void Leader::ReleaseChunkSources(const ReleaseSourcesNotice& notice) {
   if (cluster_) cluster_->ReleaseChunkSources(notice);
 }
 
+bool Leader::AwaitsFirstReports() const {
+  const FailureDetectionOptions& timeouts = options_.failure_detection;
+  return age_ < timeouts.probe_delay + timeouts.unreachable_timeout &&
+         !std::ranges::all_of(registry_.GetNodes(), &RegisteredNode::has_reported);
+}
+
 bool Leader::NeedsFreshHeartbeats(const DrainRequest& request) const {
+  if (AwaitsFirstReports()) return true;
   // The widest stored stripe matters only if fewer nodes remain than a stripe can have chunks.
   const auto remaining_count = absl::c_count_if(registry_.GetNodes(), [&](const auto& node) {
-    return node.IsReachable() && !node.IsLeaving() &&
+    return node.has_reported && node.IsReachable() && !node.IsLeaving() &&
            !absl::c_linear_search(request.node_ids, node.info.node_id);
   });
   return !request.is_cancellation && remaining_count < kMaxChunkCount &&
@@ -201,6 +210,7 @@ bool Leader::NeedsFreshHeartbeats(const DeclareDeadRequest& request) const {
 
 Status Leader::DrainNodes(const DrainRequest& request) {
   if (!cluster_) return {StatusCode::kNotReady, "the cluster has not formed"};
+  if (AwaitsFirstReports()) return {StatusCode::kNotReady, "some nodes have not reported yet"};
   RETURN_IF_ERROR(registry_.ValidateNodeIds(request.node_ids));
   if (!request.is_cancellation) {
     RETURN_IF_ERROR(cluster_->GetScheduler().ValidateDrain(request.node_ids));

@@ -68,6 +68,9 @@ class Leader {
   Status ValidateFeatureLevel(FeatureLevel level) const;
   // Whether a node without a map must wait, because the store may be of an earlier cluster.
   bool MayHaveForeignMap() const;
+  // Whether a listed node has not reported in this term, and may still do so under another
+  // incarnation.
+  bool AwaitsFirstReports() const;
   void MergeMap(ClusterMap map);
   void FormCluster();
   void RunTick();

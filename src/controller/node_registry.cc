@@ -413,14 +413,17 @@ void NodeRegistry::ConfirmFailures(const ProbeTarget& target) {
 void NodeRegistry::ApplyProbeReply(const ProbeTarget& target, const SelfReport& report,
                                    const std::optional<Address>& relay) {
   const Member& member = report.node.member;
+  const bool can_register =
+      member.address == target.address &&
+      (FindNode(member.incarnation) != nullptr || ValidateNewNode(report).IsOk());
   for (const IncarnationId incarnation : target.earlier_incarnations) {
     RegisteredNode* node = FindMutableNode(incarnation);
     if (node == nullptr || node->is_proven_dead || incarnation == member.incarnation) continue;
     // The proof would give up the chunks, unless it comes with the heir's registration.
-    if (member.address != target.address &&
-        absl::c_linear_search(report.predecessors, incarnation)) {
-      continue;
-    }
+    // The memory of release 0.3.0 names no predecessor.
+    const bool is_heir = absl::c_linear_search(report.predecessors, incarnation) ||
+                         (member.address == target.address && report.has_inherited_chunks);
+    if (is_heir && !can_register) continue;
     environment_.CountEvent("controller.incarnation_superseded");
     MarkProvenDead(*node);
   }
@@ -546,8 +549,10 @@ void NodeRegistry::DetectFailures(absl::FunctionRef<bool(IncarnationId)> is_in_g
   MarkSupersededNodes(is_in_group);
   diagnostics_.DiagnoseNodes(nodes_, suspicion_increment);
 
+  if (removal_delay_ > 0s) removal_delay_ -= options_.tick_interval;
   const size_t removed_count = std::erase_if(nodes_, [&](const RegisteredNode& node) {
-    return node.IsDead() && (node.is_superseded || node.silence >= timeouts_.removal_timeout) &&
+    const bool has_expired = node.silence >= timeouts_.removal_timeout && removal_delay_ <= 0s;
+    return node.IsDead() && (node.is_superseded || has_expired) &&
            !is_in_group(node.GetIncarnation());
   });
   if (removed_count == 0) return;

@@ -65,6 +65,8 @@ class NodeRegistry {
   void RecordCallFailure(IncarnationId incarnation);
   void RecordClientReport(const SilentNodesNotice& notice);
   void FinishJoin(IncarnationId incarnation);
+  // Suspends removal_timeout for the next minute.
+  void PostponeRemovals() { removal_delay_ = 1min; }
 
   // Fails with kInvalidArgument if `node_ids` is empty or has an unknown id.
   Status ValidateNodeIds(const std::vector<std::string>& node_ids) const;
@@ -132,6 +134,7 @@ class NodeRegistry {
   NodeDiagnostics diagnostics_{environment_, options_};
   std::vector<IncarnationId> awaited_reporters_;  // See RestoreDeclarations.
   bool is_isolated_ = false;
+  Duration removal_delay_{0};  // Counted in ticks.
   uint64_t revision_ = 0;
   TimePoint last_join_time_;
 };

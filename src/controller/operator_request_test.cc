@@ -25,6 +25,49 @@ class OperatorRequestTest : public ControllerTestFixture {
   }
 };
 
+TEST_F(OperatorRequestTest, DrainDoesNotCountTheIncarnationsOfAnOldStore) {
+  FormCluster(20);
+  other_stored_state = stored_state;
+  for (size_t index = 7; index < 20; ++index) {
+    nodes[index].process->Crash();
+    ASSERT_TRUE(WaitUntilStable());
+    network.IsolateAddress(nodes[index].GetMember().address);
+    network.RunFor(10s);
+  }
+  StartController(other_stored_state);
+  EXPECT_THAT(CallController(DrainRequest{{"node-0"}}).GetMessage(), HasSubstr("leave 6 nodes"));
+}
+
+TEST_F(OperatorRequestTest, DrainOnAnOldStoreAppliesToTheRunningIncarnation) {
+  FormCluster(20);
+  other_stored_state = stored_state;
+  RestartNode(nodes[0]);
+  ASSERT_TRUE(WaitUntilStable());
+  StartController(other_stored_state);
+  ASSERT_EQ(CallController(DrainRequest{{"node-0"}}).GetMessage(), "");
+  ASSERT_TRUE(WaitUntilStable());
+  EXPECT_EQ(GetNodeStatus(nodes[0]).node.state, NodeState::kDraining);
+}
+
+// The drain would leave 6 running nodes, which are too few for a reset.
+TEST_F(OperatorRequestTest, DrainDoesNotCountAnUnreachableNodeAndBlocksNoReset) {
+  FormCluster(8);
+  network.IsolateAddress(nodes[7].GetMember().address);
+  EXPECT_THAT(CallController(DrainRequest{{"node-0"}}).GetMessage(), HasSubstr("leave 6 nodes"));
+  for (size_t index = 1; index < 7; ++index) RestartNode(nodes[index]);
+  network.RunFor(1min);
+  EXPECT_EQ(GetStatus().unavailable_group_count, 0);
+}
+
+TEST_F(OperatorRequestTest, CancellationDoesNotOvertakeADeferredDrain) {
+  FormCluster(8);
+  SendNotice(client, leader->process.GetAddress(), DrainRequest{{"node-0"}});
+  network.RunFor(1s);
+  ASSERT_EQ(CallController(DrainRequest{{"node-0"}, /*is_cancellation=*/true}).GetMessage(), "");
+  ASSERT_TRUE(WaitUntilStable());
+  EXPECT_EQ(GetNodeStatus(nodes[0]).node.state, NodeState::kUp);
+}
+
 TEST_F(OperatorRequestTest, DrainAndCancellationSurviveAnImmediateRestart) {
   for (const bool is_store_down : {false, true}) {
     if (nodes.empty()) FormCluster(20);

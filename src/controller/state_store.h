@@ -9,7 +9,11 @@
 namespace stripecache {
 
 // What the store shows about other controllers that may have reset a group during a leader's term.
-enum class ElectionState : uint8_t { kNoElection, kSoleLeader, kPossibleRival };
+enum class ElectionState : uint8_t {
+  kSoleLeader,
+  kReelected,  // A rival may have led, but the store has no state of one.
+  kPossibleRival,
+};
 
 // Safety does not depend on the store: it may be old or empty, and may elect two leaders.
 //

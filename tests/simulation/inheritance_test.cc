@@ -64,6 +64,22 @@ TEST_F(InheritanceTest, CrashLoopOfMoreThanMNodesCausesNoMiss) {
   EXPECT_EQ(CountUnreadableObjects(), 0);
 }
 
+TEST_F(InheritanceTest, HeirThatIsRejectedForItsIdKeepsItsChunks) {
+  StartCluster(20);
+  const auto restart_nodes = [this](std::vector<std::string>& node_ids) {
+    for (size_t index = 0; index < node_ids.size(); ++index) {
+      std::swap(GetNode(index).id, node_ids[index]);
+      CrashAndRestart(*cluster, GetNode(index));
+    }
+    GetNetwork().RunFor(30s);
+  };
+  std::vector<std::string> node_ids(6, GetNode(19).id);
+  restart_nodes(node_ids);
+  restart_nodes(node_ids);
+  ExpectConvergence();
+  EXPECT_EQ(CountUnreadableObjects(), 0);
+}
+
 // An unpublished configuration names an incarnation that dies, and that no other one names. The
 // controller aborts if it forgets that incarnation.
 class UnpublishedSourceTest : public ScriptedTestFixture {

@@ -59,6 +59,15 @@ class ResumptionTest : public PopulatedClusterFixture {
 
   std::vector<Predecessor> predecessors;
 
+  static void FailRenewals(MemoryStateStore& store) {
+    store.SetLeadership(Status(StatusCode::kUnavailable, "no reply"));
+  }
+  void InterruptRenewals(MemoryStateStore& store) {
+    FailRenewals(store);
+    GetNetwork().RunFor(30s);
+    store.SetLeadership(true);
+  }
+
   // Restarts the members while the leader's connections to 7 other running nodes are refused.
   bool HasHitBehindRejectingFirewall(const std::function<void(MemoryStateStore&)>& change_store) {
     StartCluster(7, 1);
@@ -487,11 +496,7 @@ TEST_F(ResumptionTest, LeaderThatMayHaveHadARivalConfirmsNoNodeWhileEnoughForARe
   const std::map<std::string, std::function<void(MemoryStateStore&)>> faults = {
       {"no election", [](MemoryStateStore& store) { store.DisableElection(); }},
       {"unanswered renewal", [](MemoryStateStore& store) { store.SetLeadershipDelay(1h); }},
-      {"gap between renewals", [this](MemoryStateStore& store) {
-         store.SetLeadership(Status(StatusCode::kUnavailable, "no reply"));
-         GetNetwork().RunFor(30s);
-         store.SetLeadership(true);
-       }}};
+      {"gap between renewals", [this](MemoryStateStore& store) { InterruptRenewals(store); }}};
   for (const auto& [name, apply_fault] : faults) {
     SCOPED_TRACE(name);
     StartCluster(7, 1);
@@ -528,15 +533,61 @@ TEST_F(ResumptionTest, SlowLeaderDoesNotCountOldReportsAsAnswers) {
 }
 
 TEST_F(ResumptionTest, FormerLeaderBehindARejectingFirewallConfirmsNoNode) {
-  EXPECT_FALSE(HasHitBehindRejectingFirewall([](MemoryStateStore& store) {
-    store.SetLeadership(Status(StatusCode::kUnavailable, "no reply"));
+  EXPECT_FALSE(HasHitBehindRejectingFirewall(FailRenewals));
+}
+
+TEST_F(ResumptionTest, FormerLeaderWithAStateFileConfirmsNoNode) {
+  EXPECT_FALSE(HasHitBehindRejectingFirewall(&MemoryStateStore::DisableElection));
+  cluster->RestartController(GetController());
+  GetController().store->DisableElection();
+  EXPECT_FALSE(HasHit(*client));
+  // The other 6 are too few for a reset.
+  CallController(DeclareDeadRequest{{GetNode(7).id}});
+  EXPECT_EQ(CountUnreadableObjects(), 0);
+}
+
+TEST_F(ResumptionTest, RemovalTimeoutOfDeadNodesConfirmsNoNode) {
+  controller_options.failure_detection.removal_timeout = 1min;
+  EXPECT_FALSE(HasHitBehindRejectingFirewall(FailRenewals));
+  GetNetwork().RunFor(3min);
+  EXPECT_FALSE(HasHit(*client));
+}
+
+TEST_F(ResumptionTest, DeadNodesDelayNoConfirmationOnceTheStoreHasReturned) {
+  EXPECT_TRUE(HasHitBehindRejectingFirewall([this](auto& store) { InterruptRenewals(store); }));
+}
+
+// The store may have a rival's reset.
+TEST_F(ResumptionTest, ReelectedLeaderConfirmsNoNodeUntilItHasSavedItsState) {
+  EXPECT_FALSE(HasHitBehindRejectingFirewall([this](MemoryStateStore& store) {
+    InterruptRenewals(store);
+    store.SetSaveStatus({StatusCode::kUnavailable, "no reply"});
   }));
 }
 
 // See journal/bug-former-leader-confirms-declared-nodes.md.
-TEST_F(ResumptionKnownIssueTest, FormerLeaderWithAStateFileConfirmsNoNode) {
-  const bool has_hit = HasHitBehindRejectingFirewall(&MemoryStateStore::DisableElection);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_hit), "has_hit");
+TEST_F(ResumptionKnownIssueTest, NodesServeWithoutAnElectionWhileEnoughForAResetAreDead) {
+  StartCluster(16, 1);
+  GetController().store->DisableElection();
+  CrashNodes(16);
+  GetNetwork().RunFor(30s);
+  predecessors.resize(9);
+  RestartNodes();
+  GetNetwork().RunFor(1min);
+  const bool is_available =
+      cluster->RunOperation<ReadOperation>(*client, "key-0", ReadOptions()).IsOk();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_available), "is_available");
+}
+
+// See journal/bug-old-store-confirms-declared-nodes.md.
+TEST_F(ResumptionKnownIssueTest, StoreFromBeforeAResetAllowsNoSecondResetOnEmptyNodes) {
+  StartCluster(7, 1);
+  CrashNodes(7);
+  ReplaceAllNodes();
+  predecessors.assign(7, {});
+  EXPECT_FALSE(HasStaleReadAfterReset(std::string(cluster->GetStoredState())));
+  const uint64_t reset_count = GetResetCount();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reset_count, 1), "reset_count");
 }
 
 // The paused nodes may have formed a new generation under another leader.
