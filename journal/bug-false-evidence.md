@@ -22,4 +22,5 @@ restore. An inode number would not, since an image of the disk restores it too.
 the order (`VersionsRiseAcrossResetsThatOnlyTheStateFilesKnow`). If all of them have lost an earlier reset, only a clock could order the next
 one after it. A generation taken from the wall clock was rejected by reasoning: a restored machine can repeat a time, and a delayed write of
 the equal generation would then override later sets. The random step prevents that, and gets and sets do not depend on the order.
+If the clock was restored too, no rule works: both resets start from the same inputs, so the second generation is the higher one at most half of the time.
 `ForgottenResetKnownIssueTest` shows a lower version.
