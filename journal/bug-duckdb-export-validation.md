@@ -6,6 +6,8 @@
 - **Cause:** The types were those from the creation of the relation, and were matched by the name of the whole column.
 - **Fix:** The relation is bound again, and each field is compared with its own type. `get_or_compute` repeats a
   relation with the affected columns as text, and returns that table without storing it. So does `memoize`.
+- **Later fix:** The query of a relation with intervals gets a column that tests their hours, also inside nested types
+  (`test_relation_is_refused_only_if_its_interval_overflows`).
 - **Open:** A connection cannot repeat its query, and its export has wrong values, so it still raises `TypeError`.
   An interval that overflows a multiple of 125 times, from 72,000 years of hours, has the same Arrow value as a valid
   one. A connection allows no second execution that could tell them apart.
@@ -14,4 +16,4 @@
   and 5 million intervals took 0.55 to 0.63 s instead of 0.11 to 0.23 s (three runs).
 - **Cost:** A second binding for a result with times or negative 38-digit integers, and a second execution if it is lossy.
 - **Test:** `test_relation_is_validated_with_the_current_columns_of_its_table`, `test_each_field_is_validated_with_its_own_type`,
-  `test_caller_gets_a_result_that_duckdb_exports_changed`; `test_interval_that_overflows_125_times_is_refused` is expected to fail
+  `test_caller_gets_a_result_that_duckdb_exports_changed`; `test_interval_that_overflows_125_times_is_refused`, which passes a connection, is expected to fail

@@ -6,6 +6,7 @@
 - **Failed attempts:**
   - Detecting the chunk. `description` and `rowcount` do not change. After each Arrow export, `fetchone` returns
     `None` or raises, with or without such a chunk. Before the export, it would itself load a chunk.
+  - `fetchmany`, `to_arrow_table`, `to_arrow_reader` and `fetch_df_chunk` with size 0. Each returns or raises the same with and without such a chunk.
   - `fetch_df_chunk` leaves the chunk detectable, but consumes the other rows as pandas types.
   - Building the table from `fetchall`. That drops nanoseconds and union tags, and turns a month into 30 days
     and an infinite date into 9999-12-31. 5 million rows of two columns took 2.0 s instead of 0.24 s (one run).

@@ -377,11 +377,14 @@ class CallHasher(ContentHasher):
             self.incomplete_reason = f"DuckDB's default connection has {LOCKED_STATE}"
             return [(DEFAULT_CONNECTION_NAME, LOCKED_STATE)]
 
+    def has_ignored_values(self) -> bool:
+        return bool(self.ignored_arguments) or any(x.ignored_names for x in self.user_functions)
+
     def list_locks(self) -> list[Any]:
         values = [
             x for hasher in (self, *self.summaries.values()) for _, x in hasher.visited.values()
         ]
-        if self.ignored_arguments or any(x.ignored_names for x in self.user_functions):
+        if self.has_ignored_values():
             variables = (x for entry in self.user_functions for x in read_function_variables(entry))
             names = self.used_names.union(self.collect_strings())
             values += find_named_locks([*values, *self.ignored_arguments, *variables], names)

@@ -40,7 +40,7 @@ from stripecache._text_references import (
 ANNOTATION_READERS = frozenset(
     {"__annotations__", "get_annotations", "get_type_hints", "signature"}
     | {"beartype", "create_function", "getfullargspec", "typechecked"}
-    | {"validate_arguments", "validate_call"}
+    | {"singledispatch", "validate_arguments", "validate_call"}
 )
 ATTRIBUTE_READERS = frozenset(
     {"__dict__", "asdict", "astuple", "attrgetter", "getattr", "model_dump", "vars"}

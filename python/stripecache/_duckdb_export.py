@@ -8,6 +8,34 @@ import pyarrow.compute as pc
 
 from stripecache._arrow_compaction import walk_array
 
+MAX_EXPORTED_HOURS = 2**63 // (3600 * 10**9)
+
+
+def format_overflow_test(expression: str, duckdb_type: Any, depth: int = 0) -> str:
+    """Returns SQL that is true if the value contains an interval of over MAX_EXPORTED_HOURS."""
+    if "INTERVAL" not in list_leaf_types(duckdb_type):
+        return "false"
+    if duckdb_type.id == "interval":
+        return f"abs(date_part('hour', {expression})) > {MAX_EXPORTED_HOURS}"
+    tests = []
+    for index, (name, child) in enumerate(list_children(duckdb_type)):
+        if duckdb_type.id in ("struct", "union"):
+            key = "'" + name.replace("'", "''") + "'" if name else index + 1
+            member = f"{duckdb_type.id}_extract({expression}, {key})"
+            tests.append(format_overflow_test(member, child, depth))
+        else:
+            elements = f"map_{name}s({expression})" if duckdb_type.id == "map" else expression
+            variable = f"stripecache_element_{depth}"
+            test = format_overflow_test(variable, child, depth + 1)
+            tests.append(f"list_contains([{test} for {variable} in {elements}], true)")
+    return " or ".join(tests)
+
+
+def list_children(duckdb_type: Any) -> list[tuple[str, Any]]:
+    children = list(duckdb_type.children)
+    # An array also lists its size, and a union its tag.
+    return {"array": children[:1], "union": children[1:]}.get(duckdb_type.id, children)
+
 
 def list_leaf_types(duckdb_type: Any) -> Iterator[str]:
     """Yields the names of the types without children, in the order of walk_array."""
@@ -15,9 +43,7 @@ def list_leaf_types(duckdb_type: Any) -> Iterator[str]:
     if type_id not in ("array", "list", "map", "struct", "union"):
         yield str(duckdb_type)
         return
-    children = [child for _, child in duckdb_type.children]
-    # An array also lists its size, and a union its tag.
-    for child in {"array": children[:1], "union": children[1:]}.get(type_id, children):
+    for _, child in list_children(duckdb_type):
         yield from list_leaf_types(child)
 
 
@@ -36,6 +62,26 @@ def has_overflowed_interval(array: pa.Array) -> bool:
     # DuckDB has microseconds, so a remainder shows that its conversion overflowed.
     nanoseconds = memoryview(array.buffers()[1]).cast("q")[1::2][array.offset :][: len(array)]
     return any(count % 1000 for count in nanoseconds)
+
+
+def export_relation(
+    relation: Any, get_types: Callable[[], list[Any]]
+) -> tuple[pa.Table, list[int]]:
+    """Also returns the indices of the columns in which an interval has overflowed."""
+    types = get_types() if "INTERVAL" in str(relation.types) else []
+    indices = [index for index, x in enumerate(types) if "INTERVAL" in list_leaf_types(x)]
+    if not indices or types != relation.types:  # A table may have been altered.
+        # Without execute, the rows that the caller has fetched from a relation would be missing.
+        return relation.execute().to_arrow_table(), []
+    tests = (
+        f"({format_overflow_test(f'#{index + 1}', types[index])})::tinyint" for index in indices
+    )
+    table = relation.select(", ".join(["*", *tests])).to_arrow_table()
+    results = zip(indices, table.columns[len(types) :], strict=True)
+    return (
+        table.select(range(len(types))).rename_columns(relation.columns),
+        [index for index, column in results if pc.max(column).as_py()],
+    )
 
 
 def find_changed_columns(table: pa.Table, get_types: Callable[[], list[Any]]) -> list[int]:

@@ -55,6 +55,11 @@ def hash_in_parallel(parts: list[Any]) -> bytes:
 
 
 def describe_array(array: Any) -> object:
+    elements, metadata = describe_elements(array), array.dtype.metadata
+    return (elements, metadata) if metadata else elements
+
+
+def describe_elements(array: Any) -> object:
     if array.dtype.hasobject:
         return repr(array.dtype), array.shape, tuple(array.ravel().tolist())
     part_count = min(array.nbytes // MIN_BYTES_PER_THREAD, MAX_THREAD_COUNT)
@@ -337,6 +342,8 @@ LIBRARY_DESCRIBERS: dict[Types, Describer] = {
     Types("pyarrow.dataset", "InMemoryDataset"): lambda dataset: dataset.to_table(),
     Types("pyarrow.dataset", "UnionDataset"): get_attributes("schema", "children", "_scan_options"),
     Types("pyarrow", "Scalar", True): describe_arrow_scalar,
+    Types("pyarrow", "MapType"): get_attributes("key_field", "item_field", "keys_sorted"),
+    Types("pandas", "Timestamp"): lambda time: (time.__reduce_ex__(4), time.fold),
     Types("toolz", "curry", True): get_attributes("func", "args", "keywords"),
     Types("cytoolz", "curry", True): get_attributes("func", "args", "keywords"),
     Types("numpy", "busdaycalendar"): get_attributes("weekmask", "holidays"),

@@ -1,10 +1,12 @@
 """The memoize decorator, which stores the result of each call under a key from CallKeys."""
 
 import abc
+import copy
 import functools
 import inspect
 import logging
 import math
+import threading
 import time
 from collections.abc import Awaitable, Callable, Collection, Coroutine
 from typing import Any, TypeVar, cast, overload
@@ -13,7 +15,9 @@ from stripecache._arguments import Compression, Seconds, convert_ttl, encode_key
 from stripecache._call_keys import Arguments, CallHasher, CallKeys, SessionUseError
 from stripecache._client_base import ClientBase
 from stripecache._computation import ComputeOptions, read_or_compute
+from stripecache._errors import WaitTimeoutError
 from stripecache._global_generators import NUMPY_GENERATOR
+from stripecache._held_locks import is_held_by_caller
 from stripecache._object_calls import encode_typed_value, is_small_scalar
 from stripecache._query_results import (
     UnstorableResultError,
@@ -21,6 +25,7 @@ from stripecache._query_results import (
     fetch_computed_result,
 )
 from stripecache._result_conditions import ResultConditions
+from stripecache._worker_checks import observers_by_id
 
 F = TypeVar("F", bound=Callable[..., object])
 
@@ -28,6 +33,7 @@ logger = logging.getLogger("stripecache")
 
 # An asynchronous client hashes on another thread if the previous call's key took longer.
 MAX_INLINE_HASH_SECONDS = 0.001
+FIRST_DEADLOCK_CHECK_NS = 10**9
 
 
 class InputChangedError(UnstorableResultError):
@@ -36,6 +42,19 @@ class InputChangedError(UnstorableResultError):
     If another thread changed the input, the result may not be that of the key. If the function did,
     as by drawing from a random generator, a hit would omit an effect on which later calls depend.
     """
+
+
+def holds_referenced_lock(hasher: CallHasher) -> bool:
+    can_have_lock = (
+        "RLock" in hasher.used_names
+        or "Condition" in hasher.used_names
+        or hasher.has_ignored_values()
+    )
+    return can_have_lock and any(map(is_held_by_caller, hasher.list_locks()))
+
+
+def is_computed_in_this_process(hasher: CallHasher) -> bool:
+    return hasher.get_digest() in (x.hasher.get_digest() for x in observers_by_id.copy().values())
 
 
 class MemoizedCalls(CallKeys):
@@ -145,10 +164,32 @@ class MemoizedCalls(CallKeys):
         key, conditions = self.format_key(hasher), ResultConditions(hasher)
         compute = self.make_computation(arguments, conditions)
         try:
+            if not self.is_async and threading.active_count() > 1 and holds_referenced_lock(hasher):
+                return await self.read_or_compute_under_lock(key, compute, conditions)
             return await read_or_compute(self.client, key, compute, self.options, conditions)
         except UnstorableResultError as error:
             logger.warning("the computed value of %r was not saved: %s", key, error)
             return error.result
+
+    async def read_or_compute_under_lock(
+        self, key: str, compute: Callable[[], object], conditions: ResultConditions
+    ) -> object:
+        """Does not wait for another thread's lease, because that thread may wait for the lock."""
+        options, interval_ns = copy.copy(self.options), FIRST_DEADLOCK_CHECK_NS
+        remaining_ns = math.inf if options.wait_timeout_ns is None else options.wait_timeout_ns
+        while True:
+            options.wait_timeout_ns = int(min(interval_ns, remaining_ns))
+            try:
+                return await read_or_compute(self.client, key, compute, options, conditions)
+            except WaitTimeoutError:
+                if conditions.has_started_call:
+                    raise
+                if is_computed_in_this_process(conditions.hasher):
+                    break
+                if (remaining_ns := remaining_ns - interval_ns) <= 0:
+                    raise
+            interval_ns *= 2  # Without a quorum, a call computes only after the client's timeout.
+        return compute()
 
     async def refresh_result(self, arguments: Arguments) -> object:
         hasher = await self.hash_inputs(arguments)

@@ -1,5 +1,6 @@
 """Distinguishes installed packages, which a name and a version identify, from the user's code."""
 
+import contextlib
 import functools
 import hashlib
 import importlib.machinery
@@ -14,6 +15,7 @@ from typing import Any
 
 STANDARD_LIBRARY = f"{sys.implementation.name} {sys.version_info.major}.{sys.version_info.minor}"
 STANDARD_DIRECTORY = Path(os.__file__).parent
+EXTENSION_SUFFIXES = tuple(importlib.machinery.EXTENSION_SUFFIXES)
 IMMUTABLE_TYPE_FLAG = 1 << 8
 
 # A package that defines a memoized function is the user's code, even if it is installed.
@@ -66,9 +68,19 @@ def identify_distribution(directory: Path, top_name: str) -> str:
     is_from_source = (directory / "direct_url.json").exists()
     if is_from_source and read_optional_file(directory / "INSTALLER").strip() != "conda":
         # `pip install .` installs edited code under an unchanged version.
-        hashes = re.findall(r"\.py,(\S+)", read_optional_file(directory / "RECORD"))
+        hashes = re.findall(r"\.(?:py|so),(\S+)", read_optional_file(directory / "RECORD"))
         return f"{identity} {hashlib.sha256(ascii(sorted(hashes)).encode()).hexdigest()}"
     return identity
+
+
+def hash_extension(path: Path) -> str:
+    """Returns a unique value if the file may have been replaced since this process loaded it."""
+    with contextlib.suppress(FileNotFoundError):
+        digest = hashlib.sha256(path.read_bytes()).hexdigest()
+        is_mapped = bytes(path.resolve()) + b"\n" in Path("/proc/self/maps").read_bytes()
+        if is_mapped or path.stat().st_ctime < PROCESS_START_TIME:
+            return digest
+    return uuid.uuid4().hex
 
 
 @functools.cache
@@ -77,7 +89,7 @@ def identify_file(module_name: str, file_name: str) -> str | None:
     if top_name == __package__:
         return f"{top_name} {sys.modules[top_name].__version__}"
     path = Path(file_name)
-    is_extension = file_name.endswith(tuple(importlib.machinery.EXTENSION_SUFFIXES))
+    is_extension = file_name.endswith(EXTENSION_SUFFIXES)
     for top_path in path, *path.parents:
         root = top_path.parent
         # The __name__ of an extension module can lack its package.
@@ -87,13 +99,13 @@ def identify_file(module_name: str, file_name: str) -> str | None:
                 return STANDARD_LIBRARY
             if directory := find_metadata_directory(root, path.relative_to(root)):
                 return identify_distribution(directory, top_name)
-    return hashlib.sha256(path.read_bytes()).hexdigest() if is_extension else None
+    return hash_extension(path) if is_extension else None
 
 
 def identify_namespace(namespace: Mapping[str, Any]) -> str | None:
     """Returns the package and version of the module with these globals, or None for user code."""
     name, file_name = namespace.get("__name__") or "", namespace.get("__file__")
-    if name.partition(".")[0] in user_packages:
+    if name.partition(".")[0] in user_packages and not str(file_name).endswith(EXTENSION_SUFFIXES):
         return None
     if getattr(namespace.get("__spec__"), "origin", None) in ("built-in", "frozen"):
         return STANDARD_LIBRARY

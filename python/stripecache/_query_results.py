@@ -44,7 +44,7 @@ class UnstorableResultError(Exception):
 def fetch_duckdb_result(value: Any) -> Any:
     # DuckDB would import PyArrow during the query, for which a fork must not wait.
     with get_conversion_lock():
-        from stripecache._duckdb_export import find_changed_columns
+        from stripecache._duckdb_export import export_relation, find_changed_columns
 
     @functools.cache
     def get_types() -> list[Any]:
@@ -52,10 +52,13 @@ def fetch_duckdb_result(value: Any) -> Any:
         return list(value.select("*").types if is_relation else (x[1] for x in value.description))
 
     is_relation = RELATION_TYPES.contains_type(type(value))
-    # Without execute, the rows that the caller has fetched from a relation would be missing.
     # arrow returns a table before DuckDB 1.4, and then a reader.
-    table = value.execute().to_arrow_table() if is_relation else fetch_query_result(value.arrow())
-    if indices := find_changed_columns(table, get_types):
+    table, indices = (
+        export_relation(value, get_types)
+        if is_relation
+        else (fetch_query_result(value.arrow()), [])
+    )
+    if indices := sorted({*indices, *find_changed_columns(table, get_types)}):
         error = LossyExportError(
             f"column {table.column_names[indices[0]]!r}: DuckDB changes values of type "
             f"{get_types()[indices[0]]} when it exports them to Arrow; cast them to VARCHAR in "

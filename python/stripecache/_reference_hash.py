@@ -158,9 +158,17 @@ class ReferenceHasher(DataHasher, abc.ABC):
                 self.write_export(package, str(module), name)
                 return
         self.record_original_name(name)
-        self.write_elements(
-            "method", (getattr(method, "__func__", None) or method.__qualname__, owner)
-        )
+        function = getattr(method, "__func__", None)
+        # A decorated method of Cython has no global name, but is a member of an installed class.
+        is_cython = type(function).__name__ == "cython_function_or_method"
+        if (
+            is_cython
+            and identify_module(function.__module__)
+            and find_member(type(owner), name) is function
+        ):
+            self.write_member(owner, name)
+        else:
+            self.write_elements("method", (function or method.__qualname__, owner))
 
     def write_module(self, module: ModuleType) -> None:
         if package := identify_namespace(vars(module)):

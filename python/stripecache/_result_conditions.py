@@ -110,10 +110,11 @@ class ResultConditions(ResultLabels):
         self.display_condition: str | None = None  # From before the call, if it formats values.
         self.duckdb_objects: set[str] = set()  # From before the call.
         self.conditions: list[str] = []
+        self.has_started_call = False
 
     def prepare_call(self) -> None:
         """Can block, unlike observe_call."""
-        hasher = self.hasher
+        hasher, self.has_started_call = self.hasher, True
         if not TEXT_NAMES.isdisjoint(hasher.used_names):
             self.display_condition = get_display_condition()
         self.duckdb_objects = hasher.read_duckdb_objects()

@@ -34,7 +34,8 @@ def decode_tagged_value(tagged_value: dict[str, object]) -> object:
 
 
 ENCODER = json.JSONEncoder(ensure_ascii=False, separators=(",", ":"))
-DECODER = json.JSONDecoder(object_hook=decode_tagged_value)
+# By default, every NaN is the same object, so a dict or a set would merge them.
+DECODER = json.JSONDecoder(object_hook=decode_tagged_value, parse_constant=float)
 
 
 def encode_json(value: object) -> bytes:

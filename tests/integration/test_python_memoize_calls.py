@@ -351,3 +351,37 @@ class Account:
 def test_bound_method_is_picklable():
     method = Account().get_balance
     assert pickle.loads(pickle.dumps(method)).get_key(1) == method.get_key(1)
+
+
+@pytest.mark.parametrize("ignore", [["has_started"], ["has_started", "lock"]])
+def test_owner_of_an_rlock_does_not_wait_for_a_computation_that_needs_it(cache, ignore):
+    lock, has_started = threading.RLock(), threading.Event()
+
+    @cache.memoize(ignore=ignore, wait_timeout=30)
+    def load_table(day):
+        has_started.set()
+        with lock:
+            return day
+
+    with ThreadPoolExecutor(1) as pool, lock:
+        future = pool.submit(load_table, 1)
+        assert has_started.wait(60) and load_table(1) == 1
+    assert future.result() == cache.get_object(load_table.get_key(1)) == 1
+
+
+def test_owner_of_an_rlock_waits_for_another_holder_of_the_lease(cache):
+    lock, has_started, can_finish = threading.RLock(), threading.Event(), threading.Event()
+    load_table = cache.memoize(wait_timeout=1.5)(lambda: bool(lock))
+
+    def hold_lease():
+        has_started.set()
+        can_finish.wait()
+
+    with ThreadPoolExecutor(1) as pool, lock:
+        pool.submit(cache.get_or_compute, load_table.get_key(), hold_lease)
+        try:
+            assert has_started.wait(60)
+            with pytest.raises(stripecache.WaitTimeoutError):
+                load_table()
+        finally:
+            can_finish.set()

@@ -422,6 +422,31 @@ STORED_CASES = {
         "table = pyarrow.table({'a': Money().wrap_array(pyarrow.array([1]))})",
         "table['a'].type.scale",
     ),
+    "decorated_cython_method": (
+        "pandas",
+        "roll_forward = pandas.offsets.BusinessHour(start='0VALUE:00').rollforward",
+        "roll_forward(pandas.Timestamp('2024-01-06'))",
+    ),
+    "metadata_of_an_array": (
+        "numpy",
+        "array = numpy.zeros(1, numpy.dtype('i4', metadata={'scale': VALUE}))",
+        "array.dtype.metadata",
+    ),
+    "fold_of_a_timestamp": (
+        "pandas",
+        "time = pandas.Timestamp(year=2025, month=1, day=1, fold=VALUE - 1)",
+        "time.fold",
+    ),
+    "sorted_keys_of_a_map_type": (
+        "pyarrow",
+        "data_type = pyarrow.map_(pyarrow.int8(), pyarrow.int8(), VALUE == 1)",
+        "data_type",
+    ),
+    "annotation_that_singledispatch_reads": (
+        "functools",
+        "def get_one(value: (0, int, float)[VALUE]): return 1",
+        "(f := functools.singledispatch(abs)).register(get_one) and f(0)",
+    ),
 }
 UNSTORED_CASES = {
     "click_object_with_a_connection": (
@@ -1216,6 +1241,26 @@ def test_relative_path_is_shared_only_in_one_directory(run_job, modules, stateme
 def test_call_without_a_relative_path_is_shared_between_directories(run_job, expression):
     case = "importlib.metadata", f"ROOT = os.getcwd()\n{WRITE_FILES}", expression
     assert run_job(*case, 1) == run_job(*case, 2)
+
+
+@pytest.mark.parametrize("is_replaced", [False, True], ids=["before_import", "after_import"])
+def test_key_has_the_loaded_build_of_an_extension(run_job, is_replaced):
+    if not hasattr(pytest.importorskip("resource"), "__file__"):
+        pytest.skip("the module resource is no extension")
+    statements = f"""
+def build_extension(number):
+    pathlib.Path('new').write_bytes(pathlib.Path(resource.__file__).read_bytes() + bytes(number))
+    os.renames('new', 'analytics/resource.so')
+build_extension(VALUE)
+pathlib.Path('analytics/__init__.py').touch()
+importlib.invalidate_caches()
+from analytics.resource import getpagesize
+if not {is_replaced}: stripecache._packages.user_packages.add('analytics')
+elif VALUE == 1: build_extension(2)
+KEY = cache.memoize(lambda: getpagesize()).get_key()"""
+    case = "importlib, pathlib, resource", statements, "KEY"
+    other, first, repeated = (run_job(*case, value, False)[0] for value in (1, 2, 2))
+    assert other != first == repeated
 
 
 def test_name_of_the_program_is_no_condition(run_job):

@@ -109,3 +109,9 @@ def test_fetched_duckdb_results_round_trip():
     for expected in relation.fetchall(), relation.fetchnumpy(), relation.df(), relation.pl():
         assert repr(run_round_trip(expected)) == repr(expected)
     assert run_round_trip(relation)["a"].to_pylist() == [0, None, 2]
+
+
+@pytest.mark.parametrize("count", [2, 10_000])
+@pytest.mark.parametrize("make_container", [dict.fromkeys, set, lambda keys: set(zip(keys))])
+def test_distinct_nan_keys_stay_distinct(make_container, count):
+    assert len(run_round_trip(make_container(float("nan") for _ in range(count)))) == count

@@ -227,8 +227,32 @@ def test_partly_fetched_connection_supplies_its_other_rows(cache):
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the overflow leaves no remainder")
 def test_interval_that_overflows_125_times_is_refused(cache):
     with contextlib.suppress(TypeError):
-        cache.set_object("overflow", duckdb.connect().sql("select to_hours(640511948)"))
+        cache.set_object("overflow", duckdb.connect().execute("select to_hours(640511948)"))
     assert cache.get_object("overflow") is None
+
+
+@pytest.mark.parametrize(
+    "template",
+    [
+        "{}",
+        "[[null, {}], null]",
+        "array_value({})",
+        "{{'it''s': [{}], 'text': '123456789:00:00'}}",
+        "row(1, {})",
+        "map([{}], [1])",
+        "[map([1], [{}])]",
+        "union_value(b := {})::union(a int, b interval)",
+    ],
+)
+def test_relation_is_refused_only_if_its_interval_overflows(cache, template):
+    def make_relation(hour_count):
+        value = template.format(f"to_hours({hour_count} * range)")
+        return duckdb.connect().sql(f"select range a, {value} a from range(2) order by range desc")
+
+    with pytest.raises(TypeError, match="column 'a'"):
+        cache.set_object("overflow/relation", make_relation(-640511948))
+    cache.set_object("overflow/relation", make_relation(2562047))
+    assert cache.get_object("overflow/relation") == make_relation(2562047).to_arrow_table()
 
 
 def test_relation_is_validated_with_the_current_columns_of_its_table(cache):
