@@ -121,9 +121,7 @@ std::string Node::EncodeSnapshot() const {
 }
 
 bool Node::HasCrashState() const {
-  return components_->membership.GetConfigurations().GetCommittedMembership() != nullptr &&
-         !components_->store.GetGroups().HasUpdateInProgress() &&
-         !components_->leases.HasUpdateInProgress();
+  return components_->membership.GetConfigurations().GetCommittedMembership() != nullptr;
 }
 
 void Node::WriteCrashState(const CrashStateWriter& writer) const {
@@ -132,10 +130,11 @@ void Node::WriteCrashState(const CrashStateWriter& writer) const {
   const auto is_voter = [](const CommittedGroup& state) { return state.progress.is_voter; };
   writer.WriteFields(kCrashStateFormat, components_->self.incarnation,
                      committed.CountGroups(is_voter));
-  for (GroupIndex group = 0; group < committed.GetGroupCount(); ++group) {
-    if (is_voter(committed.GetGroup(group)))
-      writer.WriteFields(components_->store.GetChecksums(group));
-  }
+  components_->store.GetGroups().VisitChecksums(
+      committed.GetGroupCount(), [&](GroupIndex group, std::optional<GroupChecksums> checksums) {
+        if (is_voter(committed.GetGroup(group)))
+          writer.WriteFields(VoterChecksums{group, checksums});
+      });
   configurations.WriteCrashState(writer);
   // The remaining fields are those of EncodeSnapshot.
   writer.WriteEncoding([&](ByteWriter& bytes) { components_->membership.WriteSnapshot(bytes); });
@@ -150,8 +149,11 @@ void Node::WriteCrashState(const CrashStateWriter& writer) const {
 }
 
 bool Node::HasIntactRecords() const {
-  return std::ranges::all_of(components_->store.GetGroups(),
-                             [](const auto& entry) { return entry.second->MatchesChecksums(); });
+  bool is_intact = true;
+  components_->store.GetGroups().VisitGroups([&](GroupIndex, const GroupStore& store) {
+    is_intact = is_intact && store.MatchesChecksums();
+  });
+  return is_intact;
 }
 
 TimePoint Node::GetResumptionDeadline() const {

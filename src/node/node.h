@@ -39,8 +39,8 @@ class Node {
   void WriteInventory(const InventoryWriter& writer) const;
   std::string EncodeSnapshot() const;
   // The next four neither allocate nor lock either. WriteCrashState requires HasCrashState, which
-  // is false without a map, and after a crash that has interrupted an update of the lease table or
-  // the GroupStoreMap. DecodeCrashState turns the output into a snapshot.
+  // is false without a map. DecodeCrashState turns the output into a snapshot. After a crash, these
+  // and WriteInventory require UndoLog::UndoUpdate on the log of the store's pool.
   bool HasCrashState() const;
   void WriteCrashState(const CrashStateWriter& writer) const;
   // Requires HasCrashState. Verifies the checksums for a successor that does not.

@@ -47,6 +47,8 @@ void Arena::ReserveAddresses(uint64_t capacity_bytes, uint64_t region_bytes) {
                   MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
   CHECK(mapping_ != MAP_FAILED, "{} bytes: {}", capacity_bytes_,
         MakeSystemError("mmap").GetMessage());
+  // A keeper could not read `regions_` after a crash during its reallocation.
+  regions_.reserve(capacity_bytes_ / region_bytes);
   const auto address = reinterpret_cast<uintptr_t>(mapping_);
   base_ = static_cast<std::byte*>(mapping_) + (RoundUp(address, region_bytes) - address);
   // A huge page over smaller regions would make the released ones resident.

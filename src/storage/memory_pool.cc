@@ -147,11 +147,11 @@ std::optional<MutableByteSpan> MemoryPool::ResizeRow(MutableByteSpan row, uint64
     row_bytes_ -= row.size() - size;
     return arena.GetBytes(arena.Shrink(extent, size));
   }
+  CHECK(row.empty());
   small_.largest_recent_bytes = std::max(small_.largest_recent_bytes, size);
   const auto extents = AllocateExtents(small_, size, size, limit_bytes_ + kReserveBytes);
   if (!extents) return {};
-  if (!row.empty()) FreeRow(row);
-  row_bytes_ += size - row.size();
+  row_bytes_ += size;
   return arena.GetBytes(extents->front());
 }
 
@@ -317,18 +317,20 @@ bool MemoryPool::RelocateChunk(const ChunkAllocation& source,
   return true;
 }
 
-MutableByteSpan MemoryPool::RelocateRow(MutableByteSpan row) {
+bool MemoryPool::RelocateRow(MutableByteSpan row,
+                             absl::FunctionRef<void(MutableByteSpan)> store_location) {
   const std::lock_guard lock(mutex_);
   Arena& arena = small_.arena;
-  if (!arena.IsEvacuating(GetRowExtent(row))) return row;
+  if (!arena.IsEvacuating(GetRowExtent(row))) return false;
   const auto extents =
       AllocateExtents(small_, row.size(), row.size(), limit_bytes_ + kReserveBytes);
-  if (!extents) return row;
+  if (!extents) return false;
   const MutableByteSpan target = arena.GetBytes(extents->front());
   std::memcpy(target.data(), row.data(), row.size());
+  store_location(target);
   FreeRow(row);
   relocated_bytes_ += row.size();
-  return target;
+  return true;
 }
 
 void MemoryPool::FinishCompaction() {

@@ -12,6 +12,7 @@
 
 #include "storage/arena.h"
 #include "storage/chunk_buffer.h"
+#include "storage/undo_log.h"
 
 namespace stripecache {
 
@@ -67,8 +68,8 @@ class MemoryPool : public std::enable_shared_from_this<MemoryPool> {
   // The memory is reused once no buffer pins it.
   void FreeChunk(const ChunkAllocation& chunk);
 
-  // Returns `size` contiguous bytes that replace `row`, which may be empty.
-  // The contents are not preserved. Growing fails at the limit, and then `row` stays valid.
+  // Returns `size` contiguous bytes that replace `row`. An empty `row` is allocated, which fails at
+  // the limit. Any other must have at least `size` bytes, and keeps its location in the arena.
   std::optional<MutableByteSpan> ResizeRow(MutableByteSpan row, uint64_t size);
 
   // Free memory is kept for reuse in proportion to recent allocations. Each call halves that share.
@@ -103,10 +104,12 @@ class MemoryPool : public std::enable_shared_from_this<MemoryPool> {
   // may resize rows. Returns whether the chunk moved; it does not if the callback returns false.
   bool RelocateChunk(const ChunkAllocation& source,
                      absl::FunctionRef<bool(const ChunkAllocation&)> store_location);
-  MutableByteSpan RelocateRow(MutableByteSpan row);
+  // Passes a copy of `row` to `store_location`, and then frees `row`. Returns whether it moved.
+  bool RelocateRow(MutableByteSpan row, absl::FunctionRef<void(MutableByteSpan)> store_location);
   void FinishCompaction();
 
-  // These three take no lock, so they work after the pool's threads have been killed.
+  // These four take no lock, so they work after the pool's threads have been killed.
+  UndoLog& GetUndoLog() { return undo_log_; }  // For all state of the pool's node.
   std::array<const Arena*, 2> GetArenas() const { return {&small_.arena, &large_.arena}; }
   Extent GetRowExtent(ByteSpan row) const;
   // Frees the pages of the region at `address`, which the next process has copied or does not need.
@@ -172,6 +175,7 @@ class MemoryPool : public std::enable_shared_from_this<MemoryPool> {
 
   uint64_t limit_bytes_;
   uint64_t max_retained_bytes_ = UINT64_MAX;
+  UndoLog undo_log_;
   mutable std::mutex mutex_;  // Guards the members below.
   Tier small_;
   Tier large_;

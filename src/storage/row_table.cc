@@ -46,49 +46,62 @@ RowTable::~RowTable() {
 
 bool RowTable::MatchesChecksum() const {
   uint64_t sum = 0;
-  for (const Row& row : rows_) sum += row.ComputeHash();
+  rows_.VisitElements([&](const Row& row) { sum += row.ComputeHash(); });
   return checksum_.Matches(StateChecksum(sum));
 }
 
 std::optional<std::string_view> RowTable::FindValue(std::string_view key) const {
-  const auto row = rows_.find(key);
-  if (row == rows_.end()) return {};
+  const auto row = rows_.FindLowerBound(key);
+  if (!HasKey(row, key)) return {};
   return row->GetValue();
 }
 
 bool RowTable::PutRow(std::string_view key, std::string_view value) {
-  const auto position = rows_.lower_bound(key);
-  const bool exists = position != rows_.end() && position->GetKey() == key;
+  const auto position = rows_.FindLowerBound(key);
+  const bool exists = HasKey(position, key);
   const RowHeader header{static_cast<uint32_t>(value.size()), static_cast<uint16_t>(key.size())};
   const uint64_t checksum =
       checksum_.GetValue() + ComputeRowHash(key, value) - (exists ? position->ComputeHash() : 0);
-  const std::optional<MutableByteSpan> bytes = pool_.ResizeRow(
-      exists ? position->GetBytes() : MutableByteSpan(), sizeof header + key.size() + value.size());
+  const size_t size = sizeof header + key.size() + value.size();
+  const MutableByteSpan previous = exists ? position->GetBytes() : MutableByteSpan();
+  const bool is_in_place = size <= previous.size();
+  const std::optional<MutableByteSpan> bytes =
+      pool_.ResizeRow(is_in_place ? previous : MutableByteSpan(), size);
   if (!bytes) return false;
-  checksum_.ApplyUpdate(checksum, [&] {
-    std::memcpy(bytes->data(), &header, sizeof header);
-    char* text = reinterpret_cast<char*>(bytes->data() + sizeof header);
+  const Row row{bytes->data()};
+  const auto write_row = [&] {
+    std::memcpy(row.data, &header, sizeof header);
+    char* text = reinterpret_cast<char*>(row.data + sizeof header);
     std::copy(value.begin(), value.end(), std::copy(key.begin(), key.end(), text));
-    if (exists) {
-      position->data = bytes->data();
+  };
+  checksum_.ApplyUpdate(checksum, [&] {
+    if (is_in_place) {
+      // If `previous` is a copy, `row` is its original, which has the same contents.
+      if (row.data != previous.data()) rows_.ReplaceElement(position, row);
+      pool_.GetUndoLog().ApplyUpdate({*bytes}, write_row);
     } else {
-      rows_.insert(position, Row{bytes->data()});
+      write_row();
+      exists ? rows_.ReplaceElement(position, row) : rows_.InsertElement(position, row);
     }
   });
+  // This is last, because it may release the pages of `previous`.
+  if (!is_in_place) pool_.ResizeRow(previous, 0);
   return true;
 }
 
 void RowTable::EraseRow(std::string_view key) {
-  const auto row = rows_.find(key);
-  if (row == rows_.end()) return;
+  const auto row = rows_.FindLowerBound(key);
+  if (!HasKey(row, key)) return;
   const MutableByteSpan bytes = row->GetBytes();
-  checksum_.ApplyUpdate(checksum_.GetValue() - row->ComputeHash(), [&] { rows_.erase(row); });
+  checksum_.ApplyUpdate(checksum_.GetValue() - row->ComputeHash(),
+                        [&] { rows_.EraseElement(row); });
   pool_.ResizeRow(bytes, 0);
 }
 
 void RowTable::VisitRows(std::string_view start_after,
                          absl::FunctionRef<bool(std::string_view, std::string_view)> visit) const {
-  auto row = rows_.upper_bound(start_after);
+  auto row = rows_.FindLowerBound(start_after);
+  if (HasKey(row, start_after)) ++row;
   // Rows are scattered among chunks, so each would otherwise cost a cache miss.
   constexpr int kPrefetchDistance = 8;
   constexpr int kCacheLineBytes = 64;
@@ -103,13 +116,13 @@ void RowTable::VisitRows(std::string_view start_after,
 }
 
 bool RowTable::RelocateRow(std::string_view key) {
-  const auto row = rows_.find(key);
-  std::byte* data = pool_.RelocateRow(row->GetBytes()).data();
-  return std::exchange(row->data, data) != data;
+  const auto row = rows_.FindLowerBound(key);
+  return pool_.RelocateRow(
+      row->GetBytes(), [&](MutableByteSpan target) { rows_.ReplaceElement(row, {target.data()}); });
 }
 
-void RowTable::VisitRowBytes(absl::FunctionRef<void(ByteSpan)> visit) const {
-  for (const Row& row : rows_) visit(row.GetBytes());
+void RowTable::VisitRowBytes(absl::FunctionRef<void(MutableByteSpan)> visit) const {
+  rows_.VisitElements([&](const Row& row) { visit(row.GetBytes()); });
 }
 
 std::pair<std::string_view, std::string_view> RowTable::ParseRow(MutableByteSpan bytes) {
@@ -120,13 +133,18 @@ std::pair<std::string_view, std::string_view> RowTable::ParseRow(MutableByteSpan
 
 bool RowTable::AdoptRow(MutableByteSpan bytes) {
   const Row row{bytes.data()};
-  if (rows_.insert(rows_.end(), row)->data != row.data) return false;
+  const auto position = rows_.IsAboveAllElements(row) ? rows_.end() : rows_.FindLowerBound(row);
+  if (HasKey(position, row.GetKey())) return false;
+  rows_.InsertElement(position, row);
   checksum_ = StateChecksum(checksum_.GetValue() + row.ComputeHash());
   return true;
 }
 
 void RowTable::RestoreRows() {
-  for (const Row& row : rows_) row.data = pool_.RestoreRow(row.GetBytes()).data();
+  for (auto row = rows_.begin(); row != rows_.end(); ++row) {
+    std::byte* data = pool_.RestoreRow(row->GetBytes()).data();
+    if (data != row->data) rows_.ReplaceElement(row, {data});
+  }
 }
 
 }  // namespace stripecache

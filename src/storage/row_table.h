@@ -1,23 +1,24 @@
 // An ordered map from keys to byte strings, stored in a MemoryPool so that it can be compacted.
 #pragma once
 
-#include <absl/container/btree_set.h>
 #include <absl/functional/function_ref.h>
 
 #include <optional>
 #include <string_view>
 
 #include "storage/crash_consistency.h"
+#include "storage/crash_safe_set.h"
 #include "storage/memory_pool.h"
 
 namespace stripecache {
 
 // A row costs its key and value, a 4-byte header and about 10 bytes of index. Keys have at most
-// 4,095 bytes. A returned view is valid until its row is changed or relocated.
+// 4,095 bytes. A returned view is valid until its row is changed or relocated. After a crash and
+// UndoLog::UndoUpdate, MatchesChecksum and VisitRowBytes see all of a change or none of it.
 class RowTable {
  public:
   // `pool` must outlive the table.
-  explicit RowTable(MemoryPool& pool) : pool_(pool) {}
+  explicit RowTable(MemoryPool& pool) : pool_(pool), rows_(pool.GetUndoLog()) {}
   RowTable(const RowTable&) = delete;
   RowTable& operator=(const RowTable&) = delete;
   ~RowTable();
@@ -41,7 +42,7 @@ class RowTable {
   bool RelocateRow(std::string_view key);
 
   // Passes each row with its header. Does not allocate.
-  void VisitRowBytes(absl::FunctionRef<void(ByteSpan)> visit) const;
+  void VisitRowBytes(absl::FunctionRef<void(MutableByteSpan)> visit) const;
   // Returns the key and the value in such bytes, or two empty views if they are malformed.
   static std::pair<std::string_view, std::string_view> ParseRow(MutableByteSpan bytes);
   // Takes ownership of a well-formed row from MemoryPool::ClaimRows, unless its key has a row.
@@ -52,7 +53,7 @@ class RowTable {
  private:
   // Points to a header, the key and the value.
   struct Row {
-    mutable std::byte* data;
+    std::byte* data;
 
     MutableByteSpan GetBytes() const;
     std::string_view GetKey() const;
@@ -60,7 +61,6 @@ class RowTable {
     uint64_t ComputeHash() const;
   };
   struct OrderByKey {
-    using is_transparent = void;  // NOLINT(readability-identifier-naming)
     static std::string_view GetKey(std::string_view key) { return key; }
     static std::string_view GetKey(const Row& row) { return row.GetKey(); }
     bool operator()(const auto& left, const auto& right) const {
@@ -68,8 +68,14 @@ class RowTable {
     }
   };
 
+  using RowSet = CrashSafeSet<Row, OrderByKey>;
+
+  bool HasKey(RowSet::Iterator position, std::string_view key) const {
+    return position != rows_.end() && position->GetKey() == key;
+  }
+
   MemoryPool& pool_;
-  absl::btree_set<Row, OrderByKey> rows_;
+  RowSet rows_;
   StateChecksum checksum_;
 };
 

@@ -71,9 +71,8 @@ bool LeaseTable::HandleReserve(const ReserveRequest& request) {
   // The write of a replaced holder is refused, so it must not cost its successor the result.
   if (request.lease_id == 0) grant->is_invalidated = true;
   if (grant->lease_id != request.lease_id || !grant->IsValidWitness()) return false;
-  const UpdateMark::Scope update(update_mark_);
   if (request.precedes_commit)
-    grant->pending_version = std::max(grant->pending_version.value_or(Version()), request.version);
+    MergePendingCommit(request.header.group, {request.key, request.version});
   return true;
 }
 
@@ -116,8 +115,9 @@ void LeaseTable::MergePendingCommit(GroupIndex group, const PendingCommit& commi
     grant = &InsertGrant(group, commit.key,
                          {.expiry = context_.environment.GetTime(), .is_invalidated = true});
   }
-  const UpdateMark::Scope update(update_mark_);
-  grant->pending_version = std::max(grant->pending_version.value_or(Version()), commit.version);
+  UpdateGrant(*grant, [&] {
+    grant->pending_version = std::max(grant->pending_version.value_or(Version()), commit.version);
+  });
 }
 
 void LeaseTable::ConfirmLease(GroupIndex group, const WitnessGrant& lease) {
@@ -127,14 +127,14 @@ void LeaseTable::ConfirmLease(GroupIndex group, const WitnessGrant& lease) {
     if (!inherited.IsOk()) return;
     context_.environment.CountEvent("lease.inherited");
     grant = *inherited;
-    const UpdateMark::Scope update(update_mark_);
-    grant->expiry = context_.environment.GetTime() + lease.remaining_time;
-    grant->is_holder = true;
-    grant->is_witness = true;
+    UpdateGrant(*grant, [&] {
+      grant->expiry = context_.environment.GetTime() + lease.remaining_time;
+      grant->is_holder = true;
+      grant->is_witness = true;
+    });
   }
   if (grant == nullptr || grant->lease_id != lease.lease_id) return;
-  const UpdateMark::Scope update(update_mark_);
-  grant->confirmation_epoch = context_.groups.GetEpoch(group);
+  UpdateGrant(*grant, [&] { grant->confirmation_epoch = context_.groups.GetEpoch(group); });
 }
 
 ReadWitnessesReply LeaseTable::ReadWitnesses(GroupIndex group, const std::string& start_after,
@@ -152,23 +152,27 @@ ReadWitnessesReply LeaseTable::ReadWitnesses(GroupIndex group, const std::string
   return page;
 }
 
-void LeaseTable::WriteSnapshot(ByteWriter& writer) const {
-  writer.WriteFields(last_grant_id_, static_cast<uint32_t>(grants_.size()));
-  for (const auto& [name, grant] : grants_) writer.WriteFields(name.first, name.second, grant);
+void LeaseTable::WriteGrants(auto& writer) const {
+  uint32_t grant_count = 0;
+  grants_.VisitEntries([&](const auto& /*name*/, const Grant&) { ++grant_count; });
+  writer.WriteFields(last_grant_id_, grant_count);
+  grants_.VisitEntries([&](const auto& name, const Grant& grant) {
+    writer.WriteFields(name.first, name.second, grant);
+  });
 }
 
-void LeaseTable::WriteCrashState(const CrashStateWriter& writer) const {
-  writer.WriteFields(last_grant_id_, static_cast<uint32_t>(grants_.size()));
-  for (const auto& [name, grant] : grants_) writer.WriteFields(name.first, name.second, grant);
-}
+void LeaseTable::WriteSnapshot(ByteWriter& writer) const { WriteGrants(writer); }
+
+void LeaseTable::WriteCrashState(const CrashStateWriter& writer) const { WriteGrants(writer); }
 
 bool LeaseTable::RestoreSnapshot(ByteReader& reader) {
   uint32_t grant_count = 0;
   if (!reader.ReadFields(last_grant_id_, grant_count)) return false;
   for (; grant_count > 0; --grant_count) {
-    GrantMap::key_type name;
-    if (!reader.ReadFields(name.first, name.second) || !reader.ReadFields(grants_[name]))
-      return false;
+    std::pair<GroupIndex, std::string> name;
+    Grant grant;
+    if (!reader.ReadFields(name.first, name.second, grant)) return false;
+    grants_.try_emplace(name, grant);
     size_bytes_ += kGrantOverheadBytes + name.second.size();
   }
   ScheduleSweep();
@@ -184,7 +188,8 @@ Result<LeaseReply> LeaseTable::HandleLease(const LeaseRequest& request) {
   const bool is_own_grant = grant != nullptr && grant->lease_id == request.lease_id;
   if (request.mode == LeaseMode::kRelease) {
     if (!is_own_grant) return LeaseReply{};
-    if (request.is_result_unstorable && !grant->is_invalidated) grant->unstorable_result_time = now;
+    if (request.is_result_unstorable && !grant->is_invalidated)
+      UpdateGrant(*grant, [&] { grant->unstorable_result_time = now; });
     EndGrant(grants_.find({request.header.group, request.key}));
     return LeaseReply{};
   }
@@ -234,8 +239,7 @@ Result<LeaseTable::Grant*> LeaseTable::CreateGrant(GroupIndex group, const std::
   if (previous == nullptr) return &InsertGrant(group, key, grant);
   grant.unstorable_result_time = previous->unstorable_result_time;
   grant.pending_version = previous->pending_version;
-  const UpdateMark::Scope update(update_mark_);
-  *previous = grant;
+  UpdateGrant(*previous, [&] { *previous = grant; });
   return previous;
 }
 
@@ -253,8 +257,11 @@ LeaseTable::Grant& LeaseTable::InsertGrant(GroupIndex group, const std::string& 
                                            const Grant& grant) {
   if (grants_.empty()) ScheduleSweep();
   size_bytes_ += kGrantOverheadBytes + key.size();
-  const UpdateMark::Scope update(update_mark_);
-  return grants_[{group, key}] = grant;
+  return grants_.try_emplace({group, key}, grant).first->second;
+}
+
+void LeaseTable::UpdateGrant(Grant& grant, absl::FunctionRef<void()> update) {
+  context_.store.GetPool()->GetUndoLog().ApplyUpdate({GetObjectBytes(grant)}, update);
 }
 
 void LeaseTable::ApplyConfiguration(GroupIndex group, Grant& grant) {
@@ -284,7 +291,7 @@ void LeaseTable::ApplyConfiguration(GroupIndex group, Grant& grant) {
 }
 
 // The checkpoint that raised the floor has spread every earlier commit, or fenced it for good.
-bool LeaseTable::HasPendingCommit(const GrantMap::value_type& entry) const {
+bool LeaseTable::HasPendingCommit(const GrantMap::Entry& entry) const {
   const auto& [group, key] = entry.first;
   const std::optional<Version>& version = entry.second.pending_version;
   return version && context_.groups.GetRole(group) >= GroupRole::kJoining &&
@@ -292,20 +299,18 @@ bool LeaseTable::HasPendingCommit(const GrantMap::value_type& entry) const {
                              context_.store.GetVersions(group).floor);
 }
 
-LeaseTable::GrantMap::iterator LeaseTable::EndGrant(GrantMap::iterator entry) {
+LeaseTable::GrantMap::Iterator LeaseTable::EndGrant(GrantMap::Iterator entry) {
   Grant& grant = entry->second;
   if (!grant.unstorable_result_time && !HasPendingCommit(*entry)) return EraseGrant(entry);
   const Grant ended{.expiry = grant.unstorable_result_time.value_or(context_.environment.GetTime()),
                     .is_invalidated = true,
                     .unstorable_result_time = grant.unstorable_result_time,
                     .pending_version = grant.pending_version};
-  const UpdateMark::Scope update(update_mark_);
-  grant = ended;
+  UpdateGrant(grant, [&] { grant = ended; });
   return std::next(entry);
 }
 
-LeaseTable::GrantMap::iterator LeaseTable::EraseGrant(GrantMap::iterator entry) {
-  const UpdateMark::Scope update(update_mark_);
+LeaseTable::GrantMap::Iterator LeaseTable::EraseGrant(GrantMap::Iterator entry) {
   size_bytes_ -= kGrantOverheadBytes + entry->first.second.size();
   return grants_.erase(entry);
 }

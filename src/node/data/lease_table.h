@@ -2,7 +2,6 @@
 #pragma once
 
 #include <cstdint>
-#include <map>
 #include <optional>
 #include <string>
 #include <utility>
@@ -13,6 +12,7 @@
 #include "node/reload/crash_state_writer.h"
 #include "protocol/lease_messages.h"
 #include "protocol/membership_messages.h"
+#include "storage/crash_safe_map.h"
 
 namespace stripecache {
 
@@ -51,7 +51,6 @@ class LeaseTable {
   void WriteSnapshot(ByteWriter& writer) const;
   [[nodiscard]] bool RestoreSnapshot(ByteReader& reader);
   // See Node. The output is that of WriteSnapshot.
-  bool HasUpdateInProgress() const { return update_mark_.IsSet(); }
   void WriteCrashState(const CrashStateWriter& writer) const;
 
  private:
@@ -86,7 +85,7 @@ class LeaseTable {
                              max_omitted_member_count, kAppended, pending_version,
                              confirmation_epoch)
   };
-  using GrantMap = std::map<std::pair<GroupIndex, std::string>, Grant>;
+  using GrantMap = CrashSafeMap<std::pair<GroupIndex, std::string>, Grant>;
 
   Result<LeaseReply> HandleLease(const LeaseRequest& request);
   ReadWitnessesReply ReadWitnesses(GroupIndex group, const std::string& start_after,
@@ -97,19 +96,21 @@ class LeaseTable {
   Status AdmitEntry(const std::string& key, uint64_t max_size_bytes);
   // Ignores kMaxSizeBytes. The key must have no entry.
   Grant& InsertGrant(GroupIndex group, const std::string& key, const Grant& grant);
+  // Calls `update`, whose changes to `grant` a crash cannot separate.
+  void UpdateGrant(Grant& grant, absl::FunctionRef<void()> update);
   // Invalidates `grant` unless a quorum of witnesses still intersects every earlier quorum.
   void ApplyConfiguration(GroupIndex group, Grant& grant);
   // Returns whether the commit of the entry's pending_version could still change the key's record.
-  bool HasPendingCommit(const GrantMap::value_type& entry) const;
+  bool HasPendingCommit(const GrantMap::Entry& entry) const;
   // Both return the next entry. EndGrant keeps unstorable_result_time and a pending commit.
-  GrantMap::iterator EndGrant(GrantMap::iterator entry);
-  GrantMap::iterator EraseGrant(GrantMap::iterator entry);
+  GrantMap::Iterator EndGrant(GrantMap::Iterator entry);
+  GrantMap::Iterator EraseGrant(GrantMap::Iterator entry);
   void EraseGrantsExpiredBefore(TimePoint time);
   void ScheduleSweep();
+  void WriteGrants(auto& writer) const;
 
   NodeContext& context_;
   GrantMap grants_;
-  UpdateMark update_mark_;  // Covers each change to grants_ that takes more than one store.
   uint64_t size_bytes_ = 0;
   uint64_t last_grant_id_ = 0;
   Handle sweep_timer_;

@@ -1,5 +1,6 @@
 #include "node/store/group_store.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <xxhash.h>
 
 #include <algorithm>
@@ -64,9 +65,13 @@ bool GroupStore::MatchesChecksums() const {
 }
 
 void GroupStore::SetVersions(const GroupVersions& versions, uint8_t discard_count) {
-  versions_checksum_.ApplyUpdate(ComputeChecksum(versions, discard_count), [&] {
+  const auto assign_fields = [&] {
     versions_ = versions;
     discard_count_ = discard_count;
+  };
+  versions_checksum_.ApplyUpdate(ComputeChecksum(versions, discard_count), [&] {
+    pool_.GetUndoLog().ApplyUpdate({GetObjectBytes(versions_), GetObjectBytes(discard_count_)},
+                                   assign_fields);
   });
 }
 
@@ -99,14 +104,21 @@ bool GroupStore::ReplaceEntry(std::string_view key, std::optional<Entry> previou
     entry.header.chunk_index = pending->view.id.index;
     entry.chunk = pending->allocation;
   }
-  if (!WriteEntry(key, previous ? &previous->header : nullptr, entry)) return false;
+  replaced_key_.SetValue(key);
+  const absl::Cleanup reset_key = [this] { replaced_key_.SetValue({}); };
+  const std::optional<EntryHeader> previous_header =
+      previous ? std::optional(previous->header) : std::nullopt;
+  // A crash must not lose the previous chunk, because no quorum may have the new record yet.
+  if (previous) DetachChunk(key, *std::move(previous));
+  if (!WriteEntry(key, previous_header ? &*previous_header : nullptr, entry)) {
+    if (previous_header && previous_header->chunk_index)
+      RemoveUnreferencedChunk(key, *FindUnreferencedChunk(key, previous_header->stripe.id));
+    return false;
+  }
   if (has_chunk) RemoveUnreferencedChunk(key, *pending);
-  if (previous) {
-    if (HasRecord(previous->header) && previous->header.kind == RecordKind::kValue &&
-        header.kind == RecordKind::kEvicted) {
-      ++summary_.objects.evicted_object_count;
-    }
-    DetachChunk(key, *std::move(previous));
+  if (previous_header && HasRecord(*previous_header) &&
+      previous_header->kind == RecordKind::kValue && header.kind == RecordKind::kEvicted) {
+    ++summary_.objects.evicted_object_count;
   }
   return true;
 }
@@ -132,7 +144,7 @@ ChunkViewList GroupStore::GetChunks(std::string_view key) const {
     if (header.chunk_index) chunks.push_back(GetChunkView(header));
   }
   if (const auto found = unreferenced_chunks_.find(key); found != unreferenced_chunks_.end()) {
-    for (const UnreferencedChunk& chunk : found->second) chunks.push_back(chunk.view);
+    for (const auto& [number, chunk] : found->second) chunks.push_back(chunk.view);
   }
   return chunks;
 }
@@ -182,7 +194,7 @@ ChunkViewList GroupStore::MarkSuperseded(std::string_view key, const Version& ve
   ChunkViewList marked;
   const auto found = unreferenced_chunks_.find(key);
   if (found == unreferenced_chunks_.end()) return marked;
-  for (UnreferencedChunk& chunk : found->second) {
+  for (auto& [number, chunk] : found->second) {
     if (chunk.view.version < version && !chunk.is_superseded) {
       CountUnreferencedChunk(chunk, false);
       chunk.is_superseded = true;
@@ -198,7 +210,7 @@ void GroupStore::LimitSupersededChunks(std::string_view key, size_t max_count) {
   const auto found = unreferenced_chunks_.find(key);
   if (found == unreferenced_chunks_.end()) return;
   std::vector<ChunkId> ids;
-  for (const UnreferencedChunk& chunk : found->second) {
+  for (const auto& [number, chunk] : found->second) {
     if (found->second.size() - ids.size() <= max_count) break;
     if (chunk.is_superseded) ids.push_back(chunk.view.id);
   }
@@ -214,7 +226,7 @@ void GroupStore::VisitEntries(std::string_view start_after,
     ChunkViewList chunks;
     if (header.chunk_index) chunks.push_back(GetChunkView(header));
     if (unreferenced != end && unreferenced->first == key) {
-      for (const UnreferencedChunk& chunk : unreferenced->second) chunks.push_back(chunk.view);
+      for (const auto& [number, chunk] : unreferenced->second) chunks.push_back(chunk.view);
       ++unreferenced;
     }
     should_continue = HasRecord(header)
@@ -333,7 +345,8 @@ bool GroupStore::FreeContents(WorkBudget& budget) {
   while (!budget.IsExhausted()) {
     if (!unreferenced_chunks_.empty()) {
       const std::string key = unreferenced_chunks_.begin()->first;
-      const UnreferencedChunk& chunk = unreferenced_chunks_.begin()->second.back();
+      const UnreferencedChunk& chunk =
+          std::prev(unreferenced_chunks_.begin()->second.end())->second;
       budget.AddCost(GetChunkReleaseCost(chunk.view.size_bytes));
       pool_.FreeChunk(chunk.allocation);
       RemoveUnreferencedChunk(key, chunk);
@@ -481,14 +494,15 @@ void GroupStore::DetachChunk(std::string_view key, Entry entry, bool has_lost_re
 
 void GroupStore::AddUnreferencedChunk(std::string_view key, UnreferencedChunk chunk) {
   CountUnreferencedChunk(chunk, true);
-  unreferenced_chunks_[std::string(key)].push_back(std::move(chunk));
+  auto& chunks = unreferenced_chunks_.try_emplace(std::string(key)).first->second;
+  chunks.try_emplace(chunks.empty() ? 0 : std::prev(chunks.end())->first + 1, std::move(chunk));
 }
 
 const GroupStore::UnreferencedChunk* GroupStore::FindUnreferencedChunk(std::string_view key,
                                                                        StripeId stripe_id) const {
   const auto found = unreferenced_chunks_.find(key);
   if (found == unreferenced_chunks_.end()) return nullptr;
-  for (const UnreferencedChunk& chunk : found->second) {
+  for (const auto& [number, chunk] : found->second) {
     if (chunk.view.id.stripe_id == stripe_id) return &chunk;
   }
   return nullptr;
@@ -497,8 +511,9 @@ const GroupStore::UnreferencedChunk* GroupStore::FindUnreferencedChunk(std::stri
 void GroupStore::RemoveUnreferencedChunk(std::string_view key, const UnreferencedChunk& chunk) {
   CountUnreferencedChunk(chunk, false);
   const auto found = unreferenced_chunks_.find(key);
-  std::vector<UnreferencedChunk>& chunks = found->second;
-  chunks.erase(chunks.begin() + (&chunk - chunks.data()));
+  auto& chunks = found->second;
+  chunks.erase(std::find_if(chunks.begin(), chunks.end(),
+                            [&](const auto& entry) { return &entry.second == &chunk; }));
   if (chunks.empty()) unreferenced_chunks_.erase(found);
 }
 

@@ -1,7 +1,6 @@
 // The records and chunks that a node stores for one group.
 #pragma once
 
-#include <absl/container/btree_map.h>
 #include <absl/functional/function_ref.h>
 
 #include <memory>
@@ -18,6 +17,7 @@
 #include "placement/key_placement.h"
 #include "protocol/record.h"
 #include "protocol/storage_messages.h"
+#include "storage/crash_safe_map.h"
 #include "storage/memory_pool.h"
 #include "storage/row_table.h"
 
@@ -204,7 +204,10 @@ class GroupStore {
   // The `discard_count_` at which RemoveDiscardedRecords last finished, and its position since.
   uint8_t removed_discard_count_ = 0;
   std::string last_removed_key_;
-  absl::btree_map<std::string, std::vector<UnreferencedChunk>, std::less<>> unreferenced_chunks_;
+  // The chunks of a key are numbered in the order of their arrival.
+  CrashSafeMap<std::string, CrashSafeMap<uint64_t, UnreferencedChunk>> unreferenced_chunks_;
+  // Set during ReplaceEntry, when a chunk of the key's row may also be in `unreferenced_chunks_`.
+  CrashSafeValue<std::string_view> replaced_key_;
 };
 
 }  // namespace stripecache

@@ -8,16 +8,31 @@ GroupStore* GroupStoreMap::FindGroup(GroupIndex group) const {
 }
 
 std::unique_ptr<GroupStore> GroupStoreMap::ExtractGroup(GroupIndex group) {
-  const UpdateMark::Scope update(update_mark_);
-  auto extracted = groups_.extract(group);
-  return extracted ? std::move(extracted.mapped()) : nullptr;
+  const auto found = groups_.find(group);
+  if (found == groups_.end()) return nullptr;
+  return std::move(groups_.extract(found).mapped());
 }
 
 GroupStore& GroupStoreMap::GetOrCreateGroup(GroupIndex group) {
   if (GroupStore* store = FindGroup(group)) return *store;
-  auto store = std::make_unique<GroupStore>(pool_, totals_);
-  const UpdateMark::Scope update(update_mark_);
-  return *(groups_[group] = std::move(store));
+  return *groups_.try_emplace(group, std::make_unique<GroupStore>(pool_, totals_)).first->second;
+}
+
+void GroupStoreMap::VisitGroups(
+    absl::FunctionRef<void(GroupIndex, const GroupStore&)> visit) const {
+  groups_.VisitEntries([&](GroupIndex group, const auto& store) { visit(group, *store); });
+}
+
+void GroupStoreMap::VisitChecksums(
+    size_t group_count,
+    absl::FunctionRef<void(GroupIndex, std::optional<GroupChecksums>)> visit) const {
+  GroupIndex next_group = 0;
+  VisitGroups([&](GroupIndex group, const GroupStore& store) {
+    if (group >= group_count) return;
+    while (next_group < group) visit(next_group++, std::nullopt);
+    visit(next_group++, store.GetChecksums());
+  });
+  while (next_group < group_count) visit(next_group++, std::nullopt);
 }
 
 bool GroupStoreMap::ScanRanges(ScanCursor& cursor, WorkBudget& budget, RangeFilter filter,

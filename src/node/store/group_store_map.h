@@ -1,13 +1,12 @@
 // The GroupStores of a node, and bounded scans over their ranges.
 #pragma once
 
-#include <absl/container/btree_map.h>
-
 #include <memory>
 #include <string>
 
 #include "node/store/group_store.h"
 #include "node/store/work_budget.h"
+#include "storage/crash_safe_map.h"
 
 namespace stripecache {
 
@@ -38,8 +37,12 @@ class GroupStoreMap {
   GroupStore* FindGroup(GroupIndex group) const;
   std::unique_ptr<GroupStore> ExtractGroup(GroupIndex group);
   GroupStore& GetOrCreateGroup(GroupIndex group);
-  // True only after a crash that has interrupted one of the two methods above.
-  bool HasUpdateInProgress() const { return update_mark_.IsSet(); }
+  // These two visit in order, and are the only methods that work after a crash.
+  void VisitGroups(absl::FunctionRef<void(GroupIndex, const GroupStore&)> visit) const;
+  // Includes the groups below `group_count` that were never written.
+  void VisitChecksums(
+      size_t group_count,
+      absl::FunctionRef<void(GroupIndex, std::optional<GroupChecksums>)> visit) const;
 
   // Visits the ranges from `cursor` on that pass `filter`, until `budget` is exhausted. `visit` may
   // change the group, and returns whether it has finished the range. After the last range, resets
@@ -55,8 +58,7 @@ class GroupStoreMap {
  private:
   MemoryPool& pool_;
   StoreTotals& totals_;
-  absl::btree_map<GroupIndex, std::unique_ptr<GroupStore>> groups_;
-  UpdateMark update_mark_;
+  CrashSafeMap<GroupIndex, std::unique_ptr<GroupStore>> groups_;
 };
 
 }  // namespace stripecache

@@ -25,13 +25,20 @@ void GroupStore::WriteInventory(const InventoryWriter& writer) const {
     writer.WriteVersion(version);
   }
   writer.WriteValues(discard_count_, removed_discard_count_, summary_.objects.evicted_object_count);
-  rows_.VisitRowBytes([&](ByteSpan row) {
+  const std::string_view replaced_key = replaced_key_.GetValue();
+  EntryHeader replaced_header;
+  rows_.VisitRowBytes([&](MutableByteSpan row) {
     writer.WriteValues(true, std::bit_cast<uint64_t>(pool_.GetRowExtent(row)));
+    if (replaced_key.empty()) return;
+    if (const auto [key, value] = RowTable::ParseRow(row); key == replaced_key)
+      replaced_header = DecodeEntryHeader(value);
   });
   writer.WriteValues(false);
-  for (const auto& [key, chunks] : unreferenced_chunks_) {
-    for (const UnreferencedChunk& chunk : chunks) {
-      if (chunk.is_superseded) continue;
+  unreferenced_chunks_.VisitEntries([&](const std::string& key, const auto& chunks) {
+    chunks.VisitEntries([&](uint64_t /*number*/, const UnreferencedChunk& chunk) {
+      const bool is_in_row = key == replaced_key && replaced_header.chunk_index &&
+                             replaced_header.stripe.id == chunk.view.id.stripe_id;
+      if (chunk.is_superseded || is_in_row) return;
       writer.WriteValues(true);
       writer.WriteList(key);
       writer.WriteVersion(chunk.view.version);
@@ -39,8 +46,8 @@ void GroupStore::WriteInventory(const InventoryWriter& writer) const {
                          chunk.has_lost_record);
       writer.WriteList(chunk.allocation.extents);
       writer.WriteList(chunk.allocation.block_checksums);
-    }
-  }
+    });
+  });
   writer.WriteValues(false);
 }
 
@@ -113,7 +120,7 @@ void GroupStore::FreeLostChunks() {
     return true;
   });
   for (const auto& [key, chunks] : unreferenced_chunks_) {
-    for (const UnreferencedChunk& chunk : chunks) {
+    for (const auto& [number, chunk] : chunks) {
       if (pool_.IsLost(chunk.allocation)) lost_chunks.emplace_back(key, chunk.view.id);
     }
   }
@@ -136,11 +143,10 @@ void ObjectStore::WriteInventory(const InventoryWriter& writer) const {
     writer.WriteValues(layout.base_address, layout.region_bytes, layout.region_count);
   }
   writer.WriteValues(turnovers_, sent_bytes_, totals_.modification_count);
-  for (const auto& [group, store] : groups_) {
-    if (store == nullptr) continue;
+  groups_.VisitGroups([&](GroupIndex group, const GroupStore& store) {
     writer.WriteValues(true, group);
-    store->WriteInventory(writer);
-  }
+    store.WriteInventory(writer);
+  });
   writer.WriteValues(false);
   losses_.WriteInventory(writer);
 }

@@ -136,8 +136,9 @@ std::vector<PrefixDelete> LossMarkers::ListPrefixDeletes() const {
 
 void LossMarkers::InsertDelete(std::string_view prefix, Duration time) {
   if (time <= FindDeleteTime(prefix)) return;
-  if (delete_times_.insert_or_assign(std::string(prefix), time).second)
-    delete_bytes_ += GetLossEntryBytes(prefix);
+  const auto [entry, is_new] = delete_times_.try_emplace(std::string(prefix), time);
+  static_cast<Duration&>(entry->second) = time;
+  if (is_new) delete_bytes_ += GetLossEntryBytes(prefix);
   for (auto position = markers_.lower_bound(prefix);
        position != markers_.end() && position->first.starts_with(prefix);) {
     position =
@@ -181,8 +182,19 @@ void LossMarkers::MergeOldMarkers() {
   });
   window.erase(window.begin() + std::ssize(window) / 2 + 1, window.end());
   std::ranges::sort(window, {}, &PrefixedMarker::first);
-  for (const auto& [prefix, marker] : window) EraseMarker(markers_.find(prefix));
-  InsertMergedMarkers(window, (window.size() + 1) / 2);
+  std::map<std::string_view, Marker> merged;
+  MergeMarkers(window, (window.size() + 1) / 2, merged);
+  // In this order, some marker covers each loss at every instant, and so after a crash.
+  for (const auto& [prefix, marker] : merged) {
+    if (std::ranges::binary_search(window, prefix, {}, &PrefixedMarker::first)) {
+      static_cast<Marker&>(markers_.find(prefix)->second) = marker;
+    } else {
+      InsertMarker(prefix, marker);
+    }
+  }
+  for (const auto& [prefix, marker] : window) {
+    if (!merged.contains(prefix)) EraseMarker(markers_.find(prefix));
+  }
 }
 
 Duration LossMarkers::FindKeyLossTime(GroupIndex group, std::string_view key) const {
@@ -271,8 +283,10 @@ void LossMarkers::WriteInventory(const InventoryWriter& writer) const {
                        marker.lost_digest, marker.rewritten_digest);
   };
   // A delete is a marker of no group, which release 0.3.0 therefore never reports.
-  for (const auto& [prefix, time] : delete_times_) write_marker(prefix, {.directory_time = time});
-  for (const auto& [prefix, marker] : markers_) write_marker(prefix, marker);
+  delete_times_.VisitEntries([&](const std::string& prefix, Duration time) {
+    write_marker(prefix, {.directory_time = time});
+  });
+  markers_.VisitEntries(write_marker);
   writer.WriteValues(false);
 }
 
@@ -306,29 +320,33 @@ void LossMarkers::VisitSubdirectoryRanges(std::string_view prefix,
   }
 }
 
-LossMarkers::MarkerMap::iterator LossMarkers::EraseMarker(MarkerMap::iterator position) {
+LossMarkers::MarkerMap::Iterator LossMarkers::EraseMarker(MarkerMap::Iterator position) {
   size_bytes_ -= GetLossEntryBytes(position->first);
   return markers_.erase(position);
 }
 
 void LossMarkers::InsertMarker(std::string_view prefix, const Marker& marker) {
-  const auto [position, is_new] = markers_.try_emplace(std::string(prefix));
-  if (is_new) size_bytes_ += GetLossEntryBytes(prefix);
+  const auto [position, is_new] = markers_.try_emplace(std::string(prefix), marker);
+  latest_time_ = std::max(latest_time_, marker.GetLatestTime());
+  if (is_new) {
+    size_bytes_ += GetLossEntryBytes(prefix);
+    return;
+  }
   Marker& stored = position->second;
   stored.directory_time = std::max(stored.directory_time, marker.directory_time);
   stored.subtree_time = std::max(stored.subtree_time, marker.subtree_time);
   stored.group_mask |= marker.group_mask;
   stored.lost_digest += marker.lost_digest;
   // The earlier rewrites may include the keys that `marker` reports as lost.
-  stored.rewritten_digest = is_new ? marker.rewritten_digest : 0;
-  latest_time_ = std::max(latest_time_, stored.GetLatestTime());
+  stored.rewritten_digest = 0;
 }
 
 // Divides `max_count` among the branches of the prefix tree with max-min fairness, so that a job
 // with many directories coarsens only its own markers.
-void LossMarkers::InsertMergedMarkers(std::span<const PrefixedMarker> markers, size_t max_count) {
+void LossMarkers::MergeMarkers(std::span<const PrefixedMarker> markers, size_t max_count,
+                               std::map<std::string_view, Marker>& result) {
   if (markers.size() <= max_count) {
-    for (const auto& [prefix, marker] : markers) InsertMarker(prefix, marker);
+    result.insert(markers.begin(), markers.end());
     return;
   }
   const size_t common_size = GetCommonPrefixSize(markers.front().first, markers.back().first);
@@ -348,13 +366,14 @@ void LossMarkers::InsertMergedMarkers(std::span<const PrefixedMarker> markers, s
       merged.lost_digest += marker.lost_digest;
       if (prefix.size() == common_size) merged.directory_time = marker.directory_time;
     }
-    return InsertMarker(std::string_view(markers.front().first).substr(0, common_size), merged);
+    result.emplace(std::string_view(markers.front().first).substr(0, common_size), merged);
+    return;
   }
   std::stable_sort(branches.begin(), branches.end(),
                    [](auto left, auto right) { return left.size() < right.size(); });
   for (size_t index = 0; index < branches.size(); ++index) {
     const size_t count = std::min(branches[index].size(), max_count / (branches.size() - index));
-    InsertMergedMarkers(branches[index], count);
+    MergeMarkers(branches[index], count, result);
     max_count -= count;
   }
 }

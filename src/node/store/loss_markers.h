@@ -1,9 +1,9 @@
 // The directories in which a node's groups have lost keys whose names it no longer stores.
 #pragma once
 
-#include <absl/container/btree_map.h>
 #include <absl/functional/function_ref.h>
 
+#include <map>
 #include <optional>
 #include <span>
 #include <string>
@@ -12,12 +12,13 @@
 #include <vector>
 
 #include "protocol/loss_messages.h"
+#include "storage/crash_safe_map.h"
 
 namespace stripecache {
 
 class InventoryWriter;
 
-// The heap memory of a key or marker in a B-tree whose nodes are two thirds full.
+// Approximates the heap memory of a key or marker.
 inline uint64_t GetLossEntryBytes(std::string_view key) { return 128 + key.size(); }
 
 // The groups share the markers, because each has only a small part of any directory. Merging makes
@@ -70,16 +71,17 @@ class LossMarkers {
     Duration GetLatestTime() const { return std::max(directory_time, subtree_time); }
   };
   using PrefixedMarker = std::pair<std::string, Marker>;
-  using MarkerMap = absl::btree_map<std::string, Marker, std::less<>>;
+  using MarkerMap = CrashSafeMap<std::string, Marker>;
 
   // Passes the encoded prefixes of the subdirectories that start with `prefix`, one for each size
   // of name that has a marker, while `visit` returns true. `visit` may erase markers.
   void VisitSubdirectoryRanges(std::string_view prefix,
                                absl::FunctionRef<bool(const std::string&)> visit) const;
-  MarkerMap::iterator EraseMarker(MarkerMap::iterator position);
+  MarkerMap::Iterator EraseMarker(MarkerMap::Iterator position);
   void InsertMarker(std::string_view prefix, const Marker& marker);
-  // Inserts at most `max_count` markers that cover the sorted `markers`.
-  void InsertMergedMarkers(std::span<const PrefixedMarker> markers, size_t max_count);
+  // Adds to `result` at most `max_count` markers that cover the sorted `markers`.
+  static void MergeMarkers(std::span<const PrefixedMarker> markers, size_t max_count,
+                           std::map<std::string_view, Marker>& result);
   // Considers only the markers whose prefix is a prefix of `key`.
   LossTimes FindEnclosingTimes(GroupIndex group, std::string_view key) const;
   void InsertDelete(std::string_view prefix, Duration time);
@@ -87,7 +89,7 @@ class LossMarkers {
   Duration FindDeleteTime(std::string_view prefix) const;
 
   MarkerMap markers_;
-  absl::btree_map<std::string, Duration, std::less<>> delete_times_;  // By encoded directory.
+  CrashSafeMap<std::string, Duration> delete_times_;  // By encoded directory.
   uint64_t delete_bytes_ = 0;
   std::string next_merged_prefix_;
   Duration latest_time_{0};

@@ -76,7 +76,13 @@ void LossTable::AddReset(GroupIndex group, Duration time) {
 
 Duration LossTable::GetResetTime(GroupIndex group) const {
   const auto found = reset_times_.find(group);
-  return found != reset_times_.end() ? found->second : Duration(0);
+  if (found == reset_times_.end()) return 0s;
+  return static_cast<const Duration&>(found->second);
+}
+
+void LossTable::RemoveReset(GroupIndex group) {
+  if (const auto found = reset_times_.find(group); found != reset_times_.end())
+    reset_times_.erase(found);
 }
 
 void LossTable::RemoveGroup(GroupIndex group) {
@@ -106,13 +112,14 @@ LossPage LossTable::ReadPage(GroupIndex group, LossCursor cursor) const {
 }
 
 void LossTable::WriteInventory(const InventoryWriter& writer) const {
-  for (const auto& [key, loss] : keys_) {
+  keys_.VisitEntries([&](const GroupKey& key, const Loss& loss) {
     writer.WriteValues(true, key.first);
     writer.WriteList(key.second);
     writer.WriteValues(loss.reason, loss.time);
-  }
+  });
   writer.WriteValues(false);
-  for (const auto& [group, time] : reset_times_) writer.WriteValues(true, group, time);
+  reset_times_.VisitEntries(
+      [&](GroupIndex group, Duration time) { writer.WriteValues(true, group, time); });
   writer.WriteValues(false);
   markers_.WriteInventory(writer);
 }
@@ -151,7 +158,7 @@ void LossTable::ReplaceOldKeyWithMarker(Duration now) {
   EraseKey(oldest);
 }
 
-LossTable::KeyMap::iterator LossTable::EraseKey(KeyMap::iterator position) {
+LossTable::KeyMap::Iterator LossTable::EraseKey(KeyMap::Iterator position) {
   key_bytes_ -= GetLossEntryBytes(position->first.second);
   return keys_.erase(position);
 }

@@ -1,7 +1,6 @@
 // Remembers the keys whose values were evicted, expired or lost, after their tombstones are gone.
 #pragma once
 
-#include <absl/container/btree_map.h>
 #include <absl/functional/function_ref.h>
 
 #include <string>
@@ -9,6 +8,7 @@
 #include <utility>
 
 #include "node/store/loss_markers.h"
+#include "storage/crash_safe_map.h"
 
 namespace stripecache {
 
@@ -43,7 +43,7 @@ class LossTable {
   void AddReset(GroupIndex group, Duration time);
   // Returns 0 if no reset is known.
   Duration GetResetTime(GroupIndex group) const;
-  void RemoveReset(GroupIndex group) { reset_times_.erase(group); }
+  void RemoveReset(GroupIndex group);
   // Removes the group's keys and its reset time.
   void RemoveGroup(GroupIndex group);
 
@@ -59,16 +59,16 @@ class LossTable {
     Duration time{0};
   };
   using GroupKey = std::pair<GroupIndex, std::string>;
-  using KeyMap = absl::btree_map<GroupKey, Loss>;
+  using KeyMap = CrashSafeMap<GroupKey, Loss>;
 
   void ReplaceOldKeyWithMarker(Duration now);
-  KeyMap::iterator EraseKey(KeyMap::iterator position);
+  KeyMap::Iterator EraseKey(KeyMap::Iterator position);
 
   KeyMap keys_;
   uint64_t key_bytes_ = 0;
   GroupKey last_sampled_key_;
   LossMarkers markers_;
-  absl::btree_map<GroupIndex, Duration> reset_times_;
+  CrashSafeMap<GroupIndex, Duration> reset_times_;
 };
 
 }  // namespace stripecache
