@@ -5,6 +5,7 @@
 #include "cli/core_dumps.h"
 #include "cli/subcommands.h"
 #include "cli/tool_launcher.h"
+#include "node/reload/keeper_multiplexer.h"
 #include "node/reload/restartable_node.h"
 
 namespace stripecache {
@@ -39,6 +40,10 @@ int main(int argument_count, char** arguments) {
   if (name == stripecache::kConversionCommand && argument_count == 4) {
     stripecache::DisableCoreDumps();  // Leases have keys.
     return stripecache::RunCrashStateConversion(arguments[2], arguments[3]).IsOk() ? 0 : 1;
+  }
+  if (name == stripecache::kMultiplexerCommand && argument_count == 4) {
+    stripecache::DisableCoreDumps();
+    return stripecache::RunKeeperMultiplexer(arguments[2], arguments[3]).IsOk() ? 0 : 1;
   }
   return stripecache::RunProgram(argument_count, arguments, [=](stripecache::Command& program) {
     stripecache::AddCommands(program, name);

@@ -199,15 +199,51 @@ def reload_to_failing_successors(cluster, tmp_path, fails_first):
     assert 0 not in cluster.stop_nodes(signal.SIGHUP)
 
 
-def test_rollback_before_the_memory_has_moved_keeps_the_chunks(request, released_cluster, tmp_path):
+@pytest.mark.parametrize("fails_first", [True, False])
+def test_rollback_before_the_memory_has_moved_keeps_the_chunks(
+    released_cluster, tmp_path, fails_first
+):
     cluster = released_cluster
-    reload_to_failing_successors(cluster, tmp_path, fails_first=False)
+    reload_to_failing_successors(cluster, tmp_path, fails_first)
     cluster.install_program(RELEASED_EXECUTABLE)
+    for address in cluster.node_addresses:
+        wait_for_rollback_listener(address)
     cluster.start_nodes()
     cluster.wait_until_healthy()
-    if read_version(RELEASED_EXECUTABLE) == "0.2.0":
-        expect_known_issue(request, "that release reads from only one keeper")
     assert all(re.search("inherited [1-9]", node.read_log()) for node in cluster.nodes)
+
+
+def wait_for_rollback_listener(address):
+    """Release 0.2.0 connects only once, and a keeper binds its name only after the node's exit."""
+    if read_version(RELEASED_EXECUTABLE) == "0.2.0":
+        pattern = re.compile(f" 00010000 .* @stripecache-memory-{address}$".encode(), re.MULTILINE)
+        wait_until(lambda: pattern.search(Path("/proc/net/unix").read_bytes()), "a keeper listens")
+
+
+def test_rollback_reads_the_chunks_of_several_keepers(released_cluster):
+    """The successor is killed as soon as it serves, and so has only some of the regions."""
+    cluster = released_cluster
+    store_values(cluster, 100)
+    node, *peers = cluster.nodes
+    cluster.install_program(EXECUTABLE)
+    for daemon in (cluster.controller, *peers):
+        daemon.send_signal(signal.SIGSTOP)  # Prevents repair, which would hide a loss.
+    node.send_signal(signal.SIGHUP)
+    wait_for_log(node.log_path, "reloaded, with a pause")
+    expected_message = re.search("inherited .* of chunks", node.read_log())[0]
+    node.kill()
+    node.wait(timeout=120)
+    wait_for_rollback_listener(cluster.node_addresses[0])
+    node = cluster.start_daemon(*node.args[1:], executable=RELEASED_EXECUTABLE)
+    wait_for_log(node.log_path, "has moved")
+    assert expected_message in node.read_log()
+    for daemon in (*peers, cluster.controller):
+        daemon.send_signal(signal.SIGCONT)
+    cluster.wait_until_healthy()
+    cluster.wait_for_keeper_count(1)
+    peers[0].kill()
+    assert_values_hit(cluster, cluster.values)
+    assert not re.search("corrupt|invalid", node.read_log())
 
 
 @pytest.mark.parametrize("fails_first", [True, False])
@@ -357,9 +393,9 @@ def test_new_member_beside_a_rolled_back_node_reports_no_loss_in_an_intact_direc
 
 
 @pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGKILL])
-@pytest.mark.parametrize("is_rollback", [False, True])
+@pytest.mark.parametrize(("is_rollback", "node_count"), [(False, 3), (True, 1), (True, 3)])
 def test_restart_before_the_upgrade_is_final_keeps_the_memory(
-    released_cluster, is_rollback, signal_number
+    released_cluster, is_rollback, node_count, signal_number
 ):
     cluster = released_cluster
     cluster.install_program(EXECUTABLE)
@@ -367,15 +403,15 @@ def test_restart_before_the_upgrade_is_final_keeps_the_memory(
         node.send_signal(signal.SIGHUP)
     cluster.wait_for_logs("has moved")
     cluster.wait_until_healthy()
-    # A restarted 0.2.0 takes no records, so the other nodes must keep theirs.
-    keeps_records = not is_rollback or read_version(RELEASED_EXECUTABLE) != "0.2.0"
-    nodes = cluster.nodes if keeps_records else cluster.nodes[:1]
+    nodes = cluster.nodes[:node_count]
     for node in nodes:
         node.send_signal(signal_number)
     for node in nodes:
         node.wait(timeout=120)
     if is_rollback:
         cluster.install_program(RELEASED_EXECUTABLE)
+        for address in cluster.node_addresses[:node_count]:
+            wait_for_rollback_listener(address)
     successors = [
         cluster.start_daemon(*node.args[1:], executable=cluster.program_path) for node in nodes
     ]
@@ -385,7 +421,9 @@ def test_restart_before_the_upgrade_is_final_keeps_the_memory(
         assert "inherited 0 B" not in successor.read_log()
         assert "new incarnation" not in successor.read_log()
     cluster.wait_until_healthy()
-    assert_values_hit(cluster, cluster.values)
+    # A restarted 0.2.0 takes no records; see the next test.
+    if node_count == 1 or not is_rollback or read_version(RELEASED_EXECUTABLE) != "0.2.0":
+        assert_values_hit(cluster, cluster.values)
 
 
 def reload_all_nodes(cluster, executable):

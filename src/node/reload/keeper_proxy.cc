@@ -28,6 +28,8 @@ class KeeperProxy {
     }
   }
 
+  bool HasInventory() const { return !inventory_.empty(); }
+
   // Returns false after kExitRequest, or if the keeper has failed.
   bool ServeSuccessor(int socket) {
     SendSection(socket, inventory_);
@@ -99,8 +101,9 @@ int SpawnProxy(const Address& listen_address, const std::string& snapshot, Durat
 
   KeeperProxy proxy(sockets->at(base_name).Get(), std::move(inventory), snapshot);
   for (Duration timeout = std::max(retention, kSuccessorStartupTimeout);; timeout = retention) {
-    const FileDescriptor socket =
-        AcceptSuccessor({.retention = timeout, .listener = listener.Get()}).socket;
+    const FileDescriptor socket = AcceptSuccessor(
+        {.retention = timeout, .listener = listener.Get(), .base_name = base_name.c_str()},
+        proxy.HasInventory() ? CreateKeeperListener(base_name) : FileDescriptor());
     if (!socket.IsValid() || !proxy.ServeSuccessor(socket.Get())) return 0;
   }
 }

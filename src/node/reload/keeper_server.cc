@@ -78,21 +78,30 @@ void SendSection(int socket, const FileDescriptor& file) {
   send_size(0);
 }
 
-// The conversion allocates, so it needs a new process. /proc has the crashed program even if its
-// file has been replaced. The result is invalid after a failure.
-FileDescriptor ConvertCrashSection(const FileDescriptor& section) {
-  FileDescriptor converted(memfd_create("keeper-section", 0));
-  std::array<char, 16> input_text{};
-  std::array<char, 16> output_text{};
-  fmt::format_to(input_text.data(), "{}", section.Get());
-  fmt::format_to(output_text.data(), "{}", converted.Get());
+std::array<char, 16> FormatDescriptor(const FileDescriptor& descriptor) {
+  std::array<char, 16> text{};
+  fmt::format_to(text.data(), "{}", descriptor.Get());
+  return text;
+}
+
+// Work that allocates needs a new process. /proc has the crashed program even if its file has been
+// replaced. The result is negative after a failure.
+pid_t SpawnOwnProgram(const char* command, const char* first_argument,
+                      const char* second_argument) {
   // fork would copy the page tables of all chunks, and posix_spawn may take a lock.
   const pid_t pid = vfork();  // NOLINT(*vfork,*unsafe-functions)
   if (pid == 0) {
-    execl("/proc/self/exe", kKeeperProcessName, kConversionCommand, input_text.data(),
-          output_text.data(), nullptr);
+    execl("/proc/self/exe", kKeeperProcessName, command, first_argument, second_argument, nullptr);
     _exit(1);
   }
+  return pid;
+}
+
+// The result is invalid after a failure.
+FileDescriptor ConvertCrashSection(const FileDescriptor& section) {
+  FileDescriptor converted(memfd_create("keeper-section", 0));
+  const pid_t pid = SpawnOwnProgram(kConversionCommand, FormatDescriptor(section).data(),
+                                    FormatDescriptor(converted).data());
   int wait_status = 0;
   if (pid < 0 || TEMP_FAILURE_RETRY(waitpid(pid, &wait_status, 0)) != pid || wait_status != 0)
     return {};
@@ -125,9 +134,10 @@ class KeeperServer {
           return false;
       }
     }
-    return !inventory_.IsValid();
+    return !HasInventory();
   }
 
+  bool HasInventory() const { return inventory_.IsValid(); }
   void SendInventory(int socket) const { SendSection(socket, inventory_); }
 
   void SendAllSections(int socket) const {
@@ -191,7 +201,7 @@ void ConfigureKeeperProcess() {
   pthread_sigmask(SIG_UNBLOCK, &signals, nullptr);
 }
 
-Successor AcceptSuccessor(const KeeperServerOptions& options, const FileDescriptor& base_listener) {
+FileDescriptor AcceptSuccessor(const KeeperServerOptions& options, FileDescriptor base_listener) {
   const TimePoint start_time = std::chrono::steady_clock::now();
   for (TimePoint exit_time = start_time;;) {
     const TimePoint now = std::chrono::steady_clock::now();
@@ -211,24 +221,26 @@ Successor AcceptSuccessor(const KeeperServerOptions& options, const FileDescript
     // A later release tries the base name through a proxy, and then the name that has the records.
     if (!IsPeerSameUser(socket.Get()) || (is_base && MayPeerBeProxy(socket.Get()))) continue;
     std::signal(SIGTERM, SIG_IGN);
-    return {std::move(socket), is_base || options.has_single_successor};
+    if (!is_base) return socket;
+    base_listener = {};  // The successor's own keeper needs the base name.
+    SpawnOwnProgram(kMultiplexerCommand, FormatDescriptor(socket).data(), options.base_name);
+    exit_time = std::chrono::steady_clock::now();
   }
 }
 
 [[gnu::noinline]] void ServeSuccessors(const KeptState& state, const KeeperServerOptions& options) {
   if (state.pool == nullptr) return;
   ConfigureKeeperProcess();
+  const bool is_single = options.has_single_successor;
+  const auto create_base_listener = [&](bool has_inventory) {
+    return has_inventory && !is_single && state.has_level_of_release_0_2
+               ? CreateKeeperListener(options.base_name)
+               : FileDescriptor();
+  };
   // Release 0.2 connects only once, so this must not wait for the inventory.
-  FileDescriptor base_listener;
-  const Node* node = state.node;
-  // It also reads from only one keeper.
-  if (!options.has_single_successor && state.has_level_of_release_0_2 && node != nullptr &&
-      node->HasAllMemory()) {
-    base_listener = CreateKeeperListener(options.base_name);
-  }
+  FileDescriptor base_listener = create_base_listener(state.node != nullptr);
   for (KeeperServer server(state); !server.IsEmpty();) {
-    const auto [socket, is_single] = AcceptSuccessor(options, base_listener);
-    base_listener = {};
+    const FileDescriptor socket = AcceptSuccessor(options, std::move(base_listener));
     if (!socket.IsValid()) return;
     if (is_single) {
       close(options.listener);  // The successor's own keeper needs the base name.
@@ -237,6 +249,7 @@ Successor AcceptSuccessor(const KeeperServerOptions& options, const FileDescript
       server.SendAllSections(socket.Get());
     }
     if (!server.HandleRequests(socket.Get()) || is_single) return;
+    base_listener = create_base_listener(server.HasInventory());
   }
 }
 

@@ -37,6 +37,8 @@ inline constexpr Duration kSuccessorStartupTimeout = 5min;
 
 // The first argument with which a keeper runs its node's program, for RunCrashStateConversion.
 inline constexpr const char* kConversionCommand = "internal-convert-crash-state";
+// The same for RunKeeperMultiplexer.
+inline constexpr const char* kMultiplexerCommand = "internal-multiplex-keepers";
 
 struct KeeperServerOptions {
   pid_t node_pid = -1;  // Set if the node is the keeper's parent.
@@ -44,12 +46,7 @@ struct KeeperServerOptions {
   int listener = -1;
   bool has_single_successor = false;
   // A restarted process of release 0.2 connects to this name.
-  std::string_view base_name;
-};
-
-struct Successor {
-  FileDescriptor socket;
-  bool is_single = false;  // It uses the single-successor variant of the protocol.
+  const char* base_name = "";
 };
 
 // Prevents a core dump, ignores SIGTERM, and lets SIGALRM end the process.
@@ -58,9 +55,8 @@ void ConfigureKeeperProcess();
 // Returns a connection from a process of the same user. The socket is invalid if the node has not
 // run for options.retention. SIGTERM ends the keeper only during this call, once the node has
 // exited, because a supervisor may send it to the whole process group of a node that needs the
-// memory.
-Successor AcceptSuccessor(const KeeperServerOptions& options,
-                          const FileDescriptor& base_listener = {});
+// memory. For a connection to `base_listener`, starts a multiplexer, which is then the successor.
+FileDescriptor AcceptSuccessor(const KeeperServerOptions& options, FileDescriptor base_listener);
 
 // Serves `state` to one process of the same user after another. Returns when nothing is left, when
 // a successor asks for that, or when neither the node nor a successor has run for

@@ -28,7 +28,8 @@ MemoryKeeper::MemoryKeeper(const Address& listen_address, Duration retention,
                            const KeptState& state)
     : base_name_(GetKeeperBaseName(listen_address)),
       state_(state),
-      server_options_{.node_pid = getpid(), .retention = retention, .base_name = base_name_},
+      server_options_{
+          .node_pid = getpid(), .retention = retention, .base_name = base_name_.c_str()},
       stack_(new std::byte[kStackBytes]),
       thread_stack_(stack_.get() + kStackBytes / 2) {}
 

@@ -103,12 +103,15 @@ class PreviousKeepers::KeeperConnection final : public PreviousMemory {
 Result<Predecessor> PreviousKeepers::FetchPredecessor(const Address& listen_address,
                                                       Duration retention, bool is_reload) {
   const std::string base_name = GetKeeperBaseName(listen_address);
-  ASSIGN_OR_RETURN(std::set<std::string> names, ListKeeperNames(base_name));
-  if (names.contains(base_name)) {
+  ASSIGN_OR_RETURN(const std::set<std::string> names, ListKeeperNames(base_name));
+  if (names.contains(base_name))
     RETURN_IF_ERROR(StartKeeperProxy(listen_address, /*snapshot=*/"", retention));
-    ASSIGN_OR_RETURN(names, ListKeeperNames(base_name));
-    names.erase(base_name);
-  }
+  return FetchSections(base_name, is_reload);
+}
+
+Result<Predecessor> PreviousKeepers::FetchSections(const std::string& base_name, bool is_reload) {
+  ASSIGN_OR_RETURN(std::set<std::string> names, ListKeeperNames(base_name));
+  names.erase(base_name);
   ASSIGN_OR_RETURN(auto sockets, ConnectToKeepers({names.begin(), names.end()}));
   Predecessor predecessor;
   while (!sockets.empty()) {  // The newest is first.

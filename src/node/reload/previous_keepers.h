@@ -22,6 +22,8 @@ class PreviousKeepers {
   // StartKeeperProxy. `is_reload` says that the previous program has executed this one.
   Result<Predecessor> FetchPredecessor(const Address& listen_address, Duration retention,
                                        bool is_reload);
+  // The same, but ignores a keeper that listens only on `base_name`.
+  Result<Predecessor> FetchSections(const std::string& base_name, bool is_reload);
   // Returns the crash state that belongs to the inventory of that predecessor, or an empty string.
   std::string TakeCrashState() { return std::exchange(crash_state_, {}); }
   // Makes the keepers discard their inventories and snapshots, and drops the references to them.
