@@ -1,16 +1,19 @@
 """A rolling upgrade from an earlier release, under load. `make test-upgrade` runs it for each."""
 
+import contextlib
 import json
 import os
 import re
 import shutil
 import signal
+import struct
 import subprocess
 import sys
 import time
 from pathlib import Path
 
 import pytest
+import wire_client as wire
 from supervised_cluster import (
     SupervisedCluster,
     assert_crashes_keep_every_chunk,
@@ -300,6 +303,30 @@ def test_outage_of_unknown_length_needs_a_confirmation(released_cluster):
     cluster.controller.send_signal(signal.SIGCONT)
     cluster.wait_until_healthy()
     assert_values_hit(cluster, cluster.values)
+
+
+@pytest.mark.parametrize(
+    "executable", [RELEASED_EXECUTABLE, EXECUTABLE], ids=["released", "current"]
+)
+def test_prefix_delete_supersedes_a_confirmed_reservation(
+    request, executable, tmp_path, start_daemon, reserve_address
+):
+    """The prefix delete falls between the last reservation of an empty value and its commit."""
+    cluster = SupervisedCluster(tmp_path, start_daemon, reserve_address, executable)
+    cluster.wait_until_healthy()
+    client = stripecache.Client(cluster.address, timeout=120)
+    group = wire.KeyGroup(cluster, b"day/report")
+    version = struct.pack("<IQQ?", group.group.generation, time.time_ns() // 1000, 1, False)
+    for position in range(3):
+        group.call_member(position, wire.RESERVE, version + struct.pack("<QQ?", 0, 0, True))
+    client.delete_prefix("day/")
+    record = version + struct.pack("<BQQBB8s?I", 0, 1, 0, 1, 1, wire.compute_crc(b""), False, 0)
+    for position in range(3):
+        with contextlib.suppress(wire.WireError):  # The tombstone's checkpoint may have fenced it.
+            group.call_member(position, wire.COMMIT, record)
+    if executable == RELEASED_EXECUTABLE:
+        expect_known_issue(request, "nodes of earlier releases store no pending commits")
+    assert client.stat("day/report") is None
 
 
 def reload_each_node(cluster, executable):

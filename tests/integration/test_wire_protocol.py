@@ -12,25 +12,10 @@ import wire_client as wire
 HELLO = wire.encode_frame(wire.HELLO, wire.encode_peer() + wire.encode_list([]))
 
 
-class KeyGroup:
-    """Sends requests that start with a Header and a key."""
-
-    def __init__(self, cluster, key):
-        self.cluster_id, self.m, groups = wire.fetch_map(cluster.address.split(",")[0])
-        self.key = key
-        self.group = wire.locate_key(key, groups)
-
-    def call_member(self, position, message_type, body, payload=b""):
-        member = self.group.members[position]
-        header = struct.pack("<QQI", self.cluster_id, member.incarnation, self.group.index)
-        request = header + self.group.epoch + wire.encode_string(self.key) + body
-        return wire.call_server(member.address, message_type, request, payload)
-
-
 def test_stored_stripe_matches_the_specification(shared_cluster):
     value = os.urandom(300_001)
     shared_cluster.set_value("specified", value)
-    group = KeyGroup(shared_cluster, b"specified")
+    group = wire.KeyGroup(shared_cluster, b"specified")
     select_all_chunks = struct.pack("<?HBI", True, 0, 16, 2**32 - 1)
     chunks, checksums = {}, {}
     for position in range(16):
@@ -53,7 +38,7 @@ def test_stored_stripe_matches_the_specification(shared_cluster):
 
 def test_product_reads_what_an_independent_client_wrote(shared_cluster):
     value, k, stripe_id = os.urandom(140_001), 2, random.getrandbits(64)
-    group = KeyGroup(shared_cluster, b"independent")
+    group = wire.KeyGroup(shared_cluster, b"independent")
     version = struct.pack("<IQQ?", group.group.generation, time.time_ns() // 1000, 1, False)
     for position in range(16):
         group.call_member(position, wire.RESERVE, version + bytes(16))

@@ -202,3 +202,18 @@ def encode_stripe(value, k, m):
             parity ^= int.from_bytes(quotients, "little")
         chunks.append(parity.to_bytes(chunk_size, "little"))
     return chunks
+
+
+class KeyGroup:
+    """Sends requests that start with a Header and a key."""
+
+    def __init__(self, cluster, key):
+        self.cluster_id, self.m, groups = fetch_map(cluster.address.split(",")[0])
+        self.key = key
+        self.group = locate_key(key, groups)
+
+    def call_member(self, position, message_type, body, payload=b""):
+        member = self.group.members[position]
+        header = struct.pack("<QQI", self.cluster_id, member.incarnation, self.group.index)
+        request = header + self.group.epoch + encode_string(self.key) + body
+        return call_server(member.address, message_type, request, payload)

@@ -493,6 +493,25 @@ TEST_F(LeaseTest, SmallerQuorumDoesNotHideDelete) {
   EXPECT_EQ(StoreResult(grant), StatusCode::kRefused);
 }
 
+TEST_F(LeaseTest, PendingCommitsOfDeadWritersLeaveRoomForGrants) {
+  // A checkpoint would end the pending commits, but needs every member.
+  processes_[15]->Pause();
+  for (size_t node_index = 0; node_index < 7; ++node_index) {
+    const Member& member = nodes_[node_index]->GetContext().self;
+    for (size_t index = 0; index < LeaseTable::kMaxSizeBytes / kMaxKeyBytes; ++index) {
+      const ReserveRequest request{
+          .header = {parameters_.cluster_id, member.incarnation, 0, configuration_.epoch},
+          .key = fmt::format("{:1024}", index),
+          .version = {.counter = 1},
+          .precedes_commit = true};
+      ASSERT_EQ(client_.CallAndWait(member.address, request).status.GetMessage(), "");
+    }
+  }
+  const Result<LeaseGrant> grant = AcquireLease();
+  ASSERT_EQ(grant.GetStatus().GetMessage(), "");
+  EXPECT_EQ(StoreResult(*grant), StatusCode::kOk);
+}
+
 TEST_F(LeaseTest, FullTableRejectsGrantsUntilSomeExpire) {
   const Member& member = nodes_[0]->GetContext().self;
   const auto request_grant = [&](size_t index) {

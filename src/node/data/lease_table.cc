@@ -77,8 +77,7 @@ bool LeaseTable::HandleReserve(const ReserveRequest& request) {
 }
 
 Status LeaseTable::AddPendingCommit(GroupIndex group, const PendingCommit& commit) {
-  // A table that is full of leases must not refuse sets.
-  RETURN_IF_ERROR(AdmitEntry(commit.key, 2 * kMaxSizeBytes));
+  RETURN_IF_ERROR(AdmitEntry(commit.key, /*is_grant=*/false));
   MergePendingCommit(group, commit);
   return {};
 }
@@ -226,7 +225,7 @@ Result<LeaseTable::Grant*> LeaseTable::CreateGrant(GroupIndex group, const std::
                                                    uint64_t lease_id) {
   Grant* const previous = FindGrant(group, key);
   if (previous == nullptr) {
-    RETURN_IF_ERROR(AdmitEntry(key, kMaxSizeBytes));
+    RETURN_IF_ERROR(AdmitEntry(key, /*is_grant=*/true));
   }
   const GroupConfiguration* configuration = context_.groups.GetConfiguration(group);
   const Slot* slot = FindMemberSlot(configuration, context_.self);
@@ -243,11 +242,16 @@ Result<LeaseTable::Grant*> LeaseTable::CreateGrant(GroupIndex group, const std::
   return previous;
 }
 
-Status LeaseTable::AdmitEntry(const std::string& key, uint64_t max_size_bytes) {
-  const uint64_t grant_bytes = kGrantOverheadBytes + key.size();
-  if (size_bytes_ + grant_bytes > max_size_bytes)
-    EraseGrantsExpiredBefore(context_.environment.GetTime());
-  if (size_bytes_ + grant_bytes <= max_size_bytes) return {};
+Status LeaseTable::AdmitEntry(const std::string& key, bool is_grant) {
+  // Leases must not make the table refuse sets, nor the pending commits of sets refuse leases.
+  const uint64_t max_size_bytes = is_grant ? kMaxSizeBytes : 2 * kMaxSizeBytes;
+  uint64_t counted_bytes = kGrantOverheadBytes + key.size();
+  if (size_bytes_ + counted_bytes <= max_size_bytes) return {};
+  EraseGrantsExpiredBefore(context_.environment.GetTime());
+  for (const auto& [name, grant] : grants_) {
+    if (!is_grant || grant.lease_id != 0) counted_bytes += kGrantOverheadBytes + name.second.size();
+  }
+  if (counted_bytes <= max_size_bytes && size_bytes_ < 3 * kMaxSizeBytes) return {};
   context_.environment.CountEvent("lease.table_full");
   return MakeError(StatusCode::kOverloaded, "the lease table is full with {} grants",
                    grants_.size());

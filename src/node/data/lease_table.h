@@ -92,8 +92,8 @@ class LeaseTable {
                                    size_t max_grant_count) const;
   Grant* FindGrant(GroupIndex group, const std::string& key);
   Result<Grant*> CreateGrant(GroupIndex group, const std::string& key, uint64_t lease_id);
-  // Fails with kOverloaded if the unexpired entries and one for `key` exceed `max_size_bytes`.
-  Status AdmitEntry(const std::string& key, uint64_t max_size_bytes);
+  // Fails with kOverloaded if the unexpired entries leave no room for one with `key`.
+  Status AdmitEntry(const std::string& key, bool is_grant);
   // Ignores kMaxSizeBytes. The key must have no entry.
   Grant& InsertGrant(GroupIndex group, const std::string& key, const Grant& grant);
   // Calls `update`, whose changes to `grant` a crash cannot separate.
