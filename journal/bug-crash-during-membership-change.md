@@ -12,7 +12,7 @@ configuration or the accepted reset, which it reports to any seal. A lease is in
 
 **Cost.** 56 bytes for each group and an encoded copy of the node list, on each node. No format changes.
 
-**What remains** is a crash inside the write of one row, lease or entry of the `GroupStoreMap`; see `bug-memory-lost-with-keeper.md`.
+A crash inside the write of one row or lease has [its own fix](bug-crash-inside-an-update.md).
 
 **Tests.** The five cases of `InterruptionTest` and the mutation `undo-discard-of-records`. A temporary build of the simulator also crashed nodes at
 nine points of these changes, among its other faults: 1,200 seeds with 12,815 such crashes passed.

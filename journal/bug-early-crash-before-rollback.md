@@ -1,10 +1,14 @@
-# A crash just after an upgrade, and a restart on 0.2.0, lost the chunks (partly open)
+# A crash just after an upgrade, and a restart on 0.2.0, lost the chunks
 
 **Found by** an independent tester (a model), recovery. Five of 16 nodes crashed 0.1 s after their memory had moved, and 80 of 100 objects were lost.
 
-**Cause.** A keeper serves 0.2.0 only if it has all the memory, which the node told it once a second.
+**Cause.** Until the memory has moved, it is in several keepers, and 0.2.0 reads from one. So a keeper served that release only if it had all the memory.
 
-**Fix.** The keeper reads that from the ended node. `test_restart_before_the_upgrade_is_final_keeps_the_memory` no longer waits for 2 s.
+**Fix.** The keeper or proxy that has the inventory listens on the name of 0.2.0 whenever it waits for a successor. It passes such a connection to a multiplexer, which is its own program
+run through `/proc/self/exe`. That process connects to all keepers like any successor, and translates each address to the newest one that has the region.
+An earlier fix only shortened the window to the move itself.
 
-**Open, with no attempt.** Until the memory has moved, it is in two keepers, and 0.2.0 reads from one. That one would have to forward requests to the other.
-Start the later release again, and then reload. `test_rollback_before_the_memory_has_moved_keeps_the_chunks` is expected to fail with 0.2.0.
+**Cost.** One process and one more copy of the memory at a restart on 0.2.0. That release connects only once, so it must not start before the keeper has noticed the exit.
+
+**Tests.** `test_rollback_before_the_memory_has_moved_keeps_the_chunks`, `test_rollback_reads_the_chunks_of_several_keepers`, and
+`test_restart_before_the_upgrade_is_final_keeps_the_memory`, which now also restarts all nodes on 0.2.0.

@@ -3,7 +3,7 @@
 **Found by** review of the documents, and by two independent testers (models), core and operator's tools.
 
 **Fixed: a restart on 0.2.0 lost the chunks.** That release connects only to the base name. Until the upgrade is finalized, the keeper of an
-ended node that had all its memory now listens there too. A later release tries that name through its proxy, which would get no records, so the keeper
+ended node now listens there too. A later release tries that name through its proxy, which would get no records, so the keeper
 refuses a peer with the proxy's process name, or one that it cannot identify. It binds the name before it lists the rows, which took longer than a restart. The cost is one fork at such a start or reload. 0.2.0 still takes no records,
 as at its own restarts. `test_restart_before_the_upgrade_is_final_keeps_the_memory`.
 
@@ -14,7 +14,6 @@ from reading the code; no fix was built.
 | --- | --- | --- | --- |
 | The successor of a 0.2.0 node dies before its first step. | records | That release puts its snapshot in a descriptor that only the successor has, and its keeper sends only the inventory. No later code runs before the loss. | `test_released_node_keeps_its_records_if_its_successor_never_starts` |
 | A node crashes on 0.3.0 or earlier, or restarts on 0.2.0, or on 0.3.0 after 20 s. | records | See `bug-crash-across-releases.md`. | `test_crash_of_all_nodes_keeps_the_records_if_the_release_changes` |
-| A node crashes inside the write of one row, lease or entry of the `GroupStoreMap`. | records | The entry or its tree is torn. Only containers with an undo log would avoid that, which was not attempted. The [rest of a membership change](bug-crash-during-membership-change.md) is safe. | `ResumptionKnownIssueTest.CrashOfAllNodesDuringAnUpdateLosesNothing` |
 | The node is the first process of a PID namespace. | all | The kernel kills the namespace's other processes when it ends, and none can be started outside. A supervisor in the container avoids that. | `test_first_process_of_a_pid_namespace_keeps_its_memory` |
 | An OOM kill. | all | The kernel kills every process that shares the victim's address space, in order to free that memory. | `test_oom_kill_keeps_the_memory`, which sends the OOM killer's signals itself |
 

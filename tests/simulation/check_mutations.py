@@ -386,6 +386,7 @@ MUTATIONS = [
         "if (request.precedes_commit)",
         "if (false)",
     ),
+    Mutation("update-without-undo", "src/storage/undo_log.h", "SetActive(true);", ""),
     Mutation(
         "narrow-stripe-without-pending-commit",
         "src/client/write/write_operation.cc",
