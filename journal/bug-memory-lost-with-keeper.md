@@ -7,8 +7,7 @@ ended node now listens there too. A later release tries that name through its pr
 refuses a peer with the proxy's process name, or one that it cannot identify. It binds the name before it lists the rows, which took longer than a restart. The cost is one fork at such a start or reload. 0.2.0 still takes no records,
 as at its own restarts. `test_restart_before_the_upgrade_is_final_keeps_the_memory`.
 
-**Open.** Chunks cost objects only if more than m holders lose them before repair, and records only if 10 of 16 members do. These conclusions are
-from reading the code; no fix was built.
+**Open.** Chunks cost objects only if more than m holders lose them before repair, and records only if 10 of 16 members do.
 
 | case | loses | why it stays | test, expected to fail |
 | --- | --- | --- | --- |
@@ -20,3 +19,6 @@ from reading the code; no fix was built.
 **The last two have no fix with private memory.** It lives only as long as a process has its address space, and the kernel ends all of those. A forked keeper has another
 address space, but only the pages from before the fork, and it ends with a PID namespace too. What remains is a file in `/dev/shm`, which the node does not use for the reasons in `reload.md`.
 It would also fail in these very cases: a container's `/dev/shm` ends with the container by default, and an OOM kill would free nothing, so the kernel would go on to kill the successor or other programs.
+
+**Failed attempt.** A build mapped the arenas as shared memory, which another address space could then hold. Four tests of the allocator failed: a released region kept its pages,
+and a zero-copy send saw the new bytes of a freed or relocated chunk. A shared mapping also got no huge pages. Punching holes might repair the tests, but not the last two objections.
