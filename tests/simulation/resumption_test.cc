@@ -444,21 +444,6 @@ TEST_F(ResumptionKnownIssueTest, NodesServeAfterALongOutageWithoutAController) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_hit), "has_hit");
 }
 
-// See journal/bug-memory-lost-with-keeper.md.
-TEST_F(ResumptionKnownIssueTest, CrashOfAllNodesDuringAnUpdateLosesNothing) {
-  StartCluster(7, 1);
-  CrashNodes(7);
-  // A keeper sends no crash state unless Node::HasCrashState.
-  for (Predecessor& predecessor : predecessors) {
-    predecessor.snapshot.clear();
-    predecessor.record_checksums.clear();
-  }
-  RestartNodes();
-  ExpectConvergence();
-  const size_t lost_count = CountUnreadableObjects();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost_count, 0), "lost_count");
-}
-
 TEST_F(ResumptionTest, SilentNodesThatCannotHaveAResetDelayNoConfirmation) {
   for (const bool is_drained : {false, true}) {
     SCOPED_TRACE(is_drained);

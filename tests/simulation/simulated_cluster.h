@@ -53,7 +53,7 @@ struct SimulatedNode {
   bool IsChunkIntact(GroupIndex group, const ChunkInfo& chunk) const;
   void Crash();
   // Both crash the process, and return the argument for RestartNode. Without `is_reload`, the first
-  // stands for a crash that interrupts an update, and so ends the incarnation.
+  // stands for a crash that damages the records, and so ends the incarnation.
   Predecessor StopWithMemory(bool is_reload);
   Predecessor CrashWithRecords();
 };
