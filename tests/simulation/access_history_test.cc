@@ -1,7 +1,5 @@
 // Eviction by nodes that have received their records from other members.
 
-#include <gtest/gtest-spi.h>
-
 #include "placement/key_placement.h"
 #include "simulation/full_cache_fixture.h"
 
@@ -46,9 +44,7 @@ TEST_F(AccessHistoryTest, RefilledNodeEvictsNoRecentlyReadObject) {
   EXPECT_EQ(CountHotMisses(end_index), 0);
 }
 
-using AccessHistoryKnownIssueTest = AccessHistoryTest;
-
-TEST_F(AccessHistoryKnownIssueTest, RefillDoesNotAgeTheNewestObject) {
+TEST_F(AccessHistoryTest, RefillDoesNotAgeTheNewestObject) {
   RefillFirstNode();
   const std::string key = std::to_string(object_count - 1);
   const ObjectStore& store = GetNode(0).GetStore();
@@ -56,7 +52,7 @@ TEST_F(AccessHistoryKnownIssueTest, RefillDoesNotAgeTheNewestObject) {
   ASSERT_TRUE(entry);
   const uint32_t age_ticks =
       ConvertToTick(store.GetTurnovers()) - entry->header.history.access_tick;
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(age_ticks, 2), "age_ticks");
+  EXPECT_LE(age_ticks, 2);
 }
 
 }  // namespace

@@ -7,7 +7,7 @@
 
 namespace stripecache {
 
-// Age is measured in turnovers: one passes whenever the node has stored as many bytes as it holds.
+// Age is measured in turnovers: one passes whenever sets have stored as much as the node holds.
 inline constexpr double kTicksPerTurnover = 64;
 
 inline uint32_t ConvertToTick(double turnovers) {

@@ -187,13 +187,15 @@ std::shared_ptr<ChunkBuffer> ObjectStore::AllocateBuffer(uint64_t size_bytes) {
 }
 
 Status ObjectStore::InsertChunk(GroupIndex group, std::string_view key, const Version& version,
-                                ChunkId id, const std::shared_ptr<ChunkBuffer>& buffer) {
+                                ChunkId id, const std::shared_ptr<ChunkBuffer>& buffer,
+                                bool is_restored) {
   RETURN_IF_ERROR(ValidateKey(key));
   ASSIGN_OR_RETURN(const bool is_stored, HasChunk(group, key, id));
   if (is_stored) return {};
   if (!groups_.GetOrCreateGroup(group).AddChunk(key, version, id, *buffer)) {
     return MakeError(StatusCode::kOverloaded, "the node has no free memory to index a chunk");
   }
+  if (is_restored) return {};
   turnovers_ += static_cast<double>(GetTotalSize(buffer->segments) + kObjectOverheadBytes) /
                 static_cast<double>(options_.memory_bytes);
   return {};

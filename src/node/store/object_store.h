@@ -138,8 +138,9 @@ class ObjectStore {
   std::shared_ptr<ChunkBuffer> AllocateFreeChunk(uint64_t size_bytes);
   // Stores a filled buffer. Ignores the fence and the floor. Succeeds without effect if the chunk
   // is stored. Fails with kConflict if another index of its stripe is, or with kOverloaded.
+  // A chunk with `is_restored` is no new data, so it adds nothing to GetTurnovers.
   Status InsertChunk(GroupIndex group, std::string_view key, const Version& version, ChunkId id,
-                     const std::shared_ptr<ChunkBuffer>& buffer);
+                     const std::shared_ptr<ChunkBuffer>& buffer, bool is_restored = false);
   // Fails with kConflict if another index of the stripe is stored.
   Result<bool> HasChunk(GroupIndex group, std::string_view key, ChunkId id) const;
   // Returns the key's chunks, pending and superseded ones included.
