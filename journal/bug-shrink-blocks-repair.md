@@ -8,4 +8,5 @@
 
 **Cost.** A member that is slower than that stops being a witness of leases, as in 0.3.0.
 
-**Test.** `StalledShrinkTest`. It replaces a test that required a wait of 60 s.
+**Test.** `StalledShrinkTimeoutTest`. It replaces a test that required a wait of 60 s, which is this bug. With that test's fault,
+`StalledShrinkTest` requires that the member merges, through a relay, before the change ends, and that its crash ends the wait before the timeout.

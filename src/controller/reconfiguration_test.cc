@@ -1,4 +1,5 @@
 #include "controller/controller_test_fixture.h"
+#include "protocol/relay_messages.h"
 
 namespace stripecache {
 namespace {
@@ -155,18 +156,49 @@ TEST_F(ReconfigurationTest, ShrinkingGroupMergesTheOnlySurvivingCopyIntoAQuorum)
 
 // A retained member that has not merged stops counting as a witness of leases. But a group that
 // waits for it has no repair.
-class StalledShrinkTest : public ReconfigurationTest, public testing::WithParamInterface<bool> {};
+class StalledShrinkTest : public ReconfigurationTest {
+ protected:
+  // Starts a change from 16 to 12 members. Returns a retained member that cannot read the state
+  // directly, and without `has_relays` not at all.
+  const TestNode& StartStalledShrink(bool has_relays = false) {
+    FormCluster(16, 1);
+    SaveRecords();
+    const TestNode& stalled = *FindMembers().back();
+    network.SetMessageFilter([&stalled, has_relays](const SentMessage& message) {
+      const bool is_blocked = message.IsRequest<ReadStateRequest>() ||
+                              (!has_relays && message.IsRequest<RelayRequest>());
+      return MessageFault{.is_dropped =
+                              is_blocked && message.source == stalled.GetMember().address};
+    });
+    KillMembers(4);
+    EXPECT_TRUE(WaitUntil([&] { return FetchMap().groups[0].next.has_value(); }));
+    return stalled;
+  }
+};
 
-TEST_P(StalledShrinkTest, WaitsForARetainedMemberUntilItFailsOrATimeout) {
-  FormCluster(16, 1);
-  SaveRecords();
-  const TestNode& stalled = *FindMembers().back();
-  network.SetMessageFilter([&](const SentMessage& message) {
-    return MessageFault{.is_dropped = message.IsRequest<ReadStateRequest>() &&
-                                      message.source == stalled.GetMember().address};
-  });
-  KillMembers(4);
-  ASSERT_TRUE(WaitUntil([&] { return FetchMap().groups[0].next.has_value(); }));
+TEST_F(StalledShrinkTest, EndsOnlyAfterAMemberWithoutDirectLinksHasMerged) {
+  StartStalledShrink(/*has_relays=*/true);
+  network.RunFor(1s);
+  ASSERT_TRUE(FetchMap().groups[0].next);
+  const uint64_t merged_count = network.GetCounter("membership.transfer_completed");
+  ASSERT_TRUE(WaitUntil([&] { return !FetchMap().groups[0].next; }, 60s));
+  EXPECT_EQ(network.GetCounter("membership.transfer_completed"), merged_count + 1);
+  network.RunFor(60s);
+  EXPECT_EQ(FindMembers().size(), 12);
+  ExpectRecordsSaved();
+}
+
+TEST_F(StalledShrinkTest, CrashOfTheMemberEndsTheWaitBeforeTheTimeout) {
+  StartStalledShrink().process->Crash();
+  EXPECT_TRUE(WaitUntil([&] { return FetchMap().groups[0].current.slots.size() == 11; }, 9s));
+  ExpectRecordsSaved();
+}
+
+class StalledShrinkTimeoutTest : public StalledShrinkTest,
+                                 public testing::WithParamInterface<bool> {};
+
+TEST_P(StalledShrinkTimeoutTest, WaitsForARetainedMemberUntilItFailsOrATimeout) {
+  const TestNode& stalled = StartStalledShrink();
   network.RunFor(9s);
   ASSERT_TRUE(FetchMap().groups[0].next);
 
@@ -181,7 +213,7 @@ TEST_P(StalledShrinkTest, WaitsForARetainedMemberUntilItFailsOrATimeout) {
   ExpectRecordsSaved();
 }
 
-INSTANTIATE_TEST_SUITE_P(Failure, StalledShrinkTest, testing::Bool());
+INSTANTIATE_TEST_SUITE_P(Failure, StalledShrinkTimeoutTest, testing::Bool());
 
 TEST_F(ReconfigurationTest, MemberThatMissedItsRemovalAndReturnDiscardsItsRecords) {
   FormCluster(16, 1);

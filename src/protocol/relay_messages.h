@@ -1,4 +1,5 @@
-// Calls between a controller and a node that pass through another node (message type 90).
+// Calls between two nodes, or a controller and a node, that pass through another node (message type
+// 90).
 #pragma once
 
 #include <optional>
@@ -10,7 +11,8 @@ namespace stripecache {
 
 // Asks a node to send `body` to `destination` as a request of `type`, and to answer with the reply
 // or error that it gets. Fails with kUnreachableCode if it gets none within `timeout`, with
-// kInvalidArgument for a type outside membership and maintenance rounds, and with kOverloaded.
+// kInvalidArgument for a type outside membership and maintenance, and with kOverloaded.
+// For a ReadChunkRequest, whose own errors include kUnreachableCode, kUnavailable replaces that.
 struct RelayRequest {
   static constexpr uint16_t kType = 90;
   static constexpr Role kRole = Role::kNode;
@@ -59,7 +61,9 @@ Handle StartRoutedCall(Environment& environment, const Address& address,
   return StartCall(
       environment, *relay, RelayedRequest(address, request, relay_timeout),
       [callback = std::move(callback)](Response<RelayedRequest<Request>> response) mutable {
-        callback(Response<Request>{{std::move(response.status)}, std::move(response.reply)});
+        return callback(Response<Request>{
+            {.status = std::move(response.status), .payload_size = response.payload_size},
+            std::move(response.reply)});
       });
 }
 

@@ -1,7 +1,5 @@
 // Maintenance while two nodes cannot reach each other, and every other link works.
 
-#include <gtest/gtest-spi.h>
-
 #include <set>
 
 #include "node/maintenance/chunk_restore.h"
@@ -119,10 +117,8 @@ TEST_F(BrokenLinkTest, OtherMembersDecodeForAReplacementThatReachesTooFewHolders
   EXPECT_EQ(CountDistinctChunks(), kObjectCount * 13);
 }
 
-using BrokenLinkKnownIssueTest = BrokenLinkTest;
-
 // Only the coordinator reaches both halves, and it already has a chunk of most stripes.
-TEST_F(BrokenLinkKnownIssueTest, RepairCompletesIfNoSpareReachesEnoughHolders) {
+TEST_F(BrokenLinkTest, RepairCompletesIfNoSpareReachesEnoughHolders) {
   members.push_back(spare);
   for (size_t left = 1; left < 9; ++left) {
     for (size_t right = 9; right < members.size(); ++right)
@@ -131,9 +127,25 @@ TEST_F(BrokenLinkKnownIssueTest, RepairCompletesIfNoSpareReachesEnoughHolders) {
   members[12]->Crash();
   GetNetwork().RunFor(5min);
   EXPECT_EQ(CountUnreadableObjects(), 0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(CountDistinctChunks(), kObjectCount * 13),
-                          "CountDistinctChunks");
+  EXPECT_EQ(CountDistinctChunks(), kObjectCount * 13);
   GetNetwork().HealAllLinks();
+  ExpectConvergence();
+}
+
+TEST_F(BrokenLinkTest, RelaysCarryChunksOfSeveralWindows) {
+  const std::string value(25 * ChunkRestore::kWindowBytes, 'x');
+  ASSERT_TRUE(
+      cluster->RunOperation<WriteOperation>(*client, Write{"large", Segments{AsBytes(value)}})
+          .IsOk());
+  const MemberList holders =
+      GetPermutedMembers("large", cluster->GetLatestConfiguration(0).current);
+  GetNetwork().SetMessageFilter([relay = holders[1].address](const SentMessage& message) {
+    return MessageFault{.is_dropped =
+                            message.IsRequest<ReadChunkRequest>() && message.source != relay};
+  });
+  cluster->FindNode(holders[0].incarnation)->Crash();
+  EXPECT_TRUE(WaitUntil([&] { return CountDistinctChunks() == (kObjectCount + 1) * 13; }, 10min));
+  GetNetwork().SetMessageFilter(nullptr);
   ExpectConvergence();
 }
 

@@ -7,6 +7,7 @@
 #include "node/membership/group_table.h"
 #include "node/node_options.h"
 #include "node/store/object_store.h"
+#include "protocol/relay_messages.h"
 
 namespace stripecache {
 namespace {
@@ -16,9 +17,11 @@ constexpr int kMaxSilenceCheckCount = 30;
 
 }  // namespace
 
-ChunkRestore::ChunkRestore(NodeContext& context, GroupIndex group, RestoreTask task,
-                           std::shared_ptr<ChunkBuffer> buffer, Callbacks callbacks)
+ChunkRestore::ChunkRestore(NodeContext& context, RouteTable& routes, GroupIndex group,
+                           RestoreTask task, std::shared_ptr<ChunkBuffer> buffer,
+                           Callbacks callbacks)
     : context_(context),
+      routes_(routes),
       group_(group),
       task_(std::move(task)),
       callbacks_(std::move(callbacks)),
@@ -59,8 +62,9 @@ void ChunkRestore::ReadWindow() {
   for (size_t index = 0; index < sources_.size(); ++index) {
     Column& source = sources_[index];
     source.is_pending = true;
-    source.call = StartCall(
-        context_.environment, task_.holders[index].address,
+    source.route = routes_.ChooseRoute(task_.holders[index].address);
+    source.call = StartRoutedCall(
+        context_.environment, source.route.destination, source.route.relay,
         ReadChunkRequest{group_, task_.key, source.id, offset_, size, /*is_background=*/true},
         std::bind_front(&ChunkRestore::HandleReadReply, this, index));
   }
@@ -72,11 +76,13 @@ void ChunkRestore::ScheduleSilenceCheck(int check_count) {
   const TimePoint start_time = context_.environment.GetTime();
   timer_ = context_.environment.StartTimer(context_.options.maintenance.call_timeout, [=, this] {
     std::vector<Address> silent_holders;
-    for (size_t index = 0; index < sources_.size(); ++index) {
-      const Address& address = task_.holders[index].address;
-      const TimePoint receive_time = context_.environment.GetLastReceiveTime(address);
-      if (sources_[index].is_pending && (check_count == 1 || receive_time <= start_time))
-        silent_holders.push_back(address);
+    for (const Column& source : sources_) {
+      const auto& [address, relay] = source.route;
+      const TimePoint receive_time =
+          context_.environment.GetLastReceiveTime(relay.value_or(address));
+      if (!source.is_pending || (check_count > 1 && receive_time > start_time)) continue;
+      routes_.RecordFailure(source.route);
+      silent_holders.push_back(address);
     }
     if (silent_holders.empty()) return ScheduleSilenceCheck(check_count - 1);
     FinishRestore("repair.read_timeout", silent_holders);
@@ -108,8 +114,13 @@ void ChunkRestore::HandleWindowReceived(size_t source_index, const Status& statu
   Column& source = sources_[source_index];
   const Address& address = task_.holders[source_index].address;
   if (status.GetCode() == StatusCode::kNotFound) return FinishRestore("repair.source_not_found");
-  if (!status.IsOk()) return FinishRestore("repair.read_failed", {address});
+  if (!status.IsOk()) {
+    routes_.RecordFailure(source.route);
+    return FinishRestore("repair.read_failed", {address});
+  }
 
+  routes_.RecordSuccess(source.route);
+  if (source.route.relay) context_.environment.CountEvent("repair.relayed_read");
   context_.environment.AddToCounter("repair.read_bytes", GetWindowSize());
   if (!source.sink->IsComplete()) {
     SendNotice(context_.environment, address, CorruptChunkNotice{group_, task_.key, source.id});

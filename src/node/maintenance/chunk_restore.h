@@ -6,6 +6,7 @@
 #include <memory>
 #include <vector>
 
+#include "node/membership/route_table.h"
 #include "node/node_context.h"
 #include "protocol/chunk_sink.h"
 #include "protocol/maintenance_messages.h"
@@ -30,7 +31,7 @@ class ChunkRestore {
 
   // Requires: task.stripe is valid, and task.holders is either one holder of task.index, or
   // k holders of distinct other indexes. `buffer` has the size of a chunk.
-  ChunkRestore(NodeContext& context, GroupIndex group, RestoreTask task,
+  ChunkRestore(NodeContext& context, RouteTable& routes, GroupIndex group, RestoreTask task,
                std::shared_ptr<ChunkBuffer> buffer, Callbacks callbacks);
 
   uint64_t GetMaxWindowSize() const { return std::min(kWindowBytes, task_.stripe.GetChunkSize()); }
@@ -43,6 +44,7 @@ class ChunkRestore {
     MutableSegments window;
     std::vector<std::byte> scratch;  // Backs `window`, unless this is the restored chunk.
     std::shared_ptr<ChunkSink> sink;
+    PeerRoute route;
     Handle call;
     bool is_pending = false;
   };
@@ -62,6 +64,7 @@ class ChunkRestore {
   void FinishRestore(std::string_view event, const std::vector<Address>& failed_holders = {});
 
   NodeContext& context_;
+  RouteTable& routes_;
   const GroupIndex group_;
   const RestoreTask task_;
   Callbacks callbacks_;

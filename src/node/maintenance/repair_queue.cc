@@ -209,7 +209,9 @@ bool RepairQueue::StartTask(const QueuedTask& queued) {
     running_.erase(stripe_id);
     StartTasks();
   };
-  running_.try_emplace(stripe_id, context_, group, std::move(task), std::move(buffer),
+  // A relay doubles the traffic, which would worsen the timeouts of a saturated network.
+  if (!LacksHolders()) routes_.ClearRelays();
+  running_.try_emplace(stripe_id, context_, routes_, group, std::move(task), std::move(buffer),
                        std::move(callbacks));
   return true;
 }

@@ -67,6 +67,7 @@ class RepairQueue {
   NodeContext& context_;
   RestoreAllocator& allocator_;
   SubstituteTable& substitutes_;
+  RouteTable routes_{context_};
   std::multimap<int8_t, QueuedTask> queue_;  // By redundancy, then by arrival.
   std::map<StripeId, ChunkRestore> running_;
   std::map<GroupIndex, Verification> verifications_;

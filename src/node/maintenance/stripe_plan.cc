@@ -45,17 +45,28 @@ StripePlan PlanStripe(const Stripe& stripe, std::span<const Holding> holdings) {
   // The indexes that no voter has choose first: their own positions, then any, spares first. A
   // member without room is the last resort, and decides itself whether it may evict.
   const int chunk_count = stripe.GetChunkCount();
-  for (const bool requires_room : {true, false}) {
-    for (int index = 0; index < chunk_count; ++index) {
-      if (!placed_indexes[index]) assign_if_free(index, index, requires_room);
-    }
-    for (int index = 0; index < chunk_count; ++index) {
-      if (get_holding(index).state == HolderState::kUnavailable) continue;
-      for (size_t offset = 0; offset < kMaxSlotCount && !placed_indexes[index]; ++offset) {
-        assign_if_free((chunk_count + offset) % kMaxSlotCount, index, requires_room);
+  const auto place_indexes = [&] {
+    for (const bool requires_room : {true, false}) {
+      for (int index = 0; index < chunk_count; ++index) {
+        if (!placed_indexes[index]) assign_if_free(index, index, requires_room);
+      }
+      for (int index = 0; index < chunk_count; ++index) {
+        if (get_holding(index).state == HolderState::kUnavailable) continue;
+        for (size_t offset = 0; offset < kMaxSlotCount && !placed_indexes[index]; ++offset) {
+          assign_if_free((chunk_count + offset) % kMaxSlotCount, index, requires_room);
+        }
       }
     }
+  };
+  // With fewer members than chunks, the copies from sources would leave none for a missing index.
+  const auto gone_count = std::ranges::count(holdings, HolderState::kGone, &Holding::state);
+  if (std::ssize(holdings) - gone_count < chunk_count) {
+    const auto source_indexes = plan.reachable_indexes & ~plan.indexes_on_voters;
+    placed_indexes |= source_indexes;
+    place_indexes();
+    placed_indexes &= ~source_indexes;
   }
+  place_indexes();
   // A move between voters could take a chunk of a degraded stripe to a member that has just failed.
   if (static_cast<int>(plan.reachable_indexes.count()) < chunk_count) return plan;
   for (int index = 0; index < chunk_count; ++index)

@@ -1,4 +1,4 @@
-// Forwards requests from a controller or a coordinator to the nodes that it cannot reach directly.
+// Forwards requests from a controller or a peer to the nodes that it cannot reach directly.
 #pragma once
 
 #include <list>
@@ -20,7 +20,8 @@ class RelayService {
 
   void HandleRequest(RelayRequest request, const Responder<RelayRequest>& responder);
   template <typename Request>
-  void ForwardCall(RelayRequest request, const Responder<RelayRequest>& responder);
+  void ForwardCall(RelayRequest request, const Responder<RelayRequest>& responder,
+                   StatusCode unreachable_code = RelayRequest::kUnreachableCode);
 
   NodeContext& context_;
   std::list<ForwardedCall> calls_;

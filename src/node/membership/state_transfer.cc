@@ -7,11 +7,14 @@
 #include "node/membership/group_table.h"
 #include "node/node_options.h"
 #include "placement/configuration.h"
+#include "protocol/relay_messages.h"
 
 namespace stripecache {
 namespace {
 
 constexpr int kMaxHedgeDelayFactor = 8;
+// After this time without a page from a source, the repeated requests to it also try relays.
+constexpr Duration kRelayDelay = 2s;
 
 }  // namespace
 
@@ -68,18 +71,29 @@ void StateTransfer::StartUnusedSource() {
 }
 
 void StateTransfer::RequestPage(Source& source) {
-  source.request_time = context_.environment.GetTime();
+  const TimePoint now = context_.environment.GetTime();
+  if (!source.unanswered_since) source.unanswered_since = now;
+  if (now - *source.unanswered_since >= kRelayDelay) routes_.RecordFailure(source.route);
+  source.request_time = now;
+  source.route = routes_.ChooseRoute(source.member.address);
   const GroupHeader header{context_.groups.GetParameters().cluster_id, source.member.incarnation,
                            group_, epoch_};
+  const auto start_call = [&](const auto& request, auto handler) {
+    source.call = StartRoutedCall(context_.environment, source.member.address, source.route.relay,
+                                  request, std::bind_front(handler, this, std::ref(source)));
+  };
   if (source.loss_cursor) {
-    source.call = StartCall(
-        context_.environment, source.member.address, ReadLossesRequest{header, *source.loss_cursor},
-        std::bind_front(&StateTransfer::HandleLossPage, this, std::ref(source)));
-    return;
+    start_call(ReadLossesRequest{header, *source.loss_cursor}, &StateTransfer::HandleLossPage);
+  } else {
+    start_call(ReadStateRequest{header, source.start_after}, &StateTransfer::HandlePage);
   }
-  source.call = StartCall(context_.environment, source.member.address,
-                          ReadStateRequest{header, source.start_after},
-                          std::bind_front(&StateTransfer::HandlePage, this, std::ref(source)));
+}
+
+void StateTransfer::RecordProgress(Source& source) {
+  if (source.route.relay) context_.environment.CountEvent("membership.transfer_relayed");
+  routes_.RecordSuccess(source.route);
+  source.unanswered_since.reset();
+  StartHedgeTimer(context_.options.membership.transfer_hedge_delay);
 }
 
 void StateTransfer::HandlePage(Source& source, const Response<ReadStateRequest>& response) {
@@ -91,7 +105,7 @@ void StateTransfer::HandlePage(Source& source, const Response<ReadStateRequest>&
     return FinishTransfer();
   }
   if (!MergePage(page).IsOk()) return StartUnusedSource();
-  StartHedgeTimer(context_.options.membership.transfer_hedge_delay);
+  RecordProgress(source);
   if (!page.last_key.empty()) {
     context_.environment.CountEvent("membership.transfer_continued");
     source.start_after = page.last_key;
@@ -106,7 +120,7 @@ void StateTransfer::HandlePage(Source& source, const Response<ReadStateRequest>&
 void StateTransfer::HandleLossPage(Source& source, const Response<ReadLossesRequest>& response) {
   source.call.reset();
   if (!response.status.IsOk()) return StartUnusedSource();
-  StartHedgeTimer(context_.options.membership.transfer_hedge_delay);
+  RecordProgress(source);
   context_.store.MergeLosses(group_, response.reply);
   source.loss_cursor = response.reply.next_cursor;
   source.loss_cursor ? RequestNextPage(source) : CompleteSource(source);

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "node/data/lease_table.h"
+#include "node/membership/route_table.h"
 #include "node/membership/witness_survey.h"
 #include "node/node_context.h"
 #include "node/store/object_store.h"
@@ -38,7 +39,9 @@ class StateTransfer {
     std::optional<LossCursor> loss_cursor;  // Present once the records are complete.
     bool is_complete = false;
     std::optional<TimePoint> request_time;  // Of the latest request.
-    std::optional<Handle> call;             // Present while a request is in flight.
+    PeerRoute route;                        // Of the latest request.
+    std::optional<TimePoint> unanswered_since;
+    std::optional<Handle> call;  // Present while a request is in flight.
   };
 
   size_t CountCompleteSources() const;
@@ -46,6 +49,7 @@ class StateTransfer {
   void StartSource(absl::FunctionRef<bool(const Source&)> is_eligible);
   void StartUnusedSource();
   void RequestPage(Source& source);
+  void RecordProgress(Source& source);
   void HandlePage(Source& source, const Response<ReadStateRequest>& response);
   void HandleLossPage(Source& source, const Response<ReadLossesRequest>& response);
   // Also adds a source if fewer than S are complete or have answered within transfer_hedge_delay.
@@ -66,6 +70,7 @@ class StateTransfer {
   const std::function<void()> on_done_;
   Epoch epoch_;
   std::vector<Source> sources_;
+  RouteTable routes_{context_};
   GroupVersions versions_;
   bool has_witnesses_ = false;  // Whether a source has reported any.
   std::optional<WitnessSurvey> survey_;
