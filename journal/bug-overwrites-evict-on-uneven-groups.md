@@ -20,7 +20,7 @@ and a node that would be over 7/8 full, bytes take precedence over counts:
 **Options that lost,** on paper. A full node could report a stall, but by then it evicts. Planning all slots by bytes would move
 slots whenever a full cache's contents change. If only nodes with large slots reported sizes, a small node would get its slot back
 as soon as it had stopped reporting it. With a margin of 1/8 instead of 1/4, the writes to a full cache moved a slot during a
-fault of the controller (seed 9800064). The simulator still reports any such move as `lost_slot`, also a useful one.
+fault of the controller (seed 9800064). The simulator now [accepts a useful move](bug-simulator-blames-controller-for-move.md).
 
 **Limits.** A move takes seconds to minutes, and writes that fill the node sooner still evict. One slot that exceeds every node cannot
 be split.

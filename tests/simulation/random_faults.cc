@@ -2,6 +2,7 @@
 
 #include "placement/configuration.h"
 #include "protocol/control_messages.h"
+#include "simulation/slot_snapshot.h"
 
 namespace stripecache {
 namespace {
@@ -104,16 +105,13 @@ void RandomFaults::RunRound() {
             /*has_long_outage=*/network_.DrawBoolean(scenario_.fill_percent > 0 ? 0.4 : 0.2));
 }
 
-// The nodes reach each other throughout, so none may lose a slot.
+// The nodes reach each other throughout, so none may lose a slot unless it is overloaded.
 void RandomFaults::RunControllerFaults() {
   operator_process_.CountEvent("simulation.controller_round");
   if (!WaitForStableSlots(cluster_)) {
     return checker_.ReportViolation("no_convergence", "slots move for 5 minutes without a fault");
   }
-  std::vector<GroupConfiguration> configurations;
-  for (GroupIndex group = 0; group < scenario_.cluster.parameters.group_count; ++group) {
-    configurations.push_back(cluster_.GetLatestConfiguration(group));
-  }
+  const SlotSnapshot before = TakeSlotSnapshot(cluster_);
   const std::vector<Address>& controllers = cluster_.GetOptions().controller.controllers;
   undo_actions_.emplace(TimePoint::max(), BlockLinks({controllers.begin(), controllers.end()},
                                                      /*peer_probability=*/0.4));
@@ -123,13 +121,12 @@ void RandomFaults::RunControllerFaults() {
       &RandomFaults::ChangeLeadership};
   std::erase_if(faults, [&](FaultFunction) { return network_.DrawBoolean(0.7); });
   RunFaults(faults, /*has_long_outage=*/true);
-  for (const GroupConfiguration& previous : configurations) {
-    const GroupConfiguration latest = cluster_.GetLatestConfiguration(previous.group);
-    if (ListMembers(latest.current) != ListMembers(previous.current)) {
-      checker_.ReportViolation(
-          "lost_slot", fmt::format("faults of the controller changed {} to {}",
-                                   FormatConfiguration(previous), FormatConfiguration(latest)));
-    }
+  const SlotSnapshot after = TakeSlotSnapshot(cluster_);
+  for (const GroupIndex group : FindUnjustifiedMoves(before, after)) {
+    checker_.ReportViolation("lost_slot",
+                             fmt::format("faults of the controller changed {} to {}",
+                                         FormatConfiguration(before.configurations[group]),
+                                         FormatConfiguration(after.configurations[group])));
   }
 }
 

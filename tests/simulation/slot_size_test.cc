@@ -2,6 +2,7 @@
 
 #include "placement/key_placement.h"
 #include "simulation/full_cache_fixture.h"
+#include "simulation/slot_snapshot.h"
 
 namespace stripecache {
 namespace {
@@ -95,6 +96,41 @@ TEST_F(SlotSizeTest, SlotMovesBeforeGrowingGroupsFillTheirNode) {
   }
   ExpectConvergence(1min);
   EXPECT_EQ(CountEvictions(), 0);
+}
+
+TEST_F(SlotSizeTest, OnlyWritesMoveSlotsDuringAPartitionOfTheController) {
+  StartEmptyCluster(3, 38);
+  const auto groups = FindNodeWithMostSlots().GetGroups().GetHeldGroups();
+  for (const GroupIndex group : groups) FillGroup(group, 0.35);
+  const SlotSnapshot before = TakeSlotSnapshot(*cluster);
+  const auto count_changes = [&] { return GetNetwork().GetCounter("controller.change_proposed"); };
+  const uint64_t change_count = count_changes();
+  SimulatedController& controller = cluster->GetControllers()[0];
+  for (size_t index = 0; index < 30; ++index) {
+    GetNetwork().BlockLink(controller.process->GetAddress(), GetNode(index).member.address);
+    GetNetwork().BlockLink(GetNode(index).member.address, controller.process->GetAddress());
+  }
+  cluster->RestartController(controller);
+  GetNetwork().RunFor(1min);
+  EXPECT_EQ(count_changes(), change_count);
+
+  for (const GroupIndex group : groups) FillGroup(group, 0.45);
+  GetNetwork().RunFor(1min);
+  EXPECT_EQ(count_changes(), change_count + 1);
+  EXPECT_THAT(FindUnjustifiedMoves(before, TakeSlotSnapshot(*cluster)), testing::IsEmpty());
+}
+
+TEST_F(SlotSizeTest, SizesDoNotJustifyTheReplacementOfAnEvenlyLoadedNode) {
+  group_count = 3;
+  for (const double fill_fraction : {0.05, 0.7}) {
+    StartCluster(fill_fraction, 24, 24);
+    const SlotSnapshot before = TakeSlotSnapshot(*cluster);
+    const auto groups = GetNode(0).GetGroups().GetHeldGroups();
+    PauseRacks(0, 1);
+    GetNetwork().RunFor(15s);
+    EXPECT_THAT(FindUnjustifiedMoves(before, TakeSlotSnapshot(*cluster)),
+                testing::UnorderedElementsAreArray(groups));
+  }
 }
 
 TEST_F(SlotSizeTest, NoControllerReturnsASlotThatDoesNotFit) {

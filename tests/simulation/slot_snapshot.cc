@@ -1,0 +1,68 @@
+#include "simulation/slot_snapshot.h"
+
+#include "placement/configuration.h"
+
+namespace stripecache {
+namespace {
+
+// The planner requires 7/8 and 1/4, but the sizes at its decision are those of neither snapshot.
+constexpr double kMinDonorUtilization = 3.0 / 4;
+constexpr double kMinUtilizationGain = 1.0 / 8;
+
+double ComputeUtilization(IncarnationId node, const SlotSnapshot& assignment,
+                          const SlotSnapshot& sizes) {
+  double assigned_bytes = 0;
+  for (const GroupConfiguration& configuration : assignment.configurations) {
+    if (FindSlot(configuration.current, node) != nullptr)
+      assigned_bytes += sizes.slot_bytes[configuration.group];
+  }
+  return assigned_bytes / sizes.capacity_bytes.at(node);
+}
+
+}  // namespace
+
+SlotSnapshot TakeSlotSnapshot(SimulatedCluster& cluster) {
+  SlotSnapshot snapshot;
+  for (GroupIndex group = 0; group < cluster.GetOptions().parameters.group_count; ++group) {
+    snapshot.configurations.push_back(cluster.GetLatestConfiguration(group));
+  }
+  snapshot.slot_bytes.resize(snapshot.configurations.size());
+  for (const SimulatedNode& node : cluster.GetNodes()) {
+    if (!node.node) continue;
+    snapshot.capacity_bytes[node.member.incarnation] =
+        static_cast<double>(node.GetStore().GetBudget().GetPermanentCapacity());
+    for (const GroupConfiguration& configuration : snapshot.configurations) {
+      if (!node.GetGroups().IsVoter(configuration.group)) continue;
+      const ObjectTotals objects = node.GetStore().GetSummary(configuration.group).objects;
+      const uint64_t size_bytes = objects.coded_bytes / configuration.current.slots.size() +
+                                  objects.object_count * kObjectOverheadBytes;
+      snapshot.slot_bytes[configuration.group] = static_cast<double>(size_bytes);
+    }
+  }
+  return snapshot;
+}
+
+std::vector<GroupIndex> FindUnjustifiedMoves(const SlotSnapshot& before,
+                                             const SlotSnapshot& after) {
+  const auto is_justified = [&](const Slot& old_slot, const Slot& new_slot) {
+    const IncarnationId donor = old_slot.member.incarnation;
+    const IncarnationId receiver = new_slot.member.incarnation;
+    const auto relieves_donor = [&](const SlotSnapshot& sizes) {
+      return sizes.capacity_bytes.contains(donor) && sizes.capacity_bytes.contains(receiver) &&
+             ComputeUtilization(donor, before, sizes) >
+                 std::max(kMinDonorUtilization,
+                          ComputeUtilization(receiver, after, sizes) + kMinUtilizationGain);
+    };
+    return old_slot.member == new_slot.member || relieves_donor(before) || relieves_donor(after);
+  };
+  std::vector<GroupIndex> groups;
+  for (GroupIndex group = 0; group < before.configurations.size(); ++group) {
+    if (!std::ranges::equal(before.configurations[group].current.slots,
+                            after.configurations[group].current.slots, is_justified)) {
+      groups.push_back(group);
+    }
+  }
+  return groups;
+}
+
+}  // namespace stripecache
