@@ -15,4 +15,5 @@ evicted. That was not investigated further.
 
 **Test.** `FullChunkSourceTest.EvictsNothingWhileOtherNodesHaveRoom`. As an expected failure, it also required the crashed node's release within
 20 minutes. That happened only because the small node took a slot: a replacement that is over 3/4 full retains its source by design. The test now
-requires full redundancy after 19 minutes, and the release within a minute of `declare-dead`.
+requires full redundancy after 19 minutes, and the release within a minute of `declare-dead`. `ConvergesWithoutAnOperator` requires
+that no move remains after 19 minutes, and the release at `--dead-timeout`, without an eviction.

@@ -235,6 +235,17 @@ TEST_F(FullChunkSourceTest, EvictsNothingWhileOtherNodesHaveRoom) {
   ExpectRecovery(0, 1min);
 }
 
+TEST_F(FullChunkSourceTest, ConvergesWithoutAnOperator) {
+  FailMemberBesideFullSource(0.4);
+  GetNetwork().RunFor(19min);
+  EXPECT_TRUE(ListKeysBelow(3).empty());
+  EXPECT_FALSE(cluster->GetControllers()[0].controller->GetStatus().IsRebalancing());
+  // Only the crashed node is still a source. It has the originals of substitutes.
+  EXPECT_TRUE(cluster->GetLatestConfiguration(0).chunk_sources.empty());
+  EXPECT_EQ(cluster->GetLatestConfiguration(1).chunk_sources.size(), 1);
+  ExpectRecovery(0, controller_options.failure_detection.dead_timeout - 19min + 30s);
+}
+
 TEST_F(RepairMemoryTest, WritesTakeTheMemoryOfCopiesFromANodeThatRestarts) {
   StartTwoGroups(0.4);
   SimulatedNode& stopping = GetMember(0);
