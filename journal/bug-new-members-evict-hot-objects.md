@@ -1,4 +1,4 @@
-# A refilled node evicted hot objects (open)
+# A refilled node evicted hot objects
 
 **Found by** a developer (a model), from a lead in the code. Simulator only.
 
@@ -11,9 +11,9 @@ LRU would evict none.
 **Fix.** Each page has the age and read count of its values, and the history with the most reads wins. Q members see every get of a key, so
 one of the S sources does. The learned hit rates are not copied. A new node starts from the prior, which rises with the read count.
 
-**Still open.** The same runs now evict 0, 1 and 0 hot objects. The refill itself counts as 0.85 turnovers of age, which adds up with each
-copy of a history. Restored chunks should not advance the clock in `ObjectStore::InsertChunk`. That has not been tried.
+**Second cause.** The same runs then evicted 0, 1 and 0 hot objects. The refill itself counted as 0.85 turnovers of age, which added up with each
+copy of a history. Restored chunks no longer advance the clock in `ObjectStore::InsertChunk`.
 
 **Cost.** Six appended bytes and one more lookup on each side for each transferred record.
 
-**Test.** `AccessHistoryTest`; the mutation `transfer-without-histories`. `AccessHistoryKnownIssueTest` is expected to fail.
+**Test.** `AccessHistoryTest`; the mutation `transfer-without-histories`.

@@ -80,7 +80,7 @@ void CapacityTracker::UpdateState(const std::vector<GroupDriver>& drivers, const
         absl::c_any_of(configuration.chunk_sources, [&](const Member& source) {
           const RegisteredNode& node = registry_.GetNode(source.incarnation);
           return node.IsReachable() &&
-                 (node.is_quarantined || node.is_unstable || node.reachable_time < kReportTimeout);
+                 (node.IsSuspended() || node.is_unstable || node.reachable_time < kReportTimeout);
         });
     for (const Member& voter : GetVoters(configuration)) {
       NodeLoad& load = loads_[voter.incarnation];
@@ -104,11 +104,11 @@ void CapacityTracker::UpdateState(const std::vector<GroupDriver>& drivers, const
   quarantined_nodes_.clear();
   double total_bytes = 0;
   for (const RegisteredNode& node : registry_.GetNodes()) {
-    if (node.is_quarantined) quarantined_nodes_.push_back(node.GetIncarnation());
+    if (node.IsSuspended()) quarantined_nodes_.push_back(node.GetIncarnation());
     if (!IsRemoved(node) && !node.is_proven_dead && !node.is_superseded) {
       total_bytes += static_cast<double>(node.info.memory_bytes);
       may_capacity_return_ |= !node.IsReachable() || !node.has_reported || node.is_stopping ||
-                              node.is_quarantined || node.is_unstable;
+                              node.IsSuspended() || node.is_unstable;
     }
   }
   for (const RegisteredNode& node : registry_.GetNodes()) {

@@ -33,6 +33,19 @@ bool IsChunkHolder(const std::vector<GroupDriver>& drivers, const Member& node) 
   });
 }
 
+// Returns the groups in which `node` is a member of `next` only.
+std::vector<GroupIndex> ListJoiningGroups(const std::vector<GroupDriver>& drivers,
+                                          IncarnationId node) {
+  std::vector<GroupIndex> groups;
+  for (const GroupDriver& driver : drivers) {
+    if (FindSlot(driver.GetTargetMembers(), node) != nullptr &&
+        FindSlot(driver.GetConfiguration().current, node) == nullptr) {
+      groups.push_back(driver.GetConfiguration().group);
+    }
+  }
+  return groups;
+}
+
 // Returns whether `node` is full of chunks that it holds only as a chunk source. It cannot evict
 // those, so it would reject every upload for a new slot.
 bool IsFullChunkSource(const std::vector<GroupDriver>& drivers, const RegisteredNode& node) {
@@ -70,7 +83,7 @@ Status ChangeScheduler::ValidateDrain(const std::vector<std::string>& node_ids) 
     stripe_chunk_count = std::max<size_t>(stripe_chunk_count, node.max_stripe_chunk_count);
     // A silent node may be gone, or be an earlier incarnation from an old store.
     if (!node_ids.empty() && !(node.has_reported && node.IsReachable())) continue;
-    remaining_count += !node.IsLeaving() && !node.is_unstable &&
+    remaining_count += !node.IsLeaving() && !node.IsHeldBack() &&
                        !absl::c_linear_search(node_ids, node.info.node_id);
   }
   if (remaining_count < GetMinSlotCount(parameters_)) {
@@ -121,12 +134,14 @@ PlannerInput ChangeScheduler::BuildPlannerInput() const {
     // A cluster that cannot drain needs its stopping and unstable nodes, or else the redundancy
     // that their exits wait for never returns. One that no group names may have exited a moment
     // ago, unless it is waiting to hand over inherited chunks.
-    if (can_drain ? node.is_stopping || node.is_unstable
+    if (can_drain ? node.is_stopping || node.IsHeldBack()
                   : node.is_stopping && !node.may_have_inherited_chunks &&
                         !IsChunkHolder(drivers_, node.info.member)) {
       planned.memory_bytes = 0;
       counts_toward_slots &= !can_drain;
     }
+    if (can_drain && !node.CanJoinGroups())
+      planned.aborted_groups = ListJoiningGroups(drivers_, node.GetIncarnation());
     input.slot_count += counts_toward_slots;
   }
   input.slot_count = std::max(std::min<size_t>(input.slot_count, options_.max_slot_count),
@@ -141,7 +156,7 @@ SlotPlan ChangeScheduler::PlanInheritedSlots(std::vector<std::vector<Member>>& g
       const std::optional<Member> owner = registry_.FindChunkOwner(member);
       if (!owner || owner == member || absl::c_linear_search(groups[group], *owner)) continue;
       const RegisteredNode& node = registry_.GetNode(owner->incarnation);
-      if (node.has_reported && node.IsReachable() && !node.IsLeaving() && !node.is_unstable &&
+      if (node.has_reported && node.IsReachable() && !node.IsLeaving() && !node.IsHeldBack() &&
           !registry_.NeedsReplacement(owner->incarnation)) {
         plan[group].push_back({ChangeReason::kFailure, std::exchange(member, *owner), owner});
       }

@@ -182,6 +182,10 @@ void ClusterDriver::AdvanceGroups(bool may_start_changes) {
         !drivers_[group].IsBound() && !scheduler_.GetPlan()[group].empty() &&
         scheduler_.GetPlan()[group].front().reason == ChangeReason::kFailure;
     AdvanceGroup(group, /*must_await_failed_members=*/is_replacement_planned);
+    for (const IncarnationId member : drivers_[group].DetectOverdueTransfers(
+             environment_.GetTime(), std::bind_front(&ClusterDriver::IsReachable, this))) {
+      registry_.RecordOverdueTransfer(member);
+    }
     QueueRequests(group);
   }
   SendQueuedRequests();

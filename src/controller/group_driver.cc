@@ -140,6 +140,27 @@ bool GroupDriver::AdvanceChange(TimePoint now, IncarnationPredicate is_exempt,
   return true;
 }
 
+std::vector<IncarnationId> GroupDriver::DetectOverdueTransfers(TimePoint now,
+                                                               IncarnationPredicate is_reachable) {
+  constexpr Duration kTransferTimeout = 10s;
+  const MemberSet& current = configuration_.current;
+  const auto is_source = [&](IncarnationId member) {
+    return IsVoter(member) && is_reachable(member);
+  };
+  if (!IsChanging() || is_accepting_ ||
+      CountMembers(current, is_source) < GetIntersectionSize(current)) {
+    transfer_deadline_.reset();
+    return {};
+  }
+  if (!transfer_deadline_) transfer_deadline_ = now + kTransferTimeout;
+  if (now < *transfer_deadline_) return {};
+  std::vector<IncarnationId> members;
+  for (const Slot& slot : configuration_.next->slots) {
+    if (!HasMerged(slot.member.incarnation)) members.push_back(slot.member.incarnation);
+  }
+  return members;
+}
+
 Epoch GroupDriver::GetAmendmentEpoch() const {
   const Epoch& epoch = configuration_.epoch;
   return {epoch.configuration_number | 1, term_, epoch.attempt + 1};
@@ -212,6 +233,7 @@ void GroupDriver::CarryOverChunkSources(GroupConfiguration& successor,
 
 void GroupDriver::StartEpoch(GroupConfiguration successor) {
   merge_deadline_.reset();
+  transfer_deadline_.reset();
   CHECK(successor.epoch > configuration_.epoch, "group {}", successor.group);
   std::vector<IncarnationId> voters;
   for (const Slot& slot : successor.current.slots) {

@@ -59,6 +59,11 @@ class GroupDriver {
   bool AdvanceChange(TimePoint now, IncarnationPredicate is_exempt,
                      IncarnationPredicate is_proven_dead, ChunkOwnerFinder find_owner);
 
+  // Returns the members whose state transfers have kept the change waiting for 10 s, although S of
+  // their sources satisfy `is_reachable`. Call once per tick.
+  std::vector<IncarnationId> DetectOverdueTransfers(TimePoint now,
+                                                    IncarnationPredicate is_reachable);
+
   // Publishes a joint configuration, superseding any earlier one. Requires CanPropose, and the
   // members of `next` if IsBound.
   void ProposeMembers(const std::vector<Member>& members, uint8_t quorum_size,
@@ -88,6 +93,7 @@ class GroupDriver {
   absl::flat_hash_map<IncarnationId, GroupReport> reports_;
   std::vector<IncarnationId> retained_voters_;  // They had the state when the epoch started.
   std::optional<TimePoint> merge_deadline_;  // Present once only retained members delay the change.
+  std::optional<TimePoint> transfer_deadline_;  // Present while the transfers have S sources.
   bool is_idle_ = false;
   bool is_publishable_ = true;
   bool is_promised_ = false;

@@ -14,25 +14,22 @@ namespace {
 // which a quarantine adds to the other nodes.
 constexpr size_t kSlowQuarantineDivisor = 16;
 constexpr size_t kUnreachableQuarantineDivisor = 3;
+// Fewer unanswered peers do not distinguish a fault of the node from broken links.
+constexpr size_t kMinPeerCount = 3;
 
 // A node that pauses answers its peers when it answers the controller, so within this time.
 Duration GetMaxPauseDelay(const FailureDetectionOptions& timeouts) {
   return timeouts.probe_delay + timeouts.replacement_timeout;
 }
 
-// Returns the lowest delay of the node's own pings to `responsive_nodes`, or zero if those are too
-// few to tell a fault of the node from broken links.
-Duration ComputeOutgoingDelay(const RegisteredNode& node,
-                              const absl::flat_hash_set<IncarnationId>& responsive_nodes) {
-  constexpr size_t kMinPeerCount = 3;
-  size_t peer_count = 0;
-  Duration min_delay = Duration::max();
+// Returns the delays of the node's own pings to `responsive_nodes`.
+std::vector<Duration> ListOutgoingDelays(
+    const RegisteredNode& node, const absl::flat_hash_set<IncarnationId>& responsive_nodes) {
+  std::vector<Duration> delays;
   for (const auto& [peer, delay] : node.peer_delays) {
-    if (!responsive_nodes.contains(peer)) continue;
-    ++peer_count;
-    min_delay = std::min(min_delay, delay);
+    if (node.IsReachable() && responsive_nodes.contains(peer)) delays.push_back(delay);
   }
-  return peer_count >= kMinPeerCount ? min_delay : 0s;
+  return delays;
 }
 
 }  // namespace
@@ -77,17 +74,32 @@ void NodeDiagnostics::UpdateResponsiveness(std::span<RegisteredNode> nodes,
   const Duration typical_delay = ComputeMajorityDelay(std::move(reachable_delays));
   for (size_t index = 0; index < nodes.size(); ++index) {
     RegisteredNode& node = nodes[index];
+    const bool is_transfer_overdue = std::exchange(node.is_transfer_overdue, false);
+    node.join_backoff -= std::min(node.join_backoff, options_.tick_interval);
     if (node.HasFailed(timeouts)) {
       // A node that returns from an outage is not slow because of it.
       if (!node.is_quarantined) node.responsiveness = {};
       continue;
     }
-    // A node that reaches no peer can neither join a group nor repair, although it answers.
-    const Duration outgoing_delay = ComputeOutgoingDelay(node, responsive_nodes);
-    if (node.IsReachable() && outgoing_delay > GetMaxPauseDelay(timeouts))
-      delays[index] = std::max(delays[index], outgoing_delay);
+    // A node with blocked outgoing links still serves clients, and a quarantine would cost its
+    // capacity. It first only gets no new slots, and loses its own if changes remain overdue.
+    std::vector<Duration> blocked_delays = ListOutgoingDelays(node, responsive_nodes);
+    const size_t working_count = std::erase_if(
+        blocked_delays, [&](Duration delay) { return delay <= GetMaxPauseDelay(timeouts); });
+    const bool is_mostly_blocked = blocked_delays.size() > std::max<size_t>(working_count, 1);
+    if ((is_transfer_overdue && !blocked_delays.empty()) ||
+        (!node.CanJoinGroups() && is_mostly_blocked)) {
+      if (node.CanJoinGroups()) environment_.CountEvent("controller.join_suspended");
+      node.join_backoff = timeouts.quarantine_timeout;
+    }
+    const bool reaches_no_peer = working_count == 0 && blocked_delays.size() >= kMinPeerCount;
+    Duration delay = delays[index];
+    if (reaches_no_peer || (!node.CanJoinGroups() && is_mostly_blocked))
+      delay = std::max(delay, std::ranges::min(blocked_delays));
+    const bool blocks_changes =
+        is_transfer_overdue || (node.is_quarantined && !node.CanJoinGroups());
     node.responsiveness.RecordDelay(
-        delays[index], typical_delay,
+        delay, blocks_changes ? delay : delays[index], typical_delay,
         node.IsReachable() ? options_.tick_interval : suspicion_increment, timeouts);
   }
 }

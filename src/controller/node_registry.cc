@@ -77,7 +77,7 @@ bool NodeRegistry::IsGroupChanging(const GroupConfiguration& configuration) cons
   return configuration.next ||
          absl::c_any_of(configuration.chunk_sources, [&](const Member& source) {
            const RegisteredNode& node = GetNode(source.incarnation);
-           return node.IsReachable() && !node.is_quarantined;
+           return node.IsReachable() && !node.IsSuspended();
          });
 }
 
@@ -279,6 +279,10 @@ void NodeRegistry::FinishJoin(IncarnationId incarnation) {
   RegisteredNode& node = *FindMutableNode(incarnation);
   node.is_joining = false;
   UpdateState(node);
+}
+
+void NodeRegistry::RecordOverdueTransfer(IncarnationId incarnation) {
+  FindMutableNode(incarnation)->is_transfer_overdue = true;
 }
 
 void NodeRegistry::MarkProvenDead(RegisteredNode& node) {

@@ -67,6 +67,8 @@ class NodeRegistry {
   void FinishJoin(IncarnationId incarnation);
   // Suspends removal_timeout for the next minute.
   void PostponeRemovals() { removal_delay_ = 1min; }
+  // Call in each tick in which a change has long been waiting for the node.
+  void RecordOverdueTransfer(IncarnationId incarnation);
 
   // Fails with kInvalidArgument if `node_ids` is empty or has an unknown id.
   Status ValidateNodeIds(const std::vector<std::string>& node_ids) const;

@@ -52,9 +52,12 @@ struct RegisteredNode : StoredNode {
   Duration time_without_heartbeat{0};  // While it answers probes.
   // The same, but a heartbeat through a relay counts only while the controller needs one too.
   Duration time_without_direct_heartbeat{0};
-  bool is_quarantined = false;  // It runs, but its slots must be reassigned.
-  bool is_unstable = false;     // It gets slots only if the cluster needs it.
-  Duration reachable_time{0};   // Since it was last unreachable.
+  bool is_quarantined = false;       // It runs, but its slots must be reassigned.
+  bool is_unstable = false;          // It gets slots only if the cluster needs it.
+  bool is_transfer_overdue = false;  // As of the previous tick.
+  // While positive, it keeps its slots but gets no others, because it reaches too few peers.
+  Duration join_backoff{0};
+  Duration reachable_time{0};  // Since it was last unreachable.
   ClientReports silence_reports;
   ClientReports slowness_reports;
   std::optional<NodeProblem> problem;
@@ -67,6 +70,11 @@ struct RegisteredNode : StoredNode {
     return is_proven_dead ||
            (is_failure_confirmed && (IsDead() || suspicion >= options.replacement_timeout));
   }
+  bool CanJoinGroups() const { return join_backoff == 0s; }
+  // Whether it gets slots only if the cluster needs it.
+  bool IsHeldBack() const { return is_unstable || !CanJoinGroups(); }
+  // Whether it runs, but stays a chunk source of its former groups until a fault ends.
+  bool IsSuspended() const { return is_quarantined || !CanJoinGroups(); }
   bool IsLeaving() const { return is_draining || is_stopping; }
 };
 

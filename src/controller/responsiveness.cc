@@ -31,13 +31,13 @@ void Responsiveness::Judgment::AdvanceTime(bool is_delay_high, Duration elapsed,
   is_active = is_active ? balance > 0s : balance >= timeout;
 }
 
-void Responsiveness::RecordDelay(Duration delay, Duration typical_delay, Duration elapsed,
-                                 const FailureDetectionOptions& options) {
+void Responsiveness::RecordDelay(Duration delay, Duration quarantine_delay, Duration typical_delay,
+                                 Duration elapsed, const FailureDetectionOptions& options) {
   delay_ = delay;
-  const bool is_slow = delay >= std::max(kMinSlowDelay, kSlowFactor * typical_delay);
+  const Duration slow_delay = std::max(kMinSlowDelay, kSlowFactor * typical_delay);
   const bool was_quarantined = NeedsQuarantine();
-  slow_.AdvanceTime(is_slow, elapsed, options.slow_timeout);
-  quarantine_.AdvanceTime(is_slow && delay >= kMinQuarantineDelay, elapsed,
+  slow_.AdvanceTime(delay >= slow_delay, elapsed, options.slow_timeout);
+  quarantine_.AdvanceTime(quarantine_delay >= std::max(slow_delay, kMinQuarantineDelay), elapsed,
                           options.quarantine_timeout);
   if (NeedsQuarantine() && !was_quarantined) {
     // A node that is slow only under load recovers whenever it has no slots.

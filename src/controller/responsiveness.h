@@ -19,8 +19,9 @@ Duration ComputeMajorityDelay(std::vector<Duration> delays);
 class Responsiveness {
  public:
   // Adds `elapsed` time in which the node's delay was `delay`, and most nodes' `typical_delay`.
-  void RecordDelay(Duration delay, Duration typical_delay, Duration elapsed,
-                   const FailureDetectionOptions& options);
+  // Only `quarantine_delay`, which is at most `delay`, counts toward a quarantine.
+  void RecordDelay(Duration delay, Duration quarantine_delay, Duration typical_delay,
+                   Duration elapsed, const FailureDetectionOptions& options);
 
   bool IsSlow() const { return slow_.is_active || NeedsQuarantine(); }
   bool NeedsQuarantine() const { return quarantine_.is_active; }

@@ -121,6 +121,12 @@ class Planner {
     return input_.nodes[node].disposition == NodeDisposition::kFailed;
   }
 
+  NodeDisposition GetDisposition(NodeIndex node, GroupIndex group) const {
+    return absl::c_linear_search(input_.nodes[node].aborted_groups, group)
+               ? NodeDisposition::kFailed
+               : input_.nodes[node].disposition;
+  }
+
   // The Sainte-Lague quotients. A move improves the balance if the receiver's load is below the
   // donor's.
   double GetReceiverLoad(NodeIndex node) const {
@@ -243,7 +249,7 @@ class Planner {
 
   void RemoveMembers(GroupIndex group, NodeDisposition disposition, ChangeReason reason) {
     for (const NodeIndex node : std::vector(groups_[group].members)) {
-      if (input_.nodes[node].disposition != disposition) continue;
+      if (GetDisposition(node, group) != disposition) continue;
       const std::optional<NodeIndex> receiver = ChooseReceiver(group, node);
       if (receiver || groups_[group].members.size() > input_.slot_count) {
         AddChange(group, reason, node, receiver);

@@ -33,6 +33,8 @@ struct PlannerNode {
   uint64_t capacity_bytes = 0;  // The part of memory_bytes that its slots can fill.
   // It has just lowered its memory, so capacity_bytes is inexact, and it evicts what it keeps.
   bool is_overcommitted = false;
+  // It cannot complete its state transfers for these, so it leaves them as a failed node does.
+  std::vector<GroupIndex> aborted_groups;
 
   bool operator==(const PlannerNode&) const = default;
   bool IsEligible() const { return disposition == NodeDisposition::kStaying && memory_bytes > 0; }

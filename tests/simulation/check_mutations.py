@@ -285,6 +285,24 @@ MUTATIONS = [
         "",
     ),
     Mutation(
+        "transfer-without-relay",
+        "src/node/membership/state_transfer.cc",
+        "unanswered_since >= kRelayDelay",
+        "unanswered_since >= kRelayDelay + 1h",
+    ),
+    Mutation(
+        "repair-without-relay",
+        "src/node/maintenance/repair_queue.cc",
+        "if (!LacksHolders()) routes_.ClearRelays();",
+        "routes_.ClearRelays();",
+    ),
+    Mutation(
+        "ignore-overdue-transfers",
+        "src/controller/node_registry.cc",
+        "is_transfer_overdue = true;",
+        "is_transfer_overdue = false;",
+    ),
+    Mutation(
         "free-original-before-move",
         "src/node/maintenance/repair_queue.cc",
         "callbacks.on_stored = std::bind_front(&RepairQueue::CompleteMove, this, group, task);",

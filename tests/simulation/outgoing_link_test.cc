@@ -1,17 +1,52 @@
 // Nodes that answer every peer, but cannot open connections to some. See
 // journal/bug-blocked-outgoing-links.md.
 
-#include <gtest/gtest-spi.h>
-
 #include "placement/configuration.h"
 #include "simulation/full_cache_fixture.h"
 
 namespace stripecache {
 namespace {
 
-using OutgoingLinkKnownIssueTest = FullCacheFixture;
+class OutgoingLinkTest : public FullCacheFixture {
+ protected:
+  // Drops the requests from `sources` to nodes. With `has_internal_links`, they reach each other.
+  void BlockNodes(const std::set<Address>& sources, bool has_internal_links = false) {
+    std::set<Address> destinations;
+    for (const SimulatedNode& node : cluster->GetNodes()) {
+      if (!has_internal_links || !sources.contains(node.member.address))
+        destinations.insert(node.member.address);
+    }
+    GetNetwork().SetMessageFilter([sources, destinations](const SentMessage& message) {
+      return MessageFault{.is_dropped = !message.is_reply && sources.contains(message.source) &&
+                                        destinations.contains(message.destination)};
+    });
+  }
+  void BlockFirstRack(bool has_internal_links = false) {
+    std::set<Address> addresses;
+    for (const SimulatedNode& node : cluster->GetNodes()) {
+      if (node.rack == GetNode(0).rack) addresses.insert(node.member.address);
+    }
+    BlockNodes(addresses, has_internal_links);
+  }
 
-TEST_F(OutgoingLinkKnownIssueTest, ChangeCompletesIfItsNewMemberReadsTooFewSources) {
+  void OverwriteObjects() {
+    for (size_t index = 0; index < object_count && CountEvictions() == 0; ++index) {
+      const std::string value = MakeValue(index);
+      Write write{.key = std::to_string(index), .value = Segments(1, AsBytes(value))};
+      ASSERT_TRUE(cluster->RunOperation<WriteOperation>(*client, std::move(write)).IsOk());
+      GetNetwork().RunFor(50ms);
+    }
+  }
+
+  size_t CountJointGroups() {
+    size_t count = 0;
+    for (GroupIndex group = 0; group < group_count; ++group)
+      count += cluster->GetLatestConfiguration(group).next.has_value();
+    return count;
+  }
+};
+
+TEST_F(OutgoingLinkTest, ChangeCompletesIfItsNewMemberReadsTooFewSources) {
   group_count = 1;
   StartCluster(0.01, 18, 18);
   const MemberSet members = cluster->GetLatestConfiguration(0).current;
@@ -26,28 +61,56 @@ TEST_F(OutgoingLinkKnownIssueTest, ChangeCompletesIfItsNewMemberReadsTooFewSourc
   GetNetwork().RunFor(2min);
   GetNetwork().SetMessageFilter(nullptr);
   ASSERT_TRUE(blocked_address);
-  const bool is_changing = cluster->GetLatestConfiguration(0).next.has_value();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_changing), "is_changing");
+  EXPECT_EQ(CountJointGroups(), 0);
   ExpectRecovery();
 }
 
-TEST_F(OutgoingLinkKnownIssueTest, OverwritesEvictNothingWhileARackReachesNoPeer) {
+TEST_F(OutgoingLinkTest, OverwritesEvictNothingWhileARackReachesNoPeer) {
   StartCluster(0.84, 18);
-  std::map<Address, std::string> racks;
-  for (const SimulatedNode& node : cluster->GetNodes()) racks[node.member.address] = node.rack;
-  GetNetwork().SetMessageFilter([racks, rack = GetNode(0).rack](const SentMessage& message) {
-    return MessageFault{.is_dropped = !message.is_reply && racks.contains(message.destination) &&
-                                      racks.contains(message.source) &&
-                                      racks.at(message.source) == rack};
-  });
+  BlockFirstRack();
   GetNetwork().RunFor(1min);
-  for (size_t index = 0; index < object_count && CountEvictions() == 0; ++index) {
-    const std::string value = MakeValue(index);
-    Write write{.key = std::to_string(index), .value = Segments(1, AsBytes(value))};
-    ASSERT_TRUE(cluster->RunOperation<WriteOperation>(*client, std::move(write)).IsOk());
-    GetNetwork().RunFor(50ms);
-  }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(CountEvictions(), 0), "CountEvictions");
+  OverwriteObjects();
+  EXPECT_EQ(CountEvictions(), 0);
+}
+
+TEST_F(OutgoingLinkTest, RackThatReachesNoPeerKeepsItsSlotsAfterItHasStalledChanges) {
+  StartCluster(0.8, 18);
+  BlockFirstRack();
+  GetNode(1).process->Pause();
+  GetNetwork().RunFor(1min);
+  GetNode(1).process->Resume();
+  GetNetwork().RunFor(1min);
+  EXPECT_EQ(CountJointGroups(), 0);
+  OverwriteObjects();
+  EXPECT_EQ(CountEvictions(), 0);
+  GetNetwork().SetMessageFilter(nullptr);
+  GetNetwork().RunFor(1min);
+  ExpectRecovery();
+}
+
+// No relay connects the rack to the other nodes.
+TEST_F(OutgoingLinkTest, RackThatReachesOnlyItselfStopsNoRepair) {
+  maintenance_options.repair_bytes_per_second = kMemoryBytes;
+  StartCluster(0.1);
+  BlockFirstRack(/*has_internal_links=*/true);
+  for (const size_t index : {1, 2, 3}) GetNode(index).Crash();
+  GetNetwork().RunFor(80s);
+  EXPECT_EQ(ListKeysBelow(3).size(), 0);
+}
+
+// Without the node, fewer remain than a stripe has chunks, so it is not held back.
+TEST_F(OutgoingLinkTest, NodeThatKeepsAChangeOverdueIsQuarantined) {
+  group_count = 1;
+  StartCluster(0.01, 13, 13);
+  BlockFirstRack();
+  cluster->RestartNode(GetNode(0));
+  GetNetwork().RunFor(1min);
+  EXPECT_EQ(GetNetwork().GetCounter("controller.node_quarantined"), 1);
+  EXPECT_FALSE(GetNetwork().RunUntil([&] { return CountJointGroups() > 0; }, 2min));
+  GetNetwork().SetMessageFilter(nullptr);
+  GetNetwork().RunFor(1min);
+  ExpectRecovery();
+  EXPECT_TRUE(GetNode(0).GetGroups().IsVoter(0));
 }
 
 }  // namespace

@@ -79,7 +79,7 @@ TEST_F(PartialFailureTest, NodeThatOnlyTheControllerReachesIsReplacedAndBlocksNo
   ExpectRecovery();
 }
 
-TEST_F(PartialFailureTest, NodeThatReachesNoPeerIsReplacedAndBlocksNoDrain) {
+TEST_F(PartialFailureTest, NodeThatReachesNoPeerKeepsItsSlotsAndBlocksNoDrain) {
   StartCluster(17);
   const Address controller = GetController().process->GetAddress();
   GetNetwork().SetMessageFilter([&](const SentMessage& message) {
@@ -87,10 +87,13 @@ TEST_F(PartialFailureTest, NodeThatReachesNoPeerIsReplacedAndBlocksNoDrain) {
                                       message.source == GetNode(0).member.address &&
                                       message.destination != controller};
   });
+  const auto slot_count = GetNodeStatus(0).slot_count;
   CallController(DrainRequest{{GetNode(5).id}});
   GetNetwork().RunFor(90s);
   ExpectProblemOfFirstNode(NodeProblem::kUnreachableByPeers);
-  EXPECT_TRUE(GetNodeStatus(0).IsDrained());
+  EXPECT_EQ(GetNodeStatus(0).slot_count, slot_count);
+  EXPECT_EQ(GetNodeStatus(0).chunk_source_count, 0);
+  EXPECT_EQ(GetController().controller->GetStatus().changing_group_count, 0);
   EXPECT_TRUE(GetNodeStatus(5).IsDrained());
   GetNetwork().SetMessageFilter(nullptr);
   ExpectRecovery();
