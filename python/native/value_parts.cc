@@ -21,11 +21,14 @@ class ValueParts {
       : path_(std::move(path)), max_size_bytes_(max_size_bytes) {}
 
   uint64_t GetSizeBytes() const { return size_bytes_; }
-  bool IsDiscarded() const { return parts_.is_none(); }
+  bool IsDiscarded() const { return parts_.is_none() || has_rejected_string_; }
   void Close() { is_closed_ = true; }
 
   size_t Write(const py::handle& data) {
     if (is_closed_) throw py::value_error("write to closed file");
+    // numpy.savetxt tries a str first, and repeats the write with bytes.
+    has_rejected_string_ = PyUnicode_Check(data.ptr());
+    if (has_rejected_string_) throw py::type_error("a bytes-like object is required, not 'str'");
     // A failure discards the value, because native code can catch it and then close the file.
     try {
       return AppendBuffer(data);
@@ -37,6 +40,7 @@ class ValueParts {
 
   // Returns None after a failed write, and after the first call.
   py::object TakeParts() {
+    if (has_rejected_string_) parts_ = py::none();
     py::object parts = std::exchange(parts_, py::none());
     if (!parts.is_none()) AppendTail(parts);
     return parts;
@@ -87,6 +91,7 @@ class ValueParts {
   std::string tail_;  // The small writes that follow parts_.
   uint64_t size_bytes_ = 0;
   bool is_closed_ = false;
+  bool has_rejected_string_ = false;  // In the latest write.
 };
 
 }  // namespace

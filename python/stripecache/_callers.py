@@ -96,6 +96,14 @@ def is_called_by_local_cache() -> bool:
     return bool(caller and caller.f_code.co_name == "_open")
 
 
+def is_creating_text_wrapper(caller: FrameType | None) -> bool:
+    """Returns whether `caller` reaches a file's `seekable` through TextIOWrapper's constructor."""
+    if caller is None or "seekable" in caller.f_code.co_names:
+        return False
+    code = caller.f_code
+    return "TextIOWrapper" in code.co_names or code.co_qualname.endswith("TextIOWrapper.__init__")
+
+
 def is_running_finalizer(frame: FrameType) -> bool:
     code = frame.f_code
     return code.co_name == "__del__" or code.co_code[frame.f_lasti] in RELEASING_OPCODES

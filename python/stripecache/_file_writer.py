@@ -10,7 +10,7 @@ from fsspec.spec import AbstractFileSystem
 
 from stripecache import _native
 from stripecache._arguments import MAX_VALUE_SIZE
-from stripecache._callers import is_called_by_finalizer
+from stripecache._callers import is_called_by_finalizer, is_creating_text_wrapper
 
 logger = logging.getLogger("stripecache")
 
@@ -48,6 +48,10 @@ class ValueWriter(io.BufferedIOBase):
 
     def writable(self) -> bool:
         return True
+
+    def seekable(self) -> bool:
+        """TextIOWrapper omits the byte order mark of UTF-16 and UTF-32 unless this is true."""
+        return is_creating_text_wrapper(sys._getframe().f_back)
 
     def flush(self, force: bool = False) -> None:
         """As in fsspec, `force` ends the file."""

@@ -12,6 +12,7 @@ from fsspec.callbacks import DEFAULT_CALLBACK
 from fsspec.implementations.local import LocalFileSystem, make_path_posix
 
 from stripecache._arguments import make_set_options
+from stripecache._dask_overwrites import reject_overwrite_of_input
 from stripecache._directory_tree import (
     make_not_found_error,
     reusable_listings,
@@ -60,6 +61,7 @@ class TreeOperations(FileChanges):
 
     def rm(self, path: Any, recursive: bool = False, maxdepth: int | None = None) -> None:
         """Also deletes lost files, and works on a dataset that may be incomplete."""
+        reject_overwrite_of_input(self)
         paths = mark_library_path([path] if isinstance(path, str | os.PathLike) else list(path))
         if not self._intrans:
             self._remove_paths(paths, recursive, maxdepth)

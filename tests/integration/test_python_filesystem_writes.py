@@ -396,6 +396,42 @@ def test_discarded_write_is_logged(filesystem, caplog):
     assert f"{KEY!r} was not saved, because it was never closed" in caplog.text
 
 
+def test_writer_that_repeats_a_rejected_string_as_bytes_saves_the_file(filesystem):
+    filesystem.pipe(KEY, b"old")
+    with filesystem.open(KEY, "wb") as file, pytest.raises(TypeError):
+        file.write(b"partial")
+        file.write("text")
+    assert filesystem.cat(KEY) == b"old"
+    with filesystem.open(KEY, "wb") as file:
+        np.savetxt(file, [3, 4], fmt="%d")
+    assert filesystem.cat(KEY) == b"3\n4\n"
+
+
+@pytest.mark.parametrize("encoding", ["utf-16", "utf-32", "utf-8-sig"])
+def test_text_file_has_its_byte_order_mark(filesystem, encoding):
+    pd.DataFrame({"a": [1]}).to_csv(URL, index=False, encoding=encoding)
+    assert filesystem.cat(KEY) == "a\n1\n".encode(encoding)
+    for open_file in filesystem.open, fsspec.open:
+        with open_file(URL, "w", encoding=encoding) as file:
+            file.write("text")
+        assert filesystem.cat(KEY) == "text".encode(encoding)
+    with filesystem.open(KEY, "wb") as file:
+        assert not file.seekable()
+
+
+@pytest.mark.parametrize("source", ["stripecache://input", ["stripecache://input/part.0.parquet"]])
+def test_dask_does_not_overwrite_the_dataset_that_it_reads(filesystem, source):
+    url = "stripecache://input"
+    dask_dataframe.from_pandas(TABLE.to_pandas()).to_parquet(url, overwrite=True)
+    frame = dask_dataframe.read_parquet(source).assign(b=2)
+    with pytest.raises(ValueError, match="reads it"):
+        frame.to_parquet(url, overwrite=True)
+    for _ in range(2):
+        frame.to_parquet("stripecache://in", overwrite=True)
+    frame.persist().to_parquet(url, overwrite=True)
+    assert pd.read_parquet(url).to_dict("list") == {"a": [1], "b": [2]}
+
+
 def encode_version(version, file_format="parquet"):
     """The first row groups of all versions have the same offsets, so a mix decodes."""
     frame = pd.DataFrame({"a": version, "b": [version] * (version * ROWS_PER_VERSION)})
