@@ -10,11 +10,18 @@ import threading
 from collections import OrderedDict
 from dataclasses import dataclass
 from datetime import UTC, datetime
+from types import FrameType
 from typing import TYPE_CHECKING, Any
 
 from fsspec.implementations.dirfs import DirFileSystem
 
-from stripecache._callers import CallSite, find_calling_frame, get_call_site, get_thread_frames
+from stripecache._callers import (
+    CallSite,
+    find_calling_frame,
+    get_call_site,
+    get_module_name,
+    get_thread_frames,
+)
 from stripecache._duckdb_writer import DuckDbWriter, ThreadFiles
 from stripecache._errors import Error, RefusedError, VersionChangedError
 from stripecache._file_changes import WRITE_OPTIONS
@@ -26,6 +33,14 @@ if TYPE_CHECKING:
     from stripecache.filesystem import StripecacheFileSystem
 
 NATIVE_THREAD_ID = 0
+# The modules and names of functions that block a thread without calling DuckDB.
+WAITING_FUNCTIONS = {
+    ("concurrent.futures.thread", "_worker"),
+    ("selectors", "select"),
+    ("threading", "_wait_for_tstate_lock"),
+    ("threading", "join"),
+    ("threading", "wait"),
+}
 COMPRESSED_SUFFIXES = (".gz", ".zst")
 UUID_PATTERN = re.compile("[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}")
 
@@ -44,6 +59,22 @@ def get_distinct_second(file: Details) -> int:
         return second
 
 
+def find_query_caller() -> tuple[int, FrameType | None]:
+    """Returns the thread and frame that run the current query, or NATIVE_THREAD_ID and None."""
+    if caller := find_calling_frame():
+        return threading.get_ident(), caller
+    candidates = [
+        (thread_id, caller)
+        for thread_id, frame in get_thread_frames().items()
+        if (caller := find_calling_frame(frame)) and not is_thread_waiting(frame)
+    ]
+    return candidates[0] if len(candidates) == 1 else (NATIVE_THREAD_ID, None)
+
+
+def is_thread_waiting(frame: FrameType) -> bool:
+    return (get_module_name(frame), frame.f_code.co_name) in WAITING_FUNCTIONS
+
+
 @dataclass
 class VersionBinding:
     call_site: CallSite | None
@@ -60,8 +91,7 @@ class QueryVersionGuard:
         self._lock = threading.RLock()
 
     def start_query(self, keys: list[str]) -> None:
-        caller = find_calling_frame()
-        thread_id = threading.get_ident() if caller else NATIVE_THREAD_ID
+        thread_id, caller = find_query_caller()
         with self._lock:
             for key in keys:
                 bindings = self._bindings.get(key, {})

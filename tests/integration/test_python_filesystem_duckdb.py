@@ -309,11 +309,32 @@ def test_csv_relation_never_applies_its_columns_to_another_version(filesystem, c
         assert relation.select("a").fetchall() in ([(1,)], [(2,)])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the first query seems to be running")
-def test_query_that_starts_on_a_worker_thread_is_not_bound_by_an_earlier_one():
+@pytest.mark.parametrize(
+    "has_other_caller",
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="the query could be the other thread's"
+            ),
+        ),
+    ],
+)
+def test_query_that_starts_on_a_worker_thread_is_not_bound_by_an_earlier_one(
+    monkeypatch, has_other_caller
+):
     """Replays the calls of sniff_csv, because DuckDB selects their thread at random."""
-    guard = pytest.importorskip("stripecache._duckdb_adapter").QueryVersionGuard()
-    results = queue.SimpleQueue()
+    adapter = pytest.importorskip("stripecache._duckdb_adapter")
+    guard, results = adapter.QueryVersionGuard(), queue.SimpleQueue()
+    get_thread_frames, thread_id = adapter.get_thread_frames, _thread.get_ident()
+
+    def get_test_frames():
+        """Omits the threads of pytest and of other tests."""
+        thread_ids = [thread_id, -1] if has_other_caller else [thread_id]
+        return dict.fromkeys(thread_ids, get_thread_frames()[thread_id])
+
+    monkeypatch.setattr(adapter, "get_thread_frames", get_test_frames)
 
     def open_new_version():
         try:
