@@ -1,4 +1,4 @@
-# The gateway exceeded its memory limit (partly open)
+# The gateway exceeded its memory limit
 
 **Found by:** an independent tester (a model), gateway, as a lead.
 
@@ -32,5 +32,22 @@ table took 1.4 s instead of 0.6 s, in one run each. Near the limit, fewer `GET`s
 **Tests:** `test_ranges_of_a_degraded_value_stay_within_the_memory_limit`, `test_gets_of_degraded_values_stay_within_the_memory_limit`,
 and the `*ScratchLimit*` tests of the client.
 
-**Open:** One `GET` of a degraded value of 128 MiB on 7 nodes peaks at 228 to 260 MiB with `--memory 190MiB`, in five runs.
-`test_get_of_the_largest_degraded_value_stays_within_the_memory_limit` is expected to fail. A scratch limit for whole values was not tried.
+## A GET without room for its parity
+
+**Symptom:** One `GET` of a degraded value of 128 MiB on 7 nodes peaked at 260 MiB with `--memory 190MiB`.
+
+**Fix:** The gateway's client holds parity for at most 32 rows of a get at a time, and limits the first replies to the same 6 MiB. The peak was then
+145 MiB in each of three runs. The row limit alone changed nothing, because on loopback the first replies carry whole chunks. Unlike a
+`ScratchAllocator`, the limit never fails a read.
+
+**Cost:** Medians of 15 `GET`s of 64 MiB, in three alternating runs on a loaded machine:
+
+| holders | before, ms | after, ms |
+| --- | --- | --- |
+| healthy | 38, 32, 39 | 31, 30, 31 |
+| three dead | 50, 40, 45 | 50, 52, 48 |
+
+**Tests:** `test_get_of_the_largest_degraded_value_stays_within_the_memory_limit` and `RangeReadTest.GetDecodesOnlyItsParityRowsInEachRoundTrip`.
+
+**A lead that did not repeat:** Beside two queued pipelines, degraded ranges of 1 to 40 MiB got no `OOM` at `--memory 218MiB`, nor those up to 3 MiB at 64 MiB.
+There, ranges of 4 MiB got it on a healthy cluster too, also in release 0.3.0: they do not fit beside the queues.

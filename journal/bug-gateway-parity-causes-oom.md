@@ -11,6 +11,6 @@ waited while they held their queues, and the budget failed one.
 **Fix:** A `GET` whose wait fails repeats it without the parity, and a deadlock ends such a wait before any other. Leaving room for
 two queues was rejected: the largest values would then never reserve their parity.
 
-**Cost:** If that `GET` does have to decode, its parity is outside the limit.
+**Cost:** If that `GET` does have to decode, 32 rows of its parity have no reservation.
 
 **Tests:** `test_parity_of_a_get_does_not_cause_oom_beside_two_queued_pipelines` and `BufferBudgetTest.DeadlockEndsTheWaitThatHasAFallback`.

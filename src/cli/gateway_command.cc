@@ -68,8 +68,11 @@ Status RunGateway(const GatewayCommandOptions& options) {
             "--token-file requires --read-token-file or --write-token-file; otherwise any local "
             "user could access the cluster without a token"};
   }
-  ASSIGN_OR_RETURN(const Client client, Client::Create(options.client));
-  ClientOptions probe_options = options.client;
+  ClientOptions client_options = options.client;
+  // Bounds the parity of a GET that has no room to reserve it.
+  client_options.tuning = "parity_rows=32";
+  ASSIGN_OR_RETURN(const Client client, Client::Create(client_options));
+  ClientOptions probe_options = client_options;
   probe_options.timeout = kReadinessTimeout;
   ASSIGN_OR_RETURN(const Client probe_client, Client::Create(probe_options));
   GatewayContext gateway{options.gateway, client, SharedCredentials(credentials)};

@@ -5,7 +5,6 @@ import os
 import time
 
 import pytest
-from supervised_cluster import expect_known_issue
 
 from gateway_harness import MIB, Gateway
 from harness import wait_until
@@ -74,7 +73,7 @@ def test_gets_of_degraded_values_stay_within_the_memory_limit(
 
 
 def test_get_of_the_largest_degraded_value_stays_within_the_memory_limit(
-    request, start_cluster, start_degraded_gateway
+    start_cluster, start_degraded_gateway
 ):
     cluster = start_cluster(nodes=7, memory="256MB", groups=1)
     value = os.urandom(128 * MIB)
@@ -84,7 +83,6 @@ def test_get_of_the_largest_degraded_value_stays_within_the_memory_limit(
     idle_bytes = gateway.read_peak_memory()
     client = gateway.create_client()
     assert client.get("degraded") == value
-    expect_known_issue(request, "the parity of a value that barely fits has no reservation")
     # The peak depends on the order in which the blocks arrive.
     for _ in range(30):
         client.get("degraded")

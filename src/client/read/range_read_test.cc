@@ -97,6 +97,20 @@ TEST_F(RangeReadTest, DecodesWithinTheScratchLimit) {
   EXPECT_EQ(scratch_allocator_.GetFreeBytes(), 5 * kMiB);
 }
 
+TEST_F(RangeReadTest, GetDecodesOnlyItsParityRowsInEachRoundTrip) {
+  SimulatedClient& client = AddWarmClient({.max_parity_row_count = 1});
+  GetMember(0).Crash();
+  GetMember(1).Pause();
+  GetMember(9).Pause();
+  for (int count = 0; count < 5; ++count) EXPECT_EQ(ReadValue(client, value_), "hit");
+  network_.SetMessageFilter([](const SentMessage& message) {
+    return MessageFault{.extra_delay = message.IsRequest<ReadChunkRequest>() ? 1ms : 0ms};
+  });
+  EXPECT_EQ(ReadValue(client, value_), "hit");
+  // The first reply has at most one of the nine rows.
+  EXPECT_GE(latency_, 7 * 2ms);
+}
+
 TEST_F(RangeReadTest, FailsIfTheScratchLimitIsTooLowForDecoding) {
   scratch_allocator_ = ScratchAllocator(512 * kKiB);
   EXPECT_EQ(ReadRanges({{10, kLargeSize - 20}}), "hit");

@@ -61,6 +61,11 @@ void ReadOperation::StartRequests() {
     if (options_.reader_id == 0) options_.reader_id = CreateReaderId(GetContext());
     request.reader_id = options_.reader_id;
     uint64_t max_prefix_bytes = options_.max_prefix_bytes;
+    if (const std::optional<uint32_t> row_count = state_.tuning.max_parity_row_count) {
+      // A whole prefix can be parity, or wait in scratch memory for its destination.
+      const uint64_t row_bytes = kBlockBytes * std::max<int>(parameters_.parity_chunk_count, 1);
+      max_prefix_bytes = std::min(max_prefix_bytes, *row_count * row_bytes);
+    }
     if (state_.tuning.share_transfers) {
       sharing_.emplace(GetContext(), key_, [this] { AdvanceState(); });
       if (sharing_->HasConcurrentGet())

@@ -63,6 +63,7 @@ class StripeAssembler {
   Status QueueDecoding(uint32_t row, ChunkMask present, bool is_checked);
   // Starts on the queued rows. The only row of a small value is decoded before it returns.
   Status StartDecoding();
+  size_t GetDecodingRowCount() const { return queued_rows_.size() + running_rows_.size(); }
   bool HasPendingWork() const {
     return writable_row_count_ < scratch_by_row_.size() || !queued_rows_.empty() ||
            !running_rows_.empty();

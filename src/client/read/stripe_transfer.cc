@@ -160,8 +160,17 @@ std::optional<BlockRun> StripeTransfer::ChooseRun(const ChunkAvailability& avail
   const uint32_t end_row = assembler_.GetWritableRowCount();
   if (!window_end_row_) {
     const std::optional<BlockRun> run = plan_.ChooseRun(availability, max_row_count, end_row);
-    if (!run || !options_.scratch_allocator.HasLimit() || assembler_.HasDestinations(*run))
+    const bool has_scratch_limit = options_.scratch_allocator.HasLimit();
+    const std::optional<uint32_t> max_parity_row_count = context_.state.tuning.max_parity_row_count;
+    if (!run || !(has_scratch_limit || max_parity_row_count) || assembler_.HasDestinations(*run))
       return run;
+    if (max_parity_row_count && !has_scratch_limit) {
+      const uint32_t parity_end_row = plan_.FindEndOfIncompleteRows(
+          *max_parity_row_count -
+          std::min<size_t>(*max_parity_row_count, assembler_.GetDecodingRowCount()));
+      return plan_.ChooseRun(availability, std::min(max_row_count, kMaxWindowRunRowCount),
+                             std::min(end_row, parity_end_row));
+    }
     window_end_row_ = 0;
   }
   if (plan_.FindEndOfIncompleteRows(1) > *window_end_row_ && !assembler_.HasPendingWork())

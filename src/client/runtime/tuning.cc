@@ -45,6 +45,8 @@ Result<ClientTuning> ParseClientTuning(std::string_view text) {
     } else if (name == "transfer_threads") {
       ASSIGN_OR_RETURN(const int flag, ParseCount(name, value, 0, 1));
       tuning.use_transfer_threads = flag == 1;
+    } else if (name == "parity_rows") {
+      ASSIGN_OR_RETURN(tuning.max_parity_row_count, ParseCount(name, value, 1, 1 << 30));
     } else {
       return MakeError(StatusCode::kInvalidArgument, "tuning parameter \"{}\" is unknown", name);
     }

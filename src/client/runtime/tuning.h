@@ -26,6 +26,9 @@ struct ClientTuning {
   bool remember_slow_nodes = true;
   // Whether idle cores help to transfer and code one large object.
   bool use_transfer_threads = true;
+  // The rows for which a get holds parity at a time. Unset: no limit, so that decoding can fill any
+  // link. The gateway sets it to keep its --memory, see journal/bug-gateway-above-memory-limit.md.
+  std::optional<uint32_t> max_parity_row_count;
 };
 
 // Parses ClientOptions::tuning. Fails with kInvalidArgument.
