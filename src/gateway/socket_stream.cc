@@ -34,7 +34,9 @@ constexpr Duration kReadAheadIdleTimeout = 200ms;
 constexpr size_t kMaxUnblockedPipelineBytes = 16 * kKiB;
 // A pipeline that began to arrive this long ago may have blocked a proxy, whose client has closed.
 constexpr Duration kDelayedPipelineAge = 50ms;
-// Without that delay, a local proxy forwards what it has received with gaps shorter than this.
+// Input that has been unread for this long may be followed by a FIN, even after the last request.
+constexpr Duration kStalledInputAge = 200ms;
+// Without a delay, a local proxy forwards what it has received with gaps shorter than this.
 constexpr Duration kLocalPeerIdleTimeout = 5ms;
 constexpr Duration kMinReadAheadPause = 100ms;
 // Well below the nodes' fence delay, since a reserved version waits meanwhile.
@@ -117,10 +119,11 @@ void SocketStream::ContinueFinSearch() {
   const TimePoint deadline = fin_search_.start_time + kReadAheadTimeout;
   for (;;) {
     while (ReceiveAhead()) continue;
-    if (!fin_search_.may_wait || Clock::now() >= deadline ||
-        (input_.empty() && read_ahead_.GetSize() == 0))
-      break;
-    const bool is_inside_request = EndsInsideRequest();
+    const bool has_input = !input_.empty() || read_ahead_.GetSize() > 0;
+    const bool may_precede_fin =
+        has_input || (has_stalled_pipeline_ && pipeline_bytes_ > kMaxUnblockedPipelineBytes);
+    if (!fin_search_.may_wait || Clock::now() >= deadline || !may_precede_fin) break;
+    const bool is_inside_request = has_input && EndsInsideRequest();
     fin_search_.has_paused_inside_request |= is_inside_request;
     // A readable socket yields nothing at the end of the input, and without memory.
     const Duration wait = std::max<Duration>(GetReadAheadWait(is_inside_request), 0s);
@@ -264,10 +267,13 @@ Result<size_t> SocketStream::ReceiveBytes(MutableByteSpan destination,
     if (const size_t size = read_ahead_.TakeBytes(destination); size > 0) return size;
     if (!WaitForEvents(output_.empty() ? POLLIN : POLLIN | POLLOUT, timeout))
       return MakeTimeoutError();
+    // The input may have been in the socket buffer during a pause of this process.
+    const Duration input_age = GetTcpInfo(socket_).tcpi_last_data_recv * 1ms;
     if (pipeline_bytes_ == 0) {
-      // The input may have been in the socket buffer during a pause of this process.
-      pipeline_start_time_ = Clock::now() - GetTcpInfo(socket_).tcpi_last_data_recv * 1ms;
+      pipeline_start_time_ = Clock::now() - input_age;
+      has_stalled_pipeline_ = false;
     }
+    has_stalled_pipeline_ |= input_age >= kStalledInputAge;
     const ssize_t size = recv(socket_, destination.data(), destination.size(), 0);
     input_time_ = Clock::now();
     if (size > 0) {

@@ -58,8 +58,8 @@ class SocketStream final : public ByteSource {
   // Fails if the peer's FIN or RST has arrived. A proxy forwards a close as a FIN alone, so a
   // closed sending side also fails. Thread-safe.
   Status CheckInputIsOpen() const;
-  // If requests follow the current one, reads ahead until the peer stops sending. A proxy can
-  // forward a FIN only after the requests that precede it.
+  // If requests follow the current one, or its input was stalled, reads ahead until the peer stops
+  // sending. A proxy can forward a FIN only after the requests that precede it.
   void ReadAheadForFin(bool is_peer_local);
   // Waits until all output is sent and the peer's receive window has room for `size_bytes` more.
   void WaitForSendWindow(size_t size_bytes);
@@ -115,10 +115,11 @@ class SocketStream final : public ByteSource {
   MutableByteSpan input_;       // The unconsumed part of input_block_.
   ReadAheadBuffer read_ahead_;  // Follows input_.
   FinSearch fin_search_;
-  TimePoint read_ahead_time_;      // The start of fin_search_ plus the time spent in it.
-  TimePoint input_time_;           // Of the latest receive from the socket.
-  size_t pipeline_bytes_ = 0;      // Received since WaitForRequest last found no input.
-  TimePoint pipeline_start_time_;  // The first of those bytes arrived no later.
+  TimePoint read_ahead_time_;          // The start of fin_search_ plus the time spent in it.
+  TimePoint input_time_;               // Of the latest receive from the socket.
+  size_t pipeline_bytes_ = 0;          // Received since WaitForRequest last found no input.
+  TimePoint pipeline_start_time_;      // The first of those bytes arrived no later.
+  bool has_stalled_pipeline_ = false;  // Some of them waited in the socket buffer.
 };
 
 }  // namespace stripecache

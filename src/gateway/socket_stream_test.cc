@@ -62,6 +62,25 @@ TEST(SocketStreamTest, ReadAheadWaitsAfterALocalPipelineThatArrivedDuringAPause)
   EXPECT_GE(stream.GetInputIdleTime(), 200ms);
 }
 
+TEST(SocketStreamTest, ReadAheadWaitsAfterALongWriteThatArrivedDuringAPause) {
+  FileDescriptor peer;
+  FileDescriptor connection;
+  ASSERT_NO_FATAL_FAILURE(ConnectSockets(peer, connection));
+  const std::string request =
+      "*3\r\n$3\r\nSET\r\n$3\r\nkey\r\n$20000\r\n" + std::string(20000, 'x') + "\r\n";
+  ASSERT_EQ(send(peer.Get(), request.data(), request.size(), 0), std::ssize(request));
+  std::this_thread::sleep_for(400ms);
+
+  BufferBudget budget(16 * kMiB);
+  BudgetAccount account(budget);
+  SocketStream stream(connection.Get(), 60s, account);
+  ASSERT_TRUE(stream.WaitForRequest().IsOk());
+  ASSERT_TRUE(ParseRequest(stream, &account, 0s).IsOk());
+  ASSERT_EQ(stream.GetPendingInputBytes(), 0);
+  stream.ReadAheadForFin(/*is_peer_local=*/true);
+  EXPECT_GE(stream.GetInputIdleTime(), 200ms);
+}
+
 // A write has been parsed, and the tests send what follows it.
 class RemoteReadAheadTest : public testing::Test {
  protected:
