@@ -120,7 +120,7 @@ Status FormCluster(const FormClusterRequest& request, const ClientOptions& optio
   RETURN_IF_ERROR(RequireAddress(options));
   ASSIGN_OR_RETURN(AdminClient client, AdminClient::Create(options));
   RETURN_IF_ERROR(client.FormCluster(request));
-  return WriteStandardOutput(
+  return WriteConfirmation(
       fmt::format("The cluster forms once {} nodes have registered; `stripecache status --wait` "
                   "waits for it.\n",
                   request.node_count));

@@ -68,7 +68,7 @@ Status WaitUntilDrained(AdminClient& client, std::vector<std::string> node_ids,
       continue;
     }
     refusal_time.reset();
-    if (*is_complete) return WriteStandardOutput("Drained: the nodes hold no data.\n");
+    if (*is_complete) return WriteConfirmation("Drained: the nodes hold no data.\n");
     if (now < next_progress_time) continue;
     const uint64_t remaining_bytes = EstimateRemainingBytes(*observation, node_ids);
     fmt::print(stderr, "{}\n", progress.DescribeProgress(now, remaining_bytes, group_count));
@@ -89,7 +89,7 @@ Status DrainNodes(const MembershipArguments& arguments) {
   }
   RETURN_IF_ERROR(client.CallLeader(request).GetStatus());
   if (arguments.should_wait) return WaitUntilDrained(client, request.node_ids, arguments.rack);
-  return WriteStandardOutput(
+  return WriteConfirmation(
       arguments.is_cancellation
           ? "The drain is cancelled.\n"
           : "The drain has started; `stripecache status` shows its progress.\n");
@@ -109,7 +109,7 @@ Status ShutDownCluster(const MembershipArguments& arguments) {
   RETURN_IF_ERROR(RequireAddress(arguments.client_options));
   ASSIGN_OR_RETURN(AdminClient client, AdminClient::Create(arguments.client_options));
   ASSIGN_OR_RETURN(const size_t count, ShutDownNodes(client, arguments.client_options.timeout));
-  return WriteStandardOutput(fmt::format("Stopped {} nodes.\n", count));
+  return WriteConfirmation(fmt::format("Stopped {} nodes.\n", count));
 }
 
 }  // namespace

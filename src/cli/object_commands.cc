@@ -76,8 +76,7 @@ Status DeleteObjectsWithPrefix(const Client& client, const std::string& prefix) 
   // An unset shell variable must not empty the cache.
   if (prefix.empty()) return MakeError(StatusCode::kInvalidArgument, "--prefix must not be empty");
   ASSIGN_OR_RETURN(const uint64_t key_count, client.DeletePrefix(prefix));
-  return WriteStandardOutput(
-      fmt::format("deleted {} key{}\n", key_count, key_count == 1 ? "" : "s"));
+  return WriteConfirmation(fmt::format("deleted {} key{}\n", key_count, key_count == 1 ? "" : "s"));
 }
 
 Status ListObjects(const Client& client, const ObjectArguments& arguments) {

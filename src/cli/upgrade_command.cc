@@ -31,7 +31,7 @@ Status FinalizeUpgrade(const ClientOptions& options) {
   ASSIGN_OR_RETURN(const ClusterObservation observation, ObserveCluster(client));
   RETURN_IF_ERROR(ValidateControllers(observation));
   RETURN_IF_ERROR(client.CallLeader(RaiseFeatureLevelRequest()).GetStatus());
-  return WriteStandardOutput(
+  return WriteConfirmation(
       fmt::format("All features of release {} are enabled.\n", GetReleaseVersion()));
 }
 

@@ -138,4 +138,11 @@ Status WriteStandardOutput(std::string_view text) {
   return WriteAllBytes(STDOUT_FILENO, text, "standard output");
 }
 
+Status WriteConfirmation(std::string_view text) {
+  const Status status = WriteStandardOutput(text);
+  if (status.IsOk()) return {};
+  return MakeError(StatusCode::kOutcomeUnknown, "the command has had an effect, but {}",
+                   status.GetMessage());
+}
+
 }  // namespace stripecache

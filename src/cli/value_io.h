@@ -28,5 +28,8 @@ Result<InputValue> ReadInputValue(const std::string& path);
 Status WriteOutputValue(const std::string& path, MutableByteSpan bytes);
 
 Status WriteStandardOutput(std::string_view text);
+// The same after a command has taken effect. Fails with kOutcomeUnknown, since other exit codes
+// promise that nothing changed.
+Status WriteConfirmation(std::string_view text);
 
 }  // namespace stripecache

@@ -164,6 +164,16 @@ def test_full_output_device_is_not_reported_as_an_unavailable_cluster(shared_clu
     assert "No space left" in result.stderr
 
 
+def test_full_output_device_is_not_reported_as_a_delete_without_effect(shared_cluster):
+    shared_cluster.set_value("confirmed/key", b"value")
+    with open("/dev/full", "wb") as device:
+        result = shared_cluster.run_command(
+            "delete", "--prefix=confirmed/", stdout=device, expected_exit_code=4
+        )
+    assert "No space left" in result.stderr
+    shared_cluster.run_command("get", "confirmed/key", expected_exit_code=1)
+
+
 def test_missing_address_names_the_option_and_the_variable():
     message = run_stripecache("get", "key", expected_exit_code=2).stderr
     assert "--address" in message and "STRIPECACHE_ADDRESS" in message
