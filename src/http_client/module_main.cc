@@ -39,6 +39,12 @@ Result<std::string> GetResponseBody(const HttpServer& server, const httplib::Res
   }
 }
 
+// The constructor of `client` loads only the file's first certificate.
+bool LoadCertificateChain(const httplib::SSLClient& client, const std::string& path) {
+  return client.is_valid() && (path.empty() || SSL_CTX_use_certificate_chain_file(
+                                                   client.ssl_context(), path.c_str()) == 1);
+}
+
 class HttplibClient final : public HttpClient {
  public:
   Status ValidateTlsFiles(const TlsFiles& files) const override {
@@ -46,7 +52,7 @@ class HttplibClient final : public HttpClient {
       if (!path.empty()) RETURN_IF_ERROR(ReadFile(path, kMiB).GetStatus());
     }
     const httplib::SSLClient client("", 0, files.certificate_file, files.key_file);
-    if (!client.is_valid() ||
+    if (!LoadCertificateChain(client, files.certificate_file) ||
         (!files.key_file.empty() && SSL_CTX_check_private_key(client.ssl_context()) != 1)) {
       return MakeError(StatusCode::kInvalidArgument,
                        "{} and {} are not a PEM certificate and its unencrypted key",
@@ -67,6 +73,8 @@ class HttplibClient final : public HttpClient {
     }
     const TlsFiles& files = *server.tls_files;
     httplib::SSLClient client(server.host, server.port, files.certificate_file, files.key_file);
+    if (!LoadCertificateChain(client, files.certificate_file))
+      RETURN_IF_ERROR(ValidateTlsFiles(files));
     client.set_ca_cert_path(files.ca_file);
     const httplib::Result response = SendRequest(client, path, body, timeout);
     if (!response) RETURN_IF_ERROR(ValidateTlsFiles(files));

@@ -19,13 +19,14 @@ from harness import Cluster, run_stripecache, wait_until
 def certificates(tmp_path, monkeypatch):
     """Creates NAME.crt and NAME.key for several names in a new working directory."""
 
-    def create_certificate(name, authority=None, address="127.0.0.1"):
+    def create_certificate(name, authority=None, address="127.0.0.1", is_authority=False):
         command = (
             "openssl req -x509 -noenc -newkey ec -pkeyopt ec_paramgen_curve:P-256"
             f" -subj /CN={name} -out {name}.crt -keyout {name}.key"
         )
         if authority:
             command += f" -CA {authority}.crt -CAkey {authority}.key"
+        if authority and not is_authority:
             command += f" -addext subjectAltName=IP:{address} -addext basicConstraints=CA:FALSE"
         subprocess.run(command.split(), check=True)
 
@@ -36,6 +37,10 @@ def certificates(tmp_path, monkeypatch):
     create_certificate("client", "ca")
     create_certificate("other-host", "ca", "127.0.0.2")
     create_certificate("untrusted", "other-ca")
+    create_certificate("intermediate", "ca", is_authority=True)
+    create_certificate("chain", "intermediate")
+    with open("chain.crt", "a") as file:
+        file.write((tmp_path / "intermediate.crt").read_text())
 
 
 @pytest.fixture
@@ -101,6 +106,11 @@ def test_failed_authentication_is_logged(
     controller = start_controller(start_tls_etcd(server), arguments)
     wait_for_log(controller, expected_error)
     assert "leading in term" not in controller.read_log()
+
+
+def test_client_certificate_can_have_an_intermediate_authority(start_tls_etcd, start_controller):
+    arguments = make_tls_arguments(cert="chain.crt", key="chain.key")
+    wait_for_log(start_controller(start_tls_etcd(), arguments), "leading in term")
 
 
 def test_replaced_certificate_needs_no_restart(start_tls_etcd, start_controller):
