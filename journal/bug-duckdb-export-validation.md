@@ -8,6 +8,8 @@
   relation with the affected columns as text, and returns that table without storing it. So does `memoize`.
 - **Later fix:** The query of a relation with intervals gets a column that tests their hours, also inside nested types
   (`test_relation_is_refused_only_if_its_interval_overflows`).
+- **Regression:** A tester found that positions denote other columns in a join by name. That test then raised, and the table with text columns had
+  wrong values. Both now follow a projection (`test_join_by_column_name_keeps_its_columns`).
 - **Open:** A connection cannot repeat its query, and its export has wrong values, so it still raises `TypeError`.
   An interval that overflows a multiple of 125 times, from 72,000 years of hours, has the same Arrow value as a valid
   one. A connection allows no second execution that could tell them apart.

@@ -7,5 +7,6 @@
 - **Fix:** Each installed function, class and method in a key adds its own name. With `getattr`, `attrgetter` or `methodcaller`, so does each string.
   A module that is used as a value qualifies the names that it has. Any `%` can format text.
 - **Rejected:** `str` as a value is mostly an annotation or a data type. It makes the display options a condition of text results, not a part of the key.
+- **Regression:** A tester found that `numpy.abs`, whose name is `absolute`, added the working directory (`test_numpy_abs_is_shared_between_directories`).
 - **Cost:** With `getattr`, a string such as `"timestamp"` separates the results of different time zones.
 - **Test:** `alias_of_*`, `*_in_a_string` and their neighbors in `test_python_memoize_inputs.py`; `formatter_*` in `test_python_memoize_options.py`.

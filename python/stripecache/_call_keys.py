@@ -39,7 +39,13 @@ from stripecache._lru_caches import (
     read_entries,
     subtract_entries,
 )
-from stripecache._named_locks import find_named_locks, read_function_variables, select_locks
+from stripecache._named_locks import (
+    MUTEX_TYPES,
+    find_named_locks,
+    find_unused_locks,
+    read_function_variables,
+    select_locks,
+)
 from stripecache._observations import HashScope
 from stripecache._packages import (
     STANDARD_LIBRARY,
@@ -388,7 +394,13 @@ class CallHasher(ContentHasher):
             variables = (x for entry in self.user_functions for x in read_function_variables(entry))
             names = self.used_names.union(self.collect_strings())
             values += find_named_locks([*values, *self.ignored_arguments, *variables], names)
-        return sorted(set(select_locks(values)), key=id)
+        locks = set(select_locks(values))
+        if other_locks := {x for x in locks if type(x) not in MUTEX_TYPES}:
+            lock_ids = set(map(id, other_locks))
+            owners = [x for x in values if id(x) not in lock_ids]
+            name = getattr(self.called_function, "__name__", "")
+            locks -= other_locks & find_unused_locks(owners, self.user_functions, name)
+        return sorted(locks, key=id)
 
     def write_library_options(self, can_use_session: bool = True) -> None:
         """Writes those from before the call, so that a function may set the options it needs."""

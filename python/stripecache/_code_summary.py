@@ -15,6 +15,7 @@ from stripecache._definitions import (
     list_class_attributes,
     list_closure_readers,
     read_defaults,
+    resolve_forward_references,
 )
 from stripecache._guards import Guards, Reader, is_constant
 from stripecache._packages import identify_namespace, user_packages
@@ -164,6 +165,7 @@ class CodeSummary(ReferenceHasher):
         self.tokens.append(("end",))
 
     def write_class(self, cls: type) -> None:
+        resolve_forward_references(cls)
         self.user_classes.append(cls)
         self.write_elements("class", (type(cls), *self.guards.read_attribute(cls, "__bases__")))
         annotations, members = get_annotations(cls), vars(cls)

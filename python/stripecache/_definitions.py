@@ -1,5 +1,6 @@
 """Reads the parts of functions and classes that determine their behavior."""
 
+import contextlib
 import dataclasses
 import functools
 import inspect
@@ -46,6 +47,13 @@ def get_annotations(definition: Any) -> dict[str, object]:
     except NameError:  # Since Python 3.14, an annotation may contain an undefined name.
         library = import_module("annotationlib")
         return dict(library.get_annotations(definition, format=library.Format.STRING))
+
+
+def resolve_forward_references(cls: Any) -> None:
+    """Pydantic would do so at the first use of a model, and change the key during that call."""
+    if vars(cls).get("__pydantic_complete__") is False and hasattr(cls, "model_rebuild"):
+        with contextlib.suppress(Exception):  # The function gets the same one if it uses `cls`.
+            cls.model_rebuild(raise_errors=False, _parent_namespace_depth=0)
 
 
 def is_generated_by_enum(name: str, value: object) -> bool:

@@ -76,7 +76,8 @@ def export_relation(
     tests = (
         f"({format_overflow_test(f'#{index + 1}', types[index])})::tinyint" for index in indices
     )
-    table = relation.select(", ".join(["*", *tests])).to_arrow_table()
+    # In a join by name, #2 can be the second copy of the key. A projection omits that.
+    table = relation.select("*").select(", ".join(["*", *tests])).to_arrow_table()
     results = zip(indices, table.columns[len(types) :], strict=True)
     return (
         table.select(range(len(types))).rename_columns(relation.columns),

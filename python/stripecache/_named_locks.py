@@ -1,6 +1,7 @@
 """Finds the locks that code names, including those in the variables that a key ignores."""
 
 import contextlib
+import functools
 import sys
 import threading
 from collections.abc import Iterable, Iterator
@@ -13,16 +14,26 @@ from stripecache._definitions import list_closure_readers, read_defaults
 from stripecache._held_locks import unwrap_condition
 from stripecache._library_patches import is_user_module
 
-LOCK_TYPES = type(threading.Lock()), type(threading.RLock()), threading.Semaphore
-PROCESS_LOCK_TYPES = Types("multiprocessing.synchronize", "SemLock", True)
+MUTEX_TYPES = type(threading.Lock()), type(threading.RLock())
+LOCK_TYPES = *MUTEX_TYPES, threading.Semaphore
+PROCESS_LOCK_TYPES = (
+    Types("multiprocessing.synchronize", "SemLock", True),
+    Types("multiprocessing.managers", "AcquirerProxy", True),
+    Types("distributed", "Lock Semaphore"),
+)
+
+
+@functools.lru_cache(maxsize=1024)
+def is_process_lock_type(cls: type) -> bool:
+    return any(types.contains_type(cls) for types in PROCESS_LOCK_TYPES)
 
 
 def select_locks(values: Iterable[Any]) -> Iterator[Any]:
     """Yields the `values` that can exclude other threads, and the lock of each condition."""
     for value in map(unwrap_condition, values):
-        cls = type(value)
+        cls: Any = type(value)
         if issubclass(cls, LOCK_TYPES) or (
-            PROCESS_LOCK_TYPES.contains_type(cls) and threading.active_count() > 1
+            is_process_lock_type(cls) and threading.active_count() > 1
         ):
             yield value
 
@@ -65,3 +76,30 @@ def find_named_locks(roots: Iterable[object], names: set[str]) -> set[Any]:
             visited[id(value)] = value
             pending += read_named_members(value, names)
     return set(select_locks(visited.values()))
+
+
+def list_reachable_functions(entries: list[UserFunction], called_name: str) -> list[UserFunction]:
+    """A key has every method of a class. This omits those that no reachable code names."""
+    names = {called_name}
+    reachable: list[UserFunction] = []
+
+    def is_reachable(entry: UserFunction) -> bool:
+        scope, _, name = entry.function.__qualname__.rpartition(".")
+        return not scope or scope.endswith(">") or name.startswith(("__", "<")) or name in names
+
+    while len(reachable) < len(reachable := list(filter(is_reachable, entries))):
+        names.update(*(x.names.union(x.analysis.strings) for x in reachable))
+    return reachable
+
+
+def find_unused_locks(owners: list[Any], entries: list[UserFunction], called_name: str) -> set[Any]:
+    """Returns the locks that only unreachable methods load, such as a limit of pending tasks."""
+
+    def find_loaded_locks(functions: list[UserFunction]) -> set[Any]:
+        names = {name for x in functions for name in (*x.analysis.order_uses, *x.analysis.strings)}
+        variables = (x for entry in functions for x in read_function_variables(entry))
+        return find_named_locks([*owners, *variables], names)
+
+    return find_loaded_locks(entries) - find_loaded_locks(
+        list_reachable_functions(entries, called_name)
+    )

@@ -8,6 +8,7 @@ import contextvars
 import functools
 import sys
 import threading
+import time
 import weakref
 from concurrent.futures import Future, ThreadPoolExecutor, wait
 from typing import Any
@@ -15,7 +16,7 @@ from typing import Any
 from stripecache._blocking import StepRunner
 from stripecache._conversions import Types
 from stripecache._fork_guard import get_conversion_lock
-from stripecache._thread_stacks import get_stack_modules
+from stripecache._thread_stacks import get_called_method, get_stack_modules
 
 DUCKDB_TYPES = Types("duckdb", "DuckDBPyConnection DuckDBPyRelation")
 RELATION_TYPES = Types("duckdb", "DuckDBPyRelation")
@@ -95,7 +96,7 @@ def fetch_computed_result(value: Any) -> Any:
             f"#{index + 1}" + ("::VARCHAR" if index in error.changed_indices else "")
             for index in range(len(error.column_names))
         )
-        table = fetch_query_result(value.select(", ".join(expressions)))
+        table = fetch_query_result(value.select("*").select(", ".join(expressions)))
         raise UnstorableResultError(
             f"{error}. The caller gets such columns as text",
             table.rename_columns(error.column_names),
@@ -129,10 +130,21 @@ def start_fetch(value: object) -> Future[object]:
     executor = ThreadPoolExecutor(1, "stripecache")
     thread_id = executor.submit(threading.get_ident).result()
     future = executor.submit(contextvars.copy_context().run, fetch_query_result, value)
-    executor.shutdown(wait=False)
+    try:
+        wait_for_reader(future, thread_id)
+    finally:
+        executor.shutdown(wait=False)
+    return future
+
+
+def wait_for_reader(future: Future[object], thread_id: int) -> None:
+    """Returns when `future` is done, or when its thread may be waiting for the caller."""
+    clock_id, cpu_time_ns = time.pthread_getcpuclockid(thread_id), None
     while wait([future], READER_CHECK_INTERVAL_SECONDS).not_done:
         # Queues, events and futures wait in `threading`. DuckDB does so only to read a file.
         packages = [name.partition(".")[0] for name in get_stack_modules(thread_id)]
-        if packages[:1] == ["threading"] and "fsspec" not in packages:
-            break
-    return future
+        previous_time_ns, cpu_time_ns = cpu_time_ns, time.clock_gettime_ns(clock_id)
+        # SimpleQueue.get has no frame. Unlike dict.get, it can last for an interval.
+        is_in_queue = cpu_time_ns == previous_time_ns and get_called_method(thread_id) == "get"
+        if (packages[:1] == ["threading"] or is_in_queue) and "fsspec" not in packages:
+            return

@@ -130,7 +130,8 @@ class ReferenceHasher(DataHasher, abc.ABC):
         if f"{module}.{name}" in DYNAMIC_LOOKUPS:
             raise UnhashableError("it gives access to any variable or module")
         super().write_export(package, module, name)
-        self.record_original_name(name.rpartition(".")[2])
+        if (module, name) != ("numpy", "absolute"):  # numpy.abs is unrelated to Path.absolute.
+            self.record_original_name(name.rpartition(".")[2])
         top_name = module.partition(".")[0].lstrip("_")
         self.used_names.update((f"{top_name}.", f"{module}.", f"{top_name}.{name}"))
         # DuckDB's classes have capitalized names, and connect opens another connection.

@@ -3,7 +3,6 @@
 import fnmatch
 import os
 import re
-from collections.abc import Iterator
 from typing import Any
 
 from stripecache._content_hash import ContentHasher
@@ -16,31 +15,38 @@ FILE_ACCESS_PATTERN = re.compile(
     r"|exists|get(size|[acm]time)|is_?(dir|file)|l?stat"
 )
 QUOTED_TEXT_PATTERN = re.compile(r"""['"]([^'"]+)""")
-PLACEHOLDER_PATTERN = re.compile(r"\{[^{}]*\}|%\d*[A-Za-z]")
-WILDCARD_PATTERN = re.compile(r"(?=.*\w)(?=.*[*?[])\S{1,255}")
+PLACEHOLDER_PATTERN = re.compile(r"\{[^{}]*\}|\[[^][]*\]|%\d*[A-Za-z]")
+WILDCARD_PATTERN = re.compile(r"(?=.*[^\W_])(?=.*[*?])\S{1,255}")
 # The literal parts of an f-string such as f"day={day}" or f"{day}.csv".
 PREFIX_PATTERN = re.compile(r"[^\W_]\S*[-.=_]")
 SUFFIX_PATTERN = re.compile(r"[-._]\S*[^\W_]")
+ROOT_PATTERN = re.compile(r"\w+://|~/|/[^/]+")
 PLAN_SOURCE_PATTERN = re.compile(rb"sources..Paths([^/]{0,300})", re.DOTALL)
 
 
-def list_first_components(strings: list[str]) -> Iterator[str]:
-    """Takes each string, and each quoted part of a query, for a path."""
-    for string in set(strings):
-        for path in string, *QUOTED_TEXT_PATTERN.findall(string):
-            component, separator, _ = path.partition("/")
-            yield os.pardir if separator and component in (".", "*", "**") else component
+def has_absolute_path(paths: set[str]) -> bool:
+    """The end of an f-string, as in f"{day}/part.csv", can also start with a slash."""
+    roots = {match[0] for match in map(ROOT_PATTERN.match, paths) if match}
+    return any(not root.startswith("/") or os.path.isdir(root) for root in roots)
 
 
 def can_name_entry(strings: list[str], entries: list[str]) -> bool:
-    components = set(list_first_components(strings))
+    """Takes each string, and each quoted part of a query, for a path."""
+    paths = {x for string in set(strings) for x in (string, *QUOTED_TEXT_PATTERN.findall(string))}
+    components = {path.partition("/")[0] for path in paths}
+    if any(x.startswith("./") for x in paths) or not components.isdisjoint([os.pardir, *entries]):
+        return True
+    patterns = {PLACEHOLDER_PATTERN.sub("*", x) for x in components}
+    patterns = set(filter(WILDCARD_PATTERN.fullmatch, patterns))
+    if has_absolute_path(paths):  # Then f"{root}/{day}.csv" is more likely than f"{day}.csv".
+        patterns = {x for x in patterns if not x.startswith("*")}
+    elif any(x.startswith(("*/", "**/")) for x in paths):
+        return True
+    else:
+        patterns.update("*" + x for x in components if SUFFIX_PATTERN.fullmatch(x))
     prefixes = tuple(filter(PREFIX_PATTERN.fullmatch, components))
-    suffixes = tuple(filter(SUFFIX_PATTERN.fullmatch, components))
-    patterns = (PLACEHOLDER_PATTERN.sub("*", x) for x in components)
-    return (
-        not components.isdisjoint([os.pardir, *entries])
-        or any(x.startswith(prefixes) or x.endswith(suffixes) for x in entries)
-        or any(fnmatch.filter(entries, x) for x in patterns if WILDCARD_PATTERN.fullmatch(x))
+    return any(x.startswith(prefixes) for x in entries) or any(
+        fnmatch.filter(entries, x) for x in patterns
     )
 
 

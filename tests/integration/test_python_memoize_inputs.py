@@ -432,6 +432,12 @@ STORED_CASES = {
         "array = numpy.zeros(1, numpy.dtype('i4', metadata={'scale': VALUE}))",
         "array.dtype.metadata",
     ),
+    "forward_reference_of_a_pydantic_model": (
+        "pydantic",
+        "class Order(pydantic.BaseModel): item: 'Item'\n"
+        "class Item(pydantic.BaseModel): rate: int = VALUE",
+        "Order(item={})",
+    ),
     "fold_of_a_timestamp": (
         "pandas",
         "time = pandas.Timestamp(year=2025, month=1, day=1, fold=VALUE - 1)",
@@ -893,6 +899,7 @@ cache.memoize(ignore={ignore})(run_query).get_key(database if {"argument" in ign
         "threading.Condition(threading.Lock())",
         "multiprocessing.Lock()",
         "multiprocessing.Condition()",
+        "multiprocessing.get_context('spawn').Manager().Lock()",
     ],
 )
 def test_key_waits_for_other_kinds_of_lock_unless_its_caller_holds_them(
@@ -1235,6 +1242,8 @@ def test_relative_path_is_shared_only_in_one_directory(run_job, modules, stateme
     [
         "{'data': 'rates.csv'}",
         "os.path.getsize(ROOT + '/1/rates.csv'), 'a.b'.split('.'), '*'",
+        "os.path.getsize(f'{ROOT}/1/data/{DAY}.csv')",
+        "os.path.exists(ROOT), '**/day*.csv', '[a-z]*', '{}_{}'",
         "len([*importlib.metadata.distributions(name='data')])",
     ],
 )
@@ -1261,6 +1270,47 @@ KEY = cache.memoize(lambda: getpagesize()).get_key()"""
     case = "importlib, pathlib, resource", statements, "KEY"
     other, first, repeated = (run_job(*case, value, False)[0] for value in (1, 2, 2))
     assert other != first == repeated
+
+
+def test_numpy_abs_is_shared_between_directories(run_job):
+    require_modules("numpy")
+    case = "numpy", CHANGE_DIRECTORY, "numpy.abs(-1)"
+    assert run_job(*case, 1) == run_job(*case, 2)
+
+
+@pytest.mark.parametrize("expression, is_equal", [("None", True), ("self.reserve_task", False)])
+def test_key_waits_only_for_a_semaphore_that_the_method_can_use(run_job, expression, is_equal):
+    require_modules("duckdb")
+    statements = f"""
+stripecache._duckdb_state.LOCK_TIMEOUT_SECONDS = 0.1
+class Backfill:
+    def __init__(self): self.pending_tasks = threading.Semaphore()
+    def reserve_task(self): self.pending_tasks.acquire()
+    @cache.memoize
+    def count_rows(self): return {expression}, duckdb.sql('select 1').fetchall()
+backfill = Backfill()
+key = backfill.count_rows.get_key()
+backfill.reserve_task()
+IS_EQUAL = backfill.count_rows.get_key() == key"""
+    assert run_job("duckdb, threading", statements, "IS_EQUAL", 1)[0] == f"{is_equal}\n"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the key does not acquire file locks")
+def test_key_keeps_a_duckdb_result_that_a_file_lock_guards(run_job):
+    require_modules("duckdb")
+    statements = """
+@cache.memoize
+def run_query():
+    with open('lock', 'w') as file:
+        fcntl.flock(file, fcntl.LOCK_EX)
+        return duckdb.execute(b'select 1'.decode()).fetchall()
+with concurrent.futures.ThreadPoolExecutor(1) as pool, open('lock', 'w') as file:
+    fcntl.flock(file, fcntl.LOCK_EX)
+    duckdb.execute('select 2')
+    concurrent.futures.wait([pool.submit(run_query.get_key)], timeout=120)
+    try: ROWS = duckdb.fetchall()
+    except duckdb.Error: ROWS = None"""
+    assert run_job("concurrent.futures, duckdb, fcntl", statements, "ROWS", 1)[0] == "[(2,)]\n"
 
 
 def test_name_of_the_program_is_no_condition(run_job):

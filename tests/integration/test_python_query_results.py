@@ -162,15 +162,26 @@ def test_event_loop_can_feed_a_reader(cache, async_cache, monkeypatch, method, h
     assert cache.get_object(key).to_pydict() == {"a": [1]}
 
 
-@pytest.mark.xfail(strict=True, raises=queue.Empty, reason="DuckDB also waits in C code")
-def test_event_loop_can_feed_a_reader_that_waits_in_c_code(async_cache, monkeypatch):
+@pytest.mark.parametrize(
+    "make_source",
+    [
+        pytest.param(lambda batches: (batches.get(timeout=60) for _ in range(1)), id="generator"),
+        pytest.param(
+            lambda batches: map(batches.get, [True], [1]),
+            id="builtin_iterator",
+            marks=pytest.mark.xfail(
+                strict=True, raises=queue.Empty, reason="DuckDB also waits in C code"
+            ),
+        ),
+    ],
+)
+def test_event_loop_can_feed_a_reader_that_waits_in_c_code(async_cache, monkeypatch, make_source):
     monkeypatch.setattr(_query_results, "READER_CHECK_INTERVAL_SECONDS", 0.02)
     batch, batches = pa.record_batch({"a": [1]}), queue.SimpleQueue()
 
     async def store_reader():
         asyncio.get_running_loop().call_soon(batches.put, batch)
-        source = (batches.get(timeout=1) for _ in range(1))
-        reader = pa.RecordBatchReader.from_batches(batch.schema, source)
+        reader = pa.RecordBatchReader.from_batches(batch.schema, make_source(batches))
         await async_cache.set_object("fed/simple_queue", reader)
         return await async_cache.get_object("fed/simple_queue")
 
@@ -253,6 +264,16 @@ def test_relation_is_refused_only_if_its_interval_overflows(cache, template):
         cache.set_object("overflow/relation", make_relation(-640511948))
     cache.set_object("overflow/relation", make_relation(2562047))
     assert cache.get_object("overflow/relation") == make_relation(2562047).to_arrow_table()
+
+
+@pytest.mark.parametrize(
+    "expression, expected", [("to_days(1)", (0, 1, 0)), ("'12:00:00+05'::timetz", "12:00:00+05")]
+)
+def test_join_by_column_name_keeps_its_columns(cache, expression, expected):
+    connection = duckdb.connect()
+    users, visits = connection.sql("select 1 id"), connection.sql(f"select 1 id, {expression} a")
+    table = cache.get_or_compute(f"join/{expression}", lambda: users.join(visits, "id").order("id"))
+    assert table.to_pylist() == [{"id": 1, "a": expected}]
 
 
 def test_relation_is_validated_with_the_current_columns_of_its_table(cache):
