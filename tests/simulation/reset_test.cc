@@ -96,6 +96,21 @@ TEST_F(ResetTest, DeclarationWaitsForTheWitnessOfAMemberThatRestartsDuringThePol
   ExpectValueAfterResume("v1");
 }
 
+// A node answers at the declared member's address, so no reset waits for that member to resume.
+TEST_F(ResetTest, DeclarationOfALostStateFileWaitsForAMemberThatRestartsDuringThePoll) {
+  StartCluster(/*slot_count=*/4, /*node_count=*/4);
+  members[2]->process->Pause();
+  members[3]->Crash();
+  cluster->RestartController(cluster->GetControllers()[0]);
+  GetNetwork().RunFor(10s);
+  CallController(DeclareDeadRequest{{members[3]->id}});
+  members[3]->state_file.contents.clear();
+  cluster->RestartNode(*members[3]);
+  GetNetwork().RunFor(1s);
+  cluster->RestartNode(*members[2]);
+  ExpectValueAfterResume("v1");
+}
+
 TEST_F(ResetTest, InheritedChangeCompletesWithoutItsDeadMembers) {
   StartCluster(/*slot_count=*/4, /*node_count=*/5);
   AddRule<ReadStateRequest>(kDrop);

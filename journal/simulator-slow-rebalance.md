@@ -1,0 +1,9 @@
+# A rebalance exceeded the simulator's limit
+
+**Found by** a long simulator run: seed 50028177 at `47f1d8b` failed with `no_convergence`, because slots moved for over 5 minutes after the faults.
+
+**Analysis.** The cache was 100% full, with four groups on nine nodes. The rebalance took three rounds of changes, and each waited about 100 s for
+repair to release a chunk source. In a temporary build without the limit, the last source was released after 308 s, no slot moved
+again, and the seed passed. No call failed and no object was lost.
+
+**Decision.** The limit stays, and so does the pace of a rebalance. Such a seed can therefore recur: this was one in over 28,000.
