@@ -85,7 +85,8 @@ void CallWaiter::RunCall(const std::function<Call()>& start,
     } while (get_remaining_time() > 0s);
     if (is_cancelled || !is_interrupted) continue;
     ReleaseLoop(1);
-    is_cancelled = is_interrupted();
+    CaptureException([&] { is_cancelled = is_interrupted(); });
+    is_cancelled |= exception_ != nullptr;
     ClaimLoop();
     if (is_cancelled) call.Cancel();
   }

@@ -27,5 +27,19 @@ TEST(CallWaiterTest, ExceptionOfAStepEndsTheCallBeforeItPropagates) {
   EXPECT_TRUE(is_done);
 }
 
+TEST(CallWaiterTest, ExceptionOfTheInterruptionCheckFollowsTheEndOfTheCall) {
+  CallWaiter waiter([] {});
+  bool is_done = false;
+  const auto start_call = [&] {
+    return Call([&] {
+      is_done = true;
+      waiter.MarkDone();
+    });
+  };
+  const auto is_interrupted = []() -> bool { throw std::runtime_error("failed"); };
+  EXPECT_THROW(waiter.RunCall(start_call, is_interrupted), std::runtime_error);
+  EXPECT_TRUE(is_done);
+}
+
 }  // namespace
 }  // namespace stripecache
