@@ -13,6 +13,10 @@ buffer and up to 32 MiB, and 8 of 24 pipelines through socat still overrode. Rea
 0.5 s, and is no proof: RESP has no acknowledgement from end to end. A close behind more input stays undetected,
 as the expected failure in `test_gateway_abandoned_writes.py` shows.
 
+**Why that stays:** A gateway that buffers b bytes gets the same b bytes from a live client's longer pipeline and from a proxy whose client has closed.
+It sees more only after it has executed or refused a command. Executing can override a later write, and refusing fails
+[live pipelines](bug-gateway-shared-read-ahead.md).
+
 **Cost:** Senders that close their sending side before the reply, such as `nc -N`, get `REFUSED`. Long
 pipelines are copied once more.
 

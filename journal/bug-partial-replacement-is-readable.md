@@ -7,8 +7,9 @@
 - **Why the file system cannot fix it:** PyArrow makes no call after a partition's last file, or at the end of
   `write_dataset`. So a complete write of two files and a killed write of ten can make the same calls. A state that raises
   after the second would also raise after the first.
-- **Not built:** A wrapper around `write_dataset` would know the end, but replaces a function of PyArrow, and misses
-  callers that have imported it already. A finalizer of the call's frame also runs after a failure, and cannot raise.
+- **Failed attempt:** A wrapper around PyArrow's internal `_filesystemdataset_write` learned the end, and kept a lost file in the dataset from the first set until then.
+  Readers of an untouched partition then raised during a successful write. For a new dataset, a concurrent reader raised and deleted it, as the manual advises,
+  so the successful writer left 9 of its 12 rows readable. Without the wrapper, that reader got 3 rows, and all 12 were stored.
 - **Test:** `test_replacement_that_fails_after_its_first_file_raises_or_keeps_the_old_rows` in
   `test_python_filesystem_writes.py`, expected to fail.
 
