@@ -8,5 +8,6 @@
 - **Rejected:** Counting the directory for every reader. Processes in different directories would replace each other's results for absolute paths and URLs.
 - **Regression:** A tester found that `f"{ROOT}/{day}.csv"`, patterns and templates matched local files. A suffix or a leading wildcard
   now counts only if the key has no absolute path or URL.
+- **Later finds:** The path `.`, paths in query files, and the readers of an ignored connection count too.
 - **Cost:** A column name that equals an entry also adds the condition. A computation that can access files lists the working directory.
 - **Test:** `test_relative_path_is_shared_only_in_one_directory`, `test_call_without_a_relative_path_is_shared_between_directories`.

@@ -127,6 +127,9 @@ class Guards:
             parts = *keys, *(self.read_item(value, key) for key in keys)
         elif issubclass(type(value), enum.Enum):
             names = [x for x in self.watch_keys(vars(value)) if not is_enum_internal(x)]
+            members = (x for cls in type(value).__mro__ for x in list(vars(cls).values()))
+            if any(x[0] == "_" for x in names) or functools.cached_property in map(type, members):
+                return False  # Such attributes can be initialized lazily.
             parts = (self.read_attribute(value, x) for x in ("_name_", "_value_", *names))
         elif type(value) in (dataclasses.Field, vars(dataclasses)["_DataclassParams"]):
             parts = (self.read_attribute(value, name) for name in value.__slots__)

@@ -19,6 +19,7 @@ from stripecache._errors import WaitTimeoutError
 from stripecache._global_generators import NUMPY_GENERATOR
 from stripecache._held_locks import is_held_by_caller
 from stripecache._object_calls import encode_typed_value, is_small_scalar
+from stripecache._observations import enclosing_calls
 from stripecache._query_results import (
     UnstorableResultError,
     await_computed_result,
@@ -53,8 +54,9 @@ def holds_referenced_lock(hasher: CallHasher) -> bool:
     return can_have_lock and any(map(is_held_by_caller, hasher.list_locks()))
 
 
-def is_computed_in_this_process(hasher: CallHasher) -> bool:
-    return hasher.get_digest() in (x.hasher.get_digest() for x in observers_by_id.copy().values())
+def holds_lock_of_another_call() -> bool:
+    observers = set(observers_by_id.copy().values()).difference(enclosing_calls.get())
+    return any(holds_referenced_lock(observer.hasher) for observer in observers)
 
 
 class MemoizedCalls(CallKeys):
@@ -174,7 +176,7 @@ class MemoizedCalls(CallKeys):
     async def read_or_compute_under_lock(
         self, key: str, compute: Callable[[], object], conditions: ResultConditions
     ) -> object:
-        """Does not wait for another thread's lease, because that thread may wait for the lock."""
+        """Does not wait for a lease while another thread's computation may wait for the lock."""
         options, interval_ns = copy.copy(self.options), FIRST_DEADLOCK_CHECK_NS
         remaining_ns = math.inf if options.wait_timeout_ns is None else options.wait_timeout_ns
         while True:
@@ -184,7 +186,7 @@ class MemoizedCalls(CallKeys):
             except WaitTimeoutError:
                 if conditions.has_started_call:
                     raise
-                if is_computed_in_this_process(conditions.hasher):
+                if holds_lock_of_another_call():
                     break
                 if (remaining_ns := remaining_ns - interval_ns) <= 0:
                     raise

@@ -104,7 +104,9 @@ def find_inputs(hasher: CallHasher, observations: Observations) -> set[str]:
     inputs = observations.inputs.copy()
     if any(value is sys.argv for _, value in hasher.visited.values()):
         inputs -= {ARGUMENTS_NAME, PROGRAM_NAME}
-    if DIRECTORY_NAME not in inputs | hasher.scope.ignored_names and can_read_relative_path(hasher):
+    if DIRECTORY_NAME not in inputs | hasher.scope.ignored_names and can_read_relative_path(
+        hasher, observations.opened_paths
+    ):
         inputs.add(DIRECTORY_NAME)
     # A library's own variables, such as its thread count, differ between hosts.
     strings = set(hasher.collect_strings()) - {ALL_NAMES}

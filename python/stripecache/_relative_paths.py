@@ -6,11 +6,12 @@ import re
 from typing import Any
 
 from stripecache._content_hash import ContentHasher
+from stripecache._query_files import read_query_files
 
 # Matches the used_names of code that can pass a path to native code.
 FILE_ACCESS_PATTERN = re.compile(
     r"\w+\.((load|open|read|scan)_\w+|imread)|(?!io\.)\w+\.open|sqlite3\.connect"
-    r"|(fsspec|h5py|netCDF4|tables|zarr)\.|from_zarr|HDFStore"
+    r"|(fsspec|h5py|netCDF4|tables|zarr)\.|from_zarr|HDFStore|(from|read)_(csv|json|parquet)\w*"
     r"|pyarrow\.(_?(dataset|fs|orc|parquet)\..*|input_stream|memory_map|OSFile)"
     r"|exists|get(size|[acm]time)|is_?(dir|file)|l?stat"
 )
@@ -40,7 +41,7 @@ def can_name_entry(strings: list[str], entries: list[str]) -> bool:
     patterns = set(filter(WILDCARD_PATTERN.fullmatch, patterns))
     if has_absolute_path(paths):  # Then f"{root}/{day}.csv" is more likely than f"{day}.csv".
         patterns = {x for x in patterns if not x.startswith("*")}
-    elif any(x.startswith(("*/", "**/")) for x in paths):
+    elif os.curdir in paths or any(x.startswith(("*/", "**/")) for x in paths):
         return True
     else:
         patterns.update("*" + x for x in components if SUFFIX_PATTERN.fullmatch(x))
@@ -60,7 +61,7 @@ def can_scan_entry(polars_plan: Any, entries: list[str]) -> bool:
     )
 
 
-def can_read_relative_path(hasher: ContentHasher) -> bool:
+def can_read_relative_path(hasher: ContentHasher, opened_paths: set[str]) -> bool:
     """Returns whether the code can access files, and names an entry of the working directory."""
     accesses_files = hasher.query_text or any(map(FILE_ACCESS_PATTERN.fullmatch, hasher.used_names))
     if not accesses_files and not hasher.polars_plans:
@@ -69,6 +70,7 @@ def can_read_relative_path(hasher: ContentHasher) -> bool:
         entries = os.listdir(os.getcwd())
     except OSError:
         return False
-    if accesses_files and can_name_entry(hasher.collect_strings(), entries):
+    strings = [*hasher.collect_strings(), *read_query_files(hasher.query_text, opened_paths)]
+    if accesses_files and can_name_entry(strings, entries):
         return True
     return any(can_scan_entry(plan, entries) for plan in hasher.polars_plans)

@@ -5,11 +5,9 @@ In the key, they would prevent sharing for the many calls that do not depend on 
 
 import base64
 import contextlib
-import os
 import re
 import sys
 import urllib.parse
-from collections.abc import Iterable, Iterator
 from itertools import chain
 from typing import Any
 
@@ -39,6 +37,7 @@ from stripecache._observed_inputs import (
     widen_environment,
 )
 from stripecache._packages import identify_module
+from stripecache._query_files import read_query_files
 from stripecache._worker_checks import WorkerObserver
 from stripecache._worker_state import make_worker_check
 
@@ -51,7 +50,6 @@ TEXT_NAMES = frozenset(
 FORMATTED_DATA_PATTERN = re.compile(r"[\[\n]")
 ARROW_LOOKUP_NAMES = frozenset({"_call", "call_function", "call_tabular_function", "get_function"})
 DISPLAY_PREFIX, INPUTS_PREFIX = "d-", "i-"
-MAX_QUERY_FILE_SIZE = 256 * 1024
 MAX_CONTENT_TYPE_LENGTH = 128
 MAX_CONDITIONS_LENGTH = MAX_CONTENT_TYPE_LENGTH - len(CONDITIONS_PARAMETER + max(FORMATS, key=len))
 
@@ -80,18 +78,6 @@ def has_formatted_data(result: object) -> bool:
         elif identify_module(type(value).__module__) is None:
             values.append(getattr(value, "__dict__", 0))
     return False
-
-
-def read_query_files(paths: Iterable[str]) -> Iterator[str]:
-    """Yields the content of each small text file that is no Python module."""
-    for path in paths:
-        if path.endswith((".py", ".pyc")) or not os.path.isfile(path):
-            continue
-        with contextlib.suppress(OSError):
-            if 0 < os.path.getsize(path) <= MAX_QUERY_FILE_SIZE:
-                with open(path, "rb") as file:
-                    if b"\0" not in file.peek():
-                        yield file.read().decode("latin-1")
 
 
 def format_digest(digest: bytes) -> str:
@@ -138,9 +124,8 @@ class ResultConditions(ResultLabels):
         hasher = self.hasher
         if DEFAULT_SESSION_USE not in hasher.used_names or GENERATOR_NAME in hasher.ignored_names:
             return None
-        is_text_known = hasher.query_text and hasher.query_text.is_known
-        paths = () if is_text_known else self.observer.observations.opened_paths.copy()
-        texts = chain(hasher.collect_strings(), read_query_files(paths))
+        paths = self.observer.observations.opened_paths
+        texts = chain(hasher.collect_strings(), read_query_files(hasher.query_text, paths))
         if not any(map(DRAW_PATTERN.search, texts)):
             return None
         return (

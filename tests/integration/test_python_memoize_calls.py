@@ -369,6 +369,22 @@ def test_owner_of_an_rlock_does_not_wait_for_a_computation_that_needs_it(cache, 
     assert future.result() == cache.get_object(load_table.get_key(1)) == 1
 
 
+def test_owner_of_an_rlock_does_not_wait_while_it_blocks_another_key(cache):
+    lock, has_started = threading.RLock(), threading.Semaphore(0)
+
+    def load_table(day):
+        has_started.release()
+        with lock:
+            return day
+
+    memoized = cache.memoize(ignore=["has_started"], wait_timeout=30)(load_table)
+    with ThreadPoolExecutor(2) as pool, lock:
+        pool.submit(memoized, 1)
+        # This stands for another process, which waits for the result of day 1.
+        pool.submit(cache.get_or_compute, memoized.get_key(2), lambda: load_table(2))
+        assert all(has_started.acquire(timeout=60) for _ in range(2)) and memoized(2) == 2
+
+
 def test_owner_of_an_rlock_waits_for_another_holder_of_the_lease(cache):
     lock, has_started, can_finish = threading.RLock(), threading.Event(), threading.Event()
     load_table = cache.memoize(wait_timeout=1.5)(lambda: bool(lock))

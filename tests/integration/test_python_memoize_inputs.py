@@ -342,6 +342,13 @@ STORED_CASES = {
         "class Penalty(enum.Enum):\n RIDGE = 1\n lambda_ = property(lambda _: VALUE)",
         "Penalty.RIDGE.lambda_",
     ),
+    "enum_member_with_lazy_attributes": (
+        "enum, functools",
+        "class Plan(enum.Enum):\n BASIC = 1\n def __init__(self, _): self._rate = None\n"
+        " def get_rate(self): self._rate = self._rate or VALUE; return self._rate\n"
+        " _table = functools.cached_property(lambda _: [1])",
+        "Plan(1).get_rate(), Plan(1)._table",
+    ),
     "enum_constant": (
         "enum",
         "class Plan(enum.Enum):\n __rates__ = [VALUE]\n BASIC = 1",
@@ -1225,6 +1232,19 @@ DAY = 7
         ("pyarrow.csv", "", "pyarrow.csv.read_csv(os.path.join('data', '7.csv'))"),
         ("duckdb", "", "duckdb.connect().sql(\"from 'rate*.csv'\").fetchall()"),
         ("fsspec", "", "fsspec.open('rates.csv').open().read()"),
+        (
+            "duckdb",
+            "QUERY = os.path.abspath('../query')\n"
+            "print(\"from 'rates.csv'\", file=open(QUERY, 'w'))",
+            "duckdb.connect().sql(open(QUERY).read()).fetchall()",
+        ),
+        ("pyarrow.dataset", "", "pyarrow.dataset.dataset('.', format='csv').files"),
+        (
+            "duckdb",
+            "connection = duckdb.connect()\n@cache.memoize(ignore=['connection'])\n"
+            "def read_rates(): return connection.read_csv('rates.csv').fetchall()",
+            "read_rates()",
+        ),
         ("glob", "", "glob.glob('*/*.txt')"),
         ("os", "", "sorted(os.listdir())"),
         ("os", "", "os.path.getsize('rates.csv')"),
