@@ -27,10 +27,11 @@ Result<uint64_t> BufferBudget::WaitForFreeBytes(std::unique_lock<std::mutex>& lo
                                                 Duration timeout) {
   const uint64_t sequence_number = next_sequence_number_++;
   const auto waiter = waiters_.insert(waiters_.end(), {account, sequence_number, size_bytes});
-  const TimePoint deadline = Clock::now() + timeout;
+  TimePoint now = Clock::now();
+  TimePoint deadline = now + timeout;
   const auto can_allocate = [&] { return CanAllocate(*waiter, timeout > 0s); };
   bool has_waited = false;
-  while (!can_allocate() && size_bytes <= limit_bytes_ && Clock::now() < deadline) {
+  while (!can_allocate() && size_bytes <= limit_bytes_ && now < deadline) {
     has_waited = true;
     lock.unlock();
     const bool may_release_memory = account.on_wait_ && account.on_wait_();
@@ -38,9 +39,15 @@ Result<uint64_t> BufferBudget::WaitForFreeBytes(std::unique_lock<std::mutex>& lo
     waiter->may_release_memory = may_release_memory;
     if (can_allocate() || (account.held_bytes_ > 0 && IsDeadlocked(account))) break;
     state_changed_.wait_until(lock, std::min(deadline, Clock::now() + kWaitCallbackInterval));
+    now = Clock::now();
+    if (std::exchange(waiter->has_queue_advanced, false)) deadline = now + timeout;
   }
   const bool is_free = can_allocate();
-  waiters_.erase(waiter);
+  const auto next_waiter = waiters_.erase(waiter);
+  if (is_free) {
+    for (auto later = next_waiter; later != waiters_.end(); ++later)
+      later->has_queue_advanced = true;
+  }
   if (has_waited) state_changed_.notify_all();
   if (is_free) return sequence_number;
   return MakeError(StatusCode::kOverloaded,

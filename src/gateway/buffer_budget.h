@@ -47,6 +47,7 @@ class BufferBudget {
     const uint64_t size_bytes;
     uint64_t passed_bytes = 0;  // Of the live allocations with higher sequence numbers.
     bool may_release_memory = true;
+    bool has_queue_advanced = false;  // An earlier waiter has got its memory since the last check.
   };
 
   // Returns the sequence number of the allocation.
@@ -81,9 +82,10 @@ class BudgetAccount {
   // wait before any other.
   void SetFallback(bool has_fallback) { has_fallback_ = has_fallback; }
 
-  // Waits until other buffers are released. Fails with kOverloaded after `timeout`, and at once if
-  // waiting cannot help. It also waits until `working_bytes` more are free, so the buffer that was
-  // allocated last can always get its ReserveWorkingMemory.
+  // Waits until other buffers are released. Fails with kOverloaded after `timeout`, which restarts
+  // whenever an earlier waiter gets its memory, and at once if waiting cannot help. It also waits
+  // until `working_bytes` more are free, so the buffer that was allocated last can always get its
+  // ReserveWorkingMemory.
   Result<Buffer> AllocateBuffer(uint64_t size_bytes, uint64_t working_bytes, Duration timeout);
   // Counts the client's own buffers for a call, while the result exists.
   Result<std::shared_ptr<void>> ReserveWorkingMemory(uint64_t size_bytes, Duration timeout);

@@ -50,6 +50,18 @@ TEST_F(BufferBudgetTest, LaterAllocationsUseOnlyTheMemoryThatAWaiterLeaves) {
   EXPECT_TRUE(large.get().IsOk());
 }
 
+TEST_F(BufferBudgetTest, TimeoutRestartsWhenAnEarlierWaiterGetsItsMemory) {
+  std::shared_ptr<void> held = *first_.ReserveWorkingMemory(100, 0s);
+  auto earlier = StartWaiter(second_, 100);
+  third_.SetWaitCallback([&] {
+    std::this_thread::sleep_for(2ms);
+    held = nullptr;
+    if (earlier.valid()) held = *earlier.get();
+    return false;
+  });
+  EXPECT_TRUE(third_.ReserveWorkingMemory(100, 1ms).IsOk());
+}
+
 TEST_F(BufferBudgetTest, AccountWhoseMemoryAWaiterNeedsPassesIt) {
   std::shared_ptr<void> held = *first_.ReserveWorkingMemory(30, 0s);
   auto large = StartWaiter(second_, 80);
