@@ -18,6 +18,10 @@ That rule now also covers every controller with a state file, since nothing tell
 the tester's script had 12 of 12 stale gets before, and 12 `unavailable` after. The registry also forgot dead nodes after an hour, which ended the wait;
 it now keeps them while it withholds a confirmation.
 
+A tester of that change found two more cases. Replacements that reused the members' ids were superseded when those returned, and no longer counted: 12 of 12 gets were stale.
+A node that an earlier incarnation supersedes now counts, and stays in the registry. And seven nodes that had drained after SIGTERM blocked a restart of the others,
+which was a regression. They are now exempt like other drained nodes, the store lists them, and `status` names the nodes that cause a wait.
+
 **A past outage of etcd.** A fourth tester found that one gap of 20 s put the election in doubt for the rest of the term. The leader now checks and saves the store
 after a gap. A rival must save a reset on declarations before it starts one, so without a rival's state, `dead` nodes are exempt again, as after a restart.
 
@@ -29,5 +33,5 @@ waits for silent nodes for the same reason, since a restored backup reads like a
 
 A former leader's state is also an old store, and has [its open cases](bug-old-store-confirms-declared-nodes.md).
 
-**Tests.** In `ResumptionTest`: `LeaderThatMayHaveHadARival*`, `SlowLeader*`, `FormerLeader*`, `RemovalTimeoutOfDeadNodesConfirmsNoNode`, `ReelectedLeader*` and
+**Tests.** In `ResumptionTest`: `LeaderThatMayHaveHadARival*`, `SlowLeader*`, `NodesThatDrainedAfterSigterm*`, `FormerLeader*`, `RemovalTimeoutOfDeadNodesConfirmsNoNode`, `ReelectedLeader*` and
 `DeadNodesDelayNoConfirmationOnceTheStoreHasReturned`.

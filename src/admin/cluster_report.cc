@@ -281,6 +281,13 @@ std::vector<std::string> ListWarnings(const ClusterObservation& observation,
         "`stripecache declare-dead {}`",
         fmt::join(status->node_ids_to_declare_dead, " ")));
   }
+  if (const auto& status = observation.leader_status;
+      status && !status->node_ids_blocking_confirmation.empty()) {
+    warnings.push_back(
+        fmt::format("restarted nodes do not vote while others, which may have their groups, do not "
+                    "answer; if no running node is cut off, run `stripecache declare-dead {}`",
+                    fmt::join(status->node_ids_blocking_confirmation, " ")));
+  }
   if (report.redundancy.unsurveyed_group_count > 0) {
     warnings.push_back(fmt::format(
         "the redundancy of {} groups is unknown, because their members did not report in time or "

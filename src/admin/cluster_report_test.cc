@@ -141,6 +141,12 @@ TEST(ClusterReportTest, WarnsOnceAboutAllNodesWithoutAKeeper) {
               ElementsAre(HasSubstr("no memory keeper is running on node 'node-1' and 1 more")));
 }
 
+TEST(ClusterReportTest, NamesTheNodesThatBlockAConfirmation) {
+  ClusterObservation observation = MakeHealthyObservation();
+  observation.leader_status->node_ids_blocking_confirmation = {"a", "b"};
+  EXPECT_THAT(BuildClusterReport(observation).warnings, ElementsAre(HasSubstr("declare-dead a b")));
+}
+
 TEST(ClusterReportTest, WarnsAboutAGroupWithoutQuorum) {
   ClusterObservation observation = MakeHealthyObservation();
   SilenceFirstNodes(observation, 4);

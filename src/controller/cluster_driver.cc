@@ -116,23 +116,41 @@ void ClusterDriver::ReleaseSavedResets(uint64_t reset_revision) {
                 [&](const auto& entry) { return entry.second <= reset_revision; });
 }
 
-bool ClusterDriver::MayLackReset(ElectionState election) const {
-  // The silent nodes may be all members of a generation that another term has started. A report
-  // rules out the earlier terms, and the election the later ones.
+bool ClusterDriver::MayHaveUnknownReset(const RegisteredNode& node, ElectionState election) const {
+  // A firewall between this leader and a rival can refuse the connections to running nodes.
+  const bool is_dead =
+      election == ElectionState::kPossibleRival ? node.is_proven_dead : node.IsDead();
+  if (is_dead || (node.is_superseded && !node.is_displaced) || node.is_draining ||
+      (node.may_exit && !IsInGroup(node.GetIncarnation()))) {
+    return false;
+  }
+  // A report rules out the earlier terms, and the election the later ones.
   constexpr Duration kMaxReportAge = 2500ms;  // A confirmation takes a node 3 s.
-  const TimePoint min_report_time = environment_.GetTime() - kMaxReportAge;
-  const size_t silent_count = absl::c_count_if(registry_.GetNodes(), [&](const auto& node) {
-    // A firewall between this leader and a rival can refuse the connections to running nodes.
-    const bool is_dead =
-        election == ElectionState::kPossibleRival ? node.is_proven_dead : node.IsDead();
-    return !is_dead && !node.is_superseded && !node.is_draining &&
-           !(node.has_reported && (election == ElectionState::kSoleLeader ||
-                                   (node.IsReachable() && node.report_time > min_report_time)));
-  });
+  const bool is_report_recent =
+      node.IsReachable() && node.report_time > environment_.GetTime() - kMaxReportAge;
+  return !node.has_reported || (election != ElectionState::kSoleLeader && !is_report_recent);
+}
+
+bool ClusterDriver::MayLackReset(ElectionState election) const {
+  // The silent nodes may be all members of a generation that another term has started.
+  const size_t silent_count = absl::c_count_if(
+      registry_.GetNodes(), [&](const auto& node) { return MayHaveUnknownReset(node, election); });
   if (silent_count >= GetMinSlotCount(parameters_)) return true;
   return absl::c_any_of(drivers_, [this](const GroupDriver& driver) {
     return HasUnpublishedReset(driver.GetConfiguration().group);
   });
+}
+
+std::vector<std::string> ClusterDriver::ListNodesBlockingConfirmation(
+    ElectionState election) const {
+  std::vector<std::string> node_ids;
+  for (const RegisteredNode& node : registry_.GetNodes()) {
+    if (!node.IsReachable() && MayHaveUnknownReset(node, election)) {
+      node_ids.push_back(node.info.node_id);
+    }
+  }
+  if (node_ids.size() < GetMinSlotCount(parameters_)) node_ids.clear();
+  return node_ids;
 }
 
 void ClusterDriver::AdoptConfigurations(std::vector<GroupConfiguration> configurations) {

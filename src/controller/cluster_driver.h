@@ -42,6 +42,8 @@ class ClusterDriver {
   void ReleaseSavedResets(uint64_t reset_revision);
   // Whether a reset on `declare-dead` may exist that the published map lacks.
   bool MayLackReset(ElectionState election) const;
+  // Returns the ids of the unreachable nodes that make MayLackReset true, if they suffice for that.
+  std::vector<std::string> ListNodesBlockingConfirmation(ElectionState election) const;
 
   // Adopts those of `configurations` that are newer.
   void AdoptConfigurations(std::vector<GroupConfiguration> configurations);
@@ -61,6 +63,7 @@ class ClusterDriver {
   bool IsDead(IncarnationId incarnation) const { return registry_.GetNode(incarnation).IsDead(); }
   bool IsReachable(IncarnationId incarnation) const;
   bool HasUnpublishedReset(GroupIndex group) const;
+  bool MayHaveUnknownReset(const RegisteredNode& node, ElectionState election) const;
   void RegisterHolders(const GroupConfiguration& configuration);
 
   void StartChanges();

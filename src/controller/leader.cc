@@ -20,6 +20,7 @@ Leader::Leader(Environment& environment, const ControllerOptions& options, Store
   spdlog::info("leading in term {:x}", term_.GetNumber());
   for (const StoredNode& node : state.nodes) registry_.AddStoredNode(node);
   registry_.RestoreDeclarations(state.declared_dead);
+  for (const IncarnationId node : state.exiting_nodes) registry_.RecordExitPermission(node);
   if (state.map) {
     MergeMap(*std::move(state.map));
   } else if (!options.formation) {
@@ -39,6 +40,7 @@ StoredState Leader::ExportState() const {
     state.nodes.push_back(node);
     if (node.is_declared_dead || node.has_stored_declaration)
       state.declared_dead.push_back(node.GetIncarnation());
+    if (node.may_exit) state.exiting_nodes.push_back(node.GetIncarnation());
     // The next term knows an heir at another address only from its report, which repeats the proof.
     const RegisteredNode* heir = registry_.FindHeir(node.info.member);
     if (heir != nullptr && heir->info.member.address != node.info.member.address) {
@@ -76,7 +78,13 @@ uint64_t Leader::GetGroupRevision() const {
 }
 
 ClusterStatus Leader::GetStatus() {
-  if (cluster_) return cluster_->GetStatus();
+  if (cluster_) {
+    ClusterStatus status = cluster_->GetStatus();
+    if (age_ < confirmation_warning_end_age_) {
+      status.node_ids_blocking_confirmation = cluster_->ListNodesBlockingConfirmation(election_);
+    }
+    return status;
+  }
   ClusterStatus status;
   for (NodeInfo& node : registry_.ListCurrentNodes()) status.nodes.push_back({std::move(node)});
   return status;
@@ -166,6 +174,8 @@ Result<HeartbeatReply> Leader::HandleHeartbeat(const SelfReport& report, Electio
   reply.may_lack_reset = report.has_suspended_groups && cluster_->MayLackReset(election);
   // The dead nodes that MayLackReset has counted must not leave the registry.
   if (reply.may_lack_reset) registry_.PostponeRemovals();
+  if (reply.may_lack_reset) confirmation_warning_end_age_ = age_ + options_.call_timeout;
+  election_ = election;
   if (reply.may_lack_reset && !std::exchange(has_withheld_confirmation_, true)) {
     spdlog::warn(
         "nodes that were down for long do not vote while 2m+1 others, which may have their groups, "
@@ -174,6 +184,7 @@ Result<HeartbeatReply> Leader::HandleHeartbeat(const SelfReport& report, Electio
   reply.capacity = cluster_->GetScheduler().GetCapacityState(report.node);
   if (is_stopping && age_ >= options_.recovery_delay) {
     reply.is_drained = !cluster_->IsInGroup(incarnation);
+    if (reply.is_drained) registry_.RecordExitPermission(incarnation);
     const Status status = cluster_->GetScheduler().ValidateDrain();
     if (!reply.is_drained && !status.IsOk()) reply.drain_refusal = status.GetMessage();
   }

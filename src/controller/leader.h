@@ -87,6 +87,8 @@ class Leader {
   bool has_own_report_ = false;          // A node has reported that it is in `cluster_`.
   std::set<Address> foreign_addresses_;  // Of registered nodes; see IsClusterReplaced.
   bool has_withheld_confirmation_ = false;
+  Duration confirmation_warning_end_age_{0};
+  ElectionState election_ = ElectionState::kPossibleRival;  // At the last heartbeat.
   MapVersion merged_map_version_;
   TimePoint next_map_fetch_time_;
   Handle map_call_;

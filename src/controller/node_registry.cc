@@ -233,6 +233,7 @@ void NodeRegistry::RecordLiveness(RegisteredNode& node, const SelfReport& report
   node.has_map |= report.cluster_id != ClusterId{};
   ResolveDrain(node, report);
   node.is_stopping |= report.is_stopping;
+  if (!report.is_stopping) revision_ += std::exchange(node.may_exit, false);
   if (report.keeps_slots) {
     node.has_drain_turn = false;
   } else if (report.is_stopping && !node.has_drain_turn) {
@@ -283,6 +284,12 @@ void NodeRegistry::FinishJoin(IncarnationId incarnation) {
 
 void NodeRegistry::RecordOverdueTransfer(IncarnationId incarnation) {
   FindMutableNode(incarnation)->is_transfer_overdue = true;
+}
+
+void NodeRegistry::RecordExitPermission(IncarnationId incarnation) {
+  if (RegisteredNode* node = FindMutableNode(incarnation)) {
+    revision_ += !std::exchange(node->may_exit, true);
+  }
 }
 
 void NodeRegistry::MarkProvenDead(RegisteredNode& node) {
@@ -526,8 +533,11 @@ void NodeRegistry::MarkSupersededNodes(absl::FunctionRef<bool(IncarnationId)> is
     RegisteredNode*& current = current_nodes[node.info.node_id];
     if (current == nullptr || get_rank(node) >= get_rank(*current)) current = &node;
   }
-  for (RegisteredNode& node : nodes_) node.is_superseded = true;
-  for (const auto& [node_id, node] : current_nodes) node->is_superseded = false;
+  for (RegisteredNode& node : nodes_) {
+    const RegisteredNode* current = current_nodes[node.info.node_id];
+    node.is_superseded = current != &node;
+    node.is_displaced = !node.is_proven_dead && current < &node;
+  }
 }
 
 void NodeRegistry::DetectFailures(absl::FunctionRef<bool(IncarnationId)> is_in_group) {
@@ -556,7 +566,7 @@ void NodeRegistry::DetectFailures(absl::FunctionRef<bool(IncarnationId)> is_in_g
   if (removal_delay_ > 0s) removal_delay_ -= options_.tick_interval;
   const size_t removed_count = std::erase_if(nodes_, [&](const RegisteredNode& node) {
     const bool has_expired = node.silence >= timeouts_.removal_timeout && removal_delay_ <= 0s;
-    return node.IsDead() && (node.is_superseded || has_expired) &&
+    return node.IsDead() && ((node.is_superseded && !node.is_displaced) || has_expired) &&
            !is_in_group(node.GetIncarnation());
   });
   if (removed_count == 0) return;

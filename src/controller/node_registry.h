@@ -65,6 +65,7 @@ class NodeRegistry {
   void RecordCallFailure(IncarnationId incarnation);
   void RecordClientReport(const SilentNodesNotice& notice);
   void FinishJoin(IncarnationId incarnation);
+  void RecordExitPermission(IncarnationId incarnation);
   // Suspends removal_timeout for the next minute.
   void PostponeRemovals() { removal_delay_ = 1min; }
   // Call in each tick in which a change has long been waiting for the node.

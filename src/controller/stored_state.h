@@ -27,8 +27,10 @@ struct StoredState {
   // whether it is draining. Absent in a store of release 0.2.0 or earlier.
   std::optional<MapVersion> drain_version;
   std::vector<IncarnationId> declared_dead;  // By an operator.
+  std::vector<IncarnationId> exiting_nodes;  // See RegisteredNode::may_exit.
 
-  STRIPECACHE_FIELDS(term, nodes, map, kAppended, drain_version, kAppended, declared_dead)
+  STRIPECACHE_FIELDS(term, nodes, map, kAppended, drain_version, kAppended, declared_dead,
+                     kAppended, exiting_nodes)
 };
 
 // Adds a signature, the format version and a checksum. docs/membership.md specifies the format.

@@ -42,10 +42,13 @@ struct ClusterStatus {
   // Why the nodes that an operator has drained cannot give up slots, or empty.
   std::string drain_refusal;
   std::string store_error;  // Of the leader's last use of its store, or empty.
+  // The nodes that do not answer, while restarted ones do not vote for that reason.
+  std::vector<std::string> node_ids_blocking_confirmation;
 
   STRIPECACHE_FIELDS(is_formed, nodes, unavailable_group_count, changing_group_count,
                      pending_move_count, max_slots_per_rack, kAppended, node_ids_to_declare_dead,
-                     diagnoses, kAppended, drain_refusal, kAppended, store_error)
+                     diagnoses, kAppended, drain_refusal, kAppended, store_error, kAppended,
+                     node_ids_blocking_confirmation)
   bool IsServing() const { return is_formed && unavailable_group_count == 0; }
   bool IsRebalancing() const { return changing_group_count > 0 || pending_move_count > 0; }
 };

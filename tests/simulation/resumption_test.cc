@@ -531,6 +531,48 @@ TEST_F(ResumptionTest, FormerLeaderWithAStateFileConfirmsNoNode) {
   EXPECT_EQ(CountUnreadableObjects(), 0);
 }
 
+TEST_F(ResumptionTest, FormerLeaderCountsReplacementsWhoseIdsTheMembersTakeBack) {
+  for (const bool has_controller_restart : {false, true}) {
+    SCOPED_TRACE(has_controller_restart);
+    EXPECT_FALSE(HasHitBehindRejectingFirewall([this](MemoryStateStore& store) {
+      store.DisableElection();
+      for (size_t index = 7; index < 14; ++index) {
+        GetNode(index).id = GetNode(index - 7).id;
+        cluster->RestartNode(GetNode(index));
+      }
+      GetNetwork().RunFor(5s);
+    }));
+    if (has_controller_restart) cluster->RestartController(GetController());
+    GetController().store->DisableElection();
+    EXPECT_FALSE(HasHit(*client));
+    const auto node_ids = GetController().controller->GetStatus().node_ids_blocking_confirmation;
+    EXPECT_EQ(node_ids.size(), 7);
+    CallController(DeclareDeadRequest{node_ids});
+    EXPECT_EQ(CountUnreadableObjects(), 0);
+    EXPECT_TRUE(GetController().controller->GetStatus().node_ids_blocking_confirmation.empty());
+  }
+}
+
+TEST_F(ResumptionTest, NodesThatDrainedAfterSigtermDelayNoConfirmation) {
+  for (const bool has_controller_restart : {false, true}) {
+    SCOPED_TRACE(has_controller_restart);
+    StartCluster(20, 1);
+    for (size_t index = 13; index < 20; ++index) {
+      bool is_drained = false;
+      GetNode(index).node->GetMembership().StartDrain(
+          [&](const Status& status) { is_drained = status.IsOk(); }, 5min);
+      ASSERT_TRUE(WaitUntil([&] { return is_drained; }, 5min));
+      GetNode(index).Crash();
+    }
+    CrashNodes(13);
+    GetNetwork().RunFor(30s);
+    if (has_controller_restart) cluster->RestartController(GetController());
+    GetController().store->DisableElection();
+    RestartNodes();
+    EXPECT_TRUE(HasHit(*client));
+  }
+}
+
 TEST_F(ResumptionTest, RemovalTimeoutOfDeadNodesConfirmsNoNode) {
   controller_options.failure_detection.removal_timeout = 1min;
   EXPECT_FALSE(HasHitBehindRejectingFirewall(FailRenewals));
