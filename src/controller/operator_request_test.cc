@@ -1,5 +1,7 @@
 // What a controller has confirmed to an operator outlives its term.
 
+#include <gtest/gtest-spi.h>
+
 #include "controller/controller_test_fixture.h"
 
 namespace stripecache {
@@ -57,6 +59,23 @@ TEST_F(OperatorRequestTest, DrainDoesNotCountAnUnreachableNodeAndBlocksNoReset) 
   for (size_t index = 1; index < 7; ++index) RestartNode(nodes[index]);
   network.RunFor(1min);
   EXPECT_EQ(GetStatus().unavailable_group_count, 0);
+}
+
+using DrainKnownIssueTest = OperatorRequestTest;
+
+// See journal/bug-group-blocked-after-store-rollback.md.
+TEST_F(DrainKnownIssueTest, ResetNeedsNoOperatorIfANodeFailsAfterADrain) {
+  FormCluster(8);
+  ASSERT_TRUE(CallController(DrainRequest{{"node-0"}}).IsOk());
+  ASSERT_TRUE(WaitUntilStable());
+  network.IsolateAddress(nodes[7].GetMember().address);
+  for (size_t index = 1; index < 7; ++index) RestartNode(nodes[index]);
+  network.RunFor(1min);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(GetStatus().unavailable_group_count, 0), "unavailable");
+  EXPECT_THAT(GetStatus().drain_refusal, HasSubstr("leave 6 nodes"));
+
+  ASSERT_TRUE(CallController(DrainRequest{{"node-0"}, /*is_cancellation=*/true}).IsOk());
+  EXPECT_TRUE(WaitUntil([&] { return GetStatus().IsServing(); }));
 }
 
 TEST_F(OperatorRequestTest, CancellationDoesNotOvertakeADeferredDrain) {
