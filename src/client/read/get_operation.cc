@@ -3,12 +3,13 @@
 #include <mutex>
 
 #include "client/recompute_cost.h"
+#include "protocol/record_copies.h"
 
 namespace stripecache {
 
 // One run of the allocator, which may answer on any thread.
 struct GetOperation::Allocation {
-  Version version;
+  Record record;
   std::mutex mutex;  // Guards the members below.
   Result<MutableByteSpan> buffer = Status(StatusCode::kNotReady, "no buffer yet");
   bool is_deferred = false;
@@ -82,10 +83,10 @@ Result<MutableByteSpan> GetOperation::RequestBuffer(const Record& record) {
   if (allocation_) {
     const std::lock_guard lock(allocation_->mutex);
     if (allocation_->is_deferred) return Allocation().buffer;
-    if (allocation_->version == record.version) return allocation_->buffer;
+    if (AreCopiesEqual(allocation_->record, record)) return allocation_->buffer;
   }
   allocation_ = std::make_shared<Allocation>();
-  allocation_->version = record.version;
+  allocation_->record = record;
   allocator_(DescribeObject(record),
              [allocation = allocation_, resume = BindToLoop<bool>([this](bool) { ResumeRead(); })](
                  Result<MutableByteSpan> buffer) {

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "protocol/record_copies.h"
+
 namespace stripecache {
 namespace {
 
@@ -98,9 +100,9 @@ PayloadReceiver ReadOperation::HandleAnswer(const RecordQuorum::Answer& answer) 
 }
 
 void ReadOperation::FollowRecord(const Record& record) {
-  const bool is_same_stripe = followed_record_ && followed_record_->stripe == record.stripe;
+  const bool is_same_record = followed_record_ && AreCopiesEqual(*followed_record_, record);
   followed_record_ = record;
-  if (is_same_stripe) return;
+  if (is_same_record) return;
   if (transfer_) environment_.CountEvent("get.version_switch");
   StartTransfer();
 }

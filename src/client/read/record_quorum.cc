@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "protocol/maintenance_messages.h"
+#include "protocol/record_copies.h"
 
 namespace stripecache {
 namespace {
@@ -201,15 +202,31 @@ void RecordQuorum::ContinueRead(bool needs_survey) {
       !record_ && !HasQuorumAmong(peers_, *configuration_, [this](const Peer& peer) {
         return peer.state == Peer::State::kPending || peer.HasVoteIn(*configuration_);
       });
-  if (!needs_survey && !lacks_quorum) return;
+  const bool needs_more_copies = !record_ && has_conflicting_copies_;
+  if (!needs_survey && !lacks_quorum && !needs_more_copies) return;
   AskRemainingPeers();
   if (!std::exchange(is_retry_scheduled_, true)) {
     retry_timer_ = environment_.StartTimer(backoff_.GetNextDelay(), [this] { RetryPeers(); });
   }
 }
 
+std::strong_ordering RecordQuorum::CompareWithConflictingCopies(const Record& record) const {
+  const auto count_copies = [this](const Record& copy) {
+    return std::ranges::count_if(peers_, [&](const Peer& peer) {
+      return peer.record && AreCopiesEqual(*peer.record, copy);
+    });
+  };
+  std::ptrdiff_t max_conflicting_count = 0;
+  for (const Peer& peer : peers_) {
+    if (peer.record && AreCopiesInConflict(*peer.record, record))
+      max_conflicting_count = std::max(max_conflicting_count, count_copies(*peer.record));
+  }
+  return count_copies(record) <=> max_conflicting_count;
+}
+
 bool RecordQuorum::SelectRecord() {
   const Peer* newest = nullptr;
+  bool is_tied = false;
   const GroupConfiguration* checked_configuration = nullptr;
   bool has_quorum = false;
   for (const Peer& peer : peers_) {
@@ -220,8 +237,14 @@ bool RecordQuorum::SelectRecord() {
         return other.HasVoteIn(*configuration);
       });
     }
-    if (has_quorum && (newest == nullptr || IsNewer(*peer.record, *newest->record))) newest = &peer;
+    if (!has_quorum || (newest != nullptr && !IsNewer(*peer.record, *newest->record))) continue;
+    const std::strong_ordering support = CompareWithConflictingCopies(*peer.record);
+    has_conflicting_copies_ |= std::is_lteq(support);
+    if (std::is_lt(support)) continue;
+    newest = &peer;
+    is_tied = std::is_eq(support);
   }
+  if (is_tied) return false;
   if (newest == nullptr || (record_ && !IsNewer(*newest->record, *record_))) return false;
   record_ = newest->record;
   record_configuration_ = newest->configuration;

@@ -1,6 +1,7 @@
 // Reads a key's record from a quorum, with write-back, and learns which nodes hold its chunks.
 #pragma once
 
+#include <compare>
 #include <functional>
 #include <optional>
 #include <string>
@@ -43,7 +44,8 @@ class RecordQuorum {
   // permutation. Later requests are only for the record.
   void SendFirstRequests(ReadRequest request);
 
-  // Selects the highest version of a quorum. Returns whether that changed the record.
+  // Selects the highest version of a quorum. Of conflicting copies only the most frequent counts,
+  // and a tie selects nothing. Returns whether that changed the record.
   bool SelectRecord();
   const std::optional<Record>& GetRecord() const { return record_; }
   // Returns whether a quorum has the record or a higher version.
@@ -100,6 +102,8 @@ class RecordQuorum {
   void StartLatenessTimer();
   void MarkLatePeers();
   PayloadReceiver HandleResponse(size_t peer_index, Response<ReadRequest>& response);
+  // Compares the number of copies of `record` with that of the most frequent conflicting record.
+  std::strong_ordering CompareWithConflictingCopies(const Record& record) const;
   void CertifyRecord();
   void RestartQuorum(std::string_view event_name);
   void RetryPeers();
@@ -121,6 +125,7 @@ class RecordQuorum {
   std::optional<Record> record_;
   ConfigurationPointer record_configuration_;
   bool is_certified_ = false;
+  bool has_conflicting_copies_ = false;
   std::optional<QuorumCall<WriteBackRequest>> write_back_;
   std::optional<Version> written_back_eviction_;
 

@@ -8,6 +8,7 @@
 #include "node/eviction/memory_shortage.h"
 #include "node/maintenance/repair_queue.h"
 #include "node/node_options.h"
+#include "protocol/record_copies.h"
 
 namespace stripecache {
 
@@ -340,15 +341,41 @@ void GroupCoordinator::HandleSurvey(SurveyResult result) {
 void GroupCoordinator::TombstoneLostStripes(
     const std::vector<UnreadableStripe>& unreadable_stripes) {
   const std::vector<UnreadableStripe>& previous = state_->unreadable_stripes;
+  state_->record_checks.clear();
   for (const UnreadableStripe& stripe : unreadable_stripes) {
     // One survey can overlook a chunk that is moving.
     if (!std::binary_search(previous.begin(), previous.end(), stripe)) continue;
-    const Record tombstone = MakeEvictionRecord(stripe.version, RecordKind::kLost);
+    const Record record = context_.store.GetRecord(group_, stripe.key);
+    if (record.IsValue() && record.version == stripe.version)
+      TombstoneIfConfirmed(stripe.key, record);
+  }
+}
+
+void GroupCoordinator::TombstoneIfConfirmed(const std::string& key, const Record& record) {
+  // A checkpoint may have copied a corrupt record to a member that missed the commit.
+  constexpr size_t kMaxWitnessCount = 2;
+  MemberList witnesses;
+  for (const Peer& peer : std::span(state_->peers).first(state_->member_count)) {
+    if (peer.member != context_.self && !peer.relay && witnesses.size() < kMaxWitnessCount)
+      witnesses.push_back(peer.member);
+  }
+  if (witnesses.empty() && state_->member_count > 1) return;
+  GroupCalls& calls = state_->record_checks.emplace_back(context_, group_,
+                                                         context_.options.maintenance.call_timeout);
+  const auto unconfirmed_count = std::make_shared<size_t>(witnesses.size());
+  for (const Member& witness : witnesses) {
+    calls.AddCall(witness, ReadRequest{.key = key},
+                  [record, unconfirmed_count](const ReadReply& reply) {
+                    if (reply.record && AreCopiesEqual(*reply.record, record)) --*unconfirmed_count;
+                  });
+  }
+  const Record tombstone = MakeEvictionRecord(record.version, RecordKind::kLost);
+  calls.WaitForReplies([this, key, tombstone, unconfirmed_count](bool) {
     // The next round installs the tombstone on the other members.
-    if (context_.store.MergeRecord(group_, stripe.key, tombstone).IsOk()) {
+    if (*unconfirmed_count == 0 && context_.store.MergeRecord(group_, key, tombstone).IsOk()) {
       context_.environment.CountEvent("repair.lost_stripe");
     }
-  }
+  });
 }
 
 // A survey occupies every member, so repeating it while the tasks still run only delays gets.

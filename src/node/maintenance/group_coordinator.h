@@ -5,6 +5,7 @@
 #pragma once
 
 #include <functional>
+#include <list>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -81,6 +82,7 @@ class GroupCoordinator {
     std::optional<uint64_t> settled_signature;
     // From the last survey, if every member and source answered it.
     std::vector<UnreadableStripe> unreadable_stripes;
+    std::list<GroupCalls> record_checks;  // See TombstoneIfConfirmed.
 
     // No source holds an acknowledged chunk above this version.
     std::optional<Version> source_version_bound;
@@ -99,6 +101,9 @@ class GroupCoordinator {
   void StartSurvey();
   void HandleSurvey(SurveyResult result);
   void TombstoneLostStripes(const std::vector<UnreadableStripe>& unreadable_stripes);
+  // Writes the tombstone once other members have confirmed this node's copy of the record. A survey
+  // also finds too few chunks if that copy is corrupt.
+  void TombstoneIfConfirmed(const std::string& key, const Record& record);
   // Returns the time that the members need for the tasks of `result`.
   Duration EstimateWorkTime(const SurveyResult& result) const;
   void FinishRound(Duration work_time);

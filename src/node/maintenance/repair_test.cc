@@ -280,6 +280,22 @@ TEST_F(RepairTest, DeclaresStripeLostOnlyWhenEveryMemberAndSourceHasAnswered) {
   EXPECT_FALSE(HoldsChunk(FindNode(object, 5), object, 5));
 }
 
+TEST_F(RepairTest, CorruptRecordOfTheCoordinatorLosesNothing) {
+  StartNodes();
+  const TestObject object = UploadObject("key");
+  Record corrupt = object.record;
+  corrupt.stripe.id = StripeId{static_cast<uint64_t>(corrupt.stripe.id) ^ 1};
+  StoreRecord("key", corrupt, 0, 1);
+  StoreRecord("key", object.record, 1);
+  network.RunFor(60s);
+  EXPECT_EQ(network.GetCounter("repair.lost_stripe"), 0);
+  EXPECT_EQ(GetStore(1).GetRecord(0, "key").stripe, object.record.stripe);
+  for (size_t index = 0; index < object.chunks.size(); ++index) {
+    const size_t node = FindNode(object, index);
+    EXPECT_TRUE(node == 0 || HoldsChunk(node, object, index)) << index;
+  }
+}
+
 TEST_F(RepairTest, OneSurveyThatOverlooksChunkLosesNothing) {
   StartNodes();
   const TestObject object = SaveObject("key");
