@@ -236,9 +236,13 @@ class ContentHasher(ReferenceHasher):
 
     def list_attribute_names(self) -> set[str]:
         """Includes those in the text of a pandas expression or of a lookup."""
-        if self.used_names.isdisjoint(("eval", "query", *ATTRIBUTE_LOOKUPS)):
-            return self.used_names
-        return self.used_names.union(re.findall(r"\w+", "\0".join(self.collect_strings())))
+        names = self.used_names
+        if not names.isdisjoint(("eval", "query", *ATTRIBUTE_LOOKUPS)):
+            dotted_text = " ".join(x for x in self.collect_strings() if "." in x)
+            names = names.union(re.findall(r"\w+", dotted_text))
+        if not self.used_names.isdisjoint(ATTRIBUTE_LOOKUPS):
+            names = names.union(self.collect_strings())
+        return names
 
     def record_indirect_names(self) -> None:
         """Adds the attributes that strings name, and those of modules in local variables."""
