@@ -225,21 +225,24 @@ int RunProgram(int argument_count, const char* const* arguments,
     // CLI11 skips unknown arguments to find a subcommand, and reports that one's errors first.
     const std::vector<std::string> skipped = app.remaining();
     const bool is_subcommand_unknown = !skipped.empty() && !app.get_subcommands({}).empty();
-    fmt::print(stderr, "stripecache: {} (see --help)\n",
-               is_subcommand_unknown
-                   ? "the first argument must be a subcommand, not " + QuoteText(skipped[0])
-                   : error.what());
+    std::fputs(fmt::format("stripecache: {} (see --help)\n",
+                           is_subcommand_unknown ? "the first argument must be a subcommand, not " +
+                                                       QuoteText(skipped[0])
+                                                 : error.what())
+                   .c_str(),
+               stderr);
     return kUsageExitCode;
   }
   if (!action) {
-    fmt::print(stderr, "{}", app.help());
+    std::fputs(app.help().c_str(), stderr);
     return kUsageExitCode;
   }
   // Creates the logger before any thread starts: ThreadSanitizer cannot see that the shared library
   // synchronizes its lazy initialization.
   spdlog::default_logger_raw();
   const Status status = action();
-  if (!status.IsOk()) fmt::print(stderr, "stripecache: {}\n", status.GetMessage());
+  if (!status.IsOk())
+    std::fputs(fmt::format("stripecache: {}\n", status.GetMessage()).c_str(), stderr);
   return GetExitCode(status.GetCode());
 }
 

@@ -71,7 +71,9 @@ Status WaitUntilDrained(AdminClient& client, std::vector<std::string> node_ids,
     if (*is_complete) return WriteConfirmation("Drained: the nodes hold no data.\n");
     if (now < next_progress_time) continue;
     const uint64_t remaining_bytes = EstimateRemainingBytes(*observation, node_ids);
-    fmt::print(stderr, "{}\n", progress.DescribeProgress(now, remaining_bytes, group_count));
+    std::fputs(
+        fmt::format("{}\n", progress.DescribeProgress(now, remaining_bytes, group_count)).c_str(),
+        stderr);
     next_progress_time = now + kProgressInterval;
   }
 }

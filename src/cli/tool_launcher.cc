@@ -20,8 +20,10 @@ int ExecuteTool(char** arguments) {
       std::filesystem::read_symlink("/proc/self/exe", ignored).parent_path() /
       "../lib/stripecache/stripecache-tools";
   execv(path.c_str(), arguments);
-  fmt::print(stderr, "stripecache: {}\n",
-             MakeSystemError("cannot run " + path.native()).GetMessage());
+  std::fputs(
+      fmt::format("stripecache: {}\n", MakeSystemError("cannot run " + path.native()).GetMessage())
+          .c_str(),
+      stderr);
   return kUnavailableExitCode;
 }
 

@@ -5,10 +5,11 @@ import json
 import os
 import random
 import stat
+import subprocess
 
 import pytest
 
-from harness import run_stripecache, wait_until
+from harness import EXECUTABLE, run_stripecache, wait_until
 
 MIB = 1 << 20
 GIB = 1 << 30
@@ -172,6 +173,12 @@ def test_full_output_device_is_not_reported_as_a_delete_without_effect(shared_cl
         )
     assert "No space left" in result.stderr
     shared_cluster.run_command("get", "confirmed/key", expected_exit_code=1)
+
+
+def test_full_error_device_does_not_change_the_exit_code():
+    with open("/dev/full", "wb") as device:
+        for arguments in [], ["get"], ["get", "--address=:", "key"]:
+            assert subprocess.call([EXECUTABLE, *arguments], stderr=device) == 2
 
 
 def test_missing_address_names_the_option_and_the_variable():
