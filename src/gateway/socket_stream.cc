@@ -35,7 +35,7 @@ constexpr size_t kMaxUnblockedPipelineBytes = 16 * kKiB;
 // A pipeline that began to arrive this long ago may have blocked a proxy, whose client has closed.
 constexpr Duration kDelayedPipelineAge = 50ms;
 // Input that has been unread for this long may be followed by a FIN, even after the last request.
-constexpr Duration kStalledInputAge = 200ms;
+constexpr Duration kStalledInputAge = 20ms;
 // Without a delay, a local proxy forwards what it has received with gaps shorter than this.
 constexpr Duration kLocalPeerIdleTimeout = 5ms;
 constexpr Duration kMinReadAheadPause = 100ms;
@@ -120,14 +120,16 @@ void SocketStream::ContinueFinSearch() {
   for (;;) {
     while (ReceiveAhead()) continue;
     const bool has_input = !input_.empty() || read_ahead_.GetSize() > 0;
-    const bool may_precede_fin =
-        has_input || (has_stalled_pipeline_ && pipeline_bytes_ > kMaxUnblockedPipelineBytes);
-    if (!fin_search_.may_wait || Clock::now() >= deadline || !may_precede_fin) break;
+    const bool has_stalled =
+        max_input_age_ >= kStalledInputAge && pipeline_bytes_ > kMaxUnblockedPipelineBytes;
+    if (!fin_search_.may_wait || Clock::now() >= deadline || !(has_input || has_stalled)) break;
     const bool is_inside_request = has_input && EndsInsideRequest();
     fin_search_.has_paused_inside_request |= is_inside_request;
+    const Duration wait =
+        has_input ? GetReadAheadWait(is_inside_request)
+                  : std::min(max_input_age_, kReadAheadIdleTimeout) - GetInputIdleTime();
     // A readable socket yields nothing at the end of the input, and without memory.
-    const Duration wait = std::max<Duration>(GetReadAheadWait(is_inside_request), 0s);
-    if (!PollSocket(socket_, POLLIN, wait) || !ReceiveAhead()) break;
+    if (!PollSocket(socket_, POLLIN, std::max<Duration>(wait, 0s)) || !ReceiveAhead()) break;
   }
   // Time beyond the longest possible wait is a pause of the process.
   read_ahead_time_ =
@@ -271,9 +273,9 @@ Result<size_t> SocketStream::ReceiveBytes(MutableByteSpan destination,
     const Duration input_age = GetTcpInfo(socket_).tcpi_last_data_recv * 1ms;
     if (pipeline_bytes_ == 0) {
       pipeline_start_time_ = Clock::now() - input_age;
-      has_stalled_pipeline_ = false;
+      max_input_age_ = 0s;
     }
-    has_stalled_pipeline_ |= input_age >= kStalledInputAge;
+    max_input_age_ = std::max(max_input_age_, input_age);
     const ssize_t size = recv(socket_, destination.data(), destination.size(), 0);
     input_time_ = Clock::now();
     if (size > 0) {

@@ -115,11 +115,11 @@ class SocketStream final : public ByteSource {
   MutableByteSpan input_;       // The unconsumed part of input_block_.
   ReadAheadBuffer read_ahead_;  // Follows input_.
   FinSearch fin_search_;
-  TimePoint read_ahead_time_;          // The start of fin_search_ plus the time spent in it.
-  TimePoint input_time_;               // Of the latest receive from the socket.
-  size_t pipeline_bytes_ = 0;          // Received since WaitForRequest last found no input.
-  TimePoint pipeline_start_time_;      // The first of those bytes arrived no later.
-  bool has_stalled_pipeline_ = false;  // Some of them waited in the socket buffer.
+  TimePoint read_ahead_time_;      // The start of fin_search_ plus the time spent in it.
+  TimePoint input_time_;           // Of the latest receive from the socket.
+  size_t pipeline_bytes_ = 0;      // Received since WaitForRequest last found no input.
+  TimePoint pipeline_start_time_;  // The first of those bytes arrived no later.
+  Duration max_input_age_{0};      // The longest that they stayed in the socket buffer.
 };
 
 }  // namespace stripecache

@@ -62,14 +62,14 @@ TEST(SocketStreamTest, ReadAheadWaitsAfterALocalPipelineThatArrivedDuringAPause)
   EXPECT_GE(stream.GetInputIdleTime(), 200ms);
 }
 
-TEST(SocketStreamTest, ReadAheadWaitsAfterALongWriteThatArrivedDuringAPause) {
+void ExpectWaitAfterLongWrite(Duration pause, Duration min_wait) {
   FileDescriptor peer;
   FileDescriptor connection;
   ASSERT_NO_FATAL_FAILURE(ConnectSockets(peer, connection));
   const std::string request =
       "*3\r\n$3\r\nSET\r\n$3\r\nkey\r\n$20000\r\n" + std::string(20000, 'x') + "\r\n";
   ASSERT_EQ(send(peer.Get(), request.data(), request.size(), 0), std::ssize(request));
-  std::this_thread::sleep_for(400ms);
+  std::this_thread::sleep_for(pause);
 
   BufferBudget budget(16 * kMiB);
   BudgetAccount account(budget);
@@ -78,7 +78,12 @@ TEST(SocketStreamTest, ReadAheadWaitsAfterALongWriteThatArrivedDuringAPause) {
   ASSERT_TRUE(ParseRequest(stream, &account, 0s).IsOk());
   ASSERT_EQ(stream.GetPendingInputBytes(), 0);
   stream.ReadAheadForFin(/*is_peer_local=*/true);
-  EXPECT_GE(stream.GetInputIdleTime(), 200ms);
+  EXPECT_GE(stream.GetInputIdleTime(), min_wait);
+}
+
+TEST(SocketStreamTest, ReadAheadWaitsAfterALongWriteThatArrivedDuringAPause) {
+  ExpectWaitAfterLongWrite(400ms, 200ms);
+  ExpectWaitAfterLongWrite(120ms, 50ms);
 }
 
 // A write has been parsed, and the tests send what follows it.

@@ -2,6 +2,7 @@
 
 import concurrent.futures
 import os
+import select
 import signal
 import socket
 import time
@@ -142,6 +143,22 @@ def test_half_close_behind_more_than_the_read_ahead_memory_refuses_the_write(
     start_gateway, shared_cluster
 ):
     reply = send_write_behind_backlog(start_gateway("--memory", "64MiB"), shared_cluster, 128 * MIB)
+    if reply == b"+OK\r\n":
+        raise UnrefusedWriteError(reply)
+    assert reply.startswith(b"-REFUSED")
+
+
+@pytest.mark.xfail(strict=True, raises=UnrefusedWriteError, reason="the close follows any wait")
+def test_half_close_that_a_proxy_delays_refuses_the_write(gateway, shared_cluster):
+    """Acts as a proxy that is not scheduled between the request's last byte and the close."""
+    with gateway.open_socket() as connection, connection.makefile("rb") as replies:
+        gateway.pause_process()
+        connection.sendall(encode_command(b"SET", b"abandoned", bytes(20_000)))
+        shared_cluster.set_value("abandoned", b"newer")
+        gateway.process.send_signal(signal.SIGCONT)
+        select.select([connection], [], [], 60)
+        connection.shutdown(socket.SHUT_WR)
+        reply = replies.readline()
     if reply == b"+OK\r\n":
         raise UnrefusedWriteError(reply)
     assert reply.startswith(b"-REFUSED")
