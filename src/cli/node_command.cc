@@ -217,6 +217,16 @@ class NodeProcess {
     return options;
   }
 
+  // Returns the options that name a file.
+  std::vector<std::string> ListClientTokenOptions() const {
+    const CredentialFiles& files = arguments_.daemon.credential_files;
+    std::vector<std::string> names;
+    if (!files.read_token_file.empty()) names.emplace_back("--read-token-file");
+    if (!files.write_token_file.empty()) names.emplace_back("--write-token-file");
+    if (!files.admin_token_file.empty()) names.emplace_back("--admin-token-file");
+    return names;
+  }
+
   // Takes the remaining steps of a start. The loop never runs, so the node sends and saves nothing.
   Status RunTrial(NodeOptions options, const ResolvedOptions& resolved) {
     if (options.memory_bytes < reload_->min_memory_bytes) {
@@ -225,6 +235,13 @@ class NodeProcess {
           "--memory is {}, but the node's contents need about {}; to lower it although "
           "that can evict objects, use `systemctl reload` or SIGHUP",
           FormatSize(options.memory_bytes), FormatSize(reload_->min_memory_bytes));
+    }
+    for (const std::string& name : reload_->required_token_options) {
+      if (std::ranges::count(ListClientTokenOptions(), name) > 0) continue;
+      return MakeError(StatusCode::kRefused,
+                       "{} no longer names a file; to remove it although that locks out its "
+                       "clients, use `systemctl reload` or SIGHUP",
+                       name);
     }
     const Node node(daemon_->GetLoop(), std::move(options));
     // The running node has the present metrics port.
@@ -257,7 +274,7 @@ class NodeProcess {
     };
     ShutdownHandler shutdown(daemon_->GetLoop(), node, arguments_.drain_timeout);
     NodeReloader reloader(daemon_->GetLoop(), *node_, std::exchange(reload_, {}),
-                          [&shutdown] { return !shutdown.MayRestart(); });
+                          ListClientTokenOptions(), [&shutdown] { return !shutdown.MayRestart(); });
     RETURN_IF_ERROR(daemon_->ServeRequests(
         std::move(handle_request), collect_metrics,
         [&shutdown] { return shutdown.GetOutcome().has_value(); },

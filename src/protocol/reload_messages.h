@@ -18,7 +18,8 @@ struct StartReloadRequest {
 
   // A node with another execution_id ignores the request, so a late one causes no second reload.
   uint64_t execution_id = 0;
-  // The trial fails if it lowers --memory below what the node's contents need.
+  // The trial fails if it lowers --memory below what the node's contents need, or removes the
+  // token file of a client role.
   bool must_keep_objects = false;
 
   STRIPECACHE_FIELDS(execution_id, kAppended, must_keep_objects)

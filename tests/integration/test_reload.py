@@ -589,8 +589,40 @@ def test_restart_with_another_id_does_not_continue_the_incarnation(
     supervised_cluster.wait_for_logs("starting a new incarnation: a change of --id")
 
 
+@pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGKILL])
+def test_restart_with_moved_state_files_keeps_the_values(
+    supervised_cluster, tmp_path, signal_number
+):
+    cluster = supervised_cluster
+    store_values(cluster, 2)
+    cluster.stop_nodes(signal_number)
+    for address in cluster.node_addresses:
+        (tmp_path / f"stripecache-node-{address}.membership").rename(tmp_path / f"moved-{address}")
+    cluster.start_nodes("--state-file=moved-{address}")
+    cluster.wait_until_healthy()
+    assert_values_hit(cluster, cluster.values)
+
+
+def test_restart_with_a_new_state_file_does_not_continue_the_incarnation(supervised_cluster):
+    supervised_cluster.stop_nodes(signal.SIGTERM)
+    supervised_cluster.start_nodes("--state-file=other-{address}")
+    supervised_cluster.wait_for_logs("starting a new incarnation: a change of --state-file")
+
+
+def test_restart_of_all_nodes_with_other_ids_keeps_the_values(request, supervised_cluster):
+    cluster = supervised_cluster
+    store_values(cluster, 2)
+    cluster.stop_nodes(signal.SIGTERM)
+    cluster.start_nodes("--id=other-{address}")
+    cluster.wait_for_logs("has moved")
+    cluster.run_command("status", "--wait", "--timeout=120s")
+    expect_known_issue(request, "another id starts a new incarnation, which has no records")
+    assert_values_hit(cluster, cluster.values)
+
+
+@pytest.mark.parametrize("uses_older_copy", [False, True])
 def test_snapshot_is_not_used_after_an_incarnation_that_missed_its_keeper(
-    supervised_cluster, tmp_path, start_daemon, reserve_address
+    supervised_cluster, tmp_path, start_daemon, reserve_address, uses_older_copy
 ):
     node, address = supervised_cluster.nodes[0], supervised_cluster.node_addresses[0]
     node.terminate()
@@ -607,7 +639,9 @@ def test_snapshot_is_not_used_after_an_incarnation_that_missed_its_keeper(
     wait_until(lambda: state_path.read_bytes() != contents, "the state file has changed")
     other_node.send_signal(signal.SIGINT)
     other_node.wait(timeout=120)
-    wait_for_log(start_daemon(*node.args[1:]).log_path, "another incarnation has run")
+    (tmp_path / "copy").write_bytes(contents)
+    options = ["--state-file=copy"] if uses_older_copy else []
+    wait_for_log(start_daemon(*node.args[1:], *options).log_path, "another incarnation has run")
 
 
 def test_crashes_while_memory_is_moving_keep_every_chunk(supervised_cluster):

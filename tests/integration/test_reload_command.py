@@ -172,6 +172,15 @@ def test_memory_below_the_contents_stops_the_reload_before_any_eviction(cluster)
     assert all(cluster.run_command("get", f"large/{index}").stdout == value for index in range(5))
 
 
+def test_removal_of_all_tokens_of_a_role_stops_the_reload(cluster):
+    cluster.change_setting("write-token-file", "")
+    error = cluster.run_command("reload", "--observation-time=0s", expected_exit_code=3).stderr
+    assert "'node-0'" in error and "--write-token-file" in error
+    assert not any(cluster.count_reloads())
+    cluster.nodes[0].send_signal(signal.SIGHUP)
+    wait_until(lambda: any(cluster.count_reloads()), "SIGHUP has reloaded the node")
+
+
 def test_no_node_reloads_while_objects_have_no_redundancy(cluster):
     for node in cluster.nodes[-3:]:
         node.send_signal(signal.SIGSTOP)

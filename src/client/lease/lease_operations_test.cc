@@ -1,5 +1,6 @@
 #include "client/lease/lease_operations.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -490,6 +491,39 @@ TEST_F(LeaseTest, SmallerQuorumDoesNotHideDelete) {
   ASSERT_EQ(DeleteKey(), StatusCode::kOk);
   EndRequestFaults();
   Reconfigure(0, 7, 4);
+  EXPECT_EQ(StoreResult(grant), StatusCode::kRefused);
+}
+
+using LeaseKnownIssueTest = LeaseTest;
+
+// See journal/bug-lease-omits-returned-members.md.
+TEST_F(LeaseKnownIssueTest, FailuresAtDifferentTimesDoNotAddUp) {
+  InjectRequestFault(0, 5, {.is_dropped = true});
+  const LeaseGrant grant = *AcquireLease();
+  EndRequestFaults();
+  for (int count = 0; count < 3; ++count) ASSERT_EQ(RenewLease(grant), StatusCode::kOk);
+  InjectRequestFault(11, 16, {.is_dropped = true});
+  const bool is_stored = StoreResult(grant) == StatusCode::kOk;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_stored), "is_stored");
+}
+
+TEST_F(LeaseTest, WriteThatFirstReachesOnlyReturnedMembersRefusesTheResult) {
+  const auto reserve_version = [this](int first_index, int end_index) {
+    for (int index = first_index; index < end_index; ++index) {
+      const Member& member = nodes_[index]->GetContext().self;
+      const ReserveRequest request{
+          {parameters_.cluster_id, member.incarnation, 0, configuration_.epoch},
+          "key",
+          {.counter = 1}};
+      ASSERT_TRUE(client_.CallAndWait(member.address, request).status.IsOk());
+    }
+  };
+  InjectRequestFault(0, 6, {.is_dropped = true});
+  const LeaseGrant grant = *AcquireLease();
+  EndRequestFaults();
+  reserve_version(0, 6);
+  for (int count = 0; count < 3; ++count) ASSERT_EQ(RenewLease(grant), StatusCode::kOk);
+  reserve_version(6, 10);
   EXPECT_EQ(StoreResult(grant), StatusCode::kRefused);
 }
 

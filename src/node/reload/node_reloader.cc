@@ -24,11 +24,12 @@ constexpr Duration kPollInterval = 10ms;
 
 NodeReloader::NodeReloader(EventLoop& loop, RestartableNode& node,
                            const std::optional<ReloadRequest>& request,
-                           std::function<bool()> is_exiting)
+                           std::vector<std::string> token_options, std::function<bool()> is_exiting)
     : loop_(loop),
       node_(node),
       execution_id_(std::max<uint64_t>(loop.GetRandom(), 1)),
-      is_exiting_(std::move(is_exiting)) {
+      is_exiting_(std::move(is_exiting)),
+      token_options_(std::move(token_options)) {
   loop.HandleSignal(SIGHUP, [this] { RequestReload(/*must_keep_objects=*/false); });
   Dispatcher& dispatcher = node.GetNode().GetContext().dispatcher;
   dispatcher.RegisterHandler<StartReloadRequest>(
@@ -113,12 +114,14 @@ Status NodeReloader::StartTrial() {
     *file = FileDescriptor(memfd_create("reload-trial", MFD_CLOEXEC));
     if (!file->IsValid()) return MakeSystemError("memfd_create");
   }
-  const ReloadRequest request{.is_trial = true,
-                              .options = node_.GetOptions(),
-                              .advertised_port = node_.GetNode().GetContext().self.address.port,
-                              .listener_descriptor = unbound_socket.Get(),
-                              .trial_result_descriptor = trial_result_.Get(),
-                              .min_memory_bytes = ComputeMinMemoryBytes()};
+  const ReloadRequest request{
+      .is_trial = true,
+      .options = node_.GetOptions(),
+      .advertised_port = node_.GetNode().GetContext().self.address.port,
+      .listener_descriptor = unbound_socket.Get(),
+      .trial_result_descriptor = trial_result_.Get(),
+      .min_memory_bytes = ComputeMinMemoryBytes(),
+      .required_token_options = must_keep_objects_ ? token_options_ : std::vector<std::string>()};
   ASSIGN_OR_RETURN(ReloadInvocation invocation, ReloadInvocation::Create(request));
   ASSIGN_OR_RETURN(trial_pid_, invocation.SpawnProgram(trial_output_.Get()));
   trial_deadline_ = loop_.GetTime() + kTrialTimeout;

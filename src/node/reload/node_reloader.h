@@ -23,7 +23,7 @@ class NodeReloader {
   // signals. `request` is the one that started this program. No reload completes once
   // `is_exiting`.
   NodeReloader(EventLoop& loop, RestartableNode& node, const std::optional<ReloadRequest>& request,
-               std::function<bool()> is_exiting);
+               std::vector<std::string> token_options, std::function<bool()> is_exiting);
   NodeReloader(const NodeReloader&) = delete;
   NodeReloader& operator=(const NodeReloader&) = delete;
   ~NodeReloader();
@@ -44,7 +44,8 @@ class NodeReloader {
   RestartableNode& node_;
   const uint64_t execution_id_;
   const std::function<bool()> is_exiting_;
-  std::optional<ClusterLinkProbe> link_probe_;  // Present after a reload.
+  const std::vector<std::string> token_options_;  // For ReloadRequest::required_token_options.
+  std::optional<ClusterLinkProbe> link_probe_;    // Present after a reload.
   bool is_requested_ = false;
   bool must_keep_objects_ = false;  // Of the latest request.
   bool is_running_ = false;         // From the start of the trial until a failure.

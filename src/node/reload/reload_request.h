@@ -40,10 +40,12 @@ struct ReloadRequest {
   std::string trial_result;
   // The trial must fail if --memory is lower.
   uint64_t min_memory_bytes = 0;
+  // It must also fail if one of these options, such as --read-token-file, names no file.
+  std::vector<std::string> required_token_options;
 
   STRIPECACHE_FIELDS(is_trial, options, advertised_port, listener_descriptor, keeper_pid,
                      pause_start_time, snapshot, kAppended, trial_result_descriptor, trial_result,
-                     kAppended, min_memory_bytes)
+                     kAppended, min_memory_bytes, kAppended, required_token_options)
 };
 
 // The end of the output of a successful trial.

@@ -44,12 +44,17 @@ std::optional<IncarnationId> ReadLastIncarnation(const std::string& state_file) 
 }
 
 Status ValidateSnapshot(const KeptSnapshot& snapshot, const ReloadedOptions& options) {
-  RETURN_IF_ERROR(ValidateReloadedOptions(snapshot.options, MakePathsAbsolute(options)));
+  ReloadedOptions compared = MakePathsAbsolute(options);
+  // The file may have moved. It then names one of the snapshot's incarnations.
+  if (ReadLastIncarnation(options.state_file)) compared.state_file = snapshot.options.state_file;
+  RETURN_IF_ERROR(ValidateReloadedOptions(snapshot.options, compared));
   // A later incarnation has proved to the cluster that this one is dead. It has also discarded the
   // snapshot, unless it could not find the keeper, as a process of release 0.2 cannot.
-  const std::optional<IncarnationId> last = ReadLastIncarnation(options.state_file);
-  if (last && std::ranges::count(snapshot.incarnations, *last) == 0) {
-    return {StatusCode::kConflict, "another incarnation has run since the snapshot"};
+  for (const std::string& path : {options.state_file, snapshot.options.state_file}) {
+    const std::optional<IncarnationId> last = ReadLastIncarnation(path);
+    if (last && std::ranges::count(snapshot.incarnations, *last) == 0) {
+      return {StatusCode::kConflict, "another incarnation has run since the snapshot"};
+    }
   }
   return {};
 }
