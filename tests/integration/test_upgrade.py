@@ -406,7 +406,7 @@ def test_unnamed_losses_outlast_crashes_after_a_rollback(request, directory_coun
     assert all(fetch_listing(client, directory).direct_loss_time > 0 for directory in directories)
 
 
-def test_new_member_beside_a_rolled_back_node_reports_no_loss_in_an_intact_directory(request):
+def test_new_member_among_rolled_back_nodes_reports_no_loss_in_an_intact_directory(request):
     if read_version(RELEASED_EXECUTABLE) != "0.2.0":
         pytest.skip("later releases have a loss table of their own")
     cluster = request.getfixturevalue("released_cluster")
@@ -415,7 +415,7 @@ def test_new_member_beside_a_rolled_back_node_reports_no_loss_in_an_intact_direc
     cluster.install_program(EXECUTABLE)
     crash_each_node(cluster, 3)
     loss_times = {fetch_listing(client, "intact/").direct_loss_time for _ in range(5)}
-    expect_known_issue(request, "a state transfer converts kIncomplete to a reset time")
+    expect_known_issue(request, "too few sources have the table, so kIncomplete applies")
     assert loss_times == {0}
 
 

@@ -404,6 +404,12 @@ MUTATIONS = [
         "if (request.precedes_commit)",
         "if (false)",
     ),
+    Mutation(
+        "transfer-from-rolled-back-source",
+        "src/node/membership/state_transfer.cc",
+        "std::ranges::any_of(page.records, IsIncompleteLossRecord)",
+        "false",
+    ),
     Mutation("update-without-undo", "src/storage/undo_log.h", "SetActive(true);", ""),
     Mutation(
         "narrow-stripe-without-pending-commit",

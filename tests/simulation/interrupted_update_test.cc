@@ -201,7 +201,7 @@ TEST_F(InterruptedUpdateTest, ChangesOfTheLossTableHideNoLoss) {
   const Record tombstone = MakeEvictionRecord({.counter = ++counter}, RecordKind::kEvicted);
   MergeRecord(lost_keys[0], tombstone);
   GetStore().RaiseVersions(0, {.floor = tombstone.version});
-  GetStore().DropTombstone(0, lost_keys[0], tombstone.version);
+  ExpectCrashSafety("name", [&] { GetStore().DropTombstone(0, lost_keys[0], tombstone.version); });
   ExpectCrashSafety("marker", [&] { losses.ShrinkTowardLimit(losses.GetSizeBytes() - 1, 2s); });
   losses.RemoveKeys(0, "");
   for (const std::string& key : lost_keys) losses.GetMarkers().AddKey(0, key, 2s);

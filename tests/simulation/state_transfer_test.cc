@@ -37,7 +37,48 @@ class StateTransferTest : public ScriptedTestFixture {
       ASSERT_EQ(controller.CallAndWait(voter.address, request).status.GetMessage(), "");
     }
   }
+
+  // Gives the members at `indexes` the tombstones of a rollback to 0.2.0, which omit most markers.
+  // Returns the losses of a node that then joins.
+  const LossTable& JoinAfterRollback(const std::vector<size_t>& indexes) {
+    cluster->GetControllers()[0].Crash();
+    for (const SimulatedNode* member : members) {
+      auto& markers = const_cast<LossMarkers&>(member->GetStore().GetLosses().GetMarkers());
+      for (int index = 0; index < 1100; ++index)
+        markers.AddKey(0, fmt::format("{}/part", index), 1s);
+    }
+    for (const size_t index : indexes)
+      EXPECT_TRUE(members[index]->GetStore().ArchiveLosses().IsOk());
+    ProposeReplacement(members[0], other_nodes[0]);
+    WaitUntil([&] { return other_nodes[0]->GetGroups().IsVoter(0); });
+    return other_nodes[0]->GetStore().GetLosses();
+  }
 };
+
+class RollbackTransferTest : public StateTransferTest, public testing::WithParamInterface<size_t> {
+ protected:
+  void SetUp() override { StartCluster(); }
+};
+
+TEST_P(RollbackTransferTest, PrefersSourcesThatHaveAllLosses) {
+  const LossTable& losses = JoinAfterRollback({GetParam()});
+  EXPECT_EQ(losses.GetResetTime(0), 0s);
+  EXPECT_GT(losses.GetMarkers().FindKeyLossTime(0, "999/part"), 0s);
+}
+
+TEST_P(RollbackTransferTest, ReportsUnknownLossesIfAnotherSourceIsSilent) {
+  AddRule(kDrop, [&](const SentMessage& message) {
+    return message.IsRequest<ReadStateRequest>() &&
+           message.destination == members[(GetParam() + 1) % 3]->member.address;
+  });
+  EXPECT_GT(JoinAfterRollback({GetParam()}).GetResetTime(0), 0s);
+}
+
+TEST_P(RollbackTransferTest, ReportsUnknownLossesIfTooFewSourcesHaveAll) {
+  EXPECT_GT(JoinAfterRollback({GetParam(), (GetParam() + 1) % 3}).GetResetTime(0), 0s);
+}
+
+INSTANTIATE_TEST_SUITE_P(Member, RollbackTransferTest, testing::Values(0, 1, 2));
 
 TEST_F(StateTransferTest, CompletesAlthoughEveryTermIsShorter) {
   options.controller_count = 2;

@@ -151,16 +151,12 @@ void ObjectStore::WriteInventory(const InventoryWriter& writer) const {
   losses_.WriteInventory(writer);
 }
 
-VoterChecksums ObjectStore::GetChecksums(GroupIndex group) const {
-  const GroupStore* store = groups_.FindGroup(group);
-  return {group, store != nullptr ? std::optional(store->GetChecksums()) : std::nullopt};
-}
-
 bool ObjectStore::MatchesChecksums(const VoterChecksums& expected) const {
-  const std::optional<GroupChecksums> actual = GetChecksums(expected.group).checksums;
-  if (!actual || !expected.checksums) return !actual && !expected.checksums;
-  return expected.checksums->rows.Matches(actual->rows) &&
-         expected.checksums->versions.Matches(actual->versions);
+  const GroupStore* store = groups_.FindGroup(expected.group);
+  if (store == nullptr || !expected.checksums) return store == nullptr && !expected.checksums;
+  const GroupChecksums actual = store->GetChecksums();
+  return expected.checksums->rows.Matches(actual.rows) &&
+         expected.checksums->versions.Matches(actual.versions);
 }
 
 bool ObjectStore::AdoptInventory(ByteReader& reader, std::span<const RegionSource> sources) {

@@ -76,6 +76,11 @@ std::vector<std::string> ListRecordKeys(const GroupStore& store) {
 
 }  // namespace
 
+bool IsIncompleteLossRecord(const KeyedRecord& entry) {
+  return entry.record.version == kLossRecordVersion &&
+         entry.key == MakeRecordKey(ItemType::kIncomplete);
+}
+
 void ObjectStore::StoreLossRecords() {
   // The members of a group have different markers, and each will store those of all.
   constexpr uint64_t kLimitBytesPerMarker = 512;

@@ -136,10 +136,11 @@ void ObjectStore::DropTombstone(GroupIndex group, std::string_view key, const Ve
   if (!entry || version > GetVersions(group).floor) return;
   if (const Record record = ConvertToRecord(*entry);
       !record.IsValue() && record.version == version) {
+    // In this order, a crash leaves the tombstone or the name.
+    const bool is_loss = record.kind != RecordKind::kDeleted;
+    if (is_loss) losses_.AddKey(group, {std::string(key), record.kind, GetWallTime()});
     groups_.FindGroup(group)->EraseEntry(key, *std::move(entry));
-    if (record.kind == RecordKind::kDeleted) return;
-    losses_.AddKey(group, {std::string(key), record.kind, GetWallTime()});
-    ShrinkLossTable();
+    if (is_loss) ShrinkLossTable();
   }
 }
 

@@ -48,6 +48,8 @@ struct GroupPage {
 // Of the tombstones in loss_records.cc. No floor reaches it, so release 0.2 never drops them.
 // MergeRecord does not store them.
 inline constexpr Version kLossRecordVersion{UINT32_MAX, 1, 0x4f1d'93b7'c25e'680a};
+// Whether `entry` is the tombstone that stands for the losses that have none of their own.
+bool IsIncompleteLossRecord(const KeyedRecord& entry);
 
 struct VoterChecksums {
   GroupIndex group = 0;
@@ -175,9 +177,6 @@ class ObjectStore {
   void WriteInventory(const InventoryWriter& writer) const;
   // Fills an empty store from such a list, which may be corrupt. Returns whether all was valid.
   [[nodiscard]] bool AdoptInventory(ByteReader& reader, std::span<const RegionSource> sources);
-  // Neither allocates nor locks. After a crash, requires that GetGroups() has no update in
-  // progress.
-  VoterChecksums GetChecksums(GroupIndex group) const;
   // Whether AdoptInventory has restored the group as it was before or after its last update.
   bool MatchesChecksums(const VoterChecksums& expected) const;
   const std::shared_ptr<MemoryPool>& GetPool() { return pool_; }
