@@ -6,7 +6,7 @@
 
 **Fix.** The keeper or proxy that has the inventory listens on the name of 0.2.0 whenever it waits for a successor. It passes such a connection to a multiplexer, which is its own program
 run through `/proc/self/exe`. That process connects to all keepers like any successor, and translates each address to the newest one that has the region.
-An earlier fix only shortened the window to the move itself.
+An earlier fix only shortened the window to the move itself. A second tester then found that a process without a map offered nothing; it now takes the feature level from its state file.
 
 **Cost.** One process and one more copy of the memory at a restart on 0.2.0. That release connects only once, so it must not start before the keeper has noticed the exit.
 

@@ -223,16 +223,23 @@ def wait_for_rollback_listener(address):
         wait_until(lambda: pattern.search(Path("/proc/net/unix").read_bytes()), "a keeper listens")
 
 
-def test_rollback_reads_the_chunks_of_several_keepers(released_cluster):
-    """The successor is killed as soon as it serves, and so has only some of the regions."""
+@pytest.mark.parametrize("has_map", [True, False])
+def test_rollback_reads_the_chunks_of_several_keepers(released_cluster, has_map):
+    """The successor is killed with only some of the regions, or with all of them but no map."""
     cluster = released_cluster
     store_values(cluster, 100)
     node, *peers = cluster.nodes
     cluster.install_program(EXECUTABLE)
     for daemon in (cluster.controller, *peers):
         daemon.send_signal(signal.SIGSTOP)  # Prevents repair, which would hide a loss.
-    node.send_signal(signal.SIGHUP)
-    wait_for_log(node.log_path, "reloaded, with a pause")
+    if has_map:
+        node.send_signal(signal.SIGHUP)
+        wait_for_log(node.log_path, "reloaded, with a pause")
+    else:
+        node.kill()
+        node.wait(timeout=120)
+        node = cluster.start_daemon(*node.args[1:])
+        wait_for_log(node.log_path, "has moved")
     expected_message = re.search("inherited .* of chunks", node.read_log())[0]
     node.kill()
     node.wait(timeout=120)

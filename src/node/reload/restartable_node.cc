@@ -170,8 +170,11 @@ Status RestartableNode::StartServing() {
 void RestartableNode::RenewKeptState() {
   kept_state_.resumption_deadline = node_->GetResumptionDeadline();
   const GroupTable& groups = node_->GetContext().groups;
+  // A process that has inherited only chunks has no map until it has registered.
+  const DurableState& state = node_->GetMembership().GetConfigurations().GetDurableState();
+  const bool has_chunks = node_->GetContext().store.GetTotals().chunk_bytes > 0;
   kept_state_.has_level_of_release_0_2 =
-      groups.HasMap() && groups.GetFeatureLevel() < FeatureLevel::kLevel3;
+      (groups.HasMap() || has_chunks) && state.GetFeatureLevel() < FeatureLevel::kLevel3;
 }
 
 Status RestartableNode::RestoreKeeper() {
