@@ -102,7 +102,8 @@ struct ReadRequest {
   // ignores it, and attaches whole chunks.
   uint64_t prefix_bytes = UINT64_MAX;
   SenderLevel sender;
-  // Rises with the start time of a get of a whole value, modulo 2^32. Range reads share 0.
+  // Rises with the start time of a get of a whole value, modulo 2^32. A range read has 0 until an
+  // overwrite restarts it.
   uint32_t reader_id = 0;
 
   STRIPECACHE_FIELDS(header, key, selection, kAppended, access, prefix_bytes, sender, kAppended,

@@ -91,6 +91,12 @@ uint32_t BlockPlan::FindEndOfIncompleteRows(uint64_t row_count) const {
   return end_row;
 }
 
+ChunkMask BlockPlan::GetUnrequestedChunks() const {
+  ChunkMask chunks = 0;
+  for (const Row& row : rows_) chunks |= row.needed & ~(row.present | row.requested);
+  return chunks;
+}
+
 bool BlockPlan::IsUnrequested(const BlockRun& run) const {
   return std::none_of(rows_.begin() + run.first_row, rows_.begin() + run.end_row,
                       [&](const Row& row) {

@@ -50,6 +50,8 @@ class BlockPlan {
   // Returns a lower bound, which is exact while no holder has failed.
   uint64_t GetUnrequestedBlockCount() const { return unrequested_block_count_; }
 
+  // Returns the chunks with a needed block that is neither present nor requested.
+  ChunkMask GetUnrequestedChunks() const;
   // Returns whether no block of `run` is present or requested.
   bool IsUnrequested(const BlockRun& run) const;
   void SetRequested(const BlockRun& run, bool is_requested);

@@ -217,6 +217,11 @@ void ReadOperation::AdvanceState() {
   // A newer version replaces the selected one only now, so that overwrites cannot starve a get.
   if (lacks_chunks && record && quorum_->SelectRecord()) {
     environment_.CountEvent("get.superseded");
+    // Most range reads are short, so only one that starts again makes holders keep its chunks.
+    if (options_.reader_id == 0) {
+      options_.reader_id = CreateReaderId(GetContext());
+      quorum_->SetReaderId(options_.reader_id);
+    }
     FollowRecord(*record);
     lacks_chunks = !ContinueTransfer();
   }

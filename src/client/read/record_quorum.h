@@ -43,6 +43,7 @@ class RecordQuorum {
   // Sends `request`, with its header and key filled in, to the first members of the key's
   // permutation. Later requests are only for the record.
   void SendFirstRequests(ReadRequest request);
+  void SetReaderId(uint32_t reader_id) { first_request_.reader_id = reader_id; }
 
   // Selects the highest version of a quorum. Of conflicting copies only the most frequent counts,
   // and a tie selects nothing. Returns whether that changed the record.

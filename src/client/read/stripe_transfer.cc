@@ -9,6 +9,8 @@ namespace {
 
 // How long a range read looks for a chunk beyond k before it reads the whole stripe instead.
 constexpr Duration kCheckChunkTimeout = 100ms;
+// Well below the time after which a ReaderTable removes a silent reader.
+constexpr Duration kRegistrationInterval = 2s;
 // Each row window takes a round trip, so a read fails rather than use a smaller one.
 constexpr uint32_t kMinWindowRowCount = 2;
 // The capacity of a longer run's buffer would be rounded up to huge pages.
@@ -138,11 +140,30 @@ void StripeTransfer::ContinueTransfer() {
     if (IsOvertaken(request)) request.grant.SetSize(0);
   }
   if (!result_ && !is_copying_ && HasRanges() && plan_.GetUnrequestedBlockCount() > 0) {
+    if (!options_.is_whole_value && options_.reader_id != 0) RegisterWithHolders();
     scheduler_.EnqueueTransfer(*this);
   } else {
     scheduler_.RemoveTransfer(*this);
   }
   scheduler_.IssueGrants();
+}
+
+void StripeTransfer::RegisterWithHolders() {
+  if (const TimePoint now = environment_.GetTime(); now >= next_registration_time_) {
+    next_registration_time_ = now + kRegistrationInterval;
+    unregistered_chunks_ = plan_.GetUnrequestedChunks();
+  }
+  while (const ChunkMask chunks = unregistered_chunks_ & sources_.GetRequestableChunks()) {
+    const int chunk_index = std::countr_zero(chunks);
+    unregistered_chunks_ &= ~(1U << chunk_index);
+    SendNotice(environment_, sources_[sources_.ChooseSource(chunk_index)].holder.address,
+               ReadChunkRequest{.group = options_.group,
+                                .key = options_.key,
+                                .chunk = GetChunkId(chunk_index),
+                                .size = 0,
+                                .omits_checksums = true,
+                                .reader_id = options_.reader_id});
+  }
 }
 
 void StripeTransfer::ContinueAndNotify() {

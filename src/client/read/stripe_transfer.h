@@ -119,6 +119,8 @@ class StripeTransfer final : public ScheduledTransfer {
   void DecodeRows(uint32_t first_row, uint32_t end_row);
   void RecordError(const Status& status);
   bool LacksCheckChunk() const;
+  // Tells the holders of the unrequested blocks of a range read to keep their chunks.
+  void RegisterWithHolders();
   void ContinueAndNotify();
 
   // Defined in stripe_transfer_lateness.cc.
@@ -153,6 +155,8 @@ class StripeTransfer final : public ScheduledTransfer {
   std::optional<uint32_t> window_end_row_;
   bool has_decoded_ = false;
   bool is_copying_ = false;
+  ChunkMask unregistered_chunks_ = 0;
+  TimePoint next_registration_time_;
 
   ChunkMask expected_chunks_ = 0;
   TimePoint expectation_time_;

@@ -165,6 +165,27 @@ TEST_F(LinkSchedulerTest, OverwritesStarveNoGetWhenHoldersCannotKeepEveryChunk) 
   EXPECT_TRUE(WaitForValue(slow_get, value));
 }
 
+// The read requests chunk 0 last, which on the slower link is later than a holder's reader timeout.
+TEST_F(LinkSchedulerTest, OverwritesDoNotStarveARangeThatStartsAtTheEndOfAChunk) {
+  const std::string value = StoreValue(2 * kMiB);
+  const uint64_t offset = LocateChunks().record.stripe.GetChunkSize() - 1;
+  for (const uint64_t megabits_per_second : {8, 1}) {
+    SimulatedClient& client =
+        AddLinkClient({.bytes_per_second = megabits_per_second * kBytesPerSecondPerMbit});
+    std::string buffer(value.size() - offset, 'x');
+    std::vector<ValueRange> ranges = {{offset, std::as_writable_bytes(std::span(buffer))}};
+    ReadOperation read(client.GetContext(), kKey,
+                       {.select_ranges = [&](const Record&) { return ranges; }});
+    read.Start();
+    for (int round = 0; round < 60 && !read.IsDone(); ++round) {
+      network_.RunFor(900ms);
+      ASSERT_TRUE(SetValue(value).IsOk());
+    }
+    EXPECT_TRUE(read.IsDone() && read.TakeOutcome().IsOk() && buffer == value.substr(offset))
+        << megabits_per_second;
+  }
+}
+
 using SlowLinkKnownIssueTest = LinkReadTest;
 
 TEST_F(SlowLinkKnownIssueTest, GetsWhoseRecordsQueueBeyondTheTimeoutSucceed) {

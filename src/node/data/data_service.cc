@@ -107,7 +107,8 @@ Payload DataService::SelectChunk(const ReadRequest& request, ReadReply& reply) {
     return {};
   }
   reply.replica = replica_router_.SelectReplica(request, stripe, chunk->index);
-  if (reply.replica || request.GetAccess() == ReadAccess::kRanges) return {};
+  if (reply.replica || (request.GetAccess() == ReadAccess::kRanges && request.reader_id == 0))
+    return {};
   const uint64_t prefix_size = request.GetPrefixSize(stripe, chunk->index);
   if (prefix_size < stripe.GetChunkSize()) readers_.AddReader(*chunk, request.reader_id);
   if (prefix_size == 0) return {};
@@ -136,6 +137,8 @@ void DataService::HandleReadChunk(const ReadChunkRequest& request,
   Payload payload = MakePayload(buffer, request.offset, request.size);
   const uint64_t payload_size = GetTotalSize(payload.segments);
   context_.store.CountSentBytes(payload_size);
+  if (request.size == 0 && request.reader_id != 0)
+    readers_.AddReader(request.chunk, request.reader_id);
   if (payload_size > 0 && !request.is_background) {
     readers_.RecordRequest(request.chunk, request.reader_id,
                            request.offset + payload_size == size_bytes);
