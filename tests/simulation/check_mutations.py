@@ -109,6 +109,18 @@ MUTATIONS = [
         "is_certified_ = record_->kind == RecordKind::kNoRecord ||",
         "is_certified_ = true ||",
     ),
+    Mutation(
+        "select-corrupt-copy",
+        "src/client/read/record_quorum.cc",
+        "if (std::is_lt(support)) continue;",
+        "",
+    ),
+    Mutation(
+        "range-read-without-registration",
+        "src/client/read/stripe_transfer.cc",
+        "options_.reader_id != 0) RegisterWithHolders",
+        "false) RegisterWithHolders",
+    ),
     Mutation("no-fence", "src/node/data/data_service.cc", "if (version > fence)", "if (true)"),
     Mutation(
         "accept-higher-generation",
