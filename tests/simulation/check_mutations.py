@@ -207,6 +207,18 @@ MUTATIONS = [
         "node.IsDead() : node.IsDead()",
     ),
     Mutation(
+        "state-file-proves-election",
+        "src/controller/controller.cc",
+        "store_.HasElection() &&",
+        "",
+    ),
+    Mutation(
+        "confirm-after-removal-timeout",
+        "src/controller/leader.cc",
+        "if (reply.may_lack_reset) registry_",
+        "if (false) registry_",
+    ),
+    Mutation(
         "confirm-by-delayed-reply",
         "src/node/membership/resumption_check.cc",
         "if (request_time - listing_",
