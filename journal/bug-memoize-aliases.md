@@ -9,5 +9,5 @@
 - **Rejected:** `str` as a value is mostly an annotation or a data type. It makes the display options a condition of text results, not a part of the key.
 - **Regression:** A tester found that `numpy.abs`, whose name is `absolute`, added the working directory (`test_numpy_abs_is_shared_between_directories`).
 - **Cost:** With `getattr`, a string such as `"timestamp"` separates the results of different time zones.
-  Hashing such a function with a dict of 100,000 strings took 106 to 149 ms of CPU time instead of 6 to 16 ms (three alternating runs on a loaded machine).
+  Hashing such a function with a dict of 100,000 strings took 94 to 109 ms of CPU time instead of 14 to 18 ms (three alternating runs on a loaded machine).
 - **Test:** `alias_of_*`, `*_in_a_string` and their neighbors in `test_python_memoize_inputs.py`; `formatter_*` in `test_python_memoize_options.py`.
