@@ -23,7 +23,7 @@ BufferBudget::BufferBudget(uint64_t limit_bytes) : limit_bytes_(limit_bytes) {
 }
 
 Result<uint64_t> BufferBudget::WaitForFreeBytes(std::unique_lock<std::mutex>& lock,
-                                                const BudgetAccount& account, uint64_t size_bytes,
+                                                BudgetAccount& account, uint64_t size_bytes,
                                                 Duration timeout) {
   const uint64_t sequence_number = next_sequence_number_++;
   const auto waiter = waiters_.insert(waiters_.end(), {account, sequence_number, size_bytes});
@@ -43,11 +43,9 @@ Result<uint64_t> BufferBudget::WaitForFreeBytes(std::unique_lock<std::mutex>& lo
     if (std::exchange(waiter->has_queue_advanced, false)) deadline = now + timeout;
   }
   const bool is_free = can_allocate();
-  const auto next_waiter = waiters_.erase(waiter);
-  if (is_free) {
-    for (auto later = next_waiter; later != waiters_.end(); ++later)
-      later->has_queue_advanced = true;
-  }
+  waiters_.erase(waiter);
+  if (is_free && has_waited && !account.served_sequence_number_)
+    account.served_sequence_number_ = sequence_number;
   if (has_waited) state_changed_.notify_all();
   if (is_free) return sequence_number;
   return MakeError(StatusCode::kOverloaded,
@@ -130,6 +128,10 @@ Result<std::shared_ptr<void>> BudgetAccount::ReserveWorkingMemory(uint64_t size_
   std::unique_lock lock(budget_.mutex_);
   ASSIGN_OR_RETURN(const uint64_t sequence_number,
                    budget_.WaitForFreeBytes(lock, *this, size_bytes, timeout));
+  if (const auto served_number = std::exchange(served_sequence_number_, std::nullopt)) {
+    for (BufferBudget::Waiter& waiter : budget_.waiters_)
+      waiter.has_queue_advanced |= waiter.sequence_number > *served_number;
+  }
   return ChargeBytes(sequence_number, size_bytes, nullptr);
 }
 

@@ -11,6 +11,7 @@
 #include <functional>
 #include <list>
 #include <mutex>
+#include <optional>
 
 #include "client/runtime/buffer_pool.h"
 #include "common/time.h"
@@ -47,13 +48,12 @@ class BufferBudget {
     const uint64_t size_bytes;
     uint64_t passed_bytes = 0;  // Of the live allocations with higher sequence numbers.
     bool may_release_memory = true;
-    bool has_queue_advanced = false;  // An earlier waiter has got its memory since the last check.
+    bool has_queue_advanced = false;  // An earlier waiter has got its working memory.
   };
 
   // Returns the sequence number of the allocation.
-  Result<uint64_t> WaitForFreeBytes(std::unique_lock<std::mutex>& lock,
-                                    const BudgetAccount& account, uint64_t size_bytes,
-                                    Duration timeout);
+  Result<uint64_t> WaitForFreeBytes(std::unique_lock<std::mutex>& lock, BudgetAccount& account,
+                                    uint64_t size_bytes, Duration timeout);
   bool CanAllocate(const Waiter& waiter, bool can_wait) const;
   // Whether the waiters that hold memory all need more than the other accounts could free, and the
   // wait of `account` is to fail for that.
@@ -83,9 +83,9 @@ class BudgetAccount {
   void SetFallback(bool has_fallback) { has_fallback_ = has_fallback; }
 
   // Waits until other buffers are released. Fails with kOverloaded after `timeout`, which restarts
-  // whenever an earlier waiter gets its memory, and at once if waiting cannot help. It also waits
-  // until `working_bytes` more are free, so the buffer that was allocated last can always get its
-  // ReserveWorkingMemory.
+  // whenever an earlier waiter gets its working memory, and at once if waiting cannot help. It also
+  // waits until `working_bytes` more are free, so the buffer that was allocated last can always get
+  // its ReserveWorkingMemory.
   Result<Buffer> AllocateBuffer(uint64_t size_bytes, uint64_t working_bytes, Duration timeout);
   // Counts the client's own buffers for a call, while the result exists.
   Result<std::shared_ptr<void>> ReserveWorkingMemory(uint64_t size_bytes, Duration timeout);
@@ -104,6 +104,8 @@ class BudgetAccount {
   std::function<bool()> on_wait_;
   std::atomic<bool> has_fallback_ = false;
   uint64_t held_bytes_ = 0;
+  // Of a successful wait, until the next ReserveWorkingMemory. The budget's mutex guards it.
+  std::optional<uint64_t> served_sequence_number_;
 };
 
 }  // namespace stripecache

@@ -38,6 +38,25 @@ TEST(BufferBudgetSizeTest, LargestSetFitsBesideTheInputThatWasReadAhead) {
   EXPECT_TRUE(connection.ReserveWorkingMemory(working_bytes, 0s).IsOk());
 }
 
+// The client of that waiter may have stalled, so that its buffer is never filled.
+TEST(BufferBudgetSizeTest, TimeoutContinuesIfAnEarlierWaiterGetsOnlyItsBuffer) {
+  BufferBudget budget(3 * kMiB / 2);
+  BudgetAccount first(budget);
+  BudgetAccount second(budget);
+  BudgetAccount third(budget);
+  std::shared_ptr<void> held = *first.ReserveWorkingMemory(kMiB, 0s);
+  auto earlier =
+      std::async(std::launch::async, [&] { return second.AllocateBuffer(kMiB, 0, 60s); });
+  while (!budget.HasWaiters()) std::this_thread::sleep_for(1ms);
+  third.SetWaitCallback([&] {
+    std::this_thread::sleep_for(2ms);
+    held = nullptr;
+    if (earlier.valid()) held = earlier.get()->owner;
+    return false;
+  });
+  EXPECT_EQ(third.ReserveWorkingMemory(kMiB, 1ms).GetCode(), StatusCode::kOverloaded);
+}
+
 TEST_F(BufferBudgetTest, LaterAllocationsUseOnlyTheMemoryThatAWaiterLeaves) {
   std::shared_ptr<void> earlier = *first_.ReserveWorkingMemory(30, 0s);
   auto large = StartWaiter(second_, 80);
