@@ -14,6 +14,9 @@ one of the S sources does. The learned hit rates are not copied. A new node star
 **Second cause.** The same runs then evicted 0, 1 and 0 hot objects. The refill itself counted as 0.85 turnovers of age, which added up with each
 copy of a history. Restored chunks no longer advance the clock in `ObjectStore::InsertChunk`.
 
+**Regression of that,** found by an independent tester (a model), node. A refilled node was full before its first model update, and gave all read counts
+the same rate. The next writes evicted 4 of 300 hot objects. It now computes the prior at once, and they evicted none (one run).
+
 **Cost.** Six appended bytes and one more lookup on each side for each transferred record.
 
-**Test.** `AccessHistoryTest`; the mutation `transfer-without-histories`.
+**Test.** `AccessHistoryTest`; `EvictionPriorTest`; the mutation `transfer-without-histories`.

@@ -96,6 +96,10 @@ void EvictionPolicy::RecordMiss(std::string_view key) {
 }
 
 bool EvictionPolicy::SetClock(double turnovers) {
+  // A node that repair has filled evicts before its first update, so it needs the prior rates.
+  if (update_time_ == 0 && classes_[0][0].hit_rate == AgeBin().hit_rate) {
+    for (size_t index = 0; index < kClassCount; ++index) ComputeHitRates(index);
+  }
   clock_ = turnovers;
   return clock_ - update_time_ >= 1 / kTicksPerTurnover;
 }

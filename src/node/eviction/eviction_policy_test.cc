@@ -125,5 +125,14 @@ TEST(EvictionPolicyTest, HitsOfSmallValuesDoNotRaiseRateOfLargeOnes) {
             kSizeRatio * policy.GetSavingRate({.is_small = false}, 1));
 }
 
+// Repair can fill a node whose clock is still zero.
+TEST(EvictionPriorTest, RanksByReadCountBeforeTheFirstUpdate) {
+  EvictionPolicy policy;
+  ASSERT_FALSE(policy.SetClock(0));
+  const auto access_tick = static_cast<uint32_t>(-32);
+  EXPECT_GT(policy.GetSavingRate({{access_tick, 20, true}}, std::nullopt),
+            10 * policy.GetSavingRate({{access_tick}}, std::nullopt));
+}
+
 }  // namespace
 }  // namespace stripecache
