@@ -11,6 +11,10 @@ the counts required. The empty plan ended the overcommit.
 The tester's script then evicted nothing in three runs. At 88% full and 36 MB, it evicted 382 to 432, against 814 to 1,045
 with the bug and 301 to 398 with planning by counts.
 
-**Cost.** None.
+**Second cause,** which 0.3.0 has too. Proportional counts left four slots on nodes with room for three and a half, and no other node had room for a whole one.
+An overcommitted node now gives a large slot to any node that it overloads less. With four nodes lowered to 36 MB at 88%, that evicted 12 to 25 of 3,840
+objects in three runs, against 541 to 594 before and 374 to 665 on 0.3.0 (four runs each).
 
-**Test.** `SlotPlannerTest.SizesKeepNoSurplusSlotOnAnOvercommittedNode`.
+**Cost.** The receiver may have to evict, and a slot may move that would just have fit.
+
+**Test.** `SlotPlannerTest.SizesKeepNoSurplusSlotOnAnOvercommittedNode` and `OvercommittedNodeGivesUpASlotThatOverloadsAnotherNodeLess`.

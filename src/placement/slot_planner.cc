@@ -368,6 +368,13 @@ class Planner {
     return !nodes_[node].has_changes && size_bytes <= input_.nodes[node].unassigned_bytes;
   }
 
+  // Sizes are estimates, so a slot that overloads `donor` also stalls a receiver that is as full.
+  bool WouldMoveStall(GroupIndex group, NodeIndex donor, NodeIndex receiver) const {
+    constexpr double kCapacityTolerance = 1.0 / 64;
+    const double overload = PredictOverload(group, receiver);
+    return overload > 0 && overload + kCapacityTolerance > GetUtilization(donor) - kMaxUtilization;
+  }
+
   // Groups differ in size. The largest slot that fits elsewhere moves, unless MoveOneSlot would
   // undo that.
   void MoveSlotOfStalledNode(NodeIndex donor) {
@@ -378,6 +385,7 @@ class Planner {
       if (size_bytes == 0 || !absl::c_linear_search(nodes_[donor].movable_groups, group)) continue;
       for (const auto& [load, receiver] : receivers_) {
         if (load > GetDonorLoad(donor)) break;
+        if (WouldMoveStall(group, donor, receiver)) continue;
         if (CanReceiveBytes(receiver, size_bytes) && CanReplace(group, donor, receiver)) {
           return MoveSlot(group, donor, receiver);
         }
@@ -388,22 +396,32 @@ class Planner {
   // Chooses the move that leaves the lowest utilization on the fuller of the two nodes. It may
   // unbalance the slot counts, because WouldRaiseOverload keeps later plans from undoing it.
   void MoveSlotOfOverloadedNode(NodeIndex donor) {
-    if (nodes_[donor].has_changes || GetUtilization(donor) <= kMaxUtilization) return;
+    // An overcommitted node evicts as soon as it has no planned move, so no later plan can help it.
+    const bool is_overcommitted = input_.nodes[donor].is_overcommitted;
+    if (nodes_[donor].has_changes && !is_overcommitted) return;
+    if (GetUtilization(donor) <= kMaxUtilization) return;
     std::optional<std::tuple<double, double, GroupIndex, NodeIndex>> best;
     for (const GroupIndex group : nodes_[donor].movable_groups) {
       if (!IsSlotLarge(group)) continue;
       for (const NodeIndex receiver : eligible_nodes_) {
+        // MoveOneSlot could return the slot from an overcommitted receiver.
+        if (is_overcommitted && input_.nodes[receiver].is_overcommitted) continue;
         const double utilization = GetUtilization(receiver, GetSlotBytes(group));
         const std::tuple move(std::max(utilization, GetUtilization(donor, -GetSlotBytes(group))),
                               utilization, group, receiver);
-        if (utilization + kMinUtilizationGain <= GetUtilization(donor) && (!best || move < *best) &&
-            CanReceiveBytes(receiver, input_.slot_bytes[group]) &&
-            CanReplace(group, donor, receiver)) {
+        const double gain = GetUtilization(donor) - utilization;
+        const bool fits = CanReceiveBytes(receiver, input_.slot_bytes[group]);
+        // The fullest node determines the evictions after an overcommit, even if no slot fits.
+        const bool is_useful = is_overcommitted ? gain > (fits ? 0 : kMinUtilizationGain / 4)
+                                                : fits && gain >= kMinUtilizationGain;
+        if (is_useful && (!best || move < *best) && CanReplace(group, donor, receiver)) {
           best = move;
         }
       }
     }
-    if (best) MoveSlot(std::get<2>(*best), donor, std::get<3>(*best));
+    if (!best) return;
+    MoveSlot(std::get<2>(*best), donor, std::get<3>(*best));
+    if (is_overcommitted) MoveSlotOfOverloadedNode(donor);
   }
 
   const PlannerInput& input_;

@@ -239,6 +239,40 @@ TEST_F(SlotPlannerTest, SizesKeepNoSurplusSlotOnAnOvercommittedNode) {
   EXPECT_EQ(ApplyPlansUntilStable().size(), 1);
 }
 
+TEST_F(SlotPlannerTest, OvercommittedNodeGivesUpASlotThatOverloadsAnotherNodeLess) {
+  AddRacks(1, 1, 50);
+  AddRacks(1, 1, 100);
+  input.slot_count = 1;
+  input.rack_slot_limit = 1;
+  for (PlannerNode& node : input.nodes) node.capacity_bytes = node.memory_bytes;
+  groups = {{input.nodes[0].member}, {input.nodes[1].member}};
+  input.slot_bytes = {60, 42};
+  EXPECT_TRUE(ApplyPlansUntilStable().empty());
+
+  input.nodes[0].is_overcommitted = true;
+  ApplyPlansUntilStable();
+  EXPECT_EQ(groups[0], std::vector{input.nodes[1].member});
+
+  input.nodes[0].is_overcommitted = false;
+  EXPECT_TRUE(ApplyPlansUntilStable().empty());
+}
+
+TEST_F(SlotPlannerTest, StalledNodeKeepsASlotThatFillsAnotherNodeAsMuch) {
+  AddRacks(2, 1);
+  input.slot_count = 1;
+  input.rack_slot_limit = 1;
+  for (PlannerNode& node : input.nodes) node.capacity_bytes = 90;
+  groups = {{input.nodes[0].member}};
+  input.slot_bytes = {88};
+  input.nodes[0].is_stalled = true;
+  input.nodes[0].slot_sizes = {{0, 88}};
+  input.nodes[1].unassigned_bytes = 90;
+  EXPECT_TRUE(ApplyPlansUntilStable().empty());
+
+  input.nodes[1].capacity_bytes = 95;
+  EXPECT_EQ(ApplyPlansUntilStable().size(), 1);
+}
+
 TEST_F(SlotPlannerTest, StalledNodeGivesUpASlotOnlyIfItFitsAndKeepsTheBalance) {
   AddRacks(3, 1);
   input.slot_count = 1;
