@@ -1,5 +1,7 @@
 // Eviction by nodes that have received their records from other members.
 
+#include <gtest/gtest-spi.h>
+
 #include "placement/key_placement.h"
 #include "simulation/full_cache_fixture.h"
 
@@ -53,6 +55,20 @@ TEST_F(AccessHistoryTest, RefillDoesNotAgeTheNewestObject) {
   const uint32_t age_ticks =
       ConvertToTick(store.GetTurnovers()) - entry->header.history.access_tick;
   EXPECT_LE(age_ticks, 2);
+}
+
+using AccessHistoryKnownIssueTest = AccessHistoryTest;
+
+// A lower N permutes the members of each key, so others than before count as observers of its gets.
+TEST_F(AccessHistoryKnownIssueTest, ShrinkEvictsNoRecentlyReadObject) {
+  const size_t end_index = object_count;
+  for (int count = 0; count < 6; ++count) ASSERT_EQ(CountHotMisses(end_index), 0);
+  CallController(DrainRequest{{GetNode(0).id}});
+  GetNetwork().RunFor(5s);
+  WriteObjects(0.5, 20s);
+  ASSERT_GT(CountEvictions(), end_index / 4);
+  const size_t miss_count = CountHotMisses(end_index);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(miss_count, 0), "miss_count");
 }
 
 }  // namespace

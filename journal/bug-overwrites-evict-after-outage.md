@@ -1,0 +1,19 @@
+# Overwrites evict during and after a fault that heals (open)
+
+**Found by** an independent tester (a model), as a lead. A developer (a model) confirmed it.
+
+**Symptom.** 18 nodes of 280 MB were 82% full of values of 1 to 64 MiB, and 17 keys were overwritten at a constant size. Four outages of three
+nodes evicted 2 and 4 of 194 objects in two runs. The periods without a fault evicted none.
+
+**Causes.**
+
+1. Substitutes fill the remaining nodes, and become ordinary chunks when a node returns without its memory or N rises. Until
+   moves free that memory again, an upload that exceeds a node's margin of at most 4 MiB evicts.
+2. During the outage, each set stores all its chunks on the remaining nodes. Once those are full, a set must evict or be refused.
+
+**Failed attempts,** for the first cause. A node postponed eviction by up to 5 s after its substitutes had become ordinary. It still evicted
+in 11 of 12 simulated runs. Postponing after any repair on a nearly full node evicted in none of them, and nothing on the processes
+(one run). But a set with a timeout of 1 s was then refused in one of 600 seeds, so that change was not kept.
+Ending the postponement at the first rejected upload has not been tried.
+
+**Tests.** `OutageOverwriteKnownIssueTest` has one expected failure for each cause.
