@@ -1,6 +1,8 @@
 // Nodes that answer every peer, but cannot open connections to some. See
 // journal/bug-blocked-outgoing-links.md.
 
+#include <gtest/gtest-spi.h>
+
 #include "placement/configuration.h"
 #include "simulation/full_cache_fixture.h"
 
@@ -96,6 +98,24 @@ TEST_F(OutgoingLinkTest, RackThatReachesOnlyItselfStopsNoRepair) {
   for (const size_t index : {1, 2, 3}) GetNode(index).Crash();
   GetNetwork().RunFor(80s);
   EXPECT_EQ(ListKeysBelow(3).size(), 0);
+}
+
+using OutgoingLinkKnownIssueTest = OutgoingLinkTest;
+
+// See journal/bug-held-back-nodes-stop-growth.md.
+TEST_F(OutgoingLinkKnownIssueTest, HeldBackNodesStopNoGrowth) {
+  group_count = 16;
+  maintenance_options.repair_bytes_per_second = kMemoryBytes;
+  StartCluster(0.2, 17);
+  BlockFirstRack();
+  for (const size_t index : {1, 7, 13}) GetNode(index).Crash();
+  GetNetwork().RunFor(20s);
+  for (const size_t index : {1, 7, 13}) cluster->RestartNode(GetNode(index));
+  GetNetwork().RunFor(100s);
+  size_t slot_count = 0;
+  for (GroupIndex group = 0; group < group_count; ++group)
+    slot_count += cluster->GetLatestConfiguration(group).current.slots.size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(slot_count, 16 * group_count), "slot_count");
 }
 
 // Without the node, fewer remain than a stripe has chunks, so it is not held back.
