@@ -5,7 +5,7 @@
 **Cause.** The check allowed no change of members during faults of the controller. Since [slots are planned by bytes](bug-overwrites-evict-on-uneven-groups.md),
 an overloaded node gives up a slot without any fault. In the second seed, the periodic plan did so 5 s after the previous move had ended.
 
-**Fix,** of the check. It reads the sizes from the nodes' stores, and accepts a replacement only if the donor was over 3/4 full and the
-receiver stays 1/8 emptier. Suspending such moves during a partition lost on paper, because the overloaded node would evict.
+**Fix,** of the check. It reads the sizes from the nodes' stores, and accepts a replacement only if the slot is large, the donor was over 7/8 full and the
+receiver stays 1/4 emptier. A first version accepted 3/4 and 1/8 for slots of any size, which an independent tester (a model) judged too weak. Suspending such moves during a partition lost on paper, because the overloaded node would evict.
 
 **Tests.** `SlotSizeTest.OnlyWritesMoveSlotsDuringAPartitionOfTheController` and `SizesDoNotJustifyTheReplacementOfAnEvenlyLoadedNode`.

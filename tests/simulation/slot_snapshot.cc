@@ -5,9 +5,16 @@
 namespace stripecache {
 namespace {
 
-// The planner requires 7/8 and 1/4, but the sizes at its decision are those of neither snapshot.
-constexpr double kMinDonorUtilization = 3.0 / 4;
-constexpr double kMinUtilizationGain = 1.0 / 8;
+// The documented conditions of a move by size.
+constexpr double kMinDonorUtilization = 7.0 / 8;
+constexpr double kMinUtilizationGain = 1.0 / 4;
+constexpr double kMinSlotFraction = 1.0 / 8;
+
+bool IsSlotLarge(GroupIndex group, const SlotSnapshot& sizes) {
+  return std::ranges::any_of(sizes.capacity_bytes, [&](const auto& entry) {
+    return sizes.slot_bytes[group] >= kMinSlotFraction * entry.second;
+  });
+}
 
 double ComputeUtilization(IncarnationId node, const SlotSnapshot& assignment,
                           const SlotSnapshot& sizes) {
@@ -44,11 +51,12 @@ SlotSnapshot TakeSlotSnapshot(SimulatedCluster& cluster) {
 
 std::vector<GroupIndex> FindUnjustifiedMoves(const SlotSnapshot& before,
                                              const SlotSnapshot& after) {
-  const auto is_justified = [&](const Slot& old_slot, const Slot& new_slot) {
+  const auto is_justified = [&](GroupIndex group, const Slot& old_slot, const Slot& new_slot) {
     const IncarnationId donor = old_slot.member.incarnation;
     const IncarnationId receiver = new_slot.member.incarnation;
     const auto relieves_donor = [&](const SlotSnapshot& sizes) {
-      return sizes.capacity_bytes.contains(donor) && sizes.capacity_bytes.contains(receiver) &&
+      return IsSlotLarge(group, sizes) && sizes.capacity_bytes.contains(donor) &&
+             sizes.capacity_bytes.contains(receiver) &&
              ComputeUtilization(donor, before, sizes) >
                  std::max(kMinDonorUtilization,
                           ComputeUtilization(receiver, after, sizes) + kMinUtilizationGain);
@@ -58,7 +66,8 @@ std::vector<GroupIndex> FindUnjustifiedMoves(const SlotSnapshot& before,
   std::vector<GroupIndex> groups;
   for (GroupIndex group = 0; group < before.configurations.size(); ++group) {
     if (!std::ranges::equal(before.configurations[group].current.slots,
-                            after.configurations[group].current.slots, is_justified)) {
+                            after.configurations[group].current.slots,
+                            std::bind_front(is_justified, group))) {
       groups.push_back(group);
     }
   }
