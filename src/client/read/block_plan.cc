@@ -93,7 +93,9 @@ uint32_t BlockPlan::FindEndOfIncompleteRows(uint64_t row_count) const {
 
 ChunkMask BlockPlan::GetUnrequestedChunks() const {
   ChunkMask chunks = 0;
-  for (const Row& row : rows_) chunks |= row.needed & ~(row.present | row.requested);
+  for (const Row& row : rows_) {
+    if (!row.IsComplete()) chunks |= ~(row.present | row.requested);
+  }
   return chunks;
 }
 

@@ -50,7 +50,7 @@ class BlockPlan {
   // Returns a lower bound, which is exact while no holder has failed.
   uint64_t GetUnrequestedBlockCount() const { return unrequested_block_count_; }
 
-  // Returns the chunks with a needed block that is neither present nor requested.
+  // Returns the chunks that the read may yet request, if only for decoding.
   ChunkMask GetUnrequestedChunks() const;
   // Returns whether no block of `run` is present or requested.
   bool IsUnrequested(const BlockRun& run) const;

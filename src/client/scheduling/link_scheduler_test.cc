@@ -169,9 +169,14 @@ TEST_F(LinkSchedulerTest, OverwritesStarveNoGetWhenHoldersCannotKeepEveryChunk) 
 TEST_F(LinkSchedulerTest, OverwritesDoNotStarveARangeThatStartsAtTheEndOfAChunk) {
   const std::string value = StoreValue(2 * kMiB);
   const uint64_t offset = LocateChunks().record.stripe.GetChunkSize() - 1;
-  for (const uint64_t megabits_per_second : {8, 1}) {
+  for (const auto& [megabits_per_second, needs_decoding] :
+       {std::pair(8U, false), std::pair(1U, false), std::pair(1U, true)}) {
     SimulatedClient& client =
         AddLinkClient({.bytes_per_second = megabits_per_second * kBytesPerSecondPerMbit});
+    if (needs_decoding) {
+      network_.RejectLink(client.process.GetAddress(), GetMember(0).GetAddress(),
+                          ConnectionError::kRefused);
+    }
     std::string buffer(value.size() - offset, 'x');
     std::vector<ValueRange> ranges = {{offset, std::as_writable_bytes(std::span(buffer))}};
     ReadOperation read(client.GetContext(), kKey,
@@ -182,7 +187,7 @@ TEST_F(LinkSchedulerTest, OverwritesDoNotStarveARangeThatStartsAtTheEndOfAChunk)
       ASSERT_TRUE(SetValue(value).IsOk());
     }
     EXPECT_TRUE(read.IsDone() && read.TakeOutcome().IsOk() && buffer == value.substr(offset))
-        << megabits_per_second;
+        << megabits_per_second << " Mbit/s, needs_decoding = " << needs_decoding;
   }
 }
 
