@@ -8,6 +8,8 @@ memory, or in a packet whose TCP checksum misses it.
 - A get returns a wrong value if the corrupt copy is the only one of its version in the quorum, as during a commit. It also writes that copy back.
 - A checkpoint spreads a copy whose version the error has raised. The members then free the chunks, and the object is lost.
 - A corrupt copy stays until the key is written again. In the tester's script, such objects also stay degraded.
+  A second tester (a model) then restarted the other 15 nodes without their memory, 5 s apart: 41 and 55 of 400 gets missed, and one in each
+  run returned a wrong value. The test covers only the copy that stays. Untried: a member could adopt the record on which others agree.
 
 From reading the code, and without a test: checkpoints, state transfers, verified write-backs and listings take one copy without a
 comparison. No comparison covers the key or the time to live.
