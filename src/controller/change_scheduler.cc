@@ -131,6 +131,8 @@ PlannerInput ChangeScheduler::BuildPlannerInput() const {
       planned.memory_bytes = 0;
       counts_toward_slots = false;
     }
+    // Such a node keeps its slots but cannot repair, so its groups need the other nodes too.
+    const bool keeps_unusable_slots = counts_toward_slots && !node.CanJoinGroups();
     // A cluster that cannot drain needs its stopping and unstable nodes, or else the redundancy
     // that their exits wait for never returns. One that no group names may have exited a moment
     // ago, unless it is waiting to hand over inherited chunks.
@@ -143,7 +145,9 @@ PlannerInput ChangeScheduler::BuildPlannerInput() const {
     if (can_drain && !node.CanJoinGroups())
       planned.aborted_groups = ListJoiningGroups(drivers_, node.GetIncarnation());
     input.slot_count += counts_toward_slots;
+    input.growth_slot_count += counts_toward_slots || keeps_unusable_slots;
   }
+  input.growth_slot_count = std::min<size_t>(input.growth_slot_count, options_.max_slot_count);
   input.slot_count = std::max(std::min<size_t>(input.slot_count, options_.max_slot_count),
                               GetMinSlotCount(parameters_));
   return input;

@@ -258,7 +258,7 @@ class Planner {
   }
 
   void GrowGroup(GroupIndex group) {
-    while (groups_[group].members.size() < input_.slot_count) {
+    while (groups_[group].members.size() < std::max(input_.slot_count, input_.growth_slot_count)) {
       const std::optional<NodeIndex> receiver = ChooseReceiver(group, std::nullopt);
       if (!receiver) return;
       AddChange(group, ChangeReason::kGrowth, std::nullopt, receiver);

@@ -46,6 +46,8 @@ struct PlannerInput {
   // The most slots of a group in one rack. ChooseRackSlotLimit may raise it.
   size_t rack_slot_limit = 0;
   std::vector<uint64_t> slot_bytes;  // By group, or empty. Ignored unless HasLargeSlot.
+  // Groups grow beyond slot_count up to this size, but keep no leaving member to stay at it.
+  size_t growth_slot_count = 0;
 
   bool operator==(const PlannerInput&) const = default;
   // Whether one slot fills so much of a node that slot counts are no measure of its memory use.

@@ -1,8 +1,6 @@
 // Nodes that answer every peer, but cannot open connections to some. See
 // journal/bug-blocked-outgoing-links.md.
 
-#include <gtest/gtest-spi.h>
-
 #include "placement/configuration.h"
 #include "simulation/full_cache_fixture.h"
 
@@ -100,10 +98,7 @@ TEST_F(OutgoingLinkTest, RackThatReachesOnlyItselfStopsNoRepair) {
   EXPECT_EQ(ListKeysBelow(3).size(), 0);
 }
 
-using OutgoingLinkKnownIssueTest = OutgoingLinkTest;
-
-// See journal/bug-held-back-nodes-stop-growth.md.
-TEST_F(OutgoingLinkKnownIssueTest, HeldBackNodesStopNoGrowth) {
+TEST_F(OutgoingLinkTest, HeldBackNodesStopNoGrowth) {
   group_count = 16;
   maintenance_options.repair_bytes_per_second = kMemoryBytes;
   StartCluster(0.2, 17);
@@ -115,7 +110,8 @@ TEST_F(OutgoingLinkKnownIssueTest, HeldBackNodesStopNoGrowth) {
   size_t slot_count = 0;
   for (GroupIndex group = 0; group < group_count; ++group)
     slot_count += cluster->GetLatestConfiguration(group).current.slots.size();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(slot_count, 16 * group_count), "slot_count");
+  EXPECT_EQ(slot_count, 16 * group_count);
+  EXPECT_EQ(ListKeysBelow(3).size(), 0);
 }
 
 // Without the node, fewer remain than a stripe has chunks, so it is not held back.
