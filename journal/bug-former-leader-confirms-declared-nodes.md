@@ -22,6 +22,9 @@ A tester of that change found two more cases. Replacements that reused the membe
 A node that an earlier incarnation supersedes now counts, and stays in the registry. And seven nodes that had drained after SIGTERM blocked a restart of the others,
 which was a regression. They are now exempt like other drained nodes, the store lists them, and `status` names the nodes that cause a wait.
 
+The next tester let one such member return without its memory. It registered after its replacement, which was therefore forgotten, and 12 of 12 gets were stale again.
+A replacement now counts whenever its id returns to an address that had it earlier.
+
 **A past outage of etcd.** A fourth tester found that one gap of 20 s put the election in doubt for the rest of the term. The leader now checks and saves the store
 after a gap. A rival must save a reset on declarations before it starts one, so without a rival's state, `dead` nodes are exempt again, as after a restart.
 

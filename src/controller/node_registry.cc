@@ -536,7 +536,13 @@ void NodeRegistry::MarkSupersededNodes(absl::FunctionRef<bool(IncarnationId)> is
   for (RegisteredNode& node : nodes_) {
     const RegisteredNode* current = current_nodes[node.info.node_id];
     node.is_superseded = current != &node;
-    node.is_displaced = !node.is_proven_dead && current < &node;
+    // The node that had the id before can also return as a new incarnation.
+    const auto is_same_node = [current](const RegisteredNode& earlier) {
+      return earlier.info.node_id == current->info.node_id &&
+             earlier.info.member.address == current->info.member.address;
+    };
+    node.is_displaced = node.is_superseded && !node.is_proven_dead &&
+                        (node.is_displaced || std::any_of(nodes_.data(), &node, is_same_node));
   }
 }
 

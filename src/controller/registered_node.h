@@ -39,7 +39,7 @@ struct RegisteredNode : StoredNode {
   bool has_stored_declaration = false;    // It sets is_declared_dead once the store proves current.
   // A running or later incarnation has its node_id, so the map does not list it.
   bool is_superseded = false;
-  // It is superseded by an incarnation that registered earlier, so it may still be running.
+  // Its id has returned to an address that had it earlier, so it may still be running.
   bool is_displaced = false;
   bool may_exit = false;  // It is stopping, and has been told that its drain is complete.
   uint8_t max_stripe_chunk_count = 0;

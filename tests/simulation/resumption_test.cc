@@ -553,6 +553,22 @@ TEST_F(ResumptionTest, FormerLeaderCountsReplacementsWhoseIdsTheMembersTakeBack)
   }
 }
 
+TEST_F(ResumptionTest, FormerLeaderCountsAReplacementWhoseMemberReturnsWithoutMemory) {
+  EXPECT_FALSE(HasHitBehindRejectingFirewall([this](MemoryStateStore& store) {
+    store.DisableElection();
+    for (size_t index = 7; index < 14; ++index) {
+      GetNode(index).id = GetNode(index - 7).id;
+      cluster->RestartNode(GetNode(index));
+    }
+    predecessors[0] = {};
+    GetNetwork().RunFor(5s);
+  }));
+  const auto node_ids = GetController().controller->GetStatus().node_ids_blocking_confirmation;
+  ASSERT_EQ(node_ids.size(), 7);
+  CallController(DeclareDeadRequest{node_ids});
+  EXPECT_EQ(CountUnreadableObjects(), 0);
+}
+
 TEST_F(ResumptionTest, NodesThatDrainedAfterSigtermDelayNoConfirmation) {
   for (const bool has_controller_restart : {false, true}) {
     SCOPED_TRACE(has_controller_restart);
