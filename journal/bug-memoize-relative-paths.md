@@ -1,4 +1,4 @@
-# memoize shared the results of relative paths between directories
+# memoize shared the results of relative paths between directories (partly open)
 
 - **Found by:** independent tester (a model), Python.
 - **Symptom:** `polars.read_csv("rates.csv")` returned the rows of another directory's file. So did PyArrow, DuckDB, fsspec, `glob` and `os.listdir`.
@@ -8,6 +8,10 @@
 - **Rejected:** Counting the directory for every reader. Processes in different directories would replace each other's results for absolute paths and URLs.
 - **Regression:** A tester found that `f"{ROOT}/{day}.csv"`, patterns and templates matched local files. A suffix or a leading wildcard
   now counts only if the key has no absolute path or URL.
-- **Later finds:** The path `.`, paths in query files, and the readers of an ignored connection count too.
-- **Cost:** A column name that equals an entry also adds the condition. A computation that can access files lists the working directory.
-- **Test:** `test_relative_path_is_shared_only_in_one_directory`, `test_call_without_a_relative_path_is_shared_between_directories`.
+- **Later finds:** The path `.`, paths in query files, and the readers of an ignored connection count too. So does a quoted `*.parquet` beside an absolute path.
+- **Second regression:** Every quoted string of an opened data file was matched as a path, which took 30 to 43 s for 300 to 400 JSON files. Only files that can be SQL with a path count now.
+- **Open:** `f"{day}.csv"` beside an absolute path or URL, or a path of which the key has no part, still gets another directory's result. Strings cannot tell these
+  from `os.path.join(ROOT, f"{day}.csv")`. Observing the directory during the call has not been tried.
+- **Cost:** A column name that equals an entry also adds the condition, and so does `name.split(".")` beside a reader: exempting it could share the result of a directory scan. A computation that can access files lists the working directory.
+- **Test:** `test_relative_path_is_shared_only_in_one_directory`, `test_call_without_a_relative_path_is_shared_between_directories`, `test_strings_in_data_files_are_not_relative_paths`.
+  `test_composed_relative_path_beside_a_url_is_shared_only_in_one_directory` is expected to fail.

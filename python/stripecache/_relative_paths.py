@@ -15,6 +15,11 @@ FILE_ACCESS_PATTERN = re.compile(
     r"|pyarrow\.(_?(dataset|fs|orc|parquet)\..*|input_stream|memory_map|OSFile)"
     r"|exists|get(size|[acm]time)|is_?(dir|file)|l?stat"
 )
+# A quoted path follows one of these in SQL. A data file can have millions of quoted strings.
+SQL_PATH_PATTERN = re.compile(
+    r"""(attach|database|from|join|=|\w\s*\(\s*\[?)\s*['"]""", re.IGNORECASE
+)
+QUOTED_GLOB_PATTERN = re.compile(r"'(\*[^'/\s]*\.\w+)'")
 QUOTED_TEXT_PATTERN = re.compile(r"""['"]([^'"]+)""")
 PLACEHOLDER_PATTERN = re.compile(r"\{[^{}]*\}|\[[^][]*\]|%\d*[A-Za-z]")
 WILDCARD_PATTERN = re.compile(r"(?=.*[^\W_])(?=.*[*?])\S{1,255}")
@@ -41,6 +46,7 @@ def can_name_entry(strings: list[str], entries: list[str]) -> bool:
     patterns = set(filter(WILDCARD_PATTERN.fullmatch, patterns))
     if has_absolute_path(paths):  # Then f"{root}/{day}.csv" is more likely than f"{day}.csv".
         patterns = {x for x in patterns if not x.startswith("*")}
+        patterns.update(*map(QUOTED_GLOB_PATTERN.findall, strings))  # These are whole paths.
     elif os.curdir in paths or any(x.startswith(("*/", "**/")) for x in paths):
         return True
     else:
@@ -70,7 +76,8 @@ def can_read_relative_path(hasher: ContentHasher, opened_paths: set[str]) -> boo
         entries = os.listdir(os.getcwd())
     except OSError:
         return False
-    strings = [*hasher.collect_strings(), *read_query_files(hasher.query_text, opened_paths)]
+    texts = read_query_files(hasher.query_text, opened_paths)
+    strings = [*hasher.collect_strings(), *filter(SQL_PATH_PATTERN.search, texts)]
     if accesses_files and can_name_entry(strings, entries):
         return True
     return any(can_scan_entry(plan, entries) for plan in hasher.polars_plans)

@@ -1231,6 +1231,8 @@ DAY = 7
         ("polars", "rates = polars.scan_csv('rates.csv')", "rates.collect().rows()"),
         ("pyarrow.csv", "", "pyarrow.csv.read_csv(os.path.join('data', '7.csv'))"),
         ("duckdb", "", "duckdb.connect().sql(\"from 'rate*.csv'\").fetchall()"),
+        ("duckdb", "", "duckdb.connect().sql(\"from '*.csv'\").fetchall(), 's3://rates'"),
+        ("duckdb", "ROOT = '.'", "duckdb.connect().sql(f\"from '{ROOT}/rates.csv'\").fetchall()"),
         ("fsspec", "", "fsspec.open('rates.csv').open().read()"),
         (
             "duckdb",
@@ -1269,6 +1271,26 @@ def test_relative_path_is_shared_only_in_one_directory(run_job, modules, stateme
 )
 def test_call_without_a_relative_path_is_shared_between_directories(run_job, expression):
     case = "importlib.metadata", f"ROOT = os.getcwd()\n{WRITE_FILES}", expression
+    assert run_job(*case, 1) == run_job(*case, 2)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-memoize-relative-paths.md"
+)
+def test_composed_relative_path_beside_a_url_is_shared_only_in_one_directory(run_job):
+    require_modules("polars")
+    statements = WRITE_FILES + "os.replace('data/7.csv', '7.csv')"
+    case = "polars", statements, "polars.read_csv(f'{DAY}.csv').rows(), 's3://rates'"
+    assert run_job(*case, 1)[0] != run_job(*case, 2)[0]
+
+
+def test_strings_in_data_files_are_not_relative_paths(run_job):
+    require_modules("duckdb")
+    expression = "duckdb.connect().sql(f'select {len(open(PATH).read())}').fetchall()"
+    statements = f"""PATH = os.path.abspath('rows.json')
+with open(PATH, 'w') as file: file.write('[{{"data": 1}}]')
+{WRITE_FILES}"""
+    case = "duckdb", statements, expression
     assert run_job(*case, 1) == run_job(*case, 2)
 
 
