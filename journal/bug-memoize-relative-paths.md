@@ -10,6 +10,7 @@
   now counts only if the key has no absolute path or URL.
 - **Later finds:** The path `.`, paths in query files, and the readers of an ignored connection count too. So does a quoted `*.parquet` beside an absolute path.
 - **Second regression:** Every quoted string of an opened data file was matched as a path, which took 30 to 43 s for 300 to 400 JSON files. Only files that can be SQL with a path count now.
+  The first test for that missed a comma join and a comment after `from`, which the next tester found.
 - **Open:** `f"{day}.csv"` beside an absolute path or URL, or a path of which the key has no part, still gets another directory's result. Strings cannot tell these
   from `os.path.join(ROOT, f"{day}.csv")`. Observing the directory during the call has not been tried.
 - **Cost:** A column name that equals an entry also adds the condition, and so does `name.split(".")` beside a reader: exempting it could share the result of a directory scan. A computation that can access files lists the working directory.

@@ -15,9 +15,9 @@ FILE_ACCESS_PATTERN = re.compile(
     r"|pyarrow\.(_?(dataset|fs|orc|parquet)\..*|input_stream|memory_map|OSFile)"
     r"|exists|get(size|[acm]time)|is_?(dir|file)|l?stat"
 )
-# A quoted path follows one of these in SQL. A data file can have millions of quoted strings.
+# SQL with a quoted path has one of these. A data file can have millions of quoted strings.
 SQL_PATH_PATTERN = re.compile(
-    r"""(attach|database|from|join|=|\w\s*\(\s*\[?)\s*['"]""", re.IGNORECASE
+    r"""\bfrom[\s/-]|(attach|database|from|join|=|\w\s*\(\s*\[?)\s*['"]""", re.IGNORECASE
 )
 QUOTED_GLOB_PATTERN = re.compile(r"'(\*[^'/\s]*\.\w+)'")
 QUOTED_TEXT_PATTERN = re.compile(r"""['"]([^'"]+)""")

@@ -1240,6 +1240,12 @@ DAY = 7
             "print(\"from 'rates.csv'\", file=open(QUERY, 'w'))",
             "duckdb.connect().sql(open(QUERY).read()).fetchall()",
         ),
+        (
+            "duckdb",
+            "QUERY = os.path.abspath('../query')\n"
+            "print(\"from /* join */ range(1), 'rates.csv'\", file=open(QUERY, 'w'))",
+            "duckdb.connect().sql(open(QUERY).read()).fetchall()",
+        ),
         ("pyarrow.dataset", "", "pyarrow.dataset.dataset('.', format='csv').files"),
         (
             "duckdb",
