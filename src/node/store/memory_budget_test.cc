@@ -1,5 +1,6 @@
 #include "node/store/memory_budget.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "node/node_options.h"
@@ -117,6 +118,23 @@ TEST_P(MemoryBudgetTest, NewProcessDoesNotFillItsHeapReserve) {
   ASSERT_TRUE(successor.UpdateLimit(now += 100ms));
   EXPECT_LE(successor.GetFreeBytes(), free_bytes);
 }
+
+using MemoryBudgetKnownIssueTest = MemoryBudgetTest;
+
+// See journal/bug-lowered-memory-evicts-before-move.md.
+TEST_P(MemoryBudgetKnownIssueTest, SlightlyLowerMemoryEvictsNothingBeforeSlotsMove) {
+  NodeOptions lower_options = options;
+  lower_options.memory_bytes -= budget.GetLimit() - pool->GetUsage().GetOccupiedBytes() + 4 * kMiB;
+  heap_bytes -= 5 * kMiB;
+  MemoryBudget successor{lower_options, *pool, totals};
+  successor.StartOvercommit();
+  heap_bytes += 5 * kMiB;
+  ASSERT_TRUE(successor.UpdateLimit(now += 100ms));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(successor.GetDeficit(), 0), "GetDeficit");
+}
+
+INSTANTIATE_TEST_SUITE_P(SmallNode, MemoryBudgetKnownIssueTest,
+                         testing::Values(HeapGrowth{64 * kMiB, 0}));
 
 TEST_P(MemoryBudgetTest, SuccessorKeepsTheFillLimit) {
   heap_bytes -= kMiB;
