@@ -1,12 +1,17 @@
-# mv deletes a write that just precedes its delete (open)
+# mv deleted a concurrent write of its source
 
 - **Found by:** review of [an earlier fix](bug-move-semantics.md).
-- **Symptom:** A source is overwritten between the last lookup of `mv` and its delete. Neither path has the new value.
-- **Cause:** The lookup and the delete are two calls.
-- **Why no lookup helps:** A delete takes a new version, which overrides every write that was reserved before it, even one that is still uploading.
-- **Failed attempt:** A prototype in the simulator wrote back tombstones just above the copied version, as an eviction does. That needs no consensus, contrary to
-  an earlier argument here, and a later write survived. But `mv` of several files first marks them as lost. The next checkpoint drops a tombstone of so old a version,
-  and its floor then rejects the delete. The source of a successful move stayed a lost file in 3 of 20 trials with 1 s between mark and delete, and in 20 of 20 with 10 s.
-- **Not built:** `mv` of one file needs no mark, and its delete worked in 20 of 20 trials. It would be a new kind of write, which neither `spec/` nor the
-  simulator's workload has, and listings could not rely on its tombstone for [2.5 s](bug-listing-misses-replaced-partition.md).
-- **Test:** `test_move_keeps_a_write_that_just_precedes_its_delete`, expected to fail.
+- **Symptom:** A source was overwritten during `mv`, and neither path had the new value. With a set at a random time within 6 ms,
+  two runs lost 56 and 34 of 300 writes. With the fix, none was lost, for a file or a directory, also with nodes of 0.2.0.
+- **Cause:** A delete reserves a new version, which overrides every set that was reserved before it, even one that is still uploading.
+  So no lookup before the delete helps.
+- **Fix:** `RemoveVersionOperation` commits a tombstone directly above the copied version, without a reservation. It skips the versions up to
+  a member's floor or tombstone, among which no readable value lies. `mv` uses it both to mark its sources as lost and to delete them. The nodes are unchanged.
+- **Failed attempts:** A write-back directly above the copied version. A checkpoint dropped the mark, and its floor then rejected the delete:
+  the source stayed a lost file in 20 of 20 trials with 10 s between the two. A write-back above the floor still leaves the key in the loss table of a member
+  that is ahead in a checkpoint. So the tombstone must pass the fence, and a write-back follows only if the checkpoint has not completed after 255 ms.
+- **Cost:** That delay, for each mark and delete in a group whose checkpoint was interrupted. A member that had already dropped the mark can then still list the source as lost.
+  The tombstone's version is old, so a checkpoint can drop it before the 2.5 s that [listings](bug-slow-listing-misses-partition.md) rely on.
+  Each mark and delete takes two round trips instead of three or four.
+- **Test:** `test_move_keeps_a_write_that_just_precedes_its_delete`, and `VersionRemovalTest` with two mutations. `spec/checkpoint.pml` asserts the rule about the floor,
+  but neither it nor the simulator's random workload has the operation.

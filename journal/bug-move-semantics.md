@@ -8,8 +8,8 @@
   takes a top-level name for its own parent.
 - **Fix:** `mv` compares the version before each delete, moves directories, and keeps the absence of a TTL.
   The targets are derived here.
-- **Cost:** One lookup for each moved file. There is no conditional delete, so a write between that lookup and
-  the delete is still removed, as if it had preceded an `rm`.
+- **Cost:** One lookup for each moved file. A write between that lookup and the delete was still removed,
+  until [a later fix](bug-move-deletes-concurrent-write.md).
 - **Test:** `test_move_keeps_a_source_that_was_overwritten_after_its_copy`,
   `test_move_of_a_directory_needs_no_option_and_adds_no_ttl` and
   `test_top_level_paths_keep_their_names_in_the_target_directory` in `test_python_filesystem_paths.py`.

@@ -81,6 +81,9 @@ inline check_quorums() {
        assert(ACCEPTS_WRITE_BACK(first, resolved_version));
        assert(ACCEPTS_WRITE_BACK(second, resolved_version));
        assert(IS_TOMBSTONE(resolved_version) || has_chunks[GET_STRIPE(resolved_version)]);
+       /* RemoveVersionOperation requires that a member has every such value up to its floor. */
+       assert(IS_TOMBSTONE(resolved_version) || record[3 - first - second] >= resolved_version ||
+              floor_version[3 - first - second] < resolved_version);
 #endif
        skip
     fi

@@ -10,6 +10,7 @@
 #include "call_stack.h"
 #include "client/read/entry_list_operation.h"
 #include "client/runtime/call_runner.h"
+#include "client/write/remove_version_operation.h"
 #include "completion_queue.h"
 #include "errors.h"
 #include "hashing.h"
@@ -220,6 +221,15 @@ CallStarter PrepareDelete(PythonCall& call, const Client& client, const std::str
   return [&] { return client.DeleteAsync(key, call.MakeCallback<Status>(ConvertStatus)); };
 }
 
+template <RecordKind kKind>
+CallStarter PrepareRemoveVersion(PythonCall& call, const Client& client, const std::string& key,
+                                 const std::string& version) {
+  return [&] {
+    return RemoveVersionAsync(client, key, version, kKind,
+                              call.MakeCallback<Status>(ConvertStatus));
+  };
+}
+
 CallStarter PrepareListKeys(PythonCall& call, const Client& client, const std::string& prefix) {
   using Keys = Result<std::vector<std::string>>;
   const auto convert = [](Keys outcome) {
@@ -397,6 +407,8 @@ PYBIND11_MODULE(_native, module) {
   DefineCall(client, "get_ranges", PrepareGetRanges);
   DefineCall(client, "stat", PrepareStat);
   DefineCall(client, "delete", PrepareDelete);
+  DefineCall(client, "delete_version", PrepareRemoveVersion<RecordKind::kDeleted>);
+  DefineCall(client, "expire_version", PrepareRemoveVersion<RecordKind::kExpired>);
   DefineCall(client, "list_keys", PrepareListKeys);
   DefineCall(client, "list_entries", PrepareListEntries<ListScope::kEntries, false>);
   DefineCall(client, "list_first_entries", PrepareListEntries<ListScope::kEntries, true>);

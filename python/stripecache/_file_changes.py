@@ -79,6 +79,14 @@ class FileChanges(DirectoryTree):
     def _delete_value(self, key: str) -> None:
         self.client.delete(key)
 
+    def _mark_version_as_lost(self, key: str, version: str) -> None:
+        """Keeps a later value, even one whose set is still in progress. So does _delete_version."""
+        self.client._get_native().expire_version(encode_key(key), version)
+
+    def _delete_version(self, key: str, version: str) -> None:
+        self._history.remove_key(key)
+        self.client._get_native().delete_version(encode_key(key), version)
+
     def _wrap_store(
         self, key: str, store: StoreMethod, options: _native.SetOptions
     ) -> Callable[[object], None]:

@@ -276,21 +276,15 @@ class TreeOperations(FileChanges):
         sources = [source for source, _ in moves]
         versions = dict(zip(sources, self._copy_values(moves, options), strict=True))
 
-        def is_overwritten(key: str) -> bool:
-            info = self.client.stat(key)
-            return info is not None and info.version != versions[key]
-
         def mark_sources(keys: list[str]) -> None:
             for key in keys:
-                if not is_overwritten(key):
-                    self._mark_unfinished_deletes([key])
+                self._mark_version_as_lost(key, versions[key])
 
         sources = sort_deletes(sources)
         pending_files = PendingFiles(sources if len(sources) > 1 else [], mark_sources)
         for source in sources:
             pending_files.start_next_file()
-            if not is_overwritten(source):
-                self._delete_value(source)
+            self._delete_version(source, versions[source])
 
     @reuse_listings
     def get(

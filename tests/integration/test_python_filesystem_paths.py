@@ -110,6 +110,12 @@ def fail_at_call(monkeypatch, target, name, call_index):
     monkeypatch.setattr(target, name, call_method)
 
 
+def get_delete_method(filesystem, operation_name):
+    """Returns the owner and the name of the method that deletes one file."""
+    is_move = operation_name == "mv"
+    return (filesystem, "_delete_version") if is_move else (filesystem.client, "delete")
+
+
 @pytest.mark.parametrize("has_old_target", [False, True])
 @pytest.mark.parametrize("method", ["cp", "mv", "put"])
 def test_partial_copy_raises_until_it_is_repeated(
@@ -152,7 +158,7 @@ def test_partial_copy_into_a_directory_is_repeated_with_the_full_target(
 @pytest.mark.parametrize("call_index", [1, 2])
 def test_partly_deleted_directory_raises(filesystem, monkeypatch, arguments, call_index):
     filesystem.pipe(FILES)
-    fail_at_call(monkeypatch, filesystem.client, "delete", call_index)
+    fail_at_call(monkeypatch, *get_delete_method(filesystem, arguments[0]), call_index)
     with pytest.raises(RefusedError):
         getattr(filesystem, arguments[0])(*arguments[1:], recursive=True)
     # A reader can select any of the files, by a pattern or a partition filter.
@@ -189,7 +195,9 @@ def test_bulk_operation_marks_a_bounded_number_of_files(
     calls = Mock()
     for owner, name in (
         (filesystem, "_mark_as_lost"),
+        (filesystem, "_mark_version_as_lost"),
         (filesystem, "_set_value"),
+        (filesystem, "_delete_version"),
         (filesystem.client, "delete"),
     ):
         calls.attach_mock(Mock(wraps=getattr(owner, name)), name)
@@ -199,6 +207,8 @@ def test_bulk_operation_marks_a_bounded_number_of_files(
     for name, arguments, _ in calls.mock_calls:
         if name == "_mark_as_lost":
             lost_keys.update(arguments[0])
+        elif name == "_mark_version_as_lost":
+            lost_keys.add(arguments[0])
         else:
             lost_keys.remove(arguments[0])
         assert len(lost_keys) <= 128
@@ -214,7 +224,7 @@ def test_failed_bulk_operation_leaves_each_partition_whole_or_raising(
     filesystem, monkeypatch, bulk_directory, method, call_index
 ):
     is_delete = method in ("mv", "rm")
-    owner, name = (filesystem.client, "delete") if is_delete else (filesystem, "_set_value")
+    owner, name = get_delete_method(filesystem, method) if is_delete else (filesystem, "_set_value")
     fail_at_call(monkeypatch, owner, name, call_index)
     with pytest.raises(RefusedError):
         run_bulk_operation(filesystem, method, bulk_directory)
@@ -339,18 +349,28 @@ def test_move_keeps_a_source_that_was_overwritten_after_its_copy(filesystem, mon
     assert filesystem.cat("root/*") == {"root/source": b"new", "root/target": b"old"}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="there is no conditional delete")
-def test_move_keeps_a_write_that_just_precedes_its_delete(filesystem, monkeypatch):
-    filesystem.pipe("root/source", b"old")
-    delete = filesystem.client.delete
+@pytest.mark.parametrize(
+    ("source", "method_name"),
+    [
+        ("root/source/a", "_delete_version"),
+        *itertools.product(
+            ["root/source", "root/source/**"], ["_mark_version_as_lost", "_delete_version"]
+        ),
+    ],
+)
+def test_move_keeps_a_write_that_just_precedes_its_delete(
+    filesystem, monkeypatch, source, method_name
+):
+    filesystem.pipe(FILES)
+    remove_version = getattr(filesystem, method_name)
 
-    def overwrite_and_delete(key):
+    def overwrite_and_remove(key, version):
         filesystem.client.set(key, b"new")
-        return delete(key)
+        remove_version(key, version)
 
-    monkeypatch.setattr(filesystem.client, "delete", overwrite_and_delete)
-    filesystem.mv("root/source", "root/target")
-    assert b"new" in filesystem.cat("root/*").values()
+    monkeypatch.setattr(filesystem, method_name, overwrite_and_remove)
+    filesystem.mv(source, "root/target", recursive=True)
+    assert filesystem.cat(list(FILES))["root/source/a"] == b"new"
 
 
 def test_move_of_a_directory_needs_no_option_and_adds_no_ttl(filesystem):

@@ -41,6 +41,18 @@ MUTATIONS = [
         "   voters_.push_back({member, is_kept ? Vote::kAccept : Vote::kRetry}); }",
     ),
     Mutation(
+        "remove-later-version",
+        "src/client/write/remove_version_operation.cc",
+        "if (record.is_value && record.version > removal_.version) continue;",
+        "if (record.is_value) record = {};",
+    ),
+    Mutation(
+        "remove-version-below-fence",
+        "src/client/write/remove_version_operation.cc",
+        "kMaxFencedAttemptCount = 8;",
+        "kMaxFencedAttemptCount = 0;",
+    ),
+    Mutation(
         "no-reservation",
         "src/node/data/data_service.cc",
         "previous_clock = context_.store.GetVersions(group).clock;",

@@ -63,6 +63,23 @@ Status ValidateWrite(const Write& write) {
   return write.value ? ValidateValueSize(GetTotalSize(*write.value)) : Status();
 }
 
+Status MakeWriteError(const Status& cause, bool has_sent_commit) {
+  const StatusCode code = cause.GetCode();
+  if (code == StatusCode::kInterrupted) return cause;
+  if (has_sent_commit) {
+    return MakeError(StatusCode::kOutcomeUnknown, "the write may or may not take effect: {}",
+                     cause.GetMessage());
+  }
+  if (code == StatusCode::kInvalidArgument || code == StatusCode::kUnauthenticated) return cause;
+  return MakeError(StatusCode::kRefused, "the write was refused: {}", cause.GetMessage());
+}
+
+void SendSavedNotices(const ClientContext& context, const SavedNotice& notice) {
+  for (const Member& member : GetVoters(*context.state.view.GetConfiguration(notice.group))) {
+    SendNotice(context.environment, member.address, notice);
+  }
+}
+
 uint64_t WriteOperation::GetTransferredBytes() const {
   // Waiting for this process's own workers is not a timeout.
   if (compressor_ && write_.codec != Compression::kNone)
@@ -73,20 +90,9 @@ uint64_t WriteOperation::GetTransferredBytes() const {
 void WriteOperation::Abort(const Status& cause) {
   if (IsDone()) return;
   ticket_.reset();
-  const StatusCode code = cause.GetCode();
-  if (commit_) {
-    environment_.CountEvent("set.outcome_unknown");
-    return Finish(code == StatusCode::kInterrupted
-                      ? cause
-                      : MakeError(StatusCode::kOutcomeUnknown,
-                                  "the write may or may not take effect: {}", cause.GetMessage()));
-  }
-  environment_.CountEvent("set.refused");
-  if (writer_) writer_->AbandonStripe();
-  Finish(code == StatusCode::kInterrupted || code == StatusCode::kInvalidArgument ||
-                 code == StatusCode::kUnauthenticated
-             ? cause
-             : MakeError(StatusCode::kRefused, "the write was refused: {}", cause.GetMessage()));
+  environment_.CountEvent(commit_ ? "set.outcome_unknown" : "set.refused");
+  if (!commit_ && writer_) writer_->AbandonStripe();
+  Finish(MakeWriteError(cause, /*has_sent_commit=*/commit_.has_value()));
 }
 
 void WriteOperation::CompressValue() {
@@ -349,16 +355,10 @@ void WriteOperation::CommitRecord() {
                     if (!replies.IsOk()) return Abort(replies.GetStatus());
                     // A new key needs no notices, which are a quarter of the messages of a set.
                     if (std::ranges::any_of(*replies, &CommitReply::has_other_version))
-                      SendSavedNotices();
+                      SendSavedNotices(GetContext(), {group_, write_.key, record_.version});
                     Finish(record_.version);
                   });
   commit_->SetConfigurationCheck(check_holders);
-}
-
-void WriteOperation::SendSavedNotices() {
-  for (const Member& member : GetVoters(*state_.view.GetConfiguration(group_))) {
-    SendNotice(environment_, member.address, SavedNotice{group_, write_.key, record_.version});
-  }
 }
 
 }  // namespace stripecache

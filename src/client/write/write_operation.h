@@ -32,6 +32,12 @@ struct Write {
 // Fails with kInvalidArgument if the key, the value or an option is out of range.
 Status ValidateWrite(const Write& write);
 
+// Returns the error of a write that `cause` has ended.
+Status MakeWriteError(const Status& cause, bool has_sent_commit);
+
+// Lets every member free the chunks of the key's older versions.
+void SendSavedNotices(const ClientContext& context, const SavedNotice& notice);
+
 // Succeeds with the saved version. Fails with kRefused before any commit is sent, and with
 // kOutcomeUnknown afterwards; or with kInvalidArgument or kUnauthenticated, which have no effect.
 class WriteOperation final : public Operation<Result<Version>> {
@@ -68,7 +74,6 @@ class WriteOperation final : public Operation<Result<Version>> {
   void ConfirmReservation();
   void ConfirmCommit();
   void CommitRecord();
-  void SendSavedNotices();
 
   Write write_;  // Compression replaces the value by its stored bytes.
   uint32_t uncompressed_bytes_ = 0;
