@@ -12,7 +12,7 @@ from typing import Any, Self
 from stripecache._bytecode import analyze_code
 from stripecache._client_base import ClientBase
 from stripecache._code_summary import CLICK_CONTEXT_READER, SummaryCache
-from stripecache._content_hash import ContentHasher
+from stripecache._content_hash import ContentHasher, compute_digest
 from stripecache._data_hash import DataHasher, UnhashableError
 from stripecache._definitions import read_defaults
 from stripecache._duckdb_state import (
@@ -26,6 +26,7 @@ from stripecache._duckdb_state import (
     read_default_connection,
 )
 from stripecache._global_generators import POLARS_GENERATOR
+from stripecache._library_assignments import get_program_scan
 from stripecache._library_options import (
     CLICK_CONTEXT_NAME,
     read_click_contexts,
@@ -41,8 +42,9 @@ from stripecache._lru_caches import (
 )
 from stripecache._named_locks import (
     MUTEX_TYPES,
-    find_named_locks,
+    find_named_values,
     find_unused_locks,
+    has_unacquirable_lock,
     read_function_variables,
     select_locks,
 )
@@ -354,7 +356,7 @@ class CallHasher(ContentHasher):
         if DEFAULT_SESSION_USE not in self.used_names:
             return list_database_objects()
         try:
-            with lock_session(self.list_locks()):
+            with self.lock_duckdb_session():
                 views = set(find_registered_views(self))
                 return read_default_connection(self.collect_strings(), views)
         except TimeoutError:
@@ -374,7 +376,7 @@ class CallHasher(ContentHasher):
     def read_options(self, includes_objects: bool) -> list[tuple[str, object]]:
         uses_session = DEFAULT_SESSION_USE in self.used_names
         try:
-            with lock_session(self.list_locks()) if uses_session else contextlib.nullcontext():
+            with self.lock_duckdb_session() if uses_session else contextlib.nullcontext():
                 options = list(read_library_options(self.used_names, self.collect_strings))
                 if includes_objects and DEFAULT_CONNECTION_USE in self.used_names:
                     options.append((DEFAULT_CONNECTION_NAME, self.list_external_duckdb_objects()))
@@ -383,17 +385,51 @@ class CallHasher(ContentHasher):
             self.incomplete_reason = f"DuckDB's default connection has {LOCKED_STATE}"
             return [(DEFAULT_CONNECTION_NAME, LOCKED_STATE)]
 
+    def hash_library_assignments(self) -> Iterator[tuple[str, object]]:
+        """Yields digests, because the call can modify the values."""
+        packages = self.list_used_packages()
+        if not packages:
+            return
+        functions = {entry.function.__code__.co_qualname for entry in self.user_functions}
+        omitted_names = self.ignored_names.union(name for name, _ in self.class_settings)
+        for patch in get_program_scan().list_assignments(packages, functions):
+            if patch.name in omitted_names:
+                continue
+            try:
+                yield patch.name, compute_digest(patch.value)
+            except (TypeError, RecursionError) as error:
+                if patch.is_known_to_library():
+                    yield patch.name, None
+                    self.incomplete_reason = (
+                        f"the program assigns {patch.name}, which cannot be hashed by content: "
+                        f"{error}; if the result does not depend on it, pass "
+                        f"ignore=[{patch.name!r}] to memoize"
+                    )
+
     def has_ignored_values(self) -> bool:
         return bool(self.ignored_arguments) or any(x.ignored_names for x in self.user_functions)
 
-    def list_locks(self) -> list[Any]:
+    def list_referenced_values(self) -> list[Any]:
+        """Includes those that the code names in ignored variables."""
         values = [
             x for hasher in (self, *self.summaries.values()) for _, x in hasher.visited.values()
         ]
         if self.has_ignored_values():
             variables = (x for entry in self.user_functions for x in read_function_variables(entry))
             names = self.used_names.union(self.collect_strings())
-            values += find_named_locks([*values, *self.ignored_arguments, *variables], names)
+            values += find_named_values([*values, *self.ignored_arguments, *variables], names)
+        return values
+
+    def lock_duckdb_session(self) -> contextlib.AbstractContextManager[None]:
+        """Raises TimeoutError if another thread can be using the default session."""
+        if threading.active_count() > 1:
+            name = getattr(self.called_function, "__name__", "")
+            if has_unacquirable_lock(self.list_referenced_values(), self.user_functions, name):
+                raise TimeoutError
+        return lock_session(self.list_locks())
+
+    def list_locks(self) -> list[Any]:
+        values = self.list_referenced_values()
         locks = set(select_locks(values))
         if other_locks := {x for x in locks if type(x) not in MUTEX_TYPES}:
             lock_ids = set(map(id, other_locks))
@@ -412,6 +448,7 @@ class CallHasher(ContentHasher):
             if DEFAULT_SESSION_USE in self.used_names and not can_use_session:
                 raise SessionUseError
             self.library_options = self.read_options(includes_objects=True) + self.class_settings
+            self.library_options += self.hash_library_assignments()
         for name, value in self.library_options:
             if name not in self.ignored_names:
                 self.tokens.append(("option", name))

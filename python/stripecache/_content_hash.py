@@ -25,7 +25,7 @@ from stripecache._definitions import (
     list_closure_readers,
 )
 from stripecache._hash_descriptions import describe_polars_plan, describe_xarray, find_describer
-from stripecache._library_patches import Patch, get_current_scan, is_user_code
+from stripecache._library_patches import Patch, get_current_scan, is_user_code, is_user_module
 from stripecache._reference_hash import MODULE_VALUE_PREFIX, ReferenceHasher
 from stripecache._text_references import (
     EVALUATING_FUNCTIONS,
@@ -46,6 +46,7 @@ ATTRIBUTE_READERS = frozenset(
     {"__dict__", "asdict", "astuple", "attrgetter", "getattr", "model_dump", "vars"}
 )
 ATTRIBUTE_LOOKUPS = frozenset({"attrgetter", "getattr", "methodcaller"})
+NAMESPACE_LOOKUPS = frozenset({"__globals__", "inspect.getmodule"})
 FORMAT_METHODS = "__format__", "__repr__", "__str__"
 POLARS_SQL_NAMES = "polars.sql", "polars.SQLContext"
 MAX_SUCCESSOR_COUNT = 16
@@ -200,6 +201,8 @@ class ContentHasher(ReferenceHasher):
             for name, extension in find_user_extensions(self.list_attribute_names()):
                 self.tokens.append(("extension", name))
                 self.write_reference(Reference(name), extension)
+            if not self.used_names.isdisjoint(NAMESPACE_LOOKUPS):
+                self.write_named_globals()
             if scan := get_current_scan(self.used_names):
                 self.class_settings = scan.class_settings
                 for patch in scan.patches:
@@ -233,6 +236,24 @@ class ContentHasher(ReferenceHasher):
             self.write_value([get_annotations(entry.function) for entry in self.user_functions])
         if self.set_orders:
             self.write_set_orders()
+
+    def write_named_globals(self) -> None:
+        """Writes those that an attribute or a string names, in the module of each definition."""
+        names = self.used_names.union(self.collect_strings())
+        scopes = [(x.function.__globals__, x.ignored_names) for x in self.user_functions]
+        modules = (x.__module__ for x in self.user_classes if is_user_module(x.__module__))
+        scopes += ((vars(sys.modules[module]), self.ignored_names) for module in modules)
+        # The code's own references have the rules for lazy and write-only variables.
+        written = {
+            (id(entry.function.__globals__), reference.variable)
+            for entry in self.user_functions
+            for reference in entry.analysis.global_references
+        }
+        for namespace, ignored_names in scopes:
+            for name in sorted(names.intersection(namespace) - ignored_names):
+                if (id(namespace), name) not in written and not name.startswith("__"):
+                    written.add((id(namespace), name))
+                    self.write_patch(Patch(name, None, None, namespace.get(name)))
 
     def list_attribute_names(self) -> set[str]:
         """Includes those in the text of a pandas expression or of a lookup."""
@@ -270,7 +291,7 @@ class ContentHasher(ReferenceHasher):
             self.write_value(getattr(patch.value, "__code__", None))
             if patch.key in strings or patch.is_known_to_library():
                 self.incomplete_reason = (
-                    f"a library can call {patch.name}, whose {error.name!r} cannot be hashed by "
+                    f"the call can reach {patch.name}, whose {error.name!r} cannot be hashed by "
                     f"content: {error}; if the result does not depend on it, pass "
                     f"ignore=[{error.name!r}] to memoize"
                 )
@@ -378,6 +399,9 @@ class ContentHasher(ReferenceHasher):
                     f"a query can read {name!r}, which cannot be hashed by content: {error}; if "
                     f"none does, pass ignore=[{name!r}] to memoize"
                 )
+
+    def list_used_packages(self) -> set[str]:
+        return {name.partition(".")[0] for name in self.used_names if name.endswith(".")}
 
     def collect_strings(self) -> list[str]:
         strings = self.strings + [x for summary in self.summaries.values() for x in summary.strings]

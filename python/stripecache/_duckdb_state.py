@@ -26,7 +26,8 @@ DRAW_PATTERN = re.compile(
 )
 LOCK_TIMEOUT_SECONDS = 60
 NESTED_LOCK_TIMEOUT_SECONDS = 0.05  # While the key holds another lock of the user.
-LOCKED_STATE = "the state that another thread has locked"  # Counts as an object.
+# Counts as an object.
+LOCKED_STATE = "the state that a lock or a queue can reserve for another thread"
 MAX_PROBED_NAMES = 256  # For more, reading the catalog is faster.
 # Such a database fails where another would load or download an extension.
 ISOLATED_SETTINGS = {

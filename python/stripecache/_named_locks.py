@@ -5,7 +5,13 @@ import functools
 import sys
 import threading
 from collections.abc import Iterable, Iterator
-from types import MemberDescriptorType, ModuleType, SimpleNamespace
+from types import (
+    BuiltinFunctionType,
+    FunctionType,
+    MemberDescriptorType,
+    ModuleType,
+    SimpleNamespace,
+)
 from typing import Any
 
 from stripecache._code_summary import UserFunction
@@ -21,6 +27,16 @@ PROCESS_LOCK_TYPES = (
     Types("multiprocessing.managers", "AcquirerProxy", True),
     Types("distributed", "Lock Semaphore"),
 )
+FILE_LOCK_PACKAGES = frozenset(
+    {"fasteners", "filelock", "flufl", "locket", "lockfile", "portalocker"}
+)
+FILE_LOCK_FUNCTIONS = frozenset({"flock", "lockf"})
+QUEUE_TYPES = (
+    Types("queue", "Queue SimpleQueue", True),
+    Types("multiprocessing.queues", "Queue SimpleQueue", True),
+)
+EXECUTOR_TYPES = Types("concurrent.futures.thread", "ThreadPoolExecutor", True)
+WAITING_METHODS = frozenset({"get", "get_nowait", "join", "result", "wait"})
 
 
 @functools.lru_cache(maxsize=1024)
@@ -67,7 +83,7 @@ def read_named_members(value: Any, names: set[str]) -> Iterator[object]:
                 yield member.__get__(value) if type(member) is MemberDescriptorType else member
 
 
-def find_named_locks(roots: Iterable[object], names: set[str]) -> set[Any]:
+def find_named_values(roots: Iterable[object], names: set[str]) -> list[Any]:
     """Follows the attributes and the dict keys that are in `names`, starting from `roots`."""
     pending = list(roots)
     visited: dict[int, object] = {}
@@ -75,7 +91,7 @@ def find_named_locks(roots: Iterable[object], names: set[str]) -> set[Any]:
         if id(value := pending.pop()) not in visited:
             visited[id(value)] = value
             pending += read_named_members(value, names)
-    return set(select_locks(visited.values()))
+    return list(visited.values())
 
 
 def list_reachable_functions(entries: list[UserFunction], called_name: str) -> list[UserFunction]:
@@ -98,8 +114,36 @@ def find_unused_locks(owners: list[Any], entries: list[UserFunction], called_nam
     def find_loaded_locks(functions: list[UserFunction]) -> set[Any]:
         names = {name for x in functions for name in (*x.analysis.order_uses, *x.analysis.strings)}
         variables = (x for entry in functions for x in read_function_variables(entry))
-        return find_named_locks([*owners, *variables], names)
+        return set(select_locks(find_named_values([*owners, *variables], names)))
 
     return find_loaded_locks(entries) - find_loaded_locks(
         list_reachable_functions(entries, called_name)
     )
+
+
+def is_file_lock(value: Any) -> bool:
+    """Also returns True for a module, a class or a function that provides one."""
+    cls = type(value)
+    if cls is BuiltinFunctionType:
+        return value.__name__ in FILE_LOCK_FUNCTIONS
+    if cls is ModuleType:
+        module = value.__name__
+    else:
+        definition = value if cls is FunctionType or issubclass(cls, type) else cls
+        module = getattr(definition, "__module__", None)
+    return str(module).partition(".")[0] in FILE_LOCK_PACKAGES
+
+
+def has_unacquirable_lock(values: list[Any], entries: list[UserFunction], called_name: str) -> bool:
+    """Returns whether the code can exclude threads with a file lock, a queue or a single worker."""
+    entries = list_reachable_functions(entries, called_name)
+    names = set[str]().union(*(entry.names for entry in entries))
+    variables = [x for entry in entries for x in read_function_variables(entry)]
+    if not names.isdisjoint(FILE_LOCK_FUNCTIONS) or any(map(is_file_lock, values + variables)):
+        return True
+    classes = set(map(type, values))
+    can_wait = names & {"put", "put_nowait"} and names & WAITING_METHODS
+    if can_wait and any(types.contains_type(cls) for types in QUEUE_TYPES for cls in classes):
+        return True
+    executor_classes = set(filter(EXECUTOR_TYPES.contains_type, classes))
+    return any(type(x) in executor_classes and x._max_workers == 1 for x in values)

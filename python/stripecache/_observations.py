@@ -5,7 +5,9 @@ import dataclasses
 import dis
 import enum
 import functools
+import genericpath
 import os
+import pathlib
 import re
 import sys
 import threading
@@ -32,6 +34,12 @@ ENVIRONMENT_ACCESSORS = frozenset(
 SPAWNING_MODULE_PATTERN = re.compile(r"multiprocessing\.\w+|.*\bloky\.backend\.\w+")
 # These list the entries of sys.path, which can be relative.
 IMPORTING_MODULE_PATTERN = re.compile(r".*importlib.*|pkgutil|pkg_resources")
+# These access a path or start a process on behalf of their caller.
+SYSTEM_WRAPPER_PATTERN = re.compile(r"(asyncio|genericpath|os|pathlib|subprocess)(\.\w+)?")
+# Matches a command that runs an interpreter or a script, also after variables or a launcher.
+PYTHON_COMMAND_PATTERN = re.compile(
+    r"""(^|[\s/;&|("'])(i?python|pypy)[\d.]*["']?(\s|$)|(^|[;&|]|\brun\s)\s*[^\s;&|]+\.py(\s|$)"""
+)
 MAX_EXPRESSION_LENGTH = 64 * 1024
 
 
@@ -75,6 +83,7 @@ class Observations:
         default_factory=set
     )
     worker_errors: set[str] = dataclasses.field(default_factory=set)
+    worker_directories: set[str] = dataclasses.field(default_factory=set)
 
     def merge_from(self, other: Self) -> None:
         for name, entries in vars(other).items():
@@ -88,6 +97,7 @@ class Observations:
         if WORKERS_NAME in names:
             self.worker_digests.clear()
             self.worker_errors.clear()
+            self.worker_directories.clear()
 
 
 class CallObserver:
@@ -271,6 +281,43 @@ def record_listed_path(path: Any) -> None:
         record_input(DIRECTORY_NAME)
 
 
+def is_called_by_user() -> bool:
+    """Returns whether the user's code, and no library, caused the running hook."""
+    frame: Any = sys._getframe()
+    while frame.f_back and (
+        frame.f_globals is globals()
+        or SYSTEM_WRAPPER_PATTERN.fullmatch(str(frame.f_globals.get("__name__")))
+    ):
+        frame = frame.f_back
+    return identify_namespace(frame.f_globals) is None
+
+
+def stat_path(method: Callable[..., Any], path: object, /, *values: Any, **named: Any) -> Any:
+    """Libraries also probe strings that are no paths, such as URLs and JSON text."""
+    is_relative = isinstance(path, (str, bytes, os.PathLike)) and not os.path.isabs(path)
+    if is_relative and is_called_by_user():
+        record_input(DIRECTORY_NAME)
+    return method(path, *values, **named)
+
+
+class ObservedOsModule:
+    """Replaces `os` in the module of os.path.exists and getsize, because stat has no audit event.
+
+    A wrapper of those functions would miss their aliases, and programs test os.stat's identity.
+    """
+
+    def __getattr__(self, name: str) -> Any:
+        value = getattr(os, name)
+        return functools.partial(stat_path, value) if name == "stat" and active_calls else value
+
+
+def record_command(command: Any) -> None:
+    """Other programs count as services, but Python can run another version of the user's code."""
+    words = command if isinstance(command, (list, tuple)) else [command]
+    if is_called_by_user() and PYTHON_COMMAND_PATTERN.search(" ".join(map(os.fsdecode, words))):
+        record_worker_error("the call started a Python subprocess")
+
+
 def record_fork() -> None:
     if not SPAWNING_MODULE_PATTERN.fullmatch(str(sys._getframe(2).f_globals.get("__name__"))):
         record_worker_error("the call used os.fork")
@@ -281,8 +328,11 @@ AUDIT_HANDLERS: dict[str, Callable[..., None]] = {
     "open": record_opened_path,
     "os.fork": record_fork,
     "os.listdir": record_listed_path,
+    "os.posix_spawn": lambda _, command, environment: record_command(command),
     "os.scandir": record_listed_path,
+    "os.system": record_command,
     "pickle.find_class": record_unpickled_name,
+    "subprocess.Popen": lambda _, command, *options: record_command(command),
 }
 
 
@@ -296,3 +346,5 @@ def install_hooks() -> None:
     sys.addaudithook(handle_audit_event)
     wrap_method(type(os.environ), "__getitem__", read_environment_variable)
     wrap_method(type(os.environ), "__iter__", list_environment_variables)
+    wrap_method(pathlib.Path, "stat", stat_path)
+    vars(genericpath)["os"] = ObservedOsModule()

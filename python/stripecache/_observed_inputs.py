@@ -5,6 +5,7 @@ a global, a definition or a package. It can come from the cluster, so reading on
 """
 
 import ast
+import contextlib
 import functools
 import importlib.util
 import os
@@ -16,6 +17,7 @@ from typing import Any
 from stripecache._bytecode import Access, Reference
 from stripecache._call_keys import CallHasher
 from stripecache._definitions import UNBOUND
+from stripecache._directory_watch import DirectoryWatch
 from stripecache._observations import (
     ALL_NAMES,
     ARGUMENTS_NAME,
@@ -99,13 +101,30 @@ def find_unpickled_inputs(hasher: CallHasher, names: Iterable[tuple[str, str]]) 
                 yield PACKAGE_PREFIX + top_name
 
 
-def find_inputs(hasher: CallHasher, observations: Observations) -> set[str]:
+def depends_on_directory(
+    hasher: CallHasher, observations: Observations, watch: DirectoryWatch
+) -> bool:
+    """Raises ValueError if a relative path can have denoted another file in a worker."""
+    can_read = functools.partial(can_read_relative_path, hasher, observations.opened_paths)
+    own_directories = set()
+    with contextlib.suppress(OSError):
+        own_directories.add(os.getcwd())
+    for directory in observations.worker_directories - own_directories:
+        if can_read(directory, DirectoryWatch()):
+            raise ValueError(
+                f"a worker can have read a path relative to its own directory {directory!r}; "
+                f"restart it, or pass ignore=[{DIRECTORY_NAME!r}] to memoize if it read none"
+            )
+    return any(can_read(directory, watch) for directory in own_directories)
+
+
+def find_inputs(hasher: CallHasher, observations: Observations, watch: DirectoryWatch) -> set[str]:
     """Raises ValueError if the call read a value that this process does not have now."""
     inputs = observations.inputs.copy()
     if any(value is sys.argv for _, value in hasher.visited.values()):
         inputs -= {ARGUMENTS_NAME, PROGRAM_NAME}
-    if DIRECTORY_NAME not in inputs | hasher.scope.ignored_names and can_read_relative_path(
-        hasher, observations.opened_paths
+    if DIRECTORY_NAME not in hasher.scope.ignored_names and depends_on_directory(
+        hasher, observations, watch
     ):
         inputs.add(DIRECTORY_NAME)
     # A library's own variables, such as its thread count, differ between hosts.

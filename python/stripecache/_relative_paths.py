@@ -3,9 +3,11 @@
 import fnmatch
 import os
 import re
+import sys
 from typing import Any
 
 from stripecache._content_hash import ContentHasher
+from stripecache._directory_watch import DirectoryWatch
 from stripecache._query_files import read_query_files
 
 # Matches the used_names of code that can pass a path to native code.
@@ -14,6 +16,7 @@ FILE_ACCESS_PATTERN = re.compile(
     r"|(fsspec|h5py|netCDF4|tables|zarr)\.|from_zarr|HDFStore|(from|read)_(csv|json|parquet)\w*"
     r"|pyarrow\.(_?(dataset|fs|orc|parquet)\..*|input_stream|memory_map|OSFile)"
     r"|exists|get(size|[acm]time)|is_?(dir|file)|l?stat"
+    r"|subprocess\.|create_subprocess_\w+|os\.popen|posix\.system"
 )
 # SQL with a quoted path has one of these. A data file can have millions of quoted strings.
 SQL_PATH_PATTERN = re.compile(
@@ -36,21 +39,27 @@ def has_absolute_path(paths: set[str]) -> bool:
     return any(not root.startswith("/") or os.path.isdir(root) for root in roots)
 
 
-def can_name_entry(strings: list[str], entries: list[str]) -> bool:
+def find_paths(strings: list[str]) -> set[str]:
     """Takes each string, and each quoted part of a query, for a path."""
-    paths = {x for string in set(strings) for x in (string, *QUOTED_TEXT_PATTERN.findall(string))}
+    return {x for string in set(strings) for x in (string, *QUOTED_TEXT_PATTERN.findall(string))}
+
+
+def can_name_entry(strings: list[str], entries: list[str], unwatched_entries: set[str]) -> bool:
+    paths = find_paths(strings)
     components = {path.partition("/")[0] for path in paths}
     if any(x.startswith("./") for x in paths) or not components.isdisjoint([os.pardir, *entries]):
         return True
     patterns = {PLACEHOLDER_PATTERN.sub("*", x) for x in components}
     patterns = set(filter(WILDCARD_PATTERN.fullmatch, patterns))
-    if has_absolute_path(paths):  # Then f"{root}/{day}.csv" is more likely than f"{day}.csv".
+    patterns.update("*" + x for x in components if SUFFIX_PATTERN.fullmatch(x))
+    if has_absolute_path(paths):
+        # Only the watch can tell f"{day}.csv" from os.path.join(root, f"{day}.csv").
+        if any(fnmatch.filter(unwatched_entries, x) for x in patterns if unwatched_entries):
+            return True
         patterns = {x for x in patterns if not x.startswith("*")}
         patterns.update(*map(QUOTED_GLOB_PATTERN.findall, strings))  # These are whole paths.
     elif os.curdir in paths or any(x.startswith(("*/", "**/")) for x in paths):
         return True
-    else:
-        patterns.update("*" + x for x in components if SUFFIX_PATTERN.fullmatch(x))
     prefixes = tuple(filter(PREFIX_PATTERN.fullmatch, components))
     return any(x.startswith(prefixes) for x in entries) or any(
         fnmatch.filter(entries, x) for x in patterns
@@ -67,17 +76,60 @@ def can_scan_entry(polars_plan: Any, entries: list[str]) -> bool:
     )
 
 
-def can_read_relative_path(hasher: ContentHasher, opened_paths: set[str]) -> bool:
-    """Returns whether the code can access files, and names an entry of the working directory."""
-    accesses_files = hasher.query_text or any(map(FILE_ACCESS_PATTERN.fullmatch, hasher.used_names))
-    if not accesses_files and not hasher.polars_plans:
+def has_reader(hasher: ContentHasher) -> bool:
+    return bool(hasher.query_text) or any(map(FILE_ACCESS_PATTERN.fullmatch, hasher.used_names))
+
+
+def can_access_files(hasher: ContentHasher) -> bool:
+    return bool(hasher.polars_plans) or has_reader(hasher)
+
+
+def has_unexplained_open(watch: DirectoryWatch, strings: list[str], opened_paths: set[str]) -> bool:
+    """Disregards the files that Python opened, and those below an absolute path in `strings`."""
+    if watch.has_lost_events or not watch.opened_paths:
+        return watch.has_lost_events
+    root = os.path.join(watch.root, "")
+    named = {x[len(root) :].partition("/")[0] for x in find_paths(strings) if x.startswith(root)}
+    return any(
+        root + path not in opened_paths and path.partition("/")[0] not in named
+        for path in watch.opened_paths
+    )
+
+
+def can_pass_file_to_library(hasher: ContentHasher, directory: str) -> bool:
+    """Any package can have a reader that FILE_ACCESS_PATTERN lacks, such as xgboost.DMatrix."""
+    packages = hasher.list_used_packages()
+    if "ctypes" not in packages and not packages - sys.stdlib_module_names - {__package__}:
         return False
+    paths = {x.removeprefix("./") for x in hasher.collect_strings() if "." in x or "/" in x}
+    entries = {os.pardir, *list_entries(directory)} if paths else set()
+    return any(
+        path.partition("/")[0] in entries and os.path.isfile(os.path.join(directory, path))
+        for path in paths
+    )
+
+
+def list_entries(directory: str) -> list[str]:
     try:
-        entries = os.listdir(os.getcwd())
+        return os.listdir(directory)
     except OSError:
+        return []
+
+
+def can_read_relative_path(
+    hasher: ContentHasher, opened_paths: set[str], directory: str, watch: DirectoryWatch
+) -> bool:
+    """Returns whether the code can access files, and opened or names an entry of `directory`."""
+    if can_pass_file_to_library(hasher, directory):
+        return True
+    if not can_access_files(hasher) or not os.path.isdir(directory):
         return False
+    entries = list_entries(directory)
     texts = read_query_files(hasher.query_text, opened_paths)
     strings = [*hasher.collect_strings(), *filter(SQL_PATH_PATTERN.search, texts)]
-    if accesses_files and can_name_entry(strings, entries):
-        return True
-    return any(can_scan_entry(plan, entries) for plan in hasher.polars_plans)
+    unwatched_entries = {path.partition("/")[0] for path in watch.unwatched_paths}
+    return (
+        has_unexplained_open(watch, strings, opened_paths)
+        or (has_reader(hasher) and can_name_entry(strings, entries, unwatched_entries))
+        or any(can_scan_entry(plan, entries) for plan in hasher.polars_plans)
+    )

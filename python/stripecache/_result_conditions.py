@@ -8,6 +8,7 @@ import contextlib
 import re
 import sys
 import urllib.parse
+from collections.abc import Iterator
 from itertools import chain
 from typing import Any
 
@@ -15,6 +16,7 @@ from stripecache._bytecode import FORMATTED_VALUE
 from stripecache._call_keys import CallHasher
 from stripecache._computation import ResultLabels
 from stripecache._content_hash import ATTRIBUTE_LOOKUPS, compute_digest
+from stripecache._directory_watch import DirectoryWatch
 from stripecache._duckdb_state import (
     DEFAULT_CONNECTION_NAME,
     DEFAULT_SESSION_USE,
@@ -28,8 +30,9 @@ from stripecache._global_generators import (
     accept_stored_draws,
     has_polars_draw,
 )
+from stripecache._library_assignments import get_program_scan
 from stripecache._library_options import read_display_options
-from stripecache._observations import record_input
+from stripecache._observations import DIRECTORY_NAME, record_input
 from stripecache._observed_inputs import (
     find_inputs,
     hash_inputs,
@@ -38,6 +41,7 @@ from stripecache._observed_inputs import (
 )
 from stripecache._packages import identify_module
 from stripecache._query_files import read_query_files
+from stripecache._relative_paths import can_access_files
 from stripecache._worker_checks import WorkerObserver
 from stripecache._worker_state import make_worker_check
 
@@ -97,6 +101,7 @@ class ResultConditions(ResultLabels):
         self.duckdb_objects: set[str] = set()  # From before the call.
         self.conditions: list[str] = []
         self.has_started_call = False
+        self.directory_watch = DirectoryWatch()
 
     def prepare_call(self) -> None:
         """Can block, unlike observe_call."""
@@ -106,8 +111,13 @@ class ResultConditions(ResultLabels):
         self.duckdb_objects = hasher.read_duckdb_objects()
         self.observer = WorkerObserver(make_worker_check(hasher), hasher)
 
-    def observe_call(self) -> contextlib.AbstractContextManager[None]:
-        return self.observer.observe_call()
+    @contextlib.contextmanager
+    def observe_call(self) -> Iterator[None]:
+        hasher = self.hasher
+        needs_watch = DIRECTORY_NAME not in hasher.scope.ignored_names and can_access_files(hasher)
+        watch = self.directory_watch if needs_watch else contextlib.nullcontext()
+        with watch, self.observer.observe_call():
+            yield
 
     def explain_duckdb_objects(self) -> str | None:
         """DuckDB does not report which objects a query has used, so any of them counts."""
@@ -126,7 +136,9 @@ class ResultConditions(ResultLabels):
             return None
         paths = self.observer.observations.opened_paths
         texts = chain(hasher.collect_strings(), read_query_files(hasher.query_text, paths))
-        if not any(map(DRAW_PATTERN.search, texts)):
+        has_unknown_text = hasher.query_text and not hasher.query_text.is_known
+        can_draw_after_seed = has_unknown_text and get_program_scan().seeds_duckdb
+        if not can_draw_after_seed and not any(map(DRAW_PATTERN.search, texts)):
             return None
         return (
             "a query can draw from the generator of DuckDB's default connection, which may have a "
@@ -175,7 +187,8 @@ class ResultConditions(ResultLabels):
         if self.display_condition and has_formatted_data(result):
             self.conditions.append(self.display_condition)
         try:
-            return self.record_inputs(find_inputs(self.hasher, self.observer.observations))
+            inputs = find_inputs(self.hasher, self.observer.observations, self.directory_watch)
+            return self.record_inputs(inputs)
         except (TypeError, ValueError, RecursionError) as error:
             name = getattr(error, "name", "")
             return (

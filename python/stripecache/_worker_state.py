@@ -4,6 +4,7 @@ import contextlib
 import importlib.util
 import inspect
 import multiprocessing
+import os
 import sys
 import uuid
 from collections.abc import Iterable
@@ -141,6 +142,8 @@ def is_loaded(reference: str) -> bool:
 def record_worker_inputs(check: WorkerCheck, observations: Observations) -> None:
     """The conditions of the result will have the caller's values of the inputs that a task read."""
     scope = check.scope
+    with contextlib.suppress(OSError):
+        observations.worker_directories.add(os.getcwd())
     names = {x for x in observations.inputs.copy() if not x.startswith(VARIABLE_PREFIX)}
     if (ALL_NAMES, None, EnvironmentReader.USER) in observations.environment:
         names.add(ENVIRONMENT_PREFIX + ALL_NAMES)

@@ -460,8 +460,61 @@ STORED_CASES = {
         "def get_one(value: (0, int, float)[VALUE]): return 1",
         "(f := functools.singledispatch(abs)).register(get_one) and f(0)",
     ),
+    "computed_class_attribute": (
+        "textwrap",
+        "textwrap.TextWrapper.unicode_whitespace_trans = {97: 'VALUE'}",
+        "textwrap.fill('a')",
+    ),
+    "module_variable_that_a_function_assigns": (
+        "tempfile",
+        "def configure_directory():\n import tempfile as module\n module.tempdir = '/VALUE'\n"
+        "configure_directory()",
+        "tempfile.gettempdir()",
+    ),
+    "module_variable_that_an_import_assigns": (
+        "pathlib, tempfile",
+        "pathlib.Path('setup_VALUE.py').write_text("
+        '\'import tempfile; setattr(tempfile, "tempdir", "/VALUE")\')\nimport setup_VALUE',
+        "tempfile.gettempdir()",
+    ),
+    "item_of_an_imported_dict": (
+        "html",
+        "from html.entities import html5\nhtml5['rate;'] = 'VALUE'",
+        "html.unescape('&rate;')",
+    ),
+    "update_of_a_library_dict": (
+        "html.entities",
+        "html.entities.html5.update({'rate;': 'VALUE'})",
+        "html.unescape('&rate;')",
+    ),
+    "attribute_of_a_library_instance": (
+        "json",
+        "json._default_encoder.item_separator = 'VALUE'",
+        "json.dumps([0, 0])",
+    ),
+    "global_through_getmodule": (
+        "inspect",
+        "RATE = VALUE\nclass Model: pass",
+        "inspect.getmodule(Model).RATE",
+    ),
+    "function_through_getmodule": (
+        "inspect",
+        "def get_rate(): return VALUE\nclass Model: pass",
+        "getattr(inspect.getmodule(Model), 'get_rate')()",
+    ),
+    "global_through_a_function": ("os", "RATE = VALUE", "(lambda: 0).__globals__['RATE']"),
 }
 UNSTORED_CASES = {
+    "duckdb_seed_with_unknown_text": (
+        "duckdb",
+        "duckdb.sql('select setseed(0.VALUE)').fetchall()",
+        "duckdb.sql(b'select random()'.decode()).fetchall()",
+    ),
+    "iterator_that_is_assigned_in_a_library": (
+        "tempfile",
+        "tempfile._name_sequence = iter(['VALUE'])",
+        "tempfile.mktemp(dir='/missing')",
+    ),
     "click_object_with_a_connection": (
         "click, sqlite3",
         "context = click.Context(click.Command('a'), obj=sqlite3.connect(':memory:')).__enter__()\n"
@@ -1019,14 +1072,10 @@ IS_HIT = Reports().get_report() == Reports().get_report()"""
 @pytest.mark.parametrize(
     "case",
     [
-        (
-            "textwrap",
-            "textwrap.TextWrapper.unicode_whitespace_trans = {97: 'VALUE'}",
-            "textwrap.fill('a')",
-        ),
+        ("mimetypes", "mimetypes.add_type('a/VALUE', '.rate')", "mimetypes.guess_type('a.rate')"),
         (
             "duckdb",
-            "duckdb.sql('select setseed(0.VALUE)').fetchall()",
+            "duckdb.sql(b'select setseed(0.VALUE)'.decode()).fetchall()",
             "duckdb.sql(b'select random()'.decode()).fetchall()",
         ),
         (
@@ -1036,7 +1085,7 @@ IS_HIT = Reports().get_report() == Reports().get_report()"""
             "duckdb.sql(\"from 'dir://a.csv'\").fetchall()",
         ),
     ],
-    ids=["computed_class_attribute", "duckdb_seed_with_unknown_text", "duckdb_filesystem"],
+    ids=["setter_of_a_library", "duckdb_seed_in_unknown_text", "duckdb_filesystem"],
 )
 def test_hidden_state_of_a_library_counts(run_job, case):
     require_modules(case[0])
@@ -1256,6 +1305,10 @@ DAY = 7
         ("glob", "", "glob.glob('*/*.txt')"),
         ("os", "", "sorted(os.listdir())"),
         ("os", "", "os.path.getsize('rates.csv')"),
+        ("subprocess", "", "subprocess.check_output('cat rates.csv', shell=True)"),
+        ("ctypes", "", "os.read(ctypes.CDLL(None).open('rates.csv'.encode(), 0), 99)"),
+        ("os", "from os.path import exists", "exists(f'{DAY - 5}.txt'), 's3://rates'"),
+        ("pathlib", "", "pathlib.Path('2.txt').exists()"),
     ],
 )
 def test_relative_path_is_shared_only_in_one_directory(run_job, modules, statements, expression):
@@ -1280,14 +1333,82 @@ def test_call_without_a_relative_path_is_shared_between_directories(run_job, exp
     assert run_job(*case, 1) == run_job(*case, 2)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-memoize-relative-paths.md"
+LIMIT_WATCHES = "stripecache._directory_watch.MAX_DIRECTORY_COUNT = 1\n"
+
+
+@pytest.mark.parametrize(
+    "statements, path",
+    [
+        pytest.param("os.replace('data/7.csv', '7.csv')", "f'{DAY}.csv'", id="suffix"),
+        pytest.param("os.replace('data/7.csv', '7')", "str(DAY)", id="no_literal"),
+        pytest.param("os.renames('data', '7/7')", "f'{DAY}/{DAY}/{DAY}.csv'", id="subdirectory"),
+        pytest.param(
+            "os.replace('data/7.csv', '../VALUE.csv')\nos.symlink('../VALUE.csv', '7.csv')",
+            "f'{DAY}.csv'",
+            id="symbolic_link",
+        ),
+        pytest.param(
+            "stripecache._directory_watch.libc.inotify_init1 = lambda flags: -1\n"
+            "os.replace('data/7.csv', '7.csv')",
+            "f'{DAY}.csv'",
+            id="no_inotify",
+        ),
+        pytest.param(
+            LIMIT_WATCHES + "os.replace('data', '7.parts')", "f'{DAY}.parts/7.csv'", id="unwatched"
+        ),
+        pytest.param(
+            LIMIT_WATCHES + "os.replace('data', '7')",
+            "f'{DAY}/7.csv'",
+            id="unwatched_without_a_literal",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="journal/bug-memoize-relative-paths.md"
+            ),
+        ),
+    ],
 )
-def test_composed_relative_path_beside_a_url_is_shared_only_in_one_directory(run_job):
+def test_composed_relative_path_beside_a_url_is_shared_only_in_one_directory(
+    run_job, statements, path
+):
     require_modules("polars")
-    statements = WRITE_FILES + "os.replace('data/7.csv', '7.csv')"
-    case = "polars", statements, "polars.read_csv(f'{DAY}.csv').rows(), 's3://rates'"
+    case = "polars", WRITE_FILES + statements, f"polars.read_csv({path}).rows(), 's3://rates'"
     assert run_job(*case, 1)[0] != run_job(*case, 2)[0]
+
+
+@pytest.mark.parametrize(
+    "statements",
+    ["ROOT = os.path.abspath('..')\nos.replace('data/7.csv', '../7.csv')", "ROOT += '/1/data'"],
+    ids=["outside", "below"],
+)
+def test_native_read_of_an_absolute_path_is_shared_between_directories(run_job, statements):
+    require_modules("polars")
+    expression = "polars.read_csv(os.path.join(ROOT, f'{DAY}.csv')).rows()"
+    case = "polars", f"ROOT = os.getcwd()\n{WRITE_FILES}{statements}", expression
+    assert run_job(*case, 1) == run_job(*case, 2)
+
+
+def test_unrelated_assignments_in_libraries_do_not_prevent_sharing(run_job):
+    statements = """
+tempfile.tempdir = '/VALUE'
+os.environ['OTHER'] = 'VALUE'
+logging.root.level = VALUE
+mimetypes.open_rows = iter([VALUE])
+def add_file(): mimetypes.knownfiles.append('/missing')
+for _ in range(VALUE): add_file()"""
+    expression = "add_file(), mimetypes.guess_type('a'), os.getpid() > 0, logging.debug('')"
+    case = "logging, mimetypes, tempfile", statements, expression
+    assert run_job(*case, 1) == run_job(*case, 2)
+
+
+def test_assignment_in_a_later_notebook_cell_changes_the_key(run_job):
+    require_modules("IPython")
+    statements = """
+os.environ['IPYTHONDIR'] = os.getcwd()
+shell = IPython.InteractiveShell(user_ns={'cache': cache, 'keys': (KEYS := set())})
+shell.run_cell('import tempfile; read = cache.memoize(lambda: tempfile.gettempdir())', True)
+for cell in 'pass', 'tempfile.tempdir = "/1"', 'tempfile.tempdir = "/2"':
+    shell.run_cell(cell, True)
+    shell.run_cell('keys.add(read.get_key())', True)"""
+    assert run_job("IPython", statements, "len(KEYS)", 1, False)[0] == "3\n"
 
 
 def test_strings_in_data_files_are_not_relative_paths(run_job):
@@ -1343,7 +1464,49 @@ IS_EQUAL = backfill.count_rows.get_key() == key"""
     assert run_job("duckdb, threading", statements, "IS_EQUAL", 1)[0] == f"{is_equal}\n"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the key does not acquire file locks")
+@pytest.mark.parametrize(
+    "guard, body",
+    [
+        ("queue.Queue()", "guard.get(); read_rows(); guard.put(0)"),
+        ("queue.SimpleQueue()", "guard.put((read_rows, reply := queue.Queue())); reply.get()"),
+        ("concurrent.futures.ThreadPoolExecutor(1)", "guard.submit(read_rows).result()"),
+        ("locket.lock_file('lock')", "with guard: read_rows()"),
+        ("'lock'", "with locket.lock_file(guard): read_rows()"),
+    ],
+    ids=["token_queue", "request_queue", "single_worker", "lock_object", "lock_function"],
+)
+def test_key_keeps_a_duckdb_result_if_it_cannot_acquire_the_guard(run_job, guard, body):
+    modules = "concurrent.futures, duckdb, locket, queue"
+    require_modules(modules)
+    statements = f"""
+guard = {guard}
+def read_rows(): return duckdb.execute(b'select 1'.decode()).fetchall()
+@cache.memoize(ignore=['guard'])
+def run_query():
+    {body}
+duckdb.execute('select 2')
+concurrent.futures.ThreadPoolExecutor(1).submit(run_query.get_key).result()
+try: ROWS = duckdb.fetchall()
+except duckdb.Error: ROWS = None"""
+    assert run_job(modules, statements, "ROWS", 1)[0] == "[(2,)]\n"
+
+
+@pytest.mark.parametrize(
+    "body, has_thread", [("events.put(0); events.get()", False), ("events.put(0)", True)]
+)
+def test_queue_that_cannot_guard_duckdb_does_not_prevent_a_hit(run_job, body, has_thread):
+    require_modules("duckdb")
+    statements = f"""
+events = queue.Queue()
+if {has_thread}: threading.Thread(target=threading.Event().wait, daemon=True).start()
+@cache.memoize(prefix=os.getcwd(), ignore=['events'])
+def run_query():
+    {body}
+    return duckdb.sql('select 1').fetchall(), uuid.uuid4()
+IS_HIT = run_query() == run_query()"""
+    assert run_job("duckdb, queue, threading", statements, "IS_HIT", 1)[0] == "True\n"
+
+
 def test_key_keeps_a_duckdb_result_that_a_file_lock_guards(run_job):
     require_modules("duckdb")
     statements = """

@@ -285,8 +285,10 @@ UNOBSERVED_WORKERS = {
         "subprocess, sys",
         """
 pathlib.Path("rates.py").write_text("def get_rate(_): return 20")
-command = [sys.executable, "-Bc", "import rates; print(rates.get_rate(0))"]
-get_value = memoize(lambda: int(subprocess.check_output(command)) == rates.get_rate(0))
+command = [sys.executable, "-Bc", "import rates; print(rates.get_rate(input()))"]
+worker = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+get_value = cache.memoize(prefix=os.getcwd(), ignore=["worker"])(
+    lambda: int(worker.communicate(b"0")[0]) == rates.get_rate(0))
 result = get_value()""",
     ),
     "duckdb_session": (
@@ -336,5 +338,47 @@ def run_simulation():
 for seed in 1, 2:
     numpy.random.seed(seed)
     assert run_simulation() == numpy.random.RandomState(seed).random()
+""",
+    )
+
+
+@pytest.mark.parametrize(
+    "expression, is_stored",
+    [
+        ("subprocess.check_output([sys.executable, 'rates.py'])", False),
+        ("subprocess.call(f'RATE=1 {sys.executable} -m rates', shell=True)", False),
+        ("os.system('./rates.py')", False),
+        ("subprocess.check_output(['wc', pathlib.Path('rates.py')])", True),
+        ("platform.architecture()", True),
+    ],
+)
+def test_result_of_a_subprocess_is_stored_unless_it_runs_python(run_script, expression, is_stored):
+    run_script(
+        "subprocess",
+        f"""
+import platform, sys
+run_command = lambda: ({expression}, uuid.uuid4())
+assert (memoize(run_command)() == memoize(run_command)()) == {is_stored}
+run_unchecked = cache.memoize(prefix=os.getcwd(), ignore=["multiprocessing"])(run_command)
+assert run_unchecked() == run_unchecked()
+""",
+    )
+
+
+def test_native_read_of_a_worker_in_another_directory_is_stored_only_if_absolute(run_script):
+    run_script(
+        "polars",
+        r"""
+edit_module("import polars\ndef read_rate(path): return polars.read_csv(path).item()")
+read_rate = memoize(lambda path: pool.apply(rates.read_rate, [path]))
+pathlib.Path("rate.csv").write_text("rate\n1")
+absolute_path = os.path.abspath("rate.csv")
+with multiprocessing.get_context("spawn").Pool(1) as pool:
+    os.mkdir("other")
+    os.chdir("other")
+    pathlib.Path("rate.csv").write_text("rate\n2")
+    assert read_rate("rate.csv") == read_rate(absolute_path) == 1
+    assert cache.stat(read_rate.get_key("rate.csv")) is None
+    assert cache.stat(read_rate.get_key(absolute_path))
 """,
     )
