@@ -411,9 +411,7 @@ class CallHasher(ContentHasher):
 
     def list_referenced_values(self) -> list[Any]:
         """Includes those that the code names in ignored variables."""
-        values = [
-            x for hasher in (self, *self.summaries.values()) for _, x in hasher.visited.values()
-        ]
+        values = super().list_referenced_values()
         if self.has_ignored_values():
             variables = (x for entry in self.user_functions for x in read_function_variables(entry))
             names = self.used_names.union(self.collect_strings())

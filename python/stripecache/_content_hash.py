@@ -26,6 +26,7 @@ from stripecache._definitions import (
 )
 from stripecache._hash_descriptions import describe_polars_plan, describe_xarray, find_describer
 from stripecache._library_patches import Patch, get_current_scan, is_user_code, is_user_module
+from stripecache._query_results import RELATION_TYPES
 from stripecache._reference_hash import MODULE_VALUE_PREFIX, ReferenceHasher
 from stripecache._text_references import (
     EVALUATING_FUNCTIONS,
@@ -357,6 +358,7 @@ class ContentHasher(ReferenceHasher):
             self.used_names,
             owner,
             any(map(is_user_code, formats)),
+            self.has_duckdb_relation(),
         )
         # An ignored value, or the result of a library's function, can be a DuckDB connection.
         can_use_duckdb = "duckdb" in sys.modules and not self.used_names.isdisjoint(SQL_FUNCTIONS)
@@ -375,6 +377,14 @@ class ContentHasher(ReferenceHasher):
         self.ignored_names = outer_ignored_names
         for variables in list_caller_variables() if uses_polars else ():
             self.write_tables(text, variables, set())
+
+    def list_referenced_values(self) -> list[Any]:
+        hashers = self, *self.summaries.values()
+        return [value for hasher in hashers for _, value in hasher.visited.values()]
+
+    def has_duckdb_relation(self) -> bool:
+        classes = set(map(type, self.list_referenced_values()))
+        return any(map(RELATION_TYPES.contains_type, classes))
 
     def list_shadowed_names(self, namespace: dict[str, Any]) -> set[str]:
         """Returns the parameters that all code with this namespace has."""

@@ -13,11 +13,13 @@ import sys
 import threading
 import uuid
 from collections.abc import Callable, Iterator
+from concurrent.futures import Future
 from contextvars import ContextVar
 from types import CodeType
 from typing import Any, NamedTuple, Self
 
 from stripecache._packages import identify_namespace
+from stripecache._pandas_scopes import find_local_names
 
 ALL_NAMES = "*"
 # Names for memoize's `ignore`. The first two are also those of inputs.
@@ -75,7 +77,8 @@ class Observations:
     environment: set[tuple[str, str | None, EnvironmentReader]] = dataclasses.field(
         default_factory=set
     )
-    expressions: set[str] = dataclasses.field(default_factory=set)
+    # Each source with the names in it that are known to be no globals.
+    expressions: set[tuple[str, frozenset[str]]] = dataclasses.field(default_factory=set)
     opened_paths: set[str] = dataclasses.field(default_factory=set)  # For reading.
     unpickled_names: set[tuple[str, str]] = dataclasses.field(default_factory=set)
     # The names of definitions or inputs, and their digest in a worker.
@@ -100,11 +103,19 @@ class Observations:
             self.worker_directories.clear()
 
 
+def has_failed(future: Future[Any]) -> bool:
+    return future.done() and not future.cancelled() and future.exception() is not None
+
+
 class CallObserver:
     def __init__(self, check: WorkerCheck) -> None:
         self.check = check._replace(call_id=uuid.uuid4().hex)
         self.observations = Observations()
         self.pending_task_ids: set[object] = set()
+        self.ambiguous_futures: set[Future[Any]] = set()  # Their tasks can be another call's.
+
+    def has_unreported_task(self) -> bool:
+        return bool(self.pending_task_ids) or any(map(has_failed, self.ambiguous_futures.copy()))
 
     def start_observing(self) -> None:
         with activation_lock:
@@ -135,7 +146,7 @@ class CallObserver:
             # The garbage collector destroys an unfinished coroutine in another context.
             with contextlib.suppress(ValueError):
                 enclosing_calls.reset(token)
-            if self.pending_task_ids:
+            if self.has_unreported_task():
                 self.observations.worker_errors.add("a task of a worker failed or did not finish")
             self.observations.remove_ignored(self.check.scope.ignored_names)
             for observer in find_observers():
@@ -254,8 +265,10 @@ def record_expression(source: object, file_name: object) -> None:
     """pandas, Patsy and numexpr compile an expression, and look its names up in their caller."""
     is_short = isinstance(source, bytes) and len(source) <= MAX_EXPRESSION_LENGTH
     if is_short and str(file_name).startswith("<"):
+        text = os.fsdecode(source)  # type: ignore[arg-type]
+        expression = text, find_local_names(text, sys._getframe(1).f_back)
         for observer in find_observers():
-            observer.observations.expressions.add(os.fsdecode(source))  # type: ignore[arg-type]
+            observer.observations.expressions.add(expression)
 
 
 def record_unpickled_name(module: str, name: str) -> None:

@@ -27,11 +27,11 @@ from stripecache._observations import (
     Observations,
 )
 from stripecache._packages import STANDARD_LIBRARY, identify_file, identify_module
+from stripecache._pandas_scopes import PANDAS_VARIABLE_PREFIX
 from stripecache._reference_hash import normalize_module_name
 from stripecache._relative_paths import can_read_relative_path
 
 ENVIRONMENT_PREFIX, VARIABLE_PREFIX, DEFINITION_PREFIX, PACKAGE_PREFIX = "$@&^"
-PANDAS_VARIABLE_PREFIX = "__pd_eval_local_"  # Replaces the @ of a query.
 
 
 def resolve_reference(reference: str) -> object:
@@ -49,7 +49,7 @@ def find_dotted_names(node: ast.AST) -> Iterator[str]:
         attributes.insert(0, base.attr)
         base = base.value
     if isinstance(base, ast.Name):
-        yield ".".join([base.id.removeprefix(PANDAS_VARIABLE_PREFIX), *attributes])
+        yield ".".join([base.id, *attributes])
     else:
         for child in ast.iter_child_nodes(base):
             yield from find_dotted_names(child)
@@ -71,14 +71,22 @@ def list_namespaces(hasher: CallHasher) -> list[dict[str, Any]]:
     return list({id(namespace): namespace for namespace in namespaces}.values())
 
 
-def find_variable_inputs(hasher: CallHasher, expressions: Iterable[str]) -> Iterator[str]:
+def find_variable_inputs(
+    hasher: CallHasher, expressions: Iterable[tuple[str, frozenset[str]]]
+) -> Iterator[str]:
     hashed = hasher.text_variables | {
         (id(entry.function.__globals__), ".".join((x.variable, *x.attributes)))
         for entry in hasher.user_functions
         for x in entry.analysis.global_references
         if x.access is Access.READ and not x.attributes
     }
-    for name in {name for source in expressions for name in parse_expression(source)}:
+    names = {
+        name.removeprefix(PANDAS_VARIABLE_PREFIX)
+        for source, local_names in expressions
+        for name in parse_expression(source)
+        if name.partition(".")[0] not in local_names
+    }
+    for name in names:
         variable = name.partition(".")[0]
         if variable not in hasher.scope.ignored_names and any(
             variable in x and hashed.isdisjoint([(id(x), name), (id(x), variable)])

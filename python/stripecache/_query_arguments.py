@@ -18,6 +18,8 @@ PLACEHOLDER = "\0"  # Stands for the value of a variable.
 NEUTRAL_OPERATIONS = frozenset(
     {"CONVERT_VALUE", "EXTENDED_ARG", "FORMAT_SIMPLE", "KW_NAMES", "NOP", "PRECALL", "PUSH_NULL"}
 )
+# These methods of a DuckDB relation return its rows.
+FETCH_METHOD_PATTERN = re.compile(r"arrow|df|fetch\w+|pl|to_(arrow_\w+|df)")
 
 
 class Operand(NamedTuple):
@@ -25,6 +27,8 @@ class Operand(NamedTuple):
     variables: frozenset[str] = frozenset()  # The parameters and globals in `template`.
     name: str = ""  # Of the global or attribute that it was loaded from.
     is_container: bool = False  # Code can modify it through a local variable.
+    receiver: str = ""  # The global variable of which it is an attribute.
+    callee: tuple[str, str] | None = None  # The receiver and name of the call that returned it.
 
 
 @dataclasses.dataclass
@@ -32,6 +36,9 @@ class CallArguments:
     # By the name of the function or method.
     known_calls: dict[str, list[list[Operand]]] = dataclasses.field(default_factory=dict)
     load_counts: collections.Counter[str] = dataclasses.field(default_factory=collections.Counter)
+    attribute_names: set[str] = dataclasses.field(default_factory=set)
+    # The receiver and name of each load, unless its call's result is only fetched or discarded.
+    escaping_loads: list[tuple[str, str]] = dataclasses.field(default_factory=list)
 
     def list_known_arguments(self, name: str) -> list[Operand] | None:
         """Returns None unless each load of `name` is a call whose arguments are known."""
@@ -83,8 +90,16 @@ def scan_calls(code: CodeType, calls: CallArguments, parameters: tuple[str, ...]
         operation, name = instruction.opname, instruction.argval
         if instruction.is_jump_target:
             stack.clear()
+        top = stack[-1] if stack else Operand()
+        receiver = top.name if operation in ATTRIBUTE_LOADS and top.variables else ""
         if operation in (*ATTRIBUTE_LOADS, "IMPORT_FROM", "LOAD_GLOBAL", "LOAD_NAME"):
             calls.load_counts[name] += 1
+            calls.escaping_loads.append((receiver, name))
+        if operation in (*ATTRIBUTE_LOADS, "IMPORT_FROM"):
+            calls.attribute_names.add(name)
+        is_fetch = operation in ATTRIBUTE_LOADS and FETCH_METHOD_PATTERN.fullmatch(name)
+        if top.callee and (is_fetch or operation == "POP_TOP"):
+            calls.escaping_loads.remove(top.callee)
         count = count_inputs(instruction)
         if operation in NEUTRAL_OPERATIONS:
             continue
@@ -93,14 +108,14 @@ def scan_calls(code: CodeType, calls: CallArguments, parameters: tuple[str, ...]
         elif operation == "LOAD_GLOBAL":
             stack.append(Operand(PLACEHOLDER, frozenset([name]), name))
         elif operation in ATTRIBUTE_LOADS:
-            stack[-1:] = [Operand(name=name)]
+            stack[-1:] = [Operand(name=name, receiver=receiver)]
         elif operation == "LOAD_DEREF":  # Nested code can assign to the cell.
             stack.append(Operand())
         elif operation.startswith("LOAD_FAST"):
             stack += (values.get(x, Operand()) for x in get_variables(instruction))
         elif operation == "STORE_FAST" and stack and stores[name] == 1:
             value = stack.pop()
-            values[name] = Operand() if value.is_container else value._replace(name="")
+            values[name] = Operand() if value.is_container else value._replace(name="", callee=None)
         elif count is None or count > len(stack):
             stack.clear()
         else:
@@ -108,7 +123,8 @@ def scan_calls(code: CodeType, calls: CallArguments, parameters: tuple[str, ...]
             if operation.startswith("CALL"):
                 if all(x.template is not None for x in operands[1:]):
                     calls.known_calls.setdefault(operands[0].name, []).append(operands[1:])
-                stack.append(Operand())
+                callee = operands[0].receiver, operands[0].name
+                stack.append(Operand(callee=callee if callee[1] else None))
             elif operation.startswith("FORMAT"):
                 stack.append(operands[0])
             else:

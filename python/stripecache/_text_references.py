@@ -11,11 +11,12 @@ import re
 import sys
 import traceback
 from collections.abc import Collection, Iterable, Iterator, Mapping
-from types import FunctionType
+from types import FunctionType, ModuleType
 from typing import Any, NamedTuple
 
 from stripecache._bytecode import Reference, analyze_code
 from stripecache._conversions import Types
+from stripecache._packages import identify_namespace
 from stripecache._query_arguments import analyze_calls, find_name_fragments
 
 SQL_FUNCTIONS = frozenset({"sql", "execute", "executemany", "from_query", "SQLContext", "sqldf"})
@@ -23,6 +24,8 @@ SQL_FUNCTIONS = frozenset({"sql", "execute", "executemany", "from_query", "SQLCo
 DATA_FUNCTION_PATTERN = re.compile(
     r"connect|(un)?register|read_\w+|write_\w+|(from|to)_(arrow|csv|df|parquet)"
 )
+# These methods of a DuckDB connection return a relation. See can_keep_relation for `values`.
+RELATION_SOURCE_PATTERN = re.compile(r"(from|read)_\w+|query|sql|table(_function)?|view")
 EXPRESSION_FUNCTIONS = frozenset({"eval", "exec", "globals", "f_globals", "evaluate"})
 FORMULA_FUNCTIONS = frozenset(
     {"from_formula", "dmatrix", "dmatrices", "ols", "wls", "glm", "logit", "mixedlm"}
@@ -77,6 +80,39 @@ def list_duckdb_functions() -> frozenset[str]:
     )
 
 
+@functools.cache
+def list_relation_sources() -> frozenset[str]:
+    names = dir(sys.modules["duckdb"].DuckDBPyConnection)
+    return frozenset(filter(RELATION_SOURCE_PATTERN.fullmatch, names))
+
+
+def is_other_library(value: Any) -> bool:
+    is_installed = type(value) is ModuleType and identify_namespace(vars(value))
+    return bool(is_installed) and "duckdb" not in value.__name__
+
+
+def can_keep_relation(function: FunctionType, sources: Collection[str]) -> bool:
+    """Returns False if it only fetches the rows of each relation that it gets from `sources`."""
+    calls = analyze_calls(function.__code__)
+    # Unlike that of a connection, `values` of a dict or a frame has no arguments.
+    return any(calls.known_calls.get("values", ())) or any(
+        name in sources and not is_other_library(function.__globals__.get(receiver))
+        for receiver, name in calls.escaping_loads
+    )
+
+
+def list_query_functions(
+    functions: Collection[FunctionType], used_names: set[str], has_relation: bool
+) -> frozenset[str]:
+    """Returns DuckDB's that `functions` can call. Frames have many of a relation's methods."""
+    names = list_duckdb_functions()
+    module_functions = {x for x in names & used_names if f"duckdb.{x}" in used_names}
+    sources = list_relation_sources() | (module_functions - {"cursor", "execute", "executemany"})
+    if has_relation or any(can_keep_relation(x, sources) for x in functions):
+        return names
+    return names & sources
+
+
 class QueryText(NamedTuple):
     """What is known of the SQL that a call can run."""
 
@@ -102,16 +138,18 @@ def analyze_queries(
     used_names: set[str],
     parameter_owner: object,
     has_custom_formats: bool,
+    has_relation: bool,
 ) -> QueryText:
     """The key has the arguments of `parameter_owner`, but not those of other `functions`.
 
     If `has_custom_formats`, the text of a variable can come from the user's code.
+    If `has_relation`, an argument or a variable is a DuckDB relation.
     """
     names, fragments = set(SQL_FUNCTIONS), list[str]()
     text = "\0".join(strings).lower()
     words = set(re.findall(r"\w+", text))
     if "duckdb." in used_names:
-        names |= list_duckdb_functions()
+        names |= list_query_functions(functions, used_names, has_relation)
     analyses = [analyze_code(function.__code__) for function in functions]
     assigned_names = set().union(*(x.assigned_names for x in analyses))
     has_computed_name = re.search(r"\bquery(_table)?\s*\(", text)
@@ -122,7 +160,10 @@ def analyze_queries(
             () if function is parameter_owner else function.__code__.co_varnames
         )
         for name in analysis.names & names:
-            arguments = analyze_calls(function.__code__).list_known_arguments(name)
+            calls = analyze_calls(function.__code__)
+            if name not in calls.attribute_names and name not in function.__globals__:
+                continue  # A built-in function, such as max.
+            arguments = calls.list_known_arguments(name)
             if arguments is None or any(
                 x.variables if has_custom_formats else x.variables & unknown_variables
                 for x in arguments

@@ -23,6 +23,7 @@ from stripecache._observations import (
     Observations,
     WorkerCheck,
     find_observers,
+    has_failed,
     record_worker_error,
     wrap_method,
     wrapped_methods,
@@ -202,11 +203,13 @@ def find_checking_observers() -> list[CallObserver]:
     return [x for x in find_observers() if WORKERS_NAME not in x.check.scope.ignored_names]
 
 
-def make_checked_task(function: Any, observers: list[CallObserver]) -> Any:
+def make_checked_task(
+    function: Any, observers: list[CallObserver], must_finish: bool = True
+) -> Any:
     if not observers:
         return function
     task_id = os.urandom(16)
-    for observer in observers:
+    for observer in observers if must_finish else ():
         observer.pending_task_ids.add(task_id)
     return functools.partial(run_checked_task, [x.check for x in observers], task_id, function)
 
@@ -216,7 +219,20 @@ def is_thread_pool(pool: object) -> bool:
 
 
 def submit_task(method: Any, executor: object, task: object, /, *values: Any, **named: Any) -> Any:
-    return method(executor, make_checked_task(task, find_checking_observers()), *values, **named)
+    """joblib submits from a thread without a context, which can work for any active call."""
+    observers = find_checking_observers()
+    is_ambiguous = len(observers) > 1
+    task = make_checked_task(task, observers, must_finish=not is_ambiguous)
+    future = method(executor, task, *values, **named)
+    for observer in observers if is_ambiguous else ():
+        observer.ambiguous_futures.add(future)
+        future.add_done_callback(functools.partial(release_result, observer))
+    return future
+
+
+def release_result(observer: CallObserver, future: Any) -> None:
+    if not has_failed(future):
+        observer.ambiguous_futures.discard(future)
 
 
 def apply_task(method: Any, pool: object, func: object, *values: Any, **named: Any) -> Any:

@@ -492,6 +492,8 @@ STORED_CASES = {
         "json._default_encoder.item_separator = 'VALUE'",
         "json.dumps([0, 0])",
     ),
+    "global_in_an_unknown_query": ("pandas", "a = VALUE", f"{FRAME}.query(b'a > @a'.decode())"),
+    "global_in_an_unknown_expression": ("pandas", "a = VALUE", "pandas.eval(b'a'.decode())"),
     "global_through_getmodule": (
         "inspect",
         "RATE = VALUE\nclass Model: pass",
@@ -1547,3 +1549,44 @@ def test_draw_of_a_hit_in_a_thread_is_a_condition_of_the_caller(run_job):
 def test_compiled_code_of_a_library_is_not_a_patch():
     require_modules("numpy.random, pandas")
     assert get_current_scan({"numpy.random.", "pandas."}).patches == []
+
+
+@pytest.mark.parametrize(
+    "expression",
+    [
+        "duckdb.connect().execute('from range(3)').df()['range'].apply(lambda x: x + 1).values",
+        "','.join(duckdb.sql('from range(3)').df().columns), pandas.read_csv(io.StringIO('a'))",
+        "max(list(duckdb.sql('from range(3)').limit(1).fetchall()))",
+        f"{FRAME}.query('a > 1')",
+        f"{FRAME}.query('a > @a')",
+    ],
+    ids=["frame_method", "string_method", "builtin", "column", "parameter"],
+)
+def test_global_that_no_query_reads_does_not_prevent_sharing(run_job, expression):
+    require_modules("duckdb, pandas")
+    name = "unrelated" if "duckdb" in expression else "a"
+    statements = f"{name} = pandas.DataFrame([VALUE])\ndef run_query(a): return {expression}"
+    case = "duckdb, io, pandas", statements, "run_query(1)"
+    assert run_job(*case, 1) == run_job(*case, 2)
+
+
+@pytest.mark.parametrize(
+    "relation",
+    [
+        "duckdb.sql('select 1')",
+        "duckdb.connect().values([1])",
+        "duckdb.connect().from_df(pandas.DataFrame([1]))",
+        "duckdb.limit(pandas.DataFrame([1]), 1)",
+        "RELATION",
+    ],
+)
+def test_unknown_text_in_a_method_of_any_relation_counts_all_tables(run_job, relation):
+    require_modules("duckdb, pandas")
+    statements = f"""
+rates, RELATION = pandas.DataFrame([VALUE]), duckdb.connect().sql('select 1')
+@cache.memoize(prefix=os.getcwd(), ignore=['RELATION'])
+def run_query():
+    duckdb.connect().sql('select 1').fetchall()
+    return {relation}.select(b'(from rates)'.decode()).fetchall()"""
+    results = [run_job("duckdb, pandas", statements, "run_query()", x, False)[0] for x in (1, 2)]
+    assert results == ["[(1,)]\n", "[(2,)]\n"]

@@ -382,3 +382,29 @@ with multiprocessing.get_context("spawn").Pool(1) as pool:
     assert cache.stat(read_rate.get_key(absolute_path))
 """,
     )
+
+
+@pytest.mark.parametrize("has_task_failed", [False, True])
+def test_task_of_an_unknown_call_prevents_storing_only_if_it_failed(run_script, has_task_failed):
+    run_script(
+        "threading",
+        f"""
+os.mkfifo("pipe")
+path = pathlib.Path("missing" if {has_task_failed} else "pipe")
+threads = concurrent.futures.ThreadPoolExecutor(2)
+pool = concurrent.futures.ProcessPoolExecutor(1, multiprocessing.get_context("spawn"))
+barrier = threading.Barrier(3)
+@cache.memoize(prefix=os.getcwd(), ignore=["barrier"])
+def wait_for_submission(index):
+    barrier.wait(), barrier.wait()
+    return index
+results = threads.map(wait_for_submission, range(2))
+barrier.wait()
+future = pool.submit(path.read_text)
+assert not {has_task_failed} or future.exception()
+barrier.wait()
+is_stored = [bool(cache.stat(wait_for_submission.get_key(index))) for index in results]
+path.write_text("")
+assert is_stored == [not {has_task_failed}] * 2
+""",
+    )
