@@ -16,6 +16,8 @@
 - **Failed attempts:** `arrow_lossless_conversion` does not change intervals, or a `TIMETZ` result that is already pending. An added column that
   searches the text of each interval found the overflow, but only for a relation. It also refused a valid struct with the string `123456789:00:00`,
   and 5 million intervals took 0.55 to 0.63 s instead of 0.11 to 0.23 s (three runs).
+  A connection's `fetchall` keeps the offset and the long interval, but changes other values without an error: it dropped a nanosecond, and turned a month
+  into 30 days. It consumes the result, so it cannot be combined with the export.
 - **Cost:** A second binding for a result with times or negative 38-digit integers, and a second execution if it is lossy.
 - **Test:** `test_relation_is_validated_with_the_current_columns_of_its_table`, `test_each_field_is_validated_with_its_own_type`,
   `test_caller_gets_a_result_that_duckdb_exports_changed`; `test_interval_that_overflows_125_times_is_refused`, which passes a connection, is expected to fail

@@ -11,8 +11,12 @@
 - **Later finds:** The path `.`, paths in query files, and the readers of an ignored connection count too. So does a quoted `*.parquet` beside an absolute path.
 - **Second regression:** Every quoted string of an opened data file was matched as a path, which took 30 to 43 s for 300 to 400 JSON files. Only files that can be SQL with a path count now.
   The first test for that missed a comma join and a comment after `from`, which the next tester found.
-- **Open:** `f"{day}.csv"` beside an absolute path or URL, or a path of which the key has no part, still gets another directory's result. Strings cannot tell these
-  from `os.path.join(ROOT, f"{day}.csv")`. Observing the directory during the call has not been tried.
+- **Observation:** Strings cannot tell `f"{day}.csv"` from `os.path.join(ROOT, f"{day}.csv")`, so inotify now reports the files that are opened below the directory.
+  For entries that it cannot watch, a suffix counts again. The user's `exists` and `stat` calls, subprocesses, readers of other packages and the directories of workers count too.
+- **Rejected:** Redirecting `open` in the relocation tables of all loaded libraries would be exact, but an error there crashes the user's process. It was not built.
+- **Open:** Native code that finds no file causes no event. Neither does a file behind a link, a mount or the first 256 directories, which is missed if the key has no part of its first component.
+  Counting every such directory would stop all sharing between two checkouts with a virtual environment.
 - **Cost:** A column name that equals an entry also adds the condition, and so does `name.split(".")` beside a reader: exempting it could share the result of a directory scan. A computation that can access files lists the working directory.
+  The watch took 10 ms in this repository and 108 ms in a conda prefix (one run each, loaded machine). Another process's read below the directory also adds the condition.
 - **Test:** `test_relative_path_is_shared_only_in_one_directory`, `test_call_without_a_relative_path_is_shared_between_directories`, `test_strings_in_data_files_are_not_relative_paths`.
-  `test_composed_relative_path_beside_a_url_is_shared_only_in_one_directory` is expected to fail.
+  `test_composed_relative_path_beside_a_url_is_shared_only_in_one_directory`, whose `unwatched_without_a_literal` is expected to fail.

@@ -8,6 +8,7 @@
     `None` or raises, with or without such a chunk. Before the export, it would itself load a chunk.
   - `fetchmany`, `to_arrow_table`, `to_arrow_reader` and `fetch_df_chunk` with size 0. Each returns or raises the same with and without such a chunk.
   - `fetch_df_chunk` leaves the chunk detectable, but consumes the other rows as pandas types.
+  - `fetchnumpy`, `df` and `pl` skip the chunk too: each returned 2,952 of 4,999 rows.
   - Building the table from `fetchall`. That drops nanoseconds and union tags, and turns a month into 30 days
     and an infinite date into 9999-12-31. 5 million rows of two columns took 2.0 s instead of 0.24 s (one run).
 - **Rejected:** Refusing all connections breaks `set_object(key, connection.execute(query))`, which is documented.

@@ -10,6 +10,8 @@
 - **Open:** With `duckdb` imported, another wait in C code, such as that of `iter(simple_queue.get, None)`,
   is not detected. DuckDB's reader and one from `from_batches` have the same type and
   no visible referents, and another query ends DuckDB's without an error, so a wrong guess would store a truncated table.
+- **Failed attempt:** Reading the reader's C++ class from its virtual table. `from_batches` over a DuckDB reader has the class of one that a queue feeds,
+  and another query cut it from 3,000,000 rows to 1,000,000 without an error. `from_stream` over a queue has the class of DuckDB's.
 - **Cost:** With `duckdb` imported, such a call blocks the loop for 1 s. A generator that reads from DuckDB and also waits
   in `threading` is not protected from other queries.
 - **Test:** `test_event_loop_can_feed_a_reader`; `test_event_loop_can_feed_a_reader_that_waits_in_c_code`, whose `builtin_iterator` is expected to fail
