@@ -1,21 +1,30 @@
-# No checksum covers a record (open)
+# No checksum covered a record
 
-**Found by** a developer (a model), as the remainder of [an independent tester's find](bug-corrupt-record-copy.md). It takes a bit error in a node's
-memory, or in a packet whose TCP checksum misses it.
+**Found by** a developer (a model), as the remainder of [a tester's find](bug-corrupt-record-copy.md), and shown on real processes by an
+independent tester (a model), reads. It takes a bit error in a node's memory, or in a packet whose TCP checksum misses it.
 
-**Symptoms**, each with a test in `CorruptRecordKnownIssueTest`:
+**Symptom.** One node of 16 received commits with a wrong bit in `Stripe.size_bytes`. Those objects stayed degraded. After the other nodes had
+restarted without their memory, 5 s apart, 41 and 55 of 400 gets missed, and one in each run returned a wrong value.
 
-- A get returns a wrong value if the corrupt copy is the only one of its version in the quorum, as during a commit. It also writes that copy back.
-- A checkpoint spreads a copy whose version the error has raised. The members then free the chunks, and the object is lost.
-- A corrupt copy stays until the key is written again. In the tester's script, such objects also stay degraded.
-  A second tester (a model) then restarted the other 15 nodes without their memory, 5 s apart: 41 and 55 of 400 gets missed, and one in each
-  run returned a wrong value. The test covers only the copy that stays. Untried: a member could adopt the record on which others agree.
+**Cause.** A member could not tell that a record, clock or floor was corrupt. Checkpoints and state transfers took one member's copy.
 
-From reading the code, and without a test: checkpoints, state transfers, verified write-backs and listings take one copy without a
-comparison. No comparison covers the key or the time to live.
+**Fix.** Each place that a record passes has a checksum.
 
-**Cause.** A member cannot tell that a record is corrupt, and a reader can tell only from a second copy.
+- A message has a 64-bit checksum, and a mismatch closes the connection. It travels in a Cancel frame for an unknown call, which earlier releases ignore.
+- A row has a 16-bit checksum in the unused bits of its pointer. A scan verifies each row. A lookup that finds nothing verifies both
+  neighbors, because a corrupt key would otherwise turn a record into the floor. The clock, fence and floor are verified at each use, and
+  everything before a reload or stop.
+- A node aborts at a mismatch. Its restart is that after any crash with damaged records: it keeps its chunks, and copies the records from other members before it votes.
 
-**Attempts.** None, for lack of time. A reader cannot wait for a second copy, because a writer that dies during its commit may leave only one.
-The fix is a checksum by the writer over the key, version, stripe and extension, which members verify before they store or send a record.
-It could be appended to `RecordExtension`, but that changes a format, enlarges every row, and does not cover existing records.
+**Designs that were rejected**, without being built:
+
+- A checksum by the writer in `RecordExtension` adds up to 20 bytes to each row, and covers no existing record, time to live, clock, floor or listing.
+- A feature bit in the handshake leaves out the requests that a client without a token sends before Welcome. They include the repetition of a corrupt request.
+- Replacing one record in a running node needs the corrupt row's sizes and extents, to update the totals and to free its chunk.
+
+**Cost.** 16 bytes for each message, and no memory. A node with a corrupt row is down until its supervisor restarts it. In three alternating runs on a
+busy machine, a scan of a million rows took 52 to 72 ns for each instead of 35 to 43, and the check before a reload 42 to 50. Without a third prefetched cache
+line the scan took 101 to 129 ns, and without prefetching the check took 336 to 384.
+
+**Tests.** `ConnectionTest.RequestWithABitErrorIsNeverHandled`, `CorruptRowDeathTest` and `MemoryErrorDeathTest`. The tester's script now has 400 hits.
+[An error that precedes its checksum](bug-record-corrupt-before-checksum.md) is open.

@@ -108,6 +108,9 @@ void Node::WriteInventory(const InventoryWriter& writer) const {
 }
 
 std::string Node::EncodeSnapshot() const {
+  // The successor computes new checksums, which would hide a bit error.
+  CHECK(HasIntactRecords(),
+        "a group does not match its checksum; the machine's memory may be faulty");
   ByteWriter writer;
   writer.WriteFields(components_->self.incarnation);
   components_->membership.GetConfigurations().WriteSnapshot(writer);

@@ -1,5 +1,5 @@
-// Compares the members' copies of a key's record. No checksum covers a record, so only a comparison
-// detects a bit error in one.
+// Compares the members' copies of a key's record. Only that detects a bit error that precedes the
+// checksum of a message or row.
 #pragma once
 
 #include "protocol/record.h"

@@ -282,10 +282,10 @@ MutableByteSpan MemoryPool::RestoreRow(MutableByteSpan row) {
   if (!IsRowCopy(row)) return row;
   const std::lock_guard lock(mutex_);
   const Extent extent = GetRowExtent(row);
-  const RegionState state = small_.arena.GetState(extent);
-  if (state == RegionState::kAbsent) return row;
+  if (small_.arena.GetState(extent) == RegionState::kAbsent) return row;
   const MutableByteSpan original = small_.arena.GetBytes(extent);
-  if (state == RegionState::kLost) std::ranges::copy(row, original.begin());
+  // The region may be lost, and the row's checksum is that of the copy.
+  std::ranges::copy(row, original.begin());
   --row_copy_count_;
   return original;
 }

@@ -52,6 +52,11 @@ class CrashSafeSet {
       if (++index == branch->leaf->size) *this = {++branch};
       return *this;
     }
+    Iterator& operator--() {
+      if (index == 0) index = (--branch)->leaf->size;
+      --index;
+      return *this;
+    }
     bool operator==(const Iterator&) const = default;
   };
 

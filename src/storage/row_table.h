@@ -15,6 +15,8 @@ namespace stripecache {
 // A row costs its key and value, a 4-byte header and about 10 bytes of index. Keys have at most
 // 4,095 bytes. A returned view is valid until its row is changed or relocated. After a crash and
 // UndoLog::UndoUpdate, MatchesChecksum and VisitRowBytes see all of a change or none of it.
+// A lookup or VisitRows aborts the process if its result depends on a row that has a bit error. The
+// next process then rejects the table, because it does not match GetChecksum.
 class RowTable {
  public:
   // `pool` must outlive the table.
@@ -53,12 +55,17 @@ class RowTable {
  private:
   // Points to a header, the key and the value.
   struct Row {
-    std::byte* data;
+    uint64_t address : 48;
+    uint64_t checksum : 16;  // The low bits of ComputeHash, which cost no memory here.
 
+    static Row Create(std::byte* data, uint64_t hash);
+    std::byte* GetData() const;
     MutableByteSpan GetBytes() const;
     std::string_view GetKey() const;
     std::string_view GetValue() const;
     uint64_t ComputeHash() const;
+    void VerifyChecksum() const;
+    void PrefetchBytes() const;
   };
   struct OrderByKey {
     static std::string_view GetKey(std::string_view key) { return key; }
@@ -70,6 +77,7 @@ class RowTable {
 
   using RowSet = CrashSafeSet<Row, OrderByKey>;
 
+  RowSet::Iterator FindVerifiedLowerBound(std::string_view key) const;
   bool HasKey(RowSet::Iterator position, std::string_view key) const {
     return position != rows_.end() && position->GetKey() == key;
   }

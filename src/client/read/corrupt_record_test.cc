@@ -1,4 +1,4 @@
-// Reads of a key whose record has a bit error on some members.
+// Reads of a key whose record has reached some members with a bit error, as from release 0.3.0.
 #include <gtest/gtest-spi.h>
 
 #include <list>

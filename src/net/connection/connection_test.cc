@@ -278,6 +278,42 @@ TEST_F(ConnectionTest, OversizedBodyAndFullQueueFailOnlyThatCall) {
   for (const auto& call : calls) ASSERT_THAT(WaitForCall(*call), IsOk());
 }
 
+TEST_F(ConnectionTest, RequestWithABitErrorIsNeverHandled) {
+  struct RecordingStream final : ByteStream {
+    Result<size_t> ReadBytes(std::span<iovec> /*buffers*/) override { return 0; }
+    Result<size_t> DiscardBytes(size_t /*size*/) override { return 0; }
+    Result<size_t> WriteBytes(std::span<iovec> buffers, WriteOptions /*options*/) override {
+      bytes.append(static_cast<const char*>(buffers[0].iov_base), buffers[0].iov_len);
+      return buffers[0].iov_len;
+    }
+    bool CanWriteByReference() const override { return false; }
+
+    std::string bytes;
+  } stream;
+  SendQueue queue;
+  ASSERT_THAT(queue.EnqueueMessage(3, {1, "record"}), IsOk());
+  ASSERT_THAT(queue.WriteToStream(stream, kMiB, nullptr), IsOk());
+  handler = [](const IncomingMessage& request, const auto&) {
+    EXPECT_EQ(std::tuple(request.type, request.body, request.payload_size),
+              std::tuple(1, "record", 0U));
+    return PayloadReceiver();
+  };
+  const auto send_frames = [this](const std::string& frames) {
+    const FileDescriptor socket = SendRawBytes(hello + frames);
+    shutdown(socket.Get(), SHUT_WR);
+    return ReadUntilClosed(socket);
+  };
+  send_frames(stream.bytes);
+  EXPECT_EQ(request_count, 1);
+  std::string output;
+  for (size_t bit_index = 0; bit_index < 8 * stream.bytes.size(); ++bit_index) {
+    std::string frames = stream.bytes;
+    std::as_writable_bytes(std::span(frames))[bit_index / 8] ^= std::byte{1} << bit_index % 8;
+    output = send_frames(frames);
+  }
+  EXPECT_THAT(output, HasSubstr("does not match its checksum"));
+}
+
 TEST_F(ConnectionTest, MalformedInputGetsAnErrorAndTheServerKeepsServing) {
   const std::string upload = EncodeRequest(1, "", 4);
   const std::vector<std::pair<std::string, std::string>> inputs_and_errors = {

@@ -1,5 +1,7 @@
 #include "net/connection/frame.h"
 
+#include <xxhash.h>
+
 #include <cstring>
 
 namespace stripecache {
@@ -49,6 +51,16 @@ void AppendMessageFrame(std::string& output, uint64_t call_id, uint16_t message_
   output.append(body);
 }
 
+void AppendChecksummedMessageFrame(std::string& output, uint64_t call_id, uint16_t message_type,
+                                   std::string_view body, uint64_t payload_size) {
+  AppendFrameHeader(output, {.kind = FrameKind::kCancel, .flags = kChecksumFlag});
+  const size_t offset = output.size();
+  AppendMessageFrame(output, call_id, message_type, body, payload_size);
+  const uint64_t checksum = XXH3_64bits(&output[offset], output.size() - offset);
+  // `id` is the last field of the first header.
+  std::memcpy(&output[offset - sizeof checksum], &checksum, sizeof checksum);
+}
+
 Result<std::optional<Frame>> FrameParser::ParseFrame(std::string_view& input,
                                                      size_t max_message_body_bytes) {
   constexpr std::optional<Frame> kIncomplete;
@@ -67,6 +79,13 @@ Result<std::optional<Frame>> FrameParser::ParseFrame(std::string_view& input,
     RETURN_IF_ERROR(ValidateHeader(header, max_message_body_bytes));
     if (header.kind != FrameKind::kData && input.size() < sizeof header + header.body_size) {
       return kIncomplete;
+    }
+    if (header.kind == FrameKind::kCancel && (header.flags & kChecksumFlag) != 0) {
+      message_checksum_ = header.id;
+    } else if (header.kind == FrameKind::kMessage && message_checksum_ &&
+               *message_checksum_ != XXH3_64bits(input.data(), sizeof header + header.body_size)) {
+      return MakeError(StatusCode::kCorrupt, "a message of type {} does not match its checksum",
+                       header.message_type);
     }
     input.remove_prefix(sizeof header);
   }

@@ -24,6 +24,9 @@ enum class FrameKind : uint8_t {
 
 // The sender passed the frame's bytes to the kernel by reference, and expects a kAcknowledge frame.
 inline constexpr uint8_t kZeroCopyFlag = 1;
+// In a kCancel frame: `id` is the checksum of the next kMessage frame. Releases up to 0.3.0 reject
+// a new FrameKind, but ignore the cancellation of an unknown call.
+inline constexpr uint8_t kChecksumFlag = 2;
 // The call id of a request that gets no reply.
 inline constexpr uint64_t kNoticeId = 0;
 
@@ -59,6 +62,9 @@ void AppendFrameHeader(std::string& output, const FrameHeader& header);
 std::string EncodeFrame(FrameKind kind, uint64_t id, std::string_view body = {});
 void AppendMessageFrame(std::string& output, uint64_t call_id, uint16_t message_type,
                         std::string_view body, uint64_t payload_size);
+// Like AppendMessageFrame, but first appends the frame with kChecksumFlag.
+void AppendChecksummedMessageFrame(std::string& output, uint64_t call_id, uint16_t message_type,
+                                   std::string_view body, uint64_t payload_size);
 
 // Performs no I/O and buffers nothing: the caller keeps the bytes that are not consumed.
 class FrameParser {
@@ -66,7 +72,7 @@ class FrameParser {
   // Removes the next frame from the front of `input`, or returns nothing if it is incomplete. A
   // kData frame is returned in pieces as they arrive. The first piece may be empty, and in each one
   // header.body_size counts the bytes from its start to the end of the frame. Fails with kCorrupt
-  // as soon as a header is invalid.
+  // as soon as a header is invalid, or if a kMessage frame does not match its checksum.
   Result<std::optional<Frame>> ParseFrame(std::string_view& input, size_t max_message_body_bytes);
 
   // Describes the rest of the current kData frame. body_size is 0 between frames.
@@ -76,6 +82,8 @@ class FrameParser {
 
  private:
   FrameHeader remaining_data_;
+  // Never reset, because a peer that sends one checksum sends one for every message.
+  std::optional<uint64_t> message_checksum_;
 };
 
 }  // namespace stripecache

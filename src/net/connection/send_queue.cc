@@ -50,7 +50,7 @@ Status SendQueue::EnqueueMessage(uint64_t call_id, const OutgoingMessage& messag
                      payloads_.size());
   }
   if (queued_frames_.empty()) queued_frames_.reserve(message.body.size() + 4 * sizeof(FrameHeader));
-  AppendMessageFrame(queued_frames_, call_id, message.type, message.body, payload_size);
+  AppendChecksummedMessageFrame(queued_frames_, call_id, message.type, message.body, payload_size);
   if (!pipe_retention_ && payload_size >= kMinZeroCopyBytes) pipe_retention_ = RetainPipes();
   if (payload_size > 0) {
     payloads_.insert(payloads_.end() - (payloads_.empty() ? 0 : 1),

@@ -42,11 +42,18 @@ void CountRecord(StoreTotals& totals, std::string_view key, const EntryHeader& h
 
 }  // namespace
 
+const GroupVersions& GroupStore::GetVersions() const {
+  CHECK(MatchesVersionsChecksum(),
+        "a clock, fence or floor does not match its checksum; the machine's memory may be faulty");
+  return versions_;
+}
+
 void GroupStore::RaiseVersions(const GroupVersions& versions) {
-  const GroupVersions raised{std::max(versions_.clock, versions.clock),
-                             std::max(versions_.fence, versions.fence),
-                             std::max(versions_.floor, versions.floor)};
-  if (raised != versions_) SetVersions(raised, discard_count_);
+  const GroupVersions& current = GetVersions();
+  const GroupVersions raised{std::max(current.clock, versions.clock),
+                             std::max(current.fence, versions.fence),
+                             std::max(current.floor, versions.floor)};
+  if (raised != current) SetVersions(raised, discard_count_);
 }
 
 uint64_t GroupStore::ComputeChecksum(const GroupVersions& versions, uint8_t discard_count) {
@@ -60,8 +67,11 @@ uint64_t GroupStore::ComputeChecksum(const GroupVersions& versions, uint8_t disc
 }
 
 bool GroupStore::MatchesChecksums() const {
-  return rows_.MatchesChecksum() &&
-         versions_checksum_.Matches(StateChecksum(ComputeChecksum(versions_, discard_count_)));
+  return rows_.MatchesChecksum() && MatchesVersionsChecksum();
+}
+
+bool GroupStore::MatchesVersionsChecksum() const {
+  return versions_checksum_.Matches(StateChecksum(ComputeChecksum(versions_, discard_count_)));
 }
 
 void GroupStore::SetVersions(const GroupVersions& versions, uint8_t discard_count) {

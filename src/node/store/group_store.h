@@ -92,7 +92,8 @@ class GroupStore {
   const GroupSummary& GetSummary() const { return summary_; }
   const RangeIndex& GetRanges() const { return ranges_; }
   void RefreshRange(size_t range_index) { ranges_.RefreshRange(range_index); }
-  const GroupVersions& GetVersions() const { return versions_; }
+  // Aborts the process after a bit error in them, as RowTable does for a row.
+  const GroupVersions& GetVersions() const;
   void RaiseVersions(const GroupVersions& versions);
   GroupChecksums GetChecksums() const { return {rows_.GetChecksum(), versions_checksum_}; }
   // Reads every row. Does not allocate.
@@ -164,6 +165,7 @@ class GroupStore {
   };
 
   static uint64_t ComputeChecksum(const GroupVersions& versions, uint8_t discard_count);
+  bool MatchesVersionsChecksum() const;
   void SetVersions(const GroupVersions& versions, uint8_t discard_count);
   bool HasRecord(const EntryHeader& header) const {
     return header.kind != RecordKind::kNoRecord && header.discard_count == discard_count_;

@@ -52,11 +52,10 @@ void GroupStore::WriteInventory(const InventoryWriter& writer) const {
 }
 
 bool GroupStore::AdoptInventory(ByteReader& reader, size_t& invalid_count) {
-  if (!reader.ReadFields(versions_, discard_count_, removed_discard_count_,
-                         summary_.objects.evicted_object_count)) {
-    return false;
-  }
+  const bool is_valid = reader.ReadFields(versions_, discard_count_, removed_discard_count_,
+                                          summary_.objects.evicted_object_count);
   versions_checksum_ = StateChecksum(ComputeChecksum(versions_, discard_count_));
+  if (!is_valid) return false;
   for (std::optional<Extent> extent(std::in_place); extent;) {
     std::vector<Extent> extents;
     while (extent && extents.size() < PreviousMemory::kMaxRangeCount) {

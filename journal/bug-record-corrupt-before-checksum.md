@@ -1,0 +1,15 @@
+# A bit error that precedes a record's checksum is not detected (open)
+
+**Found by** a developer (a model), as the remainder of [the checksums of messages and rows](bug-record-without-checksum.md).
+
+**Trigger.** The error occurs in a process of release 0.3.0 or earlier, or on a connection with one. Or it hits a record that a process has decoded and not yet
+stored or sent, or a row that waits for a reload or for a restart after SIGTERM. A row's own checksum also misses one error in 65,536.
+
+**Symptoms**, each with a test in `CorruptRecordKnownIssueTest`:
+
+- A get returns a wrong value if the corrupt copy is the only one of its version in the quorum, as during a commit. It also writes that copy back.
+- A checkpoint spreads a copy whose version the error has raised. The members then free the chunks, and the object is lost.
+- A corrupt copy stays until the key is written again, and state transfers can spread it.
+
+**Attempts.** None for this remainder. An earlier release computes no checksum, so nothing can verify its only copy of a record. Between later ones, an
+additional checksum by the writer would cover the short intervals too, for up to 20 bytes in each row.
