@@ -82,7 +82,8 @@ Result<std::vector<ResolvedName>> ResolveControllers(const ControllerArguments& 
 }
 
 Status RunController(const ControllerArguments& arguments) {
-  ControllerOptions options{.failure_detection = arguments.failure_detection};
+  ControllerOptions options{.configured_parameters = arguments.formation.BuildRequest().parameters,
+                            .failure_detection = arguments.failure_detection};
   if (arguments.formation.request.node_count > 0)
     options.formation = arguments.formation.BuildRequest();
   std::signal(SIGHUP, SIG_IGN);  // It reloads a node, whose program has the same name.

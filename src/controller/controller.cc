@@ -64,6 +64,17 @@ bool Controller::IsStoredMapForeign() const {
 
 Status Controller::EnableFormation(const FormClusterRequest& request) {
   if (HasSeenCluster()) return {StatusCode::kRefused, "a cluster already exists"};
+  const auto check_parameter = [&](std::string_view option_name, auto ClusterParameters::*field) {
+    const auto configured = options_.configured_parameters.*field;
+    if (configured == ClusterParameters().*field || configured == request.parameters.*field)
+      return Status();
+    return MakeError(StatusCode::kRefused,
+                     "the controller has {0} {1}, but `init` has {0} {2}; give both the same value",
+                     option_name, configured, request.parameters.*field);
+  };
+  RETURN_IF_ERROR(check_parameter("--parity", &ClusterParameters::parity_chunk_count));
+  RETURN_IF_ERROR(check_parameter("--groups", &ClusterParameters::group_count));
+  RETURN_IF_ERROR(check_parameter("--scale-divisor", &ClusterParameters::scale_divisor));
   RETURN_IF_ERROR(
       ValidateControllerOptions({.formation = request, .max_slot_count = options_.max_slot_count}));
   options_.formation = request;

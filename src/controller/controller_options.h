@@ -40,6 +40,8 @@ struct ControllerOptions {
   std::vector<Address> controllers;
   // If set, the controller starts a new cluster when neither its store nor any node knows one.
   std::optional<FormClusterRequest> formation;
+  // From the controller's own options. A FormClusterRequest must repeat those that are no defaults.
+  ClusterParameters configured_parameters;
   // N of a cluster that has enough nodes. Simulations lower it.
   uint32_t max_slot_count = kMaxSlotCount;
 

@@ -19,6 +19,18 @@ ALERTS_PATH = SOURCE_DIRECTORY / "packaging" / "examples" / "alerts.yml"
 requires_promtool = pytest.mark.skipif(not shutil.which("promtool"), reason="requires promtool")
 
 
+@pytest.mark.parametrize("option", ["--parity 5", "--groups 64", "--scale-divisor 32"])
+def test_init_must_repeat_the_cluster_parameters_of_the_controller(
+    reserve_address, start_daemon, option
+):
+    address = reserve_address()
+    start_daemon("controller", f"--listen={address}", *option.split())
+    wait_until(lambda: is_listening(address), "the controller listens")
+    arguments = ["init", "--nodes=16", f"--address={address}", "--timeout=60s"]
+    assert option in run_stripecache(*arguments, expected_exit_code=3).stderr
+    run_stripecache(*arguments, *option.split())
+
+
 def test_daemons_become_ready_when_the_cluster_forms(manual_cluster):
     manual_cluster.start_node()
     wait_until(
