@@ -1,10 +1,15 @@
-# A pattern gets a part of a failed bulk operation (open)
+# A pattern got a part of a failed bulk operation
 
 - **Found by:** review of the documents.
-- **Symptom:** A `cp` of 302 files fails after 101. `target/*/*.json` then returns one of its two files, as on disk.
-- **Cause:** Only the next 128 targets are lost files, and the pattern matches none of them.
-- **Failed attempt:** Marking every target overflowed the loss tables, so that [a successful copy raised](bug-bulk-copy-leaves-incomplete-dataset.md).
-  No smaller set suffices, because a pattern can select a finished file and any unmarked one.
-- **Not built:** A stored list of the pending targets, which listings add as lost files. It would be a new format, can itself be evicted,
-  and cannot hide the old value of a target.
-- **Test:** `test_pattern_of_a_failed_bulk_copy_gets_all_its_files_or_raises`, expected to fail.
+- **Symptom:** A `cp` of 302 files failed after 101. `target/*/*.json` then returned one of its two files, as on disk.
+- **Cause:** Only the next 128 targets are lost files, and the pattern matched none of them.
+- **Fix:** A longer operation first stores a manifest, with a 4-byte hash of each key, in the common directory. A listing with both finished and pending files
+  has marked ones, and only a listing with an expired file looks for manifests. `find` and `glob` then add a lost placeholder to each directory of their result
+  that has a file of the operation. Other files stay readable. An evicted manifest covers its whole directory.
+- **Failed attempts:** Marking every target overflowed the loss tables, so that [a successful copy raised](bug-bulk-copy-leaves-incomplete-dataset.md).
+  With one placeholder for a `glob`, DuckDB's partition filter skipped it. With none beside a marked file, 3 of 1,302 concurrent reads
+  opened that file after its copy, and returned a part.
+- **Cost:** A set and a delete for each such operation. With an expired file, a listing is repeated once more, and each directory level adds one:
+  a `glob` of 601 files took 18 instead of 13 ms in one run. If a failed copy is completed by other writes, its manifest stays until the directory is deleted,
+  and applies again once one of its files expires.
+- **Test:** `test_pattern_of_a_failed_bulk_copy_gets_all_its_files_or_raises`, and the three tests after it.

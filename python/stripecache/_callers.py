@@ -96,6 +96,14 @@ def is_called_by_local_cache() -> bool:
     return bool(caller and caller.f_code.co_name == "_open")
 
 
+def find_open_file_codec() -> str | None:
+    """Returns the compression that a calling `fsspec.open(...).open()` is about to add."""
+    for frame in iterate_frames():
+        if (get_module_name(frame), frame.f_code.co_qualname) == ("fsspec.core", "OpenFile.open"):
+            return getattr(get_method_owner(frame), "compression", None)
+    return None
+
+
 def is_creating_text_wrapper(caller: FrameType | None) -> bool:
     """Returns whether `caller` reaches a file's `seekable` through TextIOWrapper's constructor."""
     if caller is None or "seekable" in caller.f_code.co_names:

@@ -4,7 +4,7 @@ from fsspec.spec import AbstractFileSystem
 
 from stripecache._callers import find_calling_frame, get_package_name
 from stripecache._listing import get_directory_prefix
-from stripecache._paths import URL_PREFIX
+from stripecache._paths import URL_PREFIX, check_replaced_directory
 
 
 def reject_overwrite_of_input(filesystem: AbstractFileSystem) -> None:
@@ -12,9 +12,10 @@ def reject_overwrite_of_input(filesystem: AbstractFileSystem) -> None:
     caller = find_calling_frame()
     if not caller or (get_package_name(caller), caller.f_code.co_name) != ("dask", "to_parquet"):
         return
+    prefix = get_directory_prefix(filesystem._strip_protocol(caller.f_locals["path"]))
+    check_replaced_directory(prefix)
     if (reader_type := caller.f_globals.get("ReadParquet")) is None:
         return
-    prefix = get_directory_prefix(filesystem._strip_protocol(caller.f_locals["path"]))
     for reader in caller.f_locals["df"].expr.find_operations(reader_type):
         paths = reader.path if isinstance(reader.path, list | tuple) else [reader.path]
         keys = filesystem._strip_protocol([x for x in map(str, paths) if x.startswith(URL_PREFIX)])

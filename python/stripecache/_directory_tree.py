@@ -10,6 +10,7 @@ import os
 import re
 from collections.abc import Callable, Iterator
 from contextvars import ContextVar
+from dataclasses import replace
 from datetime import datetime
 from typing import Any, TypeVar
 
@@ -19,6 +20,7 @@ from stripecache._callers import find_calling_frame, is_called_by_local_cache
 from stripecache._client import Client
 from stripecache._errors import DataLostError, VersionChangedError
 from stripecache._listing import (
+    MAX_CONFIRMATION_COUNT,
     Details,
     Listing,
     describe_directory,
@@ -29,6 +31,7 @@ from stripecache._listing import (
     get_directory_prefix,
 )
 from stripecache._losses import MissClassifier, make_lost_error, raise_if_incomplete, raise_if_lost
+from stripecache._manifests import add_placeholders, find_manifests, list_expired_keys
 from stripecache._object_info import ObjectInfo
 from stripecache._paths import LiteralPath
 from stripecache._write_history import get_write_history
@@ -103,9 +106,21 @@ class DirectoryTree(AbstractFileSystem):
         listings = (x for client, x in reusable_listings.get([]) if client is self.client)
         return next(filter(None, (x.select_prefix(prefix) for x in listings)), None)
 
+    def _fetch_listing(self, prefix: str) -> Listing:
+        for _ in range(MAX_CONFIRMATION_COUNT):
+            listing = fetch_confirmed_listing(self.client, prefix)
+            keys = frozenset().union(*(x for _, x in find_manifests(self.client, listing)))
+            expired_keys = list_expired_keys(listing) - keys
+            # An operation that has deleted its manifest since the listing has also moved its marks.
+            if not expired_keys or expired_keys == (
+                list_expired_keys(fetch_listing(self.client, prefix)) - keys
+            ):
+                break
+        return replace(listing, unfinished_keys=keys)
+
     def _get_listing(self, prefix: str) -> Listing:
         if not (listing := self._find_reusable_listing(prefix)):
-            listing = fetch_confirmed_listing(self.client, prefix)
+            listing = self._fetch_listing(prefix)
             reusable_listings.get([]).append((self.client, listing))
         return listing
 
@@ -164,6 +179,9 @@ class DirectoryTree(AbstractFileSystem):
             file = self._find_file(key)
             raise_if_lost(file or {})
             return file is not None
+        # Zarr would replace the lost attributes of a new member's parent group with empty ones.
+        if key.rpartition("/")[2] == ".zattrs" and self._find_file(key):
+            return True
         self._misses.record_miss(key)
         # A caller that replaces the directory skips its delete.
         self._history.remove_directory(key)
@@ -246,6 +264,10 @@ class DirectoryTree(AbstractFileSystem):
         elif key and paths and withdirs:
             paths.insert(0, describe_directory(key))
         details = {x["name"]: x for x in paths}
+        if listing.unfinished_keys and not allows_incomplete:
+            for name in listing.unfinished_keys & details.keys():
+                details[name] = {**details[name], "is_unfinished": True}
+            details = add_placeholders(details)
         return details if detail else list(details)
 
     def glob(self, path: str, maxdepth: int | None = None, **options: Any) -> Any:
@@ -254,7 +276,9 @@ class DirectoryTree(AbstractFileSystem):
             return {key: file} if options.get("detail") else [key]
         pattern = self._escape_existing_path(key) + ("/" if path.endswith("/") else "")
         prefix = get_literal_prefix(key).rpartition("/")[2]
-        return super().glob(pattern, maxdepth, prefix=prefix, **options)
+        paths = super().glob(pattern, maxdepth, prefix=prefix, **{**options, "detail": True})
+        paths = add_placeholders(paths)
+        return paths if options.get("detail") else list(paths)
 
     @reuse_listings
     def expand_path(

@@ -6,11 +6,16 @@ import sys
 from collections.abc import Callable
 from typing import Any
 
+from fsspec.compression import compr
 from fsspec.spec import AbstractFileSystem
 
 from stripecache import _native
 from stripecache._arguments import MAX_VALUE_SIZE
-from stripecache._callers import is_called_by_finalizer, is_creating_text_wrapper
+from stripecache._callers import (
+    find_open_file_codec,
+    is_called_by_finalizer,
+    is_creating_text_wrapper,
+)
 
 logger = logging.getLogger("stripecache")
 
@@ -37,6 +42,9 @@ class ValueWriter(io.BufferedIOBase):
         vars(self).update(name=path, write=self._value.write, tell=self._value.tell)
         self._exception_at_open = sys.exception()
         self._is_opened_by_finalizer = is_called_by_finalizer()
+        self._codec_name = find_open_file_codec()
+        if self._codec_name and not isinstance(compr[self._codec_name], ClosingCodec):
+            compr[self._codec_name] = ClosingCodec(compr[self._codec_name])
 
     def __del__(self) -> None:
         self.close()
@@ -99,13 +107,17 @@ class CompressingWriter(io.BufferedIOBase):
 
     def __init__(self, compressor: Any, file: ValueWriter) -> None:
         self._compressor, self._file = compressor, file
-        self._dealloc_warn = file._dealloc_warn
+        self.name, self._dealloc_warn = file.path, file._dealloc_warn
 
     def __del__(self) -> None:
         self.close()
 
     def writable(self) -> bool:
         return True
+
+    def seekable(self) -> bool:
+        """See ValueWriter.seekable."""
+        return is_creating_text_wrapper(sys._getframe().f_back) and self._compressor.seekable()
 
     def write(self, data: Any) -> Any:
         return self._compressor.write(data)
@@ -119,3 +131,19 @@ class CompressingWriter(io.BufferedIOBase):
             self._compressor.close()
         finally:
             self._file.close()
+
+
+class ClosingCodec:
+    """Replaces a codec in fsspec's registry, so that closing the result of OpenFile.open saves it.
+
+    It returns the codec's own stream for every other file.
+    """
+
+    def __init__(self, codec: Callable[..., Any]) -> None:
+        self._codec = codec
+
+    def __call__(self, *arguments: Any, **options: Any) -> Any:
+        stream = self._codec(*arguments, **options)
+        if arguments and isinstance(file := arguments[0], ValueWriter) and file._codec_name:
+            return CompressingWriter(stream, file)
+        return stream

@@ -15,6 +15,8 @@ from stripecache._object_info import ObjectInfo
 Details = dict[str, Any]
 ListMethod = Literal["list_entries", "list_first_entries", "list_one_entry"]
 MAX_CONFIRMATION_COUNT = 3
+# In the name of a lost file that represents the pending files of a copy or delete, and has no key.
+PLACEHOLDER_LABEL = "stripecache-unfinished"
 
 
 def describe_directory(key: str) -> Details:
@@ -39,14 +41,18 @@ def get_directory_prefix(directory: str) -> str:
     return f"{directory}/" if directory else ""
 
 
-def get_marker_key(key: str) -> str:
+def get_marker_key(key: str, label: str = "incomplete") -> str:
     """Returns the key that is a lost file while `key` replaces the other files of its directory.
 
     It matches the usual patterns for `key`, such as part-*.parquet.
     """
     directory, name = posixpath.split(key)
     stem, dot, extension = name.partition(".")
-    return posixpath.join(directory, f"{stem}.incomplete{dot}{extension}")
+    return posixpath.join(directory, f"{stem}.{label}{dot}{extension}")
+
+
+def is_placeholder(key: str) -> bool:
+    return PLACEHOLDER_LABEL in posixpath.basename(key).split(".")[1:2]
 
 
 def list_ancestors(key: str) -> list[str]:
@@ -67,6 +73,8 @@ class Listing:
     """One that has certainly lost such a file. Ends with "*" if its name is only partly known."""
     deletes: frozenset[tuple[str, str]] = frozenset()
     """The key and version of each recent delete."""
+    unfinished_keys: frozenset[str] = frozenset()
+    """The files of the unfinished operations that have a manifest."""
 
     def may_lack_files(self, *, includes_nested: bool = True) -> bool:
         """A loss that is not certain to be in this directory counts if a file predates it."""

@@ -12,6 +12,7 @@ from stripecache._listing import (
     Listing,
     describe_lost_file,
     fetch_listing,
+    is_placeholder,
     list_ancestors,
 )
 
@@ -25,6 +26,11 @@ MAX_CACHED_HIERARCHY_COUNT = 1024
 
 
 def make_lost_error(file: Details) -> DataLostError:
+    if is_placeholder(file["name"]):
+        return DataLostError(
+            f"{file['name']!r} represents the other files of a cp, mv, put or rm that is running "
+            "or has failed: repeat the operation, or delete the dataset"
+        )
     return DataLostError(
         f"the cache no longer has the file {file['name']!r} ({file['miss_reason']}): "
         "write it again, or delete it or its dataset"
@@ -91,6 +97,8 @@ class MissClassifier:
         while (result := read()) is None:
             listing = fetch_listing(self._client, key, "list_one_entry")
             if not listing.files:
+                if is_placeholder(key):
+                    return describe_lost_file(key, "lost")
                 if listing.direct_loss_time and self._is_in_older_zarr(
                     key, listing.direct_loss_time
                 ):

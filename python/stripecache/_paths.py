@@ -51,6 +51,15 @@ def check_file_key(key: str) -> None:
         )
 
 
+def check_replaced_directory(key: str) -> None:
+    """Precedes the delete of a library's overwrite mode, whose writes would then be rejected."""
+    if ".." in key.split("/"):
+        raise ValueError(
+            f"the path {key!r} has a '..' component, so it cannot be overwritten: remove the "
+            "component, or delete the files with the synchronous rm"
+        )
+
+
 def normalize_key(key: str, is_stored: Callable[[str], bool]) -> str:
     """Removes the empty and "." components, unless keys with this spelling are stored."""
     components = key.split("/")

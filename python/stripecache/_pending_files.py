@@ -9,8 +9,12 @@ import sys
 import time
 from collections.abc import Callable, Iterable
 
+from stripecache._arguments import encode_key
+from stripecache._client import Client
+from stripecache._errors import RefusedError
 from stripecache._listing import list_ancestors
 from stripecache._losses import ZARR_OPTIONAL_NAMES
+from stripecache._manifests import make_manifest
 
 MAX_MARKED_COUNT = 128
 # A checkpoint moves no younger tombstone to the loss table.
@@ -40,8 +44,17 @@ def sort_deletes(keys: Iterable[str]) -> list[str]:
 class PendingFiles:
     """The `keys` that an operation writes or deletes, in its order."""
 
-    def __init__(self, keys: list[str], mark_keys: Callable[[list[str]], None]) -> None:
+    def __init__(
+        self,
+        keys: list[str],
+        mark_keys: Callable[[list[str]], None],
+        client: Client,
+        *,
+        is_delete: bool = False,
+    ) -> None:
         self._keys, self._mark_keys = keys, mark_keys
+        self._client, self._is_delete = client, is_delete
+        self._manifest_key: str | None = None
         self._next_index = self._marked_end = 0
         self._renewal_time = float("-inf")
         self._metadata_indexes: dict[str, list[int]] = {}  # By directory.
@@ -55,6 +68,14 @@ class PendingFiles:
         indexes = (index for x in directories for index in self._metadata_indexes.get(x, ()))
         return [self._keys[index] for index in sorted(indexes) if index >= first_index]
 
+    def _store_manifest(self) -> None:
+        self._manifest_key, value = make_manifest(self._keys)
+        try:
+            self._client.set(self._manifest_key, value)
+        except RefusedError:
+            if not self._is_delete:  # A cache that refuses sets must permit deletes.
+                raise
+
     def start_next_file(self) -> None:
         """Call it once for each key, before its write or delete."""
         index, self._next_index = self._next_index, self._next_index + 1
@@ -63,9 +84,14 @@ class PendingFiles:
         if not is_renewal and self._marked_end - index > MAX_MARKED_COUNT // 2:
             return
         end = index + MAX_MARKED_COUNT
+        if index == 0 and end < len(self._keys):
+            self._store_manifest()
         if keys := self._keys[index if is_renewal else self._marked_end : end]:
             self._mark_keys(keys + self._list_enclosing_metadata(keys, end))
         self._marked_end = end
+        if self._manifest_key is not None and end >= len(self._keys):
+            self._client._get_native().delete(encode_key(self._manifest_key))
+            self._manifest_key = None
         if is_renewal:
             # On a slow network, renewals take at most half of the time.
             end_time = time.monotonic()

@@ -26,8 +26,10 @@ from stripecache._listing import (
 )
 from stripecache._losses import raise_if_lost
 from stripecache._lost_names import MIN_TTL_SECONDS
+from stripecache._manifests import delete_unused_manifest, find_manifests
 from stripecache._paths import (
     check_file_key,
+    check_replaced_directory,
     convert_to_list,
     make_literal,
     mark_library_path,
@@ -52,6 +54,8 @@ class DeletePlan(NamedTuple):
     """Those of the directories that are deleted entirely."""
     incomplete_prefixes: tuple[str, ...]
     """The `prefixes` with unnamed losses."""
+    manifest_keys: set[str]
+    """Those of the unfinished operations that include one of the `keys`."""
 
 
 class TreeOperations(FileChanges):
@@ -82,6 +86,8 @@ class TreeOperations(FileChanges):
             if glob.has_magic(item) and not self.lexists(item):
                 message = "the cache has no such key, and an asynchronous rm takes no pattern"
                 raise FileNotFoundError(errno.ENOENT, message, item)
+            if recursive:
+                check_replaced_directory(self._strip_protocol(item))
         self.rm(make_literal(path), recursive, maxdepth)
 
     @reuse_listings
@@ -105,9 +111,18 @@ class TreeOperations(FileChanges):
         if paths and not keys and not incomplete_prefixes:
             raise make_not_found_error(paths[0])
         listed_keys = {file["name"] for _, x in reusable_listings.get() for file in x.files}
-        sorted_keys = sort_deletes(filter(None, keys))
+        manifest_keys = {
+            manifest_key
+            for _, listing in reusable_listings.get()
+            if not listing.unfinished_keys.isdisjoint(keys)
+            for manifest_key, _ in find_manifests(self.client, listing)
+        }
         return DeletePlan(
-            sorted_keys, keys & listed_keys, tuple(prefixes), tuple(incomplete_prefixes)
+            sort_deletes(filter(None, keys)),
+            keys & listed_keys,
+            tuple(prefixes),
+            tuple(incomplete_prefixes),
+            manifest_keys - keys,
         )
 
     def _remove_paths(self, paths: list[str], recursive: bool, maxdepth: int | None) -> None:
@@ -117,7 +132,10 @@ class TreeOperations(FileChanges):
         marked_files = {key for key in files if key.startswith(plan.prefixes)}
         other_files = files - marked_files
         pending_files = PendingFiles(
-            [key for key in plan.keys if key in other_files], self._mark_unfinished_deletes
+            [key for key in plan.keys if key in other_files],
+            self._mark_unfinished_deletes,
+            self.client,
+            is_delete=True,
         )
         start_time = time.monotonic()
         if marked_files:
@@ -129,6 +147,8 @@ class TreeOperations(FileChanges):
                 pending_files.start_next_file()
             if not key.startswith(plan.incomplete_prefixes):
                 self._delete_value(key)
+        for manifest_key in plan.manifest_keys:
+            delete_unused_manifest(self.client, manifest_key)
         if marked_files and time.monotonic() - start_time > MIN_TOMBSTONE_SECONDS:
             # The nodes may have dropped the names of the marked files.
             with contextlib.suppress(FileNotFoundError):
@@ -189,7 +209,9 @@ class TreeOperations(FileChanges):
         """The next targets are lost files, so that a partial copy raises."""
         sources = {source for source, _ in copies}
         pending_files = PendingFiles(
-            [target for _, target in copies if target not in sources], self._mark_as_lost
+            [target for _, target in copies if target not in sources],
+            self._mark_as_lost,
+            self.client,
         )
         versions = []
         for source, target in copies:
@@ -281,7 +303,9 @@ class TreeOperations(FileChanges):
                 self._mark_version_as_lost(key, versions[key])
 
         sources = sort_deletes(sources)
-        pending_files = PendingFiles(sources if len(sources) > 1 else [], mark_sources)
+        pending_files = PendingFiles(
+            sources if len(sources) > 1 else [], mark_sources, self.client, is_delete=True
+        )
         for source in sources:
             pending_files.start_next_file()
             self._delete_version(source, versions[source])
@@ -339,7 +363,7 @@ class TreeOperations(FileChanges):
         for source, key in uploads:
             os.stat(source)
             check_file_key(key)
-        pending_files = PendingFiles([key for _, key in uploads], self._mark_as_lost)
+        pending_files = PendingFiles([key for _, key in uploads], self._mark_as_lost, self.client)
         callback.set_size(len(uploads))
         for source, key in callback.wrap(uploads):
             self._apply_change(pending_files.start_next_file)

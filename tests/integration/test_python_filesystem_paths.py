@@ -98,6 +98,20 @@ def test_write_to_a_new_path_with_a_parent_component_is_rejected(filesystem):
     assert not filesystem.client.list_keys("root/")
 
 
+@pytest.mark.parametrize("library", ["zarr", "dask.dataframe"])
+def test_overwrite_of_a_path_with_a_parent_component_deletes_nothing(filesystem, library):
+    module = pytest.importorskip(library)
+    filesystem.client.set("root/b/../a/file", b"stored")
+    with pytest.raises(ValueError, match="component"):
+        if library == "zarr":
+            module.open_group("stripecache://root/b/../a", mode="w")
+        else:
+            module.from_dict({"a": [1]}, 1).to_parquet("stripecache://root/b/../a", overwrite=True)
+    assert filesystem.cat("root/b/../a/file") == b"stored"
+    filesystem.rm("root/b/../a", recursive=True)
+    assert not filesystem.client.list_keys("root/")
+
+
 def fail_at_call(monkeypatch, target, name, call_index):
     """The failure persists, as in an outage."""
     method, indexes = getattr(target, name), itertools.count()
@@ -236,7 +250,6 @@ def test_failed_bulk_operation_leaves_each_partition_whole_or_raising(
             assert len(filesystem.cat(filesystem.find(partition))) == 100
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the next 128 files are marked")
 def test_pattern_of_a_failed_bulk_copy_gets_all_its_files_or_raises(filesystem, monkeypatch):
     names = [*BULK_NAMES, *(f"day={day}/summary.json" for day in (0, 2))]
     filesystem.client.set_many({f"root/source/{name}": b"x" for name in names})
@@ -247,11 +260,77 @@ def test_pattern_of_a_failed_bulk_copy_gets_all_its_files_or_raises(filesystem, 
         assert len(filesystem.cat("root/target/*/*.json")) == 2
 
 
+@pytest.fixture
+def partitions(filesystem, monkeypatch, tmp_path):
+    """Writes more partitions than an operation marks to root/source and `tmp_path`."""
+    monkeypatch.setattr("stripecache._pending_files.MAX_MARKED_COUNT", 2)
+    filesystem.pipe({f"root/source/day={day}/rows.csv": b"a\n1\n" for day in range(9)})
+    filesystem.get("root/source/", str(tmp_path), recursive=True)
+
+
+@pytest.mark.usefixtures("partitions")
+@pytest.mark.parametrize("has_old_target", [False, True])
+@pytest.mark.parametrize("method", ["put", "cp", "mv", "rm"])
+def test_selection_without_marked_files_raises_until_the_operation_is_repeated(
+    filesystem, monkeypatch, tmp_path, method, has_old_target
+):
+    arrow_dataset = pytest.importorskip("pyarrow.dataset")
+    is_delete = method in ("mv", "rm")
+    directory = "root/source" if is_delete else "root/target"
+    owner, name = get_delete_method(filesystem, method) if is_delete else (filesystem, "_set_value")
+    if has_old_target:
+        filesystem.pipe({f"root/target/day={day}/rows.csv": b"a\n0\n" for day in range(9)})
+    with monkeypatch.context() as patches, pytest.raises(RefusedError):
+        fail_at_call(patches, owner, name, 3)
+        run_bulk_operation(filesystem, method, tmp_path)
+    other_files = {f"{directory}/day=0/_other.txt": b"", f"{directory}/day=9/rows.txt": b"a\n2\n"}
+    filesystem.pipe(other_files)
+    for pattern in f"{directory}/day=[08]/rows.csv", f"{directory}*/*=[08]/*.csv":
+        with pytest.raises(DataLostError):
+            filesystem.cat(pattern)
+    with pytest.raises(DataLostError):  # DuckDB filters the result of a glob.
+        filesystem.cat([key for key in filesystem.glob(f"{directory}/*/rows.csv") if "=0/" in key])
+    assert filesystem.cat(f"{directory}/*/*.txt") == other_files
+    dataset = arrow_dataset.dataset(directory, None, "csv", filesystem, "hive")
+    with pytest.raises(DataLostError):
+        dataset.to_table(filter=arrow_dataset.field("day").isin([0, 8]))
+    assert dataset.to_table(filter=arrow_dataset.field("day") == 9)["a"].to_pylist() == [2]
+    filesystem.rm(list(other_files))
+    run_bulk_operation(filesystem, "rm" if is_delete else method, tmp_path)
+    assert len(filesystem.glob(f"{directory}/day=[08]/*")) == (0 if is_delete else 2)
+    assert filesystem.client.list_keys("root/") == filesystem.find("root")
+
+
+@pytest.mark.usefixtures("partitions")
+def test_pattern_of_a_failed_copy_raises_without_the_value_of_its_manifest(filesystem, monkeypatch):
+    fail_at_call(monkeypatch, filesystem, "_set_value", 3)
+    with pytest.raises(RefusedError):
+        filesystem.cp("root/source/", "root/target", recursive=True)
+    (manifest_key,) = filesystem.client.list_keys("root/target//")
+    filesystem._mark_as_lost([manifest_key])
+    filesystem.rm("root/target/day=3", recursive=True)
+    with pytest.raises(DataLostError):
+        filesystem.cat("root/target/day=[08]/rows.csv")
+    filesystem.rm("root/target", recursive=True)
+    assert not filesystem.lexists("root/target") and not filesystem._find_file(manifest_key)
+
+
+@pytest.mark.usefixtures("partitions")
+def test_partial_listing_raises_after_the_copy_has_finished(filesystem, monkeypatch):
+    with monkeypatch.context() as patches, pytest.raises(RefusedError):
+        fail_at_call(patches, filesystem, "_set_value", 0)
+        filesystem.cp("root/source/", "root/target", recursive=True)
+    keys = filesystem.glob("root/target/day=[08]/rows.csv")
+    filesystem.cp("root/source/", "root/target", recursive=True)
+    with pytest.raises(DataLostError):
+        filesystem.cat(keys)
+
+
 def test_slow_operation_renews_its_marks_before_they_enter_the_loss_table(monkeypatch):
     module = pytest.importorskip("stripecache._pending_files")
     monkeypatch.setattr(module, "time", Mock())
     mark_keys = Mock()
-    pending_files = module.PendingFiles(["a", "b", "c"], mark_keys)
+    pending_files = module.PendingFiles(["a", "b", "c"], mark_keys, Mock())
     for seconds in 0, 1, 2:
         module.time.monotonic.return_value = seconds
         pending_files.start_next_file()
@@ -297,7 +376,7 @@ def test_copy_of_many_zarr_arrays_marks_a_bounded_number_of_files():
     keys = [f"group/{index}/{name}" for index in range(300) for name in (".zarray", "0", "1")]
     keys = sorted([*keys, "group/.zgroup"], key=module.get_write_order)
     lost_keys = set()
-    pending_files = module.PendingFiles(keys, lost_keys.update)
+    pending_files = module.PendingFiles(keys, lost_keys.update, Mock())
     for key in keys:
         pending_files.start_next_file()
         assert "group/.zgroup" in lost_keys and len(lost_keys) <= 128 + 2

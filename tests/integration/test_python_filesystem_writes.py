@@ -95,6 +95,13 @@ FAILING_WRITERS = {
     "unclosed": lambda x: fail_without_close(x.open(URL, "wb"), b"row"),
     "unclosed text": lambda x: fail_without_close(x.open(URL, "w"), "row"),
     "unclosed gzip": lambda x: fail_without_close(x.open(URL, "w", compression="gzip"), "row"),
+    "unclosed OpenFile": lambda _: fail_without_close(
+        fsspec.open(URL, "wb", compression="gzip").open(), b"row"
+    ),
+    "unclosed text OpenFile": lambda _: fail_without_close(
+        fsspec.open(URL, "w", compression="gzip").open(), "row"
+    ),
+    "OpenFile": lambda _: fail_in_context(fsspec.open(URL, "w", compression="gzip").open(), "row"),
     "to_csv": lambda _: pd.DataFrame({"a": [1, InterruptingCell()]}).to_csv(URL),
     "to_parquet": lambda _: pd.DataFrame({"a": [{}]}).to_parquet(URL),
     "to_feather": lambda _: pd.DataFrame({"a": [1, "x"]}).to_feather(URL),
@@ -391,6 +398,34 @@ def test_complete_writes_are_saved_during_the_handling_of_an_exception(filesyste
         assert gzip.decompress(filesystem.cat(KEY)) == b"text"
 
 
+@pytest.mark.parametrize("codec", sorted(filter(None, fsspec.available_compressions())))
+@pytest.mark.parametrize(("mode", "data"), [("b", b"row"), ("t", "row")])
+def test_close_of_a_compressed_open_file_saves_it_or_raises(
+    filesystem, monkeypatch, codec, mode, data
+):
+    filesystem.pipe(KEY, b"old")
+    file = fsspec.open(URL, f"w{mode}", compression=codec).open()
+    file.write(data)
+    file.close()
+    with fsspec.open(URL, f"r{mode}", compression=codec) as file:
+        assert file.read() == data
+    monkeypatch.setattr(type(filesystem), "_set_value", Mock(side_effect=RefusedError))
+    file = fsspec.open(URL, f"w{mode}", compression=codec).open()
+    with pytest.raises(RefusedError):
+        file.close()
+
+
+def test_new_zarr_member_keeps_the_attributes_of_its_group_lost(filesystem):
+    url, zarr_format = "stripecache://parent", 2
+    group = zarr.open_group(url, mode="w", zarr_format=zarr_format, attributes={"scale": 1000})
+    filesystem._mark_as_lost(["parent/.zattrs"])
+    group.create_group("member")
+    with pytest.raises(DataLostError):
+        zarr.open_group(url, mode="r")
+    zarr.open_group(url, mode="w", zarr_format=zarr_format, attributes={"scale": 1})
+    assert zarr.open_group(url, mode="r").attrs["scale"] == 1
+
+
 def test_discarded_write_is_logged(filesystem, caplog):
     filesystem.open(KEY, "w").write("row")
     assert f"{KEY!r} was not saved, because it was never closed" in caplog.text
@@ -415,6 +450,9 @@ def test_text_file_has_its_byte_order_mark(filesystem, encoding):
         with open_file(URL, "w", encoding=encoding) as file:
             file.write("text")
         assert filesystem.cat(KEY) == "text".encode(encoding)
+        with open_file(URL, "w", encoding=encoding, compression="gzip") as file:
+            file.write("text")
+        assert gzip.decompress(filesystem.cat(KEY)) == "text".encode(encoding)
     with filesystem.open(KEY, "wb") as file:
         assert not file.seekable()
 
