@@ -161,7 +161,8 @@ class DuckDbAdapter:
         return file
 
     def glob(self, url: str, **options: Any) -> list[str]:
-        keys: list[str] = self._filesystem.glob(self._get_key(url))
+        paths = self._filesystem.glob(self._get_key(url), detail=True)
+        keys = [key for key, details in paths.items() if details["type"] == "file"]
         self._guard.start_query(keys)
         return keys
 

@@ -349,3 +349,11 @@ def test_query_that_starts_on_a_worker_thread_is_not_bound_by_an_earlier_one(
     for calls in first_query, second_query:
         _, error = list(map(operator.call, calls))
     assert error is None
+
+
+@pytest.mark.parametrize("suffix", ["/**", "/"])
+def test_pattern_that_matches_directories_reads_their_files(filesystem, connection, suffix):
+    url = "stripecache://globbed"
+    rows = "select range a, range % 3 d from range(9)"
+    connection.execute(f"copy ({rows}) to '{url}' (format parquet, partition_by d, overwrite)")
+    assert connection.sql(f"select sum(a) from read_parquet('{url}{suffix}')").fetchall() == [(36,)]
