@@ -20,6 +20,14 @@ from stripecache._thread_stacks import get_stack_modules
 QUEUE_CHECK_INTERVAL_SECONDS = 1.0
 
 
+def get_initializer(pool: Any) -> tuple[Any, Any]:
+    """Also returns its arguments. Since Python 3.14, a thread pool has them in a context."""
+    if hasattr(pool, "_create_worker_context"):
+        context = pool._create_worker_context()
+        return getattr(context, "initializer", None), getattr(context, "initargs", ())
+    return getattr(pool, "_initializer", None), getattr(pool, "_initargs", ())
+
+
 class ThreadJob:
     def __init__(self, function: Callable[[], object]) -> None:
         # Whoever pops the function decides which thread runs it.
@@ -64,9 +72,7 @@ class ThreadJob:
             return False
         # asyncio has no public access to the default executor or to its initializer.
         default_executor = getattr(self.loop, "_default_executor", None)
-        initializer = getattr(default_executor, "_initializer", None)
-        initializer_arguments = getattr(default_executor, "_initargs", ())
-        executor = ThreadPoolExecutor(1, "stripecache", initializer, initializer_arguments)
+        executor = ThreadPoolExecutor(1, "stripecache", *get_initializer(default_executor))
         parent.has_extra_thread = True
         future = executor.submit(self.run_once)
         future.add_done_callback(lambda _: setattr(parent, "has_extra_thread", False))

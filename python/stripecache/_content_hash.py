@@ -17,6 +17,7 @@ from stripecache._code_summary import (
     UserFunction,
     Variable,
 )
+from stripecache._conversions import Types
 from stripecache._data_hash import UnhashableError, get_instance_attributes, hash_scalars
 from stripecache._definitions import (
     find_member,
@@ -26,6 +27,7 @@ from stripecache._definitions import (
 )
 from stripecache._hash_descriptions import describe_polars_plan, describe_xarray, find_describer
 from stripecache._library_patches import Patch, get_current_scan, is_user_code, is_user_module
+from stripecache._polars_functions import has_encoded_function
 from stripecache._query_results import RELATION_TYPES
 from stripecache._reference_hash import MODULE_VALUE_PREFIX, ReferenceHasher
 from stripecache._text_references import (
@@ -50,7 +52,14 @@ ATTRIBUTE_LOOKUPS = frozenset({"attrgetter", "getattr", "methodcaller"})
 NAMESPACE_LOOKUPS = frozenset({"__globals__", "inspect.getmodule"})
 FORMAT_METHODS = "__format__", "__repr__", "__str__"
 POLARS_SQL_NAMES = "polars.sql", "polars.SQLContext"
+# These pickle only a name, which stays the same when their content changes.
+REMOTE_VALUE_TYPES = Types("distributed", "Actor Future Queue Variable", True)
 MAX_SUCCESSOR_COUNT = 16
+
+
+@functools.lru_cache(maxsize=1024)
+def is_remote_value_type(cls: Any) -> bool:
+    return REMOTE_VALUE_TYPES.contains_type(cls)
 
 
 class ContentHasher(ReferenceHasher):
@@ -101,14 +110,26 @@ class ContentHasher(ReferenceHasher):
     def write_instance(self, value: Any) -> None:
         if type(value) is object and not self.pending_variables:
             raise UnhashableError("it is or contains an object() that the code does not reference")
+        start = len(self.tokens)
         super().write_instance(value)
         describer = find_describer(type(value))[0]  # type: ignore[arg-type]
         if describer is describe_polars_plan:
             self.polars_plans.append(value)
+            if any(has_encoded_function(x) for x in self.tokens[start:] if type(x) is bytes):
+                self.incomplete_reason = (
+                    "a Polars plan contains a Python function, whose code Polars does not expose; "
+                    "collect it first, or add that function to the plan inside the call"
+                )
         elif describer is describe_xarray:
             self.write_accessors(value)
         if type(value) is getattr(sys.modules.get("pyarrow.compute"), "Expression", None):
             self.has_arrow_expression = True
+        if is_remote_value_type(type(value)):  # type: ignore[arg-type]
+            self.incomplete_reason = (
+                f"it references a distributed.{type(value).__name__}, whose content is in the Dask "
+                "cluster; pass the data or a collection that is not persisted, or list the "
+                "variable in memoize's `ignore` and identify it in `version`"
+            )
 
     def write_accessors(self, owner: object) -> None:
         """xarray creates an object's accessors lazily, and keeps them with their attributes."""

@@ -31,6 +31,7 @@ MARSHAL_VERSION = 2
 OMITTED_STATE = {
     "scipy": ["_random_state"],
     "pandas": ["_cache"],
+    "pyarrow": ["_stripecache_footer_guard"],
     "networkx": ["__networkx_cache__"],
     "sklearn": ["_stop_words_id"],
     "dask": [

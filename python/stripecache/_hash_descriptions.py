@@ -17,6 +17,7 @@ from importlib import import_module
 from typing import Any
 
 from stripecache._buffer_hash import hash_buffers
+from stripecache._computation_threads import get_initializer
 from stripecache._conversions import CONVERSIONS, Types, encode_sparse
 from stripecache._formats import NUMPY_CONTENT_TYPE, load_codec
 from stripecache._objects import encode_without_pickle
@@ -199,8 +200,12 @@ def describe_stream(stream: Any) -> None:
         raise TypeError("it is a file that is open for reading")
 
 
-def describe_pool(pool: object) -> object:
-    return getattr(pool, "_initializer", None), getattr(pool, "_initargs", ())
+def describe_parquet_fragment(fragment: Any) -> object:
+    """The row groups of a whole file are None until it is first read."""
+    make_fragment, (*arguments, row_groups) = fragment.__reduce__()
+    if row_groups is not None and row_groups == list(range(fragment.metadata.num_row_groups)):
+        row_groups = None
+    return make_fragment, *arguments, row_groups
 
 
 def describe_joblib_pool(pool: object) -> object:
@@ -333,13 +338,23 @@ LIBRARY_DESCRIBERS: dict[Types, Describer] = {
     Types("duckdb.sqltypes", "DuckDBPyType"): str,
     Types("duckdb.typing", "DuckDBPyType"): str,
     Types("multiprocessing.managers", "BaseProxy", True): lambda proxy: proxy._getvalue(),
+    Types("multiprocessing.shared_memory", "SharedMemory"): lambda block: (
+        block.name,
+        block.buf and hash_buffers(block.buf),
+    ),
+    Types("multiprocessing.shared_memory", "ShareableList"): get_attributes("shm"),
+    # Its pickled state records earlier reads.
+    Types("stripecache.filesystem", "StripecacheFileSystem"): operator.methodcaller(
+        "_get_resolved_options"
+    ),
     Types("numpy", "vectorize"): get_attributes("pyfunc", "otypes", "excluded", "signature"),
     Types("sqlalchemy.engine", "Engine Connection", True): refuse_connection,
     Types("pydantic._internal._decorators", "Decorator"): get_attributes("func", "info"),
-    Types("multiprocessing.pool", "Pool", True): describe_pool,
-    Types("concurrent.futures", "Executor", True): describe_pool,
+    Types("multiprocessing.pool", "Pool", True): get_initializer,
+    Types("concurrent.futures", "Executor", True): get_initializer,
     Types("joblib", "Parallel", True): describe_joblib_pool,
     Types("pyarrow.dataset", "InMemoryDataset"): lambda dataset: dataset.to_table(),
+    Types("pyarrow.dataset", "ParquetFileFragment"): describe_parquet_fragment,
     Types("pyarrow.dataset", "UnionDataset"): get_attributes("schema", "children", "_scan_options"),
     Types("pyarrow", "Scalar", True): describe_arrow_scalar,
     Types("pyarrow", "MapType"): get_attributes("key_field", "item_field", "keys_sorted"),

@@ -16,7 +16,7 @@ FILE_ACCESS_PATTERN = re.compile(
     r"|(fsspec|h5py|netCDF4|tables|zarr)\.|from_zarr|HDFStore|(from|read)_(csv|json|parquet)\w*"
     r"|pyarrow\.(_?(dataset|fs|orc|parquet)\..*|input_stream|memory_map|OSFile)"
     r"|exists|get(size|[acm]time)|is_?(dir|file)|l?stat"
-    r"|subprocess\.|create_subprocess_\w+|os\.popen|posix\.system"
+    r"|dask\.Read\w+|subprocess\.|create_subprocess_\w+|os\.popen|posix\.system"
 )
 # SQL with a quoted path has one of these. A data file can have millions of quoted strings.
 SQL_PATH_PATTERN = re.compile(

@@ -83,7 +83,8 @@ class WorkerObserver(CallObserver):
         )
 
     def prepare_dask_workers(self, client: Any) -> None:
-        with self.dask_lock:
+        # On the client's loop, waiting would block the request of the lock's owner.
+        with contextlib.nullcontext() if client.asynchronous else self.dask_lock:
             if client not in self.dask_clients:
                 self.dask_clients.add(client)
                 self.run_in_dask_workers(client, start_dask_call)
@@ -259,11 +260,23 @@ def start_process(method: Any, process: Any) -> Any:
     return method(process)
 
 
-def submit_dask_graph(method: Any, client: object, /, *values: Any, **named: Any) -> Any:
+def prepare_dask_client(client: object) -> None:
     for observer in find_checking_observers():
         if isinstance(observer, WorkerObserver):
             observer.prepare_dask_workers(client)
+
+
+def submit_dask_graph(method: Any, client: object, /, *values: Any, **named: Any) -> Any:
+    prepare_dask_client(client)
     return method(client, *values, **named)
+
+
+def run_joblib_tasks(method: Any, parallel: object, /, *values: Any, **named: Any) -> Any:
+    """The Dask backend submits on the client's loop, where nothing can wait for the workers."""
+    backend: Any = getattr(parallel, "_backend", None)
+    if type(backend).__module__ == "joblib._dask":
+        prepare_dask_client(backend.client)
+    return method(parallel, *values, **named)
 
 
 def close_dask_owner(method: Any, owner: object, /, *values: Any, **named: Any) -> Any:
@@ -284,6 +297,8 @@ def install_worker_hooks() -> None:
     wrap_method(sys.modules["multiprocessing.process"].BaseProcess, "start", start_process)
     for module in map(sys.modules.get, EXECUTOR_MODULES):
         wrap_method(getattr(module, "ProcessPoolExecutor", None), "submit", submit_task)
+    parallel = getattr(sys.modules.get("joblib.parallel"), "Parallel", None)
+    wrap_method(parallel, "__call__", run_joblib_tasks)
     client = getattr(sys.modules.get("distributed.client"), "Client", None)
     wrap_method(client, "_graph_to_futures", submit_dask_graph)
     wrap_method(client, "close", close_dask_owner)

@@ -122,6 +122,7 @@ def hash_names(hasher: CallHasher, names: Iterable[str]) -> bytes:
     try:
         for name in names:
             hasher.write_named(name.removeprefix(DEFINITION_PREFIX), read_input(name))
+        hasher.set_orders.clear()  # A spawned worker has its own hash seed.
         hasher.write_indirect_references()
     except (TypeError, ValueError, OSError, RecursionError):
         return uuid.uuid4().bytes

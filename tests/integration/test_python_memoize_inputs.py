@@ -494,6 +494,24 @@ STORED_CASES = {
     ),
     "global_in_an_unknown_query": ("pandas", "a = VALUE", f"{FRAME}.query(b'a > @a'.decode())"),
     "global_in_an_unknown_expression": ("pandas", "a = VALUE", "pandas.eval(b'a'.decode())"),
+    "builtin_function_in_a_lazy_frame": (
+        "polars",
+        "plan = polars.LazyFrame({'Ab': [1]}).rename([0, str.lower, str.upper][VALUE])",
+        "plan.collect().columns",
+    ),
+    "initializer_of_a_thread_pool": (
+        "concurrent.futures, decimal",
+        "def set_precision(count): decimal.getcontext().prec = count\n"
+        "pool = concurrent.futures.ThreadPoolExecutor(1, '', set_precision, [VALUE])",
+        "pool.submit(lambda: decimal.Decimal(1) / 3).result()",
+    ),
+    "row_groups_of_a_fragment": (
+        "pyarrow.dataset, pyarrow.parquet",
+        f"pyarrow.parquet.write_table({RANGE}, 'a.parquet', 2)\n"
+        "[whole] = pyarrow.dataset.dataset('a.parquet').get_fragments()\n"
+        "fragment = whole.subset(row_group_ids=range(VALUE))",
+        "fragment.to_table().num_rows",
+    ),
     "global_through_getmodule": (
         "inspect",
         "RATE = VALUE\nclass Model: pass",
@@ -507,6 +525,18 @@ STORED_CASES = {
     "global_through_a_function": ("os", "RATE = VALUE", "(lambda: 0).__globals__['RATE']"),
 }
 UNSTORED_CASES = {
+    "function_in_a_lazy_frame": (
+        "polars",
+        "def scale_rows(rows): return rows * VALUE\n"
+        "plan = polars.LazyFrame({'a': [1]}).map_batches(scale_rows)",
+        "plan.collect().rows()",
+    ),
+    "function_in_a_polars_expression": (
+        "polars",
+        "def combine_values(a, b): return a * VALUE\n"
+        "plan = polars.LazyFrame({'a': [1]}).select(polars.reduce(combine_values, ['a', 'a']))",
+        "plan.collect().rows()",
+    ),
     "duckdb_seed_with_unknown_text": (
         "duckdb",
         "duckdb.sql('select setseed(0.VALUE)').fetchall()",
@@ -1304,6 +1334,18 @@ DAY = 7
             "def read_rates(): return connection.read_csv('rates.csv').fetchall()",
             "read_rates()",
         ),
+        (
+            "dask.dataframe",
+            "dask.dataframe.read_csv('rates.csv').to_parquet('sales')\n"
+            "sales = dask.dataframe.read_parquet('sales')",
+            "sales.compute()",
+        ),
+        ("duckdb", "", "duckdb.connect().sql('from rates.csv').fetchall()"),
+        (
+            "sqlite3",
+            "sqlite3.connect('rates.db').execute('pragma user_version = VALUE')",
+            "[*sqlite3.connect('file:rates.db?mode=ro', uri=True).execute('pragma user_version')]",
+        ),
         ("glob", "", "glob.glob('*/*.txt')"),
         ("os", "", "sorted(os.listdir())"),
         ("os", "", "os.path.getsize('rates.csv')"),
@@ -1590,3 +1632,41 @@ def run_query():
     return {relation}.select(b'(from rates)'.decode()).fetchall()"""
     results = [run_job("duckdb, pandas", statements, "run_query()", x, False)[0] for x in (1, 2)]
     assert results == ["[(1,)]\n", "[(2,)]\n"]
+
+
+@pytest.mark.parametrize(
+    "constructor, target",
+    [("SharedMemory(create=True, size=1)", "block.buf"), ("ShareableList([0])", "block")],
+)
+def test_key_has_the_content_of_shared_memory(run_job, constructor, target):
+    statements = f"""
+block, keys = multiprocessing.shared_memory.{constructor}, []
+get_key = cache.memoize(lambda block: 0).get_key
+for {target}[0] in 1, 2, 1:
+    keys.append(get_key(block))
+getattr(block, 'shm', block).unlink()
+INDEXES = list(map(keys.index, keys))"""
+    assert run_job("multiprocessing.shared_memory", statements, "INDEXES", 1)[0] == "[0, 1, 0]\n"
+
+
+def test_reads_of_a_file_system_do_not_change_its_key(run_job):
+    require_modules("fsspec, xarray, zarr")
+    statements = """
+filesystem = stripecache.filesystem.StripecacheFileSystem(address=cache._address, timeout=60)
+store = filesystem.get_mapper(os.getcwd())
+if VALUE == 1: xarray.Dataset({'a': ('day', [1.0])}).to_zarr(store, consolidated=False)"""
+    expression = "float(xarray.open_zarr(store, consolidated=False).a.sum())"
+    case = "stripecache.filesystem, xarray", statements, expression
+    assert run_job(*case, 1) == run_job(*case, 2)
+
+
+def test_reads_of_an_arrow_dataset_in_the_cache_do_not_change_its_key(run_job):
+    require_modules("fsspec, pyarrow.dataset")
+    statements = f"""
+from stripecache.filesystem import StripecacheFileSystem
+filesystem = StripecacheFileSystem(address=cache._address, timeout=60)
+options = dict(format='parquet', filesystem=filesystem)
+if VALUE == 1: pyarrow.dataset.write_dataset({RANGE}, os.getcwd()[1:], **options)
+dataset = pyarrow.dataset.dataset(os.getcwd()[1:], **options)"""
+    case = "pyarrow.dataset", statements, "dataset.to_table().num_rows"
+    assert run_job(*case, 1) == run_job(*case, 2)

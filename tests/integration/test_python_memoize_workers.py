@@ -408,3 +408,76 @@ path.write_text("")
 assert is_stored == [not {has_task_failed}] * 2
 """,
     )
+
+
+@pytest.mark.parametrize(
+    "source, expression",
+    [
+        ("pool.scatter({'rate': 1})['rate']", "source.result()"),
+        ("pool.submit(rates.get_rate, 1)", "source.result()"),
+        ("dask.array.ones(1).persist()", "source.sum().compute()"),
+        ("dask.dataframe.from_array(numpy.ones(1)).persist()", "source.sum().compute()"),
+        ("(rate := distributed.Variable('rate')).set(1) or rate", "source.get()"),
+    ],
+    ids=["scatter", "submit", "array", "frame", "variable"],
+)
+def test_result_of_a_value_in_a_dask_cluster_is_not_stored(run_script, source, expression):
+    run_script(
+        "distributed",
+        f"""
+import dask.array, dask.dataframe
+read_source = memoize(lambda source: float({expression}))
+with {POOLS["distributed"][1]} as pool:
+    source = {source}
+    key = read_source.get_key(source)
+    assert read_source(source) == 1 and cache.stat(key) is None
+""",
+    )
+
+
+def test_dask_backend_of_joblib_is_stored_only_if_its_code_is_current(run_script):
+    pytest.importorskip("joblib")
+    run_script(
+        "distributed",
+        """
+import joblib
+@memoize
+def get_rates():
+    with joblib.parallel_config(backend="dask"):
+        return joblib.Parallel(2)(joblib.delayed(rates.get_rate)(x) for x in range(2))
+with distributed.Client(
+    n_workers=1, threads_per_worker=2, host="127.0.0.1", dashboard_address=None
+):
+    assert get_rates() == [1, 1] and cache.stat(get_rates.get_key())
+    edit_module("def get_rate(_): return 20")
+    assert get_rates() == [1, 1] and not cache.stat(get_rates.get_key())
+""",
+    )
+
+
+def test_set_order_of_a_spawned_worker_does_not_prevent_storing(run_script):
+    run_script(
+        "os",
+        r"""
+edit_module("WORDS = set(map(str, range(99)))\ndef count_words(x): return len({x} - WORDS)")
+count_words = memoize(lambda: pool.apply(rates.count_words, ["a"]))
+os.environ["PYTHONHASHSEED"] = "12345"
+with multiprocessing.get_context("spawn").Pool(1) as pool:
+    assert count_words() == 1 and cache.stat(count_words.get_key())
+""",
+    )
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="all definitions are compared")
+def test_global_that_only_the_caller_reads_does_not_prevent_storing(run_script, tmp_path):
+    run_script(
+        "os",
+        """
+rates.CONSTANT = 5
+get_rate = memoize(lambda: pool.apply(rates.get_rate, [rates.CONSTANT]))
+with multiprocessing.get_context("spawn").Pool(1) as pool:
+    if get_rate() and cache.stat(get_rate.get_key()):
+        pathlib.Path("stored").touch()
+""",
+    )
+    assert (tmp_path / "stored").exists()
