@@ -176,7 +176,8 @@ class NodeProcess {
     keeps_memory_ = true;
     node_.emplace(daemon_->GetLoop(), daemon_->GetListenAddress(), reloaded_options,
                   arguments_.crash_retention);
-    RETURN_IF_ERROR(node_->CreateNode(std::move(options), /*is_reload=*/reload_.has_value()));
+    RETURN_IF_ERROR(node_->CreateNode(std::move(options), daemon_->GetCredentials(),
+                                      /*is_reload=*/reload_.has_value()));
     return ServeRequests(/*has_fixed_port=*/!resolved.listen_address.ends_with(":0"));
   }
 

@@ -3,15 +3,19 @@
 import json
 import signal
 
-from supervised_cluster import SupervisedCluster, assert_values_hit, store_values
+from supervised_cluster import SupervisedCluster, assert_values_hit, store_values, wait_for_log
 
 from harness import is_listening, run_stripecache, wait_until
 
 
-def restart_node(cluster, index, *arguments):
+def restart_as_new_incarnation(cluster, index, directory):
     cluster.nodes[index].send_signal(signal.SIGKILL)
     cluster.nodes[index].wait()
-    cluster.nodes[index] = cluster.start_daemon(*cluster.nodes[index].args[1:], *arguments)
+    # The state file of a peer names an incarnation that the memory does not know.
+    paths = [directory / f"stripecache-node-{node}.membership" for node in cluster.node_addresses]
+    paths[index].write_bytes(paths[index - 1].read_bytes())
+    cluster.nodes[index] = cluster.start_daemon(*cluster.nodes[index].args[1:])
+    wait_for_log(cluster.nodes[index].log_path, "starting a new incarnation")
     wait_until(lambda: is_listening(cluster.node_addresses[index]), "the node listens")
 
 
@@ -30,7 +34,7 @@ def test_status_counts_chunks_that_the_map_lists_under_a_dead_incarnation(
     daemons[0].kill()  # The controller.
     daemons[0].wait()
     cluster.address = cluster.node_addresses[0]
-    restart_node(cluster, 2, "--id=renamed")
+    restart_as_new_incarnation(cluster, 2, tmp_path)
     assert_values_hit(cluster, values)
 
     def has_full_redundancy():

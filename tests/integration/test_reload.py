@@ -1,5 +1,6 @@
 """Reloads by SIGHUP, and restarts after SIGTERM or a crash, on real processes."""
 
+import json
 import os
 import re
 import resource
@@ -581,12 +582,21 @@ def test_snapshot_is_not_used_again_after_a_successor_has_served(supervised_clus
 
 
 @pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGKILL])
-def test_restart_with_another_id_does_not_continue_the_incarnation(
-    supervised_cluster, signal_number
-):
-    supervised_cluster.stop_nodes(signal_number)
-    supervised_cluster.start_nodes("--id=other-{address}")
-    supervised_cluster.wait_for_logs("starting a new incarnation: a change of --id")
+def test_restart_of_all_nodes_with_other_ids_keeps_the_values(supervised_cluster, signal_number):
+    cluster = supervised_cluster
+    store_values(cluster, 2)
+    cluster.stop_nodes(signal_number)
+    cluster.start_nodes("--id=other-{address}")
+
+    def has_only_new_ids():
+        output = cluster.run_command("status", "--json", expected_exit_code=None).stdout
+        node_ids = sorted(node["id"] for node in json.loads(output or "{}").get("nodes", []))
+        return node_ids == sorted(f"other-{address}" for address in cluster.node_addresses)
+
+    cluster.wait_for_logs("has moved")
+    cluster.run_command("status", "--wait", "--timeout=120s")
+    assert_values_hit(cluster, cluster.values)
+    wait_until(has_only_new_ids, "the status has the new ids")
 
 
 @pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGKILL])
@@ -603,20 +613,52 @@ def test_restart_with_moved_state_files_keeps_the_values(
     assert_values_hit(cluster, cluster.values)
 
 
-def test_restart_with_a_new_state_file_does_not_continue_the_incarnation(supervised_cluster):
-    supervised_cluster.stop_nodes(signal.SIGTERM)
-    supervised_cluster.start_nodes("--state-file=other-{address}")
-    supervised_cluster.wait_for_logs("starting a new incarnation: a change of --state-file")
-
-
-def test_restart_of_all_nodes_with_other_ids_keeps_the_values(request, supervised_cluster):
+@pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGKILL])
+def test_restart_with_new_state_files_keeps_the_values(supervised_cluster, tmp_path, signal_number):
     cluster = supervised_cluster
     store_values(cluster, 2)
-    cluster.stop_nodes(signal.SIGTERM)
-    cluster.start_nodes("--id=other-{address}")
+    cluster.stop_nodes(signal_number)
+    cluster.start_nodes("--state-file=other-{address}")
     cluster.wait_for_logs("has moved")
-    cluster.run_command("status", "--wait", "--timeout=120s")
-    expect_known_issue(request, "another id starts a new incarnation, which has no records")
+    assert not any("new incarnation" in node.read_log() for node in cluster.nodes)
+    cluster.wait_until_healthy()
+    assert_values_hit(cluster, cluster.values)
+    assert not list(tmp_path.glob("*.membership"))
+    for address in cluster.node_addresses:
+        wait_until((tmp_path / f"other-{address}").exists, "the new state file exists")
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGKILL])
+def test_restart_of_all_nodes_at_other_addresses_is_refused_and_keeps_the_values(
+    supervised_cluster, start_daemon, reserve_address, signal_number
+):
+    cluster = supervised_cluster
+    store_values(cluster, 2)
+    cluster.stop_nodes(signal_number)
+    cluster.nodes = [
+        start_daemon(*node.args[1:], f"--advertise={reserve_address()}") for node in cluster.nodes
+    ]
+    cluster.wait_for_logs("new incarnation")
+    for node in cluster.nodes:
+        assert "4 groups have no quorum" in node.read_log()
+        assert node.wait(timeout=120) == 3
+    cluster.start_nodes()
+    cluster.wait_until_healthy()
+    assert_values_hit(cluster, cluster.values)
+
+
+@pytest.mark.parametrize(("node_count", "value_count"), [(1, 2), (3, 0)])
+def test_restart_at_another_address_proceeds_if_no_value_depends_on_the_records(
+    supervised_cluster, start_daemon, reserve_address, node_count, value_count
+):
+    cluster = supervised_cluster
+    store_values(cluster, value_count)
+    for node in cluster.nodes[:node_count]:
+        node.terminate()
+        node.wait(timeout=120)
+    for node in cluster.nodes[:node_count]:
+        successor = start_daemon(*node.args[1:], f"--advertise={reserve_address()}")
+        wait_for_log(successor.log_path, "starting a new incarnation: --advertise has changed")
     assert_values_hit(cluster, cluster.values)
 
 

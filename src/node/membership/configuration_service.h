@@ -22,6 +22,17 @@ namespace stripecache {
 // the records and chunks of groups that the node leaves.
 class ConfigurationService {
  public:
+  // The first fields of WriteSnapshot.
+  struct SnapshotHeader {
+    std::string durable_contents;
+    uint64_t sealed_term = 0;
+    std::vector<Address> controllers;
+    InheritedGroups inherited;
+    std::optional<ClusterMap> map;
+
+    STRIPECACHE_FIELDS(durable_contents, sealed_term, controllers, inherited, map)
+  };
+
   ConfigurationService(NodeContext& context, LeaseTable& leases);
 
   DurableState& GetDurableState() { return durable_; }

@@ -91,12 +91,13 @@ bool ConfigurationService::ConvertCrashState(ByteReader& reader, ByteWriter& wri
 }
 
 bool ConfigurationService::RestoreSnapshot(ByteReader& reader) {
-  std::string durable_contents;
-  std::optional<ClusterMap> map;
-  if (!reader.ReadFields(durable_contents, sealed_term_, controllers_, inherited_, map) ||
-      !durable_.RestoreContents(durable_contents).IsOk()) {
+  SnapshotHeader header;
+  if (!reader.ReadFields(header) || !durable_.RestoreContents(header.durable_contents).IsOk())
     return false;
-  }
+  sealed_term_ = header.sealed_term;
+  controllers_ = std::move(header.controllers);
+  inherited_ = std::move(header.inherited);
+  std::optional<ClusterMap>& map = header.map;
   if (!map) return true;
   table_.SetParameters(map->parameters);
   table_.SetFeatureLevel(map->feature_level);

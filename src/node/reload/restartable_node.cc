@@ -7,11 +7,13 @@
 #include <filesystem>
 
 #include "common/file.h"
+#include "common/text.h"
 #include "net/connection/socket.h"
 #include "node/membership/membership_service.h"
 #include "node/reload/crash_state.h"
 #include "node/reload/crash_state_writer.h"
 #include "node/reload/keeper_proxy.h"
+#include "node/reload/quorum_check.h"
 #include "protocol/state_envelope.h"
 
 namespace stripecache {
@@ -43,20 +45,51 @@ std::optional<IncarnationId> ReadLastIncarnation(const std::string& state_file) 
   return state.IsOk() ? DurableState::ParseLastIncarnation(*state) : std::nullopt;
 }
 
-Status ValidateSnapshot(const KeptSnapshot& snapshot, const ReloadedOptions& options) {
-  ReloadedOptions compared = MakePathsAbsolute(options);
-  // The file may have moved. It then names one of the snapshot's incarnations.
-  if (ReadLastIncarnation(options.state_file)) compared.state_file = snapshot.options.state_file;
-  RETURN_IF_ERROR(ValidateReloadedOptions(snapshot.options, compared));
-  // A later incarnation has proved to the cluster that this one is dead. It has also discarded the
-  // snapshot, unless it could not find the keeper, as a process of release 0.2 cannot.
-  for (const std::string& path : {options.state_file, snapshot.options.state_file}) {
-    const std::optional<IncarnationId> last = ReadLastIncarnation(path);
-    if (last && std::ranges::count(snapshot.incarnations, *last) == 0) {
-      return {StatusCode::kConflict, "another incarnation has run since the snapshot"};
-    }
+bool NamesOtherIncarnation(const std::string& state_file, const KeptSnapshot& snapshot) {
+  const std::optional<IncarnationId> last = ReadLastIncarnation(state_file);
+  return last && std::ranges::count(snapshot.incarnations, *last) == 0;
+}
+
+// Fails if the incarnation cannot continue with `options`. Its id is only a label, and the snapshot
+// has the contents for a new state file, but configurations name a member by its address.
+Status ApplyChangedOptions(const KeptSnapshot& snapshot, const ReloadedOptions& options) {
+  const ReloadedOptions& previous = snapshot.options;
+  if (options.advertised_address != previous.advertised_address) {
+    return MakeError(StatusCode::kConflict, "--advertise has changed from {} to {}",
+                     previous.advertised_address, options.advertised_address);
   }
+  if (NamesOtherIncarnation(options.state_file, snapshot)) {
+    return MakeError(StatusCode::kConflict,
+                     "--state-file has changed from {} to {}, which is that of another incarnation",
+                     QuoteText(previous.state_file), QuoteText(options.state_file));
+  }
+  std::error_code error;
+  if (options.state_file == previous.state_file || !ReadLastIncarnation(previous.state_file) ||
+      std::filesystem::equivalent(previous.state_file, options.state_file, error)) {
+    return {};
+  }
+  // A later start with that file would be a witness that lacks the incarnation's further promises.
+  if (const Status status = RemoveFileDurably(previous.state_file); !status.IsOk())
+    return MakeError(status.GetCode(), "--state-file has changed: {}", status.GetMessage());
+  spdlog::info("the state file moves from {} to {}", QuoteText(previous.state_file),
+               QuoteText(options.state_file));
   return {};
+}
+
+bool HasRegions(const RegionSource& source) {
+  return std::ranges::any_of(source.regions, [](const RegionList& list) {
+    return std::ranges::count(list.states, RegionState::kPresent) > 0;
+  });
+}
+
+// Fails if the cluster could lose objects with the records of `snapshot`.
+Status ValidateRecordDiscard(const KeptSnapshot& snapshot, const Credentials& credentials,
+                             std::span<const Address> controllers) {
+  ByteReader reader(snapshot.node_snapshot);
+  IncarnationId incarnation{};
+  ConfigurationService::SnapshotHeader header;
+  if (!reader.ReadFields(incarnation, header) || !header.map) return {};
+  return WaitForQuorumsOfPeers(credentials, controllers, *std::move(header.map), incarnation);
 }
 
 // `crash_state` is from a keeper. Also sets `record_checksums`, as in Predecessor.
@@ -124,12 +157,11 @@ RestartableNode::RestartableNode(Environment& environment, const Address& listen
       retention_(retention),
       keeper_(listen_address, retention, kept_state_) {}
 
-Status RestartableNode::CreateNode(NodeOptions options, bool is_reload) {
+Status RestartableNode::CreateNode(NodeOptions options, const Credentials& credentials,
+                                   bool is_reload) {
   ASSIGN_OR_RETURN(Predecessor predecessor,
                    previous_keepers_.FetchPredecessor(listen_address_, retention_, is_reload));
-  if (const Status status = PrepareSnapshot(predecessor); !status.IsOk()) {
-    spdlog::warn("starting a new incarnation: {}", status.GetMessage());
-  }
+  RETURN_IF_ERROR(PrepareSnapshot(predecessor, credentials, options.controllers));
   predecessor.on_pool_created = [this](std::shared_ptr<MemoryPool> pool) {
     pool_ = std::move(pool);
     kept_state_.pool = pool_.get();
@@ -139,21 +171,38 @@ Status RestartableNode::CreateNode(NodeOptions options, bool is_reload) {
   return {};
 }
 
-Status RestartableNode::PrepareSnapshot(Predecessor& predecessor) {
+Status RestartableNode::PrepareSnapshot(Predecessor& predecessor, const Credentials& credentials,
+                                        std::span<const Address> controllers) {
   const std::string crash_state = previous_keepers_.TakeCrashState();
-  KeptSnapshot snapshot;
+  if (predecessor.snapshot.empty() && predecessor.inventory.empty()) return {};
   std::string record_checksums;
-  if (!predecessor.snapshot.empty()) {
-    ASSIGN_OR_RETURN(snapshot,
-                     kEnvelope.DecodeState<KeptSnapshot>(std::exchange(predecessor.snapshot, {})));
-  } else if (predecessor.inventory.empty()) {
-    return {};
-  } else {
-    ASSIGN_OR_RETURN(snapshot, DecodeKeptCrashState(crash_state, record_checksums));
+  Result<KeptSnapshot> snapshot =
+      predecessor.snapshot.empty()
+          ? DecodeKeptCrashState(crash_state, record_checksums)
+          : kEnvelope.DecodeState<KeptSnapshot>(std::exchange(predecessor.snapshot, {}));
+  const auto discard_snapshot = [](std::string_view cause) {
+    spdlog::warn("starting a new incarnation: {}", cause);
+    return Status();
+  };
+  if (!snapshot.IsOk()) return discard_snapshot(snapshot.GetStatus().GetMessage());
+  // A later incarnation has proved to the cluster that this one is dead. It has also discarded the
+  // snapshot, unless it could not find the keeper, as a process of release 0.2 cannot.
+  if (NamesOtherIncarnation(snapshot->options.state_file, *snapshot))
+    return discard_snapshot("another incarnation has run since the snapshot");
+  if (const Status change = ApplyChangedOptions(*snapshot, MakePathsAbsolute(options_));
+      !change.IsOk()) {
+    const Status status = std::ranges::any_of(predecessor.sources, HasRegions)
+                              ? ValidateRecordDiscard(*snapshot, credentials, controllers)
+                              : Status();
+    if (status.IsOk()) return discard_snapshot(change.GetMessage());
+    return MakeError(status.GetCode(),
+                     "{}. That needs a new incarnation, but {}. The memory is intact: start with "
+                     "the previous option, and change it on a few nodes at a time. To discard the "
+                     "memory instead, leave the node stopped for its --crash-retention",
+                     change.GetMessage(), status.GetMessage());
   }
-  RETURN_IF_ERROR(ValidateSnapshot(snapshot, options_));
-  snapshot_cause_ = snapshot.cause;
-  predecessor.snapshot = std::move(snapshot.node_snapshot);
+  snapshot_cause_ = snapshot->cause;
+  predecessor.snapshot = std::move(snapshot->node_snapshot);
   predecessor.record_checksums = std::move(record_checksums);
   return {};
 }

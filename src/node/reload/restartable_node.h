@@ -3,8 +3,10 @@
 
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 
+#include "net/auth/credentials.h"
 #include "node/node.h"
 #include "node/reload/memory_keeper.h"
 #include "node/reload/previous_keepers.h"
@@ -29,8 +31,9 @@ class RestartableNode {
   RestartableNode(Environment& environment, const Address& listen_address, ReloadedOptions options,
                   Duration retention);
 
-  // Builds the node from the memory of the previous processes. Call once.
-  Status CreateNode(NodeOptions options, bool is_reload);
+  // Builds the node from the memory of the previous processes. Call once. Fails, and leaves that
+  // memory intact, if changed options would discard records that the cluster needs.
+  Status CreateNode(NodeOptions options, const Credentials& credentials, bool is_reload);
   // Call immediately before the node's first callback, which must not run after a failure. If the
   // process ends before this call, the next one starts from the same snapshot, and never after it.
   Status StartServing();
@@ -52,7 +55,8 @@ class RestartableNode {
 
  private:
   // Replaces predecessor.snapshot with that of the node, or clears it if it is not valid here.
-  Status PrepareSnapshot(Predecessor& predecessor);
+  Status PrepareSnapshot(Predecessor& predecessor, const Credentials& credentials,
+                         std::span<const Address> controllers);
   void RenewKeptState();
   void MonitorKeeper();
 
