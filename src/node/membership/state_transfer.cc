@@ -104,7 +104,7 @@ void StateTransfer::HandlePage(Source& source, const Response<ReadStateRequest>&
     context_.environment.CountEvent("membership.transfer_outdated");
     return FinishTransfer();
   }
-  // That record would make every older dataset raise. Any S sources suffice, so this one counts as
+  // Such a record can make intact datasets raise. Any S sources suffice, so this one counts as
   // failed until all the others have been asked.
   const auto is_unused = [](const Source& other) { return !other.request_time; };
   if (std::ranges::any_of(page.records, IsIncompleteLossRecord) &&

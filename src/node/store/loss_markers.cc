@@ -197,6 +197,15 @@ void LossMarkers::MergeOldMarkers() {
   }
 }
 
+void LossMarkers::AddSummary(const LossMarkers& source, size_t max_count) {
+  std::vector<PrefixedMarker> markers;
+  markers.reserve(source.markers_.size());
+  for (const auto& entry : source.markers_) markers.emplace_back(entry);
+  std::map<std::string_view, Marker> merged;
+  MergeMarkers(markers, max_count, merged);
+  for (const auto& [prefix, marker] : merged) InsertMarker(prefix, marker);
+}
+
 Duration LossMarkers::FindKeyLossTime(GroupIndex group, std::string_view key) const {
   return FindEnclosingTimes(group, EncodeDirectory(key)).direct_time;
 }

@@ -48,7 +48,7 @@ struct GroupPage {
 // Of the tombstones in loss_records.cc. No floor reaches it, so release 0.2 never drops them.
 // MergeRecord does not store them.
 inline constexpr Version kLossRecordVersion{UINT32_MAX, 1, 0x4f1d'93b7'c25e'680a};
-// Whether `entry` is the tombstone that stands for the losses that have none of their own.
+// Whether `entry` is a tombstone that stands for losses that have none of their own.
 bool IsIncompleteLossRecord(const KeyedRecord& entry);
 
 struct VoterChecksums {
@@ -179,7 +179,7 @@ class ObjectStore {
   [[nodiscard]] bool AdoptInventory(ByteReader& reader, std::span<const RegionSource> sources);
   // Whether AdoptInventory has restored the group as it was before or after its last update.
   bool MatchesChecksums(const VoterChecksums& expected) const;
-  const std::shared_ptr<MemoryPool>& GetPool() { return pool_; }
+  const std::shared_ptr<MemoryPool>& GetPool() const { return pool_; }
 
   // The remaining methods serve eviction and maintenance.
 
