@@ -247,6 +247,11 @@ bool RecordQuorum::SelectRecord() {
   if (is_tied) return false;
   if (newest == nullptr || (record_ && !IsNewer(*newest->record, *record_))) return false;
   record_ = newest->record;
+  // A member that has read the commit late has started the time to live late.
+  for (const Peer& peer : peers_) {
+    if (peer.record && peer.record->time_to_live && peer.record->version == record_->version)
+      record_->time_to_live = std::min(record_->time_to_live, peer.record->time_to_live);
+  }
   record_configuration_ = newest->configuration;
   is_certified_ = false;
   write_back_.reset();

@@ -99,6 +99,15 @@ Status ObjectStore::MergeRecord(GroupIndex group, std::string_view key, const Re
   }
   GroupStore& state = groups_.GetOrCreateGroup(group);
   std::optional<Entry> previous = state.FindEntry(key);
+  if (previous && previous->header.version == record.version && record.time_to_live) {
+    // A copy expires late by as long as it was in transit, so the earliest expiry is the most
+    // exact.
+    constexpr Duration kExpiryTolerance = 100ms;
+    EntryHeader header = previous->header;
+    header.expiry = environment_.GetTime().time_since_epoch() + *record.time_to_live;
+    if (*header.expiry + kExpiryTolerance < previous->header.expiry)
+      std::ignore = state.ReplaceEntry(key, previous, header, previous->extension);
+  }
   if (previous && previous->header.version >= record.version) return {};
   if (!previous && record.version <= state.GetVersions().floor) {
     environment_.CountEvent("store.record_below_floor");
