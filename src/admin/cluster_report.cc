@@ -166,8 +166,13 @@ void AnalyzeGroups(const ClusterObservation& observation, ClusterReport& report)
       return HasQuorum(group, [&](IncarnationId id) { return id != excluded && can_vote(id); });
     };
     if (!has_quorum_without({})) ++report.unavailable_group_count;
+    // As in a new cluster, until the node's next heartbeat.
+    const auto is_joining = [&](const Slot& slot) {
+      return reachable.contains(slot.member.incarnation) && !can_vote(slot.member.incarnation);
+    };
     report.changing_group_count +=
-        group.next || std::ranges::any_of(group.chunk_sources, [&](const Member& source) {
+        group.next || std::ranges::any_of(group.current.slots, is_joining) ||
+        std::ranges::any_of(group.chunk_sources, [&](const Member& source) {
           return reachable.contains(source.incarnation);
         });
     for (const Member& voter : GetVoters(group)) {

@@ -47,6 +47,12 @@ TEST(ClusterReportTest, SilentMemberIsUnreachableBeforeTheControllerNotices) {
   EXPECT_FALSE(report.IsHealthy());
 }
 
+TEST(ClusterReportTest, ClusterIsNotHealthyUntilEveryMemberVotes) {
+  ClusterObservation observation = MakeHealthyObservation();
+  observation.statistics[6].groups.clear();
+  EXPECT_FALSE(BuildClusterReport(observation).IsHealthy());
+}
+
 TEST(ClusterReportTest, MemberOfAMinimalQuorumIsNotSafeToStop) {
   ClusterObservation observation = MakeHealthyObservation();
   SilenceFirstNodes(observation, 3);

@@ -182,9 +182,9 @@ Status CheckEvictions(const ClusterObservation& initial, const ClusterObservatio
   return pending_status;
 }
 
-Status ReloadInStages(AdminClient& client, const std::vector<std::string>& node_ids,
-                      const ReloadOptions& options,
-                      const std::function<Status(std::string_view line)>& print_progress) {
+Result<size_t> ReloadInStages(AdminClient& client, const std::vector<std::string>& node_ids,
+                              const ReloadOptions& options,
+                              const std::function<Status(std::string_view line)>& print_progress) {
   ASSIGN_OR_RETURN(const ClusterObservation observation, ObserveCluster(client));
   ASSIGN_OR_RETURN(std::vector<NodeInfo> remaining,
                    FindNodes(BuildClusterReport(observation), node_ids));
@@ -214,7 +214,7 @@ Status ReloadInStages(AdminClient& client, const std::vector<std::string>& node_
     return MakeError(status.GetCode(), "the reload stopped after {} of {} nodes: {}",
                      node_count - remaining.size(), node_count, status.GetMessage());
   }
-  return print_progress(fmt::format("Reloaded {} nodes.\n", node_count));
+  return node_count;
 }
 
 }  // namespace stripecache

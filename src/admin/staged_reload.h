@@ -24,8 +24,9 @@ Status CheckEvictions(const ClusterObservation& initial, const ClusterObservatio
 // Reloads the nodes with `node_ids`, or without any, all that are not dead. The first stage has one
 // node. A stage starts once all earlier ones are healthy and the redundancy is back at its initial
 // level. Stops at the first failure. Only an unknown id gives kInvalidArgument.
-Status ReloadInStages(AdminClient& client, const std::vector<std::string>& node_ids,
-                      const ReloadOptions& options,
-                      const std::function<Status(std::string_view line)>& print_progress);
+// Returns the number of nodes.
+Result<size_t> ReloadInStages(AdminClient& client, const std::vector<std::string>& node_ids,
+                              const ReloadOptions& options,
+                              const std::function<Status(std::string_view line)>& print_progress);
 
 }  // namespace stripecache

@@ -43,8 +43,10 @@ Status ReloadLocalNode(const ReloadArguments& arguments) {
 Status ReloadCluster(const ReloadArguments& arguments) {
   RETURN_IF_ERROR(RequireAddress(arguments.client_options));
   ASSIGN_OR_RETURN(AdminClient client, AdminClient::Create(arguments.client_options));
-  return ReloadInStages(client, arguments.node_ids, arguments.reload_options,
-                        [](std::string_view line) { return WriteStandardOutput(line); });
+  ASSIGN_OR_RETURN(const size_t node_count,
+                   ReloadInStages(client, arguments.node_ids, arguments.reload_options,
+                                  [](std::string_view line) { return WriteStandardOutput(line); }));
+  return WriteConfirmation(fmt::format("Reloaded {} nodes.\n", node_count));
 }
 
 }  // namespace

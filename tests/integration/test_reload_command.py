@@ -72,6 +72,20 @@ def cluster(tmp_path, start_daemon, reserve_address):
     return ReloadableCluster(tmp_path, start_daemon, reserve_address)
 
 
+def test_complete_reload_that_cannot_print_its_last_line_has_exit_code_4(cluster, tmp_path):
+    gate_path = tmp_path / "gate"
+    cluster.install_script(f'until [ -e {gate_path} ]; do sleep 0.05; done\nexec {EXECUTABLE} "$@"')
+    arguments = ["reload", "node-0", "--observation-time=0s", *cluster.list_client_options()]
+    with subprocess.Popen(
+        [EXECUTABLE, *arguments], stdout=subprocess.PIPE, restore_signals=False
+    ) as command:
+        assert b"reloading node-0" in command.stdout.readline()
+        command.stdout.close()
+        gate_path.touch()
+    assert command.returncode == 4
+    assert cluster.count_reloads()[0] == 1
+
+
 def test_one_node_reloads_first_and_then_each_rack_even_without_a_controller(cluster):
     cluster.controller.kill()
     cluster.address = re.search(
