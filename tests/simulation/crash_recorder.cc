@@ -41,7 +41,6 @@ class CrashRecorder {
     const UndoLog& undo_log = pool_.GetUndoLog();
     torn_bytes_.clear();
     for (const ByteSpan range : undo_log.GetActiveRanges()) AppendBytes(torn_bytes_, range);
-    undo_log.UndoUpdate();
 
     const size_t start = states_.size();
     AppendSection([&](const InventoryWriter& writer) { node_.WriteInventory(writer); });

@@ -114,7 +114,6 @@ class KeeperServer {
   explicit KeeperServer(const KeptState& state) : state_(state), pool_(*state.pool) {
     const Node* node = state.node;
     if (node == nullptr) return;
-    pool_.GetUndoLog().UndoUpdate();
     inventory_ = CreateSection([&](const auto& writer) { node->WriteInventory(writer); });
     snapshot_ = CreateSection([&](const InventoryWriter& writer) {
       const std::string* snapshot = state.snapshot;

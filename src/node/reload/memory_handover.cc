@@ -20,6 +20,7 @@ bool HasIntactRecords(const ObjectStore& store, std::string_view record_checksum
 
 void MemoryHandover::WriteInventory(const InventoryWriter& writer, ClusterId cluster_id,
                                     const ObjectStore& store) {
+  store.GetPool()->GetUndoLog().UndoUpdate();
   writer.WriteValues(kHandoverFormat, cluster_id);
   store.WriteInventory(writer);
 }

@@ -13,6 +13,7 @@ namespace stripecache {
 // background.
 class MemoryHandover {
  public:
+  // First undoes the update that a crash has interrupted, if any.
   static void WriteInventory(const InventoryWriter& writer, ClusterId cluster_id,
                              const ObjectStore& store);
   // The result has no regions if `inventory` is invalid.
