@@ -20,5 +20,10 @@ If the declared nodes restart without their memory, their state files are witnes
 a second time. Each side of the partition then misses the other's sets. Waiting for the silent nodes would break the promise that a rebooted cluster
 serves while three members of each group stay away, which gives the controller the same inputs.
 
+Nodes that completed a drain after SIGTERM are such a case, if they restart and become the new members (`StoreFromBeforeTheRestartOfDrainedNodesCausesNoStaleRead`). Counting them was
+the first version, and blocked every restart of a cluster from which 7 nodes had been retired.
+
+The threshold cannot be higher than 2m+1 either, although a tester found that with m = 1 three absent nodes then block a restart. If all the others are declared dead, those three get the reset.
+
 **Tests.** `ResetOnDeclarationsOutlastsAnImmediateCrashOfTheController`, `OldStoreConfirmsNoNodeWhileEnoughForAResetAreSilent`, `spec/resumption.pml`, and
 the mutations `reset-before-save` and `confirm-despite-silent-nodes`. `ResumptionKnownIssueTest.StoreFromBefore*` shows the open cases.

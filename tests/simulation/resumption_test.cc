@@ -432,6 +432,30 @@ TEST_F(ResumptionKnownIssueTest, StoreFromBeforeTheNewMembersExistedCausesNoStal
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_stale), "is_stale");
 }
 
+// The controller has the same inputs as in NodesThatDrainedAfterSigtermDelayNoConfirmation.
+TEST_F(ResumptionKnownIssueTest, StoreFromBeforeTheRestartOfDrainedNodesCausesNoStaleRead) {
+  StartCluster(7, 1);
+  while (cluster->GetNodes().size() < 14) cluster->AddNode();
+  ExpectConvergence();
+  DeclareDeadRequest request;
+  for (size_t index = 7; index < 14; ++index) {
+    bool is_drained = false;
+    GetNode(index).node->GetMembership().StartDrain(
+        [&](const Status& status) { is_drained = status.IsOk(); }, 5min);
+    ASSERT_TRUE(WaitUntil([&] { return is_drained; }, 5min));
+    GetNode(index).Crash();
+    request.node_ids.push_back(GetNode(index - 7).id);
+  }
+  GetNetwork().RunFor(30s);
+  const std::string old_state = cluster->GetStoredState();
+  CrashNodes(7);
+  for (size_t index = 7; index < 14; ++index) cluster->RestartNode(GetNode(index));
+  GetNetwork().RunFor(5s);
+  CallController(request);
+  const bool is_stale = HasStaleReadAfterReset(old_state);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_stale), "is_stale");
+}
+
 // See journal/bug-resumption-after-declaration.md.
 TEST_F(ResumptionKnownIssueTest, NodesServeAfterALongOutageWithoutAController) {
   StartCluster(7, 1);
