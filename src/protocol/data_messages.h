@@ -172,8 +172,10 @@ struct ReserveReply {
   Version previous_clock;
   // Whether the request's lease_id is held here, with no other write to the key since its grant.
   bool is_lease_valid = false;
+  // Whether the member has applied precedes_commit, which releases before 0.3.1 ignore.
+  bool has_pending_commit = false;
 
-  STRIPECACHE_FIELDS(previous_clock, is_lease_valid)
+  STRIPECACHE_FIELDS(previous_clock, is_lease_valid, kAppended, has_pending_commit)
 };
 
 // Raises the member's clock to at least `version`. Fails with kOverloaded.

@@ -9,11 +9,14 @@ import signal
 import struct
 import subprocess
 import sys
+import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 import wire_client as wire
+from frame_proxy import run_frame_proxy
 from supervised_cluster import (
     SupervisedCluster,
     assert_crashes_keep_every_chunk,
@@ -336,6 +339,41 @@ def test_prefix_delete_supersedes_a_confirmed_reservation(
     assert client.stat("day/report") is None
 
 
+@pytest.mark.parametrize("prefix", ["day/", "day/report", "other/"])
+def test_prefix_delete_supersedes_a_committing_result_on_released_nodes(
+    prefix, start_daemon, reserve_address, exit_stack
+):
+    address = reserve_address()
+    start_daemon(
+        "controller", f"--listen={address}", "--initial-nodes=3", "--parity=1", "--groups=16"
+    )
+    delayed_commits = []
+    may_commit = threading.Event()
+
+    def delay_commit(message_type, body):
+        is_commit = message_type == wire.COMMIT and wire.encode_string(b"day/report") in body
+        if is_commit and len(delayed_commits) < 3:
+            delayed_commits.append(body)
+            may_commit.wait(120)
+
+    for _ in range(3):
+        node_address, proxy_address = reserve_address(), reserve_address()
+        exit_stack.enter_context(run_frame_proxy(proxy_address, node_address, delay_commit))
+        options = f"--listen={node_address}", f"--advertise={proxy_address}", "--memory=256MB"
+        start_daemon("node", f"--controllers={address}", *options, executable=RELEASED_EXECUTABLE)
+    run_stripecache("status", "--wait", f"--address={address}")
+    client = stripecache.Client(address, timeout=30)
+    with ThreadPoolExecutor() as executor:
+        result = executor.submit(client.get_or_compute, "day/report", lambda: b"result")
+        wait_until(lambda: len(delayed_commits) == 3, "the writer has sent its commits")
+        # The clients of one process share their connections.
+        run_stripecache("delete", "--prefix", prefix, f"--address={address}", "--timeout=120s")
+        may_commit.set()
+        assert result.result() == b"result"
+    assert list(client.list_keys()) == (["day/report"] if prefix == "other/" else [])
+    assert {key for key, _ in fetch_listing(client, "day/").deletes} <= {"day/report"}
+
+
 def reload_each_node(cluster, executable):
     cluster.install_program(executable)
     for node in cluster.nodes:
@@ -408,8 +446,7 @@ def test_unnamed_losses_outlast_crashes_after_a_rollback(request, directory_coun
     unnamed_keys = set(keys) - {file["name"] for file in fetch_listing(client, "dataset-").files}
     directories = {key[: key.index("/") + 1] for key in unnamed_keys}
     assert directories
-    if directory_count == 1:
-        assert fetch_listing(client, "intact/").direct_loss_time == 0
+    assert fetch_listing(client, "intact/").direct_loss_time == 0
     assert all(fetch_listing(client, directory).direct_loss_time > 0 for directory in directories)
 
 
@@ -422,7 +459,6 @@ def test_new_member_among_rolled_back_nodes_reports_no_loss_in_an_intact_directo
     cluster.install_program(EXECUTABLE)
     crash_each_node(cluster, 3)
     loss_times = {fetch_listing(client, "intact/").direct_loss_time for _ in range(5)}
-    expect_known_issue(request, "too few sources have the table, so kIncomplete applies")
     assert loss_times == {0}
 
 

@@ -446,6 +446,18 @@ MUTATIONS = [
         "std::ranges::any_of(page.records, IsIncompleteLossRecord)",
         "false",
     ),
+    Mutation(
+        "result-without-commit-marker",
+        "src/client/write/commit_marker.cc",
+        "!reply.is_lease_valid || reply.has_pending_commit",
+        "true",
+    ),
+    Mutation(
+        "inventory-without-undo",
+        "src/node/reload/memory_handover.cc",
+        "store.GetPool()->GetUndoLog().UndoUpdate();",
+        "",
+    ),
     Mutation("update-without-undo", "src/storage/undo_log.h", "SetActive(true);", ""),
     Mutation(
         "narrow-stripe-without-pending-commit",

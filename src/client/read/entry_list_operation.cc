@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "client/runtime/call_runner.h"
+#include "client/write/commit_marker.h"
 #include "placement/configuration.h"
 
 namespace stripecache {
@@ -151,7 +152,14 @@ std::optional<std::string> EntryListOperation::MergePage(const std::vector<ListR
   for (const auto& [key, reports] : reports_by_key) {
     if (last_key && key > *last_key) break;
     std::optional<ListEntry> entry = ResolveEntry(reports, replies);
-    if (!entry && options_.invalidates_leases && IsPartialTombstone(reports, replies))
+    if (const auto marked_key = ParseCommitMarker(key); marked_key && !entry) {
+      if (options_.invalidates_leases && marked_key->starts_with(options_.prefix))
+        listing_.entries.push_back({.key = std::string(*marked_key), .kind = RecordKind::kDeleted});
+      continue;
+    }
+    // The commit marker of `last_key` may be gone before the next page.
+    if (!entry && options_.invalidates_leases &&
+        (IsPartialTombstone(reports, replies) || key == last_key))
       entry = {.key = std::string(key), .kind = RecordKind::kDeleted};
     if (entry && (entry->kind == RecordKind::kValue || options_.scope != ListScope::kKeys)) {
       listing_.entries.push_back(*std::move(entry));
@@ -179,7 +187,11 @@ void EntryListOperation::MergeUnnamedLosses(GroupIndex group,
 }
 
 void EntryListOperation::FinishListing() {
-  std::ranges::sort(listing_.entries, {}, &ListEntry::key);
+  // The entry of a key precedes those from its commit markers.
+  std::vector<ListEntry>& entries = listing_.entries;
+  std::stable_sort(entries.begin(), entries.end(),
+                   [](const auto& left, const auto& right) { return left.key < right.key; });
+  entries.erase(std::ranges::unique(entries, {}, &ListEntry::key).begin(), entries.end());
   Finish(std::move(listing_));
 }
 

@@ -52,20 +52,24 @@ class QuorumCall {
  public:
   using Replies = std::vector<typename Request::Reply>;
   using VoteFunction = std::function<Vote(const Response<Request>&)>;
+  // Replaces the single call to a voter by several steps, which the Handle owns.
+  using CallFunction = std::function<void(Handle&, const Address&, const Request&,
+                                          const std::function<void(Response<Request>)>&)>;
 
   // `on_done` receives the accepted replies, or the status of the deciding rejection (kConflict if
   // that was a success reply). It may destroy the call, and does not run once `owner` is done.
   // With `fixed_configuration`, the call stays in that epoch, and a newer one is kStaleEpoch.
   QuorumCall(OperationBase& owner, GroupIndex group, Request request,
              std::function<void(Result<Replies>)> on_done, VoteFunction get_vote = GetDefaultVote,
-             ConfigurationPointer fixed_configuration = nullptr)
+             ConfigurationPointer fixed_configuration = nullptr, CallFunction start_call = nullptr)
       : owner_(owner),
         context_(owner.GetContext()),
         group_(group),
         request_(std::move(request)),
         on_done_(std::move(on_done)),
         get_vote_(std::move(get_vote)),
-        fixed_configuration_(std::move(fixed_configuration)) {
+        fixed_configuration_(std::move(fixed_configuration)),
+        start_call_(std::move(start_call)) {
     SendRequests();
   }
   QuorumCall(const QuorumCall&) = delete;
@@ -111,9 +115,14 @@ class QuorumCall {
       voter.vote.reset();
       voter.request_time = context_.environment.GetTime();
       request_.header = owner_.MakeHeader(*configuration_, voter.member);
-      voter.call = StartCall(
-          context_.environment, voter.member.address, request_,
-          [this, &voter](Response<Request> response) { HandleResponse(voter, response); });
+      const auto on_response = [this, &voter](Response<Request> response) {
+        HandleResponse(voter, response);
+      };
+      if (start_call_) {
+        start_call_(voter.call, voter.member.address, request_, on_response);
+      } else {
+        voter.call = StartCall(context_.environment, voter.member.address, request_, on_response);
+      }
     }
     is_retry_scheduled_ = false;
     timer_ = context_.environment.StartTimer(kRefreshInterval, [this] { SendRequests(); });
@@ -158,6 +167,7 @@ class QuorumCall {
   std::function<void(Result<Replies>)> on_done_;
   const VoteFunction get_vote_;
   const ConfigurationPointer fixed_configuration_;
+  const CallFunction start_call_;
   std::function<Status(const GroupConfiguration&)> check_configuration_;
   ConfigurationPointer configuration_;
   std::vector<Voter> voters_;

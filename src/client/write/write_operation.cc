@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "client/recompute_cost.h"
+#include "client/write/commit_marker.h"
 #include "placement/configuration.h"
 
 namespace stripecache {
@@ -154,6 +155,11 @@ void WriteOperation::ReserveVersion(bool is_second_round) {
 
 void WriteOperation::SendReservation(
     ReserveRequest request, std::function<void(const std::vector<ReserveReply>&)> on_accepted) {
+  QuorumCall<ReserveRequest>::CallFunction start_call;
+  if (request.precedes_commit && request.lease_id != 0) {
+    start_call =
+        std::bind_front(ConfirmLeasedReservation, std::ref(environment_), parameters_.group_count);
+  }
   reservation_.emplace(
       *this, group_, std::move(request),
       [this, on_accepted = std::move(on_accepted)](const auto& replies) {
@@ -169,7 +175,8 @@ void WriteOperation::SendReservation(
         return response.status.IsOk() && write_.lease_id != 0 && !response.reply.is_lease_valid
                    ? Vote::kReject
                    : GetDefaultVote(response);
-      });
+      },
+      /*fixed_configuration=*/nullptr, std::move(start_call));
 }
 
 void WriteOperation::HandleReservation(const std::vector<ReserveReply>& replies,

@@ -275,7 +275,9 @@ Result<ReserveReply> DataService::HandleReserve(const ReserveRequest& request) {
       RETURN_IF_ERROR(leases_.AddPendingCommit(group, {request.key, request.version}));
     uploads_.ExpectCommit(group, request.version, context_.options.maintenance.fence_delay);
   }
-  return ReserveReply{previous_clock, leases_.HandleReserve(request)};
+  const bool is_lease_valid = leases_.HandleReserve(request);
+  return ReserveReply{previous_clock, is_lease_valid,
+                      request.precedes_commit && (is_lease_valid || request.lease_id == 0)};
 }
 
 Result<CommitReply> DataService::HandleCommit(const CommitRequest& request) {
