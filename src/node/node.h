@@ -40,7 +40,7 @@ class Node {
   std::string EncodeSnapshot() const;
   // The next four neither allocate nor lock either. WriteCrashState requires HasCrashState, which
   // is false without a map. DecodeCrashState turns the output into a snapshot. After a crash, these
-  // and WriteInventory require UndoLog::UndoUpdate on the log of the store's pool.
+  // must follow WriteInventory, which undoes an interrupted update.
   bool HasCrashState() const;
   void WriteCrashState(const CrashStateWriter& writer) const;
   // Requires HasCrashState. Verifies the checksums for a successor that does not.

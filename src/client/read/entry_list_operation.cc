@@ -191,7 +191,10 @@ void EntryListOperation::FinishListing() {
   std::vector<ListEntry>& entries = listing_.entries;
   std::stable_sort(entries.begin(), entries.end(),
                    [](const auto& left, const auto& right) { return left.key < right.key; });
-  entries.erase(std::ranges::unique(entries, {}, &ListEntry::key).begin(), entries.end());
+  const auto has_same_key = [](const auto& left, const auto& right) {
+    return left.key == right.key;
+  };
+  entries.erase(std::unique(entries.begin(), entries.end(), has_same_key), entries.end());
   Finish(std::move(listing_));
 }
 
