@@ -1,9 +1,11 @@
 #include "node/maintenance/group_survey.h"
 
 #include <algorithm>
+#include <bitset>
 
 #include "node/maintenance/repair_queue.h"
 #include "node/node_options.h"
+#include "protocol/data_messages.h"
 
 namespace stripecache {
 namespace {
@@ -101,7 +103,40 @@ void GroupSurvey::RequestPage(const std::string& start_after) {
     calls_.AddCall(node.member, InventoryRequest{{}, range_, options_.keys},
                    [this, index](const InventoryReply& reply) { AddInventory(index, reply); });
   }
+  calls_.WaitForReplies(
+      [this](bool) { options_.may_lack_records ? RemoveSupersededRows() : EvaluatePage(); });
+}
+
+void GroupSurvey::RemoveSupersededRows() {
+  scan_.VisitRange(range_, [&](const EntryView& entry) {
+    const auto row = rows_.find(entry.stripe.id);
+    if (entry.kind != RecordKind::kValue || row == rows_.end()) return;
+    const Member* member = FindMemberWithoutChunk(entry, row->second);
+    if (member == nullptr) return;
+    calls_.AddCall(*member, ReadRequest{.key = std::string(entry.key)},
+                   [this, id = entry.stripe.id, version = entry.version](const ReadReply& reply) {
+                     if (!reply.record || reply.record->version <= version) return;
+                     rows_.erase(id);
+                     has_superseded_record_ = true;
+                   });
+  });
   calls_.WaitForReplies([this](bool) { EvaluatePage(); });
+}
+
+const Member* GroupSurvey::FindMemberWithoutChunk(const EntryView& entry, size_t row) const {
+  std::bitset<kMaxChunkCount> indexes;
+  const Member* member = nullptr;
+  for (const size_t node_index : GetPermutedNodes(entry.key)) {
+    const int index = held_indexes_[row * result_.nodes.size() + node_index];
+    const SurveyedNode& node = result_.nodes[node_index];
+    if (index < entry.stripe.GetChunkCount()) {
+      indexes.set(index);
+    } else if (member == nullptr && node.is_reachable && node.state == HolderState::kVoter &&
+               node.member != context_.self) {
+      member = &node.member;
+    }
+  }
+  return indexes.count() < entry.stripe.data_chunk_count ? member : nullptr;
 }
 
 void GroupSurvey::AddInventory(size_t node_index, const InventoryReply& reply) {
@@ -140,7 +175,7 @@ void GroupSurvey::EvaluatePage() {
   for (SurveyedNode& node : result_.nodes) {
     node.is_needed |= !has_reply;
   }
-  result_.summary.unsurveyed_group_count = has_reply ? 0 : 1;
+  result_.summary.unsurveyed_group_count = has_reply && !has_superseded_record_ ? 0 : 1;
   std::exchange(on_done_, nullptr)(std::move(result_));
 }
 

@@ -73,6 +73,9 @@ class GroupSurvey {
     // If set, every other stripe is known to have all its chunks in position. Sorted.
     std::optional<std::vector<std::string>> keys;
     RelayMap relays;
+    // Set if no checkpoint precedes the survey. The group then counts as unsurveyed if a stripe
+    // seems unreadable, and a member has a newer record of its key.
+    bool may_lack_records = false;
   };
 
   // `nodes` follows GetChunkHolders of the group's configuration. `on_done` may destroy this
@@ -86,6 +89,9 @@ class GroupSurvey {
 
   void RequestPage(const std::string& start_after);
   void AddInventory(size_t node_index, const InventoryReply& reply);
+  void RemoveSupersededRows();
+  // Returns a member without its chunk of the stripe, or null if k chunks are reachable.
+  const Member* FindMemberWithoutChunk(const EntryView& entry, size_t row) const;
   void EvaluatePage();
   // Returns whether a record of the current page names `chunk`, and no voter has reported it.
   bool IsChunkNeeded(ChunkId chunk) const;
@@ -103,6 +109,7 @@ class GroupSurvey {
   SurveyResult result_;
   Duration move_cost_with_room_{0};  // The part of result_.move_cost that fits into free memory.
   Handle completion_timer_;
+  bool has_superseded_record_ = false;
 
   // The current page: one row for each stripe that was committed before the inventories were
   // requested, with one column for each node.

@@ -99,7 +99,8 @@ void RedundancyReporter::StartSurvey(QueryIterator query, const GroupReachabilit
   query->surveys.try_emplace(
       group, context_, group, std::move(nodes),
       GroupSurvey::Options{.call_timeout = context_.options.maintenance.status_timeout * 3 / 4,
-                           .relays = get_relays_(group)},
+                           .relays = get_relays_(group),
+                           .may_lack_records = true},
       [this, query, group, expected_reply_count,
        epoch = configuration.epoch](const SurveyResult& result) {
         // A node that has left the group has discarded the records that it was surveying.

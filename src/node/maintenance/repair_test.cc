@@ -388,5 +388,28 @@ TEST_F(RepairTest, IgnoresInvalidTasksAndDuplicatesOfOlderEpoch) {
   EXPECT_EQ(network.GetCounter("repair.read_bytes"), 0);
 }
 
+TEST_F(RepairTest, MemberThatMissedAnOverwriteReportsNoUnreadableObject) {
+  StartNodes();
+  network.SetMessageFilter([](const SentMessage& message) {
+    return MessageFault{.is_dropped = message.IsRequest<CollectRequest>()};
+  });
+  const auto query_redundancy = [&] {
+    return client
+        .CallAndWait(GetMember(0).address, GetRedundancyRequest{{{0, configuration.epoch}}})
+        .reply;
+  };
+  StoreRecord("key", ReserveObject("key").record);
+  EXPECT_EQ(query_redundancy().min_redundancy, -4);
+
+  const TestObject object = UploadObject("key");
+  StoreRecord("key", object.record, /*first_node=*/1);
+  const RedundancySummary summary = query_redundancy();
+  EXPECT_EQ(summary.min_redundancy, std::nullopt);
+  EXPECT_EQ(summary.unsurveyed_group_count, 1);
+
+  StoreRecord("key", object.record);
+  EXPECT_EQ(query_redundancy().min_redundancy, 3);
+}
+
 }  // namespace
 }  // namespace stripecache
