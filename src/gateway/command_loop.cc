@@ -83,7 +83,7 @@ void ServeConnection(GatewayContext& gateway, int socket, uint64_t connection_id
   };
   memory.SetWaitCallback(release_resources);
   stream.SetWaitCallback(release_resources);
-  while (!session.is_closing && !stream.HasOutputFailed()) {
+  while (!session.is_closing && !stream.HasOutputFailed() && !gateway.is_stopping) {
     if (token.FindRole()) stream.SetDeadline(TimePoint::max());
     const Result<RespRequest> request = requests.TakeRequest();
     if (request.GetCode() == StatusCode::kCorrupt) {

@@ -149,7 +149,8 @@ Status CommandWriter::ConfirmClient(size_t probe_size) {
   stream_.ReadAheadForFin(is_client_local_);
   if (!is_client_local_) {
     const size_t offset = std::exchange(probe_offset_, probe_offset_ + probe_size);
-    return stream_.ProbePeer(std::string_view(success_reply_).substr(offset, probe_size));
+    return stream_.ProbePeer(std::string_view(success_reply_).substr(offset, probe_size),
+                             gateway_.is_stopping);
   }
   if (gateway_.local_sockets.IsPeerEstablished(stream_.GetSocket()))
     return stream_.CheckInputIsOpen();

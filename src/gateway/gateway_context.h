@@ -89,6 +89,7 @@ struct GatewayContext {
   PipelineSlots pipeline_slots;
   LocalSocketTable local_sockets;
   GatewayCounters counters;
+  std::atomic<bool> is_stopping = false;
 };
 
 }  // namespace stripecache

@@ -17,12 +17,25 @@ using Clock = std::chrono::steady_clock;
 
 constexpr Duration kMaintenanceInterval = 1s;
 constexpr Duration kAcceptRetryDelay = 100ms;
+constexpr Duration kStopTimeout = 10s;
+constexpr Duration kStopCheckInterval = 5ms;
 
 class ConnectionThreads {
  public:
   explicit ConnectionThreads(GatewayContext& gateway) : gateway_(gateway) {}
+  // First completes each write whose reply has begun. See SocketStream::ProbePeer.
   ~ConnectionThreads() {
-    for (const Connection& connection : connections_) shutdown(connection.socket.Get(), SHUT_RDWR);
+    gateway_.is_stopping = true;
+    for (auto next = connections_.begin(); next != connections_.end();) {
+      const auto connection = next++;
+      if (!IsResetOnClose(connection->socket.Get())) CloseConnection(connection);
+    }
+    const TimePoint deadline = Clock::now() + kStopTimeout;
+    while (!connections_.empty()) {
+      while (!connections_.front().is_finished && Clock::now() < deadline)
+        std::this_thread::sleep_for(kStopCheckInterval);
+      CloseConnection(connections_.begin());
+    }
   }
 
   void AddConnection(FileDescriptor socket) {
@@ -89,7 +102,9 @@ class ConnectionThreads {
 
   // Does not wait for the thread, which may be in a call to the cluster.
   void CloseConnection(std::list<Connection>::iterator connection) {
-    shutdown(connection->socket.Get(), SHUT_RDWR);
+    const int socket = connection->socket.Get();
+    if (IsResetOnClose(socket)) ResetConnection(socket);
+    shutdown(socket, SHUT_RDWR);
     closed_connections_.splice(closed_connections_.end(), connections_, connection);
   }
 

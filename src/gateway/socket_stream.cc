@@ -12,6 +12,7 @@
 #include <cerrno>
 #include <cstring>
 
+#include "net/connection/socket.h"
 #include "net/connection/zero_copy.h"
 
 namespace stripecache {
@@ -178,8 +179,16 @@ void SocketStream::WaitForSendWindow(size_t size_bytes) {
   WaitForOutput(has_room, POLLRDHUP, kSendCallbackDelay, [] { return false; });
 }
 
-Status SocketStream::ProbePeer(std::string_view reply_bytes) {
+Status SocketStream::ProbePeer(std::string_view reply_bytes, const std::atomic<bool>& is_stopping) {
   RETURN_IF_ERROR(CheckInputIsOpen());
+  if (early_reply_bytes_.empty()) {
+    // In this order, because the server sets is_stopping before it reads the socket's option.
+    ResetOnClose(socket_);
+    if (is_stopping) {
+      ResetOnClose(socket_, /*is_enabled=*/false);
+      return {StatusCode::kUnavailable, "the gateway is stopping"};
+    }
+  }
   early_reply_bytes_ += reply_bytes;
   for (const char& byte : reply_bytes)
     SendBytes({&byte, 1}, /*is_by_reference=*/false, [] { return false; });
@@ -200,6 +209,7 @@ void SocketStream::WriteBytes(std::string_view bytes) {
     output_status_ = {StatusCode::kUnavailable, "the write failed after the start of its reply"};
     return;
   }
+  if (!early_reply_bytes_.empty()) ResetOnClose(socket_, /*is_enabled=*/false);
   bytes.remove_prefix(std::exchange(early_reply_bytes_, {}).size());
   if (output_.size() + bytes.size() <= kMaxBufferedOutputBytes) {
     output_ += bytes;
@@ -247,6 +257,7 @@ void SocketStream::ReplaceReferencedPage() {
 }
 
 void SocketStream::FinishOutput() {
+  if (!early_reply_bytes_.empty()) return ResetConnection(socket_);
   SendBytes({}, /*is_by_reference=*/false, [] { return false; });
   shutdown(socket_, SHUT_WR);
   deadline_ = std::min(deadline_, Clock::now() + kLingerTimeout);
@@ -339,8 +350,7 @@ bool SocketStream::WaitForOutput(std::function<bool()> is_ready, int events,
     if (Clock::now() >= std::min(stall_deadline, deadline_)) {
       output_status_ = MakeTimeoutError();
       // Makes the close a reset. A FIN would stay behind the output that the peer does not read.
-      const linger option{.l_onoff = 1, .l_linger = 0};
-      setsockopt(socket_, SOL_SOCKET, SO_LINGER, &option, sizeof(option));
+      ResetOnClose(socket_);
     }
   }
   return false;

@@ -4,6 +4,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <array>
+#include <atomic>
 #include <functional>
 #include <optional>
 #include <string>
@@ -66,8 +67,9 @@ class SocketStream final : public ByteSource {
   // Sends the next bytes of the next reply early, each in its own segment, and waits for the
   // acknowledgement of the first. A closed socket answers with RST instead. The output fails if a
   // different reply follows. The acknowledgement follows the input that was in transit, so the
-  // latest ReadAheadForFin then continues.
-  Status ProbePeer(std::string_view reply_bytes);
+  // latest ReadAheadForFin then continues. Begins no reply if `is_stopping`. The socket has
+  // ResetOnClose until the rest is written, because a line that ends with a FIN may seem complete.
+  Status ProbePeer(std::string_view reply_bytes, const std::atomic<bool>& is_stopping);
   // Flushes and ends the output. Then briefly discards input, because closing a socket with unread
   // input resets the connection, and the peer may lose the last reply.
   void FinishOutput();

@@ -121,7 +121,7 @@ TEST_F(RemoteReadAheadTest, WaitsAfterANewlineInsideARequest) {
 TEST_F(RemoteReadAheadTest, WaitsAfterInputThatArrivedDuringTheProbe) {
   stream_->ReadAheadForFin(/*is_peer_local=*/false);
   DeliverInput("GET k");
-  ASSERT_TRUE(stream_->ProbePeer("+O").IsOk());
+  ASSERT_TRUE(stream_->ProbePeer("+O", /*is_stopping=*/false).IsOk());
   EXPECT_GE(GetElapsedTime(), 200ms);
 }
 
@@ -129,7 +129,7 @@ TEST_F(RemoteReadAheadTest, WaitsAfterAWholeRequestIfTheInputHasPausedInsideOne)
   DeliverInput("GET k");
   stream_->ReadAheadForFin(/*is_peer_local=*/false);
   DeliverInput("ey\r\n");
-  ASSERT_TRUE(stream_->ProbePeer("+O").IsOk());
+  ASSERT_TRUE(stream_->ProbePeer("+O", /*is_stopping=*/false).IsOk());
   EXPECT_GE(GetElapsedTime(), 2 * 200ms);
 }
 

@@ -159,9 +159,16 @@ int GetUnreadBytes(int socket) {
   return size_bytes;
 }
 
-void ResetOnClose(int socket) {
-  const linger option{.l_onoff = 1, .l_linger = 0};
+void ResetOnClose(int socket, bool is_enabled) {
+  const linger option{.l_onoff = is_enabled ? 1 : 0, .l_linger = 0};
   setsockopt(socket, SOL_SOCKET, SO_LINGER, &option, sizeof option);
+}
+
+bool IsResetOnClose(int socket) {
+  linger option{};
+  socklen_t size = sizeof option;
+  getsockopt(socket, SOL_SOCKET, SO_LINGER, &option, &size);
+  return option.l_onoff != 0;
 }
 
 void ResetConnection(int socket) {

@@ -41,8 +41,9 @@ void SetDeliveryTimeout(int socket, Duration timeout);
 // Returns whether the peer's kernel has yet to acknowledge a sent packet, which may be the SYN.
 bool HasUnacknowledgedPackets(int socket);
 
-// Makes close() discard unsent bytes and reset the connection.
-void ResetOnClose(int socket);
+// Makes close() discard unsent bytes and reset the connection. So does the process's end.
+void ResetOnClose(int socket, bool is_enabled = true);
+bool IsResetOnClose(int socket);
 
 // Discards the unsent bytes at once and resets the connection. The descriptor stays open.
 void ResetConnection(int socket);
