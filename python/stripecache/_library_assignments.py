@@ -31,12 +31,13 @@ from stripecache._library_patches import (
     is_user_module,
 )
 from stripecache._packages import identify_module, identify_namespace, user_packages
-from stripecache._program_code import compile_source, list_cells, load_module_code, walk_code
+from stripecache._program_code import compile_cell, list_cells, load_module_code, walk_code
 from stripecache._reference_hash import DICT_TYPES, INSERTION_METHODS
 
 OMITTED_PACKAGES = OMITTED_MODULES | {"logging", "warnings"}
 CONTAINER_TYPES = list, set, collections.OrderedDict, *DICT_TYPES
 UPDATE_METHODS = INSERTION_METHODS | {"clear", "discard", "pop", "remove", "setdefault"}
+VARIABLE_STORES = "STORE_DEREF", "STORE_FAST", "STORE_GLOBAL", "STORE_NAME"
 SCANNED_NAMES = UPDATE_METHODS | {"setattr"}
 SCANNED_OPCODES = frozenset(
     dis.opmap[x] for x in ("DELETE_SUBSCR", "IMPORT_NAME", "STORE_ATTR", "STORE_SUBSCR")
@@ -69,14 +70,35 @@ def is_item_update(instructions: list[dis.Instruction], index: int) -> bool:
     return False
 
 
-def find_targets(code: CodeType, instructions: list[dis.Instruction]) -> Iterator[Target]:
-    """Each path starts with a variable."""
+def list_loaded_paths(
+    instructions: list[dis.Instruction],
+) -> Iterator[tuple[tuple[str, ...], int, int]]:
+    """Yields each dotted name, and the indexes after its variable and after its attributes."""
     for start, load in enumerate(instructions, 1):
         is_local = load.opcode in LOCAL_OPCODES and "LOAD" in load.opname
         if not is_local and load.opname not in GLOBAL_LOADS:
             continue
         end = skip_attributes(instructions, start)
-        path = get_variables(load)[-1], *(x.argval for x in instructions[start:end])
+        yield (get_variables(load)[-1], *(x.argval for x in instructions[start:end])), start, end
+
+
+def resolve_aliases(
+    instructions: list[dis.Instruction],
+) -> Iterator[tuple[tuple[str, ...], int, int]]:
+    """Like list_loaded_paths. After `table = module.table`, a load of `table` yields both."""
+    aliases: dict[str, tuple[str, ...]] = {}
+    for path, start, end in list_loaded_paths(instructions):
+        yield path, start, end
+        if path[0] in aliases:
+            path = aliases[path[0]] + path[1:]
+            yield path, start, end
+        if instructions[end].opname.startswith(VARIABLE_STORES):
+            aliases[get_variables(instructions[end])[0]] = path
+
+
+def find_targets(code: CodeType, instructions: list[dis.Instruction]) -> Iterator[Target]:
+    """Each path starts with a variable."""
+    for path, start, end in resolve_aliases(instructions):
         callee, following = instructions[start - 2], instructions[end]
         is_setattr = callee.opname in GLOBAL_LOADS and callee.argval == "setattr"
         is_literal = following.opname == "LOAD_CONST" and type(following.argval) is str
@@ -118,8 +140,9 @@ def scan_code(module_name: str, module_code: CodeType | None) -> CodeScan:
 
 
 @functools.cache
-def scan_cell(source: str) -> CodeScan:
-    return scan_code("__main__", compile_source(source))
+def scan_cell(index: int, source: str) -> list[CodeScan]:
+    """With another `index`, the same %run can run an edited file."""
+    return [scan_code("__main__", code) for code in compile_cell(source)]
 
 
 module_scans: dict[str, tuple[object, CodeScan]] = {}  # With the spec, which a reload replaces.
@@ -178,7 +201,8 @@ class ProgramScan:
             for name, module in modules.items()
             if type(module) is ModuleType and is_user_module(name)
         ]
-        scans += (scan_cell(x) for x in list_cells().copy() if type(x) is str)
+        for index, source in enumerate(list_cells().copy()):
+            scans += scan_cell(index, str(source))
         self.seeds_duckdb = any(scan.seeds_duckdb for scan in scans)
         self.targets_by_package: dict[str, list[Target]] = {}
         for target in set[Target]().union(*(scan.targets for scan in scans)):

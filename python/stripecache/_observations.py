@@ -37,11 +37,12 @@ SPAWNING_MODULE_PATTERN = re.compile(r"multiprocessing\.\w+|.*\bloky\.backend\.\
 # These list the entries of sys.path, which can be relative.
 IMPORTING_MODULE_PATTERN = re.compile(r".*importlib.*|pkgutil|pkg_resources")
 # These access a path or start a process on behalf of their caller.
-SYSTEM_WRAPPER_PATTERN = re.compile(r"(asyncio|genericpath|os|pathlib|subprocess)(\.\w+)?")
-# Matches a command that runs an interpreter or a script, also after variables or a launcher.
-PYTHON_COMMAND_PATTERN = re.compile(
-    r"""(^|[\s/;&|("'])(i?python|pypy)[\d.]*["']?(\s|$)|(^|[;&|]|\brun\s)\s*[^\s;&|]+\.py(\s|$)"""
+SYSTEM_WRAPPER_PATTERN = re.compile(
+    r"(asyncio|genericpath|glob|os|pathlib|subprocess)(\.\w+)?"
+    r"|concurrent\.futures\.\w+|joblib\.(_utils|parallel)|multiprocessing\.pool|threading"
 )
+# Matches a command in which any word is an interpreter or a script.
+PYTHON_COMMAND_PATTERN = re.compile(r"""((?<![\w.-])(i?python|pypy)[\d.]*|\.py)([\s;&|)"']|$)""")
 MAX_EXPRESSION_LENGTH = 64 * 1024
 
 
@@ -295,14 +296,14 @@ def record_listed_path(path: Any) -> None:
 
 
 def is_called_by_user() -> bool:
-    """Returns whether the user's code, and no library, caused the running hook."""
+    """Returns False if a library caused the running hook, other than as the task of a pool."""
     frame: Any = sys._getframe()
-    while frame.f_back and (
+    while frame and (
         frame.f_globals is globals()
         or SYSTEM_WRAPPER_PATTERN.fullmatch(str(frame.f_globals.get("__name__")))
     ):
         frame = frame.f_back
-    return identify_namespace(frame.f_globals) is None
+    return frame is None or identify_namespace(frame.f_globals) is None
 
 
 def stat_path(method: Callable[..., Any], path: object, /, *values: Any, **named: Any) -> Any:
@@ -324,6 +325,15 @@ class ObservedOsModule:
         return functools.partial(stat_path, value) if name == "stat" and active_calls else value
 
 
+def record_glob(pattern: Any, is_recursive: bool, root: Any, descriptor: int | None) -> None:
+    """A pattern without a wildcard lists no directory."""
+    is_relative = (
+        descriptor is None and not os.path.isabs(pattern) and not os.path.isabs(root or "")
+    )
+    if is_relative and is_called_by_user():
+        record_input(DIRECTORY_NAME)
+
+
 def record_command(command: Any) -> None:
     """Other programs count as services, but Python can run another version of the user's code."""
     words = command if isinstance(command, (list, tuple)) else [command]
@@ -338,6 +348,7 @@ def record_fork() -> None:
 
 AUDIT_HANDLERS: dict[str, Callable[..., None]] = {
     "compile": record_expression,
+    "glob.glob/2": record_glob,
     "open": record_opened_path,
     "os.fork": record_fork,
     "os.listdir": record_listed_path,

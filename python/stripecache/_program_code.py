@@ -10,6 +10,8 @@ from pathlib import Path
 from types import CodeType
 from typing import Any
 
+MAGIC_METHODS = frozenset({"run_cell_magic", "run_line_magic"})
+
 
 def list_cells() -> list[str]:
     """Returns the inputs of IPython, as Python source."""
@@ -22,6 +24,25 @@ def compile_source(source: str | bytes) -> CodeType | None:
         code: CodeType = compile(source, "program", "exec", ast.PyCF_ALLOW_TOP_LEVEL_AWAIT, True)
         return code
     return None
+
+
+def compile_cell(source: str) -> Iterator[CodeType]:
+    """Also yields the code that its magics run, such as %%time and %run."""
+    if not (code := compile_source(source)):
+        return
+    yield code
+    module = sys.modules.get("IPython.core.inputtransformer2")
+    if not module or MAGIC_METHODS.isdisjoint(code.co_names):
+        return
+    strings = [x for x in code.co_consts if type(x) is str]
+    for text in strings:
+        with contextlib.suppress(Exception):  # Most strings are no Python source.
+            if (transformed := module.TransformerManager().transform_cell(text)) != source:
+                yield from compile_cell(transformed)
+    for word in " ".join(strings).split() if "run" in strings else ():
+        with contextlib.suppress(OSError, ValueError):
+            if script := compile_source(Path(word.strip("\"'")).with_suffix(".py").read_bytes()):
+                yield script
 
 
 def load_module_code(namespace: dict[str, Any]) -> CodeType | None:

@@ -29,6 +29,7 @@ WILDCARD_PATTERN = re.compile(r"(?=.*[^\W_])(?=.*[*?])\S{1,255}")
 # The literal parts of an f-string such as f"day={day}" or f"{day}.csv".
 PREFIX_PATTERN = re.compile(r"[^\W_]\S*[-.=_]")
 SUFFIX_PATTERN = re.compile(r"[-._]\S*[^\W_]")
+EXTENSION_PATTERN = re.compile(r"\.[A-Za-z]\w{0,15}$")
 ROOT_PATTERN = re.compile(r"\w+://|~/|/[^/]+")
 PLAN_SOURCE_PATTERN = re.compile(rb"sources..Paths([^/]{0,300})", re.DOTALL)
 
@@ -84,26 +85,48 @@ def can_access_files(hasher: ContentHasher) -> bool:
     return bool(hasher.polars_plans) or has_reader(hasher)
 
 
-def has_unexplained_open(watch: DirectoryWatch, strings: list[str], opened_paths: set[str]) -> bool:
-    """Disregards the files that Python opened, and those below an absolute path in `strings`."""
-    if watch.has_lost_events or not watch.opened_paths:
-        return watch.has_lost_events
-    root = os.path.join(watch.root, "")
-    named = {x[len(root) :].partition("/")[0] for x in find_paths(strings) if x.startswith(root)}
-    return any(
-        root + path not in opened_paths and path.partition("/")[0] not in named
-        for path in watch.opened_paths
-    )
-
-
-def can_pass_file_to_library(hasher: ContentHasher, directory: str) -> bool:
+def list_library_paths(hasher: ContentHasher) -> set[str]:
     """Any package can have a reader that FILE_ACCESS_PATTERN lacks, such as xgboost.DMatrix."""
     packages = hasher.list_used_packages()
     if "ctypes" not in packages and not packages - sys.stdlib_module_names - {__package__}:
-        return False
-    paths = {x.removeprefix("./") for x in hasher.collect_strings() if "." in x or "/" in x}
+        return set()
+    return {x.removeprefix("./") for x in hasher.collect_strings() if "." in x or "/" in x}
+
+
+def needs_directory_watch(hasher: ContentHasher) -> bool:
+    return can_access_files(hasher) or any(map(has_extension, list_library_paths(hasher)))
+
+
+def has_extension(path: str) -> bool:
+    return EXTENSION_PATTERN.search(path) is not None
+
+
+def list_unexplained_opens(
+    watch: DirectoryWatch, strings: list[str], plans: list[Any]
+) -> list[str]:
+    """Disregards each entry of the directory whose absolute path is in `strings` or `plans`."""
+    if not watch.opened_paths:
+        return []
+    root, home = os.path.join(watch.root, ""), os.path.expanduser("~")
+    paths = {
+        home + x[1:] if x.startswith("~/") else x.removeprefix("file://")
+        for x in find_paths([*strings, sys.prefix])
+    }
+    parents = {x.rstrip("/") for x in paths if root.startswith(x.rstrip("/") + "/")}
+    paths |= {parent + x for parent in parents for x in paths if x.startswith("/")}
+    entries = {path.partition("/")[0] for path in watch.opened_paths}
+    entries -= {x[len(root) :].partition("/")[0] for x in paths if x.startswith(root)}
+    for state in (plan.__getstate__() for plan in plans):
+        entries = {x for x in entries if os.fsencode(root + x) not in state}
+    return [path for path in watch.opened_paths if path.partition("/")[0] in entries]
+
+
+def can_pass_file_to_library(hasher: ContentHasher, directory: str, opens: list[str]) -> bool:
+    """Returns whether a string is a file's relative path, or the end of one of `opens`."""
+    paths = list_library_paths(hasher)
     entries = {os.pardir, *list_entries(directory)} if paths else set()
-    return any(
+    endings = tuple(filter(has_extension, paths)) if opens else ()
+    return any(path.endswith(endings) for path in opens) or any(
         path.partition("/")[0] in entries and os.path.isfile(os.path.join(directory, path))
         for path in paths
     )
@@ -120,16 +143,19 @@ def can_read_relative_path(
     hasher: ContentHasher, opened_paths: set[str], directory: str, watch: DirectoryWatch
 ) -> bool:
     """Returns whether the code can access files, and opened or names an entry of `directory`."""
-    if can_pass_file_to_library(hasher, directory):
-        return True
-    if not can_access_files(hasher) or not os.path.isdir(directory):
+    if not os.path.isdir(directory):
         return False
-    entries = list_entries(directory)
     texts = read_query_files(hasher.query_text, opened_paths)
     strings = [*hasher.collect_strings(), *filter(SQL_PATH_PATTERN.search, texts)]
+    opens = list_unexplained_opens(watch, strings, hasher.polars_plans)
+    if watch.has_lost_events or can_pass_file_to_library(hasher, directory, opens):
+        return True
+    if not can_access_files(hasher):
+        return False
+    entries = list_entries(directory)
     unwatched_entries = {path.partition("/")[0] for path in watch.unwatched_paths}
     return (
-        has_unexplained_open(watch, strings, opened_paths)
+        bool(opens)
         or (has_reader(hasher) and can_name_entry(strings, entries, unwatched_entries))
         or any(can_scan_entry(plan, entries) for plan in hasher.polars_plans)
     )

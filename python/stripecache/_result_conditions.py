@@ -41,7 +41,7 @@ from stripecache._observed_inputs import (
 )
 from stripecache._packages import identify_module
 from stripecache._query_files import read_query_files
-from stripecache._relative_paths import can_access_files
+from stripecache._relative_paths import needs_directory_watch
 from stripecache._worker_checks import WorkerObserver
 from stripecache._worker_state import make_worker_check
 
@@ -113,8 +113,8 @@ class ResultConditions(ResultLabels):
 
     @contextlib.contextmanager
     def observe_call(self) -> Iterator[None]:
-        hasher = self.hasher
-        needs_watch = DIRECTORY_NAME not in hasher.scope.ignored_names and can_access_files(hasher)
+        is_ignored = DIRECTORY_NAME in self.hasher.scope.ignored_names
+        needs_watch = not is_ignored and needs_directory_watch(self.hasher)
         watch = self.directory_watch if needs_watch else contextlib.nullcontext()
         with watch, self.observer.observe_call():
             yield

@@ -482,6 +482,11 @@ STORED_CASES = {
         "from html.entities import html5\nhtml5['rate;'] = 'VALUE'",
         "html.unescape('&rate;')",
     ),
+    "library_dict_in_a_local_variable": (
+        "html.entities",
+        "def add_entity():\n table = html.entities.html5\n table['rate;'] = 'VALUE'\nadd_entity()",
+        "html.unescape('&rate;')",
+    ),
     "update_of_a_library_dict": (
         "html.entities",
         "html.entities.html5.update({'rate;': 'VALUE'})",
@@ -1346,6 +1351,13 @@ DAY = 7
             "sqlite3.connect('rates.db').execute('pragma user_version = VALUE')",
             "[*sqlite3.connect('file:rates.db?mode=ro', uri=True).execute('pragma user_version')]",
         ),
+        ("glob", "", "glob.glob('2.txt')"),
+        (
+            "fsspec",
+            "os.replace('rates.csv', '7')",
+            "fsspec.open(str(DAY)).open().read(), 's3://rates'",
+        ),
+        ("ctypes", "", "os.read(ctypes.CDLL(None).open(f'day_{DAY}.csv'.encode(), 0), 99)"),
         ("glob", "", "glob.glob('*/*.txt')"),
         ("os", "", "sorted(os.listdir())"),
         ("os", "", "os.path.getsize('rates.csv')"),
@@ -1430,6 +1442,40 @@ def test_native_read_of_an_absolute_path_is_shared_between_directories(run_job, 
     assert run_job(*case, 1) == run_job(*case, 2)
 
 
+@pytest.mark.parametrize(
+    "source",
+    [
+        "polars.scan_csv(f'{ROOT}/data/{DAY}.csv')",
+        "polars.scan_csv('~/data/7.csv')",
+        "polars.scan_csv(URL)",
+        "PLAN",
+    ],
+)
+def test_other_spelling_of_an_absolute_path_is_shared_between_directories(run_job, source):
+    require_modules("polars")
+    statements = f"""ROOT = os.environ['HOME'] = os.getcwd() + '/1'
+{WRITE_FILES}
+URL, PLAN = 'file://' + ROOT + '/data/7.csv', polars.scan_csv(ROOT + '/data/7.csv')"""
+    case = "polars", statements, f"{source}.collect().rows()"
+    assert run_job(*case, 1) == run_job(*case, 2)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a failed lookup has no event")
+def test_missing_file_at_a_relative_path_is_shared_only_in_one_directory(run_job):
+    case = "os", WRITE_FILES, "os.access('2.txt', os.R_OK)"
+    assert run_job(*case, 1)[0] != run_job(*case, 2)[0]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="inotify does not name the process")
+def test_read_of_another_process_does_not_prevent_sharing_between_directories(run_job):
+    statements = f"""{WRITE_FILES}
+reader = subprocess.Popen('cat - rates.csv >/dev/null', shell=True, stdin=subprocess.PIPE)
+@cache.memoize(prefix=os.path.abspath('..'), ignore=['reader'])
+def get_token(): return reader.communicate(), os.path.exists('/'), uuid.uuid4()"""
+    first, other = (run_job("subprocess", statements, "get_token()", x, False) for x in (1, 2))
+    assert first[0] == other[0]
+
+
 def test_unrelated_assignments_in_libraries_do_not_prevent_sharing(run_job):
     statements = """
 tempfile.tempdir = '/VALUE'
@@ -1443,14 +1489,17 @@ for _ in range(VALUE): add_file()"""
     assert run_job(*case, 1) == run_job(*case, 2)
 
 
-def test_assignment_in_a_later_notebook_cell_changes_the_key(run_job):
+@pytest.mark.parametrize("template", ["{}", "%%capture\n%time {}", "%run setup.py"])
+def test_assignment_in_a_later_notebook_cell_changes_the_key(run_job, template):
     require_modules("IPython")
-    statements = """
+    statements = f"TEMPLATE = {template!r}"
+    statements += """
 os.environ['IPYTHONDIR'] = os.getcwd()
-shell = IPython.InteractiveShell(user_ns={'cache': cache, 'keys': (KEYS := set())})
+shell = IPython.InteractiveShell.instance(user_ns={'cache': cache, 'keys': (KEYS := set())})
 shell.run_cell('import tempfile; read = cache.memoize(lambda: tempfile.gettempdir())', True)
 for cell in 'pass', 'tempfile.tempdir = "/1"', 'tempfile.tempdir = "/2"':
-    shell.run_cell(cell, True)
+    with open('setup.py', 'w') as file: file.write('import tempfile; ' + cell)
+    shell.run_cell(TEMPLATE.format(cell), True).raise_error()
     shell.run_cell('keys.add(read.get_key())', True)"""
     assert run_job("IPython", statements, "len(KEYS)", 1, False)[0] == "3\n"
 

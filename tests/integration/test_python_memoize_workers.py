@@ -348,7 +348,13 @@ for seed in 1, 2:
         ("subprocess.check_output([sys.executable, 'rates.py'])", False),
         ("subprocess.call(f'RATE=1 {sys.executable} -m rates', shell=True)", False),
         ("os.system('./rates.py')", False),
-        ("subprocess.check_output(['wc', pathlib.Path('rates.py')])", True),
+        ("os.popen('timeout 60 ./rates.py').read()", False),
+        (
+            "concurrent.futures.ThreadPoolExecutor()"
+            ".submit(subprocess.call, [sys.executable, 'rates.py']).result()",
+            False,
+        ),
+        ("subprocess.check_output(['wc', pathlib.Path(os.devnull)])", True),
         ("platform.architecture()", True),
     ],
 )
