@@ -1,34 +1,63 @@
-// The controller answers nothing while it computes a plan.
+// The controller answers nothing while it computes a plan. See
+// journal/bug-planner-blocks-controller.md.
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
-#include <sys/resource.h>
-#include <unistd.h>
 
 #include "placement/slot_planner.h"
 
 namespace stripecache {
 namespace {
 
-// Exits with 0 after the plan for 4 new nodes. The kernel kills the process after 1 s of CPU time.
-[[noreturn]] void PlanGrowthWithCpuLimit() {
-  const rlimit limit{1, 1};
-  if (setrlimit(RLIMIT_CPU, &limit) != 0) _exit(1);
-  PlannerInput input{.slot_count = 16, .rack_slot_limit = 3};
-  std::vector<Member> members;
-  for (size_t index = 0; index < 20; ++index) {
-    input.nodes.push_back({{IncarnationId{index}}, std::to_string(index % 6), 100});
-    if (index < input.slot_count) members.push_back(input.nodes.back().member);
+constexpr size_t kGroupCount = 4096;
+constexpr size_t kInitialNodeCount = 16;
+
+// The parameter is the number of racks.
+class PlanningTimeTest : public testing::TestWithParam<size_t> {
+ protected:
+  PlanningTimeTest() {
+    for (size_t index = 0; index < kInitialNodeCount; ++index) {
+      const Member member = AddNode().member;
+      for (std::vector<Member>& members : groups) members.push_back(member);
+    }
   }
-  PlanSlotChanges(input, std::vector(kMaxGroupCount, members), /*seed=*/1);
-  _exit(0);
+
+  PlannerNode& AddNode() {
+    const size_t index = input.nodes.size();
+    return input.nodes.emplace_back(
+        PlannerNode{{IncarnationId{index}}, std::to_string(index % GetParam()), 100});
+  }
+
+  // Expects that the work for one move does not grow with kGroupCount.
+  std::vector<SlotChange> PlanMoves() {
+    size_t scanned_slot_count = 0;
+    std::vector<SlotChange> moves;
+    for (const auto& changes : PlanSlotChanges(input, groups, /*seed=*/1, &scanned_slot_count))
+      moves.insert(moves.end(), changes.begin(), changes.end());
+    EXPECT_GT(scanned_slot_count, 0);
+    EXPECT_LE(scanned_slot_count, 256 * moves.size());
+    return moves;
+  }
+
+  PlannerInput input{.slot_count = kInitialNodeCount, .rack_slot_limit = 3};
+  std::vector<std::vector<Member>> groups{kGroupCount};
+};
+
+TEST_P(PlanningTimeTest, GrowthScansFewSlotsForEachMove) {
+  for (int count = 0; count < 4; ++count) AddNode();
+  // With 6 racks, the rack limit leaves each of the 4 nodes of a rack only 3/4 of the groups.
+  EXPECT_GE(PlanMoves().size(), 3 * kGroupCount);
 }
 
-// See journal/bug-planner-blocks-controller.md.
-TEST(PlanningTimeKnownIssueTest, GrowthWithTheMostGroupsTakesUnderOneSecond) {
-  EXPECT_NONFATAL_FAILURE(EXPECT_EXIT(PlanGrowthWithCpuLimit(), testing::ExitedWithCode(0), ""),
-                          "Terminated by signal 9");
+TEST_P(PlanningTimeTest, FormerMemberGetsGroupsOutsideTheScanWindow) {
+  PlannerNode& node = AddNode();
+  node.memory_bytes /= 4;
+  // The slot index does not exist, so only the search for rebalancing moves finds these groups.
+  for (GroupIndex group = kGroupCount / 2; group < kGroupCount; ++group)
+    node.former_slots.push_back({group, kInitialNodeCount});
+  for (const SlotChange& move : PlanMoves()) ASSERT_EQ(move.reason, ChangeReason::kReturn);
 }
+
+INSTANTIATE_TEST_SUITE_P(RackCounts, PlanningTimeTest, testing::Values(1, 6, 20));
 
 }  // namespace
 }  // namespace stripecache

@@ -23,6 +23,8 @@ constexpr double kLargeSlotFraction = 1.0 / 8;
 constexpr double kMaxUtilization = 7.0 / 8;
 // It gives a large slot only to a node whose utilization stays this far below its own.
 constexpr double kMinUtilizationGain = 1.0 / 4;
+// A move compares this many slots of its donor, and more only to find a suitable one.
+constexpr size_t kScanWindowSlotCount = 128;
 
 using NodeIndex = size_t;
 
@@ -71,7 +73,7 @@ class Planner {
     }
   }
 
-  SlotPlan ComputePlan() && {
+  SlotPlan ComputePlan(size_t* scanned_slot_count) && {
     for (GroupIndex group = 0; group < groups_.size(); ++group) {
       RemoveMembers(group, NodeDisposition::kFailed, ChangeReason::kFailure);
     }
@@ -92,6 +94,7 @@ class Planner {
     for (std::vector<SlotChange>& changes : plan_) {
       std::ranges::stable_sort(changes, {}, &SlotChange::reason);
     }
+    if (scanned_slot_count != nullptr) *scanned_slot_count = scanned_slot_count_;
     return std::move(plan_);
   }
 
@@ -103,7 +106,8 @@ class Planner {
     double assigned_bytes = 0;
     size_t rebuild_count = 0;                // Slots inherited from failed nodes in this plan.
     bool has_changes = false;                // Then its reported memory is outdated.
-    std::vector<GroupIndex> movable_groups;  // Those that it had before this plan, and still has.
+    // Those that it had before this plan, and still has, in ascending order.
+    std::vector<GroupIndex> movable_groups;
   };
 
   struct FormerMember {
@@ -116,6 +120,20 @@ class Planner {
     std::vector<NodeIndex> members;
     std::vector<NodeIndex> removed_members;
   };
+
+  // In order of preference.
+  enum class MoveKind : uint8_t { kToFormerMember, kToNewMember, kNone };
+
+  // Of the search in one donor's movable_groups for one receiver.
+  struct ScanState {
+    size_t next_index = 0;
+    MoveKind best_possible_kind = MoveKind::kToFormerMember;  // The result of the last full scan.
+    bool rack_has_room = false;
+  };
+
+  bool IsMovable(NodeIndex node, GroupIndex group) const {
+    return absl::c_binary_search(nodes_[node].movable_groups, group);
+  }
 
   bool HasFailed(NodeIndex node) const {
     return input_.nodes[node].disposition == NodeDisposition::kFailed;
@@ -232,7 +250,8 @@ class Planner {
       change.removed = input_.nodes[*removed].member;
       std::erase(groups_[group].members, *removed);
       groups_[group].removed_members.push_back(*removed);
-      std::erase(nodes_[*removed].movable_groups, group);
+      const auto [first, last] = absl::c_equal_range(nodes_[*removed].movable_groups, group);
+      nodes_[*removed].movable_groups.erase(first, last);
       --nodes_[*removed].slot_count;
       nodes_[*removed].assigned_bytes -= GetSlotBytes(group);
       nodes_[*removed].has_changes = true;
@@ -281,7 +300,7 @@ class Planner {
     absl::c_sort(candidates);
     for (const auto& [donor_load, group, donor, receiver] : candidates) {
       if (GetReceiverLoad(receiver) < donor_load &&
-          absl::c_linear_search(nodes_[donor].movable_groups, group) &&
+          IsMovable(donor, group) &&
           CanReplace(group, donor, receiver) && !WouldRaiseOverload(group, donor, receiver)) {
         AddChange(group, ChangeReason::kReturn, donor, receiver);
       }
@@ -299,7 +318,7 @@ class Planner {
     });
     for (const NodeIndex donor : donors) {
       if (!exceeds_limit(donor) || !input_.nodes[donor].IsEligible() ||
-          !absl::c_linear_search(nodes_[donor].movable_groups, group)) {
+          !IsMovable(donor, group)) {
         continue;
       }
       const std::optional<NodeIndex> receiver = ChooseReceiver(group, donor);
@@ -329,20 +348,52 @@ class Planner {
   // one with the fewest changes, because the changes of one group run in sequence. Sets
   // `rack_has_room` if the rack limit allows any group.
   std::optional<GroupIndex> ChooseGroup(NodeIndex donor, NodeIndex receiver, bool& rack_has_room) {
+    ScanState initial_state;
+    ScanState& state = nodes_[donor].movable_groups.size() > kScanWindowSlotCount
+                           ? GetScanState(donor, receiver)
+                           : initial_state;
+    const std::optional<GroupIndex> group = ScanGroups(donor, receiver, state);
+    rack_has_room |= state.rack_has_room;
+    return group;
+  }
+
+  ScanState& GetScanState(NodeIndex donor, NodeIndex receiver) {
+    const auto [entry, is_new] = scan_states_.try_emplace(std::pair(donor, receiver));
+    if (is_new) {
+      entry->second.next_index = random_();
+      if (input_.nodes[receiver].former_slots.empty())
+        entry->second.best_possible_kind = MoveKind::kToNewMember;
+    }
+    return entry->second;
+  }
+
+  // A move that only becomes possible after a full scan has found none is left to the next plan.
+  std::optional<GroupIndex> ScanGroups(NodeIndex donor, NodeIndex receiver, ScanState& state) {
+    if (state.best_possible_kind == MoveKind::kNone) return std::nullopt;
+    const std::vector<GroupIndex>& groups = nodes_[donor].movable_groups;
     std::optional<GroupIndex> best;
-    std::tuple<bool, size_t, size_t, uint64_t> best_cost;
-    for (const GroupIndex group : nodes_[donor].movable_groups) {
+    std::tuple<MoveKind, size_t, size_t, uint64_t> best_cost(MoveKind::kNone, 0, 0, 0);
+    state.rack_has_room = false;
+    for (size_t count = 0; count < groups.size(); ++count, ++scanned_slot_count_) {
+      if (count >= kScanWindowSlotCount &&
+          std::get<MoveKind>(best_cost) <= state.best_possible_kind) {
+        return best;
+      }
+      state.next_index %= groups.size();
+      const GroupIndex group = groups[state.next_index++];
       const size_t rack_slots = PredictRackSlots(group, donor, receiver);
       if (rack_slots > rack_slot_limit_) continue;
-      rack_has_room = true;
+      state.rack_has_room = true;
       if (WouldRaiseOverload(group, donor, receiver)) continue;
-      const decltype(best_cost) cost(!IsFormerMember(receiver, group), plan_[group].size(),
-                                     rack_slots, random_());
-      if ((!best || cost < best_cost) && CanJoinGroup(receiver, group)) {
+      const MoveKind kind =
+          IsFormerMember(receiver, group) ? MoveKind::kToFormerMember : MoveKind::kToNewMember;
+      const decltype(best_cost) cost(kind, plan_[group].size(), rack_slots, random_());
+      if (cost < best_cost && CanJoinGroup(receiver, group)) {
         best = group;
         best_cost = cost;
       }
     }
+    state.best_possible_kind = std::get<MoveKind>(best_cost);
     return best;
   }
 
@@ -382,7 +433,7 @@ class Planner {
     std::vector<SlotSize> slots = input_.nodes[donor].slot_sizes;
     std::ranges::stable_sort(slots, std::greater(), &SlotSize::size_bytes);
     for (const auto& [group, size_bytes] : slots) {
-      if (size_bytes == 0 || !absl::c_linear_search(nodes_[donor].movable_groups, group)) continue;
+      if (size_bytes == 0 || !IsMovable(donor, group)) continue;
       for (const auto& [load, receiver] : receivers_) {
         if (load > GetDonorLoad(donor)) break;
         if (WouldMoveStall(group, donor, receiver)) continue;
@@ -434,7 +485,9 @@ class Planner {
   size_t rack_count_ = 0;
   size_t rack_slot_limit_ = 0;
   size_t failed_slot_count_ = 0;
+  size_t scanned_slot_count_ = 0;
   double total_weight_ = 0;
+  absl::flat_hash_map<std::pair<NodeIndex, NodeIndex>, ScanState> scan_states_;
   absl::btree_set<std::pair<double, NodeIndex>> receivers_;
   absl::btree_set<std::pair<double, NodeIndex>, std::greater<>> donors_;
 };
@@ -447,8 +500,8 @@ bool PlannerInput::HasLargeSlot() const {
 }
 
 SlotPlan PlanSlotChanges(const PlannerInput& input, const std::vector<std::vector<Member>>& groups,
-                         uint64_t seed) {
-  return Planner(input, groups, seed).ComputePlan();
+                         uint64_t seed, size_t* scanned_slot_count) {
+  return Planner(input, groups, seed).ComputePlan(scanned_slot_count);
 }
 
 void ApplySlotChange(const SlotChange& change, std::vector<Member>& members) {

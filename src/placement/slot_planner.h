@@ -71,8 +71,9 @@ using SlotPlan = std::vector<std::vector<SlotChange>>;
 // slot_count members as far as nodes exist, restore the rack limit, and make the nodes' slot counts
 // proportional to their memory, except where a large slot would overload a node. A plan changes a
 // slot at most once, so a second plan may improve the balance by a few moves. `seed` breaks ties.
+// `scanned_slot_count` receives the number of slots that the search for rebalancing moves visited.
 SlotPlan PlanSlotChanges(const PlannerInput& input, const std::vector<std::vector<Member>>& groups,
-                         uint64_t seed);
+                         uint64_t seed, size_t* scanned_slot_count = nullptr);
 
 // A replacement inherits the position of the removed member, which must be in `members`.
 void ApplySlotChange(const SlotChange& change, std::vector<Member>& members);
