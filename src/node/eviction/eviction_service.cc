@@ -26,7 +26,7 @@ EvictionService::EvictionService(Environment& environment, Dispatcher& dispatche
       remover_(remover),
       substitutes_(substitutes) {
   store_.GetBudget().StartOvercommit();
-  PollOvercommit();
+  ScheduleOvercommitPoll();
   store_.SetDeficitListener([this] { ScheduleEviction(0s); });
   store_.SetEvictionListener([this] {
     // After a shrink, one node may evict for its new slots although the cache has free memory.
@@ -47,14 +47,18 @@ EvictionService::~EvictionService() {
   store_.SetEvictionListener({});
 }
 
+void EvictionService::ScheduleOvercommitPoll() {
+  overcommit_timer_ = environment_.StartTimer(kRetryInterval, [this] { PollOvercommit(); });
+}
+
 void EvictionService::PollOvercommit() {
-  if (!store_.GetBudget().IsOvercommitted()) return;
-  if (groups_.GetCapacityState().are_slots_permanent && !IsReleasingMemory(groups_, store_)) {
-    store_.GetBudget().EndOvercommit();
-    store_.GetBudget().RecordDemand(EvictionCause::kRemovedCapacity);
-  } else {
-    overcommit_timer_ = environment_.StartTimer(kRetryInterval, [this] { PollOvercommit(); });
-  }
+  MemoryBudget& budget = store_.GetBudget();
+  const bool is_overcommitted = budget.IsOvercommitted();
+  if (!is_overcommitted && !budget.IsOvercommitAllowed()) return;
+  if (!groups_.GetCapacityState().are_slots_permanent || IsReleasingMemory(groups_, store_))
+    return ScheduleOvercommitPoll();
+  budget.EndOvercommit();
+  if (is_overcommitted) budget.RecordDemand(EvictionCause::kRemovedCapacity);
 }
 
 void EvictionService::ScheduleEviction(Duration delay) {

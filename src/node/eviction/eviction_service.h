@@ -22,6 +22,7 @@ class EvictionService {
   ~EvictionService();
 
  private:
+  void ScheduleOvercommitPoll();
   // Ends an overcommit once the controller moves no more chunks away from the node.
   void PollOvercommit();
   void ScheduleEviction(Duration delay);

@@ -82,11 +82,9 @@ bool MemoryBudget::UpdateLimit(TimePoint now) {
     limit_bytes_ = SubtractSaturating(limit_bytes_, other_bytes + margin_bytes);
   }
   UpdateUsualLimit();
-  if (GetObjectBytes() + GetHeadroom() <= limit_bytes_) EndOvercommit();
+  if (GetObjectBytes() + GetHeadroom() <= limit_bytes_) is_overcommitted_ = false;
   inherited_bytes_ = std::min(inherited_bytes_, GetObjectBytes() + GetHeadroom());
-  limit_bytes_ = std::max(GetInheritedLimit(), overcommit_limit_bytes_);
-  highest_limit_bytes_ = std::max(highest_limit_bytes_, limit_bytes_);
-  pool_.SetLimit(limit_bytes_);
+  ApplyLimit(is_overcommit_allowed_);
   pool_.SetMaxRetainedBytes(std::max(GetOverheadAllowance() / 4, totals_.chunk_bytes / 200));
   return true;
 }
@@ -132,6 +130,16 @@ uint64_t MemoryBudget::GetInheritedLimit() const {
   return std::clamp(inherited_bytes_, limit_bytes_, limit_bytes_ + kMinMarginBytes / 2);
 }
 
+void MemoryBudget::ApplyLimit(bool may_start_overcommit) {
+  limit_bytes_ = GetInheritedLimit();
+  is_overcommitted_ |=
+      may_start_overcommit &&
+      std::min(pool_.GetUsage().GetOccupiedBytes(), overcommit_limit_bytes_) > limit_bytes_;
+  if (is_overcommitted_) limit_bytes_ = std::max(limit_bytes_, overcommit_limit_bytes_);
+  highest_limit_bytes_ = std::max(highest_limit_bytes_, limit_bytes_);
+  pool_.SetLimit(limit_bytes_);
+}
+
 uint64_t MemoryBudget::GetFillLimit() const {
   if (IsOvercommitted()) return limit_bytes_;
   const uint64_t limit_bytes = std::clamp(limit_at_last_write_bytes_, usual_limit_bytes_,
@@ -149,17 +157,17 @@ void MemoryBudget::StartOvercommit() {
   const MemoryUsage usage = pool_.GetUsage();
   peak_object_bytes_ = GetObjectBytes();
   if (LimitsProcess(options_)) inherited_bytes_ = GetObjectBytes() + GetHeadroom();
-  limit_bytes_ = GetInheritedLimit();
-  if (usage.GetOccupiedBytes() > limit_bytes_) {
-    limit_bytes_ = overcommit_limit_bytes_ =
-        std::max(usage.committed_bytes, usage.GetOccupiedBytes() + GetHeadroom());
-  }
-  highest_limit_bytes_ = std::max(highest_limit_bytes_, limit_bytes_);
-  pool_.SetLimit(limit_bytes_);
+  overcommit_limit_bytes_ =
+      std::max(usage.committed_bytes, usage.GetOccupiedBytes() + GetHeadroom());
+  ApplyLimit(/*may_start_overcommit=*/true);
 }
 
+void MemoryBudget::EndOvercommit() { is_overcommitted_ = is_overcommit_allowed_ = false; }
+
 void MemoryBudget::WriteSnapshot(ByteWriter& writer) const {
-  writer.WriteFields(options_.memory_bytes, usual_limit_bytes_);
+  // Until the surplus slots have moved, the limit of any successor counts as lowered.
+  writer.WriteFields(is_overcommit_allowed_ ? UINT64_MAX : options_.memory_bytes,
+                     usual_limit_bytes_);
 }
 
 bool MemoryBudget::RestoreSnapshot(ByteReader& reader) {
@@ -169,6 +177,7 @@ bool MemoryBudget::RestoreSnapshot(ByteReader& reader) {
   if (memory_bytes == options_.memory_bytes) {
     predecessor_limit_bytes_ = usual_limit_bytes_ = limit_bytes;
   }
+  if (memory_bytes > options_.memory_bytes) AllowOvercommit();
   return true;
 }
 

@@ -33,8 +33,12 @@ class MemoryBudget {
   // because its process may have been smaller. If even more is needed, as after a higher limit,
   // raises the limit to that size until the contents fit or EndOvercommit is called.
   void StartOvercommit();
-  void EndOvercommit() { overcommit_limit_bytes_ = 0; }
-  bool IsOvercommitted() const { return overcommit_limit_bytes_ > 0; }
+  // Call if the predecessor had a higher limit. Until EndOvercommit, each measurement may then
+  // start the overcommit, because the first ones lack the code that the process has yet to load.
+  void AllowOvercommit() { is_overcommit_allowed_ = true; }
+  void EndOvercommit();
+  bool IsOvercommitAllowed() const { return is_overcommit_allowed_; }
+  bool IsOvercommitted() const { return is_overcommitted_; }
   // The next process keeps the fill limit, because its own first measurements are erratic.
   void WriteSnapshot(ByteWriter& writer) const;
   [[nodiscard]] bool RestoreSnapshot(ByteReader& reader);
@@ -82,6 +86,8 @@ class MemoryBudget {
   uint64_t GetPeakLimit() const;
   // Returns limit_bytes_, plus the part of the safety margin that inherited_bytes_ needs.
   uint64_t GetInheritedLimit() const;
+  // Raises the measured limit_bytes_ for the objects of a predecessor, and passes it to the pool.
+  void ApplyLimit(bool may_start_overcommit);
   uint64_t GetFillLimit() const;
   // The free memory that the next uploads need.
   uint64_t GetHeadroom() const;
@@ -111,7 +117,9 @@ class MemoryBudget {
   uint64_t highest_limit_bytes_ = 0;  // Of the last seconds.
   uint64_t unusable_bytes_ = 0;       // Were free at a rejection, but in holes that did not fit.
   uint64_t full_object_bytes_ = 0;    // GetObjectBytes at the last eviction, or 0.
-  uint64_t overcommit_limit_bytes_ = 0;
+  uint64_t overcommit_limit_bytes_ = 0;  // The size of the pool at StartOvercommit.
+  bool is_overcommitted_ = false;
+  bool is_overcommit_allowed_ = false;
   // What the objects of a predecessor need, until writes have evicted for the heap reserve.
   uint64_t inherited_bytes_ = 0;
   std::optional<EvictionCause> demand_cause_;

@@ -1,6 +1,5 @@
 #include "node/store/memory_budget.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "node/node_options.h"
@@ -119,22 +118,56 @@ TEST_P(MemoryBudgetTest, NewProcessDoesNotFillItsHeapReserve) {
   EXPECT_LE(successor.GetFreeBytes(), free_bytes);
 }
 
-using MemoryBudgetKnownIssueTest = MemoryBudgetTest;
-
 // See journal/bug-lowered-memory-evicts-before-move.md.
-TEST_P(MemoryBudgetKnownIssueTest, SlightlyLowerMemoryEvictsNothingBeforeSlotsMove) {
-  NodeOptions lower_options = options;
-  lower_options.memory_bytes -= budget.GetLimit() - pool->GetUsage().GetOccupiedBytes() + 4 * kMiB;
-  heap_bytes -= 5 * kMiB;
-  MemoryBudget successor{lower_options, *pool, totals};
-  successor.StartOvercommit();
-  heap_bytes += 5 * kMiB;
+class LoweredMemoryTest : public MemoryBudgetTest {
+ protected:
+  // The contents exceed the new limit by less than the code that a new process has yet to load.
+  void LowerMemory() {
+    successor_options.memory_bytes -=
+        budget.GetLimit() - pool->GetUsage().GetOccupiedBytes() + 4 * kMiB;
+  }
+
+  MemoryBudget ReloadNode(const MemoryBudget& predecessor) {
+    ByteWriter writer;
+    predecessor.WriteSnapshot(writer);
+    const std::string snapshot = writer.TakeBytes();
+    heap_bytes -= 5 * kMiB;
+    MemoryBudget successor{successor_options, *pool, totals};
+    successor.StartOvercommit();
+    ByteReader reader(snapshot);
+    EXPECT_TRUE(successor.RestoreSnapshot(reader));
+    heap_bytes += 5 * kMiB;
+    EXPECT_TRUE(successor.UpdateLimit(now += 100ms));
+    return successor;
+  }
+
+  NodeOptions successor_options = options;
+};
+
+TEST_P(LoweredMemoryTest, EvictsOnlyAfterSlotsHaveMoved) {
+  LowerMemory();
+  MemoryBudget successor = ReloadNode(budget);
+  EXPECT_EQ(successor.GetDeficit(), 0);
+  EXPECT_LE(successor.GetLimit(), budget.GetLimit());
+  successor.EndOvercommit();
   ASSERT_TRUE(successor.UpdateLimit(now += 100ms));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(successor.GetDeficit(), 0), "GetDeficit");
+  EXPECT_GT(successor.GetDeficit(), 0);
 }
 
-INSTANTIATE_TEST_SUITE_P(SmallNode, MemoryBudgetKnownIssueTest,
-                         testing::Values(HeapGrowth{64 * kMiB, 0}));
+TEST_P(LoweredMemoryTest, SecondReloadBeforeSlotsHaveMovedEvictsNothing) {
+  LowerMemory();
+  EXPECT_EQ(ReloadNode(ReloadNode(budget)).GetDeficit(), 0);
+}
+
+TEST_P(LoweredMemoryTest, HeapGrowthStartsNoOvercommitWithUnchangedMemory) {
+  MemoryBudget successor = ReloadNode(budget);
+  heap_bytes += 8 * kMiB;
+  ASSERT_TRUE(successor.UpdateLimit(now += 100ms));
+  EXPECT_FALSE(successor.IsOvercommitted());
+  EXPECT_GT(successor.GetDeficit(), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(SmallNode, LoweredMemoryTest, testing::Values(HeapGrowth{64 * kMiB, 0}));
 
 TEST_P(MemoryBudgetTest, SuccessorKeepsTheFillLimit) {
   heap_bytes -= kMiB;
