@@ -1,6 +1,8 @@
 // Nodes that answer every peer, but cannot open connections to some. See
 // journal/bug-blocked-outgoing-links.md.
 
+#include <gtest/gtest-spi.h>
+
 #include "placement/configuration.h"
 #include "simulation/full_cache_fixture.h"
 
@@ -127,6 +129,23 @@ TEST_F(OutgoingLinkTest, NodeThatKeepsAChangeOverdueIsQuarantined) {
   GetNetwork().RunFor(1min);
   ExpectRecovery();
   EXPECT_TRUE(GetNode(0).GetGroups().IsVoter(0));
+}
+
+using OutgoingLinkKnownIssueTest = OutgoingLinkTest;
+
+// See journal/bug-blocked-rack-stalls-drain.md.
+TEST_F(OutgoingLinkKnownIssueTest, DrainCompletesIfOnlyBlockedNodesCanTakeAChunk) {
+  group_count = 4;
+  maintenance_options.repair_bytes_per_second = kMemoryBytes;
+  StartCluster(0.1, 14);
+  BlockFirstRack();
+  CallController(DrainRequest{{GetNode(1).id}});
+  const auto is_drained = [&] { return GetNode(1).GetGroups().GetHeldGroups().empty(); };
+  const bool has_completed = GetNetwork().RunUntil(is_drained, 10min);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_completed), "has_completed");
+  EXPECT_EQ(ListKeysBelow(3).size(), 0);
+  GetNetwork().SetMessageFilter(nullptr);
+  EXPECT_TRUE(GetNetwork().RunUntil(is_drained, 5min));
 }
 
 }  // namespace
