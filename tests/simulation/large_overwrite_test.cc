@@ -8,7 +8,7 @@
 namespace stripecache {
 namespace {
 
-class OutageOverwriteKnownIssueTest : public FullCacheFixture {
+class OutageOverwriteTest : public FullCacheFixture {
  protected:
   void OverwriteValueFor(Duration duration) {
     const std::string value(kDataChunkCount * kMemoryBytes / 24, 'x');
@@ -18,21 +18,36 @@ class OutageOverwriteKnownIssueTest : public FullCacheFixture {
       ASSERT_TRUE(cluster->RunOperation<WriteOperation>(*client, std::move(write)).IsOk());
     }
   }
+
+  // Three nodes are absent until substitutes fill the others. The first returns without its memory.
+  void RunOutage() {
+    maintenance_options.repair_bytes_per_second = kMemoryBytes;
+    StartCluster(0.74, 18, 18);
+    OverwriteValueFor(5s);
+    PauseRacks(0, 3);
+    GetNetwork().RunFor(3min);
+    ASSERT_EQ(CountEvictions(), 0);
+    ResumeNodes();
+    cluster->RestartNode(GetNode(0));
+  }
 };
 
-// Three nodes are absent until substitutes fill the others. The first returns without its memory.
-TEST_F(OutageOverwriteKnownIssueTest, RestartWithoutMemoryEvictsNothing) {
-  maintenance_options.repair_bytes_per_second = kMemoryBytes;
-  StartCluster(0.74, 18, 18);
-  OverwriteValueFor(5s);
-  PauseRacks(0, 3);
-  GetNetwork().RunFor(3min);
-  ASSERT_EQ(CountEvictions(), 0);
-  ResumeNodes();
-  cluster->RestartNode(GetNode(0));
+TEST_F(OutageOverwriteTest, RestartWithoutMemoryEvictsNothing) {
+  RunOutage();
   OverwriteValueFor(20s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(CountEvictions(), 0), "CountEvictions");
+  EXPECT_EQ(CountEvictions(), 0);
 }
+
+TEST_F(OutageOverwriteTest, NoSetWaitsForAPostponedEviction) {
+  RunOutage();
+  GetNetwork().RunFor(1s);
+  client = &cluster->AddClient(1s, {.data_chunk_count = kDataChunkCount});
+  WriteObjects(0.4, 0s);
+  EXPECT_GT(GetNetwork().GetCounter("eviction.postponed"), 0);
+  EXPECT_GT(CountEvictions(), 0);
+}
+
+using OutageOverwriteKnownIssueTest = FullCacheFixture;
 
 TEST_F(OutageOverwriteKnownIssueTest, OverwritesThatExceedTheRemainingNodesEvictNothing) {
   StartCluster(0.86, 16, 16);

@@ -12,6 +12,8 @@ namespace {
 
 constexpr Duration kStepInterval = 1ms;
 constexpr Duration kRetryInterval = 100ms;
+// No call waits for a postponed eviction. See journal/bug-overwrites-evict-after-outage.md.
+constexpr Duration kMaxPostponement = 5s;
 
 }  // namespace
 
@@ -69,12 +71,26 @@ void EvictionService::ScheduleEviction(Duration delay) {
     eviction_time_ = TimePoint::min();  // The tombstones written below must not schedule a step.
     const Duration next_delay = EvictObjects();
     eviction_time_ = TimePoint::max();
-    if (store_.GetDeficit() > 0) ScheduleEviction(next_delay);
+    if (store_.GetDeficit() > 0) return ScheduleEviction(next_delay);
+    postponement_end_time_.reset();
   });
+}
+
+bool EvictionService::ShouldPostponeEviction() {
+  const MemoryBudget& budget = store_.GetBudget();
+  if (!substitutes_.AwaitsMoves() || budget.IsCacheFull() || !budget.IsDeficitDeferrable())
+    return false;
+  const TimePoint now = environment_.GetTime();
+  if (!postponement_end_time_) postponement_end_time_ = now + kMaxPostponement;
+  return now < *postponement_end_time_;
 }
 
 Duration EvictionService::EvictObjects() {
   if (substitutes_.FreeSubstitutes(store_.GetDeficit())) return kStepInterval;
+  if (ShouldPostponeEviction()) {
+    environment_.CountEvent("eviction.postponed");
+    return kRetryInterval;
+  }
   // Nodes fill together, and each eviction frees memory on up to kMaxSlotCount of them. A node
   // therefore evicts only that share of its deficit, and then looks at the deficit again.
   const uint64_t deficit_bytes =

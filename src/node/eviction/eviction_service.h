@@ -1,6 +1,7 @@
 // Evicts objects ahead of demand.
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "node/eviction/object_remover.h"
@@ -26,6 +27,8 @@ class EvictionService {
   // Ends an overcommit once the controller moves no more chunks away from the node.
   void PollOvercommit();
   void ScheduleEviction(Duration delay);
+  // Whether the deficit is recent, and the moves after an outage may still end it.
+  bool ShouldPostponeEviction();
   // Returns the delay before the next step.
   Duration EvictObjects();
   // Without this, the fullest node would evict only objects whose gets it sees, and others never.
@@ -41,6 +44,7 @@ class EvictionService {
   SubstituteTable& substitutes_;
   VictimSelector selector_{groups_, store_, accesses_, remover_};
   TimePoint eviction_time_ = TimePoint::max();
+  std::optional<TimePoint> postponement_end_time_;  // Of the present deficit.
   Handle eviction_timer_;
   Handle overcommit_timer_;
 };

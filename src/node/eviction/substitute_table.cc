@@ -13,6 +13,8 @@ namespace {
 
 // The time for the controller to give a node that has returned its former slots.
 constexpr Duration kSlotReturnTimeout = 25s;
+// Refilling a node takes at most 256 s at the default repair rate.
+constexpr Duration kMoveTimeout = 5min;
 
 }  // namespace
 
@@ -86,6 +88,12 @@ bool SubstituteTable::FreeSubstitutes(uint64_t size_bytes) {
 bool SubstituteTable::IsFreeing() const {
   return std::ranges::any_of(outages_,
                              [](const auto& entry) { return entry.second.census != nullptr; });
+}
+
+void SubstituteTable::RecordRepairAllocation() {
+  const MemoryBudget& budget = context_.store.GetBudget();
+  if (budget.GetFreeBytes() < budget.GetLimit() / 8)
+    move_deadline_ = context_.environment.GetTime() + kMoveTimeout;
 }
 
 std::vector<ChunkId> SubstituteTable::ListSelectedChunks(GroupIndex group) const {
@@ -316,6 +324,7 @@ void SubstituteTable::RemoveEndedOutages(GroupIndex group) {
                                         configuration->current.slots.size() > outage.slot_count);
     const bool has_ended =
         may_replace_originals || !std::ranges::includes(holders, outage.absent_holders);
+    if (has_ended && !outage.substitutes.empty()) RecordRepairAllocation();
     entry = has_ended ? outages_.erase(entry) : std::next(entry);
   }
 }

@@ -44,6 +44,10 @@ class SubstituteTable {
   bool FreeSubstitutes(uint64_t size_bytes);
   // Whether substitutes wait for the replies of the other holders, for at most call_timeout.
   bool IsFreeing() const;
+  // Call when repair takes memory that FreeSubstitutes cannot free.
+  void RecordRepairAllocation();
+  // Whether that has lately happened on a nearly full node. Moves may soon free the memory again.
+  bool AwaitsMoves() const { return context_.environment.GetTime() < move_deadline_; }
   // Returns those substitutes of `group`.
   std::vector<ChunkId> ListSelectedChunks(GroupIndex group) const;
   // Returns the nodes that `group` must not release, because they have the originals of substitutes
@@ -94,6 +98,7 @@ class SubstituteTable {
 
   NodeContext& context_;
   SilentHolderSet silent_holders_{context_};
+  TimePoint move_deadline_ = TimePoint::min();
   std::multimap<GroupIndex, Outage> outages_;  // Only of held groups.
   UpdateMark update_mark_;                     // Covers each change to outages_.
 };

@@ -189,6 +189,7 @@ bool RepairQueue::StartTask(const QueuedTask& queued) {
     return true;
   }
 
+  if (purpose != RestorePurpose::kSubstitute) substitutes_.RecordRepairAllocation();
   const StripeId stripe_id = task.stripe.id;
   callbacks.on_done = [this, stripe_id, queued,
                        purpose](const std::vector<Address>& failed_holders) {

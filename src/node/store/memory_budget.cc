@@ -203,6 +203,7 @@ Status MemoryBudget::CheckRoomForUpload(uint64_t chunk_bytes, uint64_t admitted_
 
 void MemoryBudget::RecordRejection(uint64_t size_bytes) {
   RecordDemand(GetDeficitCause());
+  has_rejection_ = true;
   const uint64_t surplus_bytes =
       SubtractSaturating(limit_bytes_, pool_.GetUsage().GetOccupiedBytes() + size_bytes);
   // Compaction usually resolves a rejection with a larger surplus, without evicting anything.
@@ -216,6 +217,7 @@ void MemoryBudget::HandleTick() {
   unusable_bytes_ -= unusable_bytes_ / 4;
   if (demand_cause_ && GetDeficit() == 0) {
     demand_cause_.reset();
+    has_rejection_ = false;
     inherited_bytes_ = 0;
   }
   if (GetObjectBytes() < full_object_bytes_ - full_object_bytes_ / 16) {
@@ -235,6 +237,11 @@ uint64_t MemoryBudget::GetDeficit() const {
   // The records of new slots may use a part of the pool's reserve.
   return SubtractSaturating(
       used_bytes, limit_bytes_ + std::min(MemoryPool::kReserveBytes / 2, limit_bytes_ / 8));
+}
+
+bool MemoryBudget::IsDeficitDeferrable() const {
+  return demand_cause_ == EvictionCause::kWrites && !has_rejection_ &&
+         GetObjectBytes() + GetTransientBytes() <= limit_bytes_;
 }
 
 uint64_t MemoryBudget::GetFreeBytes() const {

@@ -57,6 +57,8 @@ class MemoryBudget {
 
   // Returns the bytes to evict so that the next uploads find free memory.
   uint64_t GetDeficit() const;
+  // Whether the deficit is only in the free memory for future uploads, so that no call waits.
+  bool IsDeficitDeferrable() const;
   // Of several causes at a time, returns the latest.
   EvictionCause GetDeficitCause() const {
     return demand_cause_.value_or(EvictionCause::kProcessMemory);
@@ -123,6 +125,7 @@ class MemoryBudget {
   // What the objects of a predecessor need, until writes have evicted for the heap reserve.
   uint64_t inherited_bytes_ = 0;
   std::optional<EvictionCause> demand_cause_;
+  bool has_rejection_ = false;  // Since demand_cause_ was last empty.
 };
 
 }  // namespace stripecache
