@@ -290,5 +290,36 @@ TEST_F(RepairMemoryTest, WritesTakeTheMemoryOfChunksOfAQuarantinedNode) {
   }
 }
 
+// See journal/bug-drain-during-outage-evicts.md.
+TEST_F(RepairMemoryTest, DrainDuringAnOutageEvictsNothingThatFitsAfterIt) {
+  group_count = 24;
+  maintenance_options.repair_bytes_per_second = kMemoryBytes;
+  StartCluster(0.87);
+  PauseRacks(1, 1);
+  GetNetwork().RunFor(40s);
+  CallController(DrainRequest{{GetNode(0).id}});
+  GetNetwork().RunFor(1min);
+  ResumeNodes();
+  EXPECT_TRUE(
+      GetNetwork().RunUntil([&] { return GetNode(0).GetGroups().GetHeldGroups().empty(); }, 5min));
+  EXPECT_EQ(CountEvictions(), 0);
+}
+
+TEST_F(RepairMemoryTest, DrainEvictsOnceTheAbsentNodeIsDeclaredDead) {
+  group_count = 4;
+  maintenance_options.repair_bytes_per_second = kMemoryBytes;
+  StartCluster(0.9, 16, 16);
+  GetNode(1).Crash();
+  GetNode(2).Crash();
+  GetNetwork().RunFor(20s);
+  CallController(DrainRequest{{GetNode(0).id}});
+  GetNetwork().RunFor(1min);
+  EXPECT_EQ(CountEvictions(), 0);
+  CallController(DeclareDeadRequest{{GetNode(1).id, GetNode(2).id}});
+  EXPECT_TRUE(
+      GetNetwork().RunUntil([&] { return GetNode(0).GetGroups().GetHeldGroups().empty(); }, 5min));
+  EXPECT_GT(CountEvictions(), 0);
+}
+
 }  // namespace
 }  // namespace stripecache

@@ -16,6 +16,15 @@ constexpr Duration kFirstSpareDelay = 2min;
 // about 11 such stripes, which is more than a further failure in that time is likely to cost.
 constexpr Duration kTemporaryOutageTimeout = 21min;
 
+// Whether the cache may fit without any eviction once a silent or dead node returns.
+bool AwaitsAbsentMemory(const NodeContext& context) {
+  return !context.store.GetBudget().IsCacheFull() &&
+         std::ranges::any_of(context.groups.GetNodes(), [&](const NodeInfo& node) {
+           return node.state >= NodeState::kUnreachable &&
+                  !IsNodeRemoved(context.groups, node.member);
+         });
+}
+
 }  // namespace
 
 RestorePurpose RestoreAllocator::ClassifyTask(GroupIndex group, const RestoreTask& task) const {
@@ -57,6 +66,11 @@ std::shared_ptr<ChunkBuffer> RestoreAllocator::AllocateChunk(GroupIndex group,
   // Every group was offered the same free memory, so their tasks may exceed it many times.
   if (purpose != RestorePurpose::kFirstSpare && IsDisplaced(group, task)) return nullptr;
   if (purpose == RestorePurpose::kBackup) return nullptr;
+  // The draining node keeps the chunk meanwhile.
+  if (purpose == RestorePurpose::kRemoval && task.IsCopy() &&
+      size_bytes > store.GetBudget().GetFreeBytes() && AwaitsAbsentMemory(context_)) {
+    return nullptr;
+  }
   if (purpose == RestorePurpose::kFirstSpare && !AdmitFirstSpareEviction(group)) return nullptr;
   if (purpose == RestorePurpose::kRebalance) {
     const CapacityState& capacity = context_.groups.GetCapacityState();
