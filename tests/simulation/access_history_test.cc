@@ -1,6 +1,4 @@
-// Eviction by nodes that have received their records from other members.
-
-#include <gtest/gtest-spi.h>
+// Eviction by nodes that have not seen the earlier gets of their objects.
 
 #include "placement/key_placement.h"
 #include "simulation/full_cache_fixture.h"
@@ -23,6 +21,12 @@ class AccessHistoryTest : public FullCacheFixture {
     ExpectConvergence();
   }
 
+  void ExpectNoHotEviction(size_t end_index) {
+    WriteObjects(0.5, 20s);
+    ASSERT_GT(CountEvictions(), end_index / 4);
+    EXPECT_EQ(CountHotMisses(end_index), 0);
+  }
+
   // Reads every fifth object below `end_index`.
   size_t CountHotMisses(size_t end_index) {
     size_t miss_count = 0;
@@ -41,9 +45,7 @@ TEST_F(AccessHistoryTest, RefilledNodeEvictsNoRecentlyReadObject) {
   const size_t end_index = object_count;
   for (int count = 0; count < 6; ++count) ASSERT_EQ(CountHotMisses(end_index), 0);
   RefillFirstNode();
-  WriteObjects(0.5, 20s);
-  ASSERT_GT(CountEvictions(), end_index / 4);
-  EXPECT_EQ(CountHotMisses(end_index), 0);
+  ExpectNoHotEviction(end_index);
 }
 
 TEST_F(AccessHistoryTest, RefillDoesNotAgeTheNewestObject) {
@@ -57,18 +59,41 @@ TEST_F(AccessHistoryTest, RefillDoesNotAgeTheNewestObject) {
   EXPECT_LE(age_ticks, 2);
 }
 
-using AccessHistoryKnownIssueTest = AccessHistoryTest;
-
 // A lower N permutes the members of each key, so others than before count as observers of its gets.
-TEST_F(AccessHistoryKnownIssueTest, ShrinkEvictsNoRecentlyReadObject) {
+TEST_F(AccessHistoryTest, ShrinkEvictsNoRecentlyReadObject) {
   const size_t end_index = object_count;
   for (int count = 0; count < 6; ++count) ASSERT_EQ(CountHotMisses(end_index), 0);
   CallController(DrainRequest{{GetNode(0).id}});
   GetNetwork().RunFor(5s);
-  WriteObjects(0.5, 20s);
-  ASSERT_GT(CountEvictions(), end_index / 4);
-  const size_t miss_count = CountHotMisses(end_index);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(miss_count, 0), "miss_count");
+  EXPECT_EQ(GetNetwork().GetCounter("eviction.histories_refreshed"), 15 * group_count);
+  ExpectNoHotEviction(end_index);
+}
+
+TEST_F(AccessHistoryTest, ShrinkEvictsNoRecentlyReadObjectBeforeTheRefresh) {
+  const size_t end_index = object_count;
+  for (int count = 0; count < 6; ++count) ASSERT_EQ(CountHotMisses(end_index), 0);
+  GetNetwork().SetMessageFilter([](const SentMessage& message) {
+    return MessageFault{.is_dropped = message.IsRequest<ReadStateRequest>()};
+  });
+  CallController(DrainRequest{{GetNode(0).id}});
+  GetNetwork().RunFor(5s);
+  ASSERT_EQ(cluster->GetLatestConfiguration(0).current.slots.size(), 15);
+  ExpectNoHotEviction(end_index);
+  GetNetwork().SetMessageFilter(nullptr);
+  GetNetwork().RunFor(5s);
+  EXPECT_EQ(GetNetwork().GetCounter("eviction.histories_refreshed"), 15 * group_count);
+}
+
+TEST_F(AccessHistoryTest, GrowthEvictsNoRecentlyReadObject) {
+  const size_t end_index = object_count;
+  GetNode(0).Crash();
+  GetNetwork().RunFor(1min);
+  ASSERT_EQ(cluster->GetLatestConfiguration(0).current.slots.size(), 15);
+  for (int count = 0; count < 6; ++count) ASSERT_EQ(CountHotMisses(end_index), 0);
+  cluster->RestartNode(GetNode(0));
+  GetNetwork().RunFor(5s);
+  ExpectConvergence();
+  ExpectNoHotEviction(end_index);
 }
 
 }  // namespace

@@ -5,6 +5,7 @@
 #include <string_view>
 
 #include "node/eviction/eviction_policy.h"
+#include "node/eviction/history_refresher.h"
 #include "node/membership/group_table.h"
 #include "node/store/object_store.h"
 
@@ -12,8 +13,13 @@ namespace stripecache {
 
 class AccessTracker {
  public:
-  AccessTracker(const Member& self, const GroupTable& groups, ObjectStore& store)
+  AccessTracker(const Member& self, GroupTable& groups, ObjectStore& store)
       : self_(self), groups_(groups), store_(store) {}
+
+  // Call before the node has a map.
+  void StartHistoryRefresher(Environment& environment) {
+    refresher_.emplace(environment, self_, groups_, store_);
+  }
 
   // Reports a writer's commit, after the store has merged `record`.
   void RecordCommit(GroupIndex group, std::string_view key, const Record& record);
@@ -22,7 +28,7 @@ class AccessTracker {
   // Brings the policy up to the store's clock.
   void UpdatePolicy();
 
-  // Whether every get of the key reaches this node. If not, its history here means nothing.
+  // Whether every get of the key has reached this node. If not, its history here means nothing.
   bool ObservesReads(GroupIndex group, std::string_view key) const;
   // Returns the recompute time that the value saves per byte and per unit of time in memory.
   double ComputeRetentionValue(const Entry& entry) const;
@@ -34,8 +40,9 @@ class AccessTracker {
   ObjectUsage GetUsage(const EntryHeader& header) const;
 
   const Member self_;
-  const GroupTable& groups_;
+  GroupTable& groups_;
   ObjectStore& store_;
+  std::optional<HistoryRefresher> refresher_;
   EvictionPolicy policy_;
   std::array<SampleCursor, kSizeClassCount> cursors_;
 };

@@ -27,7 +27,9 @@ void MergeHistories(ObjectStore& store, GroupIndex group, const ReadStateReply& 
     if (!entry || entry->header.version != record.version) continue;
     const AccessHistory local = entry->header.history;
     const bool is_initial = local.read_count == 0 && local.access_tick == tick;
-    if (is_initial || read_count > local.read_count)
+    // A saturated count does not show which member has seen the latest gets.
+    const bool is_newer = read_count == UINT8_MAX && age_ticks < tick - local.access_tick;
+    if (is_initial || is_newer || read_count > local.read_count)
       store.UpdateHistory(group, key, *entry, {tick - age_ticks, read_count, is_read});
   }
 }
