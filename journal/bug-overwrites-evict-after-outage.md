@@ -14,6 +14,21 @@ nodes evicted 2 and 4 of 194 objects in two runs. The periods without a fault ev
 **Failed attempts,** for the first cause. A node postponed eviction by up to 5 s after its substitutes had become ordinary. It still evicted
 in 11 of 12 simulated runs. Postponing after any repair on a nearly full node evicted in none of them, and nothing on the processes
 (one run). But a set with a timeout of 1 s was then refused in one of 600 seeds, so that change was not kept.
-Ending the postponement at the first rejected upload has not been tried.
+The node had kept postponing while it rejected that set's uploads.
 
-**Tests.** `OutageOverwriteKnownIssueTest` has one expected failure for each cause.
+**Fix,** of the first cause. Those evictions only restored the free memory for future uploads. The postponement now ends at the first rejected upload, and
+whenever the contents exceed the limit, so no set waits for it. A cache that has evicted before does not postpone.
+
+| postponement | simulated runs that evicted, of 12 |
+| --- | --- |
+| none | 12 |
+| 300 ms | 1 |
+| 5 s | 0 |
+| 5 s, or until a rejected upload | 0 |
+
+On the processes, the four outages then evicted nothing (one run, whose initial fill evicted one object).
+
+**Still open.** A set whose chunk does not fit evicts at once, also just after the fault. During the fault, no design stores more than the remaining nodes hold,
+so the only alternative is to refuse the set, which loses the newer value instead.
+
+**Tests.** `OutageOverwriteTest`. `OutageOverwriteKnownIssueTest` is expected to fail.

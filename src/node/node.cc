@@ -40,7 +40,7 @@ struct Node::Components {
 
   LeaseTable leases{context};
   MembershipService membership{context, leases, [this] { return maintenance.IsRepairStalled(); }};
-  AccessTracker accesses{self, groups, store};
+  AccessTracker accesses{context.environment, self, groups, store};
   ObjectRemover remover{context.environment, dispatcher, self, groups, store};
   ExpiryScanner expiry{context.environment, groups, store, remover};
   SubstituteTable substitutes{context};
@@ -67,6 +67,11 @@ Node::Node(Environment& environment, NodeOptions options, const Predecessor& pre
                           components_->membership.RestoreDrainState(reader) &&
                           components_->store.GetBudget().RestoreSnapshot(reader);
     CHECK(is_valid, "the snapshot does not have handover format {}", kHandoverFormat);
+    // The snapshots of releases up to 0.3.0 have their --memory only in the map.
+    const std::vector<NodeInfo>& nodes = components_->groups.GetNodes();
+    const auto node = std::ranges::find(nodes, components_->self, &NodeInfo::member);
+    if (node != nodes.end() && node->memory_bytes > components_->options.memory_bytes)
+      components_->store.GetBudget().AllowOvercommit();
     if (environment.GetTime() > predecessor.resumption_deadline)
       components_->membership.StartResumptionCheck();
     if (!predecessor.record_checksums.empty()) components_->membership.RecordCrash();

@@ -104,8 +104,8 @@ class Planner {
     double weight = 0;
     size_t slot_count = 0;
     double assigned_bytes = 0;
-    size_t rebuild_count = 0;                // Slots inherited from failed nodes in this plan.
-    bool has_changes = false;                // Then its reported memory is outdated.
+    size_t rebuild_count = 0;  // Slots inherited from failed nodes in this plan.
+    bool has_changes = false;  // Then its reported memory is outdated.
     // Those that it had before this plan, and still has, in ascending order.
     std::vector<GroupIndex> movable_groups;
   };
@@ -299,8 +299,7 @@ class Planner {
     }
     absl::c_sort(candidates);
     for (const auto& [donor_load, group, donor, receiver] : candidates) {
-      if (GetReceiverLoad(receiver) < donor_load &&
-          IsMovable(donor, group) &&
+      if (GetReceiverLoad(receiver) < donor_load && IsMovable(donor, group) &&
           CanReplace(group, donor, receiver) && !WouldRaiseOverload(group, donor, receiver)) {
         AddChange(group, ChangeReason::kReturn, donor, receiver);
       }
@@ -317,8 +316,7 @@ class Planner {
       return GetDonorLoad(left) > GetDonorLoad(right);
     });
     for (const NodeIndex donor : donors) {
-      if (!exceeds_limit(donor) || !input_.nodes[donor].IsEligible() ||
-          !IsMovable(donor, group)) {
+      if (!exceeds_limit(donor) || !input_.nodes[donor].IsEligible() || !IsMovable(donor, group)) {
         continue;
       }
       const std::optional<NodeIndex> receiver = ChooseReceiver(group, donor);

@@ -64,7 +64,7 @@ void AccessTracker::UpdatePolicy() {
 bool AccessTracker::ObservesReads(GroupIndex group, std::string_view key) const {
   return groups_.IsVoter(group) &&
          GetKeyPosition(key, *groups_.GetConfiguration(group), self_).observes_reads &&
-         !(refresher_ && refresher_->IsHistoryOutdated(group, key));
+         !refresher_.IsHistoryOutdated(group, key);
 }
 
 double AccessTracker::ComputeRetentionValue(const Entry& entry) const {

@@ -13,13 +13,9 @@ namespace stripecache {
 
 class AccessTracker {
  public:
-  AccessTracker(const Member& self, GroupTable& groups, ObjectStore& store)
-      : self_(self), groups_(groups), store_(store) {}
-
-  // Call before the node has a map.
-  void StartHistoryRefresher(Environment& environment) {
-    refresher_.emplace(environment, self_, groups_, store_);
-  }
+  AccessTracker(Environment& environment, const Member& self, GroupTable& groups,
+                ObjectStore& store)
+      : self_(self), groups_(groups), store_(store), refresher_(environment, self, groups, store) {}
 
   // Reports a writer's commit, after the store has merged `record`.
   void RecordCommit(GroupIndex group, std::string_view key, const Record& record);
@@ -40,9 +36,9 @@ class AccessTracker {
   ObjectUsage GetUsage(const EntryHeader& header) const;
 
   const Member self_;
-  GroupTable& groups_;
+  const GroupTable& groups_;
   ObjectStore& store_;
-  std::optional<HistoryRefresher> refresher_;
+  HistoryRefresher refresher_;
   EvictionPolicy policy_;
   std::array<SampleCursor, kSizeClassCount> cursors_;
 };

@@ -27,7 +27,6 @@ EvictionService::EvictionService(Environment& environment, Dispatcher& dispatche
       accesses_(accesses),
       remover_(remover),
       substitutes_(substitutes) {
-  accesses_.StartHistoryRefresher(environment);
   store_.GetBudget().StartOvercommit();
   ScheduleOvercommitPoll();
   store_.SetDeficitListener([this] { ScheduleEviction(0s); });

@@ -67,9 +67,9 @@ std::shared_ptr<ChunkBuffer> RestoreAllocator::AllocateChunk(GroupIndex group,
   if (purpose != RestorePurpose::kFirstSpare && IsDisplaced(group, task)) return nullptr;
   if (purpose == RestorePurpose::kBackup) return nullptr;
   // The draining node keeps the chunk meanwhile.
-  if (purpose == RestorePurpose::kRemoval && task.IsCopy() &&
-      size_bytes > store.GetBudget().GetFreeBytes() && AwaitsAbsentMemory(context_)) {
-    return nullptr;
+  if (purpose == RestorePurpose::kRemoval && task.IsCopy() && AwaitsAbsentMemory(context_)) {
+    return size_bytes <= store.GetBudget().GetFreeBytes() ? store.AllocateFreeChunk(size_bytes)
+                                                          : nullptr;
   }
   if (purpose == RestorePurpose::kFirstSpare && !AdmitFirstSpareEviction(group)) return nullptr;
   if (purpose == RestorePurpose::kRebalance) {

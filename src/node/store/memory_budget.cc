@@ -132,9 +132,8 @@ uint64_t MemoryBudget::GetInheritedLimit() const {
 
 void MemoryBudget::ApplyLimit(bool may_start_overcommit) {
   limit_bytes_ = GetInheritedLimit();
-  is_overcommitted_ |=
-      may_start_overcommit &&
-      std::min(pool_.GetUsage().GetOccupiedBytes(), overcommit_limit_bytes_) > limit_bytes_;
+  is_overcommitted_ |= may_start_overcommit && std::min(pool_.GetUsage().GetOccupiedBytes(),
+                                                        overcommit_limit_bytes_) > limit_bytes_;
   if (is_overcommitted_) limit_bytes_ = std::max(limit_bytes_, overcommit_limit_bytes_);
   highest_limit_bytes_ = std::max(highest_limit_bytes_, limit_bytes_);
   pool_.SetLimit(limit_bytes_);

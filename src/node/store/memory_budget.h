@@ -116,9 +116,9 @@ class MemoryBudget {
   uint64_t peak_object_bytes_ = 0;
   uint64_t file_bytes_ = 0;     // Of mapped files, which are mostly code.
   uint64_t private_bytes_ = 0;  // What the process uses outside the pool and its mapped files.
-  uint64_t highest_limit_bytes_ = 0;  // Of the last seconds.
-  uint64_t unusable_bytes_ = 0;       // Were free at a rejection, but in holes that did not fit.
-  uint64_t full_object_bytes_ = 0;    // GetObjectBytes at the last eviction, or 0.
+  uint64_t highest_limit_bytes_ = 0;     // Of the last seconds.
+  uint64_t unusable_bytes_ = 0;          // Were free at a rejection, but in holes that did not fit.
+  uint64_t full_object_bytes_ = 0;       // GetObjectBytes at the last eviction, or 0.
   uint64_t overcommit_limit_bytes_ = 0;  // The size of the pool at StartOvercommit.
   bool is_overcommitted_ = false;
   bool is_overcommit_allowed_ = false;

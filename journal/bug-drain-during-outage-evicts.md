@@ -1,0 +1,18 @@
+# A drain during a partition evicted objects that fit after it
+
+**Found by** an independent tester (a model), core.
+
+**Symptom.** One of six racks of 24 nodes, 89% full, was cut off for 55 s, and a node of another rack was drained meanwhile. That evicted 78 to 106 of 5,248 objects.
+The drain alone evicted none.
+
+**Cause.** A copy from a drained node evicted as soon as the receiver had no substitute to free, although the receiver was full only because the rack was absent.
+
+**Fix.** While a node is silent or dead and not removed, such a copy takes only free memory and that of substitutes, unless the cache was already evicting.
+The draining node keeps the other chunks. The script then evicted nothing.
+
+**Failed attempt.** A copy that fitted into the last free bytes still declared a demand for memory. Both tests then evicted as many objects as without the fix,
+probably because the first small eviction made the cache count as full.
+
+**Cost.** In a nearly full cache, the drain waits until the absent nodes return, are declared dead or reach `--dead-timeout`.
+
+**Tests.** `RepairMemoryTest.DrainDuringAnOutageEvictsNothingThatFitsAfterIt` and `DrainEvictsOnceTheAbsentNodeIsDeclaredDead`.
