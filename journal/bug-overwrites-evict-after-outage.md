@@ -31,4 +31,4 @@ On the processes, the four outages then evicted nothing (one run, whose initial 
 **Still open.** A set whose chunk does not fit evicts at once, also just after the fault. During the fault, no design stores more than the remaining nodes hold,
 so the only alternative is to refuse the set, which loses the newer value instead.
 
-**Tests.** `OutageOverwriteTest`. `OutageOverwriteKnownIssueTest` is expected to fail.
+**Tests.** `OutageOverwriteTest`; `MemoryBudgetTest.*MakesTheDeficitUrgent`. `OutageOverwriteKnownIssueTest` is expected to fail.

@@ -38,7 +38,7 @@ TEST_F(OutageOverwriteTest, RestartWithoutMemoryEvictsNothing) {
   EXPECT_EQ(CountEvictions(), 0);
 }
 
-TEST_F(OutageOverwriteTest, NoSetWaitsForAPostponedEviction) {
+TEST_F(OutageOverwriteTest, SetsBeyondTheCapacityStillEvict) {
   RunOutage();
   GetNetwork().RunFor(1s);
   client = &cluster->AddClient(1s, {.data_chunk_count = kDataChunkCount});

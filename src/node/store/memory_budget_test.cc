@@ -197,6 +197,20 @@ TEST_P(MemoryBudgetTest, HeapGrowthOfNewProcessTakesNoFreeMemoryOfFullCache) {
   EXPECT_NEAR(budget.GetFreeBytes(), free_bytes, 32 * kKiB);
 }
 
+TEST_P(MemoryBudgetTest, RejectedUploadMakesTheDeficitUrgent) {
+  budget.RecordDemand(EvictionCause::kWrites);
+  EXPECT_TRUE(budget.IsDeficitDeferrable());
+  budget.RecordRejection(kMinLargeChunkBytes);
+  EXPECT_FALSE(budget.IsDeficitDeferrable());
+}
+
+TEST_P(MemoryBudgetTest, ProcessAtItsLimitMakesTheDeficitUrgent) {
+  heap_bytes += options.memory_bytes - budget.GetResidentBytes() - kMiB;
+  AdvanceTime(1s);
+  ASSERT_GT(GetDeficitOfWrite(), 0);
+  EXPECT_FALSE(budget.IsDeficitDeferrable());
+}
+
 TEST_P(MemoryBudgetTest, FewTransientBuffersEvictNothing) {
   std::array<std::shared_ptr<ChunkBuffer>, 4> buffers;
   for (auto& buffer : buffers)
