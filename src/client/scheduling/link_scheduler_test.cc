@@ -13,6 +13,35 @@ class LinkSchedulerTest : public LinkReadTest {
   static double GetLinkSeconds(const LinkOptions& link, uint64_t size_bytes) {
     return static_cast<double>(size_bytes) / static_cast<double>(link.bytes_per_second);
   }
+
+  // Returns whether the get has succeeded. `clock_offset` applies to the other readers.
+  bool RunGetAmongOverwrittenGets(Duration clock_offset) {
+    const std::string value = MakeValue(kLargeSize);
+    const std::vector<std::string> keys = {"a", "b", "c", "d"};
+    const auto write_keys = [&] {
+      for (const std::string& key : keys) {
+        const Write write{key, Segments{AsBytes(value)}};
+        ASSERT_TRUE(cluster_.RunOperation<WriteOperation>(client_, write).IsOk());
+      }
+    };
+    write_keys();
+    const LinkOptions link{.bytes_per_second = 10 * kBytesPerSecondPerMbit};
+    const Get& slow_get = StartGet(AddLinkClient(link), keys.back());
+    std::vector<std::pair<SimulatedClient*, const Get*>> readers(keys.size() - 1);
+    for (auto& [client, get] : readers) {
+      client = &AddLinkClient(link);
+      client->process.JumpWallClock(clock_offset);
+    }
+    for (int round = 0; round < 40 && !slow_get.status; ++round) {
+      for (size_t index = 0; index < readers.size(); ++index) {
+        auto& [client, get] = readers[index];
+        if (get == nullptr || get->status) get = &StartGet(*client, keys[index]);
+      }
+      network_.RunFor(500ms);
+      write_keys();
+    }
+    return slow_get.status && WaitForValue(slow_get, value);
+  }
 };
 
 TEST_F(LinkSchedulerTest, GetsThatQueueBeyondTheTimeoutFillTheLinkWithoutWaste) {
@@ -140,29 +169,15 @@ TEST_F(LinkSchedulerTest, RangeReadsOfOthersDoNotLetAnOverwriteRestartASlowGet) 
 
 // A holder has room for the overwritten chunks of only two of these gets.
 TEST_F(LinkSchedulerTest, OverwritesStarveNoGetWhenHoldersCannotKeepEveryChunk) {
-  const std::string value = MakeValue(kLargeSize);
-  const std::vector<std::string> keys = {"a", "b", "c", "d"};
-  const auto write_keys = [&] {
-    for (const std::string& key : keys) {
-      const Write write{key, Segments{AsBytes(value)}};
-      ASSERT_TRUE(cluster_.RunOperation<WriteOperation>(client_, write).IsOk());
-    }
-  };
-  write_keys();
-  const LinkOptions link{.bytes_per_second = 10 * kBytesPerSecondPerMbit};
-  const Get& slow_get = StartGet(AddLinkClient(link), keys.back());
-  std::vector<std::pair<SimulatedClient*, const Get*>> readers(keys.size() - 1);
-  for (auto& [client, get] : readers) client = &AddLinkClient(link);
-  for (int round = 0; round < 40 && !slow_get.status; ++round) {
-    for (size_t index = 0; index < readers.size(); ++index) {
-      auto& [client, get] = readers[index];
-      if (get == nullptr || get->status) get = &StartGet(*client, keys[index]);
-    }
-    network_.RunFor(500ms);
-    write_keys();
-  }
-  ASSERT_TRUE(slow_get.status);
-  EXPECT_TRUE(WaitForValue(slow_get, value));
+  EXPECT_TRUE(RunGetAmongOverwrittenGets(0s));
+}
+
+using ClockSkewKnownIssueTest = LinkSchedulerTest;
+
+// See journal/bug-clock-skew-starves-get.md.
+TEST_F(ClockSkewKnownIssueTest, ReadersWhoseClocksAreBehindStarveNoGet) {
+  const bool has_succeeded = RunGetAmongOverwrittenGets(-5min);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_succeeded), "has_succeeded");
 }
 
 // The read requests chunk 0 last, which on the slower link is later than a holder's reader timeout.
