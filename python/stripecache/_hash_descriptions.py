@@ -3,6 +3,7 @@
 These are the types whose pickled state is missing, or depends on the process or on memory layout.
 """
 
+import contextlib
 import dataclasses
 import functools
 import io
@@ -201,10 +202,11 @@ def describe_stream(stream: Any) -> None:
 
 
 def describe_parquet_fragment(fragment: Any) -> object:
-    """The row groups of a whole file are None until it is first read."""
+    """The pickled row groups are None for an empty subset, and for a file until it is read."""
     make_fragment, (*arguments, row_groups) = fragment.__reduce__()
-    if row_groups is not None and row_groups == list(range(fragment.metadata.num_row_groups)):
-        row_groups = None
+    if row_groups is None:
+        with contextlib.suppress(Exception):  # The function gets the same one if it reads the file.
+            row_groups = [group.id for group in fragment.row_groups]
     return make_fragment, *arguments, row_groups
 
 

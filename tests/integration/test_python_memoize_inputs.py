@@ -510,6 +510,13 @@ STORED_CASES = {
         "pool = concurrent.futures.ThreadPoolExecutor(1, '', set_precision, [VALUE])",
         "pool.submit(lambda: decimal.Decimal(1) / 3).result()",
     ),
+    "empty_subset_of_a_fragment": (
+        "pyarrow.dataset, pyarrow.parquet",
+        f"pyarrow.parquet.write_table({RANGE}, 'a.parquet')\n"
+        "[whole] = pyarrow.dataset.dataset('a.parquet').get_fragments()\n"
+        "fragment = whole.subset(row_group_ids=[]) if VALUE == 1 else whole",
+        "fragment.to_table().num_rows",
+    ),
     "row_groups_of_a_fragment": (
         "pyarrow.dataset, pyarrow.parquet",
         f"pyarrow.parquet.write_table({RANGE}, 'a.parquet', 2)\n"
