@@ -28,8 +28,10 @@ struct ExitState {
   bool has_claim = false;
   // The groups in which it votes, in ascending order. Present if the request asks for them.
   std::optional<std::vector<GroupEpoch>> votes;
+  // Likewise, the groups in which it has the record of a value. Empty before release 0.3.1.
+  std::vector<GroupIndex> nonempty_groups;
 
-  STRIPECACHE_FIELDS(incarnation, is_stopping, has_claim, votes)
+  STRIPECACHE_FIELDS(incarnation, is_stopping, has_claim, votes, kAppended, nonempty_groups)
 };
 
 // Node to node, before an exit without a drain.

@@ -109,6 +109,30 @@ TEST_F(ExitTest, NodesTakeTurnsWithoutAController) {
   EXPECT_EQ(CountUnreadableObjects(), 0);
 }
 
+TEST_F(ExitTest, EmptyMemberStaysForTheQuorumOfASetThatItMissed) {
+  cluster.emplace(SimulatedClusterOptions{.node_count = 3});
+  ExpectConvergence();
+  client = &cluster->AddClient();
+  GetController().Crash();
+  const auto members = GetCoordinatorOrder(cluster->GetLatestConfiguration(0));
+  GetNetwork().SetMessageFilter([&](const SentMessage& message) {
+    const bool is_write = message.IsRequest<UploadRequest>() || message.IsRequest<CommitRequest>();
+    return MessageFault{.is_dropped = message.IsRequest<CollectRequest>() ||
+                                      (is_write && message.destination == members[0].address)};
+  });
+  WriteObject(0, "first");
+  cluster->FindNode(members[1].incarnation)->Crash();
+  SimulatedNode& node = *cluster->FindNode(members[0].incarnation);
+  ASSERT_EQ(node.GetStore().GetSummary(0).objects.object_count, 0);
+
+  bool has_exited = false;
+  node.node->GetMembership().StartDrain([&](const Status&) { has_exited = true; }, drain_timeout);
+  GetNetwork().RunFor(1min);
+  EXPECT_FALSE(has_exited);
+  GetNetwork().SetMessageFilter(nullptr);
+  EXPECT_EQ(CountUnreadableObjects(), 0);
+}
+
 TEST_F(ExitTest, DrainedNodeDoesNotReplaceAFailedOne) {
   StartCluster(8);
   StopNodes(1);

@@ -77,6 +77,11 @@ void ExitCheck::SurveyGroups(const std::vector<ExitState>& peers,
   absent_count_ = 0;
   absl::flat_hash_map<IncarnationId, const ExitState*> remaining;
   for (const ExitState& peer : peers) remaining[peer.incarnation] = &peer;
+  has_peer_objects_ = std::ranges::any_of(peers, [&](const ExitState& peer) {
+    return std::ranges::any_of(peer.nonempty_groups, [&](GroupIndex group) {
+      return std::ranges::binary_search(polled_epochs_, group, {}, &GroupEpoch::group);
+    });
+  });
   ClusterMap map;
   size_t inquorate_group_count = 0;
   for (const GroupIndex group : context_.groups.GetHeldGroups()) {
@@ -114,7 +119,7 @@ bool ExitCheck::RequiresSameEpochs() const {
 }
 
 bool ExitCheck::HasObjects() const {
-  return summary_.min_redundancy ||
+  return summary_.min_redundancy || has_peer_objects_ ||
          std::ranges::any_of(context_.groups.GetHeldGroups(), [&](GroupIndex group) {
            const GroupSummary local = context_.store.GetSummary(group);
            return local.objects.object_count + local.chunk_count > 0;

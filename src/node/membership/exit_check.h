@@ -46,7 +46,8 @@ class ExitCheck {
   const bool is_final_;
   std::vector<ExitState> peers_;
   std::vector<GroupEpoch> polled_epochs_;
-  size_t absent_count_ = 0;  // The most other holders that are absent from one group.
+  size_t absent_count_ = 0;        // The most other holders that are absent from one group.
+  bool has_peer_objects_ = false;  // In a group of this node, which may have missed their sets.
   RedundancySummary summary_;
   std::vector<Handle> calls_;
   size_t response_count_ = 0;

@@ -34,6 +34,8 @@ ExitDrain::ExitDrain(NodeContext& context, const InheritedGroups& inherited)
           for (const GroupIndex group : context_.groups.GetHeldGroups()) {
             if (context_.groups.CanVote(group))
               state.votes->push_back({group, context_.groups.GetEpoch(group)});
+            if (context_.store.GetSummary(group).objects.object_count > 0)
+              state.nonempty_groups.push_back(group);
           }
         }
         responder.SendReply(state);
