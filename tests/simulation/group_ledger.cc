@@ -88,9 +88,17 @@ bool GroupLedger::HasLostRecords(const GroupConfiguration& configuration,
   if (lacks_records(configuration.current)) return true;
   // An exit is premature only if it leaves `current` with too few copies.
   if (ending_member != IncarnationId{}) return false;
+  // A later term repeats an accepted proposal with new join epochs.
+  const auto has_filled_same_proposal = [&](const auto& entry) {
+    const GroupConfiguration& other = entry.second;
+    return other.group == configuration.group && other.next &&
+           other.epoch.configuration_number == configuration.epoch.configuration_number &&
+           ListMembers(*other.next) == ListMembers(*configuration.next) &&
+           has_quorum(*other.next, is_filled);
+  };
   // `next` may be the group by now, unless it never had a quorum and `current` can still prove so.
   return configuration.next && lacks_records(*configuration.next) &&
-         (has_quorum(*configuration.next, is_filled) ||
+         (std::ranges::any_of(configurations_, has_filled_same_proposal) ||
           !has_quorum(configuration.current, is_running));
 }
 

@@ -111,7 +111,7 @@ void RandomFaults::RunControllerFaults() {
   if (!WaitForStableSlots(cluster_)) {
     return checker_.ReportViolation("no_convergence", "slots move for 5 minutes without a fault");
   }
-  const SlotSnapshot before = TakeSlotSnapshot(cluster_);
+  SlotMoveRecorder moves(cluster_, operator_process_);
   const std::vector<Address>& controllers = cluster_.GetOptions().controller.controllers;
   undo_actions_.emplace(TimePoint::max(), BlockLinks({controllers.begin(), controllers.end()},
                                                      /*peer_probability=*/0.4));
@@ -121,12 +121,12 @@ void RandomFaults::RunControllerFaults() {
       &RandomFaults::ChangeLeadership};
   std::erase_if(faults, [&](FaultFunction) { return network_.DrawBoolean(0.7); });
   RunFaults(faults, /*has_long_outage=*/true);
-  const SlotSnapshot after = TakeSlotSnapshot(cluster_);
-  for (const GroupIndex group : FindUnjustifiedMoves(before, after)) {
-    checker_.ReportViolation("lost_slot",
-                             fmt::format("faults of the controller changed {} to {}",
-                                         FormatConfiguration(before.configurations[group]),
-                                         FormatConfiguration(after.configurations[group])));
+  const SlotSnapshot& before = moves.GetInitialSnapshot();
+  for (const GroupIndex group : moves.FindUnjustifiedMoves()) {
+    checker_.ReportViolation(
+        "lost_slot", fmt::format("faults of the controller changed {} to {}",
+                                 FormatConfiguration(before.configurations[group]),
+                                 FormatConfiguration(cluster_.GetLatestConfiguration(group))));
   }
 }
 

@@ -102,7 +102,7 @@ TEST_F(SlotSizeTest, OnlyWritesMoveSlotsDuringAPartitionOfTheController) {
   StartEmptyCluster(3, 38);
   const auto groups = FindNodeWithMostSlots().GetGroups().GetHeldGroups();
   for (const GroupIndex group : groups) FillGroup(group, 0.35);
-  const SlotSnapshot before = TakeSlotSnapshot(*cluster);
+  SlotMoveRecorder moves(*cluster, client->process);
   const auto count_changes = [&] { return GetNetwork().GetCounter("controller.change_proposed"); };
   const uint64_t change_count = count_changes();
   SimulatedController& controller = cluster->GetControllers()[0];
@@ -117,19 +117,18 @@ TEST_F(SlotSizeTest, OnlyWritesMoveSlotsDuringAPartitionOfTheController) {
   for (const GroupIndex group : groups) FillGroup(group, 0.45);
   GetNetwork().RunFor(1min);
   EXPECT_EQ(count_changes(), change_count + 1);
-  EXPECT_THAT(FindUnjustifiedMoves(before, TakeSlotSnapshot(*cluster)), testing::IsEmpty());
+  EXPECT_THAT(moves.FindUnjustifiedMoves(), testing::IsEmpty());
 }
 
 TEST_F(SlotSizeTest, SizesDoNotJustifyTheReplacementOfAnEvenlyLoadedNode) {
   group_count = 3;
   for (const double fill_fraction : {0.05, 0.7}) {
     StartCluster(fill_fraction, 24, 24);
-    const SlotSnapshot before = TakeSlotSnapshot(*cluster);
+    SlotMoveRecorder moves(*cluster, client->process);
     const auto groups = GetNode(0).GetGroups().GetHeldGroups();
     PauseRacks(0, 1);
     GetNetwork().RunFor(15s);
-    EXPECT_THAT(FindUnjustifiedMoves(before, TakeSlotSnapshot(*cluster)),
-                testing::UnorderedElementsAreArray(groups));
+    EXPECT_THAT(moves.FindUnjustifiedMoves(), testing::UnorderedElementsAreArray(groups));
   }
 }
 

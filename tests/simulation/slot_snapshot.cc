@@ -49,23 +49,41 @@ SlotSnapshot TakeSlotSnapshot(SimulatedCluster& cluster) {
   return snapshot;
 }
 
-std::vector<GroupIndex> FindUnjustifiedMoves(const SlotSnapshot& before,
-                                             const SlotSnapshot& after) {
+SlotMoveRecorder::SlotMoveRecorder(SimulatedCluster& cluster, SimulatedProcess& process)
+    : cluster_(cluster), process_(process), before_(TakeSlotSnapshot(cluster)) {
+  PollConfigurations();
+}
+
+void SlotMoveRecorder::PollConfigurations() {
+  for (GroupIndex group = 0; group < before_.configurations.size(); ++group) {
+    const GroupConfiguration latest = cluster_.GetLatestConfiguration(group);
+    if (!change_snapshots_.contains(group) &&
+        ListMembers(latest.next.value_or(latest.current)) !=
+            ListMembers(before_.configurations[group].current)) {
+      change_snapshots_[group] = TakeSlotSnapshot(cluster_);
+    }
+  }
+  timer_ = process_.StartTimer(100ms, [this] { PollConfigurations(); });
+}
+
+std::vector<GroupIndex> SlotMoveRecorder::FindUnjustifiedMoves() const {
+  const SlotSnapshot after = TakeSlotSnapshot(cluster_);
   const auto is_justified = [&](GroupIndex group, const Slot& old_slot, const Slot& new_slot) {
     const IncarnationId donor = old_slot.member.incarnation;
     const IncarnationId receiver = new_slot.member.incarnation;
     const auto relieves_donor = [&](const SlotSnapshot& sizes) {
       return IsSlotLarge(group, sizes) && sizes.capacity_bytes.contains(donor) &&
              sizes.capacity_bytes.contains(receiver) &&
-             ComputeUtilization(donor, before, sizes) >
+             ComputeUtilization(donor, before_, sizes) >
                  std::max(kMinDonorUtilization,
                           ComputeUtilization(receiver, after, sizes) + kMinUtilizationGain);
     };
-    return old_slot.member == new_slot.member || relieves_donor(before) || relieves_donor(after);
+    return old_slot.member == new_slot.member || relieves_donor(before_) || relieves_donor(after) ||
+           (change_snapshots_.contains(group) && relieves_donor(change_snapshots_.at(group)));
   };
   std::vector<GroupIndex> groups;
-  for (GroupIndex group = 0; group < before.configurations.size(); ++group) {
-    if (!std::ranges::equal(before.configurations[group].current.slots,
+  for (GroupIndex group = 0; group < before_.configurations.size(); ++group) {
+    if (!std::ranges::equal(before_.configurations[group].current.slots,
                             after.configurations[group].current.slots,
                             std::bind_front(is_justified, group))) {
       groups.push_back(group);

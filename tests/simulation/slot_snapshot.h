@@ -17,8 +17,25 @@ struct SlotSnapshot {
 
 SlotSnapshot TakeSlotSnapshot(SimulatedCluster& cluster);
 
-// Returns the groups whose members differ, unless the sizes in either snapshot show that each moved
-// slot has left a nearly full node for one that stays emptier. Writes alone cause such moves.
-std::vector<GroupIndex> FindUnjustifiedMoves(const SlotSnapshot& before, const SlotSnapshot& after);
+// Takes a snapshot at its construction, and when the first change of a group's members starts.
+class SlotMoveRecorder {
+ public:
+  SlotMoveRecorder(SimulatedCluster& cluster, SimulatedProcess& process);
+
+  // Returns the groups whose members have changed, unless the sizes at the construction, at the
+  // group's change or now show that each moved slot has left a nearly full node for one that stays
+  // emptier. Writes alone cause such moves.
+  std::vector<GroupIndex> FindUnjustifiedMoves() const;
+  const SlotSnapshot& GetInitialSnapshot() const { return before_; }
+
+ private:
+  void PollConfigurations();
+
+  SimulatedCluster& cluster_;
+  SimulatedProcess& process_;
+  const SlotSnapshot before_;
+  std::map<GroupIndex, SlotSnapshot> change_snapshots_;
+  Handle timer_;
+};
 
 }  // namespace stripecache
