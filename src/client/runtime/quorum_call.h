@@ -46,7 +46,7 @@ bool HasQuorumAmong(const std::vector<Peer>& peers, const GroupConfiguration& co
 }
 
 // Request must be idempotent, and have a GroupHeader `header`, which the call fills in. The count
-// restarts whenever the client learns a newer epoch. The owner's timeout bounds the call.
+// restarts when the call moves to another epoch. The owner's timeout bounds the call.
 template <typename Request>
 class QuorumCall {
  public:
@@ -140,7 +140,12 @@ class QuorumCall {
         Finish(std::move(replies_));
       }
     } else if (voter.vote == Vote::kRetry) {
-      if (context_.state.view.GetConfiguration(group_) != configuration_) {
+      // Only a cut-off minority may have the newer epoch, so the pending requests have until the
+      // retry to complete a quorum in this one.
+      if (context_.state.view.GetConfiguration(group_) != configuration_ &&
+          !HasQuorumAmong(voters_, *configuration_, [](const Voter& other) {
+            return !other.vote || other.vote == Vote::kAccept;
+          })) {
         SendRequests();
       } else if (!std::exchange(is_retry_scheduled_, true)) {
         timer_ =
