@@ -6,6 +6,8 @@
 #include <optional>
 #include <thread>
 
+#include "admin/cluster_report.h"
+#include "protocol/data_messages.h"
 #include "protocol/rpc.h"
 
 namespace stripecache {
@@ -13,20 +15,18 @@ namespace {
 
 using FormResponder = Responder<FormClusterRequest>;
 
-// Serves FormClusterRequest, which needs no map, on its own thread.
-class FakeController {
+// Serves requests on its own thread.
+class FakeDaemon {
  public:
-  explicit FakeController(const std::function<void(EventLoop&, const FormResponder&)>& handler) {
-    dispatcher_.RegisterHandler<FormClusterRequest>(
-        [this, handler](const FormClusterRequest&, const FormResponder& responder) {
-          handler(*loop_, responder);
-        });
+  explicit FakeDaemon(
+      const std::function<void(EventLoop&, Dispatcher&, const Address&)>& register_handlers) {
     address_ = *loop_->Listen(*ResolveAddress("127.0.0.1:0"),
                               std::bind_front(&Dispatcher::HandleRequest, &dispatcher_));
+    register_handlers(*loop_, dispatcher_, address_);
     thread_ = std::thread([this] { loop_->RunUntil([this] { return is_stopping_; }); });
   }
 
-  ~FakeController() { StopThread(); }
+  ~FakeDaemon() { StopThread(); }
 
   void StopThread() {
     if (!thread_.joinable()) return;
@@ -43,6 +43,34 @@ class FakeController {
   bool is_stopping_ = false;
   std::thread thread_;
 };
+
+// Serves FormClusterRequest, which needs no map.
+class FakeController : public FakeDaemon {
+ public:
+  explicit FakeController(const std::function<void(EventLoop&, const FormResponder&)>& handler)
+      : FakeDaemon([&](EventLoop& loop, Dispatcher& dispatcher, const Address&) {
+          dispatcher.RegisterHandler<FormClusterRequest>(
+              [&loop, handler](const FormClusterRequest&, const FormResponder& responder) {
+                handler(loop, responder);
+              });
+        }) {}
+};
+
+template <typename Request>
+void RegisterReply(Dispatcher& dispatcher, const typename Request::Reply& reply) {
+  dispatcher.RegisterHandler<Request>(
+      [reply](const Request&, const Responder<Request>& responder) { responder.SendReply(reply); });
+}
+
+// `member` is the only node, and the only member of the only group.
+ClusterMap MakeMap(const Member& member, const Epoch& epoch) {
+  ClusterMap map{.parameters = {.group_count = 1}, .nodes = {{"node", member}}};
+  GroupConfiguration& configuration = map.groups.emplace_back();
+  configuration.epoch = epoch;
+  configuration.current.slots.push_back({member, epoch});
+  configuration.current.quorum_size = 1;
+  return map;
+}
 
 Status FormCluster(const std::string& addresses) {
   ClientOptions options;
@@ -75,6 +103,32 @@ TEST(AdminClientTest, RefusalAfterTheLongestWaitOfALeaderIsReported) {
   EXPECT_EQ(FormCluster(leader.GetAddress()).GetMessage(), "the request is in effect");
   leader.StopThread();
   timers.clear();
+}
+
+TEST(AdminClientTest, ReportPrefersTheMapOfANodeToTheOlderOneOfAStandby) {
+  const Epoch epoch{.configuration_number = 4, .term = 1};
+  const FakeDaemon node([&](EventLoop&, Dispatcher& dispatcher, const Address& address) {
+    NodeStatistics statistics{IncarnationId{2}};
+    statistics.groups.emplace_back().epoch = epoch;
+    RegisterReply<GetStatisticsRequest>(dispatcher, statistics);
+    RegisterReply<GetMapRequest>(dispatcher, MakeMap({statistics.incarnation, address}, epoch));
+  });
+  const FakeDaemon standby([&](EventLoop&, Dispatcher& dispatcher, const Address&) {
+    const Member predecessor{IncarnationId{1}, *ResolveAddress(node.GetAddress())};
+    RegisterReply<GetMapRequest>(dispatcher,
+                                 MakeMap(predecessor, {.configuration_number = 2, .term = 1}));
+  });
+  ClientOptions options;
+  options.address = standby.GetAddress();
+  Result<AdminClient> client = AdminClient::Create(options);
+  // ObserveCluster omits the replies that an overloaded machine delays.
+  uint32_t unavailable_group_count = 1;
+  for (int attempt = 0; attempt < 20 && unavailable_group_count > 0; ++attempt) {
+    const Result<ClusterObservation> observation = ObserveCluster(*client);
+    ASSERT_EQ(observation.GetStatus().GetMessage(), "");
+    unavailable_group_count = BuildClusterReport(*observation).unavailable_group_count;
+  }
+  EXPECT_EQ(unavailable_group_count, 0);
 }
 
 }  // namespace

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <functional>
 #include <map>
 #include <set>
 
@@ -22,8 +23,24 @@ namespace {
 constexpr Duration kStatisticsTimeout = 700ms;
 constexpr Duration kRedundancyTimeout = 900ms;
 
+bool HasNewerEpoch(const NodeStatistics& statistics, const ClusterMap& map) {
+  return std::ranges::any_of(statistics.groups, [&](const GroupStatistics& entry) {
+    return entry.group < map.groups.size() && entry.epoch > map.groups[entry.group].epoch;
+  });
+}
+
+void MergeNodeMap(ClusterMap node_map, ClusterMap& map) {
+  map.nodes = std::move(node_map.nodes);
+  map.feature_level = std::max(map.feature_level, node_map.feature_level);
+  for (GroupConfiguration& configuration : node_map.groups) {
+    GroupConfiguration& known = map.groups[configuration.group];
+    if (known.epoch < configuration.epoch) known = std::move(configuration);
+  }
+}
+
 // Asks the controllers and the nodes in one round. The leader's map replaces the seed's, whose node
-// list may be older.
+// list may be older. Without a leader, the nodes with newer epochs update it: the seed may be a
+// standby with an old store.
 void CollectStatistics(EventLoop& loop, ClusterObservation& observation) {
   CallBatch batch(loop, kStatisticsTimeout);
   std::set<Address> called_addresses;
@@ -34,7 +51,26 @@ void CollectStatistics(EventLoop& loop, ClusterObservation& observation) {
       }
     });
   };
-  const auto call_node = [&](const NodeInfo& node) {
+  std::function<void(const NodeInfo&)> call_node;
+  std::map<Address, size_t> map_sources;  // The values are indexes in observation.statistics.
+  bool is_fetching_map = false;
+  const std::function<void()> fetch_newer_map = [&] {
+    while (!is_fetching_map && !observation.leader_status && !map_sources.empty()) {
+      const auto source = map_sources.extract(map_sources.begin());
+      if (!HasNewerEpoch(observation.statistics[source.mapped()], observation.map)) continue;
+      is_fetching_map = true;
+      batch.AddCall(source.key(), GetMapRequest(), [&](Response<GetMapRequest> response) {
+        is_fetching_map = false;
+        if (response.status.IsOk() && !observation.leader_status &&
+            response.reply.parameters == observation.map.parameters) {
+          MergeNodeMap(std::move(response.reply), observation.map);
+          for (const NodeInfo& node : observation.map.nodes) call_node(node);
+        }
+        fetch_newer_map();
+      });
+    }
+  };
+  call_node = [&](const NodeInfo& node) {
     if (node.state == NodeState::kDead || !called_addresses.insert(node.member.address).second)
       return;
     describe_daemon(node.member.address);
@@ -47,7 +83,9 @@ void CollectStatistics(EventLoop& loop, ClusterObservation& observation) {
                   [&, address = node.member.address](auto response) {
                     if (!response.status.IsOk()) return;
                     observation.incarnations[address] = response.reply.incarnation;
+                    map_sources[address] = observation.statistics.size();
                     observation.statistics.push_back(std::move(response.reply));
+                    fetch_newer_map();
                   });
   };
   const auto handle_map = [&](Response<GetMapRequest> response) {
@@ -150,9 +188,8 @@ void AnalyzeGroups(const ClusterObservation& observation, ClusterReport& report)
     reachable.insert(statistics.incarnation);
     for (const GroupStatistics& entry : statistics.groups) {
       voter_epochs[{entry.group, statistics.incarnation}] = entry.epoch;
-      is_map_outdated |= entry.group < observation.map.groups.size() &&
-                         entry.epoch > observation.map.groups[entry.group].epoch;
     }
+    is_map_outdated |= HasNewerEpoch(statistics, observation.map);
   }
   std::map<IncarnationId, NodeStatus> counts;
   std::set<IncarnationId> needed_for_quorum;
