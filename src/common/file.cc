@@ -9,6 +9,7 @@
 #include <array>
 #include <cerrno>
 #include <random>
+#include <tuple>
 
 #include "common/file_descriptor.h"
 #include "common/text.h"
@@ -34,6 +35,19 @@ Result<std::string> ConvertUtf16ToUtf8(std::string text, const std::filesystem::
   return converted;
 }
 
+// Returns whether the permissions were copied. An unprivileged process cannot copy every owner.
+bool CopyOwnerAndPermissions(const struct stat& source, int descriptor) {
+  struct stat target {};
+  if (fstat(descriptor, &target) != 0) return false;
+  if (target.st_gid != source.st_gid)
+    std::ignore = fchown(descriptor, target.st_uid, source.st_gid);
+  // After a change of the owner, fchmod would need CAP_FOWNER.
+  if (fchmod(descriptor, source.st_mode & ACCESSPERMS) != 0) return false;
+  if (target.st_uid != source.st_uid)
+    std::ignore = fchown(descriptor, source.st_uid, source.st_gid);
+  return true;
+}
+
 Status WriteAndRename(const std::filesystem::path& path, std::string_view contents, mode_t mode,
                       bool is_synced) {
   const std::string name = QuoteText(path.native());
@@ -49,7 +63,7 @@ Status WriteAndRename(const std::filesystem::path& path, std::string_view conten
 
   RETURN_IF_ERROR(WriteAllBytes(file.Get(), contents, name));
   // Without a sync, a network file system reports a failed write only when a descriptor closes.
-  if ((has_previous && fchmod(file.Get(), previous.st_mode & ACCESSPERMS) != 0) ||
+  if ((has_previous && !CopyOwnerAndPermissions(previous, file.Get())) ||
       (is_synced ? fsync(file.Get()) : close(dup(file.Get()))) != 0 ||
       rename(temporary_path.c_str(), path.c_str()) != 0) {
     return MakeSystemError("cannot write " + name);

@@ -32,7 +32,7 @@ Result<std::vector<TextLine>> ReadTextLines(const std::filesystem::path& path,
 
 // Replaces `path`, and syncs the file and its directory. After a crash, `path` has either its old
 // contents or `contents`. A file keeps its permissions, and a new one gets `mode` less the umask.
-// Fails with kSystemError.
+// It keeps its owner and group as far as the process may set them. Fails with kSystemError.
 Status WriteFileAtomically(const std::filesystem::path& path, std::string_view contents,
                            mode_t mode = 0666);
 

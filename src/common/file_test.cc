@@ -1,6 +1,8 @@
 #include "common/file.h"
 
 #include <gmock/gmock.h>
+#include <sys/stat.h>
+#include <unistd.h>
 
 #include <cstdlib>
 
@@ -38,6 +40,16 @@ TEST_F(FileTest, ReplacementKeepsPermissionsAndLeavesNoTemporaryFile) {
   EXPECT_EQ(*ReadFile(path_), "new");
   EXPECT_EQ(std::filesystem::status(path_).permissions(), std::filesystem::perms::owner_read);
   EXPECT_EQ(std::distance(std::filesystem::directory_iterator(path_.parent_path()), {}), 1);
+}
+
+TEST_F(FileTest, ReplacementKeepsOwnerAndGroup) {
+  ASSERT_TRUE(ReplaceFile(path_, "old", 0600).IsOk());
+  if (chown(path_.c_str(), 1234, 5678) != 0) GTEST_SKIP() << "the test needs CAP_CHOWN";
+  ASSERT_TRUE(ReplaceFile(path_, "new", 0600).IsOk());
+  struct stat attributes {};
+  ASSERT_EQ(stat(path_.c_str(), &attributes), 0);
+  EXPECT_EQ(attributes.st_uid, 1234);
+  EXPECT_EQ(attributes.st_gid, 5678);
 }
 
 TEST_F(FileTest, FailedReplacementLeavesNoTemporaryFile) {
