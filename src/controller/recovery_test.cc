@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "controller/controller_test_fixture.h"
 
 namespace stripecache {
@@ -64,6 +66,21 @@ TEST_F(RecoveryTest, WholeClusterRestartOnAnOldStoreStartsAnotherGenerationInAHi
     }
     for (const TestNode& node : nodes) EXPECT_EQ(GetNodeStatus(node).slot_count, 8);
   }
+}
+
+using FeatureLevelKnownIssueTest = RecoveryTest;
+
+TEST_F(FeatureLevelKnownIssueTest, WholeClusterRestartOnAnOldStoreKeepsTheFeatureLevel) {
+  FormCluster(8, 2);
+  leader->process.Crash();
+  for (TestNode& node : nodes) node.process->Crash();
+  StoredState state = *DecodeStoredState(stored_state);
+  state.map->feature_level = FeatureLevel::kLevel2;
+  stored_state = EncodeStoredState(state);
+  StartController(stored_state);
+  for (TestNode& node : nodes) RestartNode(node);
+  ASSERT_TRUE(WaitUntilStable());
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(FetchMap().feature_level, kMaxFeatureLevel), "feature_level");
 }
 
 TEST_F(RecoveryTest, TenDeadMembersAreResetOnlyAfterTheirDeclaration) {
