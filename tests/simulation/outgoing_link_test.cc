@@ -131,6 +131,35 @@ TEST_F(OutgoingLinkTest, NodeThatKeepsAChangeOverdueIsQuarantined) {
   EXPECT_TRUE(GetNode(0).GetGroups().IsVoter(0));
 }
 
+// See journal/bug-full-node-without-peers-blocks-sets.md.
+TEST_F(OutgoingLinkTest, SetsOmitAFullNodeThatCannotEvict) {
+  group_count = 8;
+  StartCluster(0.7, 13, 13);
+  GetNode(0).memory_bytes = kMemoryBytes * 4 / 5;
+  cluster->RestartNode(GetNode(0), GetNode(0).StopWithMemory(/*is_reload=*/true));
+  GetNetwork().RunFor(5s);
+  BlockFirstRack();
+  WriteObjects(0.5, 20s);
+  const uint64_t lowered_count = GetNetwork().GetCounter("set.lowered_k");
+  EXPECT_GT(lowered_count, 0);
+  GetNetwork().SetMessageFilter(nullptr);
+  GetNetwork().RunFor(1min);
+  WriteObjects(0.3, 10s);
+  EXPECT_EQ(GetNetwork().GetCounter("set.lowered_k"), lowered_count);
+}
+
+TEST_F(OutgoingLinkTest, SetsWaitForBrieflyStalledEvictions) {
+  group_count = 8;
+  StartCluster(1.05, 13, 1);
+  GetNetwork().SetMessageFilter([this, end_time = GetNetwork().GetTime() +
+                                                  3s](const SentMessage& message) {
+    if (!message.IsRequest<InstallRecordsRequest>()) return MessageFault();
+    return MessageFault{.extra_delay = std::max<Duration>(end_time - GetNetwork().GetTime(), 0s)};
+  });
+  WriteObjects(0.2, 0s);
+  EXPECT_EQ(GetNetwork().GetCounter("set.lowered_k"), 0);
+}
+
 using OutgoingLinkKnownIssueTest = OutgoingLinkTest;
 
 // See journal/bug-blocked-rack-stalls-drain.md.

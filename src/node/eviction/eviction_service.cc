@@ -12,6 +12,8 @@ namespace {
 
 constexpr Duration kStepInterval = 1ms;
 constexpr Duration kRetryInterval = 100ms;
+// Sets wait this long for a full node whose tombstones reach no quorum, and then omit it.
+constexpr Duration kMaxQuorumWait = 4s;
 // No call waits for a postponed eviction. See journal/bug-overwrites-evict-after-outage.md.
 constexpr Duration kMaxPostponement = 5s;
 
@@ -86,6 +88,7 @@ bool EvictionService::ShouldPostponeEviction() {
 }
 
 Duration EvictionService::EvictObjects() {
+  store_.GetBudget().SetEvictionStalled(false);
   if (substitutes_.FreeSubstitutes(store_.GetDeficit())) return kStepInterval;
   if (ShouldPostponeEviction()) {
     environment_.CountEvent("eviction.postponed");
@@ -100,7 +103,11 @@ Duration EvictionService::EvictObjects() {
   accesses_.UpdatePolicy();
   auto [victims, unobserved, needs_more_samples] =
       selector_.SelectVictims(1 + deficit_bytes / kMaxSlotCount);
-  if (victims.empty()) return needs_more_samples ? 0s : kRetryInterval;
+  if (needs_more_samples) return 0s;
+  if (victims.empty()) {
+    store_.GetBudget().SetEvictionStalled(remover_.HasBatchOlderThan(kMaxQuorumWait));
+    return kRetryInterval;
+  }
   NominateCandidates(std::move(unobserved), victims.back().retention_value);
   RemoveVictims(std::move(victims), store_.GetBudget().GetDeficitCause());
   return kStepInterval;

@@ -32,6 +32,11 @@ void ObjectRemover::RemoveObjects(GroupIndex group, std::vector<std::string> key
   ScheduleRetries();
 }
 
+bool ObjectRemover::HasBatchOlderThan(Duration age) const {
+  const TimePoint cutoff = environment_.GetTime() - age;
+  return absl::c_any_of(batches_, [&](const Batch& batch) { return batch.start_time < cutoff; });
+}
+
 bool ObjectRemover::ConfirmQuorum(GroupIndex group) {
   if (IsBlocked(group)) return false;
   if (stalled_counts_.empty() || confirmed_groups_.contains(group)) return true;

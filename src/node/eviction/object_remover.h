@@ -34,6 +34,7 @@ class ObjectRemover {
 
   // Whether `group` has a stalled batch. Removing more of its objects would free nothing.
   bool IsBlocked(GroupIndex group) const { return stalled_counts_.contains(group); }
+  bool HasBatchOlderThan(Duration age) const;
   // Returns whether `group` is presumed to have a quorum. While some group is blocked, another must
   // first acknowledge an empty batch, which this sends. Otherwise a node that is cut off would
   // evict its deficit in each of its groups. Requires: the node votes in `group`.

@@ -50,6 +50,9 @@ class MemoryBudget {
   // Makes GetDeficit include the free memory for the next uploads, until that is available.
   void RecordDemand(EvictionCause cause);
   void RecordRejection(uint64_t size_bytes);
+  // Eviction is stalled while only groups without a reachable quorum could end the deficit.
+  void SetEvictionStalled(bool is_stalled) { is_eviction_stalled_ = is_stalled; }
+  bool IsEvictionStalled() const { return is_eviction_stalled_; }
   // Call when any node has evicted an object of this node's groups.
   void RecordEviction() { full_object_bytes_ = GetObjectBytes(); }
   // Call once a second.
@@ -125,6 +128,7 @@ class MemoryBudget {
   // What the objects of a predecessor need, until writes have evicted for the heap reserve.
   uint64_t inherited_bytes_ = 0;
   std::optional<EvictionCause> demand_cause_;
+  bool is_eviction_stalled_ = false;
   bool has_rejection_ = false;  // Since demand_cause_ was last empty.
 };
 

@@ -176,8 +176,10 @@ Result<std::shared_ptr<ChunkBuffer>> ObjectStore::AllocateChunk(uint64_t size_by
   ReclaimMemory();
   if (buffer) return buffer;
   environment_.CountEvent("store.chunk_rejected");
-  return MakeError(StatusCode::kOverloaded, "the node has no free memory for a chunk of {} bytes",
-                   size_bytes);
+  // A writer waits for an overloaded member, but omits one with a conflict, if need be with a lower
+  // k.
+  return MakeError(budget_.IsEvictionStalled() ? StatusCode::kConflict : StatusCode::kOverloaded,
+                   "the node has no free memory for a chunk of {} bytes", size_bytes);
 }
 
 std::shared_ptr<ChunkBuffer> ObjectStore::AllocateFreeChunk(uint64_t size_bytes) {
