@@ -185,10 +185,12 @@ void StripeWriter::HandleResponse(Target& target, ResponseBase& response) {
     environment_.CountEvent("set.source_changed");
     return Finish({StatusCode::kConflict, "the bytes of the value changed during the set"});
   }
-  if (GetDefaultVote(response) == Vote::kReject) {
+  if (code == StatusCode::kInvalidArgument) {
     rejection_ = response.status;
     target.state = Target::State::kRejected;
-  } else if (code == StatusCode::kNotMember || code == StatusCode::kConflict) {
+  } else if (code == StatusCode::kNotMember || code == StatusCode::kConflict ||
+             code == StatusCode::kUnauthenticated) {
+    // If no quorum accepts the token any longer, the next attempt's reservation reports that.
     target.state = Target::State::kRejected;
   } else if (code == StatusCode::kStaleEpoch) {
     target.state = Target::State::kIdle;

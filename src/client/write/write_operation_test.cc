@@ -83,6 +83,22 @@ TEST_F(WriteOperationTest, LowersKWhenAMemberNeverGetsTheGroupsState) {
   ExpectCompleteStripe(9);
 }
 
+TEST_F(WriteOperationTest, LowersKWhenAMinorityRejectsTheToken) {
+  const auto reject_token = [](const IncomingMessage&,
+                               const std::shared_ptr<ReplyChannel>& channel) {
+    SendErrorReply(*channel, {StatusCode::kUnauthenticated, "the token is unknown"});
+    return PayloadReceiver();
+  };
+  for (size_t position = 0; position < 4; ++position)
+    GetMember(position).SetRequestCallback(reject_token);
+  const std::string value = MakeValue(kSmallSize);
+  ASSERT_EQ(SetValue(value).GetCode(), StatusCode::kOk);
+  ExpectCompleteStripe(9);
+  for (size_t position = 4; position < 7; ++position)
+    GetMember(position).SetRequestCallback(reject_token);
+  EXPECT_EQ(SetValue(value).GetCode(), StatusCode::kUnauthenticated);
+}
+
 TEST_F(WriteOperationTest, OutageOfTheOwnLinkDoesNotLowerK) {
   const std::string value = MakeValue(kLargeSize);
   WriteOperation write(client_.GetContext(), Write{kKey, Segments{AsBytes(value)}});
