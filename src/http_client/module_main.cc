@@ -15,7 +15,17 @@ httplib::Result SendRequest(httplib::ClientImpl& client, const std::string& path
   client.set_read_timeout(timeout);
   client.set_write_timeout(timeout);
   client.set_tcp_nodelay(true);
-  return client.Post(path, body, "application/json");
+  httplib::Request request;
+  request.method = "POST";
+  request.path = path;
+  request.body = body;
+  request.set_header("Content-Type", "application/json");
+  auto response = std::make_unique<httplib::Response>();
+  auto error = httplib::Error::Success;
+  // The error replies of etcd end with a trailer, which httplib 0.11 fails to read.
+  if (client.send(request, *response, error) || response->status >= 400)
+    return {std::move(response), httplib::Error::Success};
+  return {nullptr, error};
 }
 
 Result<std::string> GetResponseBody(const HttpServer& server, const httplib::Result& response) {

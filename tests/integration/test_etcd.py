@@ -108,6 +108,11 @@ def test_failed_authentication_is_logged(
     assert "leading in term" not in controller.read_log()
 
 
+def test_error_reply_of_etcd_is_logged(start_etcd, start_controller):
+    controller = start_controller(start_etcd("--quota-backend-bytes=1"), [])
+    wait_for_log(controller, "database space exceeded")
+
+
 def test_client_certificate_can_have_an_intermediate_authority(start_tls_etcd, start_controller):
     arguments = make_tls_arguments(cert="chain.crt", key="chain.key")
     wait_for_log(start_controller(start_tls_etcd(), arguments), "leading in term")
