@@ -13,7 +13,7 @@
   The first test for that missed a comma join and a comment after `from`, which the next tester found.
 - **Observation:** Strings cannot tell `f"{day}.csv"` from `os.path.join(ROOT, f"{day}.csv")`, so inotify now reports the files that are opened below the directory.
   For entries that it cannot watch, a suffix counts again. The user's `exists` and `stat` calls, subprocesses, readers of other packages and the directories of workers count too.
-- **Next tester:** Files that Python had opened were disregarded, but fsspec makes a relative path absolute first. They count now. Absolute paths in a plan, after `~` or `file://`,
+- **Next tester:** Files that Python had opened were disregarded, but fsspec makes a relative path absolute first. They count now, also behind a link, and so does `os.path.join(ROOT, name)` in `ROOT` itself. Absolute paths in a plan, after `~` or `file://`,
   or joined from two strings added the condition, and no longer do.
 - **Rejected:** Redirecting `open` in the relocation tables of all loaded libraries would be exact, but an error there crashes the user's process. It was not built.
 - **Open:** Native code, `os.stat` or `os.access` that finds no file causes no event. Neither does a file behind a link, a mount or the first 256 directories, which is missed if the key has no part of its first component.

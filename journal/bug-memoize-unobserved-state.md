@@ -6,7 +6,7 @@
 - **Later fix:** The user's modules and IPython cells are scanned for statements that assign or update a dotted name inside a library, and for `setseed`.
   Globals behind `inspect.getmodule` and `__globals__` are hashed. A call that starts a Python subprocess is not stored.
   Tests: `computed_class_attribute` and the cases after it, `duckdb_seed_with_unknown_text`, `test_result_of_a_subprocess_is_stored_unless_it_runs_python`.
-- **Next tester:** The scan missed `%%time`, `%run` and local aliases. Subprocesses were missed in a pool's thread, and behind a shell or `timeout`. All count now.
+- **Next tester:** The scan missed `%%time`, `%run` and local aliases. Subprocesses were missed as the task of a pool, and behind a shell or `timeout`. All count now.
   So does any command with the word `python` or a `.py` file, also `grep python`.
 - **Cost:** The first key took 0.12 s more with 1,900 installed modules loaded, and 2.3 s more with 500 modules of the user (one run each, loaded machine).
   A program with such a statement shares no result of that package with one that lacks it.

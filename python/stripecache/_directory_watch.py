@@ -91,6 +91,13 @@ class DirectoryWatch:
                 break
         self.unwatched_paths.update(pending)
 
+    def add_unwatched_opens(self, absolute_paths: set[str]) -> None:
+        """Adds those that are below `unwatched_paths`. fsspec makes a relative path absolute."""
+        prefixes = tuple(os.path.join(self.root, x, "") for x in self.unwatched_paths)
+        for path in absolute_paths:
+            if f"{path}/".startswith(prefixes) and not MODULE_FILE_PATTERN.fullmatch(path):
+                self.opened_paths.add(path.removeprefix(os.path.join(self.root, "")))
+
     def __exit__(self, *exception: object) -> None:
         descriptor, self.descriptor = self.descriptor, -1
         if descriptor < 0:

@@ -41,6 +41,7 @@ SYSTEM_WRAPPER_PATTERN = re.compile(
     r"(asyncio|genericpath|glob|os|pathlib|subprocess)(\.\w+)?"
     r"|concurrent\.futures\.\w+|joblib\.(_utils|parallel)|multiprocessing\.pool|threading"
 )
+TASK_RUNNERS = "dask._task_spec", f"{__package__}._worker_checks"  # They call the user's tasks.
 # Matches a command in which any word is an interpreter or a script.
 PYTHON_COMMAND_PATTERN = re.compile(r"""((?<![\w.-])(i?python|pypy)[\d.]*|\.py)([\s;&|)"']|$)""")
 MAX_EXPRESSION_LENGTH = 64 * 1024
@@ -303,7 +304,8 @@ def is_called_by_user() -> bool:
         or SYSTEM_WRAPPER_PATTERN.fullmatch(str(frame.f_globals.get("__name__")))
     ):
         frame = frame.f_back
-    return frame is None or identify_namespace(frame.f_globals) is None
+    is_task = frame is None or frame.f_globals.get("__name__") in TASK_RUNNERS
+    return is_task or identify_namespace(frame.f_globals) is None
 
 
 def stat_path(method: Callable[..., Any], path: object, /, *values: Any, **named: Any) -> Any:

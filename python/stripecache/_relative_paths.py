@@ -147,6 +147,7 @@ def can_read_relative_path(
         return False
     texts = read_query_files(hasher.query_text, opened_paths)
     strings = [*hasher.collect_strings(), *filter(SQL_PATH_PATTERN.search, texts)]
+    watch.add_unwatched_opens(opened_paths.copy())
     opens = list_unexplained_opens(watch, strings, hasher.polars_plans)
     if watch.has_lost_events or can_pass_file_to_library(hasher, directory, opens):
         return True

@@ -1361,6 +1361,12 @@ DAY = 7
         ("glob", "", "glob.glob('2.txt')"),
         (
             "fsspec",
+            "os.replace('rates.csv', '../VALUE.csv')\n"
+            "os.path.islink('7') or os.symlink('../VALUE.csv', '7')",
+            "fsspec.open(str(DAY)).open().read()",
+        ),
+        (
+            "fsspec",
             "os.replace('rates.csv', '7')",
             "fsspec.open(str(DAY)).open().read(), 's3://rates'",
         ),

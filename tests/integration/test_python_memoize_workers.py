@@ -354,6 +354,11 @@ for seed in 1, 2:
             ".submit(subprocess.call, [sys.executable, 'rates.py']).result()",
             False,
         ),
+        (
+            "concurrent.futures.ProcessPoolExecutor(1)"
+            ".submit(subprocess.call, [sys.executable, 'rates.py']).result()",
+            False,
+        ),
         ("subprocess.check_output(['wc', pathlib.Path(os.devnull)])", True),
         ("platform.architecture()", True),
     ],
