@@ -28,6 +28,9 @@ whenever the contents exceed the limit, so no set waits for it. A cache that has
 
 On the processes, the four outages then evicted nothing (one run, whose initial fill evicted one object).
 
+Seed 71002440 then failed with `unjustified_eviction`: a round without writes began 2 s after the last set, and its eviction came 5 s after it. The simulator now
+waits for a postponement before it starts a round. It still checks those evictions against the earlier round's writes.
+
 **Still open.** A set whose chunk does not fit evicts at once, also just after the fault. During the fault, no design stores more than the remaining nodes hold,
 so the only alternative is to refuse the set, which loses the newer value instead.
 

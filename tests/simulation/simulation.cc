@@ -129,8 +129,10 @@ class Simulation {
       if (filler_count_ > 10'000)
         checker_.ReportViolation("failed_write", "sets do not fill the cache");
     }
-    // Lets the last evictions finish.
+    // Lets the last evictions finish. A node may postpone them by 5 s.
+    const uint64_t postponement_count = network_.GetCounter("eviction.postponed");
     network_.RunFor(2s);
+    if (network_.GetCounter("eviction.postponed") > postponement_count) network_.RunFor(5s);
   }
 
   void DeleteHalfOfFillers() {
