@@ -421,7 +421,8 @@ std::vector<Proposal> ChangeScheduler::TakeProposals() {
   return proposals;
 }
 
-std::optional<MemberSet> ChangeScheduler::ChooseMembersForReset(GroupIndex group) const {
+std::optional<MemberSet> ChangeScheduler::ChooseMembersForReset(GroupIndex group,
+                                                                bool may_keep_absent) const {
   std::vector<Member> members = ListMembers(drivers_[group].GetTargetMembers());
   for (const SlotChange& change : plan_[group]) ApplySlotChange(change, members);
   MemberSet chosen;
@@ -430,7 +431,15 @@ std::optional<MemberSet> ChangeScheduler::ChooseMembersForReset(GroupIndex group
       chosen.slots.push_back({member});
     }
   }
-  if (chosen.slots.size() < GetMinSlotCount(parameters_)) return std::nullopt;
+  const size_t reachable_count = chosen.slots.size();
+  const size_t min_slot_count = GetMinSlotCount(parameters_);
+  if (may_keep_absent && reachable_count >= ChooseQuorumSize(min_slot_count, parameters_)) {
+    for (const Member& member : members) {
+      if (chosen.slots.size() < min_slot_count && FindSlot(chosen, member.incarnation) == nullptr)
+        chosen.slots.push_back({member});
+    }
+  }
+  if (chosen.slots.size() < min_slot_count) return std::nullopt;
   chosen.quorum_size = ChooseQuorumSize(chosen.slots.size(), parameters_);
   return chosen;
 }

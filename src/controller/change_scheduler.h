@@ -39,9 +39,9 @@ class ChangeScheduler {
 
   // These two require UpdatePlan first. The caller must propose everything that it takes.
   std::vector<Proposal> TakeProposals();
-  // The result has no failed node, and may be too small for a group.
-  // Returns nothing if fewer than 2m+1 of the planned members are reachable.
-  std::optional<MemberSet> ChooseMembersForReset(GroupIndex group) const;
+  // Returns the planned members that are reachable, or nothing if they are fewer than 2m+1. With
+  // `may_keep_absent`, a quorum suffices, and absent members keep the other slots up to that count.
+  std::optional<MemberSet> ChooseMembersForReset(GroupIndex group, bool may_keep_absent) const;
 
   const SlotPlan& GetPlan() const { return plan_; }
   // The slots that the plan has yet to give to `incarnation`.

@@ -237,7 +237,10 @@ void GroupRecovery::ProposeReset(const GroupEpoch& known) {
     environment_.CountEvent("controller.reset_inherited");
   } else {
     scheduler_.UpdatePlan();
-    const std::optional<MemberSet> members = scheduler_.ChooseMembersForReset(known.group);
+    // ClusterDriver::MayLackReset assumes that a reset without witnesses has 2m+1 running members.
+    const std::optional<MemberSet> members = scheduler_.ChooseMembersForReset(
+        known.group,
+        /*may_keep_absent=*/GetEvidence(*poll_, known.group) == Evidence::kWitnesses);
     if (!members) return;
     reset.configuration =
         driver.BuildReset(*members, environment_.GetWallTime(), environment_.GetRandom());

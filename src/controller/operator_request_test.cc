@@ -61,15 +61,28 @@ TEST_F(OperatorRequestTest, DrainDoesNotCountAnUnreachableNodeAndBlocksNoReset) 
   EXPECT_EQ(GetStatus().unavailable_group_count, 0);
 }
 
-using DrainKnownIssueTest = OperatorRequestTest;
-
-// See journal/bug-group-blocked-after-store-rollback.md.
-TEST_F(DrainKnownIssueTest, ResetNeedsNoOperatorIfANodeFailsAfterADrain) {
+TEST_F(OperatorRequestTest, ResetNeedsNoOperatorIfANodeFailsAfterADrain) {
   FormCluster(8);
   ASSERT_TRUE(CallController(DrainRequest{{"node-0"}}).IsOk());
   ASSERT_TRUE(WaitUntilStable());
   network.IsolateAddress(nodes[7].GetMember().address);
   for (size_t index = 1; index < 7; ++index) RestartNode(nodes[index]);
+  network.RunFor(1min);
+  EXPECT_EQ(GetStatus().unavailable_group_count, 0);
+  EXPECT_EQ(GetNodeStatus(nodes[0]).slot_count, 0);
+}
+
+using DrainKnownIssueTest = OperatorRequestTest;
+
+// See journal/bug-group-blocked-after-store-rollback.md.
+TEST_F(DrainKnownIssueTest, DeclarationSufficesForAResetAfterADrain) {
+  FormCluster(8);
+  ASSERT_TRUE(CallController(DrainRequest{{"node-0"}}).IsOk());
+  ASSERT_TRUE(WaitUntilStable());
+  for (size_t index = 4; index < 8; ++index) nodes[index].process->Crash();
+  for (int count = 0; count < 3; ++count) AddNode();
+  network.RunFor(10s);
+  ASSERT_TRUE(CallController(DeclareDeadRequest{{"node-4", "node-5", "node-6", "node-7"}}).IsOk());
   network.RunFor(1min);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(GetStatus().unavailable_group_count, 0), "unavailable");
   EXPECT_THAT(GetStatus().drain_refusal, HasSubstr("leave 6 nodes"));

@@ -77,6 +77,20 @@ TEST_F(ResetTest, OldStateFilesDoNotOutvoteTheMembersThatHaveYetToAnswer) {
   ExpectValueAfterResume("v1");
 }
 
+TEST_F(ResetTest, SmallestClusterServesAfterARestartWhileOneMemberStaysAway) {
+  StartCluster(/*slot_count=*/3, /*node_count=*/3);
+  ASSERT_EQ(FinishWrite(StartWrite("old", {}, "other")), StatusCode::kOk);
+  members[2]->process->Pause();
+  for (SimulatedNode* node : std::span(members).first(2)) cluster->RestartNode(*node);
+  ASSERT_TRUE(GetNetwork().RunUntil([&] { return GetResetCount() == 1; }, 1min));
+  EXPECT_EQ(SetValue("v2"), StatusCode::kOk);
+  members[2]->process->Resume();
+  ExpectConvergence();
+  EXPECT_FALSE(members[2]->GetStore().GetRecord(0, "other").IsValue());
+  members[0]->Crash();
+  EXPECT_EQ(GetValue(), "v2");
+}
+
 TEST_F(ResetTest, SurvivorsKeepTheGroupWhenTheOtherMembersRestartWithTheController) {
   StartCluster(/*slot_count=*/4, /*node_count=*/4);
   for (SimulatedNode* node : std::span(members).last(2)) cluster->RestartNode(*node);
