@@ -78,6 +78,8 @@ Node::Node(Environment& environment, NodeOptions options, const Predecessor& pre
   } else {
     configurations.InheritGroups(components_->handover.GetClusterId());
   }
+  if (predecessor.incarnation && predecessor.incarnation != components_->self.incarnation)
+    configurations.GetInheritedGroups().SetPredecessor(*predecessor.incarnation);
   configurations.GetInheritedGroups().ReadPredecessors(predecessor.inventory,
                                                        components_->self.incarnation);
   components_->dispatcher.RegisterHandler<GetStatisticsRequest>(

@@ -662,6 +662,40 @@ def test_restart_at_another_address_proceeds_if_no_value_depends_on_the_records(
     assert_values_hit(cluster, cluster.values)
 
 
+@pytest.mark.release_only
+def test_restart_continues_if_the_previous_state_file_cannot_be_removed(
+    supervised_cluster, tmp_path, monkeypatch
+):
+    cluster = supervised_cluster
+    store_values(cluster, 2)
+    source = '#include <cerrno>\nextern "C" int unlink(const char*) { errno = EROFS; return -1; }'
+    library_path = compile_library(source, tmp_path / "read_only.so")
+    cluster.stop_nodes(signal.SIGTERM)
+    with monkeypatch.context() as patch:
+        patch.setenv("LD_PRELOAD", str(library_path))
+        cluster.start_nodes("--state-file=other-{address}")
+    cluster.wait_for_logs("Read-only file system")
+    assert not any("new incarnation" in node.read_log() for node in cluster.nodes)
+    cluster.wait_until_healthy()
+    assert_values_hit(cluster, cluster.values)
+
+
+def test_new_deployment_at_the_same_addresses_starts_empty(
+    supervised_cluster, tmp_path, start_daemon
+):
+    cluster = supervised_cluster
+    store_values(cluster, 2)
+    cluster.stop_nodes(signal.SIGTERM)
+    cluster.controller.kill()
+    cluster.controller.wait()
+    controller = start_daemon(*cluster.controller.args[1:], "--state-file=other-store")
+    wait_for_log(controller.log_path, "leading in term")
+    cluster.start_nodes("--state-file=other-{address}")
+    cluster.wait_until_healthy()
+    cluster.run_command("get", "key-0", expected_exit_code=1)
+    assert len(list(tmp_path.glob("*.membership"))) == 3
+
+
 @pytest.mark.parametrize("uses_older_copy", [False, True])
 def test_snapshot_is_not_used_after_an_incarnation_that_missed_its_keeper(
     supervised_cluster, tmp_path, start_daemon, reserve_address, uses_older_copy

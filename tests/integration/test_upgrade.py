@@ -29,7 +29,14 @@ from supervised_cluster import (
 import stripecache
 from stripecache._listing import fetch_listing
 
-from harness import BUILD_DIRECTORY, EXECUTABLE, run_stripecache, wait_until
+from harness import (
+    BUILD_DIRECTORY,
+    EXECUTABLE,
+    fetch_http,
+    is_listening,
+    run_stripecache,
+    wait_until,
+)
 
 RELEASED_DIRECTORY = Path(os.environ.get("STRIPECACHE_RELEASED_BUILD_DIRECTORY", ""))
 RELEASED_EXECUTABLE = RELEASED_DIRECTORY / "bin" / "stripecache"
@@ -372,6 +379,27 @@ def test_prefix_delete_supersedes_a_committing_result_on_released_nodes(
         assert result.result() == b"result"
     assert list(client.list_keys()) == (["day/report"] if prefix == "other/" else [])
     assert {key for key, _ in fetch_listing(client, "day/").deletes} <= {"day/report"}
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGKILL])
+def test_upgrade_at_another_address_keeps_the_chunks(
+    request, released_cluster, start_daemon, reserve_address, exit_stack, signal_number
+):
+    node, address = released_cluster.nodes[0], released_cluster.node_addresses[0]
+    proxy_address, metrics_address = reserve_address(), reserve_address()
+    exit_stack.enter_context(run_frame_proxy(proxy_address, address, lambda *_: None))
+    node.send_signal(signal_number)
+    node.wait(timeout=120)
+    start_daemon(
+        *node.args[1:], f"--advertise={proxy_address}", f"--metrics-listen={metrics_address}"
+    )
+    wait_until(lambda: is_listening(metrics_address), "the node serves metrics")
+    wait_for_log(released_cluster.controller.log_path, f"at {proxy_address} is up")
+    released_cluster.run_command("status", "--wait")
+    metrics = fetch_http(metrics_address, "/metrics")[1]
+    if signal_number == signal.SIGKILL or read_version(RELEASED_EXECUTABLE) == "0.2.0":
+        expect_known_issue(request, "without a snapshot, that memory names no incarnation")
+    assert "reused_bytes" in metrics
 
 
 def reload_each_node(cluster, executable):

@@ -458,6 +458,12 @@ MUTATIONS = [
         "store.GetPool()->GetUndoLog().UndoUpdate();",
         "",
     ),
+    Mutation(
+        "reset-needs-all-members",
+        "src/controller/change_scheduler.cc",
+        "if (may_keep_absent &&",
+        "if (false && may_keep_absent &&",
+    ),
     Mutation("update-without-undo", "src/storage/undo_log.h", "SetActive(true);", ""),
     Mutation(
         "narrow-stripe-without-pending-commit",

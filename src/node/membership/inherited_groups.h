@@ -22,6 +22,8 @@ class InheritedGroups {
 
   // The latest incarnations that have had this memory, from the oldest. Unlike the groups, they
   // pass to the next process at the end of the inventory, which a crash also leaves.
+  // For an inventory that lists none. Call it before ReadPredecessors.
+  void SetPredecessor(IncarnationId incarnation) { predecessors_ = {incarnation}; }
   const std::vector<IncarnationId>& GetPredecessors() const { return predecessors_; }
   void ReadPredecessors(std::string_view inventory, IncarnationId self);
   void WritePredecessors(const InventoryWriter& writer, IncarnationId self) const;

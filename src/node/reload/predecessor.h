@@ -4,10 +4,12 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "common/time.h"
+#include "placement/cluster_map.h"
 #include "storage/previous_memory.h"
 
 namespace stripecache {
@@ -31,6 +33,8 @@ struct Predecessor {
   std::string record_checksums;
   // From its Node::GetResumptionDeadline. Releases up to 0.3.0 have none.
   TimePoint resumption_deadline = TimePoint::max();
+  // That of the last process, if a snapshot has named it. The inventory of release 0.3.0 does not.
+  std::optional<IncarnationId> incarnation;
   // If set, receives the new node's pool before any region moves into it.
   std::function<void(std::shared_ptr<MemoryPool>)> on_pool_created;
 };

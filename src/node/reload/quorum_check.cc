@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "net/loop/event_loop.h"
+#include "node/reload/startup_requests.h"
 #include "placement/configuration.h"
 #include "placement/key_placement.h"
 #include "protocol/data_messages.h"
@@ -10,9 +10,6 @@
 
 namespace stripecache {
 namespace {
-
-constexpr Duration kRoundInterval = 500ms;
-constexpr int kRoundCount = 20;
 
 class QuorumCheck {
  public:
@@ -81,13 +78,10 @@ Status WaitForQuorumsOfPeers(const Credentials& credentials, std::span<const Add
                              ClusterMap map, IncarnationId self) {
   ASSIGN_OR_RETURN(const auto loop, EventLoop::Create({.credentials = credentials}));
   QuorumCheck check(*loop, controllers, std::move(map), self);
-  for (int round = 0; round < kRoundCount; ++round) {
-    check.SendRequests();
-    bool has_expired = false;
-    const Handle timer = loop->StartTimer(kRoundInterval, [&] { has_expired = true; });
-    loop->RunUntil([&] { return has_expired || check.CountGroupsWithoutQuorum() == 0; });
-    if (check.CountGroupsWithoutQuorum() == 0) return {};
-  }
+  const auto has_quorums = [&] { return check.CountGroupsWithoutQuorum() == 0; };
+  RepeatRequestsUntil(
+      *loop, [&] { check.SendRequests(); }, has_quorums);
+  if (has_quorums()) return {};
   return MakeError(StatusCode::kRefused, "{} groups have no quorum without this node's records",
                    check.CountGroupsWithoutQuorum());
 }

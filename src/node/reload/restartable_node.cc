@@ -10,6 +10,7 @@
 #include "common/text.h"
 #include "net/connection/socket.h"
 #include "node/membership/membership_service.h"
+#include "node/reload/cluster_check.h"
 #include "node/reload/crash_state.h"
 #include "node/reload/crash_state_writer.h"
 #include "node/reload/keeper_proxy.h"
@@ -52,7 +53,7 @@ bool NamesOtherIncarnation(const std::string& state_file, const KeptSnapshot& sn
 
 // Fails if the incarnation cannot continue with `options`. Its id is only a label, and the snapshot
 // has the contents for a new state file, but configurations name a member by its address.
-Status ApplyChangedOptions(const KeptSnapshot& snapshot, const ReloadedOptions& options) {
+Status ValidateChangedOptions(const KeptSnapshot& snapshot, const ReloadedOptions& options) {
   const ReloadedOptions& previous = snapshot.options;
   if (options.advertised_address != previous.advertised_address) {
     return MakeError(StatusCode::kConflict, "--advertise has changed from {} to {}",
@@ -63,17 +64,20 @@ Status ApplyChangedOptions(const KeptSnapshot& snapshot, const ReloadedOptions& 
                      "--state-file has changed from {} to {}, which is that of another incarnation",
                      QuoteText(previous.state_file), QuoteText(options.state_file));
   }
-  std::error_code error;
-  if (options.state_file == previous.state_file || !ReadLastIncarnation(previous.state_file) ||
-      std::filesystem::equivalent(previous.state_file, options.state_file, error)) {
-    return {};
-  }
-  // A later start with that file would be a witness that lacks the incarnation's further promises.
-  if (const Status status = RemoveFileDurably(previous.state_file); !status.IsOk())
-    return MakeError(status.GetCode(), "--state-file has changed: {}", status.GetMessage());
-  spdlog::info("the state file moves from {} to {}", QuoteText(previous.state_file),
-               QuoteText(options.state_file));
   return {};
+}
+
+// A later start with the previous file would be a witness that lacks further promises.
+void RemovePreviousStateFile(const std::string& previous_path, const std::string& path) {
+  std::error_code error;
+  if (path == previous_path || !ReadLastIncarnation(previous_path) ||
+      std::filesystem::equivalent(previous_path, path, error)) {
+    return;
+  }
+  spdlog::info("the state file moves from {} to {}", QuoteText(previous_path), QuoteText(path));
+  // A read-only disk is a reason for the move.
+  if (const Status status = RemoveFileDurably(previous_path); !status.IsOk())
+    spdlog::warn("{}; that file is outdated, so start no node with it", status.GetMessage());
 }
 
 bool HasRegions(const RegionSource& source) {
@@ -82,14 +86,11 @@ bool HasRegions(const RegionSource& source) {
   });
 }
 
-// Fails if the cluster could lose objects with the records of `snapshot`.
-Status ValidateRecordDiscard(const KeptSnapshot& snapshot, const Credentials& credentials,
-                             std::span<const Address> controllers) {
-  ByteReader reader(snapshot.node_snapshot);
+std::optional<ClusterMap> ReadMap(const KeptSnapshot& snapshot) {
   IncarnationId incarnation{};
   ConfigurationService::SnapshotHeader header;
-  if (!reader.ReadFields(incarnation, header) || !header.map) return {};
-  return WaitForQuorumsOfPeers(credentials, controllers, *std::move(header.map), incarnation);
+  if (!ByteReader(snapshot.node_snapshot).ReadFields(incarnation, header)) return std::nullopt;
+  return std::move(header.map);
 }
 
 // `crash_state` is from a keeper. Also sets `record_checksums`, as in Predecessor.
@@ -189,11 +190,16 @@ Status RestartableNode::PrepareSnapshot(Predecessor& predecessor, const Credenti
   // snapshot, unless it could not find the keeper, as a process of release 0.2 cannot.
   if (NamesOtherIncarnation(snapshot->options.state_file, *snapshot))
     return discard_snapshot("another incarnation has run since the snapshot");
-  if (const Status change = ApplyChangedOptions(*snapshot, MakePathsAbsolute(options_));
-      !change.IsOk()) {
-    const Status status = std::ranges::any_of(predecessor.sources, HasRegions)
-                              ? ValidateRecordDiscard(*snapshot, credentials, controllers)
-                              : Status();
+  if (const auto incarnation = Deserialize<IncarnationId>(snapshot->node_snapshot);
+      incarnation.IsOk())
+    predecessor.incarnation = *incarnation;
+  const ReloadedOptions options = MakePathsAbsolute(options_);
+  if (const Status change = ValidateChangedOptions(*snapshot, options); !change.IsOk()) {
+    const std::optional<ClusterMap> map = ReadMap(*snapshot);
+    const Status status =
+        map && std::ranges::any_of(predecessor.sources, HasRegions)
+            ? WaitForQuorumsOfPeers(credentials, controllers, *map, *predecessor.incarnation)
+            : Status();
     if (status.IsOk()) return discard_snapshot(change.GetMessage());
     return MakeError(status.GetCode(),
                      "{}. That needs a new incarnation, but {}. The memory is intact: start with "
@@ -201,6 +207,17 @@ Status RestartableNode::PrepareSnapshot(Predecessor& predecessor, const Credenti
                      "memory instead, leave the node stopped for its --crash-retention",
                      change.GetMessage(), status.GetMessage());
   }
+  const std::string& previous_path = snapshot->options.state_file;
+  const bool is_file_new =
+      options.state_file != previous_path && !ReadLastIncarnation(options.state_file);
+  // A new deployment may have the address of one that has just stopped.
+  if (const auto map = is_file_new ? ReadMap(*snapshot) : std::nullopt) {
+    ASSIGN_OR_RETURN(const bool is_other_cluster,
+                     DetectOtherCluster(credentials, controllers, map->parameters.cluster_id));
+    if (is_other_cluster)
+      return discard_snapshot("neither --state-file nor the controller has the previous cluster");
+  }
+  RemovePreviousStateFile(previous_path, options.state_file);
   snapshot_cause_ = snapshot->cause;
   predecessor.snapshot = std::move(snapshot->node_snapshot);
   predecessor.record_checksums = std::move(record_checksums);

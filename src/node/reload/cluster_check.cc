@@ -1,0 +1,32 @@
+#include "node/reload/cluster_check.h"
+
+#include "node/reload/startup_requests.h"
+#include "protocol/control_messages.h"
+#include "protocol/data_messages.h"
+
+namespace stripecache {
+
+Result<bool> DetectOtherCluster(const Credentials& credentials,
+                                std::span<const Address> controllers, ClusterId cluster_id) {
+  ASSIGN_OR_RETURN(const auto loop, EventLoop::Create({.credentials = credentials}));
+  std::optional<bool> is_other_cluster;
+  const auto handle_map = [&](const Response<GetMapRequest>& response) {
+    if (response.status.IsOk() && !is_other_cluster)
+      is_other_cluster = response.reply.parameters.cluster_id != cluster_id;
+  };
+  const auto handle_status = [&](const Response<GetClusterStatusRequest>& response) {
+    if (response.status.IsOk() && !response.reply.is_formed && !is_other_cluster)
+      is_other_cluster = true;
+  };
+  std::vector<Handle> calls;
+  const auto send_requests = [&] {
+    for (const Address& address : controllers) {
+      calls.push_back(StartCall(*loop, address, GetMapRequest(), handle_map));
+      calls.push_back(StartCall(*loop, address, GetClusterStatusRequest(), handle_status));
+    }
+  };
+  RepeatRequestsUntil(*loop, send_requests, [&] { return is_other_cluster.has_value(); });
+  return is_other_cluster.value_or(false);
+}
+
+}  // namespace stripecache

@@ -1,0 +1,16 @@
+// Checks whether the controllers of a restarting node are those of another deployment.
+#pragma once
+
+#include <span>
+
+#include "net/auth/credentials.h"
+#include "placement/cluster_map.h"
+
+namespace stripecache {
+
+// Returns true if a controller has another cluster than `cluster_id`, or leads and has none.
+// Blocks until one has answered, and returns false after a timeout.
+Result<bool> DetectOtherCluster(const Credentials& credentials,
+                                std::span<const Address> controllers, ClusterId cluster_id);
+
+}  // namespace stripecache
