@@ -688,9 +688,13 @@ def test_new_deployment_at_the_same_addresses_starts_empty(
     cluster.stop_nodes(signal.SIGTERM)
     cluster.controller.kill()
     cluster.controller.wait()
-    controller = start_daemon(*cluster.controller.args[1:], "--state-file=other-store")
-    wait_for_log(controller.log_path, "leading in term")
     cluster.start_nodes("--state-file=other-{address}")
+    cluster.wait_for_logs("--state-file is new")
+    assert cluster.stop_nodes(signal.SIGTERM) == {3}
+    cluster.start_nodes("--state-file=other-{address}")
+    wait_for_log(cluster.nodes[0].log_path, "--state-file is new", 2)
+    start_daemon(*cluster.controller.args[1:], "--state-file=other-store")
+    cluster.wait_for_logs("nor the controller has the previous cluster")
     cluster.wait_until_healthy()
     cluster.run_command("get", "key-0", expected_exit_code=1)
     assert len(list(tmp_path.glob("*.membership"))) == 3

@@ -1,5 +1,8 @@
 #include "node/reload/cluster_check.h"
 
+#include <spdlog/spdlog.h>
+
+#include "node/reload/keeper_protocol.h"
 #include "node/reload/startup_requests.h"
 #include "protocol/control_messages.h"
 #include "protocol/data_messages.h"
@@ -25,8 +28,15 @@ Result<bool> DetectOtherCluster(const Credentials& credentials,
       calls.push_back(StartCall(*loop, address, GetClusterStatusRequest(), handle_status));
     }
   };
-  RepeatRequestsUntil(*loop, send_requests, [&] { return is_other_cluster.has_value(); });
-  return is_other_cluster.value_or(false);
+  const auto is_done = [&] { return is_other_cluster.has_value() || IsTerminationPending(); };
+  while (!is_done()) {
+    spdlog::info(
+        "--state-file is new, so a controller must say whether the memory is of its cluster");
+    calls.clear();
+    RepeatRequestsUntil(*loop, send_requests, is_done);
+  }
+  if (is_other_cluster) return *is_other_cluster;
+  return Status(StatusCode::kUnavailable, "no controller has answered; the memory is intact");
 }
 
 }  // namespace stripecache

@@ -9,7 +9,7 @@
 namespace stripecache {
 
 // Returns true if a controller has another cluster than `cluster_id`, or leads and has none.
-// Blocks until one has answered, and returns false after a timeout.
+// Blocks until one has answered, and fails with kUnavailable after SIGINT or SIGTERM.
 Result<bool> DetectOtherCluster(const Credentials& credentials,
                                 std::span<const Address> controllers, ClusterId cluster_id);
 

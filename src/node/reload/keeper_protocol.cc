@@ -52,14 +52,14 @@ bool IsProcOfOwnNamespace() {
          absl::SimpleAtoi(text.data(), &pid) && pid == getpid();
 }
 
+}  // namespace
+
 bool IsTerminationPending() {
   sigset_t pending;
   sigpending(&pending);
   return sigismember(&pending, SIGINT) == 1 || sigismember(&pending, SIGTERM) == 1 ||
          CallbackQueue::HasUnhandledSignal(SIGINT) || CallbackQueue::HasUnhandledSignal(SIGTERM);
 }
-
-}  // namespace
 
 std::string GetKeeperBaseName(const Address& listen_address) {
   return "stripecache-memory-" + FormatAddress(listen_address);

@@ -57,6 +57,9 @@ bool IsPeerUnnamed(int socket);
 // Returns false only if the peer is certain not to be a KeeperProxy. Does not allocate.
 bool MayPeerBeProxy(int socket);
 
+// Whether SIGINT or SIGTERM has arrived in a process that does not serve yet.
+bool IsTerminationPending();
+
 // Returns once a keeper has made `descriptor` readable. The event loop cannot handle a signal
 // meanwhile, so one ends the process as a crash does, which leaves the memory with the keepers.
 void WaitForKeeper(int descriptor);
