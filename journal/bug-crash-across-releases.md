@@ -21,6 +21,8 @@ If a step fails, that successor gets only the chunks, as before.
 so it counts as a running node from then on. It verifies chunks when they are read or scrubbed, not at once.
 
 **Open, with no safe fix.** After 20 s the node may have been declared dead, and 0.3.0 would vote without a confirmation, so a miss could become a stale read.
+By the code, the keeper cannot obtain the confirmation for it: a controller confirms only a node that answers at its address, and 0.3.0 has that port and answers nothing until it has the snapshot.
+A new kind of confirmation was not attempted; a controller that is rolled back too would lack it.
 A restarted 0.2.0 reads no snapshot at all. In both cases, start the crashed program once more, and then reload.
 
 **Tests.** `test_crash_of_all_nodes_keeps_the_records_if_the_release_changes` (an expected failure except for the rollback to 0.3.0),

@@ -12,10 +12,14 @@ confirmed and forgotten. And a cancellation overtook a drain that was waiting fo
 **Fix.** A new drain counts only reachable nodes that have reported in the term. A drain or cancellation waits for the first reports of a term.
 An operator's request that arrives behind a deferred one is deferred too.
 
-**Open.** If a node fails after a valid drain and 2m remain, a reset needs another node or `drain --cancel`, and `status` warns (`DrainKnownIssueTest`).
-No fix keeps the other promises. A group of 2m members has no quorum after m failures. And the operator has been told that a drained node holds no data,
-and may switch it off at any time.
+**Fixed: a failure after a valid drain.** A reset needed 2m+1 running nodes. That took no drain: a cluster of 7 that rebooted with 2 nodes absent served none of its 64 groups.
+A reset with witnesses now needs only m+1 running members, and absent ones keep the other slots, as if they had failed just after it. The same cluster then served all groups.
+
+**Open.** A reset that relies on `declare-dead` still needs 2m+1 running nodes, so another node or `drain --cancel`, and `status` warns (`DrainKnownIssueTest`).
+The former members do not know of such a reset, so a controller [confirms no node](bug-old-store-confirms-declared-nodes.md) while enough for it are silent. With fewer members, fewer absent
+nodes would block every restart. Nor can it use a drained node, which the operator may switch off at any time.
 
 **Cost.** Those requests take 2.3 s longer. A drain that needs a paused node to reach the minimum is refused.
 
-**Tests.** `OperatorRequestTest.DrainDoesNotCount*`, `DrainOnAnOldStoreAppliesToTheRunningIncarnation` and `CancellationDoesNotOvertakeADeferredDrain`.
+**Tests.** `ResetTest.SmallestClusterServesAfterARestartWhileOneMemberStaysAway`, the mutation `reset-needs-all-members`, `ResetNeedsNoOperatorIfANodeFailsAfterADrain`,
+`OperatorRequestTest.DrainDoesNotCount*`, `DrainOnAnOldStoreAppliesToTheRunningIncarnation` and `CancellationDoesNotOvertakeADeferredDrain`.
