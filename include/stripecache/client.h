@@ -61,7 +61,7 @@ struct ObjectInfo {
   int data_chunk_count = 0;
   int parity_chunk_count = 0;
   std::string content_type;
-  // From the writer's wall clock.
+  // From the writer's wall clock, or from the nodes' if that is over 0.1 s ahead of them.
   std::chrono::system_clock::time_point creation_time;
   // Time remaining until expiry.
   std::optional<std::chrono::nanoseconds> time_to_live;

@@ -396,6 +396,9 @@ PYBIND11_MODULE(_native, module) {
 
   py::class_<Client> client(module, "Client");
   client.def(py::init(&CreateClient)).def("get_counters", &Client::GetCounters);
+  client.def("get_corrected_time", [](const Client& self) {
+    return ToSeconds(self.GetCallRunner().GetCorrectedWallTime().time_since_epoch());
+  });
   DefineCall(client, "set", PrepareSet);
   DefineCall(client, "set_many", PrepareSetMany);
   DefineCall(client, "get", PrepareGet<false>);

@@ -110,6 +110,9 @@ class FileChanges(DirectoryTree):
         return FileWrite(key, time.time())
 
     def _finish_write(self, write: FileWrite) -> None:
+        # The set has measured how far this clock is ahead of the nodes', which date the losses.
+        offset = self.client._get_native().get_corrected_time() - time.time()
+        write = FileWrite(write.key, write.start_time + offset)
         # Zarr looks for metadata once to create it, and more often to open or else create it.
         if self._misses.pop_miss_count(write.key) == 1:
             self._history.remove_directory(write.key.rpartition("/")[0])

@@ -1,6 +1,5 @@
 """Tells a file that the cache has lost from one that was deleted or never written."""
 
-import time
 from collections import Counter
 from collections.abc import Callable
 from typing import TypeVar
@@ -86,7 +85,7 @@ class MissClassifier:
     def record_access(self, key: str) -> None:
         directory, _, name = key.rpartition("/")
         if name in ZARR_METADATA_NAMES:
-            self.metadata_access_times[directory] = time.time()
+            self.metadata_access_times[directory] = self._client._get_native().get_corrected_time()
 
     def is_in_opened_zarr(self, key: str) -> bool:
         return not self.metadata_access_times.keys().isdisjoint(list_ancestors(key))

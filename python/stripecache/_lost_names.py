@@ -4,7 +4,6 @@ Its later files would otherwise look like a new, complete dataset. See journal/d
 """
 
 import posixpath
-import time
 
 from stripecache import _native
 from stripecache._arguments import encode_key, make_set_options
@@ -65,8 +64,9 @@ def restore_lost_names(client: Client, history: WriteHistory, key: str) -> None:
     """Checks the last write of each directory above `key`, which takes one round trip."""
     # The outermost directory of each write includes the others.
     directories = {history.get_last_write(x): x for x in list_ancestors(key)}
+    now = client._get_native().get_corrected_time()
     for write, directory in directories.items():
-        if write and abs(time.time() - write.start_time) > MIN_LOSS_SECONDS:
+        if write and abs(now - write.start_time) > MIN_LOSS_SECONDS:
             entry = fetch_listing(client, write.key, "list_one_entry")
             if write.start_time <= entry.direct_loss_time and not entry.may_lack_files():
                 listed_keys = {x["name"] for x in fetch_listing(client, f"{directory}/").files}

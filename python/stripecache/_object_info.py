@@ -14,7 +14,7 @@ class ObjectInfo:
     """Unique for each set. Versions of one key compare in the order of their sets, except
     across a restart of all nodes with an old controller state."""
     creation_time: datetime
-    """From the writer's clock."""
+    """From the writer's clock, or from the nodes' if that is over 0.1 s ahead of them."""
     expiry_time: datetime | None
     """On this machine's clock. None if the value does not expire."""
     ttl: float | None

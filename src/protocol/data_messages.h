@@ -174,8 +174,10 @@ struct ReserveReply {
   bool is_lease_valid = false;
   // Whether the member has applied precedes_commit, which releases before 0.3.1 ignore.
   bool has_pending_commit = false;
+  Duration wall_time{0};  // The member's, since the Unix epoch. 0 before release 0.3.1.
 
-  STRIPECACHE_FIELDS(previous_clock, is_lease_valid, kAppended, has_pending_commit)
+  STRIPECACHE_FIELDS(previous_clock, is_lease_valid, kAppended, has_pending_commit, kAppended,
+                     wall_time)
 };
 
 // Raises the member's clock to at least `version`. Fails with kOverloaded.

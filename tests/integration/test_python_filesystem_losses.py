@@ -416,17 +416,13 @@ def test_append_by_another_process_after_a_restart_raises(start_cluster, monkeyp
         assert filesystem.cat(filesystem.find("forgotten")).keys() != {"forgotten/1.csv"}
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="its first file seems to be newer than the reset"
-)
 def test_append_after_a_restart_raises_if_the_clock_of_the_writer_is_ahead(
     start_cluster, monkeypatch
 ):
     cluster = start_cluster(nodes=7)
     filesystem = connect_to_cluster(cluster, monkeypatch)
     clock = types.SimpleNamespace(time=lambda: time.time() + 3600)
-    for module_name in "_file_changes", "_lost_names":
-        monkeypatch.setattr(f"stripecache.{module_name}.time", clock)
+    monkeypatch.setattr("stripecache._file_changes.time", clock)
     filesystem.pipe("skewed/0.csv", b"old")
     restart_all_nodes(cluster)
     filesystem.pipe("skewed/1.csv", b"new")

@@ -1,5 +1,7 @@
 // Listings that report the keys whose values expired or were lost, after their tombstones are gone.
 
+#include <gtest/gtest-spi.h>
+
 #include "client/read/entry_list_operation.h"
 #include "client/write/delete_prefix_operation.h"
 #include "simulation/populated_cluster_fixture.h"
@@ -114,6 +116,44 @@ TEST_F(LossListingTest, ResetCountsAsALossAtItsTimeEvenForLaterMembers) {
   EXPECT_GE(times.direct_time, start_time);
   EXPECT_LT(times.direct_time, end_time);
   EXPECT_EQ(times.nested_time, times.direct_time);
+}
+
+TEST_F(LossListingTest, ValueOfAWriterWhoseClockIsAheadPrecedesALaterReset) {
+  StartCluster(7);
+  const Duration start_time = client->process.GetWallTime().time_since_epoch();
+  client->process.JumpWallClock(1h);
+  WriteKey("table/0", RecordKind::kValue);
+  const Duration creation_time = ListDataset().entries.at(0).details->creation_time;
+  EXPECT_GE(creation_time, start_time);
+  for (SimulatedNode& node : cluster->GetNodes()) cluster->RestartNode(node);
+  WaitForCheckpoints();
+  EXPECT_LE(creation_time, ListDataset().loss_times.direct_time);
+}
+
+TEST_F(LossListingTest, ClockOfOneNodeDoesNotChangeTheCreationTime) {
+  StartCluster(7);
+  const Duration start_time = client->process.GetWallTime().time_since_epoch();
+  GetNode(0).process->JumpWallClock(-1h);
+  for (int index = 0; index < 20; ++index) {
+    WriteKey("table/0", RecordKind::kValue);
+    EXPECT_GE(ListDataset().entries.at(0).details->creation_time, start_time);
+  }
+}
+
+using NodeClockKnownIssueTest = LossListingTest;
+
+TEST_F(NodeClockKnownIssueTest, ValuePrecedesAResetOfNodesWhoseClocksWereSetBack) {
+  StartCluster(7);
+  WriteKey("table/0", RecordKind::kValue);
+  const Duration creation_time = ListDataset().entries.at(0).details->creation_time;
+  for (SimulatedNode& node : cluster->GetNodes()) {
+    cluster->RestartNode(node);
+    node.process->JumpWallClock(-1h);
+  }
+  WaitForCheckpoints();
+  const Duration loss_time = ListDataset().loss_times.direct_time;
+  ASSERT_GT(loss_time, 0s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(creation_time, loss_time), "creation_time");
 }
 
 TEST_F(LossListingTest, DelayedResetIsDatedByTheRestartsThatEndedTheQuorum) {

@@ -129,6 +129,12 @@ Result<std::shared_ptr<ClientRuntime>> CallRunner::GetRuntimeForWaiting() {
                 "a callback cannot make a blocking call; use the asynchronous method");
 }
 
+WallTime CallRunner::GetCorrectedWallTime() {
+  const Result<const ProcessState*> process = GetProcessState();
+  const WallTime now = std::chrono::system_clock::now();
+  return process.IsOk() ? now - (*process)->state->clock_skew.load() : now;
+}
+
 std::map<std::string, uint64_t> CallRunner::GetCounters() {
   const Result<const ProcessState*> process = GetProcessState();
   if (!process.IsOk()) return {};

@@ -59,6 +59,8 @@ class CallRunner {
   // Fails with kInvalidArgument in a callback, where waiting would stop the loop forever.
   Result<std::shared_ptr<ClientRuntime>> GetRuntimeForWaiting();
   std::map<std::string, uint64_t> GetCounters();
+  // Returns the creation time of a value that is set now.
+  WallTime GetCorrectedWallTime();
 
  private:
   struct ProcessState {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <atomic>
 #include <utility>
 #include <vector>
 
@@ -61,6 +62,8 @@ struct ClientState {
   std::weak_ptr<ClientRuntime> runtime;  // Empty in the simulator.
   MapRefresher map_refresher;
   OutageMonitor outages;
+  // How far the wall clock was ahead of the nodes' at the last write. Any thread may read it.
+  std::atomic<Duration> clock_skew{0s};
 };
 
 // The referents must outlive the operations that use the context.

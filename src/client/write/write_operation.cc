@@ -41,6 +41,20 @@ bool CanQuorumOmitHolders(const std::vector<StripeWriter::StoredChunk>& chunks,
   });
 }
 
+// Returns a lower bound of how far the client's clock is ahead of the median member's. The nodes
+// date the losses, so a value from that clock would seem newer than a loss that follows it.
+Duration EstimateClockSkew(WallTime request_time, const std::vector<ReserveReply>& replies) {
+  constexpr Duration kMaxIgnoredSkew = 100ms;
+  std::vector<Duration> skews;
+  for (const ReserveReply& reply : replies) {
+    if (reply.wall_time <= 0s) continue;
+    const Duration skew = request_time.time_since_epoch() - reply.wall_time;
+    if (skew > kMaxIgnoredSkew) skews.push_back(skew);
+  }
+  std::ranges::sort(skews, std::greater());
+  return skews.size() > replies.size() / 2 ? skews[replies.size() / 2] : 0s;
+}
+
 }  // namespace
 
 Status ValidateWrite(const Write& write) {
@@ -184,6 +198,8 @@ void WriteOperation::HandleReservation(const std::vector<ReserveReply>& replies,
   if (!is_second_round) {
     state_.hedge_policy.RecordReplyTime(reservation_->GetReplyTime());
     state_.uploads.RecordRoundTrip(reservation_->GetReplyTime());
+    const WallTime proposal_time{std::chrono::microseconds(record_.version.counter)};
+    state_.clock_skew = EstimateClockSkew(proposal_time, replies);
     Version highest_clock;
     for (const ReserveReply& reply : replies) {
       highest_clock = std::max(highest_clock, reply.previous_clock);
@@ -271,7 +287,8 @@ void WriteOperation::HandleUpload(const Status& status) {
   record_.stripe.checksum = writer_->ComputeObjectChecksum();
   record_.kind = RecordKind::kValue;
   record_.time_to_live = write_.options.time_to_live;
-  record_.extension = Serialize(RecordExtension{environment_.GetWallTime().time_since_epoch(),
+  const WallTime creation_time = environment_.GetWallTime() - state_.clock_skew.load();
+  record_.extension = Serialize(RecordExtension{creation_time.time_since_epoch(),
                                                 EncodeRecomputeCost(write_.options.recompute_cost),
                                                 write_.options.content_type, uncompressed_bytes_});
   const bool is_delayed = environment_.GetTime() - reserve_time_ >= kMaxUnconfirmedTime;

@@ -277,7 +277,8 @@ Result<ReserveReply> DataService::HandleReserve(const ReserveRequest& request) {
   }
   const bool is_lease_valid = leases_.HandleReserve(request);
   return ReserveReply{previous_clock, is_lease_valid,
-                      request.precedes_commit && (is_lease_valid || request.lease_id == 0)};
+                      request.precedes_commit && (is_lease_valid || request.lease_id == 0),
+                      context_.environment.GetWallTime().time_since_epoch()};
 }
 
 Result<CommitReply> DataService::HandleCommit(const CommitRequest& request) {
