@@ -13,6 +13,9 @@ The draining node keeps the other chunks. The script then evicted nothing.
 **Failed attempt.** A copy that fitted into the last free bytes still declared a demand for memory. Both tests then evicted as many objects as without the fix,
 probably because the first small eviction made the cache count as full.
 
+**Regression,** found by an independent tester (a model), capacity. The drain also waited for a node that an earlier term had drained, or whose id had been
+replaced. Only a member or chunk source of the receiver's groups now counts (`DrainDoesNotWaitForANodeThatAnEarlierTermDrained`).
+
 **Cost.** In a nearly full cache, the drain waits until the absent nodes return, are declared dead or reach `--dead-timeout`.
 
 **Tests.** `RepairMemoryTest.DrainDuringAnOutageEvictsNothingThatFitsAfterIt` and `DrainEvictsOnceTheAbsentNodeIsDeclaredDead`.

@@ -305,6 +305,26 @@ TEST_F(RepairMemoryTest, DrainDuringAnOutageEvictsNothingThatFitsAfterIt) {
   EXPECT_EQ(CountEvictions(), 0);
 }
 
+TEST_F(RepairMemoryTest, DrainDoesNotWaitForANodeThatAnEarlierTermDrained) {
+  group_count = 4;
+  maintenance_options.repair_bytes_per_second = kMemoryBytes;
+  StartCluster(0.85, 16, 16);
+  const auto drain_node = [&](size_t index) {
+    CallController(DrainRequest{{GetNode(index).id}});
+    return GetNetwork().RunUntil([&] { return GetNode(index).GetGroups().GetHeldGroups().empty(); },
+                                 5min);
+  };
+  ASSERT_TRUE(drain_node(0));
+  GetNode(0).Crash();
+  GetNetwork().RunFor(20s);
+  RestartController(ReadStore());
+  GetNetwork().RunFor(20s);
+  ASSERT_EQ(CountEvictions(), 0);
+  EXPECT_TRUE(drain_node(1));
+  EXPECT_TRUE(drain_node(2));
+  EXPECT_GT(CountEvictions(), 0);
+}
+
 TEST_F(RepairMemoryTest, DrainEvictsOnceTheAbsentNodeIsDeclaredDead) {
   group_count = 4;
   maintenance_options.repair_bytes_per_second = kMemoryBytes;

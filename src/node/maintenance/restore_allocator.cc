@@ -16,12 +16,19 @@ constexpr Duration kFirstSpareDelay = 2min;
 // about 11 such stripes, which is more than a further failure in that time is likely to cost.
 constexpr Duration kTemporaryOutageTimeout = 21min;
 
-// Whether the cache may fit without any eviction once a silent or dead node returns.
+bool SharesGroup(const GroupTable& groups, const Member& node) {
+  return std::ranges::any_of(groups.GetHeldGroups(), [&](GroupIndex group) {
+    return std::ranges::count(GetChunkHolders(*groups.GetConfiguration(group)), node) > 0;
+  });
+}
+
+// Whether the cache may fit without any eviction once a silent or dead holder returns.
 bool AwaitsAbsentMemory(const NodeContext& context) {
   return !context.store.GetBudget().IsCacheFull() &&
          std::ranges::any_of(context.groups.GetNodes(), [&](const NodeInfo& node) {
            return node.state >= NodeState::kUnreachable &&
-                  !IsNodeRemoved(context.groups, node.member);
+                  !IsNodeRemoved(context.groups, node.member) &&
+                  SharesGroup(context.groups, node.member);
          });
 }
 
