@@ -96,6 +96,11 @@ def is_called_by_local_cache() -> bool:
     return bool(caller and caller.f_code.co_name == "_open")
 
 
+def is_called_by_inherited_exists() -> bool:
+    """A wrapper such as simplecache inherits an `exists` that takes any error for absence."""
+    return any(x.f_code is AbstractFileSystem.exists.__code__ for x in iterate_frames())
+
+
 def find_open_file_codec() -> str | None:
     """Returns the compression that a calling `fsspec.open(...).open()` is about to add."""
     for frame in iterate_frames():

@@ -16,7 +16,11 @@ from typing import Any, TypeVar
 
 from fsspec.spec import AbstractFileSystem
 
-from stripecache._callers import find_calling_frame, is_called_by_local_cache
+from stripecache._callers import (
+    find_calling_frame,
+    is_called_by_inherited_exists,
+    is_called_by_local_cache,
+)
 from stripecache._client import Client
 from stripecache._errors import DataLostError, VersionChangedError
 from stripecache._listing import (
@@ -166,6 +170,9 @@ class DirectoryTree(AbstractFileSystem):
             return file
         if self._has_children(key):
             return describe_directory(key)
+        has_attributes = key.rpartition("/")[2] in (".zattrs", "zarr.json")
+        if file and has_attributes and is_called_by_inherited_exists():
+            return file  # Zarr would replace it; see exists.
         raise_if_lost(file or {})
         raise make_not_found_error(path)
 

@@ -41,6 +41,10 @@ def make_manifest(keys: list[str]) -> tuple[str, bytes]:
     return next(x for x in candidates if len(encode_key(x)) <= MAX_KEY_SIZE), value
 
 
+def parse_manifest(value: bytes) -> set[int]:
+    return {key_hash for (key_hash,) in KEY_HASH.iter_unpack(value)}
+
+
 def get_manifest_prefix(manifest_key: str) -> str:
     """Returns the prefix of the directory that has all its files."""
     return get_directory_prefix(manifest_key.rpartition(MANIFEST_INFIX)[0])
@@ -65,7 +69,7 @@ def find_manifests(client: Client, listing: Listing) -> Iterator[tuple[str, set[
         files = {key for key in keys if key.startswith(prefix)}
         # A manifest that was evicted may have had any file of its directory.
         if (value := client.get(manifest_key)) is not None:
-            hashes = {x for (x,) in KEY_HASH.iter_unpack(value)}
+            hashes = parse_manifest(value)
             files = {key for key in files if hash_key(key) in hashes}
         elif not fetch_listing(client, manifest_key, "list_one_entry").files:
             continue
@@ -80,12 +84,25 @@ def delete_unused_manifest(client: Client, manifest_key: str) -> None:
         client.delete(manifest_key)
 
 
+def delete_superseded_manifests(client: Client, keys: list[str]) -> None:
+    """Follows a copy to `keys`, which may have completed a failed one with other files."""
+    prefix = make_manifest(keys)[0].rpartition(MANIFEST_INFIX)[0] + MANIFEST_INFIX
+    for file in fetch_listing(client, prefix).files:
+        if not parse_manifest(client.get(file["name"]) or b"").isdisjoint(map(hash_key, keys)):
+            delete_unused_manifest(client, file["name"])
+
+
 def add_placeholders(paths: dict[str, Details]) -> dict[str, Details]:
     """Adds a lost file to each directory with an unfinished file, since a filter can select any.
 
     A marked file does not suffice, because it can be finished before the reader opens it.
     """
-    last_keys = {posixpath.dirname(key): key for key, x in paths.items() if "is_unfinished" in x}
+    # PyArrow ignores the names that start with "_" or ".".
+    last_keys = {
+        (posixpath.dirname(key), posixpath.basename(key).startswith(("_", "."))): key
+        for key, details in paths.items()
+        if "is_unfinished" in details
+    }
     keys = [get_marker_key(key, PLACEHOLDER_LABEL) for key in last_keys.values()]
     placeholders = {key: describe_lost_file(key, "lost") for key in keys}
     return dict(sorted((paths | placeholders).items())) if placeholders else paths

@@ -14,7 +14,7 @@ from stripecache._client import Client
 from stripecache._errors import RefusedError
 from stripecache._listing import list_ancestors
 from stripecache._losses import ZARR_OPTIONAL_NAMES
-from stripecache._manifests import make_manifest
+from stripecache._manifests import delete_superseded_manifests, make_manifest
 
 MAX_MARKED_COUNT = 128
 # A checkpoint moves no younger tombstone to the loss table.
@@ -96,3 +96,7 @@ class PendingFiles:
             # On a slow network, renewals take at most half of the time.
             end_time = time.monotonic()
             self._renewal_time = end_time + max(RENEWAL_SECONDS, end_time - start_time)
+
+    def finish_copy(self) -> None:
+        if len(self._keys) > MAX_MARKED_COUNT:
+            delete_superseded_manifests(self._client, self._keys)

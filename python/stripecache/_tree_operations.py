@@ -218,6 +218,7 @@ class TreeOperations(FileChanges):
             if len(copies) > 1 and target not in sources:
                 pending_files.start_next_file()
             versions.append(self._copy_value(source, target, options))
+        pending_files.finish_copy()
         return versions
 
     def _apply_copies(
@@ -369,3 +370,4 @@ class TreeOperations(FileChanges):
             self._apply_change(pending_files.start_next_file)
             with callback.branched(source, key) as file_callback:
                 self.put_file(source, key, callback=file_callback, **options)
+        self._apply_change(pending_files.finish_copy)

@@ -30,6 +30,7 @@ from stripecache._listing import (
     fetch_listing,
     get_directory_prefix,
 )
+from stripecache._manifests import MANIFEST_INFIX
 from stripecache._method_dispatch import dispatch_by_caller, redirect_instance_calls
 from stripecache._paths import (
     check_file_key,
@@ -129,7 +130,10 @@ class StripecacheFileSystem(TreeOperations):
             return True
         prefix = get_literal_prefix(f"{spelling}/")
         listing = fetch_listing(self.client, prefix, "list_first_entries")
-        return bool(listing.files or listing.incomplete_directory)
+        if any(MANIFEST_INFIX in file["name"] for file in listing.files):
+            listing = fetch_listing(self.client, prefix)
+        has_files = any(MANIFEST_INFIX not in file["name"] for file in listing.files)
+        return has_files or bool(listing.incomplete_directory)
 
     def _get_resolved_options(self) -> dict[str, Any]:
         return {

@@ -326,6 +326,48 @@ def test_partial_listing_raises_after_the_copy_has_finished(filesystem, monkeypa
         filesystem.cat(keys)
 
 
+@pytest.fixture
+def failed_copy(filesystem, monkeypatch, request):
+    """Returns the dataset root/target, whose first partitions are finished."""
+    arrow_dataset = pytest.importorskip("pyarrow.dataset")
+    request.getfixturevalue("partitions")
+    filesystem.mv("root/source/day=0/rows.csv", "root/source/day=0/0.csv")
+    filesystem.pipe("root/source/day=0/_SUCCESS", b"")
+    with monkeypatch.context() as patches, pytest.raises(RefusedError):
+        fail_at_call(patches, filesystem, "_set_value", 3)
+        filesystem.cp("root/source/", "root/target", recursive=True)
+    return arrow_dataset.dataset("root/target", None, "csv", filesystem, "hive")
+
+
+def count_rows(dataset, days):
+    condition = pytest.importorskip("pyarrow.dataset").field("day").isin(days)
+    return len(dataset.to_table(filter=condition))
+
+
+def test_finished_partition_with_an_ignored_file_raises(failed_copy):
+    with pytest.raises(DataLostError):
+        count_rows(failed_copy, [0, 8])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a manifest has no names")
+def test_filter_of_only_pending_partitions_raises(failed_copy):
+    with contextlib.suppress(DataLostError):
+        assert count_rows(failed_copy, [8]) == 1
+
+
+@pytest.mark.usefixtures("failed_copy")
+def test_manifest_is_no_stored_spelling(filesystem):
+    assert "root/target/day=1/rows.csv" in filesystem.glob("root/target//*/*.csv")
+
+
+@pytest.mark.usefixtures("failed_copy")
+@pytest.mark.parametrize("method", ["cp", "put"])
+def test_repetition_with_other_files_deletes_the_manifest(filesystem, tmp_path, method):
+    filesystem.pipe("root/source/day=9/rows.csv", b"")
+    run_bulk_operation(filesystem, method, tmp_path)
+    assert not filesystem.client.list_keys("root/target//")
+
+
 def test_slow_operation_renews_its_marks_before_they_enter_the_loss_table(monkeypatch):
     module = pytest.importorskip("stripecache._pending_files")
     monkeypatch.setattr(module, "time", Mock())

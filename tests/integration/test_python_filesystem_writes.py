@@ -426,6 +426,18 @@ def test_new_zarr_member_keeps_the_attributes_of_its_group_lost(filesystem):
     assert zarr.open_group(url, mode="r").attrs["scale"] == 1
 
 
+@pytest.mark.parametrize(("zarr_format", "name"), [(2, ".zattrs"), (3, "zarr.json")])
+def test_new_member_of_a_cached_zarr_group_keeps_its_attributes_lost(filesystem, zarr_format, name):
+    url = "stripecache://cached-parent"
+    zarr.open_group(url, mode="w", zarr_format=zarr_format, attributes={"scale": 1000})
+    group = zarr.open_group(f"simplecache::{url}", mode="a")
+    filesystem._mark_as_lost([f"cached-parent/{name}"])
+    with contextlib.suppress(DataLostError):
+        group.create_group("member")
+    with pytest.raises(DataLostError):
+        filesystem.cat(f"cached-parent/{name}")
+
+
 def test_discarded_write_is_logged(filesystem, caplog):
     filesystem.open(KEY, "w").write("row")
     assert f"{KEY!r} was not saved, because it was never closed" in caplog.text
