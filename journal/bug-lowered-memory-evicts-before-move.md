@@ -11,6 +11,9 @@ size at the adoption. The snapshot passes that state to a further reload. For a 
 
 With 34, 37 and 41 MB, and with 3 groups, the script then evicted nothing (one run each). At 80% full it evicted 95, and the nodes ended 94% to 99% full.
 
+**Regression,** found by an independent tester (a model), capacity. A node that had shrunk could start another overcommit at its old size.
+That size now falls with the contents.
+
 **Limit.** A new incarnation, as after damaged records, does not know the old limit, and still decides once.
 
 **Test.** `LoweredMemoryTest`.

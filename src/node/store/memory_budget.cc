@@ -84,6 +84,11 @@ bool MemoryBudget::UpdateLimit(TimePoint now) {
   UpdateUsualLimit();
   if (GetObjectBytes() + GetHeadroom() <= limit_bytes_) is_overcommitted_ = false;
   inherited_bytes_ = std::min(inherited_bytes_, GetObjectBytes() + GetHeadroom());
+  // Memory that the node has released does not count toward a later overcommit.
+  if (!is_overcommitted_) {
+    overcommit_limit_bytes_ =
+        std::min(overcommit_limit_bytes_, pool_.GetUsage().GetOccupiedBytes() + GetHeadroom());
+  }
   ApplyLimit(is_overcommit_allowed_);
   pool_.SetMaxRetainedBytes(std::max(GetOverheadAllowance() / 4, totals_.chunk_bytes / 200));
   return true;

@@ -159,6 +159,24 @@ TEST_P(LoweredMemoryTest, SecondReloadBeforeSlotsHaveMovedEvictsNothing) {
   EXPECT_EQ(ReloadNode(ReloadNode(budget)).GetDeficit(), 0);
 }
 
+TEST_P(LoweredMemoryTest, OvercommitDoesNotRegainReleasedMemory) {
+  pool->SetLimit(options.memory_bytes);
+  std::vector<std::shared_ptr<ChunkBuffer>> buffers(8 * kMiB / kMinLargeChunkBytes);
+  for (auto& buffer : buffers)
+    ASSERT_NE(buffer = pool->AllocateBuffer(kMinLargeChunkBytes), nullptr);
+  while (!pool->StartPopulation().empty()) pool->FinishPopulation();
+  MemoryBudget successor{options, *pool, totals};
+  successor.StartOvercommit();
+  successor.AllowOvercommit();
+  buffers.clear();
+  ASSERT_TRUE(successor.UpdateLimit(now += 100ms));
+  ASSERT_FALSE(successor.IsOvercommitted());
+  const uint64_t limit_bytes = successor.GetLimit();
+  heap_bytes += 8 * kMiB;
+  ASSERT_TRUE(successor.UpdateLimit(now += 100ms));
+  EXPECT_LE(successor.GetLimit(), limit_bytes);
+}
+
 TEST_P(LoweredMemoryTest, HeapGrowthStartsNoOvercommitWithUnchangedMemory) {
   MemoryBudget successor = ReloadNode(budget);
   heap_bytes += 8 * kMiB;
