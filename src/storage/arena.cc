@@ -250,7 +250,11 @@ void Arena::CommitRegion() {
   AddHole(region);
 }
 
-void Arena::CommitUnpopulatedRegion() { AddHole(unpopulated_regions_.emplace_back(TakeRegion())); }
+void Arena::CommitUnpopulatedRegion() {
+  // The limit of an overcommitted pool exceeds capacity_bytes_.
+  if (committed_bytes_ + region_bytes_ > capacity_bytes_) return;
+  AddHole(unpopulated_regions_.emplace_back(TakeRegion()));
+}
 
 std::vector<MutableByteSpan> Arena::StartPopulation(size_t max_count) {
   std::vector<MutableByteSpan> regions;

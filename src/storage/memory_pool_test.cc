@@ -140,5 +140,17 @@ TEST_F(MemoryPoolTest, KernelKeepsOldBytesOfRelocatedChunk) {
   EXPECT_EQ(AsText(pool->PinChunk(chunk)->segments[0]), std::string(kMinLargeChunkBytes, 'a'));
 }
 
+// See journal/bug-overcommitted-node-crashes.md.
+TEST_F(MemoryPoolTest, PopulationStaysInsideTheArenaIfTheLimitExceedsIt) {
+  pool->SetLimit(2 * kCapacityBytes);
+  pool->SetMaxRetainedBytes(kCapacityBytes);
+  while (const auto buffer = pool->AllocateBuffer(32 * kKiB)) {
+    pool->RetainBuffer(*buffer);
+    while (!pool->StartPopulation().empty()) pool->FinishPopulation();
+    ASSERT_LE(pool->GetUsage().committed_bytes, kCapacityBytes + MemoryPool::kReserveBytes);
+  }
+  EXPECT_GE(pool->GetUsage().allocated_bytes, kCapacityBytes);
+}
+
 }  // namespace
 }  // namespace stripecache
