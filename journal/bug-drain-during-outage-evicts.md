@@ -1,4 +1,4 @@
-# A drain during a partition evicted objects that fit after it
+# A drain during a partition evicted objects that fit after it (open)
 
 **Found by** an independent tester (a model), core.
 
@@ -8,13 +8,16 @@ The drain alone evicted none.
 **Cause.** A copy from a drained node evicted as soon as the receiver had no substitute to free, although the receiver was full only because the rack was absent.
 
 **Fix.** While a node is silent or dead and not removed, such a copy takes only free memory and that of substitutes, unless the cache was already evicting.
-The draining node keeps the other chunks. The script then evicted nothing.
+The draining node keeps the other chunks. The script then evicted nothing in two runs.
 
 **Failed attempt.** A copy that fitted into the last free bytes still declared a demand for memory. Both tests then evicted as many objects as without the fix,
 probably because the first small eviction made the cache count as full.
 
 **Regression,** found by an independent tester (a model), capacity. The drain also waited for a node that an earlier term had drained, or whose id had been
 replaced. Only a member or chunk source of the receiver's groups now counts (`DrainDoesNotWaitForANodeThatAnEarlierTermDrained`).
+
+**Still open.** In one of that tester's three runs, 6 objects were evicted after the heal. Probably the wait ends once the rack is reachable, before its slots have
+returned. No fix has been attempted, and no test shows it yet.
 
 **Cost.** In a nearly full cache, the drain waits until the absent nodes return, are declared dead or reach `--dead-timeout`.
 
