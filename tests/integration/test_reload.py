@@ -680,6 +680,27 @@ def test_restart_continues_if_the_previous_state_file_cannot_be_removed(
     assert_values_hit(cluster, cluster.values)
 
 
+@pytest.mark.release_only
+def test_new_state_file_keeps_the_values_while_a_controller_recovers_the_map(
+    supervised_cluster, start_daemon
+):
+    cluster = supervised_cluster
+    store_values(cluster, 2)
+    *restarted_nodes, running_node = cluster.nodes
+    running_node.send_signal(signal.SIGSTOP)
+    for process in [cluster.controller, *restarted_nodes]:
+        process.kill()
+        process.wait()
+    start_daemon("controller", f"--listen={cluster.address}", "--state-file=other-store")
+    for index, node in enumerate(restarted_nodes):
+        cluster.nodes[index] = start_daemon(*node.args[1:], f"--state-file=other-{index}")
+    for node in cluster.nodes[:-1]:
+        wait_for_log(node.log_path, "the controller has no cluster")
+    running_node.send_signal(signal.SIGCONT)
+    cluster.wait_until_healthy()
+    assert_values_hit(cluster, cluster.values)
+
+
 def test_new_deployment_at_the_same_addresses_starts_empty(
     supervised_cluster, tmp_path, start_daemon
 ):

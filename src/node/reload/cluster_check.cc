@@ -17,9 +17,16 @@ Result<bool> DetectOtherCluster(const Credentials& credentials,
     if (response.status.IsOk() && !is_other_cluster)
       is_other_cluster = response.reply.parameters.cluster_id != cluster_id;
   };
+  // A controller with an empty store recovers the map from any running node.
+  constexpr Duration kMapRecoveryTimeout = 10s;
+  std::optional<TimePoint> recovery_deadline;
   const auto handle_status = [&](const Response<GetClusterStatusRequest>& response) {
-    if (response.status.IsOk() && !response.reply.is_formed && !is_other_cluster)
-      is_other_cluster = true;
+    if (!response.status.IsOk() || response.reply.is_formed || is_other_cluster) return;
+    if (!recovery_deadline) {
+      spdlog::info("the controller has no cluster; waiting for it to recover one from other nodes");
+      recovery_deadline = loop->GetTime() + kMapRecoveryTimeout;
+    }
+    if (loop->GetTime() >= *recovery_deadline) is_other_cluster = true;
   };
   std::vector<Handle> calls;
   const auto send_requests = [&] {
