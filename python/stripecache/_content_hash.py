@@ -124,6 +124,16 @@ class ContentHasher(ReferenceHasher):
             self.write_accessors(value)
         if type(value) is getattr(sys.modules.get("pyarrow.compute"), "Expression", None):
             self.has_arrow_expression = True
+        # Reading `row_groups` would bind the caller's fragment to the file's present footer.
+        if (
+            type(value)
+            is getattr(sys.modules.get("pyarrow._dataset_parquet"), "ParquetFileFragment", None)
+            and value.__reduce__()[1][-1] is None
+        ):
+            self.incomplete_reason = (
+                "it references an unread Parquet fragment, which PyArrow pickles like an empty "
+                "subset; pass the path, and open the dataset inside the call"
+            )
         if is_remote_value_type(type(value)):  # type: ignore[arg-type]
             self.incomplete_reason = (
                 f"it references a distributed.{type(value).__name__}, whose content is in the Dask "

@@ -3,7 +3,6 @@
 These are the types whose pickled state is missing, or depends on the process or on memory layout.
 """
 
-import contextlib
 import dataclasses
 import functools
 import io
@@ -201,15 +200,6 @@ def describe_stream(stream: Any) -> None:
         raise TypeError("it is a file that is open for reading")
 
 
-def describe_parquet_fragment(fragment: Any) -> object:
-    """The pickled row groups are None for an empty subset, and for a file until it is read."""
-    make_fragment, (*arguments, row_groups) = fragment.__reduce__()
-    if row_groups is None:
-        with contextlib.suppress(Exception):  # The function gets the same one if it reads the file.
-            row_groups = [group.id for group in fragment.row_groups]
-    return make_fragment, *arguments, row_groups
-
-
 def describe_joblib_pool(pool: object) -> object:
     options = getattr(pool, "_backend_kwargs", {})
     return getattr(pool, "return_as", None), options.get("initializer"), options.get("initargs")
@@ -356,7 +346,6 @@ LIBRARY_DESCRIBERS: dict[Types, Describer] = {
     Types("concurrent.futures", "Executor", True): get_initializer,
     Types("joblib", "Parallel", True): describe_joblib_pool,
     Types("pyarrow.dataset", "InMemoryDataset"): lambda dataset: dataset.to_table(),
-    Types("pyarrow.dataset", "ParquetFileFragment"): describe_parquet_fragment,
     Types("pyarrow.dataset", "UnionDataset"): get_attributes("schema", "children", "_scan_options"),
     Types("pyarrow", "Scalar", True): describe_arrow_scalar,
     Types("pyarrow", "MapType"): get_attributes("key_field", "item_field", "keys_sorted"),

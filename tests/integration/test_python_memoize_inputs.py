@@ -510,13 +510,6 @@ STORED_CASES = {
         "pool = concurrent.futures.ThreadPoolExecutor(1, '', set_precision, [VALUE])",
         "pool.submit(lambda: decimal.Decimal(1) / 3).result()",
     ),
-    "empty_subset_of_a_fragment": (
-        "pyarrow.dataset, pyarrow.parquet",
-        f"pyarrow.parquet.write_table({RANGE}, 'a.parquet')\n"
-        "[whole] = pyarrow.dataset.dataset('a.parquet').get_fragments()\n"
-        "fragment = whole.subset(row_group_ids=[]) if VALUE == 1 else whole",
-        "fragment.to_table().num_rows",
-    ),
     "row_groups_of_a_fragment": (
         "pyarrow.dataset, pyarrow.parquet",
         f"pyarrow.parquet.write_table({RANGE}, 'a.parquet', 2)\n"
@@ -537,6 +530,13 @@ STORED_CASES = {
     "global_through_a_function": ("os", "RATE = VALUE", "(lambda: 0).__globals__['RATE']"),
 }
 UNSTORED_CASES = {
+    "empty_subset_of_a_fragment": (
+        "pyarrow.dataset, pyarrow.parquet",
+        f"pyarrow.parquet.write_table({RANGE}, 'a.parquet')\n"
+        "[whole] = pyarrow.dataset.dataset('a.parquet').get_fragments()\n"
+        "fragment = whole.subset(row_group_ids=[]) if VALUE == 1 else whole",
+        "fragment.to_table().num_rows",
+    ),
     "function_in_a_lazy_frame": (
         "polars",
         "def scale_rows(rows): return rows * VALUE\n"
@@ -1722,12 +1722,32 @@ if VALUE == 1: xarray.Dataset({'a': ('day', [1.0])}).to_zarr(store, consolidated
     assert run_job(*case, 1) == run_job(*case, 2)
 
 
-def test_reads_of_an_arrow_dataset_in_the_cache_do_not_change_its_key(run_job):
+def test_key_does_not_read_the_footers_of_a_parquet_dataset(run_job):
+    require_modules("pyarrow.dataset")
+    statements = """
+def write_rows(count):
+    pyarrow.parquet.write_table(pyarrow.table({'a': range(count)}), 'a.parquet', 1)
+write_rows(1)
+dataset = pyarrow.dataset.dataset('a.parquet')"""
+    case = "pyarrow.dataset, pyarrow.parquet", statements
+    row_count = run_job(*case, "write_rows(3) or dataset.to_table().num_rows", 1)[0]
+    assert row_count == run_job(*case, "3", 1)[0]
+
+
+UNREAD_FRAGMENT_MARK = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="an unread fragment pickles like an empty subset"
+)
+
+
+@pytest.mark.parametrize(
+    "format_name", ["ipc", pytest.param("parquet", marks=UNREAD_FRAGMENT_MARK)]
+)
+def test_reads_of_an_arrow_dataset_in_the_cache_do_not_change_its_key(run_job, format_name):
     require_modules("fsspec, pyarrow.dataset")
     statements = f"""
 from stripecache.filesystem import StripecacheFileSystem
 filesystem = StripecacheFileSystem(address=cache._address, timeout=60)
-options = dict(format='parquet', filesystem=filesystem)
+options = dict(format='{format_name}', filesystem=filesystem)
 if VALUE == 1: pyarrow.dataset.write_dataset({RANGE}, os.getcwd()[1:], **options)
 dataset = pyarrow.dataset.dataset(os.getcwd()[1:], **options)"""
     case = "pyarrow.dataset", statements, "dataset.to_table().num_rows"
