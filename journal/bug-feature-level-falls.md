@@ -4,9 +4,18 @@
 
 **Symptom:** After `upgrade finalize`, `shutdown` and the restore of a store of 0.2.0, the restarted cluster had level 2 instead of 3.
 
-**Cause:** The controller learns a higher level only from heartbeats, which have the level of the node's map. A restarted node has the level only in its state file.
+**Cause:** The controller learns a higher level only from heartbeats, which have the level of the node's map. A restarted node has the level only in its state file,
+and a new level does not make it save that file.
 
-**Attempt:** None. The poll before a reset already returns the level of each state file (`GroupRecovery::HandlePollReply`). The controller could adopt the highest one
-once it passes `Leader::ValidateFeatureLevel`. Without that check, it would exclude nodes of an older release that joined while the level was low.
+**Attempts:** The poll before a reset returns the level of each state file (`GroupRecovery::HandlePollReply`). The controller adopted the highest one
+once it passed `Leader::ValidateFeatureLevel`. Without that check, it would exclude nodes of an older release that joined while the level was low.
+
+| the node saves a new level | result |
+| --- | --- |
+| with its next change, or after the usual 5 s | The files still had the old level at the shutdown. |
+| at once | The test and the tester's script passed, but four other tests failed, so it was withdrawn. |
+
+Those were `StalledHostTableTest.ShortGetPasses*`, `EmptyRestartTest.WritesEvictAbout*`, `LossListingTest.PrefixDeleteEndsAnUnnamedLossAlthough*` and
+`OutgoingLinkTest.SetsOmit*`. The additional save probably changes the simulator's random delays, on which they should not depend.
 
 **Test:** `FeatureLevelKnownIssueTest`, which is expected to fail.
