@@ -17,8 +17,8 @@ probably because the first small eviction made the cache count as full.
 replaced. Only a member or chunk source of the receiver's groups now counts (`DrainDoesNotWaitForANodeThatAnEarlierTermDrained`).
 
 **Still open.** In one of that tester's three runs, 6 objects were evicted after the heal. Probably the wait ends once the rack is reachable, before its slots have
-returned. No fix has been attempted, and no test shows it yet.
+returned. No fix has been attempted. In `OutageDrainKnownIssueTest`, which is expected to fail, a cache at 90% evicts 9 objects, and none without the outage.
 
 **Cost.** In a nearly full cache, the drain waits until the absent nodes return, are declared dead or reach `--dead-timeout`.
 
-**Tests.** `RepairMemoryTest.DrainDuringAnOutageEvictsNothingThatFitsAfterIt` and `DrainEvictsOnceTheAbsentNodeIsDeclaredDead`.
+**Tests.** `OutageDrainTest` and `RepairMemoryTest.DrainEvictsOnceTheAbsentNodeIsDeclaredDead`.

@@ -1,5 +1,7 @@
 // Full chunk sources, copies whose originals may return, and the permission to evict.
 
+#include <gtest/gtest-spi.h>
+
 #include "controller/stored_state.h"
 #include "node/membership/membership_service.h"
 #include "placement/configuration.h"
@@ -291,18 +293,33 @@ TEST_F(RepairMemoryTest, WritesTakeTheMemoryOfChunksOfAQuarantinedNode) {
 }
 
 // See journal/bug-drain-during-outage-evicts.md.
-TEST_F(RepairMemoryTest, DrainDuringAnOutageEvictsNothingThatFitsAfterIt) {
-  group_count = 24;
-  maintenance_options.repair_bytes_per_second = kMemoryBytes;
-  StartCluster(0.87);
-  PauseRacks(1, 1);
-  GetNetwork().RunFor(40s);
-  CallController(DrainRequest{{GetNode(0).id}});
-  GetNetwork().RunFor(1min);
-  ResumeNodes();
-  EXPECT_TRUE(
-      GetNetwork().RunUntil([&] { return GetNode(0).GetGroups().GetHeldGroups().empty(); }, 5min));
+class OutageDrainTest : public RepairMemoryTest {
+ protected:
+  void DrainNodeDuringOutage(double fill_fraction) {
+    group_count = 24;
+    maintenance_options.repair_bytes_per_second = kMemoryBytes;
+    StartCluster(fill_fraction);
+    PauseRacks(1, 1);
+    GetNetwork().RunFor(40s);
+    CallController(DrainRequest{{GetNode(0).id}});
+    GetNetwork().RunFor(1min);
+    ResumeNodes();
+    EXPECT_TRUE(GetNetwork().RunUntil(
+        [&] { return GetNode(0).GetGroups().GetHeldGroups().empty(); }, 5min));
+  }
+};
+
+TEST_F(OutageDrainTest, DrainDuringAnOutageEvictsNothingThatFitsAfterIt) {
+  DrainNodeDuringOutage(0.87);
   EXPECT_EQ(CountEvictions(), 0);
+}
+
+using OutageDrainKnownIssueTest = OutageDrainTest;
+
+// Without the outage, this drain evicts nothing.
+TEST_F(OutageDrainKnownIssueTest, FullerCacheEvictsNothing) {
+  DrainNodeDuringOutage(0.9);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(CountEvictions(), 0), "CountEvictions");
 }
 
 TEST_F(RepairMemoryTest, DrainDoesNotWaitForANodeThatAnEarlierTermDrained) {
