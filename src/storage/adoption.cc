@@ -29,15 +29,16 @@ void Arena::SurrenderRegion(uint64_t address) {
   madvise(base_ + index * region_bytes_, region_bytes_, MADV_DONTNEED);
 }
 
-bool Arena::StartAdoption(const ArenaLayout& layout) {
+bool Arena::StartAdoption(const ArenaLayout& layout, uint64_t min_capacity_bytes) {
   CHECK(regions_.empty());
   if (!std::has_single_bit(layout.region_bytes) || layout.region_bytes % getpagesize() != 0 ||
       layout.region_bytes > kHugePageBytes ||
       layout.region_count > Extent::kMaxOffset / layout.region_bytes) {
     return false;
   }
-  ReserveAddresses(std::max(capacity_bytes_, layout.region_count * layout.region_bytes),
-                   layout.region_bytes);
+  ReserveAddresses(
+      std::max({capacity_bytes_, min_capacity_bytes, layout.region_count * layout.region_bytes}),
+      layout.region_bytes);
   regions_.resize(layout.region_count, {.is_evacuating = true});
   evacuating_region_count_ = regions_.size();
   committed_bytes_ = regions_.size() * region_bytes_;
@@ -196,9 +197,16 @@ Extent MemoryPool::GetRowExtent(ByteSpan row) const {
 
 bool MemoryPool::StartAdoption(const PoolLayout& layout, std::span<const RegionSource> sources) {
   const std::lock_guard lock(mutex_);
+  // During an overcommit, either arena can grow to the inherited size of both, plus the headroom.
+  uint64_t inherited_bytes = 0;
+  for (const ArenaLayout& arena : layout)
+    inherited_bytes += arena.region_count * arena.region_bytes;
+  const bool may_overcommit =
+      inherited_bytes > limit_bytes_ && inherited_bytes <= Extent::kMaxOffset;
+  const uint64_t min_capacity_bytes = may_overcommit ? inherited_bytes + limit_bytes_ / 4 : 0;
   for (size_t index = 0; index < layout.size(); ++index) {
     Arena& arena = index == 0 ? small_.arena : large_.arena;
-    if (!arena.StartAdoption(layout[index])) return false;
+    if (!arena.StartAdoption(layout[index], min_capacity_bytes)) return false;
     for (const RegionSource& source : sources) {
       arena.AddSource(source.memory, source.regions[index]);
     }

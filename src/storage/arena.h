@@ -124,7 +124,7 @@ class Arena {
   // A new arena takes over the extents of a previous process, at the same offsets: StartAdoption,
   // AddSource from the newest process to the oldest, ClaimExtent for each extent, and
   // FinishAdoption. ClaimExtent fails if the extent is invalid or no source has its region.
-  [[nodiscard]] bool StartAdoption(const ArenaLayout& layout);
+  [[nodiscard]] bool StartAdoption(const ArenaLayout& layout, uint64_t min_capacity_bytes = 0);
   void AddSource(const std::shared_ptr<PreviousMemory>& memory, const RegionList& list);
   [[nodiscard]] bool ClaimExtent(Extent extent);
   void FinishAdoption();

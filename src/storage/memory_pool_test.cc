@@ -140,6 +140,16 @@ TEST_F(MemoryPoolTest, KernelKeepsOldBytesOfRelocatedChunk) {
   EXPECT_EQ(AsText(pool->PinChunk(chunk)->segments[0]), std::string(kMinLargeChunkBytes, 'a'));
 }
 
+TEST_F(MemoryPoolTest, SmallBuffersCanReplaceInheritedLargeOnesBeyondTheCapacity) {
+  const PoolLayout layout{
+      {{0, 256 * kKiB, 0}, {0, kHugePageBytes, 2 * kCapacityBytes / kHugePageBytes}}};
+  ASSERT_TRUE(pool->StartAdoption(layout, {}));
+  pool->FinishAdoption();
+  pool->SetLimit(2 * kCapacityBytes);
+  while (const auto buffer = pool->AllocateBuffer(32 * kKiB)) pool->RetainBuffer(*buffer);
+  EXPECT_GT(pool->GetUsage().allocated_bytes, kCapacityBytes * 15 / 8);
+}
+
 // See journal/bug-overcommitted-node-crashes.md.
 TEST_F(MemoryPoolTest, PopulationStaysInsideTheArenaIfTheLimitExceedsIt) {
   pool->SetLimit(2 * kCapacityBytes);
