@@ -7,6 +7,7 @@
   Globals behind `inspect.getmodule` and `__globals__` are hashed. A call that starts a Python subprocess is not stored.
   Tests: `computed_class_attribute` and the cases after it, `duckdb_seed_with_unknown_text`, `test_result_of_a_subprocess_is_stored_unless_it_runs_python`.
 - **Next tester:** The scan missed `%%time`, `%run` and local aliases. Subprocesses were missed as the task of a pool, and behind a shell or `timeout`. All count now.
+  So do a subprocess and a function of `os.path` that pandas or a Dask bag maps, which a third tester found (`test_result_of_a_python_subprocess_that_pandas_maps_is_not_stored`). Other libraries that call them are not observed.
   So does any command with the word `python` or a `.py` file, also `grep python`.
 - **Cost:** The first key took 0.12 s more with 1,900 installed modules loaded, and 2.3 s more with 500 modules of the user (one run each, loaded machine).
   A program with such a statement shares no result of that package with one that lacks it.

@@ -41,7 +41,14 @@ SYSTEM_WRAPPER_PATTERN = re.compile(
     r"(asyncio|genericpath|glob|os|pathlib|subprocess)(\.\w+)?"
     r"|concurrent\.futures\.\w+|joblib\.(_utils|parallel)|multiprocessing\.pool|threading"
 )
-TASK_RUNNERS = "dask._task_spec", f"{__package__}._worker_checks"  # They call the user's tasks.
+# These call the user's tasks.
+TASK_RUNNERS = (
+    "dask._task_spec",
+    "dask.bag.core",
+    "pandas.core.algorithms",
+    "pandas.core.apply",
+    f"{__package__}._worker_checks",
+)
 # Matches a command in which any word is an interpreter or a script.
 PYTHON_COMMAND_PATTERN = re.compile(r"""((?<![\w.-])(i?python|pypy)[\d.]*|\.py)([\s;&|)"']|$)""")
 MAX_EXPRESSION_LENGTH = 64 * 1024

@@ -376,6 +376,18 @@ assert run_unchecked() == run_unchecked()
     )
 
 
+def test_result_of_a_python_subprocess_that_pandas_maps_is_not_stored(run_script):
+    run_script(
+        "pandas",
+        """
+import subprocess, sys
+commands = pandas.Series([[sys.executable, "rates.py"]])
+run_commands = memoize(lambda: (commands.apply(subprocess.call).tolist(), uuid.uuid4()))
+assert run_commands() != run_commands()
+""",
+    )
+
+
 def test_native_read_of_a_worker_in_another_directory_is_stored_only_if_absolute(run_script):
     run_script(
         "polars",
