@@ -211,4 +211,6 @@ def hash_inputs(call_hasher: CallHasher, names: Iterable[str]) -> bytes:
             hasher.write_named(name, read_input(name))
     hasher.write_indirect_references()
     hasher.write_library_options()
+    if hasher.incomplete_reason:
+        raise ValueError(hasher.incomplete_reason)
     return hasher.get_digest()

@@ -530,6 +530,15 @@ STORED_CASES = {
     "global_through_a_function": ("os", "RATE = VALUE", "(lambda: 0).__globals__['RATE']"),
 }
 UNSTORED_CASES = {
+    "fragment_behind_a_pickle": (
+        "pickle, pyarrow.dataset, pyarrow.parquet",
+        f"pyarrow.parquet.write_table({RANGE}, 'a.parquet')\n"
+        "[whole] = pyarrow.dataset.dataset('a.parquet').get_fragments()\n"
+        "fragment = whole.subset(row_group_ids=[]) if VALUE == 1 else whole\n"
+        "class Counter:\n def count_rows(self): return fragment.to_table().num_rows\n"
+        "DATA = pickle.dumps(Counter())",
+        "pickle.loads(DATA).count_rows()",
+    ),
     "empty_subset_of_a_fragment": (
         "pyarrow.dataset, pyarrow.parquet",
         f"pyarrow.parquet.write_table({RANGE}, 'a.parquet')\n"
