@@ -16,7 +16,8 @@ probably because the first small eviction made the cache count as full.
 **Regression,** found by an independent tester (a model), capacity. The drain also waited for a node that an earlier term had drained, or whose id had been
 replaced. Only a member or chunk source of the receiver's groups now counts (`DrainDoesNotWaitForANodeThatAnEarlierTermDrained`).
 
-**Still open.** In one of that tester's three runs, 6 objects were evicted after the heal. Probably the wait ends once the rack is reachable, before its slots have
+**Still open.** In one of that tester's three runs, 6 objects were evicted after the heal. Another tester cut off 3 of 24 nodes at 84% and drained 3 others,
+which evicted 69 and 58 of 3,776, and 230 on release 0.3.0. Probably the wait ends once the rack is reachable, before its slots have
 returned. No fix has been attempted. In `OutageDrainKnownIssueTest`, which is expected to fail, a cache at 90% evicts 9 objects, and none without the outage.
 
 **Cost.** In a nearly full cache, the drain waits until the absent nodes return, are declared dead or reach `--dead-timeout`.

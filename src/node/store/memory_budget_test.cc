@@ -1,5 +1,6 @@
 #include "node/store/memory_budget.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "node/node_options.h"
@@ -186,6 +187,20 @@ TEST_P(LoweredMemoryTest, HeapGrowthStartsNoOvercommitWithUnchangedMemory) {
 }
 
 INSTANTIATE_TEST_SUITE_P(SmallNode, LoweredMemoryTest, testing::Values(HeapGrowth{64 * kMiB, 0}));
+
+using LoweredMemoryKnownIssueTest = LoweredMemoryTest;
+
+TEST_P(LoweredMemoryKnownIssueTest, UploadsEvictNothingBeforeSlotsHaveMoved) {
+  LowerMemory();
+  MemoryBudget successor = ReloadNode(budget);
+  ASSERT_TRUE(successor.IsOvercommitted());
+  while (const auto buffer = pool->AllocateBuffer(kMinLargeChunkBytes)) pool->RetainBuffer(*buffer);
+  successor.RecordDemand(EvictionCause::kWrites);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(successor.GetDeficit(), 0), "GetDeficit");
+}
+
+INSTANTIATE_TEST_SUITE_P(SmallNode, LoweredMemoryKnownIssueTest,
+                         testing::Values(HeapGrowth{64 * kMiB, 0}));
 
 TEST_P(MemoryBudgetTest, SuccessorKeepsTheFillLimit) {
   heap_bytes -= kMiB;
