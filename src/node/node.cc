@@ -115,7 +115,7 @@ void Node::WriteInventory(const InventoryWriter& writer) const {
 }
 
 std::string Node::EncodeSnapshot() const {
-  // The successor computes new checksums, which would hide a bit error.
+  // A successor of release 0.3.0 verifies no checksums.
   CHECK(HasIntactRecords(),
         "a group does not match its checksum; the machine's memory may be faulty");
   ByteWriter writer;
@@ -127,6 +127,7 @@ std::string Node::EncodeSnapshot() const {
   components_->substitutes.WriteSnapshot(writer);
   components_->membership.WriteDrainState(writer);
   components_->store.GetBudget().WriteSnapshot(writer);
+  MemoryHandover::WriteChecksumTrailer(writer, components_->store);
   return writer.TakeBytes();
 }
 
@@ -146,7 +147,7 @@ void Node::WriteCrashState(const CrashStateWriter& writer) const {
           writer.WriteFields(VoterChecksums{group, checksums});
       });
   configurations.WriteCrashState(writer);
-  // The remaining fields are those of EncodeSnapshot.
+  // The remaining fields are those of EncodeSnapshot, without its checksum trailer.
   writer.WriteEncoding([&](ByteWriter& bytes) { components_->membership.WriteSnapshot(bytes); });
   components_->leases.WriteCrashState(writer);
   writer.WriteEncoding([&](ByteWriter& bytes) { components_->accesses.WriteSnapshot(bytes); });

@@ -23,10 +23,12 @@ class MemoryErrorDeathTest : public ScriptedTestFixture {
     });
   }
 
-  void ExpectRecoveryAfterRestart() {
+  void ExpectRecoveryAfterRestart() { ExpectRecoveryAfterRestart(members[0]->CrashWithRecords()); }
+
+  void ExpectRecoveryAfterRestart(const Predecessor& predecessor) {
     SimulatedNode& node = *members[0];
     const IncarnationId incarnation = node.member.incarnation;
-    cluster->RestartNode(node, node.CrashWithRecords());
+    cluster->RestartNode(node, predecessor);
     EXPECT_NE(node.member.incarnation, incarnation);
     EXPECT_EQ(GetValue(), "v1");
     GetNetwork().RunFor(30s);
@@ -62,6 +64,16 @@ TEST_F(MemoryErrorDeathTest, MemberDoesNotUseACorruptClockFenceOrFloor) {
   EXPECT_DEATH(GetGroupStore().RaiseVersions({.clock = versions.floor}), kMessage);
   EXPECT_DEATH(members[0]->node->EncodeSnapshot(), kMessage);
   ExpectRecoveryAfterRestart();
+}
+
+using HandoverMemoryErrorTest = MemoryErrorDeathTest;
+
+TEST_F(HandoverMemoryErrorTest, SuccessorRejectsARecordThatChangedAfterTheSnapshot) {
+  const std::string snapshot = members[0]->node->EncodeSnapshot();
+  CorruptRecord();
+  Predecessor predecessor = members[0]->StopWithMemory(/*is_reload=*/false);
+  predecessor.snapshot = snapshot;
+  ExpectRecoveryAfterRestart(predecessor);
 }
 
 }  // namespace

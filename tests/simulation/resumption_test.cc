@@ -3,6 +3,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "node/membership/membership_service.h"
+#include "node/reload/memory_handover.h"
 #include "protocol/exit_messages.h"
 #include "protocol/lease_messages.h"
 #include "simulation/populated_cluster_fixture.h"
@@ -296,7 +297,8 @@ TEST_F(ResumptionTest, CrashStateHasEverythingThatASnapshotHas) {
   for (int count = 0; count < 3; ++count) cluster->AddNode();
   const Node& node = *GetNode(0).node;
   for (int step = 0; step < 2000; ++step) {
-    ASSERT_EQ(DecodeCrashState(EncodeCrashState(node))->snapshot, node.EncodeSnapshot());
+    ASSERT_EQ(DecodeCrashState(EncodeCrashState(node))->snapshot,
+              MemoryHandover::SplitSnapshot(node.EncodeSnapshot()).fields);
     GetNetwork().RunFor(2ms);
   }
 }

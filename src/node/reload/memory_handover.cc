@@ -9,6 +9,8 @@ namespace {
 
 // A region of 2 MiB takes about 1 ms, so this leaves most of the loop's time to requests.
 constexpr Duration kRegionInterval = 2ms;
+// Ends a snapshot that has record checksums, and follows their size.
+constexpr uint64_t kChecksumTrailerSignature = 0x93d7'4be1'08ac'f652;
 
 bool HasIntactRecords(const ObjectStore& store, std::string_view record_checksums) {
   const auto checksums = Deserialize<std::vector<VoterChecksums>>(record_checksums);
@@ -33,6 +35,26 @@ PoolLayout MemoryHandover::ReadLayout(std::string_view inventory) {
   return is_complete && format == kHandoverFormat ? layout : PoolLayout();
 }
 
+void MemoryHandover::WriteChecksumTrailer(ByteWriter& writer, const ObjectStore& store) {
+  std::vector<VoterChecksums> checksums;
+  store.GetGroups().VisitGroups([&](GroupIndex group, const GroupStore& group_store) {
+    checksums.push_back({group, group_store.GetChecksums()});
+  });
+  writer.WriteFields(checksums, uint64_t{Serialize(checksums).size()}, kChecksumTrailerSignature);
+}
+
+MemoryHandover::SnapshotParts MemoryHandover::SplitSnapshot(std::string_view snapshot) {
+  uint64_t size_bytes = 0;
+  uint64_t signature = 0;
+  const size_t end =
+      snapshot.size() - std::min(snapshot.size(), sizeof size_bytes + sizeof signature);
+  if (!ByteReader(snapshot.substr(end)).ReadFields(size_bytes, signature) ||
+      signature != kChecksumTrailerSignature || size_bytes > end) {
+    return {snapshot, {}};
+  }
+  return {snapshot.substr(0, end - size_bytes), snapshot.substr(end - size_bytes, size_bytes)};
+}
+
 MemoryHandover::MemoryHandover(Environment& environment, ObjectStore& store,
                                const Predecessor& predecessor, std::function<void()> verify_chunks)
     : environment_(environment), store_(store), verify_chunks_(std::move(verify_chunks)) {
@@ -46,6 +68,14 @@ MemoryHandover::MemoryHandover(Environment& environment, ObjectStore& store,
   const bool has_crashed = !predecessor.record_checksums.empty();
   is_reload_ = !predecessor.snapshot.empty() &&
                (has_crashed ? HasIntactRecords(store, predecessor.record_checksums) : is_complete);
+  if (const std::string_view checksums = SplitSnapshot(predecessor.snapshot).record_checksums;
+      is_reload_ && !checksums.empty() && !HasIntactRecords(store, checksums)) {
+    is_reload_ = false;
+    environment.CountEvent("handover.records_rejected");
+    spdlog::warn(
+        "starting a new incarnation: the records of the previous process do not match their "
+        "checksum; the machine's memory may be faulty");
+  }
   may_have_corrupt_chunks_ = has_crashed || !is_reload_;
   if (has_crashed && is_reload_) {
     environment.CountEvent("handover.resumed_after_crash");

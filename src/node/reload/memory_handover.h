@@ -19,6 +19,14 @@ class MemoryHandover {
   // The result has no regions if `inventory` is invalid.
   static PoolLayout ReadLayout(std::string_view inventory);
 
+  struct SnapshotParts {
+    std::string_view fields;
+    std::string_view record_checksums;  // Empty after a crash, and from releases up to 0.3.0.
+  };
+  // Ends a snapshot with the checksums of `store`, which releases up to 0.3.0 ignore.
+  static void WriteChecksumTrailer(ByteWriter& writer, const ObjectStore& store);
+  static SnapshotParts SplitSnapshot(std::string_view snapshot);
+
   // `store` must be empty. Its records are discarded unless IsReload. `verify_chunks` runs once all
   // chunks have moved, if any of them may be corrupt.
   MemoryHandover(Environment& environment, ObjectStore& store, const Predecessor& predecessor,
