@@ -26,5 +26,6 @@ restarted without their memory, 5 s apart, 41 and 55 of 400 gets missed, and one
 busy machine, a scan of a million rows took 52 to 72 ns for each instead of 35 to 43, and the check before a reload 42 to 50. Without a third prefetched cache
 line the scan took 101 to 129 ns, and without prefetching the check took 336 to 384.
 
-**Tests.** `ConnectionTest.RequestWithABitErrorIsNeverHandled`, `CorruptRowDeathTest` and `MemoryErrorDeathTest`. The tester's script now has 400 hits.
+**Tests.** `ConnectionTest.RequestWithABitErrorIsNeverHandled`, `CorruptRowDeathTest` and `MemoryErrorDeathTest`, and the mutations `row-checksum-not-verified` and
+`versions-checksum-not-verified`. The tester's script now has 400 hits.
 [An error that precedes its checksum](bug-record-corrupt-before-checksum.md) is open.

@@ -11,5 +11,8 @@
 - **Cost:** On old nodes, two more round trips and a tombstone for each result, and a result whose key exceeds 1,012 bytes is not stored. An appended field in the reply. Both clients need this release.
 - **Open:** A plain set that ended with `outcome_unknown` can still appear after a prefix delete while 4 members of its group run an old release, as it could before. No attempt was built for it.
   A marker would add those round trips and a tombstone to every set, and no marker exists for the longest keys, whose sets must keep working. A member that returns to an old release between the reservation and the commit also forgets its pending commit.
+- **Why a fence does not close it** (from the code, not built): The request that raises a fence, Collect, needs a node's role, which a client's token lacks. It would also fail the unrelated
+  writes of all groups, and it does not stop the write-back of a commit that a member outside the listing's quorum has stored. The failing client cannot fence or delete its write either:
+  it has failed to reach a quorum, and may stay cut off or exit.
 - **Tests:** `CommitMarkerTest`, `test_prefix_delete_supersedes_a_committing_result_on_released_nodes`, and the mutation `result-without-commit-marker`.
   `test_prefix_delete_supersedes_a_confirmed_reservation[released]` is expected to fail.

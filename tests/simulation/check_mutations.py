@@ -453,6 +453,24 @@ MUTATIONS = [
         "true",
     ),
     Mutation(
+        "handover-without-record-checksums",
+        "src/node/reload/memory_handover.cc",
+        "is_reload_ && !checksums.empty()",
+        "false && !checksums.empty()",
+    ),
+    Mutation(
+        "row-checksum-not-verified",
+        "src/storage/row_table.cc",
+        "static_cast<uint16_t>(ComputeHash()) == checksum,",
+        "true,",
+    ),
+    Mutation(
+        "versions-checksum-not-verified",
+        "src/node/store/group_store.cc",
+        "CHECK(MatchesVersionsChecksum(),",
+        "CHECK(true,",
+    ),
+    Mutation(
         "inventory-without-undo",
         "src/node/reload/memory_handover.cc",
         "store.GetPool()->GetUndoLog().UndoUpdate();",
