@@ -8,7 +8,9 @@ the other host's get was still running after 60 s and about 50 restarts. Release
 **Cause.** Holders that cannot keep every overwritten chunk prefer the get with the lowest reader id, which is its client's wall time. Each new get of the
 late host therefore counts as older, until the other has waited for the whole skew.
 
-**No fix has been attempted.** Ordering by each holder's own clock loses on paper, because holders then disagree about simultaneous gets.
-A read's reply could instead carry the highest id that the holder serves, which the client's next id would exceed.
+**Failed attempt.** Each read's reply carried the highest id that the holder serves, and a client that was over 1 s behind it added the difference to its later ids.
+The get of the test still had not finished after its 40 overwrites. The reason was not found, so the approach is not ruled out.
+
+**Not attempted.** Sending the elapsed time instead. On paper, holders then disagree about simultaneous gets.
 
 **Test.** `ClockSkewKnownIssueTest` is expected to fail.
