@@ -21,7 +21,7 @@ In release 0.2.0, one call could change the result of another, or be changed by 
 | Cancel when a poll sees the disconnection | The reservation can fall between the disconnection and the poll. |
 | Refuse a write after the end of the input | Correct, but breaks clients that close their sending side and then read, such as `socat`. |
 | Probe such a connection with urgent data | A second urgent byte can put the first into the stream. |
-| Check the connection after each reservation, and probe with the first byte of the reply | Chosen at first, for connections whose input had ended. [It was not enough](bug-gateway-close-behind-pipeline.md). |
+| Check the connection after each reservation, and probe with the first byte of the reply | Chosen at first, for connections whose input had ended. [It was not enough](bugs/gateway-close-behind-pipeline.md). |
 
 A client that is connected after the reservation starts any later write after it, so that write gets a higher version. `Call::Cancel` uses the same check.
 

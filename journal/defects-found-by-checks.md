@@ -96,7 +96,7 @@ surviving copy verified first. Stripes with redundancy skip that step, since the
 | --- | --- | --- |
 | 7072746, 7090673 | On a link of under 30 kB/s, each version of a frequently overwritten key was freed before the get had requested its blocks. | A retried Read counts as an access, and Commit pins the superseding version. |
 | 7009577 | A node reported a successful exit although a set that committed during its last survey needed its chunk. | The final check fails when m holders are absent. |
-| 7038438 | Just after a reset, most of a client's map sources were silent. | [Fixed later](bug-silent-map-sources.md). |
+| 7038438 | Just after a reset, most of a client's map sources were silent. | [Fixed later](bugs/silent-map-sources.md). |
 | 7069933 | During a known outage, the standby controller answered with an old map, and the leader's new one took more than the 80 ms that a call waits. | A call waits for a controller that has been silent for less than 1 s. |
 
 Each has a [scripted test](weakened-checks.md#the-five-seeds-of-ef2596d).

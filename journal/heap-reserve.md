@@ -62,7 +62,7 @@ explains a part of the excess. The rest was not identified. [Later runs](standar
 A patch gave a node that restarts empty within a minute the slots of its predecessor.
 Side by side, the 40 s run above evicted 37 and 41 MB without it, and 24, 27 and 30 MB with it. A fourth run with it evicted
 35 MB. In that one, the mean `capacity_bytes` fell by 1.8% and the lowest by 4.1%, and the logical bytes by 4.3%. The patch was not
-adopted, because it did not reach the bound of 22 MB. The excess had [other causes](bug-refill-evicts.md).
+adopted, because it did not reach the bound of 22 MB. The excess had [other causes](bugs/refill-evicts.md).
 
 ## The bound for first spares
 

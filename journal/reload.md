@@ -28,7 +28,7 @@ which reads of that node had a p99 of 10 ms. Pages that a socket still sends are
 With values of 1 to 64 MB the small tier has little but rows. Rows in an arena of their own would shorten the pause for
 small values, but would stop filling the holes between small chunks.
 
-The keeper reads the dead process's [lists](bug-crash-inside-an-update.md) without locks or allocation. A faulty process can leave duplicate or
+The keeper reads the dead process's [lists](bugs/crash-inside-an-update.md) without locks or allocation. A faulty process can leave duplicate or
 stale entries, so the new process validates each row, and claims each extent at most once. If the keeper faults, the node
 starts empty. Records are reused after a crash only if their checksums hold; see `bug-crash-resets-group.md`.
 

@@ -97,7 +97,7 @@ After these changes, 22,000 seeds passed, and 72 of them deleted objects. Thirte
 lowered `--memory`, and four (9100818, 9102323, 9102642 and 9104943 at `1271148`) had the following cause.
 
 The planner still counts slots and not bytes. With the simulator's four groups, a node can end with large groups that do not fit,
-while a node with one slot fewer has memory. Such a node now [gives up a slot](bug-slots-do-not-fit.md).
+while a node with one slot fewer has memory. Such a node now [gives up a slot](bugs/slots-do-not-fit.md).
 
 ## Copies whose originals may return
 

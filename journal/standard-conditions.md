@@ -98,7 +98,7 @@ Two changes had relaxed the fault check after it failed:
 
 ### Excess evictions on 24 nodes of 48 MB
 
-The [excess](bug-refill-evicts.md) was attributed in part to the growth of a process after a reload. Runs with a
+The [excess](bugs/refill-evicts.md) was attributed in part to the growth of a process after a reload. Runs with a
 temporary switch for each thread of the fault injector do not support that. Each added 12 to 13 MB, and the bound was about 22 MB.
 
 | faults | MB evicted with `--rate 100` | without `--rate` |

@@ -1,7 +1,7 @@
 # Checks that were weaker than their promise
 
 A model that wrote none of them judged each one. Restoring them exposed three defects: two are fixed
-([epochs](bug-epoch-changes-exhaust-timeout.md), [map sources](bug-silent-map-sources.md)), and one is an expected failure.
+([epochs](bugs/epoch-changes-exhaust-timeout.md), [map sources](bugs/silent-map-sources.md)), and one is an expected failure.
 
 ## Restored
 
@@ -10,7 +10,7 @@ A model that wrote none of them judged each one. Restoring them exposed three de
 | `has_early_fences` | Any failed write in five of six seeds. | Only a write during which a member answered that client with `fenced`. After the faults, one of eight consecutive writes must succeed. Seed 151 then failed. |
 | `4f19b29` | Nothing by itself: a reset that starts late may need an operator. But the check behind it, `blocked_group`, ran only in seeds that had lost a state file. | It runs in every seed in which no group may need an operator. |
 | `24cc21c` | A round of controller faults if slots had not settled within 5 minutes. | That is a violation. |
-| `5248160` | Writes and recovery after a failure beside a full chunk source. | The original passes at its fill of 30%. At the later 40%, the planner gives the full source a slot, and 15 objects are evicted while other nodes have room: [a bug](bug-full-source-gets-slot.md), since fixed. |
+| `5248160` | Writes and recovery after a failure beside a full chunk source. | The original passes at its fill of 30%. At the later 40%, the planner gives the full source a slot, and 15 objects are evicted while other nodes have room: [a bug](bugs/full-source-gets-slot.md), since fixed. |
 | `620ec98` | Five more minutes until surveys end. A later change had shortened the 10 minutes without surveys to 2. | 3 and 10 minutes. |
 | `79819e1` | Errors during a whole outage, for keys whose group had lost its quorum. | Only calls that start in the first 45 s, if the controller can replace the members. With 3 of 6 racks cut off for 80 s, 9 gets failed, all in that time. |
 | `--fill 100` | Any miss but `lost`. | `deleted` and `expired` need their cause. If nothing needed memory, no value may end that outlasted the fill. In `outage` and `controller`, no more objects may be missing than the nodes have evicted. |

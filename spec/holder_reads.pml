@@ -6,7 +6,7 @@
  * CHECK_REPLACEMENT, a controller that reaches S members replaces the others.
  *
  * HOLDER_READS lets k holders answer. AWAIT_HOLDERS makes a change reach m+1 holders first.
- * No combination satisfies all three; journal/bug-get-needs-quorum.md has the general argument.
+ * No combination satisfies all three; journal/bugs/get-needs-quorum.md has the general argument.
  */
 
 #define N 6

@@ -1,7 +1,7 @@
 """The stored list of the files of a copy or delete that has too many to mark them all as lost.
 
 A listing with both finished and pending files has marked ones, but a pattern or a partition filter
-can skip those. See journal/bug-pattern-of-failed-bulk-copy.md.
+can skip those. See journal/bugs/pattern-of-failed-bulk-copy.md.
 """
 
 import hashlib

@@ -1,7 +1,7 @@
 """Keeps the next files of a copy or delete lost, so that its partial result raises.
 
 Marking all of them would overflow the nodes' loss tables. The names would become directory markers,
-which outlast the operation. See journal/bug-bulk-copy-leaves-incomplete-dataset.md.
+which outlast the operation. See journal/bugs/bulk-copy-leaves-incomplete-dataset.md.
 """
 
 import posixpath

@@ -74,7 +74,7 @@ TEST_F(OperatorRequestTest, ResetNeedsNoOperatorIfANodeFailsAfterADrain) {
 
 using DrainKnownIssueTest = OperatorRequestTest;
 
-// See journal/bug-group-blocked-after-store-rollback.md.
+// See journal/bugs/group-blocked-after-store-rollback.md.
 TEST_F(DrainKnownIssueTest, DeclarationSufficesForAResetAfterADrain) {
   FormCluster(8);
   ASSERT_TRUE(CallController(DrainRequest{{"node-0"}}).IsOk());

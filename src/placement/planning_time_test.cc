@@ -1,5 +1,5 @@
 // The controller answers nothing while it computes a plan. See
-// journal/bug-planner-blocks-controller.md.
+// journal/bugs/planner-blocks-controller.md.
 
 #include <gtest/gtest.h>
 

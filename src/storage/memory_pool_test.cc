@@ -150,7 +150,7 @@ TEST_F(MemoryPoolTest, SmallBuffersCanReplaceInheritedLargeOnesBeyondTheCapacity
   EXPECT_GT(pool->GetUsage().allocated_bytes, kCapacityBytes * 15 / 8);
 }
 
-// See journal/bug-overcommitted-node-crashes.md.
+// See journal/bugs/overcommitted-node-crashes.md.
 TEST_F(MemoryPoolTest, PopulationStaysInsideTheArenaIfTheLimitExceedsIt) {
   pool->SetLimit(2 * kCapacityBytes);
   pool->SetMaxRetainedBytes(kCapacityBytes);

@@ -1439,7 +1439,7 @@ LIMIT_WATCHES = "stripecache._directory_watch.MAX_DIRECTORY_COUNT = 1\n"
             "f'{DAY}/7.csv'",
             id="unwatched_without_a_literal",
             marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="journal/bug-memoize-relative-paths.md"
+                strict=True, raises=AssertionError, reason="journal/bugs/memoize-relative-paths.md"
             ),
         ),
     ],

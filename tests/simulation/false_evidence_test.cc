@@ -1,5 +1,5 @@
 // Executions in which an operator or a disk tells the controller something false. No process can
-// tell them from executions in which the group must be reset; journal/bug-false-evidence.md.
+// tell them from executions in which the group must be reset; journal/bugs/false-evidence.md.
 
 #include <gtest/gtest-spi.h>
 

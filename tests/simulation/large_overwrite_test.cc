@@ -1,5 +1,5 @@
 // Overwrites of a value whose chunks exceed the memory that substitutes leave free on a node. See
-// journal/bug-overwrites-evict-after-outage.md.
+// journal/bugs/overwrites-evict-after-outage.md.
 
 #include <gtest/gtest-spi.h>
 

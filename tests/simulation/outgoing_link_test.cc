@@ -1,5 +1,5 @@
 // Nodes that answer every peer, but cannot open connections to some. See
-// journal/bug-blocked-outgoing-links.md.
+// journal/bugs/blocked-outgoing-links.md.
 
 #include <gtest/gtest-spi.h>
 
@@ -131,7 +131,7 @@ TEST_F(OutgoingLinkTest, NodeThatKeepsAChangeOverdueIsQuarantined) {
   EXPECT_TRUE(GetNode(0).GetGroups().IsVoter(0));
 }
 
-// See journal/bug-full-node-without-peers-blocks-sets.md.
+// See journal/bugs/full-node-without-peers-blocks-sets.md.
 TEST_F(OutgoingLinkTest, SetsOmitAFullNodeThatCannotEvict) {
   group_count = 8;
   StartCluster(0.7, 13, 13);
@@ -162,7 +162,7 @@ TEST_F(OutgoingLinkTest, SetsWaitForBrieflyStalledEvictions) {
 
 using OutgoingLinkKnownIssueTest = OutgoingLinkTest;
 
-// See journal/bug-blocked-rack-stalls-drain.md.
+// See journal/bugs/blocked-rack-stalls-drain.md.
 TEST_F(OutgoingLinkKnownIssueTest, DrainCompletesIfOnlyBlockedNodesCanTakeAChunk) {
   group_count = 4;
   maintenance_options.repair_bytes_per_second = kMemoryBytes;

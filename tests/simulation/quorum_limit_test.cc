@@ -1,5 +1,5 @@
-// Two requirements that conflict with the others: journal/bug-get-needs-quorum.md and
-// journal/bug-failed-set-becomes-visible.md.
+// Two requirements that conflict with the others: journal/bugs/get-needs-quorum.md and
+// journal/bugs/failed-set-becomes-visible.md.
 
 #include <gtest/gtest-spi.h>
 

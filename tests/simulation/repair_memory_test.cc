@@ -292,7 +292,7 @@ TEST_F(RepairMemoryTest, WritesTakeTheMemoryOfChunksOfAQuarantinedNode) {
   }
 }
 
-// See journal/bug-drain-during-outage-evicts.md.
+// See journal/bugs/drain-during-outage-evicts.md.
 class OutageDrainTest : public RepairMemoryTest {
  protected:
   void DrainNodeDuringOutage(double fill_fraction) {

@@ -254,7 +254,7 @@ TEST_F(ResetTest, VersionsRiseAcrossResetsThatOnlyTheStateFilesKnow) {
 
 using ForgottenResetKnownIssueTest = ForgottenResetTest;
 
-// See journal/bug-false-evidence.md.
+// See journal/bugs/false-evidence.md.
 TEST_P(ForgottenResetKnownIssueTest, LaterSetHasAHigherVersion) {
   ExpectConvergence();
   const Version forgotten = GetRecord(members[0]).version;

@@ -424,7 +424,7 @@ TEST_F(ResumptionTest, OldStoreConfirmsNoNodeWhileEnoughForAResetAreSilent) {
   EXPECT_FALSE(HasStaleReadAfterReset(std::string(cluster->GetStoredState())));
 }
 
-// See journal/bug-old-store-confirms-declared-nodes.md.
+// See journal/bugs/old-store-confirms-declared-nodes.md.
 TEST_F(ResumptionKnownIssueTest, StoreFromBeforeTheNewMembersExistedCausesNoStaleRead) {
   StartCluster(7, 1);
   const std::string old_state = cluster->GetStoredState();
@@ -458,7 +458,7 @@ TEST_F(ResumptionKnownIssueTest, StoreFromBeforeTheRestartOfDrainedNodesCausesNo
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_stale), "is_stale");
 }
 
-// See journal/bug-resumption-after-declaration.md.
+// See journal/bugs/resumption-after-declaration.md.
 TEST_F(ResumptionKnownIssueTest, NodesServeAfterALongOutageWithoutAController) {
   StartCluster(7, 1);
   GetController().Crash();
@@ -634,7 +634,7 @@ TEST_F(ResumptionTest, ReelectedLeaderConfirmsNoNodeUntilItHasSavedItsState) {
   }));
 }
 
-// See journal/bug-former-leader-confirms-declared-nodes.md.
+// See journal/bugs/former-leader-confirms-declared-nodes.md.
 TEST_F(ResumptionKnownIssueTest, NodesServeWithoutAnElectionWhileEnoughForAResetAreDead) {
   StartCluster(16, 1);
   GetController().store->DisableElection();
@@ -648,7 +648,7 @@ TEST_F(ResumptionKnownIssueTest, NodesServeWithoutAnElectionWhileEnoughForAReset
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_available), "is_available");
 }
 
-// See journal/bug-old-store-confirms-declared-nodes.md.
+// See journal/bugs/old-store-confirms-declared-nodes.md.
 TEST_F(ResumptionKnownIssueTest, StoreFromBeforeAResetAllowsNoSecondResetOnEmptyNodes) {
   StartCluster(7, 1);
   CrashNodes(7);

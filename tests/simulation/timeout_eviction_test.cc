@@ -7,7 +7,7 @@
 namespace stripecache {
 namespace {
 
-// No timeout may discard data. journal/bug-timeouts-discard-data.md shows why these do.
+// No timeout may discard data. journal/bugs/timeouts-discard-data.md shows why these do.
 class TimeoutEvictionKnownIssueTest : public FullCacheFixture {
  protected:
   // Each stripe has a chunk on 13 of the 16 nodes.

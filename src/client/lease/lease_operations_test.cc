@@ -610,7 +610,7 @@ TEST_F(LeaseTest, SmallerQuorumDoesNotHideDelete) {
 
 using LeaseKnownIssueTest = LeaseTest;
 
-// See journal/bug-lease-omits-returned-members.md.
+// See journal/bugs/lease-omits-returned-members.md.
 TEST_F(LeaseKnownIssueTest, FailuresAtDifferentTimesDoNotAddUp) {
   InjectRequestFault(0, 5, {.is_dropped = true});
   const LeaseGrant grant = *AcquireLease();

@@ -27,7 +27,7 @@ struct ClientTuning {
   // Whether idle cores help to transfer and code one large object.
   bool use_transfer_threads = true;
   // The rows for which a get holds parity at a time. Unset: no limit, so that decoding can fill any
-  // link. The gateway sets it to keep its --memory, see journal/bug-gateway-above-memory-limit.md.
+  // link. The gateway sets it to keep its --memory, see journal/bugs/gateway-above-memory-limit.md.
   std::optional<uint32_t> max_parity_row_count;
 };
 

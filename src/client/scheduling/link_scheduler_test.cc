@@ -174,7 +174,7 @@ TEST_F(LinkSchedulerTest, OverwritesStarveNoGetWhenHoldersCannotKeepEveryChunk) 
 
 using ClockSkewKnownIssueTest = LinkSchedulerTest;
 
-// See journal/bug-clock-skew-starves-get.md.
+// See journal/bugs/clock-skew-starves-get.md.
 TEST_F(ClockSkewKnownIssueTest, ReadersWhoseClocksAreBehindStarveNoGet) {
   const bool has_succeeded = RunGetAmongOverwrittenGets(-5min);
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_succeeded), "has_succeeded");

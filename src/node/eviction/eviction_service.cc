@@ -14,7 +14,7 @@ constexpr Duration kStepInterval = 1ms;
 constexpr Duration kRetryInterval = 100ms;
 // Sets wait this long for a full node whose tombstones reach no quorum, and then omit it.
 constexpr Duration kMaxQuorumWait = 4s;
-// No call waits for a postponed eviction. See journal/bug-overwrites-evict-after-outage.md.
+// No call waits for a postponed eviction. See journal/bugs/overwrites-evict-after-outage.md.
 constexpr Duration kMaxPostponement = 5s;
 
 }  // namespace

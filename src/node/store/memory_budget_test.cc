@@ -119,7 +119,7 @@ TEST_P(MemoryBudgetTest, NewProcessDoesNotFillItsHeapReserve) {
   EXPECT_LE(successor.GetFreeBytes(), free_bytes);
 }
 
-// See journal/bug-lowered-memory-evicts-before-move.md.
+// See journal/bugs/lowered-memory-evicts-before-move.md.
 class LoweredMemoryTest : public MemoryBudgetTest {
  protected:
   // The contents exceed the new limit by less than the code that a new process has yet to load.

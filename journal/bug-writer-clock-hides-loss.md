@@ -1,15 +1,0 @@
-# A wrong clock hides a reset (open)
-
-- **Found by:** review of the documents.
-- **Symptom:** A writer whose clock was an hour ahead continued after a reset had destroyed its files. Readers got only the later files.
-- **Cause:** A file counts as possibly lost if its time, from the writer's clock, precedes the failure, from a node's clock.
-- **Fix for writers:** Each reply to a reservation has the member's wall time. A writer that is over 0.1 s ahead of their median subtracts the difference from
-  `creation_time` and from the times of its own files. With real processes, the reader then raised.
-- **Cost:** 8 bytes in each such reply. If most nodes' clocks are behind, so is `creation_time`.
-- **Failed attempt:** The writer counted every reset, whatever its time. The test passed, but a dataset that was written after a reset then raised
-  if another process had deleted one of its files.
-- **What stays:** A node whose clock is behind, or was set back since the write, dates the reset too early. Only [clocks order](bug-false-data-lost-error.md)
-  a reset and the writes of other groups. A process that has only read knows no difference, so with a clock that is ahead, its open Zarr array can take the chunks
-  that a reset has destroyed with their metadata for fill values. No fix for either was attempted.
-- **Test:** `test_append_after_a_restart_raises_if_the_clock_of_the_writer_is_ahead` and `LossListingTest.ValueOfAWriterWhoseClockIsAheadPrecedesALaterReset`.
-  `NodeClockKnownIssueTest` is expected to fail.
