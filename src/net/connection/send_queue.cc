@@ -150,10 +150,10 @@ bool SendQueue::AddZeroCopyReference() {
 }
 
 Status SendQueue::HandleAcknowledgement(uint64_t consumed_bytes) {
-  if (consumed_bytes > sent_bytes_) {
+  if (consumed_bytes > sent_bytes_ + writing_bytes_) {
     return MakeError(StatusCode::kCorrupt,
                      "malformed frame: {} bytes are acknowledged, but only {} were sent",
-                     consumed_bytes, sent_bytes_);
+                     consumed_bytes, sent_bytes_ + writing_bytes_);
   }
   std::erase_if(zero_copy_references_, [&](const ZeroCopyReference& reference) {
     const bool is_consumed = reference.end_offset <= consumed_bytes;
@@ -188,11 +188,13 @@ Result<bool> SendQueue::SendBatch(ByteStream& stream, uint64_t max_bytes, Transf
   const bool has_more = is_batch_only || (remaining_data_bytes_ > 0 && payloads_.size() > 1 &&
                                           requested_size < max_bytes);
   Result<size_t> size = 0;
+  writing_bytes_ = requested_size;
   {
     const TransferLock::Section section(lock);
     size = stream.WriteBytes(vectors, {has_more, is_zero_copy && !is_batch_only});
     access.reset();  // A callback may hold the loop's mutex while it revokes the access.
   }
+  writing_bytes_ = 0;
   RETURN_IF_ERROR(size.GetStatus());
   ConsumeSentBytes(*size);
   return *size == requested_size;

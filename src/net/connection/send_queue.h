@@ -86,6 +86,8 @@ class SendQueue {
   std::vector<ZeroCopyReference> zero_copy_references_;
   std::shared_ptr<void> pipe_retention_;  // Held while a zero-copy payload is being sent.
   uint64_t sent_bytes_ = 0;
+  // Of the system call in progress. The peer can acknowledge them before that call returns.
+  uint64_t writing_bytes_ = 0;
   bool is_suspended_ = false;
 };
 
