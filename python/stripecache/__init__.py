@@ -15,7 +15,7 @@ from stripecache._errors import (
 )
 from stripecache._object_info import ObjectInfo
 
-__version__ = "0.3.1"
+__version__ = "0.4.0"
 
 __all__ = [
     "AsyncClient",

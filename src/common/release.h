@@ -11,9 +11,9 @@ namespace stripecache {
 
 // A set of protocol features. The cluster map names a level that every daemon implements, and no
 // process depends on a feature above it. docs/wire-protocol.md lists the features of each level.
-enum class FeatureLevel : uint16_t { kLevel1 = 1, kLevel2 = 2, kLevel3 = 3 };
+enum class FeatureLevel : uint16_t { kLevel1 = 1, kLevel2 = 2, kLevel3 = 3, kLevel4 = 4 };
 
-inline constexpr FeatureLevel kMaxFeatureLevel = FeatureLevel::kLevel3;
+inline constexpr FeatureLevel kMaxFeatureLevel = FeatureLevel::kLevel4;
 
 // The default is the first release, which does not send its version.
 struct Release {

@@ -41,7 +41,7 @@ from harness import (
 RELEASED_DIRECTORY = Path(os.environ.get("STRIPECACHE_RELEASED_BUILD_DIRECTORY", ""))
 RELEASED_EXECUTABLE = RELEASED_DIRECTORY / "bin" / "stripecache"
 CLUSTER_SIZE = 9
-FEATURE_LEVELS = {"0.2.0": 2, "0.3.0": 3, "0.3.1": 3}
+FEATURE_LEVELS = {"0.2.0": 2, "0.3.0": 3, "0.3.1": 3, "0.4.0": 4}
 
 pytestmark = [
     pytest.mark.release_only,
