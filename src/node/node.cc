@@ -71,7 +71,7 @@ Node::Node(Environment& environment, NodeOptions options, const Predecessor& pre
     const std::vector<NodeInfo>& nodes = components_->groups.GetNodes();
     const auto node = std::ranges::find(nodes, components_->self, &NodeInfo::member);
     if (node != nodes.end() && node->memory_bytes > components_->options.memory_bytes)
-      components_->store.GetBudget().AllowOvercommit();
+      components_->store.GetBudget().GetOvercommit().Allow();
     if (environment.GetTime() > predecessor.resumption_deadline)
       components_->membership.StartResumptionCheck();
     if (!predecessor.record_checksums.empty()) components_->membership.RecordCrash();

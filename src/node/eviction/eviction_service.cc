@@ -58,10 +58,10 @@ void EvictionService::ScheduleOvercommitPoll() {
 void EvictionService::PollOvercommit() {
   MemoryBudget& budget = store_.GetBudget();
   const bool is_overcommitted = budget.IsOvercommitted();
-  if (!is_overcommitted && !budget.IsOvercommitAllowed()) return;
+  if (!is_overcommitted && !budget.GetOvercommit().IsAllowed()) return;
   if (!groups_.GetCapacityState().are_slots_permanent || IsReleasingMemory(groups_, store_))
     return ScheduleOvercommitPoll();
-  budget.EndOvercommit();
+  budget.GetOvercommit().End();
   if (is_overcommitted) budget.RecordDemand(EvictionCause::kRemovedCapacity);
 }
 

@@ -5,6 +5,9 @@
 #include <optional>
 
 #include "common/serialization.h"
+#include "node/store/limit_average.h"
+#include "node/store/overcommit.h"
+#include "node/store/process_meter.h"
 #include "node/store/store_totals.h"
 #include "protocol/eviction_cause.h"
 #include "storage/memory_pool.h"
@@ -26,19 +29,13 @@ class MemoryBudget {
   uint64_t GetCapacity() const;
   // About what GetCapacity returns once an overcommit has ended.
   uint64_t GetPermanentCapacity() const;
-  uint64_t GetResidentBytes() const;
+  uint64_t GetResidentBytes() const { return meter_.GetResidentBytes(); }
   // Measures the process. Returns false instead if it did so in the last few milliseconds.
   bool UpdateLimit(TimePoint now);
-  // Call once the objects of a predecessor are adopted. They may use half of the safety margin,
-  // because its process may have been smaller. If even more is needed, as after a higher limit,
-  // raises the limit to that size until the contents fit or EndOvercommit is called.
+  // Call once the objects of a predecessor are adopted.
   void StartOvercommit();
-  // Call if the predecessor had a higher limit. Until EndOvercommit, each measurement may then
-  // start the overcommit, because the first ones lack the code that the process has yet to load.
-  void AllowOvercommit() { is_overcommit_allowed_ = true; }
-  void EndOvercommit();
-  bool IsOvercommitAllowed() const { return is_overcommit_allowed_; }
-  bool IsOvercommitted() const { return is_overcommitted_; }
+  Overcommit& GetOvercommit() { return overcommit_; }
+  bool IsOvercommitted() const { return overcommit_.IsActive(); }
   // The next process keeps the fill limit, because its own first measurements are erratic.
   void WriteSnapshot(ByteWriter& writer) const;
   [[nodiscard]] bool RestoreSnapshot(ByteReader& reader);
@@ -84,13 +81,7 @@ class MemoryBudget {
   uint64_t GetGraceLimit() const;
 
  private:
-  // Applies a new limit_bytes_ to usual_limit_bytes_, as far as it does so without delay.
-  void UpdateUsualLimit();
-  void AverageUsualLimit();
-  // Returns the lowest usual_limit_bytes_ at which peak_object_bytes_ cause no eviction.
-  uint64_t GetPeakLimit() const;
-  // Returns limit_bytes_, plus the part of the safety margin that inherited_bytes_ needs.
-  uint64_t GetInheritedLimit() const;
+  LimitAverage::Measurement GetMeasurement() const;
   // Raises the measured limit_bytes_ for the objects of a predecessor, and passes it to the pool.
   void ApplyLimit(bool may_start_overcommit);
   uint64_t GetFillLimit() const;
@@ -106,27 +97,18 @@ class MemoryBudget {
   const NodeOptions& options_;
   MemoryPool& pool_;
   const StoreTotals& totals_;
+  ProcessMeter meter_{options_, pool_, totals_};
+  LimitAverage average_;
+  Overcommit overcommit_{pool_};
   const uint64_t heap_reserve_bytes_;
   TimePoint next_measurement_time_;
-  TimePoint next_heap_trim_time_;
   uint64_t limit_bytes_ = 0;
-  uint64_t usual_limit_bytes_ = 0;  // On a nearly full node, a moving average of limit_bytes_.
-  // usual_limit_bytes_ at the last write to a full cache, or 0. A first spare does not evict for
-  // the growth of the heap since then.
+  // The usual limit at the last write to a full cache, or 0. A first spare does not evict for the
+  // growth of the heap since then.
   uint64_t limit_at_last_write_bytes_ = 0;
-  std::optional<uint64_t> predecessor_limit_bytes_;  // Its usual_limit_bytes_.
-  int64_t tick_count_ = 0;
-  uint64_t peak_object_bytes_ = 0;
-  uint64_t file_bytes_ = 0;     // Of mapped files, which are mostly code.
-  uint64_t private_bytes_ = 0;  // What the process uses outside the pool and its mapped files.
-  uint64_t highest_limit_bytes_ = 0;     // Of the last seconds.
-  uint64_t unusable_bytes_ = 0;          // Were free at a rejection, but in holes that did not fit.
-  uint64_t full_object_bytes_ = 0;       // GetObjectBytes at the last eviction, or 0.
-  uint64_t overcommit_limit_bytes_ = 0;  // The size of the pool at StartOvercommit.
-  bool is_overcommitted_ = false;
-  bool is_overcommit_allowed_ = false;
-  // What the objects of a predecessor need, until writes have evicted for the heap reserve.
-  uint64_t inherited_bytes_ = 0;
+  uint64_t highest_limit_bytes_ = 0;  // Of the last seconds.
+  uint64_t unusable_bytes_ = 0;       // Were free at a rejection, but in holes that did not fit.
+  uint64_t full_object_bytes_ = 0;    // GetObjectBytes at the last eviction, or 0.
   std::optional<EvictionCause> demand_cause_;
   bool is_eviction_stalled_ = false;
   bool has_rejection_ = false;  // Since demand_cause_ was last empty.

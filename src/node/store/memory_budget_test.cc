@@ -150,7 +150,7 @@ TEST_P(LoweredMemoryTest, EvictsOnlyAfterSlotsHaveMoved) {
   MemoryBudget successor = ReloadNode(budget);
   EXPECT_EQ(successor.GetDeficit(), 0);
   EXPECT_LE(successor.GetLimit(), budget.GetLimit());
-  successor.EndOvercommit();
+  successor.GetOvercommit().End();
   ASSERT_TRUE(successor.UpdateLimit(now += 100ms));
   EXPECT_GT(successor.GetDeficit(), 0);
 }
@@ -168,7 +168,7 @@ TEST_P(LoweredMemoryTest, OvercommitDoesNotRegainReleasedMemory) {
   while (!pool->StartPopulation().empty()) pool->FinishPopulation();
   MemoryBudget successor{options, *pool, totals};
   successor.StartOvercommit();
-  successor.AllowOvercommit();
+  successor.GetOvercommit().Allow();
   buffers.clear();
   ASSERT_TRUE(successor.UpdateLimit(now += 100ms));
   ASSERT_FALSE(successor.IsOvercommitted());
