@@ -25,7 +25,7 @@ from python_values import VALUE_FACTORIES
 from runner import format_median_and_worst, format_table, start_cluster
 
 import stripecache
-from stripecache._content_hash import compute_digest
+from stripecache._memoize.hashing.content_hash import compute_digest
 from stripecache.filesystem import StripecacheFileSystem
 
 # The size in bytes, and the number of calls in one round.

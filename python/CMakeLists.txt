@@ -12,10 +12,17 @@ target_link_options(python_package PRIVATE LINKER:--exclude-libs,ALL LINKER:--as
 set_target_properties(python_package PROPERTIES OUTPUT_NAME _native
                                                     LIBRARY_OUTPUT_DIRECTORY ${package_directory})
 
-file(GLOB package_files CONFIGURE_DEPENDS stripecache/*.py stripecache/*.pyi stripecache/py.typed)
-file(MAKE_DIRECTORY ${package_directory})
+file(GLOB_RECURSE package_files CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR}
+     stripecache/*.py stripecache/*.pyi stripecache/py.typed)
 foreach(package_file ${package_files})
-  configure_file(${package_file} ${package_directory} COPYONLY)
+  configure_file(${package_file} ${package_file} COPYONLY)
+endforeach()
+
+# The copy of a deleted module would still be importable.
+file(GLOB_RECURSE copied_files RELATIVE ${CMAKE_CURRENT_BINARY_DIR} ${package_directory}/*.py)
+list(REMOVE_ITEM copied_files ${package_files})
+foreach(stale_file ${copied_files})
+  file(REMOVE ${CMAKE_CURRENT_BINARY_DIR}/${stale_file})
 endforeach()
 
 # With the entry point of pyproject.toml, fsspec finds the file system in an uninstalled build.

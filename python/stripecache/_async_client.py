@@ -15,7 +15,7 @@ from concurrent.futures import Future
 from datetime import UTC, datetime, timedelta
 from typing import Any, Self, TypeVar, cast, overload
 
-from stripecache._arguments import (
+from stripecache._calls.arguments import (
     Compression,
     Key,
     Seconds,
@@ -24,16 +24,20 @@ from stripecache._arguments import (
     encode_key,
     make_set_options,
 )
-from stripecache._batches import raise_if_any_failed, read_values
-from stripecache._column_reads import read_columns
-from stripecache._computation import ComputeOptions, read_or_compute
-from stripecache._computation_threads import run_on_thread
-from stripecache._event_loop import await_native_call, get_loop_resources
-from stripecache._memoize import MemoizingClient
-from stripecache._object_calls import decode_typed_value, decode_typed_values, encode_typed_value
+from stripecache._calls.batches import raise_if_any_failed, read_values
+from stripecache._calls.column_reads import read_columns
+from stripecache._calls.computation import ComputeOptions, read_or_compute
+from stripecache._calls.object_calls import (
+    decode_typed_value,
+    decode_typed_values,
+    encode_typed_value,
+)
+from stripecache._calls.write_history import get_write_history
+from stripecache._codecs.query_results import can_read_from_duckdb, start_fetch
+from stripecache._concurrency.computation_threads import run_on_thread
+from stripecache._concurrency.event_loop import await_native_call, get_loop_resources
+from stripecache._memoize.decorator import MemoizingClient
 from stripecache._object_info import ObjectInfo
-from stripecache._query_results import can_read_from_duckdb, start_fetch
-from stripecache._write_history import get_write_history
 
 T = TypeVar("T")
 K = TypeVar("K", bound=Key)

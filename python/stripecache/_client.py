@@ -5,10 +5,10 @@ import inspect
 from collections.abc import Callable, Coroutine, Hashable
 from typing import Any, Concatenate, ParamSpec, Self, TypeVar, overload
 
-from stripecache._arguments import Key
 from stripecache._async_client import AsyncClient
-from stripecache._blocking import run_coroutine
-from stripecache._memoize import MemoizingClient
+from stripecache._calls.arguments import Key
+from stripecache._concurrency.blocking import run_coroutine
+from stripecache._memoize.decorator import MemoizingClient
 
 T = TypeVar("T")
 P = ParamSpec("P")

@@ -11,42 +11,49 @@ from fsspec.core import get_compression
 from fsspec.spec import AbstractBufferedFile, make_instance
 from fsspec.utils import tokenize
 
-from stripecache._arguments import Seconds, make_set_options
-from stripecache._callers import find_calling_frame, get_method_owner, get_package_name
+from stripecache._calls.arguments import Seconds, make_set_options
+from stripecache._calls.write_history import FileWrite
 from stripecache._client import Client
-from stripecache._deferred_deletes import defer_partition_deletes
-from stripecache._directory_tree import (
-    DirectoryTree,
-    get_literal_prefix,
-)
-from stripecache._duckdb_adapter import DuckDbAdapter
 from stripecache._errors import Error
-from stripecache._file_changes import reject_unknown_options
-from stripecache._file_reader import ValueReader
-from stripecache._file_writer import CompressingWriter, ValueWriter
-from stripecache._listing import (
-    Details,
-    fetch_confirmed_listing,
-    fetch_listing,
-    get_directory_prefix,
+from stripecache._filesystem.adapters.callers import (
+    find_calling_frame,
+    get_method_owner,
+    get_package_name,
 )
-from stripecache._manifests import MANIFEST_INFIX
-from stripecache._method_dispatch import dispatch_by_caller, redirect_instance_calls
-from stripecache._paths import (
-    check_file_key,
-    mark_library_path,
-    normalize_key,
-    respell_names,
+from stripecache._filesystem.adapters.deferred_deletes import defer_partition_deletes
+from stripecache._filesystem.adapters.duckdb_adapter import DuckDbAdapter
+from stripecache._filesystem.adapters.method_dispatch import (
+    dispatch_by_caller,
+    redirect_instance_calls,
 )
-from stripecache._tree_operations import TreeOperations
-from stripecache._version_guards import (
+from stripecache._filesystem.adapters.version_guards import (
     FooterGuard,
     ShardIndexGuard,
     check_planned_version,
     find_handler_frame,
     get_handler_guard,
 )
-from stripecache._write_history import FileWrite
+from stripecache._filesystem.directory_tree import (
+    DirectoryTree,
+    get_literal_prefix,
+)
+from stripecache._filesystem.file_changes import reject_unknown_options
+from stripecache._filesystem.file_reader import ValueReader
+from stripecache._filesystem.file_writer import CompressingWriter, ValueWriter
+from stripecache._filesystem.listing import (
+    Details,
+    fetch_confirmed_listing,
+    fetch_listing,
+    get_directory_prefix,
+)
+from stripecache._filesystem.manifests import MANIFEST_INFIX
+from stripecache._filesystem.paths import (
+    check_file_key,
+    mark_library_path,
+    normalize_key,
+    respell_names,
+)
+from stripecache._filesystem.tree_operations import TreeOperations
 
 # The options that fsspec defines for all file systems. They tune caches that this one lacks.
 GENERIC_OPTIONS = {

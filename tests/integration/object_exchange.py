@@ -16,12 +16,11 @@ from random import Random
 import numpy as np
 import pandas as pd
 
-from stripecache._objects import decode_object, encode_object
-
 import object_samples
+from object_samples import decode_object, encode_object
 
-IS_RELEASE_0_1 = importlib.util.find_spec("stripecache._arrow_ipc") is None
 IS_CURRENT_PACKAGE = importlib.util.find_spec("stripecache._native") is not None
+IS_RELEASE_0_1 = not (IS_CURRENT_PACKAGE or importlib.util.find_spec("stripecache._arrow_ipc"))
 HAS_ARROW = importlib.util.find_spec("pyarrow") is not None
 
 

@@ -8,7 +8,10 @@ import zoneinfo
 import numpy as np
 import pandas as pd
 
-from stripecache._objects import decode_object, encode_object
+try:
+    from stripecache._codecs.objects import decode_object, encode_object
+except ModuleNotFoundError:  # object_exchange.py also runs with releases before 0.4.
+    from stripecache._objects import decode_object, encode_object
 
 ROW_COUNTS = (0, 1, 2, 7, 8, 9, 63, 64, 65, 200)
 

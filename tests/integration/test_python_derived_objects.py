@@ -6,7 +6,7 @@ import numpy as np
 import pandas as pd
 import pytest
 
-from stripecache._objects import encode_object
+from stripecache._codecs.objects import encode_object
 
 from object_samples import (
     make_derived_pandas_frame,

@@ -230,12 +230,12 @@ def test_small_read_allocates_little(filesystem, exit_stack):
 def test_operations_on_a_tree_do_not_list_each_directory(filesystem, monkeypatch, tmp_path):
     keys = sorted(f"events/day={day}/hour={hour}/part" for day in range(5) for hour in range(4))
     filesystem.pipe(dict.fromkeys(keys, b"x"))
-    module = pytest.importorskip("stripecache._directory_tree")
+    module = pytest.importorskip("stripecache._filesystem.directory_tree")
     fetch_listing = Mock(wraps=module.fetch_listing)
     fetch_confirmed_listing = Mock(wraps=module.fetch_confirmed_listing)
     monkeypatch.setattr(module, "fetch_listing", fetch_listing)
     monkeypatch.setattr(module, "fetch_confirmed_listing", fetch_confirmed_listing)
-    listing_module = pytest.importorskip("stripecache._listing")
+    listing_module = pytest.importorskip("stripecache._filesystem.listing")
     fetch_repeated_listing = Mock(wraps=listing_module.fetch_listing)
     monkeypatch.setattr(listing_module, "fetch_listing", fetch_repeated_listing)
     assert filesystem.glob("events/**/part") == keys

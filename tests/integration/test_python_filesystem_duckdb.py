@@ -325,7 +325,7 @@ def test_query_that_starts_on_a_worker_thread_is_not_bound_by_an_earlier_one(
     monkeypatch, has_other_caller
 ):
     """Replays the calls of sniff_csv, because DuckDB selects their thread at random."""
-    adapter = pytest.importorskip("stripecache._duckdb_adapter")
+    adapter = pytest.importorskip("stripecache._filesystem.adapters.duckdb_adapter")
     guard, results = adapter.QueryVersionGuard(), queue.SimpleQueue()
     get_thread_frames, thread_id = adapter.get_thread_frames, _thread.get_ident()
 

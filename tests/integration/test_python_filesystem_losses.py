@@ -13,7 +13,8 @@ import numpy as np
 import pandas as pd
 import pytest
 
-from stripecache import DataLostError, OutcomeUnknownError, RefusedError, _listing
+from stripecache import DataLostError, OutcomeUnknownError, RefusedError
+from stripecache._filesystem import listing as listing_module
 
 from harness import wait_until
 
@@ -269,7 +270,7 @@ def test_slow_listings_include_a_partition_that_is_replaced_twice(shared_cluster
     filesystem = connect_to_cluster(shared_cluster, monkeypatch)
     keys = [f"slow/day=0/{index}.csv" for index in range(3)]
     filesystem.client.set_many({keys[0]: b"x", "slow/day=1/0.csv": b"x"})
-    fetch_listing = _listing.fetch_listing
+    fetch_listing = listing_module.fetch_listing
 
     def fetch_slow_listing(client, prefix, *arguments):
         """The new file's group answers before the replacement, and the old file's long after it."""
@@ -284,7 +285,7 @@ def test_slow_listings_include_a_partition_that_is_replaced_twice(shared_cluster
         files = [file for file in listing.files if file["name"] != keys[0]]
         return dataclasses.replace(listing, files=files, deletes=frozenset())
 
-    monkeypatch.setattr(_listing, "fetch_listing", fetch_slow_listing)
+    monkeypatch.setattr(listing_module, "fetch_listing", fetch_slow_listing)
     with contextlib.suppress(DataLostError):
         assert {key.split("/")[1] for key in filesystem.find("slow")} == {"day=0", "day=1"}
 
@@ -422,7 +423,7 @@ def test_append_after_a_restart_raises_if_the_clock_of_the_writer_is_ahead(
     cluster = start_cluster(nodes=7)
     filesystem = connect_to_cluster(cluster, monkeypatch)
     clock = types.SimpleNamespace(time=lambda: time.time() + 3600)
-    monkeypatch.setattr("stripecache._file_changes.time", clock)
+    monkeypatch.setattr("stripecache._filesystem.file_changes.time", clock)
     filesystem.pipe("skewed/0.csv", b"old")
     restart_all_nodes(cluster)
     filesystem.pipe("skewed/1.csv", b"new")

@@ -263,7 +263,7 @@ def test_pattern_of_a_failed_bulk_copy_gets_all_its_files_or_raises(filesystem, 
 @pytest.fixture
 def partitions(filesystem, monkeypatch, tmp_path):
     """Writes more partitions than an operation marks to root/source and `tmp_path`."""
-    monkeypatch.setattr("stripecache._pending_files.MAX_MARKED_COUNT", 2)
+    monkeypatch.setattr("stripecache._filesystem.pending_files.MAX_MARKED_COUNT", 2)
     filesystem.pipe({f"root/source/day={day}/rows.csv": b"a\n1\n" for day in range(9)})
     filesystem.get("root/source/", str(tmp_path), recursive=True)
 
@@ -369,7 +369,7 @@ def test_repetition_with_other_files_deletes_the_manifest(filesystem, tmp_path, 
 
 
 def test_slow_operation_renews_its_marks_before_they_enter_the_loss_table(monkeypatch):
-    module = pytest.importorskip("stripecache._pending_files")
+    module = pytest.importorskip("stripecache._filesystem.pending_files")
     monkeypatch.setattr(module, "time", Mock())
     mark_keys = Mock()
     pending_files = module.PendingFiles(["a", "b", "c"], mark_keys, Mock())
@@ -394,7 +394,7 @@ def test_partial_copy_over_a_zarr_group_never_mixes_versions(
     filesystem, monkeypatch, tmp_path, method, zarr_format
 ):
     zarr = pytest.importorskip("zarr")
-    monkeypatch.setattr("stripecache._pending_files.MAX_MARKED_COUNT", 2)
+    monkeypatch.setattr("stripecache._filesystem.pending_files.MAX_MARKED_COUNT", 2)
     for directory, value in ("target", 1), ("source", 2):
         url = f"stripecache://root/{directory}"
         group = zarr.open_group(url, mode="w", zarr_format=zarr_format)
@@ -414,7 +414,7 @@ def test_partial_copy_over_a_zarr_group_never_mixes_versions(
 
 
 def test_copy_of_many_zarr_arrays_marks_a_bounded_number_of_files():
-    module = pytest.importorskip("stripecache._pending_files")
+    module = pytest.importorskip("stripecache._filesystem.pending_files")
     keys = [f"group/{index}/{name}" for index in range(300) for name in (".zarray", "0", "1")]
     keys = sorted([*keys, "group/.zgroup"], key=module.get_write_order)
     lost_keys = set()

@@ -12,8 +12,8 @@ import numpy as np
 import pytest
 
 import stripecache
-from stripecache._arguments import make_set_options
-from stripecache._objects import FORMATS, PICKLE_CONTENT_TYPE
+from stripecache._calls.arguments import make_set_options
+from stripecache._codecs.objects import FORMATS, PICKLE_CONTENT_TYPE
 
 from harness import wait_until
 

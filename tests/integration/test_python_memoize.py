@@ -11,7 +11,7 @@ import pandas as pd
 import pytest
 
 import stripecache
-from stripecache._content_hash import compute_digest
+from stripecache._memoize.hashing.content_hash import compute_digest
 
 from object_samples import (
     ARRAYS,

@@ -6,9 +6,9 @@ from unittest.mock import Mock
 
 import pytest
 
-from stripecache._duckdb_state import acquire_locks
-from stripecache._library_patches import get_current_scan
-from stripecache._query_arguments import analyze_calls
+from stripecache._memoize.inference.duckdb_state import acquire_locks
+from stripecache._memoize.inference.library_patches import get_current_scan
+from stripecache._memoize.inference.query_arguments import analyze_calls
 
 ARROW_TABLE = "pyarrow.table({'a': [VALUE]})"
 FRAME = "pandas.DataFrame({'a': [1, 2, 3]})"
@@ -1020,7 +1020,7 @@ def test_key_waits_for_other_kinds_of_lock_unless_its_caller_holds_them(
 ):
     require_modules("duckdb")
     source = f"""
-stripecache._duckdb_state.LOCK_TIMEOUT_SECONDS = 0.1
+stripecache._memoize.inference.duckdb_state.LOCK_TIMEOUT_SECONDS = 0.1
 lock = {constructor}
 @cache.memoize
 def run_query():
@@ -1104,7 +1104,7 @@ def test_key_waits_only_for_the_locks_of_other_threads(run_job, tmp_path, statem
     require_modules("duckdb")
     source = f"""
 import concurrent.futures, contextlib, threading
-stripecache._duckdb_state.LOCK_TIMEOUT_SECONDS = 0.1
+stripecache._memoize.inference.duckdb_state.LOCK_TIMEOUT_SECONDS = 0.1
 class Reports:
     lock = __lock = threading.Lock()
     @cache.memoize(prefix=os.getcwd())
@@ -1147,9 +1147,10 @@ def test_hidden_state_of_a_library_counts(run_job, case):
 
 def test_import_of_a_submodule_from_a_user_package_is_no_patch(run_job):
     statements = """
-stripecache._packages.user_packages.add('string')
-assert stripecache._library_patches.is_user_code(logging.Template)
-PATCHES = stripecache._library_patches.get_current_scan({'logging.handlers.'}).patches"""
+stripecache._memoize.hashing.packages.user_packages.add('string')
+assert stripecache._memoize.inference.library_patches.is_user_code(logging.Template)
+library_patches = stripecache._memoize.inference.library_patches
+PATCHES = library_patches.get_current_scan({'logging.handlers.'}).patches"""
     assert run_job("logging.handlers", statements, "len(PATCHES)", 1, False)[0] == "0\n"
 
 
@@ -1176,7 +1177,8 @@ class Symbol:
     statements = """
 library.Symbol()
 library.Symbol.prefix = 'c'
-SETTINGS = list(stripecache._class_settings.find_class_settings(library.Symbol))"""
+from stripecache._memoize.inference.class_settings import find_class_settings
+SETTINGS = list(find_class_settings(library.Symbol))"""
     assert run_job("library", statements, "SETTINGS", 1)[0] == "[('library.Symbol.prefix', 'c')]\n"
 
 
@@ -1250,25 +1252,25 @@ def test_key_acquires_two_locks_that_are_each_busy_for_a_second():
 
 def test_concurrent_keys_acquire_two_locks_after_one_was_busy(run_job):
     statements = """
-stripecache._duckdb_state.LOCK_TIMEOUT_SECONDS = 30
+stripecache._memoize.inference.duckdb_state.LOCK_TIMEOUT_SECONDS = 30
 locks = [threading.Lock(), threading.Lock()]
 def read_session():
-    with stripecache._duckdb_state.lock_session(locks):
+    with stripecache._memoize.inference.duckdb_state.lock_session(locks):
         time.sleep(0.01)
 with concurrent.futures.ThreadPoolExecutor(32) as pool, locks[1]:
     futures = [pool.submit(read_session) for _ in range(32)]
     time.sleep(0.8)  # About half of the threads fail an attempt.
 TIMEOUT_COUNT = sum(future.exception() is not None for future in futures)"""
-    modules = "concurrent.futures, stripecache._duckdb_state, threading, time"
+    modules = "concurrent.futures, stripecache._memoize.inference.duckdb_state, threading, time"
     assert run_job(modules, statements, "TIMEOUT_COUNT", 1)[0] == "0\n"
 
 
 def test_concurrent_keys_do_not_stall_computations_that_nest_two_locks(run_job):
     statements = """
-stripecache._duckdb_state.LOCK_TIMEOUT_SECONDS = 30
+stripecache._memoize.inference.duckdb_state.LOCK_TIMEOUT_SECONDS = 30
 inner_lock, outer_lock = threading.Lock(), threading.Lock()
 def run_call():
-    with stripecache._duckdb_state.lock_session([inner_lock, outer_lock]):
+    with stripecache._memoize.inference.duckdb_state.lock_session([inner_lock, outer_lock]):
         time.sleep(0.01)
     with outer_lock:
         time.sleep(0.01)
@@ -1277,23 +1279,23 @@ def run_call():
 with concurrent.futures.ThreadPoolExecutor(32) as pool:
     futures = [pool.submit(run_call) for _ in range(64)]
 TIMEOUT_COUNT = sum(future.exception() is not None for future in futures)"""
-    modules = "concurrent.futures, stripecache._duckdb_state, threading, time"
+    modules = "concurrent.futures, stripecache._memoize.inference.duckdb_state, threading, time"
     assert run_job(modules, statements, "TIMEOUT_COUNT", 1)[0] == "0\n"
 
 
 def test_owner_of_an_rlock_does_not_wait_for_the_key_of_another_thread(run_job):
     statements = """
-stripecache._duckdb_state.LOCK_TIMEOUT_SECONDS = 20
+stripecache._memoize.inference.duckdb_state.LOCK_TIMEOUT_SECONDS = 20
 locks = [threading.RLock(), threading.Lock()]
 def read_session():
-    with stripecache._duckdb_state.lock_session(locks):
+    with stripecache._memoize.inference.duckdb_state.lock_session(locks):
         pass
 with concurrent.futures.ThreadPoolExecutor(1) as pool, locks[0]:
     future = pool.submit(read_session)
     time.sleep(0.5)  # The other thread then waits for locks[0].
     read_session()
 ERROR = repr(future.exception())"""
-    modules = "concurrent.futures, stripecache._duckdb_state, threading, time"
+    modules = "concurrent.futures, stripecache._memoize.inference.duckdb_state, threading, time"
     assert run_job(modules, statements, "ERROR", 1)[0] == "None\n"
 
 
@@ -1411,7 +1413,7 @@ def test_call_without_a_relative_path_is_shared_between_directories(run_job, exp
     assert run_job(*case, 1) == run_job(*case, 2)
 
 
-LIMIT_WATCHES = "stripecache._directory_watch.MAX_DIRECTORY_COUNT = 1\n"
+LIMIT_WATCHES = "stripecache._memoize.inference.directory_watch.MAX_DIRECTORY_COUNT = 1\n"
 
 
 @pytest.mark.parametrize(
@@ -1426,7 +1428,7 @@ LIMIT_WATCHES = "stripecache._directory_watch.MAX_DIRECTORY_COUNT = 1\n"
             id="symbolic_link",
         ),
         pytest.param(
-            "stripecache._directory_watch.libc.inotify_init1 = lambda flags: -1\n"
+            "stripecache._memoize.inference.directory_watch.libc.inotify_init1 = lambda flags: -1\n"
             "os.replace('data/7.csv', '7.csv')",
             "f'{DAY}.csv'",
             id="no_inotify",
@@ -1548,7 +1550,7 @@ build_extension(VALUE)
 pathlib.Path('analytics/__init__.py').touch()
 importlib.invalidate_caches()
 from analytics.resource import getpagesize
-if not {is_replaced}: stripecache._packages.user_packages.add('analytics')
+if not {is_replaced}: stripecache._memoize.hashing.packages.user_packages.add('analytics')
 elif VALUE == 1: build_extension(2)
 KEY = cache.memoize(lambda: getpagesize()).get_key()"""
     case = "importlib, pathlib, resource", statements, "KEY"
@@ -1566,7 +1568,7 @@ def test_numpy_abs_is_shared_between_directories(run_job):
 def test_key_waits_only_for_a_semaphore_that_the_method_can_use(run_job, expression, is_equal):
     require_modules("duckdb")
     statements = f"""
-stripecache._duckdb_state.LOCK_TIMEOUT_SECONDS = 0.1
+stripecache._memoize.inference.duckdb_state.LOCK_TIMEOUT_SECONDS = 0.1
 class Backfill:
     def __init__(self): self.pending_tasks = threading.Semaphore()
     def reserve_task(self): self.pending_tasks.acquire()

@@ -16,7 +16,7 @@ from random import Random
 import pytest
 
 import stripecache
-from stripecache._content_hash import compute_digest
+from stripecache._memoize.hashing.content_hash import compute_digest
 
 # Keys are computed without a cluster.
 CACHE = stripecache.Client("127.0.0.1:1")

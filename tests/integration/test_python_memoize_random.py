@@ -12,7 +12,7 @@ import pandas as pd
 import pytest
 
 import stripecache
-from stripecache._global_generators import has_entropy_seed
+from stripecache._memoize.inference.global_generators import has_entropy_seed
 
 MODULES = pytest.mark.parametrize("module", [random, np.random], ids=lambda x: x.__name__)
 

@@ -13,7 +13,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 import stripecache
-from stripecache import _computation_threads
+from stripecache._concurrency import computation_threads
 
 TIMEOUT_SECONDS = 60
 
@@ -90,7 +90,7 @@ def test_nested_call_gets_the_result_of_a_queued_computation(cache, async_cache)
 
 @pytest.fixture
 def check_interval(monkeypatch):
-    monkeypatch.setattr(_computation_threads, "QUEUE_CHECK_INTERVAL_SECONDS", 0.02)
+    monkeypatch.setattr(computation_threads, "QUEUE_CHECK_INTERVAL_SECONDS", 0.02)
     return 0.02
 
 

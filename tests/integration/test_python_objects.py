@@ -10,7 +10,7 @@ import numpy as np
 import pandas as pd
 import pytest
 
-from stripecache._objects import decode_object, encode_object
+from stripecache._codecs.objects import decode_object, encode_object
 
 from object_samples import (
     ARRAYS,

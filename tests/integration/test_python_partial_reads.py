@@ -28,7 +28,7 @@ def cache(shared_cluster):
 @pytest.fixture
 def short_prefix(monkeypatch):
     """Makes small values depend on the planned ranges, as large ones do."""
-    monkeypatch.setattr("stripecache._column_reads.PREFIX_SIZE", 128)
+    monkeypatch.setattr("stripecache._calls.column_reads.PREFIX_SIZE", 128)
 
 
 def make_table(kind, matrix):

@@ -8,8 +8,8 @@ import numpy as np
 import pandas as pd
 import pytest
 
-from stripecache._conversions import SPARSE_CLASS_NAMES
-from stripecache._objects import encode_object
+from stripecache._codecs.conversions import SPARSE_CLASS_NAMES
+from stripecache._codecs.objects import encode_object
 
 from object_samples import FRAME, MATRIX, SCALARS, make_plain_value, run_round_trip
 

@@ -12,7 +12,7 @@ import time
 import pytest
 
 import stripecache
-from stripecache import _query_results
+from stripecache._codecs import query_results
 
 duckdb = pytest.importorskip("duckdb")
 pa = pytest.importorskip("pyarrow")
@@ -136,7 +136,7 @@ def test_async_set_object_raises_only_when_awaited(async_cache):
 @pytest.mark.parametrize("has_duckdb", [False, True])
 @pytest.mark.parametrize("method", ["set_object", "get_or_compute", "memoize"])
 def test_event_loop_can_feed_a_reader(cache, async_cache, monkeypatch, method, has_duckdb):
-    monkeypatch.setattr(_query_results, "READER_CHECK_INTERVAL_SECONDS", 0.02)
+    monkeypatch.setattr(query_results, "READER_CHECK_INTERVAL_SECONDS", 0.02)
     if not has_duckdb:
         monkeypatch.delitem(sys.modules, "duckdb")
     key, batch, batches = f"fed/{method}/{has_duckdb}", pa.record_batch({"a": [1]}), queue.Queue()
@@ -176,7 +176,7 @@ def test_event_loop_can_feed_a_reader(cache, async_cache, monkeypatch, method, h
     ],
 )
 def test_event_loop_can_feed_a_reader_that_waits_in_c_code(async_cache, monkeypatch, make_source):
-    monkeypatch.setattr(_query_results, "READER_CHECK_INTERVAL_SECONDS", 0.02)
+    monkeypatch.setattr(query_results, "READER_CHECK_INTERVAL_SECONDS", 0.02)
     batch, batches = pa.record_batch({"a": [1]}), queue.SimpleQueue()
 
     async def store_reader():
@@ -190,7 +190,7 @@ def test_event_loop_can_feed_a_reader_that_waits_in_c_code(async_cache, monkeypa
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a wait for the loop")
 def test_event_loop_is_blocked_while_a_duckdb_function_waits(async_cache, monkeypatch):
-    monkeypatch.setattr(_query_results, "READER_CHECK_INTERVAL_SECONDS", 0.02)
+    monkeypatch.setattr(query_results, "READER_CHECK_INTERVAL_SECONDS", 0.02)
     has_callback_run, is_fetching, wait_results = threading.Event(), threading.Event(), []
 
     def look_up(values):
@@ -339,8 +339,8 @@ IMPORTS_OUTSIDE_FORK_GUARD = """
 import sys
 sys.path.insert(0, sys.argv[1])
 import duckdb
-from stripecache._fork_guard import get_conversion_lock
-from stripecache._objects import PICKLE_CONTENT_TYPE, decode_object, encode_object
+from stripecache._concurrency.fork_guard import get_conversion_lock
+from stripecache._codecs.objects import PICKLE_CONTENT_TYPE, decode_object, encode_object
 
 query = "select -1::hugeint, '12:00'::time, interval 1 day, now()"
 values = [duckdb.connect().sql(query), duckdb.connect().execute(query)]

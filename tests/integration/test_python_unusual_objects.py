@@ -9,7 +9,7 @@ import pandas as pd
 import pytest
 
 import stripecache
-from stripecache._objects import decode_object, encode_object
+from stripecache._codecs.objects import decode_object, encode_object
 
 from object_samples import copy_to_aligned_view, run_round_trip
 
@@ -82,13 +82,13 @@ FORK_DURING_IMPORT = """
 import os, signal, sys, threading
 sys.path.insert(0, sys.argv[1])
 import numpy
-from stripecache._objects import decode_object, encode_object
+from stripecache._codecs.objects import decode_object, encode_object
 
 is_importing, is_forking = threading.Event(), threading.Event()
 os.register_at_fork(before=is_forking.set)
 
 def pause_import(event, arguments):
-    if event == "exec" and arguments[0].co_filename.endswith("_numpy_codec.py"):
+    if event == "exec" and arguments[0].co_filename.endswith("numpy_codec.py"):
         is_importing.set()
         is_forking.wait()
 

@@ -27,7 +27,7 @@ from supervised_cluster import (
 )
 
 import stripecache
-from stripecache._listing import fetch_listing
+from stripecache._filesystem.listing import fetch_listing
 
 from harness import (
     BUILD_DIRECTORY,

@@ -1,0 +1,1 @@
+"""The implementation of the calls of Client and AsyncClient."""

@@ -1,0 +1,1 @@
+"""The stored formats of arrays, tables and other objects."""

@@ -1,0 +1,1 @@
+"""Event loops, threads and forks, on which all other subpackages depend."""

@@ -1,0 +1,1 @@
+"""The behavior that DuckDB, PyArrow, Dask and Zarr expect beyond the interface of fsspec."""

@@ -1,0 +1,318 @@
+"""The methods of the fsspec file system that look up and list paths.
+
+Directories are the key prefixes that end with a slash, as in an object store.
+"""
+
+import errno
+import functools
+import glob
+import os
+import re
+from collections.abc import Callable, Iterator
+from contextvars import ContextVar
+from dataclasses import replace
+from datetime import datetime
+from typing import Any, TypeVar
+
+from fsspec.spec import AbstractFileSystem
+
+from stripecache._calls.write_history import get_write_history
+from stripecache._client import Client
+from stripecache._errors import DataLostError, VersionChangedError
+from stripecache._filesystem.adapters.callers import (
+    find_calling_frame,
+    is_called_by_inherited_exists,
+    is_called_by_local_cache,
+)
+from stripecache._filesystem.listing import (
+    MAX_CONFIRMATION_COUNT,
+    Details,
+    Listing,
+    describe_directory,
+    describe_lost_file,
+    describe_object,
+    fetch_confirmed_listing,
+    fetch_listing,
+    get_directory_prefix,
+)
+from stripecache._filesystem.losses import (
+    MissClassifier,
+    make_lost_error,
+    raise_if_incomplete,
+    raise_if_lost,
+)
+from stripecache._filesystem.manifests import add_placeholders, find_manifests, list_expired_keys
+from stripecache._filesystem.paths import LiteralPath
+from stripecache._object_info import ObjectInfo
+
+T = TypeVar("T")
+
+# The listings of the running method, if it has reuse_listings.
+reusable_listings: ContextVar[list[tuple[Client, Listing]]] = ContextVar("reusable_listings")
+
+
+def reuse_listings(method: Callable[..., T]) -> Callable[..., T]:
+    """For a method of fsspec that lists a tree, and then asks about each directory in it."""
+
+    @functools.wraps(method)
+    def call_method(*arguments: Any, **options: Any) -> T:
+        token = reusable_listings.set(reusable_listings.get([]))
+        try:
+            return method(*arguments, **options)
+        finally:
+            reusable_listings.reset(token)
+
+    return call_method
+
+
+def get_literal_prefix(pattern: str) -> str:
+    return re.split(r"[*?[]", pattern, maxsplit=1)[0]
+
+
+def make_not_found_error(path: str) -> FileNotFoundError:
+    return FileNotFoundError(errno.ENOENT, "the cache has no such key", path)
+
+
+class DirectoryTree(AbstractFileSystem):
+    """A lost file is like a dangling link: it is listed, and cannot be read."""
+
+    def __init__(self, client: Client) -> None:
+        super().__init__()
+        self.client = client
+        self._misses = MissClassifier(client)
+        self._history = get_write_history(client._address)
+
+    def _read_or_raise(self, key: str, read: Callable[[], T | None]) -> T:
+        result = self._misses.read_file(key, read) if key else None
+        if isinstance(result, dict):
+            raise_if_lost(result)
+        elif result is not None:
+            return result
+        raise make_not_found_error(key)
+
+    def _get_file(self, key: str) -> Details:
+        return describe_object(key, self._read_or_raise(key, lambda: self.client.stat(key)))
+
+    def _find_file(self, key: str) -> Details | None:
+        """Also describes a lost file."""
+        result = self._misses.read_file(key, lambda: self.client.stat(key)) if key else None
+        return describe_object(key, result) if isinstance(result, ObjectInfo) else result
+
+    def _read_version(self, file: Details, start: int, end: int) -> bytes:
+        key, length = file["name"], max(0, min(end, file["size"]) - start)
+        try:
+            data = self.client.get_range(key, start, length, version=file["version"])
+        except VersionChangedError:
+            if current_file := self._find_file(key):
+                has_version = current_file.get("version") == file["version"]
+                raise_if_lost(describe_lost_file(key, "lost") if has_version else current_file)
+            raise
+        if data is None:
+            raise make_lost_error(describe_lost_file(key, "lost"))
+        return data
+
+    def _find_reusable_listing(self, prefix: str) -> Listing | None:
+        listings = (x for client, x in reusable_listings.get([]) if client is self.client)
+        return next(filter(None, (x.select_prefix(prefix) for x in listings)), None)
+
+    def _fetch_listing(self, prefix: str) -> Listing:
+        for _ in range(MAX_CONFIRMATION_COUNT):
+            listing = fetch_confirmed_listing(self.client, prefix)
+            keys = frozenset().union(*(x for _, x in find_manifests(self.client, listing)))
+            expired_keys = list_expired_keys(listing) - keys
+            # An operation that has deleted its manifest since the listing has also moved its marks.
+            if not expired_keys or expired_keys == (
+                list_expired_keys(fetch_listing(self.client, prefix)) - keys
+            ):
+                break
+        return replace(listing, unfinished_keys=keys)
+
+    def _get_listing(self, prefix: str) -> Listing:
+        if not (listing := self._find_reusable_listing(prefix)):
+            listing = self._fetch_listing(prefix)
+            reusable_listings.get([]).append((self.client, listing))
+        return listing
+
+    def _has_children(self, directory: str) -> bool:
+        if not directory:
+            return True
+        prefix = f"{directory}/"
+        listing = self._find_reusable_listing(prefix) or fetch_listing(
+            self.client, prefix, "list_first_entries"
+        )
+        has_records = listing.files or listing.deletes
+        if has_records and not listing.list_paths(1, includes_directories=True):
+            # The first keys were not valid paths, or the files are being replaced.
+            listing = self._get_listing(prefix)
+        return bool(
+            listing.incomplete_directory or listing.list_paths(1, includes_directories=True)
+        )
+
+    def _is_pattern(self, path: Any) -> bool:
+        """An existing path is literal, whatever its characters."""
+        key = self._strip_protocol(path)
+        if isinstance(path, LiteralPath) or not glob.has_magic(key):
+            return False
+        if "*" in key:
+            self._get_listing(get_literal_prefix(key))  # The glob and lexists can reuse it.
+        return not self.lexists(key)
+
+    def _escape_existing_path(self, pattern: str) -> str:
+        """Escapes ? and [ in the leading components that exist. A * also matches itself."""
+        components, literal_count = pattern.split("/"), 0
+        for count, component in enumerate(components, 1):
+            if glob.has_magic(component):
+                if "*" in component or not self.lexists("/".join(components[:count])):
+                    break
+                literal_count = count
+        literal_components = map(glob.escape, components[:literal_count])
+        return "/".join([*literal_components, *components[literal_count:]])
+
+    def info(self, path: str, **options: Any) -> Details:
+        key = self._strip_protocol(path)
+        file = self._find_file(key)
+        if file and "miss_reason" not in file:
+            return file
+        if self._has_children(key):
+            return describe_directory(key)
+        has_attributes = key.rpartition("/")[2] in (".zattrs", "zarr.json")
+        if file and has_attributes and is_called_by_inherited_exists():
+            return file  # Zarr would replace it; see exists.
+        raise_if_lost(file or {})
+        raise make_not_found_error(path)
+
+    # The inherited predicates would report an unavailable cluster as a missing file.
+    def exists(self, path: str, **options: Any) -> bool:
+        key = self._strip_protocol(path)
+        if (key and self.client.stat(key)) or self._has_children(key):
+            return True
+        if is_called_by_local_cache():
+            # It would raise FileNotFoundError, for which Zarr returns fill values.
+            file = self._find_file(key)
+            raise_if_lost(file or {})
+            return file is not None
+        # Zarr would replace the lost attributes of a new member's parent group with empty ones.
+        if key.rpartition("/")[2] == ".zattrs" and self._find_file(key):
+            return True
+        self._misses.record_miss(key)
+        # A caller that replaces the directory skips its delete.
+        self._history.remove_directory(key)
+        return False
+
+    def lexists(self, path: str, **options: Any) -> bool:
+        return self.isfile(path) or self._has_children(self._strip_protocol(path))
+
+    def isfile(self, path: str) -> bool:
+        return self._find_file(self._strip_protocol(path)) is not None
+
+    def isdir(self, path: str) -> bool:
+        key = self._strip_protocol(path)
+        return not (key and self.client.stat(key)) and self._has_children(key)
+
+    def modified(self, path: str) -> datetime:
+        key = self._strip_protocol(path)
+        return self._read_or_raise(key, lambda: self.client.stat(key)).creation_time
+
+    created = modified
+
+    def ls(
+        self, path: str, detail: bool = True, *, listing: Listing | None = None, **options: Any
+    ) -> list[Any]:
+        """Uses `listing`, of this directory or one above it, instead of asking the cluster."""
+        directory = self._strip_protocol(path)
+        prefix = get_directory_prefix(directory)
+        listing = (listing and listing.select_prefix(prefix)) or self._get_listing(prefix)
+        paths = listing.list_paths(1, includes_directories=True)
+        if not paths and (file := self._find_file(directory)):
+            paths = [file]
+        elif directory and (paths or listing.incomplete_directory):
+            raise_if_incomplete(listing, 1 if paths else None)
+        elif directory:
+            self._history.remove_directory(directory)
+            raise make_not_found_error(path)
+        return paths if detail else list(dict.fromkeys(x["name"] for x in paths))
+
+    def listdir(self, path: str, detail: bool = True, **options: Any) -> list[Any]:
+        """PyArrow calls this, without `detail`, to empty a directory."""
+        try:
+            return self.ls(path, detail)
+        except DataLostError:
+            if (caller := find_calling_frame()) and caller.f_code.co_name == "_delete_dir_contents":
+                return [path]  # PyArrow deletes each directory of the result recursively.
+            raise
+
+    def walk(
+        self, path: str, maxdepth: int | None = None, *arguments: Any, **options: Any
+    ) -> Iterator[Any]:
+        if "listing" not in options:
+            prefix = get_directory_prefix(self._strip_protocol(path))
+            options["listing"] = self._get_listing(prefix)
+            if prefix:
+                raise_if_incomplete(options["listing"], maxdepth)
+        yield from super().walk(path, maxdepth, *arguments, **options)
+
+    def find(
+        self,
+        path: str,
+        maxdepth: int | None = None,
+        withdirs: bool = False,
+        detail: bool = False,
+        *,
+        prefix: str | None = None,
+        allows_incomplete: bool = False,
+        **options: Any,
+    ) -> Any:
+        """Takes one listing. `prefix` selects the paths that continue with it after `path`."""
+        if maxdepth is not None and maxdepth < 1:
+            raise ValueError(f"maxdepth must be at least 1, but is {maxdepth}")
+        key = self._strip_protocol(path)
+        listing = self._get_listing(get_directory_prefix(key) + (prefix or ""))
+        is_whole_cache = not key and prefix is None
+        if not allows_incomplete and not is_whole_cache:
+            raise_if_incomplete(listing, maxdepth)
+        paths = listing.list_paths(maxdepth, includes_directories=withdirs)
+        if (file := self._find_file(key)) and not (paths and "miss_reason" in file):
+            paths.insert(0, file)
+        elif key and paths and withdirs:
+            paths.insert(0, describe_directory(key))
+        details = {x["name"]: x for x in paths}
+        if listing.unfinished_keys and not allows_incomplete:
+            for name in listing.unfinished_keys & details.keys():
+                details[name] = {**details[name], "is_unfinished": True}
+            details = add_placeholders(details)
+        return details if detail else list(details)
+
+    def glob(self, path: str, maxdepth: int | None = None, **options: Any) -> Any:
+        key = self._strip_protocol(path)
+        if "*" not in key and (file := self._find_file(key)):
+            return {key: file} if options.get("detail") else [key]
+        pattern = self._escape_existing_path(key) + ("/" if path.endswith("/") else "")
+        prefix = get_literal_prefix(key).rpartition("/")[2]
+        paths = super().glob(pattern, maxdepth, prefix=prefix, **{**options, "detail": True})
+        paths = add_placeholders(paths)
+        return paths if options.get("detail") else list(paths)
+
+    @reuse_listings
+    def expand_path(
+        self, path: Any, recursive: bool = False, maxdepth: int | None = None, **options: Any
+    ) -> list[str]:
+        if maxdepth is not None and maxdepth < 1:
+            raise ValueError(f"maxdepth must be at least 1, but is {maxdepth}")
+        keys = set()
+        for item in [path] if isinstance(path, str | os.PathLike) else path:
+            matches, depth = [self._strip_protocol(item)], maxdepth
+            if self._is_pattern(item):
+                matches, depth = (
+                    self.glob(matches[0], maxdepth, **options),
+                    maxdepth and maxdepth - 1,
+                )
+                keys.update(matches)
+            elif not recursive:
+                keys.update(matches)
+            for match in matches if recursive and depth != 0 else ():
+                keys.update(self.find(match, depth, withdirs=True, **options))
+        if not keys:
+            raise make_not_found_error(path)
+        return sorted(keys)
+
+    du = reuse_listings(AbstractFileSystem.du)

@@ -1,0 +1,1 @@
+"""Digests of data and code that are equal in all processes."""

@@ -1,0 +1,1 @@
+"""Finds the inputs of a call that are not among its arguments."""
