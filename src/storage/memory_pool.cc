@@ -26,6 +26,13 @@ uint64_t ChooseRegionBytes(uint64_t max_bytes, uint64_t preferred_bytes) {
   return std::max(GetPageBytes(), std::min(std::bit_floor(max_bytes), preferred_bytes));
 }
 
+// Even an idle arena has up to one region of free memory, which must stay a small part of the node.
+// See journal/bugs/partly-used-huge-page.md.
+uint64_t ChooseLargeRegionBytes(uint64_t capacity_bytes) {
+  const bool uses_huge_pages = capacity_bytes >= 64 * kHugePageBytes;
+  return ChooseRegionBytes(capacity_bytes / 16, uses_huge_pages ? kHugePageBytes : 512 * kKiB);
+}
+
 bool IsReferencedByKernel(const std::shared_ptr<std::atomic<uint32_t>>& zero_copy_count) {
   return zero_copy_count != nullptr && *zero_copy_count > 0;
 }
@@ -51,9 +58,8 @@ MemoryPool::MemoryPool(uint64_t capacity_bytes)
               ChooseRegionBytes(capacity_bytes / 128, kMaxSmallRegionBytes), kSmallAlignment,
               kMinUsableHoleBytes},
              kMinSmallExtentBytes},
-      large_{
-          {capacity_bytes, ChooseRegionBytes(capacity_bytes / 16, kHugePageBytes), GetPageBytes()},
-          ChooseRegionBytes(capacity_bytes / 16, kMinLargeExtentBytes)} {}
+      large_{{capacity_bytes, ChooseLargeRegionBytes(capacity_bytes), GetPageBytes()},
+             ChooseRegionBytes(capacity_bytes / 16, kMinLargeExtentBytes)} {}
 
 MemoryUsage MemoryPool::GetUsage() const {
   const std::lock_guard lock(mutex_);

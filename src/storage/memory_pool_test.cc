@@ -12,7 +12,7 @@
 namespace stripecache {
 namespace {
 
-constexpr uint64_t kCapacityBytes = 32 * kMiB;
+constexpr uint64_t kCapacityBytes = 128 * kMiB;  // The smallest with huge pages.
 
 class MemoryPoolTest : public ::testing::Test {
  protected:
@@ -77,6 +77,14 @@ TEST_F(MemoryPoolTest, SmallTierYieldsHolesBeforeFirstLargeChunk) {
   EXPECT_FALSE(pool->IsCompactionUrgent());
   for (size_t index = 0; index < buffers.size(); index += 128) buffers[index].reset();
   EXPECT_TRUE(pool->IsCompactionUrgent());
+}
+
+TEST_F(MemoryPoolTest, PartlyUsedRegionIsASmallPartOfThePool) {
+  for (const uint64_t capacity_bytes : {32 * kMiB, 61 * kMiB, 127 * kMiB, 128 * kMiB, kGiB}) {
+    pool = std::make_shared<MemoryPool>(capacity_bytes);
+    StoreChunk(kMinLargeChunkBytes, 'a');
+    EXPECT_LE(pool->GetUsage().committed_bytes, capacity_bytes / 64);
+  }
 }
 
 TEST_F(MemoryPoolTest, RowsMayUseReserveOfFullPool) {

@@ -77,7 +77,8 @@ def test_physical_pages_stay_under_limit_with_readers_that_exit(memory, start_me
         or memory.read_physical_bytes(os.getpid()) < memory.MIB
     ):
         pytest.skip("page frames are visible only to root")
-    figures = memory.measure_single_gets(start_measured_cluster("64MB", 1))
+    # Nodes below 128 MiB use no huge pages.
+    figures = memory.measure_single_gets(start_measured_cluster("135MB", 1))
     assert 0.5 < figures["highest_physical_share_of_limit"] <= 1
 
 
