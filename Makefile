@@ -32,8 +32,8 @@ CONDA_PACKAGES = python=3.11 ruff=0.16 mypy=2.3 pytest numpy=2 pandas=3 pyarrow 
 OLD_CONDA_DIRECTORY ?= $(CURDIR)/build-tools/conda-old
 OLD_CONDA_PACKAGES = python=3.11 pytest numpy=1.26 pandas=2.2 pyarrow=16 polars=1.17 scipy
 
-# Releases 0.3.0 and 0.2.0, from which `make test-upgrade` starts.
-RELEASED_COMMITS = ba51263 e781e1f
+# Release 0.3.1, from which `make test-upgrade` starts.
+RELEASED_COMMITS = be5ca7b
 WHEEL_PYTHON_VERSIONS ?= 3.11 3.12 3.13 3.14 3.15
 WHEEL_INTERPRETERS = $(WHEEL_PYTHON_VERSIONS:%=$(CURDIR)/build-tools/wheels/python-%/bin/python)
 WHEEL_TEST_ROOTS = build-tools/roots/bookworm build-tools/roots/trixie

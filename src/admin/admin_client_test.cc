@@ -64,7 +64,9 @@ void RegisterReply(Dispatcher& dispatcher, const typename Request::Reply& reply)
 
 // `member` is the only node, and the only member of the only group.
 ClusterMap MakeMap(const Member& member, const Epoch& epoch) {
-  ClusterMap map{.parameters = {.group_count = 1}, .nodes = {{"node", member}}};
+  ClusterMap map{.parameters = {.group_count = 1},
+                 .nodes = {{"node", member}},
+                 .feature_level = kMaxFeatureLevel};
   GroupConfiguration& configuration = map.groups.emplace_back();
   configuration.epoch = epoch;
   configuration.current.slots.push_back({member, epoch});

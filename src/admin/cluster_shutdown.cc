@@ -102,18 +102,15 @@ Targets FindTargets(EventLoop& loop, const ClusterMap& map, Duration timeout) {
 }
 
 // Asks for the incarnation first, because a map cannot have that of a node that restarted without a
-// controller. The request is repeated while the process runs: a reload of 0.3.0 can discard it.
+// controller. The request is repeated while the process runs.
 void PollTarget(CallBatch& batch, ClusterId cluster_id, const Address& address, Target& target) {
   const auto record_failure = [&target](const ResponseBase& response) {
     target.is_absent = response.is_connection_refused;
     target.error = response.status;
   };
   batch.AddCall(address, GetProcessStateRequest(), [&, cluster_id, record_failure](auto response) {
-    // Release 0.2.0 lacks the request.
-    const bool is_old = response.status.GetCode() == StatusCode::kInvalidArgument;
-    if (!response.status.IsOk() && !is_old) return record_failure(response);
-    const IncarnationId incarnation =
-        is_old ? target.node.member.incarnation : response.reply.incarnation;
+    if (!response.status.IsOk()) return record_failure(response);
+    const IncarnationId incarnation = response.reply.incarnation;
     // A supervisor has started another process, which has none of the memory.
     target.is_absent = target.stopping_incarnation.value_or(incarnation) != incarnation;
     if (target.is_absent) return;

@@ -44,9 +44,7 @@ Status ReloadMonitor::ValidateNodes(std::span<const NodeInfo> nodes) {
   batch.WaitForResponses();
   for (size_t index = 0; index < nodes.size(); ++index) {
     if (outcomes[index].GetCode() == StatusCode::kInvalidArgument) {
-      outcomes[index] = {StatusCode::kRefused,
-                         "its release is 0.2.0 or older, which this command cannot reload; send "
-                         "SIGHUP to a node of 0.2.0, as `systemctl reload stripecache-node` does"};
+      outcomes[index] = MakeUpgradeRequiredError("its release is too old for this command");
     }
     if (!outcomes[index].IsOk()) return MakeNodeError(nodes[index], outcomes[index]);
   }
@@ -59,11 +57,6 @@ Status ReloadMonitor::ReloadNodes(std::span<const NodeInfo> nodes, StageRequirem
                               .reply_time = std::chrono::steady_clock::now(),
                               .requirements = requirements});
   }
-  return WaitUntilHealthy();
-}
-
-Status ReloadMonitor::WaitForSignaledNode(const NodeInfo& node) {
-  watched_nodes_.push_back({node, std::chrono::steady_clock::now(), /*previous_execution_id=*/0});
   return WaitUntilHealthy();
 }
 
@@ -106,8 +99,6 @@ void ReloadMonitor::PollNode(CallBatch& batch, WatchedNode& watched) {
       watched.failure = {StatusCode::kUnavailable,
                          "its process has exited; to keep its memory, start a working program "
                          "within its --crash-retention"};
-    } else if (code == StatusCode::kInvalidArgument) {
-      watched.obstacle = "it runs release 0.2.0 or older; its log has the cause";
     } else if (!IsTransientError(code)) {
       watched.failure = response.status;
     }

@@ -40,9 +40,6 @@ class ReloadMonitor {
   // observation_time. Also fails if a node of an earlier call has stopped or restarted.
   Status ReloadNodes(std::span<const NodeInfo> nodes, StageRequirements requirements = {});
 
-  // Like ReloadNodes for a node that lacks StartReloadRequest, and has just received SIGHUP.
-  Status WaitForSignaledNode(const NodeInfo& node);
-
   // Polls the nodes of all earlier calls at least once, and fails as ReloadNodes does.
   Status WaitUntilHealthy();
 

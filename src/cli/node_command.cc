@@ -13,6 +13,7 @@
 #include "node/membership/group_table.h"
 #include "node/membership/membership_service.h"
 #include "node/membership/node_state_file.h"
+#include "node/reload/cluster_check.h"
 #include "node/reload/node_reloader.h"
 #include "node/reload/trial_address.h"
 #include "protocol/exit_messages.h"
@@ -153,7 +154,6 @@ class NodeProcess {
       : arguments_(std::move(arguments)), reload_(std::move(reload)) {}
 
   Status Run() {
-    if (reload_) RETURN_IF_ERROR(MoveSnapshotToKeeper(*reload_, arguments_.crash_retention));
     RETURN_IF_ERROR(ValidateNodeOptions(arguments_.node));
     ASSIGN_OR_RETURN(const ResolvedOptions resolved,
                      reload_ && !reload_->trial_result.empty()
@@ -176,8 +176,7 @@ class NodeProcess {
     keeps_memory_ = true;
     node_.emplace(daemon_->GetLoop(), daemon_->GetListenAddress(), reloaded_options,
                   arguments_.crash_retention);
-    RETURN_IF_ERROR(node_->CreateNode(std::move(options), daemon_->GetCredentials(),
-                                      /*is_reload=*/reload_.has_value()));
+    RETURN_IF_ERROR(node_->CreateNode(std::move(options), daemon_->GetCredentials()));
     return ServeRequests(/*has_fixed_port=*/!resolved.listen_address.ends_with(":0"));
   }
 
@@ -244,6 +243,8 @@ class NodeProcess {
                        "clients, use `systemctl reload` or SIGHUP",
                        name);
     }
+    RETURN_IF_ERROR(
+        ValidateRunningFeatureLevel(daemon_->GetCredentials(), options.advertised_address));
     const Node node(daemon_->GetLoop(), std::move(options));
     // The running node has the present metrics port.
     if (arguments_.daemon.metrics_address != reload_->options.metrics_address) {

@@ -1,7 +1,5 @@
 // The subcommand that reloads nodes, and reports whether that succeeded.
 
-#include <csignal>
-
 #include "admin/staged_reload.h"
 #include "cli/config_file.h"
 #include "cli/daemon.h"
@@ -32,12 +30,8 @@ Status ReloadLocalNode(const ReloadArguments& arguments) {
   ASSIGN_OR_RETURN(const Address address, ResolveAddress(options.address));
   const NodeInfo node{.node_id = options.address, .member = {.address = address}};
   ReloadMonitor monitor(client.GetLoop(), arguments.reload_options, options.timeout);
-  Status status = monitor.ValidateNodes({&node, 1});
-  if (status.IsOk()) return monitor.ReloadNodes({&node, 1});
-  if (status.GetCode() != StatusCode::kRefused || arguments.pid == 0) return status;
-  if (kill(arguments.pid, SIGHUP) != 0)
-    return MakeSystemError(fmt::format("cannot signal process {}", arguments.pid));
-  return monitor.WaitForSignaledNode(node);
+  RETURN_IF_ERROR(monitor.ValidateNodes({&node, 1}));
+  return monitor.ReloadNodes({&node, 1});
 }
 
 Status ReloadCluster(const ReloadArguments& arguments) {
@@ -67,7 +61,9 @@ void AddReloadCommand(Command& program) {
                      "Reload only the node on this machine that has this configuration file")
           .SetValueName("FILE")
           .ExcludeOption(node_ids);
-  command.AddOption("--pid", &arguments->pid, "That node's process, for SIGHUP if it runs 0.2.0")
+  command
+      .AddOption("--pid", &arguments->pid,
+                 "Has no effect; the unit file of release 0.3.1 passes it")
       .SetRange(1, INT32_MAX)
       .RequireOption(node_config);
   command.AddClientOptions(&arguments->client_options);

@@ -2,11 +2,8 @@
 
 #include <sys/resource.h>
 
-#include "cli/core_dumps.h"
 #include "cli/subcommands.h"
 #include "cli/tool_launcher.h"
-#include "node/reload/keeper_multiplexer.h"
-#include "node/reload/restartable_node.h"
 
 namespace stripecache {
 namespace {
@@ -37,14 +34,6 @@ int main(int argument_count, char** arguments) {
   stripecache::RaiseFileDescriptorLimit();
   const std::string_view name = argument_count > 1 ? arguments[1] : "";
   if (stripecache::IsToolCommand(name)) return stripecache::ExecuteTool(arguments);
-  if (name == stripecache::kConversionCommand && argument_count == 4) {
-    stripecache::DisableCoreDumps();  // Leases have keys.
-    return stripecache::RunCrashStateConversion(arguments[2], arguments[3]).IsOk() ? 0 : 1;
-  }
-  if (name == stripecache::kMultiplexerCommand && argument_count == 4) {
-    stripecache::DisableCoreDumps();
-    return stripecache::RunKeeperMultiplexer(arguments[2], arguments[3]).IsOk() ? 0 : 1;
-  }
   return stripecache::RunProgram(argument_count, arguments, [=](stripecache::Command& program) {
     stripecache::AddCommands(program, name);
   });

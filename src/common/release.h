@@ -6,6 +6,7 @@
 #include <string>
 
 #include "common/serialization.h"
+#include "common/status.h"
 
 namespace stripecache {
 
@@ -13,6 +14,8 @@ namespace stripecache {
 // process depends on a feature above it. docs/wire-protocol.md lists the features of each level.
 enum class FeatureLevel : uint16_t { kLevel1 = 1, kLevel2 = 2, kLevel3 = 3, kLevel4 = 4 };
 
+// Stored state may name a lower level, but no process serves a cluster that runs at one.
+inline constexpr FeatureLevel kMinFeatureLevel = FeatureLevel::kLevel3;
 inline constexpr FeatureLevel kMaxFeatureLevel = FeatureLevel::kLevel4;
 
 // The default is the first release, which does not send its version.
@@ -25,10 +28,18 @@ struct Release {
   auto operator<=>(const Release&) const = default;
 };
 
+// The oldest daemons and clients that work with this release.
+inline constexpr Release kMinRelease{0, 3, 1};
+
 Release GetOwnRelease();
 
 // Returns the version number, such as "0.2.0".
 std::string FormatRelease(const Release& release);
 inline std::string GetReleaseVersion() { return FormatRelease(GetOwnRelease()); }
+
+// Returns kRefused with `cause`, followed by the upgrade step.
+Status MakeUpgradeRequiredError(std::string_view cause);
+// Returns that error if `level` is below kMinFeatureLevel.
+Status RequireMinFeatureLevel(FeatureLevel level);
 
 }  // namespace stripecache

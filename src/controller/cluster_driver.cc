@@ -186,8 +186,7 @@ void ClusterDriver::ReleaseChunkSources(const ReleaseSourcesNotice& notice) {
 void ClusterDriver::AdvanceGroups(bool may_start_changes) {
   ExpireCalls();
   if (may_start_changes) {
-    for (const auto& [group, relies_on_declarations] :
-         recovery_.RecoverGroups(publisher_.GetMap().feature_level)) {
+    for (const auto& [group, relies_on_declarations] : recovery_.RecoverGroups()) {
       if (relies_on_declarations) unsaved_reset_revisions_[group] = ++reset_revision_;
       RegisterHolders(drivers_[group].GetConfiguration());
       is_group_confirmed_[group] = false;

@@ -21,8 +21,7 @@ GroupRecovery::GroupRecovery(Environment& environment, const ControllerOptions& 
       on_reports_(std::move(on_reports)),
       poll_request_{header} {}
 
-std::vector<GroupRecovery::Reset> GroupRecovery::RecoverGroups(FeatureLevel feature_level) {
-  uses_state_files_ |= feature_level >= FeatureLevel::kLevel2;
+std::vector<GroupRecovery::Reset> GroupRecovery::RecoverGroups() {
   UpdateDeclarationAges();
   // A declared member that has returned may answer the poll, with all its records.
   absl::erase_if(dead_before_poll_, [this](IncarnationId member) {
@@ -62,13 +61,12 @@ bool GroupRecovery::IsCurrent(const GroupEpoch& group) const {
 std::optional<IncarnationId> GroupRecovery::FindWitness(const SealRound& round,
                                                         IncarnationId member) const {
   if (round.HasAnswered(member)) return member;
-  if (!uses_state_files_ || !dead_before_poll_.contains(member)) return std::nullopt;
+  if (!dead_before_poll_.contains(member)) return std::nullopt;
   return round.FindStateFileOwner(member);
 }
 
 bool GroupRecovery::IsDeclaredDead(IncarnationId member) const {
-  return dead_before_poll_.contains(member) &&
-         (!uses_state_files_ || registry_.GetNode(member).is_declared_dead);
+  return dead_before_poll_.contains(member) && registry_.GetNode(member).is_declared_dead;
 }
 
 void GroupRecovery::UpdateDeclarationAges() {
@@ -110,7 +108,7 @@ GroupRecovery::Evidence GroupRecovery::GetEvidence(const SealRound& round,
       ++declared_count;
       may_resume |= MayResume(slot.member);
       // A declaration covers every dead incarnation of a node, also those that its file has.
-      may_more_answer |= uses_state_files_ && IsAnswerOutstanding(slot.member.address);
+      may_more_answer |= IsAnswerOutstanding(slot.member.address);
     } else {
       // A member that restarted during the poll gets its witness in the next one.
       may_more_answer |= !dead_before_poll_.contains(slot.member.incarnation) ||
@@ -168,8 +166,6 @@ void GroupRecovery::StartPoll() {
 }
 
 void GroupRecovery::HandlePollReply(IncarnationId incarnation, SealReply reply) {
-  // The store may be from before the feature level rose.
-  uses_state_files_ |= reply.feature_level >= FeatureLevel::kLevel2;
   for (AcceptedReset& reset : reply.accepted_resets) {
     const GroupIndex group = reset.configuration.group;
     if (group < drivers_.size() && IsValidConfiguration(reset.configuration) &&
@@ -200,7 +196,7 @@ void GroupRecovery::EvaluatePoll() {
     const Evidence evidence = GetEvidence(*poll_, known.group);
     if (evidence == Evidence::kInsufficient) {
       ListMissingStateFiles(known.group, node_ids);
-    } else if (have_all_nodes_answered || (uses_state_files_ && evidence == Evidence::kWitnesses)) {
+    } else if (have_all_nodes_answered || evidence == Evidence::kWitnesses) {
       ProposeReset(known);
     }
   }

@@ -34,7 +34,7 @@ class GroupRecovery {
                 std::function<void(IncarnationId, ConfigureReply)> on_reports);
 
   // Call once per tick_interval. Returns the groups that it has reset.
-  std::vector<Reset> RecoverGroups(FeatureLevel feature_level);
+  std::vector<Reset> RecoverGroups();
 
   // The nodes whose dead incarnations block a group, because no node has their state files.
   const std::set<std::string>& GetNodeIdsToDeclareDead() const { return node_ids_to_declare_dead_; }
@@ -74,8 +74,6 @@ class GroupRecovery {
   ChangeScheduler& scheduler_;
   const std::function<void(IncarnationId, ConfigureReply)> on_reports_;
 
-  // False below FeatureLevel::kLevel2, where a controller may reset without an acceptance.
-  bool uses_state_files_ = false;
   SealRequest poll_request_;
   std::optional<SealRound> poll_;
   // Only these count as dead: a node that died later may have acted after a witness answered.

@@ -115,6 +115,7 @@ Status Leader::ObserveReport(const SelfReport& report) {
   }
   term_.ObserveTerm(report.promised_term);
   has_seen_cluster_ |= has_cluster;
+  has_unsupported_level_report_ |= has_cluster && report.feature_level < kMinFeatureLevel;
 
   const TimePoint now = environment_.GetTime();
   const MapVersion version = report.map_version;
@@ -168,6 +169,7 @@ Result<HeartbeatReply> Leader::HandleHeartbeat(const SelfReport& report, Electio
     return Status(StatusCode::kNotReady, "no node has confirmed the controller's cluster yet");
   }
   const MapPublisher& publisher = cluster_->GetPublisher();
+  RETURN_IF_ERROR(RequireMinFeatureLevel(publisher.GetMap().feature_level));
   HeartbeatReply reply{publisher.GetVersion(), publisher.BuildUpdate(report.map_version)};
   reply.feature_level = publisher.GetMap().feature_level;
   reply.is_draining = node.is_draining;
@@ -237,8 +239,7 @@ Status Leader::DrainNodes(const DrainRequest& request) {
 bool Leader::HaveNodesLearned(const DrainRequest& request, const MapVersion& version) const {
   return absl::c_all_of(registry_.GetNodes(), [&](const RegisteredNode& node) {
     return node.is_superseded || !absl::c_linear_search(request.node_ids, node.info.node_id) ||
-           (node.map_version >= version && node.reports_drain != request.is_cancellation &&
-            GetMaxFeatureLevel(node) >= FeatureLevel::kLevel3);
+           (node.map_version >= version && node.reports_drain != request.is_cancellation);
   });
 }
 
@@ -320,13 +321,24 @@ void Leader::FormCluster() {
   MergeMap(std::move(map));
 }
 
+bool Leader::MigrateFeatureLevel(bool has_recovered) {
+  MapPublisher& publisher = cluster_->GetPublisher();
+  const Status support = RequireMinFeatureLevel(publisher.GetMap().feature_level);
+  if (support.IsOk() || !has_recovered) return support.IsOk();
+  const Status status =
+      has_unsupported_level_report_ ? support : RaiseFeatureLevel({kMinFeatureLevel});
+  if (!status.IsOk() && std::exchange(migration_error_, status.GetMessage()) != status.GetMessage())
+    spdlog::error("the controller changes no group: {}", migration_error_);
+  return status.IsOk();
+}
+
 void Leader::RunTick() {
   if (IsPreempted()) return;
   registry_.DetectFailures(
       [&](IncarnationId incarnation) { return cluster_ && cluster_->IsInGroup(incarnation); });
   const bool has_recovered = age_ >= options_.recovery_delay;
   if (!cluster_ && options_.formation && has_recovered && !has_seen_cluster_) FormCluster();
-  if (cluster_) cluster_->AdvanceGroups(has_recovered);
+  if (cluster_ && MigrateFeatureLevel(has_recovered)) cluster_->AdvanceGroups(has_recovered);
   age_ += options_.tick_interval;
   tick_timer_ = environment_.StartTimer(options_.tick_interval, [this] { RunTick(); });
 }

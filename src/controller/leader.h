@@ -73,6 +73,9 @@ class Leader {
   bool AwaitsFirstReports() const;
   void MergeMap(ClusterMap map);
   void FormCluster();
+  // Returns whether the map has kMinFeatureLevel. Raises a lower level if only the store has it,
+  // because every node has restarted. A running cluster keeps its level, and so can roll back.
+  bool MigrateFeatureLevel(bool has_recovered);
   void RunTick();
 
   Environment& environment_;
@@ -84,8 +87,10 @@ class Leader {
   Duration age_{0};                                     // Counted in ticks.
   bool has_seen_cluster_ = false;                       // A node has reported a cluster id.
   std::map<Address, FeatureLevel> max_feature_levels_;  // From the latest report of each address.
-  bool has_own_report_ = false;          // A node has reported that it is in `cluster_`.
-  std::set<Address> foreign_addresses_;  // Of registered nodes; see IsClusterReplaced.
+  bool has_own_report_ = false;                // A node has reported that it is in `cluster_`.
+  std::set<Address> foreign_addresses_;        // Of registered nodes; see IsClusterReplaced.
+  bool has_unsupported_level_report_ = false;  // A node has a map below kMinFeatureLevel.
+  std::string migration_error_;                // The last one that MigrateFeatureLevel has logged.
   bool has_withheld_confirmation_ = false;
   Duration confirmation_warning_end_age_{0};
   ElectionState election_ = ElectionState::kPossibleRival;  // At the last heartbeat.

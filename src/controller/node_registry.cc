@@ -182,8 +182,7 @@ Status NodeRegistry::RecordHeartbeat(const SelfReport& report) {
 
 void NodeRegistry::ResolveDrain(RegisteredNode& node, const SelfReport& report) {
   const DrainSource source = std::exchange(node.drain_source, DrainSource::kThisTerm);
-  const bool is_store_older = report.max_feature_level >= FeatureLevel::kLevel3 &&
-                              report.map_version > stored_drain_version_;
+  const bool is_store_older = report.map_version > stored_drain_version_;
   if (source == DrainSource::kMap || (source == DrainSource::kStore && is_store_older)) {
     revision_ += std::exchange(node.is_draining, report.is_draining) != report.is_draining;
   }

@@ -68,6 +68,36 @@ TEST_F(RecoveryTest, WholeClusterRestartOnAnOldStoreStartsAnotherGenerationInAHi
   }
 }
 
+TEST_F(RecoveryTest, WholeClusterRestartMigratesAStoreBelowTheMinimumFeatureLevel) {
+  FormCluster(8, 2);
+  for (const FeatureLevel level : {FeatureLevel::kLevel1, FeatureLevel::kLevel2}) {
+    leader->process.Crash();
+    for (TestNode& node : nodes) node.process->Crash();
+    StoredState state = *DecodeStoredState(stored_state);
+    state.map->feature_level = level;
+    stored_state = EncodeStoredState(state);
+    StartController(stored_state);
+    for (TestNode& node : nodes) RestartNode(node);
+    ASSERT_TRUE(WaitUntilStable());
+    EXPECT_EQ(FetchMap().feature_level, kMinFeatureLevel);
+    EXPECT_EQ(FetchMap().parameters, state.map->parameters);
+  }
+}
+
+TEST_F(RecoveryTest, RunningClusterBelowTheMinimumFeatureLevelStaysUnchanged) {
+  FormCluster(8, 2);
+  leader->process.Crash();
+  for (TestNode& node : nodes) node.GetTable().SetFeatureLevel(FeatureLevel::kLevel2);
+  StoredState state = *DecodeStoredState(stored_state);
+  state.map->feature_level = FeatureLevel::kLevel2;
+  stored_state = EncodeStoredState(state);
+  StartController(stored_state);
+  nodes[0].process->Crash();
+  network.RunFor(5min);
+  EXPECT_EQ(FetchMap().feature_level, FeatureLevel::kLevel2);
+  EXPECT_EQ(FetchMap().groups, state.map->groups);
+}
+
 using FeatureLevelKnownIssueTest = RecoveryTest;
 
 TEST_F(FeatureLevelKnownIssueTest, WholeClusterRestartOnAnOldStoreKeepsTheFeatureLevel) {
@@ -75,7 +105,7 @@ TEST_F(FeatureLevelKnownIssueTest, WholeClusterRestartOnAnOldStoreKeepsTheFeatur
   leader->process.Crash();
   for (TestNode& node : nodes) node.process->Crash();
   StoredState state = *DecodeStoredState(stored_state);
-  state.map->feature_level = FeatureLevel::kLevel2;
+  state.map->feature_level = kMinFeatureLevel;
   stored_state = EncodeStoredState(state);
   StartController(stored_state);
   for (TestNode& node : nodes) RestartNode(node);

@@ -115,7 +115,6 @@ void Node::WriteInventory(const InventoryWriter& writer) const {
 }
 
 std::string Node::EncodeSnapshot() const {
-  // A successor of release 0.3.0 verifies no checksums.
   CHECK(HasIntactRecords(),
         "a group does not match its checksum; the machine's memory may be faulty");
   ByteWriter writer;

@@ -43,7 +43,7 @@ class Node {
   // must follow WriteInventory, which undoes an interrupted update.
   bool HasCrashState() const;
   void WriteCrashState(const CrashStateWriter& writer) const;
-  // Requires HasCrashState. Verifies the checksums for a successor that does not.
+  // Whether every group matches its checksums.
   bool HasIntactRecords() const;
   // If the process ends now: until when a successor may vote without a ResumptionCheck.
   TimePoint GetResumptionDeadline() const;

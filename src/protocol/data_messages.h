@@ -174,7 +174,7 @@ struct ReserveReply {
   bool is_lease_valid = false;
   // Whether the member has applied precedes_commit, which releases before 0.3.1 ignore.
   bool has_pending_commit = false;
-  Duration wall_time{0};  // The member's, since the Unix epoch. 0 before release 0.3.1.
+  Duration wall_time{0};  // The member's, since the Unix epoch.
 
   STRIPECACHE_FIELDS(previous_clock, is_lease_valid, kAppended, has_pending_commit, kAppended,
                      wall_time)
@@ -216,7 +216,7 @@ struct UploadRequest {
   Version version;
   ChunkId chunk;
   std::vector<uint64_t> block_checksums;  // Of the payload.
-  // From FeatureLevel::kLevel2, the payload may be any whole blocks of the chunk, or none.
+  // The payload may be any whole blocks of the chunk, or none.
   uint64_t chunk_bytes = 0;  // 0 means the size of the payload.
   uint64_t offset = 0;
   uint32_t attempt = 0;  // A higher one discards the parts of the earlier ones.
@@ -367,7 +367,6 @@ struct ListRequest {
   bool invalidates_leases = false;
   ListScope scope = ListScope::kKeys;
   // If true, removes the lost keys and the loss markers with `prefix`, which needs Role::kWrite.
-  // If absent, as from release 0.3.0, `invalidates_leases` removes the markers.
   std::optional<bool> removes_losses;
 
   STRIPECACHE_FIELDS(header, prefix, start_after, invalidates_leases, kAppended, scope, kAppended,

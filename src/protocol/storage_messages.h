@@ -86,7 +86,7 @@ struct EvictionCandidatesNotice {
   STRIPECACHE_FIELDS(keys, max_retention_value_bits, kAppended, cause)
 };
 
-// Has the effect of a SavedNotice for each of `records`. Requires FeatureLevel::kLevel2.
+// Has the effect of a SavedNotice for each of `records`.
 struct SavedBatchNotice {
   static constexpr uint16_t kType = 56;
   static constexpr Role kRole = Role::kNode;

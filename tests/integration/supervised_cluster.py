@@ -36,8 +36,7 @@ def expect_known_issue(request, reason):
 
 def list_keeper_names(address):
     words = Path("/proc/net/unix").read_text(errors="replace").split()
-    # The name of a keeper of release 0.2 has no suffix.
-    return {word for word in words if f"{word}-".startswith(f"@stripecache-memory-{address}-")}
+    return {word for word in words if word.startswith(f"@stripecache-memory-{address}-")}
 
 
 class SupervisedCluster:

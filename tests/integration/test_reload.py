@@ -332,12 +332,17 @@ def test_sigterm_of_process_groups_just_after_a_reload_keeps_every_object(superv
     assert_values_hit(cluster, cluster.values)
 
 
-def test_reload_to_a_program_below_the_feature_level_fails(supervised_cluster, tmp_path):
+@pytest.mark.parametrize(
+    ("level_line", "expected_message"),
+    [("", "is older than release 0.3.1"), ("highest feature level: 3", "implements only level 3")],
+)
+def test_reload_to_a_program_below_the_feature_level_fails(
+    supervised_cluster, tmp_path, level_line, expected_message
+):
     cluster = supervised_cluster
     store_values(cluster, 2)
     script_path = tmp_path / "old-release"
-    # The trial of release 0.2 confirms without a result.
-    script_path.write_text("#!/bin/sh\necho 'the reload can proceed'\n")
+    script_path.write_text(f"#!/bin/sh\necho '{level_line}'\necho 'the reload can proceed'\n")
     script_path.chmod(0o755)
     cluster.install_program(script_path)
     node = cluster.nodes[0]
@@ -345,7 +350,7 @@ def test_reload_to_a_program_below_the_feature_level_fails(supervised_cluster, t
     wait_until(
         lambda: node.poll() is not None or "reload failed" in node.read_log(), "it has ended"
     )
-    assert "the installed program implements only level 2" in node.read_log()
+    assert f"the installed program {expected_message}" in node.read_log()
     assert node.poll() is None
     assert_values_hit(cluster, cluster.values)
 

@@ -1,4 +1,4 @@
-"""A rolling upgrade from an earlier release, under load. `make test-upgrade` runs it for each."""
+"""A rolling upgrade from the previous release, under load. `make test-upgrade` runs it."""
 
 import contextlib
 import json
@@ -9,9 +9,7 @@ import signal
 import struct
 import subprocess
 import sys
-import threading
 import time
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -21,7 +19,6 @@ from supervised_cluster import (
     SupervisedCluster,
     assert_crashes_keep_every_chunk,
     assert_values_hit,
-    expect_known_issue,
     store_values,
     wait_for_log,
 )
@@ -41,7 +38,8 @@ from harness import (
 RELEASED_DIRECTORY = Path(os.environ.get("STRIPECACHE_RELEASED_BUILD_DIRECTORY", ""))
 RELEASED_EXECUTABLE = RELEASED_DIRECTORY / "bin" / "stripecache"
 CLUSTER_SIZE = 9
-FEATURE_LEVELS = {"0.2.0": 2, "0.3.0": 3, "0.3.1": 3, "0.4.0": 4}
+RELEASED_LEVEL, CURRENT_LEVEL = 3, 4
+UPGRADE_STEP = "upgrade every daemon and client to 0.3.1"
 
 pytestmark = [
     pytest.mark.release_only,
@@ -98,7 +96,7 @@ def test_rolling_upgrade_fails_no_call(
         program_path.symlink_to(executable)
 
     def reload_node(node):
-        """Runs the unit's ExecReload, which sends SIGHUP to a released node."""
+        """Runs the ExecReload of the released unit."""
         arguments = [f"--node-config={node.args[-1]}", f"--pid={node.pid}", "--timeout=120s"]
         return run_stripecache("reload", "--observation-time=0s", *arguments)
 
@@ -121,15 +119,12 @@ def test_rolling_upgrade_fails_no_call(
     ]
 
     versions = [read_version(RELEASED_EXECUTABLE), read_version(EXECUTABLE)]
-    released_level, level = (FEATURE_LEVELS[version] for version in versions)
-    if versions[0] == "0.2.0":
-        assert "0.2.0 or older" in run_command("reload", expected_exit_code=3).stderr
     compressible_value = b"0123456789" * 200_000
     run_released_client("set", "before", input=compressible_value)
 
     install_program(EXECUTABLE)
     for command, daemon in zip(commands, daemons, strict=True):
-        if command == commands[-1] and released_level < level:
+        if command == commands[-1]:
             assert "upgrade it" in run_command("upgrade", "finalize", expected_exit_code=3).stderr
         if command[0] == "node":
             reload_node(daemon)
@@ -141,16 +136,15 @@ def test_rolling_upgrade_fails_no_call(
             start_daemon(*command)
         status = wait_for_healthy_status()
 
-    assert status["feature_level"] == released_level
+    assert status["feature_level"] == RELEASED_LEVEL
     assert list(status["daemon_versions"].values()) == versions[1:] * len(commands)
     assert [client["version"] for client in status["client_versions"]] == versions
     assert run_command("get", "before").stdout == compressible_value
 
     run_command("upgrade", "finalize")
-    assert wait_for_healthy_status()["feature_level"] == level
-    if released_level < level:
-        late_node = start_daemon(*make_node_arguments(), executable=RELEASED_EXECUTABLE)
-        wait_until(lambda: "upgrade the node" in late_node.read_log(), "a released node is refused")
+    assert wait_for_healthy_status()["feature_level"] == CURRENT_LEVEL
+    late_node = start_daemon(*make_node_arguments(), executable=RELEASED_EXECUTABLE)
+    wait_until(lambda: "upgrade the node" in late_node.read_log(), "a released node is refused")
     run_command("set", "after", input=compressible_value)
     assert run_released_client("get", "after") == compressible_value
 
@@ -219,18 +213,9 @@ def test_rollback_before_the_memory_has_moved_keeps_the_chunks(
     cluster = released_cluster
     reload_to_failing_successors(cluster, tmp_path, fails_first)
     cluster.install_program(RELEASED_EXECUTABLE)
-    for address in cluster.node_addresses:
-        wait_for_rollback_listener(address)
     cluster.start_nodes()
     cluster.wait_until_healthy()
     assert all(re.search("inherited [1-9]", node.read_log()) for node in cluster.nodes)
-
-
-def wait_for_rollback_listener(address):
-    """Release 0.2.0 connects only once, and a keeper binds its name only after the node's exit."""
-    if read_version(RELEASED_EXECUTABLE) == "0.2.0":
-        pattern = re.compile(f" 00010000 .* @stripecache-memory-{address}$".encode(), re.MULTILINE)
-        wait_until(lambda: pattern.search(Path("/proc/net/unix").read_bytes()), "a keeper listens")
 
 
 @pytest.mark.parametrize("has_map", [True, False])
@@ -253,7 +238,6 @@ def test_rollback_reads_the_chunks_of_several_keepers(released_cluster, has_map)
     expected_message = re.search("inherited .* of chunks", node.read_log())[0]
     node.kill()
     node.wait(timeout=120)
-    wait_for_rollback_listener(cluster.node_addresses[0])
     node = cluster.start_daemon(*node.args[1:], executable=RELEASED_EXECUTABLE)
     wait_for_log(node.log_path, "has moved")
     assert expected_message in node.read_log()
@@ -306,33 +290,10 @@ def test_restart_under_a_released_controller_ends_the_drain(
     assert_values_hit(cluster, cluster.values)
 
 
-def test_outage_of_unknown_length_needs_a_confirmation(released_cluster):
-    if read_version(RELEASED_EXECUTABLE) != "0.3.0":
-        pytest.skip("only this release keeps the records across a restart, but not its time")
-    cluster = released_cluster
-    cluster.stop_nodes(signal.SIGTERM)
-    cluster.controller.send_signal(signal.SIGSTOP)
-    cluster.install_program(EXECUTABLE)
-    cluster.start_nodes()
-    cluster.wait_for_logs("has moved")
-    arguments = "get", "key-0", f"--address={cluster.node_addresses[0]}", "--timeout=1s"
-    run_stripecache(*arguments, expected_exit_code=3)
-    cluster.controller.send_signal(signal.SIGCONT)
-    cluster.wait_until_healthy()
-    assert_values_hit(cluster, cluster.values)
-
-
-@pytest.mark.parametrize(
-    "executable", [RELEASED_EXECUTABLE, EXECUTABLE], ids=["released", "current"]
-)
-def test_prefix_delete_supersedes_a_confirmed_reservation(
-    request, executable, tmp_path, start_daemon, reserve_address
-):
+def test_prefix_delete_supersedes_a_confirmed_reservation(released_cluster):
     """The prefix delete falls between the last reservation of an empty value and its commit."""
-    cluster = SupervisedCluster(tmp_path, start_daemon, reserve_address, executable)
-    cluster.wait_until_healthy()
-    client = stripecache.Client(cluster.address, timeout=120)
-    group = wire.KeyGroup(cluster, b"day/report")
+    client = stripecache.Client(released_cluster.address, timeout=120)
+    group = wire.KeyGroup(released_cluster, b"day/report")
     version = struct.pack("<IQQ?", group.group.generation, time.time_ns() // 1000, 1, False)
     for position in range(3):
         group.call_member(position, wire.RESERVE, version + struct.pack("<QQ?", 0, 0, True))
@@ -341,49 +302,12 @@ def test_prefix_delete_supersedes_a_confirmed_reservation(
     for position in range(3):
         with contextlib.suppress(wire.WireError):  # The tombstone's checkpoint may have fenced it.
             group.call_member(position, wire.COMMIT, record)
-    if executable == RELEASED_EXECUTABLE:
-        expect_known_issue(request, "nodes of earlier releases store no pending commits")
     assert client.stat("day/report") is None
-
-
-@pytest.mark.parametrize("prefix", ["day/", "day/report", "other/"])
-def test_prefix_delete_supersedes_a_committing_result_on_released_nodes(
-    prefix, start_daemon, reserve_address, exit_stack
-):
-    address = reserve_address()
-    start_daemon(
-        "controller", f"--listen={address}", "--initial-nodes=3", "--parity=1", "--groups=16"
-    )
-    delayed_commits = []
-    may_commit = threading.Event()
-
-    def delay_commit(message_type, body):
-        is_commit = message_type == wire.COMMIT and wire.encode_string(b"day/report") in body
-        if is_commit and len(delayed_commits) < 3:
-            delayed_commits.append(body)
-            may_commit.wait(120)
-
-    for _ in range(3):
-        node_address, proxy_address = reserve_address(), reserve_address()
-        exit_stack.enter_context(run_frame_proxy(proxy_address, node_address, delay_commit))
-        options = f"--listen={node_address}", f"--advertise={proxy_address}", "--memory=256MB"
-        start_daemon("node", f"--controllers={address}", *options, executable=RELEASED_EXECUTABLE)
-    run_stripecache("status", "--wait", f"--address={address}")
-    client = stripecache.Client(address, timeout=30)
-    with ThreadPoolExecutor() as executor:
-        result = executor.submit(client.get_or_compute, "day/report", lambda: b"result")
-        wait_until(lambda: len(delayed_commits) == 3, "the writer has sent its commits")
-        # The clients of one process share their connections.
-        run_stripecache("delete", "--prefix", prefix, f"--address={address}", "--timeout=120s")
-        may_commit.set()
-        assert result.result() == b"result"
-    assert list(client.list_keys()) == (["day/report"] if prefix == "other/" else [])
-    assert {key for key, _ in fetch_listing(client, "day/").deletes} <= {"day/report"}
 
 
 @pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGKILL])
 def test_upgrade_at_another_address_keeps_the_chunks(
-    request, released_cluster, start_daemon, reserve_address, exit_stack, signal_number
+    released_cluster, start_daemon, reserve_address, exit_stack, signal_number
 ):
     node, address = released_cluster.nodes[0], released_cluster.node_addresses[0]
     proxy_address, metrics_address = reserve_address(), reserve_address()
@@ -397,8 +321,6 @@ def test_upgrade_at_another_address_keeps_the_chunks(
     wait_for_log(released_cluster.controller.log_path, f"at {proxy_address} is up")
     released_cluster.run_command("status", "--wait")
     metrics = fetch_http(metrics_address, "/metrics")[1]
-    if signal_number == signal.SIGKILL or read_version(RELEASED_EXECUTABLE) == "0.2.0":
-        expect_known_issue(request, "without a snapshot, that memory names no incarnation")
     assert "reused_bytes" in metrics
 
 
@@ -411,83 +333,23 @@ def reload_each_node(cluster, executable):
     cluster.wait_until_healthy()
 
 
-def crash_each_node(cluster, node_count):
-    """Requires that they run release 0.2.0, so that each restart is a new incarnation."""
-    for index, node in enumerate(cluster.nodes[:node_count]):
-        registration_count = cluster.controller.read_log().count("registered at")
-        node.kill()
-        node.wait(timeout=120)
-        cluster.nodes[index] = cluster.start_daemon(*node.args[1:], executable=cluster.program_path)
-        wait_for_log(cluster.controller.log_path, "registered at", registration_count + 1)
-        cluster.wait_until_healthy()
-
-
 def count_records(cluster):
     status = json.loads(cluster.run_command("status", "--json").stdout)
     return sum(node["record_count"] for node in status["nodes"])
 
 
-def roll_back_after_expiry(cluster, keys):
-    """Returns a client."""
-    reload_each_node(cluster, EXECUTABLE)
+def test_lost_files_outlast_an_upgrade_and_a_rollback(released_cluster):
+    cluster = released_cluster
+    keys = [f"dataset-{index}/{'x' * 500}" for index in range(20)]
     client = stripecache.Client(cluster.address, timeout=120)
     for key in keys:
         client.set(key, b"value", 0.1)
     wait_until(lambda: count_records(cluster) == 3 * len(cluster.values), "the tombstones are gone")
-    reload_each_node(cluster, RELEASED_EXECUTABLE)
-    return client
-
-
-@pytest.mark.parametrize("has_crashes", [False, True])
-def test_lost_files_outlast_a_rollback(released_cluster, has_crashes):
-    if has_crashes and read_version(RELEASED_EXECUTABLE) != "0.2.0":
-        pytest.skip("later releases have a loss table of their own")
-    cluster = released_cluster
-    # Their names take several rows.
-    keys = [f"dataset-{index}/{'x' * 500}" for index in range(20)]
-    keys += [f"dataset-long/{index:x>1011}" for index in range(10)]
-    client = roll_back_after_expiry(cluster, keys)
-    client.set(keys[0], b"rewritten")
-    crash_each_node(cluster, 3 if has_crashes else 0)
-    reload_each_node(cluster, EXECUTABLE)
-    files = fetch_listing(client, "dataset-").files
-    reasons = {file["name"]: file.get("miss_reason") for file in files}
-    assert reasons == dict.fromkeys(keys, "expired") | {keys[0]: None}
-    assert count_records(cluster) == 3 * (len(cluster.values) + 1)
-    assert_values_hit(cluster, store_values(cluster, 8))
-
-
-@pytest.mark.parametrize(("directory_count", "is_reload"), [(1, True), (1000, True), (1000, False)])
-def test_unnamed_losses_outlast_crashes_after_a_rollback(request, directory_count, is_reload):
-    """The names of 1,000 long keys exceed the loss table, which marks their directories instead."""
-    if read_version(RELEASED_EXECUTABLE) != "0.2.0":
-        pytest.skip("later releases have a loss table of their own")
-    cluster = request.getfixturevalue("released_cluster")
-    keys = [f"dataset-{index % directory_count}/{index:x>1000}" for index in range(1000)]
-    client = roll_back_after_expiry(cluster, keys)
-    if is_reload:
-        crash_each_node(cluster, 3)
-        reload_each_node(cluster, EXECUTABLE)
-    else:
-        cluster.install_program(EXECUTABLE)
-        crash_each_node(cluster, 3)
-    unnamed_keys = set(keys) - {file["name"] for file in fetch_listing(client, "dataset-").files}
-    directories = {key[: key.index("/") + 1] for key in unnamed_keys}
-    assert directories
-    assert fetch_listing(client, "intact/").direct_loss_time == 0
-    assert all(fetch_listing(client, directory).direct_loss_time > 0 for directory in directories)
-
-
-def test_new_member_among_rolled_back_nodes_reports_no_loss_in_an_intact_directory(request):
-    if read_version(RELEASED_EXECUTABLE) != "0.2.0":
-        pytest.skip("later releases have a loss table of their own")
-    cluster = request.getfixturevalue("released_cluster")
-    keys = [f"dataset-{index}/{index:x>1000}" for index in range(2000)]
-    client = roll_back_after_expiry(cluster, keys)
-    cluster.install_program(EXECUTABLE)
-    crash_each_node(cluster, 3)
-    loss_times = {fetch_listing(client, "intact/").direct_loss_time for _ in range(5)}
-    assert loss_times == {0}
+    for executable in EXECUTABLE, RELEASED_EXECUTABLE, EXECUTABLE:
+        reload_each_node(cluster, executable)
+        files = fetch_listing(client, "dataset-").files
+        reasons = {file["name"]: file.get("miss_reason") for file in files}
+        assert reasons == dict.fromkeys(keys, "expired")
 
 
 @pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGKILL])
@@ -508,8 +370,6 @@ def test_restart_before_the_upgrade_is_final_keeps_the_memory(
         node.wait(timeout=120)
     if is_rollback:
         cluster.install_program(RELEASED_EXECUTABLE)
-        for address in cluster.node_addresses[:node_count]:
-            wait_for_rollback_listener(address)
     successors = [
         cluster.start_daemon(*node.args[1:], executable=cluster.program_path) for node in nodes
     ]
@@ -519,9 +379,7 @@ def test_restart_before_the_upgrade_is_final_keeps_the_memory(
         assert "inherited 0 B" not in successor.read_log()
         assert "new incarnation" not in successor.read_log()
     cluster.wait_until_healthy()
-    # A restarted 0.2.0 takes no records; see the next test.
-    if node_count == 1 or not is_rollback or read_version(RELEASED_EXECUTABLE) != "0.2.0":
-        assert_values_hit(cluster, cluster.values)
+    assert_values_hit(cluster, cluster.values)
 
 
 def reload_all_nodes(cluster, executable):
@@ -537,9 +395,7 @@ def reload_all_nodes(cluster, executable):
     [(RELEASED_EXECUTABLE, EXECUTABLE), (EXECUTABLE, RELEASED_EXECUTABLE)],
     ids=["upgrade", "rollback"],
 )
-def test_crash_of_all_nodes_keeps_the_records_if_the_release_changes(
-    request, released_cluster, executables
-):
+def test_crash_of_all_nodes_keeps_the_records_if_the_release_changes(released_cluster, executables):
     cluster = released_cluster
     crashing_executable, next_executable = executables
     if crashing_executable != RELEASED_EXECUTABLE:
@@ -549,22 +405,13 @@ def test_crash_of_all_nodes_keeps_the_records_if_the_release_changes(
     cluster.install_program(next_executable)
     cluster.start_nodes()
     cluster.wait_until_healthy()
-    for key, value in cluster.values.items():
-        result = cluster.run_command("get", key, expected_exit_code=None)
-        assert result.stdout == value or "no_record" in result.stderr
-    if crashing_executable == RELEASED_EXECUTABLE:
-        expect_known_issue(request, "earlier releases leave no membership state after a crash")
-    elif read_version(next_executable) == "0.2.0":
-        expect_known_issue(request, "that release takes a snapshot only in a reload")
     assert_values_hit(cluster, cluster.values)
 
 
 @pytest.fixture
-def upgraded_cluster(request, tmp_path):
-    """The nodes have reloaded from 0.3.0, and a rollback has replaced their program's file."""
-    if read_version(RELEASED_EXECUTABLE) != "0.3.0":
-        pytest.skip("only this release gets a converted crash state")
-    cluster = request.getfixturevalue("released_cluster")
+def upgraded_cluster(released_cluster, tmp_path):
+    """The nodes have reloaded, and a rollback has replaced their program's file."""
+    cluster = released_cluster
     copy_path = Path(shutil.copy(EXECUTABLE, tmp_path / "faulty-release"))
     reload_all_nodes(cluster, copy_path)
     copy_path.unlink()
@@ -585,39 +432,7 @@ def test_rollback_after_a_crash_keeps_the_latest_writes(upgraded_cluster):
     cluster.run_command("get", "key-1", expected_exit_code=1)
 
 
-def replace_in_memory(pid, original, replacement):
-    with open(f"/proc/{pid}/mem", "r+b", buffering=0) as memory:
-        for line in Path(f"/proc/{pid}/maps").read_text().splitlines():
-            addresses, permissions, *fields = line.split()
-            if permissions != "rw-p" or len(fields) > 3:  # Rows are in an anonymous mapping.
-                continue
-            start, end = (int(address, 16) for address in addresses.split("-"))
-            contents = os.pread(memory.fileno(), min(end - start, 2**28), start)
-            for match in re.finditer(original, contents):
-                os.pwrite(memory.fileno(), replacement, start + match.start())
-
-
-@pytest.mark.parametrize("fault", ["corrupt row", "long outage"])
-def test_rollback_after_a_crash_takes_no_records_that_need_a_check(upgraded_cluster, fault):
-    cluster = upgraded_cluster
-    if fault == "corrupt row":
-        for node in cluster.nodes:
-            node.send_signal(signal.SIGSTOP)
-            os.waitpid(node.pid, os.WUNTRACED)
-            replace_in_memory(node.pid, b"key-23", b"key-24")
-    cluster.stop_nodes(signal.SIGKILL)
-    if fault == "long outage":
-        time.sleep(21)  # After max_unconfirmed_outage, the nodes may have been declared dead.
-    cluster.start_nodes()
-    cluster.wait_for_logs("has moved")
-    cluster.wait_until_healthy()
-    assert all("inherited 0 B" not in node.read_log() for node in cluster.nodes)
-    assert "no_record" in cluster.run_command("get", "key-0", expected_exit_code=1).stderr
-
-
-def test_released_node_keeps_its_records_if_its_successor_never_starts(
-    request, released_cluster, tmp_path
-):
+def test_released_node_keeps_its_records_if_its_successor_never_starts(released_cluster, tmp_path):
     cluster = released_cluster
     script_path = tmp_path / "exit-after-trial"
     script_path.write_text(
@@ -630,6 +445,92 @@ def test_released_node_keeps_its_records_if_its_successor_never_starts(
     cluster.start_nodes()
     cluster.wait_for_logs("has moved")
     cluster.wait_until_healthy()
-    if read_version(RELEASED_EXECUTABLE) == "0.2.0":
-        expect_known_issue(request, "that release passes its snapshot only to the next program")
     assert_values_hit(cluster, cluster.values)
+
+
+def lower_stored_feature_level(path, level):
+    """Rewrites a released controller's state, whose map ends with the level."""
+    signature, contents = path.read_bytes().split(b"\n", 1)
+    body = bytearray(contents[16:])
+    # The drain version and two empty lists follow the map.
+    offset = len(body) - struct.calcsize("<H?QQII")
+    assert struct.unpack_from("<H", body, offset) == (RELEASED_LEVEL,)
+    struct.pack_into("<H", body, offset, level)
+    path.write_bytes(
+        signature + b"\n" + contents[:4] + wire.compute_crc(body) + contents[12:16] + body
+    )
+
+
+@pytest.fixture
+def stop_at_level(tmp_path, start_daemon, reserve_address):
+    """A function that returns a stopped cluster whose controller's state has the given level."""
+
+    def stop_cluster(level):
+        cluster = SupervisedCluster(
+            tmp_path, start_daemon, reserve_address, RELEASED_EXECUTABLE, RELEASED_EXECUTABLE
+        )
+        cluster.wait_until_healthy()
+        state_path = tmp_path / "stripecache-controller.state"
+        wait_until(lambda: b"127.0.0.1" in state_path.read_bytes(), "the state has the nodes")
+        cluster.controller.terminate()
+        cluster.controller.wait(timeout=120)
+        cluster.stop_nodes(signal.SIGINT)
+        lower_stored_feature_level(state_path, level)
+        return cluster
+
+    return stop_cluster
+
+
+@pytest.mark.parametrize("level", [1, 2])
+def test_stopped_cluster_starts_from_a_state_of_any_level(stop_at_level, start_daemon, level):
+    cluster = stop_at_level(level)
+    cluster.install_program(EXECUTABLE)
+    start_daemon(*cluster.controller.args[1:])
+    cluster.start_nodes()
+    cluster.wait_until_healthy()
+    assert json.loads(cluster.run_command("status", "--json").stdout)["feature_level"] == 3
+    assert_values_hit(cluster, store_values(cluster, 4))
+
+
+def test_running_cluster_below_level_3_is_refused_and_loses_nothing(stop_at_level, start_daemon):
+    def run_released_command(*arguments, **options):
+        command = [RELEASED_EXECUTABLE, *arguments, f"--address={cluster.address}"]
+        return subprocess.check_output(command, **options)
+
+    def replace_controller(executable):
+        cluster.controller.terminate()
+        cluster.controller.wait(timeout=120)
+        cluster.controller = start_daemon(*cluster.controller.args[1:], executable=executable)
+
+    def is_supported(address):
+        result = run_stripecache("get", "key", f"--address={address}", expected_exit_code=None)
+        return result.returncode == 0
+
+    cluster = stop_at_level(2)
+    replace_controller(RELEASED_EXECUTABLE)
+    cluster.start_nodes()
+    run_released_command("status", "--wait")
+    run_released_command("set", "key", input=b"value")
+
+    assert UPGRADE_STEP in cluster.run_command("get", "key", expected_exit_code=3).stderr
+    cluster.install_program(EXECUTABLE)
+    node = cluster.nodes[0]
+    node.send_signal(signal.SIGHUP)
+    wait_for_log(node.log_path, UPGRADE_STEP)
+    assert node.poll() is None
+    cluster.stop_nodes(signal.SIGTERM)
+    cluster.start_nodes()
+    assert all(node.wait(timeout=120) != 0 for node in cluster.nodes)
+    cluster.wait_for_logs(UPGRADE_STEP)
+    cluster.install_program(RELEASED_EXECUTABLE)
+    cluster.start_nodes()
+    cluster.wait_for_logs("has moved")
+    replace_controller(EXECUTABLE)
+    wait_for_log(cluster.controller.log_path, UPGRADE_STEP)
+
+    replace_controller(RELEASED_EXECUTABLE)
+    run_released_command("status", "--wait")
+    run_released_command("upgrade", "finalize")
+    wait_until(lambda: all(map(is_supported, cluster.node_addresses)), "each node has level 3")
+    reload_each_node(cluster, EXECUTABLE)
+    assert cluster.get_value("key") == b"value"

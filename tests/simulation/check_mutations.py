@@ -185,8 +185,8 @@ MUTATIONS = [
     Mutation(
         "missing-file-as-declaration",
         "src/controller/group_recovery.cc",
-        "(!uses_state_files_ || registry_",
-        "(true || registry_",
+        "&& registry_.GetNode(member).is_declared_dead",
+        "&& true",
     ),
     Mutation(
         "reset-without-awaiting-resumption",
@@ -439,18 +439,6 @@ MUTATIONS = [
         "src/node/data/lease_table.cc",
         "if (request.precedes_commit)",
         "if (false)",
-    ),
-    Mutation(
-        "transfer-from-rolled-back-source",
-        "src/node/membership/state_transfer.cc",
-        "std::ranges::any_of(page.records, IsIncompleteLossRecord)",
-        "false",
-    ),
-    Mutation(
-        "result-without-commit-marker",
-        "src/client/write/commit_marker.cc",
-        "!reply.is_lease_valid || reply.has_pending_commit",
-        "true",
     ),
     Mutation(
         "handover-without-record-checksums",

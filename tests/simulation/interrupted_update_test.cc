@@ -107,9 +107,6 @@ class InterruptedUpdateTest : public PopulatedClusterFixture {
         EXPECT_TRUE(first_facts.contains(fact) || last_facts.contains(fact)) << fact;
       for (const std::string& fact : first_facts)
         EXPECT_TRUE(facts.contains(fact) || !last_facts.contains(fact)) << fact;
-      // Release 0.3.0 has no checksums, and requires that the whole inventory is valid.
-      state.record_checksums.clear();
-      EXPECT_EQ(DescribeSuccessor(state).first, records);
     }
   }
 

@@ -37,57 +37,7 @@ class StateTransferTest : public ScriptedTestFixture {
       ASSERT_EQ(controller.CallAndWait(voter.address, request).status.GetMessage(), "");
     }
   }
-
-  // Gives the members at `indexes` the tombstones of a rollback to 0.2.0, which merge the markers.
-  // Returns the losses of a node that then joins.
-  const LossTable& JoinAfterRollback(const std::vector<size_t>& indexes) {
-    cluster->GetControllers()[0].Crash();
-    for (const SimulatedNode* member : members) {
-      auto& markers = const_cast<LossMarkers&>(member->GetStore().GetLosses().GetMarkers());
-      for (int index = 0; index < 1100; ++index)
-        markers.AddKey(0, fmt::format("{}/part", index), 1s);
-    }
-    for (const size_t index : indexes)
-      EXPECT_TRUE(members[index]->GetStore().ArchiveLosses().IsOk());
-    ProposeReplacement(members[0], other_nodes[0]);
-    WaitUntil([&] { return other_nodes[0]->GetGroups().IsVoter(0); });
-    return other_nodes[0]->GetStore().GetLosses();
-  }
 };
-
-class RollbackTransferTest : public StateTransferTest, public testing::WithParamInterface<size_t> {
- protected:
-  void SetUp() override { StartCluster(); }
-
-  static void ExpectLossesOnlyInSimilarDirectories(const LossTable& losses) {
-    for (int index = 0; index < 1100; ++index)
-      ASSERT_GT(losses.GetMarkers().FindKeyLossTime(0, fmt::format("{}/part", index)), 0s) << index;
-    EXPECT_EQ(losses.GetMarkers().FindKeyLossTime(0, "intact/part"), 0s);
-    EXPECT_EQ(losses.GetResetTime(0), 0s);
-  }
-};
-
-TEST_P(RollbackTransferTest, PrefersSourcesThatHaveAllLosses) {
-  const LossTable& losses = JoinAfterRollback({GetParam()});
-  EXPECT_EQ(losses.GetResetTime(0), 0s);
-  EXPECT_GT(losses.GetMarkers().FindKeyLossTime(0, "999/part"), 0s);
-  for (int index = 0; index < 1100; ++index)
-    ASSERT_EQ(losses.GetMarkers().FindKeyLossTime(0, fmt::format("{}/intact/part", index)), 0s);
-}
-
-TEST_P(RollbackTransferTest, ReportsMergedLossesIfAnotherSourceIsSilent) {
-  AddRule(kDrop, [&](const SentMessage& message) {
-    return message.IsRequest<ReadStateRequest>() &&
-           message.destination == members[(GetParam() + 1) % 3]->member.address;
-  });
-  ExpectLossesOnlyInSimilarDirectories(JoinAfterRollback({GetParam()}));
-}
-
-TEST_P(RollbackTransferTest, ReportsMergedLossesIfTooFewSourcesHaveAll) {
-  ExpectLossesOnlyInSimilarDirectories(JoinAfterRollback({GetParam(), (GetParam() + 1) % 3}));
-}
-
-INSTANTIATE_TEST_SUITE_P(Member, RollbackTransferTest, testing::Values(0, 1, 2));
 
 TEST_F(StateTransferTest, CompletesAlthoughEveryTermIsShorter) {
   options.controller_count = 2;

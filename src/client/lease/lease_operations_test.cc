@@ -396,118 +396,17 @@ TEST_F(PrefixDeleteTest, SupersedesAPartialSetWhoseHoldersAreOutsideItsQuorum) {
   network_.SetMessageFilter(nullptr);
 }
 
-// The nodes ignore precedes_commit, and list no uncommitted chunks, like release 0.3.0.
-class CommitMarkerTest : public PrefixDeleteTest {
- protected:
-  CommitMarkerTest() {
-    for (size_t index = 0; index < nodes_.size(); ++index) {
-      processes_[index]->SetRequestCallback(
-          std::bind_front(&CommitMarkerTest::HandleRequest, std::ref(*nodes_[index])));
-    }
-  }
-
-  static PayloadReceiver HandleRequest(Node& node, IncomingMessage message,
-                                       std::shared_ptr<ReplyChannel> channel) {
-    struct DiscardingChannel final : ReplyChannel {
-      Role GetPeerRole() const override { return Role::kNode; }
-      void SendReply(OutgoingMessage /*reply*/) override {}
-    };
-    if (message.type == ReserveRequest::kType) message.body.remove_suffix(sizeof(bool));
-    if (message.type != ListRequest::kType) return node.HandleRequest(message, std::move(channel));
-    node.HandleRequest(message, std::make_shared<DiscardingChannel>());
-    ListRequest request = *Deserialize<ListRequest>(message.body);
-    request.invalidates_leases = false;
-    return node.HandleRequest({message.type, Serialize(request)}, std::move(channel));
-  }
-
-  // Holds each member's Requests after the first `delivered_count`.
-  template <typename Request>
-  void HoldRequestsAfter(int delivered_count) {
-    network_.SetMessageFilter(
-        [delivered_count, counts = std::map<Address, int>()](const SentMessage& message) mutable {
-          return MessageFault{.is_held = message.IsRequest<Request>() &&
-                                         ++counts[message.destination] > delivered_count};
+TEST_F(PrefixDeleteTest, ResultIsRefusedIfTheNodesStoreNoPendingCommit) {
+  for (size_t index = 0; index < nodes_.size(); ++index) {
+    processes_[index]->SetRequestCallback(
+        [&node = *nodes_[index]](IncomingMessage message, std::shared_ptr<ReplyChannel> channel) {
+          // Removes precedes_commit, which release 0.3.0 does not read.
+          if (message.type == ReserveRequest::kType) message.body.remove_suffix(sizeof(bool));
+          return node.HandleRequest(message, std::move(channel));
         });
   }
-
-  // A member's first commit is the marker.
-  void StartResultUpToItsCommit() {
-    const LeaseGrant grant = *AcquireLease();
-    HoldRequestsAfter<CommitRequest>(1);
-    write_.emplace(ClientContext{client_, state_},
-                   Write{"key", Segments(1, AsBytes("result")), {}, grant.lease_id});
-    write_->Start();
-    ASSERT_TRUE(network_.RunUntil([&] { return write_->GetCommittedRecord() != nullptr; }));
-    network_.SetMessageFilter(nullptr);
-    ASSERT_FALSE(HasValue());
-  }
-};
-
-TEST_F(CommitMarkerTest, ResultAppearsWithoutAPrefixDelete) {
-  StartResultUpToItsCommit();
-  EXPECT_TRUE(DoesResultAppear());
-}
-
-TEST_F(CommitMarkerTest, PrefixDeleteSupersedesACommittingResult) {
-  StartResultUpToItsCommit();
-  DeletePrefix();
-  EXPECT_FALSE(DoesResultAppear());
-}
-
-TEST_F(CommitMarkerTest, PrefixDeleteBeforeTheMarkerRefusesTheResult) {
-  StartResultUpTo<CommitRequest>();
-  DeletePrefix();
-  EXPECT_FALSE(DoesResultAppear());
-}
-
-TEST_F(CommitMarkerTest, NewMembersHaveTheMarker) {
-  StartResultUpToItsCommit();
-  HoldRequestsAfter<CommitRequest>(0);
-  ChangeMembers(16, 32, 10);
-  network_.SetMessageFilter(nullptr);
-  UpdateClientMap();
-  const Listing listing = *RunOperation<EntryListOperation>(
-      ListOptions{.prefix = "k", .scope = ListScope::kEntries, .invalidates_leases = true});
-  ASSERT_EQ(listing.entries.size(), 1);
-  EXPECT_EQ(listing.entries[0].key, "key");
-}
-
-TEST_F(CommitMarkerTest, PrefixDeleteSupersedesAResultWhoseMarkerEndsBetweenTwoPages) {
-  for (size_t index = 1; index < kMaxListedKeyCount; ++index) {
-    const Record tombstone{{.counter = index}, RecordKind::kDeleted};
-    for (const auto& node : std::span(nodes_).first(16))
-      ASSERT_TRUE(
-          node->GetContext().store.MergeRecord(0, fmt::format("k{}", index), tombstone).IsOk());
-  }
-  ASSERT_EQ(DeleteKey(), StatusCode::kOk);
-  StartResultUpToItsCommit();
-  network_.RunFor(5ms);
-  HoldRequestsAfter<ListRequest>(1);
-  bool is_deleted = false;
-  DeletePrefixOperation operation({client_, state_}, "k");
-  operation.Start([&](const Result<uint64_t>& count) { is_deleted = count.IsOk(); });
-  network_.RunFor(5ms);
-  // The effects of the commit, and of a checkpoint.
-  const Record& record = *write_->GetCommittedRecord();
-  for (const auto& node : std::span(nodes_).first(16)) {
-    ObjectStore& store = node->GetContext().store;
-    ASSERT_TRUE(store.MergeRecord(0, "key", record).IsOk());
-    const std::string marker = store.ReadPage(0, "key", 1).records.at(0).key;
-    store.GetGroups().FindGroup(0)->EraseEntry(marker, *store.FindEntry(0, marker));
-  }
-  EndRequestFaults();
-  ASSERT_TRUE(network_.RunUntil([&] { return is_deleted; }));
+  EXPECT_EQ(StoreResult(*AcquireLease()), StatusCode::kRefused);
   EXPECT_FALSE(HasValue());
-}
-
-TEST_F(CommitMarkerTest, ResultIsRefusedIfItsKeyLeavesNoRoomForTheSuffix) {
-  for (const auto& [key_bytes, expected] :
-       {std::pair(1012, StatusCode::kOk), {1013, StatusCode::kRefused}}) {
-    const std::string key(key_bytes, 'k');
-    const LeaseGrant grant = *RunOperation<AcquireLeaseOperation>(key);
-    const Write write{key, Segments(1, AsBytes("result")), {}, grant.lease_id};
-    EXPECT_EQ(RunOperation<WriteOperation>(write).GetCode(), expected);
-  }
 }
 
 TEST_F(LeaseTest, SurvivesReplacementOfSixMembers) {

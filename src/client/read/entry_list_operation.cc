@@ -6,7 +6,6 @@
 #include <utility>
 
 #include "client/runtime/call_runner.h"
-#include "client/write/commit_marker.h"
 #include "placement/configuration.h"
 
 namespace stripecache {
@@ -152,14 +151,7 @@ std::optional<std::string> EntryListOperation::MergePage(const std::vector<ListR
   for (const auto& [key, reports] : reports_by_key) {
     if (last_key && key > *last_key) break;
     std::optional<ListEntry> entry = ResolveEntry(reports, replies);
-    if (const auto marked_key = ParseCommitMarker(key); marked_key && !entry) {
-      if (options_.invalidates_leases && marked_key->starts_with(options_.prefix))
-        listing_.entries.push_back({.key = std::string(*marked_key), .kind = RecordKind::kDeleted});
-      continue;
-    }
-    // The commit marker of `last_key` may be gone before the next page.
-    if (!entry && options_.invalidates_leases &&
-        (IsPartialTombstone(reports, replies) || key == last_key))
+    if (!entry && options_.invalidates_leases && IsPartialTombstone(reports, replies))
       entry = {.key = std::string(key), .kind = RecordKind::kDeleted};
     if (entry && (entry->kind == RecordKind::kValue || options_.scope != ListScope::kKeys)) {
       listing_.entries.push_back(*std::move(entry));
@@ -187,14 +179,7 @@ void EntryListOperation::MergeUnnamedLosses(GroupIndex group,
 }
 
 void EntryListOperation::FinishListing() {
-  // The entry of a key precedes those from its commit markers.
-  std::vector<ListEntry>& entries = listing_.entries;
-  std::stable_sort(entries.begin(), entries.end(),
-                   [](const auto& left, const auto& right) { return left.key < right.key; });
-  const auto has_same_key = [](const auto& left, const auto& right) {
-    return left.key == right.key;
-  };
-  entries.erase(std::unique(entries.begin(), entries.end(), has_same_key), entries.end());
+  std::ranges::sort(listing_.entries, {}, &ListEntry::key);
   Finish(std::move(listing_));
 }
 

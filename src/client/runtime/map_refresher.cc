@@ -154,6 +154,8 @@ void MapRefresher::HandleMap(const ClientContext& context, const Address& source
                              Response<GetMapRequest> response) {
   unanswered_count_ = std::max(unanswered_count_ - 1, 0);
   first_map_request_times_.erase(source);
+  if (response.status.IsOk())
+    response.status = RequireMinFeatureLevel(response.reply.feature_level);
   if (!response.status.IsOk()) return HandleFailure(context, source, response.status);
   ClusterView& view = context.state.view;
   // The seeds define the user's cluster. Any other address may have been reused by a foreign one.

@@ -52,24 +52,20 @@ class QuorumCall {
  public:
   using Replies = std::vector<typename Request::Reply>;
   using VoteFunction = std::function<Vote(const Response<Request>&)>;
-  // Replaces the single call to a voter by several steps, which the Handle owns.
-  using CallFunction = std::function<void(Handle&, const Address&, const Request&,
-                                          const std::function<void(Response<Request>)>&)>;
 
   // `on_done` receives the accepted replies, or the status of the deciding rejection (kConflict if
   // that was a success reply). It may destroy the call, and does not run once `owner` is done.
   // With `fixed_configuration`, the call stays in that epoch, and a newer one is kStaleEpoch.
   QuorumCall(OperationBase& owner, GroupIndex group, Request request,
              std::function<void(Result<Replies>)> on_done, VoteFunction get_vote = GetDefaultVote,
-             ConfigurationPointer fixed_configuration = nullptr, CallFunction start_call = nullptr)
+             ConfigurationPointer fixed_configuration = nullptr)
       : owner_(owner),
         context_(owner.GetContext()),
         group_(group),
         request_(std::move(request)),
         on_done_(std::move(on_done)),
         get_vote_(std::move(get_vote)),
-        fixed_configuration_(std::move(fixed_configuration)),
-        start_call_(std::move(start_call)) {
+        fixed_configuration_(std::move(fixed_configuration)) {
     SendRequests();
   }
   QuorumCall(const QuorumCall&) = delete;
@@ -118,11 +114,7 @@ class QuorumCall {
       const auto on_response = [this, &voter](Response<Request> response) {
         HandleResponse(voter, response);
       };
-      if (start_call_) {
-        start_call_(voter.call, voter.member.address, request_, on_response);
-      } else {
-        voter.call = StartCall(context_.environment, voter.member.address, request_, on_response);
-      }
+      voter.call = StartCall(context_.environment, voter.member.address, request_, on_response);
     }
     is_retry_scheduled_ = false;
     timer_ = context_.environment.StartTimer(kRefreshInterval, [this] { SendRequests(); });
@@ -172,7 +164,6 @@ class QuorumCall {
   std::function<void(Result<Replies>)> on_done_;
   const VoteFunction get_vote_;
   const ConfigurationPointer fixed_configuration_;
-  const CallFunction start_call_;
   std::function<Status(const GroupConfiguration&)> check_configuration_;
   ConfigurationPointer configuration_;
   std::vector<Voter> voters_;

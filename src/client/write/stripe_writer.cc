@@ -132,7 +132,7 @@ bool StripeWriter::IsPreferredTarget(const Target& target) const {
 // The chunks advance together, and a member that stalls takes only a few parts of the window.
 bool StripeWriter::SendNextPart(uint64_t max_bytes) {
   const uint64_t encoded_bytes = encoder_.GetEncodedBytes();
-  if (owner_.IsDone() || (!can_send_parts_ && encoded_bytes < chunk_bytes_)) return false;
+  if (owner_.IsDone()) return false;
   Target* next = nullptr;
   uint64_t unsent_bytes = 0;
   for (Target& target : targets_) {
@@ -149,7 +149,7 @@ bool StripeWriter::SendNextPart(uint64_t max_bytes) {
   uint64_t size_bytes = 0;
   if (next != nullptr) {
     size_bytes = encoded_bytes - next->upload->GetSentBytes();
-    if (can_send_parts_ && size_bytes > max_bytes + max_bytes / 4) size_bytes = max_bytes;
+    if (size_bytes > max_bytes + max_bytes / 4) size_bytes = max_bytes;
     SendPart(*next, size_bytes);
   }
   entry_.SetUnsentBytes(unsent_bytes - size_bytes);

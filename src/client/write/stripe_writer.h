@@ -112,7 +112,6 @@ class StripeWriter {
   UploadScheduler::Entry& entry_;
   const Upload upload_;
   const uint64_t chunk_bytes_ = upload_.stripe.GetChunkSize();
-  const bool can_send_parts_ = state_.view.GetFeatureLevel() >= FeatureLevel::kLevel2;
   // Fixed, so that replacing one failed member does not delay the replacement of the next.
   const int64_t lateness_factor_ = state_.uploads.GetLatenessFactor();
   const int chunk_count_;

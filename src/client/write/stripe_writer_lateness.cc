@@ -90,7 +90,7 @@ void StripeWriter::CheckTarget(Target& target) {
       const bool is_overtaken = is_late || state_.uploads.HasDeliveredSince(*wait_start_time);
       upload->ReleaseOverdueParts(is_overtaken ? reply_timeout
                                                : GetUnreachableDelay(owner_.GetContext()));
-    } else if (can_send_parts_ && chunk_bytes_ > 0 && IsPreferredTarget(target)) {
+    } else if (chunk_bytes_ > 0 && IsPreferredTarget(target)) {
       const auto request_time = upload->GetLastRequestTime();
       if (now >= (request_time ? *request_time + kKeepaliveInterval
                                : upload_.reserve_time + kFirstKeepaliveDelay)) {

@@ -5,7 +5,6 @@
 #include <utility>
 
 #include "client/recompute_cost.h"
-#include "client/write/commit_marker.h"
 #include "placement/configuration.h"
 
 namespace stripecache {
@@ -137,8 +136,7 @@ void WriteOperation::StartRequests() {
   const uint64_t size_bytes = write_.value ? GetTotalSize(*write_.value) : 0;
   if (!entry_) entry_.emplace(state_.uploads, size_bytes, GetContext().GetBatchBytes(size_bytes));
   entry_->SetUnsentBytes(size_bytes);
-  const bool needs_compression =
-      write_.codec != Compression::kNone && state_.view.GetFeatureLevel() >= FeatureLevel::kLevel2;
+  const bool needs_compression = write_.codec != Compression::kNone;
   entry_->ScheduleStep(needs_compression, [this, needs_compression] {
     if (IsDone()) return;
     needs_compression ? CompressValue() : ProposeVersion();
@@ -169,11 +167,6 @@ void WriteOperation::ReserveVersion(bool is_second_round) {
 
 void WriteOperation::SendReservation(
     ReserveRequest request, std::function<void(const std::vector<ReserveReply>&)> on_accepted) {
-  QuorumCall<ReserveRequest>::CallFunction start_call;
-  if (request.precedes_commit && request.lease_id != 0) {
-    start_call =
-        std::bind_front(ConfirmLeasedReservation, std::ref(environment_), parameters_.group_count);
-  }
   reservation_.emplace(
       *this, group_, std::move(request),
       [this, on_accepted = std::move(on_accepted)](const auto& replies) {
@@ -189,8 +182,7 @@ void WriteOperation::SendReservation(
         return response.status.IsOk() && write_.lease_id != 0 && !response.reply.is_lease_valid
                    ? Vote::kReject
                    : GetDefaultVote(response);
-      },
-      /*fixed_configuration=*/nullptr, std::move(start_call));
+      });
 }
 
 void WriteOperation::HandleReservation(const std::vector<ReserveReply>& replies,
@@ -340,7 +332,9 @@ void WriteOperation::ConfirmReservation() {
                    .version = record_.version,
                    .lease_id = write_.lease_id,
                    .precedes_commit = true},
-                  [this](const auto& /*replies*/) {
+                  [this](const auto& replies) {
+                    if (!std::ranges::all_of(replies, &ReserveReply::has_pending_commit))
+                      return Abort(MakeUpgradeRequiredError("a node stores no pending commits"));
                     RecordProgress();
                     ConfirmCommit();
                   });

@@ -129,6 +129,17 @@ TEST_F(AuthenticationTest, HandshakeAcceptsNewerClientAndRejectsOlderOne) {
   EXPECT_THAT(deliver_version(0).GetStatus(), IsError(StatusCode::kCorrupt, "protocol version 0"));
 }
 
+TEST_F(AuthenticationTest, HandshakeNamesTheUpgradeStepToAnEarlierRelease) {
+  const auto deliver_release = [](const Release& release) {
+    Handshake receiver;
+    const HelloBody hello{.release = release};
+    return DeliverFrame(receiver, EncodeFrame(FrameKind::kHello, 0, Serialize(hello)), {});
+  };
+  EXPECT_TRUE(deliver_release(kMinRelease).IsOk());
+  EXPECT_THAT(deliver_release({0, 3, 0}).GetStatus(),
+              IsError(StatusCode::kUnauthenticated, "every daemon and client to 0.3.1"));
+}
+
 TEST_F(AuthenticationTest, RotationFailsNoCallAndDisconnectsTheOldToken) {
   const TemporaryFile old_file(kReadToken);
   UseTokenFile(old_file);

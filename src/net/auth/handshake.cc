@@ -97,6 +97,14 @@ Result<std::string> Handshake::HandleFrame(const Frame& frame, const Credentials
 Result<std::string> Handshake::HandleHello(std::string_view body, const Credentials& credentials) {
   ASSIGN_OR_RETURN(const HelloBody hello, ParseBody<HelloBody>(body));
   RETURN_IF_ERROR(ValidatePeer(hello.client, UINT16_MAX));
+  // A client need not name its release.
+  if (hello.release != Release() && hello.release < kMinRelease) {
+    // Older programs report this code at once, and retry after the others.
+    return Status(StatusCode::kUnauthenticated,
+                  MakeUpgradeRequiredError(
+                      fmt::format("the client has release {}", FormatRelease(hello.release)))
+                      .GetMessage());
+  }
   peer_release_ = hello.release;
   WelcomeBody welcome{{.nonce = GenerateNonce()}};
   if (credentials.IsAuthenticationRequired() || !hello.token_ids.empty()) {

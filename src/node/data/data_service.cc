@@ -85,7 +85,7 @@ void DataService::HandleRead(const ReadRequest& request, const Responder<ReadReq
   if (request.sender.level < FeatureLevel::kLevel2 && reply.record && IsCompressed(*reply.record)) {
     return responder.SendError(
         {StatusCode::kInvalidArgument,
-         "the value is compressed; upgrade this client to release 0.2.0 or later"});
+         "the value is compressed; upgrade this client to release 0.3.1 or later"});
   }
   Payload payload;
   if (reply.record && request.GetAccess() != ReadAccess::kNone) {
@@ -355,7 +355,7 @@ Result<ListReply> DataService::HandleList(const ListRequest& request) {
   if (request.invalidates_leases) {
     pending_commits = leases_.InvalidatePrefix(group, request.prefix);
   }
-  if (request.removes_losses.value_or(request.invalidates_leases)) {
+  if (request.removes_losses.value_or(false)) {
     // A merged marker, or one that is copied from a member that misses this request, outlives it.
     if (context_.store.GetLosses().GetMarkers().GetSizeBytes() > 0) {
       const Duration now = context_.environment.GetWallTime().time_since_epoch();

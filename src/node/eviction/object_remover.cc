@@ -119,23 +119,13 @@ void ObjectRemover::HandleAcknowledgement(BatchIterator batch, IncarnationId mem
   }
   confirmed_groups_.insert(batch->group);
   if (batch->tombstones.empty()) return EraseBatch(batch);
-  const MemberList holders = GetChunkHolders(batch->configuration);
-  const auto notify_holders = [&](const auto& notice) {
-    for (const Member& holder : holders) {
-      if (holder != self_) SendNotice(environment_, holder.address, notice);
-    }
-  };
   SavedBatchNotice saved{batch->group};
   for (auto& [key, tombstone] : batch->tombstones) {
     store_.FreeSupersededChunks(batch->group, key, tombstone.version);
     saved.records.push_back({std::move(key), tombstone.version});
   }
-  if (groups_.GetFeatureLevel() >= FeatureLevel::kLevel2) {
-    notify_holders(saved);
-  } else {
-    for (const auto& [key, version] : saved.records) {
-      notify_holders(SavedNotice{saved.group, key, version});
-    }
+  for (const Member& holder : GetChunkHolders(batch->configuration)) {
+    if (holder != self_) SendNotice(environment_, holder.address, saved);
   }
   EraseBatch(batch);
 }

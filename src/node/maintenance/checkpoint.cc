@@ -129,9 +129,7 @@ Checkpoint::Checkpoint(NodeContext& context, GroupIndex group, MemberList member
 }
 
 void Checkpoint::CollectPage(const std::string& start_after) {
-  // A member of level 1 would search only the start of a long page for unreferenced chunks.
-  const bool may_skip = context_.groups.GetFeatureLevel() >= FeatureLevel::kLevel2;
-  const PageScan scan = MakeScan(context_, group_, may_skip ? std::optional(base_) : std::nullopt);
+  const PageScan scan = MakeScan(context_, group_, base_);
   range_ = scan.VisitNextPage(start_after, [&](const EntryView& entry) {
     if (!IsCollected(entry, base_)) return;
     merged_.emplace_hint(merged_.end(), entry.key, MergedRecord{{entry.version}});
@@ -215,11 +213,7 @@ void Checkpoint::InstallPage() {
 }
 
 void Checkpoint::SendSavedNotices(std::vector<KeyVersion> records) {
-  const GroupTable& groups = context_.groups;
-  if (members_.size() < groups.GetConfiguration(group_)->current.quorum_size ||
-      groups.GetFeatureLevel() < FeatureLevel::kLevel2) {
-    return;
-  }
+  if (members_.size() < context_.groups.GetConfiguration(group_)->current.quorum_size) return;
   const SavedBatchNotice notice{group_, std::move(records)};
   for (const Member& member : members_) calls_.SendRoutedNotice(member.address, notice);
 }

@@ -74,7 +74,6 @@ TEST_F(CheckpointTest, DropsNothingUntilEveryMemberAnswers) {
 
 TEST_F(CheckpointTest, MergeFreesSupersededChunksOnlyWithAQuorum) {
   StartNodes();
-  for (const auto& node : nodes) node->GetContext().groups.SetFeatureLevel(FeatureLevel::kLevel2);
   const TestObject object = SaveObject("key", 1000, /*k=*/13);
   const size_t quorum_size = configuration.current.quorum_size;
   for (size_t node = quorum_size - 1; node < kMemberCount; ++node) processes[node]->Pause();

@@ -12,7 +12,6 @@ class IncrementalMaintenanceTest : public MaintenanceTest {
   void SetUp() override {
     options.maintenance.page_key_count = 300;
     StartNodes(kMemberCount);
-    for (const auto& node : nodes) node->GetContext().groups.SetFeatureLevel(FeatureLevel::kLevel2);
     objects = SaveObjects(1500);
     StoreRecord("deleted", {ReserveVersion(), RecordKind::kDeleted});  // Causes a checkpoint.
     network.RunFor(1min);

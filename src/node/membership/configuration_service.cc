@@ -344,10 +344,8 @@ bool ConfigurationService::IsExcludedBySeal(const GroupConfiguration& configurat
   if (configuration.epoch.term >= sealed_term_) return false;
   // The sealing term may have ended, and the group's members need a common epoch to serve. That
   // term cannot overlook the epoch, because the node reports it instead of accepting a reset.
-  // Below kLevel2, a reset needs no acceptance.
   const GroupIndex group = configuration.group;
-  return table_.GetFeatureLevel() < FeatureLevel::kLevel2 ||
-         durable_.FindAcceptedReset(group) != nullptr ||
+  return durable_.FindAcceptedReset(group) != nullptr ||
          configuration.generation != table_.CopyConfiguration(group).generation;
 }
 

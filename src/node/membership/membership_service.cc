@@ -12,8 +12,6 @@ namespace stripecache {
 namespace {
 
 constexpr Duration kWarningInterval = 60s;
-// A controller of release 0.3.0 or later ends the drain of a restarted node in fewer replies.
-constexpr int kMaxStaleDrainReplyCount = 3;
 
 }  // namespace
 
@@ -137,6 +135,7 @@ void MembershipService::HandleHeartbeatResponse(bool is_relayed, bool had_map,
 }
 
 Status MembershipService::ApplyHeartbeatReply(HeartbeatReply reply, TimePoint request_time) {
+  if (reply.map_update) RETURN_IF_ERROR(RequireMinFeatureLevel(reply.feature_level));
   if (reply.map_update && reply.feature_level < context_.groups.GetFeatureLevel()) {
     return {StatusCode::kRefused,
             "the controller's release lacks the cluster's feature level; upgrade it"};
@@ -154,25 +153,8 @@ Status MembershipService::ApplyHeartbeatReply(HeartbeatReply reply, TimePoint re
   // A controller without a map knows of no drain.
   if (reply.map_version.revision > 0) is_draining_ = reply.is_draining;
   if (reply.map_version.revision > 0) resumption_check_.HandleMap(reply, request_time);
-  EndStaleDrain();
   drain_.HandleHeartbeatReply(reply);
   return {};
-}
-
-// A controller of release 0.2 remembers a SIGTERM until the end of its term. Any node may promise a
-// higher term, after which the controller starts another.
-void MembershipService::EndStaleDrain() {
-  const GroupTable& table = context_.groups;
-  if (!stale_drain_reply_count_ || table.GetFeatureLevel() >= FeatureLevel::kLevel3) return;
-  const auto entry = std::ranges::find(table.GetNodes(), context_.self, &NodeInfo::member);
-  if (entry == table.GetNodes().end() || entry->state != NodeState::kDraining || is_draining_ ||
-      drain_.HasStarted()) {
-    stale_drain_reply_count_ = 0;
-  } else if (++*stale_drain_reply_count_ == kMaxStaleDrainReplyCount) {
-    stale_drain_reply_count_.reset();
-    spdlog::info("making the controller start a new term, which ends the drain of a SIGTERM");
-    configurations_.PromiseTerm(configurations_.GetPromisedTerm() + 1);
-  }
 }
 
 void MembershipService::FinishHeartbeat(const Status& status) {

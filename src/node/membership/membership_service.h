@@ -51,12 +51,10 @@ class MembershipService {
   void WriteSnapshot(ByteWriter& writer) const { writer.WriteFields(map_version_); }
   bool RestoreSnapshot(ByteReader& reader) {
     peers_.UpdatePeers();
-    stale_drain_reply_count_ = 0;
     return reader.ReadFields(map_version_);
   }
-  // These end the snapshot, because that of release 0.2.0 has no drain state.
   void WriteDrainState(ByteWriter& writer) const { writer.WriteFields(is_draining_); }
-  bool RestoreDrainState(ByteReader& reader) { return reader.ReadFields(kAppended, is_draining_); }
+  bool RestoreDrainState(ByteReader& reader) { return reader.ReadFields(is_draining_); }
 
  private:
   SelfReport BuildReport() const;
@@ -66,7 +64,6 @@ class MembershipService {
   void HandleHeartbeatResponse(bool is_relayed, bool had_map, TimePoint request_time,
                                Response<HeartbeatRequest> response);
   Status ApplyHeartbeatReply(HeartbeatReply reply, TimePoint request_time);
-  void EndStaleDrain();
   void FinishHeartbeat(const Status& status);
 
   NodeContext& context_;
@@ -82,9 +79,6 @@ class MembershipService {
   std::optional<Address> relay_;
   bool is_draining_ = false;  // See SelfReport.
   uint64_t crash_id_ = 0;     // See SelfReport.
-  // The consecutive heartbeat replies with a drain that this process has not asked for. Absent if
-  // the incarnation has had no earlier process, or once EndStaleDrain has acted.
-  std::optional<int> stale_drain_reply_count_;
   TimePoint next_warning_time_;
   ExitDrain drain_{context_, configurations_.GetInheritedGroups()};
   std::optional<Handle> direct_heartbeat_call_;

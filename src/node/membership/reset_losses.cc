@@ -65,8 +65,7 @@ void ResetLosses::SendPage(const Receiver& receiver, const LossCursor& cursor) {
   const GroupConfiguration* configuration = groups.GetConfiguration(group);
   const Slot* slot = groups.IsVoter(group) ? FindSlot(*configuration, incarnation) : nullptr;
   LossPage page = context_.store.GetLosses().ReadPage(group, cursor);
-  if (slot == nullptr || groups.GetFeatureLevel() < FeatureLevel::kLevel3 ||
-      (page.keys.empty() && page.markers.empty() && !page.next_cursor)) {
+  if (slot == nullptr || (page.keys.empty() && page.markers.empty() && !page.next_cursor)) {
     pending_pages_.erase(receiver);
     return;
   }

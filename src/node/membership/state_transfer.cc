@@ -104,13 +104,6 @@ void StateTransfer::HandlePage(Source& source, const Response<ReadStateRequest>&
     context_.environment.CountEvent("membership.transfer_outdated");
     return FinishTransfer();
   }
-  // Such a record can make intact datasets raise. Any S sources suffice, so this one counts as
-  // failed until all the others have been asked.
-  const auto is_unused = [](const Source& other) { return !other.request_time; };
-  if (std::ranges::any_of(page.records, IsIncompleteLossRecord) &&
-      std::ranges::any_of(sources_, is_unused)) {
-    return StartUnusedSource();
-  }
   if (!MergePage(page).IsOk()) return StartUnusedSource();
   RecordProgress(source);
   if (!page.last_key.empty()) {

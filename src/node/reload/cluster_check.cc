@@ -4,6 +4,7 @@
 
 #include "node/reload/keeper_protocol.h"
 #include "node/reload/startup_requests.h"
+#include "protocol/blocking_call.h"
 #include "protocol/control_messages.h"
 #include "protocol/data_messages.h"
 
@@ -44,6 +45,13 @@ Result<bool> DetectOtherCluster(const Credentials& credentials,
   }
   if (is_other_cluster) return *is_other_cluster;
   return Status(StatusCode::kUnavailable, "no controller has answered; the memory is intact");
+}
+
+Status ValidateRunningFeatureLevel(const Credentials& credentials, const Address& node_address) {
+  constexpr Duration kMapTimeout = 2s;
+  ASSIGN_OR_RETURN(const auto loop, EventLoop::Create({.credentials = credentials}));
+  const Result<ClusterMap> map = CallAndWait(*loop, node_address, GetMapRequest(), kMapTimeout);
+  return map.IsOk() ? RequireMinFeatureLevel(map->feature_level) : Status();
 }
 
 }  // namespace stripecache

@@ -1,6 +1,5 @@
 #include "node/reload/keeper_protocol.h"
 
-#include <absl/strings/numbers.h>
 #include <fcntl.h>
 #include <poll.h>
 #include <spdlog/spdlog.h>
@@ -8,7 +7,6 @@
 #include <sys/un.h>
 #include <unistd.h>
 
-#include <array>
 #include <csignal>
 #include <cstdlib>
 #include <thread>
@@ -31,7 +29,7 @@ bool AttachSocket(decltype(&connect) attach, int socket, std::string_view name) 
                 offsetof(sockaddr_un, sun_path) + 1 + size) == 0;
 }
 
-// The kernel chooses the name.
+// The kernel chooses the name. A keeper of release 0.3.1 takes an unnamed peer for release 0.3.0.
 bool BindToAnyName(int socket) {
   const sockaddr address{.sa_family = AF_UNIX};
   return bind(socket, &address, sizeof address.sa_family) == 0;
@@ -42,14 +40,6 @@ std::optional<ucred> GetPeerCredentials(int socket) {
   socklen_t size = sizeof peer;
   if (getsockopt(socket, SOL_SOCKET, SO_PEERCRED, &peer, &size) != 0) return std::nullopt;
   return peer;
-}
-
-// Whether /proc has the process ids of the caller's namespace.
-bool IsProcOfOwnNamespace() {
-  std::array<char, 16> text{};
-  pid_t pid = 0;
-  return readlink("/proc/self", text.data(), text.size() - 1) > 0 &&
-         absl::SimpleAtoi(text.data(), &pid) && pid == getpid();
 }
 
 }  // namespace
@@ -84,24 +74,6 @@ FileDescriptor CreateKeeperListener(std::string_view name) {
 bool IsPeerSameUser(int socket) {
   const std::optional<ucred> peer = GetPeerCredentials(socket);
   return peer && peer->uid == geteuid();
-}
-
-bool IsPeerUnnamed(int socket) {
-  sockaddr_un address{};
-  socklen_t size = sizeof address;
-  return getpeername(socket, reinterpret_cast<sockaddr*>(&address), &size) == 0 &&
-         size == sizeof address.sun_family;
-}
-
-bool MayPeerBeProxy(int socket) {
-  const std::optional<ucred> peer = GetPeerCredentials(socket);
-  if (!peer || !IsProcOfOwnNamespace()) return true;
-  std::array<char, 32> path{};
-  fmt::format_to_n(path.data(), path.size() - 1, "/proc/{}/comm", peer->pid);
-  const FileDescriptor file(open(path.data(), O_RDONLY));
-  std::array<char, 32> name{};
-  return read(file.Get(), name.data(), name.size() - 1) <= 0 ||
-         std::string_view(name.data()).starts_with(kKeeperProcessName);
 }
 
 bool SendBytes(int socket, ByteSpan bytes) {
@@ -163,14 +135,6 @@ bool ReceiveSection(int socket, std::string& section) {
     if (!ReceiveBytes(socket, std::as_writable_bytes(std::span(section)).last(size))) break;
   }
   return false;
-}
-
-void SendSection(int socket, std::string_view section) {
-  for (uint32_t size = 1; size > 0; section.remove_prefix(size)) {
-    size = std::min<size_t>(section.size(), UINT32_MAX);
-    SendBytes(socket, std::as_bytes(std::span(&size, 1)));
-    SendBytes(socket, AsBytes(section).first(size));
-  }
 }
 
 std::span<KeeperRequest> ReceiveRequests(int socket, std::span<KeeperRequest> buffer) {

@@ -4,13 +4,8 @@
 // consists of blocks with a 32-bit size, the last of which is empty. The successor then sends
 // KeeperRequests.
 //
-// The second section has a string, which is empty after a crash. From release 0.3.1 on, the
-// resumption deadline follows, and then any crash state: ReloadedOptions and Node::WriteCrashState.
-// Release 0.3.0 ignores those, so it gets the crash state converted to that string. Its socket has
-// no name, unlike those of later releases.
-//
-// The keepers of release 0.2 use the single-successor variant. Their socket has the base name,
-// they send only the inventory, and they exit when their first successor disconnects.
+// The second section has a string, which is empty after a crash, the resumption deadline, and any
+// crash state: ReloadedOptions and Node::WriteCrashState.
 #pragma once
 
 #include <sys/socket.h>
@@ -53,9 +48,6 @@ FileDescriptor CreateKeeperListener(std::string_view name);
 // timeout: a keeper that is only stopped still has the memory.
 Result<std::map<std::string, FileDescriptor>> ConnectToKeepers(std::vector<std::string> names);
 bool IsPeerSameUser(int socket);
-bool IsPeerUnnamed(int socket);
-// Returns false only if the peer is certain not to be a KeeperProxy. Does not allocate.
-bool MayPeerBeProxy(int socket);
 
 // Whether SIGINT or SIGTERM has arrived in a process that does not serve yet.
 bool IsTerminationPending();
@@ -63,7 +55,6 @@ bool IsTerminationPending();
 // Returns once a keeper has made `descriptor` readable. The event loop cannot handle a signal
 // meanwhile, so one ends the process as a crash does, which leaves the memory with the keepers.
 void WaitForKeeper(int descriptor);
-void SendSection(int socket, std::string_view section);
 bool ReceiveSection(int socket, std::string& section);
 
 // None of these allocates.

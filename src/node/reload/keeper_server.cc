@@ -4,7 +4,6 @@
 #include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/sendfile.h>
-#include <sys/wait.h>
 #include <unistd.h>
 
 #include <array>
@@ -78,40 +77,10 @@ void SendSection(int socket, const FileDescriptor& file) {
   send_size(0);
 }
 
-std::array<char, 16> FormatDescriptor(const FileDescriptor& descriptor) {
-  std::array<char, 16> text{};
-  fmt::format_to(text.data(), "{}", descriptor.Get());
-  return text;
-}
-
-// Work that allocates needs a new process. /proc has the crashed program even if its file has been
-// replaced. The result is negative after a failure.
-pid_t SpawnOwnProgram(const char* command, const char* first_argument,
-                      const char* second_argument) {
-  // fork would copy the page tables of all chunks, and posix_spawn may take a lock.
-  const pid_t pid = vfork();  // NOLINT(*vfork,*unsafe-functions)
-  if (pid == 0) {
-    execl("/proc/self/exe", kKeeperProcessName, command, first_argument, second_argument, nullptr);
-    _exit(1);
-  }
-  return pid;
-}
-
-// The result is invalid after a failure.
-FileDescriptor ConvertCrashSection(const FileDescriptor& section) {
-  FileDescriptor converted(memfd_create("keeper-section", 0));
-  const pid_t pid = SpawnOwnProgram(kConversionCommand, FormatDescriptor(section).data(),
-                                    FormatDescriptor(converted).data());
-  int wait_status = 0;
-  if (pid < 0 || TEMP_FAILURE_RETRY(waitpid(pid, &wait_status, 0)) != pid || wait_status != 0)
-    return {};
-  return converted;
-}
-
 class KeeperServer {
  public:
   // Stores the inventory at once, because it reads rows whose regions a successor may free.
-  explicit KeeperServer(const KeptState& state) : state_(state), pool_(*state.pool) {
+  explicit KeeperServer(const KeptState& state) : pool_(*state.pool) {
     const Node* node = state.node;
     if (node == nullptr) return;
     inventory_ = CreateSection([&](const auto& writer) { node->WriteInventory(writer); });
@@ -133,16 +102,12 @@ class KeeperServer {
           return false;
       }
     }
-    return !HasInventory();
+    return !inventory_.IsValid();
   }
 
-  bool HasInventory() const { return inventory_.IsValid(); }
-  void SendInventory(int socket) const { SendSection(socket, inventory_); }
-
   void SendAllSections(int socket) const {
-    SendInventory(socket);
-    const FileDescriptor converted = IsPeerUnnamed(socket) ? ConvertCrashState() : FileDescriptor();
-    SendSection(socket, converted.IsValid() ? converted : snapshot_);
+    SendSection(socket, inventory_);
+    SendSection(socket, snapshot_);
     SendSection(socket, CreateSection([&](const auto& writer) { writer.WriteRegions(pool_); }));
   }
 
@@ -167,27 +132,12 @@ class KeeperServer {
   }
 
  private:
-  // Release 0.3.0 votes at once with any snapshot, so this makes the checks of a later successor.
-  // The result is invalid if one fails, as it does once a successor has freed a region with rows.
-  FileDescriptor ConvertCrashState() const {
-    const Node* node = state_.node;
-    if (!snapshot_.IsValid() || state_.snapshot != nullptr || !node->HasCrashState() ||
-        !node->HasIntactRecords()) {
-      return {};
-    }
-    FileDescriptor converted = ConvertCrashSection(snapshot_);
-    if (std::chrono::steady_clock::now() > state_.resumption_deadline.load()) return {};
-    return converted;
-  }
-
-  const KeptState& state_;
   MemoryPool& pool_;
   FileDescriptor inventory_;
   FileDescriptor snapshot_;
 };
 
-}  // namespace
-
+// Prevents a core dump, ignores SIGTERM, and lets SIGALRM end the process.
 void ConfigureKeeperProcess() {
   // The inventory of a crashed node can fault, and the node's signal handlers are blocked here.
   prctl(PR_SET_DUMPABLE, 0);
@@ -200,7 +150,11 @@ void ConfigureKeeperProcess() {
   pthread_sigmask(SIG_UNBLOCK, &signals, nullptr);
 }
 
-FileDescriptor AcceptSuccessor(const KeeperServerOptions& options, FileDescriptor base_listener) {
+// Returns a connection from a process of the same user. The socket is invalid if the node has not
+// run for options.retention. SIGTERM ends the keeper only during this call, once the node has
+// exited, because a supervisor may send it to the whole process group of a node that needs the
+// memory.
+FileDescriptor AcceptSuccessor(const KeeperServerOptions& options) {
   const TimePoint start_time = std::chrono::steady_clock::now();
   for (TimePoint exit_time = start_time;;) {
     const TimePoint now = std::chrono::steady_clock::now();
@@ -209,46 +163,28 @@ FileDescriptor AcceptSuccessor(const KeeperServerOptions& options, FileDescripto
     if (!is_node_running) std::signal(SIGTERM, SIG_DFL);
     // A successor may have been waiting while the keeper was stopped.
     const bool has_expired = now - exit_time > options.retention;
-    std::array events = {pollfd{.fd = options.listener, .events = POLLIN},
-                         pollfd{.fd = base_listener.Get(), .events = POLLIN}};
-    if (poll(events.data(), events.size(), has_expired ? 0 : kPollIntervalMs) <= 0) {
+    pollfd event{.fd = options.listener, .events = POLLIN};
+    if (poll(&event, 1, has_expired ? 0 : kPollIntervalMs) <= 0) {
       if (has_expired) return {};
       continue;
     }
-    const bool is_base = events[0].revents == 0;
-    FileDescriptor socket(accept(events[is_base ? 1 : 0].fd, nullptr, nullptr));
-    // A later release tries the base name through a proxy, and then the name that has the records.
-    if (!IsPeerSameUser(socket.Get()) || (is_base && MayPeerBeProxy(socket.Get()))) continue;
+    FileDescriptor socket(accept(options.listener, nullptr, nullptr));
+    if (!IsPeerSameUser(socket.Get())) continue;
     std::signal(SIGTERM, SIG_IGN);
-    if (!is_base) return socket;
-    base_listener = {};  // The successor's own keeper needs the base name.
-    SpawnOwnProgram(kMultiplexerCommand, FormatDescriptor(socket).data(), options.base_name);
-    exit_time = std::chrono::steady_clock::now();
+    return socket;
   }
 }
+
+}  // namespace
 
 [[gnu::noinline]] void ServeSuccessors(const KeptState& state, const KeeperServerOptions& options) {
   if (state.pool == nullptr) return;
   ConfigureKeeperProcess();
-  const bool is_single = options.has_single_successor;
-  const auto create_base_listener = [&](bool has_inventory) {
-    return has_inventory && !is_single && state.has_level_of_release_0_2
-               ? CreateKeeperListener(options.base_name)
-               : FileDescriptor();
-  };
-  // Release 0.2 connects only once, so this must not wait for the inventory.
-  FileDescriptor base_listener = create_base_listener(state.node != nullptr);
   for (KeeperServer server(state); !server.IsEmpty();) {
-    const FileDescriptor socket = AcceptSuccessor(options, std::move(base_listener));
+    const FileDescriptor socket = AcceptSuccessor(options);
     if (!socket.IsValid()) return;
-    if (is_single) {
-      close(options.listener);  // The successor's own keeper needs the base name.
-      server.SendInventory(socket.Get());
-    } else {
-      server.SendAllSections(socket.Get());
-    }
-    if (!server.HandleRequests(socket.Get()) || is_single) return;
-    base_listener = create_base_listener(server.HasInventory());
+    server.SendAllSections(socket.Get());
+    if (!server.HandleRequests(socket.Get())) return;
   }
 }
 

@@ -5,9 +5,7 @@
 
 #include <atomic>
 #include <string>
-#include <string_view>
 
-#include "common/file_descriptor.h"
 #include "common/time.h"
 
 namespace stripecache {
@@ -24,8 +22,6 @@ struct KeptState {
   std::atomic<const std::string*> snapshot = nullptr;
   // Renewed by the node every second, because a stopped keeper learns of the exit late.
   std::atomic<TimePoint> resumption_deadline = TimePoint::min();
-  // Also renewed. That release implements only feature level 2.
-  std::atomic<bool> has_level_of_release_0_2 = false;
   // Both are complete before `node` is set. The first starts the crash state, and the second is for
   // a CrashStateWriter.
   std::string encoded_options;
@@ -35,28 +31,11 @@ struct KeptState {
 // How long the program that the node has executed may take to connect.
 inline constexpr Duration kSuccessorStartupTimeout = 5min;
 
-// The first argument with which a keeper runs its node's program, for RunCrashStateConversion.
-inline constexpr const char* kConversionCommand = "internal-convert-crash-state";
-// The same for RunKeeperMultiplexer.
-inline constexpr const char* kMultiplexerCommand = "internal-multiplex-keepers";
-
 struct KeeperServerOptions {
   pid_t node_pid = -1;  // Set if the node is the keeper's parent.
   Duration retention{0};
   int listener = -1;
-  bool has_single_successor = false;
-  // A restarted process of release 0.2 connects to this name.
-  const char* base_name = "";
 };
-
-// Prevents a core dump, ignores SIGTERM, and lets SIGALRM end the process.
-void ConfigureKeeperProcess();
-
-// Returns a connection from a process of the same user. The socket is invalid if the node has not
-// run for options.retention. SIGTERM ends the keeper only during this call, once the node has
-// exited, because a supervisor may send it to the whole process group of a node that needs the
-// memory. For a connection to `base_listener`, starts a multiplexer, which is then the successor.
-FileDescriptor AcceptSuccessor(const KeeperServerOptions& options, FileDescriptor base_listener);
 
 // Serves `state` to one process of the same user after another. Returns when nothing is left, when
 // a successor asks for that, or when neither the node nor a successor has run for

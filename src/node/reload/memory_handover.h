@@ -21,9 +21,9 @@ class MemoryHandover {
 
   struct SnapshotParts {
     std::string_view fields;
-    std::string_view record_checksums;  // Empty after a crash, and from releases up to 0.3.0.
+    std::string_view record_checksums;  // Empty after a crash.
   };
-  // Ends a snapshot with the checksums of `store`, which releases up to 0.3.0 ignore.
+  // Ends a snapshot with the checksums of `store`.
   static void WriteChecksumTrailer(ByteWriter& writer, const ObjectStore& store);
   static SnapshotParts SplitSnapshot(std::string_view snapshot);
 

@@ -28,8 +28,7 @@ MemoryKeeper::MemoryKeeper(const Address& listen_address, Duration retention,
                            const KeptState& state)
     : base_name_(GetKeeperBaseName(listen_address)),
       state_(state),
-      server_options_{
-          .node_pid = getpid(), .retention = retention, .base_name = base_name_.c_str()},
+      server_options_{.node_pid = getpid(), .retention = retention},
       stack_(new std::byte[kStackBytes]),
       thread_stack_(stack_.get() + kStackBytes / 2) {}
 
@@ -52,12 +51,9 @@ void MemoryKeeper::StopProcess() {
   pid_ = 0;
 }
 
-Status MemoryKeeper::StartProcess(KeeperProtocol protocol) {
+Status MemoryKeeper::StartProcess() {
   StopProcess();
-  server_options_.has_single_successor = protocol == KeeperProtocol::kSingleSuccessor;
-  const std::string name =
-      server_options_.has_single_successor ? base_name_ : GenerateKeeperName(base_name_);
-  const FileDescriptor listener = CreateKeeperListener(name);
+  const FileDescriptor listener = CreateKeeperListener(GenerateKeeperName(base_name_));
   std::array<int, 2> pipe_ends{};
   if (!listener.IsValid() || pipe2(pipe_ends.data(), O_CLOEXEC) != 0) {
     return MakeSystemError("cannot create the socket of the memory keeper");

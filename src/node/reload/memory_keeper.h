@@ -12,9 +12,6 @@
 
 namespace stripecache {
 
-// See keeper_protocol.h.
-enum class KeeperProtocol : uint8_t { kManySuccessors, kSingleSuccessor };
-
 // The keeper is a child process that shares the node's address space (CLONE_VM), so it uses no
 // memory of its own. It sleeps until the node is gone, and then runs ServeSuccessors.
 // journal/reload.md compares the alternatives.
@@ -28,7 +25,7 @@ class MemoryKeeper {
   ~MemoryKeeper() { StopProcess(); }
 
   // Replaces the keeper if one is running. Call it on the main thread.
-  Status StartProcess(KeeperProtocol protocol = KeeperProtocol::kManySuccessors);
+  Status StartProcess();
   // Reaps the keeper if it has exited, or continues it if it was stopped, because the next process
   // would wait for it. Returns whether it is still running.
   bool PollProcess();

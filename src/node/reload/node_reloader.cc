@@ -153,7 +153,12 @@ Result<std::string> NodeReloader::ReadTrialResult(int wait_status) const {
   if (wait_status == 0 && output.ends_with(kTrialConfirmation)) {
     ASSIGN_OR_RETURN(std::string result, ReadDescriptor(trial_result_.Get()));
     const FeatureLevel cluster_level = node_.GetNode().GetContext().groups.GetFeatureLevel();
-    const FeatureLevel program_level = ParseTrialFeatureLevel(output, result);
+    const FeatureLevel program_level = ParseTrialFeatureLevel(output);
+    if (program_level < kMinFeatureLevel) {
+      return MakeError(StatusCode::kRefused,
+                       "the installed program is older than release {}; return to that one first",
+                       FormatRelease(kMinRelease));
+    }
     if (program_level >= cluster_level) return result;
     return MakeError(StatusCode::kRefused,
                      "the cluster has feature level {}, but the installed program implements only "
@@ -177,19 +182,8 @@ Status NodeReloader::ExecuteProgram(const std::string& trial_result) {
                         .listener_descriptor = loop_.GetListenerDescriptor(),
                         .pause_start_time = loop_.GetTime().time_since_epoch(),
                         .trial_result = trial_result};
-  // Only the trial of release 0.2 has no result.
-  const bool has_single_successor = trial_result.empty();
-  const absl::Cleanup undo = [&] {
-    has_single_successor ? node_.GetKeeper().StopProcess() : node_.WithdrawSnapshot();
-    node.GetContext().store.DropLossArchive();
-  };
-  if (has_single_successor) {
-    RETURN_IF_ERROR(node.GetContext().store.ArchiveLosses());
-    RETURN_IF_ERROR(node_.GetKeeper().StartProcess(KeeperProtocol::kSingleSuccessor));
-    request.snapshot = node.EncodeSnapshot();
-  } else {
-    RETURN_IF_ERROR(node_.PublishSnapshot(SnapshotCause::kReload));
-  }
+  const absl::Cleanup undo = [&] { node_.WithdrawSnapshot(); };
+  RETURN_IF_ERROR(node_.PublishSnapshot(SnapshotCause::kReload));
   request.keeper_pid = node_.GetKeeper().GetPid();
   ASSIGN_OR_RETURN(ReloadInvocation invocation, ReloadInvocation::Create(request));
   if (std::exchange(is_requested_, false)) raise(SIGHUP);

@@ -31,9 +31,9 @@ struct Predecessor {
   std::string snapshot;
   // Not empty if `snapshot` is from DecodeCrashState, and so valid only if the records match these.
   std::string record_checksums;
-  // From its Node::GetResumptionDeadline. Releases up to 0.3.0 have none.
+  // From its Node::GetResumptionDeadline.
   TimePoint resumption_deadline = TimePoint::max();
-  // That of the last process, if a snapshot has named it. The inventory of release 0.3.0 does not.
+  // That of the last process, if a snapshot has named it.
   std::optional<IncarnationId> incarnation;
   // If set, receives the new node's pool before any region moves into it.
   std::function<void(std::shared_ptr<MemoryPool>)> on_pool_created;

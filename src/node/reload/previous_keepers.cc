@@ -8,41 +8,36 @@
 
 #include "common/file.h"
 #include "common/file_descriptor.h"
+#include "common/release.h"
 #include "node/reload/keeper_protocol.h"
-#include "node/reload/keeper_proxy.h"
 
 namespace stripecache {
 namespace {
 
-// Returns the socket names of the keepers of both variants.
 Result<std::set<std::string>> ListKeeperNames(const std::string& base_name) {
   std::set<std::string> names;
   // The kernel can skip a socket if another one closes between two reads of the file.
   for (int pass = 0; pass < 2; ++pass) {
     ASSIGN_OR_RETURN(const std::string table, ReadFile("/proc/self/net/unix"));
     for (const absl::string_view line : absl::StrSplit(table, '\n')) {
-      const size_t position = line.find(" @" + base_name);
+      const size_t position = line.find(" @" + base_name + "-");
       if (position != absl::string_view::npos) names.emplace(line.substr(position + 2));
     }
   }
-  // The port of another node may start with the same digits.
-  std::erase_if(names, [&](const std::string& name) {
-    return name != base_name && !name.starts_with(base_name + "-");
-  });
   return names;
 }
 
 struct KeeperSections {
   std::string inventory;
   std::string snapshot;
-  TimePoint resumption_deadline;
+  TimePoint resumption_deadline = TimePoint::min();
+  bool lacks_deadline = false;  // Whether the keeper's release is below kMinRelease.
   std::string crash_state;
   PoolRegions regions;
 };
 
-std::optional<KeeperSections> ReceiveSections(int socket, bool is_reload) {
-  // The keepers of releases before 0.3.1 do not say how long the node has been down.
-  KeeperSections sections{.resumption_deadline = is_reload ? TimePoint::max() : TimePoint::min()};
+std::optional<KeeperSections> ReceiveSections(int socket) {
+  KeeperSections sections;
   std::string snapshot;
   std::string regions;
   WaitForKeeper(socket);
@@ -51,9 +46,9 @@ std::optional<KeeperSections> ReceiveSections(int socket, bool is_reload) {
     return {};
   }
   ByteReader reader(snapshot);
-  if (!reader.ReadFields(kAppended, sections.snapshot, kAppended, sections.resumption_deadline)) {
-    return {};
-  }
+  if (!reader.ReadFields(kAppended, sections.snapshot)) return {};
+  sections.lacks_deadline = !snapshot.empty() && reader.GetRemainingSize() == 0;
+  if (!reader.ReadFields(kAppended, sections.resumption_deadline)) return {};
   sections.crash_state = snapshot.substr(snapshot.size() - reader.GetRemainingSize());
   return sections;
 }
@@ -100,28 +95,22 @@ class PreviousKeepers::KeeperConnection final : public PreviousMemory {
   bool has_failed_ = false;
 };
 
-Result<Predecessor> PreviousKeepers::FetchPredecessor(const Address& listen_address,
-                                                      Duration retention, bool is_reload) {
-  const std::string base_name = GetKeeperBaseName(listen_address);
-  ASSIGN_OR_RETURN(const std::set<std::string> names, ListKeeperNames(base_name));
-  if (names.contains(base_name))
-    RETURN_IF_ERROR(StartKeeperProxy(listen_address, /*snapshot=*/"", retention));
-  return FetchSections(base_name, is_reload);
-}
-
-Result<Predecessor> PreviousKeepers::FetchSections(const std::string& base_name, bool is_reload) {
-  ASSIGN_OR_RETURN(std::set<std::string> names, ListKeeperNames(base_name));
-  names.erase(base_name);
+Result<Predecessor> PreviousKeepers::FetchPredecessor(const Address& listen_address) {
+  ASSIGN_OR_RETURN(const std::set<std::string> names,
+                   ListKeeperNames(GetKeeperBaseName(listen_address)));
   ASSIGN_OR_RETURN(auto sockets, ConnectToKeepers({names.begin(), names.end()}));
   Predecessor predecessor;
   while (!sockets.empty()) {  // The newest is first.
     FileDescriptor socket = std::move(sockets.extract(std::prev(sockets.end())).mapped());
-    std::optional<KeeperSections> sections = ReceiveSections(socket.Get(), is_reload);
+    std::optional<KeeperSections> sections = ReceiveSections(socket.Get());
     // A keeper whose sections are invalid must also discard its snapshot.
     connections_.push_back(std::make_shared<KeeperConnection>(std::move(socket)));
     if (!sections) continue;
     predecessor.sources.push_back({connections_.back(), std::move(sections->regions)});
     if (predecessor.inventory.empty()) {
+      if (sections->lacks_deadline)
+        return MakeUpgradeRequiredError(
+            "the memory at this address is intact, but its release is too old");
       predecessor.inventory = std::move(sections->inventory);
       predecessor.snapshot = std::move(sections->snapshot);
       predecessor.resumption_deadline = sections->resumption_deadline;

@@ -7,7 +7,6 @@
 #include <vector>
 
 #include "common/status.h"
-#include "common/time.h"
 #include "net/address.h"
 #include "node/reload/predecessor.h"
 
@@ -18,12 +17,9 @@ namespace stripecache {
 class PreviousKeepers {
  public:
   // Connects to this user's keepers for `listen_address`, on which the process must be listening.
-  // Call it once, before the process starts a keeper of its own. `retention` is for
-  // StartKeeperProxy. `is_reload` says that the previous program has executed this one.
-  Result<Predecessor> FetchPredecessor(const Address& listen_address, Duration retention,
-                                       bool is_reload);
-  // The same, but ignores a keeper that listens only on `base_name`.
-  Result<Predecessor> FetchSections(const std::string& base_name, bool is_reload);
+  // Call it once, before the process starts a keeper of its own. Fails, and leaves the memory
+  // with the keepers, if their release is below kMinRelease.
+  Result<Predecessor> FetchPredecessor(const Address& listen_address);
   // Returns the crash state that belongs to the inventory of that predecessor, or an empty string.
   std::string TakeCrashState() { return std::exchange(crash_state_, {}); }
   // Makes the keepers discard their inventories and snapshots, and drops the references to them.

@@ -108,10 +108,14 @@ Result<std::optional<ReloadRequest>> ReceiveReloadRequest() {
                      kDescriptorVariable, QuoteText(variable));
   }
   ASSIGN_OR_RETURN(const std::string contents, ReadDescriptor(descriptor));
-  ASSIGN_OR_RETURN(ReloadRequest request, kEnvelope.DecodeState<ReloadRequest>(contents));
+  Result<ReloadRequest> request = kEnvelope.DecodeState<ReloadRequest>(contents);
+  // The request of an earlier release lacks the last fields.
+  if (!request.IsOk() && kEnvelope.DecodeState<bool>(contents).IsOk())
+    return MakeUpgradeRequiredError("the running node's release is too old for this reload");
+  RETURN_IF_ERROR(request.GetStatus());
   close(descriptor);
   unsetenv(kDescriptorVariable);  // NOLINT(concurrency-mt-unsafe)
-  return std::optional(std::move(request));
+  return std::optional(*std::move(request));
 }
 
 Status ValidateReloadedOptions(const ReloadedOptions& previous, const ReloadedOptions& current) {
@@ -127,21 +131,16 @@ Status ValidateReloadedOptions(const ReloadedOptions& previous, const ReloadedOp
 }
 
 Status ConfirmReloadTrial(const ReloadRequest& request, std::string_view result) {
-  if (request.trial_result_descriptor >= 0) {
-    RETURN_IF_ERROR(WriteAllBytes(request.trial_result_descriptor, result, "the trial's result"));
-  }
+  RETURN_IF_ERROR(WriteAllBytes(request.trial_result_descriptor, result, "the trial's result"));
   return WriteAllBytes(STDOUT_FILENO,
                        fmt::format("{}{}\n{}", kFeatureLevelPrefix,
                                    static_cast<int>(kMaxFeatureLevel), kTrialConfirmation),
                        "standard output");
 }
 
-FeatureLevel ParseTrialFeatureLevel(std::string_view output, std::string_view result) {
+FeatureLevel ParseTrialFeatureLevel(std::string_view output) {
   const size_t position = output.rfind(kFeatureLevelPrefix);
-  // Release 0.3.0 names no level, and release 0.2 has no result either.
-  if (position == std::string_view::npos) {
-    return result.empty() ? FeatureLevel::kLevel2 : FeatureLevel::kLevel3;
-  }
+  if (position == std::string_view::npos) return FeatureLevel::kLevel1;
   uint16_t level = 0;
   std::from_chars(output.data() + position + kFeatureLevelPrefix.size(),
                   output.data() + output.size(), level);

@@ -33,8 +33,7 @@ struct ReloadRequest {
   int listener_descriptor = -1;
   pid_t keeper_pid = 0;
   Duration pause_start_time{0};  // Since the epoch of TimePoint.
-  // Only with KeeperProtocol::kSingleSuccessor. Otherwise the keeper has the snapshot.
-  std::string snapshot;
+  std::string reserved;          // Empty.
   // The file for the trial's result, and that result, which only the next program interprets.
   int trial_result_descriptor = -1;
   std::string trial_result;
@@ -44,15 +43,16 @@ struct ReloadRequest {
   std::vector<std::string> required_token_options;
 
   STRIPECACHE_FIELDS(is_trial, options, advertised_port, listener_descriptor, keeper_pid,
-                     pause_start_time, snapshot, kAppended, trial_result_descriptor, trial_result,
-                     kAppended, min_memory_bytes, kAppended, required_token_options)
+                     pause_start_time, reserved, trial_result_descriptor, trial_result,
+                     min_memory_bytes, required_token_options)
 };
 
 // The end of the output of a successful trial.
 inline constexpr std::string_view kTrialConfirmation = "the reload can proceed\n";
 
-// Returns the highest level that the program of a successful trial implements.
-FeatureLevel ParseTrialFeatureLevel(std::string_view output, std::string_view result);
+// Returns the highest level that the program of a successful trial implements, or kLevel1 if it
+// names none.
+FeatureLevel ParseTrialFeatureLevel(std::string_view output);
 
 // This process's program, command line and environment, with a request.
 class ReloadInvocation {

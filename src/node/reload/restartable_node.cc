@@ -1,19 +1,15 @@
 #include "node/reload/restartable_node.h"
 
-#include <absl/strings/numbers.h>
 #include <spdlog/spdlog.h>
-#include <unistd.h>
 
 #include <filesystem>
 
 #include "common/file.h"
 #include "common/text.h"
-#include "net/connection/socket.h"
 #include "node/membership/membership_service.h"
 #include "node/reload/cluster_check.h"
 #include "node/reload/crash_state.h"
 #include "node/reload/crash_state_writer.h"
-#include "node/reload/keeper_proxy.h"
 #include "node/reload/quorum_check.h"
 #include "protocol/state_envelope.h"
 
@@ -22,8 +18,6 @@ namespace {
 
 constexpr StateEnvelope kEnvelope{"stripecache snapshot\n", kHandoverFormat, "node snapshot"};
 constexpr Duration kMonitorInterval = 1s;
-// Release 0.3.0 discards the memory of a keeper that is silent for 30 s.
-constexpr unsigned kConversionTimeoutSeconds = 15;
 
 struct KeptSnapshot {
   SnapshotCause cause = SnapshotCause::kStop;
@@ -112,56 +106,15 @@ Result<KeptSnapshot> DecodeKeptCrashState(std::string_view crash_state,
 
 }  // namespace
 
-Status RunCrashStateConversion(const char* input_text, const char* output_text) {
-  alarm(kConversionTimeoutSeconds);
-  int input_descriptor = -1;
-  int output_descriptor = -1;
-  if (!absl::SimpleAtoi(input_text, &input_descriptor) ||
-      !absl::SimpleAtoi(output_text, &output_descriptor)) {
-    return {StatusCode::kInvalidArgument, "input_text and output_text must be file descriptors"};
-  }
-  ASSIGN_OR_RETURN(const std::string section, ReadDescriptor(input_descriptor));
-  ByteReader reader(section);
-  std::string empty_snapshot;
-  TimePoint resumption_deadline;
-  if (!reader.ReadFields(empty_snapshot, resumption_deadline)) {
-    return {StatusCode::kCorrupt, "the keeper's section is truncated"};
-  }
-  std::string record_checksums;
-  ASSIGN_OR_RETURN(KeptSnapshot snapshot,
-                   DecodeKeptCrashState(section.substr(section.size() - reader.GetRemainingSize()),
-                                        record_checksums));
-  snapshot.cause = SnapshotCause::kStop;  // Release 0.3.0 has no kCrash.
-  ByteWriter writer;
-  writer.WriteFields(kEnvelope.EncodeState(snapshot), resumption_deadline);
-  return WriteAllBytes(output_descriptor, writer.TakeBytes(), "the snapshot");
-}
-
-Status MoveSnapshotToKeeper(ReloadRequest& reload, Duration retention) {
-  if (reload.snapshot.empty()) return {};
-  ASSIGN_OR_RETURN(const IncarnationId incarnation, Deserialize<IncarnationId>(reload.snapshot));
-  const KeptSnapshot snapshot{
-      SnapshotCause::kReload,
-      MakePathsAbsolute(reload.options),
-      {incarnation, ReadLastIncarnation(reload.options.state_file).value_or(incarnation)},
-      std::exchange(reload.snapshot, {})};
-  ASSIGN_OR_RETURN(const Listener listener,
-                   AdoptListener(FileDescriptor(dup(reload.listener_descriptor))));
-  return StartKeeperProxy(listener.address, kEnvelope.EncodeState(snapshot), retention);
-}
-
 RestartableNode::RestartableNode(Environment& environment, const Address& listen_address,
                                  ReloadedOptions options, Duration retention)
     : environment_(environment),
       listen_address_(listen_address),
       options_(std::move(options)),
-      retention_(retention),
       keeper_(listen_address, retention, kept_state_) {}
 
-Status RestartableNode::CreateNode(NodeOptions options, const Credentials& credentials,
-                                   bool is_reload) {
-  ASSIGN_OR_RETURN(Predecessor predecessor,
-                   previous_keepers_.FetchPredecessor(listen_address_, retention_, is_reload));
+Status RestartableNode::CreateNode(NodeOptions options, const Credentials& credentials) {
+  ASSIGN_OR_RETURN(Predecessor predecessor, previous_keepers_.FetchPredecessor(listen_address_));
   RETURN_IF_ERROR(PrepareSnapshot(predecessor, credentials, options.controllers));
   predecessor.on_pool_created = [this](std::shared_ptr<MemoryPool> pool) {
     pool_ = std::move(pool);
@@ -187,15 +140,16 @@ Status RestartableNode::PrepareSnapshot(Predecessor& predecessor, const Credenti
   };
   if (!snapshot.IsOk()) return discard_snapshot(snapshot.GetStatus().GetMessage());
   // A later incarnation has proved to the cluster that this one is dead. It has also discarded the
-  // snapshot, unless it could not find the keeper, as a process of release 0.2 cannot.
+  // snapshot, unless it could not find the keeper.
   if (NamesOtherIncarnation(snapshot->options.state_file, *snapshot))
     return discard_snapshot("another incarnation has run since the snapshot");
+  const std::optional<ClusterMap> map = ReadMap(*snapshot);
+  if (map) RETURN_IF_ERROR(RequireMinFeatureLevel(map->feature_level));
   if (const auto incarnation = Deserialize<IncarnationId>(snapshot->node_snapshot);
       incarnation.IsOk())
     predecessor.incarnation = *incarnation;
   const ReloadedOptions options = MakePathsAbsolute(options_);
   if (const Status change = ValidateChangedOptions(*snapshot, options); !change.IsOk()) {
-    const std::optional<ClusterMap> map = ReadMap(*snapshot);
     const Status status =
         map && std::ranges::any_of(predecessor.sources, HasRegions)
             ? WaitForQuorumsOfPeers(credentials, controllers, *map, *predecessor.incarnation)
@@ -211,7 +165,7 @@ Status RestartableNode::PrepareSnapshot(Predecessor& predecessor, const Credenti
   const bool is_file_new =
       options.state_file != previous_path && !ReadLastIncarnation(options.state_file);
   // A new deployment may have the address of one that has just stopped.
-  if (const auto map = is_file_new ? ReadMap(*snapshot) : std::nullopt) {
+  if (map && is_file_new) {
     ASSIGN_OR_RETURN(const bool is_other_cluster,
                      DetectOtherCluster(credentials, controllers, map->parameters.cluster_id));
     if (is_other_cluster)
@@ -235,12 +189,6 @@ Status RestartableNode::StartServing() {
 
 void RestartableNode::RenewKeptState() {
   kept_state_.resumption_deadline = node_->GetResumptionDeadline();
-  const GroupTable& groups = node_->GetContext().groups;
-  // A process that has inherited only chunks has no map until it has registered.
-  const DurableState& state = node_->GetMembership().GetConfigurations().GetDurableState();
-  const bool has_chunks = node_->GetContext().store.GetTotals().chunk_bytes > 0;
-  kept_state_.has_level_of_release_0_2 =
-      (groups.HasMap() || has_chunks) && state.GetFeatureLevel() < FeatureLevel::kLevel3;
 }
 
 Status RestartableNode::RestoreKeeper() {

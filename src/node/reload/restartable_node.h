@@ -16,14 +16,6 @@ namespace stripecache {
 
 enum class SnapshotCause : uint8_t { kStop, kReload, kCrash };
 
-// A node of release 0.2 passes its snapshot in `reload`, so it would end with this process. Call
-// this before anything else that can fail.
-Status MoveSnapshotToKeeper(ReloadRequest& reload, Duration retention);
-
-// Reads a keeper's second section, which has a crash state, and writes one that has a snapshot
-// instead. The arguments are the numbers of file descriptors.
-Status RunCrashStateConversion(const char* input_text, const char* output_text);
-
 // The memory outlives the process at whichever instruction that ends. Only the destruction of this
 // object frees it. Use it on the main thread.
 class RestartableNode {
@@ -32,8 +24,9 @@ class RestartableNode {
                   Duration retention);
 
   // Builds the node from the memory of the previous processes. Call once. Fails, and leaves that
-  // memory intact, if changed options would discard records that the cluster needs.
-  Status CreateNode(NodeOptions options, const Credentials& credentials, bool is_reload);
+  // memory intact, if changed options would discard records that the cluster needs, or if the
+  // cluster is below kMinFeatureLevel.
+  Status CreateNode(NodeOptions options, const Credentials& credentials);
   // Call immediately before the node's first callback, which must not run after a failure. If the
   // process ends before this call, the next one starts from the same snapshot, and never after it.
   Status StartServing();
@@ -63,7 +56,6 @@ class RestartableNode {
   Environment& environment_;
   const Address listen_address_;
   const ReloadedOptions options_;
-  const Duration retention_;
   PreviousKeepers previous_keepers_;
   std::optional<SnapshotCause> snapshot_cause_;
   std::shared_ptr<MemoryPool> pool_;

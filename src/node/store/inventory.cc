@@ -173,10 +173,8 @@ bool ObjectStore::AdoptInventory(ByteReader& reader, std::span<const RegionSourc
     if (invalid_count > previous_invalid_count) RecordChunkLoss(*group);
     compactor_.ScheduleRecordRemoval(*group);
   }
-  // The inventory of release 0.2.0 ends here.
-  if (is_valid && reader.GetRemainingSize() > 0) is_valid = losses_.AdoptInventory(reader);
+  is_valid = is_valid && losses_.AdoptInventory(reader);
   pool_->FinishAdoption();
-  RestoreArchivedLosses();
   return is_valid && invalid_count == 0 && !pool_->DetectLostRegions();
 }
 

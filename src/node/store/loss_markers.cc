@@ -197,15 +197,6 @@ void LossMarkers::MergeOldMarkers() {
   }
 }
 
-void LossMarkers::AddSummary(const LossMarkers& source, size_t max_count) {
-  std::vector<PrefixedMarker> markers;
-  markers.reserve(source.markers_.size());
-  for (const auto& entry : source.markers_) markers.emplace_back(entry);
-  std::map<std::string_view, Marker> merged;
-  MergeMarkers(markers, max_count, merged);
-  for (const auto& [prefix, marker] : merged) InsertMarker(prefix, marker);
-}
-
 Duration LossMarkers::FindKeyLossTime(GroupIndex group, std::string_view key) const {
   return FindEnclosingTimes(group, EncodeDirectory(key)).direct_time;
 }
@@ -291,7 +282,7 @@ void LossMarkers::WriteInventory(const InventoryWriter& writer) const {
     writer.WriteValues(marker.directory_time, marker.subtree_time, marker.group_mask,
                        marker.lost_digest, marker.rewritten_digest);
   };
-  // A delete is a marker of no group, which release 0.3.0 therefore never reports.
+  // A delete is encoded as a marker of no group.
   delete_times_.VisitEntries([&](const std::string& prefix, Duration time) {
     write_marker(prefix, {.directory_time = time});
   });

@@ -42,8 +42,6 @@ class LossMarkers {
   bool IsDirectoryMarked(std::string_view key) const;
   // Removes about a quarter of the next 1,024 markers, by merging the older ones.
   void MergeOldMarkers();
-  // Adds at most `max_count` markers that cover those of `source`.
-  void AddSummary(const LossMarkers& source, size_t max_count);
 
   // Returns the latest time at which `group` may have lost `key`, or 0.
   Duration FindKeyLossTime(GroupIndex group, std::string_view key) const;

@@ -92,11 +92,6 @@ Status ObjectStore::MergeRecord(GroupIndex group, std::string_view key, const Re
     return MakeError(StatusCode::kInvalidArgument, "a record of kind {} cannot have version {}",
                      GetRecordKindName(record.kind), FormatVersion(record.version));
   }
-  if (record.version == kLossRecordVersion) {
-    // Only a member in its state transfer needs it. A checkpoint would revive deleted losses.
-    if (GetVersions(group) == GroupVersions()) MergeLossRecord(group, key, record);
-    return {};
-  }
   GroupStore& state = groups_.GetOrCreateGroup(group);
   std::optional<Entry> previous = state.FindEntry(key);
   if (previous && previous->header.version == record.version && record.time_to_live) {

@@ -45,12 +45,6 @@ struct GroupPage {
   STRIPECACHE_FIELDS(records, chunks, last_key)
 };
 
-// Of the tombstones in loss_records.cc. No floor reaches it, so release 0.2 never drops them.
-// MergeRecord does not store them.
-inline constexpr Version kLossRecordVersion{UINT32_MAX, 1, 0x4f1d'93b7'c25e'680a};
-// Whether `entry` is a tombstone that stands for losses that have none of their own.
-bool IsIncompleteLossRecord(const KeyedRecord& entry);
-
 struct VoterChecksums {
   GroupIndex group = 0;
   std::optional<GroupChecksums> checksums;  // Absent if the group was never written.
@@ -126,10 +120,6 @@ class ObjectStore {
   void RemoveLostKeys(GroupIndex group, std::string_view prefix) {
     losses_.RemoveKeys(group, prefix);
   }
-  // Copies the LossTable into rows that release 0.2 keeps, and from which a later AdoptInventory
-  // restores it. Call DropLossArchive if the process continues.
-  Status ArchiveLosses();
-  void DropLossArchive();
 
   // Returns memory for a chunk, which counts toward the limit until it is released. The caller
   // fills the segments and sets block_checksums; a hot replica just keeps the pointer. Fails with
@@ -213,12 +203,6 @@ class ObjectStore {
   uint32_t GetTimeSeconds() const;
   Duration GetWallTime() const { return environment_.GetWallTime().time_since_epoch(); }
   void ShrinkLossTable();
-  Status StoreLocalArchive();
-  void RestoreArchivedLosses();
-  void StoreLossRecords();
-  void MergeLossRecord(GroupIndex group, std::string_view key, const Record& record);
-  void MergeStoredLossRecords();
-  void EraseLossRecords();
   void ConvertKeysToLosses(GroupIndex group);
   // If memory is short, ends grace periods and starts eviction and compaction.
   void ReclaimMemory();
