@@ -32,13 +32,11 @@ MUTATIONS = [
     Mutation(
         "count-replies-by-slot",
         "src/client/runtime/quorum_call.h",
-        "voters_.clear(); for (const Member& member : GetVoters(*configuration_))"
-        " voters_.push_back({member});",
-        "const auto previous = std::move(voters_);"
-        " for (const Member& member : GetVoters(*configuration_)) {"
-        "   const size_t slot = voters_.size();"
-        "   const bool is_kept = slot < previous.size() && previous[slot].vote == Vote::kAccept;"
-        "   voters_.push_back({member, is_kept ? Vote::kAccept : Vote::kRetry}); }",
+        "voters_.clear(); voters_.AddPeers(GetVoters(configuration));",
+        "const std::vector<Voter> previous = std::move(voters_);"
+        " voters_.AddPeers(GetVoters(configuration));"
+        " for (size_t slot = 0; slot < std::min(previous.size(), voters_.size()); ++slot) {"
+        "   if (previous[slot].vote == Vote::kAccept) voters_[slot].vote = Vote::kAccept; }",
     ),
     Mutation(
         "remove-later-version",

@@ -43,7 +43,7 @@ void AcquireLeaseOperation::ConfirmWitnesses() {
       const uint64_t grant_id = grant_.GetWitnessGrantId(voter.member);
       return grant_id != 0 && voter.reply && voter.reply->grant_id == grant_id;
     };
-    if (!round_->HasQuorumWhere(is_confirmed)) return WithdrawCandidacy();
+    if (!round_->GetVoterReplies().HasQuorumWhere(is_confirmed)) return WithdrawCandidacy();
     environment_.CountEvent("lease.acquired");
     Finish(grant_);
   });
@@ -76,7 +76,7 @@ void RenewLeaseOperation::StartRequests() {
       return !voter.reply || voter.reply->is_valid_witness ||
              (grant_id != 0 && voter.reply->grant_id == grant_id);
     };
-    if (round_->HasQuorumWhere(may_be_witness)) return Finish({});
+    if (round_->GetVoterReplies().HasQuorumWhere(may_be_witness)) return Finish({});
     environment_.CountEvent("lease.lost");
     Finish({StatusCode::kConflict, "too few witnesses of the lease remain"});
   });

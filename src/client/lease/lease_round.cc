@@ -27,35 +27,28 @@ LeaseRound::LeaseRound(OperationBase& owner, const LeaseGrant& grant, LeaseMode 
     : owner_(owner),
       mode_(mode),
       on_done_(std::move(on_done)),
-      configuration_(GetKeyConfiguration(owner.GetContext().state.view, grant.key)) {
-  Environment& environment = owner_.GetContext().environment;
-  for (const Member& member : GetVoters(*configuration_)) voters_.push_back({member});
+      voters_(owner, GetKeyConfiguration(owner.GetContext().state.view, grant.key)) {
+  voters_.AddPeers(GetVoters(*voters_.GetConfiguration()));
   for (Voter& voter : voters_) {
-    const LeaseRequest request{
-        .header = owner_.MakeHeader(*configuration_, voter.member),
+    LeaseRequest request{
         .key = grant.key,
         .mode = mode,
         .lease_id = grant.lease_id,
         .duration = mode == LeaseMode::kCandidate ? kCandidateDuration : kLeaseDuration,
         .witness_grant_id = grant.GetWitnessGrantId(voter.member),
         .is_result_unstorable = grant.is_result_unstorable};
-    handles_.push_back(StartCall(
-        environment, voter.member.address, request,
-        [this, &voter](Response<LeaseRequest> response) { HandleResponse(voter, response); }));
+    voters_.SendRequest(voter, request, std::bind_front(&LeaseRound::HandleResponse, this));
   }
-  handles_.push_back(environment.StartTimer(kLeaseRoundTimeout, [this] { Finish(); }));
-}
-
-bool LeaseRound::HasQuorumWhere(absl::FunctionRef<bool(const Voter&)> is_counted) const {
-  return HasQuorumAmong(voters_, *configuration_, is_counted);
+  timers_.push_back(
+      owner_.GetContext().environment.StartTimer(kLeaseRoundTimeout, [this] { Finish(); }));
 }
 
 bool LeaseRound::IsAnsweredByQuorum() const {
-  return HasQuorumWhere([](const Voter& voter) { return voter.reply.has_value(); });
+  return voters_.HasQuorumWhere([](const Voter& voter) { return voter.reply.has_value(); });
 }
 
 bool LeaseRound::IsGrantedByQuorum() const {
-  return HasQuorumWhere(
+  return voters_.HasQuorumWhere(
       [](const Voter& voter) { return voter.reply && voter.reply->grant_id != 0; });
 }
 
@@ -66,29 +59,25 @@ bool LeaseRound::IsHeldByOther() const {
 }
 
 bool LeaseRound::IsOutdated() const {
-  return owner_.GetContext().state.view.GetConfiguration(configuration_->group)->epoch !=
-         configuration_->epoch;
+  return voters_.GetLatestConfiguration()->epoch != voters_.GetConfiguration()->epoch;
 }
 
 void LeaseRound::HandleResponse(Voter& voter, Response<LeaseRequest>& response) {
-  if (response.status.IsOk()) {
-    voter.reply = response.reply;
-  } else {
-    owner_.RecordFailure(voter.member.address, response);
-    if (GetDefaultVote(response) == Vote::kReject) rejection_ = response.status;
-  }
+  if (response.status.IsOk()) voter.reply = response.reply;
+  if (GetDefaultVote(response) == Vote::kReject) rejection_ = response.status;
   if (++response_count_ == voters_.size() ||
       (mode_ == LeaseMode::kCandidate && IsGrantedByQuorum()) ||
       (mode_ == LeaseMode::kRelease && IsAnsweredByQuorum())) {
     Finish();
   } else if (IsAnsweredByQuorum()) {
-    handles_.push_back(
+    timers_.push_back(
         owner_.GetContext().environment.StartTimer(kStragglerTimeout, [this] { Finish(); }));
   }
 }
 
 void LeaseRound::Finish() {
-  handles_.clear();
+  for (Voter& voter : voters_) voter.call = {};
+  timers_.clear();
   if (!owner_.IsDone()) std::exchange(on_done_, nullptr)();
 }
 

@@ -1,15 +1,13 @@
 // Sends one LeaseRequest to every voter of a key's group, and collects the replies.
 #pragma once
 
-#include <absl/functional/function_ref.h>
-
 #include <functional>
 #include <map>
 #include <optional>
 #include <string>
 #include <vector>
 
-#include "client/runtime/operation.h"
+#include "client/runtime/group_fan_out.h"
 #include "protocol/lease_messages.h"
 
 namespace stripecache {
@@ -35,8 +33,7 @@ struct LeaseGrant {
 // lets the lease survive one more failure. It never repeats a request.
 class LeaseRound {
  public:
-  struct Voter {
-    Member member;
+  struct Voter : GroupPeer {
     std::optional<LeaseReply> reply;  // Absent after a failure or a timeout.
   };
 
@@ -46,8 +43,7 @@ class LeaseRound {
   LeaseRound(const LeaseRound&) = delete;
   LeaseRound& operator=(const LeaseRound&) = delete;
 
-  const std::vector<Voter>& GetVoterReplies() const { return voters_; }
-  bool HasQuorumWhere(absl::FunctionRef<bool(const Voter&)> is_counted) const;
+  const GroupFanOut<Voter>& GetVoterReplies() const { return voters_; }
   bool IsAnsweredByQuorum() const;
   bool IsGrantedByQuorum() const;
   bool IsHeldByOther() const;
@@ -63,11 +59,10 @@ class LeaseRound {
   OperationBase& owner_;
   const LeaseMode mode_;
   std::function<void()> on_done_;
-  ConfigurationPointer configuration_;
-  std::vector<Voter> voters_;
+  GroupFanOut<Voter> voters_;
   size_t response_count_ = 0;
   Status rejection_;
-  std::vector<Handle> handles_;
+  std::vector<Handle> timers_;
 };
 
 // Requires that the client has a map.

@@ -36,18 +36,16 @@ RecordQuorum::RecordQuorum(OperationBase& owner, GroupIndex group, const std::st
       callbacks_(std::move(callbacks)),
       start_time_(environment_.GetTime()),
       is_link_idle_(state_.scheduler.IsLinkIdle()),
-      configuration_(state_.view.GetConfiguration(group)) {
-  peers_.reserve(kMaxSlotCount);
-  for (const Member& member : GetPermutedMembers(key_, configuration_->current)) {
-    peers_.push_back({member});
-  }
+      peers_(owner, state_.view.GetConfiguration(group)) {
+  peers_.AddPeers(GetPermutedMembers(key_, peers_.GetConfiguration()->current));
 }
 
 void RecordQuorum::SendFirstRequests(ReadRequest request) {
   first_request_ = std::move(request);
-  int remaining_count = configuration_->current.quorum_size + state_.tuning.extra_member_count;
+  int remaining_count =
+      peers_.GetConfiguration()->current.quorum_size + state_.tuning.extra_member_count;
   // A member that is leaving counts toward only one of the two quorums.
-  if (configuration_->next) remaining_count = kMaxSlotCount;
+  if (peers_.GetConfiguration()->next) remaining_count = kMaxSlotCount;
   std::vector<size_t> probed_indexes;
   for (size_t index = 0; index < peers_.size() && remaining_count > 0; ++index) {
     const Address& address = peers_[index].member.address;
@@ -55,7 +53,7 @@ void RecordQuorum::SendFirstRequests(ReadRequest request) {
     const bool is_slow = first_request_.access == ReadAccess::kWholeValue &&
                          state_.health.IsSlow(address, start_time_);
     if (!state_.tuning.remember_slow_nodes || (!is_suspected && !is_slow)) {
-      AskPeer(index, Peer::State::kPending, first_request_);
+      AskPeer(peers_[index], Peer::State::kPending, first_request_);
       unanswered_positions_ |= 1U << index;
       --remaining_count;
       continue;
@@ -65,13 +63,13 @@ void RecordQuorum::SendFirstRequests(ReadRequest request) {
     if (!is_suspected || state_.health.ClaimProbe(address, start_time_))
       probed_indexes.push_back(index);
   }
-  StartLatenessTimer();
+  ScheduleLatenessCheck();
   if (probed_indexes.empty()) return;
   // A probe of a dead node needs a new connection, which must not delay the other requests.
   probe_timer_ = environment_.StartTimer(0s, [this, probed_indexes] {
     for (const size_t index : probed_indexes) {
       if (!owner_.IsDone() && peers_[index].state == Peer::State::kUnasked) {
-        AskPeer(index, Peer::State::kLate, MakeLaterRequest());
+        AskPeer(peers_[index], Peer::State::kLate, MakeLaterRequest());
       }
     }
   });
@@ -81,59 +79,39 @@ ReadRequest RecordQuorum::MakeLaterRequest() const {
   return {.access = first_request_.access, .reader_id = first_request_.reader_id};
 }
 
-void RecordQuorum::AskPeer(size_t peer_index, Peer::State state, ReadRequest request) {
-  Peer& peer = peers_[peer_index];
+void RecordQuorum::AskPeer(Peer& peer, Peer::State state, ReadRequest request) {
   peer.state = state;
-  peer.request_time = environment_.GetTime();
-  peer.request_configuration = configuration_;
-  request.header = owner_.MakeHeader(*configuration_, peer.member);
+  peer.request_configuration = peers_.GetConfiguration();
   request.key = key_;
-  peer.call = StartCall(environment_, peer.member.address, request,
-                        [this, peer_index](Response<ReadRequest> response) {
-                          return HandleResponse(peer_index, response);
-                        });
+  peers_.SendRequest(peer, request, [this](Peer& sender, auto& response) {
+    return HandleResponse(sender, response);
+  });
 }
 
 void RecordQuorum::AdoptLatestConfiguration() {
-  if (auto latest = state_.view.GetConfiguration(group_); latest != configuration_) {
-    environment_.CountEvent("get.epoch_change");
-    configuration_ = std::move(latest);
-  }
+  if (peers_.AdoptLatestConfiguration()) environment_.CountEvent("get.epoch_change");
 }
 
 void RecordQuorum::AskRemainingPeers() {
   AdoptLatestConfiguration();
-  for (const Member& member : GetChunkHolders(*configuration_)) {
-    if (std::none_of(peers_.begin(), peers_.end(),
-                     [&](const Peer& peer) { return peer.member == member; })) {
-      peers_.push_back({member});
-    }
+  peers_.AddPeers(GetChunkHolders(*peers_.GetConfiguration()));
+  if (std::ranges::count(peers_, Peer::State::kUnasked, &Peer::state) == 0) return;
+  for (Peer& peer : peers_) {
+    if (peer.state == Peer::State::kUnasked)
+      AskPeer(peer, Peer::State::kPending, MakeLaterRequest());
   }
-  bool has_asked = false;
-  for (size_t index = 0; index < peers_.size(); ++index) {
-    if (peers_[index].state != Peer::State::kUnasked) continue;
-    AskPeer(index, Peer::State::kPending, MakeLaterRequest());
-    has_asked = true;
-  }
-  if (has_asked) {
-    environment_.CountEvent("get.ask_all_members");
-    StartLatenessTimer();
-  }
-}
-
-void RecordQuorum::StartLatenessTimer() {
-  lateness_timer_.Start(state_.hedge_policy.GetReplyTimeout());
+  environment_.CountEvent("get.ask_all_members");
+  ScheduleLatenessCheck();
 }
 
 void RecordQuorum::MarkLatePeers() {
   if (owner_.IsDone()) return;
   // A peer is late relative to the others. If most are silent, the cause is probably common to all.
   const TimePoint now = environment_.GetTime();
-  if (std::ranges::count(peers_, Peer::State::kPending, &Peer::state) >
-          std::ranges::count(peers_, Peer::State::kAnswered, &Peer::state) &&
-      now - start_time_ < std::min(kRefreshInterval / 2, owner_.GetTimeout() / 8)) {
-    return StartLatenessTimer();
-  }
+  const bool is_minority = std::ranges::count(peers_, Peer::State::kPending, &Peer::state) <=
+                           std::ranges::count(peers_, Peer::State::kAnswered, &Peer::state);
+  if (!stragglers_.IsLate(is_minority ? std::optional(now) : std::nullopt, start_time_))
+    return ScheduleLatenessCheck();
   for (Peer& peer : peers_) {
     if (peer.state != Peer::State::kPending) continue;
     environment_.CountEvent("get.late_reply");
@@ -152,10 +130,9 @@ void RecordQuorum::SuspectUnansweredMembers() {
   }
 }
 
-PayloadReceiver RecordQuorum::HandleResponse(size_t peer_index, Response<ReadRequest>& response) {
-  if (owner_.IsDone()) return {};
-  Peer& peer = peers_[peer_index];
-  if (peer_index < kMaxSlotCount) unanswered_positions_ &= ~(1U << peer_index);
+PayloadReceiver RecordQuorum::HandleResponse(Peer& peer, Response<ReadRequest>& response) {
+  if (const size_t peer_index = &peer - peers_.data(); peer_index < kMaxSlotCount)
+    unanswered_positions_ &= ~(1U << peer_index);
   peer.response_time = environment_.GetTime();
   ++response_count_;
   ReadReply& reply = response.reply;
@@ -166,6 +143,7 @@ PayloadReceiver RecordQuorum::HandleResponse(size_t peer_index, Response<ReadReq
   }
   if (!configuration || (reply.record && !ValidateRecord(*reply.record).IsOk())) {
     response.status = {StatusCode::kCorrupt, "the reply has an invalid record or configuration"};
+    owner_.RecordFailure(peer.member.address, response);
   }
 
   PayloadReceiver receiver;
@@ -189,7 +167,6 @@ PayloadReceiver RecordQuorum::HandleResponse(size_t peer_index, Response<ReadReq
     peer.held_chunks = std::move(reply.held_chunks);
   } else {
     peer.state = Peer::State::kFailed;
-    owner_.RecordFailure(peer.member.address, response);
   }
   callbacks_.on_change();
   return receiver;
@@ -198,10 +175,9 @@ PayloadReceiver RecordQuorum::HandleResponse(size_t peer_index, Response<ReadReq
 void RecordQuorum::ContinueRead(bool needs_survey) {
   needs_survey_ = needs_survey;
   if (record_ && !is_certified_) CertifyRecord();
-  const bool lacks_quorum =
-      !record_ && !HasQuorumAmong(peers_, *configuration_, [this](const Peer& peer) {
-        return peer.state == Peer::State::kPending || peer.HasVoteIn(*configuration_);
-      });
+  const bool lacks_quorum = !record_ && !peers_.HasQuorumWhere([this](const Peer& peer) {
+    return peer.state == Peer::State::kPending || peer.HasVoteIn(*peers_.GetConfiguration());
+  });
   const bool needs_more_copies = !record_ && has_conflicting_copies_;
   if (!needs_survey && !lacks_quorum && !needs_more_copies) return;
   AskRemainingPeers();
@@ -233,9 +209,8 @@ bool RecordQuorum::SelectRecord() {
     if (!peer.record) continue;
     if (const GroupConfiguration* configuration = peer.configuration.get();
         std::exchange(checked_configuration, configuration) != configuration) {
-      has_quorum = HasQuorumAmong(peers_, *configuration, [&](const Peer& other) {
-        return other.HasVoteIn(*configuration);
-      });
+      has_quorum = peers_.HasQuorumWhere(
+          [&](const Peer& other) { return other.HasVoteIn(*configuration); }, configuration);
     }
     if (!has_quorum || (newest != nullptr && !IsNewer(*peer.record, *newest->record))) continue;
     const std::strong_ordering support = CompareWithConflictingCopies(*peer.record);
@@ -263,7 +238,7 @@ void RecordQuorum::CertifyRecord() {
     return peer.HasVoteIn(*record_configuration_) && peer.record->version == record_->version;
   };
   is_certified_ = record_->kind == RecordKind::kNoRecord ||
-                  HasQuorumAmong(peers_, *record_configuration_, has_record);
+                  peers_.HasQuorumWhere(has_record, record_configuration_.get());
   if (is_certified_ || write_back_) return;
 
   // The write-back stays in the epoch of the read: a later epoch may have omitted the record from
@@ -298,7 +273,7 @@ void RecordQuorum::RestartQuorum(std::string_view event_name) {
   environment_.CountEvent(event_name);
   record_.reset();
   unanswered_positions_ = 0;
-  for (Peer& peer : peers_) peer = {peer.member};
+  for (Peer& peer : peers_) peer = {{peer.member}};
   callbacks_.on_change();
 }
 
@@ -309,22 +284,21 @@ void RecordQuorum::RetryPeers() {
     return GetDefaultVote({peer.failure}) == Vote::kReject;
   };
   AskRemainingPeers();
-  if (!HasQuorumAmong(peers_, *configuration_, std::not_fn(is_rejection))) {
+  if (!peers_.HasQuorumWhere(std::not_fn(is_rejection))) {
     return owner_.Abort(std::find_if(peers_.begin(), peers_.end(), is_rejection)->failure);
   }
   if (needs_survey_ || !record_) {
     environment_.CountEvent("get.retry");
     const TimePoint now = environment_.GetTime();
-    for (size_t index = 0; index < peers_.size(); ++index) {
-      const Peer& peer = peers_[index];
+    for (Peer& peer : peers_) {
       // Slow replies mean a congested link, which prompt retries would keep congested.
       const Duration min_interval =
           std::min(peer.response_time - peer.request_time, kRefreshInterval);
       if (peer.IsWaiting() || now - peer.response_time < min_interval) continue;
-      if (needs_survey_ || !peer.HasVoteIn(*configuration_) ||
+      if (needs_survey_ || !peer.HasVoteIn(*peers_.GetConfiguration()) ||
           now - peer.request_time >= kRefreshInterval) {
         // The access makes a holder keep the newer version that this request may find.
-        AskPeer(index, Peer::State::kLate, MakeLaterRequest());
+        AskPeer(peer, Peer::State::kLate, MakeLaterRequest());
       }
     }
   }
@@ -332,8 +306,8 @@ void RecordQuorum::RetryPeers() {
 }
 
 void RecordQuorum::RepeatSurvey() {
-  for (size_t index = 0; index < peers_.size(); ++index) {
-    if (!peers_[index].IsWaiting()) AskPeer(index, Peer::State::kLate);
+  for (Peer& peer : peers_) {
+    if (!peer.IsWaiting()) AskPeer(peer, Peer::State::kLate);
   }
 }
 
@@ -367,13 +341,14 @@ std::optional<ChunkSurvey> RecordQuorum::GetSurvey(const Stripe& stripe) const {
            (!peer.IsWaiting() || now - peer.request_time < kRefreshInterval);
   };
   // Without a quorum in this survey, it is the client that is cut off, or its map that is old.
-  if (!HasQuorumAmong(peers_, *configuration_, [&](const Peer& peer) {
-        return has_answer(peer) && peer.failure.IsOk() && peer.HasVoteIn(*configuration_);
+  if (!peers_.HasQuorumWhere([&](const Peer& peer) {
+        return has_answer(peer) && peer.failure.IsOk() &&
+               peer.HasVoteIn(*peers_.GetConfiguration());
       })) {
     return std::nullopt;
   }
-  ChunkSurvey survey{.configuration = configuration_, .start_time = now};
-  const MemberList members = GetChunkHolders(*configuration_);
+  ChunkSurvey survey{.configuration = peers_.GetConfiguration(), .start_time = now};
+  const MemberList members = GetChunkHolders(*peers_.GetConfiguration());
   for (const Peer& peer : peers_) {
     if (!has_answer(peer)) {
       if (std::ranges::count(members, peer.member) > 0) {

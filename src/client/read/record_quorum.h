@@ -9,9 +9,8 @@
 
 #include "client/read/block_plan.h"
 #include "client/read/loss_detector.h"
-#include "client/runtime/idle_timer.h"
-#include "client/runtime/operation.h"
 #include "client/runtime/quorum_call.h"
+#include "client/runtime/straggler_detector.h"
 
 namespace stripecache {
 
@@ -72,14 +71,11 @@ class RecordQuorum {
 
  private:
   // A member or chunk source of any configuration that the read has seen.
-  struct Peer {
+  struct Peer : GroupPeer {
     enum class State : uint8_t { kUnasked, kPending, kLate, kAnswered, kFailed };
 
-    Member member;
     State state = State::kUnasked;
-    // Of the latest request.
     ConfigurationPointer request_configuration;
-    TimePoint request_time;
     // Of the latest call that has ended. The first is set only if that brought a definite answer.
     std::optional<TimePoint> answered_request_time;
     TimePoint response_time;
@@ -88,7 +84,6 @@ class RecordQuorum {
     ConfigurationPointer configuration;
     std::optional<Record> record;
     std::vector<ChunkId> held_chunks;
-    Handle call;
 
     bool IsWaiting() const { return state == State::kPending || state == State::kLate; }
     bool HasVoteIn(const GroupConfiguration& other) const {
@@ -97,12 +92,12 @@ class RecordQuorum {
   };
 
   ReadRequest MakeLaterRequest() const;
-  void AskPeer(size_t peer_index, Peer::State state, ReadRequest request = {});
+  void AskPeer(Peer& peer, Peer::State state, ReadRequest request = {});
   void AdoptLatestConfiguration();
   void AskRemainingPeers();
-  void StartLatenessTimer();
+  void ScheduleLatenessCheck() { stragglers_.ScheduleCheck(state_.hedge_policy.GetReplyTimeout()); }
   void MarkLatePeers();
-  PayloadReceiver HandleResponse(size_t peer_index, Response<ReadRequest>& response);
+  PayloadReceiver HandleResponse(Peer& peer, Response<ReadRequest>& response);
   // Compares the number of copies of `record` with that of the most frequent conflicting record.
   std::strong_ordering CompareWithConflictingCopies(const Record& record) const;
   void CertifyRecord();
@@ -116,9 +111,8 @@ class RecordQuorum {
   const std::string& key_;
   const Callbacks callbacks_;
   const TimePoint start_time_;
-  bool is_link_idle_;                   // Until the first reply.
-  ConfigurationPointer configuration_;  // In which new requests are sent.
-  std::vector<Peer> peers_;             // Starts with the key's permutation.
+  bool is_link_idle_;        // Until the first reply.
+  GroupFanOut<Peer> peers_;  // Starts with the key's permutation.
   ReadRequest first_request_;
   ChunkMask unanswered_positions_ = 0;
   Duration max_reply_time_{0};
@@ -136,8 +130,9 @@ class RecordQuorum {
   Handle retry_timer_;
   Handle probe_timer_;
   uint64_t response_count_ = 0;
-  IdleTimer lateness_timer_{environment_, [this] { return response_count_; },
-                            [this] { MarkLatePeers(); }};
+  StragglerDetector stragglers_{environment_,
+                                std::min(kRefreshInterval / 2, owner_.GetTimeout() / 8),
+                                [this] { return response_count_; }, [this] { MarkLatePeers(); }};
 };
 
 }  // namespace stripecache

@@ -130,10 +130,10 @@ void StripeTransfer::ContinueTransfer() {
   }
   if (result_) {
     requests_.clear();
-    lateness_timer_ = {};
+    stragglers_.CancelCheck();
     probes_.clear();
-  } else if (!is_lateness_check_scheduled_ && (expected_chunks_ != 0 || !requests_.empty())) {
-    ScheduleLatenessCheck(
+  } else if (!stragglers_.IsCheckScheduled() && (expected_chunks_ != 0 || !requests_.empty())) {
+    stragglers_.ScheduleCheck(
         std::max<Duration>(expectation_time_ + GetSilenceMargin() - environment_.GetTime(), 0s));
   }
   for (Request& request : requests_) {
@@ -214,7 +214,7 @@ void StripeTransfer::AdvanceRowWindow() {
   RecordError(MakeError(StatusCode::kOverloaded,
                         "decoding needs {} bytes of scratch memory, but its limit leaves {}",
                         required_bytes, free_bytes));
-  ScheduleLatenessCheck(0s);  // Notifies the owner from outside the scheduler.
+  stragglers_.ScheduleCheck(0s);  // Notifies the owner from outside the scheduler.
 }
 
 bool StripeTransfer::SendNextRequest(uint64_t max_bytes) {
@@ -254,7 +254,7 @@ bool StripeTransfer::SendNextRequest(uint64_t max_bytes) {
                                                .reader_id = options_.reader_id},
                               handle_reply);
   }
-  if (!is_lateness_check_scheduled_) ScheduleLatenessCheck(GetSilenceMargin());
+  if (!stragglers_.IsCheckScheduled()) stragglers_.ScheduleCheck(GetSilenceMargin());
   return true;
 }
 

@@ -12,6 +12,7 @@
 #include "client/read/chunk_sources.h"
 #include "client/read/stripe_assembler.h"
 #include "client/runtime/operation.h"
+#include "client/runtime/straggler_detector.h"
 #include "client/scheduling/link_scheduler.h"
 #include "protocol/chunk_sink.h"
 
@@ -129,7 +130,6 @@ class StripeTransfer final : public ScheduledTransfer {
   TimePoint GetLastActivityTime(const Request& request);
   TimePoint GetDeadline(const Request& request, Duration margin);
   void RecordCompletion(const Request& request);
-  void ScheduleLatenessCheck(Duration delay);
   void DetectLateRequests();
   void MarkLate(Request& request);
   void ProbeLink(ChunkMask overdue_chunks);
@@ -165,8 +165,9 @@ class StripeTransfer final : public ScheduledTransfer {
   // Chunks with a failed or late request to a holder since their last verified block.
   ChunkMask failing_chunks_ = 0;
   std::optional<TimePoint> shortage_start_time_;  // Since when the sources have not sufficed.
-  bool is_lateness_check_scheduled_ = false;
-  Handle lateness_timer_;
+  // Bytes from the other holders do not postpone a check.
+  StragglerDetector stragglers_{environment_, context_.timeout / 4, [] { return 0; },
+                                [this] { DetectLateRequests(); }};
   TimePoint probe_time_;
   int unanswered_probe_count_ = 0;
   std::vector<Handle> probes_;

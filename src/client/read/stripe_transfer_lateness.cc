@@ -1,9 +1,7 @@
-// How a StripeTransfer finds late requests.
+// The deadlines of a StripeTransfer's requests.
 //
-// A timer alone cannot tell a slow holder from a congested link, on which a replacement would only
-// add bytes. So a request is late only once the client has the reply to a request that it sent
-// after the deadline, as in TCP's RACK. If no other request is on its way, the transfer sends an
-// empty one.
+// A deadline counts only once the client has the reply to a request that it sent after it, as in
+// TCP's RACK. If no other request is on its way, the transfer sends an empty one.
 #include <algorithm>
 
 #include "client/read/stripe_transfer.h"
@@ -76,25 +74,15 @@ void StripeTransfer::RecordCompletion(const Request& request) {
                              GetBlockCount(request.size_bytes));
 }
 
-// The second timer lets the loop read its sockets first, in case the client itself was delayed.
-void StripeTransfer::ScheduleLatenessCheck(Duration delay) {
-  is_lateness_check_scheduled_ = true;
-  lateness_timer_ = environment_.StartTimer(delay, [this] {
-    lateness_timer_ = environment_.StartTimer(0s, [this] { DetectLateRequests(); });
-  });
-}
-
 void StripeTransfer::DetectLateRequests() {
   const TimePoint now = environment_.GetTime();
   const Duration margin = GetSilenceMargin();
   TimePoint next_check_time = now + margin;
   ChunkMask overdue_chunks = 0;
-  // After a long silence no proof is needed: the request must not occupy the window forever.
   const auto is_late = [&](ChunkMask chunks, TimePoint deadline, TimePoint activity_time) {
-    if (scheduler_.GetLatestAnsweredRequestTime() >= deadline ||
-        now - activity_time >= context_.timeout / 4) {
+    const bool has_evidence = scheduler_.GetLatestAnsweredRequestTime() >= deadline;
+    if (stragglers_.IsLate(has_evidence ? std::optional(deadline) : std::nullopt, activity_time))
       return true;
-    }
     if (deadline <= now) overdue_chunks |= chunks;
     if (deadline > now) next_check_time = std::min(next_check_time, deadline);
     return false;
@@ -124,8 +112,7 @@ void StripeTransfer::DetectLateRequests() {
       now - probe_time_ >= margin * ((1 << unanswered_probe_count_) - 1)) {
     ProbeLink(overdue_chunks);
   }
-  is_lateness_check_scheduled_ = false;
-  if (expected_chunks_ != 0 || !requests_.empty()) ScheduleLatenessCheck(next_check_time - now);
+  if (expected_chunks_ != 0 || !requests_.empty()) stragglers_.ScheduleCheck(next_check_time - now);
   ContinueAndNotify();
 }
 
@@ -164,7 +151,7 @@ void StripeTransfer::ProbeLink(ChunkMask overdue_chunks) {
                     if (response.status.GetCode() == StatusCode::kUnavailable) return;
                     scheduler_.RecordReply(request_time, environment_.GetTime());
                     unanswered_probe_count_ = 0;
-                    ScheduleLatenessCheck(0s);
+                    stragglers_.ScheduleCheck(0s);
                     probes_.clear();
                   }));
   }

@@ -4,8 +4,6 @@
 #include <bit>
 #include <utility>
 
-#include "client/runtime/quorum_call.h"
-
 namespace stripecache {
 
 StripeWriter::StripeWriter(OperationBase& owner, UploadScheduler::Entry& entry, Upload upload,
@@ -23,25 +21,21 @@ StripeWriter::StripeWriter(OperationBase& owner, UploadScheduler::Entry& entry, 
   entry_.SetUnsentBytes(chunk_count_ * chunk_bytes_);
   entry_.SetSender(std::bind_front(&StripeWriter::SendNextPart, this));
   AssignChunks();
-  timer_.Start(state_.hedge_policy.GetReplyTimeout() / 2);
+  stragglers_.ScheduleCheck(state_.hedge_policy.GetReplyTimeout() / 2);
 }
 
 // A holder that leaves becomes a chunk source unless it is dead, which the commit checks.
 void StripeWriter::UpdateTargets() {
-  ConfigurationPointer latest = state_.view.GetConfiguration(upload_.group);
-  if (latest == configuration_) return;
-  configuration_ = std::move(latest);
-  MemberList members = GetPermutedMembers(upload_.key, configuration_->current);
+  if (!targets_.AdoptLatestConfiguration() && !targets_.empty()) return;
+  const MemberList members = GetPermutedMembers(upload_.key, targets_.GetConfiguration()->current);
   for (Target& target : targets_) {
-    const auto* member = std::find(members.begin(), members.end(), target.member);
-    if (member != members.end()) {
-      members.erase(member);
-    } else if (target.state != Target::State::kAcknowledged) {
+    if (target.state != Target::State::kAcknowledged &&
+        std::ranges::count(members, target.member) == 0) {
       target.state = Target::State::kRejected;
       target.upload = nullptr;
     }
   }
-  for (const Member& member : members) targets_.push_back({member});
+  targets_.AddPeers(members);
 }
 
 bool StripeWriter::IsChunkCovered(int chunk_index) const {
@@ -157,8 +151,7 @@ bool StripeWriter::SendNextPart(uint64_t max_bytes) {
 }
 
 void StripeWriter::SendPart(Target& target, uint64_t size_bytes) {
-  target.upload->SendPart(owner_.MakeHeader(*configuration_, target.member), size_bytes,
-                          progress_count_);
+  target.upload->SendPart(targets_.MakeHeader(target), size_bytes, progress_count_);
 }
 
 void StripeWriter::HandleResponse(Target& target, ResponseBase& response) {
@@ -208,7 +201,7 @@ void StripeWriter::HandleResponse(Target& target, ResponseBase& response) {
 }
 
 void StripeWriter::CancelWork() {
-  timer_.Stop();
+  stragglers_.CancelCheck();
   encoder_.CancelEncoding();
   for (Target& target : targets_) target.upload = nullptr;
 }

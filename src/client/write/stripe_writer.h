@@ -8,11 +8,10 @@
 #include <string>
 #include <vector>
 
-#include "client/runtime/idle_timer.h"
-#include "client/runtime/operation.h"
+#include "client/runtime/group_fan_out.h"
+#include "client/runtime/straggler_detector.h"
 #include "client/write/chunk_upload.h"
 #include "client/write/incremental_encoder.h"
-#include "placement/key_placement.h"
 
 namespace stripecache {
 
@@ -60,7 +59,7 @@ class StripeWriter {
   uint64_t ComputeObjectChecksum() const { return encoder_.ComputeObjectChecksum(); }
 
  private:
-  struct Target {
+  struct Target : GroupPeer {
     enum class State : uint8_t {
       kIdle,
       kUploading,
@@ -70,7 +69,6 @@ class StripeWriter {
       kRejected,
     };
 
-    Member member;
     State state = State::kIdle;
     bool is_not_ready = false;  // According to its latest answer.
     // Set once the member may hold a chunk. A member accepts only one index of a stripe.
@@ -118,8 +116,8 @@ class StripeWriter {
   const TimePoint start_time_;
   std::function<void(Status)> on_done_;
   IncrementalEncoder encoder_;
-  ConfigurationPointer configuration_;
-  std::vector<Target> targets_;  // Starts with the key's permutation.
+  // Starts with the key's permutation.
+  GroupFanOut<Target> targets_{owner_, state_.view.GetConfiguration(upload_.group)};
   uint32_t acknowledged_mask_ = 0;
   // Of the upload that completed half of the chunks.
   std::optional<Duration> typical_busy_time_;
@@ -132,8 +130,9 @@ class StripeWriter {
   Status overload_;
   Backoff backoff_;
   TimePoint retry_time_;
-  IdleTimer timer_{environment_, [this] { return *progress_count_ + acknowledged_mask_; },
-                   [this] { CheckTargets(); }};
+  StragglerDetector stragglers_{environment_, owner_.GetTimeout() / 4,
+                                [this] { return *progress_count_ + acknowledged_mask_; },
+                                [this] { CheckTargets(); }};
 };
 
 }  // namespace stripecache

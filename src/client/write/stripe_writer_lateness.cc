@@ -37,10 +37,8 @@ std::optional<Duration> StripeWriter::GetTypicalPartDelay() const {
 bool StripeWriter::IsUploadSlow(const ChunkUpload& upload) const {
   const std::optional<TimePoint> wait_start_time = upload.GetWaitStartTime();
   if (!wait_start_time) return false;
-  const TimePoint now = environment_.GetTime();
   const std::optional<Duration> typical_delay = GetTypicalPartDelay();
-  const Duration max_margin = owner_.GetTimeout() / 4;
-  if (!typical_delay) return now - std::max(progress_time_, *wait_start_time) >= max_margin;
+  if (!typical_delay) return stragglers_.IsLate({}, std::max(progress_time_, *wait_start_time));
   uint64_t sent_bytes = 1 + std::popcount(acknowledged_mask_) * chunk_bytes_;
   for (const Target& target : targets_)
     sent_bytes += target.upload ? target.upload->GetSentBytes() : 0;
@@ -49,8 +47,10 @@ bool StripeWriter::IsUploadSlow(const ChunkUpload& upload) const {
       (static_cast<double>(upload.GetAcknowledgedBytes()) / static_cast<double>(sent_bytes)));
   const Duration margin =
       (*typical_delay + state_.hedge_policy.GetReplyTimeout()) * lateness_factor_;
-  return now - *wait_start_time >=
-         *typical_delay + std::min(margin + resend_time, *typical_delay + max_margin);
+  const Duration max_margin = *typical_delay + owner_.GetTimeout() / 4;
+  return stragglers_.IsLate(
+      *wait_start_time + *typical_delay + std::min(margin + resend_time, max_margin),
+      *wait_start_time);
 }
 
 // A member on a slow link may acknowledge each part in time, because it gets only a few at once.
@@ -101,8 +101,7 @@ void StripeWriter::CheckTarget(Target& target) {
   if (state_.health.IsSuspected(environment_, address) && state_.health.ClaimProbe(address, now)) {
     // Any reply ends the suspicion, so the call needs no callback.
     std::ignore =
-        StartCall(environment_, address,
-                  ReadRequest{owner_.MakeHeader(*configuration_, target.member), upload_.key},
+        StartCall(environment_, address, ReadRequest{targets_.MakeHeader(target), upload_.key},
                   [](const ResponseBase&) {});
   }
 }
@@ -131,7 +130,7 @@ void StripeWriter::CheckTargets() {
                             "only {} members can take one of the {} chunks", member_count,
                             chunk_count_));
   }
-  timer_.Start(
+  stragglers_.ScheduleCheck(
       std::min(std::max(state_.hedge_policy.GetReplyTimeout() / 2, (now - start_time_) / 16),
                kMaxCheckInterval));
 }
