@@ -1,4 +1,4 @@
-"""Times what a memoize hit adds to a get_object of the same key, and prints a Markdown table.
+"""Times what a memoize hit adds to a get_object of its result, and prints a Markdown table.
 
     PYTHONPATH=build/python build-tools/conda/bin/python benchmarks/python_memoize.py
 
@@ -15,7 +15,7 @@ from runner import format_median_and_worst, format_table, start_cluster
 import stripecache
 
 HEADER = """
-import dataclasses, logging, threading
+import dataclasses, logging, pathlib, tempfile, threading
 import numpy as np, pandas as pd
 logger, lock, RATE = logging.getLogger("job"), threading.Lock(), 2
 """
@@ -29,6 +29,15 @@ def generate_helpers(count: int) -> str:
 
 def generate_reader(expression: str) -> str:
     return f"data = {expression}\ndef compute(day): return len(data) + day"
+
+
+def generate_file_reader(count: int) -> str:
+    return (
+        "directory = tempfile.TemporaryDirectory()\nROOT = directory.name\n"
+        f"for index in range({count}): pathlib.Path(ROOT, str(index)).write_bytes(bytes(1000))\n"
+        "def compute(day):\n"
+        f" return sum(len(open(f'{{ROOT}}/{{x}}', 'rb').read()) for x in range({count}))"
+    )
 
 
 PROGRAMS = {
@@ -48,6 +57,8 @@ PROGRAMS = {
     ),
     "10 helper functions": generate_helpers(10),
     "100 helper functions": generate_helpers(100),
+    "1 file": generate_file_reader(1),
+    "1,000 files": generate_file_reader(1000),
     "a dict of 100,000 strings": generate_reader("{str(x): x for x in range(100_000)}"),
     "a frame of 1 MiB": generate_reader("pd.DataFrame({x: np.ones(2**14) for x in range(8)})"),
     "a frame of 64 MiB": generate_reader("pd.DataFrame({x: np.ones(2**20) for x in range(8)})"),
@@ -60,11 +71,13 @@ def time_program(cache: stripecache.Client, source: str, duration: float) -> tup
     exec(HEADER + source, namespace)
     function = cache.memoize(ttl=600, prefix="benchmark/")(namespace["compute"])
     expected, key = function.refresh(7), function.get_key(7)
+    # A result that depends on files has a key of its own.
+    (result_key,) = cache.list_keys(f"{key}/") or [key]
     get_times, hit_times = [], []
     deadline = time.monotonic() + duration
     while time.monotonic() < deadline:
         start_time = time.perf_counter()
-        stored = cache.get_object(key)
+        stored = cache.get_object(result_key)
         middle_time = time.perf_counter()
         result = function(7)
         hit_times.append(time.perf_counter() - middle_time)

@@ -1,4 +1,4 @@
-# memoize shared the results of relative paths between directories (partly open)
+# memoize shared the results of relative paths between directories
 
 - **Found by:** independent tester (a model), Python.
 - **Symptom:** `polars.read_csv("rates.csv")` returned the rows of another directory's file. So did PyArrow, DuckDB, fsspec, `glob` and `os.listdir`.
@@ -24,3 +24,4 @@
 - **Test:** `test_relative_path_is_shared_only_in_one_directory`, `test_call_without_a_relative_path_is_shared_between_directories`, `test_strings_in_data_files_are_not_relative_paths`.
   `test_composed_relative_path_beside_a_url_is_shared_only_in_one_directory`, whose `unwatched_without_a_literal` is expected to fail,
   as are `test_missing_file_at_a_relative_path_is_shared_only_in_one_directory` and `test_read_of_another_process_does_not_prevent_sharing_between_directories`.
+- **Closed:** The watch and the string rules are deleted. [Each file is now a condition](../memoize-file-inputs.md), and those three tests pass.

@@ -13,6 +13,7 @@
 #include "client/write/remove_version_operation.h"
 #include "completion_queue.h"
 #include "errors.h"
+#include "file_functions.h"
 #include "hashing.h"
 #include "stripecache/client.h"
 #include "stripecache/lease.h"
@@ -377,6 +378,7 @@ void DefineCall(py::class_<Self>& type, const std::string& name,
 
 PYBIND11_MODULE(_native, module) {
   DefineBufferClass(module);
+  DefineFileFunctions(module);
   DefineHashingFunctions(module);
   DefineValuePartsClass(module);
   module.def("is_library_on_stack", IsLibraryOnStack);

@@ -5,6 +5,8 @@ _T = TypeVar("_T")
 _Callback: TypeAlias = Callable[[_T | BaseException], object]
 _TypedValue: TypeAlias = tuple[str, bytes | memoryview]
 _Info: TypeAlias = tuple[int, str, float, float | None, str, float | None, int]
+_FileStatus: TypeAlias = tuple[int, int, int, int, int, int]
+_FileAccess: TypeAlias = tuple[int, str, str, str, _FileStatus, list[str], int]
 _Values: TypeAlias = list[bytes | _TypedValue | Exception | None]
 _Entry: TypeAlias = tuple[bytes, str, str, int | None, float]
 _Listing: TypeAlias = tuple[list[_Entry], float, float, bytes | None, list[tuple[bytes, str]]]
@@ -13,6 +15,19 @@ def compute_fingerprint(buffers: tuple[object, ...], /) -> bytes:
     """Returns the UMAC-128 of the concatenation, under a random key of this process."""
 
 def has_one_type(values: list[_T], /) -> bool: ...
+def hook_builtin(function: object, callback: Callable[..., None], /) -> None:
+    """While files are recorded, a call of `function` first passes its arguments to `callback`."""
+
+# file_access.h and library_file_hooks.h describe these.
+def describe_file_access(
+    operation: int, directory_descriptor: int, path: bytes, open_flags: int, /
+) -> list[_FileAccess]: ...
+def read_file_statuses(paths: list[bytes], must_be_settled: bool, /) -> list[_FileStatus]: ...
+def list_directory(path: bytes, /) -> list[str]: ...
+def get_context_id() -> int: ...
+def install_library_file_hooks() -> None: ...
+def set_file_recording(is_enabled: bool, /) -> None: ...
+def take_library_file_accesses() -> list[tuple[int, _FileAccess]]: ...
 
 class SetOptions:
     def __init__(

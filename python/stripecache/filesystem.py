@@ -54,6 +54,8 @@ from stripecache._filesystem.paths import (
     respell_names,
 )
 from stripecache._filesystem.tree_operations import TreeOperations
+from stripecache._memoize.files.cache_hooks import RecordingClient
+from stripecache._memoize.files.recording import active_recorders
 
 # The options that fsspec defines for all file systems. They tune caches that this one lacks.
 GENERIC_OPTIONS = {
@@ -68,8 +70,16 @@ GENERIC_OPEN_OPTIONS = {"block_size", "cache_type", "cache_options", "default_ca
 # A longer range is first limited to the file's size, because the read allocates its whole length.
 MAX_UNCHECKED_RANGE_SIZE = 8 * 1024 * 1024
 
+
+class FileSystemClient(Client):
+    """Makes the files that it reads a condition of the running memoized calls."""
+
+    def _get_native(self) -> Any:
+        return RecordingClient(self) if active_recorders else super()._get_native()
+
+
 # Libraries create a file system for each path, and a new client would connect again.
-get_shared_client = functools.lru_cache(maxsize=16)(Client)
+get_shared_client = functools.lru_cache(maxsize=16)(FileSystemClient)
 
 
 def reject_appending_writer(dask_variables: dict[str, Any]) -> None:

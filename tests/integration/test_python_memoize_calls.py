@@ -283,7 +283,8 @@ def test_result_from_a_stale_lru_cache_is_not_stored(cache, caplog):
 
 def test_refresh_replaces_the_result(cache, tmp_path):
     path = tmp_path / "number"
-    read_number = cache.memoize(ttl=3600)(lambda path: int(path.read_text()) or object())
+    decorate = cache.memoize(ttl=3600, ignore=[str(path)])  # It stands for a database.
+    read_number = decorate(lambda path: int(path.read_text()) or object())
     path.write_text("1")
     assert read_number(path) == 1
     path.write_text("2")

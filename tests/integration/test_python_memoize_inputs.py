@@ -670,6 +670,10 @@ UNSTORED_CASES = {
     "torch_seed": ("torch", "torch.manual_seed(VALUE)", "torch.rand(1).item()"),
 }
 
+# Each process writes its files again. Only their content tells them apart.
+RESET_FILE_TIMES = """[os.utime(f"{root}/{x}", ns=(0, 0))
+    for root, _, names in os.walk(TEST_DIRECTORY) for x in names]"""
+
 
 @pytest.fixture
 def run_job(shared_cluster, tmp_path):
@@ -679,7 +683,9 @@ def run_job(shared_cluster, tmp_path):
         source = f"""
 import os, sys, uuid, stripecache, {modules}
 cache = stripecache.Client({shared_cluster.address!r}, timeout=60)
+TEST_DIRECTORY = {str(tmp_path)!r}
 {statements.replace("VALUE", str(value))}
+{RESET_FILE_TIMES}
 def compute_result(): return uuid.uuid4().hex, str(({expression}))
 decorate = cache.memoize(prefix={tmp_path.name!r}) if {is_memoized} else lambda x: x
 print(*decorate(compute_result)())
@@ -1366,6 +1372,7 @@ DAY = 7
         ("duckdb", "", "duckdb.connect().sql('from rates.csv').fetchall()"),
         (
             "sqlite3",
+            "os.path.exists('rates.db') or "
             "sqlite3.connect('rates.db').execute('pragma user_version = VALUE')",
             "[*sqlite3.connect('file:rates.db?mode=ro', uri=True).execute('pragma user_version')]",
         ),
@@ -1413,9 +1420,6 @@ def test_call_without_a_relative_path_is_shared_between_directories(run_job, exp
     assert run_job(*case, 1) == run_job(*case, 2)
 
 
-LIMIT_WATCHES = "stripecache._memoize.inference.directory_watch.MAX_DIRECTORY_COUNT = 1\n"
-
-
 @pytest.mark.parametrize(
     "statements, path",
     [
@@ -1428,22 +1432,9 @@ LIMIT_WATCHES = "stripecache._memoize.inference.directory_watch.MAX_DIRECTORY_CO
             id="symbolic_link",
         ),
         pytest.param(
-            "stripecache._memoize.inference.directory_watch.libc.inotify_init1 = lambda flags: -1\n"
-            "os.replace('data/7.csv', '7.csv')",
-            "f'{DAY}.csv'",
-            id="no_inotify",
+            "os.replace('data', '7.parts')", "f'{DAY}.parts/7.csv'", id="directory_suffix"
         ),
-        pytest.param(
-            LIMIT_WATCHES + "os.replace('data', '7.parts')", "f'{DAY}.parts/7.csv'", id="unwatched"
-        ),
-        pytest.param(
-            LIMIT_WATCHES + "os.replace('data', '7')",
-            "f'{DAY}/7.csv'",
-            id="unwatched_without_a_literal",
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="journal/bugs/memoize-relative-paths.md"
-            ),
-        ),
+        pytest.param("os.replace('data', '7')", "f'{DAY}/7.csv'", id="directory_without_a_literal"),
     ],
 )
 def test_composed_relative_path_beside_a_url_is_shared_only_in_one_directory(
@@ -1456,7 +1447,10 @@ def test_composed_relative_path_beside_a_url_is_shared_only_in_one_directory(
 
 @pytest.mark.parametrize(
     "statements",
-    ["ROOT = os.path.abspath('..')\nos.replace('data/7.csv', '../7.csv')", "ROOT += '/1/data'"],
+    [
+        "ROOT = os.path.abspath('..')\nif VALUE == 1: os.replace('data/7.csv', '../7.csv')",
+        "ROOT += '/1/data'",
+    ],
     ids=["outside", "below"],
 )
 def test_native_read_of_an_absolute_path_is_shared_between_directories(run_job, statements):
@@ -1484,13 +1478,11 @@ URL, PLAN = 'file://' + ROOT + '/data/7.csv', polars.scan_csv(ROOT + '/data/7.cs
     assert run_job(*case, 1) == run_job(*case, 2)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a failed lookup has no event")
 def test_missing_file_at_a_relative_path_is_shared_only_in_one_directory(run_job):
     case = "os", WRITE_FILES, "os.access('2.txt', os.R_OK)"
     assert run_job(*case, 1)[0] != run_job(*case, 2)[0]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="inotify does not name the process")
 def test_read_of_another_process_does_not_prevent_sharing_between_directories(run_job):
     statements = f"""{WRITE_FILES}
 reader = subprocess.Popen('cat - rates.csv >/dev/null', shell=True, stdin=subprocess.PIPE)

@@ -244,7 +244,7 @@ def test_environment_and_directories_count(cache, monkeypatch, tmp_path, functio
         monkeypatch.setenv("SAMPLE", str(directory))
         monkeypatch.setenv("HOME", str(directory))
         memoized = cache.memoize(function)
-        assert memoized() == function() == cache.get_object(memoized.get_key())
+        assert memoized() == memoized() == function() and cache.stat(memoized.get_key())
 
 
 def test_table_of_the_default_duckdb_connection_counts(cache, caplog):

@@ -19,9 +19,15 @@ from stripecache._calls.arguments import (
     make_set_options,
 )
 from stripecache._calls.client_base import ClientBase
-from stripecache._calls.leased_computation import LeasedComputation, LeaseTakenError, QueueDelay
-from stripecache._calls.object_calls import decode_typed_value
+from stripecache._calls.leased_computation import (
+    LeasedComputation,
+    LeaseTakenError,
+    QueueDelay,
+    StoreArguments,
+)
+from stripecache._calls.object_calls import TypedValue, decode_typed_value
 from stripecache._codecs.objects import decode_object
+from stripecache._concurrency.blocking import StepRunner
 from stripecache._concurrency.computation_threads import run_queued_job
 from stripecache._errors import DecodeError, UnavailableError, WaitTimeoutError
 
@@ -59,13 +65,21 @@ async def run_enclosed_computation(
 
 
 class ResultLabels:
-    """A subclass can record in the content type of a result which callers may use it."""
+    """A subclass can record in the stored value which callers may use a result."""
 
-    def label_content_type(self, content_type: str) -> str:
-        return content_type
+    async def prepare_value(
+        self, runner: StepRunner, content_type: str, parts: list[Any]
+    ) -> tuple[str, list[Any]]:
+        """Returns the content type and the buffers to store for an encoded result."""
+        return content_type, parts
 
-    def accept_content_type(self, content_type: str) -> bool:
+    def accept_value(self, content_type: str, data: bytes | memoryview) -> bool:
+        """Must not block. Raises LeaseTakenError to have resolve_value called again."""
         return True
+
+    async def resolve_value(self, value: TypedValue) -> TypedValue | None:
+        """Returns the encoded result that the stored `value` has for this caller."""
+        return value if self.accept_value(*value) else None
 
 
 NO_LABELS = ResultLabels()
@@ -114,7 +128,7 @@ class LeaseRequests:
     ) -> bool:
         """Appends the decoded value to `objects` if the caller can use it."""
         try:
-            if self.labels.accept_content_type(content_type):
+            if self.labels.accept_value(content_type, data):
                 objects.append(decode_object(content_type, data, self.options.allow_pickle))
         except DecodeError as error:
             logger.warning("the stored value of %r counts as a miss: %s", self.key, error)
@@ -159,9 +173,11 @@ async def try_read_or_compute(
 ) -> Any:
     client, key, options, labels = requests.client, requests.key, requests.options, requests.labels
 
-    def make_options(content_type: str) -> _native.SetOptions:
-        content_type = labels.label_content_type(content_type)
-        return make_set_options(options.ttl, None, options.compression, content_type)
+    async def prepare_store(
+        runner: StepRunner, content_type: str, parts: list[Any]
+    ) -> StoreArguments:
+        content_type, parts = await labels.prepare_value(runner, content_type, parts)
+        return parts, make_set_options(options.ttl, None, options.compression, content_type)
 
     outcome: Any = None
     computation = None
@@ -170,8 +186,8 @@ async def try_read_or_compute(
         outcome = await requests.request_lease(None)
         if type(outcome) is tuple:
             try:
-                if labels.accept_content_type(outcome[0]):
-                    return await decode_typed_value(client, outcome, options.allow_pickle)
+                if value := await labels.resolve_value(outcome):
+                    return await decode_typed_value(client, value, options.allow_pickle)
             except DecodeError:
                 pass  # The second attempt logs it.
             outcome = await requests.read_usable_value_or_acquire_lease()
@@ -181,7 +197,7 @@ async def try_read_or_compute(
             outcome,
             key,
             compute,
-            make_options,
+            prepare_store,
             options.allow_pickle,
             identity,
             requests.reacquire_lease,

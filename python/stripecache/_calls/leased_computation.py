@@ -7,8 +7,9 @@ import logging
 import threading
 import time
 import weakref
-from collections.abc import Callable, Hashable
+from collections.abc import Awaitable, Callable, Hashable
 from dataclasses import dataclass, field
+from typing import Any
 
 from stripecache import _native
 from stripecache._calls.arguments import Key
@@ -18,6 +19,8 @@ from stripecache._codecs.query_results import UnstorableResultError, await_compu
 from stripecache._concurrency.blocking import StepRunner, run_coroutine
 
 logger = logging.getLogger("stripecache")
+
+StoreArguments = tuple[list[Any], _native.SetOptions]
 
 
 class LeaseTakenError(Exception):
@@ -44,7 +47,7 @@ class LeasedComputation:
     lease: _native.Lease
     key: Key
     compute: Callable[[], object]
-    make_options: Callable[[str], _native.SetOptions]  # Takes the content type.
+    prepare_store: Callable[[StepRunner, str, list[Any]], Awaitable[StoreArguments]]
     allow_pickle: bool
     identity: Hashable
     reacquire_lease: Callable[[], _native.Lease]  # Blocks, and may raise LeaseTakenError.
@@ -130,7 +133,8 @@ class LeasedComputation:
         self.has_result = True
         try:
             content_type, parts = await encode_typed_value(runner, value, self.allow_pickle)
-            await runner._call_method(self.lease, "store", parts, self.make_options(content_type))
+            arguments = await self.prepare_store(runner, content_type, parts)
+            await runner._call_method(self.lease, "store", *arguments)
         except Exception as error:  # No failure to store may cost the caller its result.
             await self.report_unstorable_result(runner, error)
         return value

@@ -11,6 +11,8 @@ NUMPY_CONTENT_TYPE = "application/x-npy"
 DESCRIBED_CONTENT_TYPE = "application/x-stripecache-pandas"
 # Follows the content type of a memoized result, and tells which callers may use it.
 CONDITIONS_PARAMETER = "; requires="
+# Lists the results of a memoized call that depend on files.
+RESULT_INDEX_CONTENT_TYPE = "application/x-stripecache-result-index"
 FORMATS = {
     NUMPY_CONTENT_TYPE: Types("numpy", "ndarray memmap"),
     DESCRIBED_CONTENT_TYPE: Types("pandas", "DataFrame Series"),

@@ -13,6 +13,7 @@ from stripecache._codecs.formats import (
     DESCRIBED_CONTENT_TYPE,
     FORMATS,
     NUMPY_CONTENT_TYPE,
+    RESULT_INDEX_CONTENT_TYPE,
     find_content_type,
     load_codec,
 )
@@ -88,6 +89,10 @@ def decode_object(content_type: str, data: bytes | memoryview, allow_pickle: boo
     content_type = remove_conditions(content_type)
     if content_type == PICKLE_CONTENT_TYPE and not allow_pickle:
         raise DecodeError("the value is pickled; pass allow_pickle=True if you trust all writers")
+    if content_type == RESULT_INDEX_CONTENT_TYPE:
+        raise DecodeError(
+            "the value lists memoized results that depend on files; call the function"
+        )
     if content_type.startswith("application/x-stripecache") and content_type not in FORMATS:
         raise DecodeError(f"content type {content_type} requires a later stripecache package")
     with convert_decoder_errors(content_type), get_conversion_lock():

@@ -10,6 +10,8 @@ from types import FunctionType
 from typing import Any, Self
 
 from stripecache._calls.client_base import ClientBase
+from stripecache._memoize.files.declared_inputs import Inputs, convert_input_paths
+from stripecache._memoize.files.recording import pause_recording
 from stripecache._memoize.hashing.bytecode import analyze_code
 from stripecache._memoize.hashing.code_summary import CLICK_CONTEXT_READER, SummaryCache
 from stripecache._memoize.hashing.content_hash import ContentHasher, compute_digest
@@ -60,7 +62,7 @@ from stripecache._memoize.inference.observations import HashScope
 from stripecache._memoize.inference.registered_views import find_registered_views
 
 # Increase it when keys start to cover an input, so that results stored without it never hit.
-KEY_FORMAT = 4
+KEY_FORMAT = 5
 
 Arguments = tuple[tuple[object, ...], dict[str, object]]  # Positional and keyword arguments.
 
@@ -104,6 +106,7 @@ class CallKeys:
         prefix: str,
         settings: object,
         ignore: Collection[str],
+        inputs: Inputs,
     ) -> None:
         """`settings` are the options of memoize that are part of each key."""
         if not isinstance(function, FunctionType):
@@ -115,7 +118,8 @@ class CallKeys:
         self.is_async = isinstance(client, AbstractAsyncContextManager)
         self.function = function
         self.user_package = find_user_package(function)
-        self.settings = settings
+        self.inputs = inputs if callable(inputs) else convert_input_paths(inputs)
+        self.settings = settings, self.inputs
         self.summaries = SummaryCache()
         self.prefix = (
             prefix + f"{normalize_module_name(function.__module__)}.{function.__qualname__}/"
@@ -176,6 +180,20 @@ class CallKeys:
             else:
                 yield name, name, values[name]
 
+    def list_input_paths(self, arguments: Arguments) -> tuple[str, ...]:
+        """`inputs` gets the parameters that it names, or else the arguments of the call."""
+        if not callable(self.inputs):
+            return self.inputs
+        bound = inspect.signature(self.function).bind(*arguments[0], **arguments[1])
+        bound.apply_defaults()
+        parameters = inspect.signature(self.inputs).parameters.values()
+        if all(
+            x.name in bound.arguments and x.kind in (x.POSITIONAL_OR_KEYWORD, x.KEYWORD_ONLY)
+            for x in parameters
+        ):
+            arguments = (), {x.name: bound.arguments[x.name] for x in parameters}
+        return convert_input_paths(self.inputs(*arguments[0], **arguments[1]))
+
     def hash_call(
         self,
         arguments: Arguments,
@@ -187,6 +205,8 @@ class CallKeys:
         hasher = CallHasher(scope, previous, None if previous else self.summaries)
         hasher.passes_arguments_to_library = self.is_library_function
         hasher.called_function = self.function
+        hasher.input_paths = self.list_input_paths(arguments)
+        hasher.tokens.append(("inputs", *hasher.input_paths))
         ignored_names = self.ignored_parameters | self.ignored_variables
         name = ""
         try:
@@ -233,7 +253,8 @@ class CallKeys:
 
     def get_key(self, /, *arguments: object, **keyword_arguments: object) -> str:
         """Returns the key that a call with these arguments would use now."""
-        return self.format_key(self.hash_call((arguments, keyword_arguments)))
+        with pause_recording():
+            return self.format_key(self.hash_call((arguments, keyword_arguments)))
 
 
 class CallHasher(ContentHasher):
@@ -254,6 +275,15 @@ class CallHasher(ContentHasher):
         )
         self.library_options: list[tuple[str, object]] = []
         self.ignored_arguments: list[object] = []
+        self.input_paths: tuple[str, ...] = ()  # From memoize's `inputs`.
+
+    def can_call(self, function: object) -> bool:
+        """Returns whether the hashed code can call the memoized `function`."""
+        if self.called_function is None or self.has_ignored_values():
+            return True
+        if function is self.called_function:
+            return getattr(function, "__name__", "") in self.used_names
+        return any(id(function) == definition_id for definition_id, _ in self.definition_indexes)
 
     def write_object(self, value: Any) -> None:
         bases = type(value).__mro__

@@ -28,6 +28,8 @@ from stripecache._codecs.query_results import (
 )
 from stripecache._errors import WaitTimeoutError
 from stripecache._memoize.call_keys import Arguments, CallHasher, CallKeys, SessionUseError
+from stripecache._memoize.files.declared_inputs import Inputs
+from stripecache._memoize.files.recording import pause_recording
 from stripecache._memoize.inference.global_generators import NUMPY_GENERATOR
 from stripecache._memoize.inference.held_locks import is_held_by_caller
 from stripecache._memoize.inference.observations import enclosing_calls
@@ -75,9 +77,12 @@ class MemoizedCalls(CallKeys):
         prefix: str,
         version: object,
         ignore: Collection[str],
+        inputs: Inputs,
         options: ComputeOptions,
     ) -> None:
-        super().__init__(client, function, prefix, (version, convert_ttl(options.ttl)), ignore)
+        super().__init__(
+            client, function, prefix, (version, convert_ttl(options.ttl)), ignore, inputs
+        )
         self.options = options
         self.last_hash_seconds = math.inf
         self.uses_duckdb_session = False
@@ -119,7 +124,9 @@ class MemoizedCalls(CallKeys):
             stale_reason = None
             if is_unchanged:
                 reason = conditions.record_result(result)
-                is_key_complete = not reason and not conditions.conditions
+                is_key_complete = not (
+                    reason or conditions.conditions or conditions.file_conditions
+                )
                 stale_reason = before.track_lru_caches(is_key_complete) or reason
         except TypeError as error:
             raise InputChangedError(f"after the call, {error}", result) from None
@@ -141,13 +148,18 @@ class MemoizedCalls(CallKeys):
 
         async def await_result(pending: Awaitable[object] | None = None) -> object:
             if pending is None:
-                runs_inline = self.uses_duckdb_session or self.can_hash_inline(arguments)
+                is_quick = self.can_hash_inline(arguments) and not conditions.hasher.input_paths
+                runs_inline = self.uses_duckdb_session or is_quick
                 await self.client._run_function(runs_inline, conditions.prepare_call)
             with conditions.observe_call():
                 result = await (call_function() if pending is None else pending)
                 # After a suspension, another task's query could have ended or replaced its rows.
                 result = await await_computed_result(self.client, result)
-            runs_inline = self.can_hash_inline(arguments) and is_small_scalar(result)
+            runs_inline = (
+                self.can_hash_inline(arguments)
+                and is_small_scalar(result)
+                and not conditions.file_log.accesses_by_key
+            )
             return await self.client._run_function(
                 runs_inline or self.uses_duckdb_session,
                 self.verify_result,
@@ -169,7 +181,8 @@ class MemoizedCalls(CallKeys):
 
     async def read_or_compute(self, arguments: Arguments) -> object:
         hasher = await self.hash_inputs(arguments)
-        key, conditions = self.format_key(hasher), ResultConditions(hasher)
+        key = self.format_key(hasher)
+        conditions = ResultConditions(self.client, key, self.options, hasher)
         compute = self.make_computation(arguments, conditions)
         try:
             if not self.is_async and threading.active_count() > 1 and holds_referenced_lock(hasher):
@@ -202,7 +215,8 @@ class MemoizedCalls(CallKeys):
     async def refresh_result(self, arguments: Arguments) -> object:
         hasher = await self.hash_inputs(arguments)
         key, start_time = self.format_key(hasher), time.monotonic()
-        conditions = ResultConditions(hasher)
+        conditions = ResultConditions(self.client, key, self.options, hasher)
+        conditions.replaces_all_results = True
         try:
             result = await self.client._run_computation(
                 self.make_computation(arguments, conditions)
@@ -216,7 +230,7 @@ class MemoizedCalls(CallKeys):
             )
         except Exception as error:  # Pickling can raise any exception.
             return await self.discard_stored_value(key, result, error)
-        content_type = conditions.label_content_type(content_type)
+        content_type, parts = await conditions.prepare_value(self.client, content_type, parts)
         options = make_set_options(self.options.ttl, cost, self.options.compression, content_type)
         await self.client._call("set", encode_key(key), parts, options)
         return result
@@ -272,6 +286,7 @@ class MemoizingClient(ClientBase):
         version: object = None,
         prefix: str = "memoize/",
         ignore: Collection[str] = (),
+        inputs: Inputs = (),
         wait_timeout: Seconds | None = None,
         compression: Compression = "auto",
         allow_pickle: bool = False,
@@ -284,6 +299,7 @@ class MemoizingClient(ClientBase):
         version: object = None,
         prefix: str = "memoize/",
         ignore: Collection[str] = (),
+        inputs: Inputs = (),
         wait_timeout: Seconds | None = None,
         compression: Compression = "auto",
         allow_pickle: bool = False,
@@ -291,15 +307,19 @@ class MemoizingClient(ClientBase):
         """Returns a decorator that passes each call of a function through get_or_compute.
 
         The key is `prefix`, the function's name, and a digest of `version`, `ttl`, the arguments,
-        the running code and all that it references, except the names in `ignore`. Change `version`
-        when a file or a database changes the result. The decorated function's `get_key` returns the
-        key of a call, and its `refresh` computes, stores and returns a new result.
+        the running code and all that it references, except the names in `ignore`. A result is used
+        only while the files that its call read are unchanged. `inputs` has further files,
+        directories or patterns, or is a function of the arguments that returns them. Change
+        `version` when a database or a service changes the result. The decorated function's
+        `get_key` returns the key of a call, and its `refresh` computes, stores and returns a new
+        result.
         """
         if callable(ttl) or isinstance(ttl, classmethod):  # The decorator has no parentheses.
             return self.memoize(
                 version=version,
                 prefix=prefix,
                 ignore=ignore,
+                inputs=inputs,
                 wait_timeout=wait_timeout,
                 compression=compression,
                 allow_pickle=allow_pickle,
@@ -307,13 +327,15 @@ class MemoizingClient(ClientBase):
         options = ComputeOptions(ttl, wait_timeout, compression, allow_pickle)
 
         def wrap_function(function: Any) -> Any:
-            calls = MemoizedCalls(self, function, prefix, version, ignore, options)
+            calls = MemoizedCalls(self, function, prefix, version, ignore, inputs, options)
 
             async def call_function(*arguments: object, **keyword_arguments: object) -> object:
-                return await calls.read_or_compute((arguments, keyword_arguments))
+                with pause_recording():
+                    return await calls.read_or_compute((arguments, keyword_arguments))
 
             async def refresh_result(*arguments: object, **keyword_arguments: object) -> object:
-                return await calls.refresh_result((arguments, keyword_arguments))
+                with pause_recording():
+                    return await calls.refresh_result((arguments, keyword_arguments))
 
             wrapper: Any = functools.wraps(function)(self._adapt_function(call_function))
             wrapper.get_key = calls.get_key

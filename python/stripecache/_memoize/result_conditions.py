@@ -12,13 +12,11 @@ from collections.abc import Iterator
 from itertools import chain
 from typing import Any
 
-from stripecache._calls.computation import ResultLabels
 from stripecache._codecs.formats import CONDITIONS_PARAMETER, FORMATS
-from stripecache._memoize.call_keys import CallHasher
+from stripecache._memoize.files.accesses import Operation
 from stripecache._memoize.hashing.bytecode import FORMATTED_VALUE
 from stripecache._memoize.hashing.content_hash import ATTRIBUTE_LOOKUPS, compute_digest
 from stripecache._memoize.hashing.packages import identify_module
-from stripecache._memoize.inference.directory_watch import DirectoryWatch
 from stripecache._memoize.inference.duckdb_state import (
     DEFAULT_CONNECTION_NAME,
     DEFAULT_SESSION_USE,
@@ -33,7 +31,7 @@ from stripecache._memoize.inference.global_generators import (
 )
 from stripecache._memoize.inference.library_assignments import get_program_scan
 from stripecache._memoize.inference.library_options import read_display_options
-from stripecache._memoize.inference.observations import DIRECTORY_NAME, record_input
+from stripecache._memoize.inference.observations import record_input
 from stripecache._memoize.inference.observed_inputs import (
     find_inputs,
     hash_inputs,
@@ -41,9 +39,9 @@ from stripecache._memoize.inference.observed_inputs import (
     widen_environment,
 )
 from stripecache._memoize.inference.query_files import read_query_files
-from stripecache._memoize.inference.relative_paths import needs_directory_watch
 from stripecache._memoize.inference.worker_checks import WorkerObserver
 from stripecache._memoize.inference.worker_state import make_worker_check
+from stripecache._memoize.result_store import ResultStore
 
 TEXT_NAMES = frozenset(
     {FORMATTED_VALUE, "format", "format_map", "getvalue", "pformat", "render"}
@@ -84,6 +82,24 @@ def has_formatted_data(result: object) -> bool:
     return False
 
 
+def has_stale_file_list(plan: Any) -> bool:
+    """A LazyFrame lists its files once. The listing of its copy is observed, and must agree."""
+    polars = sys.modules["polars"]
+    if not isinstance(plan, polars.LazyFrame) or b"Paths" not in plan.__getstate__():
+        return False
+    try:
+        return bool(copy_plan(plan).explain(optimized=False) != plan.explain(optimized=False))
+    except (OSError, polars.exceptions.PolarsError):  # The observed paths show the cause.
+        return False
+
+
+def copy_plan(plan: Any) -> Any:
+    """copy.copy would share the list of files."""
+    copy = type(plan)()
+    copy.__setstate__(plan.__getstate__())
+    return copy
+
+
 def format_digest(digest: bytes) -> str:
     return base64.urlsafe_b64encode(digest).decode()[:11]
 
@@ -92,32 +108,30 @@ def get_display_condition() -> str:
     return DISPLAY_PREFIX + format_digest(compute_digest(list(read_display_options())))
 
 
-class ResultConditions(ResultLabels):
-    """A condition is a generator that must have no seed, the display options, or other inputs."""
+class ResultConditions(ResultStore):
+    """Adds the files that the call reads, a generator without a seed, options and other inputs."""
 
-    def __init__(self, hasher: CallHasher) -> None:
-        self.hasher = hasher
-        self.display_condition: str | None = None  # From before the call, if it formats values.
-        self.duckdb_objects: set[str] = set()  # From before the call.
-        self.conditions: list[str] = []
-        self.has_started_call = False
-        self.directory_watch = DirectoryWatch()
+    display_condition: str | None = None  # From before the call, if it formats values.
 
     def prepare_call(self) -> None:
-        """Can block, unlike observe_call."""
-        hasher, self.has_started_call = self.hasher, True
+        super().prepare_call()
+        hasher = self.hasher
         if not TEXT_NAMES.isdisjoint(hasher.used_names):
             self.display_condition = get_display_condition()
         self.duckdb_objects = hasher.read_duckdb_objects()
-        self.observer = WorkerObserver(make_worker_check(hasher), hasher)
+        self.observer = WorkerObserver(make_worker_check(hasher), self.file_log, hasher)
+        self.has_stale_plan = False
 
     @contextlib.contextmanager
     def observe_call(self) -> Iterator[None]:
-        is_ignored = DIRECTORY_NAME in self.hasher.scope.ignored_names
-        needs_watch = not is_ignored and needs_directory_watch(self.hasher)
-        watch = self.directory_watch if needs_watch else contextlib.nullcontext()
-        with watch, self.observer.observe_call():
+        with super().observe_call(), self.observer.observe_call():
             yield
+            self.has_stale_plan = any(map(has_stale_file_list, self.hasher.polars_plans))
+
+    def explain_stale_plan(self) -> str | None:
+        if not self.has_stale_plan:
+            return None
+        return "the files of a Polars LazyFrame have changed since it listed them; scan them again"
 
     def explain_duckdb_objects(self) -> str | None:
         """DuckDB does not report which objects a query has used, so any of them counts."""
@@ -134,7 +148,8 @@ class ResultConditions(ResultLabels):
         hasher = self.hasher
         if DEFAULT_SESSION_USE not in hasher.used_names or GENERATOR_NAME in hasher.ignored_names:
             return None
-        paths = self.observer.observations.opened_paths
+        accesses = self.file_log.list_accesses()
+        paths = {x.real_path for x in accesses if x.operation is Operation.READ}
         texts = chain(hasher.collect_strings(), read_query_files(hasher.query_text, paths))
         has_unknown_text = hasher.query_text and not hasher.query_text.is_known
         can_draw_after_seed = has_unknown_text and get_program_scan().seeds_duckdb
@@ -168,7 +183,6 @@ class ResultConditions(ResultLabels):
         return None
 
     def record_result(self, result: object) -> str | None:
-        """Determines the conditions of `result`, or returns why it must not be stored."""
         hashed_ids = {definition_id for definition_id, _ in self.hasher.definition_indexes}
         if any(map(has_polars_draw, self.hasher.polars_plans)) or any(
             id(x) in hashed_ids for x in POLARS_GENERATOR.list_unobserved_functions()
@@ -181,13 +195,15 @@ class ResultConditions(ResultLabels):
             or self.hasher.incomplete_reason
             or self.observer.draw_observer.explain_seeded_draws()
             or self.observer.explain_worker_state()
+            or self.explain_stale_plan()
+            or super().record_result(result)
         ):
             return reason
         self.conditions = sorted(x.name for x in self.observer.draw_observer.drawn_generators)
         if self.display_condition and has_formatted_data(result):
             self.conditions.append(self.display_condition)
         try:
-            inputs = find_inputs(self.hasher, self.observer.observations, self.directory_watch)
+            inputs = find_inputs(self.hasher, self.observer.observations)
             return self.record_inputs(inputs)
         except (TypeError, ValueError, RecursionError) as error:
             name = getattr(error, "name", "")
@@ -201,7 +217,7 @@ class ResultConditions(ResultLabels):
         widened = widen_definitions(inputs)
         for names in inputs, widened, widen_environment(inputs), widen_environment(widened):
             conditions = [*self.conditions, self.format_input_condition(sorted(names))]
-            if len(",".join(conditions)) <= MAX_CONDITIONS_LENGTH:
+            if self.file_conditions or len(",".join(conditions)) <= MAX_CONDITIONS_LENGTH:
                 self.conditions = conditions
                 return None
         return (
@@ -214,14 +230,8 @@ class ResultConditions(ResultLabels):
         digest = format_digest(hash_inputs(self.hasher, names))
         return "+".join([INPUTS_PREFIX + digest, *quoted_names])
 
-    def label_content_type(self, content_type: str) -> str:
-        if not self.conditions:
-            return content_type
-        return content_type + CONDITIONS_PARAMETER + ",".join(self.conditions)
-
-    def accept_content_type(self, content_type: str) -> bool:
-        conditions = content_type.partition(CONDITIONS_PARAMETER)[2]
-        return not conditions or all(map(self.accept_condition, conditions.split(",")))
+    def accept_conditions(self, conditions: list[str]) -> bool:
+        return all(map(self.accept_condition, conditions))
 
     def accept_condition(self, condition: str) -> bool:
         if condition in GENERATORS:

@@ -237,7 +237,14 @@ def describe_field(field: Any) -> object:
 def describe_dask_expression(expression: Any) -> object:
     """Dask fills the operands whose names end in _cache when it optimizes the expression."""
     operands = itertools.zip_longest(expression._parameters, expression.operands, fillvalue="")
-    return tuple(operand for name, operand in operands if not name.endswith("_cache"))
+    values = tuple(operand for name, operand in operands if not name.endswith("_cache"))
+    if "_dataset_info_cache" not in expression._parameters:
+        return values
+    # read_parquet has listed its directory before the call, which only opens these files.
+    info = expression._dataset_info
+    return values, info["ds"].files if "ds" in info else [
+        x.fragment.path for x in info["fragments"]
+    ]
 
 
 def describe_xarray(value: Any) -> object:

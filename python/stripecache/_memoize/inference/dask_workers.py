@@ -3,6 +3,8 @@
 import os
 from typing import NamedTuple
 
+from stripecache._memoize.files.accesses import FileLog
+from stripecache._memoize.files.recording import FileRecorder, pause_recording
 from stripecache._memoize.hashing.packages import identify_module
 from stripecache._memoize.inference.global_generators import (
     GENERATORS,
@@ -35,8 +37,10 @@ class DaskCall(NamedTuple):
     state: WorkerState
     observer: CallObserver  # It gets the inputs of all threads.
     draw_observer: DrawObserver
+    file_recorder: FileRecorder
 
     def stop_observing(self) -> None:
+        self.file_recorder.stop_recording()
         self.observer.stop_observing()
         process_observers.discard(self.draw_observer)
 
@@ -49,6 +53,7 @@ def is_calling_process(check: WorkerCheck) -> bool:
     return any(x.check.call_id == check.call_id for x in active_calls.copy())
 
 
+@pause_recording()
 def start_dask_call(dask_check: DaskCheck) -> None:
     check = dask_check.check
     if is_calling_process(check) or check.call_id in dask_calls:
@@ -59,20 +64,27 @@ def start_dask_call(dask_check: DaskCheck) -> None:
     ignored_names = check.scope.ignored_names.union(
         () if dask_check.can_sample else [StandardGenerator.name]
     )
-    call = DaskCall(get_worker_state(check), CallObserver(check), DrawObserver(ignored_names))
+    call = DaskCall(
+        get_worker_state(check),
+        CallObserver(check),
+        DrawObserver(ignored_names),
+        FileRecorder(FileLog()),
+    )
     dask_calls[check.call_id] = call
     call.state.start_task(call.observer.observations)
     call.observer.start_observing()
+    call.file_recorder.start_recording()
     call.draw_observer.record_initial_states()
     if dask_check.can_seed:  # Otherwise a seed comes from other tasks.
         process_observers.add(call.draw_observer)
 
 
-def finish_dask_call(dask_check: DaskCheck) -> tuple[Observations, dict[str, str]]:
+@pause_recording()
+def finish_dask_call(dask_check: DaskCheck) -> tuple[Observations, FileLog, dict[str, str]]:
     """Also returns the worker's environment."""
     check = dask_check.check
     if is_calling_process(check):
-        return Observations(), dict(os.environ)
+        return Observations(), FileLog(), dict(os.environ)
     has_joined_late = check.call_id not in dask_calls
     start_dask_call(dask_check)
     call = dask_calls.pop(check.call_id)
@@ -94,4 +106,4 @@ def finish_dask_call(dask_check: DaskCheck) -> tuple[Observations, dict[str, str
         observations.worker_errors.add(f"in a worker, {reason}")
     state.report_definitions(observations, can_reuse=False)
     state.finish_task(observations, draw_observer.has_used_generator())
-    return observations, dict(os.environ)
+    return observations, call.file_recorder.log, dict(os.environ)

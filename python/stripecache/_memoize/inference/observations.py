@@ -5,9 +5,7 @@ import dataclasses
 import dis
 import enum
 import functools
-import genericpath
 import os
-import pathlib
 import re
 import sys
 import threading
@@ -18,13 +16,14 @@ from contextvars import ContextVar
 from types import CodeType
 from typing import Any, NamedTuple, Self
 
+from stripecache._memoize.files import python_hooks
+from stripecache._memoize.files.conditions import DIRECTORY_NAME
 from stripecache._memoize.hashing.packages import identify_namespace, is_own_namespace
 from stripecache._memoize.inference.pandas_scopes import find_local_names
 
 ALL_NAMES = "*"
-# Names for memoize's `ignore`. The first two are also those of inputs.
+# Names for memoize's `ignore`. The first is also that of an input, like DIRECTORY_NAME.
 ARGUMENTS_NAME = "sys.argv"
-DIRECTORY_NAME = "os.getcwd"
 WORKERS_NAME = "multiprocessing"
 PROGRAM_NAME = "sys.argv.0"  # Another input, which `ignore` covers with ARGUMENTS_NAME.
 ARGUMENT_PARSERS = frozenset({"argparse", "optparse"})  # Their results can contain sys.argv[0].
@@ -34,11 +33,9 @@ ENVIRONMENT_ACCESSORS = frozenset(
 )
 # These start the workers of pools, and pass sys.argv to them.
 SPAWNING_MODULE_PATTERN = re.compile(r"multiprocessing\.\w+|.*\bloky\.backend\.\w+")
-# These list the entries of sys.path, which can be relative.
-IMPORTING_MODULE_PATTERN = re.compile(r".*importlib.*|pkgutil|pkg_resources")
-# These access a path or start a process on behalf of their caller.
+# These start a process on behalf of their caller.
 SYSTEM_WRAPPER_PATTERN = re.compile(
-    r"(asyncio|genericpath|glob|os|pathlib|subprocess)(\.\w+)?"
+    r"(asyncio|os|subprocess)(\.\w+)?"
     r"|concurrent\.futures\.\w+|joblib\.(_utils|parallel)|multiprocessing\.pool|threading"
 )
 # These call the user's tasks.
@@ -81,21 +78,19 @@ class WorkerCheck(NamedTuple):
 
 @dataclasses.dataclass
 class Observations:
-    inputs: set[str] = dataclasses.field(default_factory=set)  # As _observed_inputs names them.
+    inputs: set[str] = dataclasses.field(default_factory=set)  # As observed_inputs names them.
     # Each name with its value at the time of the read.
     environment: set[tuple[str, str | None, EnvironmentReader]] = dataclasses.field(
         default_factory=set
     )
     # Each source with the names in it that are known to be no globals.
     expressions: set[tuple[str, frozenset[str]]] = dataclasses.field(default_factory=set)
-    opened_paths: set[str] = dataclasses.field(default_factory=set)  # For reading.
     unpickled_names: set[tuple[str, str]] = dataclasses.field(default_factory=set)
     # The names of definitions or inputs, and their digest in a worker.
     worker_digests: set[tuple[HashScope, tuple[str, ...], bytes]] = dataclasses.field(
         default_factory=set
     )
     worker_errors: set[str] = dataclasses.field(default_factory=set)
-    worker_directories: set[str] = dataclasses.field(default_factory=set)
 
     def merge_from(self, other: Self) -> None:
         for name, entries in vars(other).items():
@@ -109,7 +104,6 @@ class Observations:
         if WORKERS_NAME in names:
             self.worker_digests.clear()
             self.worker_errors.clear()
-            self.worker_directories.clear()
 
 
 def has_failed(future: Future[Any]) -> bool:
@@ -285,24 +279,6 @@ def record_unpickled_name(module: str, name: str) -> None:
         observer.observations.unpickled_names.add((module, name))
 
 
-def record_opened_path(path: object, mode: object, flags: int) -> None:
-    """`mode` is None for os.open, whose path can be relative to a descriptor."""
-    is_read = mode is not None and flags & os.O_ACCMODE != os.O_WRONLY
-    if is_read and isinstance(path, (str, bytes, os.PathLike)):
-        for observer in find_observers():
-            observer.observations.opened_paths.add(os.fsdecode(path))
-        if not os.path.isabs(path):
-            record_input(DIRECTORY_NAME)
-
-
-def record_listed_path(path: Any) -> None:
-    """`path` is None for the working directory, and an int for a descriptor."""
-    if isinstance(path, int) or os.path.isabs(path or ""):
-        return
-    if not IMPORTING_MODULE_PATTERN.fullmatch(str(sys._getframe(2).f_globals.get("__name__"))):
-        record_input(DIRECTORY_NAME)
-
-
 def is_called_by_user() -> bool:
     """Returns False if a library caused the running hook, other than as the task of a pool."""
     frame: Any = sys._getframe()
@@ -315,39 +291,13 @@ def is_called_by_user() -> bool:
     return is_task or identify_namespace(frame.f_globals) is None
 
 
-def stat_path(method: Callable[..., Any], path: object, /, *values: Any, **named: Any) -> Any:
-    """Libraries also probe strings that are no paths, such as URLs and JSON text."""
-    is_relative = isinstance(path, (str, bytes, os.PathLike)) and not os.path.isabs(path)
-    if is_relative and is_called_by_user():
-        record_input(DIRECTORY_NAME)
-    return method(path, *values, **named)
-
-
-class ObservedOsModule:
-    """Replaces `os` in the module of os.path.exists and getsize, because stat has no audit event.
-
-    A wrapper of those functions would miss their aliases, and programs test os.stat's identity.
-    """
-
-    def __getattr__(self, name: str) -> Any:
-        value = getattr(os, name)
-        return functools.partial(stat_path, value) if name == "stat" and active_calls else value
-
-
-def record_glob(pattern: Any, is_recursive: bool, root: Any, descriptor: int | None) -> None:
-    """A pattern without a wildcard lists no directory."""
-    is_relative = (
-        descriptor is None and not os.path.isabs(pattern) and not os.path.isabs(root or "")
-    )
-    if is_relative and is_called_by_user():
-        record_input(DIRECTORY_NAME)
-
-
 def record_command(command: Any) -> None:
     """Other programs count as services, but Python can run another version of the user's code."""
     words = command if isinstance(command, (list, tuple)) else [command]
-    if is_called_by_user() and PYTHON_COMMAND_PATTERN.search(" ".join(map(os.fsdecode, words))):
-        record_worker_error("the call started a Python subprocess")
+    if is_called_by_user():
+        record_input(DIRECTORY_NAME)  # Its files are not observed.
+        if PYTHON_COMMAND_PATTERN.search(" ".join(map(os.fsdecode, words))):
+            record_worker_error("the call started a Python subprocess")
 
 
 def record_fork() -> None:
@@ -356,13 +306,10 @@ def record_fork() -> None:
 
 
 AUDIT_HANDLERS: dict[str, Callable[..., None]] = {
+    **python_hooks.AUDIT_HANDLERS,
     "compile": record_expression,
-    "glob.glob/2": record_glob,
-    "open": record_opened_path,
     "os.fork": record_fork,
-    "os.listdir": record_listed_path,
     "os.posix_spawn": lambda _, command, environment: record_command(command),
-    "os.scandir": record_listed_path,
     "os.system": record_command,
     "pickle.find_class": record_unpickled_name,
     "subprocess.Popen": lambda _, command, *options: record_command(command),
@@ -379,5 +326,4 @@ def install_hooks() -> None:
     sys.addaudithook(handle_audit_event)
     wrap_method(type(os.environ), "__getitem__", read_environment_variable)
     wrap_method(type(os.environ), "__iter__", list_environment_variables)
-    wrap_method(pathlib.Path, "stat", stat_path)
-    vars(genericpath)["os"] = ObservedOsModule()
+    python_hooks.install_file_hooks()

@@ -5,7 +5,6 @@ a global, a definition or a package. It can come from the cluster, so reading on
 """
 
 import ast
-import contextlib
 import functools
 import importlib.util
 import os
@@ -15,6 +14,7 @@ from types import FunctionType
 from typing import Any
 
 from stripecache._memoize.call_keys import CallHasher
+from stripecache._memoize.files.conditions import DIRECTORY_NAME
 from stripecache._memoize.hashing.bytecode import Access, Reference
 from stripecache._memoize.hashing.definitions import UNBOUND
 from stripecache._memoize.hashing.packages import (
@@ -24,17 +24,14 @@ from stripecache._memoize.hashing.packages import (
     identify_module,
 )
 from stripecache._memoize.hashing.reference_hash import normalize_module_name
-from stripecache._memoize.inference.directory_watch import DirectoryWatch
 from stripecache._memoize.inference.observations import (
     ALL_NAMES,
     ARGUMENTS_NAME,
-    DIRECTORY_NAME,
     PROGRAM_NAME,
     EnvironmentReader,
     Observations,
 )
 from stripecache._memoize.inference.pandas_scopes import PANDAS_VARIABLE_PREFIX
-from stripecache._memoize.inference.relative_paths import can_read_relative_path
 
 ENVIRONMENT_PREFIX, VARIABLE_PREFIX, DEFINITION_PREFIX, PACKAGE_PREFIX = "$@&^"
 
@@ -114,31 +111,13 @@ def find_unpickled_inputs(hasher: CallHasher, names: Iterable[tuple[str, str]]) 
                 yield PACKAGE_PREFIX + top_name
 
 
-def depends_on_directory(
-    hasher: CallHasher, observations: Observations, watch: DirectoryWatch
-) -> bool:
-    """Raises ValueError if a relative path can have denoted another file in a worker."""
-    can_read = functools.partial(can_read_relative_path, hasher, observations.opened_paths)
-    own_directories = set()
-    with contextlib.suppress(OSError):
-        own_directories.add(os.getcwd())
-    for directory in observations.worker_directories - own_directories:
-        if can_read(directory, DirectoryWatch()):
-            raise ValueError(
-                f"a worker can have read a path relative to its own directory {directory!r}; "
-                f"restart it, or pass ignore=[{DIRECTORY_NAME!r}] to memoize if it read none"
-            )
-    return any(can_read(directory, watch) for directory in own_directories)
-
-
-def find_inputs(hasher: CallHasher, observations: Observations, watch: DirectoryWatch) -> set[str]:
+def find_inputs(hasher: CallHasher, observations: Observations) -> set[str]:
     """Raises ValueError if the call read a value that this process does not have now."""
     inputs = observations.inputs.copy()
     if any(value is sys.argv for _, value in hasher.visited.values()):
         inputs -= {ARGUMENTS_NAME, PROGRAM_NAME}
-    if DIRECTORY_NAME not in hasher.scope.ignored_names and depends_on_directory(
-        hasher, observations, watch
-    ):
+    # A function that ctypes finds by its name is not hooked, and can open a relative path.
+    if "ctypes." in hasher.used_names and DIRECTORY_NAME not in hasher.scope.ignored_names:
         inputs.add(DIRECTORY_NAME)
     # A library's own variables, such as its thread count, differ between hosts.
     strings = set(hasher.collect_strings()) - {ALL_NAMES}
@@ -191,7 +170,9 @@ def read_input(name: str) -> object:
         try:
             return os.getcwd()
         except OSError as error:
-            raise ValueError(f"the call read a relative path, but getcwd failed: {error}") from None
+            raise ValueError(
+                f"the call can have read a relative path, but getcwd failed: {error}"
+            ) from None
     if prefix == ENVIRONMENT_PREFIX:
         return sorted(os.environ.items()) if subject == ALL_NAMES else os.environ.get(subject)
     if prefix == DEFINITION_PREFIX:

@@ -14,6 +14,8 @@ from collections.abc import Callable, Iterator
 from typing import Any, NamedTuple
 
 from stripecache._memoize.call_keys import CallHasher
+from stripecache._memoize.files.accesses import FileLog
+from stripecache._memoize.files.recording import FileRecorder, pause_recording, report_to_callers
 from stripecache._memoize.inference.dask_workers import DaskCheck, finish_dask_call, start_dask_call
 from stripecache._memoize.inference.global_generators import GENERATORS, DrawObserver
 from stripecache._memoize.inference.observations import (
@@ -50,10 +52,13 @@ SEEDING_NAMES = frozenset({"seed", "set_random_seed"})
 class WorkerObserver(CallObserver):
     """Observes a call or a task, together with the tasks that it sends to other processes."""
 
-    def __init__(self, check: WorkerCheck, hasher: CallHasher | None = None) -> None:
+    def __init__(
+        self, check: WorkerCheck, file_log: FileLog, hasher: CallHasher | None = None
+    ) -> None:
         """`hasher` has the key of the call, and is None in a worker."""
         super().__init__(check)
         self.hasher = hasher or CallHasher(check.scope)
+        self.file_recorder = FileRecorder(file_log, self.hasher.can_call)
         self.draw_observer = DrawObserver(check.scope.ignored_names)
         self.dask_clients: set[Any] = set()
         self.dask_lock = threading.RLock()  # No task may start before the workers are prepared.
@@ -63,7 +68,11 @@ class WorkerObserver(CallObserver):
         install_worker_hooks()
         observers_by_id[self.check.call_id] = self
         try:
-            with self.observe_inputs(), self.draw_observer.observe_draws():
+            with (
+                self.observe_inputs(),
+                self.draw_observer.observe_draws(),
+                self.file_recorder.record_context(),
+            ):
                 try:
                     yield
                 except Exception:
@@ -99,7 +108,8 @@ class WorkerObserver(CallObserver):
             errors.add("the workers of an asynchronous Dask client cannot be checked")
             return []
         try:
-            return list(client.run(function, self.make_dask_check()).values())
+            with pause_recording():
+                return list(client.run(function, self.make_dask_check()).values())
         except Exception as error:  # A worker can raise any exception, or lack this package.
             errors.add(f"the Dask workers cannot be checked ({error!r})")
             return []
@@ -107,7 +117,10 @@ class WorkerObserver(CallObserver):
     def check_dask_workers(self, client: Any) -> None:
         self.dask_clients.discard(client)
         names = self.hasher.used_names
-        for observations, environment in self.run_in_dask_workers(client, finish_dask_call):
+        for observations, file_log, environment in self.run_in_dask_workers(
+            client, finish_dask_call
+        ):
+            self.file_recorder.log.add_accesses(file_log.list_accesses())
             self.observations.merge_from(observations)
             if "environ" in names:
                 named = find_environment_variables(
@@ -145,6 +158,7 @@ class TaskReport(NamedTuple):
     call_id: str
     task_id: bytes
     observations: Observations
+    file_log: FileLog
     drawn_generators: list[str]
 
 
@@ -152,6 +166,7 @@ def record_reports(reports: list[TaskReport], result: object) -> object:
     for report in reports:
         if observer := observers_by_id.get(report.call_id):
             observer.observations.merge_from(report.observations)
+            observer.file_recorder.log.add_accesses(report.file_log.list_accesses())
             observer.draw_observer.drawn_generators.update(
                 GENERATORS[name] for name in report.drawn_generators
             )
@@ -171,8 +186,8 @@ class ReportedResult:
 
 @contextlib.contextmanager
 def observe_task(check: WorkerCheck, task_id: bytes) -> Iterator[TaskReport]:
-    observer = WorkerObserver(check)
-    report = TaskReport(check.call_id, task_id, observer.observations, [])
+    observer = WorkerObserver(check, file_log := FileLog())
+    report = TaskReport(check.call_id, task_id, observer.observations, file_log, [])
     state = None
     # A process that the call forked has the call's own code, variables and seeds.
     if parent := observers_by_id.get(check.call_id):
@@ -180,8 +195,9 @@ def observe_task(check: WorkerCheck, task_id: bytes) -> Iterator[TaskReport]:
     else:
         state = get_worker_state(check)
         state.start_task(report.observations)
-    with observer.observe_call():
+    with observer.observe_call(), pause_recording(False):
         yield report
+    report_to_callers(None, file_log.list_accesses())  # The task can have several checks.
     if state:
         record_worker_inputs(check, observer.observations)
         state.finish_task(report.observations, observer.draw_observer.has_used_generator())
@@ -198,7 +214,7 @@ def run_checked_task(
     *arguments: object,
     **keywords: object,
 ) -> ReportedResult:
-    with contextlib.ExitStack() as stack:
+    with pause_recording(), contextlib.ExitStack() as stack:
         reports = [stack.enter_context(observe_task(check, task_id)) for check in checks]
         result = function(*arguments, **keywords)
     return ReportedResult(reports, result)

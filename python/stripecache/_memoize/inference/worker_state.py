@@ -4,7 +4,6 @@ import contextlib
 import importlib.util
 import inspect
 import multiprocessing
-import os
 import sys
 import uuid
 from collections.abc import Iterable
@@ -121,7 +120,7 @@ def make_worker_check(hasher: CallHasher) -> WorkerCheck:
 
 
 def hash_names(hasher: CallHasher, names: Iterable[str]) -> bytes:
-    """`names` are those of _observed_inputs."""
+    """`names` are those of observed_inputs."""
     try:
         for name in names:
             hasher.write_named(name.removeprefix(DEFINITION_PREFIX), read_input(name))
@@ -146,8 +145,6 @@ def is_loaded(reference: str) -> bool:
 def record_worker_inputs(check: WorkerCheck, observations: Observations) -> None:
     """The conditions of the result will have the caller's values of the inputs that a task read."""
     scope = check.scope
-    with contextlib.suppress(OSError):
-        observations.worker_directories.add(os.getcwd())
     names = {x for x in observations.inputs.copy() if not x.startswith(VARIABLE_PREFIX)}
     if (ALL_NAMES, None, EnvironmentReader.USER) in observations.environment:
         names.add(ENVIRONMENT_PREFIX + ALL_NAMES)

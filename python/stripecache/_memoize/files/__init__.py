@@ -1,0 +1,1 @@
+"""The files that a memoized call reads, as a condition of its result."""
