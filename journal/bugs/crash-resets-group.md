@@ -19,7 +19,7 @@ that the kept state is one that the node could have had between two steps:
 
 Without that proof the node starts a new incarnation with its chunks, as before. A table from before a reset or removal
 never counts, for the reason that a paused member's does not: it votes only in its own epoch. The exception was
-`declare-dead`; see `bug-resumption-after-declaration.md`. A heartbeat now tells the controller of the crash, so a crash
+`declare-dead`; see [resumption-after-declaration.md](resumption-after-declaration.md). A heartbeat now tells the controller of the crash, so a crash
 loop still makes a node `unstable`.
 
 **Rejected.** A new incarnation that serves its predecessor's table as a source of a merge: it needs a controller, a second

@@ -1,6 +1,6 @@
 # Sets on a congested link ended with an unknown outcome
 
-**Found by** an independent tester (a model), core, in the fix of `bug-set-saved-on-dead-holders.md`.
+**Found by** an independent tester (a model), core, in the fix of [set-saved-on-dead-holders.md](set-saved-on-dead-holders.md).
 
 **Symptom.** With 1.3 to 2.2 s of queueing delay, 16 of 255 sets failed with `outcome_unknown`.
 

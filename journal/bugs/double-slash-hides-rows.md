@@ -6,7 +6,7 @@
   directory named `.`.
 - **Fix:** A write raises `ValueError` for an empty, `.` or `..` component. DuckDB's paths are normalized,
   because it adds the second slash itself. A recursive `rm` deletes such keys.
-- **Since then:** empty and `.` components are removed instead: [bug-dataset-regressions.md](dataset-regressions.md).
+- **Since then:** empty and `.` components are removed instead: [dataset-regressions.md](dataset-regressions.md).
 - **Rejected or failed:** Normalizing every path would make the files that are already stored under such keys
   unreachable.
 - **Cost:** Programs that write such paths must remove the slash.

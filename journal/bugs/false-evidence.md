@@ -9,7 +9,7 @@ happens behind the partition.
 controller, and they cannot tell a partition from a controller that is down. On the other side, the controller sees exactly
 what it sees if those machines are destroyed, and then `declare-dead` must make the group accept sets. Both sides therefore
 serve. Leases from the controller would stop the first side, but also stop every cluster whose controller is down for longer
-than a lease. Ended processes differ, because they know that they were down: see `bug-resumption-after-declaration.md`.
+than a lease. Ended processes differ, because they know that they were down: see [resumption-after-declaration.md](resumption-after-declaration.md).
 
 **Restored files.** Let the group move to new nodes that are then cut off, and let the old members and the controller restart
 on files from before the move. Every byte that they can read is that of a cluster that never moved and was restarted, which must

@@ -11,6 +11,6 @@ acknowledged value in 6 of 20 attempts.
 a request was rejected, because a packet can end there too.
 
 **Cost:** The first write of such a pipeline takes up to 200 ms longer, unless it follows another write within 100 ms.
-[bug-gateway-pipeline-delay.md](gateway-pipeline-delay.md) narrows the wait.
+[gateway-pipeline-delay.md](gateway-pipeline-delay.md) narrows the wait.
 
 **Test:** `SocketStreamTest.ReadAheadWaitsAfterALongPipelineThatEndsWithAWholeRequest`.

@@ -5,7 +5,7 @@
 **Symptom:** A local pipeline of a 20 KB `SET` and a `GET` took 205 ms instead of 3. With a client timeout of 0.18 s, none of 12
 was stored. On a shared connection, each `SET` of 100 KB stalled all commands for 0.5 s.
 
-**Cause:** The fix in [bug-gateway-close-behind-slow-link.md](gateway-close-behind-slow-link.md) waited for more input after
+**Cause:** The fix in [gateway-close-behind-slow-link.md](gateway-close-behind-slow-link.md) waited for more input after
 any 16 KiB, including the write's own value, and even if the gateway had never blocked its peer.
 
 **Fix:** After a complete request, the 200 ms apply only if a pipeline over 16 KiB began to arrive 50 ms earlier (`TCP_INFO` reveals

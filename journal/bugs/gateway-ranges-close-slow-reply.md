@@ -9,6 +9,6 @@ every slow reply freed its buffer, and could not read its version again.
 
 **Fix:** A range reserves the memory for decoding only once it has to decode. The first fix, a second budget, could exceed `--memory`.
 
-**Cost:** See [bug-gateway-above-memory-limit.md](gateway-above-memory-limit.md).
+**Cost:** See [gateway-above-memory-limit.md](gateway-above-memory-limit.md).
 
 **Test:** `test_ranges_of_a_healthy_value_do_not_end_a_slow_reply`.

@@ -14,7 +14,7 @@ request, an interrupted prefix delete or a takeover cannot hide it.
 members outside the listing's quorum, from which a get writes it back. Listing keys with uncommitted chunks misses a holder
 that sees the listing before its chunk.
 
-New members copy the entries; see `bug-lease-lost-by-membership-change.md`.
+New members copy the entries; see [lease-lost-by-membership-change.md](lease-lost-by-membership-change.md).
 
 **Cost.** One more round trip for each stored result, and an appended field in Reserve and in the snapshot of a grant. Both
 the computing client and the nodes need this release.

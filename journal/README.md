@@ -1,0 +1,91 @@
+# Journal
+
+Each file records one design decision: the problem, every option with its numbers, and the guesses that were wrong.
+Figures date from the commit that added them; [docs/](../docs) describes the present. [bugs/](bugs) has one file for each defect.
+
+## Protocol
+
+- [The choice of m, N and Q](quorum-sizes.md)
+- [Counterexamples that shaped the protocol](protocol-counterexamples.md)
+- [Limits on the versions that clients send](request-validation.md)
+- [Leases for get_or_compute](leases.md)
+- [Loss confirmation](loss-confirmation.md)
+
+## Membership
+
+- [Reconfiguration and reset](reconfiguration.md)
+- [State files on nodes](node-state-files.md)
+- [Failure detection](failure-detection.md)
+- [Partial failures](partial-failures.md)
+- [Absent nodes](absent-nodes.md)
+- [The rack limit and capacity](rack-limit.md)
+- [Map distribution](map-distribution.md)
+- [SIGTERM of many nodes](mass-stop.md)
+
+## Repair
+
+- [Who finds and rebuilds missing chunks](repair.md)
+- [Keeping repair out of the get tail](repair-pacing.md)
+- [Which memory repair may take](repair-memory.md)
+
+## Node memory
+
+- [Chunk allocator](allocator.md)
+- [Eviction](eviction.md)
+- [Memory for the heap of a full node](heap-reserve.md)
+- [Bounded callbacks](bounded-callbacks.md)
+- [Spreading hot objects](hot-objects.md)
+
+## Reloads and operation
+
+- [Keeping memory across a reload or a crash](reload.md)
+- [Keeping memory through failed successors](failed-successors.md)
+- [Staged reloads](staged-reload.md)
+- [The metrics endpoint](metrics-endpoint.md)
+- [The local cluster and the command line](local-cluster.md)
+
+## Gets and sets
+
+- [Choice of k by object size](stripe-width.md)
+- [Coding chunks that are not in the cache](coding.md)
+- [Compression: block size, filters and codecs](compression.md)
+- [Straggler policy](straggler-policy.md)
+- [Transfer scheduling](transfer-scheduling.md)
+- [One schedule for a host](host-schedule.md)
+- [Set pipeline](set-pipeline.md)
+- [Slow and distant links](slow-and-distant-links.md)
+- [Transport](transport.md)
+- [Client threading](client-threading.md)
+- [Isolating calls from each other](call-isolation.md)
+
+## Interfaces
+
+- [Formats of Python objects](python-object-formats.md)
+- [A wheel that installs anywhere](python-wheel.md)
+- [Keys of memoized calls](memoize-keys.md)
+- [Datasets that lose parts](dataset-losses.md)
+- [Gateway: threads and large replies](gateway.md)
+- [Speed of the command line](command-line-speed.md)
+
+## Checks
+
+- [The conditions of the checks](standard-conditions.md)
+- [Which misses the checks accept](miss-justification.md)
+- [Checks that were weaker than their promise](weakened-checks.md)
+- [Defects that the checks found](defects-found-by-checks.md)
+- [A mutation was no longer detected](undetected-mutation.md)
+- [The simulator did not recognize a repeated proposal](simulator-repeated-proposal.md)
+- [The simulator counted records that a justified reset had discarded](simulator-reset-acceptance.md)
+- [The simulator judged a move by the sizes at other times](simulator-sizes-at-a-move.md)
+- [A rebalance exceeded the simulator's limit](simulator-slow-rebalance.md)
+
+## Measurements
+
+- [Emulating network links on one machine](network-model.md)
+- [A load generator that is fair to every backend](benchmark-fairness.md)
+- [Generating and checking benchmark values](benchmark-values.md)
+- [Loopback benchmarks of release 0.1.0](loopback-benchmarks-0.1.0.md)
+- [Measurements of release 0.1.0](measurements-0.1.0.md)
+- [Measurements of release 0.2.0](measurements-0.2.0.md)
+- [Separate machines before the host's schedule](multi-machine-0.2.0.md)
+- [Measurements of release 0.3.0](measurements-0.3.0.md)
