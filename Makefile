@@ -10,7 +10,9 @@ JOBS ?= $(shell awk -v cores=$$(nproc) \
 	'/^MemAvailable/ { jobs = int($$2 / 1500000) + 1; print (jobs < cores ? jobs : cores) }' \
 	/proc/meminfo)
 # Each integration test runs a whole cluster.
-PYTEST_JOBS ?= $(shell echo $$(( ($(JOBS) + 7) / 4 )))
+PYTEST_JOBS ?= $(shell echo $$(( ($(JOBS) + 3) / 2 )))
+# Without groups, this distribution assigns each test separately, so no long module runs serially.
+PYTEST_OPTIONS = --numprocesses $(PYTEST_JOBS) --dist loadgroup --durations 10
 
 BUILD_PACKAGES = g++ cmake ninja-build pkg-config libabsl-dev libcli11-dev libcpp-httplib-dev \
 	libfmt-dev libhiredis-dev libisal-dev libspdlog-dev libssl-dev libxxhash-dev nettle-dev \
@@ -44,9 +46,9 @@ TEST_ENVIRONMENT = env --default-signal=INT \
 	STRIPECACHE_BUILD_DIRECTORY="$(abspath $(BUILD_DIRECTORY))"
 list_files = git ls-files -z --cached --others --exclude-standard
 
-.PHONY: build build-all clean conda-tools configure deb demo lint lint-cpp lint-format \
-	lint-scripts lint-tools test test-conda test-tools test-upgrade test-built-wheels \
-	test-wheels wheels
+.PHONY: build build-all build-released clean conda-tools configure deb demo lint lint-cpp \
+	lint-format lint-scripts lint-tools old-conda-tools test test-conda test-tools test-upgrade \
+	test-built-wheels test-wheels wheels
 
 build: configure
 	cmake --build $(BUILD_DIRECTORY) --parallel $(JOBS) --target product
@@ -66,8 +68,7 @@ demo: build
 test: test-tools build-all
 	$(TEST_ENVIRONMENT) ctest --test-dir $(BUILD_DIRECTORY) --parallel $(JOBS) --timeout 900 \
 		--output-on-failure --no-tests=error --progress
-	$(TEST_ENVIRONMENT) $(PYTHON) -m pytest --numprocesses $(PYTEST_JOBS) --dist loadfile \
-		--durations 10
+	$(TEST_ENVIRONMENT) $(PYTHON) -m pytest $(PYTEST_OPTIONS)
 
 .PRECIOUS: build-tools/released-%/is-built
 build-tools/released-%/is-built:
@@ -75,6 +76,8 @@ build-tools/released-%/is-built:
 	git archive $* | tar --extract --directory $(@D)
 	$(MAKE) --directory $(@D) build BUILD_DIRECTORY=build
 	touch $@
+
+build-released: $(RELEASED_COMMITS:%=build-tools/released-%/is-built)
 
 test-upgrade: $(RELEASED_COMMITS:%=test-upgrade-from-%)
 
@@ -105,6 +108,9 @@ lint-cpp: configure
 conda-tools:
 	@scripts/install-conda-packages.sh "$(CONDA_DIRECTORY)" $(CONDA_PACKAGES)
 
+old-conda-tools:
+	@scripts/install-conda-packages.sh "$(OLD_CONDA_DIRECTORY)" $(OLD_CONDA_PACKAGES)
+
 lint-tools: conda-tools
 	@scripts/install-packages.sh $(LINT_PACKAGES)
 
@@ -116,13 +122,12 @@ lint-scripts: lint-tools
 
 # Runs the Python and gateway tests with pyarrow, Polars and the current pandas and redis-py.
 # Stored objects also pass between those versions, older ones and Debian's.
-test-conda: conda-tools test-tools build
-	@scripts/install-conda-packages.sh "$(OLD_CONDA_DIRECTORY)" $(OLD_CONDA_PACKAGES)
+test-conda: conda-tools old-conda-tools test-tools build
 	$(TEST_ENVIRONMENT) "$(OLD_CONDA_DIRECTORY)/bin/python" -m pytest \
 		tests/integration/test_python_*objects.py
 	$(TEST_ENVIRONMENT) STRIPECACHE_TEST_INTERPRETERS="$(PYTHON) $(OLD_CONDA_DIRECTORY)/bin/python" \
 		"$(CONDA_DIRECTORY)/bin/python" -m pytest -k 'test_python or test_gateway' \
-		--numprocesses $(PYTEST_JOBS) --dist loadfile
+		$(PYTEST_OPTIONS)
 
 wheels:
 	CMAKE_BUILD_PARALLEL_LEVEL=$(JOBS) scripts/build-wheels.sh build-tools/wheels \
