@@ -102,7 +102,7 @@ class CallbackBenchmark {
   // quarter will expire, and a sixteenth will be deleted.
   void FillNode() {
     ObjectStore& store = node_.GetStore();
-    for (uint64_t counter = 1; store.GetDeficit() == 0; ++counter) {
+    for (uint64_t counter = 1; store.GetMemory().GetDeficit() == 0; ++counter) {
       const bool expires = counter % 4 == 0;
       const std::string key = fmt::format("{}/{}",
                                           expires             ? "expiring"
@@ -117,10 +117,10 @@ class CallbackBenchmark {
                     {StripeId{counter}, DrawChunkSize(), 1}};
       if (expires) record.time_to_live = kTimeToLive;
       const ChunkId id{record.stripe.id};
-      const auto buffer = *store.AllocateChunk(record.stripe.GetChunkSize());
+      const auto buffer = *store.GetMemory().AllocateChunk(record.stripe.GetChunkSize());
       buffer->block_checksums = ComputeBlockChecksums(id, AsConstSegments(buffer->segments));
       record.stripe.checksum = ExtendObjectChecksum(0, buffer->block_checksums);
-      CHECK(store.InsertChunk(group, key, record.version, id, buffer).IsOk());
+      CHECK(store.GetChunkStore().InsertChunk(group, key, record.version, id, buffer).IsOk());
       for (const SimulatedNode& node : cluster_.GetNodes()) {
         CHECK(node.GetStore().MergeRecord(group, key, record).IsOk());
         node.GetStore().RaiseVersions(group, {.clock = record.version});

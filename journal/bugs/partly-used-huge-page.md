@@ -17,7 +17,7 @@ every node has a chunk of every object, so all seven have the same remainder and
 **Wrong guess.** That the hysteresis after a futile compaction had kept two more regions. No run had that much free memory.
 
 **Fix.** A region is at most 1/64 of `--memory`: below 128 MiB, the large arena has regions of 512 KiB. The distance of a node from the test's limit was 32 to
-2,100 KiB before (24 measurements), and 1,435 to 2,216 KiB after (20).
+2,100 KiB before, and 987 to 2,216 KiB after, in 24 measurements each.
 
 **Cost.** Such a node uses no huge pages. `test_physical_pages_stay_under_limit_with_readers_that_exit` and `MemoryPoolTest` moved to 128 MiB and more, so that they still
 cover them. A node that reloads keeps the regions of its predecessor.

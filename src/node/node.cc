@@ -95,7 +95,7 @@ PayloadReceiver Node::HandleRequest(const IncomingMessage& message,
   // Requests make connections and reply buffers grow.
   constexpr uint64_t kRequestsPerMeasurement = 16;
   if (++components_->request_count % kRequestsPerMeasurement == 0)
-    components_->store.MeasureProcess();
+    components_->store.GetMemory().MeasureProcess();
   return components_->dispatcher.HandleRequest(message, std::move(channel));
 }
 

@@ -18,6 +18,9 @@ struct NodeContext {
   Dispatcher& dispatcher;
   GroupTable& groups;
   ObjectStore& store;
+  ChunkStore& chunks = store.GetChunkStore();
+  MemoryManager& memory = store.GetMemory();
+  LossTracker& losses = store.GetLossTracker();
 };
 
 }  // namespace stripecache

@@ -55,7 +55,7 @@ TEST_F(AccessHistoryTest, RefillDoesNotAgeTheNewestObject) {
   const std::optional<Entry> entry = store.FindEntry(GetGroupIndex(key, group_count), key);
   ASSERT_TRUE(entry);
   const uint32_t age_ticks =
-      ConvertToTick(store.GetTurnovers()) - entry->header.history.access_tick;
+      ConvertToTick(store.GetChunkStore().GetTurnovers()) - entry->header.history.access_tick;
   EXPECT_LE(age_ticks, 2);
 }
 

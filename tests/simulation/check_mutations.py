@@ -368,21 +368,21 @@ MUTATIONS = [
     ),
     Mutation(
         "copy-markers-without-prefix-deletes",
-        "src/node/store/loss_table.cc",
+        "src/node/losses/loss_table.cc",
         "page.prefix_deletes = markers_.ListPrefixDeletes();",
         "page.prefix_deletes.clear();",
     ),
     Mutation(
         "prefix-delete-keeps-lost-keys",
         "src/node/data/data_service.cc",
-        "context_.store.RemoveLostKeys(group, request.prefix);",
+        "context_.losses.RemoveLostKeys(group, request.prefix);",
         "return reply;",
     ),
     Mutation(
         "prefix-delete-removes-losses-first",
         "src/node/data/data_service.cc",
-        "request.removes_losses.value_or(request.invalidates_leases)",
-        "request.invalidates_leases",
+        "if (request.removes_losses.value_or(false)) {",
+        "if (request.invalidates_leases) {",
     ),
     Mutation(
         "unconfirmed-loss",
@@ -459,7 +459,7 @@ MUTATIONS = [
     Mutation(
         "inventory-without-undo",
         "src/node/reload/memory_handover.cc",
-        "store.GetPool()->GetUndoLog().UndoUpdate();",
+        "store.GetMemory().GetPool()->GetUndoLog().UndoUpdate();",
         "",
     ),
     Mutation(

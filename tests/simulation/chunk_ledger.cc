@@ -43,7 +43,7 @@ std::vector<ChunkLedger::IntactCopy> ChunkLedger::ListCopies(
       }
     }
     if (!node.node || &node == excluded_node) continue;
-    for (const ChunkInfo& chunk : node.GetStore().GetChunks(group, key)) {
+    for (const ChunkInfo& chunk : node.GetStore().GetChunkStore().GetChunks(group, key)) {
       const auto damage = damage_.find(chunk.id.stripe_id);
       if (damage == damage_.end() || !damage->second.has_corruption ||
           node.IsChunkIntact(group, chunk)) {

@@ -61,7 +61,7 @@ TEST_F(ChunkLossTest, RedundancyCountsACorruptChunkOnceItIsFreed) {
   SimulatedNode& node = StartSurveyedCluster();
   DropRepairs();
   const ChunkInfo chunk = node.ReadGroup(0).chunks[0];
-  node.GetStore().PinChunk(0, chunk.key, chunk.id)->segments[0][0] ^= std::byte{1};
+  node.GetStore().GetChunkStore().PinChunk(0, chunk.key, chunk.id)->segments[0][0] ^= std::byte{1};
   client->process.CallAndWait(node.member.address, CorruptChunkNotice{0, chunk.key, chunk.id});
   GetNetwork().RunFor(50ms);
   EXPECT_EQ(CountDegradedObjects(), 1);

@@ -347,13 +347,13 @@ TEST_F(CounterexampleTest, ReaderFindsChunkThatMovedDuringItsFirstRound) {
   GetNetwork().RunFor(1ms);  // The spare has answered that it holds no chunk.
   ObjectStore& source = members[0]->GetStore();
   ObjectStore& spare = members[3]->GetStore();
-  const ChunkInfo chunk = source.GetChunks(0, kKey).at(0);
-  const auto original = source.PinChunk(0, kKey, chunk.id);
-  const std::shared_ptr<ChunkBuffer> copy = *spare.AllocateChunk(chunk.size_bytes);
+  const ChunkInfo chunk = source.GetChunkStore().GetChunks(0, kKey).at(0);
+  const auto original = source.GetChunkStore().PinChunk(0, kKey, chunk.id);
+  const std::shared_ptr<ChunkBuffer> copy = *spare.GetMemory().AllocateChunk(chunk.size_bytes);
   std::ranges::copy(original->segments[0], copy->segments[0].begin());
   copy->block_checksums = original->block_checksums;
-  ASSERT_TRUE(spare.InsertChunk(0, kKey, chunk.version, chunk.id, copy).IsOk());
-  source.FreeChunk(0, kKey, chunk.id);
+  ASSERT_TRUE(spare.GetChunkStore().InsertChunk(0, kKey, chunk.version, chunk.id, copy).IsOk());
+  source.GetChunkStore().FreeChunk(0, kKey, chunk.id);
   ReleaseMessages();
   EXPECT_EQ(FinishRead(read), "v1");
 }

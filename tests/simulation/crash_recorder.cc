@@ -31,7 +31,8 @@ struct CopiedMemory final : PreviousMemory {
 
 class CrashRecorder {
  public:
-  explicit CrashRecorder(Node& node) : node_(node), pool_(*node.GetContext().store.GetPool()) {
+  explicit CrashRecorder(Node& node)
+      : node_(node), pool_(*node.GetContext().store.GetMemory().GetPool()) {
     states_.reserve(256 * kMiB);
     for (std::string* buffer : {&section_, &torn_bytes_, &writer_buffer_}) buffer->reserve(kMiB);
   }

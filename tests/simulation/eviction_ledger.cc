@@ -51,7 +51,8 @@ Status EvictionLedger::ExplainEviction(const Address& evictor, const std::string
   const SimulatedNode& node = *FindNode(evictor);
   RETURN_IF_ERROR(CheckCause(node));
   is_filled_by_writes_ |= round_.written_bytes[evictor] > 0;
-  for (const ChunkInfo& chunk : node.GetStore().GetChunks(cluster_.GetGroup(key), key)) {
+  for (const ChunkInfo& chunk :
+       node.GetStore().GetChunkStore().GetChunks(cluster_.GetGroup(key), key)) {
     if (chunk.id.stripe_id == stripe.id) round_.evicted_bytes[evictor] += chunk.size_bytes;
   }
   return {};

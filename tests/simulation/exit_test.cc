@@ -297,7 +297,7 @@ TEST_F(FinalExitCheckTest, FailsIfASetThatCommitsAfterTheSurveyNeedsTheNode) {
   // Each has one of the three chunks, of which a get needs two. No survey can see the record.
   std::vector<Status> outcomes;
   for (SimulatedNode* node : {members[0], members[1]}) {
-    ASSERT_EQ(node->GetStore().GetChunks(0, kKey).size(), 1);
+    ASSERT_EQ(node->GetStore().GetChunkStore().GetChunks(0, kKey).size(), 1);
     node->node->GetMembership().StartDrain(
         [&](const Status& status) { outcomes.push_back(status); });
     node->node->GetMembership().EndDrain();

@@ -53,9 +53,9 @@ class InterruptedUpdateTest : public PopulatedClusterFixture {
   }
   void InsertChunk(std::string_view key, const Record& record) {
     const ChunkId id{record.stripe.id, 0};
-    const auto buffer = *GetStore().AllocateChunk(record.stripe.GetChunkSize());
+    const auto buffer = *GetStore().GetMemory().AllocateChunk(record.stripe.GetChunkSize());
     buffer->block_checksums = ComputeBlockChecksums(id, AsConstSegments(buffer->segments));
-    CHECK(GetStore().InsertChunk(0, key, record.version, id, buffer).IsOk());
+    CHECK(GetStore().GetChunkStore().InsertChunk(0, key, record.version, id, buffer).IsOk());
   }
   void EraseRecord(std::string_view key) {
     GetStore().GetGroups().FindGroup(0)->EraseEntry(key, *GetStore().FindEntry(0, key));
@@ -126,7 +126,9 @@ TEST_F(InterruptedUpdateTest, WritesKeepTheRecordsAndChunks) {
   ExpectCrashSafety("row of the same size", [&] { MergeRecord("key", second); });
   ExpectCrashSafety("shorter row", [&] { MergeRecord("key", tombstone); });
   ExpectCrashSafety("longer row", [&] { MergeRecord("key", third); });
-  ExpectCrashSafety("freed chunk", [&] { GetStore().FreeChunk(0, "key", {first.stripe.id, 0}); });
+  ExpectCrashSafety("freed chunk", [&] {
+    GetStore().GetChunkStore().FreeChunk(0, "key", {first.stripe.id, 0});
+  });
   ExpectCrashSafety("versions", [&] {
     GetStore().RaiseVersions(0, {third.version, second.version, first.version});
   });
@@ -153,7 +155,7 @@ TEST_F(InterruptedUpdateTest, ChangesOfTheIndexKeepTheRecords) {
 }
 
 TEST_F(InterruptedUpdateTest, CompactionKeepsTheRowOfARegionThatItReleases) {
-  MemoryPool& pool = *GetStore().GetPool();
+  MemoryPool& pool = *GetStore().GetMemory().GetPool();
   const Arena& arena = *pool.GetArenas()[0];
   std::vector<MutableByteSpan> padding;
   for (const char* key : {"a", "b", "c"}) {

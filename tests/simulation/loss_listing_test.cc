@@ -56,15 +56,16 @@ class LossListingTest : public PopulatedClusterFixture {
   // Leaves node 0 with a marker of "table/", as if it had missed the prefix delete.
   void DeletePrefixWithoutFirstNode() {
     const LossPage page{.markers = {{.prefix = "\5table", .directory_time = 1s}}};
-    for (size_t index = 1; index < 7; ++index) GetNode(index).GetStore().MergeLosses(0, page);
+    for (size_t index = 1; index < 7; ++index)
+      GetNode(index).GetStore().GetLossTracker().MergeLosses(0, page);
     WriteKey("table/appended", RecordKind::kValue);
     GetNode(0).process->Pause();
     EXPECT_EQ(ListDataset().incomplete_directory, "table/");
     GetNode(0).process->Resume();
-    const ListOptions prefix_delete{.prefix = "table/", .invalidates_leases = true};
+    const ListOptions prefix_delete{.prefix = "table/", .removes_losses = true};
     ASSERT_TRUE(cluster->RunOperation<EntryListOperation>(*client, prefix_delete).IsOk());
     GetNetwork().RunFor(1s);
-    GetNode(0).GetStore().MergeLosses(0, page);
+    GetNode(0).GetStore().GetLossTracker().MergeLosses(0, page);
   }
 
   KindMap expected_kinds;
@@ -216,9 +217,10 @@ TEST_F(LossListingTest, NewMembersDoNotCopyTheMarkerOfAMemberThatMissedAPrefixDe
 TEST_F(LossListingTest, MergedMarkerCoversADirectoryUntilItsDeleteAlsoAfterReloadsAndRestarts) {
   StartCluster(7, /*group_count=*/1);
   const LossPage page{.markers = {{.prefix = "\5ta", .subtree_time = 1s}}};
-  for (SimulatedNode& node : cluster->GetNodes()) node.GetStore().MergeLosses(0, page);
+  for (SimulatedNode& node : cluster->GetNodes())
+    node.GetStore().GetLossTracker().MergeLosses(0, page);
   EXPECT_EQ(ListDataset().loss_times.direct_time, 1s);
-  const ListOptions prefix_delete{.prefix = "table/", .invalidates_leases = true};
+  const ListOptions prefix_delete{.prefix = "table/", .removes_losses = true};
   ASSERT_TRUE(cluster->RunOperation<EntryListOperation>(*client, prefix_delete).IsOk());
   EXPECT_EQ(ListDataset().loss_times.direct_time, 0s);
   for (SimulatedNode& node : cluster->GetNodes()) {
@@ -238,7 +240,7 @@ TEST_F(LossListingTest, MergedMarkerCoversADirectoryUntilItsDeleteAlsoAfterReloa
 TEST_F(LossListingTest, PrefixDeleteRemovesLostKeysThatOnlyMembersOutsideItsQuorumHave) {
   StartCluster(7, /*group_count=*/1);
   for (size_t index = 0; index < 7; ++index) {
-    GetNode(index).GetStore().MergeLosses(
+    GetNode(index).GetStore().GetLossTracker().MergeLosses(
         0, {.keys = {{fmt::format("table/{}", index), RecordKind::kExpired, 1s}}});
   }
   EXPECT_FALSE(ListDataset().entries.empty());
@@ -251,7 +253,8 @@ TEST_F(LossListingTest, FailedPrefixDeleteKeepsTheLostKeysAndMarkers) {
   StartCluster(7, /*group_count=*/1);
   WriteDataset(2);
   const LossPage page{.markers = {{.prefix = "\5table", .directory_time = 1s}}};
-  for (SimulatedNode& node : cluster->GetNodes()) node.GetStore().MergeLosses(0, page);
+  for (SimulatedNode& node : cluster->GetNodes())
+    node.GetStore().GetLossTracker().MergeLosses(0, page);
   GetNetwork().SetMessageFilter([](const SentMessage& message) {
     return MessageFault{.is_dropped = message.IsRequest<CommitRequest>() &&
                                       message.body.find("table/1") != std::string_view::npos};

@@ -18,7 +18,7 @@ TEST_F(QuorumLimitKnownIssueTest, GetHitsWhileOnlyMembersWithoutAChunkHaveFailed
   const std::string key = fmt::format("key-{}", kObjectCount);
   int paused_count = 0;
   for (SimulatedNode& node : cluster->GetNodes()) {
-    if (paused_count == 7 || !node.GetStore().GetChunks(0, key).empty()) continue;
+    if (paused_count == 7 || !node.GetStore().GetChunkStore().GetChunks(0, key).empty()) continue;
     node.process->Pause();
     ++paused_count;
   }

@@ -331,7 +331,7 @@ void RandomFaults::CorruptChunk() {
   if (chunks.empty()) return;
   const ChunkInfo& chunk = network_.DrawElement(chunks);
   cluster_.LogEvent("fault: corrupt {} on {}", chunk.key, FormatAddress(node.member.address));
-  const auto buffer = node.GetStore().PinChunk(group, chunk.key, chunk.id);
+  const auto buffer = node.GetStore().GetChunkStore().PinChunk(group, chunk.key, chunk.id);
   GetContiguousBytes(buffer->segments, network_.DrawInteger(0, chunk.size_bytes - 1)).front() ^=
       std::byte{1};
   chunks_.RecordCorruption(chunk);

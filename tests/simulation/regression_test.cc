@@ -141,9 +141,9 @@ TEST_F(RegressionTest, WriterAndRepairDoNotFreeBothCopiesOfChunk) {
   const Version previous = GetRecord(members[0]).version;
   const auto count_copies = [&] {
     return std::ranges::count_if(members, [&](const SimulatedNode* node) {
-      return std::ranges::any_of(node->GetStore().GetChunks(0, kKey), [&](const ChunkInfo& chunk) {
-        return chunk.version != previous && chunk.id.index == 1;
-      });
+      return std::ranges::any_of(
+          node->GetStore().GetChunkStore().GetChunks(0, kKey),
+          [&](const ChunkInfo& chunk) { return chunk.version != previous && chunk.id.index == 1; });
     });
   };
   ASSERT_EQ(SetValue("v2"), StatusCode::kOk);

@@ -40,7 +40,7 @@ class ReloadTest : public PopulatedClusterFixture {
   }
 
   MemoryUsage GetMemoryUsage(size_t index) {
-    return GetNode(index).GetStore().GetPool()->GetUsage();
+    return GetNode(index).GetStore().GetMemory().GetPool()->GetUsage();
   }
   uint64_t GetRepairedBytes() { return GetNetwork().GetCounter("repair.read_bytes"); }
 };

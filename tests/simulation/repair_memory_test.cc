@@ -175,7 +175,7 @@ TEST_F(RepairMemoryTest, SlotLeavesANodeThatStallsOnChunksWhichTheSourceLacks) {
   ReplaceMembers({{0, &source, &small_node}, {1, &GetMember(1), &source}});
   const std::vector<ChunkInfo> chunks = source.ReadGroup(0).chunks;
   for (const ChunkInfo& chunk : std::span(chunks).last(80)) {
-    source.node->GetContext().store.FreeChunk(0, chunk.key, chunk.id);
+    source.node->GetContext().store.GetChunkStore().FreeChunk(0, chunk.key, chunk.id);
   }
   ExpectRecovery(/*max_eviction_count=*/0, /*timeout=*/30min);
   EXPECT_TRUE(small_node.GetGroups().GetHeldGroups().empty());

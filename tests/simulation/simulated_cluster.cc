@@ -6,7 +6,7 @@
 namespace stripecache {
 
 bool SimulatedNode::IsChunkIntact(GroupIndex group, const ChunkInfo& chunk) const {
-  const auto buffer = GetStore().PinChunk(group, chunk.key, chunk.id);
+  const auto buffer = GetStore().GetChunkStore().PinChunk(group, chunk.key, chunk.id);
   return ComputeBlockChecksums(chunk.id, AsConstSegments(buffer->segments)) ==
          buffer->block_checksums;
 }

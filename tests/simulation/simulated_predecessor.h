@@ -16,7 +16,7 @@ namespace stripecache {
 struct SimulatedKeeper final : PreviousMemory {
   std::unique_ptr<Node> node;  // Null once the keeper or that successor has ended.
 
-  MemoryPool& GetPool() const { return *node->GetContext().store.GetPool(); }
+  MemoryPool& GetPool() const { return *node->GetContext().store.GetMemory().GetPool(); }
 
   bool ReadBytes(std::span<const AddressRange> ranges, MutableByteSpan destination) override {
     if (HasFailed()) return false;

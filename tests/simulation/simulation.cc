@@ -148,7 +148,7 @@ class Simulation {
   uint64_t GetSentBytes() {
     uint64_t size_bytes = 0;
     for (const SimulatedNode& node : cluster_.GetNodes()) {
-      if (node.node) size_bytes += node.GetStore().GetSentBytes();
+      if (node.node) size_bytes += node.GetStore().GetChunkStore().GetSentBytes();
     }
     return size_bytes;
   }

@@ -30,7 +30,7 @@ class SlowClientTest : public ScriptedTestFixture {
     EXPECT_EQ(SetValue(MakeValue(byte).c_str()), StatusCode::kOk);
     WaitUntil([&] {
       return std::ranges::all_of(members, [](const SimulatedNode* node) {
-        return node->GetStore().GetChunks(0, kKey).size() == 1;
+        return node->GetStore().GetChunkStore().GetChunks(0, kKey).size() == 1;
       });
     });
   }

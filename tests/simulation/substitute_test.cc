@@ -53,7 +53,7 @@ TEST_F(SubstituteTest, StaysIfRunningHoldersHaveLostChunks) {
     if (node.rack != GetNode(1).rack) continue;
     for (const GroupIndex group : node.GetGroups().GetHeldGroups()) {
       for (const ChunkInfo& chunk : node.ReadGroup(group).chunks) {
-        node.node->GetContext().store.FreeChunk(group, chunk.key, chunk.id);
+        node.node->GetContext().store.GetChunkStore().FreeChunk(group, chunk.key, chunk.id);
       }
     }
   }
@@ -61,7 +61,7 @@ TEST_F(SubstituteTest, StaysIfRunningHoldersHaveLostChunks) {
   const std::set<std::string> unreadable_keys = ListKeysBelow(0);
   for (SimulatedNode& node : cluster->GetNodes()) {
     if (paused_nodes.contains(node.id) || node.rack == GetNode(1).rack) continue;
-    const auto upload = node.node->GetContext().store.AllocateChunk(kMemoryBytes / 8);
+    const auto upload = node.node->GetContext().store.GetMemory().AllocateChunk(kMemoryBytes / 8);
     GetNetwork().RunFor(50ms);
   }
   EXPECT_GT(GetNetwork().GetCounter("repair.freed_substitute"), 0);
@@ -101,7 +101,7 @@ TEST_F(SubstituteTest, StaysIfAllHoldersNeedMemoryAtOnceDuringASecondFailure) {
   std::vector<Result<std::shared_ptr<ChunkBuffer>>> uploads;
   for (SimulatedNode& node : cluster->GetNodes()) {
     if (!paused_nodes.contains(node.id))
-      uploads.push_back(node.node->GetContext().store.AllocateChunk(kMemoryBytes / 16));
+      uploads.push_back(node.node->GetContext().store.GetMemory().AllocateChunk(kMemoryBytes / 16));
   }
   GetNetwork().RunFor(3s);
   EXPECT_GT(GetNetwork().GetCounter("repair.freed_substitute"), 0);

@@ -41,7 +41,8 @@ TEST_F(VersionRemovalTest, DeletesTheVersionAndFreesItsChunks) {
   EXPECT_EQ(GetValue(), "miss");
   ExpectConvergence();
   ExpectNoEntryInAnyQuorum();
-  for (SimulatedNode* member : members) EXPECT_TRUE(member->GetStore().GetChunks(0, kKey).empty());
+  for (SimulatedNode* member : members)
+    EXPECT_TRUE(member->GetStore().GetChunkStore().GetChunks(0, kKey).empty());
 }
 
 TEST_F(VersionRemovalTest, KeepsALaterValueBelowTheFloor) {

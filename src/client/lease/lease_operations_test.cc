@@ -307,7 +307,7 @@ TEST_F(PrefixDeleteTest, SupersedesACommittingResultWithoutAnAnswerFromItsHolder
   StartResultUpTo<CommitRequest>(&narrow_state_);
   std::vector<SimulatedProcess*> holders;
   for (size_t index = 0; index < 16; ++index) {
-    if (!nodes_[index]->GetContext().store.GetChunks(0, "key").empty())
+    if (!nodes_[index]->GetContext().store.GetChunkStore().GetChunks(0, "key").empty())
       holders.push_back(processes_[index]);
   }
   ASSERT_EQ(holders.size(), 4);

@@ -138,14 +138,14 @@ TEST_F(RangeReadTest, HitsWithKChunksIfBothHoldersOfAnotherStall) {
   ObjectStore& store = std::ranges::find_if(cluster_.GetNodes(), [&](const SimulatedNode& node) {
                          return node.member.address == GetMember(13).GetAddress();
                        })->GetStore();
-  const auto copy = *store.AllocateChunk(record.stripe.GetChunkSize());
+  const auto copy = *store.GetMemory().AllocateChunk(record.stripe.GetChunkSize());
   ByteSpan bytes = AsBytes(value_);
   for (const MutableByteSpan segment : copy->segments) {
     std::ranges::copy(bytes.first(segment.size()), segment.begin());
     bytes = bytes.subspan(segment.size());
   }
   copy->block_checksums = ComputeBlockChecksums(chunk, AsConstSegments(copy->segments));
-  ASSERT_TRUE(store.InsertChunk(0, kKey, record.version, chunk, copy).IsOk());
+  ASSERT_TRUE(store.GetChunkStore().InsertChunk(0, kKey, record.version, chunk, copy).IsOk());
   GetMember(1).Crash();
   GetMember(2).Crash();
   const std::set holders{GetMember(0).GetAddress(), GetMember(13).GetAddress()};
@@ -162,14 +162,15 @@ TEST_F(RangeReadTest, RejectsBytesDecodedFromWrongParityWithValidChecksums) {
   const ChunkId parity{LocateChunks().record.stripe.id, 10};
   for (const SimulatedNode& node : cluster_.GetNodes()) {
     ObjectStore& store = node.GetStore();
-    const auto original = store.PinChunk(0, kKey, parity);
+    const auto original = store.GetChunkStore().PinChunk(0, kKey, parity);
     if (!original) continue;
-    const auto buffer = *store.AllocateChunk(GetTotalSize(original->segments));
+    const auto buffer = *store.GetMemory().AllocateChunk(GetTotalSize(original->segments));
     for (const MutableByteSpan segment : buffer->segments) std::ranges::fill(segment, std::byte{1});
     buffer->block_checksums = ComputeBlockChecksums(parity, AsConstSegments(buffer->segments));
-    store.FreeChunk(0, kKey, parity);
-    ASSERT_TRUE(
-        store.InsertChunk(0, kKey, store.GetRecord(0, kKey).version, parity, buffer).IsOk());
+    store.GetChunkStore().FreeChunk(0, kKey, parity);
+    ASSERT_TRUE(store.GetChunkStore()
+                    .InsertChunk(0, kKey, store.GetRecord(0, kKey).version, parity, buffer)
+                    .IsOk());
   }
   GetMember(0).Crash();
   EXPECT_EQ(ReadRanges({{10, 1000}}), "corrupt");

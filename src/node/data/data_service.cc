@@ -66,7 +66,7 @@ void DataService::HandleRead(const ReadRequest& request, const Responder<ReadReq
   if (status.IsOk()) status = groups.ValidateKey(group, request.key);
 
   ReadReply reply;
-  for (const ChunkInfo& chunk : context_.store.GetChunks(group, request.key)) {
+  for (const ChunkInfo& chunk : context_.chunks.GetChunks(group, request.key)) {
     reply.held_chunks.push_back(chunk.id);
   }
   if (status.GetCode() == StatusCode::kNotMember && groups.GetRole(group) == GroupRole::kNone &&
@@ -112,16 +112,16 @@ Payload DataService::SelectChunk(const ReadRequest& request, ReadReply& reply) {
   const uint64_t prefix_size = request.GetPrefixSize(stripe, chunk->index);
   if (prefix_size < stripe.GetChunkSize()) readers_.AddReader(*chunk, request.reader_id);
   if (prefix_size == 0) return {};
-  auto buffer = context_.store.PinChunk(request.header.group, request.key, *chunk);
+  auto buffer = context_.chunks.PinChunk(request.header.group, request.key, *chunk);
   reply.block_checksums = buffer->block_checksums;
-  context_.store.CountSentBytes(prefix_size);
+  context_.chunks.CountSentBytes(prefix_size);
   replica_router_.RecordSentBytes(request.key, prefix_size);
   return MakePayload(std::move(buffer), 0, prefix_size);
 }
 
 void DataService::HandleReadChunk(const ReadChunkRequest& request,
                                   const Responder<ReadChunkRequest>& responder) {
-  auto buffer = context_.store.PinChunk(request.group, request.key, request.chunk);
+  auto buffer = context_.chunks.PinChunk(request.group, request.key, request.chunk);
   if (!buffer) buffer = readers_.FindChunk(request.chunk);
   if (!buffer) {
     return responder.SendError(MakeError(StatusCode::kNotFound,
@@ -136,7 +136,7 @@ void DataService::HandleReadChunk(const ReadChunkRequest& request,
   }
   Payload payload = MakePayload(buffer, request.offset, request.size);
   const uint64_t payload_size = GetTotalSize(payload.segments);
-  context_.store.CountSentBytes(payload_size);
+  context_.chunks.CountSentBytes(payload_size);
   if (request.size == 0 && request.reader_id != 0)
     readers_.AddReader(request.chunk, request.reader_id);
   if (payload_size > 0 && !request.is_background) {
@@ -226,12 +226,12 @@ Result<std::shared_ptr<PartialChunk>> DataService::PrepareUpload(const UploadReq
   }
   RETURN_IF_ERROR(CheckFence(request.header.group, request.version));
   ASSIGN_OR_RETURN(const bool is_stored,
-                   context_.store.HasChunk(request.header.group, request.key, request.chunk));
+                   context_.chunks.HasChunk(request.header.group, request.key, request.chunk));
   if (is_stored) return std::shared_ptr<PartialChunk>();
   ASSIGN_OR_RETURN(auto chunk, partial_chunks_.FindChunk(request));
   if (chunk != nullptr) return chunk;
   uploads_.ReleaseAdmission(request.version.writer_id);
-  ASSIGN_OR_RETURN(auto buffer, context_.store.AllocateChunk(request.chunk_bytes));
+  ASSIGN_OR_RETURN(auto buffer, context_.memory.AllocateChunk(request.chunk_bytes));
   const size_t block_count = GetBlockCount(request.chunk_bytes);
   buffer->block_checksums.resize(block_count);
   return std::make_shared<PartialChunk>(
@@ -244,7 +244,7 @@ Status DataService::StoreUpload(const UploadRequest& request,
   const GroupIndex group = request.header.group;
   RETURN_IF_ERROR(CheckFence(group, request.version));
   uploads_.ExpectCommit(group, request.version, context_.options.maintenance.fence_delay);
-  return context_.store.InsertChunk(group, request.key, request.version, request.chunk, buffer);
+  return context_.chunks.InsertChunk(group, request.key, request.version, request.chunk, buffer);
 }
 
 Status DataService::CheckFence(GroupIndex group, const Version& version) {
@@ -295,7 +295,7 @@ Result<CommitReply> DataService::HandleCommit(const CommitRequest& request) {
     accesses_.RecordCommit(group, request.key, request.record);
   }
   return CommitReply{std::ranges::any_of(
-      context_.store.GetChunks(group, request.key),
+      context_.chunks.GetChunks(group, request.key),
       [&](const ChunkInfo& chunk) { return chunk.version != request.record.version; })};
 }
 
@@ -305,7 +305,7 @@ void DataService::HandleSaved(const SavedNotice& notice, const Responder<SavedNo
       (responder.GetPeerRole() == Role::kNode ||
        IsStoredAtOrAbove(context_.store.GetRecord(notice.group, notice.key), notice.version))) {
     readers_.PinSupersededChunks(notice.group, notice.key, notice.version);
-    context_.store.FreeSupersededChunks(notice.group, notice.key, notice.version);
+    context_.chunks.FreeSupersededChunks(notice.group, notice.key, notice.version);
   }
   responder.SendReply({});
 }
@@ -316,12 +316,12 @@ Result<EmptyReply> DataService::HandleAbandon(const AbandonNotice& notice) {
     return Status(StatusCode::kInvalidArgument, "a committed stripe cannot be abandoned");
   }
   partial_chunks_.CloseStripe(notice.stripe_id);
-  for (const ChunkInfo& chunk : context_.store.GetChunks(notice.group, notice.key)) {
+  for (const ChunkInfo& chunk : context_.chunks.GetChunks(notice.group, notice.key)) {
     // Repair may rely on a fenced chunk, so a late notice leaves that to the checkpoint.
     if (chunk.id.stripe_id == notice.stripe_id &&
         chunk.version > context_.store.GetVersions(notice.group).fence) {
       context_.environment.CountEvent("data.chunk_abandoned");
-      context_.store.FreeChunk(notice.group, notice.key, chunk.id);
+      context_.chunks.FreeChunk(notice.group, notice.key, chunk.id);
     }
   }
   return EmptyReply();
@@ -330,7 +330,7 @@ Result<EmptyReply> DataService::HandleAbandon(const AbandonNotice& notice) {
 Result<EmptyReply> DataService::HandleCorruptChunk(const CorruptChunkNotice& notice) {
   replica_cache_.DiscardReplica(notice.chunk);
   const TimePoint now = context_.environment.GetTime();
-  const auto buffer = context_.store.PinChunk(notice.group, notice.key, notice.chunk);
+  const auto buffer = context_.chunks.PinChunk(notice.group, notice.key, notice.chunk);
   if (!buffer || now < next_verification_time_) return EmptyReply();
   next_verification_time_ = now + GetTotalSize(buffer->segments) * kVerificationTimePerByte;
   std::ignore = HandleVerifyChunk({notice});
@@ -338,12 +338,12 @@ Result<EmptyReply> DataService::HandleCorruptChunk(const CorruptChunkNotice& not
 }
 
 Result<EmptyReply> DataService::HandleVerifyChunk(const VerifyChunkRequest& request) {
-  if (const auto buffer = context_.store.PinChunk(request.group, request.key, request.chunk)) {
+  if (const auto buffer = context_.chunks.PinChunk(request.group, request.key, request.chunk)) {
     if (ComputeBlockChecksums(request.chunk, AsConstSegments(buffer->segments)) ==
         buffer->block_checksums)
       return EmptyReply();
     context_.environment.CountEvent("data.corrupt_chunk_discarded");
-    context_.store.FreeDamagedChunk(request.group, request.key, request.chunk);
+    context_.chunks.FreeDamagedChunk(request.group, request.key, request.chunk);
   }
   return MakeError(StatusCode::kNotFound, "the node has no intact chunk {} of the stripe",
                    request.chunk.index);
@@ -356,16 +356,11 @@ Result<ListReply> DataService::HandleList(const ListRequest& request) {
     pending_commits = leases_.InvalidatePrefix(group, request.prefix);
   }
   if (request.removes_losses.value_or(false)) {
-    // A merged marker, or one that is copied from a member that misses this request, outlives it.
-    if (context_.store.GetLosses().GetMarkers().GetSizeBytes() > 0) {
-      const Duration now = context_.environment.GetWallTime().time_since_epoch();
-      context_.store.MergeLosses(group, {.prefix_deletes = {{request.prefix, now}}});
-    }
-    context_.store.RecordPrefixDelete(request.prefix);
+    context_.losses.RecordPrefixDelete(request.prefix);
   }
   ListReply reply = BuildListReply(context_.store, request, pending_commits);
   // The client deletes only the keys that its quorum lists, whose members may have markers instead.
-  if (request.removes_losses.value_or(false)) context_.store.RemoveLostKeys(group, request.prefix);
+  if (request.removes_losses.value_or(false)) context_.losses.RemoveLostKeys(group, request.prefix);
   return reply;
 }
 

@@ -124,10 +124,10 @@ TEST_F(DataServiceTest, CorruptionNoticeDiscardsOnlyCorruptChunk) {
   const ChunkId id{record.stripe.id, 0};
   ASSERT_TRUE(SaveObject("key", record).IsOk());
   CallNode(0, CorruptChunkNotice{0, "key", id});
-  ASSERT_TRUE(GetStore(0).PinChunk(0, "key", id));
-  GetStore(0).PinChunk(0, "key", id)->segments[0][0] = std::byte{0};
+  ASSERT_TRUE(GetStore(0).GetChunkStore().PinChunk(0, "key", id));
+  GetStore(0).GetChunkStore().PinChunk(0, "key", id)->segments[0][0] = std::byte{0};
   CallNode(0, CorruptChunkNotice{0, "key", id});
-  EXPECT_FALSE(GetStore(0).PinChunk(0, "key", id));
+  EXPECT_FALSE(GetStore(0).GetChunkStore().PinChunk(0, "key", id));
   EXPECT_TRUE(GetStore(0).GetRecord(0, "key").IsValue());
 }
 

@@ -21,7 +21,7 @@ void MarkPendingCommit(Record& record, const Version& version) {
 Record GetListedRecord(ObjectStore& store, const ListRequest& request, std::string_view key) {
   Record record = store.GetRecord(request.header.group, key);
   if (!request.invalidates_leases) return record;
-  for (const ChunkInfo& chunk : store.GetChunks(request.header.group, key))
+  for (const ChunkInfo& chunk : store.GetChunkStore().GetChunks(request.header.group, key))
     MarkPendingCommit(record, chunk.version);
   return record;
 }

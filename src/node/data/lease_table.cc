@@ -265,7 +265,7 @@ LeaseTable::Grant& LeaseTable::InsertGrant(GroupIndex group, const std::string& 
 }
 
 void LeaseTable::UpdateGrant(Grant& grant, absl::FunctionRef<void()> update) {
-  context_.store.GetPool()->GetUndoLog().ApplyUpdate({GetObjectBytes(grant)}, update);
+  context_.memory.GetPool()->GetUndoLog().ApplyUpdate({GetObjectBytes(grant)}, update);
 }
 
 void LeaseTable::ApplyConfiguration(GroupIndex group, Grant& grant) {

@@ -46,14 +46,14 @@ void ReaderTable::RecordRequest(ChunkId chunk, uint32_t reader_id, bool includes
 void ReaderTable::PinSupersededChunks(GroupIndex group, std::string_view key,
                                       const Version& version) {
   if (readers_.empty()) return;
-  for (const ChunkInfo& chunk : context_.store.GetChunks(group, key)) {
+  for (const ChunkInfo& chunk : context_.chunks.GetChunks(group, key)) {
     const auto entry = readers_.find(chunk.id);
     if (chunk.version >= version || entry == readers_.end() || entry->second.buffer ||
         !MakeRoomFor(entry->second)) {
       continue;
     }
     context_.environment.CountEvent("data.pinned_for_reader");
-    entry->second.buffer = context_.store.PinChunk(group, key, chunk.id);
+    entry->second.buffer = context_.chunks.PinChunk(group, key, chunk.id);
     pinned_bytes_ += chunk.size_bytes;
   }
 }

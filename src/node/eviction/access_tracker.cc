@@ -42,7 +42,7 @@ void AccessTracker::RecordRead(GroupIndex group, std::string_view key) {
 }
 
 void AccessTracker::UpdatePolicy() {
-  if (!policy_.SetClock(store_.GetTurnovers())) return;
+  if (!policy_.SetClock(store_.GetChunkStore().GetTurnovers())) return;
   std::vector<EvictionPolicy::Sample> samples;
   for (size_t size_class = 0; size_class < kSizeClassCount; ++size_class) {
     const uint64_t value_count = store_.GetTotals().size_classes[size_class].value_count;

@@ -31,7 +31,7 @@ EvictionService::EvictionService(Environment& environment, Dispatcher& dispatche
       substitutes_(substitutes) {
   store_.GetBudget().StartOvercommit();
   ScheduleOvercommitPoll();
-  store_.SetDeficitListener([this] { ScheduleEviction(0s); });
+  store_.GetMemory().SetDeficitListener([this] { ScheduleEviction(0s); });
   store_.SetEvictionListener([this] {
     // After a shrink, one node may evict for its new slots although the cache has free memory.
     MemoryBudget& budget = store_.GetBudget();
@@ -47,7 +47,7 @@ EvictionService::EvictionService(Environment& environment, Dispatcher& dispatche
 }
 
 EvictionService::~EvictionService() {
-  store_.SetDeficitListener({});
+  store_.GetMemory().SetDeficitListener({});
   store_.SetEvictionListener({});
 }
 
@@ -73,7 +73,7 @@ void EvictionService::ScheduleEviction(Duration delay) {
     eviction_time_ = TimePoint::min();  // The tombstones written below must not schedule a step.
     const Duration next_delay = EvictObjects();
     eviction_time_ = TimePoint::max();
-    if (store_.GetDeficit() > 0) return ScheduleEviction(next_delay);
+    if (store_.GetMemory().GetDeficit() > 0) return ScheduleEviction(next_delay);
     postponement_end_time_.reset();
   });
 }
@@ -89,7 +89,7 @@ bool EvictionService::ShouldPostponeEviction() {
 
 Duration EvictionService::EvictObjects() {
   store_.GetBudget().SetEvictionStalled(false);
-  if (substitutes_.FreeSubstitutes(store_.GetDeficit())) return kStepInterval;
+  if (substitutes_.FreeSubstitutes(store_.GetMemory().GetDeficit())) return kStepInterval;
   if (ShouldPostponeEviction()) {
     environment_.CountEvent("eviction.postponed");
     return kRetryInterval;
@@ -97,7 +97,7 @@ Duration EvictionService::EvictObjects() {
   // Nodes fill together, and each eviction frees memory on up to kMaxSlotCount of them. A node
   // therefore evicts only that share of its deficit, and then looks at the deficit again.
   const uint64_t deficit_bytes =
-      SubtractSaturating(store_.GetDeficit(), remover_.GetInFlightBytes(kMaxSlotCount));
+      SubtractSaturating(store_.GetMemory().GetDeficit(), remover_.GetInFlightBytes(kMaxSlotCount));
   if (deficit_bytes == 0 || remover_.GetBatchCount() >= ObjectRemover::kMaxBatchCount)
     return kRetryInterval;
   accesses_.UpdatePolicy();
@@ -108,13 +108,13 @@ Duration EvictionService::EvictObjects() {
     store_.GetBudget().SetEvictionStalled(remover_.HasBatchOlderThan(kMaxQuorumWait));
     return kRetryInterval;
   }
-  NominateCandidates(std::move(unobserved), victims.back().retention_value);
+  SendRemoteCandidates(std::move(unobserved), victims.back().retention_value);
   RemoveVictims(std::move(victims), store_.GetBudget().GetDeficitCause());
   return kStepInterval;
 }
 
-void EvictionService::NominateCandidates(std::vector<EvictionCandidate> candidates,
-                                         double max_retention_value) {
+void EvictionService::SendRemoteCandidates(std::vector<EvictionCandidate> candidates,
+                                           double max_retention_value) {
   for (auto next = candidates.begin(); next != candidates.end();) {
     const Member observer =
         GetPermutedMembers(next->key, groups_.GetConfiguration(next->group)->current)[0];
@@ -134,8 +134,8 @@ void EvictionService::HandleCandidates(const EvictionCandidatesNotice& notice) {
       notice.cause > EvictionCause::kProcessMemory) {
     return;
   }
-  std::vector<EvictionCandidate> victims =
-      selector_.SelectNominees(notice.keys, std::bit_cast<double>(notice.max_retention_value_bits));
+  std::vector<EvictionCandidate> victims = selector_.SelectRemoteCandidates(
+      notice.keys, std::bit_cast<double>(notice.max_retention_value_bits));
   if (victims.empty()) return;
   environment_.AddToCounter("eviction.nominated", victims.size());
   RemoveVictims(std::move(victims), notice.cause);

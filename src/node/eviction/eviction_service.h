@@ -32,7 +32,7 @@ class EvictionService {
   // Returns the delay before the next step.
   Duration EvictObjects();
   // Without this, the fullest node would evict only objects whose gets it sees, and others never.
-  void NominateCandidates(std::vector<EvictionCandidate> candidates, double max_retention_value);
+  void SendRemoteCandidates(std::vector<EvictionCandidate> candidates, double max_retention_value);
   void HandleCandidates(const EvictionCandidatesNotice& notice);
   void RemoveVictims(std::vector<EvictionCandidate> victims, EvictionCause cause);
 

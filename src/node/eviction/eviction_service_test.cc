@@ -109,7 +109,8 @@ TEST_F(EvictionServiceTest, UnreadableStripeKeepsItsRank) {
   for (int count = 0; count < 10; ++count) ReadObject("unreadable");
   // Four of its seven chunks are only on silent chunk sources.
   for (size_t node = 3; node < kNodeCount; ++node) {
-    GetStore(node).FreeChunk(0, "unreadable", GetStore(node).GetChunks(0, "unreadable")[0].id);
+    GetStore(node).GetChunkStore().FreeChunk(
+        0, "unreadable", GetStore(node).GetChunkStore().GetChunks(0, "unreadable")[0].id);
     SimulatedProcess& source = network.AddProcess();
     source.Pause();
     configuration.chunk_sources.push_back({IncarnationId{node}, source.GetAddress()});
@@ -212,20 +213,20 @@ TEST_F(EvictionServiceTest, ChunksOfFormerGroupDoNotBlockUploads) {
   const Record record = MakeValue(kMemoryBytes / 4);
   ObjectStore& store = GetStore(0);
   ASSERT_TRUE(store.MergeRecord(kFormerGroup, "key", record).IsOk());
-  ASSERT_TRUE(store
+  ASSERT_TRUE(store.GetChunkStore()
                   .InsertChunk(kFormerGroup, "key", record.version, {record.stripe.id},
-                               *store.AllocateChunk(kMemoryBytes / 4))
+                               *store.GetMemory().AllocateChunk(kMemoryBytes / 4))
                   .IsOk());
   store.DiscardRecords(kFormerGroup);
   SaveNewObjects(2 * kCapacity);
-  EXPECT_EQ(store.GetChunks(kFormerGroup, "key").size(), 1);
+  EXPECT_EQ(store.GetChunkStore().GetChunks(kFormerGroup, "key").size(), 1);
 }
 
 TEST_F(EvictionServiceTest, PinsOfStalledReadersCannotFlushCache) {
   SaveNewObjects(kCapacity);
   std::vector<std::shared_ptr<const ChunkBuffer>> pins;
   for (const ChunkInfo& chunk : GetStore(0).ReadPage(0, "", kCapacity).chunks) {
-    pins.push_back(GetStore(0).PinChunk(0, chunk.key, chunk.id));
+    pins.push_back(GetStore(0).GetChunkStore().PinChunk(0, chunk.key, chunk.id));
   }
   for (uint64_t index = 0; index < kCapacity; ++index) {
     const Status status = SaveObject(fmt::format("new-{}", index), MakeValue(kChunkBytes));
@@ -241,7 +242,8 @@ TEST_F(EvictionServiceTest, FreesVictimsOnlyOnceQuorumHasTombstones) {
   network.RunFor(2s);
   const uint64_t chunk_count = nodes[0]->GetStatistics().chunk_count;
   network.IsolateAddress(processes[0]->GetAddress());
-  EXPECT_EQ(GetStore(0).AllocateChunk(15 * kChunkBytes).GetCode(), StatusCode::kOverloaded);
+  EXPECT_EQ(GetStore(0).GetMemory().AllocateChunk(15 * kChunkBytes).GetCode(),
+            StatusCode::kOverloaded);
   network.RunFor(2s);
   EXPECT_LT(GetTotals().object_count, chunk_count);
   EXPECT_EQ(nodes[0]->GetStatistics().chunk_count, chunk_count);

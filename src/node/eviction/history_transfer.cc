@@ -6,7 +6,7 @@ namespace stripecache {
 
 std::vector<RelativeHistory> ExportHistories(const ObjectStore& store, GroupIndex group,
                                              std::span<const KeyedRecord> records) {
-  const uint32_t tick = ConvertToTick(store.GetTurnovers());
+  const uint32_t tick = ConvertToTick(store.GetChunkStore().GetTurnovers());
   std::vector<RelativeHistory> histories(records.size());
   for (size_t index = 0; index < records.size(); ++index) {
     const std::optional<Entry> entry = store.FindEntry(group, records[index].key);
@@ -18,7 +18,7 @@ std::vector<RelativeHistory> ExportHistories(const ObjectStore& store, GroupInde
 }
 
 void MergeHistories(ObjectStore& store, GroupIndex group, const ReadStateReply& page) {
-  const uint32_t tick = ConvertToTick(store.GetTurnovers());
+  const uint32_t tick = ConvertToTick(store.GetChunkStore().GetTurnovers());
   for (size_t index = 0; index < std::min(page.records.size(), page.histories.size()); ++index) {
     const auto& [key, record] = page.records[index];
     const auto& [age_ticks, read_count, is_read] = page.histories[index];

@@ -48,18 +48,21 @@ class LostQuorumTest : public ::testing::Test {
       key = std::to_string(++counter);
       group = GetGroupIndex(key, kGroupCount);
     } while (group < min_group);
-    auto buffer = GetStore().AllocateChunk(kChunkBytes);
+    auto buffer = GetStore().GetMemory().AllocateChunk(kChunkBytes);
     for (int attempt_count = 1; !buffer.IsOk(); ++attempt_count) {
       if (attempt_count == 500) return false;
       network.RunFor(10ms);
-      buffer = GetStore().AllocateChunk(kChunkBytes);
+      buffer = GetStore().GetMemory().AllocateChunk(kChunkBytes);
     }
     const Record record{{.counter = counter},
                         RecordKind::kValue,
                         {StripeId{counter}, 4 * kChunkBytes, 4, 3},
                         time_to_live};
     (*buffer)->block_checksums = {0};
-    return GetStore().InsertChunk(group, key, record.version, {record.stripe.id}, *buffer).IsOk() &&
+    return GetStore()
+               .GetChunkStore()
+               .InsertChunk(group, key, record.version, {record.stripe.id}, *buffer)
+               .IsOk() &&
            GetStore().MergeRecord(group, key, record).IsOk();
   }
 
@@ -94,7 +97,7 @@ TEST_F(LostQuorumTest, NodeWithoutAnyQuorumEvictsItsDeficitOnce) {
   StartGroups(kGroupCount);
   for (int index = 0; StoreObject(0); ++index) ASSERT_LT(index, 1024);
   const uint64_t eviction_count = nodes[0]->GetStatistics().eviction_count;
-  EXPECT_LE(eviction_count, GetStore().GetDeficit() / kChunkBytes + 2);
+  EXPECT_LE(eviction_count, GetStore().GetMemory().GetDeficit() / kChunkBytes + 2);
   for (int index = 0; index < 10; ++index) EXPECT_FALSE(StoreObject(0));
   EXPECT_EQ(nodes[0]->GetStatistics().eviction_count, eviction_count);
 

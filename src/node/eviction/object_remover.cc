@@ -121,7 +121,7 @@ void ObjectRemover::HandleAcknowledgement(BatchIterator batch, IncarnationId mem
   if (batch->tombstones.empty()) return EraseBatch(batch);
   SavedBatchNotice saved{batch->group};
   for (auto& [key, tombstone] : batch->tombstones) {
-    store_.FreeSupersededChunks(batch->group, key, tombstone.version);
+    store_.GetChunkStore().FreeSupersededChunks(batch->group, key, tombstone.version);
     saved.records.push_back({std::move(key), tombstone.version});
   }
   for (const Member& holder : GetChunkHolders(batch->configuration)) {
@@ -141,7 +141,7 @@ void ObjectRemover::HandleSaved(const SavedBatchNotice& notice) {
   for (const auto& [key, version] : notice.records) {
     // A version from before a reset may exceed every present one.
     if (configuration != nullptr && configuration->generation == version.generation) {
-      store_.FreeSupersededChunks(notice.group, key, version);
+      store_.GetChunkStore().FreeSupersededChunks(notice.group, key, version);
     }
   }
 }

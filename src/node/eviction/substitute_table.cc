@@ -121,7 +121,7 @@ bool SubstituteTable::SelectSubstitutes(uint64_t size_bytes, const NodeSet& reac
     });
     const auto [group, outage] = *candidate;
     Substitute& substitute = outage->substitutes.back();
-    const std::vector<ChunkInfo> chunks = context_.store.GetChunks(group, substitute.key);
+    const std::vector<ChunkInfo> chunks = context_.chunks.GetChunks(group, substitute.key);
     const auto chunk = std::ranges::find(chunks, substitute.chunk, &ChunkInfo::id);
     const uint64_t chunk_bytes = chunk == chunks.end() ? 0 : chunk->size_bytes;
     if (chunk != chunks.end()) outage->selected.push_back(std::move(substitute));
@@ -178,7 +178,7 @@ void SubstituteTable::HandleCensus(GroupIndex group, Outage& outage, ChunkCensus
     // A needed chunk becomes an ordinary one, unless a further failure explains the need.
     if (data_chunk_count > 0 ? is_count_reliable && other_count > data_chunk_count
                              : !has_further_failure) {
-      context_.store.FreeChunk(group, substitute.key, substitute.chunk);
+      context_.chunks.FreeChunk(group, substitute.key, substitute.chunk);
       context_.environment.CountEvent("repair.freed_substitute");
     } else if (has_further_failure) {
       outage.deferred.push_back(std::move(substitute));

@@ -17,7 +17,7 @@ constexpr double kMinSamplesPerVictim = 32;
 constexpr size_t kRetainedCandidateCount = 16;
 constexpr size_t kMaxVictimCount = 32;
 constexpr size_t kMaxUnobservedCount = 96;
-constexpr size_t kNomineesPerVictim = 48;
+constexpr size_t kRemoteCandidatesPerVictim = 48;
 constexpr int kMaxResampleCount = 16;
 constexpr Duration kSampleCost = 300ns;
 
@@ -79,23 +79,23 @@ VictimSelection VictimSelector::SelectVictims(uint64_t size_bytes) {
   recent_values_[selection_count_++ % recent_values_.size()] =
       selection.victims.back().retention_value;
   selection.unobserved.resize(
-      std::min(selection.unobserved.size(), selection.victims.size() * kNomineesPerVictim));
+      std::min(selection.unobserved.size(), selection.victims.size() * kRemoteCandidatesPerVictim));
   return selection;
 }
 
-std::vector<EvictionCandidate> VictimSelector::SelectNominees(const std::vector<std::string>& keys,
-                                                              double max_retention_value) const {
-  std::vector<EvictionCandidate> nominees;
-  nominees.reserve(keys.size());
+std::vector<EvictionCandidate> VictimSelector::SelectRemoteCandidates(
+    const std::vector<std::string>& keys, double max_retention_value) const {
+  std::vector<EvictionCandidate> remote_candidates;
+  remote_candidates.reserve(keys.size());
   for (const std::string& key : keys) {
-    nominees.push_back({GetGroupIndex(key, groups_.GetParameters().group_count), key});
+    remote_candidates.push_back({GetGroupIndex(key, groups_.GetParameters().group_count), key});
   }
-  EvaluateCandidates(nominees);
-  std::erase_if(nominees, [&](const EvictionCandidate& nominee) {
-    return nominee.retention_value >= max_retention_value;
+  EvaluateCandidates(remote_candidates);
+  std::erase_if(remote_candidates, [&](const EvictionCandidate& remote_candidate) {
+    return remote_candidate.retention_value >= max_retention_value;
   });
-  RankCandidates(nominees, std::max<size_t>(keys.size() / kNomineesPerVictim, 1));
-  return nominees;
+  RankCandidates(remote_candidates, std::max<size_t>(keys.size() / kRemoteCandidatesPerVictim, 1));
+  return remote_candidates;
 }
 
 double VictimSelector::SampleSizeClass(size_t size_class, double memory_share, uint64_t size_bytes,
@@ -110,8 +110,9 @@ double VictimSelector::SampleSizeClass(size_t size_class, double memory_share, u
                  kMinSamplesPerVictim * memory_share, kSamplesPerVictim * memory_share);
   const size_t max_unobserved_count =
       unobserved.size() +
-      static_cast<size_t>(std::ceil(
-          memory_share * std::min<double>(victim_count * kNomineesPerVictim, kMaxUnobservedCount)));
+      static_cast<size_t>(
+          std::ceil(memory_share * std::min<double>(victim_count * kRemoteCandidatesPerVictim,
+                                                    kMaxUnobservedCount)));
   WorkBudget budget(std::max(memory_share, 1.0 / 32));
   const size_t sample_count = store_.GetGroups().SampleValues(
       size_class, static_cast<size_t>(std::ceil(samples_per_victim * victim_count)),
@@ -144,7 +145,8 @@ double VictimSelector::ComputeRank(const Entry& entry, bool observes_reads) cons
   // The last resort: an object whose popularity this node does not know, or that is being sent.
   constexpr double kLastResortFactor = 1e100;
   const double value = accesses_.ComputeRetentionValue(entry);
-  return observes_reads && !store_.IsPinned(entry) ? value : value * kLastResortFactor;
+  return observes_reads && !store_.GetChunkStore().IsPinned(entry) ? value
+                                                                   : value * kLastResortFactor;
 }
 
 void VictimSelector::EvaluateCandidates(std::vector<EvictionCandidate>& candidates) const {

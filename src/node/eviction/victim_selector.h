@@ -37,8 +37,8 @@ class VictimSelector {
   VictimSelection SelectVictims(uint64_t size_bytes);
   // Selects among another member's samples those that it would evict instead of its own victims,
   // which were worth up to `max_retention_value`.
-  std::vector<EvictionCandidate> SelectNominees(const std::vector<std::string>& keys,
-                                                double max_retention_value) const;
+  std::vector<EvictionCandidate> SelectRemoteCandidates(const std::vector<std::string>& keys,
+                                                        double max_retention_value) const;
 
  private:
   // Adds to `candidates_`, and returns how many victims of the class the samples justify.

@@ -17,8 +17,10 @@ class HotReplicasTest : public MaintenanceTest {
     StartNodes(node_count);
     for (size_t node = kMemberCount; node < node_count; ++node) {
       ObjectStore& store = GetStore(node);
-      ASSERT_TRUE(
-          store.InsertChunk(kOtherGroup, "cold", {}, {}, *store.AllocateChunk(chunk_bytes)).IsOk());
+      ASSERT_TRUE(store.GetChunkStore()
+                      .InsertChunk(kOtherGroup, "cold", {}, {},
+                                   *store.GetMemory().AllocateChunk(chunk_bytes))
+                      .IsOk());
     }
   }
   // Reads "key" from `holder` for `duration`, and returns the replicas that it names.

@@ -99,7 +99,7 @@ Result<PayloadReceiver> ReplicaCache::ReceiveFill(ChunkId chunk, Replica& replic
                      "a replica of {} bytes does not fit: {} of {} bytes are in use", size_bytes,
                      used_bytes_, GetCapacity());
   }
-  replica.buffer = context_.store.AllocateFreeChunk(size_bytes);
+  replica.buffer = context_.memory.AllocateFreeChunk(size_bytes);
   if (!replica.buffer) {
     return MakeError(StatusCode::kOverloaded,
                      "the node has no free memory for a replica of {} bytes", size_bytes);
@@ -144,7 +144,7 @@ void ReplicaCache::FinishFill(Replica& replica, const Status& status) {
 void ReplicaCache::AnswerRead(const Replica& replica, const Read& read) {
   if (!replica.buffer) return read.responder.SendError(*replica.fill_status);
   Payload payload = MakePayload(replica.buffer, read.offset, read.size);
-  context_.store.CountSentBytes(GetTotalSize(payload.segments));
+  context_.chunks.CountSentBytes(GetTotalSize(payload.segments));
   read.responder.SendReply({replica.buffer->block_checksums}, std::move(payload));
 }
 

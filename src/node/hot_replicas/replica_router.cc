@@ -125,7 +125,7 @@ const ReplicaRouter::ReplicaLoad& ReplicaRouter::PollReplica(const Address& addr
 SendRates ReplicaRouter::MeasureSendRates() {
   const TimePoint now = context_.environment.GetTime();
   if (now - sample_time_ >= context_.options.hot_replicas.window) {
-    const uint64_t sent_bytes = context_.store.GetSentBytes();
+    const uint64_t sent_bytes = context_.chunks.GetSentBytes();
     sent_bytes_per_second_ =
         static_cast<double>(sent_bytes - sampled_sent_bytes_) / ToSeconds(now - sample_time_);
     sampled_sent_bytes_ = sent_bytes;

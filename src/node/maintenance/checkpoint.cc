@@ -72,10 +72,10 @@ void FreeUnreferencedChunks(NodeContext& context, const DropRequest& request) {
     }
   });
   for (const auto& [key, version] : superseding) {
-    context.store.FreeSupersededChunks(group, key, version);
+    context.chunks.FreeSupersededChunks(group, key, version);
   }
   for (const auto& [key, chunk] : abandoned) {
-    context.store.FreeChunk(group, key, chunk);
+    context.chunks.FreeChunk(group, key, chunk);
     context.environment.CountEvent("checkpoint.dropped_chunk");
   }
 }
@@ -84,7 +84,7 @@ void DropGarbage(NodeContext& context, const DropRequest& request) {
   const GroupIndex group = request.header.group;
   context.store.RaiseVersions(group, {.floor = request.floor});
   for (const auto& [key, version] : request.merged) {
-    context.store.FreeSupersededChunks(group, key, version);
+    context.chunks.FreeSupersededChunks(group, key, version);
     if (version <= request.floor) context.store.DropTombstone(group, key, version);
   }
   if (context.store.GetSummary(group).unreferenced_chunk_count > 0) {

@@ -6,7 +6,7 @@
 namespace stripecache {
 
 ChunkLossReporter::ChunkLossReporter(NodeContext& context) : context_(context) {
-  context.store.SetChunkLossListener([this] { ScheduleReports(0s); });
+  context.chunks.SetChunkLossListener([this] { ScheduleReports(0s); });
 }
 
 void ChunkLossReporter::ScheduleReports(Duration delay) {
@@ -16,7 +16,7 @@ void ChunkLossReporter::ScheduleReports(Duration delay) {
 void ChunkLossReporter::SendReports() {
   const MaintenanceOptions& options = context_.options.maintenance;
   const TimePoint now = context_.environment.GetTime();
-  for (const GroupIndex group : context_.store.TakeGroupsWithChunkLoss()) {
+  for (const GroupIndex group : context_.chunks.TakeGroupsWithChunkLoss()) {
     const GroupConfiguration* configuration = context_.groups.GetConfiguration(group);
     if (configuration == nullptr) continue;
     for (const Member& member : GetVoters(*configuration)) {

@@ -164,8 +164,8 @@ void ChunkRestore::StoreChunk() {
     return FinishRestore("repair.superseded");
   }
   const Status status =
-      context_.store.InsertChunk(group_, task_.key, record.version, {record.stripe.id, task_.index},
-                                 buffer_, /*is_restored=*/true);
+      context_.chunks.InsertChunk(group_, task_.key, record.version,
+                                  {record.stripe.id, task_.index}, buffer_, /*is_restored=*/true);
   if (!status.IsOk()) return FinishRestore("repair.insert_failed");
   if (callbacks_.on_stored) callbacks_.on_stored();
   context_.environment.AddToCounter(is_copy ? "repair.copied_bytes" : "repair.decoded_bytes",

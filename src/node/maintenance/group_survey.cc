@@ -59,7 +59,7 @@ void FreeSourceChunks(NodeContext& context, const FreeSourceChunksNotice& notice
       }
     }
   });
-  for (const auto& [key, chunk] : unneeded) context.store.FreeChunk(group, key, chunk);
+  for (const auto& [key, chunk] : unneeded) context.chunks.FreeChunk(group, key, chunk);
   context.environment.AddToCounter("repair.freed_source_chunk", unneeded.size());
 }
 

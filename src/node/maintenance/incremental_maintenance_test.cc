@@ -33,7 +33,9 @@ TEST_F(IncrementalMaintenanceTest, CompleteSetCausesNoSurvey) {
 }
 
 TEST_F(IncrementalMaintenanceTest, SurveysOnlyKeysWithMissingOrMisplacedChunks) {
-  GetStore(FindNode(objects[7], 2)).FreeChunk(0, objects[7].key, objects[7].GetChunkId(2));
+  GetStore(FindNode(objects[7], 2))
+      .GetChunkStore()
+      .FreeChunk(0, objects[7].key, objects[7].GetChunkId(2));
   const TestObject displaced = ReserveObject("displaced");
   for (size_t index = 0; index < 7; ++index) {
     ASSERT_TRUE(UploadChunk(displaced, index, FindNode(displaced, index == 0 ? 9 : index)).IsOk());

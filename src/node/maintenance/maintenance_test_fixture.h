@@ -156,7 +156,7 @@ class MaintenanceTest : public ::testing::Test {
   // Whether the node has the chunk with the right bytes and checksums.
   bool HoldsChunk(size_t node, const TestObject& object, size_t index) {
     const ChunkId id = object.GetChunkId(index);
-    const auto buffer = GetStore(node).PinChunk(0, object.key, id);
+    const auto buffer = GetStore(node).GetChunkStore().PinChunk(0, object.key, id);
     if (!buffer) return false;
     std::string bytes;
     for (const ByteSpan segment : buffer->segments) bytes += AsText(segment);

@@ -87,7 +87,7 @@ Duration RepairQueue::ExtendSeries(FailureSeries& series) const {
 
 void RepairQueue::FreeDuplicate(const GroupHeader& header, const KeyedChunk& duplicate) {
   if (!context_.groups.AdmitRequest(header).IsOk()) return;
-  context_.store.FreeChunk(header.group, duplicate.key, duplicate.chunk);
+  context_.chunks.FreeChunk(header.group, duplicate.key, duplicate.chunk);
   context_.environment.CountEvent("repair.freed_duplicate");
 }
 
@@ -228,7 +228,7 @@ bool RepairQueue::CanStartTask() const {
 bool RepairQueue::IsTaskNeeded(GroupIndex group, const RestoreTask& task) const {
   const Stripe& stripe = task.stripe;
   if (!context_.groups.IsVoter(group) || running_.contains(stripe.id)) return false;
-  const Result<bool> is_held = context_.store.HasChunk(group, task.key, {stripe.id, task.index});
+  const Result<bool> is_held = context_.chunks.HasChunk(group, task.key, {stripe.id, task.index});
   return is_held.IsOk() && !*is_held && context_.store.GetRecord(group, task.key).stripe == stripe;
 }
 

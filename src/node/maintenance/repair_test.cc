@@ -35,8 +35,9 @@ class RepairTest : public MaintenanceTest {
   }
 
   void CorruptChunk(const TestObject& object, size_t index) {
-    const auto buffer =
-        GetStore(FindNode(object, index)).PinChunk(0, object.key, object.GetChunkId(index));
+    const auto buffer = GetStore(FindNode(object, index))
+                            .GetChunkStore()
+                            .PinChunk(0, object.key, object.GetChunkId(index));
     buffer->segments.back().back() ^= std::byte{1};
   }
 
@@ -138,7 +139,7 @@ TEST_F(RepairTest, RepairsObjectWhoseRecordTheCoordinatorMissed) {
   StartNodes();
   const TestObject object = UploadObject("key");
   StoreRecord("key", object.record, 1, 11);
-  GetStore(FindNode(object, 1)).FreeChunk(0, "key", object.GetChunkId(1));
+  GetStore(FindNode(object, 1)).GetChunkStore().FreeChunk(0, "key", object.GetChunkId(1));
   processes[std::max(FindNode(object, 14), FindNode(object, 15))]->Pause();
   EXPECT_TRUE(WaitUntilInPosition({object}, 5s));
 }
@@ -150,11 +151,13 @@ TEST_F(RepairTest, RebuildsLeastRedundantStripesFirstAtTheLimitedRate) {
   StartNodes();
   std::vector<TestObject> affected = SaveObjects(100);
   std::erase_if(affected, [&](const TestObject& object) {
-    return GetStore(5).GetChunks(0, object.key).empty();
+    return GetStore(5).GetChunkStore().GetChunks(0, object.key).empty();
   });
   const TestObject& urgent = affected.back();
   const size_t index = FindNode(urgent, 0) == 5 ? 1 : 0;
-  GetStore(FindNode(urgent, index)).FreeChunk(0, urgent.key, urgent.GetChunkId(index));
+  GetStore(FindNode(urgent, index))
+      .GetChunkStore()
+      .FreeChunk(0, urgent.key, urgent.GetChunkId(index));
   KillAndReplaceMember(5, 16);
 
   // The first round starts after a random delay, which is no part of the rate.
@@ -300,7 +303,7 @@ TEST_F(RepairTest, OneSurveyThatOverlooksChunkLosesNothing) {
   StartNodes();
   const TestObject object = SaveObject("key");
   for (size_t index = 0; index < 4; ++index) {
-    GetStore(FindNode(object, index)).FreeChunk(0, "key", object.GetChunkId(index));
+    GetStore(FindNode(object, index)).GetChunkStore().FreeChunk(0, "key", object.GetChunkId(index));
   }
   ASSERT_TRUE(network.RunUntil(
       [&] { return nodes[0]->GetMaintenance().GetRedundancy().min_redundancy == -1; }));
@@ -364,7 +367,7 @@ TEST_F(RepairTest, DiscardsDecodedChunkThatContradictsTheRecord) {
   StoreRecord("key", object.record);
   network.RunFor(3s);
   EXPECT_GT(network.GetCounter("repair.wrong_object_checksum"), 0);
-  EXPECT_TRUE(GetStore(FindNode(object, 0)).GetChunks(0, "key").empty());
+  EXPECT_TRUE(GetStore(FindNode(object, 0)).GetChunkStore().GetChunks(0, "key").empty());
 }
 
 TEST_F(RepairTest, IgnoresInvalidTasksAndDuplicatesOfOlderEpoch) {

@@ -67,7 +67,7 @@ std::shared_ptr<ChunkBuffer> RestoreAllocator::AllocateChunk(GroupIndex group,
   const uint64_t size_bytes = task.stripe.GetChunkSize();
   ObjectStore& store = context_.store;
   if (purpose > RestorePurpose::kSubstitute && IsShrinkRepair()) ExtendPeriod(shrink_repair_);
-  if (size_bytes <= GetFreeBytes(group)) return store.AllocateFreeChunk(size_bytes);
+  if (size_bytes <= GetFreeBytes(group)) return store.GetMemory().AllocateFreeChunk(size_bytes);
   if (purpose <= RestorePurpose::kSubstitute) return nullptr;
   if (substitutes_.FreeSubstitutes(size_bytes)) return nullptr;
   // Every group was offered the same free memory, so their tasks may exceed it many times.
@@ -75,8 +75,9 @@ std::shared_ptr<ChunkBuffer> RestoreAllocator::AllocateChunk(GroupIndex group,
   if (purpose == RestorePurpose::kBackup) return nullptr;
   // The draining node keeps the chunk meanwhile.
   if (purpose == RestorePurpose::kRemoval && task.IsCopy() && AwaitsAbsentMemory(context_)) {
-    return size_bytes <= store.GetBudget().GetFreeBytes() ? store.AllocateFreeChunk(size_bytes)
-                                                          : nullptr;
+    return size_bytes <= store.GetBudget().GetFreeBytes()
+               ? store.GetMemory().AllocateFreeChunk(size_bytes)
+               : nullptr;
   }
   if (purpose == RestorePurpose::kFirstSpare && !AdmitFirstSpareEviction(group)) return nullptr;
   if (purpose == RestorePurpose::kRebalance) {
@@ -86,11 +87,11 @@ std::shared_ptr<ChunkBuffer> RestoreAllocator::AllocateChunk(GroupIndex group,
         IsReleasingMemory(context_.groups, store)) {
       return nullptr;
     }
-    if (!IsShrinkRepair()) return store.AllocateFreeChunk(size_bytes);
+    if (!IsShrinkRepair()) return store.GetMemory().AllocateFreeChunk(size_bytes);
   }
-  auto buffer = store.AllocateChunk(size_bytes, purpose == RestorePurpose::kFirstSpare
-                                                    ? EvictionCause::kFirstSpare
-                                                    : EvictionCause::kRemovedCapacity);
+  auto buffer = store.GetMemory().AllocateChunk(size_bytes, purpose == RestorePurpose::kFirstSpare
+                                                                ? EvictionCause::kFirstSpare
+                                                                : EvictionCause::kRemovedCapacity);
   return buffer.IsOk() ? *std::move(buffer) : nullptr;
 }
 

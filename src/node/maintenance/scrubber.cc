@@ -64,7 +64,7 @@ bool Scrubber::ListNextChunks() {
 
 uint64_t Scrubber::VerifyNextBlock() {
   const auto& [key, chunk] = chunks_.back();
-  const auto buffer = context_.store.PinChunk(group_, key, chunk);
+  const auto buffer = context_.chunks.PinChunk(group_, key, chunk);
   uint64_t size_bytes = 0;
   if (buffer && block_index_ < buffer->block_checksums.size()) {
     const Segments bytes = AsConstSegments(buffer->segments);
@@ -73,7 +73,7 @@ uint64_t Scrubber::VerifyNextBlock() {
       spdlog::warn("block {} of chunk {} of key {} is corrupt; the chunk will be rebuilt",
                    block_index_, chunk.index, QuoteText(key));
       context_.environment.CountEvent("scrub.corrupt_chunk");
-      context_.store.FreeDamagedChunk(group_, key, chunk);
+      context_.chunks.FreeDamagedChunk(group_, key, chunk);
     } else if (++block_index_ < buffer->block_checksums.size()) {
       return size_bytes;
     }

@@ -72,7 +72,7 @@ void RelayService::ForwardCall(RelayRequest request, const Responder<RelayReques
       response.status.IsOk() ? finish_call(response.reply, {}) : fail_call(response.status);
       return PayloadReceiver();
     }
-    const auto buffer = context_.store.AllocateFreeChunk(response.payload_size);
+    const auto buffer = context_.memory.AllocateFreeChunk(response.payload_size);
     if (!buffer) {
       fail_call(MakeError(StatusCode::kOverloaded,
                           "the relay has no free memory for a payload of {} bytes",

@@ -17,8 +17,8 @@ ResetLosses::ResetLosses(NodeContext& context) : context_(context) {
   context.dispatcher.RegisterHandler<MergeLossesRequest>(
       [this](MergeLossesRequest request, const Responder<MergeLossesRequest>& responder) {
         if (!context_.groups.AdmitOrReject(request.header, responder)) return;
-        context_.store.MergeLosses(request.header.group,
-                                   {std::move(request.keys), std::move(request.markers)});
+        context_.losses.MergeLosses(request.header.group,
+                                    {std::move(request.keys), std::move(request.markers)});
         responder.SendReply({});
       });
 }
@@ -45,8 +45,8 @@ Duration ResetLosses::GetFailureTime(const MemberSet& members) const {
 
 void ResetLosses::RecordReset(const GroupConfiguration& configuration) {
   const GroupIndex group = configuration.group;
-  context_.store.RecordReset(group,
-                             GetFailureTime(context_.groups.CopyConfiguration(group).current));
+  context_.losses.RecordReset(group,
+                              GetFailureTime(context_.groups.CopyConfiguration(group).current));
 
   if (context_.store.GetLosses().GetSizeBytes() == 0) return;
   for (const Slot& slot : configuration.current.slots) {

@@ -121,7 +121,7 @@ void StateTransfer::HandleLossPage(Source& source, const Response<ReadLossesRequ
   source.call.reset();
   if (!response.status.IsOk()) return StartUnusedSource();
   RecordProgress(source);
-  context_.store.MergeLosses(group_, response.reply);
+  context_.losses.MergeLosses(group_, response.reply);
   source.loss_cursor = response.reply.next_cursor;
   source.loss_cursor ? RequestNextPage(source) : CompleteSource(source);
 }

@@ -22,7 +22,7 @@ bool HasIntactRecords(const ObjectStore& store, std::string_view record_checksum
 
 void MemoryHandover::WriteInventory(const InventoryWriter& writer, ClusterId cluster_id,
                                     const ObjectStore& store) {
-  store.GetPool()->GetUndoLog().UndoUpdate();
+  store.GetMemory().GetPool()->GetUndoLog().UndoUpdate();
   writer.WriteValues(kHandoverFormat, cluster_id);
   store.WriteInventory(writer);
 }
@@ -58,7 +58,7 @@ MemoryHandover::SnapshotParts MemoryHandover::SplitSnapshot(std::string_view sna
 MemoryHandover::MemoryHandover(Environment& environment, ObjectStore& store,
                                const Predecessor& predecessor, std::function<void()> verify_chunks)
     : environment_(environment), store_(store), verify_chunks_(std::move(verify_chunks)) {
-  if (predecessor.on_pool_created) predecessor.on_pool_created(store.GetPool());
+  if (predecessor.on_pool_created) predecessor.on_pool_created(store.GetMemory().GetPool());
   ByteReader reader(predecessor.inventory);
   uint32_t format = 0;
   if (!reader.ReadFields(format, cluster_id_) || format != kHandoverFormat) return;
@@ -90,13 +90,13 @@ MemoryHandover::MemoryHandover(Environment& environment, ObjectStore& store,
   const uint64_t chunk_bytes = store.GetTotals().chunk_bytes;
   environment.AddToCounter("handover.inherited_bytes", chunk_bytes);
   spdlog::info("inherited {} of chunks from the previous process", FormatSize(chunk_bytes));
-  if (store.GetPool()->DetectLostRegions()) FreeLostChunks();
+  if (store.GetMemory().GetPool()->DetectLostRegions()) FreeLostChunks();
   timer_ = environment.StartTimer(kRegionInterval, [this] { RunStep(); });
 }
 
 void MemoryHandover::RunStep() {
-  const bool has_loaded = store_.GetPool()->LoadNextRegions();
-  if (store_.GetPool()->DetectLostRegions()) FreeLostChunks();
+  const bool has_loaded = store_.GetMemory().GetPool()->LoadNextRegions();
+  if (store_.GetMemory().GetPool()->DetectLostRegions()) FreeLostChunks();
   if (has_loaded || RestoreNextRows()) {
     timer_ = environment_.StartTimer(kRegionInterval, [this] { RunStep(); });
     return;
@@ -115,9 +115,9 @@ void MemoryHandover::FreeLostChunks() {
     const uint64_t previous_count = entry.second->GetSummary().chunk_count;
     entry.second->FreeLostChunks();
     if (entry.second->GetSummary().chunk_count < previous_count)
-      store_.RecordChunkLoss(entry.first);
+      store_.GetChunkStore().RecordChunkLoss(entry.first);
   }
-  store_.GetPool()->ReuseLostRegions();
+  store_.GetMemory().GetPool()->ReuseLostRegions();
   has_lost_chunks_ = true;
   const uint64_t lost_bytes = previous_bytes - store_.GetTotals().chunk_bytes;
   environment_.AddToCounter("handover.lost_bytes", lost_bytes);

@@ -141,13 +141,13 @@ void ObjectStore::WriteInventory(const InventoryWriter& writer) const {
     const ArenaLayout layout = arena->GetLayout();
     writer.WriteValues(layout.base_address, layout.region_bytes, layout.region_count);
   }
-  writer.WriteValues(turnovers_, sent_bytes_, totals_.modification_count);
+  writer.WriteValues(chunks_.GetTurnovers(), chunks_.GetSentBytes(), totals_.modification_count);
   groups_.VisitGroups([&](GroupIndex group, const GroupStore& store) {
     writer.WriteValues(true, group);
     store.WriteInventory(writer);
   });
   writer.WriteValues(false);
-  losses_.WriteInventory(writer);
+  GetLosses().WriteInventory(writer);
 }
 
 bool ObjectStore::MatchesChecksums(const VoterChecksums& expected) const {
@@ -161,17 +161,19 @@ bool ObjectStore::MatchesChecksums(const VoterChecksums& expected) const {
 bool ObjectStore::AdoptInventory(ByteReader& reader, std::span<const RegionSource> sources) {
   PoolLayout layout;
   size_t invalid_count = 0;
-  bool is_valid = reader.ReadFields(layout, turnovers_, sent_bytes_, totals_.modification_count) &&
+  double turnovers = 0;
+  uint64_t sent_bytes = 0;
+  bool is_valid = reader.ReadFields(layout, turnovers, sent_bytes, totals_.modification_count) &&
                   pool_->StartAdoption(layout, sources);
-  if (!(turnovers_ >= 0 && turnovers_ < 1e12)) turnovers_ = 0;
+  chunks_.RestoreCounters(turnovers, sent_bytes);
   for (std::optional<GroupIndex> group; is_valid;) {
     is_valid = reader.ReadFields(group);
     if (!is_valid || !group) break;
     const size_t previous_invalid_count = invalid_count;
     is_valid = groups_.FindGroup(*group) == nullptr &&
                groups_.GetOrCreateGroup(*group).AdoptInventory(reader, invalid_count);
-    if (invalid_count > previous_invalid_count) RecordChunkLoss(*group);
-    compactor_.ScheduleRecordRemoval(*group);
+    if (invalid_count > previous_invalid_count) chunks_.RecordChunkLoss(*group);
+    memory_.GetCompactor().ScheduleRecordRemoval(*group);
   }
   is_valid = is_valid && losses_.AdoptInventory(reader);
   pool_->FinishAdoption();

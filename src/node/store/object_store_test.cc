@@ -23,21 +23,23 @@ ChunkId GetChunkId(const Record& record) { return {record.stripe.id, 1}; }
 class ObjectStoreTest : public ::testing::Test {
  protected:
   Status InsertChunk(std::string_view key, const Record& record, GroupIndex group = 0) {
-    ASSIGN_OR_RETURN(const auto buffer, store.AllocateChunk(record.stripe.GetChunkSize()));
+    ASSIGN_OR_RETURN(const auto buffer,
+                     store.GetMemory().AllocateChunk(record.stripe.GetChunkSize()));
     for (const MutableByteSpan segment : buffer->segments) {
       std::fill(segment.begin(), segment.end(), std::byte(network.DrawInteger(0, 255)));
     }
     buffer->block_checksums =
         ComputeBlockChecksums(GetChunkId(record), AsConstSegments(buffer->segments));
-    return store.InsertChunk(group, key, record.version, GetChunkId(record), buffer);
+    return store.GetChunkStore().InsertChunk(group, key, record.version, GetChunkId(record),
+                                             buffer);
   }
   void SaveRecord(std::string_view key, const Record& record, GroupIndex group = 0) {
     ASSERT_TRUE(!record.IsValue() || InsertChunk(key, record, group).IsOk());
     ASSERT_TRUE(store.MergeRecord(group, key, record).IsOk());
-    store.FreeSupersededChunks(group, key, record.version);
+    store.GetChunkStore().FreeSupersededChunks(group, key, record.version);
   }
   bool HasIntactChunk(std::string_view key, const Record& record, GroupIndex group = 0) {
-    const auto buffer = store.PinChunk(group, key, GetChunkId(record));
+    const auto buffer = store.GetChunkStore().PinChunk(group, key, GetChunkId(record));
     return buffer && GetTotalSize(buffer->segments) == record.stripe.GetChunkSize() &&
            ComputeBlockChecksums(GetChunkId(record), AsConstSegments(buffer->segments)) ==
                buffer->block_checksums;
@@ -104,7 +106,7 @@ TEST_F(ObjectStoreTest, SupersededChunkStaysUntilNoticeAndGracePeriod) {
   ASSERT_TRUE(InsertChunk("key", MakeValue(3)).IsOk());
   ASSERT_TRUE(store.MergeRecord(0, "key", MakeValue(2)).IsOk());
   network.RunFor(1min);
-  store.FreeSupersededChunks(0, "key", {.counter = 2});
+  store.GetChunkStore().FreeSupersededChunks(0, "key", {.counter = 2});
   EXPECT_TRUE(HasIntactChunk("key", MakeValue(1)));
   network.RunFor(2s);
   EXPECT_FALSE(HasIntactChunk("key", MakeValue(1)));
@@ -113,7 +115,7 @@ TEST_F(ObjectStoreTest, SupersededChunkStaysUntilNoticeAndGracePeriod) {
 
 TEST_F(ObjectStoreTest, GracePeriodIsBoundedInBytesAndInChunksPerKey) {
   for (uint64_t counter = 1; counter <= 200; ++counter) SaveRecord("small", MakeValue(counter));
-  EXPECT_LE(store.GetChunks(0, "small").size(), 65);
+  EXPECT_LE(store.GetChunkStore().GetChunks(0, "small").size(), 65);
   for (uint64_t counter = 1; counter <= 10; ++counter)
     SaveRecord("large", MakeValue(counter, kMiB));
   network.RunFor(1ms);
@@ -123,9 +125,9 @@ TEST_F(ObjectStoreTest, GracePeriodIsBoundedInBytesAndInChunksPerKey) {
 TEST_F(ObjectStoreTest, MemoryPressureNeverFreesPendingChunk) {
   uint64_t counter = 1;
   while (InsertChunk("key", MakeValue(counter, 4 * kMiB)).IsOk()) ++counter;
-  EXPECT_EQ(store.AllocateChunk(4 * kMiB).GetCode(), StatusCode::kOverloaded);
+  EXPECT_EQ(store.GetMemory().AllocateChunk(4 * kMiB).GetCode(), StatusCode::kOverloaded);
   network.RunFor(1min);
-  EXPECT_EQ(store.GetChunks(0, "key").size(), 16);
+  EXPECT_EQ(store.GetChunkStore().GetChunks(0, "key").size(), 16);
 }
 
 TEST_F(ObjectStoreTest, PagesInterleaveRecordsAndPendingChunks) {
@@ -196,7 +198,7 @@ TEST_F(ObjectStoreTest, MatchesModelWhileDiscardedRecordsAreRemoved) {
       records[key] = chunks[key];
       ASSERT_TRUE(store.MergeRecord(0, key, records[key]).IsOk());
     } else if (chunks.contains(key) && network.DrawBoolean(0.3)) {
-      store.FreeChunk(0, key, GetChunkId(chunks.extract(key).mapped()));
+      store.GetChunkStore().FreeChunk(0, key, GetChunkId(chunks.extract(key).mapped()));
     } else {
       records[key] = network.DrawBoolean(0.3) ? MakeDeletion(counter) : MakeValue(counter);
       SaveRecord(key, records[key]);
@@ -250,9 +252,10 @@ TEST_F(ObjectStoreTest, GrowingStoreCommitsMemoryAheadAndReturnsItWhenIdle) {
   for (uint64_t counter = 1; counter <= 240; ++counter) {
     const uint64_t free_bytes = get_committed_bytes() - large_store.GetStatistics().used_bytes;
     ASSERT_TRUE(counter < 200 || free_bytes >= kMiB);
-    ASSERT_TRUE(
-        large_store.InsertChunk(0, "key", {}, {StripeId{counter}}, *large_store.AllocateChunk(kMiB))
-            .IsOk());
+    ASSERT_TRUE(large_store.GetChunkStore()
+                    .InsertChunk(0, "key", {}, {StripeId{counter}},
+                                 *large_store.GetMemory().AllocateChunk(kMiB))
+                    .IsOk());
     network.RunFor(50ms);
   }
   network.RunFor(30s);

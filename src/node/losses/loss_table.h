@@ -7,7 +7,7 @@
 #include <string_view>
 #include <utility>
 
-#include "node/store/loss_markers.h"
+#include "node/losses/loss_markers.h"
 #include "storage/crash_safe_map.h"
 
 namespace stripecache {

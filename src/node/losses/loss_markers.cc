@@ -1,4 +1,4 @@
-#include "node/store/loss_markers.h"
+#include "node/losses/loss_markers.h"
 
 #include <xxhash.h>
 

@@ -1,4 +1,4 @@
-#include "node/store/loss_table.h"
+#include "node/losses/loss_table.h"
 
 #include <algorithm>
 

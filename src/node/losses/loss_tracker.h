@@ -1,0 +1,49 @@
+// Keeps a node's LossTable current, and within its memory limit.
+#pragma once
+
+#include <string_view>
+
+#include "net/environment.h"
+#include "node/losses/loss_table.h"
+#include "node/store/group_store_map.h"
+
+namespace stripecache {
+
+class LossTracker {
+ public:
+  LossTracker(Environment& environment, const GroupStoreMap& groups, const StoreTotals& totals)
+      : environment_(environment), groups_(groups), totals_(totals) {}
+
+  const LossTable& GetTable() const { return table_; }
+  [[nodiscard]] bool AdoptInventory(ByteReader& reader) { return table_.AdoptInventory(reader); }
+
+  // Call before a tombstone of `kind` is dropped, so that a crash leaves the tombstone or the name.
+  void RecordLoss(GroupIndex group, std::string_view key, RecordKind kind);
+  // Call when a key without a record gets one.
+  void RecordNewKey(GroupIndex group, std::string_view key) { table_.RemoveKey(group, key); }
+  // Call before the group's records are discarded. With `keeps_names`, for a reset, takes linear
+  // time and adds its keys to the table. Otherwise, removes the group from the table.
+  void RecordDiscard(GroupIndex group, bool keeps_names);
+  // Records that the group starts a new generation without the keys that it had at `time`.
+  void RecordReset(GroupIndex group, Duration time) { table_.AddReset(group, time); }
+  // Records that every key with `prefix` is being deleted, including those without a known name.
+  void RecordPrefixDelete(std::string_view prefix);
+  // Removes the lost keys with `prefix`, once a prefix delete has listed them.
+  void RemoveLostKeys(GroupIndex group, std::string_view prefix) {
+    table_.RemoveKeys(group, prefix);
+  }
+  // Adds another member's losses, except the keys that have a record here.
+  void MergeLosses(GroupIndex group, const LossPage& page);
+  // Does a bounded amount of work. Call it regularly, because the limit follows the stored bytes.
+  void ShrinkTable();
+
+ private:
+  Duration GetWallTime() const { return environment_.GetWallTime().time_since_epoch(); }
+
+  Environment& environment_;
+  const GroupStoreMap& groups_;
+  const StoreTotals& totals_;
+  LossTable table_;
+};
+
+}  // namespace stripecache
