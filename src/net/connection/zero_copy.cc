@@ -65,6 +65,12 @@ class PipePool {
   std::vector<std::unique_ptr<Pipe>> pipes_;
 };
 
+// A sandbox reports these for a system call that it denies or does not implement.
+bool IsSpliceDenied(int error) {
+  return error == EPERM || error == EACCES || error == ENOSYS || error == EINVAL ||
+         error == EOPNOTSUPP;
+}
+
 // splice has no MSG_NOSIGNAL, and a library must not change how its host handles SIGPIPE.
 ssize_t SpliceWithoutSignal(int pipe, int socket, size_t size, unsigned flags) {
   sigset_t pipe_signal;
@@ -110,6 +116,7 @@ std::optional<ssize_t> SendByReference(int socket, std::span<const iovec> vector
                                  unsent_size, SPLICE_F_NONBLOCK) == unsent_size) {
     pool.ReturnPipe(std::move(pipe));
   }
+  if (result < 0 && IsSpliceDenied(saved_errno)) return std::nullopt;
   errno = saved_errno;
   return result;
 }
