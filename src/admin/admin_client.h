@@ -2,9 +2,11 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "net/loop/event_loop.h"
+#include "net/name_resolver.h"
 #include "protocol/control_messages.h"
 #include "stripecache/client.h"
 
@@ -21,7 +23,8 @@ class AdminClient {
   // Uses the address, token_file and timeout of `options`.
   static Result<AdminClient> Create(const ClientOptions& options);
 
-  // Asks all seeds at once, and returns the first map that arrives.
+  // Asks all seeds at once, and returns the first map that arrives. Fails with kRefused if they
+  // serve two clusters, or only another one than at the first success.
   Result<ClusterMap> FetchMap();
 
   // Asks the seeds themselves, which works only if one is the leading controller, but also before
@@ -41,11 +44,14 @@ class AdminClient {
   Duration GetTimeout() const { return timeout_; }
 
  private:
-  AdminClient(std::unique_ptr<EventLoop> loop, std::vector<Address> seeds, Duration timeout)
+  AdminClient(std::unique_ptr<EventLoop> loop, NameResolver seeds, Duration timeout)
       : loop_(std::move(loop)), seeds_(std::move(seeds)), timeout_(timeout) {}
 
+  Result<ClusterId> SurveySeeds();
+
   std::unique_ptr<EventLoop> loop_;
-  std::vector<Address> seeds_;
+  NameResolver seeds_;
+  std::optional<ClusterId> cluster_id_;
   std::vector<Address> controllers_;
   Duration timeout_;
 };

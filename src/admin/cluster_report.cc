@@ -92,7 +92,7 @@ void CollectStatistics(EventLoop& loop, ClusterObservation& observation) {
     if (response.status.IsOk()) observation.map = std::move(response.reply);
   };
   observation.unreachable_controllers = observation.map.controllers;
-  for (const Address& controller : observation.map.controllers) {
+  const auto call_controller = [&](const Address& controller) {
     describe_daemon(controller);
     batch.AddCall(controller, GetClusterStatusRequest(), [&, controller](auto response) {
       if (response.status.IsOk() || response.status.GetCode() == StatusCode::kNotReady) {
@@ -103,6 +103,15 @@ void CollectStatistics(EventLoop& loop, ClusterObservation& observation) {
       observation.leader_address = controller;
       observation.leader_status = std::move(response.reply);
       batch.AddCall(controller, GetMapRequest(), handle_map);
+    });
+  };
+  // A controller of another cluster may have reused the address.
+  const ClusterId cluster_id = observation.map.parameters.cluster_id;
+  for (const Address& controller : observation.map.controllers) {
+    batch.AddCall(controller, GetClusterIdRequest(), [&, controller](auto response) {
+      if (!response.status.IsOk() || response.reply.cluster_id == cluster_id) {
+        call_controller(controller);
+      }
     });
   }
   for (const NodeInfo& node : observation.map.nodes) call_node(node);

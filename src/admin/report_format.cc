@@ -5,6 +5,7 @@
 
 #include "common/text.h"
 #include "common/units.h"
+#include "protocol/seed_survey.h"
 
 namespace stripecache {
 namespace {
@@ -27,10 +28,6 @@ std::string FormatTable(const Table& rows) {
     text += row.back() + "\n";
   }
   return text;
-}
-
-std::string FormatClusterId(const ClusterReport& report) {
-  return fmt::format("{:016x}", static_cast<uint64_t>(report.parameters.cluster_id));
 }
 
 uint64_t SumStatistic(const ClusterReport& report, uint64_t NodeStatistics::*field) {
@@ -136,7 +133,7 @@ Json SumEvictionCounts(const ClusterReport& report) {
 std::string FormatReportAsJson(const ClusterReport& report) {
   const RedundancySummary& redundancy = report.redundancy;
   Json json = {
-      {"cluster_id", FormatClusterId(report)},
+      {"cluster_id", FormatClusterId(report.parameters.cluster_id)},
       {"healthy", report.IsHealthy()},
       {"warnings", report.warnings},
       {"controller", report.leader_address ? Json(FormatAddress(*report.leader_address)) : Json()},
@@ -194,7 +191,7 @@ std::string FormatReportAsJson(const ClusterReport& report) {
 std::string FormatReportAsText(const ClusterReport& report) {
   const ObjectTotals& objects = report.objects;
   const Table summary = {
-      {"cluster", fmt::format("{}, m={}, {} groups", FormatClusterId(report),
+      {"cluster", fmt::format("{}, m={}, {} groups", FormatClusterId(report.parameters.cluster_id),
                               report.parameters.parity_chunk_count, report.parameters.group_count)},
       {"health", DescribeHealth(report)},
       {"controller", report.leader_address ? FormatAddress(*report.leader_address) : "unreachable"},

@@ -186,14 +186,14 @@ void Controller::RegisterHandlers() {
   dispatcher_.RegisterHandler<SilentNodesNotice>([this](const auto& notice, const auto&) {
     if (IsLeader()) leader_->RecordClientReport(notice);
   });
-  dispatcher_.RegisterHandler<GetEncodedMapRequest>([this](auto, const auto& responder) {
+  dispatcher_.RegisterHandler<GetEncodedMapRequest>([this](auto request, const auto& responder) {
     // A client keeps a map for as long as anybody serves it.
     if (IsStoredMapForeign()) {
       return responder.SendError(
           {StatusCode::kNotReady, "the controller's store is of another cluster than the nodes"});
     }
     const std::string* map = leader_ ? leader_->GetEncodedMap() : &standby_map_;
-    if (map != nullptr && !map->empty()) return responder.SendReply(*map);
+    if (map != nullptr && !map->empty()) return responder.SendReply(request.MakeReply(*map));
     responder.SendError({StatusCode::kNotReady, "the cluster has not formed"});
   });
 }

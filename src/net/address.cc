@@ -8,6 +8,7 @@
 #include <charconv>
 #include <cstring>
 #include <memory>
+#include <system_error>
 
 #include "common/text.h"
 
@@ -19,6 +20,10 @@ constexpr size_t kIpv4Offset = kIpv4Prefix.size();
 
 bool IsIpv4(const Address& address) {
   return std::equal(kIpv4Prefix.begin(), kIpv4Prefix.end(), address.ip.begin());
+}
+
+bool IsLinkLocalIpv6(const Address& address) {
+  return address.ip[0] == 0xfe && (address.ip[1] & 0xc0) == 0x80;
 }
 
 struct HostAndPort {
@@ -51,15 +56,26 @@ Result<std::vector<Address>> ResolveHost(const HostAndPort& name) {
   const addrinfo hints{.ai_socktype = SOCK_STREAM};
   addrinfo* entries = nullptr;
   if (const int error = getaddrinfo(name.host.c_str(), nullptr, &hints, &entries); error != 0) {
-    return MakeError(StatusCode::kInvalidArgument, "cannot resolve host {}: {}",
-                     QuoteText(name.host), gai_strerror(error));
+    const bool is_temporary = error == EAI_AGAIN || error == EAI_MEMORY || error == EAI_SYSTEM;
+    return MakeError(is_temporary ? StatusCode::kUnavailable : StatusCode::kInvalidArgument,
+                     "cannot resolve host {}: {}", QuoteText(name.host),
+                     error == EAI_SYSTEM ? std::generic_category().message(errno)
+                                         : std::string(gai_strerror(error)));
   }
   const std::unique_ptr<addrinfo, decltype(&freeaddrinfo)> owner(entries, freeaddrinfo);
   std::vector<Address> addresses;
   for (const addrinfo* entry = entries; entry != nullptr; entry = entry->ai_next) {
     sockaddr_storage storage{};
     std::memcpy(&storage, entry->ai_addr, entry->ai_addrlen);
-    addresses.push_back({FromSocketAddress(storage).ip, name.port});
+    const Address address{FromSocketAddress(storage).ip, name.port};
+    if (!IsLinkLocalIpv6(address)) addresses.push_back(address);
+  }
+  // The map carries addresses between hosts, and a zone names an interface of one host.
+  if (addresses.empty()) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "host {} has only a link-local IPv6 address, whose zone is not supported; use "
+                     "an IPv4, global or unique local address",
+                     QuoteText(name.host));
   }
   std::stable_partition(addresses.begin(), addresses.end(), IsIpv4);
   return addresses;
@@ -118,23 +134,43 @@ sockaddr_storage ToSocketAddress(const Address& address) {
   return storage;
 }
 
+bool IsNumericAddress(std::string_view text) {
+  const Result<HostAndPort> name = ParseHostAndPort(text);
+  in_addr ipv4{};
+  // No host name contains a colon.
+  return name.IsOk() && (name->host.find(':') != std::string::npos ||
+                         inet_pton(AF_INET, name->host.c_str(), &ipv4) == 1);
+}
+
 Result<Address> ResolveAddress(std::string_view text) {
   ASSIGN_OR_RETURN(const HostAndPort name, ParseHostAndPort(text));
   ASSIGN_OR_RETURN(const std::vector<Address> addresses, ResolveHost(name));
   return addresses.front();
 }
 
-Result<std::vector<ResolvedName>> ResolveNameList(std::string_view text) {
-  std::vector<ResolvedName> names;
-  Status last_error(StatusCode::kInvalidArgument,
-                    "the address list is empty; expected comma-separated host:port entries");
+Result<std::vector<std::string>> SplitAddressList(std::string_view text) {
   std::vector<std::string> entries = absl::StrSplit(std::string(text), ',', absl::SkipWhitespace());
+  if (entries.empty()) {
+    return Status(StatusCode::kInvalidArgument,
+                  "the address list is empty; expected comma-separated host:port entries");
+  }
+  for (std::string& entry : entries) {
+    entry = std::string(TrimWhitespace(entry));
+    RETURN_IF_ERROR(ParseHostAndPort(entry).GetStatus());
+  }
+  return entries;
+}
+
+Result<std::vector<ResolvedName>> ResolveNameList(std::string_view text) {
+  ASSIGN_OR_RETURN(const std::vector<std::string> entries, SplitAddressList(text));
+  std::vector<ResolvedName> names;
+  Status last_error;
   for (const std::string& entry : entries) {
-    ResolvedName& resolved = names.emplace_back(ResolvedName{std::string(TrimWhitespace(entry))});
+    ResolvedName& resolved = names.emplace_back(ResolvedName{entry});
     ASSIGN_OR_RETURN(const HostAndPort name, ParseHostAndPort(resolved.text));
     if (auto addresses = ResolveHost(name); addresses.IsOk()) {
       resolved.addresses = *std::move(addresses);
-    } else {
+    } else if (last_error.GetCode() != StatusCode::kUnavailable) {
       last_error = addresses.GetStatus();
     }
   }

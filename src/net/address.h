@@ -37,7 +37,11 @@ bool IsWildcardAddress(const Address& address);
 Address FromSocketAddress(const sockaddr_storage& storage);
 sockaddr_storage ToSocketAddress(const Address& address);
 
-// Resolves "host:port", which may block on DNS, and prefers IPv4. Fails with kInvalidArgument.
+// Returns true if `text` has the form "IP:port", so that resolving it involves no DNS.
+bool IsNumericAddress(std::string_view text);
+
+// Resolves "host:port", which may block on DNS, and prefers IPv4. Fails with kUnavailable if a
+// later lookup may succeed, and otherwise with kInvalidArgument, as for a link-local IPv6 address.
 Result<Address> ResolveAddress(std::string_view text);
 
 struct ResolvedName {
@@ -45,6 +49,8 @@ struct ResolvedName {
   std::vector<Address> addresses;  // IPv4 first. Empty if the lookup failed.
 };
 
+// Returns the entries of a comma-separated list. Fails if it is empty or an entry is malformed.
+Result<std::vector<std::string>> SplitAddressList(std::string_view text);
 // Resolves a comma-separated list. Fails if an entry is malformed or no entry resolves.
 Result<std::vector<ResolvedName>> ResolveNameList(std::string_view text);
 // Returns every distinct address of `names`.

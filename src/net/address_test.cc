@@ -35,6 +35,12 @@ TEST(AddressTest, MalformedAddressErrorsNameTheCause) {
   }
 }
 
+TEST(AddressTest, LinkLocalAddressIsRejectedWithItsZone) {
+  EXPECT_THAT(ResolveAddress("[fe80::1%lo]:7400").GetStatus(),
+              IsError(StatusCode::kInvalidArgument, "'fe80::1%lo' has only a link-local"));
+  EXPECT_EQ(ResolveAddressList("[fe80::1%lo]:7400,127.0.0.1:1")->size(), 1);
+}
+
 TEST(AddressTest, ListIgnoresWhitespaceButNotMalformedEntries) {
   EXPECT_EQ(ResolveAddressList(" 127.0.0.1:1, [::1]:2,\n")->size(), 2);
   EXPECT_THAT(ResolveAddressList("127.0.0.1:1,host").GetStatus(),

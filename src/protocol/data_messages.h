@@ -38,6 +38,21 @@ struct GetMapRequest {
   STRIPECACHE_FIELDS()
 };
 
+// A GetMapRequest whose reply may end after the map's first field.
+struct GetClusterIdRequest {
+  static constexpr uint16_t kType = GetMapRequest::kType;
+  static constexpr Role kRole = GetMapRequest::kRole;
+  struct Reply {
+    ClusterId cluster_id{};
+
+    STRIPECACHE_SIZED_FIELDS(cluster_id)
+  };
+
+  bool is_cluster_id_only = true;
+
+  STRIPECACHE_FIELDS(is_cluster_id_only)
+};
+
 // Tells the holders which of them attach their chunk to a ReadReply. The reader knows neither k
 // nor the size yet, so each holder evaluates IsChunkSelected.
 struct ChunkSelection {

@@ -17,6 +17,13 @@ namespace stripecache {
 // GetMapRequest as a server handles it: the reply is a cached result of EncodeClusterMap.
 struct GetEncodedMapRequest : GetMapRequest {
   using Reply = std::string;
+
+  bool is_cluster_id_only = false;  // See GetClusterIdRequest.
+
+  STRIPECACHE_FIELDS(kAppended, is_cluster_id_only)
+  Reply MakeReply(const std::string& encoded_map) const {
+    return is_cluster_id_only ? encoded_map.substr(0, sizeof(ClusterId)) : encoded_map;
+  }
 };
 
 // A controller numbers the changes to its map within each term.

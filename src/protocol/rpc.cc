@@ -39,6 +39,12 @@ void SendErrorReply(ReplyChannel& channel, const Status& status,
                                                            std::move(newer_configuration)})});
 }
 
+std::string DescribeFailure(const Address& address, const Status& status) {
+  const std::string address_text = FormatAddress(address);
+  if (status.GetMessage().find(address_text) != std::string::npos) return status.GetMessage();
+  return fmt::format("{}: {}", address_text, status.GetMessage());
+}
+
 void Dispatcher::AddRoute(uint16_t type, Role role, RequestCallback callback) {
   const bool is_new = routes_.emplace(type, Route{role, std::move(callback)}).second;
   CHECK(is_new, "message type {} has two handlers", type);

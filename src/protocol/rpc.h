@@ -88,6 +88,9 @@ void SendNotice(Environment& environment, const Address& address, const Request&
 void SendErrorReply(ReplyChannel& channel, const Status& status,
                     std::optional<GroupConfiguration> newer_configuration = std::nullopt);
 
+// Returns the message of `status`, with `address` unless it already names it.
+std::string DescribeFailure(const Address& address, const Status& status);
+
 // Answers one request, now or later. Copies share the call, which takes at most one answer.
 template <typename Request>
 class Responder {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <mutex>
+#include <set>
 #include <tuple>
 #include <vector>
 
@@ -16,7 +17,8 @@ struct RuntimeRegistry {
   using Key = std::tuple<std::string, std::vector<std::string>, std::string, size_t>;
   struct Entry {
     std::weak_ptr<ClientRuntime> runtime;
-    std::map<std::vector<Address>, std::weak_ptr<ClientState>> states_by_seeds;
+    // By the text of the seeds, whose addresses can change, and whether they are all loopback.
+    std::map<std::pair<std::set<std::string>, bool>, std::weak_ptr<ClientState>> states_by_seeds;
   };
 
   // Half of the descriptors are left to the host program.
@@ -25,6 +27,15 @@ struct RuntimeRegistry {
   std::mutex mutex;
   std::map<Key, Entry> entries;  // Guarded by `mutex`.
 };
+
+// Waits only briefly, since the caller may be an event loop. A call waits for the remaining
+// lookups.
+Result<NameResolver> ResolveSeeds(const ClientOptions& options) {
+  constexpr Duration kMaxLookupDelay = 100ms;
+  ASSIGN_OR_RETURN(NameResolver seeds, NameResolver::Create(options.address));
+  seeds.WaitForAddress(std::min(kMaxLookupDelay, options.timeout / 4));
+  return seeds;
+}
 
 // The state owns timers and calls, so only the driver of the loop may destroy it.
 std::shared_ptr<ClientState> AttachState(std::unique_ptr<ClientState> state,
@@ -45,26 +56,21 @@ Result<std::shared_ptr<CallRunner>> CallRunner::Create(ClientOptions options) {
     return MakeError(StatusCode::kInvalidArgument, "timeout of {:g} s is not positive",
                      ToSeconds(options.timeout));
   }
-  ASSIGN_OR_RETURN(std::vector<ResolvedName> seed_names, ResolveNameList(options.address));
-  ASSIGN_OR_RETURN(ClientTuning tuning, ParseClientTuning(options.tuning));
-  // No link leads to a cluster on this host, so its window only bounds the bytes in the sockets.
-  if (std::ranges::all_of(ListAddresses(seed_names), IsLoopbackAddress)) {
-    tuning.share_link = false;
-    if (!tuning.fixed_window_bytes) tuning.fixed_window_bytes = 256 * kMiB;
+  ASSIGN_OR_RETURN(const NameResolver seeds, ResolveSeeds(options));
+  if (Status failure = seeds.GetFailure(); failure.GetCode() == StatusCode::kInvalidArgument) {
+    return failure;
   }
+  ASSIGN_OR_RETURN(const ClientTuning tuning, ParseClientTuning(options.tuning));
   ASSIGN_OR_RETURN(Credentials credentials, Credentials::LoadForClient(options.token_file));
   std::shared_ptr<CallRunner> runner(
-      new CallRunner(std::move(options), std::move(seed_names), tuning, std::move(credentials)));
-  RETURN_IF_ERROR(runner->GetProcessState().GetStatus());
+      new CallRunner(std::move(options), tuning, std::move(credentials)));
+  ASSIGN_OR_RETURN(auto process, runner->CreateProcessState(seeds));
+  runner->process_ = process.release();
   return runner;
 }
 
-CallRunner::CallRunner(ClientOptions options, std::vector<ResolvedName> seed_names,
-                       ClientTuning tuning, Credentials credentials)
-    : options_(std::move(options)),
-      seed_names_(std::move(seed_names)),
-      tuning_(tuning),
-      credentials_(std::move(credentials)) {}
+CallRunner::CallRunner(ClientOptions options, ClientTuning tuning, Credentials credentials)
+    : options_(std::move(options)), tuning_(tuning), credentials_(std::move(credentials)) {}
 
 CallRunner::~CallRunner() {
   const ProcessState* process = process_;
@@ -74,12 +80,14 @@ CallRunner::~CallRunner() {
 Result<const CallRunner::ProcessState*> CallRunner::GetProcessState() {
   const ProcessState* process = process_;
   if (process != nullptr && process->fork_count == EventLoop::GetForkCount()) return process;
-  ASSIGN_OR_RETURN(auto replacement, CreateProcessState());
+  ASSIGN_OR_RETURN(const NameResolver seeds, ResolveSeeds(options_));
+  ASSIGN_OR_RETURN(auto replacement, CreateProcessState(seeds));
   return process_.compare_exchange_strong(process, replacement.get()) ? replacement.release()
                                                                       : process;
 }
 
-Result<std::unique_ptr<CallRunner::ProcessState>> CallRunner::CreateProcessState() const {
+Result<std::unique_ptr<CallRunner::ProcessState>> CallRunner::CreateProcessState(
+    const NameResolver& seeds) const {
   // The token may have been rotated since Create. After a failure the old one stays in use.
   Credentials credentials = credentials_;
   if (process_ != nullptr) std::ignore = credentials.ReloadFiles();
@@ -102,16 +110,25 @@ Result<std::unique_ptr<CallRunner::ProcessState>> CallRunner::CreateProcessState
                                         .use_transfer_threads = tuning_.use_transfer_threads}));
     entry.runtime = runtime = std::make_shared<ClientRuntime>(std::move(loop));
   }
-  std::vector<Address> seeds = ListAddresses(seed_names_);
-  std::sort(seeds.begin(), seeds.end());
+  std::set<std::string> names;
+  for (const NameLookup& lookup : seeds.GetLookups()) names.insert(lookup.name.text);
+  const std::vector<Address> addresses = seeds.GetAddresses();
+  const bool is_local = !addresses.empty() && std::ranges::all_of(addresses, IsLoopbackAddress);
   std::erase_if(entry.states_by_seeds, [](const auto& other) { return other.second.expired(); });
-  std::shared_ptr<ClientState> state = entry.states_by_seeds[seeds].lock();
+  std::weak_ptr<ClientState>& shared_state = entry.states_by_seeds[{std::move(names), is_local}];
+  std::shared_ptr<ClientState> state = shared_state.lock();
   if (state == nullptr) {
-    entry.states_by_seeds[seeds] = state = AttachState(
-        std::make_unique<ClientState>(runtime->GetLoop(), seeds, options_.timeout, tuning_,
-                                      tuning_.share_link ? AttachHostTable() : nullptr),
+    ClientTuning tuning = tuning_;
+    // No link leads to a cluster on this host, so its window only bounds the bytes in the sockets.
+    if (is_local) {
+      tuning.share_link = false;
+      if (!tuning.fixed_window_bytes) tuning.fixed_window_bytes = 256 * kMiB;
+    }
+    shared_state = state = AttachState(
+        std::make_unique<ClientState>(runtime->GetLoop(), addresses, options_.timeout, tuning,
+                                      tuning.share_link ? AttachHostTable() : nullptr),
         runtime);
-    state->map_refresher.SetSeedNames(seed_names_);
+    state->seeds = seeds;
   }
   return std::make_unique<ProcessState>(ProcessState{std::move(runtime), std::move(state)});
 }

@@ -16,7 +16,7 @@
 namespace stripecache {
 
 // Thread-safe. Clients with the same credential share a runtime, and those that also have the same
-// seeds share a ClientState. A forked child starts with new ones.
+// seeds, as text, share a ClientState. A forked child starts with new ones.
 class CallRunner {
  public:
   static Result<std::shared_ptr<CallRunner>> Create(ClientOptions options);
@@ -66,22 +66,21 @@ class CallRunner {
   struct ProcessState {
     std::shared_ptr<ClientRuntime> runtime;
     std::shared_ptr<ClientState> state;
+    uint64_t client_number = state->seed_verifier.RegisterClient();
     std::map<std::string, uint64_t> initial_counters = runtime->GetLoop().GetCounters();
     uint64_t fork_count = EventLoop::GetForkCount();
   };
   template <typename OperationType>
   struct OperationCall;
 
-  CallRunner(ClientOptions options, std::vector<ResolvedName> seed_names, ClientTuning tuning,
-             Credentials credentials);
+  CallRunner(ClientOptions options, ClientTuning tuning, Credentials credentials);
 
   Result<const ProcessState*> GetProcessState();
-  Result<std::unique_ptr<ProcessState>> CreateProcessState() const;
+  Result<std::unique_ptr<ProcessState>> CreateProcessState(const NameResolver& seeds) const;
 
   static inline thread_local uint32_t batch_index_ = 0;
 
   const ClientOptions options_;
-  const std::vector<ResolvedName> seed_names_;
   const ClientTuning tuning_;
   const Credentials credentials_;
   // Owned. A forked child leaks its parent's, whose locks other threads may have held.
@@ -144,9 +143,11 @@ Call CallRunner::StartOperation(Status validation,
   call->on_done = std::move(on_done);
   call->create_operation = [&runtime, state = (*process)->state, timeout = options_.timeout,
                             guard = &call->buffer_guard, batch_index = batch_index_,
+                            client_number = (*process)->client_number,
                             ... arguments = std::move(arguments)] {
     return std::make_unique<OperationType>(
-        ClientContext{runtime.GetLoop(), *state, timeout, guard, batch_index}, arguments...);
+        ClientContext{runtime.GetLoop(), *state, timeout, guard, batch_index, client_number},
+        arguments...);
   };
   runtime.GetLoop().Post([call] { call->Start(); });
   return Call([weak_call = std::weak_ptr(call), fork_count = (*process)->fork_count] {

@@ -12,6 +12,7 @@
 #include "client/runtime/cluster_view.h"
 #include "client/runtime/map_refresher.h"
 #include "client/runtime/outage_monitor.h"
+#include "client/runtime/seed_verifier.h"
 #include "client/runtime/silence_reporter.h"
 #include "client/runtime/tuning.h"
 #include "client/scheduling/admission_queue.h"
@@ -28,9 +29,9 @@ class ClientRuntime;
 // Belongs to one Environment, and must not outlive it.
 struct ClientState {
   // Does not use `environment` yet, so any thread may call it.
-  ClientState(Environment& environment, std::vector<Address> seeds, Duration timeout,
+  ClientState(Environment& environment, const std::vector<Address>& seeds, Duration timeout,
               const ClientTuning& tuning = {}, std::shared_ptr<HostTable> table = nullptr)
-      : seeds(std::move(seeds)),
+      : seeds(NameResolver::FromAddresses(seeds)),
         timeout(timeout),
         tuning(tuning),
         host_table(std::move(table)),
@@ -43,7 +44,7 @@ struct ClientState {
         read_admission(environment, scheduler),
         write_admission(environment, uploads.GetLink()) {}
 
-  const std::vector<Address> seeds;  // Not empty.
+  NameResolver seeds;  // Replaced only before the first operation.
   const Duration timeout;
   const ClientTuning tuning;
   const std::shared_ptr<HostTable> host_table;  // Null if the process schedules alone.
@@ -61,6 +62,7 @@ struct ClientState {
   AdmissionQueue write_admission;
   std::weak_ptr<ClientRuntime> runtime;  // Empty in the simulator.
   MapRefresher map_refresher;
+  SeedVerifier seed_verifier;
   OutageMonitor outages;
   // How far the wall clock was ahead of the nodes' at the last write. Any thread may read it.
   std::atomic<Duration> clock_skew{0s};
@@ -73,6 +75,7 @@ struct ClientContext {
   Duration timeout = state.timeout;
   BufferGuard* buffer_guard = nullptr;  // Of the caller's buffers.
   uint32_t batch_index = 0;             // Of the key in GetMany or SetMany.
+  uint64_t client_number = 0;  // From SeedVerifier::RegisterClient. 0 needs no verification.
 
   // Estimates the bytes of the same call that precede a value of `size_bytes`. They count toward
   // its priority, so that a batch of small values does not delay a single larger one.

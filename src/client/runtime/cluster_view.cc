@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "placement/configuration.h"
+#include "protocol/seed_survey.h"
 
 namespace stripecache {
 
@@ -34,15 +35,11 @@ std::vector<Address> ClusterView::SampleMapSources(uint64_t random) const {
 Result<bool> ClusterView::MergeMap(ClusterMap map,
                                    const std::map<GroupIndex, Epoch>& failing_epochs) {
   if (parameters_ && *parameters_ != map.parameters) {
-    return Status(StatusCode::kNotMember, "the address belongs to another cluster");
+    return MakeError(
+        StatusCode::kNotMember, "the address belongs to another cluster, {} and not {}",
+        FormatClusterId(map.parameters.cluster_id), FormatClusterId(parameters_->cluster_id));
   }
   return AdoptMap(std::move(map), failing_epochs);
-}
-
-void ClusterView::ReplaceCluster(ClusterId previous_cluster_id, ClusterMap map) {
-  if (parameters_ && parameters_->cluster_id == previous_cluster_id) {
-    AdoptMap(std::move(map), {});
-  }
 }
 
 bool ClusterView::AdoptMap(ClusterMap map, const std::map<GroupIndex, Epoch>& failing_epochs) {

@@ -31,9 +31,9 @@ class ClusterView {
   // Adopts the newer configurations, and even an older one in place of one of `failing_epochs`: the
   // only node that had that epoch may have died. Returns whether a configuration changed.
   Result<bool> MergeMap(ClusterMap map, const std::map<GroupIndex, Epoch>& failing_epochs = {});
-  // Moves the view to the cluster of `map`, unless it has already left `previous_cluster_id`. The
-  // previous group indexes stay valid, and the new members reject the operations in progress.
-  void ReplaceCluster(ClusterId previous_cluster_id, ClusterMap map);
+  // Moves the view to the cluster of `map`. The previous group indexes stay valid, and the new
+  // members reject the operations in progress.
+  void ReplaceCluster(ClusterMap map) { AdoptMap(std::move(map), {}); }
   // Returns a shared copy of `configuration`, or null if it is malformed.
   ConfigurationPointer MergeConfiguration(GroupConfiguration configuration);
 

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "client/runtime/client_context.h"
-#include "client/runtime/client_runtime.h"
 
 namespace stripecache {
 namespace {
@@ -15,16 +14,8 @@ constexpr Duration kRecoveryCheckInterval = 20ms;
 constexpr Duration kFirstMapSilence = 2500ms;
 constexpr int kQuickRetryCount = 8;
 constexpr size_t kMaxCallCount = 16;
-// How long the client's cluster has to answer after a seed has served another cluster.
-constexpr Duration kClusterReplacementDelay = 1s;
 
 }  // namespace
-
-std::string DescribeFailure(const Address& address, const Status& status) {
-  const std::string address_text = FormatAddress(address);
-  if (status.GetMessage().find(address_text) != std::string::npos) return status.GetMessage();
-  return fmt::format("{}: {}", address_text, status.GetMessage());
-}
 
 void MapRefresher::AwaitFirstMap(const ClientContext& context,
                                  const std::shared_ptr<Waiter>& waiter) {
@@ -37,6 +28,7 @@ void MapRefresher::AwaitFirstMap(const ClientContext& context,
   calls_.clear();
   first_map_request_times_.clear();
   unanswered_count_ = 0;
+  context.state.seeds.StartLookups(kMaxSeedLookupAge);
   FetchMap(context);
 }
 
@@ -85,22 +77,19 @@ void MapRefresher::PollFeatureLevel(const ClientContext& context) {
   }
 }
 
-std::vector<Address> MapRefresher::GetSeeds(const ClientContext& context) const {
-  return seed_names_ ? seed_names_->GetAddresses() : context.state.seeds;
-}
-
-std::vector<Address> MapRefresher::ListSources(const ClientContext& context) const {
+std::vector<Address> MapRefresher::ListSources(const ClientContext& context) {
   auto sources = context.state.view.SampleMapSources(context.environment.GetRandom());
-  std::ranges::copy(GetSeeds(context), std::back_inserter(sources));
+  std::ranges::copy(context.state.seeds.GetAddresses(), std::back_inserter(sources));
   return sources;
 }
 
-Address MapRefresher::TakeNextSource(const ClientContext& context) {
+std::optional<Address> MapRefresher::TakeNextSource(const ClientContext& context) {
   Environment& environment = context.environment;
   // A suggested source may have an old map, so it gets only every second fetch.
   was_source_suggested_ = suggested_source_ && !was_source_suggested_;
-  if (was_source_suggested_) return *std::exchange(suggested_source_, std::nullopt);
+  if (was_source_suggested_) return std::exchange(suggested_source_, std::nullopt);
   if (untried_sources_.empty()) untried_sources_ = ListSources(context);
+  if (untried_sources_.empty()) return std::nullopt;
   std::swap(untried_sources_[environment.GetRandom() % untried_sources_.size()],
             untried_sources_.back());
   const auto unsuspected =
@@ -115,7 +104,14 @@ Address MapRefresher::TakeNextSource(const ClientContext& context) {
 
 void MapRefresher::FetchMap(const ClientContext& context) {
   Environment& environment = context.environment;
-  const Address source = TakeNextSource(context);
+  const std::optional<Address> next_source = TakeNextSource(context);
+  if (!next_source) {
+    const Status failure = context.state.seeds.GetFailure();
+    if (!failure.IsOk()) return NotifyWaiters(failure);
+    last_failure_ = "the DNS server did not answer for any seed";
+    return;
+  }
+  const Address source = *next_source;
   last_event_time_ = environment.GetTime();
   // Many processes may start at once behind a slow link, which repeated requests would overload.
   if (!context.state.view.GetParameters()) {
@@ -157,13 +153,10 @@ void MapRefresher::HandleMap(const ClientContext& context, const Address& source
   if (response.status.IsOk())
     response.status = RequireMinFeatureLevel(response.reply.feature_level);
   if (!response.status.IsOk()) return HandleFailure(context, source, response.status);
-  ClusterView& view = context.state.view;
-  // The seeds define the user's cluster. Any other address may have been reused by a foreign one.
-  if (!replacement_ && view.GetParameters() && view.GetParameters() != response.reply.parameters &&
-      std::ranges::count(GetSeeds(context), source) > 0) {
-    StartClusterReplacement(context, response.reply);
-  }
-  const Result<bool> has_changed = view.MergeMap(std::move(response.reply), failing_epochs);
+  const ClusterId cluster_id = response.reply.parameters.cluster_id;
+  const Result<bool> has_changed =
+      context.state.view.MergeMap(std::move(response.reply), failing_epochs);
+  context.state.seed_verifier.RecordMap(context, source, cluster_id);
   if (!has_changed.IsOk()) return HandleFailure(context, source, has_changed.GetStatus());
   if (*has_changed) last_change_time_ = last_event_time_;
   unchanged_count_ = *has_changed ? 0 : unchanged_count_ + 1;
@@ -183,7 +176,8 @@ void MapRefresher::HandleFailure(const ClientContext& context, const Address& so
     failed_sources_.insert(source);
   }
   if (!untried_sources_.empty()) return FetchMap(context);
-  if (std::ranges::all_of(GetSeeds(context),
+  if (!context.state.seeds.HasPendingLookup() &&
+      std::ranges::all_of(context.state.seeds.GetAddresses(),
                           [this](const Address& seed) { return failed_sources_.contains(seed); })) {
     NotifyWaiters(
         authentication_failure_.IsOk()
@@ -196,27 +190,6 @@ void MapRefresher::NotifyWaiters(const Status& status) {
   for (const std::weak_ptr<Waiter>& weak_waiter : std::exchange(waiters_, {})) {
     if (const auto waiter = weak_waiter.lock()) (*waiter)(status);
   }
-}
-
-void MapRefresher::StartClusterReplacement(const ClientContext& context, ClusterMap map) {
-  const ClusterParameters parameters = *context.state.view.GetParameters();
-  replacement_ = Replacement{.loop_retention = RetainLoop(context.state.runtime)};
-  for (const Address& source : ListSources(context)) {
-    replacement_->handles.push_back(
-        StartCall(context.environment, source, GetMapRequest(),
-                  [this, parameters](const Response<GetMapRequest>& response) {
-                    if (response.status.IsOk() && response.reply.parameters == parameters) {
-                      replacement_.reset();
-                    }
-                  }));
-  }
-  replacement_->handles.push_back(context.environment.StartTimer(
-      std::min(kClusterReplacementDelay, context.timeout / 4),
-      [this, context, parameters, map = std::move(map)] {
-        context.environment.CountEvent("client.cluster_replaced");
-        context.state.view.ReplaceCluster(parameters.cluster_id, map);
-        replacement_.reset();
-      }));
 }
 
 }  // namespace stripecache

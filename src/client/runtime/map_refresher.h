@@ -9,7 +9,6 @@
 #include <set>
 #include <vector>
 
-#include "net/name_resolver.h"
 #include "protocol/data_messages.h"
 
 namespace stripecache {
@@ -21,9 +20,6 @@ struct ClientContext;
 class MapRefresher {
  public:
   using Waiter = std::function<void(const Status&)>;
-
-  // Replaces ClientState::seeds by the current addresses of `names`.
-  void SetSeedNames(std::vector<ResolvedName> names) { seed_names_.emplace(std::move(names)); }
 
   // Runs `waiter`, if it still exists, when the first map arrives or every seed has failed.
   void AwaitFirstMap(const ClientContext& context, const std::shared_ptr<Waiter>& waiter);
@@ -41,29 +37,23 @@ class MapRefresher {
   // or if a controller that was not silent before then has yet to answer.
   bool MayHaveChangedSince(TimePoint time) const;
 
+  // Returns the seeds, the controllers and a few random nodes.
+  static std::vector<Address> ListSources(const ClientContext& context);
+
   const std::string& GetLastFailure() const { return last_failure_; }
 
  private:
   using FailingEpochs = std::map<GroupIndex, Epoch>;
 
-  std::vector<Address> GetSeeds(const ClientContext& context) const;
-  std::vector<Address> ListSources(const ClientContext& context) const;
-  Address TakeNextSource(const ClientContext& context);
+  // Returns nothing while no seed's name has resolved.
+  std::optional<Address> TakeNextSource(const ClientContext& context);
   void FetchMap(const ClientContext& context);
   void FetchMapFrom(const ClientContext& context, const Address& source);
   void HandleMap(const ClientContext& context, const Address& source,
                  const FailingEpochs& failing_epochs, Response<GetMapRequest> response);
   void HandleFailure(const ClientContext& context, const Address& source, const Status& status);
   void NotifyWaiters(const Status& status);
-  // Moves the client to the cluster of `map`, unless a map source still serves the present one.
-  void StartClusterReplacement(const ClientContext& context, ClusterMap map);
 
-  struct Replacement {
-    std::vector<Handle> handles;
-    std::shared_ptr<void> loop_retention;
-  };
-
-  std::optional<NameResolver> seed_names_;
   std::vector<std::weak_ptr<Waiter>> waiters_;
   std::vector<Address> untried_sources_;
   std::optional<Address> suggested_source_;
@@ -84,10 +74,6 @@ class MapRefresher {
   Duration fetch_duration_{0};
   std::string last_failure_;
   Status authentication_failure_;
-  std::optional<Replacement> replacement_;
 };
-
-// Returns the message of `status`, with `address` unless it already names it.
-std::string DescribeFailure(const Address& address, const Status& status);
 
 }  // namespace stripecache

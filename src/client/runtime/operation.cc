@@ -18,7 +18,8 @@ constexpr int kMaxProgressEpochCount = 4;
 void OperationBase::StartWithMap() {
   last_check_time_ = last_progress_time_ = environment_.GetTime();
   StartProgressTimer(std::min(kFirstCheckDelay, timeout_));
-  if (const auto parameters = state_.view.GetParameters()) {
+  const std::optional<ClusterParameters> parameters = state_.view.GetParameters();
+  if (parameters && state_.seed_verifier.AdmitCall(GetContext())) {
     parameters_ = *parameters;
     has_started_requests_ = true;
     state_.map_refresher.PollFeatureLevel(GetContext());
@@ -28,6 +29,7 @@ void OperationBase::StartWithMap() {
   }
   map_waiter_ = std::make_shared<MapRefresher::Waiter>(
       [this](const Status& status) { status.IsOk() ? StartWithMap() : Abort(status); });
+  if (parameters) return state_.seed_verifier.AwaitVerdict(GetContext(), map_waiter_);
   state_.map_refresher.AwaitFirstMap(GetContext(), map_waiter_);
 }
 
@@ -88,7 +90,7 @@ void OperationBase::CheckProgress() {
   // Silence without any error is more often overload, which map transfers would worsen.
   const Duration min_idle_time =
       last_failure_.empty() ? std::min(timeout_ / 4, kMaxProbeDelay) : kRefreshInterval;
-  if (!has_started_requests_ || idle_time >= min_idle_time) {
+  if (!state_.view.GetParameters() || idle_time >= min_idle_time) {
     if (last_group_ && !last_failure_.empty()) {
       state_.map_refresher.ReportFailingEpoch(*last_group_, last_epoch_);
     }

@@ -42,7 +42,8 @@ class OperationBase {
         state_(context.state),
         timeout_(context.timeout),
         buffer_guard_(context.buffer_guard),
-        batch_index_(context.batch_index) {}
+        batch_index_(context.batch_index),
+        client_number_(context.client_number) {}
   OperationBase(const OperationBase&) = delete;
   OperationBase& operator=(const OperationBase&) = delete;
   virtual ~OperationBase() = default;
@@ -54,7 +55,7 @@ class OperationBase {
   virtual void Abort(const Status& cause) = 0;
 
   ClientContext GetContext() const {
-    return {environment_, state_, timeout_, buffer_guard_, batch_index_};
+    return {environment_, state_, timeout_, buffer_guard_, batch_index_, client_number_};
   }
   Duration GetTimeout() const { return timeout_; }
   // The first few moves to a newer epoch of the group count as progress.
@@ -71,7 +72,7 @@ class OperationBase {
  protected:
   // Calls StartWithMap, now or later. The timeout starts only then.
   virtual void AwaitAdmission() { StartWithMap(); }
-  // Fetches the map if the client has none, and then calls StartRequests.
+  // Fetches the map if the client has none, waits for SeedVerifier, and then calls StartRequests.
   void StartWithMap();
   virtual void StartRequests() = 0;
   // Returns a number that rises whenever payload bytes move.
@@ -92,6 +93,7 @@ class OperationBase {
   bool CheckOutage(TimePoint now);
   void AbortAtTimeout(bool is_known_outage);
 
+  const uint64_t client_number_;
   bool has_progress_ = false;
   bool has_started_requests_ = false;
   bool is_cluster_replaced_ = false;

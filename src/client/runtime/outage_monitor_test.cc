@@ -75,7 +75,7 @@ TEST_F(OutageTest, NewClientAsksEachSeedOnceWhileTheFirstMapIsOnItsWay) {
     return MessageFault{.extra_delay = 2s};
   });
   EXPECT_EQ(ReadValue(client, value), "hit");
-  EXPECT_LE(map_count, client.GetContext().state.seeds.size());
+  EXPECT_LE(map_count, client.GetContext().state.seeds.GetAddresses().size());
 }
 
 }  // namespace

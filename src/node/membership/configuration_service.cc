@@ -190,7 +190,7 @@ void ConfigurationService::HandleReadState(const ReadStateRequest& request,
        std::move(histories)});
 }
 
-void ConfigurationService::HandleGetMap(const GetEncodedMapRequest& /*request*/,
+void ConfigurationService::HandleGetMap(const GetEncodedMapRequest& request,
                                         const Responder<GetEncodedMapRequest>& responder) {
   if (!table_.HasMap()) {
     return responder.SendError({StatusCode::kNotReady, "the node has not joined a cluster"});
@@ -200,7 +200,7 @@ void ConfigurationService::HandleGetMap(const GetEncodedMapRequest& /*request*/,
     map.controllers = controllers_;
     encoded_map_ = EncodeClusterMap(map);
   }
-  responder.SendReply(encoded_map_);
+  responder.SendReply(request.MakeReply(encoded_map_));
 }
 
 void ConfigurationService::InstallConfiguration(GroupConfiguration configuration) {
