@@ -1,4 +1,4 @@
-# A drain during a partition evicted objects that fit after it (open)
+# A drain during a partition evicted objects that fit after it
 
 **Found by** an independent tester (a model), core.
 
@@ -16,9 +16,14 @@ probably because the first small eviction made the cache count as full.
 **Regression,** found by an independent tester (a model), capacity. The drain also waited for a node that an earlier term had drained, or whose id had been
 replaced. Only a member or chunk source of the receiver's groups now counts (`DrainDoesNotWaitForANodeThatAnEarlierTermDrained`).
 
-**Still open.** In one of that tester's three runs, 6 objects were evicted after the heal. Another tester cut off 3 of 24 nodes at 84% and drained 3 others,
-which evicted 69 and 58 of 3,776, and 230 on release 0.3.0. Probably the wait ends once the rack is reachable, before its slots have
-returned. No fix has been attempted. In `OutageDrainKnownIssueTest`, which is expected to fail, a cache at 90% evicts 9 objects, and none without the outage.
+**Second cause.** In one of that tester's three runs, 6 objects were evicted after the heal. Another tester cut off 3 of 24 nodes at 84% and drained 3 others,
+which evicted 69 and 58 of 3,776, and 230 on release 0.3.0. The wait ended once the rack was reachable, before its slots had
+returned. In the simulator, a cache at 90% evicted 9 objects, and none without the outage. The copy now also waits while the receiver's slots are not
+permanent or it awaits a release, for at most 5 minutes, which is the time to refill a node.
+
+**Third cause.** That left 2 evictions, and 1 without the outage. Every group is offered the same free memory, so a member received more copies than fit, and
+evicted although spares had room. It now evicts only for a task that the coordinator assigned after an offer of no memory. That alone changed nothing, nor did
+a further wait of 60 s: the two evictions were for copies from healthy sources, which may evict after a removal. The rules now apply to every copy.
 
 **Cost.** In a nearly full cache, the drain waits until the absent nodes return, are declared dead or reach `--dead-timeout`.
 

@@ -43,14 +43,15 @@ struct Node::Components {
   AccessTracker accesses{context.environment, self, groups, store};
   ObjectRemover remover{context.environment, dispatcher, self, groups, store};
   ExpiryScanner expiry{context.environment, groups, store, remover};
-  SubstituteTable substitutes{context};
+  RepairAllowance allowance{context};
+  SubstituteTable substitutes{context, allowance};
   EvictionService eviction{context.environment, dispatcher, groups, store, accesses, remover,
-                           substitutes};
+                           substitutes,         allowance};
   WriteBackService write_backs{context};
   UploadTracker uploads{context.environment, store.GetBudget()};
-  DataService data{context, leases, accesses, uploads};
+  DataService data{context, leases, accesses, uploads, allowance};
   MaintenanceService maintenance{
-      context, uploads, substitutes,
+      context, uploads, substitutes, allowance,
       std::bind_front(&MembershipService::ReportReleasableSources, &membership)};
 };
 

@@ -11,11 +11,12 @@ enum class EvictionCause : uint8_t {
   kFirstSpare,       // A chunk for a stripe with no redundancy.
   kRemovedCapacity,  // A node was removed, or has lowered its --memory.
   kProcessMemory,    // The heap or the records have outgrown the memory that writes leave free.
+  kRepair,           // A decoded chunk has taken memory that writes would soon have taken.
 };
 
 // Both are indexed by EvictionCause.
 inline constexpr std::array kEvictionCauseNames = {"writes", "first_spare", "removed_capacity",
-                                                   "process_memory"};
+                                                   "process_memory", "repair"};
 using EvictionCounts = std::array<uint64_t, kEvictionCauseNames.size()>;
 
 }  // namespace stripecache

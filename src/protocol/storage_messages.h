@@ -60,7 +60,9 @@ struct NodeStatistics {
   STRIPECACHE_FIELDS(incarnation, memory_bytes, resident_bytes, used_bytes, chunk_bytes,
                      chunk_count, unreferenced_chunk_bytes, record_count, sent_bytes,
                      eviction_count, eviction_age, read_counts, groups, kAppended,
-                     group_stored_bytes, kAppended, capacity_bytes, eviction_counts)
+                     group_stored_bytes, kAppended, capacity_bytes, eviction_counts[0],
+                     eviction_counts[1], eviction_counts[2], eviction_counts[3], kAppended,
+                     eviction_counts[4])
 };
 
 struct GetStatisticsRequest {

@@ -12,6 +12,8 @@ struct MemoryDemand {
   uint64_t initial_bytes = 0;      // Of the objects that filled the cache.
   uint64_t added_bytes = 0;        // Of the objects that clients added afterwards.
   uint64_t first_spare_bytes = 0;  // One chunk of each stripe for which repair could evict.
+  double absent_share = 0;         // The most nodes that were absent at a time, over all nodes.
+  Duration write_duration{0};      // In which clients added `added_bytes`.
 };
 
 // Returns the evictions between two observations. A node that has restarted or reloaded has lost

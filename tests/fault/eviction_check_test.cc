@@ -27,6 +27,20 @@ TEST(EvictionCheckTest, AcceptsOnlyCausesThatNeededMemory) {
   }
 }
 
+TEST(EvictionCheckTest, AcceptsRepairOnlyForAbsentNodesAndWithinTheWriteRate) {
+  EvictionCounts counts{};
+  counts[static_cast<size_t>(EvictionCause::kRepair)] = 1;
+  MemoryDemand demand{.initial_bytes = 1000, .absent_share = 0.25, .write_duration = 1min};
+  EXPECT_FALSE(CheckEvictions(counts, 0, demand).IsOk());
+  demand.added_bytes = 10;
+  EXPECT_TRUE(CheckEvictions(counts, 153, demand).IsOk());
+  EXPECT_FALSE(CheckEvictions(counts, 154, demand).IsOk());
+  EXPECT_FALSE(CheckEvictions({}, 24, demand).IsOk());
+  demand.added_bytes = 50;
+  EXPECT_TRUE(CheckEvictions(counts, 400, demand).IsOk());
+  EXPECT_FALSE(CheckEvictions(counts, 401, demand).IsOk());
+}
+
 TEST(EvictionCheckTest, LimitsMissingBytes) {
   EXPECT_FALSE(CheckEvictions({}, 1, {.initial_bytes = 1000}).IsOk());
   EXPECT_TRUE(CheckEvictions({}, 130, {.initial_bytes = 1000, .first_spare_bytes = 100}).IsOk());

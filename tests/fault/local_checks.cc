@@ -95,6 +95,7 @@ Status StartRun(LocalCheckOptions options, LocalRun& run) {
   RETURN_IF_ERROR(run.workload->FillCache());
   run.is_full = options.workload.fill_percent == 100;
   run.demand.initial_bytes = run.workload->GetFillerBytes();
+  run.demand.write_duration = options.workload.duration;
   if (!run.is_full) return {};
   // The evictions for the last sets of the fill may still be in progress.
   for (bool is_settled = false; !is_settled;) {
@@ -111,6 +112,11 @@ Status StartRun(LocalCheckOptions options, LocalRun& run) {
     node.eviction_counts = {node.eviction_counts[static_cast<size_t>(EvictionCause::kWrites)]};
   }
   return {};
+}
+
+void RecordAbsentNodes(LocalRun& run, size_t node_count) {
+  run.demand.absent_share =
+      static_cast<double>(node_count) / static_cast<double>(run.description.nodes.size());
 }
 
 Status CheckMissingObjects(const LocalRun& run) {
@@ -236,6 +242,7 @@ Status RunUnderLoad(Workload& workload, const std::function<Status()>& inject_fa
 Status CheckContinuousFaults(const LocalCheckOptions& options, Duration repair_time) {
   LocalRun run;
   RETURN_IF_ERROR(StartRun(options, run));
+  RecordAbsentNodes(run, *run.description.options.parity_chunk_count);
   FaultInjector injector(*run.cluster, *run.description.options.parity_chunk_count, repair_time,
                          options.seed);
   run.workload->RunRandomCalls();
@@ -250,6 +257,7 @@ Status CheckRackOutage(const LocalCheckOptions& options, int rack_count, bool pa
   Workload& workload = *run.workload;
   const std::vector<LocalNode> nodes = SelectRacks(run.description.nodes, rack_count, options.seed);
   ASSIGN_OR_RETURN(const std::vector<KeyNodes> keys, WaitForStableHolders(workload));
+  RecordAbsentNodes(run, nodes.size());
   ClusterParameters parameters;
   parameters.parity_chunk_count = *run.description.options.parity_chunk_count;
   const auto count_absent = [&](const std::set<std::string>& node_ids) -> size_t {
@@ -314,6 +322,7 @@ Status CheckMassStop(const LocalCheckOptions& options) {
   RETURN_IF_ERROR(StartRun(options, run));
   const std::vector<LocalNode> nodes =
       SelectNodes(run.description.nodes, /*percent=*/50, options.seed);
+  RecordAbsentNodes(run, nodes.size());
   RETURN_IF_ERROR(RunUnderLoad(*run.workload, [&]() -> Status {
     RETURN_IF_ERROR(TerminateNodes(nodes, kExitTimeout));
     return InjectNodeFaults(*run.cluster, Fault::kRestart, nodes);
@@ -352,6 +361,7 @@ Status CheckMassRestart(const LocalCheckOptions& options, int percent, Duration 
       fmt::format("--drain-timeout={}ms", drain_timeout / 1ms));
   LocalRun run;
   RETURN_IF_ERROR(StartRun(run_options, run));
+  RecordAbsentNodes(run, run.description.nodes.size() * percent / 100);
   Outage outage{.lacks_quorum = kEveryKey};
   RETURN_IF_ERROR(RunUnderLoad(*run.workload, [&]() -> Status {
     const NodeSupervisor supervisor(*run.cluster);
@@ -371,6 +381,7 @@ Status CheckFailedReload(const LocalCheckOptions& options, Duration abort_delay,
   LocalRun run;
   RETURN_IF_ERROR(StartRun(options, run));
   const std::string& program_path = run.description.options.executable_path;
+  RecordAbsentNodes(run, signals_all_nodes ? run.description.nodes.size() : 1);
   std::optional<Outage> outage;
   RETURN_IF_ERROR(RunUnderLoad(*run.workload, [&]() -> Status {
     const NodeSupervisor supervisor(*run.cluster);

@@ -8,6 +8,7 @@ constexpr uint64_t kHeadroomDivisor = 8;
 // The controller learns within this time that a fault has ended.
 constexpr Duration kDetectionDelay = 2s;
 constexpr Duration kFirstSpareDelay = 2min;
+constexpr uint64_t kMaxAllowanceFactor = 10min / 5s;
 
 }  // namespace
 
@@ -26,8 +27,39 @@ void EvictionLedger::WatchNode(SimulatedNode& node) {
             IsNodeFull(node, size_bytes)) {
           round_.written_bytes[node.member.address] += size_bytes;
         }
+        if (message.type == CommitRequest::kType)
+          RecordCommit(node, *Deserialize<CommitRequest>(message.body));
+        if (message.type == RepairNotice::kType)
+          RecordTasks(node.member.address, *Deserialize<RepairNotice>(message.body));
         return node.node->HandleRequest(message, std::move(channel));
       });
+}
+
+void EvictionLedger::RecordCommit(SimulatedNode& node, const CommitRequest& commit) {
+  const GroupConfiguration* configuration = node.GetGroups().GetConfiguration(commit.header.group);
+  if (configuration == nullptr) return;
+  const auto get_size = [](const Record& record) {
+    return record.IsValue() ? static_cast<uint64_t>(GetCodedBytes(record.stripe)) : 0;
+  };
+  const Record previous = node.node->GetContext().store.GetRecord(commit.header.group, commit.key);
+  round_.added_bytes[node.member.address] +=
+      SubtractSaturating(get_size(commit.record), get_size(previous)) /
+      configuration->current.slots.size();
+}
+
+void EvictionLedger::RecordTasks(const Address& address, const RepairNotice& notice) {
+  for (const RestoreTask& task : notice.tasks) {
+    if (task.IsCopy()) continue;
+    round_.decoded_chunk_sizes[address][{task.stripe.id, notice.header.epoch}] =
+        GetHolderBytes(task.stripe);
+  }
+}
+
+uint64_t EvictionLedger::GetRepairAllowance(const Address& address) {
+  uint64_t decoded_bytes = 0;
+  for (const auto& [chunk, size_bytes] : round_.decoded_chunk_sizes[address])
+    decoded_bytes += size_bytes;
+  return std::min(decoded_bytes, kMaxAllowanceFactor * round_.added_bytes[address]);
 }
 
 void EvictionLedger::RecordNodeFault(const Address& address) {
@@ -87,14 +119,15 @@ Status EvictionLedger::CheckCause(const SimulatedNode& node) {
       MayEvictForFirstSpare()) {
     return {};
   }
-  const uint64_t required_bytes = round_.written_bytes[node.member.address] + round_.removed_bytes;
+  const uint64_t required_bytes = round_.written_bytes[node.member.address] + round_.removed_bytes +
+                                  GetRepairAllowance(node.member.address);
   const uint64_t evicted_bytes = round_.evicted_bytes[node.member.address];
   if (required_bytes > 0 && evicted_bytes < required_bytes + headroom_bytes) {
     return {};
   }
   return MakeError(StatusCode::kCorrupt,
-                   "writes needed {} bytes, and it has evicted {} and uses {}", required_bytes,
-                   evicted_bytes, statistics.resident_bytes);
+                   "writes and repair needed {} bytes, and it has evicted {} and uses {}",
+                   required_bytes, evicted_bytes, statistics.resident_bytes);
 }
 
 }  // namespace stripecache

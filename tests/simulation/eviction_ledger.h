@@ -15,6 +15,8 @@ bool IsNodeFull(const SimulatedNode& node, uint64_t extra_bytes = 0);
 // Only a full node may evict, and only for one of these causes since StartRound:
 // - Clients wrote to it, or a node's memory was lowered. That explains as many bytes, plus
 // headroom.
+// - Clients added to the cache, and it has to decode chunks. That explains their size, up to what
+// those writes would add to the node in 10 minutes if they had all come within 5 s.
 // - Capacity is gone for good, by `drain`, `declare-dead` or the dead timeout.
 // - Writes have filled the cache, and m nodes crashed at least 2 minutes ago, so a stripe may have
 // no redundancy. No pause or partition of a round lasts for the 21 minutes that would count too.
@@ -43,6 +45,8 @@ class EvictionLedger {
  private:
   struct Round {
     std::map<Address, uint64_t> written_bytes;
+    std::map<Address, uint64_t> added_bytes;  // The node's share of what sets have added.
+    std::map<Address, std::map<std::pair<StripeId, Epoch>, uint64_t>> decoded_chunk_sizes;
     std::map<Address, uint64_t> evicted_bytes;
     std::set<std::string> nominated_keys;
     std::map<Address, Duration> first_crash_times;
@@ -53,6 +57,9 @@ class EvictionLedger {
   };
 
   const SimulatedNode* FindNode(const Address& address) const;
+  void RecordCommit(SimulatedNode& node, const CommitRequest& commit);
+  void RecordTasks(const Address& address, const RepairNotice& notice);
+  uint64_t GetRepairAllowance(const Address& address);
   bool MayEvictForFirstSpare() const;
   Status CheckCause(const SimulatedNode& node);
 

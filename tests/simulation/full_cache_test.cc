@@ -188,14 +188,14 @@ TEST_F(FullCacheTest, FullCacheEvictsForSpareChunksSoonAfterCrashes) {
   EXPECT_LE(CountEvictions(), object_count / 25);
 }
 
-TEST_F(FullCacheTest, RackOutageUnderWritesEvictsLittleMore) {
-  EXPECT_LE(MeasureEvictionRatio(/*rack_count=*/6, /*write_duration=*/10min), 1.3);
-  EXPECT_LE(MeasureEvictionRatio(/*rack_count=*/8, /*write_duration=*/10min), 1.3);
+// Full redundancy on the other racks takes one rack's memory, besides the fifth that is written.
+TEST_F(FullCacheTest, RackOutageUnderWritesEvictsAtMostTheSizeOfTheRack) {
+  EXPECT_LE(MeasureEvictionRatio(/*rack_count=*/6, /*write_duration=*/10min), 1 + 5.0 / 6);
+  EXPECT_LE(MeasureEvictionRatio(/*rack_count=*/8, /*write_duration=*/10min), 1 + 5.0 / 8);
 }
 
-// With six racks, the lost sixth and the first spares alone cost 1.31 until the rack returns.
 TEST_F(FullCacheTest, WritesReuseTheMemoryOfARackThatHasReturned) {
-  EXPECT_LE(MeasureEvictionRatio(/*rack_count=*/6, /*write_duration=*/13min), 1.25);
+  EXPECT_LE(MeasureEvictionRatio(/*rack_count=*/6, /*write_duration=*/20min), 1.05);
 }
 
 TEST_F(FullCacheTest, RemovedCapacityEvictsAboutItsSize) {

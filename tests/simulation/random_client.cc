@@ -13,7 +13,8 @@ RandomClient::RandomClient(const Scenario& scenario, SimulatedCluster& cluster,
       client_(client),
       is_read_only_(is_read_only) {}
 
-void RandomClient::StartCalls(bool has_writes) {
+void RandomClient::StartCalls(bool has_writes, int& filler_count) {
+  filler_count_ = &filler_count;
   has_writes_ = has_writes && !is_read_only_;
   round_start_time_ = cluster_.GetElapsedTime();
   is_stopped_ = false;
@@ -57,6 +58,11 @@ void RandomClient::StartRandomCall() {
   const bool is_delete = network_.DrawBoolean(scenario_.delete_probability);
   const bool is_read =
       !has_writes_ || !(is_delete || network_.DrawBoolean(scenario_.set_probability));
+  if (!is_read && !is_delete && scenario_.new_filler_probability > 0 &&
+      network_.DrawBoolean(scenario_.new_filler_probability)) {
+    BeginCall(scenario_.key_count + (*filler_count_)++, !scenario_.has_unlimited_faults);
+    return StartWrite(CallType::kSet);
+  }
   const int written_key_count = scenario_.key_count - scenario_.stable_key_count;
   // Low indexes are hot.
   const auto max_key_index = is_read && network_.DrawBoolean(0.3)

@@ -17,7 +17,8 @@ class RandomClient {
   RandomClient(const Scenario& scenario, SimulatedCluster& cluster, PromiseChecker& checker,
                SimulatedClient& client, bool is_read_only);
 
-  void StartCalls(bool has_writes);
+  // `filler_count` must outlive the calls, which raise it for each filler that they add.
+  void StartCalls(bool has_writes, int& filler_count);
   void StopCalls() { is_stopped_ = true; }
   bool IsReadOnly() const { return is_read_only_; }
   bool IsIdle() const { return is_idle_; }
@@ -52,6 +53,7 @@ class RandomClient {
   bool is_stopped_ = true;
   bool is_idle_ = true;
   bool has_writes_ = false;
+  int* filler_count_ = nullptr;
   Duration round_start_time_{0};
 
   // The call in progress.

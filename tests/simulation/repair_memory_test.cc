@@ -1,7 +1,5 @@
 // Full chunk sources, copies whose originals may return, and the permission to evict.
 
-#include <gtest/gtest-spi.h>
-
 #include "controller/stored_state.h"
 #include "node/membership/membership_service.h"
 #include "placement/configuration.h"
@@ -295,17 +293,19 @@ TEST_F(RepairMemoryTest, WritesTakeTheMemoryOfChunksOfAQuarantinedNode) {
 // See journal/bugs/drain-during-outage-evicts.md.
 class OutageDrainTest : public RepairMemoryTest {
  protected:
-  void DrainNodeDuringOutage(double fill_fraction) {
+  void SetUp() override {
     group_count = 24;
     maintenance_options.repair_bytes_per_second = kMemoryBytes;
+  }
+  void DrainNodeDuringOutage(double fill_fraction, size_t node_index = 0) {
     StartCluster(fill_fraction);
     PauseRacks(1, 1);
     GetNetwork().RunFor(40s);
-    CallController(DrainRequest{{GetNode(0).id}});
+    CallController(DrainRequest{{GetNode(node_index).id}});
     GetNetwork().RunFor(1min);
     ResumeNodes();
     EXPECT_TRUE(GetNetwork().RunUntil(
-        [&] { return GetNode(0).GetGroups().GetHeldGroups().empty(); }, 5min));
+        [&] { return GetNode(node_index).GetGroups().GetHeldGroups().empty(); }, 5min));
   }
 };
 
@@ -314,12 +314,24 @@ TEST_F(OutageDrainTest, DrainDuringAnOutageEvictsNothingThatFitsAfterIt) {
   EXPECT_EQ(CountEvictions(), 0);
 }
 
-using OutageDrainKnownIssueTest = OutageDrainTest;
-
 // Without the outage, this drain evicts nothing.
-TEST_F(OutageDrainKnownIssueTest, FullerCacheEvictsNothing) {
-  DrainNodeDuringOutage(0.9);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(CountEvictions(), 0), "CountEvictions");
+TEST_F(OutageDrainTest, FullerCacheEvictsNothing) {
+  for (const size_t node_index : {0, 2, 3}) {
+    DrainNodeDuringOutage(0.9, node_index);
+    ExpectRecovery();
+  }
+}
+
+TEST_F(OutageDrainTest, DrainOfThreeNodesDuringAnOutageEvictsNothingThatFitsAfterIt) {
+  group_count = 96;
+  maintenance_options.repair_bytes_per_second = kMemoryBytes / 64;
+  StartCluster(0.8, 24, 8);
+  PauseRacks(1, 1);
+  GetNetwork().RunFor(40s);
+  CallController(DrainRequest{{GetNode(0).id, GetNode(10).id, GetNode(19).id}});
+  GetNetwork().RunFor(3min);
+  ResumeNodes();
+  ExpectRecovery();
 }
 
 TEST_F(RepairMemoryTest, DrainDoesNotWaitForANodeThatAnEarlierTermDrained) {

@@ -160,6 +160,8 @@ Scenario DrawScenario(uint64_t seed) {
   DrawMaintenance(chooser, scenario.has_early_fences, scenario.cluster.node);
   DrawWorkload(chooser, scenario);
   if (scenario.fill_percent > 0) DrawFilledCache(chooser, scenario.cluster);
+  if (scenario.fill_percent == 100)
+    scenario.new_filler_probability = chooser.ChooseValue({0.0, 0.7});
   return scenario;
 }
 

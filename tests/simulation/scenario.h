@@ -12,6 +12,8 @@ struct Scenario {
   // Before each round, filler objects bring the fullest node to this share of its memory. They have
   // the key indexes from `key_count`, and are never overwritten.
   int fill_percent = 0;
+  // Of a set during a round adding a filler, so that repair may evict from a full cache.
+  double new_filler_probability = 0;
 
   // Each round runs calls and faults, ends the faults, and waits for convergence.
   int round_count = 1;

@@ -43,7 +43,7 @@ class Simulation {
       checker_.GetEvictionLedger().StartRound();
       const bool has_writes = scenario_.fill_percent == 0 || network_.DrawBoolean(0.6);
       cluster_.LogEvent("a round {} writes starts", has_writes ? "with" : "without");
-      for (RandomClient& client : clients_) client.StartCalls(has_writes);
+      for (RandomClient& client : clients_) client.StartCalls(has_writes, filler_count_);
       faults_.RunRound();
       for (RandomClient& client : clients_) client.StopCalls();
       WaitForClients();

@@ -9,6 +9,7 @@
 #include "node/data/upload_tracker.h"
 #include "node/eviction/access_tracker.h"
 #include "node/eviction/key_position.h"
+#include "node/eviction/repair_allowance.h"
 #include "node/membership/group_table.h"
 #include "node/store/object_store.h"
 #include "protocol/chunk_sink.h"
@@ -22,8 +23,12 @@ constexpr Duration kVerificationTimePerByte = 1ns;
 }  // namespace
 
 DataService::DataService(NodeContext& context, LeaseTable& leases, AccessTracker& accesses,
-                         UploadTracker& uploads)
-    : context_(context), leases_(leases), accesses_(accesses), uploads_(uploads) {
+                         UploadTracker& uploads, RepairAllowance& allowance)
+    : context_(context),
+      leases_(leases),
+      accesses_(accesses),
+      uploads_(uploads),
+      allowance_(allowance) {
   Dispatcher& dispatcher = context_.dispatcher;
   dispatcher.RegisterHandler<ReadRequest>(std::bind_front(&DataService::HandleRead, this));
   dispatcher.RegisterHandler<ReadChunkRequest>(
@@ -287,12 +292,14 @@ Result<CommitReply> DataService::HandleCommit(const CommitRequest& request) {
   uploads_.ReleaseAdmission(request.record.version.writer_id);
   partial_chunks_.RemoveChunk(request.record.stripe.id);
   const absl::Cleanup end_grant = [&] { leases_.HandleCommit(request); };
-  if (!IsStoredAtOrAbove(context_.store.GetRecord(group, request.key), request.record.version)) {
+  if (const Record previous = context_.store.GetRecord(group, request.key);
+      !IsStoredAtOrAbove(previous, request.record.version)) {
     RETURN_IF_ERROR(CheckFence(group, request.record.version));
     RETURN_IF_ERROR(context_.store.MergeRecord(group, request.key, request.record));
     // A checkpoint can free the previous chunk before any SavedNotice arrives.
     readers_.PinSupersededChunks(group, request.key, request.record.version);
     accesses_.RecordCommit(group, request.key, request.record);
+    allowance_.RecordCommit(group, previous, request.record);
   }
   return CommitReply{std::ranges::any_of(
       context_.chunks.GetChunks(group, request.key),

@@ -20,12 +20,13 @@ namespace stripecache {
 
 class AccessTracker;
 class LeaseTable;
+class RepairAllowance;
 class UploadTracker;
 
 class DataService {
  public:
   DataService(NodeContext& context, LeaseTable& leases, AccessTracker& accesses,
-              UploadTracker& uploads);
+              UploadTracker& uploads, RepairAllowance& allowance);
 
   const ReadCounts& GetReadCounts() const { return read_counts_; }
 
@@ -59,6 +60,7 @@ class DataService {
   LeaseTable& leases_;
   AccessTracker& accesses_;
   UploadTracker& uploads_;
+  RepairAllowance& allowance_;
   AbsenceService absence_service_{context_};
   ReaderTable readers_{context_};
   VersionValidator versions_{context_};

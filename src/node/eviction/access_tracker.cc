@@ -14,10 +14,6 @@ std::optional<double> GetRecomputeSeconds(std::string_view extension) {
   return cost > 0s ? std::optional(ToSeconds(cost)) : std::nullopt;
 }
 
-double GetCodedBytes(const Stripe& stripe) {
-  return static_cast<double>(GetHolderBytes(stripe) * stripe.GetChunkCount());
-}
-
 }  // namespace
 
 void AccessTracker::RecordCommit(GroupIndex group, std::string_view key, const Record& record) {

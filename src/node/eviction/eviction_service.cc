@@ -22,23 +22,18 @@ constexpr Duration kMaxPostponement = 5s;
 EvictionService::EvictionService(Environment& environment, Dispatcher& dispatcher,
                                  const GroupTable& groups, ObjectStore& store,
                                  AccessTracker& accesses, ObjectRemover& remover,
-                                 SubstituteTable& substitutes)
+                                 SubstituteTable& substitutes, RepairAllowance& allowance)
     : environment_(environment),
       groups_(groups),
       store_(store),
       accesses_(accesses),
       remover_(remover),
-      substitutes_(substitutes) {
+      substitutes_(substitutes),
+      allowance_(allowance) {
   store_.GetBudget().StartOvercommit();
   ScheduleOvercommitPoll();
   store_.GetMemory().SetDeficitListener([this] { ScheduleEviction(0s); });
-  store_.SetEvictionListener([this] {
-    // After a shrink, one node may evict for its new slots although the cache has free memory.
-    MemoryBudget& budget = store_.GetBudget();
-    if (!groups_.GetCapacityState().has_shrunk || budget.GetSpareBytes() == 0) {
-      budget.RecordEviction();
-    }
-  });
+  store_.SetRemovalListener(std::bind_front(&EvictionService::HandleRemoval, this));
   dispatcher.RegisterHandler<EvictionCandidatesNotice>(
       [this](const EvictionCandidatesNotice& notice, const auto& responder) {
         HandleCandidates(notice);
@@ -48,7 +43,16 @@ EvictionService::EvictionService(Environment& environment, Dispatcher& dispatche
 
 EvictionService::~EvictionService() {
   store_.GetMemory().SetDeficitListener({});
-  store_.SetEvictionListener({});
+  store_.SetRemovalListener({});
+}
+
+void EvictionService::HandleRemoval(GroupIndex group, std::string_view /*key*/, const Entry& value,
+                                    RecordKind kind) {
+  if (kind == RecordKind::kExpired) return allowance_.RecordExpiry(group, value.header.stripe);
+  // After a shrink, one node may evict for its new slots although the cache has free memory.
+  MemoryBudget& budget = store_.GetBudget();
+  if (!groups_.GetCapacityState().has_shrunk || budget.GetSpareBytes() == 0)
+    budget.RecordEviction();
 }
 
 void EvictionService::ScheduleOvercommitPoll() {
@@ -89,7 +93,9 @@ bool EvictionService::ShouldPostponeEviction() {
 
 Duration EvictionService::EvictObjects() {
   store_.GetBudget().SetEvictionStalled(false);
-  if (substitutes_.FreeSubstitutes(store_.GetMemory().GetDeficit())) return kStepInterval;
+  if (substitutes_.FreeSubstitutes(store_.GetMemory().GetDeficit(),
+                                   store_.GetBudget().GetDeficitCause()))
+    return kStepInterval;
   if (ShouldPostponeEviction()) {
     environment_.CountEvent("eviction.postponed");
     return kRetryInterval;
@@ -131,7 +137,7 @@ void EvictionService::SendRemoteCandidates(std::vector<EvictionCandidate> candid
 
 void EvictionService::HandleCandidates(const EvictionCandidatesNotice& notice) {
   if (!groups_.HasMap() || remover_.GetBatchCount() >= ObjectRemover::kMaxBatchCount ||
-      notice.cause > EvictionCause::kProcessMemory) {
+      notice.cause > EvictionCause::kRepair) {
     return;
   }
   std::vector<EvictionCandidate> victims = selector_.SelectRemoteCandidates(

@@ -17,12 +17,13 @@ class EvictionService {
   // Registers the handler of EvictionCandidatesNotice.
   EvictionService(Environment& environment, Dispatcher& dispatcher, const GroupTable& groups,
                   ObjectStore& store, AccessTracker& accesses, ObjectRemover& remover,
-                  SubstituteTable& substitutes);
+                  SubstituteTable& substitutes, RepairAllowance& allowance);
   EvictionService(const EvictionService&) = delete;
   EvictionService& operator=(const EvictionService&) = delete;
   ~EvictionService();
 
  private:
+  void HandleRemoval(GroupIndex group, std::string_view key, const Entry& value, RecordKind kind);
   void ScheduleOvercommitPoll();
   // Ends an overcommit once the controller moves no more chunks away from the node.
   void PollOvercommit();
@@ -42,6 +43,7 @@ class EvictionService {
   AccessTracker& accesses_;
   ObjectRemover& remover_;
   SubstituteTable& substitutes_;
+  RepairAllowance& allowance_;
   VictimSelector selector_{groups_, store_, accesses_, remover_};
   TimePoint eviction_time_ = TimePoint::max();
   std::optional<TimePoint> postponement_end_time_;  // Of the present deficit.

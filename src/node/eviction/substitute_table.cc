@@ -18,7 +18,8 @@ constexpr Duration kMoveTimeout = 5min;
 
 }  // namespace
 
-SubstituteTable::SubstituteTable(NodeContext& context) : context_(context) {
+SubstituteTable::SubstituteTable(NodeContext& context, const RepairAllowance& allowance)
+    : context_(context), allowance_(allowance) {
   context.groups.AddListener([this](GroupIndex group) { RemoveEndedOutages(group); });
 }
 
@@ -74,11 +75,18 @@ void SubstituteTable::RecordSilentHolders(GroupIndex group,
   }
 }
 
-bool SubstituteTable::FreeSubstitutes(uint64_t size_bytes) {
+bool SubstituteTable::HasAbsentHolder(GroupIndex group) const {
+  const GroupConfiguration* configuration = context_.groups.GetConfiguration(group);
+  return configuration != nullptr &&
+         std::ranges::any_of(GetChunkHolders(*configuration),
+                             std::bind_front(&SubstituteTable::IsAbsent, this));
+}
+
+bool SubstituteTable::FreeSubstitutes(uint64_t size_bytes, EvictionCause cause) {
   if (outages_.empty()) return false;
   if (IsFreeing()) return true;
   const NodeSet reachable = ListReachableNodes();
-  if (!SelectSubstitutes(size_bytes, reachable)) return false;
+  if (!SelectSubstitutes(size_bytes, cause, reachable)) return false;
   for (auto& [group, outage] : outages_) {
     if (!outage.selected.empty()) StartCensus(group, outage, reachable);
   }
@@ -104,10 +112,12 @@ std::vector<ChunkId> SubstituteTable::ListSelectedChunks(GroupIndex group) const
   return chunks;
 }
 
-bool SubstituteTable::SelectSubstitutes(uint64_t size_bytes, const NodeSet& reachable) {
+bool SubstituteTable::SelectSubstitutes(uint64_t size_bytes, EvictionCause cause,
+                                        const NodeSet& reachable) {
   const UpdateMark::Scope update(update_mark_);
   std::vector<std::pair<GroupIndex, Outage*>> candidates;
   for (auto& [group, outage] : outages_) {
+    if (OutranksObjects(group, outage, cause)) continue;
     if (!outage.deferred.empty() && !HasFurtherFailure(group, outage, reachable))
       std::ranges::move(std::exchange(outage.deferred, {}), std::back_inserter(outage.substitutes));
     if (!outage.substitutes.empty() && !HasStoppingSource(group, outage)) {
@@ -131,6 +141,17 @@ bool SubstituteTable::SelectSubstitutes(uint64_t size_bytes, const NodeSet& reac
     if (outage->substitutes.empty()) candidates.erase(candidate);
   }
   return true;
+}
+
+bool SubstituteTable::OutranksObjects(GroupIndex group, const Outage& outage,
+                                      EvictionCause cause) const {
+  using enum EvictionCause;
+  if (cause == kFirstSpare || cause == kProcessMemory) return false;
+  if (cause != kRepair && !allowance_.IsGrowing(group)) return false;
+  const GroupConfiguration& configuration = *context_.groups.GetConfiguration(group);
+  return std::ranges::any_of(GetChunkHolders(configuration), [&](const Member& holder) {
+    return outage.absent_holders.contains(holder.address) && IsAbsent(holder);
+  });
 }
 
 void SubstituteTable::StartCensus(GroupIndex group, Outage& outage, const NodeSet& reachable) {
@@ -254,6 +275,12 @@ SubstituteTable::NodeSet SubstituteTable::ListReachableNodes() const {
     }
   }
   return reachable;
+}
+
+bool SubstituteTable::IsAbsent(const Member& holder) const {
+  return (GetNodeState(context_.groups, holder) >= NodeState::kUnreachable ||
+          silent_holders_.Contains(holder.incarnation)) &&
+         !IsNodeRemoved(context_.groups, holder);
 }
 
 SubstituteTable::AddressSet SubstituteTable::ListAbsentHolders(GroupIndex group,

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "node/eviction/chunk_census.h"
+#include "node/eviction/repair_allowance.h"
 #include "node/eviction/silent_holder_set.h"
 #include "node/node_context.h"
 #include "node/reload/crash_state_writer.h"
@@ -29,19 +30,22 @@ struct Substitute {
 
 // A substitute is freed only if the other holders confirm that its stripe keeps a spare chunk,
 // because a further failure may have made it indispensable. A copy also stays while its source is
-// stopping, so that the source's drain can finish.
+// stopping, so that the source's drain can finish. While writes add to a full cache, a substitute
+// stays until its original is back, because repair would otherwise decode it again.
 class SubstituteTable {
  public:
-  explicit SubstituteTable(NodeContext& context);
+  SubstituteTable(NodeContext& context, const RepairAllowance& allowance);
 
   // Adds the chunk of `task`, unless its stripe would have no spare chunk without it, or no absent,
   // stopping or quarantined node has the original. Requires: `task` is as the coordinator sent it.
   void AddSubstitute(GroupIndex group, const RestoreTask& task);
   // Call with RepairNotice::silent_holders. Requires: the node holds `group`.
   void RecordSilentHolders(GroupIndex group, const std::vector<IncarnationId>& holders);
+  // Whether a holder of `group` is silent or dead, and not removed.
+  bool HasAbsentHolder(GroupIndex group) const;
   // Unless IsFreeing, starts to free substitutes of about `size_bytes`, or as many as one callback
   // allows, beginning with the most redundant stripes. Returns false if none may be freed.
-  bool FreeSubstitutes(uint64_t size_bytes);
+  bool FreeSubstitutes(uint64_t size_bytes, EvictionCause cause);
   // Whether substitutes wait for the replies of the other holders, for at most call_timeout.
   bool IsFreeing() const;
   // Call when repair takes memory that FreeSubstitutes cannot free.
@@ -80,12 +84,15 @@ class SubstituteTable {
 
   // Moves substitutes of about `size_bytes` to Outage::selected. Returns false if none may be
   // freed.
-  bool SelectSubstitutes(uint64_t size_bytes, const NodeSet& reachable);
+  bool SelectSubstitutes(uint64_t size_bytes, EvictionCause cause, const NodeSet& reachable);
+  // Whether objects are evicted for `cause` before the substitutes of `outage` are freed.
+  bool OutranksObjects(GroupIndex group, const Outage& outage, EvictionCause cause) const;
   void StartCensus(GroupIndex group, Outage& outage, const NodeSet& reachable);
   void HandleCensus(GroupIndex group, Outage& outage, ChunkCensusResult result);
   template <typename Writer>
   void WriteOutages(Writer& writer) const;
   NodeSet ListReachableNodes() const;
+  bool IsAbsent(const Member& holder) const;
   // Omits the nodes whose capacity will not return.
   AddressSet ListAbsentHolders(GroupIndex group, const NodeSet& reachable) const;
   // Returns the chunk sources that run, but have lost their slots to a stop or a quarantine.
@@ -97,6 +104,7 @@ class SubstituteTable {
   void RemoveEndedOutages(GroupIndex group);
 
   NodeContext& context_;
+  const RepairAllowance& allowance_;
   SilentHolderSet silent_holders_{context_};
   TimePoint move_deadline_ = TimePoint::min();
   std::multimap<GroupIndex, Outage> outages_;  // Only of held groups.

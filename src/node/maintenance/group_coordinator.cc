@@ -249,6 +249,7 @@ void GroupCoordinator::StartSurvey() {
     if (peer.reply) {
       source_group_count = std::max(source_group_count, peer.reply->source_group_count);
       node.free_bytes = peer.reply->free_bytes;
+      node.evictable_bytes = peer.reply->evictable_bytes;
       node.has_failed_reads = peer.reply->has_failed_reads;
     }
     node.is_needed = is_source && IsSourceRetained(peer);

@@ -202,7 +202,8 @@ void GroupSurvey::EvaluateStripe(const EntryView& entry, size_t row) {
     const int index = held_indexes_[row * result_.nodes.size() + node_index];
     const SurveyedNode& node = result_.nodes[node_index];
     holdings.push_back({node.state, index < stripe.GetChunkCount() ? index : kNoChunk,
-                        node.free_bytes >= stripe.GetChunkSize()});
+                        node.free_bytes >= stripe.GetChunkSize(),
+                        node.evictable_bytes >= stripe.GetChunkSize()});
   }
   const StripePlan plan = PlanStripe(stripe, holdings);
 
@@ -266,7 +267,9 @@ void GroupSurvey::EvaluateStripe(const EntryView& entry, size_t row) {
       if (may_decode ? index == kNoChunk : index != restore.index) continue;
       task.holders.push_back({get_node(position).member.address, static_cast<uint8_t>(index)});
     }
-    result_.has_task_with_room |= holdings[restore.position].has_room;
+    const Holding& holding = holdings[restore.position];
+    result_.has_task_with_room |= holding.has_room || (!is_copy && holding.may_evict);
+    receiver.evictable_bytes = SubtractSaturating(receiver.evictable_bytes, stripe.GetChunkSize());
     receiver.free_bytes = SubtractSaturating(receiver.free_bytes, stripe.GetChunkSize());
     AddTask(receiver, std::move(task));
   }

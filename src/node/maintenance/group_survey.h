@@ -22,6 +22,7 @@ struct SurveyedNode {
   bool is_reachable = true;
   HolderState state = HolderState::kVoter;
   uint64_t free_bytes = UINT64_MAX;  // The survey subtracts the chunks that it assigns.
+  uint64_t evictable_bytes = 0;      // See ProbeReply. The survey subtracts likewise.
   bool is_dead = false;              // See IsHolderDead. The survey sets it.
   bool lists_unneeded_chunks = false;
   bool has_failed_reads = false;  // See ProbeReply.

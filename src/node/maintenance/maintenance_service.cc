@@ -5,11 +5,11 @@
 namespace stripecache {
 
 MaintenanceService::MaintenanceService(NodeContext& context, const UploadTracker& uploads,
-                                       SubstituteTable& substitutes,
+                                       SubstituteTable& substitutes, RepairAllowance& allowance,
                                        SourceReleaseCallback release_sources)
     : context_(context),
       release_sources_(std::move(release_sources)),
-      allocator_(context, substitutes),
+      allocator_(context, substitutes, allowance),
       repair_queue_(context, allocator_, substitutes),
       scrubber_(context),
       reporter_(
@@ -32,8 +32,9 @@ MaintenanceService::MaintenanceService(NodeContext& context, const UploadTracker
         if (!status.IsOk()) return responder.SendError(status);
         ProbeReply reply = DescribeGroup(context_, uploads, request.header);
         reply.free_bytes = allocator_.OfferFreeBytes(request.header.group);
+        reply.evictable_bytes = allocator_.OfferEvictableBytes(request.header.group);
         // The coordinator then assigns this node's chunks to spares, whose links may work.
-        if (repair_queue_.LacksHolders()) reply.free_bytes = 0;
+        if (repair_queue_.LacksHolders()) reply.free_bytes = reply.evictable_bytes = 0;
         reply.retained_sources = substitutes.ListRetainedSources(request.header.group);
         reply.has_failed_reads = repair_queue_.HasFailedReads();
         const auto coordinator = coordinators_.find(request.header.group);

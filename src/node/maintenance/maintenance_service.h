@@ -17,7 +17,8 @@ class MaintenanceService {
   // Registers the handlers of maintenance_messages.h. `release_sources` must not change the group
   // table before it returns.
   MaintenanceService(NodeContext& context, const UploadTracker& uploads,
-                     SubstituteTable& substitutes, SourceReleaseCallback release_sources);
+                     SubstituteTable& substitutes, RepairAllowance& allowance,
+                     SourceReleaseCallback release_sources);
 
   // Sums the last surveys of the groups that this node coordinates.
   RedundancySummary GetRedundancy() const;

@@ -158,15 +158,16 @@ void RepairQueue::StartTasks() {
       return;
     }
     const QueuedTask& next = queue_.begin()->second;
-    if (IsTaskNeeded(next.group, next.task) && !StartTask(next)) {
-      continuation_timer_ = context_.environment.StartTimer(1ms, [this] { StartTasks(); });
+    if (const auto retry_delay =
+            IsTaskNeeded(next.group, next.task) ? StartTask(next) : std::nullopt) {
+      continuation_timer_ = context_.environment.StartTimer(*retry_delay, [this] { StartTasks(); });
       return;
     }
     queue_.erase(queue_.begin());
   }
 }
 
-bool RepairQueue::StartTask(const QueuedTask& queued) {
+std::optional<Duration> RepairQueue::StartTask(const QueuedTask& queued) {
   const GroupIndex group = queued.group;
   RestoreTask task = queued.task;
   const RestorePurpose purpose = allocator_.ClassifyTask(group, task);
@@ -179,14 +180,14 @@ bool RepairQueue::StartTask(const QueuedTask& queued) {
   }
   if (!SelectHolders(task)) {
     RecordHolderShortage(purpose);
-    return true;
+    return {};
   }
-  auto buffer = allocator_.AllocateChunk(group, task, purpose);
+  auto [buffer, retry_delay] = allocator_.AllocateChunk(group, task, purpose);
   if (!buffer) {
-    if (purpose > RestorePurpose::kSubstitute && substitutes_.IsFreeing()) return false;
+    if (retry_delay) return retry_delay;
     RecordRejection(group, purpose);
     context_.environment.CountEvent("repair.out_of_memory");
-    return true;
+    return {};
   }
 
   if (purpose != RestorePurpose::kSubstitute) substitutes_.RecordRepairAllocation();
@@ -214,7 +215,7 @@ bool RepairQueue::StartTask(const QueuedTask& queued) {
   if (!LacksHolders()) routes_.ClearRelays();
   running_.try_emplace(stripe_id, context_, routes_, group, std::move(task), std::move(buffer),
                        std::move(callbacks));
-  return true;
+  return {};
 }
 
 // The running tasks have at most two whole windows.

@@ -3,6 +3,7 @@
 
 #include <map>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "node/maintenance/chunk_restore.h"
@@ -56,8 +57,8 @@ class RepairQueue {
   // Returns the new length of `series`.
   Duration ExtendSeries(FailureSeries& series) const;
   void StartTasks();
-  // Returns false if the task must stay queued, because substitutes are being freed for it.
-  bool StartTask(const QueuedTask& queued);
+  // Returns a delay if the task must stay queued for that long, until it finds memory.
+  std::optional<Duration> StartTask(const QueuedTask& queued);
   bool CanStartTask() const;
   bool IsTaskNeeded(GroupIndex group, const RestoreTask& task) const;
   // Reduces task.holders to those that ChunkRestore should read. Returns false if too few remain.

@@ -10,11 +10,17 @@ namespace {
 
 // Full nodes that are each other's chunk sources would otherwise wait for their releases forever.
 constexpr Duration kReleaseTimeout = 2min;
+// Refilling a node takes at most 256 s at the default repair rate.
+constexpr Duration kSlotMoveTimeout = 5min;
 // Nodes that only restart are back within this time.
 constexpr Duration kFirstSpareDelay = 2min;
 // Outlasts a partition or a pause of 20 minutes. Evicting for first spares certainly costs one of
 // about 11 such stripes, which is more than a further failure in that time is likely to cost.
 constexpr Duration kTemporaryOutageTimeout = 21min;
+constexpr Duration kMemoryPollInterval = 1ms;
+constexpr Duration kAllowancePollInterval = 20ms;
+// Of the memory limit. This is half of what eviction keeps free for uploads.
+constexpr uint64_t kMaxDeficitDivisor = 256;
 
 bool SharesGroup(const GroupTable& groups, const Member& node) {
   return std::ranges::any_of(groups.GetHeldGroups(), [&](GroupIndex group) {
@@ -22,17 +28,26 @@ bool SharesGroup(const GroupTable& groups, const Member& node) {
   });
 }
 
-// Whether the cache may fit without any eviction once a silent or dead holder returns.
-bool AwaitsAbsentMemory(const NodeContext& context) {
-  return !context.store.GetBudget().IsCacheFull() &&
-         std::ranges::any_of(context.groups.GetNodes(), [&](const NodeInfo& node) {
-           return node.state >= NodeState::kUnreachable &&
-                  !IsNodeRemoved(context.groups, node.member) &&
-                  SharesGroup(context.groups, node.member);
-         });
+bool HasAbsentPeer(const NodeContext& context) {
+  return std::ranges::any_of(context.groups.GetNodes(), [&](const NodeInfo& node) {
+    return node.state >= NodeState::kUnreachable && !IsNodeRemoved(context.groups, node.member) &&
+           SharesGroup(context.groups, node.member);
+  });
 }
 
 }  // namespace
+
+RestoreAllocator::RestoreAllocator(NodeContext& context, SubstituteTable& substitutes,
+                                   RepairAllowance& allowance)
+    : context_(context), substitutes_(substitutes), allowance_(allowance) {
+  context.groups.AddListener([this](GroupIndex group) { HandleGroupChange(group); });
+}
+
+// Each replacement of a member is a new fault, so the writes during an earlier one do not count.
+void RestoreAllocator::HandleGroupChange(GroupIndex group) {
+  allowance_.EndFault(group);
+  if (substitutes_.HasAbsentHolder(group)) allowance_.StartFault(group);
+}
 
 RestorePurpose RestoreAllocator::ClassifyTask(GroupIndex group, const RestoreTask& task) const {
   using enum RestorePurpose;
@@ -61,24 +76,68 @@ RestorePurpose RestoreAllocator::ClassifyTask(GroupIndex group, const RestoreTas
   return is_first_spare && context_.store.GetBudget().IsCacheFull() ? kFirstSpare : purpose;
 }
 
-std::shared_ptr<ChunkBuffer> RestoreAllocator::AllocateChunk(GroupIndex group,
-                                                             const RestoreTask& task,
-                                                             RestorePurpose purpose) {
+RestoreAllocation RestoreAllocator::AllocateChunk(GroupIndex group, const RestoreTask& task,
+                                                  RestorePurpose purpose) {
+  const uint64_t size_bytes = task.stripe.GetChunkSize();
+  if (purpose > RestorePurpose::kSubstitute && IsShrinkRepair()) ExtendPeriod(shrink_repair_);
+  // A copy adds no redundancy, and a removed node's chunks may evict without a limit.
+  const bool uses_allowance = !task.IsCopy() && purpose != RestorePurpose::kRemoval;
+  if (uses_allowance) {
+    decoding_groups_.insert(group);
+    allowance_.StartFault(group);
+  }
+  RestoreAllocation allocation;
+  if (size_bytes <= GetFreeBytes(group)) {
+    allocation.buffer = context_.memory.AllocateFreeChunk(size_bytes);
+  } else if (uses_allowance && size_bytes <= allowance_.GetRemainingBytes(group)) {
+    allocation = AllocateWithinAllowance(size_bytes);
+  } else if (uses_allowance && size_bytes <= allowance_.GetExpectedBytes(group)) {
+    allocation.retry_delay = kAllowancePollInterval;
+  } else {
+    allocation.buffer = AllocateForPurpose(group, task, purpose);
+    if (!allocation.buffer && purpose > RestorePurpose::kSubstitute && substitutes_.IsFreeing())
+      allocation.retry_delay = kMemoryPollInterval;
+  }
+  if (allocation.buffer) {
+    eviction_wait_start_time_.reset();
+    // The free memory of a full cache counts too, because other nodes' evictions have freed it.
+    if (uses_allowance) allowance_.RecordDecoding(group, size_bytes);
+  }
+  return allocation;
+}
+
+RestoreAllocation RestoreAllocator::AllocateWithinAllowance(uint64_t size_bytes) {
+  // Repair must not outrun eviction, or it would use up the memory that is kept free for uploads.
+  const uint64_t deficit_bytes = context_.memory.GetDeficit();
+  if (deficit_bytes == 0 ||
+      deficit_bytes + size_bytes <= context_.store.GetBudget().GetLimit() / kMaxDeficitDivisor) {
+    auto buffer = context_.memory.AllocateChunk(size_bytes, EvictionCause::kRepair);
+    if (buffer.IsOk()) {
+      context_.environment.AddToCounter("repair.allowance_bytes", size_bytes);
+      return {*std::move(buffer)};
+    }
+  }
+  const TimePoint now = context_.environment.GetTime();
+  if (!eviction_wait_start_time_) eviction_wait_start_time_ = now;
+  if (now - *eviction_wait_start_time_ < context_.options.maintenance.call_timeout)
+    return {.retry_delay = kMemoryPollInterval};
+  eviction_wait_start_time_.reset();
+  return {};
+}
+
+std::shared_ptr<ChunkBuffer> RestoreAllocator::AllocateForPurpose(GroupIndex group,
+                                                                  const RestoreTask& task,
+                                                                  RestorePurpose purpose) {
   const uint64_t size_bytes = task.stripe.GetChunkSize();
   ObjectStore& store = context_.store;
-  if (purpose > RestorePurpose::kSubstitute && IsShrinkRepair()) ExtendPeriod(shrink_repair_);
-  if (size_bytes <= GetFreeBytes(group)) return store.GetMemory().AllocateFreeChunk(size_bytes);
   if (purpose <= RestorePurpose::kSubstitute) return nullptr;
-  if (substitutes_.FreeSubstitutes(size_bytes)) return nullptr;
+  const EvictionCause cause = purpose == RestorePurpose::kFirstSpare
+                                  ? EvictionCause::kFirstSpare
+                                  : EvictionCause::kRemovedCapacity;
+  if (substitutes_.FreeSubstitutes(size_bytes, cause)) return nullptr;
   // Every group was offered the same free memory, so their tasks may exceed it many times.
   if (purpose != RestorePurpose::kFirstSpare && IsDisplaced(group, task)) return nullptr;
   if (purpose == RestorePurpose::kBackup) return nullptr;
-  // The draining node keeps the chunk meanwhile.
-  if (purpose == RestorePurpose::kRemoval && task.IsCopy() && AwaitsAbsentMemory(context_)) {
-    return size_bytes <= store.GetBudget().GetFreeBytes()
-               ? store.GetMemory().AllocateFreeChunk(size_bytes)
-               : nullptr;
-  }
   if (purpose == RestorePurpose::kFirstSpare && !AdmitFirstSpareEviction(group)) return nullptr;
   if (purpose == RestorePurpose::kRebalance) {
     const CapacityState& capacity = context_.groups.GetCapacityState();
@@ -87,11 +146,15 @@ std::shared_ptr<ChunkBuffer> RestoreAllocator::AllocateChunk(GroupIndex group,
         IsReleasingMemory(context_.groups, store)) {
       return nullptr;
     }
-    if (!IsShrinkRepair()) return store.GetMemory().AllocateFreeChunk(size_bytes);
+    if (!IsShrinkRepair()) return context_.memory.AllocateFreeChunk(size_bytes);
   }
-  auto buffer = store.GetMemory().AllocateChunk(size_bytes, purpose == RestorePurpose::kFirstSpare
-                                                                ? EvictionCause::kFirstSpare
-                                                                : EvictionCause::kRemovedCapacity);
+  // The source keeps the chunk meanwhile.
+  if (task.IsCopy() && MayFitWithoutEviction(group, task)) {
+    return size_bytes <= store.GetBudget().GetFreeBytes()
+               ? context_.memory.AllocateFreeChunk(size_bytes)
+               : nullptr;
+  }
+  auto buffer = context_.memory.AllocateChunk(size_bytes, cause);
   return buffer.IsOk() ? *std::move(buffer) : nullptr;
 }
 
@@ -101,10 +164,24 @@ uint64_t RestoreAllocator::OfferFreeBytes(GroupIndex group) {
   return offered_bytes_[group] = GetFreeBytes(group);
 }
 
-bool RestoreAllocator::IsDisplaced(GroupIndex group, const RestoreTask& task) const {
+uint64_t RestoreAllocator::OfferEvictableBytes(GroupIndex group) {
+  const bool has_decoded = decoding_groups_.erase(group) > 0;
+  if (substitutes_.HasAbsentHolder(group)) {
+    allowance_.StartFault(group);
+  } else if (!has_decoded) {
+    allowance_.EndFault(group);
+  }
+  return context_.groups.IsVoter(group) ? allowance_.GetExpectedBytes(group) : 0;
+}
+
+bool RestoreAllocator::WasMemoryOffered(GroupIndex group, const RestoreTask& task) const {
   const auto offer = offered_bytes_.find(group);
+  return offer != offered_bytes_.end() && offer->second >= task.stripe.GetChunkSize();
+}
+
+bool RestoreAllocator::IsDisplaced(GroupIndex group, const RestoreTask& task) const {
   const auto slot = FindSlotNumber(context_.groups.GetConfiguration(group)->current, context_.self);
-  return offer != offered_bytes_.end() && offer->second >= task.stripe.GetChunkSize() && slot &&
+  return WasMemoryOffered(group, task) && slot &&
          GetPermutedPosition(task.key, *slot) != task.index;
 }
 
@@ -128,6 +205,17 @@ bool RestoreAllocator::AwaitsRefill(GroupIndex group) const {
   return std::ranges::any_of(groups.GetNodes(), is_joining) &&
          GetNodeState(groups, context_.self) != NodeState::kJoining &&
          std::ranges::none_of(groups.GetConfiguration(group)->chunk_sources, is_reachable);
+}
+
+bool RestoreAllocator::MayFitWithoutEviction(GroupIndex group, const RestoreTask& task) {
+  const GroupTable& groups = context_.groups;
+  if (context_.store.GetBudget().IsCacheFull()) return false;
+  // Once the coordinator knows that this node is full, it tries the spares.
+  if (HasAbsentPeer(context_) || WasMemoryOffered(group, task)) return true;
+  // A node's memory is of use only once it has its slots again, and their holders are released.
+  return ExtendPeriod(shortages_[RestorePurpose::kRemoval]) < kSlotMoveTimeout &&
+         (!groups.GetCapacityState().are_slots_permanent ||
+          IsReleasingMemory(groups, context_.store));
 }
 
 bool RestoreAllocator::IsShrinkRepair() const {

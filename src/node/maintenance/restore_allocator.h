@@ -3,7 +3,10 @@
 
 #include <map>
 #include <memory>
+#include <optional>
+#include <set>
 
+#include "node/eviction/repair_allowance.h"
 #include "node/eviction/substitute_table.h"
 #include "protocol/maintenance_messages.h"
 
@@ -18,18 +21,24 @@ enum class RestorePurpose : uint8_t {
   kRemoval,     // Replaces a chunk of a node whose capacity will not return.
 };
 
+struct RestoreAllocation {
+  std::shared_ptr<ChunkBuffer>
+      buffer;  // Null if the memory that the task may take does not suffice.
+  std::optional<Duration> retry_delay;  // Set, without a buffer, if it soon will.
+};
+
 class RestoreAllocator {
  public:
-  RestoreAllocator(NodeContext& context, SubstituteTable& substitutes)
-      : context_(context), substitutes_(substitutes) {}
+  RestoreAllocator(NodeContext& context, SubstituteTable& substitutes, RepairAllowance& allowance);
 
   // Requires: the node votes in `group`, and task.holders is as the coordinator sent it.
   RestorePurpose ClassifyTask(GroupIndex group, const RestoreTask& task) const;
-  // Returns null if the memory that `purpose` may take does not suffice yet.
-  std::shared_ptr<ChunkBuffer> AllocateChunk(GroupIndex group, const RestoreTask& task,
-                                             RestorePurpose purpose);
+  RestoreAllocation AllocateChunk(GroupIndex group, const RestoreTask& task,
+                                  RestorePurpose purpose);
   // Returns, for the coordinator, what the chunks of `group` can take for any purpose.
   uint64_t OfferFreeBytes(GroupIndex group);
+  // Returns what its decoded chunks can take by eviction. Call it once for each probe.
+  uint64_t OfferEvictableBytes(GroupIndex group);
   // The map does not show the silence of a node that the controller reaches, or while it is down.
   void RecordSilence(IncarnationId node) { ExtendPeriod(outages_[node]); }
   // Whether a holder of `group` is silent or dead, and not removed.
@@ -42,10 +51,21 @@ class RestoreAllocator {
     TimePoint end_time;
   };
 
+  void HandleGroupChange(GroupIndex group);
+  // Requires: the allowance of the task's group covers `size_bytes`.
+  RestoreAllocation AllocateWithinAllowance(uint64_t size_bytes);
+  // Returns null if the memory that `purpose` may take without the allowance does not suffice yet.
+  std::shared_ptr<ChunkBuffer> AllocateForPurpose(GroupIndex group, const RestoreTask& task,
+                                                  RestorePurpose purpose);
   uint64_t GetFreeBytes(GroupIndex group) const;
   // Whether another node is still receiving slots, and `group` has no chunks to copy. Its repair
   // then leaves a margin, because writes would evict for memory that those moves are about to free.
   bool AwaitsRefill(GroupIndex group) const;
+  // Records that a copy has found no free memory. Returns whether the cache
+  // may fit without any eviction on a spare, or once the absent holders are back and the slots have
+  // moved.
+  bool MayFitWithoutEviction(GroupIndex group, const RestoreTask& task);
+  bool WasMemoryOffered(GroupIndex group, const RestoreTask& task) const;
   // Whether `task` belongs to another member, and came here only because of OfferFreeBytes.
   bool IsDisplaced(GroupIndex group, const RestoreTask& task) const;
   // Returns whether the node has had tasks without interruption since the cluster shrank. They may
@@ -62,6 +82,9 @@ class RestoreAllocator {
 
   NodeContext& context_;
   SubstituteTable& substitutes_;
+  RepairAllowance& allowance_;
+  std::set<GroupIndex> decoding_groups_;  // Those with a task to decode since their last probe.
+  std::optional<TimePoint> eviction_wait_start_time_;
   std::map<GroupIndex, uint64_t> offered_bytes_;
   std::map<RestorePurpose, Period> shortages_;  // In which such tasks found no free memory.
   std::map<IncarnationId, Period> outages_;

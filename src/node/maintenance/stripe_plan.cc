@@ -13,7 +13,7 @@ StripePlan PlanStripe(const Stripe& stripe, std::span<const Holding> holdings) {
   // is fixed within an epoch, so two coordinators never free each other's surviving copy.
   StripePlan plan;
   for (size_t position = 0; position < holdings.size(); ++position) {
-    const auto [state, index, has_room] = holdings[position];
+    const auto [state, index, has_room, may_evict] = holdings[position];
     if (index == kNoChunk) continue;
     plan.reachable_indexes.set(index);
     if (state != HolderState::kVoter) continue;
@@ -35,8 +35,9 @@ StripePlan PlanStripe(const Stripe& stripe, std::span<const Holding> holdings) {
   const auto assign_if_free = [&](size_t position, int index, bool requires_room) {
     if (!can_decode && !plan.reachable_indexes[index]) return;
     const Holding holding = get_holding(position);
+    const bool has_room = holding.has_room || (holding.may_evict && !plan.reachable_indexes[index]);
     if (holding.state == HolderState::kVoter && holding.index == kNoChunk &&
-        !is_assigned[position] && (holding.has_room || !requires_room)) {
+        !is_assigned[position] && (has_room || !requires_room)) {
       is_assigned.set(position);
       placed_indexes.set(index);
       plan.restores.push_back({position, index});

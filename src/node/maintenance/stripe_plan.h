@@ -23,8 +23,9 @@ enum class HolderState : uint8_t {
 
 struct Holding {
   HolderState state = HolderState::kVoter;
-  int index = kNoChunk;  // The chunk that the node reported.
-  bool has_room = true;  // Whether a chunk of the stripe fits into its free memory.
+  int index = kNoChunk;    // The chunk that the node reported.
+  bool has_room = true;    // Whether a chunk of the stripe fits into its free memory.
+  bool may_evict = false;  // Whether it would evict for a chunk that no reachable node has.
 };
 
 struct StripePlan {

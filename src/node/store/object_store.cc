@@ -104,9 +104,9 @@ Status ObjectStore::MergeRecord(GroupIndex group, std::string_view key, const Re
                      group);
   }
 
-  if (on_eviction_ && record.kind == RecordKind::kEvicted && previous &&
-      previous->header.kind == RecordKind::kValue) {
-    on_eviction_();
+  if (on_removal_ && (record.kind == RecordKind::kEvicted || record.kind == RecordKind::kExpired) &&
+      previous && previous->header.kind == RecordKind::kValue) {
+    on_removal_(group, key, *previous, record.kind);
   }
   EntryHeader header{.version = record.version, .kind = record.kind};
   if (record.IsValue()) {

@@ -119,8 +119,11 @@ class ObjectStore {
 
   // The remaining methods serve eviction and maintenance.
 
-  // `listener` runs before an eviction tombstone replaces a value. It must not change any record.
-  void SetEvictionListener(std::function<void()> listener) { on_eviction_ = std::move(listener); }
+  // `listener` runs before a tombstone of an eviction or expiry replaces a value. It must not
+  // change any record.
+  using RemovalListener =
+      std::function<void(GroupIndex, std::string_view key, const Entry& value, RecordKind)>;
+  void SetRemovalListener(RemovalListener listener) { on_removal_ = std::move(listener); }
   const StoreTotals& GetTotals() const { return totals_; }
   GroupStoreMap& GetGroups() { return groups_; }
   const GroupStoreMap& GetGroups() const { return groups_; }
@@ -142,7 +145,7 @@ class ObjectStore {
   MemoryManager memory_{environment_, options_, pool_, groups_, totals_};
   ChunkStore chunks_{environment_, options_, groups_, memory_};
   LossTracker losses_{environment_, groups_, totals_};
-  std::function<void()> on_eviction_;
+  RemovalListener on_removal_;
   Handle tick_timer_;
 };
 

@@ -26,6 +26,11 @@ inline uint64_t GetHolderBytes(const Stripe& stripe) {
   return stripe.GetChunkSize() + kObjectOverheadBytes;
 }
 
+// Of all holders together.
+inline double GetCodedBytes(const Stripe& stripe) {
+  return static_cast<double>(GetHolderBytes(stripe) * stripe.GetChunkCount());
+}
+
 template <typename Count>
 void AdjustCount(Count& count, uint64_t amount, bool is_added) {
   count = static_cast<Count>(is_added ? count + amount : count - amount);

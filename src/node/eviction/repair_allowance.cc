@@ -1,0 +1,94 @@
+#include "node/eviction/repair_allowance.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace stripecache {
+namespace {
+
+// A shorter measurement counts as this long.
+constexpr Duration kMinMeasurementTime = 5s;
+constexpr Duration kDecodingResolution = 30s;
+
+double GetValueBytes(const Record& record) {
+  return record.IsValue() ? GetCodedBytes(record.stripe) : 0;
+}
+
+}  // namespace
+
+RepairAllowance::RepairAllowance(NodeContext& context) : context_(context) {
+  context.groups.AddListener([this](GroupIndex group) {
+    if (context_.groups.GetConfiguration(group) == nullptr) decoded_bytes_.erase(group);
+  });
+}
+
+void RepairAllowance::RecordCommit(GroupIndex group, const Record& previous, const Record& record) {
+  AddGrowth(group, GetValueBytes(record) - GetValueBytes(previous));
+}
+
+void RepairAllowance::RecordExpiry(GroupIndex group, const Stripe& stripe) {
+  AddGrowth(group, -GetCodedBytes(stripe));
+}
+
+void RepairAllowance::AddGrowth(GroupIndex group, double coded_bytes) {
+  const GroupConfiguration* configuration = context_.groups.GetConfiguration(group);
+  if (configuration == nullptr) return;
+  growth_.AddAmount(context_.environment.GetTime(),
+                    coded_bytes / static_cast<double>(configuration->current.slots.size()));
+}
+
+void RepairAllowance::RecordDecoding(GroupIndex group, uint64_t size_bytes) {
+  decoded_bytes_.try_emplace(group, kHorizon, kDecodingResolution)
+      .first->second.AddAmount(context_.environment.GetTime(), static_cast<double>(size_bytes));
+}
+
+void RepairAllowance::StartFault(GroupIndex group) {
+  const TimePoint now = context_.environment.GetTime();
+  if (fault_start_times_.try_emplace(group, now).second) growth_.StartInterval(now);
+}
+
+bool RepairAllowance::IsGrowing(GroupIndex group) const {
+  return PredictGrowth(GetFaultStartTime(group)) > 0;
+}
+
+uint64_t RepairAllowance::GetRemainingBytes(GroupIndex group) const {
+  return SubtractSaturating(PredictGrowth(GetFaultStartTime(group)), GetDecodedBytes());
+}
+
+uint64_t RepairAllowance::GetExpectedBytes(GroupIndex group) const {
+  const TimePoint start_time =
+      std::min(GetFaultStartTime(group), context_.environment.GetTime() - kMinMeasurementTime);
+  return std::max(GetRemainingBytes(group),
+                  SubtractSaturating(PredictGrowth(start_time), GetDecodedBytes()));
+}
+
+uint64_t RepairAllowance::PredictGrowth(TimePoint start_time) const {
+  if (!context_.store.GetBudget().IsCacheFull()) return 0;
+  return std::min(ExtrapolateGrowth(start_time), ExtrapolateGrowth(start_time_));
+}
+
+uint64_t RepairAllowance::ExtrapolateGrowth(TimePoint start_time) const {
+  const TimePoint now = context_.environment.GetTime();
+  if (start_time > now) return 0;
+  start_time = std::max(start_time, now - kHorizon);
+  const auto [sum, square_sum] = growth_.GetTotalsSince(start_time);
+  // Less one standard deviation, a single write is no rate, and overwrites of varying size cancel.
+  const double growth_bytes = std::max(0.0, sum - std::sqrt(square_sum));
+  return static_cast<uint64_t>(growth_bytes * ToSeconds(kHorizon) /
+                               ToSeconds(std::max(now - start_time, kMinMeasurementTime)));
+}
+
+uint64_t RepairAllowance::GetDecodedBytes() const {
+  const TimePoint start_time = context_.environment.GetTime() - kHorizon;
+  double size_bytes = 0;
+  for (const auto& [group, bytes] : decoded_bytes_)
+    size_bytes += bytes.GetTotalsSince(start_time).sum;
+  return static_cast<uint64_t>(size_bytes);
+}
+
+TimePoint RepairAllowance::GetFaultStartTime(GroupIndex group) const {
+  const auto entry = fault_start_times_.find(group);
+  return entry != fault_start_times_.end() ? entry->second : TimePoint::max();
+}
+
+}  // namespace stripecache
