@@ -73,6 +73,15 @@ expect_result fail holder_reads HOLDER_READS
 expect_result pass holder_reads HOLDER_READS AWAIT_HOLDERS CHECK_HITS
 expect_result fail holder_reads HOLDER_READS AWAIT_HOLDERS CHECK_REPLACEMENT
 
+expect_result pass creation OVERWRITE
+expect_result fail creation IGNORE_PENDING_COMMIT
+expect_result fail creation IGNORE_STORED_VALUE
+expect_result fail creation OVERWRITE ACKNOWLEDGE_FENCED_CREATION
+expect_result pass creation SET
+for rule in IGNORE_UPLOADED_CHUNK UPLOAD_KEEPS_GRANT UPLOAD_BELOW_CREATION COMMIT_BELOW_CREATION; do
+  expect_result fail creation SET "$rule"
+done
+
 if (($# > 0)); then
   expect_result pass checkpoint DELETE GET CHECKPOINT_COUNT=2
   expect_result pass checkpoint SET SECOND_SET MERGE

@@ -8,9 +8,11 @@
 
 #include "buffers.h"
 #include "call_stack.h"
+#include "client/lease/create_operation.h"
 #include "client/read/entry_list_operation.h"
 #include "client/runtime/call_runner.h"
 #include "client/write/remove_version_operation.h"
+#include "client/write/write_call.h"
 #include "completion_queue.h"
 #include "errors.h"
 #include "file_functions.h"
@@ -107,6 +109,18 @@ CallStarter PrepareSet(PythonCall& call, const Client& client, const std::string
                        const py::handle& value, const SetOptions& options) {
   return [&, parts = call.CreateResource<BorrowedValue>(value).GetParts()] {
     return client.SetPartsAsync(key, parts, options, call.MakeCallback<Status>(ConvertStatus));
+  };
+}
+
+CallStarter PrepareCreate(PythonCall& call, const Client& client, const std::string& key,
+                          const py::handle& value, const SetOptions& options) {
+  const auto convert = [](const Result<bool>& is_created) {
+    return py::bool_(GetValueOrRaise(is_created));
+  };
+  return [&, convert, parts = call.CreateResource<BorrowedValue>(value).GetParts()] {
+    return StartWriteOperation<CreateOperation>(
+        client.GetCallRunner(), {key, Segments(parts.begin(), parts.end()), options},
+        call.MakeCallback<Result<bool>>(convert));
   };
 }
 
@@ -402,6 +416,7 @@ PYBIND11_MODULE(_native, module) {
     return ToSeconds(self.GetCallRunner().GetCorrectedWallTime().time_since_epoch());
   });
   DefineCall(client, "set", PrepareSet);
+  DefineCall(client, "create", PrepareCreate);
   DefineCall(client, "set_many", PrepareSetMany);
   DefineCall(client, "get", PrepareGet<false>);
   DefineCall(client, "get_typed", PrepareGet<true>);

@@ -43,9 +43,13 @@ struct LeaseReply {
   std::optional<Duration> unstorable_result_age;
   // Whether the member is a valid witness of the request's lease_id, also by inheritance.
   bool is_valid_witness = false;
+  // With a grant to a creation: the highest version of a value that the member stores, or whose
+  // commit it expects.
+  Version highest_value_version;
 
   STRIPECACHE_FIELDS(grant_id, is_held_by_other, is_value_committed, kAppended,
-                     unstorable_result_age, kAppended, is_valid_witness)
+                     unstorable_result_age, kAppended, is_valid_witness, kAppended,
+                     highest_value_version)
 };
 
 // Fails with kOverloaded if the member's lease table is full.
@@ -64,9 +68,11 @@ struct LeaseRequest {
   uint64_t witness_grant_id = 0;
   // In mode kRelease: the holder has a result but could not store it, so waiting is useless.
   bool is_result_unstorable = false;
+  // In mode kRelease: the creation has sent no commit with this lease_id, and never will.
+  bool cancels_commit = false;
 
   STRIPECACHE_FIELDS(header, key, mode, lease_id, duration, witness_grant_id, kAppended,
-                     is_result_unstorable)
+                     is_result_unstorable, kAppended, cancels_commit)
 };
 
 // The grant of a valid witness.

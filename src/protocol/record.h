@@ -13,6 +13,13 @@
 
 namespace stripecache {
 
+// The lease id of a creation is also its writer id, and starts with these 24 bits. So every copy of
+// its version identifies it. A random id that matches only gets the stricter rules of a creation.
+constexpr uint64_t MakeCreationId(uint64_t random) {
+  return 0xc4ea7eULL << 40 | random << 24 >> 24;
+}
+constexpr bool IsCreationId(uint64_t id) { return MakeCreationId(id) == id; }
+
 struct Version {
   uint32_t generation = 0;
   // Writers propose their wall clock in microseconds, which usually saves a round. Only the
@@ -24,6 +31,7 @@ struct Version {
 
   STRIPECACHE_FIELDS(generation, counter, writer_id, is_evicted)
   auto operator<=>(const Version&) const = default;
+  bool IsCreation() const { return IsCreationId(writer_id); }
 };
 
 // Returns fixed-width text whose bytewise order is the order of versions.

@@ -427,6 +427,30 @@ MUTATIONS = [
         "is_delayed",
     ),
     Mutation(
+        "creation-ignores-undecided-writes",
+        "src/client/lease/create_operation.cc",
+        "grant_->highest_value_version > outcome->record.version",
+        "false",
+    ),
+    Mutation(
+        "fenced-creation-is-acknowledged",
+        "src/node/data/data_service.cc",
+        "is_replaced_creation ? CheckFence(group, version) : Status()",
+        "Status()",
+    ),
+    Mutation(
+        "set-below-creation-is-accepted",
+        "src/node/data/lease_table.cc",
+        "other <= version || !other.IsCreation()",
+        "true",
+    ),
+    Mutation(
+        "upload-keeps-lease-of-creation",
+        "src/node/data/data_service.cc",
+        "leases_.HandleUpload(request);",
+        "",
+    ),
+    Mutation(
         "commit-ignores-dead-holders",
         "src/client/write/write_operation.cc",
         "std::cmp_greater_equal(indexes.count(), min_count)",

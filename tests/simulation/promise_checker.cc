@@ -2,6 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+#include <set>
+
 #include "protocol/maintenance_messages.h"
 #include "protocol/membership_messages.h"
 
@@ -128,6 +131,8 @@ void PromiseChecker::ReportViolation(std::string_view kind, std::string_view des
 
 Status PromiseChecker::FinishCheck() {
   for (const auto& [key, calls] : calls_by_key_) {
+    if (const Status status = CheckCreations(calls); !status.IsOk())
+      return MakeError(status.GetCode(), "wrong_answer: {}: {}", key, status.GetMessage());
     Status status = CheckKey(key, ToleratedMiss::kNone);
     if (status.IsOk()) continue;
     std::string_view kind = "wrong_answer";
@@ -144,6 +149,39 @@ Status PromiseChecker::FinishCheck() {
     return MakeError(status.GetCode(), "{}: {}: {}", kind, key, status.GetMessage());
   }
   return violation_;
+}
+
+Status PromiseChecker::CheckCreations(const std::vector<ObservedCall>& calls) const {
+  std::map<Version, const RecordedCall*> writes;
+  std::set<Version> read_versions;
+  for (const auto& [call, version, is_value_version, is_false_miss] : calls) {
+    if (version && call.type != CallType::kGet) writes[*version] = &call;
+    if (version && is_value_version) read_versions.insert(*version);
+  }
+  auto present = writes.end();  // The last value that took effect, unless it may be gone.
+  for (auto entry = writes.begin(); entry != writes.end(); ++entry) {
+    const auto& [version, call] = *entry;
+    const bool has_effect = call->code == StatusCode::kOk || read_versions.contains(version);
+    if (has_effect && version.IsCreation() && present != writes.end() &&
+        present->first.generation == version.generation) {
+      // A set that nobody has read may instead directly precede a later write that it overlaps.
+      const auto is_overlapped = [&](const auto& later) {
+        return later.second->start_time <= present->second->end_time;
+      };
+      if (present->first.IsCreation() || read_versions.contains(present->first) ||
+          std::none_of(std::next(entry), writes.end(), is_overlapped)) {
+        return MakeError(StatusCode::kCorrupt, "the creation {} replaces {}", FormatCall(*call),
+                         FormatCall(*present->second));
+      }
+    }
+    if (call->type == CallType::kDelete || call->earliest_loss_time != Duration::max() ||
+        removal_times_.contains(version)) {
+      present = writes.end();
+    } else if (has_effect) {
+      present = entry;
+    }
+  }
+  return {};
 }
 
 Status PromiseChecker::CheckKey(const std::string& key, ToleratedMiss tolerated) const {

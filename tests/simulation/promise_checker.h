@@ -63,6 +63,8 @@ class PromiseChecker {
   };
 
   void ObserveRecord(const Address& sender, const std::string& key, const Record& record);
+  // Fails if a creation that took effect directly follows a value that did.
+  Status CheckCreations(const std::vector<ObservedCall>& calls) const;
   Status CheckKey(const std::string& key, ToleratedMiss tolerated) const;
 
   SimulatedCluster& cluster_;

@@ -73,10 +73,16 @@ void RandomClient::StartRandomCall() {
                                           : network_.DrawInteger(0, max_key_index)),
             !scenario_.has_unlimited_faults);
   if (is_read) return StartRead(/*transfers_value=*/network_.DrawBoolean(0.9));
-  if (!is_delete && network_.DrawBoolean(scenario_.lease_probability)) return StartComputation();
+  if (!is_delete && network_.DrawBoolean(scenario_.lease_probability))
+    return network_.DrawBoolean(0.5) ? StartCreation() : StartComputation();
   StartWrite(is_delete ? CallType::kDelete : CallType::kSet);
+  ScheduleAbandonment(/*max_message_count=*/6);
+}
+
+void RandomClient::ScheduleAbandonment(int max_message_count) {
   if (network_.DrawBoolean(scenario_.abandon_probability)) {
-    const Duration delay = network_.DrawDuration(0s, 6 * network_.GetOptions().max_delay);
+    const Duration delay =
+        network_.DrawDuration(0s, max_message_count * network_.GetOptions().max_delay);
     timer_ = client_.process.StartTimer(delay, [this] { AbandonWrite(); });
   }
 }
@@ -136,9 +142,9 @@ void RandomClient::FinishRead(const Result<ReadOutcome>& outcome, bool transfers
   EndCall();
 }
 
-void RandomClient::StartWrite(CallType type, uint64_t lease_id) {
+Write RandomClient::PrepareWrite(CallType type) {
   call_ = {.type = type, .start_time = cluster_.GetElapsedTime()};
-  Write write{.key = key_, .lease_id = lease_id};
+  Write write{.key = key_};
   if (type == CallType::kSet) {
     call_.value_id = checker_.CreateValueId();
     const uint64_t max_bytes = network_.DrawInteger(kMinTestValueBytes, scenario_.max_value_bytes);
@@ -156,15 +162,36 @@ void RandomClient::StartWrite(CallType type, uint64_t lease_id) {
       call_.earliest_loss_time = call_.start_time + *write.options.time_to_live;
     }
   }
+  return write;
+}
+
+void RandomClient::StartWrite(CallType type, uint64_t lease_id) {
+  Write write = PrepareWrite(type);
+  write.lease_id = lease_id;
   write_.emplace(client_.GetContext(), std::move(write));
   write_->Start([this](const Result<Version>& outcome) { FinishWrite(outcome.GetStatus()); });
 }
 
+void RandomClient::StartCreation() {
+  must_succeed_ = false;
+  creation_.emplace(client_.GetContext(), PrepareWrite(CallType::kSet));
+  creation_->Start([this](const Result<bool>& is_created) {
+    const bool has_value = is_created.IsOk() && !*is_created;
+    FinishWrite(has_value ? Status(StatusCode::kRefused, "") : is_created.GetStatus());
+  });
+  ScheduleAbandonment(/*max_message_count=*/16);
+}
+
+const Record* RandomClient::GetCommittedRecord() const {
+  if (write_) return write_->GetCommittedRecord();
+  return creation_ ? creation_->GetCommittedRecord() : nullptr;
+}
+
 void RandomClient::AbandonWrite() {
-  if (!write_) return;
+  if (!write_ && !creation_) return;
   client_.process.CountEvent("simulation.abandoned_write");
   must_succeed_ = false;
-  const bool has_committed = write_->GetCommittedRecord() != nullptr;
+  const bool has_committed = GetCommittedRecord() != nullptr;
   FinishWrite({has_committed ? StatusCode::kOutcomeUnknown : StatusCode::kRefused, ""});
 }
 
@@ -181,9 +208,10 @@ void RandomClient::FinishWrite(const Status& status) {
         fmt::format("a write of {} by {} failed: {}", key_,
                     FormatAddress(client_.process.GetAddress()), status.GetMessage()));
   }
-  checker_.RecordWrite(key_, call_, write_->GetCommittedRecord(),
+  checker_.RecordWrite(key_, call_, GetCommittedRecord(),
                        lease_ ? std::optional(computation_start_time_) : std::nullopt);
   write_.reset();
+  creation_.reset();
   if (!lease_) return EndCall();
   lease_release_.emplace(client_.GetContext(), *std::exchange(lease_, std::nullopt));
   lease_release_->Start([this](const Status&) { EndCall(); });

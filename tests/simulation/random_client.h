@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 
+#include "client/lease/create_operation.h"
 #include "client/lease/lease_operations.h"
 #include "client/read/value_read_operation.h"
 #include "simulation/promise_checker.h"
@@ -39,7 +40,11 @@ class RandomClient {
   std::optional<uint64_t> IdentifyValue(const Record& record) const;
   void StartRead(bool transfers_value);
   void FinishRead(const Result<ReadOutcome>& outcome, bool transfers_value);
+  Write PrepareWrite(CallType type);
   void StartWrite(CallType type, uint64_t lease_id = 0);
+  void StartCreation();
+  void ScheduleAbandonment(int max_message_count);
+  const Record* GetCommittedRecord() const;
   void FinishWrite(const Status& status);
   void StartComputation();
   void ContinueComputation();
@@ -69,6 +74,7 @@ class RandomClient {
   Duration computation_start_time_{0};
   std::optional<ValueReadOperation> read_;
   std::optional<WriteOperation> write_;
+  std::optional<CreateOperation> creation_;
   std::optional<AcquireLeaseOperation> lease_acquisition_;
   std::optional<RenewLeaseOperation> lease_renewal_;
   std::optional<ReleaseLeaseOperation> lease_release_;

@@ -5,7 +5,6 @@ Its later files would otherwise look like a new, complete dataset. See journal/d
 
 import posixpath
 
-from stripecache import _native
 from stripecache._calls.arguments import encode_key, make_set_options
 from stripecache._calls.write_history import FileWrite, WriteHistory
 from stripecache._client import Client
@@ -25,19 +24,6 @@ def mark_as_lost(client: Client, keys: list[str]) -> None:
     items = [(encode_key(key), b"", EXPIRED_OPTIONS) for key in keys]
     if error := next(filter(None, client._get_native().set_many(items)), None):
         raise error
-
-
-def create_value(client: Client, key: str, options: _native.SetOptions, value: object) -> bool:
-    """Returns False if `key` has a value. Uses a lease, which never replaces a concurrent write."""
-    if lease := client._get_native().read_or_acquire_lease(encode_key(key), lambda *_: True, None):
-        try:
-            lease.store(value, options)
-        except RefusedError:
-            if not client.stat(key):
-                raise
-        else:
-            return True
-    return False
 
 
 def get_hive_prefix(key: str) -> str | None:
@@ -85,7 +71,7 @@ def restore_name(client: Client, write: FileWrite) -> None:
     entry = fetch_listing(client, write.key, "list_one_entry")
     if not entry.files and write.start_time <= entry.direct_loss_time:
         try:
-            create_value(client, write.key, EXPIRED_OPTIONS, b"")
+            client._get_native().create(encode_key(write.key), b"", EXPIRED_OPTIONS)
         except RefusedError:
             if not fetch_listing(client, write.key, "list_one_entry").files:
                 raise

@@ -1,5 +1,7 @@
 #include "client/lease/lease_operations.h"
 
+#include <algorithm>
+
 #include "placement/key_placement.h"
 
 namespace stripecache {
@@ -14,8 +16,8 @@ uint64_t DrawLeaseId(Environment& environment) { return environment.GetRandom() 
 
 void AcquireLeaseOperation::StartRequests() {
   // A new id keeps a delayed release of an earlier attempt from ending this one's grant.
-  grant_.lease_id = DrawLeaseId(environment_);
-  grant_.witness_grant_ids.clear();
+  const uint64_t lease_id = DrawLeaseId(environment_);
+  grant_ = {grant_.key, is_creation_ ? MakeCreationId(lease_id) : lease_id};
   round_.emplace(*this, grant_, LeaseMode::kCandidate, [this] {
     if (!round_->IsGrantedByQuorum()) return WithdrawCandidacy();
     CollectWitnesses(kMaxWitnessAttemptCount);
@@ -36,7 +38,10 @@ void AcquireLeaseOperation::CollectWitnesses(int remaining_attempt_count) {
 
 void AcquireLeaseOperation::ConfirmWitnesses() {
   for (const LeaseRound::Voter& voter : round_->GetVoterReplies()) {
-    if (voter.reply) grant_.witness_grant_ids[voter.member.incarnation] = voter.reply->grant_id;
+    if (!voter.reply) continue;
+    grant_.witness_grant_ids[voter.member.incarnation] = voter.reply->grant_id;
+    grant_.highest_value_version =
+        std::max(grant_.highest_value_version, voter.reply->highest_value_version);
   }
   round_.emplace(*this, grant_, LeaseMode::kHolder, [this] {
     const auto is_confirmed = [this](const LeaseRound::Voter& voter) {

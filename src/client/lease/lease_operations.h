@@ -16,8 +16,8 @@ namespace stripecache {
 class AcquireLeaseOperation final : public Operation<Result<LeaseGrant>> {
  public:
   // Requires a valid key.
-  AcquireLeaseOperation(ClientContext context, std::string key)
-      : Operation(context), grant_{std::move(key)} {}
+  AcquireLeaseOperation(ClientContext context, std::string key, bool is_creation = false)
+      : Operation(context), is_creation_(is_creation), grant_{std::move(key)} {}
 
   // Returns what a caller that abandons the operation must release, if any request was sent.
   // That includes a grant whose operation is done, but whose callback has not run yet.
@@ -32,6 +32,7 @@ class AcquireLeaseOperation final : public Operation<Result<LeaseGrant>> {
   // Releases the grants of a round without a quorum, and then fails or starts again.
   void WithdrawCandidacy();
 
+  const bool is_creation_;
   LeaseGrant grant_;
   std::optional<LeaseRound> round_;
   Backoff backoff_;

@@ -36,7 +36,8 @@ LeaseRound::LeaseRound(OperationBase& owner, const LeaseGrant& grant, LeaseMode 
         .lease_id = grant.lease_id,
         .duration = mode == LeaseMode::kCandidate ? kCandidateDuration : kLeaseDuration,
         .witness_grant_id = grant.GetWitnessGrantId(voter.member),
-        .is_result_unstorable = grant.is_result_unstorable};
+        .is_result_unstorable = grant.is_result_unstorable,
+        .cancels_commit = grant.cancels_commit};
     voters_.SendRequest(voter, request, std::bind_front(&LeaseRound::HandleResponse, this));
   }
   timers_.push_back(

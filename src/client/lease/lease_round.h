@@ -24,6 +24,9 @@ struct LeaseGrant {
   std::map<IncarnationId, uint64_t> witness_grant_ids;
   // See LeaseRequest.
   bool is_result_unstorable = false;
+  bool cancels_commit = false;
+  // The maximum of the witnesses' LeaseReply::highest_value_version.
+  Version highest_value_version;
 
   // Returns 0 if `member` is not a witness.
   uint64_t GetWitnessGrantId(const Member& member) const;

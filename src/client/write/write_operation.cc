@@ -148,7 +148,7 @@ void WriteOperation::ProposeVersion() {
   const int64_t wall_microseconds = environment_.GetWallTime().time_since_epoch() / 1us;
   record_.version = {state_.view.GetConfiguration(group_)->generation,
                      static_cast<uint64_t>(std::max<int64_t>(wall_microseconds, 1)),
-                     environment_.GetRandom()};
+                     IsCreationId(write_.lease_id) ? write_.lease_id : environment_.GetRandom()};
   reserve_time_ = environment_.GetTime();
   ReserveVersion(/*is_second_round=*/false);
 }
@@ -173,7 +173,8 @@ void WriteOperation::SendReservation(
         if (replies.IsOk()) return on_accepted(*replies);
         if (replies.GetCode() == StatusCode::kFenced && writer_)
           return HandleFailedAttempt(replies.GetStatus());
-        Abort(replies.GetCode() == StatusCode::kConflict
+        has_lost_lease_ = replies.GetCode() == StatusCode::kConflict;
+        Abort(has_lost_lease_
                   ? Status(StatusCode::kConflict, "the lease expired, or the key was written")
                   : replies.GetStatus());
       },

@@ -50,6 +50,8 @@ class WriteOperation final : public Operation<Result<Version>> {
 
   // Returns the record once its commit has been sent, and null before.
   const Record* GetCommittedRecord() const { return commit_ ? &record_ : nullptr; }
+  // Whether the write was refused because too few valid witnesses of its lease remain.
+  bool HasLostLease() const { return has_lost_lease_; }
 
  private:
   void AwaitAdmission() override;
@@ -82,6 +84,7 @@ class WriteOperation final : public Operation<Result<Version>> {
   Record record_;
   TimePoint reserve_time_;
   int failed_attempt_count_ = 0;
+  bool has_lost_lease_ = false;
   std::optional<TimePoint> overload_start_time_;
   MemberList refusing_members_;  // Of the attempts that found too few members.
   std::optional<TimePoint> member_wait_deadline_;

@@ -248,6 +248,8 @@ Status DataService::StoreUpload(const UploadRequest& request,
                                 const std::shared_ptr<ChunkBuffer>& buffer) {
   const GroupIndex group = request.header.group;
   RETURN_IF_ERROR(CheckFence(group, request.version));
+  RETURN_IF_ERROR(leases_.CheckCreation(group, request.key, request.version));
+  leases_.HandleUpload(request);
   uploads_.ExpectCommit(group, request.version, context_.options.maintenance.fence_delay);
   return context_.chunks.InsertChunk(group, request.key, request.version, request.chunk, buffer);
 }
@@ -276,6 +278,7 @@ Result<ReserveReply> DataService::HandleReserve(const ReserveRequest& request) {
   if (request.precedes_commit) {
     // The writer can still start again, which it cannot after its commit.
     RETURN_IF_ERROR(CheckFence(group, request.version));
+    RETURN_IF_ERROR(leases_.CheckCreation(group, request.key, request.version));
     if (request.lease_id == 0)
       RETURN_IF_ERROR(leases_.AddPendingCommit(group, {request.key, request.version}));
     uploads_.ExpectCommit(group, request.version, context_.options.maintenance.fence_delay);
@@ -286,12 +289,24 @@ Result<ReserveReply> DataService::HandleReserve(const ReserveRequest& request) {
                       context_.environment.GetWallTime().time_since_epoch()};
 }
 
+Status DataService::CheckValueCommit(GroupIndex group, const std::string& key,
+                                     const Version& version) {
+  RETURN_IF_ERROR(leases_.CheckCreation(group, key, version));
+  // After the fence, a later record does not show that the creation took effect before it.
+  const bool is_replaced_creation =
+      version.IsCreation() &&
+      context_.store.GetRecord(group, key).version.writer_id != version.writer_id;
+  return is_replaced_creation ? CheckFence(group, version) : Status();
+}
+
 Result<CommitReply> DataService::HandleCommit(const CommitRequest& request) {
   const GroupIndex group = request.header.group;
   RETURN_IF_ERROR(context_.groups.ValidateKey(group, request.key));
   uploads_.ReleaseAdmission(request.record.version.writer_id);
   partial_chunks_.RemoveChunk(request.record.stripe.id);
   const absl::Cleanup end_grant = [&] { leases_.HandleCommit(request); };
+  if (request.record.IsValue())
+    RETURN_IF_ERROR(CheckValueCommit(group, request.key, request.record.version));
   if (const Record previous = context_.store.GetRecord(group, request.key);
       !IsStoredAtOrAbove(previous, request.record.version)) {
     RETURN_IF_ERROR(CheckFence(group, request.record.version));

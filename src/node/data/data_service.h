@@ -48,6 +48,8 @@ class DataService {
   Status CheckFence(GroupIndex group, const Version& version);
 
   Result<ReserveReply> HandleReserve(const ReserveRequest& request);
+  // Fails with kFenced if an acknowledgement could contradict the outcome of a creation.
+  Status CheckValueCommit(GroupIndex group, const std::string& key, const Version& version);
   Result<CommitReply> HandleCommit(const CommitRequest& request);
   void HandleSaved(const SavedNotice& notice, const Responder<SavedNotice>& responder);
   Result<EmptyReply> HandleAbandon(const AbandonNotice& notice);

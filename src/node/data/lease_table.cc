@@ -76,6 +76,26 @@ bool LeaseTable::HandleReserve(const ReserveRequest& request) {
   return true;
 }
 
+void LeaseTable::HandleUpload(const UploadRequest& request) {
+  Grant* const grant = FindGrant(request.header.group, request.key);
+  if (grant != nullptr && IsCreationId(grant->lease_id) && !request.version.IsCreation())
+    grant->is_invalidated = true;
+}
+
+Status LeaseTable::CheckCreation(GroupIndex group, const std::string& key, const Version& version) {
+  const Grant* const grant = FindGrant(group, key);
+  Version stored = context_.store.GetRecord(group, key).version;
+  stored.is_evicted = false;
+  if (stored == version) return {};
+  for (const Version& other : {stored, grant ? grant->pending_version.value_or(stored) : stored}) {
+    if (other <= version || !other.IsCreation()) continue;
+    context_.environment.CountEvent("data.fenced_by_creation");
+    return MakeError(StatusCode::kFenced, "version {} precedes the creation of the key at {}",
+                     FormatVersion(version), FormatVersion(other));
+  }
+  return {};
+}
+
 Status LeaseTable::AddPendingCommit(GroupIndex group, const PendingCommit& commit) {
   RETURN_IF_ERROR(AdmitEntry(commit.key, /*is_grant=*/false));
   MergePendingCommit(group, commit);
@@ -186,10 +206,7 @@ Result<LeaseReply> LeaseTable::HandleLease(const LeaseRequest& request) {
   Grant* grant = FindGrant(request.header.group, request.key);
   const bool is_own_grant = grant != nullptr && grant->lease_id == request.lease_id;
   if (request.mode == LeaseMode::kRelease) {
-    if (!is_own_grant) return LeaseReply{};
-    if (request.is_result_unstorable && !grant->is_invalidated)
-      UpdateGrant(*grant, [&] { grant->unstorable_result_time = now; });
-    EndGrant(grants_.find({request.header.group, request.key}));
+    ReleaseGrant(request);
     return LeaseReply{};
   }
   LeaseReply denial;
@@ -213,7 +230,41 @@ Result<LeaseReply> LeaseTable::HandleLease(const LeaseRequest& request) {
   grant->expiry = std::max(grant->expiry, now + request.duration);
   grant->is_holder |= is_holder;
   grant->is_witness |= request.witness_grant_id == grant->grant_id;
-  return LeaseReply{.grant_id = grant->grant_id, .is_valid_witness = grant->IsValidWitness()};
+  LeaseReply reply{.grant_id = grant->grant_id, .is_valid_witness = grant->IsValidWitness()};
+  if (IsCreationId(request.lease_id)) {
+    reply.highest_value_version =
+        FindHighestValueVersion(*grants_.find({request.header.group, request.key}));
+  }
+  return reply;
+}
+
+void LeaseTable::ReleaseGrant(const LeaseRequest& request) {
+  const auto entry = grants_.find({request.header.group, request.key});
+  if (entry == grants_.end()) return;
+  Grant& grant = entry->second;
+  // A creation has waited for the outcome of any pending commit that its own replaced.
+  if (request.cancels_commit && grant.pending_version &&
+      grant.pending_version->writer_id == request.lease_id) {
+    UpdateGrant(grant, [&] { grant.pending_version.reset(); });
+  }
+  if (grant.lease_id != request.lease_id) return;
+  if (request.is_result_unstorable && !grant.is_invalidated)
+    UpdateGrant(grant, [&] { grant.unstorable_result_time = context_.environment.GetTime(); });
+  EndGrant(entry);
+}
+
+Version LeaseTable::FindHighestValueVersion(const GrantMap::Entry& entry) const {
+  const auto& [group, key] = entry.first;
+  const Record record = context_.store.GetRecord(group, key);
+  const Version decided = std::max(record.version, context_.store.GetVersions(group).floor);
+  Version highest = record.IsValue() ? record.version : Version();
+  if (HasPendingCommit(entry)) highest = entry.second.pending_version.value_or(highest);
+  // A creation commits only after its confirmation, but another write can do so after its upload.
+  for (const ChunkInfo& chunk : context_.store.GetChunks(group, key)) {
+    if (chunk.version > decided && !chunk.version.IsCreation())
+      highest = std::max(highest, chunk.version);
+  }
+  return highest;
 }
 
 LeaseTable::Grant* LeaseTable::FindGrant(GroupIndex group, const std::string& key) {

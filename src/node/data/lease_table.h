@@ -28,6 +28,13 @@ class LeaseTable {
   // Call for every admitted ReserveRequest. Returns ReserveReply::is_lease_valid.
   bool HandleReserve(const ReserveRequest& request);
 
+  // Call before storing a writer's chunk. Invalidates the grant of a creation, which the write
+  // might otherwise precede.
+  void HandleUpload(const UploadRequest& request);
+
+  // Fails with kFenced if a value with `version` would be hidden by a creation that found no value.
+  Status CheckCreation(GroupIndex group, const std::string& key, const Version& version);
+
   // Makes InvalidatePrefix return a write that has no lease. Fails with kOverloaded.
   Status AddPendingCommit(GroupIndex group, const PendingCommit& commit);
 
@@ -88,6 +95,9 @@ class LeaseTable {
   using GrantMap = CrashSafeMap<std::pair<GroupIndex, std::string>, Grant>;
 
   Result<LeaseReply> HandleLease(const LeaseRequest& request);
+  void ReleaseGrant(const LeaseRequest& request);
+  // Returns LeaseReply::highest_value_version.
+  Version FindHighestValueVersion(const GrantMap::Entry& entry) const;
   ReadWitnessesReply ReadWitnesses(GroupIndex group, const std::string& start_after,
                                    size_t max_grant_count) const;
   Grant* FindGrant(GroupIndex group, const std::string& key);
