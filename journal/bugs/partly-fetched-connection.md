@@ -1,4 +1,4 @@
-# A partly fetched DuckDB connection loses rows (open)
+# A partly fetched DuckDB connection loses rows
 
 - **Found by:** independent tester (a model), clients
 - **Symptom:** After `fetchone` or `fetchmany`, the stored table lacks up to 2,047 of the other rows.
@@ -11,5 +11,7 @@
   - `fetchnumpy`, `df` and `pl` skip the chunk too: each returned 2,952 of 4,999 rows.
   - Building the table from `fetchall`. That drops nanoseconds and union tags, and turns a month into 30 days
     and an infinite date into 9999-12-31. 5 million rows of two columns took 2.0 s instead of 0.24 s (one run).
-- **Rejected:** Refusing all connections breaks `set_object(key, connection.execute(query))`, which is documented.
-- **Test:** `test_partly_fetched_connection_supplies_its_other_rows`, expected to fail
+- **Fix:** Every connection raises `TypeError`, which names `connection.sql(query, params=...)`. That was first rejected because it breaks a documented
+  call, but the break is loud and takes one edit, and the loss was silent.
+- **Rejected:** Returning the connection from `get_or_compute` with a warning. Its caller expects a table, and on an event loop another task's query can replace the rows.
+- **Test:** `test_connection_is_refused_and_keeps_its_rows`

@@ -123,7 +123,6 @@ def test_duckdb_result_is_the_same_table_after_a_miss_and_a_hit(cache):
     for index, compute in enumerate(
         [
             lambda: connection.sql(query),
-            lambda: connection.execute(query),
             lambda: connection.sql(query).arrow(),
         ]
     ):

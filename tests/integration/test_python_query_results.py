@@ -1,7 +1,6 @@
 """Lazy and single-use query results as stored values."""
 
 import asyncio
-import contextlib
 import inspect
 import queue
 import subprocess
@@ -19,7 +18,6 @@ pa = pytest.importorskip("pyarrow")
 
 QUERY = "select {} as number from range(100)"
 RESULT_MAKERS = {
-    "connection": lambda connection, query: connection.execute(query),
     "reader": lambda connection, query: connection.sql(query).arrow(),
     "relation": lambda connection, query: connection.sql(query),
 }
@@ -103,13 +101,12 @@ def test_repeated_call_does_not_store_a_consumed_reader(cache):
     assert cache.get_object("consumed/second") is None
 
 
-@pytest.mark.parametrize("kind", ["connection", "relation"])
 @pytest.mark.parametrize("template", ["{}", "[{{'field': {}}}]"])
 @pytest.mark.parametrize(
     "expression", ["'12:00:00+05'::timetz", f"'{2**127}'::uhugeint", "interval 3000000 hours"]
 )
-def test_value_that_duckdb_exports_changed_is_refused(cache, kind, template, expression):
-    result = RESULT_MAKERS[kind](duckdb.connect(), f"select {template.format(expression)} as a")
+def test_value_that_duckdb_exports_changed_is_refused(cache, template, expression):
+    result = duckdb.connect().sql(f"select {template.format(expression)} as a")
     with pytest.raises(TypeError, match=r"column 'a'.*VARCHAR"):
         cache.set_object("changed_by_export", result)
     assert cache.get_object("changed_by_export") is None
@@ -226,20 +223,41 @@ def test_event_loop_runs_during_the_query_of_a_relation(async_cache):
     assert events == ["callback", "query"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="DuckDB hides the fetched chunk")
-def test_partly_fetched_connection_supplies_its_other_rows(cache):
-    connection = duckdb.connect().execute("from range(5000)")
+@pytest.mark.parametrize("allow_pickle", [False, True])
+@pytest.mark.parametrize("method", ["set_object", "get_or_compute", "memoize"])
+def test_connection_is_refused_and_keeps_its_rows(cache, async_cache, method, allow_pickle):
+    connection, key = duckdb.connect().execute("from range(5000)"), f"connection/{method}"
     connection.fetchone()
-    with contextlib.suppress(TypeError, ValueError):
-        cache.set_object("partly_fetched_connection", connection)
-        assert cache.get_object("partly_fetched_connection").num_rows == 4999
+
+    def store_connection(client):
+        if method == "memoize":
+            return client.memoize(lambda: duckdb.connect().execute("from range(5000)"))()
+        value = connection if method == "set_object" else lambda: connection
+        return getattr(client, method)(key, value, allow_pickle=allow_pickle)
+
+    with pytest.raises(TypeError, match=r"use the relation connection\.sql"):
+        store_connection(cache)
+    with pytest.raises(TypeError, match=r"use the relation connection\.sql"):
+        asyncio.run(store_connection(async_cache))
+    assert len(connection.fetchall()) == 4999
+    assert cache.get_object(key) is None
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the overflow leaves no remainder")
-def test_interval_that_overflows_125_times_is_refused(cache):
-    with contextlib.suppress(TypeError):
-        cache.set_object("overflow", duckdb.connect().execute("select to_hours(640511948)"))
-    assert cache.get_object("overflow") is None
+def test_relation_with_parameters_is_stored(cache):
+    cache.set_object("parameters", duckdb.connect().sql("select ? as a", params=[7]))
+    assert cache.get_object("parameters").to_pylist() == [{"a": 7}]
+
+
+@pytest.mark.parametrize("old_type", ["text", "interval"])
+def test_interval_that_overflows_in_an_altered_table_is_refused(cache, old_type):
+    connection = duckdb.connect().execute(f"create table source as select null::{old_type} as a")
+    relation = connection.sql("from source")
+    connection.execute("alter table source add column b interval default to_hours(1)")
+    cache.set_object("altered/interval", relation)
+    assert cache.get_object("altered/interval").column_names == ["a", "b"]
+    connection.execute("update source set b = to_hours(640511948)")  # Overflows 125 times.
+    with pytest.raises(TypeError, match="column 'b'"):
+        cache.set_object("altered/interval", relation)
 
 
 @pytest.mark.parametrize(
@@ -287,7 +305,6 @@ def test_relation_is_validated_with_the_current_columns_of_its_table(cache):
         cache.set_object("altered", relation)
 
 
-@pytest.mark.parametrize("kind", ["connection", "relation"])
 @pytest.mark.parametrize(
     "template",
     [
@@ -296,29 +313,19 @@ def test_relation_is_validated_with_the_current_columns_of_its_table(cache):
         "[union_value(a := -1::hugeint)::union(a hugeint, b uhugeint), union_value(b := {})]",
     ],
 )
-def test_each_field_is_validated_with_its_own_type(cache, kind, template):
+def test_each_field_is_validated_with_its_own_type(cache, template):
     def make_result(number):
         expression = template.format(f"'{number}'::uhugeint")
-        return RESULT_MAKERS[kind](duckdb.connect(), f"select {expression} as a")
+        return duckdb.connect().sql(f"select {expression} as a")
 
     cache.set_object("fields", make_result(1))
     with pytest.raises(TypeError, match="VARCHAR"):
         cache.set_object("fields", make_result(2**127))
 
 
-@pytest.mark.parametrize(
-    "kind",
-    [
-        "relation",
-        pytest.param(
-            "connection",
-            marks=pytest.mark.xfail(strict=True, raises=TypeError, reason="it cannot be repeated"),
-        ),
-    ],
-)
-def test_caller_gets_a_result_that_duckdb_exports_changed(cache, caplog, kind):
-    key, query = f"lossy/{kind}", "select 1 as a, '12:00:00+05'::timetz as b"
-    table = cache.get_or_compute(key, lambda: RESULT_MAKERS[kind](duckdb.connect(), query))
+def test_caller_gets_a_result_that_duckdb_exports_changed(cache, caplog):
+    key, query = "lossy/relation", "select 1 as a, '12:00:00+05'::timetz as b"
+    table = cache.get_or_compute(key, lambda: duckdb.connect().sql(query))
     assert table.to_pylist() == [{"a": 1, "b": "12:00:00+05"}]
     assert "was not saved" in caplog.text
     assert cache.get_object(key) is None
@@ -343,7 +350,7 @@ from stripecache._concurrency.fork_guard import get_conversion_lock
 from stripecache._codecs.objects import PICKLE_CONTENT_TYPE, decode_object, encode_object
 
 query = "select -1::hugeint, '12:00'::time, interval 1 day, now()"
-values = [duckdb.connect().sql(query), duckdb.connect().execute(query)]
+relation = duckdb.connect().sql(query)
 modules = []
 
 def record_import(event, arguments):
@@ -354,12 +361,12 @@ sys.addaudithook(record_import)
 if sys.argv[2] == "pickle":
     decode_object(PICKLE_CONTENT_TYPE, b"ccolorsys\\nrgb_to_hls\\n.", True)
 else:
-    encode_object(values[sys.argv[2] == "connection"], False)
+    encode_object(relation, False)
 assert not modules, modules
 """
 
 
-@pytest.mark.parametrize("kind", ["connection", "pickle", "relation"])
+@pytest.mark.parametrize("kind", ["pickle", "relation"])
 def test_fork_waits_for_the_imports_of_a_conversion(kind):
     package_directory = stripecache.__path__[0] + "/.."
     command = [sys.executable, "-c", IMPORTS_OUTSIDE_FORK_GUARD, package_directory, kind]

@@ -39,8 +39,7 @@ def list_children(duckdb_type: Any) -> list[tuple[str, Any]]:
 
 def list_leaf_types(duckdb_type: Any) -> Iterator[str]:
     """Yields the names of the types without children, in the order of walk_array."""
-    type_id = getattr(duckdb_type, "id", None)  # Before DuckDB 1.4, a description has strings.
-    if type_id not in ("array", "list", "map", "struct", "union"):
+    if duckdb_type.id not in ("array", "list", "map", "struct", "union"):
         yield str(duckdb_type)
         return
     for _, child in list_children(duckdb_type):
@@ -56,23 +55,19 @@ def find_lossy_type_name(array: pa.Array) -> str | None:
     return None
 
 
-def has_overflowed_interval(array: pa.Array) -> bool:
-    if not pa.types.is_interval(array.type) or not len(array := array.drop_null()):
-        return False
-    # DuckDB has microseconds, so a remainder shows that its conversion overflowed.
-    nanoseconds = memoryview(array.buffers()[1]).cast("q")[1::2][array.offset :][: len(array)]
-    return any(count % 1000 for count in nanoseconds)
-
-
 def export_relation(
     relation: Any, get_types: Callable[[], list[Any]]
 ) -> tuple[pa.Table, list[int]]:
     """Also returns the indices of the columns in which an interval has overflowed."""
-    types = get_types() if "INTERVAL" in str(relation.types) else []
-    indices = [index for index, x in enumerate(types) if "INTERVAL" in list_leaf_types(x)]
-    if not indices or types != relation.types:  # A table may have been altered.
+    names = relation.columns
+    if "INTERVAL" not in str(relation.types) or get_types() != relation.types:
         # Without execute, the rows that the caller has fetched from a relation would be missing.
-        return relation.execute().to_arrow_table(), []
+        table = relation.execute().to_arrow_table()
+        if "interval" not in str(table.schema.types):  # A table may have been altered.
+            return table, []
+        names = table.column_names
+    types = get_types()
+    indices = [index for index, x in enumerate(types) if "INTERVAL" in list_leaf_types(x)]
     tests = (
         f"({format_overflow_test(f'#{index + 1}', types[index])})::tinyint" for index in indices
     )
@@ -80,7 +75,7 @@ def export_relation(
     table = relation.select("*").select(", ".join(["*", *tests])).to_arrow_table()
     results = zip(indices, table.columns[len(types) :], strict=True)
     return (
-        table.select(range(len(types))).rename_columns(relation.columns),
+        table.select(range(len(types))).rename_columns(names),
         [index for index, column in results if pc.max(column).as_py()],
     )
 
@@ -91,14 +86,13 @@ def find_changed_columns(table: pa.Table, get_types: Callable[[], list[Any]]) ->
     def is_chunk_changed(column_index: int, chunk: pa.Array) -> bool:
         leaves = [array for array in walk_array(chunk) if not array.type.num_fields]
         names = list(map(find_lossy_type_name, leaves))
-        if any(names):
-            duckdb_type = get_types()[column_index]
-            leaf_types = list(list_leaf_types(duckdb_type))
-            if len(leaf_types) != len(leaves):
-                leaf_types = [str(duckdb_type)] * len(leaves)
-            if any(name and name in leaf for name, leaf in zip(names, leaf_types, strict=True)):
-                return True
-        return any(map(has_overflowed_interval, leaves))
+        if not any(names):
+            return False
+        duckdb_type = get_types()[column_index]
+        leaf_types = list(list_leaf_types(duckdb_type))
+        if len(leaf_types) != len(leaves):
+            leaf_types = [str(duckdb_type)] * len(leaves)
+        return any(name and name in leaf for name, leaf in zip(names, leaf_types, strict=True))
 
     return [
         index

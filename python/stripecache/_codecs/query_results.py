@@ -18,7 +18,7 @@ from stripecache._concurrency.blocking import StepRunner
 from stripecache._concurrency.fork_guard import get_conversion_lock
 from stripecache._concurrency.thread_stacks import get_called_method, get_stack_modules
 
-DUCKDB_TYPES = Types("duckdb", "DuckDBPyConnection DuckDBPyRelation")
+CONNECTION_TYPES = Types("duckdb", "DuckDBPyConnection")
 RELATION_TYPES = Types("duckdb", "DuckDBPyRelation")
 READER_TYPES = Types("pyarrow", "RecordBatchReader", includes_subclasses=True)
 PLAIN_READER_TYPES = Types("pyarrow", "RecordBatchReader")
@@ -42,7 +42,7 @@ class UnstorableResultError(Exception):
         self.result = result
 
 
-def fetch_duckdb_result(value: Any) -> Any:
+def fetch_relation(relation: Any) -> Any:
     # DuckDB would import PyArrow during the query, for which a fork must not wait.
     with get_conversion_lock():
         from stripecache._codecs.duckdb_export import export_relation, find_changed_columns
@@ -50,15 +50,9 @@ def fetch_duckdb_result(value: Any) -> Any:
     @functools.cache
     def get_types() -> list[Any]:
         # A relation keeps its types when a table is altered, but a projection binds it again.
-        return list(value.select("*").types if is_relation else (x[1] for x in value.description))
+        return list(relation.select("*").types)
 
-    is_relation = RELATION_TYPES.contains_type(type(value))
-    # arrow returns a table before DuckDB 1.4, and then a reader.
-    table, indices = (
-        export_relation(value, get_types)
-        if is_relation
-        else (fetch_query_result(value.arrow()), [])
-    )
+    table, indices = export_relation(relation, get_types)
     if indices := sorted({*indices, *find_changed_columns(table, get_types)}):
         error = LossyExportError(
             f"column {table.column_names[indices[0]]!r}: DuckDB changes values of type "
@@ -72,8 +66,14 @@ def fetch_duckdb_result(value: Any) -> Any:
 
 def fetch_query_result(value: Any) -> Any:
     """Returns the rows of a lazy or single-use result as a pyarrow.Table, or else `value`."""
-    if DUCKDB_TYPES.contains_type(type(value)):
-        return fetch_duckdb_result(value)
+    if RELATION_TYPES.contains_type(type(value)):
+        return fetch_relation(value)
+    if CONNECTION_TYPES.contains_type(type(value)):
+        raise TypeError(
+            "a DuckDB connection is not a value, because its export can omit rows and change "
+            "intervals: use the relation connection.sql(query, params=parameters) instead of "
+            "connection.execute(query, parameters)"
+        )
     if READER_TYPES.contains_type(type(value)):
         if value in consumed_readers:
             raise ValueError(
@@ -90,8 +90,6 @@ def fetch_computed_result(value: Any) -> Any:
     try:
         return fetch_query_result(value)
     except LossyExportError as error:
-        if not RELATION_TYPES.contains_type(type(value)):
-            raise  # A connection cannot repeat its query.
         expressions = (
             f"#{index + 1}" + ("::VARCHAR" if index in error.changed_indices else "")
             for index in range(len(error.column_names))
@@ -105,7 +103,7 @@ def fetch_computed_result(value: Any) -> Any:
 
 def can_read_from_duckdb(value: object) -> bool:
     """PyArrow does not show the source of a reader, but DuckDB's is no subclass."""
-    types = DUCKDB_TYPES, PLAIN_READER_TYPES
+    types = RELATION_TYPES, PLAIN_READER_TYPES
     return "duckdb" in sys.modules and any(x.contains_type(type(value)) for x in types)
 
 
