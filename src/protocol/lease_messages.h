@@ -36,9 +36,7 @@ struct LeaseReply {
   uint64_t grant_id = 0;
   // Whether another client has an unexpired grant in mode kHolder.
   bool is_held_by_other = false;
-  // Whether the last commit to the key since the grant was of a value. Only nodes of release 0.1
-  // set it, because a commit does not end their grants.
-  bool is_value_committed = false;
+  bool unused = false;
   // The time since a holder last released the key's lease with is_result_unstorable.
   std::optional<Duration> unstorable_result_age;
   // Whether the member is a valid witness of the request's lease_id, also by inheritance.
@@ -47,9 +45,8 @@ struct LeaseReply {
   // commit it expects.
   Version highest_value_version;
 
-  STRIPECACHE_FIELDS(grant_id, is_held_by_other, is_value_committed, kAppended,
-                     unstorable_result_age, kAppended, is_valid_witness, kAppended,
-                     highest_value_version)
+  STRIPECACHE_FIELDS(grant_id, is_held_by_other, unused, kAppended, unstorable_result_age,
+                     kAppended, is_valid_witness, kAppended, highest_value_version)
 };
 
 // Fails with kOverloaded if the member's lease table is full.

@@ -435,8 +435,8 @@ MUTATIONS = [
     Mutation(
         "fenced-creation-is-acknowledged",
         "src/node/data/data_service.cc",
-        "is_replaced_creation ? CheckFence(group, version) : Status()",
-        "Status()",
+        "is_replaced && version.IsCreation()",
+        "false",
     ),
     Mutation(
         "set-below-creation-is-accepted",

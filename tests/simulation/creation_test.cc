@@ -113,7 +113,7 @@ TEST_F(CreationTest, FencedCreatorDoesNotSucceedAfterItsSuccessor) {
   EXPECT_EQ(CreateValue("second"), "created");
   EXPECT_LT(GetNetwork().GetTime() - start_time, 25s);
   ResumeClient(first.client);
-  EXPECT_EQ(FinishCreation(first), "outcome_unknown");
+  EXPECT_EQ(first.outcome, "outcome_unknown");  // It does not wait for its timeout.
   EXPECT_EQ(GetValue(), "second");
 }
 

@@ -106,8 +106,7 @@ void QueryLeaseOperation::StartRequests() {
             *reply.unstorable_result_age < environment_.GetTime() - wait_start_time_) {
           return Finish(ComputationState::kResultUnstorable);
         }
-        Finish(reply.is_held_by_other && !reply.is_value_committed ? ComputationState::kInProgress
-                                                                   : ComputationState::kEnded);
+        Finish(reply.is_held_by_other ? ComputationState::kInProgress : ComputationState::kEnded);
       });
   timer_ = environment_.StartTimer(kQueryTimeout, [this] { Finish(ComputationState::kEnded); });
 }

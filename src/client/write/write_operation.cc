@@ -369,14 +369,19 @@ void WriteOperation::CommitRecord() {
   };
   if (const Status status = check_holders(*state_.view.GetConfiguration(group_)); !status.IsOk())
     return Abort(status);
-  commit_.emplace(*this, group_, CommitRequest{{}, write_.key, record_},
-                  [this](const auto& replies) {
-                    if (!replies.IsOk()) return Abort(replies.GetStatus());
-                    // A new key needs no notices, which are a quarter of the messages of a set.
-                    if (std::ranges::any_of(*replies, &CommitReply::has_other_version))
-                      SendSavedNotices(GetContext(), {group_, write_.key, record_.version});
-                    Finish(record_.version);
-                  });
+  commit_.emplace(
+      *this, group_, CommitRequest{{}, write_.key, record_},
+      [this](const auto& replies) {
+        if (!replies.IsOk()) return Abort(replies.GetStatus());
+        // A new key needs no notices, which are a quarter of the messages of a set.
+        if (std::ranges::any_of(*replies, &CommitReply::has_other_version))
+          SendSavedNotices(GetContext(), {group_, write_.key, record_.version});
+        Finish(record_.version);
+      },
+      [](const ResponseBase& response) {
+        return response.status.GetCode() == StatusCode::kConflict ? Vote::kReject
+                                                                  : GetDefaultVote(response);
+      });
   commit_->SetConfigurationCheck(check_holders);
 }
 

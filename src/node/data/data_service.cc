@@ -291,12 +291,13 @@ Result<ReserveReply> DataService::HandleReserve(const ReserveRequest& request) {
 
 Status DataService::CheckValueCommit(GroupIndex group, const std::string& key,
                                      const Version& version) {
-  RETURN_IF_ERROR(leases_.CheckCreation(group, key, version));
+  const Version stored = context_.store.GetRecord(group, key).version;
+  const bool is_replaced = stored > version && stored.writer_id != version.writer_id;
+  Status status = leases_.CheckCreation(group, key, version);
   // After the fence, a later record does not show that the creation took effect before it.
-  const bool is_replaced_creation =
-      version.IsCreation() &&
-      context_.store.GetRecord(group, key).version.writer_id != version.writer_id;
-  return is_replaced_creation ? CheckFence(group, version) : Status();
+  if (status.IsOk() && is_replaced && version.IsCreation()) status = CheckFence(group, version);
+  return is_replaced && !status.IsOk() ? Status(StatusCode::kConflict, status.GetMessage())
+                                       : status;
 }
 
 Result<CommitReply> DataService::HandleCommit(const CommitRequest& request) {

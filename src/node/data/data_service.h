@@ -48,7 +48,8 @@ class DataService {
   Status CheckFence(GroupIndex group, const Version& version);
 
   Result<ReserveReply> HandleReserve(const ReserveRequest& request);
-  // Fails with kFenced if an acknowledgement could contradict the outcome of a creation.
+  // Fails if an acknowledgement could contradict the outcome of a creation: with kConflict if a
+  // later record makes that final, and otherwise with kFenced.
   Status CheckValueCommit(GroupIndex group, const std::string& key, const Version& version);
   Result<CommitReply> HandleCommit(const CommitRequest& request);
   void HandleSaved(const SavedNotice& notice, const Responder<SavedNotice>& responder);
