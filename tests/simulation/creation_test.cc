@@ -164,8 +164,8 @@ TEST_F(CreationTest, CancellationAtAnyStepDelaysNoSuccessor) {
 TEST_F(CreationTest, ValueWhoseHoldersSendNoChunksExists) {
   StartCluster();
   for (SimulatedNode* node : {members[0], members[1]}) {
-    for (const ChunkInfo& chunk : node->GetStore().GetChunks(0, kKey))
-      node->GetStore().FreeChunk(0, kKey, chunk.id);
+    for (const ChunkInfo& chunk : node->GetStore().GetChunkStore().GetChunks(0, kKey))
+      node->GetStore().GetChunkStore().FreeChunk(0, kKey, chunk.id);
   }
   EXPECT_EQ(CreateValue("second"), "exists");
 }

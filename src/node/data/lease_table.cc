@@ -260,7 +260,7 @@ Version LeaseTable::FindHighestValueVersion(const GrantMap::Entry& entry) const 
   Version highest = record.IsValue() ? record.version : Version();
   if (HasPendingCommit(entry)) highest = entry.second.pending_version.value_or(highest);
   // A creation commits only after its confirmation, but another write can do so after its upload.
-  for (const ChunkInfo& chunk : context_.store.GetChunks(group, key)) {
+  for (const ChunkInfo& chunk : context_.chunks.GetChunks(group, key)) {
     if (chunk.version > decided && !chunk.version.IsCreation())
       highest = std::max(highest, chunk.version);
   }

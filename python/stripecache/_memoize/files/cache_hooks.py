@@ -15,6 +15,7 @@ from stripecache._memoize.files.recording import (
 
 # The first argument of each is a key or a prefix.
 OPERATIONS_BY_METHOD = {
+    "create": Operation.REPLACE,
     "delete": Operation.REMOVE,
     "delete_version": Operation.REMOVE,
     "expire_version": Operation.REMOVE,
@@ -27,7 +28,6 @@ OPERATIONS_BY_METHOD = {
     "list_first_entries": Operation.TEST_EXISTENCE,
     "list_keys": Operation.LIST,
     "list_one_entry": Operation.STAT,
-    "read_or_acquire_lease": Operation.REPLACE,
     "set": Operation.REPLACE,
     "stat": Operation.STAT,
 }
