@@ -40,6 +40,16 @@ Every request carries a cluster id, so a node never answers for another cluster.
   the old cluster, their owner has decided, and the client moves at once. Otherwise the old cluster must be silent. If its silent seeds are
   as many as the new one's, it must stay so for 30 s: never moving would strand the clients of a re-created cluster whose other machines are gone.
 
+## Cost
+
+`stripecache get` of a small value with 8 seeds on loopback, alternating with 0.3.1, on a machine with a load average of about 100. So only the last row exceeds the noise.
+
+| case | runs | 0.3.1: best, median | now: best, median |
+| --- | --- | --- | --- |
+| healthy | 60 | 11.3, 16.5 ms | 11.9, 19.2 ms |
+| daemons of 0.3.1, which send whole maps | 60 | 9.8, 17.7 ms | 9.8, 17.9 ms |
+| one seed paused | 15 | 10.2, 18.8 ms | 63.0, 69.9 ms |
+
 ## What needed no change
 
 Connections are keyed by address, and every request names its cluster and receiver. Shared transfers and block indexes are keyed by

@@ -107,6 +107,28 @@ TEST(AdminClientTest, RefusalAfterTheLongestWaitOfALeaderIsReported) {
   timers.clear();
 }
 
+TEST(AdminClientTest, DrainSkipsAControllerAddressThatAnotherClusterHasReused) {
+  std::atomic<bool> has_request = false;
+  const FakeDaemon foreign([&](EventLoop&, Dispatcher& dispatcher, const Address& address) {
+    ClusterMap map = MakeMap({IncarnationId{1}, address}, {});
+    map.parameters.cluster_id = ClusterId{2};
+    RegisterReply<GetMapRequest>(dispatcher, map);
+    dispatcher.RegisterHandler<DrainRequest>([&](const auto&, const auto& responder) {
+      has_request = true;
+      responder.SendReply({});
+    });
+  });
+  const FakeDaemon node([&](EventLoop&, Dispatcher& dispatcher, const Address& address) {
+    ClusterMap map = MakeMap({IncarnationId{1}, address}, {});
+    map.controllers = {*ResolveAddress(foreign.GetAddress())};
+    RegisterReply<GetMapRequest>(dispatcher, map);
+  });
+  Result<AdminClient> client = AdminClient::Create({.address = node.GetAddress(), .timeout = 1s});
+
+  EXPECT_EQ(client->CallLeader(DrainRequest()).GetCode(), StatusCode::kUnavailable);
+  EXPECT_FALSE(has_request);
+}
+
 TEST(AdminClientTest, ReportPrefersTheMapOfANodeToTheOlderOneOfAStandby) {
   const Epoch epoch{.configuration_number = 4, .term = 1};
   const FakeDaemon node([&](EventLoop&, Dispatcher& dispatcher, const Address& address) {

@@ -31,9 +31,9 @@ Result<std::jthread> StartTokenFileReporter(const ClientOptions& options,
                                             std::string gateway_name) {
   ASSIGN_OR_RETURN(Credentials presented, Credentials::LoadForClient(options.token_file));
   const SignalBlocker signal_blocker;
-  return std::jthread([seed_list = options.address, presented = std::move(presented),
-                       accepted = std::move(accepted_credentials),
-                       name = std::move(gateway_name)](const std::stop_token& stop_token) mutable {
+  auto report_errors = [seed_list = options.address, presented = std::move(presented),
+                        accepted = std::move(accepted_credentials),
+                        name = std::move(gateway_name)](const std::stop_token& stop_token) mutable {
     std::mutex mutex;
     std::unique_lock lock(mutex);
     std::condition_variable_any stop_condition;
@@ -46,7 +46,13 @@ Result<std::jthread> StartTokenFileReporter(const ClientOptions& options,
       const Status status = SendReport(seed_list, presented, {{name, error.GetMessage()}});
       if (!status.IsOk()) spdlog::debug("cannot report the token file: {}", status.GetMessage());
     }
-  });
+  };
+  try {
+    return std::jthread(std::move(report_errors));
+  } catch (const std::system_error& error) {
+    spdlog::warn("cannot start the thread that reports invalid token files: {}", error.what());
+    return std::jthread();
+  }
 }
 
 }  // namespace stripecache

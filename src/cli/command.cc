@@ -9,6 +9,7 @@
 #include <span>
 
 #include "cli/config_file.h"
+#include "cli/daemon_log.h"
 #include "common/release.h"
 #include "common/text.h"
 #include "common/units.h"
@@ -241,8 +242,7 @@ int RunProgram(int argument_count, const char* const* arguments,
   // synchronizes its lazy initialization.
   spdlog::default_logger_raw();
   const Status status = action();
-  if (!status.IsOk())
-    std::fputs(fmt::format("stripecache: {}\n", status.GetMessage()).c_str(), stderr);
+  if (!status.IsOk()) WriteExitMessage(fmt::format("stripecache: {}\n", status.GetMessage()));
   return GetExitCode(status.GetCode());
 }
 

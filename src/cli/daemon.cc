@@ -1,6 +1,5 @@
 #include "cli/daemon.h"
 
-#include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
@@ -8,6 +7,7 @@
 #include <future>
 
 #include "cli/core_dumps.h"
+#include "cli/daemon_log.h"
 #include "protocol/data_messages.h"
 
 namespace stripecache {
@@ -49,9 +49,7 @@ void AddDaemonOptions(Command& command, DaemonOptions* options) {
 }
 
 void InitializeDaemonProcess(const DaemonOptions& options) {
-  spdlog::set_default_logger(spdlog::stderr_logger_mt("stripecache"));
-  spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%eZ %l %v", spdlog::pattern_time_type::utc);
-  spdlog::set_level(spdlog::level::from_str(options.log_level));
+  StartDaemonLog(options.log_level);
   std::signal(SIGPIPE, SIG_IGN);
   DisableCoreDumps();
 }
@@ -68,6 +66,8 @@ Result<std::unique_ptr<MetricsServer>> StartMetricsServer(const DaemonOptions& o
     ASSIGN_OR_RETURN(MetricsSnapshot snapshot, collector());
     snapshot.AddGauge("build_info", "1, with the release of the process", 1,
                       {{"version", GetReleaseVersion()}});
+    snapshot.AddCounter("dropped_log_lines_total", "Log lines that standard error did not accept",
+                        GetDroppedLogLineCount());
     snapshot.AddGauge("token_file_invalid",
                       "1 while a token file is invalid, so that its previous tokens apply",
                       credentials.CheckFiles().IsOk() ? 0 : 1);

@@ -5,6 +5,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <csignal>
 #include <filesystem>
 
@@ -40,10 +41,8 @@ ByteSpan MovePagesToPipe(int descriptor, MutableByteSpan bytes) {
   return bytes.subspan(offset);
 }
 
-Result<std::shared_ptr<void>> MapMemory(size_t size, int protection, int flags, int descriptor) {
-  void* address = mmap(nullptr, size, protection, MAP_PRIVATE | flags, descriptor, 0);
-  if (address == MAP_FAILED) return MakeSystemError(fmt::format("cannot map {} bytes", size));
-  return std::shared_ptr<void>(address, [size](void* mapping) { munmap(mapping, size); });
+Status MakeMappingError(size_t size) {
+  return MakeSystemError(fmt::format("cannot map {} bytes", size));
 }
 
 // A set reads its value only before it commits, so the key keeps its old value.
@@ -54,22 +53,37 @@ void ExitOnTruncatedInput(int /*signal_number*/) {
 }
 
 Result<InputValue> MapFile(int descriptor, size_t size) {
-  ASSIGN_OR_RETURN(auto mapping, MapMemory(size, PROT_READ, MAP_POPULATE, descriptor));
+  void* address = mmap(nullptr, size, PROT_READ, MAP_PRIVATE | MAP_POPULATE, descriptor, 0);
+  if (address == MAP_FAILED) return MakeMappingError(size);
+  const std::shared_ptr<void> mapping(address, [size](void* start) { munmap(start, size); });
   std::signal(SIGBUS, ExitOnTruncatedInput);
   return InputValue{{static_cast<const std::byte*>(mapping.get()), size}, mapping};
 }
 
 Result<InputValue> ReadStream(int descriptor, const std::string& path) {
-  // Pages are committed as they fill, so the buffer never grows or moves.
-  constexpr size_t kCapacity = kMaxValueBytes + 1;
-  ASSIGN_OR_RETURN(auto mapping,
-                   MapMemory(kCapacity, PROT_READ | PROT_WRITE, MAP_ANONYMOUS | MAP_NORESERVE, -1));
-  auto* buffer = static_cast<std::byte*>(mapping.get());
-  // A small value must not wait for a huge page to be cleared.
-  madvise(buffer + kMiB, kCapacity - kMiB, MADV_HUGEPAGE);
+  // The mapping doubles, since the address space may be limited. mremap moves pages without a copy.
+  constexpr size_t kFirstCapacity = kMiB;
+  struct Mapping {
+    ~Mapping() { munmap(address, capacity); }
+    void* address = nullptr;
+    size_t capacity = 0;
+  };
+  const auto mapping = std::make_shared<Mapping>();
   EnlargePipeBuffer(descriptor);
-  for (size_t size = 0; size < kCapacity;) {
-    const ssize_t read_size = read(descriptor, buffer + size, kCapacity - size);
+  for (size_t size = 0; size <= kMaxValueBytes;) {
+    if (size == mapping->capacity) {
+      const size_t capacity = std::clamp(2 * size, kFirstCapacity, kMaxValueBytes + kHugePageBytes);
+      void* address = size == 0 ? mmap(nullptr, capacity, PROT_READ | PROT_WRITE,
+                                       MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0)
+                                : mremap(mapping->address, size, capacity, MREMAP_MAYMOVE);
+      if (address == MAP_FAILED) return MakeMappingError(capacity);
+      mapping->address = address;
+      mapping->capacity = capacity;
+      // A small value must not wait for a huge page to be cleared.
+      if (size > 0) madvise(address, capacity, MADV_HUGEPAGE);
+    }
+    auto* buffer = static_cast<std::byte*>(mapping->address);
+    const ssize_t read_size = read(descriptor, buffer + size, mapping->capacity - size);
     if (read_size == 0) return InputValue{{buffer, size}, mapping};
     if (read_size < 0) return MakeReadError(path);
     size += static_cast<size_t>(read_size);

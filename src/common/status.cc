@@ -2,9 +2,10 @@
 
 #include <array>
 #include <cerrno>
-#include <cstdio>
 #include <cstdlib>
 #include <system_error>
+
+#include "common/standard_error.h"
 
 namespace stripecache {
 
@@ -24,7 +25,8 @@ Status MakeSystemError(std::string_view operation) {
 
 void AbortOnFailedCheck(const char* file, int line, const char* condition,
                         std::string_view operands) {
-  fmt::print(stderr, "{}:{}: check failed: {} {}\n", file, line, condition, operands);
+  WriteStandardError(fmt::format("{}:{}: check failed: {} {}\n", file, line, condition, operands),
+                     kFatalMessageTimeout);
   std::abort();
 }
 

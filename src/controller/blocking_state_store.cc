@@ -1,6 +1,6 @@
 #include "controller/blocking_state_store.h"
 
-#include <future>
+#include "net/blocking_executor.h"
 
 namespace stripecache {
 namespace {
@@ -9,6 +9,7 @@ class AsynchronousStore final : public StateStore {
  public:
   AsynchronousStore(EventLoop& loop, std::unique_ptr<BlockingStateStore> store)
       : loop_(loop), store_(std::move(store)) {}
+  ~AsynchronousStore() override { executor_.WaitUntilIdle(); }
 
   void AcquireLeadership(std::function<void(Result<bool>)> callback) override {
     StartOperation([this] { return store_->AcquireLeadership(); }, std::move(callback));
@@ -25,15 +26,14 @@ class AsynchronousStore final : public StateStore {
  private:
   template <typename Operation, typename Callback>
   void StartOperation(Operation operation, Callback callback) {
-    operation_ = std::async(std::launch::async, [this, operation = std::move(operation),
-                                                 callback = std::move(callback)] {
+    executor_.PostTask([this, operation = std::move(operation), callback = std::move(callback)] {
       loop_.Post(std::bind_front(callback, operation()));
     });
   }
 
   EventLoop& loop_;
   const std::unique_ptr<BlockingStateStore> store_;
-  std::future<void> operation_;  // Its destructor joins the thread, so it is declared last.
+  BlockingExecutor executor_{"state-store"};
 };
 
 }  // namespace

@@ -97,7 +97,11 @@ Result<std::unique_ptr<MetricsServer>> MetricsServer::Start(const Address& addre
   evhttp_set_timeout(http, kIdleTimeoutSeconds);
   evhttp_set_bevcb(http, State::CreateConnection, state.get());
   evhttp_set_gencb(http, HandleHttpRequest, &state->collector);
-  return std::unique_ptr<MetricsServer>(new MetricsServer(std::move(state)));
+  try {
+    return std::unique_ptr<MetricsServer>(new MetricsServer(std::move(state)));
+  } catch (const std::system_error& error) {
+    return MakeError(StatusCode::kSystemError, "cannot start a thread: {}", error.what());
+  }
 }
 
 MetricsServer::MetricsServer(std::unique_ptr<State> state)

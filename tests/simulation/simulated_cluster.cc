@@ -150,7 +150,7 @@ SimulatedClient& SimulatedCluster::AddClient(Duration timeout, const ClientTunin
                                              Role role, std::shared_ptr<HostTable> host_table) {
   std::vector<Address> seeds = options_.controller.controllers;
   for (const SimulatedNode& node : nodes_) seeds.push_back(node.member.address);
-  return clients_.emplace_back(network_.AddProcess(role), std::move(seeds), timeout, tuning,
+  return clients_.emplace_back(network_.AddProcess(role), seeds, timeout, tuning,
                                std::move(host_table));
 }
 

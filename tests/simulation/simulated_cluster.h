@@ -68,10 +68,9 @@ struct SimulatedController {
 };
 
 struct SimulatedClient {
-  SimulatedClient(SimulatedProcess& process, std::vector<Address> seeds, Duration timeout,
+  SimulatedClient(SimulatedProcess& process, const std::vector<Address>& seeds, Duration timeout,
                   const ClientTuning& tuning, std::shared_ptr<HostTable> host_table)
-      : process(process),
-        state(process, std::move(seeds), timeout, tuning, std::move(host_table)) {}
+      : process(process), state(process, seeds, timeout, tuning, std::move(host_table)) {}
   ClientContext GetContext() { return {process, state}; }
 
   SimulatedProcess& process;

@@ -4,6 +4,7 @@ DuckDB ends or replaces a result, without an error, when its connection runs ano
 rows must therefore be fetched before the thread that received the result runs other code.
 """
 
+import asyncio
 import contextvars
 import functools
 import sys
@@ -112,7 +113,7 @@ async def await_computed_result(runner: StepRunner, value: object) -> Any:
     is_reader = READER_TYPES.contains_type(type(value))
     if is_reader and can_read_from_duckdb(value) and runner._runs_on_event_loop():
         future = start_fetch(value)
-        return await runner._run_function(future.done(), future.result)
+        return future.result() if future.done() else await asyncio.wrap_future(future)
     return await runner._run_function(not is_reader, fetch_computed_result, value)
 
 

@@ -4,10 +4,38 @@ import asyncio
 import functools
 import weakref
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 from typing import Any
 
 from stripecache import _native
+
+
+class ConversionExecutor(ThreadPoolExecutor):
+    """Runs a function on the caller's thread if the process has reached its thread limit."""
+
+    def submit(
+        self, function: Callable[..., Any], /, *arguments: Any, **options: Any
+    ) -> Future[Any]:
+        future = Future[Any]()
+        # A failed submission stays in the queue, so whoever pops the call runs it.
+        unstarted_calls = [(functools.partial(function, *arguments, **options), future)]
+
+        def run_once() -> None:
+            try:
+                call, result = unstarted_calls.pop()
+            except IndexError:
+                return
+            if result.set_running_or_notify_cancel():
+                try:
+                    result.set_result(call())
+                except BaseException as error:
+                    result.set_exception(error)
+
+        try:
+            super().submit(run_once)
+        except RuntimeError:
+            run_once()
+        return future
 
 
 class LoopResources:
@@ -19,7 +47,7 @@ class LoopResources:
         # Keeps the waiting tasks alive. The garbage collector cannot see references from `queue`.
         self.futures: set[CallFuture] = set()
         # Computations may occupy every thread of the default executor for minutes.
-        self.conversion_executor = ThreadPoolExecutor(thread_name_prefix="stripecache")
+        self.conversion_executor = ConversionExecutor(thread_name_prefix="stripecache")
         self.close_callbacks: set[Callable[[], None]] = set()
 
     def close(self) -> None:

@@ -5,13 +5,11 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <future>
 #include <mutex>
-#include <thread>
 
 #include "common/file.h"
-#include "common/signal_blocker.h"
 #include "common/text.h"
+#include "net/blocking_executor.h"
 #include "node/membership/durable_state.h"
 
 namespace stripecache {
@@ -71,7 +69,7 @@ class NodeStateFile final : public NodeStateStore {
 
   // Abandons a write that a stalled disk blocks, so that the process can exit.
   ~NodeStateFile() override {
-    if (write_.valid()) write_.wait_for(kExitWriteTimeout);
+    executor_.WaitUntilIdle(kExitWriteTimeout);
     const std::scoped_lock lock(receiver_->mutex);
     receiver_->loop = nullptr;
   }
@@ -83,15 +81,12 @@ class NodeStateFile final : public NodeStateStore {
       RecordOutcome(outcome);
       callback(outcome.save_status);
     };
-    std::packaged_task<void()> write([path = path_, state = std::move(state), receiver = receiver_,
-                                      was_unrecognized = last_outcome_.is_unrecognized, on_done] {
+    executor_.PostTask([path = path_, state = std::move(state), receiver = receiver_,
+                        was_unrecognized = last_outcome_.is_unrecognized, on_done] {
       const WriteOutcome outcome = WriteOrRemove(path, state, was_unrecognized);
       const std::scoped_lock lock(receiver->mutex);
       if (receiver->loop != nullptr) receiver->loop->Post(std::bind_front(on_done, outcome));
     });
-    write_ = write.get_future();
-    const SignalBlocker signal_blocker;
-    std::thread(std::move(write)).detach();
   }
 
   Status GetWriteStatus() const override { return last_outcome_.write_status; }
@@ -116,7 +111,7 @@ class NodeStateFile final : public NodeStateStore {
   std::string initial_contents_;
   WriteOutcome last_outcome_;
   const std::shared_ptr<Receiver> receiver_ = std::make_shared<Receiver>();
-  std::future<void> write_;
+  BlockingExecutor executor_{"state-file"};
 };
 
 }  // namespace

@@ -3,6 +3,7 @@
 These are the types whose pickled state is missing, or depends on the process or on memory layout.
 """
 
+import contextlib
 import dataclasses
 import functools
 import io
@@ -46,10 +47,14 @@ def hash_in_parallel(parts: list[Any]) -> bytes:
     def hash_part(index: int) -> None:
         digests[index] = hash_elements(parts[index])
 
-    threads = [threading.Thread(target=hash_part, args=[x]) for x in range(1, len(parts))]
-    for thread in threads:
-        thread.start()
-    hash_part(0)
+    threads: list[threading.Thread] = []
+    with contextlib.suppress(RuntimeError):  # The process has reached its thread limit.
+        for index in range(1, len(parts)):
+            thread = threading.Thread(target=hash_part, args=[index])
+            thread.start()
+            threads.append(thread)
+    for index in (0, *range(len(threads) + 1, len(parts))):
+        hash_part(index)
     for thread in threads:
         thread.join()
     return b"".join(digests[index] for index in range(len(parts)))
