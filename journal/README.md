@@ -41,6 +41,8 @@ Figures date from the commit that added them; [docs/](../docs) describes the pre
 - [Keeping memory across a reload or a crash](reload.md)
 - [Keeping memory through failed successors](failed-successors.md)
 - [Staged reloads](staged-reload.md)
+- [Named tokens and the table of namespaces](named-tokens.md)
+- [Dropping the releases before 0.3.1](dropping-old-releases.md)
 - [The metrics endpoint](metrics-endpoint.md)
 - [The local cluster and the command line](local-cluster.md)
 

@@ -5,6 +5,7 @@
 
 #include "admin/call_batch.h"
 #include "common/units.h"
+#include "protocol/access_messages.h"
 #include "protocol/data_messages.h"
 #include "protocol/seed_survey.h"
 
@@ -195,6 +196,10 @@ Status AdminClient::FormCluster(const FormClusterRequest& request) {
 }
 
 template Result<ClusterStatus> AdminClient::CallLeader(const GetClusterStatusRequest&);
+template Result<ListAccessReply> AdminClient::CallLeader(const ListAccessRequest&);
+template Result<EmptyReply> AdminClient::CallLeader(const CreateTokenRequest&);
+template Result<EmptyReply> AdminClient::CallLeader(const RevokeTokenRequest&);
+template Result<EmptyReply> AdminClient::CallLeader(const ChangeNamespaceRequest&);
 template Result<EmptyReply> AdminClient::CallLeader(const DrainRequest&);
 template Result<EmptyReply> AdminClient::CallLeader(const DeclareDeadRequest&);
 template Result<EmptyReply> AdminClient::CallLeader(const RaiseFeatureLevelRequest&);

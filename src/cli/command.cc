@@ -112,6 +112,8 @@ Option Option::SetEnvironmentVariable(const std::string& name) {
   return Option(option_->envname(name));
 }
 
+Option Option::SetRepeatable() { return Option(option_->allow_extra_args(false)); }
+
 Option Option::ExcludeOption(Option other) { return Option(option_->excludes(other.option_)); }
 
 Option Option::RequireOption(Option other) { return Option(option_->needs(other.option_)); }

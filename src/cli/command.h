@@ -39,6 +39,8 @@ class Option {
   // The placeholder in the help text, such as "DIR".
   Option SetValueName(const std::string& name);
   Option SetEnvironmentVariable(const std::string& name);
+  // Each occurrence of a list option has exactly one value.
+  Option SetRepeatable();
   Option ExcludeOption(Option other);
   Option RequireOption(Option other);
 

@@ -91,6 +91,7 @@ Status RunController(const ControllerArguments& arguments) {
   const Address& own_address = daemon->GetAdvertisedAddress();
   ASSIGN_OR_RETURN(const auto names, ResolveControllers(arguments, own_address));
   options.controllers = ChooseAddresses(names, own_address);
+  options.access_table = daemon->GetAccessTable();
   RETURN_IF_ERROR(ValidateControllerOptions(options));
   EventLoop& loop = daemon->GetLoop();
   ASSIGN_OR_RETURN(const auto store, OpenStateStore(loop, arguments));

@@ -122,6 +122,8 @@ Result<std::unique_ptr<ClusterDaemon>> ClusterDaemon::Start(const ClusterDaemonO
   }
 
   loop_options.credentials = daemon->credentials_;
+  loop_options.credentials.SetNamedTokenLookup(
+      std::bind_front(&AccessTable::FindToken, daemon->access_table_));
   loop_options.added_round_trip = options.network_delay;
   ASSIGN_OR_RETURN(daemon->loop_, EventLoop::Create(std::move(loop_options)));
   EventLoop& loop = *daemon->loop_;

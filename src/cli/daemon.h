@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "access/access_table.h"
 #include "cli/command.h"
 #include "metrics/metrics_server.h"
 #include "net/loop/event_loop.h"
@@ -58,6 +59,8 @@ class ClusterDaemon {
   EventLoop& GetLoop() { return *loop_; }
   const Address& GetListenAddress() const { return listen_address_; }
   const Credentials& GetCredentials() const { return credentials_; }
+  // The listener accepts the tokens of this table.
+  const std::shared_ptr<AccessTable>& GetAccessTable() const { return access_table_; }
   const Address& GetAdvertisedAddress() const { return advertised_address_; }
 
   // Runs the loop until `is_done`. All callbacks run on the calling thread. `on_start` is the last
@@ -80,6 +83,7 @@ class ClusterDaemon {
 
   ClusterDaemonOptions options_;
   Credentials credentials_;
+  const std::shared_ptr<AccessTable> access_table_ = std::make_shared<AccessTable>();
   Address listen_address_;
   Address advertised_address_;
   Dispatcher dispatcher_;

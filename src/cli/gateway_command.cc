@@ -24,6 +24,7 @@ struct GatewayCommandOptions {
   DaemonOptions daemon{.listen_address = "127.0.0.1:6379"};
   ClientOptions client;
   GatewayOptions gateway;
+  bool requires_token = false;
 };
 
 // The gateway is ready while the cluster answers a read.
@@ -59,14 +60,15 @@ Status RunGateway(const GatewayCommandOptions& options) {
   mallopt(M_MMAP_THRESHOLD, kMiB);
   // With an arena for each thread, all of them would keep their own free memory.
   mallopt(M_ARENA_MAX, 2);
-  ASSIGN_OR_RETURN(const Credentials credentials,
+  ASSIGN_OR_RETURN(Credentials credentials,
                    Credentials::LoadForServer(options.daemon.credential_files));
+  if (options.requires_token) credentials.RequireAuthentication();
   ASSIGN_OR_RETURN(const Address address, ResolveAddress(options.daemon.listen_address));
   RETURN_IF_ERROR(credentials.ValidateListenAddress(address));
   if (!options.client.token_file.empty() && !credentials.IsAuthenticationRequired()) {
     return {StatusCode::kInvalidArgument,
-            "--token-file requires --read-token-file or --write-token-file; otherwise any local "
-            "user could access the cluster without a token"};
+            "--token-file requires --read-token-file, --write-token-file or --require-token; "
+            "otherwise any local user could access the cluster without a token"};
   }
   ClientOptions client_options = options.client;
   // Bounds the parity of a GET that has no room to reserve it.
@@ -75,7 +77,7 @@ Status RunGateway(const GatewayCommandOptions& options) {
   ClientOptions probe_options = client_options;
   probe_options.timeout = kReadinessTimeout;
   ASSIGN_OR_RETURN(const Client probe_client, Client::Create(probe_options));
-  GatewayContext gateway{options.gateway, client, SharedCredentials(credentials)};
+  GatewayContext gateway{options.gateway, client, {credentials, probe_client}};
 
   for (const int number : {SIGINT, SIGTERM}) {
     std::signal(number, [](int) { is_stop_requested = true; });
@@ -103,6 +105,8 @@ void AddGatewayCommand(Command& program) {
   Command command = program.AddSubcommand("gateway", "Serve a cluster to Redis clients");
   auto options = std::make_shared<GatewayCommandOptions>();
   AddDaemonOptions(command, &options->daemon);
+  command.AddFlag("--require-token", &options->requires_token,
+                  "Without token files: serve only clients with a named token");
   command.AddClientOptions(&options->client);
   command.AddSizeOption("--memory", &options->gateway.memory_bytes,
                         "Limit on the values in transit; further commands wait");

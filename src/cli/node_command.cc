@@ -170,6 +170,11 @@ class NodeProcess {
     ASSIGN_OR_RETURN(const auto state_store,
                      OpenNodeStateFile(daemon_->GetLoop(), reloaded_options.state_file));
     options.membership.state_store = state_store.get();
+    ASSIGN_OR_RETURN(
+        const auto access_store,
+        OpenNodeStateFile(daemon_->GetLoop(), reloaded_options.state_file + ".access"));
+    options.access_store = access_store.get();
+    options.access_table = daemon_->GetAccessTable();
     if (reload_) RETURN_IF_ERROR(ValidateReloadedOptions(reload_->options, reloaded_options));
     if (reload_ && reload_->is_trial) return RunTrial(std::move(options), resolved);
 

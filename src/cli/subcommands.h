@@ -8,6 +8,7 @@ namespace stripecache {
 void AddObjectCommands(Command& program);
 void AddStatusCommand(Command& program);
 void AddMembershipCommands(Command& program);
+void AddAccessCommands(Command& program);
 void AddNodeCommand(Command& program);
 void AddControllerCommand(Command& program);
 void AddInitCommand(Command& program);

@@ -87,4 +87,10 @@ std::string QuoteText(std::string_view text) {
                      text.size() > kMaxQuotedBytes ? "..." : "");
 }
 
+std::string QuoteTexts(std::span<const std::string> texts) {
+  std::string list;
+  for (const std::string& text : texts) list += (list.empty() ? "" : ", ") + QuoteText(text);
+  return list;
+}
+
 }  // namespace stripecache

@@ -1,6 +1,7 @@
 // Trimming and escaping of text that users supply, such as keys, node ids and paths.
 #pragma once
 
+#include <span>
 #include <string>
 #include <string_view>
 
@@ -21,5 +22,7 @@ std::string EscapeText(std::string_view text);
 
 // Returns `text` escaped and in single quotes, for a message. Truncates it after 200 bytes.
 std::string QuoteText(std::string_view text);
+// The same for each of `texts`, separated by commas.
+std::string QuoteTexts(std::span<const std::string> texts);
 
 }  // namespace stripecache

@@ -32,6 +32,7 @@ Status ValidateControllerOptions(const ControllerOptions& options) {
 
 Controller::Controller(Environment& environment, StateStore& store, ControllerOptions options)
     : environment_(environment), store_(store), options_(std::move(options)) {
+  if (!options_.access_table) options_.access_table = std::make_shared<AccessTable>();
   RegisterHandlers();
   StartStoreCycle();
 }
@@ -155,7 +156,23 @@ void Controller::SendConfirmations() {
       environment_.StartTimer(options_.tick_interval, [this] { SendConfirmations(); });
 }
 
+template <typename... Requests>
+void Controller::RegisterAccessHandlers() {
+  const auto handle_request = [this](const auto& request, const auto& responder) {
+    if (AdmitOrReject(responder)) leader_->HandleAccessRequest(request, responder);
+  };
+  (dispatcher_.RegisterHandler<Requests>(handle_request), ...);
+  dispatcher_.RegisterHandler<SyncAccessRequest>(
+      [this](const auto& request, const auto& responder) {
+        // A standby may not have loaded the state of the cluster yet.
+        if (!leader_) options_.access_table->JoinCluster(request.cluster_id);
+        HandleSyncRequest(*options_.access_table, request, responder);
+      });
+}
+
 void Controller::RegisterHandlers() {
+  RegisterAccessHandlers<CreateTokenRequest, RevokeTokenRequest, ChangeNamespaceRequest,
+                         ListAccessRequest>();
   RegisterOperatorHandler(&Leader::DrainNodes);
   RegisterOperatorHandler(&Leader::DeclareNodesDead);
   RegisterOperatorHandler(&Leader::RaiseFeatureLevel);
@@ -274,6 +291,7 @@ void Controller::LoadState(bool is_elected) {
     Result<StoredState> state = DecodeStoredState(*contents);
     if (!state.IsOk()) return FinishStoreCycle(state.GetStatus());
     stored_term_ = state->term;
+    options_.access_table->MergeSnapshot(state->access);
     own_state_hashes_ = {std::hash<std::string>()(*contents)};
     if (state->map) {
       standby_map_ = EncodeClusterMap(*state->map);

@@ -36,6 +36,7 @@ class Controller {
     options_.controllers = std::move(addresses);
   }
 
+  const Dispatcher& GetDispatcher() const { return dispatcher_; }
   bool IsLeader() const;
   // Empty unless IsLeader().
   ClusterStatus GetStatus() const;
@@ -55,6 +56,8 @@ class Controller {
   Status EnableFormation(const FormClusterRequest& request);
 
   void RegisterHandlers();
+  template <typename... Requests>
+  void RegisterAccessHandlers();
   template <typename Request>
   bool AdmitOrReject(const Responder<Request>& responder) const;
   template <typename Request>

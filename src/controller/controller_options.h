@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <vector>
 
@@ -10,6 +11,8 @@
 #include "protocol/resumption.h"
 
 namespace stripecache {
+
+class AccessTable;
 
 struct FailureDetectionOptions {
   // A node that has been silent for this long is probed. The timeouts below start here, and run
@@ -44,6 +47,8 @@ struct ControllerOptions {
   ClusterParameters configured_parameters;
   // N of a cluster that has enough nodes. Simulations lower it.
   uint32_t max_slot_count = kMaxSlotCount;
+  // The table that the listener uses. If null, the controller creates one.
+  std::shared_ptr<AccessTable> access_table;
 
   FailureDetectionOptions failure_detection;
   // How often the controller checks for failures, plans changes and repeats failed calls.

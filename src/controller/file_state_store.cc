@@ -22,7 +22,13 @@ class FileStateStore final : public BlockingStateStore {
     return ReadFile(path_);
   }
 
-  Status SaveState(const std::string& state) override { return WriteFileAtomically(path_, state); }
+  Status SaveState(const std::string& state) override {
+    // The state has the keys with which servers prove their identity, and a file keeps its mode.
+    std::error_code error;
+    std::filesystem::permissions(path_, std::filesystem::perms::others_all,
+                                 std::filesystem::perm_options::remove, error);
+    return WriteFileAtomically(path_, state, 0600);
+  }
 
  private:
   const std::filesystem::path path_;

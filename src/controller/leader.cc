@@ -33,6 +33,7 @@ Leader::Leader(Environment& environment, const ControllerOptions& options, Store
 StoredState Leader::ExportState() const {
   if (!cluster_) return {.term = term_.GetHighestKnown(), .drain_version = drain_version_};
   StoredState state{term_.GetHighestKnown(), {}, cluster_->ExportMap(), drain_version_};
+  state.access = options_.access_table->TakeSnapshot();
   for (const RegisteredNode& node : registry_.GetNodes()) {
     // A stored drain counts as an operator's, so the next term must read this one from the map too.
     if (node.is_draining && node.drain_source == DrainSource::kMap && !node.is_proven_dead)
@@ -70,6 +71,7 @@ std::function<void()> Leader::MakeSaveCallback() {
 uint64_t Leader::GetNodeRevision() const {
   if (!cluster_) return registry_.GetRevision();
   return registry_.GetRevision() + cluster_->GetResetRevision() +
+         options_.access_table->GetEntries().GetRevision() +
          static_cast<uint64_t>(cluster_->GetPublisher().GetMap().feature_level);
 }
 
@@ -113,6 +115,7 @@ Status Leader::ObserveReport(const SelfReport& report) {
           static_cast<int>(publisher.GetMap().feature_level));
     }
   }
+  if (cluster_) access_.ObserveReport(report);
   term_.ObserveTerm(report.promised_term);
   has_seen_cluster_ |= has_cluster;
   has_unsupported_level_report_ |= has_cluster && report.feature_level < kMinFeatureLevel;
@@ -144,6 +147,7 @@ void Leader::MergeMap(ClusterMap map) {
     spdlog::info("recovered the cluster map from a node");
   }
   map.controllers = options_.controllers;
+  options_.access_table->JoinCluster(map.parameters.cluster_id);
   cluster_.emplace(environment_, options_, term_, registry_, std::move(map));
 }
 
@@ -339,6 +343,7 @@ void Leader::RunTick() {
   const bool has_recovered = age_ >= options_.recovery_delay;
   if (!cluster_ && options_.formation && has_recovered && !has_seen_cluster_) FormCluster();
   if (cluster_ && MigrateFeatureLevel(has_recovered)) cluster_->AdvanceGroups(has_recovered);
+  if (cluster_) access_.SyncControllers();
   age_ += options_.tick_interval;
   tick_timer_ = environment_.StartTimer(options_.tick_interval, [this] { RunTick(); });
 }

@@ -4,6 +4,7 @@
 #include <optional>
 #include <set>
 
+#include "controller/access_administrator.h"
 #include "controller/cluster_driver.h"
 #include "controller/node_registry.h"
 #include "controller/stored_state.h"
@@ -30,8 +31,8 @@ class Leader {
   StoredState ExportState() const;
   // Returns the function to call once the store has the present result of ExportState.
   std::function<void()> MakeSaveCallback();
-  // The first rises when the nodes or the feature level change, or a reset awaits the store. The
-  // second rises when the groups change.
+  // The first rises when the nodes, the AccessTable or the feature level change, or a reset awaits
+  // the store. The second rises when the groups change.
   uint64_t GetNodeRevision() const;
   uint64_t GetGroupRevision() const;
 
@@ -45,6 +46,12 @@ class Leader {
   Status DrainNodes(const DrainRequest& request);
   Status DeclareNodesDead(const DeclareDeadRequest& request);
   Status RaiseFeatureLevel(const RaiseFeatureLevelRequest& request);
+  template <typename Request>
+  void HandleAccessRequest(const Request& request, const Responder<Request>& responder) {
+    access_.HandleRequest(
+        request, responder,
+        cluster_ ? std::optional(cluster_->GetPublisher().GetMap().feature_level) : std::nullopt);
+  }
 
   // Whether the outcome of the request may depend on what happened since the last heartbeats.
   bool NeedsFreshHeartbeats(const DrainRequest& request) const;
@@ -83,6 +90,7 @@ class Leader {
   Term term_;
   MapVersion drain_version_;  // See StoredState.
   NodeRegistry registry_;
+  AccessAdministrator access_{environment_, options_, registry_};
   std::optional<ClusterDriver> cluster_;                // Present once there is a map.
   Duration age_{0};                                     // Counted in ticks.
   bool has_seen_cluster_ = false;                       // A node has reported a cluster id.

@@ -6,6 +6,7 @@
 #include <string_view>
 #include <vector>
 
+#include "access/access_table.h"
 #include "protocol/membership_messages.h"
 
 namespace stripecache {
@@ -28,9 +29,10 @@ struct StoredState {
   std::optional<MapVersion> drain_version;
   std::vector<IncarnationId> declared_dead;  // By an operator.
   std::vector<IncarnationId> exiting_nodes;  // See RegisteredNode::may_exit.
+  AccessSnapshot access;
 
   STRIPECACHE_FIELDS(term, nodes, map, kAppended, drain_version, kAppended, declared_dead,
-                     kAppended, exiting_nodes)
+                     kAppended, exiting_nodes, kAppended, access)
 };
 
 // Adds a signature, the format version and a checksum. docs/membership.md specifies the format.

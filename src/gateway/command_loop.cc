@@ -50,9 +50,9 @@ Status RunRequest(RedisSession& session, const RespRequest& request) {
                      "unknown command {}: it is not supported by the stripecache gateway",
                      QuoteText(name));
   }
-  const std::optional<Role> role = session.token.FindRole();
-  if (role < command->required_role) {
-    if (role)
+  const std::optional<Peer> peer = session.token.FindPeer();
+  if (command->required_role && (!peer || peer->role < command->required_role)) {
+    if (peer)
       return MakeError(StatusCode::kUnauthenticated, "{} requires a write token", command->name);
     session.reply.WriteError("NOAUTH Authentication required.");
     return {};
@@ -62,6 +62,10 @@ Status RunRequest(RedisSession& session, const RespRequest& request) {
     return MakeError(StatusCode::kInvalidArgument, "wrong number of arguments for '{}' command",
                      absl::AsciiStrToLower(std::string(name)));
   }
+  const auto mode =
+      command->required_role == Role::kWrite ? KeyAccess::Mode::kWrite : KeyAccess::Mode::kRead;
+  for (const std::string_view key : arguments.first(std::min(arguments.size(), command->key_count)))
+    RETURN_IF_ERROR(peer->AuthorizeAccess({mode, key}));
   return command->run(session, arguments);
 }
 
@@ -84,7 +88,7 @@ void ServeConnection(GatewayContext& gateway, int socket, uint64_t connection_id
   memory.SetWaitCallback(release_resources);
   stream.SetWaitCallback(release_resources);
   while (!session.is_closing && !stream.HasOutputFailed() && !gateway.is_stopping) {
-    if (token.FindRole()) stream.SetDeadline(TimePoint::max());
+    if (token.FindPeer()) stream.SetDeadline(TimePoint::max());
     const Result<RespRequest> request = requests.TakeRequest();
     if (request.GetCode() == StatusCode::kCorrupt) {
       session.reply.WriteError("ERR Protocol error: " + request.GetStatus().GetMessage());

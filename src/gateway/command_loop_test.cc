@@ -18,8 +18,8 @@ namespace {
 std::string ServeSilentPeer(const GatewayOptions& options, Credentials credentials,
                             std::string_view input) {
   // The client connects on first use, and no command here uses it.
-  GatewayContext gateway{options, *Client::Create({"127.0.0.1:1"}),
-                         SharedCredentials(std::move(credentials))};
+  const Client client = *Client::Create({"127.0.0.1:1"});
+  GatewayContext gateway{options, client, {std::move(credentials), client}};
   std::array<int, 2> descriptors{};
   CHECK(socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, descriptors.data()) == 0);
   const FileDescriptor server(descriptors[0]);

@@ -40,6 +40,8 @@ struct RedisCommand {
   size_t max_argument_count;
   // Absent if the command is allowed before authentication.
   std::optional<Role> required_role;
+  // At most this many of the first arguments are keys, for which the token needs that role.
+  size_t key_count;
   // Either writes one reply, or returns an error and writes nothing.
   Status (*run)(RedisSession& session, RedisArguments arguments);
 };

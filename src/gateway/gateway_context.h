@@ -2,12 +2,11 @@
 #pragma once
 
 #include <atomic>
-#include <mutex>
 
 #include "gateway/buffer_budget.h"
+#include "gateway/gateway_credentials.h"
 #include "gateway/local_socket_table.h"
 #include "gateway/pipeline_slots.h"
-#include "net/auth/credentials.h"
 #include "stripecache/client.h"
 
 namespace stripecache {
@@ -37,53 +36,10 @@ struct GatewayCounters {
 };
 
 // Thread-safe.
-class SharedCredentials {
- public:
-  explicit SharedCredentials(Credentials credentials) : credentials_(std::move(credentials)) {}
-
-  // Without authentication, every token has the highest role, the empty one too.
-  std::optional<Role> FindRole(std::string_view token) const {
-    const std::lock_guard lock(mutex_);
-    return credentials_.IsAuthenticationRequired() ? credentials_.FindRole(token) : Role::kAdmin;
-  }
-
-  Status ReloadFiles() {
-    const std::lock_guard lock(mutex_);
-    return credentials_.ReloadFiles();
-  }
-
- private:
-  mutable std::mutex mutex_;  // Guards credentials_.
-  Credentials credentials_;
-};
-
-// The token that one connection has presented. Thread-safe.
-class ConnectionToken {
- public:
-  explicit ConnectionToken(const SharedCredentials& credentials) : credentials_(credentials) {}
-
-  void SetToken(std::string_view token) {
-    const std::lock_guard lock(mutex_);
-    token_ = token;
-  }
-
-  // Absent before authentication, and once the token has been removed from its file.
-  std::optional<Role> FindRole() const {
-    const std::lock_guard lock(mutex_);
-    return credentials_.FindRole(token_);
-  }
-
- private:
-  const SharedCredentials& credentials_;
-  mutable std::mutex mutex_;  // Guards token_.
-  std::string token_;
-};
-
-// Thread-safe.
 struct GatewayContext {
   const GatewayOptions options;
   const Client client;
-  SharedCredentials credentials;
+  GatewayCredentials credentials;
   BufferBudget budget{options.memory_bytes - GatewayOptions::kThreadBytes};
   BudgetAccount read_ahead_account{budget};
   PipelineSlots pipeline_slots;

@@ -69,7 +69,7 @@ class ConnectionThreads {
     const TimePoint now = Clock::now();
     for (auto next = connections_.begin(); next != connections_.end();) {
       const auto connection = next++;
-      if (connection->token.FindRole()) {
+      if (connection->token.FindPeer()) {
         connection->authorization_time = now;
       } else if (now - connection->authorization_time > gateway_.options.authentication_timeout) {
         CloseConnection(connection);
@@ -79,7 +79,7 @@ class ConnectionThreads {
 
  private:
   struct Connection {
-    Connection(FileDescriptor descriptor, const SharedCredentials& credentials)
+    Connection(FileDescriptor descriptor, const GatewayCredentials& credentials)
         : socket(std::move(descriptor)), token(credentials) {}
 
     FileDescriptor socket;
@@ -94,7 +94,7 @@ class ConnectionThreads {
   bool FreeConnectionSlot() {
     if (connections_.size() < gateway_.options.max_connection_count) return true;
     const auto oldest = std::ranges::find_if(
-        connections_, [](const Connection& connection) { return !connection.token.FindRole(); });
+        connections_, [](const Connection& connection) { return !connection.token.FindPeer(); });
     if (oldest == connections_.end()) return false;
     CloseConnection(oldest);
     return true;

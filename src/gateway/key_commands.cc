@@ -117,16 +117,39 @@ Status RunTimeToLive(RedisSession& session, RedisArguments arguments) {
   return {};
 }
 
-Result<KeyPage> ListMatchingKeys(const Client& client, std::string_view pattern, uint32_t cursor,
-                                 uint32_t group_count) {
+// Returns the longest prefix of all keys that start with `prefix` and that `peer` may read, or
+// nothing if there can be no such key.
+std::optional<std::string> NarrowPrefix(const Peer& peer, const std::string& prefix) {
+  if (peer.AllowsAccess({KeyAccess::Mode::kList, prefix})) return prefix;
+  const TokenGrant& grant = peer.named_token->grant;
+  std::optional<std::string> common;
+  for (const auto* prefixes : {&grant.read_prefixes, &grant.write_prefixes}) {
+    for (const std::string& granted : *prefixes) {
+      if (!granted.starts_with(prefix)) continue;
+      if (!common) common = granted;
+      common->erase(std::ranges::mismatch(*common, granted).in1, common->end());
+    }
+  }
+  return common;
+}
+
+// Omits the keys that the session's token may not read.
+Result<KeyPage> ListMatchingKeys(const RedisSession& session, std::string_view pattern,
+                                 uint32_t cursor, uint32_t group_count) {
   if (pattern.size() > kMaxPatternBytes) {
     return MakeError(StatusCode::kInvalidArgument, "pattern of {} bytes exceeds the limit of {}",
                      pattern.size(), kMaxPatternBytes);
   }
   const GlobPattern glob(pattern);
-  ASSIGN_OR_RETURN(KeyPage page, client.ScanKeys(glob.GetLiteralPrefix().substr(0, kMaxKeyBytes),
-                                                 cursor, group_count));
-  std::erase_if(page.keys, [&](const std::string& key) { return !glob.MatchesKey(key); });
+  const std::optional<Peer> peer = session.token.FindPeer();
+  if (!peer) return Status(StatusCode::kUnauthenticated, "the token has been revoked");
+  const auto prefix =
+      NarrowPrefix(*peer, std::string(glob.GetLiteralPrefix().substr(0, kMaxKeyBytes)));
+  if (!prefix) return KeyPage();
+  ASSIGN_OR_RETURN(KeyPage page, session.gateway.client.ScanKeys(*prefix, cursor, group_count));
+  std::erase_if(page.keys, [&](const std::string& key) {
+    return !glob.MatchesKey(key) || !peer->AllowsAccess({KeyAccess::Mode::kRead, key});
+  });
   return page;
 }
 
@@ -136,8 +159,7 @@ void WriteKeys(ReplyWriter& reply, const std::vector<std::string>& keys) {
 }
 
 Status RunKeys(RedisSession& session, RedisArguments arguments) {
-  ASSIGN_OR_RETURN(const KeyPage page,
-                   ListMatchingKeys(session.gateway.client, arguments[0], 0, UINT32_MAX));
+  ASSIGN_OR_RETURN(const KeyPage page, ListMatchingKeys(session, arguments[0], 0, UINT32_MAX));
   WriteKeys(session.reply, page.keys);
   return {};
 }
@@ -161,8 +183,8 @@ Status RunScan(RedisSession& session, RedisArguments arguments) {
                        QuoteText(arguments[index]));
     }
   }
-  ASSIGN_OR_RETURN(KeyPage page, ListMatchingKeys(session.gateway.client, pattern, cursor,
-                                                  std::max(count, kMinScanGroupCount)));
+  ASSIGN_OR_RETURN(KeyPage page,
+                   ListMatchingKeys(session, pattern, cursor, std::max(count, kMinScanGroupCount)));
   if (!includes_strings) page.keys.clear();
   session.reply.WriteArrayHeader(2);
   session.reply.WriteBulkString(std::to_string(page.next_cursor));
@@ -171,18 +193,18 @@ Status RunScan(RedisSession& session, RedisArguments arguments) {
 }
 
 constexpr auto kCommands = std::to_array<RedisCommand>({
-    {"SET", 2, kMaxArgumentCount, Role::kWrite, RunSet},
-    {"SETEX", 3, 3, Role::kWrite, RunSetWithExpiry<std::chrono::seconds>},
-    {"PSETEX", 3, 3, Role::kWrite, RunSetWithExpiry<std::chrono::milliseconds>},
-    {"DEL", 1, kMaxArgumentCount, Role::kWrite, RunDelete},
-    {"UNLINK", 1, kMaxArgumentCount, Role::kWrite, RunDelete},
-    {"EXISTS", 1, kMaxArgumentCount, Role::kRead, RunExists},
-    {"STRLEN", 1, 1, Role::kRead, RunStringLength},
-    {"TYPE", 1, 1, Role::kRead, RunType},
-    {"TTL", 1, 1, Role::kRead, RunTimeToLive<std::chrono::seconds>},
-    {"PTTL", 1, 1, Role::kRead, RunTimeToLive<std::chrono::milliseconds>},
-    {"SCAN", 1, kMaxArgumentCount, Role::kRead, RunScan},
-    {"KEYS", 1, 1, Role::kRead, RunKeys},
+    {"SET", 2, kMaxArgumentCount, Role::kWrite, 1, RunSet},
+    {"SETEX", 3, 3, Role::kWrite, 1, RunSetWithExpiry<std::chrono::seconds>},
+    {"PSETEX", 3, 3, Role::kWrite, 1, RunSetWithExpiry<std::chrono::milliseconds>},
+    {"DEL", 1, kMaxArgumentCount, Role::kWrite, kMaxArgumentCount, RunDelete},
+    {"UNLINK", 1, kMaxArgumentCount, Role::kWrite, kMaxArgumentCount, RunDelete},
+    {"EXISTS", 1, kMaxArgumentCount, Role::kRead, kMaxArgumentCount, RunExists},
+    {"STRLEN", 1, 1, Role::kRead, 1, RunStringLength},
+    {"TYPE", 1, 1, Role::kRead, 1, RunType},
+    {"TTL", 1, 1, Role::kRead, 1, RunTimeToLive<std::chrono::seconds>},
+    {"PTTL", 1, 1, Role::kRead, 1, RunTimeToLive<std::chrono::milliseconds>},
+    {"SCAN", 1, kMaxArgumentCount, Role::kRead, 0, RunScan},
+    {"KEYS", 1, 1, Role::kRead, 0, RunKeys},
 });
 
 }  // namespace

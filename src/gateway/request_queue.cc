@@ -27,7 +27,7 @@ Result<RespRequest> RequestQueue::TakeRequest() {
   if (entries_.empty()) {
     ReleaseSlot();
     RETURN_IF_ERROR(stream_.WaitForRequest());
-    return ParseRequest(stream_, token_.FindRole() ? &memory_ : nullptr,
+    return ParseRequest(stream_, token_.FindPeer() ? &memory_ : nullptr,
                         gateway_.options.stall_timeout);
   }
   Result<RespRequest> request = entries_.front().request;
@@ -51,7 +51,7 @@ bool RequestQueue::QueueRequests(Duration blocked_time) {
   bool has_progressed = false;
   while (entries_.empty() || entries_.back().request.IsOk()) {
     if (stream_.GetPendingInputBytes() < min_input_bytes || !stream_.IsOutputBlocked() ||
-        !token_.FindRole())
+        !token_.FindPeer())
       return has_progressed;
     has_requested_slot_ = true;
     has_slot_ = has_slot_ || gateway_.pipeline_slots.RequestSlot(this);

@@ -15,12 +15,19 @@ Status ReplyOk(RedisSession& session) {
 
 // Writes an error reply and returns false if `token` is wrong.
 bool AcceptToken(RedisSession& session, std::string_view token) {
-  if (token.size() > kMaxTokenBytes || !session.gateway.credentials.FindRole(token)) {
+  const Result<std::optional<Peer>> peer = session.gateway.credentials.AuthenticatePeer(token);
+  if (!peer.IsOk()) {
+    session.reply.WriteError(MakeError(StatusCode::kUnavailable,
+                                       "the gateway cannot check the token: {}",
+                                       peer.GetStatus().GetMessage()));
+    return false;
+  }
+  if (!*peer) {
     ++session.gateway.counters.authentication_failure_count;
     session.reply.WriteError("WRONGPASS the password is not one of the gateway's tokens");
     return false;
   }
-  session.token.SetToken(token);
+  session.token.SetPeer(**peer);
   return true;
 }
 
@@ -73,7 +80,7 @@ Status RunHello(RedisSession& session, RedisArguments arguments) {
     }
   }
   if (token && !AcceptToken(session, *token)) return {};
-  if (!session.token.FindRole()) {
+  if (!session.token.FindPeer()) {
     session.reply.WriteError("NOAUTH authentication is required: add AUTH user token to HELLO");
     return {};
   }
@@ -203,18 +210,18 @@ Status RunDiscard(RedisSession& session, RedisArguments /*arguments*/) {
 }
 
 constexpr auto kCommands = std::to_array<RedisCommand>({
-    {"AUTH", 1, 2, std::nullopt, RunAuth},
-    {"HELLO", 0, 6, std::nullopt, RunHello},
-    {"QUIT", 0, 0, std::nullopt, RunQuit},
-    {"MULTI", 0, kMaxArgumentCount, std::nullopt, RunMulti},
-    {"EXEC", 0, 0, std::nullopt, RunExec},
-    {"DISCARD", 0, 0, std::nullopt, RunDiscard},
-    {"PING", 0, 1, Role::kRead, RunPing},
-    {"ECHO", 1, 1, Role::kRead, RunEcho},
-    {"SELECT", 1, 1, Role::kRead, RunSelect},
-    {"CLIENT", 1, kMaxArgumentCount, Role::kRead, RunClient},
-    {"CONFIG", 1, kMaxArgumentCount, Role::kRead, RunConfig},
-    {"INFO", 0, kMaxArgumentCount, Role::kRead, RunInfo},
+    {"AUTH", 1, 2, std::nullopt, 0, RunAuth},
+    {"HELLO", 0, 6, std::nullopt, 0, RunHello},
+    {"QUIT", 0, 0, std::nullopt, 0, RunQuit},
+    {"MULTI", 0, kMaxArgumentCount, std::nullopt, 0, RunMulti},
+    {"EXEC", 0, 0, std::nullopt, 0, RunExec},
+    {"DISCARD", 0, 0, std::nullopt, 0, RunDiscard},
+    {"PING", 0, 1, Role::kRead, 0, RunPing},
+    {"ECHO", 1, 1, Role::kRead, 0, RunEcho},
+    {"SELECT", 1, 1, Role::kRead, 0, RunSelect},
+    {"CLIENT", 1, kMaxArgumentCount, Role::kRead, 0, RunClient},
+    {"CONFIG", 1, kMaxArgumentCount, Role::kRead, 0, RunConfig},
+    {"INFO", 0, kMaxArgumentCount, Role::kRead, 0, RunInfo},
 });
 
 }  // namespace

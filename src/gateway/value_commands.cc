@@ -277,9 +277,9 @@ Status RunMultiGet(RedisSession& session, RedisArguments keys) {
 }
 
 constexpr auto kCommands = std::to_array<RedisCommand>({
-    {"GET", 1, 1, Role::kRead, RunGet},
-    {"GETRANGE", 3, 3, Role::kRead, RunGetRange},
-    {"MGET", 1, kMaxArgumentCount, Role::kRead, RunMultiGet},
+    {"GET", 1, 1, Role::kRead, 1, RunGet},
+    {"GETRANGE", 3, 3, Role::kRead, 1, RunGetRange},
+    {"MGET", 1, kMaxArgumentCount, Role::kRead, kMaxArgumentCount, RunMultiGet},
 });
 
 }  // namespace

@@ -27,7 +27,7 @@ class TimedReplyChannel : public ReplyChannel {
                     std::shared_ptr<prometheus::Histogram> histogram)
       : channel_(std::move(channel)), histogram_(std::move(histogram)) {}
 
-  Role GetPeerRole() const override { return channel_->GetPeerRole(); }
+  const Peer& GetPeer() const override { return channel_->GetPeer(); }
   void SendReply(OutgoingMessage reply) override {
     histogram_->Observe(ToSeconds(std::chrono::steady_clock::now() - start_time_));
     channel_->SendReply(std::move(reply));

@@ -1,1 +1,1 @@
-stripecache_add_component(net DEPENDENCIES stripecache_common nettle spdlog::spdlog)
+stripecache_add_component(net DEPENDENCIES stripecache_common hogweed nettle spdlog::spdlog)

@@ -19,11 +19,9 @@
 #include "common/status.h"
 #include "common/time.h"
 #include "net/address.h"
+#include "net/auth/peer.h"
 
 namespace stripecache {
-
-// What a peer proved in the handshake. Each role includes the ones before it.
-enum class Role : uint8_t { kRead = 1, kWrite = 2, kAdmin = 3, kNode = 4 };
 
 // Bulk bytes that follow a message body in frames.
 struct Payload {
@@ -91,7 +89,7 @@ using ReplyCallback = std::function<PayloadReceiver(Result<IncomingMessage>)>;
 class ReplyChannel {
  public:
   virtual ~ReplyChannel() = default;
-  virtual Role GetPeerRole() const = 0;
+  virtual const Peer& GetPeer() const = 0;
   // Returns false once the connection is known to be closed.
   virtual bool IsConnected() const { return true; }
   // Call at most once.

@@ -1,2 +1,2 @@
-stripecache_add_component(node DEPENDENCIES stripecache_protocol stripecache_storage spdlog::spdlog
+stripecache_add_component(node DEPENDENCIES stripecache_access stripecache_protocol stripecache_storage spdlog::spdlog
                                TEST_DEPENDENCIES stripecache_simulated_network)

@@ -10,6 +10,7 @@
 #include "node/eviction/eviction_service.h"
 #include "node/eviction/expiry_scanner.h"
 #include "node/maintenance/maintenance_service.h"
+#include "node/membership/access_service.h"
 #include "node/membership/group_table.h"
 #include "node/membership/membership_service.h"
 #include "node/reload/crash_state.h"
@@ -27,9 +28,13 @@ struct Node::Components {
         self{handover.IsReload() ? *Deserialize<IncarnationId>(predecessor.snapshot)
                                  : IncarnationId{std::max<uint64_t>(environment.GetRandom(), 1)},
              options.advertised_address},
-        context{environment, options, self, dispatcher, groups, store} {}
+        context{environment, options, self, dispatcher, *access_table, groups, store},
+        access_service(context, predecessor.access, [this] { return membership.HasController(); }) {
+  }
 
   const NodeOptions options;
+  const std::shared_ptr<AccessTable> access_table =
+      options.access_table ? options.access_table : std::make_shared<AccessTable>();
   ObjectStore store;
   MemoryHandover handover;
   const Member self;
@@ -40,6 +45,7 @@ struct Node::Components {
 
   LeaseTable leases{context};
   MembershipService membership{context, leases, [this] { return maintenance.IsRepairStalled(); }};
+  AccessService access_service;
   AccessTracker accesses{context.environment, self, groups, store};
   ObjectRemover remover{context.environment, dispatcher, self, groups, store};
   ExpiryScanner expiry{context.environment, groups, store, remover};

@@ -1,6 +1,7 @@
 // The lower layers of a node, which its protocol services share. None of them refers to a service.
 #pragma once
 
+#include "access/access_table.h"
 #include "net/environment.h"
 #include "node/membership/group_table.h"
 #include "node/node_options.h"
@@ -16,6 +17,7 @@ struct NodeContext {
   const NodeOptions& options;
   const Member self;
   Dispatcher& dispatcher;
+  AccessTable& access;
   GroupTable& groups;
   ObjectStore& store;
   ChunkStore& chunks = store.GetChunkStore();

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <memory>
 #include <string>
 #include <vector>
 
@@ -14,6 +15,8 @@
 #include "node/membership/membership_options.h"
 
 namespace stripecache {
+
+class AccessTable;
 
 struct StorageOptions {
   // How long a superseded chunk stays readable, unless memory is short.
@@ -30,6 +33,10 @@ struct NodeOptions {
   // Limit on the resident size of the process.
   uint64_t memory_bytes = kGiB;
   std::vector<Address> controllers;
+  // The table that the listener uses, for this node only. If null, the node creates one.
+  std::shared_ptr<AccessTable> access_table;
+  // Keeps that table across a crash, unless it is null. Must outlive the node.
+  NodeStateStore* access_store = nullptr;
 
   MaintenanceOptions maintenance;
   HotReplicaOptions hot_replicas;

@@ -27,6 +27,7 @@ struct ConfirmAbsenceRequest {
   std::vector<IncarnationId> suspects;
 
   STRIPECACHE_FIELDS(header, key, suspects)
+  KeyAccess GetKeyAccess() const { return {KeyAccess::Mode::kRead, key}; }
 };
 
 }  // namespace stripecache

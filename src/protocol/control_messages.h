@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "common/text.h"
 #include "placement/cluster_map.h"
 #include "protocol/health_messages.h"
 #include "protocol/rpc.h"
@@ -59,6 +60,7 @@ struct GetClusterStatusRequest {
   using Reply = ClusterStatus;
 
   STRIPECACHE_FIELDS()
+  static KeyAccess GetKeyAccess() { return {}; }
 };
 
 // Starts or cancels the drain of all of `node_ids`, or of none. Fails with kInvalidArgument for an
@@ -72,6 +74,9 @@ struct DrainRequest {
   bool is_cancellation = false;
 
   STRIPECACHE_FIELDS(node_ids, is_cancellation)
+  std::string DescribeAction() const {
+    return (is_cancellation ? "the end of the drain of " : "a drain of ") + QuoteTexts(node_ids);
+  }
 };
 
 // Asserts that the processes of `node_ids` are gone for good, which allows a group reset. Fails
@@ -84,6 +89,7 @@ struct DeclareDeadRequest {
   std::vector<std::string> node_ids;
 
   STRIPECACHE_FIELDS(node_ids)
+  std::string DescribeAction() const { return "`declare-dead` of " + QuoteTexts(node_ids); }
 };
 
 // Makes this controller process form a cluster once `node_count` nodes have registered. Fails with
@@ -97,6 +103,9 @@ struct FormClusterRequest {
   ClusterParameters parameters;  // The controller chooses cluster_id.
 
   STRIPECACHE_FIELDS(node_count, parameters)
+  std::string DescribeAction() const {
+    return fmt::format("a new cluster of {} nodes", node_count);
+  }
 };
 
 // Raises the cluster's feature level to at least `level`. Fails with kRefused if a node lacks it.
@@ -108,6 +117,9 @@ struct RaiseFeatureLevelRequest {
   FeatureLevel level = kMaxFeatureLevel;
 
   STRIPECACHE_FIELDS(level)
+  std::string DescribeAction() const {
+    return fmt::format("feature level {}", static_cast<int>(level));
+  }
 };
 
 }  // namespace stripecache

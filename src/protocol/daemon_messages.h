@@ -42,6 +42,7 @@ struct DescribeDaemonRequest {
   using Reply = DaemonDescription;
 
   STRIPECACHE_FIELDS()
+  static KeyAccess GetKeyAccess() { return {}; }
 };
 
 inline constexpr Duration kGatewayErrorLifetime = 5s;
@@ -55,6 +56,7 @@ struct ReportGatewayErrorRequest {
   GatewayError error;
 
   STRIPECACHE_FIELDS(error)
+  static KeyAccess GetKeyAccess() { return {}; }
 };
 
 }  // namespace stripecache

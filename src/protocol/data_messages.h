@@ -36,6 +36,7 @@ struct GetMapRequest {
   using Reply = ClusterMap;
 
   STRIPECACHE_FIELDS()
+  static KeyAccess GetKeyAccess() { return {}; }
 };
 
 // A GetMapRequest whose reply may end after the map's first field.
@@ -138,6 +139,7 @@ struct ReadRequest {
     const uint64_t block_count = (prefix_bytes + block_size - 1) / block_size;
     return std::min(chunk_size, (block_count + chunk_count - 1 - rank) / chunk_count * block_size);
   }
+  KeyAccess GetKeyAccess() const { return {KeyAccess::Mode::kRead, key}; }
 };
 
 // The payload is the requested range.
@@ -164,6 +166,7 @@ struct ReadChunkRequest {
 
   STRIPECACHE_FIELDS(group, key, chunk, offset, size, is_background, kAppended, omits_checksums,
                      kAppended, reader_id)
+  KeyAccess GetKeyAccess() const { return {KeyAccess::Mode::kRead, key}; }
 };
 
 // Reads a hot chunk from a replica, which first copies it from `holder` if necessary.
@@ -181,6 +184,7 @@ struct ReadReplicaRequest {
   uint64_t size = UINT64_MAX;
 
   STRIPECACHE_FIELDS(group, key, chunk, holder, kAppended, offset, size)
+  KeyAccess GetKeyAccess() const { return {KeyAccess::Mode::kRead, key}; }
 };
 
 struct ReserveReply {
@@ -211,6 +215,7 @@ struct ReserveRequest {
   bool precedes_commit = false;
 
   STRIPECACHE_FIELDS(header, key, version, lease_id, chunk_bytes, kAppended, precedes_commit)
+  KeyAccess GetKeyAccess() const { return {KeyAccess::Mode::kWrite, key}; }
 };
 
 struct UploadReply {
@@ -238,6 +243,7 @@ struct UploadRequest {
 
   STRIPECACHE_FIELDS(header, key, version, chunk, block_checksums, kAppended, chunk_bytes, offset,
                      attempt)
+  KeyAccess GetKeyAccess() const { return {KeyAccess::Mode::kWrite, key}; }
 };
 
 struct CommitReply {
@@ -259,6 +265,7 @@ struct CommitRequest {
   Record record;
 
   STRIPECACHE_FIELDS(header, key, record)
+  KeyAccess GetKeyAccess() const { return {KeyAccess::Mode::kWrite, key}; }
 };
 
 // Like CommitRequest, but for a record that a reader saw, and subject only to the floor. A member
@@ -273,6 +280,7 @@ struct WriteBackRequest {
   Record record;
 
   STRIPECACHE_FIELDS(header, key, record)
+  KeyAccess GetKeyAccess() const { return {KeyAccess::Mode::kRead, key}; }
 };
 
 // `version` is on a quorum, so chunks of lower versions of the key may be freed.
@@ -286,6 +294,7 @@ struct SavedNotice {
   Version version;
 
   STRIPECACHE_FIELDS(group, key, version)
+  KeyAccess GetKeyAccess() const { return {KeyAccess::Mode::kWrite, key}; }
 };
 
 // The writer has sent no commit for the stripe and never will, so its chunks may be freed.
@@ -299,6 +308,7 @@ struct AbandonNotice {
   StripeId stripe_id{};
 
   STRIPECACHE_FIELDS(group, key, stripe_id)
+  KeyAccess GetKeyAccess() const { return {KeyAccess::Mode::kWrite, key}; }
 };
 
 // A reader received the chunk with a wrong checksum. The holder verifies its copy, and discards it
@@ -313,6 +323,7 @@ struct CorruptChunkNotice {
   ChunkId chunk;
 
   STRIPECACHE_FIELDS(group, key, chunk)
+  KeyAccess GetKeyAccess() const { return {KeyAccess::Mode::kRead, key}; }
 };
 
 struct ListedKey {
@@ -386,6 +397,10 @@ struct ListRequest {
 
   STRIPECACHE_FIELDS(header, prefix, start_after, invalidates_leases, kAppended, scope, kAppended,
                      removes_losses)
+  KeyAccess GetKeyAccess() const {
+    const bool is_delete = invalidates_leases || removes_losses.value_or(false);
+    return {is_delete ? KeyAccess::Mode::kDeletePrefix : KeyAccess::Mode::kList, prefix};
+  }
 };
 
 }  // namespace stripecache

@@ -19,6 +19,7 @@ struct ShutdownRequest {
   IncarnationId receiver{};
 
   STRIPECACHE_FIELDS(cluster_id, receiver)
+  static std::string DescribeAction() { return "a shutdown"; }
 };
 
 struct ExitState {

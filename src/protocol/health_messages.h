@@ -45,6 +45,7 @@ struct SilentNodesNotice {
   std::vector<IncarnationId> slow_nodes;
 
   STRIPECACHE_FIELDS(client_id, nodes, kAppended, slow_nodes)
+  static KeyAccess GetKeyAccess() { return {}; }
 };
 
 enum class NodeProblem : uint8_t {

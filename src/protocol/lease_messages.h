@@ -70,6 +70,7 @@ struct LeaseRequest {
 
   STRIPECACHE_FIELDS(header, key, mode, lease_id, duration, witness_grant_id, kAppended,
                      is_result_unstorable, kAppended, cancels_commit)
+  KeyAccess GetKeyAccess() const { return {KeyAccess::Mode::kWrite, key}; }
 };
 
 // The grant of a valid witness.

@@ -284,6 +284,7 @@ struct GetRedundancyRequest {
   std::vector<Member> heirs;
 
   STRIPECACHE_FIELDS(groups, kAppended, requires_same_epoch, kAppended, heirs)
+  static KeyAccess GetKeyAccess() { return {}; }
 };
 
 // Recent rates in bytes per second, multiplied by the cluster's scale_divisor.

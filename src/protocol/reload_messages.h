@@ -23,6 +23,7 @@ struct StartReloadRequest {
   bool must_keep_objects = false;
 
   STRIPECACHE_FIELDS(execution_id, kAppended, must_keep_objects)
+  static std::string DescribeAction() { return "a reload"; }
 };
 
 struct NodeProcessState {
@@ -54,6 +55,7 @@ struct GetProcessStateRequest {
   using Reply = NodeProcessState;
 
   STRIPECACHE_FIELDS()
+  static KeyAccess GetKeyAccess() { return {}; }
 };
 
 }  // namespace stripecache

@@ -1,5 +1,7 @@
 #include "protocol/rpc.h"
 
+#include "common/text.h"
+
 namespace stripecache {
 namespace {
 
@@ -51,7 +53,7 @@ void Dispatcher::AddRoute(uint16_t type, Role role, RequestCallback callback) {
 }
 
 PayloadReceiver Dispatcher::HandleRequest(const IncomingMessage& message,
-                                          std::shared_ptr<ReplyChannel> channel) const {
+                                          std::shared_ptr<ReplyChannel> channel) {
   const auto route = routes_.find(message.type);
   if (route == routes_.end()) {
     SendErrorReply(*channel,
@@ -59,14 +61,40 @@ PayloadReceiver Dispatcher::HandleRequest(const IncomingMessage& message,
                              "this process does not serve message type {}", message.type));
     return {};
   }
-  if (channel->GetPeerRole() < route->second.role) {
-    SendErrorReply(*channel, MakeError(StatusCode::kUnauthenticated,
-                                       "the request requires {}, but the client presented {}",
-                                       DescribeCredential(route->second.role),
-                                       DescribeCredential(channel->GetPeerRole())));
+  const Peer& peer = channel->GetPeer();
+  // The connection closes shortly. The client then presents its other tokens, or gets the cause.
+  if (peer.named_token && peer.named_token->is_revoked) {
+    SendErrorReply(
+        *channel, MakeError(StatusCode::kUnavailable, "{} has been revoked", peer.DescribeToken()));
+    return {};
+  }
+  if (peer.role < route->second.role) {
+    const Status status = MakeError(StatusCode::kUnauthenticated,
+                                    "the request requires {}, but the client presented {} ({})",
+                                    DescribeCredential(route->second.role),
+                                    DescribeCredential(peer.role), peer.DescribeToken());
+    audit_log_.RecordRefusal(status);
+    SendErrorReply(*channel, status);
     return {};
   }
   return route->second.callback(message, std::move(channel));
+}
+
+std::vector<std::pair<uint16_t, Role>> Dispatcher::ListRoutes() const {
+  std::vector<std::pair<uint16_t, Role>> routes;
+  routes.reserve(routes_.size());
+  for (const auto& [type, route] : routes_) routes.emplace_back(type, route.role);
+  return routes;
+}
+
+Status Dispatcher::AuthorizeKeyAccess(const Peer& peer, const KeyAccess& access) {
+  Status status = peer.AuthorizeAccess(access);
+  if (!status.IsOk()) {
+    audit_log_.RecordRefusal(status);
+  } else if (access.mode == KeyAccess::Mode::kDeletePrefix) {
+    audit_log_.RecordAction(peer, "the deletion of the prefix " + QuoteText(access.key));
+  }
+  return status;
 }
 
 }  // namespace stripecache

@@ -3,15 +3,18 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <concepts>
 #include <memory>
 #include <optional>
 #include <string>
 #include <type_traits>
 #include <utility>
+#include <vector>
 
 #include "common/serialization.h"
 #include "net/environment.h"
 #include "placement/cluster_map.h"
+#include "protocol/audit_log.h"
 
 namespace stripecache {
 
@@ -98,7 +101,8 @@ class Responder {
   Responder(std::shared_ptr<ReplyChannel> channel, uint64_t payload_size)
       : channel_(std::move(channel)), payload_size_(payload_size) {}
 
-  Role GetPeerRole() const { return channel_->GetPeerRole(); }
+  const Peer& GetPeer() const { return channel_->GetPeer(); }
+  Role GetPeerRole() const { return GetPeer().role; }
   bool IsConnected() const { return channel_->IsConnected(); }
   uint64_t GetRequestPayloadSize() const { return payload_size_; }
 
@@ -116,19 +120,39 @@ class Responder {
   uint64_t payload_size_;
 };
 
-// Routes requests to handlers. Answers with an error if the type is unknown, the peer's role is
-// insufficient or the body is malformed.
+// Every request type has a rule. One for clients names the keys that it accesses, if any. One for
+// operators describes itself for the log, or returns an empty string if it changes nothing. One for
+// nodes needs only its role.
+template <typename Request>
+concept HasAccessRule = Request::kRole == Role::kNode ||
+                        (Request::kRole == Role::kAdmin &&
+                         requires(const Request& request) {
+                           { request.DescribeAction() } -> std::convertible_to<std::string>;
+                         }) ||
+                        (Request::kRole < Role::kAdmin && requires(const Request& request) {
+                          { request.GetKeyAccess() } -> std::same_as<KeyAccess>;
+                        });
+
+// Routes requests to handlers. Answers with an error if the type is unknown, the body is malformed,
+// or the peer's token does not allow the request.
 class Dispatcher {
  public:
+  Dispatcher() = default;
+  Dispatcher(const Dispatcher&) = delete;
+  Dispatcher& operator=(const Dispatcher&) = delete;
+
   // `handler` takes (Request, Responder<Request>) and returns void or a PayloadReceiver.
-  template <typename Request, typename Handler>
+  template <HasAccessRule Request, typename Handler>
   void RegisterHandler(Handler handler) {
     AddRoute(Request::kType, Request::kRole,
-             [handler = std::move(handler)](const IncomingMessage& message,
-                                            std::shared_ptr<ReplyChannel> channel) mutable {
+             [this, handler = std::move(handler)](const IncomingMessage& message,
+                                                  std::shared_ptr<ReplyChannel> channel) mutable {
                Result<Request> request = Deserialize<Request>(message.body);
-               if (!request.IsOk()) {
-                 SendErrorReply(*channel, request.GetStatus());
+               if (const Status status = request.IsOk()
+                                             ? AuthorizeRequest(channel->GetPeer(), *request)
+                                             : request.GetStatus();
+                   !status.IsOk()) {
+                 SendErrorReply(*channel, status);
                  return PayloadReceiver();
                }
                return rpc_internal::InvokeCallback(
@@ -138,7 +162,10 @@ class Dispatcher {
   }
 
   PayloadReceiver HandleRequest(const IncomingMessage& message,
-                                std::shared_ptr<ReplyChannel> channel) const;
+                                std::shared_ptr<ReplyChannel> channel);
+
+  // Returns each registered message type with its role.
+  std::vector<std::pair<uint16_t, Role>> ListRoutes() const;
 
  private:
   struct Route {
@@ -148,7 +175,20 @@ class Dispatcher {
 
   void AddRoute(uint16_t type, Role role, RequestCallback callback);
 
+  template <typename Request>
+  Status AuthorizeRequest(const Peer& peer, const Request& request) {
+    if constexpr (Request::kRole < Role::kAdmin)
+      return AuthorizeKeyAccess(peer, request.GetKeyAccess());
+    if constexpr (Request::kRole == Role::kAdmin) {
+      if (const std::string action = request.DescribeAction(); !action.empty())
+        audit_log_.RecordAction(peer, action);
+    }
+    return {};
+  }
+  Status AuthorizeKeyAccess(const Peer& peer, const KeyAccess& access);
+
   absl::flat_hash_map<uint16_t, Route> routes_;
+  AuditLog audit_log_;
 };
 
 }  // namespace stripecache

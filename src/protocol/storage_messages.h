@@ -71,6 +71,7 @@ struct GetStatisticsRequest {
   using Reply = NodeStatistics;
 
   STRIPECACHE_FIELDS()
+  static KeyAccess GetKeyAccess() { return {}; }
 };
 
 // The sender is short of memory, and holds chunks of these keys but does not see their gets. The

@@ -81,7 +81,7 @@ class MutatingChannel final : public ReplyChannel {
   MutatingChannel(Mutator& mutator, uint16_t request_type, std::shared_ptr<ReplyChannel> channel)
       : mutator_(mutator), request_type_(request_type), channel_(std::move(channel)) {}
 
-  Role GetPeerRole() const override { return channel_->GetPeerRole(); }
+  const Peer& GetPeer() const override { return channel_->GetPeer(); }
   void SendReply(OutgoingMessage reply) override {
     mutator_.MutateBody(request_type_, /*is_reply=*/true, reply.body);
     channel_->SendReply(std::move(reply));

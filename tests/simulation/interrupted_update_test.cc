@@ -12,9 +12,10 @@ namespace {
 using FactSet = std::set<std::string>;
 
 struct StoringChannel final : ReplyChannel {
+  Peer peer;
   OutgoingMessage message;
 
-  Role GetPeerRole() const override { return Role::kNode; }
+  const Peer& GetPeer() const override { return peer; }
   void SendReply(OutgoingMessage reply) override { message = std::move(reply); }
 };
 

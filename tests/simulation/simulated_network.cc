@@ -48,7 +48,7 @@ class SimulatedNetwork::Channel final : public ReplyChannel {
  public:
   explicit Channel(const ReplyRoute& route) : route_(route) {}
 
-  Role GetPeerRole() const override { return route_.caller->role_; }
+  const Peer& GetPeer() const override { return route_.caller->peer_; }
   void SendReply(OutgoingMessage reply) override {
     CHECK(!has_replied_, "a request of type {} has two replies", route_.request_type);
     has_replied_ = true;
@@ -75,7 +75,7 @@ SimulatedProcess& SimulatedNetwork::AddProcess(Role role) {
 
 SimulatedProcess& SimulatedNetwork::RestartProcess(SimulatedProcess& process) {
   process.Crash();
-  SimulatedProcess& successor = AddProcessAt(process.address_, process.role_);
+  SimulatedProcess& successor = AddProcessAt(process.address_, process.peer_.role);
   successor.clock_offset_ = process.clock_offset_;  // The monotonic clock belongs to the machine.
   return successor;
 }
@@ -489,7 +489,7 @@ void SimulatedNetwork::ReleaseProcessState(SimulatedProcess& process) {
 SimulatedProcess::SimulatedProcess(SimulatedNetwork& network, const Address& address, Role role)
     : network_(network),
       address_(address),
-      role_(role),
+      peer_{role},
       clock_offset_(network.DrawDuration(0s, network.options_.max_clock_offset)) {}
 
 void SimulatedProcess::Resume() {

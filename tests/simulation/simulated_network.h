@@ -257,6 +257,10 @@ class SimulatedProcess final : public Environment {
 
   // Without a callback, calls to this process fail with kUnavailable.
   void SetRequestCallback(RequestCallback callback) { request_callback_ = std::move(callback); }
+  // The process presents `token` from now on.
+  void SetToken(const std::shared_ptr<const NamedToken>& token) {
+    peer_ = {.role = token->grant.GetRole(), .named_token = token};
+  }
   // Routes requests to server.HandleRequest, as that of a Dispatcher.
   template <typename Server>
   void ServeRequests(Server& server) {
@@ -326,7 +330,7 @@ class SimulatedProcess final : public Environment {
 
   SimulatedNetwork& network_;
   const Address address_;
-  const Role role_;
+  Peer peer_;
   Duration clock_offset_;
   Duration wall_clock_offset_{0};
   LinkOptions link_options_;

@@ -12,6 +12,7 @@ struct EchoRequest {
   using Reply = EmptyReply;
 
   STRIPECACHE_FIELDS()
+  static KeyAccess GetKeyAccess() { return {}; }
 };
 
 class SimulatedNetworkTest : public testing::Test {

@@ -17,7 +17,7 @@ class AuthenticationTest : public LoopbackTest {
   void SetUp() override {
     StartServer({.credentials = server_credentials});
     handler = [](const IncomingMessage&, const auto& channel) {
-      channel->SendReply({0, Serialize(channel->GetPeerRole())});
+      channel->SendReply({0, Serialize(channel->GetPeer().role)});
       return PayloadReceiver();
     };
   }
@@ -60,8 +60,8 @@ TEST_F(AuthenticationTest, FailedReloadKeepsThePreviousTokens) {
   Credentials credentials = server_credentials;
   read_file.WriteContents("");
   EXPECT_FALSE(credentials.ReloadFiles().IsOk());
-  EXPECT_EQ(credentials.FindRole(kReadToken), Role::kRead);
-  EXPECT_EQ(credentials.FindRole(""), std::nullopt);
+  EXPECT_EQ(credentials.FindFileToken(kReadToken)->role, Role::kRead);
+  EXPECT_FALSE(credentials.FindFileToken(""));
 }
 
 TEST_F(AuthenticationTest, EachTokenProvesItsRole) {
@@ -117,6 +117,69 @@ TEST_F(AuthenticationTest, RecordedHandshakeIsUselessInBothDirections) {
   second_client.StartClient(server_credentials);
   EXPECT_THAT(DeliverFrame(second_client, welcome, server_credentials).GetStatus(),
               IsError(StatusCode::kUnauthenticated, "the server did not prove"));
+}
+
+TEST_F(AuthenticationTest, TokenFileMayHaveThousandsOfTokens) {
+  std::string contents;
+  for (int index = 0; index < 3000; ++index) contents += fmt::format("{:064}\n", index);
+  const TemporaryFile file(contents);
+  StartServer({.credentials = *Credentials::LoadForServer({file.GetPath()})});
+  UseTokenFile(TemporaryFile(fmt::format("{:064}", 2999)));
+  EXPECT_THAT(CallServer(), IsOk());
+  UseTokenFile(file);
+  EXPECT_THAT(CallServer(), IsOk());
+}
+
+class NamedTokenTest : public AuthenticationTest {
+ protected:
+  NamedTokenTest() {
+    token->grant = {"team", {}, {"team/"}};
+    token->keys = generated.keys;
+    acceptor.SetNamedTokenLookup([this](const TokenId& id) {
+      return id == ComputeTokenId(token->keys.stored_key) ? token : nullptr;
+    });
+  }
+
+  Status RunHandshake(const std::string& file_contents) {
+    const Credentials holder = *Credentials::LoadForClient(TemporaryFile(file_contents).GetPath());
+    Handshake client_end;
+    server_end = {};
+    ASSIGN_OR_RETURN(const auto welcome,
+                     DeliverFrame(server_end, client_end.StartClient(holder), acceptor));
+    ASSIGN_OR_RETURN(proof, DeliverFrame(client_end, welcome, holder));
+    return DeliverFrame(server_end, proof, acceptor).GetStatus();
+  }
+
+  const GeneratedToken generated = GenerateToken();
+  const std::shared_ptr<NamedToken> token = std::make_shared<NamedToken>();
+  Credentials acceptor = server_credentials;
+  Handshake server_end;
+  std::string proof;
+};
+
+TEST_F(NamedTokenTest, FirstAcceptedTokenOfAFileProvesItsGrant) {
+  ASSERT_THAT(
+      RunHandshake(fmt::format("{}\n{}\n{}", kOtherToken, GenerateToken().text, generated.text)),
+      IsOk());
+  EXPECT_EQ(server_end.GetPeer().named_token, token);
+  EXPECT_EQ(server_end.GetPeer().role, Role::kWrite);
+  EXPECT_THAT(RunHandshake(GenerateToken().text), IsError(StatusCode::kUnauthenticated, "revoked"));
+}
+
+TEST_F(NamedTokenTest, HolderCannotPoseAsAServer) {
+  const TokenSecret secret = *ParseNamedToken(generated.text);
+  token->keys = {secret.ComputeStoredKey(), secret.client_key, secret.server_public_key};
+  EXPECT_THAT(RunHandshake(generated.text),
+              IsError(StatusCode::kUnauthenticated, "the server did not prove"));
+}
+
+TEST_F(NamedTokenTest, ProofOfAnotherConnectionIsRejected) {
+  ASSERT_THAT(RunHandshake(generated.text), IsOk());
+  const Credentials holder = *Credentials::LoadForClient(TemporaryFile(generated.text).GetPath());
+  Handshake second_server;
+  ASSERT_TRUE(DeliverFrame(second_server, Handshake().StartClient(holder), acceptor).IsOk());
+  EXPECT_THAT(DeliverFrame(second_server, proof, acceptor).GetStatus(),
+              IsError(StatusCode::kUnauthenticated, "the client did not prove"));
 }
 
 TEST_F(AuthenticationTest, HandshakeAcceptsNewerClientAndRejectsOlderOne) {

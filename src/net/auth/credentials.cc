@@ -1,6 +1,5 @@
 #include "net/auth/credentials.h"
 
-#include <nettle/memops.h>
 #include <unistd.h>
 
 #include <cerrno>
@@ -14,7 +13,7 @@
 namespace stripecache {
 namespace {
 
-constexpr uint64_t kMaxTokenFileBytes = 64 * kKiB;
+constexpr uint64_t kMaxTokenFileBytes = kMiB;
 
 // Peers can use up the process's descriptors, which must not keep their tokens valid. A thread
 // with its own, empty descriptor table can still open the file.
@@ -49,9 +48,9 @@ Result<std::vector<std::string>> ReadTokenFile(const std::string& path) {
     }
     tokens.push_back(std::move(line.text));
   }
-  if (tokens.empty() || tokens.size() > kMaxTokensPerFile) {
-    return MakeError(StatusCode::kInvalidArgument, "token file {} has {} tokens, expected 1 to {}",
-                     path, tokens.size(), kMaxTokensPerFile);
+  if (tokens.empty()) {
+    return MakeError(StatusCode::kInvalidArgument, "token file {} has 0 tokens, expected 1 or more",
+                     path);
   }
   return tokens;
 }
@@ -77,7 +76,8 @@ Status Credentials::ReloadFiles() {
   Result<std::vector<std::string>> presented = ReadTokenFile(presented_file_);
   Status first_error = presented.GetStatus();
   if (presented.IsOk()) presented_tokens_ = *std::move(presented);
-  const std::vector<AcceptedToken> previous_tokens = std::exchange(accepted_tokens_, {});
+  presented_tokens_.resize(std::min(presented_tokens_.size(), kMaxPresentedTokenCount));
+  const auto previous_tokens = std::exchange(accepted_tokens_, {});
   for (const auto& [role, path] : {std::pair(Role::kNode, accepted_files_.node_secret_file),
                                    std::pair(Role::kAdmin, accepted_files_.admin_token_file),
                                    std::pair(Role::kWrite, accepted_files_.write_token_file),
@@ -85,8 +85,8 @@ Status Credentials::ReloadFiles() {
     const Status status = AcceptTokenFile(path, role);
     if (status.IsOk()) continue;
     if (first_error.IsOk()) first_error = status;
-    for (const AcceptedToken& token : previous_tokens) {
-      if (token.role == role) accepted_tokens_.push_back(token);
+    for (const auto& entry : previous_tokens) {
+      if (entry.second.role == role) accepted_tokens_.insert(entry);
     }
   }
   return first_error;
@@ -94,13 +94,21 @@ Status Credentials::ReloadFiles() {
 
 Status Credentials::AcceptTokenFile(const std::string& path, Role role) {
   ASSIGN_OR_RETURN(std::vector<std::string> tokens, ReadTokenFile(path));
-  for (const std::string& token : tokens) {
-    if (FindRole(token) > role) {
+  std::map<Digest, AcceptedToken> file_tokens;
+  for (std::string& token : tokens) {
+    const Digest hash = ComputeSha256(token);
+    if (accepted_tokens_.contains(hash)) {
       return MakeError(StatusCode::kInvalidArgument,
                        "token file {} repeats a token of a more privileged role", path);
     }
+    if (ParseNamedToken(token)) {
+      return MakeError(StatusCode::kInvalidArgument,
+                       "token file {} has a named token, which belongs only in a client's file",
+                       path);
+    }
+    file_tokens[hash] = {std::move(token), role};
   }
-  for (std::string& token : tokens) accepted_tokens_.push_back({std::move(token), role});
+  accepted_tokens_.merge(file_tokens);
   return {};
 }
 
@@ -112,14 +120,16 @@ Status Credentials::ValidateListenAddress(const Address& address) const {
                    FormatAddress(address));
 }
 
-std::optional<Role> Credentials::FindRole(std::string_view token) const {
-  for (const AcceptedToken& accepted : accepted_tokens_) {
-    if (accepted.secret.size() == token.size() &&
-        memeql_sec(accepted.secret.data(), token.data(), token.size()) != 0) {
-      return accepted.role;
-    }
-  }
-  return std::nullopt;
+std::optional<Peer> Credentials::FindFileToken(std::string_view token) const {
+  const auto entry = accepted_tokens_.find(ComputeSha256(token));
+  if (entry == accepted_tokens_.end()) return std::nullopt;
+  return Peer{entry->second.role, entry->first};
+}
+
+bool Credentials::IsRevoked(const Peer& peer) const {
+  if (!peer.file_token_hash) return peer.named_token && peer.named_token->is_revoked;
+  const auto entry = accepted_tokens_.find(*peer.file_token_hash);
+  return entry == accepted_tokens_.end() || entry->second.role != peer.role;
 }
 
 }  // namespace stripecache

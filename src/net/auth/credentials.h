@@ -4,19 +4,23 @@
 // blank lines and comments are ignored. Several tokens are valid at once during a rotation.
 #pragma once
 
+#include <functional>
+#include <map>
 #include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "common/status.h"
+#include "net/auth/token_keys.h"
 #include "net/environment.h"
 
 namespace stripecache {
 
 inline constexpr size_t kMinTokenBytes = 16;
 inline constexpr size_t kMaxTokenBytes = 1024;
-inline constexpr size_t kMaxTokensPerFile = 8;
+// A client presents only this many of its file's tokens, so that they fit in one frame.
+inline constexpr size_t kMaxPresentedTokenCount = 24;
 
 // An empty path means that no token has that role.
 struct CredentialFiles {
@@ -29,9 +33,10 @@ struct CredentialFiles {
 struct AcceptedToken {
   std::string secret;
   Role role = Role::kRead;
-
-  bool operator==(const AcceptedToken&) const = default;
 };
+
+// Returns null for an unknown or revoked token.
+using NamedTokenLookup = std::function<std::shared_ptr<const NamedToken>(const TokenId&)>;
 
 // A copyable value, not thread-safe. The default instance disables authentication. No error
 // message contains a token.
@@ -50,15 +55,28 @@ class Credentials {
   // Returns what ReloadFiles would return now.
   Status CheckFiles() const { return Credentials(*this).ReloadFiles(); }
 
-  bool IsAuthenticationRequired() const { return !accepted_tokens_.empty(); }
+  // For a server that accepts only named tokens.
+  void RequireAuthentication() { is_authentication_required_ = true; }
+  bool IsAuthenticationRequired() const {
+    return is_authentication_required_ || !accepted_tokens_.empty();
+  }
   // Fails with kInvalidArgument if `address` is not loopback and no token is required.
   Status ValidateListenAddress(const Address& address) const;
-  // Returns the role of a token that a peer sent as plain text. Compares in constant time.
-  std::optional<Role> FindRole(std::string_view token) const;
+  // Returns the holder of a file's token, which a peer has sent as plain text.
+  std::optional<Peer> FindFileToken(std::string_view token) const;
+  // Whether the token of `peer` has been revoked, or has left the file of its role.
+  bool IsRevoked(const Peer& peer) const;
+
+  // Accepts named tokens too, even without IsAuthenticationRequired. `lookup` runs on the thread of
+  // each loop that listens with these credentials.
+  void SetNamedTokenLookup(NamedTokenLookup lookup) { named_token_lookup_ = std::move(lookup); }
+  std::shared_ptr<const NamedToken> FindNamedToken(const TokenId& id) const {
+    return named_token_lookup_ ? named_token_lookup_(id) : nullptr;
+  }
 
   const std::vector<std::string>& GetPresentedTokens() const { return presented_tokens_; }
-  // Ordered from the highest role to the lowest.
-  const std::vector<AcceptedToken>& GetAcceptedTokens() const { return accepted_tokens_; }
+  // By hash, so that the duration of a lookup says nothing about a token.
+  const std::map<Digest, AcceptedToken>& GetAcceptedTokens() const { return accepted_tokens_; }
 
  private:
   Status AcceptTokenFile(const std::string& path, Role role);
@@ -66,7 +84,9 @@ class Credentials {
   std::string presented_file_;
   CredentialFiles accepted_files_;
   std::vector<std::string> presented_tokens_;
-  std::vector<AcceptedToken> accepted_tokens_;
+  std::map<Digest, AcceptedToken> accepted_tokens_;
+  NamedTokenLookup named_token_lookup_;
+  bool is_authentication_required_ = false;
 };
 
 }  // namespace stripecache

@@ -2,6 +2,7 @@
 
 #include <nettle/hmac.h>
 #include <nettle/memops.h>
+#include <nettle/memxor.h>
 #include <unistd.h>
 
 namespace stripecache {
@@ -12,7 +13,7 @@ constexpr std::string_view kTokenIdLabel = "stripecache token";
 constexpr std::string_view kServerProofLabel = "stripecache server";
 constexpr std::string_view kClientProofLabel = "stripecache client";
 
-Digest ComputeDigest(const std::string& token, std::string_view label,
+Digest ComputeDigest(std::string_view token, std::string_view label,
                      const std::string& transcript) {
   const std::string text = std::string(label) + transcript;
   hmac_sha256_ctx context{};
@@ -46,23 +47,36 @@ Status ValidatePeer(const PeerDescription& peer, uint16_t max_version) {
   return {};
 }
 
-Result<AcceptedToken> FindPresentedToken(const HelloBody& hello, const Credentials& credentials) {
-  if (!credentials.IsAuthenticationRequired()) {
-    return Status(StatusCode::kUnauthenticated,
-                  "the client presented a token, but the server runs without authentication");
-  }
-  if (hello.token_ids.empty()) {
-    return Status(StatusCode::kUnauthenticated,
-                  "the server requires a token, but the client presented none");
-  }
+// Returns the accepted token of the highest role, or null.
+const AcceptedToken* FindPresentedToken(const HelloBody& hello, const Credentials& credentials) {
+  if (hello.token_ids.empty()) return nullptr;
   const std::string description = Serialize(hello.client);
-  for (const AcceptedToken& token : credentials.GetAcceptedTokens()) {
+  const AcceptedToken* best = nullptr;
+  for (const auto& [hash, token] : credentials.GetAcceptedTokens()) {
+    if (best != nullptr && token.role <= best->role) continue;
     const Digest expected_id = ComputeDigest(token.secret, kTokenIdLabel, description);
     for (const Digest& token_id : hello.token_ids) {
-      if (AreDigestsEqual(token_id, expected_id)) return token;
+      if (AreDigestsEqual(token_id, expected_id)) best = &token;
     }
   }
-  return Status(StatusCode::kUnauthenticated, "the server does not accept the client's token");
+  return best;
+}
+
+std::string DescribeRejection(const HelloBody& hello, const Credentials& credentials) {
+  if (!hello.named_token_ids.empty())
+    return "the server does not accept the client's token, which is revoked or of another cluster";
+  if (hello.token_ids.empty()) return "the server requires a token, but the client presented none";
+  if (!credentials.IsAuthenticationRequired())
+    return "the client presented a token, but the server runs without authentication";
+  return fmt::format(
+      "the server does not accept the client's token{}",
+      hello.release < Release{0, 4, 0} ? "; a named token needs a client of release 0.4.0" : "");
+}
+
+// The client's proof for a named token is that of SCRAM (RFC 5802): its key, masked with an HMAC.
+Digest MaskKey(Digest key, const Digest& mask) {
+  memxor(key.data(), mask.data(), key.size());
+  return key;
 }
 
 }  // namespace
@@ -78,7 +92,11 @@ std::string Handshake::StartClient(const Credentials& credentials) {
   HelloBody hello{.client = {.nonce = GenerateNonce()}, .release = GetOwnRelease()};
   transcript_ = Serialize(hello.client);
   for (const std::string& token : presented_tokens_) {
-    hello.token_ids.push_back(ComputeDigest(token, kTokenIdLabel, transcript_));
+    if (const std::optional<TokenSecret> secret = ParseNamedToken(token)) {
+      hello.named_token_ids.push_back(ComputeTokenId(secret->ComputeStoredKey()));
+    } else {
+      hello.token_ids.push_back(ComputeDigest(token, kTokenIdLabel, transcript_));
+    }
   }
   expected_kind_ = FrameKind::kWelcome;
   return EncodeFrame(FrameKind::kHello, 0, Serialize(hello));
@@ -107,10 +125,10 @@ Result<std::string> Handshake::HandleHello(std::string_view body, const Credenti
   }
   peer_release_ = hello.release;
   WelcomeBody welcome{{.nonce = GenerateNonce()}};
-  if (credentials.IsAuthenticationRequired() || !hello.token_ids.empty()) {
-    ASSIGN_OR_RETURN(peer_token_, FindPresentedToken(hello, credentials));
+  if (credentials.IsAuthenticationRequired() || !hello.token_ids.empty() ||
+      !hello.named_token_ids.empty()) {
     transcript_ = Serialize(hello.client) + Serialize(welcome.server);
-    welcome.proof = ComputeDigest(peer_token_.secret, kServerProofLabel, transcript_);
+    RETURN_IF_ERROR(SelectToken(hello, credentials, welcome));
     // A token id can be replayed, so only the proof over this end's nonce authenticates the client.
     expected_kind_ = FrameKind::kProof;
   } else {
@@ -119,16 +137,52 @@ Result<std::string> Handshake::HandleHello(std::string_view body, const Credenti
   return EncodeFrame(FrameKind::kWelcome, 0, Serialize(welcome));
 }
 
+Status Handshake::SelectToken(const HelloBody& hello, const Credentials& credentials,
+                              WelcomeBody& welcome) {
+  if (const AcceptedToken* token = FindPresentedToken(hello, credentials)) {
+    peer_ = {token->role, ComputeSha256(token->secret)};
+    welcome.proof = ComputeDigest(token->secret, kServerProofLabel, transcript_);
+    client_digest_ = ComputeDigest(token->secret, kClientProofLabel, transcript_);
+    return {};
+  }
+  for (const TokenId& id : hello.named_token_ids) {
+    const std::shared_ptr<const NamedToken> token = credentials.FindNamedToken(id);
+    if (!token) continue;
+    peer_ = {.role = token->grant.GetRole(), .named_token = token};
+    welcome.named_token_id = id;
+    welcome.signature = SignMessage(token->keys, std::string(kServerProofLabel) + transcript_);
+    client_digest_ =
+        ComputeDigest(ViewBytes(token->keys.stored_key), kClientProofLabel, transcript_);
+    return {};
+  }
+  return {StatusCode::kUnauthenticated, DescribeRejection(hello, credentials)};
+}
+
+std::optional<Digest> Handshake::ComputeClientProof(const std::string& token,
+                                                    const WelcomeBody& welcome) const {
+  const std::optional<TokenSecret> secret = ParseNamedToken(token);
+  if (!secret) {
+    if (!AreDigestsEqual(welcome.proof, ComputeDigest(token, kServerProofLabel, transcript_)))
+      return std::nullopt;
+    return ComputeDigest(token, kClientProofLabel, transcript_);
+  }
+  const Digest stored_key = secret->ComputeStoredKey();
+  if (welcome.named_token_id != ComputeTokenId(stored_key) ||
+      !VerifySignature(*secret, std::string(kServerProofLabel) + transcript_, welcome.signature)) {
+    return std::nullopt;
+  }
+  return MaskKey(secret->client_key,
+                 ComputeDigest(ViewBytes(stored_key), kClientProofLabel, transcript_));
+}
+
 Result<std::string> Handshake::HandleWelcome(std::string_view body) {
   ASSIGN_OR_RETURN(const WelcomeBody welcome, ParseBody<WelcomeBody>(body));
   RETURN_IF_ERROR(ValidatePeer(welcome.server, kProtocolVersion));
   transcript_ += Serialize(welcome.server);
   std::string response;
   for (const std::string& token : presented_tokens_) {
-    if (AreDigestsEqual(welcome.proof, ComputeDigest(token, kServerProofLabel, transcript_))) {
-      response = EncodeFrame(FrameKind::kProof, 0,
-                             Serialize(ComputeDigest(token, kClientProofLabel, transcript_)));
-    }
+    if (const std::optional<Digest> proof = ComputeClientProof(token, welcome))
+      response = EncodeFrame(FrameKind::kProof, 0, Serialize(*proof));
   }
   if (!presented_tokens_.empty() && response.empty()) {
     return Status(StatusCode::kUnauthenticated, "the server did not prove that it knows the token");
@@ -139,7 +193,11 @@ Result<std::string> Handshake::HandleWelcome(std::string_view body) {
 
 Result<std::string> Handshake::HandleProof(std::string_view body) {
   ASSIGN_OR_RETURN(const Digest proof, ParseBody<Digest>(body));
-  if (!AreDigestsEqual(proof, ComputeDigest(peer_token_.secret, kClientProofLabel, transcript_))) {
+  const bool is_valid =
+      peer_.named_token ? AreDigestsEqual(ComputeSha256(ViewBytes(MaskKey(proof, client_digest_))),
+                                          peer_.named_token->keys.stored_key)
+                        : AreDigestsEqual(proof, client_digest_);
+  if (!is_valid) {
     return Status(StatusCode::kUnauthenticated, "the client did not prove that it knows the token");
   }
   expected_kind_ = FrameKind::kMessage;

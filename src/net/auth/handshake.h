@@ -15,7 +15,6 @@ inline constexpr uint32_t kProtocolMagic = 0x43505453;  // "STPC"
 inline constexpr uint16_t kProtocolVersion = 1;
 
 using Nonce = std::array<uint8_t, 16>;
-using Digest = std::array<uint8_t, 32>;
 
 // Returns bytes from the kernel's cryptographic generator.
 Nonce GenerateNonce();
@@ -36,15 +35,19 @@ struct HelloBody {
   PeerDescription client;
   std::vector<Digest> token_ids;
   Release release;
+  std::vector<TokenId> named_token_ids;
 
-  STRIPECACHE_FIELDS(client, token_ids, kAppended, release)
+  STRIPECACHE_FIELDS(client, token_ids, kAppended, release, kAppended, named_token_ids)
 };
 
 struct WelcomeBody {
   PeerDescription server;
-  Digest proof{};
+  Digest proof{};  // For the token of a file.
+  // For a named token. Its holder cannot produce the signature.
+  TokenId named_token_id{};
+  Signature signature{};
 
-  STRIPECACHE_FIELDS(server, proof)
+  STRIPECACHE_FIELDS(server, proof, kAppended, named_token_id, signature)
 };
 
 // One end of a handshake. It is the server's end unless StartClient is called.
@@ -58,13 +61,16 @@ class Handshake {
   Result<std::string> HandleFrame(const Frame& frame, const Credentials& credentials);
 
   bool IsComplete() const { return expected_kind_ == FrameKind::kMessage; }
-  // On a server, after completion: what the client proved. Without authentication the secret is
-  // empty and the role is kNode.
-  const AcceptedToken& GetPeerToken() const { return peer_token_; }
+  // On a server, after completion: what the client proved.
+  const Peer& GetPeer() const { return peer_; }
   const Release& GetPeerRelease() const { return peer_release_; }
 
  private:
   Result<std::string> HandleHello(std::string_view body, const Credentials& credentials);
+  Status SelectToken(const HelloBody& hello, const Credentials& credentials, WelcomeBody& welcome);
+  // Returns nothing unless `welcome` proves that the server accepts `token`.
+  std::optional<Digest> ComputeClientProof(const std::string& token,
+                                           const WelcomeBody& welcome) const;
   Result<std::string> HandleWelcome(std::string_view body);
   Result<std::string> HandleProof(std::string_view body);
 
@@ -73,7 +79,8 @@ class Handshake {
   std::string transcript_;
   // A copy, because the credentials may be reloaded between kHello and kWelcome.
   std::vector<std::string> presented_tokens_;
-  AcceptedToken peer_token_{.role = Role::kNode};
+  Peer peer_;
+  Digest client_digest_{};  // On a server: the HMAC from which the client derives its proof.
   Release peer_release_;
 };
 

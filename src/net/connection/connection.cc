@@ -150,8 +150,7 @@ void Connection::CheckProgress() {
   }
   const bool is_sending = send_queue_.HasSendableBytes();
   const bool is_silent = received_bytes_ == receive_stall_.previous_byte_count;
-  const bool is_revoked = !peer_token_.secret.empty() &&
-                          context_.credentials.FindRole(peer_token_.secret) != peer_token_.role;
+  const bool is_revoked = context_.credentials.IsRevoked(peer_);
   const bool is_overdue = authentication_stall_.IsStalled(!IsEstablished() || is_revoked, 0);
   const auto fail = [this](std::string_view counter, const char* message) {
     context_.environment->CountEvent(counter);

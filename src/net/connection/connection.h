@@ -85,7 +85,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // Returns true if the handshake has lasted a whole CheckProgress interval.
   bool IsHandshakeSlow() const { return !IsEstablished() && authentication_stall_.check_count > 1; }
   const std::optional<Address>& GetServerAddress() const { return server_address_; }
-  Role GetPeerRole() const { return peer_token_.role; }
+  const Peer& GetPeer() const { return peer_; }
   TimePoint GetLastReceiveTime();
   uint64_t GetBufferedBytes() const { return buffered_bytes_; }
 
@@ -141,7 +141,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   std::optional<PolledSocket> socket_;  // Absent after Close.
   std::unique_ptr<ByteStream> stream_;
   std::unique_ptr<Handshake> handshake_;  // Null once it is complete.
-  AcceptedToken peer_token_;
+  Peer peer_{.role = Role::kRead};
   Release peer_release_;
   Status failure_;
 

@@ -206,8 +206,8 @@ void Connection::ParseInput(std::string_view new_bytes) {
 
 size_t Connection::GetMaxMessageBodyBytes() const {
   if (!IsEstablished()) return kMaxControlBodyBytes;
-  return IsOutgoing() || GetPeerRole() == Role::kNode ? kMaxMessageBodyBytes
-                                                      : kMaxClientRequestBodyBytes;
+  return IsOutgoing() || peer_.role == Role::kNode ? kMaxMessageBodyBytes
+                                                   : kMaxClientRequestBodyBytes;
 }
 
 Status Connection::HandleFrame(const Frame& frame) {
@@ -237,7 +237,7 @@ Status Connection::HandleHandshakeFrame(const Frame& frame) {
                    handshake_->HandleFrame(frame, context_.credentials));
   send_queue_.EnqueueHandshakeFrame(response);
   if (handshake_->IsComplete()) {
-    peer_token_ = handshake_->GetPeerToken();
+    peer_ = handshake_->GetPeer();
     peer_release_ = handshake_->GetPeerRelease();
     handshake_.reset();
     send_queue_.SetSuspended(false);

@@ -196,7 +196,7 @@ class SocketReplyChannel final : public ReplyChannel {
   SocketReplyChannel(EpollEventLoop& loop, std::shared_ptr<Connection> connection, uint64_t call_id)
       : loop_(loop), connection_(std::move(connection)), call_id_(call_id) {}
 
-  Role GetPeerRole() const override { return connection_->GetPeerRole(); }
+  const Peer& GetPeer() const override { return connection_->GetPeer(); }
   bool IsConnected() const override { return !connection_->HasFailed(); }
   void SendReply(OutgoingMessage reply) override {
     // After the loop is destroyed, every connection has failed.

@@ -52,13 +52,6 @@ void DataService::RegisterHandler(
         if constexpr (requires { request.header; }) {
           if (!context_.groups.AdmitOrReject(request.header, responder)) return;
         }
-        if constexpr (std::is_same_v<Request, ListRequest>) {
-          if ((request.invalidates_leases || request.removes_losses.value_or(false)) &&
-              responder.GetPeerRole() < Role::kWrite) {
-            return responder.SendError(
-                {StatusCode::kUnauthenticated, "a prefix delete requires a write token"});
-          }
-        }
         const auto reply = (this->*handler)(request);
         reply.IsOk() ? responder.SendReply(*reply) : responder.SendError(reply.GetStatus());
       });
@@ -127,7 +120,7 @@ Payload DataService::SelectChunk(const ReadRequest& request, ReadReply& reply) {
 void DataService::HandleReadChunk(const ReadChunkRequest& request,
                                   const Responder<ReadChunkRequest>& responder) {
   auto buffer = context_.chunks.PinChunk(request.group, request.key, request.chunk);
-  if (!buffer) buffer = readers_.FindChunk(request.chunk);
+  if (!buffer) buffer = readers_.FindChunk(request.key, request.chunk);
   if (!buffer) {
     return responder.SendError(MakeError(StatusCode::kNotFound,
                                          "the node does not hold chunk {} of the stripe",
@@ -180,7 +173,9 @@ PayloadReceiver DataService::HandleUpload(UploadRequest request,
   std::function<void()> on_progress;
   if (size_bytes < request.chunk_bytes) {
     partial_chunks_.KeepChunk(chunk, responder);
-    on_progress = [this, id = request.chunk.stripe_id] { partial_chunks_.RestartTimeout(id); };
+    on_progress = [this, id = std::pair(request.chunk.stripe_id, request.key)] {
+      partial_chunks_.RestartTimeout(id);
+    };
   }
   auto sink = std::make_shared<ChunkSink>(
       request.chunk, SliceSegments(chunk->buffer->segments, request.offset, size_bytes),
@@ -201,7 +196,7 @@ PayloadReceiver DataService::HandleUpload(UploadRequest request,
     if (std::ranges::count(chunk->blocks, kVerified) < std::ssize(chunk->blocks)) {
       return responder.SendReply({.is_incomplete = true});
     }
-    partial_chunks_.RemoveChunk(request.chunk.stripe_id);
+    partial_chunks_.RemoveChunk({request.chunk.stripe_id, request.key});
     // The epoch and the fence may have changed during the transfer.
     if (!context_.groups.AdmitOrReject(request.header, responder)) return;
     const Status status = StoreUpload(request, chunk->buffer);
@@ -304,7 +299,7 @@ Result<CommitReply> DataService::HandleCommit(const CommitRequest& request) {
   const GroupIndex group = request.header.group;
   RETURN_IF_ERROR(context_.groups.ValidateKey(group, request.key));
   uploads_.ReleaseAdmission(request.record.version.writer_id);
-  partial_chunks_.RemoveChunk(request.record.stripe.id);
+  partial_chunks_.RemoveChunk({request.record.stripe.id, request.key});
   const absl::Cleanup end_grant = [&] { leases_.HandleCommit(request); };
   if (request.record.IsValue())
     RETURN_IF_ERROR(CheckValueCommit(group, request.key, request.record.version));
@@ -338,7 +333,7 @@ Result<EmptyReply> DataService::HandleAbandon(const AbandonNotice& notice) {
       record.IsValue() && record.stripe.id == notice.stripe_id) {
     return Status(StatusCode::kInvalidArgument, "a committed stripe cannot be abandoned");
   }
-  partial_chunks_.CloseStripe(notice.stripe_id);
+  partial_chunks_.CloseStripe({notice.stripe_id, notice.key});
   for (const ChunkInfo& chunk : context_.chunks.GetChunks(notice.group, notice.key)) {
     // Repair may rely on a fenced chunk, so a late notice leaves that to the checkpoint.
     if (chunk.id.stripe_id == notice.stripe_id &&
@@ -351,7 +346,7 @@ Result<EmptyReply> DataService::HandleAbandon(const AbandonNotice& notice) {
 }
 
 Result<EmptyReply> DataService::HandleCorruptChunk(const CorruptChunkNotice& notice) {
-  replica_cache_.DiscardReplica(notice.chunk);
+  replica_cache_.DiscardReplica(notice.key, notice.chunk);
   const TimePoint now = context_.environment.GetTime();
   const auto buffer = context_.chunks.PinChunk(notice.group, notice.key, notice.chunk);
   if (!buffer || now < next_verification_time_) return EmptyReply();

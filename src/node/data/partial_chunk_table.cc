@@ -11,7 +11,7 @@ constexpr size_t kMaxEntryCountForClosing = 4096;
 }  // namespace
 
 Result<std::shared_ptr<PartialChunk>> PartialChunkTable::FindChunk(const UploadRequest& request) {
-  const auto entry = entries_.find(request.chunk.stripe_id);
+  const auto entry = entries_.find({request.chunk.stripe_id, request.key});
   if (entry == entries_.end()) return std::shared_ptr<PartialChunk>();
   if (const std::shared_ptr<PartialChunk>& chunk = entry->second.chunk) {
     const UploadRequest& first = chunk->first_request;
@@ -20,7 +20,7 @@ Result<std::shared_ptr<PartialChunk>> PartialChunkTable::FindChunk(const UploadR
       return std::shared_ptr<PartialChunk>();
     }
     const auto get_identity = [](const UploadRequest& part) {
-      return std::tie(part.key, part.version, part.chunk, part.chunk_bytes, part.attempt);
+      return std::tie(part.version, part.chunk, part.chunk_bytes, part.attempt);
     };
     if (get_identity(request) == get_identity(first)) return chunk;
   }
@@ -29,23 +29,23 @@ Result<std::shared_ptr<PartialChunk>> PartialChunkTable::FindChunk(const UploadR
 
 void PartialChunkTable::KeepChunk(std::shared_ptr<PartialChunk> chunk,
                                   const Responder<UploadRequest>& sender) {
-  const StripeId stripe_id = chunk->first_request.chunk.stripe_id;
-  SetEntry(stripe_id, {std::move(chunk), sender});
+  const UploadId id{chunk->first_request.chunk.stripe_id, chunk->first_request.key};
+  SetEntry(id, {std::move(chunk), sender});
 }
 
-void PartialChunkTable::RestartTimeout(StripeId stripe_id) {
-  const auto entry = entries_.find(stripe_id);
+void PartialChunkTable::RestartTimeout(const UploadId& id) {
+  const auto entry = entries_.find(id);
   if (entry != entries_.end()) entry->second.idle_check_count = 0;
 }
 
-void PartialChunkTable::CloseStripe(StripeId stripe_id) {
-  RemoveChunk(stripe_id);
-  if (entries_.size() < kMaxEntryCountForClosing) SetEntry(stripe_id, {});
+void PartialChunkTable::CloseStripe(const UploadId& id) {
+  RemoveChunk(id);
+  if (entries_.size() < kMaxEntryCountForClosing) SetEntry(id, {});
 }
 
-void PartialChunkTable::SetEntry(StripeId stripe_id, Entry entry) {
+void PartialChunkTable::SetEntry(const UploadId& id, Entry entry) {
   if (entries_.empty()) ScheduleCheck();
-  entries_[stripe_id] = std::move(entry);
+  entries_[id] = std::move(entry);
 }
 
 void PartialChunkTable::ScheduleCheck() {

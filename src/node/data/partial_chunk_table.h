@@ -24,6 +24,9 @@ struct PartialChunk {
 // An entry ends when its chunk is complete, or when its writer disconnects or stops sending.
 class PartialChunkTable {
  public:
+  // The writer chooses a stripe id, so only the key keeps the uploads of two tokens apart.
+  using UploadId = std::pair<StripeId, std::string>;
+
   explicit PartialChunkTable(Environment& environment) : environment_(environment) {}
 
   // Returns null if `request` starts an attempt. Fails with kConflict if it belongs to an earlier
@@ -31,10 +34,10 @@ class PartialChunkTable {
   Result<std::shared_ptr<PartialChunk>> FindChunk(const UploadRequest& request);
   // Adds `chunk`, or restarts its timeout.
   void KeepChunk(std::shared_ptr<PartialChunk> chunk, const Responder<UploadRequest>& sender);
-  void RestartTimeout(StripeId stripe_id);
-  void RemoveChunk(StripeId stripe_id) { entries_.erase(stripe_id); }
+  void RestartTimeout(const UploadId& id);
+  void RemoveChunk(const UploadId& id) { entries_.erase(id); }
   // Like RemoveChunk, and also rejects the parts that are still on their way.
-  void CloseStripe(StripeId stripe_id);
+  void CloseStripe(const UploadId& id);
 
  private:
   struct Entry {
@@ -43,11 +46,11 @@ class PartialChunkTable {
     int idle_check_count = 0;
   };
 
-  void SetEntry(StripeId stripe_id, Entry entry);
+  void SetEntry(const UploadId& id, Entry entry);
   void ScheduleCheck();
 
   Environment& environment_;
-  std::map<StripeId, Entry> entries_;
+  std::map<UploadId, Entry> entries_;
   Handle timer_;
 };
 

@@ -54,13 +54,15 @@ void ReaderTable::PinSupersededChunks(GroupIndex group, std::string_view key,
     }
     context_.environment.CountEvent("data.pinned_for_reader");
     entry->second.buffer = context_.chunks.PinChunk(group, key, chunk.id);
+    entry->second.key = key;
     pinned_bytes_ += chunk.size_bytes;
   }
 }
 
-std::shared_ptr<const ChunkBuffer> ReaderTable::FindChunk(ChunkId chunk) const {
+std::shared_ptr<const ChunkBuffer> ReaderTable::FindChunk(std::string_view key,
+                                                          ChunkId chunk) const {
   const auto entry = readers_.find(chunk);
-  return entry == readers_.end() ? nullptr : entry->second.buffer;
+  return entry == readers_.end() || entry->second.key != key ? nullptr : entry->second.buffer;
 }
 
 // A get that has started again no longer needs the chunk that it requested before.

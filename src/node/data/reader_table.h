@@ -28,8 +28,8 @@ class ReaderTable {
 
   // Call before the store frees the key's chunks below `version`.
   void PinSupersededChunks(GroupIndex group, std::string_view key, const Version& version);
-  // Returns null if the table does not pin `chunk`.
-  std::shared_ptr<const ChunkBuffer> FindChunk(ChunkId chunk) const;
+  // Returns null if the table does not pin `chunk` of `key`.
+  std::shared_ptr<const ChunkBuffer> FindChunk(std::string_view key, ChunkId chunk) const;
 
  private:
   struct Readers {
@@ -38,6 +38,7 @@ class ReaderTable {
     std::optional<uint32_t> oldest_id;
     TimePoint last_request_time;
     std::shared_ptr<const ChunkBuffer> buffer;
+    std::string key;  // Of `buffer`. A token that may read another key must not get it.
   };
   using ReadersByChunk = absl::btree_map<ChunkId, Readers>;
 

@@ -20,8 +20,8 @@ ReplicaCache::ReplicaCache(NodeContext& context) : context_(context) {
       std::bind_front(&ReplicaCache::HandleRead, this));
 }
 
-void ReplicaCache::DiscardReplica(ChunkId chunk) {
-  if (const auto position = replicas_.find(chunk); position != replicas_.end()) {
+void ReplicaCache::DiscardReplica(const std::string& key, ChunkId chunk) {
+  if (const auto position = replicas_.find({chunk, key}); position != replicas_.end()) {
     FinishFill(position->second, {StatusCode::kCorrupt, "a reader found the replica corrupt"});
   }
 }
@@ -32,8 +32,8 @@ uint64_t ReplicaCache::GetFreeBytes() const {
 
 std::vector<StripeId> ReplicaCache::ListStripeIds() const {
   std::vector<StripeId> stripe_ids;
-  for (const auto& [chunk, replica] : replicas_) {
-    if (replica.buffer) stripe_ids.push_back(chunk.stripe_id);
+  for (const auto& [id, replica] : replicas_) {
+    if (replica.buffer) stripe_ids.push_back(id.first.stripe_id);
   }
   return stripe_ids;
 }
@@ -42,11 +42,12 @@ uint64_t ReplicaCache::GetCapacity() const { return context_.store.GetBudget().G
 
 void ReplicaCache::HandleRead(const ReadReplicaRequest& request,
                               const ReplicaResponder& responder) {
-  if (!replicas_.contains(request.chunk)) {
+  const std::pair id(request.chunk, request.key);
+  if (!replicas_.contains(id)) {
     const Status status = StartFill(request);
     if (!status.IsOk()) return responder.SendError(status);
   }
-  Replica& replica = replicas_.at(request.chunk);
+  Replica& replica = replicas_.at(id);
   replica.is_read_since_sweep = true;
   const Read read{responder, request.offset, request.size};
   if (replica.fill_status) return AnswerRead(replica, read);
@@ -72,7 +73,7 @@ Status ReplicaCache::StartFill(const ReadReplicaRequest& request) {
 
   if (replicas_.empty()) ScheduleSweep();
   context_.environment.CountEvent("hot.fill");
-  Replica& replica = replicas_[request.chunk];
+  Replica& replica = replicas_[{request.chunk, request.key}];
   RestartFillTimer(replica);
   replica.fill_call = StartCall(
       context_.environment, holder->member.address,

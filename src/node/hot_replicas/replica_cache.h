@@ -21,7 +21,7 @@ class ReplicaCache {
 
   // A reader reports that `chunk` is corrupt. Its replica, if any, fills again after the next
   // sweep.
-  void DiscardReplica(ChunkId chunk);
+  void DiscardReplica(const std::string& key, ChunkId chunk);
 
   // Returns the bytes that further replicas may use.
   uint64_t GetFreeBytes() const;
@@ -59,7 +59,8 @@ class ReplicaCache {
   void ScheduleSweep();
 
   NodeContext& context_;
-  std::map<ChunkId, Replica> replicas_;
+  // By chunk and key, since a token is checked against the key alone.
+  std::map<std::pair<ChunkId, std::string>, Replica> replicas_;
   uint64_t used_bytes_ = 0;
   size_t waiter_count_ = 0;
   Handle sweep_timer_;

@@ -53,6 +53,7 @@ Status ConfigurationService::ApplyMapUpdate(MapUpdate update) {
   if (!table_.HasMap()) {
     RETURN_IF_ERROR(ValidateClusterParameters(update.parameters));
     table_.SetParameters(update.parameters);
+    context_.access.JoinCluster(update.parameters.cluster_id);
     durable_.JoinCluster(update.parameters.cluster_id);
     inherited_.JoinCluster(update.parameters.cluster_id, context_.store);
   } else if (update.parameters != table_.GetParameters()) {

@@ -100,6 +100,7 @@ bool ConfigurationService::RestoreSnapshot(ByteReader& reader) {
   std::optional<ClusterMap>& map = header.map;
   if (!map) return true;
   table_.SetParameters(map->parameters);
+  context_.access.JoinCluster(map->parameters.cluster_id);
   table_.SetFeatureLevel(map->feature_level);
   table_.SetNodes(std::move(map->nodes));
   for (GroupConfiguration& configuration : map->groups) {

@@ -89,7 +89,10 @@ SelfReport MembershipService::BuildReport() const {
               inherited.IsEmpty() ? std::vector<IncarnationId>() : inherited.GetPredecessors(),
           .crash_id = crash_id_,
           .has_relay = relay_.has_value(),
-          .has_suspended_groups = !context_.groups.GetSuspendedGroups().empty()};
+          .has_suspended_groups = !context_.groups.GetSuspendedGroups().empty(),
+          .access_digest = context_.groups.HasMap()
+                               ? std::optional(context_.access.GetEntries().GetDigest())
+                               : std::nullopt};
 }
 
 const Address& MembershipService::GetControllerAddress() const {
@@ -162,6 +165,7 @@ void MembershipService::FinishHeartbeat(const Status& status) {
   const TimePoint now = context_.environment.GetTime();
   direct_heartbeat_call_.reset();
   relayed_heartbeat_call_.reset();
+  has_controller_ = status.IsOk();
   if (status.IsOk()) {
     next_warning_time_ = now + options.heartbeat_timeout;
   } else {

@@ -27,6 +27,8 @@ class MembershipService {
   // Whether the node has the map, has the state of all its groups, and is not about to exit. Its
   // groups include those that still name a predecessor, and the first one that it is joining.
   bool IsReady() const;
+  // Whether the last heartbeat has succeeded.
+  bool HasController() const { return has_controller_; }
   bool IsStopping() const { return drain_.HasStarted(); }
   ConfigurationService& GetConfigurations() { return configurations_; }
 
@@ -78,7 +80,8 @@ class MembershipService {
   // Messages to the controller also go through this node, until a direct heartbeat succeeds.
   std::optional<Address> relay_;
   bool is_draining_ = false;  // See SelfReport.
-  uint64_t crash_id_ = 0;     // See SelfReport.
+  bool has_controller_ = false;
+  uint64_t crash_id_ = 0;  // See SelfReport.
   TimePoint next_warning_time_;
   ExitDrain drain_{context_, configurations_.GetInheritedGroups()};
   std::optional<Handle> direct_heartbeat_call_;

@@ -54,7 +54,7 @@ WriteOutcome WriteOrRemove(const std::filesystem::path& path, const std::string&
   // Such a file may be somebody's data, and can speak for no incarnation, so it stays.
   if (was_unrecognized && access(path.c_str(), F_OK) == 0)
     return {true, MakeForeignFileError(path)};
-  const Status status = WriteFileAtomically(path, state);
+  const Status status = WriteFileAtomically(path, state, 0600);
   return {false, status, status.IsOk() ? status : RemoveFileDurably(path)};
 }
 

@@ -103,6 +103,8 @@ void RelayService::HandleRequest(RelayRequest request, const Responder<RelayRequ
       return ForwardCall<ConfigureRequest>(std::move(request), responder);
     case SealRequest::kType:
       return ForwardCall<SealRequest>(std::move(request), responder);
+    case SyncAccessRequest::kType:
+      return ForwardCall<SyncAccessRequest>(std::move(request), responder);
     case GetMapRequest::kType:
       return ForwardCall<GetMapRequest>(std::move(request), responder);
     case ProbeRequest::kType:

@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "access/access_table.h"
 #include "common/time.h"
 #include "placement/cluster_map.h"
 #include "storage/previous_memory.h"
@@ -35,6 +36,7 @@ struct Predecessor {
   TimePoint resumption_deadline = TimePoint::max();
   // That of the last process, if a snapshot has named it.
   std::optional<IncarnationId> incarnation;
+  AccessSnapshot access;  // Empty after a crash.
   // If set, receives the new node's pool before any region moves into it.
   std::function<void(std::shared_ptr<MemoryPool>)> on_pool_created;
 };

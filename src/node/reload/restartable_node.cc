@@ -24,8 +24,9 @@ struct KeptSnapshot {
   ReloadedOptions options;
   std::vector<IncarnationId> incarnations;  // The node's own, and those before it.
   std::string node_snapshot;
+  AccessSnapshot access;
 
-  STRIPECACHE_FIELDS(cause, options, incarnations, node_snapshot)
+  STRIPECACHE_FIELDS(cause, options, incarnations, node_snapshot, kAppended, access)
 };
 
 // Unlike a reload, a restart can have another working directory.
@@ -174,6 +175,7 @@ Status RestartableNode::PrepareSnapshot(Predecessor& predecessor, const Credenti
   RemovePreviousStateFile(previous_path, options.state_file);
   snapshot_cause_ = snapshot->cause;
   predecessor.snapshot = std::move(snapshot->node_snapshot);
+  predecessor.access = std::move(snapshot->access);
   predecessor.record_checksums = std::move(record_checksums);
   return {};
 }
@@ -214,8 +216,9 @@ void RestartableNode::MonitorKeeper() {
 Status RestartableNode::PublishSnapshot(SnapshotCause cause) {
   RETURN_IF_ERROR(RestoreKeeper());
   const DurableState& state = node_->GetMembership().GetConfigurations().GetDurableState();
-  snapshot_ = kEnvelope.EncodeState(KeptSnapshot{
-      cause, MakePathsAbsolute(options_), state.ListIncarnations(), node_->EncodeSnapshot()});
+  snapshot_ = kEnvelope.EncodeState(KeptSnapshot{cause, MakePathsAbsolute(options_),
+                                                 state.ListIncarnations(), node_->EncodeSnapshot(),
+                                                 node_->GetContext().access.TakeSnapshot()});
   RenewKeptState();
   kept_state_.snapshot = &snapshot_;
   return {};

@@ -1,0 +1,1 @@
+stripecache_add_component(access DEPENDENCIES stripecache_protocol)

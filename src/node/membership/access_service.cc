@@ -1,0 +1,99 @@
+#include "node/membership/access_service.h"
+
+#include <spdlog/spdlog.h>
+
+#include "node/membership/durable_state.h"
+#include "node/membership/node_state_store.h"
+#include "protocol/state_envelope.h"
+
+namespace stripecache {
+namespace {
+
+constexpr StateEnvelope kEnvelope{"stripecache node state\naccess table\n", 1, "access table"};
+static_assert(kEnvelope.signature.starts_with(kNodeStateSignature));
+constexpr Duration kSyncInterval = 1s;
+// Each write has the whole table, so a series of changes shares them.
+constexpr Duration kMinSaveInterval = 500ms;
+
+}  // namespace
+
+AccessService::AccessService(NodeContext& context, const AccessSnapshot& snapshot,
+                             std::function<bool()> has_controller)
+    : context_(context), has_controller_(std::move(has_controller)) {
+  AccessTable& table = context.access;
+  table.AddListener([this] { HandleChange(); });
+  if (NodeStateStore* store = context.options.access_store) {
+    const auto stored = kEnvelope.DecodeState<AccessSnapshot>(store->LoadState());
+    if (stored.IsOk()) {
+      table.MergeSnapshot(*stored);
+    } else {
+      spdlog::warn("ignoring the stored tokens and namespaces: {}",
+                   stored.GetStatus().GetMessage());
+    }
+  }
+  table.MergeSnapshot(snapshot);
+  context.dispatcher.RegisterHandler<SyncAccessRequest>(
+      std::bind_front(HandleSyncRequest, std::ref(table)));
+  context.dispatcher.RegisterHandler<DescribeTokensRequest>(
+      std::bind_front(&AccessService::HandleDescribeTokens, this));
+}
+
+void AccessService::HandleDescribeTokens(const DescribeTokensRequest& request,
+                                         const Responder<DescribeTokensRequest>& responder) const {
+  if (!context_.groups.AdmitOrReject(request.header, responder)) return;
+  if (request.ids.size() > kMaxDescribedTokenCount) {
+    return responder.SendError(MakeError(StatusCode::kInvalidArgument,
+                                         "{} token ids exceed the limit of {}", request.ids.size(),
+                                         kMaxDescribedTokenCount));
+  }
+  const Peer& peer = responder.GetPeer();
+  DescribeTokensReply reply;
+  if (peer.named_token) {
+    reply.own_grant = peer.named_token->grant;
+  } else {
+    (peer.role == Role::kRead ? reply.own_grant.read_prefixes : reply.own_grant.write_prefixes)
+        .emplace_back();
+  }
+  for (const TokenId& id : request.ids) reply.states.push_back(context_.access.GetTokenState(id));
+  responder.SendReply(reply);
+}
+
+void AccessService::HandleChange() {
+  Environment& environment = context_.environment;
+  if (!sync_timer_) sync_timer_ = environment.StartTimer(kSyncInterval, [this] { SyncNextPeer(); });
+  has_unsaved_change_ = true;
+  if (context_.options.access_store != nullptr && !std::exchange(is_saving_, true))
+    save_timer_ = environment.StartTimer(0s, [this] { SaveTable(); });
+}
+
+void AccessService::SaveTable() {
+  is_saving_ = std::exchange(has_unsaved_change_, false);
+  if (!is_saving_) return;
+  NodeStateStore& store = *context_.options.access_store;
+  store.SaveState(
+      kEnvelope.EncodeState(context_.access.TakeSnapshot()), [this, &store](const Status& status) {
+        has_unsaved_change_ |= !status.IsOk() || !store.GetWriteStatus().IsOk();
+        save_timer_ = context_.environment.StartTimer(kMinSaveInterval, [this] { SaveTable(); });
+      });
+}
+
+void AccessService::SyncNextPeer() {
+  sync_timer_ = context_.environment.StartTimer(kSyncInterval, [this] { SyncNextPeer(); });
+  if (has_controller_()) return;
+  std::vector<Address> peers;
+  size_t own_index = 0;
+  for (const NodeInfo& node : context_.groups.GetNodes()) {
+    if (node.member.address == context_.self.address) {
+      own_index = peers.size();
+    } else if (node.state != NodeState::kDead) {
+      peers.push_back(node.member.address);
+    }
+  }
+  if (peers.empty()) return;
+  // A fixed set of peers needs few connections. Spread over the list, they are in several racks.
+  constexpr size_t kPeerCount = 4;
+  const size_t offset = sync_count_++ % kPeerCount * peers.size() / kPeerCount;
+  replicator_.SyncPeer(peers[(own_index + offset) % peers.size()], std::nullopt);
+}
+
+}  // namespace stripecache
