@@ -150,3 +150,27 @@ function of one integer, 32 µs with a logger, a lock, NumPy and a constant, 113
 8 µs for each helper function. A referenced frame of 64 MiB added 62 ms to a hit.
 `benchmarks/python_memoize.py` times whole hits, which added 0.10, 0.15 and 0.28 ms to a get for those
 three functions at a load average of 15. In a separate run, `get_or_compute` alone added 0.05 ms.
+
+## Imports and options that cannot affect a result
+
+`import dask.dataframe` sets pandas' `compute.use_numexpr`, and every changed pandas option was in every key, also in that of `lambda x: x + 1`.
+
+| Option | Outcome |
+| --- | --- |
+| Omit only that option | Fixes one import. Any option that a colleague sets would still change all keys |
+| Count a library's options only if the code names that library | Wrong results: seaborn, scikit-learn and `to_pandas` call pandas |
+| Follow the packages' declared requirements | Optional imports are often undeclared, and reading the metadata is slow |
+| **Count them unless every package that the call uses is known not to call the library** | Chosen. An unknown package, an ignored value or an unpickled object counts as reaching all |
+
+Options that select only warnings or speed never count. A test imports 18 libraries and sets options between two keys of each of 10 functions.
+It showed that Cython's and DuckDB's helper modules looked like unknown packages. A `Decimal` argument did not name its class, and would have lost the context.
+
+## No change to the process before the first use
+
+The import replaced the class of `random`'s instance, because a state shows that it has no seed only before its first draw. The import now only copies that state.
+The first use of `memoize` replays it, as for NumPy, for up to 1,024 states of 624 words. A process that drew more, or that reseeded and then drew, counts as seeded, which costs a hit but is never wrong.
+
+## Declared keys
+
+A function with a global engine or session raised, and `ignore` needed each name. `key_policy="declared"` hashes no reference at all. Closure variables are omitted like globals, because a
+function inside another has its engine there. A function that is passed as an argument keeps them, since they are that argument's content.

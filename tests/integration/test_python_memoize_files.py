@@ -259,16 +259,40 @@ cache.memoize(prefix={tmp_path.name!r}, ignore=['namespace', 'exec'])(read_file)
     assert outputs == ["1\n", "", "2\n"]
 
 
-def test_call_during_an_import_is_observed(cache, tmp_path):
-    Path("report.py").write_text(f"""import stripecache
-cache = stripecache.Client(timeout=60)
-print(cache.memoize(prefix={tmp_path.name!r})(lambda: open('data').read())())""")
+@pytest.mark.parametrize("call", ["read_file()", "asyncio.run(read_in_task())"])
+def test_call_during_an_import_is_observed(cache, tmp_path, call):
+    Path("report.py").write_text(f"""import asyncio, stripecache
+@stripecache.Client(timeout=60).memoize(prefix={tmp_path.name!r})
+def read_file(): return open('data').read()
+async def read_data(): return open('data').read()
+@stripecache.AsyncClient(timeout=60).memoize(prefix={tmp_path.name!r})
+async def read_in_task(): return await asyncio.create_task(read_data())
+print({call}, end='')""")
     for text in "a", "b":
         Path("data").write_text(text)
-        assert (
-            subprocess.check_output([sys.executable, "-c", "import report"]).strip().decode()
-            == text
-        )
+        assert subprocess.check_output([sys.executable, "-c", "import report"], text=True) == text
+
+
+def test_source_that_a_warning_reads_is_no_input(cache, tmp_path):
+    Path("job.py").write_text(f"""import stripecache, uuid, warnings
+@stripecache.Client(timeout=60).memoize(prefix={tmp_path.name!r})
+def run(): return warnings.warn('slow'), uuid.uuid4()
+print(run())""")
+    first = subprocess.check_output([sys.executable, "job.py"])
+    os.utime("job.py", ns=(0, 0))
+    assert subprocess.check_output([sys.executable, "job.py"]) == first
+
+
+def test_duckdb_database_is_a_file_also_while_it_is_open(memoize):
+    duckdb = pytest.importorskip("duckdb")
+    function = memoize(
+        define_function("duckdb", "duckdb.connect(path).sql('from t').fetchone()[0]")
+    )
+    for amount in 1, 2:
+        with duckdb.connect("sales.db") as connection:
+            connection.sql(f"create or replace table t as select {amount}; checkpoint")
+            assert_stored(function, amount, "sales.db")
+        assert_stored(function, amount, "sales.db")
 
 
 def test_callers_with_different_files_at_one_path_both_hit(memoize):

@@ -1026,7 +1026,8 @@ def test_key_waits_for_other_kinds_of_lock_unless_its_caller_holds_them(
 ):
     require_modules("duckdb")
     source = f"""
-stripecache._memoize.inference.duckdb_state.LOCK_TIMEOUT_SECONDS = 0.1
+from stripecache._memoize.inference import duckdb_state
+duckdb_state.LOCK_TIMEOUT_SECONDS = 0.1
 lock = {constructor}
 @cache.memoize
 def run_query():
@@ -1110,7 +1111,8 @@ def test_key_waits_only_for_the_locks_of_other_threads(run_job, tmp_path, statem
     require_modules("duckdb")
     source = f"""
 import concurrent.futures, contextlib, threading
-stripecache._memoize.inference.duckdb_state.LOCK_TIMEOUT_SECONDS = 0.1
+from stripecache._memoize.inference import duckdb_state
+duckdb_state.LOCK_TIMEOUT_SECONDS = 0.1
 class Reports:
     lock = __lock = threading.Lock()
     @cache.memoize(prefix=os.getcwd())
@@ -1153,9 +1155,9 @@ def test_hidden_state_of_a_library_counts(run_job, case):
 
 def test_import_of_a_submodule_from_a_user_package_is_no_patch(run_job):
     statements = """
+from stripecache._memoize.inference import library_patches
 stripecache._memoize.hashing.packages.user_packages.add('string')
-assert stripecache._memoize.inference.library_patches.is_user_code(logging.Template)
-library_patches = stripecache._memoize.inference.library_patches
+assert library_patches.is_user_code(logging.Template)
 PATCHES = library_patches.get_current_scan({'logging.handlers.'}).patches"""
     assert run_job("logging.handlers", statements, "len(PATCHES)", 1, False)[0] == "0\n"
 
@@ -1258,7 +1260,8 @@ def test_key_acquires_two_locks_that_are_each_busy_for_a_second():
 
 def test_concurrent_keys_acquire_two_locks_after_one_was_busy(run_job):
     statements = """
-stripecache._memoize.inference.duckdb_state.LOCK_TIMEOUT_SECONDS = 30
+from stripecache._memoize.inference import duckdb_state
+duckdb_state.LOCK_TIMEOUT_SECONDS = 30
 locks = [threading.Lock(), threading.Lock()]
 def read_session():
     with stripecache._memoize.inference.duckdb_state.lock_session(locks):
@@ -1273,7 +1276,8 @@ TIMEOUT_COUNT = sum(future.exception() is not None for future in futures)"""
 
 def test_concurrent_keys_do_not_stall_computations_that_nest_two_locks(run_job):
     statements = """
-stripecache._memoize.inference.duckdb_state.LOCK_TIMEOUT_SECONDS = 30
+from stripecache._memoize.inference import duckdb_state
+duckdb_state.LOCK_TIMEOUT_SECONDS = 30
 inner_lock, outer_lock = threading.Lock(), threading.Lock()
 def run_call():
     with stripecache._memoize.inference.duckdb_state.lock_session([inner_lock, outer_lock]):
@@ -1291,7 +1295,8 @@ TIMEOUT_COUNT = sum(future.exception() is not None for future in futures)"""
 
 def test_owner_of_an_rlock_does_not_wait_for_the_key_of_another_thread(run_job):
     statements = """
-stripecache._memoize.inference.duckdb_state.LOCK_TIMEOUT_SECONDS = 20
+from stripecache._memoize.inference import duckdb_state
+duckdb_state.LOCK_TIMEOUT_SECONDS = 20
 locks = [threading.RLock(), threading.Lock()]
 def read_session():
     with stripecache._memoize.inference.duckdb_state.lock_session(locks):
@@ -1542,7 +1547,8 @@ build_extension(VALUE)
 pathlib.Path('analytics/__init__.py').touch()
 importlib.invalidate_caches()
 from analytics.resource import getpagesize
-if not {is_replaced}: stripecache._memoize.hashing.packages.user_packages.add('analytics')
+from stripecache._memoize.hashing.packages import user_packages
+if not {is_replaced}: user_packages.add('analytics')
 elif VALUE == 1: build_extension(2)
 KEY = cache.memoize(lambda: getpagesize()).get_key()"""
     case = "importlib, pathlib, resource", statements, "KEY"
@@ -1560,7 +1566,8 @@ def test_numpy_abs_is_shared_between_directories(run_job):
 def test_key_waits_only_for_a_semaphore_that_the_method_can_use(run_job, expression, is_equal):
     require_modules("duckdb")
     statements = f"""
-stripecache._memoize.inference.duckdb_state.LOCK_TIMEOUT_SECONDS = 0.1
+from stripecache._memoize.inference import duckdb_state
+duckdb_state.LOCK_TIMEOUT_SECONDS = 0.1
 class Backfill:
     def __init__(self): self.pending_tasks = threading.Semaphore()
     def reserve_task(self): self.pending_tasks.acquire()

@@ -191,3 +191,14 @@ with distributed.Client(processes=False, protocol="tcp", host="127.0.0.1", dashb
     assert run_task() == run_task()
 """
     run_script(shared_cluster, source)
+
+
+@pytest.mark.parametrize("statement, is_shared", [("pass", True), ("random.seed(5)", False)])
+def test_draws_before_the_first_use_of_memoize_are_no_seed(shared_cluster, statement, is_shared):
+    source = f"""
+{statement}
+[random.random() for _ in range(2000)]
+draw_number = cache.memoize(version="after draws")(lambda: random.random())
+assert (draw_number() == draw_number()) is {is_shared}
+"""
+    run_script(shared_cluster, source)

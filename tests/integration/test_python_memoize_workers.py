@@ -159,7 +159,7 @@ WORKER_STATES = {
     "arguments": ("sys.argv.append('1')", "argparse.ArgumentParser().parse_known_args()"),
     "decimal_context": ("decimal.getcontext().prec = 3", "decimal.Decimal(1) / 3"),
     "pandas_option": (
-        "pandas.set_option('compute.use_numexpr', False)",
+        "pandas.set_option('mode.string_storage', 'pyarrow')",
         "pandas.Series([1]).sum()",
     ),
     "environment": ("os.environ['RATE'] = '1'", "os.getenv('RATE')"),
@@ -312,8 +312,16 @@ with multiprocessing.get_context("spawn").Pool(1) as pool:
 }
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the worker's state is not observed")
-@pytest.mark.parametrize("name", UNOBSERVED_WORKERS)
+IS_A_SERVICE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is a service")
+
+
+@pytest.mark.parametrize(
+    "name",
+    [
+        pytest.param(x, marks=IS_A_SERVICE if x == "other_framework" else ())
+        for x in UNOBSERVED_WORKERS
+    ],
+)
 def test_result_of_an_unobserved_worker_is_not_stored(run_script, tmp_path, name):
     libraries, body = UNOBSERVED_WORKERS[name]
     run_script(
@@ -323,6 +331,21 @@ if not result and cache.stat(get_value.get_key()):
     pathlib.Path("stored").touch()""",
     )
     assert not (tmp_path / "stored").exists()
+
+
+def test_display_option_that_a_worker_lacks_prevents_storing_only_text(run_script):
+    run_script(
+        "numpy",
+        """
+import numpy
+edit_module("import numpy\\ndef describe(cls): return cls(str(numpy.ones(1) / 3).encode())")
+numpy.set_printoptions(3)
+describe = memoize(lambda cls: pool.apply(rates.describe, [cls]))
+with multiprocessing.get_context("spawn").Pool(1) as pool:
+    describe(bool), describe(bytes)
+    assert cache.stat(describe.get_key(bool)) and not cache.stat(describe.get_key(bytes))
+""",
+    )
 
 
 def test_result_of_a_process_outside_of_a_pool_is_not_stored(run_script):

@@ -4,16 +4,14 @@ from __future__ import annotations
 
 import io
 import weakref
-from typing import TYPE_CHECKING, Any
+from typing import Any
 
 from fsspec.spec import AbstractBufferedFile
 
 from stripecache._errors import VersionChangedError
 from stripecache._filesystem.adapters.version_guards import PARQUET_MAGIC_NUMBERS, FooterGuard
+from stripecache._filesystem.directory_tree import DirectoryTree
 from stripecache._filesystem.listing import Details
-
-if TYPE_CHECKING:
-    from stripecache.filesystem import StripecacheFileSystem
 
 MAX_READAHEAD_SIZE = 8 * 1024 * 1024
 
@@ -21,9 +19,9 @@ MAX_READAHEAD_SIZE = 8 * 1024 * 1024
 class ValueReader(AbstractBufferedFile):
     """Reads the version that was current when it was opened, or raises."""
 
-    fs: StripecacheFileSystem
+    fs: DirectoryTree
 
-    def __init__(self, fs: StripecacheFileSystem, details: Details, guard: FooterGuard) -> None:
+    def __init__(self, fs: DirectoryTree, details: Details, guard: FooterGuard) -> None:
         self._details, self._guard = details, guard
         self._window_offset, self._window = 0, b""
         self._has_read_end = False

@@ -1,21 +1,22 @@
 """Derives the key of a memoized call from the function and its arguments."""
 
 import builtins
-import contextlib
 import inspect
-import threading
-from collections.abc import Collection, Iterator
+from collections.abc import Iterator
 from contextlib import AbstractAsyncContextManager
 from types import FunctionType
-from typing import Any, Self
+from typing import Any
 
+from stripecache._calls.arguments import convert_ttl
 from stripecache._calls.client_base import ClientBase
-from stripecache._memoize.files.declared_inputs import Inputs, convert_input_paths
+from stripecache._memoize.call_hasher import CallHasher, MemoizedFunction, list_wrapped_functions
+from stripecache._memoize.declared_hasher import DeclaredHasher
+from stripecache._memoize.files.declared_inputs import convert_input_paths
 from stripecache._memoize.files.recording import pause_recording
 from stripecache._memoize.hashing.bytecode import analyze_code
-from stripecache._memoize.hashing.code_summary import CLICK_CONTEXT_READER, SummaryCache
-from stripecache._memoize.hashing.content_hash import ContentHasher, compute_digest
-from stripecache._memoize.hashing.data_hash import DataHasher, UnhashableError
+from stripecache._memoize.hashing.code_summary import SummaryCache
+from stripecache._memoize.hashing.content_hash import ContentHasher
+from stripecache._memoize.hashing.data_hash import UnhashableError
 from stripecache._memoize.hashing.definitions import read_defaults
 from stripecache._memoize.hashing.packages import (
     STANDARD_LIBRARY,
@@ -25,58 +26,12 @@ from stripecache._memoize.hashing.packages import (
     user_packages,
 )
 from stripecache._memoize.hashing.reference_hash import normalize_module_name
-from stripecache._memoize.inference.duckdb_state import (
-    DEFAULT_CONNECTION_NAME,
-    DEFAULT_CONNECTION_USE,
-    DEFAULT_SESSION_USE,
-    LOCKED_STATE,
-    list_database_objects,
-    lock_session,
-    probe_default_connection,
-    read_default_connection,
-)
-from stripecache._memoize.inference.global_generators import POLARS_GENERATOR
-from stripecache._memoize.inference.library_assignments import get_program_scan
-from stripecache._memoize.inference.library_options import (
-    CLICK_CONTEXT_NAME,
-    read_click_contexts,
-    read_library_options,
-)
-from stripecache._memoize.inference.lru_caches import (
-    LRU_CACHE_TYPE,
-    Entry,
-    describe_arguments,
-    get_tracked_entries,
-    read_entries,
-    subtract_entries,
-)
-from stripecache._memoize.inference.named_locks import (
-    MUTEX_TYPES,
-    find_named_values,
-    find_unused_locks,
-    has_unacquirable_lock,
-    read_function_variables,
-    select_locks,
-)
+from stripecache._memoize.inference.global_generators import enable_generator_reports
 from stripecache._memoize.inference.observations import HashScope
-from stripecache._memoize.inference.registered_views import find_registered_views
-
-# Increase it when keys start to cover an input, so that results stored without it never hit.
-KEY_FORMAT = 5
+from stripecache._memoize.key_explanation import explain_key
+from stripecache._memoize.options import MemoizeOptions
 
 Arguments = tuple[tuple[object, ...], dict[str, object]]  # Positional and keyword arguments.
-
-
-class SessionUseError(Exception):
-    """The key needs DuckDB's default session, which the current thread must not use."""
-
-
-def list_wrapped_functions(function: Any) -> list[Any]:
-    """Returns the wrapper of each decorator, and then the function that they decorate."""
-    functions = [function]
-    while (wrapped := getattr(functions[-1], "__wrapped__", function)) not in functions:
-        functions.append(wrapped)
-    return functions
 
 
 def get_own_signature(function: FunctionType) -> inspect.Signature:
@@ -96,19 +51,11 @@ def find_user_package(function: Any) -> str | None:
     return module.partition(".")[0] if inspect.isfunction(functions[-1]) else None
 
 
-class CallKeys:
+class CallKeys(MemoizedFunction):
     """The keys of the calls of one function."""
 
-    def __init__(
-        self,
-        client: ClientBase,
-        function: object,
-        prefix: str,
-        settings: object,
-        ignore: Collection[str],
-        inputs: Inputs,
-    ) -> None:
-        """`settings` are the options of memoize that are part of each key."""
+    def __init__(self, client: ClientBase, function: object, options: MemoizeOptions) -> None:
+        prefix, ignore, inputs = options.prefix, options.ignore, options.inputs
         if not isinstance(function, FunctionType):
             raise TypeError(f"memoize requires a def or a lambda, not {type(function).__name__}")
         names = frozenset([ignore] if isinstance(ignore, str) else ignore)
@@ -118,8 +65,14 @@ class CallKeys:
         self.is_async = isinstance(client, AbstractAsyncContextManager)
         self.function = function
         self.user_package = find_user_package(function)
+        self.is_declared = options.key_policy == "declared"
         self.inputs = inputs if callable(inputs) else convert_input_paths(inputs)
-        self.settings = settings, self.inputs
+        self.settings = {
+            "version": options.version,
+            "ttl": convert_ttl(options.compute_options.ttl),
+            "ignore": tuple(sorted(names)),
+            "key_policy": options.key_policy,
+        }
         self.summaries = SummaryCache()
         self.prefix = (
             prefix + f"{normalize_module_name(function.__module__)}.{function.__qualname__}/"
@@ -136,8 +89,9 @@ class CallKeys:
         ):
             self.forwarded_names = [x.name for x in declared.values() if x.kind < x.VAR_POSITIONAL]
         self.check_ignored_variables()
-        user_packages.add(self.user_package)
-        POLARS_GENERATOR.wrap_methods()  # During a call, it would change the key of a bound method.
+        if not self.is_declared:
+            user_packages.add(self.user_package)
+            enable_generator_reports()
         self.is_library_function = identify_namespace(function.__globals__) is not None
 
     def check_ignored_variables(self) -> None:
@@ -197,16 +151,17 @@ class CallKeys:
     def hash_call(
         self,
         arguments: Arguments,
-        previous: "CallHasher | None" = None,
+        previous: CallHasher | None = None,
         can_use_session: bool = True,
-    ) -> "CallHasher":
+    ) -> CallHasher:
         scope = HashScope(self.client._address, self.is_async, self.ignored_variables)
         # The check after a computation reuses nothing, so no result is stored under a stale key.
-        hasher = CallHasher(scope, previous, None if previous else self.summaries)
+        hasher_class: type[Any] = DeclaredHasher if self.is_declared else CallHasher
+        hasher: CallHasher = hasher_class(scope, previous, None if previous else self.summaries)
         hasher.passes_arguments_to_library = self.is_library_function
         hasher.called_function = self.function
         hasher.input_paths = self.list_input_paths(arguments)
-        hasher.tokens.append(("inputs", *hasher.input_paths))
+        hasher.write_setting("inputs", ascii(hasher.input_paths).encode())
         ignored_names = self.ignored_parameters | self.ignored_variables
         name = ""
         try:
@@ -235,17 +190,22 @@ class CallKeys:
 
     def explain_error(self, error: UnhashableError, argument_name: str) -> str:
         if not error.name:
-            return f"version cannot be hashed by content: {error}"
+            return f"version or inputs cannot be hashed by content: {error}"
+        advice = ""
         if error.function_name or not argument_name:
             user = error.function_name or self.function.__qualname__
             subject = f"{error.name!r}, which {user} references,"
+            advice = (
+                '; or pass key_policy="declared" to hash only the function\'s own code, its '
+                "arguments, `inputs` and `version`"
+            )
         elif error.name == argument_name:
             subject = f"argument {argument_name!r}"
         else:
             subject = f"{error.name!r} in argument {argument_name!r}"
         return (
             f"{subject} cannot be hashed by content: {error}; if the result does not depend on it, "
-            f"or `version` identifies it, pass ignore=[{error.name!r}] to memoize"
+            f"or `version` identifies it, pass ignore=[{error.name!r}] to memoize{advice}"
         )
 
     def format_key(self, hasher: ContentHasher) -> str:
@@ -256,255 +216,7 @@ class CallKeys:
         with pause_recording():
             return self.format_key(self.hash_call((arguments, keyword_arguments)))
 
-
-class CallHasher(ContentHasher):
-    """Also hashes clients and memoized functions."""
-
-    def __init__(
-        self, scope: HashScope, previous: Self | None = None, cache: SummaryCache | None = None
-    ) -> None:
-        super().__init__(previous, cache)
-        self.scope = scope
-        self.summary_cache = cache
-        self.ignored_names = scope.ignored_names
-        self.tokens.append((STANDARD_LIBRARY, KEY_FORMAT))
-        # Whether each lru_cache has tracked entries, by its wrapper and the names ignored there.
-        self.lru_caches: dict[tuple[Any, frozenset[str]], bool] = {}
-        self.untracked_entries: dict[object, list[Entry]] = (
-            previous.untracked_entries if previous else {}
-        )
-        self.library_options: list[tuple[str, object]] = []
-        self.ignored_arguments: list[object] = []
-        self.input_paths: tuple[str, ...] = ()  # From memoize's `inputs`.
-
-    def can_call(self, function: object) -> bool:
-        """Returns whether the hashed code can call the memoized `function`."""
-        if self.called_function is None or self.has_ignored_values():
-            return True
-        if function is self.called_function:
-            return getattr(function, "__name__", "") in self.used_names
-        return any(id(function) == definition_id for definition_id, _ in self.definition_indexes)
-
-    def write_object(self, value: Any) -> None:
-        bases = type(value).__mro__
-        if CallKeys in bases:
-            self.write_memoized_function(value)
-        elif ClientBase in bases:
-            # Processes can reach the cluster that stores the result through different seeds.
-            is_own_cluster = value._address == self.scope.address
-            self.tokens.append(("client", None if is_own_cluster else value._address))
-            self.write_value(type(value))
-        elif type(value) is threading.local and not self.scope.is_async:
-            # An AsyncClient may hash and compute on different threads.
-            self.write_attributes([self.get_name(value) or "local"], vars(value))
-        else:
-            super().write_object(value)
-            if type(value) is LRU_CACHE_TYPE and not identify_module(value.__module__):
-                self.write_untracked_entries(value)
-
-    def write_untracked_entries(self, wrapper: Any) -> None:
-        name = f"{getattr(wrapper, '__name__', 'lru_cache')}()"
-        if name in self.ignored_names or (wrapper, self.ignored_names) in self.lru_caches:
-            return
-        entries = read_entries(wrapper)
-        untracked = self.untracked_entries.setdefault(
-            wrapper, subtract_entries(entries, get_tracked_entries(wrapper).entries)
-        )
-        self.lru_caches[wrapper, self.ignored_names] = len(entries) > len(untracked)
-        if untracked:
-            self.tokens.append(("lru_cache",))
-            content = [(describe_arguments(key), x) for key, x in untracked]
-            # Not a TypeError, because a memoized call on another thread may be about to track it.
-            if error := self.try_write_named(name, content):
-                self.tokens.pop()
-                self.incomplete_reason = (
-                    f"an earlier result in the lru_cache of {name} cannot be hashed by content: "
-                    f"{error}; if it is up to date, pass ignore=[{name!r}] to memoize"
-                )
-
-    def try_write_named(self, name: str, value: object) -> str | None:
-        """Writes nothing and returns the reason if `value` has no known content."""
-        checkpoint, outer_state = (
-            self.get_checkpoint(),
-            (self.ignored_names, self.records_set_orders),
-        )
-        try:
-            self.write_named(name, value)
-        except UnhashableError as error:
-            self.restore_checkpoint(checkpoint)
-            self.ignored_names, self.records_set_orders = outer_state
-            return str(error)
-        return None
-
-    def write_indirect_references(self) -> None:
-        reads_context = CLICK_CONTEXT_READER in self.used_names
-        if reads_context and CLICK_CONTEXT_NAME not in self.ignored_names:
-            self.write_click_contexts()
-        super().write_indirect_references()
-
-    def write_click_contexts(self) -> None:
-        self.tokens.append(("click",))
-        error: str | None = "it belongs to one thread, and an AsyncClient uses several"
-        if not self.scope.is_async:
-            error = self.try_write_named(CLICK_CONTEXT_NAME, list(read_click_contexts()))
-        if error:
-            self.incomplete_reason = (
-                f"the context of click cannot be hashed by content: {error}; pass its values as "
-                f"arguments, and ignore=[{CLICK_CONTEXT_NAME!r}] to memoize"
-            )
-
-    def track_lru_caches(self, is_key_complete: bool) -> str | None:
-        """Records the entries that the call added, or returns why an entry may be stale.
-
-        Unless `is_key_complete`, they can depend on other inputs, so later keys hash their content.
-        """
-        for (wrapper, ignored_names), had_tracked_entries in self.lru_caches.items():
-            hasher = CallHasher(self.scope, cache=self.summary_cache)
-            hasher.ignored_names = ignored_names
-            hasher.untracked_entries = self.untracked_entries | {wrapper: []}
-            hasher.write_value(wrapper)
-            hasher.write_indirect_references()
-            hasher.write_value(hasher.read_options(includes_objects=False))
-            tracked, digest = get_tracked_entries(wrapper), hasher.get_digest()
-            if not had_tracked_entries:
-                tracked.digests.clear()
-            if tracked.digests.setdefault(ignored_names, digest) != digest:
-                name = getattr(wrapper, "__qualname__", wrapper)
-                return (
-                    f"the lru_cache of {name} has results from before a change to what it "
-                    f"references; call {name}.cache_clear()"
-                )
-            if is_key_complete:
-                untracked = self.untracked_entries[wrapper]
-                tracked.entries = subtract_entries(read_entries(wrapper), untracked)
-        return None
-
-    def read_duckdb_objects(self) -> set[str]:
-        """Returns those of the default connection, if the code uses it."""
-        if DEFAULT_CONNECTION_USE not in self.used_names:
-            return set()
-        if DEFAULT_SESSION_USE not in self.used_names:
-            return list_database_objects()
-        try:
-            with self.lock_duckdb_session():
-                views = set(find_registered_views(self))
-                return read_default_connection(self.collect_strings(), views)
-        except TimeoutError:
-            return {LOCKED_STATE}
-
-    def list_external_duckdb_objects(self) -> list[str]:
-        """They can hide a variable or a built-in function that the stored result came from."""
-        text, strings = self.query_text, self.collect_strings()
-        if DEFAULT_SESSION_USE not in self.used_names:
-            names = list_database_objects()
-        elif text and text.is_known and not text.fragments:
-            names = set(probe_default_connection(strings, set(find_registered_views(self))))
-        else:
-            names = read_default_connection(strings, set(find_registered_views(self)))
-        return sorted(set(map(str.lower, names)))
-
-    def read_options(self, includes_objects: bool) -> list[tuple[str, object]]:
-        uses_session = DEFAULT_SESSION_USE in self.used_names
-        try:
-            with self.lock_duckdb_session() if uses_session else contextlib.nullcontext():
-                options = list(read_library_options(self.used_names, self.collect_strings))
-                if includes_objects and DEFAULT_CONNECTION_USE in self.used_names:
-                    options.append((DEFAULT_CONNECTION_NAME, self.list_external_duckdb_objects()))
-                return options
-        except TimeoutError:
-            self.incomplete_reason = f"DuckDB's default connection has {LOCKED_STATE}"
-            return [(DEFAULT_CONNECTION_NAME, LOCKED_STATE)]
-
-    def hash_library_assignments(self) -> Iterator[tuple[str, object]]:
-        """Yields digests, because the call can modify the values."""
-        packages = self.list_used_packages()
-        if not packages:
-            return
-        functions = {entry.function.__code__.co_qualname for entry in self.user_functions}
-        omitted_names = self.ignored_names.union(name for name, _ in self.class_settings)
-        for patch in get_program_scan().list_assignments(packages, functions):
-            if patch.name in omitted_names:
-                continue
-            try:
-                yield patch.name, compute_digest(patch.value)
-            except (TypeError, RecursionError) as error:
-                if patch.is_known_to_library():
-                    yield patch.name, None
-                    self.incomplete_reason = (
-                        f"the program assigns {patch.name}, which cannot be hashed by content: "
-                        f"{error}; if the result does not depend on it, pass "
-                        f"ignore=[{patch.name!r}] to memoize"
-                    )
-
-    def has_ignored_values(self) -> bool:
-        return bool(self.ignored_arguments) or any(x.ignored_names for x in self.user_functions)
-
-    def list_referenced_values(self) -> list[Any]:
-        """Includes those that the code names in ignored variables."""
-        values = super().list_referenced_values()
-        if self.has_ignored_values():
-            variables = (x for entry in self.user_functions for x in read_function_variables(entry))
-            names = self.used_names.union(self.collect_strings())
-            values += find_named_values([*values, *self.ignored_arguments, *variables], names)
-        return values
-
-    def lock_duckdb_session(self) -> contextlib.AbstractContextManager[None]:
-        """Raises TimeoutError if another thread can be using the default session."""
-        if threading.active_count() > 1:
-            name = getattr(self.called_function, "__name__", "")
-            if has_unacquirable_lock(self.list_referenced_values(), self.user_functions, name):
-                raise TimeoutError
-        return lock_session(self.list_locks())
-
-    def list_locks(self) -> list[Any]:
-        values = self.list_referenced_values()
-        locks = set(select_locks(values))
-        if other_locks := {x for x in locks if type(x) not in MUTEX_TYPES}:
-            lock_ids = set(map(id, other_locks))
-            owners = [x for x in values if id(x) not in lock_ids]
-            name = getattr(self.called_function, "__name__", "")
-            locks -= other_locks & find_unused_locks(owners, self.user_functions, name)
-        return sorted(locks, key=id)
-
-    def write_library_options(self, can_use_session: bool = True) -> None:
-        """Writes those from before the call, so that a function may set the options it needs."""
-        if self.previous:
-            self.library_options = self.previous.library_options
-        else:
-            if "duckdb.connect" in self.used_names and ":default:" in self.collect_strings():
-                self.record_default_connection_use()
-            if DEFAULT_SESSION_USE in self.used_names and not can_use_session:
-                raise SessionUseError
-            self.library_options = self.read_options(includes_objects=True) + self.class_settings
-            self.library_options += self.hash_library_assignments()
-        for name, value in self.library_options:
-            if name not in self.ignored_names:
-                self.tokens.append(("option", name))
-                self.write_named(name, value)
-
-    def write_memoized_function(self, keys: CallKeys) -> None:
-        """Its `ignore` applies to its own code, also when another memoized function calls it."""
-        user_packages.add(keys.user_package)  # `keys` may have been unpickled.
-        outer_ignored_names = self.ignored_names
-        self.ignored_names |= keys.ignored_variables
-        if keys.ignored_parameters:
-            for function in filter(inspect.isfunction, list_wrapped_functions(keys.function)):
-                self.ignored_defaults[function] = keys.ignored_parameters
-        self.tokens.append(("memoized", *sorted(keys.ignored_parameters | keys.ignored_variables)))
-        self.write_value(keys.settings)
-        self.write_definition(keys.function)
-        self.ignored_names = outer_ignored_names
-
-    def find_changed_name(self, other: Self) -> str:
-        """Returns the innermost variable or attribute with the first token that differs."""
-        index, name = find_changed_token(self, other)
-        if index in self.summaries and index in other.summaries:
-            name = find_changed_token(self.summaries[index], other.summaries[index])[1] or name
-        return name or "a variable"
-
-
-def find_changed_token(first: DataHasher, second: DataHasher) -> tuple[int, str]:
-    pairs = enumerate(zip(first.tokens, second.tokens, strict=False))
-    index = next((index for index, (old, new) in pairs if ascii(old) != ascii(new)), -1)
-    ranges = [x for x in first.named_ranges + second.named_ranges if x[0] <= index < x[1]]
-    return index, max(ranges, key=lambda x: x[0])[2] if ranges else ""
+    def explain_key(self, /, *arguments: object, **keyword_arguments: object) -> dict[str, str]:
+        """Returns a digest of each part of that key, or a package's version, by the part's name."""
+        with pause_recording():
+            return explain_key(self.hash_call((arguments, keyword_arguments)))

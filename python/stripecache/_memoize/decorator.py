@@ -1,255 +1,31 @@
-"""The memoize decorator, which stores the result of each call under a key from CallKeys."""
+"""The memoize decorator. Its first use imports the rest of this subpackage."""
 
 import abc
-import copy
 import functools
-import inspect
-import logging
-import math
-import threading
-import time
-from collections.abc import Awaitable, Callable, Collection, Coroutine
-from typing import Any, TypeVar, cast, overload
+from collections.abc import Callable, Collection, Coroutine
+from typing import Any, TypeVar, overload
 
 from stripecache._calls.arguments import (
     Compression,
     Seconds,
-    convert_ttl,
-    encode_key,
-    make_set_options,
 )
 from stripecache._calls.client_base import ClientBase
-from stripecache._calls.computation import ComputeOptions, read_or_compute
-from stripecache._calls.object_calls import encode_typed_value, is_small_scalar
-from stripecache._codecs.query_results import (
-    UnstorableResultError,
-    await_computed_result,
-    fetch_computed_result,
-)
-from stripecache._errors import WaitTimeoutError
-from stripecache._memoize.call_keys import Arguments, CallHasher, CallKeys, SessionUseError
-from stripecache._memoize.files.declared_inputs import Inputs
-from stripecache._memoize.files.recording import pause_recording
-from stripecache._memoize.inference.global_generators import NUMPY_GENERATOR
-from stripecache._memoize.inference.held_locks import is_held_by_caller
-from stripecache._memoize.inference.observations import enclosing_calls
-from stripecache._memoize.inference.worker_checks import observers_by_id
-from stripecache._memoize.result_conditions import ResultConditions
+from stripecache._calls.computation import ComputeOptions
+from stripecache._concurrency.fork_guard import get_conversion_lock
+from stripecache._memoize import import_state  # noqa: F401
+from stripecache._memoize.options import Inputs, KeyPolicy, MemoizeOptions
 
 F = TypeVar("F", bound=Callable[..., object])
 
-logger = logging.getLogger("stripecache")
-
-# An asynchronous client hashes on another thread if the previous call's key took longer.
-MAX_INLINE_HASH_SECONDS = 0.001
-FIRST_DEADLOCK_CHECK_NS = 10**9
-
-
-class InputChangedError(UnstorableResultError):
-    """Carries a result that must not be stored.
-
-    If another thread changed the input, the result may not be that of the key. If the function did,
-    as by drawing from a random generator, a hit would omit an effect on which later calls depend.
-    """
-
-
-def holds_referenced_lock(hasher: CallHasher) -> bool:
-    can_have_lock = (
-        "RLock" in hasher.used_names
-        or "Condition" in hasher.used_names
-        or hasher.has_ignored_values()
-    )
-    return can_have_lock and any(map(is_held_by_caller, hasher.list_locks()))
-
-
-def holds_lock_of_another_call() -> bool:
-    observers = set(observers_by_id.copy().values()).difference(enclosing_calls.get())
-    return any(holds_referenced_lock(observer.hasher) for observer in observers)
-
-
-class MemoizedCalls(CallKeys):
-    """Runs the calls of one function."""
-
-    def __init__(
-        self,
-        client: ClientBase,
-        function: object,
-        prefix: str,
-        version: object,
-        ignore: Collection[str],
-        inputs: Inputs,
-        options: ComputeOptions,
-    ) -> None:
-        super().__init__(
-            client, function, prefix, (version, convert_ttl(options.ttl)), ignore, inputs
-        )
-        self.options = options
-        self.last_hash_seconds = math.inf
-        self.uses_duckdb_session = False
-        NUMPY_GENERATOR.enable_seed_reports()  # Nothing else shows a later set_state.
-
-    async def hash_inputs(self, arguments: Arguments) -> CallHasher:
-        """Only the thread that would run the function may use DuckDB's default session."""
-
-        def hash_and_measure(can_use_session: bool = True) -> CallHasher:
-            start_time = time.perf_counter()
-            hasher = self.hash_call(arguments, can_use_session=can_use_session)
-            self.last_hash_seconds = time.perf_counter() - start_time
-            return hasher
-
-        if not self.uses_duckdb_session:
-            try:
-                runs_inline = self.can_hash_inline(arguments)
-                return await self.client._run_function(
-                    runs_inline, hash_and_measure, not self.is_async
-                )
-            except SessionUseError:
-                self.uses_duckdb_session = True
-        if inspect.iscoroutinefunction(self.function):
-            return hash_and_measure()
-        return cast(CallHasher, await self.client._run_computation(hash_and_measure))
-
-    def can_hash_inline(self, arguments: Arguments) -> bool:
-        is_small = all(map(is_small_scalar, (*arguments[0], *arguments[1].values())))
-        return is_small and self.last_hash_seconds < MAX_INLINE_HASH_SECONDS
-
-    def verify_result(
-        self, result: object, arguments: Arguments, conditions: ResultConditions
-    ) -> object:
-        """Returns `result`, or raises InputChangedError."""
-        before = conditions.hasher
-        try:
-            after = self.hash_call(arguments, before)
-            is_unchanged = after.get_digest() == before.get_digest()
-            stale_reason = None
-            if is_unchanged:
-                reason = conditions.record_result(result)
-                is_key_complete = not (
-                    reason or conditions.conditions or conditions.file_conditions
-                )
-                stale_reason = before.track_lru_caches(is_key_complete) or reason
-        except TypeError as error:
-            raise InputChangedError(f"after the call, {error}", result) from None
-        if not is_unchanged:
-            raise InputChangedError(
-                f"{before.find_changed_name(after)} changed during the call; modify a copy, or "
-                "list it in memoize's `ignore` if the result does not depend on it",
-                result,
-            )
-        if stale_reason:
-            raise InputChangedError(stale_reason, result)
-        return result
-
-    def make_computation(
-        self, arguments: Arguments, conditions: ResultConditions
-    ) -> Callable[[], object]:
-        def call_function() -> Any:
-            return self.function(*arguments[0], **arguments[1])
-
-        async def await_result(pending: Awaitable[object] | None = None) -> object:
-            if pending is None:
-                is_quick = self.can_hash_inline(arguments) and not conditions.hasher.input_paths
-                runs_inline = self.uses_duckdb_session or is_quick
-                await self.client._run_function(runs_inline, conditions.prepare_call)
-            with conditions.observe_call():
-                result = await (call_function() if pending is None else pending)
-                # After a suspension, another task's query could have ended or replaced its rows.
-                result = await await_computed_result(self.client, result)
-            runs_inline = (
-                self.can_hash_inline(arguments)
-                and is_small_scalar(result)
-                and not conditions.file_log.accesses_by_key
-            )
-            return await self.client._run_function(
-                runs_inline or self.uses_duckdb_session,
-                self.verify_result,
-                result,
-                arguments,
-                conditions,
-            )
-
-        def compute_result() -> object:
-            conditions.prepare_call()
-            with conditions.observe_call():
-                result = fetch_computed_result(call_function())
-            if not inspect.isawaitable(result):
-                return self.verify_result(result, arguments, conditions)
-            return await_result(result) if self.is_async else result
-
-        is_coroutine = self.is_async and inspect.iscoroutinefunction(self.function)
-        return await_result if is_coroutine else compute_result
-
-    async def read_or_compute(self, arguments: Arguments) -> object:
-        hasher = await self.hash_inputs(arguments)
-        key = self.format_key(hasher)
-        conditions = ResultConditions(self.client, key, self.options, hasher)
-        compute = self.make_computation(arguments, conditions)
-        try:
-            if not self.is_async and threading.active_count() > 1 and holds_referenced_lock(hasher):
-                return await self.read_or_compute_under_lock(key, compute, conditions)
-            return await read_or_compute(self.client, key, compute, self.options, conditions)
-        except UnstorableResultError as error:
-            logger.warning("the computed value of %r was not saved: %s", key, error)
-            return error.result
-
-    async def read_or_compute_under_lock(
-        self, key: str, compute: Callable[[], object], conditions: ResultConditions
-    ) -> object:
-        """Does not wait for a lease while another thread's computation may wait for the lock."""
-        options, interval_ns = copy.copy(self.options), FIRST_DEADLOCK_CHECK_NS
-        remaining_ns = math.inf if options.wait_timeout_ns is None else options.wait_timeout_ns
-        while True:
-            options.wait_timeout_ns = int(min(interval_ns, remaining_ns))
-            try:
-                return await read_or_compute(self.client, key, compute, options, conditions)
-            except WaitTimeoutError:
-                if conditions.has_started_call:
-                    raise
-                if holds_lock_of_another_call():
-                    break
-                if (remaining_ns := remaining_ns - interval_ns) <= 0:
-                    raise
-            interval_ns *= 2  # Without a quorum, a call computes only after the client's timeout.
-        return compute()
-
-    async def refresh_result(self, arguments: Arguments) -> object:
-        hasher = await self.hash_inputs(arguments)
-        key, start_time = self.format_key(hasher), time.monotonic()
-        conditions = ResultConditions(self.client, key, self.options, hasher)
-        conditions.replaces_all_results = True
-        try:
-            result = await self.client._run_computation(
-                self.make_computation(arguments, conditions)
-            )
-        except UnstorableResultError as error:
-            return await self.discard_stored_value(key, error.result, error)
-        cost = time.monotonic() - start_time
-        try:
-            content_type, parts = await encode_typed_value(
-                self.client, result, self.options.allow_pickle
-            )
-        except Exception as error:  # Pickling can raise any exception.
-            return await self.discard_stored_value(key, result, error)
-        content_type, parts = await conditions.prepare_value(self.client, content_type, parts)
-        options = make_set_options(self.options.ttl, cost, self.options.compression, content_type)
-        await self.client._call("set", encode_key(key), parts, options)
-        return result
-
-    async def discard_stored_value(self, key: str, result: object, error: Exception) -> object:
-        """After a refresh returns, no call may return the previous result."""
-        logger.warning("the computed value of %r was not saved: %s", key, error)
-        await self.client._call("delete", encode_key(key))
-        return result
-
 
 class BoundMethod(functools.partial[Any]):
-    """Binds `refresh` and `get_key` to the instance too, which types.MethodType does not.
+    """Binds `refresh` and the key methods to the instance too, unlike types.MethodType.
 
     As a partial object, it is a coroutine function to `inspect` if its function is one.
     """
 
     def __getattr__(self, name: str) -> Any:
-        if name in ("refresh", "get_key"):
+        if name in ("refresh", "get_key", "explain_key"):
             return functools.partial(getattr(self.func, name), *self.args)
         if name in ("__name__", "__qualname__") or not self.args:
             return getattr(self.func, name)
@@ -287,6 +63,7 @@ class MemoizingClient(ClientBase):
         prefix: str = "memoize/",
         ignore: Collection[str] = (),
         inputs: Inputs = (),
+        key_policy: KeyPolicy = "inferred",
         wait_timeout: Seconds | None = None,
         compression: Compression = "auto",
         allow_pickle: bool = False,
@@ -300,6 +77,7 @@ class MemoizingClient(ClientBase):
         prefix: str = "memoize/",
         ignore: Collection[str] = (),
         inputs: Inputs = (),
+        key_policy: KeyPolicy = "inferred",
         wait_timeout: Seconds | None = None,
         compression: Compression = "auto",
         allow_pickle: bool = False,
@@ -310,35 +88,33 @@ class MemoizingClient(ClientBase):
         the running code and all that it references, except the names in `ignore`. A result is used
         only while the files that its call read are unchanged. `inputs` has further files,
         directories or patterns, or is a function of the arguments that returns them. Change
-        `version` when a database or a service changes the result. The decorated function's
-        `get_key` returns the key of a call, and its `refresh` computes, stores and returns a new
-        result.
+        `version` when a database or a service changes the result.
+
+        With key_policy="declared", only the name, the function's own code, the arguments, `inputs`,
+        `version` and `ttl` count, and no hook is installed.
+
+        The decorated function's `get_key` returns the key of a call, `explain_key` its named parts,
+        and `refresh` computes, stores and returns a new result.
         """
-        if callable(ttl) or isinstance(ttl, classmethod):  # The decorator has no parentheses.
-            return self.memoize(
-                version=version,
-                prefix=prefix,
-                ignore=ignore,
-                inputs=inputs,
-                wait_timeout=wait_timeout,
-                compression=compression,
-                allow_pickle=allow_pickle,
-            )(ttl)
-        options = ComputeOptions(ttl, wait_timeout, compression, allow_pickle)
+        is_bare = callable(ttl) or isinstance(ttl, classmethod)  # It has no parentheses.
+        compute_options = ComputeOptions(
+            None if is_bare else ttl, wait_timeout, compression, allow_pickle
+        )
+        options = MemoizeOptions(version, prefix, ignore, inputs, key_policy, compute_options)
+        with get_conversion_lock():
+            from stripecache._memoize.memoized_calls import MemoizedCalls
 
         def wrap_function(function: Any) -> Any:
-            calls = MemoizedCalls(self, function, prefix, version, ignore, inputs, options)
+            calls = MemoizedCalls(self, function, options)
 
             async def call_function(*arguments: object, **keyword_arguments: object) -> object:
-                with pause_recording():
-                    return await calls.read_or_compute((arguments, keyword_arguments))
+                return await calls.run_call((arguments, keyword_arguments), is_refresh=False)
 
             async def refresh_result(*arguments: object, **keyword_arguments: object) -> object:
-                with pause_recording():
-                    return await calls.refresh_result((arguments, keyword_arguments))
+                return await calls.run_call((arguments, keyword_arguments), is_refresh=True)
 
             wrapper: Any = functools.wraps(function)(self._adapt_function(call_function))
-            wrapper.get_key = calls.get_key
+            wrapper.get_key, wrapper.explain_key = calls.get_key, calls.explain_key
             wrapper.refresh = self._adapt_function(refresh_result)
             return wrapper
 
@@ -350,7 +126,7 @@ class MemoizingClient(ClientBase):
             wrapper = wrap_function(function)
             return MemoizedMethod(wrapper) if is_defined_in_class(function) else wrapper
 
-        return decorate_function
+        return decorate_function(ttl) if is_bare else decorate_function
 
     @abc.abstractmethod
     def _adapt_function(self, function: Callable[..., Coroutine[Any, Any, Any]]) -> Any:

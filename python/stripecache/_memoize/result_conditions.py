@@ -5,6 +5,7 @@ In the key, they would prevent sharing for the many calls that do not depend on 
 
 import base64
 import contextlib
+import functools
 import re
 import sys
 import urllib.parse
@@ -13,6 +14,7 @@ from itertools import chain
 from typing import Any
 
 from stripecache._codecs.formats import CONDITIONS_PARAMETER, FORMATS
+from stripecache._memoize.call_hasher import CallHasher
 from stripecache._memoize.files.accesses import Operation
 from stripecache._memoize.hashing.bytecode import FORMATTED_VALUE
 from stripecache._memoize.hashing.content_hash import ATTRIBUTE_LOOKUPS, compute_digest
@@ -104,8 +106,9 @@ def format_digest(digest: bytes) -> str:
     return base64.urlsafe_b64encode(digest).decode()[:11]
 
 
-def get_display_condition() -> str:
-    return DISPLAY_PREFIX + format_digest(compute_digest(list(read_display_options())))
+def get_display_condition(hasher: CallHasher) -> str:
+    options = list(read_display_options(hasher.list_option_names()))
+    return DISPLAY_PREFIX + format_digest(compute_digest(options))
 
 
 class ResultConditions(ResultStore):
@@ -117,7 +120,7 @@ class ResultConditions(ResultStore):
         super().prepare_call()
         hasher = self.hasher
         if not TEXT_NAMES.isdisjoint(hasher.used_names):
-            self.display_condition = get_display_condition()
+            self.display_condition = get_display_condition(hasher)
         self.duckdb_objects = hasher.read_duckdb_objects()
         self.observer = WorkerObserver(make_worker_check(hasher), self.file_log, hasher)
         self.has_stale_plan = False
@@ -194,7 +197,7 @@ class ResultConditions(ResultStore):
             or self.explain_arrow_functions()
             or self.hasher.incomplete_reason
             or self.observer.draw_observer.explain_seeded_draws()
-            or self.observer.explain_worker_state()
+            or self.observer.explain_worker_state(functools.partial(has_formatted_data, result))
             or self.explain_stale_plan()
             or super().record_result(result)
         ):
@@ -237,7 +240,7 @@ class ResultConditions(ResultStore):
         if condition in GENERATORS:
             return accept_stored_draws(GENERATORS[condition])
         if not condition.startswith(INPUTS_PREFIX):
-            return condition == get_display_condition()
+            return condition == get_display_condition(self.hasher)
         try:
             names = [urllib.parse.unquote(x, errors="surrogatepass") for x in condition.split("+")]
             if condition != self.format_input_condition(names[1:]):

@@ -14,7 +14,7 @@ from stripecache._calls.object_calls import TypedValue
 from stripecache._codecs.formats import CONDITIONS_PARAMETER, RESULT_INDEX_CONTENT_TYPE
 from stripecache._concurrency.blocking import StepRunner
 from stripecache._errors import Error
-from stripecache._memoize.call_keys import CallHasher
+from stripecache._memoize.call_hasher import CallHasher
 from stripecache._memoize.files.accesses import FileAccess, FileLog
 from stripecache._memoize.files.cache_files import CacheAddresses
 from stripecache._memoize.files.conditions import (

@@ -14,7 +14,7 @@ import weakref
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from types import FrameType
-from typing import TYPE_CHECKING, Any
+from typing import Any
 
 from stripecache._errors import Error, RefusedError
 from stripecache._filesystem.adapters.callers import (
@@ -23,6 +23,7 @@ from stripecache._filesystem.adapters.callers import (
     get_thread_frames,
     iterate_frames,
 )
+from stripecache._filesystem.directory_tree import DirectoryTree
 from stripecache._filesystem.listing import (
     Listing,
     fetch_listing,
@@ -30,9 +31,6 @@ from stripecache._filesystem.listing import (
     get_marker_key,
 )
 from stripecache._filesystem.lost_names import get_hive_prefix
-
-if TYPE_CHECKING:
-    from stripecache._filesystem.file_changes import FileChanges
 
 MAX_LISTING_AGE_SECONDS = 1.0
 # A frame's f_locals accepts additional names, and keeps them until the call returns.
@@ -52,7 +50,7 @@ class Partition:
 class DatasetReplacement:
     """One call of write_dataset with existing_data_behavior="delete_matching"."""
 
-    def __init__(self, filesystem: FileChanges, prefix: str) -> None:
+    def __init__(self, filesystem: DirectoryTree, prefix: str) -> None:
         self._filesystem, self._prefix = filesystem, prefix
         self.partitions: dict[str, Partition] = {}
         self._new_keys: set[str] = set()
@@ -60,7 +58,7 @@ class DatasetReplacement:
         self._listing: Listing | None = None
         self._listing_deadline = 0.0
 
-    def has_partition(self, filesystem: FileChanges, directory: str) -> bool:
+    def has_partition(self, filesystem: DirectoryTree, directory: str) -> bool:
         is_same_cluster = filesystem.client._address == self._filesystem.client._address
         return is_same_cluster and directory in self.partitions
 
@@ -170,7 +168,7 @@ def list_calling_frames() -> list[FrameType]:
     return frames
 
 
-def find_emptying_handler(filesystem: FileChanges) -> Any:
+def find_emptying_handler(filesystem: DirectoryTree) -> Any:
     """Returns the handler whose delete_dir_contents PyArrow has called, if it can be deferred.
 
     The new files must arrive before write_dataset returns. That is unknown for a wrapper from
@@ -192,7 +190,7 @@ def find_emptying_handler(filesystem: FileChanges) -> Any:
     return handlers[-1]
 
 
-def defer_partition_deletes(filesystem: FileChanges, directory: str) -> bool:
+def defer_partition_deletes(filesystem: DirectoryTree, directory: str) -> bool:
     """Returns False unless write_dataset is emptying `directory` in order to write it."""
     if (calling_handler := find_emptying_handler(filesystem)) is None:
         return False
@@ -216,7 +214,7 @@ def defer_partition_deletes(filesystem: FileChanges, directory: str) -> bool:
     return bool(replacements)
 
 
-def find_partition_replacement(filesystem: FileChanges, key: str) -> DatasetReplacement | None:
+def find_partition_replacement(filesystem: DirectoryTree, key: str) -> DatasetReplacement | None:
     """Finds the running call of write_dataset to which the file `key` belongs.
 
     Either its handler is opening the file, or the name matches its basename_template, because a

@@ -11,7 +11,7 @@ from collections import OrderedDict
 from dataclasses import dataclass
 from datetime import UTC, datetime
 from types import FrameType
-from typing import TYPE_CHECKING, Any
+from typing import Any
 
 from fsspec.implementations.dirfs import DirFileSystem
 
@@ -28,9 +28,7 @@ from stripecache._filesystem.adapters.duckdb_writer import DuckDbWriter, ThreadF
 from stripecache._filesystem.file_changes import WRITE_OPTIONS
 from stripecache._filesystem.listing import Details
 from stripecache._filesystem.paths import LiteralPath
-
-if TYPE_CHECKING:
-    from stripecache.filesystem import StripecacheFileSystem
+from stripecache._filesystem.tree_operations import TreeOperations
 
 NATIVE_THREAD_ID = 0
 # The modules and names of functions that block a thread without calling DuckDB.
@@ -140,7 +138,7 @@ def get_temporary_key(key: str) -> str:
 class DuckDbAdapter:
     """Each public method replaces that of the file system. Only `glob` takes a pattern."""
 
-    def __init__(self, filesystem: StripecacheFileSystem) -> None:
+    def __init__(self, filesystem: TreeOperations) -> None:
         self._filesystem = filesystem
         self._guard = QueryVersionGuard()
         self._writes: OrderedDict[str, WriteState] = OrderedDict()

@@ -2,7 +2,7 @@
 
 import os
 import re
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Iterable, Iterator
 from typing import Any
 from urllib.parse import unquote
 
@@ -16,10 +16,6 @@ from stripecache._memoize.files.cache_files import (
     is_cache_path,
 )
 from stripecache._memoize.files.states import describe_pattern_match
-
-InputPath = str | bytes | os.PathLike[Any]
-InputPaths = InputPath | Iterable[InputPath]
-Inputs = InputPaths | Callable[..., InputPaths]
 
 URL_PATTERN = re.compile(r"[A-Za-z][\w+.-]*://")
 WILDCARD_PATTERN = re.compile(r"[*?[]")

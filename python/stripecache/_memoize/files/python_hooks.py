@@ -18,8 +18,8 @@ from stripecache._memoize.hashing.packages import identify_namespace
 
 # These read code and the metadata of packages, which the key has, or only write logs.
 UNRECORDED_MODULE_PATTERN = re.compile(
-    r"_frozen_importlib|importlib\._bootstrap|importlib[._]metadata.*|pkg_resources.*"
-    r"|inspect|linecache|logging.*|mimetypes|sysconfig"
+    r"_frozen_importlib|importlib\._bootstrap|importlib[._]metadata.*"
+    r"|logging.*|mimetypes|stripecache\._memoize\.hashing.*|sysconfig"
 )
 # These only make, test and remove paths that they own.
 WRITING_FUNCTIONS = frozenset(
@@ -27,9 +27,15 @@ WRITING_FUNCTIONS = frozenset(
     | {"tempfile.mkstemp", "os.makedirs", "shutil.rmtree"}
 )
 # Their callers are outside of the memoized call, and can be importing the module that makes it.
-CALLING_FUNCTIONS = frozenset({"await_result", "compute_result", "run_checked_task"})
+CALLING_FUNCTIONS = frozenset(
+    {f"stripecache._memoize.memoized_calls.{name}" for name in ("await_result", "compute_result")}
+    | {"stripecache._memoize.inference.worker_checks.run_checked_task"}
+    | {"asyncio.events._run", "asyncio.runners.run"}
+)
 # These access a path on behalf of their caller.
-PATH_MODULE_PATTERN = re.compile(r"(genericpath|glob|os|pathlib|posixpath)(\.\w+)?")
+PATH_MODULE_PATTERN = re.compile(
+    r"(genericpath|glob|linecache|os|pathlib|posixpath|tokenize)(\.\w+)?"
+)
 EXISTENCE_TESTS = frozenset(
     {"exists", "is_dir", "is_file", "is_symlink", "isdir", "isfile", "islink", "lexists"}
     | {"_joinrealpath", "realpath", "resolve"}
@@ -42,7 +48,7 @@ def list_calling_frames() -> list[tuple[str, FrameType]]:
     frame: FrameType | None = sys._getframe()
     while frame:
         module = str(frame.f_globals.get("__name__"))
-        if module.startswith("stripecache._memoize.") and frame.f_code.co_name in CALLING_FUNCTIONS:
+        if f"{module}.{frame.f_code.co_name}" in CALLING_FUNCTIONS:
             break
         if frame.f_globals is not globals():
             frames.append((module, frame))
@@ -77,6 +83,8 @@ def record_path(operation: Operation, path: Any, descriptor: Any = None, flags: 
     caller = next((x for module, x in frames if not PATH_MODULE_PATTERN.fullmatch(module)), None)
     if caller is None or identify_namespace(caller.f_globals) is None:
         accesses = [x._replace(is_by_user=True) for x in accesses]
+    elif any(module in ("inspect", "linecache") for module, _ in frames):
+        return  # A library reads source code, as for a warning.
     record_accesses(accesses)
 
 

@@ -140,6 +140,8 @@ class DataHasher:
             self.tokens.append(("repr", repr(value)))
             if value_type is pathlib.PosixPath:
                 self.strings.append(str(value))
+            elif value_type is decimal.Decimal:
+                self.write_value(value_type)  # Its arithmetic depends on the context.
         elif value_type is frozenset:
             self.write_set(value)
         elif value_type not in (list, dict, set):
@@ -218,6 +220,8 @@ class DataHasher:
             self.tokens.append(("reprs", hash_scalars(list(map(repr, values)))))
             if value_type is pathlib.PosixPath:
                 self.strings += map(str, values)
+            elif value_type is decimal.Decimal:
+                self.write_value(value_type)
         elif value_type is datetime.datetime:
             self.write_elements("datetimes", [value.__reduce_ex__(4)[1] for value in values])
         elif value_type is tuple or (value_type in (list, dict) and self.visit_distinct(values)):

@@ -7,11 +7,12 @@ import importlib.machinery
 import os
 import re
 import sys
-import time
 import uuid
 from collections.abc import Mapping
 from pathlib import Path
 from typing import Any
+
+from stripecache._memoize.import_state import PROCESS_START_TIME
 
 OWN_PACKAGE = "stripecache"
 STANDARD_LIBRARY = f"{sys.implementation.name} {sys.version_info.major}.{sys.version_info.minor}"
@@ -25,17 +26,6 @@ user_packages: set[str | None] = set()
 
 def read_optional_file(path: Path) -> str:
     return path.read_text("utf-8", "replace") if path.is_file() else ""
-
-
-def get_process_start_time() -> float:
-    """Returns a Unix time, rounded up to a clock tick."""
-    start_ticks = int(Path("/proc/self/stat").read_bytes().rpartition(b")")[2].split()[19]) + 1
-    boot_time = time.time() - time.clock_gettime(time.CLOCK_BOOTTIME)
-    return boot_time + start_ticks / os.sysconf("SC_CLK_TCK")
-
-
-# Evaluated on import, because a forked process has the modules that its parent loaded.
-PROCESS_START_TIME = get_process_start_time()
 
 
 def find_metadata_directory(root: Path, module_path: Path) -> Path | None:

@@ -86,7 +86,7 @@ def list_variable_names(strings: list[str]) -> list[str]:
     return sorted(set(re.findall(r"\w+", text))) if "getvariable" in text.lower() else []
 
 
-def read_duckdb_settings(strings: list[str], uses_session: bool) -> list[str]:
+def read_settings(connection: Any, strings: list[str]) -> list[str]:
     """Includes the variables that `strings` read.
 
     Running a query would discard the connection's pending result, so this only binds one, whose
@@ -96,9 +96,18 @@ def read_duckdb_settings(strings: list[str], uses_session: bool) -> list[str]:
     for name in list_variable_names(strings):
         values += f"getvariable('{name}')", f"typeof(getvariable('{name}'))"
     query = f"from query('select 1 as x' || hex(row({', '.join(values)})::varchar))"
+    return list(connection.sql(query).columns)
+
+
+def read_duckdb_settings(strings: list[str], uses_session: bool) -> list[str]:
     duckdb = sys.modules["duckdb"]
     with contextlib.nullcontext(duckdb) if uses_session else duckdb.cursor() as connection:
-        return list(connection.sql(query).columns)
+        return read_settings(connection, strings)
+
+
+def read_initial_settings(strings: list[str]) -> list[str]:
+    with sys.modules["duckdb"].connect() as connection:
+        return read_settings(connection, strings)
 
 
 def list_loaded_extensions() -> frozenset[str]:

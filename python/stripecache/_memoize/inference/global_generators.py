@@ -17,11 +17,16 @@ from collections.abc import Collection, Iterator
 from contextvars import ContextVar
 from typing import Any
 
-from stripecache._memoize.inference.observations import wrap_method, wrapped_methods
+from stripecache._memoize.import_state import INITIAL_RANDOM_STATE
+from stripecache._memoize.inference.observations import (
+    activation_lock,
+    wrap_method,
+    wrapped_methods,
+)
 
 WORD_COUNT = 624  # Of the state of a Mersenne Twister.
 WORD_MASK = 2**32 - 1
-# A NumPy generator that is further from its initial state counts as seeded.
+# A generator that is further from its initial state counts as seeded.
 MAX_REPLAYED_STATE_COUNT = 1024
 # These draw from `random` to select workers, delays and samples, which do not affect a result.
 SCHEDULING_MODULES = (
@@ -68,6 +73,21 @@ def has_entropy_seed(state: tuple[int, ...]) -> bool:
     return len(seed_words) > WORD_COUNT - 5
 
 
+def is_unseeded_state(state: tuple[int, ...]) -> bool:
+    """Returns whether `random` has had no seed, given its state at the import of stripecache."""
+    if has_entropy_seed(state):
+        return True
+    if not has_entropy_seed(INITIAL_RANDOM_STATE[1]):
+        return False
+    replay = random.Random()
+    replay.setstate(INITIAL_RANDOM_STATE)
+    for _ in range(MAX_REPLAYED_STATE_COUNT):
+        replay.getrandbits(32 * WORD_COUNT)
+        if replay.getstate()[1][:WORD_COUNT] == state[:WORD_COUNT]:
+            return True
+    return False
+
+
 class GlobalGenerator(abc.ABC):
     name: str  # For memoize's `ignore`.
     advice: str  # How a function becomes independent of an earlier seed.
@@ -112,8 +132,15 @@ class StandardGenerator(GlobalGenerator):
     name = "random"
     advice = "call random.seed in the function"
 
-    def __init__(self) -> None:
-        self.has_seed = not has_entropy_seed(random.getstate()[1])
+    has_seed: bool | None = None  # Until enable_seed_reports.
+
+    def enable_seed_reports(self) -> None:
+        with activation_lock:
+            if self.has_seed is None:
+                self.has_seed = not is_unseeded_state(random.getstate()[1])
+                self.replace_class()
+
+    def replace_class(self) -> None:
         generator = self
 
         class SeedReporter(_random.Random):
@@ -142,7 +169,8 @@ class StandardGenerator(GlobalGenerator):
         return random.getstate()
 
     def is_seeded(self) -> bool:
-        return self.has_seed
+        self.enable_seed_reports()
+        return bool(self.has_seed)
 
 
 class NumpyGenerator(GlobalGenerator):
@@ -361,16 +389,24 @@ for dask_generator in DASK_GENERATORS:
         before=dask_generator.prepare_fork, after_in_child=dask_generator.discard_unused_instance
     )
 POLARS_GENERATOR = PolarsGenerator()
+STANDARD_GENERATOR = StandardGenerator()
 GENERATORS = {
     generator.name: generator
     for generator in (
         NUMPY_GENERATOR,
         *DASK_GENERATORS,
-        StandardGenerator(),
+        STANDARD_GENERATOR,
         POLARS_GENERATOR,
         TorchGenerator(),
     )
 }
+
+
+def enable_generator_reports() -> None:
+    """Runs when memoize decorates a function."""
+    STANDARD_GENERATOR.enable_seed_reports()
+    NUMPY_GENERATOR.enable_seed_reports()  # Nothing else shows a later set_state.
+    POLARS_GENERATOR.wrap_methods()  # During a call, it would change the key of a bound method.
 
 
 class DrawObserver:
@@ -385,7 +421,7 @@ class DrawObserver:
         self.drawn_generators: set[GlobalGenerator] = set()
 
     def record_initial_states(self) -> None:
-        for generator in NUMPY_GENERATOR, *DASK_GENERATORS:
+        for generator in STANDARD_GENERATOR, NUMPY_GENERATOR, *DASK_GENERATORS:
             generator.enable_seed_reports()
         separate_scheduling_draws()
         self.initial_states = {x: x.read_state() for x in GENERATORS.values()}

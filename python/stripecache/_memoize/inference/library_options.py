@@ -1,6 +1,7 @@
 """Reads the options of libraries that can change a result.
 
-Options with their default value are omitted, so that importing a library does not change a key.
+Options with their default value are omitted, so that importing a library does not change a key. So
+are those of a library that the call cannot reach, and those that only select warnings or speed.
 """
 
 import decimal
@@ -20,6 +21,14 @@ from stripecache._memoize.inference.duckdb_state import (
     DEFAULT_SESSION_USE,
     read_duckdb_settings,
 )
+from stripecache._memoize.inference.option_scopes import (
+    DECIMAL,
+    LOCALE,
+    NUMPY,
+    PANDAS,
+    POLARS,
+    XARRAY,
+)
 
 LOCAL_TIME_NAMES = frozenset(
     {"astimezone", "ctime", "fromtimestamp", "localtime", "mktime", "now", "timestamp", "today"}
@@ -38,6 +47,17 @@ IDENTITY_FUNCTIONS = frozenset(
     {"getpass.getuser", "platform.node", "posix.getuid", "socket.gethostname"}
 )
 PANDAS_DISPLAY_SECTIONS = "display", "plotting", "styler"
+# These select warnings, or between libraries whose presence is not in a key either.
+NEUTRAL_PANDAS_OPTIONS = (
+    "pandas.options.compute.use_bottleneck",
+    "pandas.options.compute.use_numexpr",
+    "pandas.options.mode.chained_assignment",
+    "pandas.options.mode.performance_warnings",
+)
+DISPLAY_OPTION_PATTERN = re.compile(
+    r"pandas\.options\.(display|plotting|styler)|xarray\.options\.display_|numpy\.print|polars\."
+)
+PANDAS_OPTIONS_PREFIX = "pandas.options."
 DEFAULT_NUMPY_PRINT_OPTIONS = {
     "edgeitems": 3,
     "floatmode": "maxprec",
@@ -110,7 +130,8 @@ def read_pandas_options(is_display: bool) -> Iterator[tuple[str, object]]:
     if config := sys.modules.get("pandas._config.config"):
         defaults = get_pandas_defaults(config, len(config._registered_options))
         for name, value in find_changed_options("pandas.options", config._global_config, defaults):
-            if is_display == (name.split(".")[2] in PANDAS_DISPLAY_SECTIONS):
+            is_neutral = name in NEUTRAL_PANDAS_OPTIONS and value != "raise"
+            if not is_neutral and is_display == (name.split(".")[2] in PANDAS_DISPLAY_SECTIONS):
                 yield name, value
 
 
@@ -152,14 +173,18 @@ def read_click_contexts() -> Iterator[object]:
         context = context.parent
 
 
-def read_display_options() -> Iterator[tuple[str, object]]:
-    yield from read_pandas_options(is_display=True)
-    yield from read_xarray_options(is_display=True)
-    if get_options := getattr(sys.modules.get("numpy"), "get_printoptions", None):
+def read_display_options(scopes: set[str]) -> Iterator[tuple[str, object]]:
+    if PANDAS in scopes:
+        yield from read_pandas_options(is_display=True)
+    if XARRAY in scopes:
+        yield from read_xarray_options(is_display=True)
+    if NUMPY in scopes and (
+        get_options := getattr(sys.modules.get("numpy"), "get_printoptions", None)
+    ):
         yield from find_changed_options(
             "numpy.printoptions", get_options(), DEFAULT_NUMPY_PRINT_OPTIONS
         )
-    if config := getattr(sys.modules.get("polars"), "Config", None):
+    if POLARS in scopes and (config := getattr(sys.modules.get("polars"), "Config", None)):
         for name, value in config.state(if_set=True).items():
             is_format = name.startswith(("set_", "POLARS_FMT", "POLARS_TABLE"))
             if is_format and value != DEFAULT_POLARS_FORMATS.get(name):
@@ -202,10 +227,11 @@ def read_package_options(used_names: set[str]) -> Iterator[tuple[str, object]]:
 def read_library_options(
     used_names: set[str], collect_strings: Callable[[], list[str]]
 ) -> Iterator[tuple[str, object]]:
-    """`used_names` and `collect_strings` are those of a ContentHasher."""
+    """`used_names` also has the call's option scopes."""
     context, default = decimal.getcontext(), DEFAULT_DECIMAL_CONTEXT
     settings = get_decimal_options(context)
-    if settings != get_decimal_options(default) or context.traps != default.traps:
+    is_changed = settings != get_decimal_options(default) or context.traps != default.traps
+    if DECIMAL in used_names and is_changed:
         traps = sorted(signal.__name__ for signal, is_set in context.traps.items() if is_set)
         yield "decimal.context", (settings, traps)
     if not used_names.isdisjoint(LOCAL_TIME_NAMES):
@@ -216,17 +242,19 @@ def read_library_options(
     has_home_path = "~/" in "\0".join(collect_strings())
     if has_home_path or "expanduser" in used_names or {"Path", "home"} <= used_names:
         yield "HOME", os.path.expanduser("~")
-    if get_modes := getattr(sys.modules.get("numpy"), "geterr", None):
+    if NUMPY in used_names and (get_modes := getattr(sys.modules.get("numpy"), "geterr", None)):
         yield from (
             (f"numpy.errstate.{x}", mode) for x, mode in get_modes().items() if mode == "raise"
         )
-    if categories := parse_locale(locale.setlocale(locale.LC_ALL)):
+    if LOCALE in used_names and (categories := parse_locale(locale.setlocale(locale.LC_ALL))):
         yield "locale", categories
     if DEFAULT_CONNECTION_USE in used_names:
         uses_session = DEFAULT_SESSION_USE in used_names
         yield DEFAULT_CONNECTION_NAME, read_duckdb_settings(collect_strings(), uses_session)
     if not used_names.isdisjoint(FORMATTING_NAMES):
-        yield from read_display_options()
-    yield from read_pandas_options(is_display=False)
+        yield from read_display_options(used_names)
+    if PANDAS in used_names:
+        yield from read_pandas_options(is_display=False)
     yield from read_package_options(used_names)
-    yield from read_xarray_options(is_display=False)
+    if XARRAY in used_names:
+        yield from read_xarray_options(is_display=False)

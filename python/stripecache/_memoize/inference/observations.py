@@ -74,6 +74,7 @@ class WorkerCheck(NamedTuple):
     lazy_globals: frozenset[tuple[str, str]]  # The module and name of those that are still None.
     option_names: frozenset[str]  # The used names that select options.
     options: frozenset[tuple[str, bytes]]  # The name and digest of those that are not the default.
+    has_duckdb_settings: bool  # Whether the caller has changed those of the default connection.
 
 
 @dataclasses.dataclass
@@ -91,6 +92,7 @@ class Observations:
         default_factory=set
     )
     worker_errors: set[str] = dataclasses.field(default_factory=set)
+    missing_display_options: set[str] = dataclasses.field(default_factory=set)  # In a worker.
 
     def merge_from(self, other: Self) -> None:
         for name, entries in vars(other).items():
@@ -104,6 +106,7 @@ class Observations:
         if WORKERS_NAME in names:
             self.worker_digests.clear()
             self.worker_errors.clear()
+            self.missing_display_options.clear()
 
 
 def has_failed(future: Future[Any]) -> bool:

@@ -13,7 +13,7 @@ from collections.abc import Iterable, Iterator
 from types import FunctionType
 from typing import Any
 
-from stripecache._memoize.call_keys import CallHasher
+from stripecache._memoize.call_hasher import CallHasher
 from stripecache._memoize.files.conditions import DIRECTORY_NAME
 from stripecache._memoize.hashing.bytecode import Access, Reference
 from stripecache._memoize.hashing.definitions import UNBOUND

@@ -13,7 +13,7 @@ import threading
 from collections.abc import Callable, Iterator
 from typing import Any, NamedTuple
 
-from stripecache._memoize.call_keys import CallHasher
+from stripecache._memoize.call_hasher import CallHasher
 from stripecache._memoize.files.accesses import FileLog
 from stripecache._memoize.files.recording import FileRecorder, pause_recording, report_to_callers
 from stripecache._memoize.inference.dask_workers import DaskCheck, finish_dask_call, start_dask_call
@@ -131,9 +131,11 @@ class WorkerObserver(CallObserver):
                     for name in named + self.hasher.environment_names
                 )
 
-    def explain_worker_state(self) -> str | None:
+    def explain_worker_state(self, has_formatted_result: Callable[[], bool]) -> str | None:
         """Returns why a result that other processes helped to compute must not be stored."""
         reasons = sorted(self.observations.worker_errors.copy())
+        if (options := self.observations.missing_display_options) and has_formatted_result():
+            reasons.append(f"a worker lacks {sorted(options)}")
         for scope, names, digest in self.observations.worker_digests.copy():
             # The call may have initialized this process's definitions too.
             hashers = CallHasher(scope, self.hasher), CallHasher(scope)

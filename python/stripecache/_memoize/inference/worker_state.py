@@ -9,7 +9,7 @@ import uuid
 from collections.abc import Iterable
 from typing import Any
 
-from stripecache._memoize.call_keys import CallHasher
+from stripecache._memoize.call_hasher import CallHasher
 from stripecache._memoize.hashing.content_hash import compute_digest
 from stripecache._memoize.hashing.definitions import UNBOUND
 from stripecache._memoize.hashing.packages import identify_module
@@ -20,9 +20,12 @@ from stripecache._memoize.hashing.reference_hash import (
 from stripecache._memoize.inference.duckdb_state import (
     DEFAULT_CONNECTION_NAME,
     DEFAULT_CONNECTION_USE,
-    list_database_objects,
+    list_user_objects,
+    read_duckdb_settings,
+    read_initial_settings,
 )
 from stripecache._memoize.inference.library_options import (
+    DISPLAY_OPTION_PATTERN,
     FORMATTING_NAMES,
     LOCAL_TIME_NAMES,
     PLOTTING_NAMES,
@@ -45,6 +48,7 @@ from stripecache._memoize.inference.observed_inputs import (
     read_input,
     resolve_reference,
 )
+from stripecache._memoize.inference.option_scopes import OPTION_SCOPES
 
 OPTION_NAMES = {
     *FORMATTING_NAMES,
@@ -52,6 +56,7 @@ OPTION_NAMES = {
     *PLOTTING_NAMES,
     *WORKING_DIRECTORY_NAMES,
     *ZARR_NAMES,
+    *OPTION_SCOPES,
 }
 MAX_STATE_COUNT = 64
 
@@ -103,8 +108,30 @@ def hash_options(scope: HashScope, used_names: frozenset[str]) -> frozenset[tupl
     )
 
 
+def has_duckdb_settings(hasher: CallHasher) -> bool:
+    """The first option with this name has the settings, and the variables that the code reads."""
+    options = (value for name, value in hasher.library_options if name == DEFAULT_CONNECTION_NAME)
+    if (settings := next(options, None)) is None:
+        return False
+    return settings != read_initial_settings(hasher.collect_strings())
+
+
+def has_other_duckdb_state(check: WorkerCheck) -> bool:
+    """A query of the default connection is safe only in a spawned worker that runs no task."""
+    if check.has_duckdb_settings or "duckdb" not in sys.modules:
+        return check.has_duckdb_settings
+    dask_worker_class = getattr(sys.modules.get("distributed.worker"), "Worker", None)
+    is_forked = multiprocessing.get_start_method(True) == "fork"
+    return (
+        any(x.state.executing_count for x in getattr(dask_worker_class, "_instances", ()))
+        or is_forked
+        or read_duckdb_settings([], uses_session=True) != read_initial_settings([])
+        or bool(list_user_objects(sys.modules["duckdb"]))
+    )
+
+
 def make_worker_check(hasher: CallHasher) -> WorkerCheck:
-    option_names = frozenset({*OPTION_NAMES, DEFAULT_CONNECTION_USE} & hasher.used_names)
+    option_names = frozenset({*OPTION_NAMES, DEFAULT_CONNECTION_USE} & hasher.list_option_names())
     lazy_globals = frozenset(
         (str(namespace.get("__name__")), name)
         for (_, name), namespace in find_lazy_variables(hasher).items()
@@ -116,6 +143,7 @@ def make_worker_check(hasher: CallHasher) -> WorkerCheck:
         lazy_globals,
         option_names,
         hash_options(hasher.scope, option_names),
+        has_duckdb_settings(hasher),
     )
 
 
@@ -182,14 +210,13 @@ class WorkerState:
         self.call_id = check.call_id
         self.initial_modules = frozenset(sys.modules)
         options = hash_options(check.scope, check.option_names)
-        # Only a forked worker inherits options. Any other has the defaults or those of its imports.
-        if multiprocessing.parent_process() and multiprocessing.get_start_method(True) == "fork":
-            self.different_options = sorted({name for name, _ in options ^ check.options})
-        else:
-            self.different_options = sorted(name for name, _ in options - check.options)
-            uses_duckdb = DEFAULT_CONNECTION_USE in check.option_names and "duckdb" in sys.modules
-            if uses_duckdb and list_database_objects():
-                self.different_options.append(DEFAULT_CONNECTION_NAME)
+        names = {name for name, _ in options ^ check.options}
+        # A script often sets these for its own output, and a spawned worker has the defaults.
+        self.missing_display_options = set(filter(DISPLAY_OPTION_PATTERN.match, names))
+        self.missing_display_options -= {name for name, _ in options}
+        self.different_options = sorted(names - self.missing_display_options)
+        if DEFAULT_CONNECTION_USE in check.option_names and has_other_duckdb_state(check):
+            self.different_options.append(DEFAULT_CONNECTION_NAME)
 
     def read_lazy_values(self) -> list[tuple[str, object]]:
         values = ((name, x.get(name)) for (_, name), x in self.lazy_variables.items())
@@ -235,6 +262,7 @@ class WorkerState:
         self.report_definitions(observations)
         self.fingerprint = self.read_fingerprint()
         observations.merge_from(self.initializer_inputs)
+        observations.missing_display_options |= self.missing_display_options
         if self.different_options:
             observations.worker_errors.add(f"a worker has other {self.different_options}")
 
