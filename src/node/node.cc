@@ -49,7 +49,7 @@ struct Node::Components {
   AccessTracker accesses{context.environment, self, groups, store};
   ObjectRemover remover{context.environment, dispatcher, self, groups, store};
   ExpiryScanner expiry{context.environment, groups, store, remover};
-  RepairAllowance allowance{context};
+  RepairAllowance allowance{context, accesses, remover};
   SubstituteTable substitutes{context, allowance};
   EvictionService eviction{context.environment, dispatcher, groups, store, accesses, remover,
                            substitutes,         allowance};
@@ -57,8 +57,9 @@ struct Node::Components {
   UploadTracker uploads{context.environment, store.GetBudget()};
   DataService data{context, leases, accesses, uploads, allowance};
   MaintenanceService maintenance{
-      context, uploads, substitutes, allowance,
-      std::bind_front(&MembershipService::ReportReleasableSources, &membership)};
+      context,     uploads,
+      substitutes, allowance,
+      accesses,    std::bind_front(&MembershipService::ReportReleasableSources, &membership)};
 };
 
 Node::Node(Environment& environment, NodeOptions options, const Predecessor& predecessor)

@@ -130,7 +130,7 @@ struct InventoryReply {
   bool is_voter = false;  // Whether the node votes in the request's epoch.
   std::vector<ChunkId> chunks;
   std::string last_key;  // Earlier than the request's if the range exceeds one page.
-  // The group's substitutes that the node is about to free. Absent before release 0.3.1.
+  // The group's substitutes that the node is about to free.
   std::optional<std::vector<ChunkId>> selected_substitutes;
 
   STRIPECACHE_FIELDS(is_voter, chunks, last_key, kAppended, selected_substitutes)
@@ -166,6 +166,9 @@ struct RestoreTask {
   // none, all but the first have 1, because only that one may evict.
   int8_t redundancy = 0;
   std::vector<ChunkHolder> holders;
+  // The other members that have a task to decode a chunk of the stripe, and memory for it. On the
+  // wire, they are in RepairNotice::other_receivers.
+  std::vector<ChunkHolder> other_receivers;
 
   STRIPECACHE_FIELDS(key, stripe, index, redundancy, holders)
   bool IsCopy() const;
@@ -208,9 +211,25 @@ struct RepairNotice {
   std::vector<CriticalDuplicate> critical_duplicates;
   // The members and chunk sources that did not answer the survey.
   std::vector<IncarnationId> silent_holders;
+  std::vector<std::vector<ChunkHolder>> other_receivers;  // Parallel to `tasks`.
 
   STRIPECACHE_FIELDS(header, tasks, duplicates, kAppended, critical_duplicates, kAppended,
-                     silent_holders)
+                     silent_holders, kAppended, other_receivers)
+};
+
+// The payload is a chunk that the sender has decoded together with its own. Fails with kNotFound
+// unless the receiver has a queued task for it, and memory.
+struct ForwardChunkRequest {
+  static constexpr uint16_t kType = 131;
+  static constexpr Role kRole = Role::kNode;
+  using Reply = EmptyReply;
+
+  GroupIndex group = 0;
+  std::string key;
+  ChunkId chunk;
+  std::vector<uint64_t> block_checksums;
+
+  STRIPECACHE_FIELDS(group, key, chunk, block_checksums)
 };
 
 // From the member at the chunk's position, which has just copied it: tells another member to free

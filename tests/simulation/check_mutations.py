@@ -339,12 +339,12 @@ MUTATIONS = [
     Mutation(
         "free-original-before-move",
         "src/node/maintenance/repair_queue.cc",
-        "callbacks.on_stored = std::bind_front(&RepairQueue::CompleteMove, this, group, task);",
-        "CompleteMove(group, task);",
+        "return std::bind_front(&RepairQueue::CompleteMove, this, queued.group, queued.task);",
+        "CompleteMove(queued.group, queued.task); return nullptr;",
     ),
     Mutation(
-        "census-counts-selected-substitutes",
-        "src/node/eviction/chunk_census.cc",
+        "query-counts-selected-substitutes",
+        "src/node/eviction/chunk_location_query.cc",
         "&& !selected.contains(chunk.stripe_id)",
         "",
     ),
@@ -504,6 +504,66 @@ MUTATIONS = [
         "src/node/membership/state_transfer.cc",
         "MergeHistories(context_.store, group_, page);",
         "",
+    ),
+    Mutation(
+        "allowance-from-earlier-writes",
+        "src/node/eviction/repair_allowance.cc",
+        "std::min(ExtrapolateGrowth(start_time), ExtrapolateGrowth(start_time_))",
+        "ExtrapolateGrowth(std::min(start_time, start_time_))",
+    ),
+    Mutation(
+        "allowance-from-earlier-fault",
+        "src/node/maintenance/restore_allocator.cc",
+        "allowance_.EndFault(group); if (substitutes_",
+        "if (substitutes_",
+    ),
+    Mutation(
+        "allowance-from-one-burst",
+        "src/node/eviction/repair_allowance.cc",
+        "std::min(ExtrapolateGrowth(start_time), ExtrapolateGrowth(start_time_))",
+        "ExtrapolateGrowth(start_time)",
+    ),
+    Mutation(
+        "allowance-from-overwrites",
+        "src/node/eviction/repair_allowance.cc",
+        "GetValueBytes(record) - GetValueBytes(previous)",
+        "GetValueBytes(record) - 0 * GetValueBytes(previous)",
+    ),
+    Mutation(
+        "allowance-from-expiring-values",
+        "src/node/eviction/repair_allowance.cc",
+        "-GetCodedBytes(stripe)",
+        "0 * GetCodedBytes(stripe)",
+    ),
+    Mutation(
+        "allowance-is-never-spent",
+        "src/node/eviction/repair_allowance.cc",
+        "PredictGrowth(start_time), GetDecodedBytes()",
+        "PredictGrowth(start_time), 0",
+    ),
+    Mutation(
+        "allowance-without-cold-memory",
+        "src/node/eviction/repair_allowance.cc",
+        "|| cold_memory_.IsColdMemoryExhausted()",
+        "",
+    ),
+    Mutation(
+        "writes-free-awaited-substitutes",
+        "src/node/eviction/substitute_table.cc",
+        "!allowance_.IsGrowing(group)) return false;",
+        "true) return false;",
+    ),
+    Mutation(
+        "repair-in-arrival-order",
+        "src/node/maintenance/repair_queue.cc",
+        "is_value ? -accesses_",
+        "is_value && false ? -accesses_",
+    ),
+    Mutation(
+        "copy-evicts-before-slots-return",
+        "src/node/maintenance/restore_allocator.cc",
+        "task.IsCopy() && MayFitWithoutEviction(group, task)",
+        "task.IsCopy() && HasAbsentPeer(context_) && MayFitWithoutEviction(group, task)",
     ),
 ]
 

@@ -67,6 +67,13 @@ class FullCacheFixture : public testing::Test {
     }
   }
 
+  bool ReadObject(size_t index) {
+    std::string value;
+    const auto outcome =
+        cluster->RunOperation<ReadOperation>(*client, std::to_string(index), MakeGetOptions(value));
+    return outcome.IsOk() && outcome->record.IsValue() && value == MakeValue(index);
+  }
+
   // Returns the keys that have fewer than k + `redundancy` chunks on the nodes that are running.
   std::set<std::string> ListKeysBelow(size_t redundancy) {
     std::map<std::string, std::set<int>> indexes;
@@ -110,12 +117,7 @@ class FullCacheFixture : public testing::Test {
     ExpectConvergence(timeout);
     EXPECT_LE(CountEvictions(), max_eviction_count);
     size_t miss_count = 0;
-    for (size_t index = 0; index < object_count; ++index) {
-      std::string value;
-      const auto outcome = cluster->RunOperation<ReadOperation>(*client, std::to_string(index),
-                                                                MakeGetOptions(value));
-      miss_count += !outcome.IsOk() || !outcome->record.IsValue() || value != MakeValue(index);
-    }
+    for (size_t index = 0; index < object_count; ++index) miss_count += !ReadObject(index);
     EXPECT_LE(miss_count, initial_eviction_count + CountEvictions());
   }
 

@@ -28,6 +28,18 @@ class RepairAllowanceTest : public FullCacheFixture {
     }
     ASSERT_EQ(object_count, end_index);
   }
+  // Reads the stored objects of `percent` of the indexes three times, and returns their indexes.
+  std::vector<size_t> UseObjects(size_t percent) {
+    std::vector<size_t> indexes;
+    for (size_t index = 0; index < object_count; ++index) {
+      if (index % 20 < percent / 5 && ReadObject(index)) indexes.push_back(index);
+    }
+    EXPECT_EQ(CountMisses(indexes) + CountMisses(indexes), 0);
+    return indexes;
+  }
+  size_t CountMisses(const std::vector<size_t>& indexes) {
+    return std::ranges::count_if(indexes, [&](size_t index) { return !ReadObject(index); });
+  }
   uint64_t GetCounter(const char* name) { return GetNetwork().GetCounter(name); }
   // Returns the share of all nodes' memory that repair has taken by eviction.
   double GetEvictedShare() {
@@ -134,6 +146,32 @@ TEST_F(RepairAllowanceTest, RestartedNodesNeedNoHistory) {
   }
   PauseRacks(0, 1);
   WriteFor(3min);
+  EXPECT_THAT(ListKeysBelow(3), testing::IsEmpty());
+}
+
+TEST_F(RepairAllowanceTest, EvictsColdObjectsBeforeThoseInUse) {
+  const std::vector<size_t> indexes = UseObjects(25);
+  PauseRacks(0, 2);
+  WriteFor(4min);
+  EXPECT_GT(GetEvictedShare(), 0.04);
+  EXPECT_GT(GetCounter("repair.evicted_instead"), 0);
+  ResumeNodes();
+  EXPECT_EQ(CountMisses(indexes), 0);
+}
+
+TEST_F(RepairAllowanceTest, StopsOnceOnlyNewObjectsAndThoseInUseRemain) {
+  const std::vector<size_t> indexes = UseObjects(80);
+  PauseRacks(0, 2);
+  WriteFor(3min);
+  EXPECT_FALSE(ListKeysBelow(3).empty());
+  ResumeNodes();
+  EXPECT_LE(CountMisses(indexes), indexes.size() / 50);
+}
+
+TEST_F(RepairAllowanceTest, ContinuesIfWritesEvictObjectsInUseToo) {
+  UseObjects(100);
+  PauseRacks(0, 1);
+  WriteFor(4min);
   EXPECT_THAT(ListKeysBelow(3), testing::IsEmpty());
 }
 

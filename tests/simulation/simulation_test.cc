@@ -39,7 +39,8 @@ TEST_F(SimulationTest, SeedsKeepPromisesAndReachRareBranches) {
        {"checkpoint.dropped_chunk", "controller.change_inherited", "controller.group_reset",
         "controller.preempted", "controller.source_released", "data.fenced", "eviction.evicted",
         "eviction.expired", "get.decode", "get.replica_read", "get.write_back",
-        "repair.allowance_bytes", "repair.copied_chunk", "set.second_reserve_round", "set.spare"}) {
+        "repair.allowance_bytes", "repair.copied_chunk", "repair.forwarded_chunk",
+        "set.second_reserve_round", "set.spare"}) {
     EXPECT_GT(counters[name], 0) << name;
   }
 }

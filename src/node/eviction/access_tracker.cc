@@ -69,6 +69,23 @@ double AccessTracker::ComputeRetentionValue(const Entry& entry) const {
          GetCodedBytes(entry.header.stripe);
 }
 
+bool AccessTracker::IsInUse(const EntryHeader& header) const {
+  const Duration age =
+      environment_.GetTime().time_since_epoch() - std::chrono::seconds(header.access_time_seconds);
+  return header.history.is_read && header.history.read_count > 1 && age < kInUseTimeout;
+}
+
+double AccessTracker::ComputeRepairValue(const Entry& entry) const {
+  // Outweighs the range of sizes, but not that of recompute costs or the protection of new values.
+  constexpr double kInUseFactor = 1000;
+  return ComputeRetentionValue(entry) * (IsInUse(entry.header) ? kInUseFactor : 1);
+}
+
+double AccessTracker::ComputeEvictionRank(const Entry& entry) const {
+  return environment_.GetTime() < repair_end_time_ ? ComputeRepairValue(entry)
+                                                   : ComputeRetentionValue(entry);
+}
+
 ObjectUsage AccessTracker::GetUsage(const EntryHeader& header) const {
   return {header.history,
           header.stripe.size_bytes * groups_.GetParameters().scale_divisor < kMinLargeValueBytes};

@@ -13,9 +13,15 @@ namespace stripecache {
 
 class AccessTracker {
  public:
+  static constexpr Duration kInUseTimeout = 10min;
+
   AccessTracker(Environment& environment, const Member& self, GroupTable& groups,
                 ObjectStore& store)
-      : self_(self), groups_(groups), store_(store), refresher_(environment, self, groups, store) {}
+      : environment_(environment),
+        self_(self),
+        groups_(groups),
+        store_(store),
+        refresher_(environment, self, groups, store) {}
 
   // Reports a writer's commit, after the store has merged `record`.
   void RecordCommit(GroupIndex group, std::string_view key, const Record& record);
@@ -26,8 +32,18 @@ class AccessTracker {
 
   // Whether every get of the key has reached this node. If not, its history here means nothing.
   bool ObservesReads(GroupIndex group, std::string_view key) const;
+  // Whether the key has been read more than once, and the value within kInUseTimeout.
+  bool IsInUse(const EntryHeader& header) const;
+  bool IsProtected(const EntryHeader& header) const { return policy_.IsProtected(header.history); }
   // Returns the recompute time that the value saves per byte and per unit of time in memory.
   double ComputeRetentionValue(const Entry& entry) const;
+  // The same, but far higher for a value in use. The policy ranks a few of those below values that
+  // were never read, which costs little until repair evicts a rack's worth within seconds.
+  double ComputeRepairValue(const Entry& entry) const;
+  // Returns the second within kInUseTimeout after RecordRepair, and otherwise the first.
+  double ComputeEvictionRank(const Entry& entry) const;
+  // Call when repair takes memory in a full cache to which writes add.
+  void RecordRepair() { repair_end_time_ = environment_.GetTime() + kInUseTimeout; }
 
   void WriteSnapshot(ByteWriter& writer) const { writer.WriteFields(policy_); }
   [[nodiscard]] bool RestoreSnapshot(ByteReader& reader) { return reader.ReadFields(policy_); }
@@ -35,11 +51,13 @@ class AccessTracker {
  private:
   ObjectUsage GetUsage(const EntryHeader& header) const;
 
+  Environment& environment_;
   const Member self_;
   const GroupTable& groups_;
   ObjectStore& store_;
   HistoryRefresher refresher_;
   EvictionPolicy policy_;
+  TimePoint repair_end_time_ = TimePoint::min();
   std::array<SampleCursor, kSizeClassCount> cursors_;
 };
 

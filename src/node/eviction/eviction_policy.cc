@@ -142,11 +142,15 @@ double EvictionPolicy::EstimateCost(std::optional<double> recompute_cost) const 
                   recompute_cost.value_or(std::min(typical_known_cost_, kMaxUnknownCost)));
 }
 
+bool EvictionPolicy::IsProtected(AccessHistory history) const {
+  return !history.is_read && GetAge(history) < kProtectedTickCount;
+}
+
 double EvictionPolicy::GetSavingRate(ObjectUsage usage,
                                      std::optional<double> recompute_cost) const {
   const double cost = EstimateCost(recompute_cost);
   const uint32_t age = GetAge(usage.history);
-  if (!usage.history.is_read && age < kProtectedTickCount) {
+  if (IsProtected(usage.history)) {
     return cost * kProtectedHitRate / (age + 1);
   }
   // Demotion outweighs any factor within a few turnovers. As in Greedy-Dual, a reused object that

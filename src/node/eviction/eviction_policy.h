@@ -43,6 +43,8 @@ class EvictionPolicy {
   static constexpr size_t kSampleCount = 256;
   void UpdateModel(std::span<const Sample> samples);
 
+  // Whether a value is new and unread, and therefore outranks all others.
+  bool IsProtected(AccessHistory history) const;
   // Returns the recompute cost per turnover that the object's hits save, if it is kept for the best
   // length of time.
   double GetSavingRate(ObjectUsage usage, std::optional<double> recompute_cost) const;

@@ -46,9 +46,10 @@ EvictionService::~EvictionService() {
   store_.SetRemovalListener({});
 }
 
-void EvictionService::HandleRemoval(GroupIndex group, std::string_view /*key*/, const Entry& value,
+void EvictionService::HandleRemoval(GroupIndex group, std::string_view key, const Entry& value,
                                     RecordKind kind) {
   if (kind == RecordKind::kExpired) return allowance_.RecordExpiry(group, value.header.stripe);
+  allowance_.RecordVictim(group, key, value);
   // After a shrink, one node may evict for its new slots although the cache has free memory.
   MemoryBudget& budget = store_.GetBudget();
   if (!groups_.GetCapacityState().has_shrunk || budget.GetSpareBytes() == 0)

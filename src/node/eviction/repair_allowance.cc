@@ -16,7 +16,9 @@ double GetValueBytes(const Record& record) {
 
 }  // namespace
 
-RepairAllowance::RepairAllowance(NodeContext& context) : context_(context) {
+RepairAllowance::RepairAllowance(NodeContext& context, AccessTracker& accesses,
+                                 ObjectRemover& remover)
+    : context_(context), accesses_(accesses), remover_(remover), cold_memory_(context, accesses) {
   context.groups.AddListener([this](GroupIndex group) {
     if (context_.groups.GetConfiguration(group) == nullptr) decoded_bytes_.erase(group);
   });
@@ -38,6 +40,7 @@ void RepairAllowance::AddGrowth(GroupIndex group, double coded_bytes) {
 }
 
 void RepairAllowance::RecordDecoding(GroupIndex group, uint64_t size_bytes) {
+  if (IsGrowing(group)) accesses_.RecordRepair();
   decoded_bytes_.try_emplace(group, kHorizon, kDecodingResolution)
       .first->second.AddAmount(context_.environment.GetTime(), static_cast<double>(size_bytes));
 }
@@ -51,15 +54,34 @@ bool RepairAllowance::IsGrowing(GroupIndex group) const {
   return PredictGrowth(GetFaultStartTime(group)) > 0;
 }
 
-uint64_t RepairAllowance::GetRemainingBytes(GroupIndex group) const {
-  return SubtractSaturating(PredictGrowth(GetFaultStartTime(group)), GetDecodedBytes());
+uint64_t RepairAllowance::GetRemainingBytes(GroupIndex group) {
+  return ComputeAllowance(GetFaultStartTime(group));
 }
 
-uint64_t RepairAllowance::GetExpectedBytes(GroupIndex group) const {
+uint64_t RepairAllowance::GetExpectedBytes(GroupIndex group) {
+  if (!fault_start_times_.contains(group)) return 0;
   const TimePoint start_time =
       std::min(GetFaultStartTime(group), context_.environment.GetTime() - kMinMeasurementTime);
-  return std::max(GetRemainingBytes(group),
-                  SubtractSaturating(PredictGrowth(start_time), GetDecodedBytes()));
+  return std::max(GetRemainingBytes(group), ComputeAllowance(start_time));
+}
+
+bool RepairAllowance::EvictIfNextVictim(GroupIndex group, const std::string& key) {
+  const Entry value = *context_.store.FindEntry(group, key);
+  const auto size_bytes = static_cast<uint64_t>(GetCodedBytes(value.header.stripe));
+  if (!cold_memory_.IsNextVictim(group, key, value) || size_bytes > GetRemainingBytes(group) ||
+      remover_.GetBatchCount() >= ObjectRemover::kMaxBatchCount / 2 ||
+      !remover_.ConfirmQuorum(group)) {
+    return false;
+  }
+  RecordDecoding(group, size_bytes);
+  context_.environment.CountEvent("repair.evicted_instead");
+  remover_.RemoveObjects(group, {key}, EvictionCause::kRepair);
+  return true;
+}
+
+uint64_t RepairAllowance::ComputeAllowance(TimePoint start_time) {
+  const uint64_t size_bytes = SubtractSaturating(PredictGrowth(start_time), GetDecodedBytes());
+  return size_bytes == 0 || cold_memory_.IsColdMemoryExhausted() ? 0 : size_bytes;
 }
 
 uint64_t RepairAllowance::PredictGrowth(TimePoint start_time) const {

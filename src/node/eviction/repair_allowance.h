@@ -3,6 +3,8 @@
 
 #include <map>
 
+#include "node/eviction/cold_memory_monitor.h"
+#include "node/eviction/object_remover.h"
 #include "node/eviction/sliding_sum.h"
 #include "node/node_context.h"
 
@@ -16,11 +18,15 @@ class RepairAllowance {
  public:
   static constexpr Duration kHorizon = 10min;
 
-  explicit RepairAllowance(NodeContext& context);
+  RepairAllowance(NodeContext& context, AccessTracker& accesses, ObjectRemover& remover);
 
   // Call when a writer's set or delete has replaced `previous`.
   void RecordCommit(GroupIndex group, const Record& previous, const Record& record);
   void RecordExpiry(GroupIndex group, const Stripe& stripe);
+  // Call before any node's eviction removes `value`.
+  void RecordVictim(GroupIndex group, std::string_view key, const Entry& value) {
+    cold_memory_.RecordVictim(group, key, value);
+  }
   // Call when repair takes memory for a chunk that it decodes.
   void RecordDecoding(GroupIndex group, uint64_t size_bytes);
 
@@ -30,19 +36,27 @@ class RepairAllowance {
 
   // Whether writes have been adding to the full cache since the fault of `group` began.
   bool IsGrowing(GroupIndex group) const;
-  uint64_t GetRemainingBytes(GroupIndex group) const;
+  // Returns 0 while an eviction would take an object in use that the writes would leave.
+  uint64_t GetRemainingBytes(GroupIndex group);
   // What GetRemainingBytes returns within seconds if the latest writes continue.
-  uint64_t GetExpectedBytes(GroupIndex group) const;
+  uint64_t GetExpectedBytes(GroupIndex group);
+  // Evicts a degraded value, and returns true, if it is as cold as the latest victims and the
+  // allowance covers its coded size. Requires: the node votes in `group`, and has the value.
+  bool EvictIfNextVictim(GroupIndex group, const std::string& key);
 
  private:
   void AddGrowth(GroupIndex group, double coded_bytes);
   // Returns the growth in kHorizon at the rate since `start_time`, or 0 unless the cache is full.
   uint64_t PredictGrowth(TimePoint start_time) const;
+  uint64_t ComputeAllowance(TimePoint start_time);
   uint64_t ExtrapolateGrowth(TimePoint start_time) const;
   uint64_t GetDecodedBytes() const;
   TimePoint GetFaultStartTime(GroupIndex group) const;
 
   NodeContext& context_;
+  AccessTracker& accesses_;
+  ObjectRemover& remover_;
+  ColdMemoryMonitor cold_memory_;
   const TimePoint start_time_ = context_.environment.GetTime();
   SlidingSum growth_{kHorizon, 1s};
   std::map<GroupIndex, TimePoint> fault_start_times_;

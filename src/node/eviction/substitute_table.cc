@@ -88,14 +88,14 @@ bool SubstituteTable::FreeSubstitutes(uint64_t size_bytes, EvictionCause cause) 
   const NodeSet reachable = ListReachableNodes();
   if (!SelectSubstitutes(size_bytes, cause, reachable)) return false;
   for (auto& [group, outage] : outages_) {
-    if (!outage.selected.empty()) StartCensus(group, outage, reachable);
+    if (!outage.selected.empty()) StartQuery(group, outage, reachable);
   }
   return true;
 }
 
 bool SubstituteTable::IsFreeing() const {
   return std::ranges::any_of(outages_,
-                             [](const auto& entry) { return entry.second.census != nullptr; });
+                             [](const auto& entry) { return entry.second.query != nullptr; });
 }
 
 void SubstituteTable::RecordRepairAllocation() {
@@ -154,7 +154,7 @@ bool SubstituteTable::OutranksObjects(GroupIndex group, const Outage& outage,
   });
 }
 
-void SubstituteTable::StartCensus(GroupIndex group, Outage& outage, const NodeSet& reachable) {
+void SubstituteTable::StartQuery(GroupIndex group, Outage& outage, const NodeSet& reachable) {
   MemberList holders;
   for (const Member& holder : GetChunkHolders(*context_.groups.GetConfiguration(group))) {
     if (holder != context_.self && reachable.contains(holder.incarnation))
@@ -169,20 +169,19 @@ void SubstituteTable::StartCensus(GroupIndex group, Outage& outage, const NodeSe
   std::vector<std::string> keys;
   keys.reserve(outage.selected.size());
   for (const Substitute& substitute : outage.selected) keys.push_back(substitute.key);
-  outage.census = std::make_unique<ChunkCensus>(context_, group, holders, std::move(keys),
-                                                [this, group, &outage](ChunkCensusResult result) {
-                                                  HandleCensus(group, outage, std::move(result));
-                                                });
+  outage.query = std::make_unique<ChunkLocationQuery>(
+      context_, group, holders, std::move(keys), [this, group, &outage](ChunkLocations result) {
+        HandleLocations(group, outage, std::move(result));
+      });
 }
 
-void SubstituteTable::HandleCensus(GroupIndex group, Outage& outage, ChunkCensusResult result) {
+void SubstituteTable::HandleLocations(GroupIndex group, Outage& outage, ChunkLocations result) {
   const UpdateMark::Scope update(update_mark_);
-  outage.census = nullptr;
+  outage.query = nullptr;
   for (const Member& holder : result.silent_holders) silent_holders_.AddHolder(holder);
   std::vector<Substitute> selected = std::exchange(outage.selected, {});
   std::ranges::reverse(selected);
   const bool has_further_failure = HasFurtherFailure(group, outage, ListReachableNodes());
-  const bool is_count_reliable = result.has_all_selections || !has_further_failure;
   for (Substitute& substitute : selected) {
     if (!result.silent_holders.empty() || result.range.IsPastEnd(substitute.key)) {
       outage.substitutes.push_back(std::move(substitute));
@@ -197,8 +196,7 @@ void SubstituteTable::HandleCensus(GroupIndex group, Outage& outage, ChunkCensus
       data_chunk_count = substitute.data_chunk_count;
     }
     // A needed chunk becomes an ordinary one, unless a further failure explains the need.
-    if (data_chunk_count > 0 ? is_count_reliable && other_count > data_chunk_count
-                             : !has_further_failure) {
+    if (data_chunk_count > 0 ? other_count > data_chunk_count : !has_further_failure) {
       context_.chunks.FreeChunk(group, substitute.key, substitute.chunk);
       context_.environment.CountEvent("repair.freed_substitute");
     } else if (has_further_failure) {

@@ -9,7 +9,7 @@
 #include <string>
 #include <vector>
 
-#include "node/eviction/chunk_census.h"
+#include "node/eviction/chunk_location_query.h"
 #include "node/eviction/repair_allowance.h"
 #include "node/eviction/silent_holder_set.h"
 #include "node/node_context.h"
@@ -77,9 +77,9 @@ class SubstituteTable {
     TimePoint last_absence_time;
     size_t slot_count = 0;
     std::vector<Substitute> substitutes;  // In the order of repair, so roughly by redundancy.
-    std::vector<Substitute> selected;     // Removed from `substitutes` while `census` runs.
+    std::vector<Substitute> selected;     // Removed from `substitutes` while `query` runs.
     std::vector<Substitute> deferred;     // Needed until a further failure ends.
-    std::unique_ptr<ChunkCensus> census;
+    std::unique_ptr<ChunkLocationQuery> query;
   };
 
   // Moves substitutes of about `size_bytes` to Outage::selected. Returns false if none may be
@@ -87,8 +87,8 @@ class SubstituteTable {
   bool SelectSubstitutes(uint64_t size_bytes, EvictionCause cause, const NodeSet& reachable);
   // Whether objects are evicted for `cause` before the substitutes of `outage` are freed.
   bool OutranksObjects(GroupIndex group, const Outage& outage, EvictionCause cause) const;
-  void StartCensus(GroupIndex group, Outage& outage, const NodeSet& reachable);
-  void HandleCensus(GroupIndex group, Outage& outage, ChunkCensusResult result);
+  void StartQuery(GroupIndex group, Outage& outage, const NodeSet& reachable);
+  void HandleLocations(GroupIndex group, Outage& outage, ChunkLocations result);
   template <typename Writer>
   void WriteOutages(Writer& writer) const;
   NodeSet ListReachableNodes() const;

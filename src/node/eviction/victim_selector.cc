@@ -144,7 +144,7 @@ double VictimSelector::GetUsualValueLimit() const {
 double VictimSelector::ComputeRank(const Entry& entry, bool observes_reads) const {
   // The last resort: an object whose popularity this node does not know, or that is being sent.
   constexpr double kLastResortFactor = 1e100;
-  const double value = accesses_.ComputeRetentionValue(entry);
+  const double value = accesses_.ComputeEvictionRank(entry);
   return observes_reads && !store_.GetChunkStore().IsPinned(entry) ? value
                                                                    : value * kLastResortFactor;
 }

@@ -17,15 +17,29 @@ constexpr int kMaxSilenceCheckCount = 30;
 
 }  // namespace
 
+bool StoreRestoredChunk(NodeContext& context, GroupIndex group, const RestoreTask& task,
+                        const std::shared_ptr<ChunkBuffer>& buffer) {
+  // A chunk that no record names would be garbage, and a node that left the group would keep it.
+  const Record record = context.store.GetRecord(group, task.key);
+  if (!context.groups.IsVoter(group) || !record.IsValue() || record.stripe != task.stripe) {
+    context.environment.CountEvent("repair.superseded");
+    return false;
+  }
+  const Status status =
+      context.chunks.InsertChunk(group, task.key, record.version, {record.stripe.id, task.index},
+                                 buffer, /*is_restored=*/true);
+  if (!status.IsOk()) context.environment.CountEvent("repair.insert_failed");
+  return status.IsOk();
+}
+
 ChunkRestore::ChunkRestore(NodeContext& context, RouteTable& routes, GroupIndex group,
-                           RestoreTask task, std::shared_ptr<ChunkBuffer> buffer,
-                           Callbacks callbacks)
+                           RestoreTask task, BufferMap buffers, Callbacks callbacks)
     : context_(context),
       routes_(routes),
       group_(group),
       task_(std::move(task)),
       callbacks_(std::move(callbacks)),
-      buffer_(std::move(buffer)) {
+      buffers_(std::move(buffers)) {
   const Stripe& stripe = task_.stripe;
   std::bitset<kMaxChunkCount> is_source;
   for (const ChunkHolder& holder : task_.holders) {
@@ -33,7 +47,7 @@ ChunkRestore::ChunkRestore(NodeContext& context, RouteTable& routes, GroupIndex 
     is_source.set(holder.index);
   }
   for (int index = 0; index < stripe.GetChunkCount() && !is_source[task_.index]; ++index) {
-    if (index == task_.index || (index < stripe.data_chunk_count && !is_source[index])) {
+    if (buffers_.contains(index) || (index < stripe.data_chunk_count && !is_source[index])) {
       decoded_.push_back({{stripe.id, static_cast<uint8_t>(index)}});
     }
   }
@@ -49,8 +63,8 @@ void ChunkRestore::ScheduleWindow() {
 void ChunkRestore::ReadWindow() {
   const uint64_t size = GetWindowSize();
   const auto assign_window = [&](Column& column) {
-    if (column.id.index == task_.index) {
-      column.window = SliceSegments(buffer_->segments, offset_, size);
+    if (const auto buffer = buffers_.find(column.id.index); buffer != buffers_.end()) {
+      column.window = SliceSegments(buffer->second->segments, offset_, size);
     } else {
       column.scratch.resize(size);
       column.window = {MutableByteSpan(column.scratch)};
@@ -154,22 +168,18 @@ void ChunkRestore::StoreChunk() {
   const bool is_copy = decoded_.empty();
   if (!is_copy && !MatchesObjectChecksum()) return FinishRestore("repair.wrong_object_checksum");
   for (Column& column : is_copy ? sources_ : decoded_) {
-    if (column.id.index == task_.index)
-      buffer_->block_checksums = std::move(column.block_checksums);
+    if (const auto buffer = buffers_.find(column.id.index); buffer != buffers_.end())
+      buffer->second->block_checksums = std::move(column.block_checksums);
   }
-
-  // A chunk that no record names would be garbage, and a node that left the group would keep it.
-  const Record record = context_.store.GetRecord(group_, task_.key);
-  if (!context_.groups.IsVoter(group_) || !record.IsValue() || record.stripe != task_.stripe) {
-    return FinishRestore("repair.superseded");
+  if (!StoreRestoredChunk(context_, group_, task_, buffers_.at(task_.index)))
+    return std::exchange(callbacks_.on_done, nullptr)({});
+  for (const ChunkHolder& receiver : task_.other_receivers) {
+    if (const auto buffer = buffers_.find(receiver.index); buffer != buffers_.end())
+      callbacks_.on_decoded(task_, receiver, buffer->second);
   }
-  const Status status =
-      context_.chunks.InsertChunk(group_, task_.key, record.version,
-                                  {record.stripe.id, task_.index}, buffer_, /*is_restored=*/true);
-  if (!status.IsOk()) return FinishRestore("repair.insert_failed");
   if (callbacks_.on_stored) callbacks_.on_stored();
   context_.environment.AddToCounter(is_copy ? "repair.copied_bytes" : "repair.decoded_bytes",
-                                    record.stripe.GetChunkSize());
+                                    task_.stripe.GetChunkSize());
   FinishRestore(is_copy ? "repair.copied_chunk" : "repair.decoded_chunk");
 }
 

@@ -304,6 +304,8 @@ void GroupCoordinator::HandleSurvey(SurveyResult result) {
       has_work = true;
       node.work.header = state_->calls.MakeHeader(node.member);
       node.work.silent_holders = silent_holders;
+      for (RestoreTask& task : node.work.tasks)
+        node.work.other_receivers.push_back(std::move(task.other_receivers));
       state_->calls.SendRoutedNotice(node.member.address, node.work);
     }
   }

@@ -267,6 +267,13 @@ void GroupSurvey::EvaluateStripe(const EntryView& entry, size_t row) {
       if (may_decode ? index == kNoChunk : index != restore.index) continue;
       task.holders.push_back({get_node(position).member.address, static_cast<uint8_t>(index)});
     }
+    for (const auto& [position, index] : plan.restores) {
+      if (!is_copy && index != restore.index && !plan.reachable_indexes[index] &&
+          (holdings[position].has_room || holdings[position].may_evict)) {
+        task.other_receivers.push_back(
+            {get_node(position).member.address, static_cast<uint8_t>(index)});
+      }
+    }
     const Holding& holding = holdings[restore.position];
     result_.has_task_with_room |= holding.has_room || (!is_copy && holding.may_evict);
     receiver.evictable_bytes = SubtractSaturating(receiver.evictable_bytes, stripe.GetChunkSize());

@@ -6,11 +6,12 @@ namespace stripecache {
 
 MaintenanceService::MaintenanceService(NodeContext& context, const UploadTracker& uploads,
                                        SubstituteTable& substitutes, RepairAllowance& allowance,
+                                       const AccessTracker& accesses,
                                        SourceReleaseCallback release_sources)
     : context_(context),
       release_sources_(std::move(release_sources)),
       allocator_(context, substitutes, allowance),
-      repair_queue_(context, allocator_, substitutes),
+      repair_queue_(context, allocator_, substitutes, accesses),
       scrubber_(context),
       reporter_(
           context,

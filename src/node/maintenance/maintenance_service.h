@@ -18,7 +18,7 @@ class MaintenanceService {
   // table before it returns.
   MaintenanceService(NodeContext& context, const UploadTracker& uploads,
                      SubstituteTable& substitutes, RepairAllowance& allowance,
-                     SourceReleaseCallback release_sources);
+                     const AccessTracker& accesses, SourceReleaseCallback release_sources);
 
   // Sums the last surveys of the groups that this node coordinates.
   RedundancySummary GetRedundancy() const;

@@ -11,9 +11,15 @@ namespace {
 
 bool IsTaskValid(const RestoreTask& task) {
   const int chunk_count = task.stripe.GetChunkCount();
+  const auto is_in_stripe = [&](const ChunkHolder& holder) { return holder.index < chunk_count; };
+  const auto is_missing = [&](const ChunkHolder& receiver) {
+    return is_in_stripe(receiver) && receiver.index != task.index &&
+           std::ranges::count(task.holders, receiver.index, &ChunkHolder::index) == 0;
+  };
   return ValidateStripe(task.stripe).IsOk() && task.index < chunk_count &&
-         std::all_of(task.holders.begin(), task.holders.end(),
-                     [&](const ChunkHolder& holder) { return holder.index < chunk_count; });
+         std::ranges::all_of(task.holders, is_in_stripe) &&
+         (task.other_receivers.empty() || !task.IsCopy()) &&
+         std::ranges::all_of(task.other_receivers, is_missing);
 }
 
 }  // namespace
@@ -35,8 +41,8 @@ Duration GetRepairCost(const NodeOptions& options, size_t read_count, uint64_t s
 }
 
 RepairQueue::RepairQueue(NodeContext& context, RestoreAllocator& allocator,
-                         SubstituteTable& substitutes)
-    : context_(context), allocator_(allocator), substitutes_(substitutes) {
+                         SubstituteTable& substitutes, const AccessTracker& accesses)
+    : context_(context), allocator_(allocator), substitutes_(substitutes), accesses_(accesses) {
   context.dispatcher.RegisterHandler<RepairNotice>(
       [this](RepairNotice notice, const Responder<RepairNotice>& responder) {
         // A duplicate's surviving copy is protected only within the epoch of the survey.
@@ -133,15 +139,26 @@ void RepairQueue::HandleNotice(RepairNotice notice) {
   verifications_[group].duplicates = std::move(notice.critical_duplicates);
   VerifyNextDuplicate(notice.header);
   std::erase_if(queue_, [&](const auto& entry) { return entry.second.group == group; });
-  for (RestoreTask& task : notice.tasks) {
+  notice.other_receivers.resize(notice.tasks.size());
+  for (size_t index = 0; index < notice.tasks.size(); ++index) {
+    RestoreTask& task = notice.tasks[index];
+    task.other_receivers = std::move(notice.other_receivers[index]);
     if (!IsTaskValid(task)) continue;
-    const int8_t redundancy = task.redundancy;
-    queue_.emplace(redundancy, QueuedTask{group, std::move(task)});
+    const TaskRank rank = RankTask(group, task);
+    queue_.emplace(rank, QueuedTask{group, std::move(task)});
     if (queue_.size() > context_.options.maintenance.max_queued_task_count) {
       queue_.erase(std::prev(queue_.end()));
     }
   }
   StartTasks();
+}
+
+// A copy costs k times less than a decoded chunk, so it precedes those of the same redundancy.
+RepairQueue::TaskRank RepairQueue::RankTask(GroupIndex group, const RestoreTask& task) const {
+  if (task.IsCopy()) return {task.redundancy};
+  const std::optional<Entry> entry = context_.store.FindEntry(group, task.key);
+  const bool is_value = entry && entry->header.kind == RecordKind::kValue;
+  return {task.redundancy, is_value ? -accesses_.ComputeRepairValue(*entry) : 0};
 }
 
 // Tasks that start together share their messages, because they read from the same 15 members.
@@ -171,13 +188,10 @@ std::optional<Duration> RepairQueue::StartTask(const QueuedTask& queued) {
   const GroupIndex group = queued.group;
   RestoreTask task = queued.task;
   const RestorePurpose purpose = allocator_.ClassifyTask(group, task);
-  ChunkRestore::Callbacks callbacks{std::bind_front(&RepairQueue::ReserveReads, this)};
-  if (purpose == RestorePurpose::kSubstitute || purpose == RestorePurpose::kBackup) {
-    callbacks.on_stored =
-        std::bind_front(&SubstituteTable::AddSubstitute, &substitutes_, group, task);
-  } else if (purpose == RestorePurpose::kMove) {
-    callbacks.on_stored = std::bind_front(&RepairQueue::CompleteMove, this, group, task);
-  }
+  if (allocator_.EvictInsteadOfDecoding(group, task)) return {};
+  ChunkRestore::Callbacks callbacks{
+      std::bind_front(&RepairQueue::ReserveReads, this), CreateStoreCallback(queued, purpose),
+      std::bind_front(&ChunkForwarder::ForwardChunk, &forwarder_, group)};
   if (!SelectHolders(task)) {
     RecordHolderShortage(purpose);
     return {};
@@ -190,7 +204,8 @@ std::optional<Duration> RepairQueue::StartTask(const QueuedTask& queued) {
     return {};
   }
 
-  if (purpose != RestorePurpose::kSubstitute) substitutes_.RecordRepairAllocation();
+  ChunkRestore::BufferMap buffers = {{task.index, std::move(buffer)}};
+  AddForwardBuffers(group, task, buffers);
   const StripeId stripe_id = task.stripe.id;
   callbacks.on_done = [this, stripe_id, queued,
                        purpose](const std::vector<Address>& failed_holders) {
@@ -202,8 +217,8 @@ std::optional<Duration> RepairQueue::StartTask(const QueuedTask& queued) {
     // The next round may come only after the holder's entry has expired. The retry therefore also
     // precedes the queued tasks of the same redundancy.
     if (!failed_holders.empty() && !queued.is_retry) {
-      const int8_t redundancy = queued.task.redundancy;
-      queue_.emplace_hint(queue_.lower_bound(redundancy), redundancy,
+      const TaskRank rank{queued.task.redundancy};
+      queue_.emplace_hint(queue_.lower_bound(rank), rank,
                           QueuedTask{queued.group, queued.task, /*is_retry=*/true});
     } else if (!failed_holders.empty()) {
       RecordHolderShortage(purpose);
@@ -213,9 +228,44 @@ std::optional<Duration> RepairQueue::StartTask(const QueuedTask& queued) {
   };
   // A relay doubles the traffic, which would worsen the timeouts of a saturated network.
   if (!LacksHolders()) routes_.ClearRelays();
-  running_.try_emplace(stripe_id, context_, routes_, group, std::move(task), std::move(buffer),
+  running_.try_emplace(stripe_id, context_, routes_, group, std::move(task), std::move(buffers),
                        std::move(callbacks));
   return {};
+}
+
+std::optional<ChunkForwarder::ClaimedTask> RepairQueue::ClaimTask(
+    const ForwardChunkRequest& request) {
+  const auto entry = std::ranges::find_if(queue_, [&](const auto& other) {
+    const auto& [group, task, is_retry] = other.second;
+    return ChunkId{task.stripe.id, task.index} == request.chunk && group == request.group;
+  });
+  if (entry == queue_.end() || !IsTaskNeeded(request.group, entry->second.task)) return {};
+  const RestoreTask& task = entry->second.task;
+  const RestorePurpose purpose = allocator_.ClassifyTask(request.group, task);
+  ChunkForwarder::ClaimedTask claimed{task,
+                                      allocator_.AllocateChunk(request.group, task, purpose).buffer,
+                                      CreateStoreCallback(entry->second, purpose)};
+  if (!claimed.buffer) return {};
+  queue_.erase(entry);
+  return claimed;
+}
+
+std::function<void()> RepairQueue::CreateStoreCallback(const QueuedTask& queued,
+                                                       RestorePurpose purpose) {
+  if (purpose == RestorePurpose::kSubstitute || purpose == RestorePurpose::kBackup)
+    return std::bind_front(&SubstituteTable::AddSubstitute, &substitutes_, queued.group,
+                           queued.task);
+  if (purpose != RestorePurpose::kMove) return nullptr;
+  return std::bind_front(&RepairQueue::CompleteMove, this, queued.group, queued.task);
+}
+
+void RepairQueue::AddForwardBuffers(GroupIndex group, const RestoreTask& task,
+                                    ChunkRestore::BufferMap& buffers) {
+  for (const auto& [address, index] : task.other_receivers) {
+    if (!forwarder_.CanForward(address)) continue;
+    if (auto buffer = allocator_.AllocateTemporaryChunk(group, task.stripe.GetChunkSize()))
+      buffers.emplace(index, std::move(buffer));
+  }
 }
 
 // The running tasks have at most two whole windows.

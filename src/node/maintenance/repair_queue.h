@@ -1,11 +1,15 @@
-// Runs the tasks that coordinators assign to this node: least redundancy first, at a limited rate.
+// Runs the tasks that coordinators assign to this node: least redundancy first, and then the most
+// valuable objects, at a limited rate.
 #pragma once
 
+#include <limits>
 #include <map>
 #include <memory>
 #include <optional>
 #include <vector>
 
+#include "node/eviction/access_tracker.h"
+#include "node/maintenance/chunk_forwarder.h"
 #include "node/maintenance/chunk_restore.h"
 #include "node/maintenance/restore_allocator.h"
 
@@ -20,7 +24,8 @@ Duration GetRepairCost(const NodeOptions& options, size_t read_count, uint64_t s
 class RepairQueue {
  public:
   // Registers the handler of RepairNotice.
-  RepairQueue(NodeContext& context, RestoreAllocator& allocator, SubstituteTable& substitutes);
+  RepairQueue(NodeContext& context, RestoreAllocator& allocator, SubstituteTable& substitutes,
+              const AccessTracker& accesses);
 
   // See MemoryReport::is_stalled.
   bool IsStalled() const;
@@ -34,6 +39,14 @@ class RepairQueue {
     GroupIndex group = 0;
     RestoreTask task;
     bool is_retry = false;
+  };
+
+  // Lower values run first.
+  struct TaskRank {
+    int8_t redundancy = 0;
+    double negated_value = -std::numeric_limits<double>::infinity();
+
+    auto operator<=>(const TaskRank&) const = default;
   };
 
   struct Verification {
@@ -56,9 +69,15 @@ class RepairQueue {
   void RecordHolderShortage(RestorePurpose purpose);
   // Returns the new length of `series`.
   Duration ExtendSeries(FailureSeries& series) const;
+  TaskRank RankTask(GroupIndex group, const RestoreTask& task) const;
   void StartTasks();
   // Returns a delay if the task must stay queued for that long, until it finds memory.
   std::optional<Duration> StartTask(const QueuedTask& queued);
+  std::optional<ChunkForwarder::ClaimedTask> ClaimTask(const ForwardChunkRequest& request);
+  std::function<void()> CreateStoreCallback(const QueuedTask& queued, RestorePurpose purpose);
+  // Adds the buffers for those of task.other_receivers to which a chunk can be forwarded.
+  void AddForwardBuffers(GroupIndex group, const RestoreTask& task,
+                         ChunkRestore::BufferMap& buffers);
   bool CanStartTask() const;
   bool IsTaskNeeded(GroupIndex group, const RestoreTask& task) const;
   // Reduces task.holders to those that ChunkRestore should read. Returns false if too few remain.
@@ -68,8 +87,10 @@ class RepairQueue {
   NodeContext& context_;
   RestoreAllocator& allocator_;
   SubstituteTable& substitutes_;
+  const AccessTracker& accesses_;
   RouteTable routes_{context_};
-  std::multimap<int8_t, QueuedTask> queue_;  // By redundancy, then by arrival.
+  ChunkForwarder forwarder_{context_, std::bind_front(&RepairQueue::ClaimTask, this)};
+  std::multimap<TaskRank, QueuedTask> queue_;
   std::map<StripeId, ChunkRestore> running_;
   std::map<GroupIndex, Verification> verifications_;
   // Holders that failed a read, and when they may be tried again.

@@ -100,10 +100,23 @@ RestoreAllocation RestoreAllocator::AllocateChunk(GroupIndex group, const Restor
   }
   if (allocation.buffer) {
     eviction_wait_start_time_.reset();
+    if (purpose != RestorePurpose::kSubstitute) substitutes_.RecordRepairAllocation();
     // The free memory of a full cache counts too, because other nodes' evictions have freed it.
     if (uses_allowance) allowance_.RecordDecoding(group, size_bytes);
   }
   return allocation;
+}
+
+std::shared_ptr<ChunkBuffer> RestoreAllocator::AllocateTemporaryChunk(GroupIndex group,
+                                                                      uint64_t size_bytes) {
+  // Memory that is kept free for uploads would make them evict.
+  if (size_bytes > GetFreeBytes(group) && !allowance_.IsGrowing(group)) return nullptr;
+  return context_.memory.AllocateFreeChunk(size_bytes);
+}
+
+bool RestoreAllocator::EvictInsteadOfDecoding(GroupIndex group, const RestoreTask& task) {
+  return !task.IsCopy() && task.stripe.GetChunkSize() > GetFreeBytes(group) &&
+         allowance_.EvictIfNextVictim(group, task.key);
 }
 
 RestoreAllocation RestoreAllocator::AllocateWithinAllowance(uint64_t size_bytes) {

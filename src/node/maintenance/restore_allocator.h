@@ -35,6 +35,10 @@ class RestoreAllocator {
   RestorePurpose ClassifyTask(GroupIndex group, const RestoreTask& task) const;
   RestoreAllocation AllocateChunk(GroupIndex group, const RestoreTask& task,
                                   RestorePurpose purpose);
+  // Returns memory for a chunk that is decoded for another member, or null.
+  std::shared_ptr<ChunkBuffer> AllocateTemporaryChunk(GroupIndex group, uint64_t size_bytes);
+  // Returns whether it has evicted the task's object, which would have been among the next victims.
+  bool EvictInsteadOfDecoding(GroupIndex group, const RestoreTask& task);
   // Returns, for the coordinator, what the chunks of `group` can take for any purpose.
   uint64_t OfferFreeBytes(GroupIndex group);
   // Returns what its decoded chunks can take by eviction. Call it once for each probe.

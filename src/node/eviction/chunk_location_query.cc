@@ -1,4 +1,4 @@
-#include "node/eviction/chunk_census.h"
+#include "node/eviction/chunk_location_query.h"
 
 #include <absl/container/flat_hash_set.h>
 
@@ -6,9 +6,9 @@
 
 namespace stripecache {
 
-ChunkCensus::ChunkCensus(NodeContext& context, GroupIndex group, const MemberList& holders,
+ChunkLocationQuery::ChunkLocationQuery(NodeContext& context, GroupIndex group, const MemberList& holders,
                          std::vector<std::string> keys,
-                         std::function<void(ChunkCensusResult)> on_done)
+                         std::function<void(ChunkLocations)> on_done)
     : result_{.silent_holders = holders},
       calls_(context, group, context.options.maintenance.call_timeout) {
   std::ranges::sort(keys);
@@ -20,7 +20,6 @@ ChunkCensus::ChunkCensus(NodeContext& context, GroupIndex group, const MemberLis
           if (!reply.last_key.empty()) {
             result_.range.TruncateAt(std::max(reply.last_key, lowest_key));
           }
-          result_.has_all_selections &= reply.selected_substitutes.has_value();
           absl::flat_hash_set<StripeId> selected;
           for (const ChunkId& chunk : reply.selected_substitutes.value_or(std::vector<ChunkId>()))
             selected.insert(chunk.stripe_id);

@@ -12,24 +12,23 @@
 
 namespace stripecache {
 
-struct ChunkCensusResult {
+struct ChunkLocations {
   MemberList silent_holders;
   KeyRange range;  // Covered by every reply. Always includes the lowest key.
   // Omits the substitutes that their holders are about to free. Each holder selects before it asks,
   // so two never both count the other's.
   absl::flat_hash_map<StripeId, std::bitset<kMaxChunkCount>> indexes;
-  bool has_all_selections = true;  // False if a holder of an earlier release has answered.
 };
 
-class ChunkCensus {
+class ChunkLocationQuery {
  public:
   // `on_done` runs after the constructor, and may destroy this object. Requires: the node holds
   // `group`, and neither `holders` nor `keys` is empty.
-  ChunkCensus(NodeContext& context, GroupIndex group, const MemberList& holders,
-              std::vector<std::string> keys, std::function<void(ChunkCensusResult)> on_done);
+  ChunkLocationQuery(NodeContext& context, GroupIndex group, const MemberList& holders,
+              std::vector<std::string> keys, std::function<void(ChunkLocations)> on_done);
 
  private:
-  ChunkCensusResult result_;
+  ChunkLocations result_;
   GroupCalls calls_;
 };
 

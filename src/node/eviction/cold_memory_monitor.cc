@@ -1,0 +1,72 @@
+#include "node/eviction/cold_memory_monitor.h"
+
+#include <algorithm>
+#include <vector>
+
+namespace stripecache {
+namespace {
+
+constexpr size_t kVictimCount = 16;
+// VictimSelector ranks about 48 samples for each victim, which then include a cold one in 95%.
+constexpr double kMinColdShare = 1.0 / 16;
+constexpr size_t kSampleCount = 1024;
+constexpr Duration kSampleInterval = 250ms;
+
+}  // namespace
+
+void ColdMemoryMonitor::RecordVictim(GroupIndex group, std::string_view key, const Entry& value) {
+  if (!accesses_.ObservesReads(group, key)) return;
+  if (victims_.size() == kVictimCount) victims_.pop_front();
+  victims_.push_back({accesses_.ComputeRetentionValue(value), accesses_.IsInUse(value.header)});
+}
+
+bool ColdMemoryMonitor::IsColdMemoryExhausted() {
+  const size_t in_use_count = std::ranges::count(victims_, true, &Victim::is_in_use);
+  if (in_use_count > victims_.size() / 2) return false;
+  const TimePoint now = context_.environment.GetTime();
+  if (now >= next_sample_time_) {
+    next_sample_time_ = now + kSampleInterval;
+    cold_share_ = SampleColdShare();
+  }
+  return cold_share_ < kMinColdShare;
+}
+
+bool ColdMemoryMonitor::IsNextVictim(GroupIndex group, std::string_view key,
+                                     const Entry& value) const {
+  if (victims_.size() < kVictimCount || !accesses_.ObservesReads(group, key) ||
+      accesses_.IsInUse(value.header) || accesses_.IsProtected(value.header)) {
+    return false;
+  }
+  const double retention_value = accesses_.ComputeRetentionValue(value);
+  const size_t higher_count = std::ranges::count_if(
+      victims_, [&](const Victim& victim) { return victim.retention_value >= retention_value; });
+  return higher_count > kVictimCount / 2;
+}
+
+double ColdMemoryMonitor::SampleColdShare() {
+  const auto& size_classes = context_.store.GetTotals().size_classes;
+  double total_bytes = 0;
+  for (const SizeClassTotals& totals : size_classes)
+    total_bytes += static_cast<double>(totals.holder_bytes);
+  double cold_share = 0;
+  for (size_t index = 0; index < kSizeClassCount; ++index) {
+    if (size_classes[index].holder_bytes == 0) continue;
+    const double class_share = static_cast<double>(size_classes[index].holder_bytes) / total_bytes;
+    double sampled_bytes = 0;
+    double cold_bytes = 0;
+    WorkBudget budget(class_share / 2);
+    context_.store.GetGroups().SampleValues(
+        index, 1 + static_cast<size_t>(class_share * kSampleCount), cursors_[index], budget,
+        [&](GroupIndex group, const RecordView& record) {
+          if (!accesses_.ObservesReads(group, record.key)) return;
+          const double size_bytes = GetCodedBytes(record.header.stripe);
+          sampled_bytes += size_bytes;
+          if (!accesses_.IsInUse(record.header) && !accesses_.IsProtected(record.header))
+            cold_bytes += size_bytes;
+        });
+    if (sampled_bytes > 0) cold_share += class_share * cold_bytes / sampled_bytes;
+  }
+  return cold_share;
+}
+
+}  // namespace stripecache

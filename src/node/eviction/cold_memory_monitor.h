@@ -1,0 +1,43 @@
+// Tells what an eviction would take now, from the latest victims and from a sample of the objects.
+#pragma once
+
+#include <array>
+#include <deque>
+#include <string_view>
+
+#include "node/eviction/access_tracker.h"
+#include "node/node_context.h"
+
+namespace stripecache {
+
+// An object is cold if it is neither in use nor protected as a new value.
+class ColdMemoryMonitor {
+ public:
+  ColdMemoryMonitor(NodeContext& context, const AccessTracker& accesses)
+      : context_(context), accesses_(accesses) {}
+
+  // Call before any node's eviction removes `value`.
+  void RecordVictim(GroupIndex group, std::string_view key, const Entry& value);
+
+  // Whether a further eviction would take an object in use, although the latest ones have not.
+  bool IsColdMemoryExhausted();
+  // Whether `value` is not in use, and worth no more than the median of the latest victims.
+  bool IsNextVictim(GroupIndex group, std::string_view key, const Entry& value) const;
+
+ private:
+  struct Victim {
+    double retention_value = 0;
+    bool is_in_use = false;
+  };
+
+  double SampleColdShare();
+
+  NodeContext& context_;
+  const AccessTracker& accesses_;
+  std::deque<Victim> victims_;  // Whose gets this node has seen. The latest is last.
+  std::array<SampleCursor, kSizeClassCount> cursors_;
+  double cold_share_ = 0;
+  TimePoint next_sample_time_ = TimePoint::min();
+};
+
+}  // namespace stripecache
