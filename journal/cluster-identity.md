@@ -52,7 +52,9 @@ Every request carries a cluster id, so a node never answers for another cluster.
 
 ## What needed no change
 
-Connections are keyed by address, and every request names its cluster and receiver. Shared transfers and block indexes are keyed by
+Connections are keyed by address, and every request that votes or stores names its cluster and receiver. Chunk reads and most notices name a
+random stripe id instead. `SavedNotice` names neither, but a node acts on it only if it already has a record of that key at or above the
+notice's version. Shared transfers and block indexes are keyed by
 random stripe ids. The host table holds only timing hints. The fsspec file system is not cached, and Python's shared clients are keyed by text.
 
 ## Wrong guess

@@ -10,7 +10,7 @@ namespace {
 
 constexpr Duration kNameCheckInterval = 100ms;
 // After this long without a call, the next one waits for new lookups, but at most kMaxLookupDelay.
-constexpr Duration kMaxIdleTime = 10s;
+constexpr Duration kMaxIdleTime = 3s;
 constexpr Duration kMaxLookupDelay = 250ms;
 constexpr Duration kLookupPollDelay = 500us;
 // Between surveys while the names have moved to addresses that do not serve a cluster.
@@ -67,9 +67,15 @@ void SeedVerifier::AwaitVerdict(const ClientContext& context,
   waiting_calls_.push_back({context.client_number, waiter});
   if (context.client_number > verified_client_count_) return StartSurvey(context);
   if (lookup_timer_) return;
-  context.state.seeds.StartLookups(kMaxSeedLookupAge);
-  AwaitLookups(context,
-               context.environment.GetTime() + std::min(kMaxLookupDelay, context.timeout / 4));
+  // A DNS server that is known to be silent must not delay every call of a client that is mostly
+  // idle.
+  const bool is_dns_failing =
+      std::ranges::any_of(context.state.seeds.GetLookups(), [](const NameLookup& lookup) {
+        return lookup.is_pending || lookup.status.GetCode() == StatusCode::kUnavailable;
+      });
+  if (!is_dns_failing) context.state.seeds.StartLookups(kMaxSeedLookupAge);
+  const Duration max_delay = is_dns_failing ? 0s : std::min(kMaxLookupDelay, context.timeout / 4);
+  AwaitLookups(context, context.environment.GetTime() + max_delay);
 }
 
 void SeedVerifier::RecordMap(const ClientContext& context, const Address& source,
