@@ -29,7 +29,7 @@ CONDA_DIRECTORY ?= $(CURDIR)/build-tools/conda
 # Debian 12 lacks these, or has a much older release.
 CONDA_PACKAGES = python=3.11 ruff=0.16 mypy=2.3 pytest numpy=2 pandas=3 pyarrow polars redis-py \
 	hiredis valkey-server scipy python-duckdb fsspec dask-core distributed zarr xarray joblib ipython \
-	tqdm pydantic pydantic-settings pytest-xdist networkx
+	tqdm pydantic pydantic-settings pytest-xdist networkx gevent eventlet
 # The oldest supported libraries, except for Debian's pandas 1.5.
 OLD_CONDA_DIRECTORY ?= $(CURDIR)/build-tools/conda-old
 OLD_CONDA_PACKAGES = python=3.11 pytest numpy=1.26 pandas=2.2 pyarrow=16 polars=1.17 scipy

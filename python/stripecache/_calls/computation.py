@@ -29,6 +29,7 @@ from stripecache._calls.object_calls import TypedValue, decode_typed_value
 from stripecache._codecs.objects import decode_object
 from stripecache._concurrency.blocking import StepRunner
 from stripecache._concurrency.computation_threads import run_queued_job
+from stripecache._concurrency.greenlets import call_cooperatively, find_green_select
 from stripecache._errors import DecodeError, UnavailableError, WaitTimeoutError
 
 logger = logging.getLogger("stripecache")
@@ -115,11 +116,17 @@ class LeaseRequests:
         self.queue_delay = QueueDelay()
 
     async def request_lease(self, accept_value: Callable[..., bool] | None) -> Any:
-        arguments = encode_key(self.key), accept_value, self.options.wait_timeout_ns
+        method, arguments = "read_or_acquire_lease", (encode_key(self.key), accept_value)
+        timeout_ns = self.options.wait_timeout_ns
         try:
-            return await self.client._call_method(
-                self.native_client, "read_or_acquire_lease", *arguments
-            )
+            if self.client._runs_on_event_loop() or not find_green_select():
+                return await self.client._call_method(
+                    self.native_client, method, *arguments, timeout_ns
+                )
+            # A call that needs no wait must not switch: its caller may hold an unpatched lock.
+            with contextlib.suppress(UnavailableError):
+                return await self.client._call_method(self.native_client, method, *arguments, 0)
+            return call_cooperatively(self.native_client, method, *arguments, timeout_ns)
         except UnavailableError as error:
             raise WaitTimeoutError(str(error)) from None
 

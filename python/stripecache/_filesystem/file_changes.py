@@ -19,7 +19,7 @@ from stripecache._filesystem.directory_tree import (
 from stripecache._filesystem.listing import (
     list_ancestors,
 )
-from stripecache._filesystem.lost_names import mark_as_lost, restore_lost_names
+from stripecache._filesystem.lost_names import create_value, mark_as_lost, restore_lost_names
 
 WRITE_OPTIONS = {"ttl", "recompute_cost"}
 StoreMethod = Callable[[str, _native.SetOptions, object], None]
@@ -102,7 +102,7 @@ class FileChanges(DirectoryTree):
 
     def _create_value(self, key: str, options: _native.SetOptions, value: object) -> None:
         write = self._start_write(key)
-        if not self.client._get_native().create(encode_key(key), value, options):
+        if not create_value(self.client, key, options, value):
             raise FileExistsError(errno.EEXIST, "the key has a value", key)
         self._finish_write(write)
 

@@ -5,9 +5,11 @@ Its later files would otherwise look like a new, complete dataset. See journal/d
 
 import posixpath
 
+from stripecache import _native
 from stripecache._calls.arguments import encode_key, make_set_options
 from stripecache._calls.write_history import FileWrite, WriteHistory
 from stripecache._client import Client
+from stripecache._concurrency.greenlets import call_cooperatively
 from stripecache._errors import RefusedError
 from stripecache._filesystem.listing import fetch_listing, list_ancestors
 from stripecache._filesystem.losses import ZARR_METADATA_NAMES
@@ -24,6 +26,11 @@ def mark_as_lost(client: Client, keys: list[str]) -> None:
     items = [(encode_key(key), b"", EXPIRED_OPTIONS) for key in keys]
     if error := next(filter(None, client._get_native().set_many(items)), None):
         raise error
+
+
+def create_value(client: Client, key: str, options: _native.SetOptions, value: object) -> bool:
+    """Returns False if `key` has a value."""
+    return bool(call_cooperatively(client._get_native(), "create", encode_key(key), value, options))
 
 
 def get_hive_prefix(key: str) -> str | None:
@@ -71,7 +78,7 @@ def restore_name(client: Client, write: FileWrite) -> None:
     entry = fetch_listing(client, write.key, "list_one_entry")
     if not entry.files and write.start_time <= entry.direct_loss_time:
         try:
-            client._get_native().create(encode_key(write.key), b"", EXPIRED_OPTIONS)
+            create_value(client, write.key, EXPIRED_OPTIONS, b"")
         except RefusedError:
             if not fetch_listing(client, write.key, "list_one_entry").files:
                 raise

@@ -54,7 +54,9 @@ def get_thread_frames() -> dict[int, FrameType]:
     finally:
         if is_collector_enabled:
             gc.enable()
-    del frames[threading.get_ident()]  # It would form a reference cycle.
+    # This frame would form a reference cycle. A patched get_ident identifies a greenlet instead.
+    own_frame_id = id(inspect.currentframe())
+    del frames[next(key for key, frame in frames.items() if id(frame) == own_frame_id)]
     return frames
 
 

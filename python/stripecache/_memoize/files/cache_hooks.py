@@ -52,9 +52,10 @@ class RecordingClient:
 
     def __getattr__(self, method: str) -> Any:
         def call_method(*arguments: object) -> Any:
-            for operation, key in list_operations(
-                self._native_client, method, *arguments[:1] or [0]
-            ):
+            # A queue and a callback precede the arguments of an asynchronous method.
+            name = method.removeprefix("start_")
+            key_arguments = arguments[:1] if name == method else arguments[2:3]
+            for operation, key in list_operations(self._native_client, name, *key_arguments or [0]):
                 self._record_access(operation, decode_key(key))
             return getattr(self._native_client, method)(*arguments)
 
