@@ -13,5 +13,5 @@
   a `glob` of 601 files took 18 instead of 13 ms in one run. If a failed copy is completed by other writes, its manifest stays until the directory is deleted,
   and applies again once one of its files expires.
 - **Follow-up:** An independent tester (a model) found that a manifest made `DIRECTORY//PATTERN` match nothing, that it outlasted a repetition with other files,
-  and that PyArrow ignored a placeholder named after `_SUCCESS`. These are fixed, at the cost of a listing after each such copy. [One gap](pending-partitions-read-empty.md) remains.
+  and that PyArrow ignored a placeholder named after `_SUCCESS`. These are fixed, at the cost of a listing after each such copy. [Another gap](pending-partitions-read-empty.md) was closed later.
 - **Test:** `test_pattern_of_a_failed_bulk_copy_gets_all_its_files_or_raises`, and the tests after it.

@@ -349,10 +349,35 @@ def test_finished_partition_with_an_ignored_file_raises(failed_copy):
         count_rows(failed_copy, [0, 8])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a manifest has no names")
 def test_filter_of_only_pending_partitions_raises(failed_copy):
     with contextlib.suppress(DataLostError):
         assert count_rows(failed_copy, [8]) == 1
+
+
+@pytest.mark.usefixtures("failed_copy")
+@pytest.mark.parametrize("pattern", ["day=[78]/*.csv", "day=8/*.csv", "day=8*/**", "*8/rows.csv"])
+def test_pattern_of_only_pending_files_raises_until_the_copy_is_repeated(filesystem, pattern):
+    with pytest.raises(DataLostError):
+        filesystem.cat([x for x in filesystem.glob(f"root/target/{pattern}") if x.endswith("csv")])
+    assert filesystem.glob("root/target/day=9/*") == filesystem.glob("root/target/*/*.txt") == []
+    filesystem.cp("root/source/", "root/target", recursive=True)
+    assert "root/target/day=8/rows.csv" in filesystem.glob(f"root/target/{pattern}")
+
+
+@pytest.mark.usefixtures("failed_copy")
+def test_duckdb_filter_of_only_pending_partitions_raises(filesystem):
+    duckdb = pytest.importorskip("duckdb")
+    connection = duckdb.connect()
+    connection.register_filesystem(filesystem)
+    with pytest.raises(duckdb.Error, match="DataLostError"):
+        connection.sql("from 'stripecache://root/target/*/*.csv' where day = 8").fetchall()
+
+
+@pytest.mark.usefixtures("failed_copy")
+def test_pending_partition_raises_without_the_value_of_its_manifest(filesystem):
+    filesystem._mark_as_lost(filesystem.client.list_keys("root/target//"))
+    with pytest.raises(DataLostError, match="its list of files is lost"):
+        filesystem.glob("root/target/*8/*.csv")
 
 
 @pytest.mark.usefixtures("failed_copy")

@@ -41,7 +41,12 @@ from stripecache._filesystem.losses import (
     raise_if_incomplete,
     raise_if_lost,
 )
-from stripecache._filesystem.manifests import add_placeholders, find_manifests, list_expired_keys
+from stripecache._filesystem.manifests import (
+    add_absent_targets,
+    add_placeholders,
+    find_manifests,
+    list_expired_keys,
+)
 from stripecache._filesystem.paths import LiteralPath
 from stripecache._object_info import ObjectInfo
 
@@ -260,6 +265,7 @@ class DirectoryTree(AbstractFileSystem):
         *,
         prefix: str | None = None,
         allows_incomplete: bool = False,
+        adds_placeholders: bool = True,
         **options: Any,
     ) -> Any:
         """Takes one listing. `prefix` selects the paths that continue with it after `path`."""
@@ -270,8 +276,11 @@ class DirectoryTree(AbstractFileSystem):
         is_whole_cache = not key and prefix is None
         if not allows_incomplete and not is_whole_cache:
             raise_if_incomplete(listing, maxdepth)
+        file = self._find_file(key)
+        if not allows_incomplete and (listing.files or not file):
+            listing = add_absent_targets(self.client, listing)
         paths = listing.list_paths(maxdepth, includes_directories=withdirs)
-        if (file := self._find_file(key)) and not (paths and "miss_reason" in file):
+        if file and not (paths and "miss_reason" in file):
             paths.insert(0, file)
         elif key and paths and withdirs:
             paths.insert(0, describe_directory(key))
@@ -279,7 +288,7 @@ class DirectoryTree(AbstractFileSystem):
         if listing.unfinished_keys and not allows_incomplete:
             for name in listing.unfinished_keys & details.keys():
                 details[name] = {**details[name], "is_unfinished": True}
-            details = add_placeholders(details)
+            details = add_placeholders(details) if adds_placeholders else details
         return details if detail else list(details)
 
     def glob(self, path: str, maxdepth: int | None = None, **options: Any) -> Any:
@@ -288,8 +297,8 @@ class DirectoryTree(AbstractFileSystem):
             return {key: file} if options.get("detail") else [key]
         pattern = self._escape_existing_path(key) + ("/" if path.endswith("/") else "")
         prefix = get_literal_prefix(key).rpartition("/")[2]
-        paths = super().glob(pattern, maxdepth, prefix=prefix, **{**options, "detail": True})
-        paths = add_placeholders(paths)
+        find_options = {**options, "detail": True, "adds_placeholders": False}
+        paths = add_placeholders(super().glob(pattern, maxdepth, prefix=prefix, **find_options))
         return paths if options.get("detail") else list(paths)
 
     @reuse_listings

@@ -14,7 +14,11 @@ from stripecache._client import Client
 from stripecache._errors import RefusedError
 from stripecache._filesystem.listing import list_ancestors
 from stripecache._filesystem.losses import ZARR_OPTIONAL_NAMES
-from stripecache._filesystem.manifests import delete_superseded_manifests, make_manifest
+from stripecache._filesystem.manifests import (
+    delete_superseded_manifests,
+    encode_targets,
+    make_manifest,
+)
 
 MAX_MARKED_COUNT = 128
 # A checkpoint moves no younger tombstone to the loss table.
@@ -70,6 +74,8 @@ class PendingFiles:
 
     def _store_manifest(self) -> None:
         self._manifest_key, value = make_manifest(self._keys)
+        if not self._is_delete:
+            value += encode_targets(self._keys)
         try:
             self._client.set(self._manifest_key, value)
         except RefusedError:
