@@ -35,10 +35,24 @@ would miss aliases and fail `os.stat in os.supports_dir_fd`, so the vectorcall s
 | Concurrent calls | A finished call gives its files only to calls whose code can reach its function | To all running calls, as for environment variables: `executor.map` over 100 files would make each result depend on all |
 | A pattern | The names in each listed directory | The matches: the libraries' patterns differ, and are not seen. `inputs=` has real patterns |
 
+## Cost
+
+CPU time of the calling thread in ms, as the medians of three alternating runs at a load average of 170, with 16 local nodes and small files on ext4.
+
+| | 0.3.1 | now |
+| --- | --- | --- |
+| hit, 0 files | 0.46, 0.59, 0.54 | 0.49, 0.58, 0.87 |
+| hit, 1 file | 0.50, 0.87, 0.38 | 1.11, 1.33, 1.27 |
+| hit, 1,000 files | 0.54, 0.89, 0.39 | 10.7, 11.6, 10.7 |
+| `refresh`, 1,000 files | 20, 22, 20 | 97, 90, 81 |
+
+Of a hit with 1,000 files, `stat` and `faccessat` take at least 3.1 ms. The rest is JSON and comparisons in Python.
+
 ## Wrong guesses
 
 - A Polars plan was expected to list its files at each `collect`. It lists them once, and its serialized state does not change, so a used plan and a new one had
   one key and different rows. A copy of the plan is now resolved at the end of the call, and must agree.
 - Dask's `read_parquet` lists before the call, and the key omitted that list as a cache. It is in the key now.
 - SQLite calls `getcwd` and `stat` through a table in its data, not through the import table. Absolute relocations are redirected too.
+- Starting a spawned worker reads the working directory, which stopped hits from other directories.
 - Libraries test an output path before they write it, so a missing output would have been a condition. Only the tests of the user's code count there.

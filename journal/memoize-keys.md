@@ -170,6 +170,9 @@ It showed that Cython's and DuckDB's helper modules looked like unknown packages
 The import replaced the class of `random`'s instance, because a state shows that it has no seed only before its first draw. The import now only copies that state.
 The first use of `memoize` replays it, as for NumPy, for up to 1,024 states of 624 words. A process that drew more, or that reseeded and then drew, counts as seeded, which costs a hit but is never wrong.
 
+The inference is imported at that first use. `import stripecache` loads 36 modules of its own instead of 66, and took a median of 102 ms of CPU time instead of 135 (20 alternating runs at a load average of 230).
+The key of a trivial function takes 23 µs instead of 14.
+
 ## Declared keys
 
 A function with a global engine or session raised, and `ignore` needed each name. `key_policy="declared"` hashes no reference at all. Closure variables are omitted like globals, because a

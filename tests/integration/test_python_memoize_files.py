@@ -474,6 +474,9 @@ def test_files_that_workers_read_count(memoize, tmp_path, pool):
     for amount in 1, 2:
         write_amount("data", amount)
         assert_stored(read_in_worker, amount, "data")
+    result = read_in_worker(tmp_path / "data")
+    with contextlib.chdir("/"):
+        assert read_in_worker(tmp_path / "data") == result
 
 
 def test_concurrent_calls_depend_only_on_their_own_files(memoize):

@@ -16,10 +16,11 @@ from stripecache._memoize.files.accesses import AT_FDCWD, WRITES, Operation, des
 from stripecache._memoize.files.recording import is_paused, record_accesses
 from stripecache._memoize.hashing.packages import identify_namespace
 
-# These read code and the metadata of packages, which the key has, or only write logs.
+# These read code and the metadata of packages, which the key has, write logs or start workers.
 UNRECORDED_MODULE_PATTERN = re.compile(
     r"_frozen_importlib|importlib\._bootstrap|importlib[._]metadata.*"
     r"|logging.*|mimetypes|stripecache\._memoize\.hashing.*|sysconfig"
+    r"|multiprocessing\.spawn|.*loky\.backend\.spawn"
 )
 # These only make, test and remove paths that they own.
 WRITING_FUNCTIONS = frozenset(
