@@ -16,6 +16,8 @@ from pathlib import Path
 import pytest
 
 import stripecache
+from stripecache import _native
+from stripecache._memoize.files.cache_hooks import OPERATIONS_BY_METHOD
 
 DUCKDB = "duckdb.connect()"
 # The modules, and an expression that sums the column `amount` of the CSV file at `path`.
@@ -642,3 +644,11 @@ def test_invalid_inputs_are_rejected(memoize, inputs, error, message):
         memoize(read_amount, inputs=inputs)
     with pytest.raises(error, match=message):
         memoize(read_amount, inputs=lambda: inputs)("data")
+
+
+def test_each_method_of_the_native_client_is_recorded_or_reads_no_file():
+    """A new method that the file system calls would otherwise hide its files from memoize."""
+    methods = {x for x in vars(_native.Client) if not x.startswith(("_", "start_"))}
+    batches = {"delete_prefix", "get_many", "set_many"}
+    unrecorded = {"get_corrected_time", "get_counters", "read_or_acquire_lease"}
+    assert methods - unrecorded - batches - OPERATIONS_BY_METHOD.keys() == set()
