@@ -8,8 +8,12 @@
 - **Cost:** 8 bytes in each such reply. If most nodes' clocks are behind, so is `creation_time`.
 - **Failed attempt:** The writer counted every reset, whatever its time. The test passed, but a dataset that was written after a reset then raised
   if another process had deleted one of its files.
-- **What stays:** A node whose clock is behind, or was set back since the write, dates the reset too early. Only [clocks order](false-data-lost-error.md)
-  a reset and the writes of other groups. A process that has only read knows no difference, so with a clock that is ahead, its open Zarr array can take the chunks
-  that a reset has destroyed with their metadata for fill values. No fix for either was attempted.
+- **Fix for nodes:** A reader takes the earliest date that a member reports, so one node whose clock was behind sufficed. Each heartbeat reply now has the
+  controller's wall time, and a node dates a reset by the later of the two clocks. A controller whose clock is ahead makes datasets raise that were written
+  within that difference after a reset.
+- **Rejected:** The latest time that a process has ever read. Restarted nodes have none, and after one wrong step forward the controller would date every reset in the future.
+- **What stays:** The controller's clock and a node's are both behind. Only [clocks order](false-data-lost-error.md) a reset and the writes of other groups.
+  A process that has only read knows no difference, so with a clock that is ahead, its open Zarr array can take the chunks that a reset has destroyed with
+  their metadata for fill values. No fix for that was attempted.
 - **Test:** `test_append_after_a_restart_raises_if_the_clock_of_the_writer_is_ahead` and `LossListingTest.ValueOfAWriterWhoseClockIsAheadPrecedesALaterReset`.
-  `NodeClockKnownIssueTest` is expected to fail.
+  `ResetClockTest` covers the nodes. `NodeClockKnownIssueTest` is expected to fail.

@@ -177,6 +177,7 @@ Result<HeartbeatReply> Leader::HandleHeartbeat(const SelfReport& report, Electio
   HeartbeatReply reply{publisher.GetVersion(), publisher.BuildUpdate(report.map_version)};
   reply.feature_level = publisher.GetMap().feature_level;
   reply.is_draining = node.is_draining;
+  reply.wall_time = environment_.GetWallTime().time_since_epoch();
   reply.may_lack_reset = report.has_suspended_groups && cluster_->MayLackReset(election);
   // The dead nodes that MayLackReset has counted must not leave the registry.
   if (reply.may_lack_reset) registry_.PostponeRemovals();

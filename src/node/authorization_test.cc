@@ -66,6 +66,7 @@ TEST_F(AuthorizationTest, EveryRequestTypeStaysWithinTheTokensPrefixes) {
   ExpectKeyRule<ReadReplicaRequest>(Role::kRead);
   ExpectKeyRule<WriteBackRequest>(Role::kRead);
   ExpectKeyRule<CorruptChunkNotice>(Role::kRead);
+  ExpectKeyRule<ReadOutcomeNotice>(Role::kRead);
   ExpectKeyRule<ConfirmAbsenceRequest>(Role::kRead);
   ExpectKeyRule<ReserveRequest>(Role::kWrite);
   ExpectKeyRule<UploadRequest>(Role::kWrite);

@@ -121,9 +121,11 @@ struct ReadRequest {
   // Rises with the start time of a get of a whole value, modulo 2^32. A range read has 0 until an
   // overwrite restarts it.
   uint32_t reader_id = 0;
+  // The reader sends a ReadOutcomeNotice. Otherwise the first member counts its own reply.
+  bool reports_outcome = false;
 
   STRIPECACHE_FIELDS(header, key, selection, kAppended, access, prefix_bytes, sender, kAppended,
-                     reader_id)
+                     reader_id, kAppended, reports_outcome)
 
   ReadAccess GetAccess() const { return selection ? ReadAccess::kWholeValue : access; }
 
@@ -143,6 +145,19 @@ struct ReadRequest {
 };
 
 // The payload is the requested range.
+// Tells one member the outcome of a get, for its metrics. Requires FeatureLevel::kLevel4.
+struct ReadOutcomeNotice {
+  static constexpr uint16_t kType = 50;
+  static constexpr Role kRole = Role::kRead;
+  using Reply = EmptyReply;
+
+  std::string key;
+  RecordKind kind = RecordKind::kValue;
+
+  STRIPECACHE_FIELDS(key, kind)
+  KeyAccess GetKeyAccess() const { return {KeyAccess::Mode::kRead, key}; }
+};
+
 struct ReadChunkReply {
   std::vector<uint64_t> block_checksums;  // Of the whole chunk, whatever the range, or none.
 
@@ -240,9 +255,11 @@ struct UploadRequest {
   uint64_t chunk_bytes = 0;  // 0 means the size of the payload.
   uint64_t offset = 0;
   uint32_t attempt = 0;  // A higher one discards the parts of the earlier ones.
+  // Earlier attempts of the set have found too few members. See MemoryBudget::CheckLoweredMemory.
+  bool is_last_resort = false;
 
   STRIPECACHE_FIELDS(header, key, version, chunk, block_checksums, kAppended, chunk_bytes, offset,
-                     attempt)
+                     attempt, kAppended, is_last_resort)
   KeyAccess GetKeyAccess() const { return {KeyAccess::Mode::kWrite, key}; }
 };
 

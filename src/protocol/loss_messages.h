@@ -76,8 +76,9 @@ struct MergeLossesRequest {
   GroupHeader header;
   std::vector<LostKey> keys;
   std::vector<LossMarker> markers;
+  std::vector<PrefixDelete> prefix_deletes;
 
-  STRIPECACHE_FIELDS(header, keys, markers)
+  STRIPECACHE_FIELDS(header, keys, markers, kAppended, prefix_deletes)
 };
 
 }  // namespace stripecache

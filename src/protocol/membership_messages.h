@@ -92,9 +92,11 @@ struct HeartbeatReply {
   bool is_draining = false;  // At an operator's request.
   // For a node with has_suspended_groups: the map is no evidence that its groups still exist.
   bool may_lack_reset = false;
+  Duration wall_time{0};  // The controller's, since the Unix epoch.
 
   STRIPECACHE_FIELDS(map_version, map_update, is_drained, drain_refusal, kAppended, feature_level,
-                     kAppended, capacity, is_draining, kAppended, may_lack_reset)
+                     kAppended, capacity, is_draining, kAppended, may_lack_reset, kAppended,
+                     wall_time)
 };
 
 // Node to controller. Fails with kNotReady if the controller is not the leader, with kNotMember if

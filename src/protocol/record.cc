@@ -60,11 +60,14 @@ Status ValidateStripe(const Stripe& stripe) {
   return ValidateValueSize(stripe.size_bytes);
 }
 
+Status ValidateRecordKind(RecordKind kind) {
+  if (kind <= RecordKind::kNoRecord) return {};
+  return MakeError(StatusCode::kInvalidArgument, "record kind {} is unknown",
+                   static_cast<int>(kind));
+}
+
 Status ValidateRecord(const Record& record) {
-  if (record.kind > RecordKind::kNoRecord) {
-    return MakeError(StatusCode::kInvalidArgument, "record kind {} is unknown",
-                     static_cast<int>(record.kind));
-  }
+  RETURN_IF_ERROR(ValidateRecordKind(record.kind));
   if (record.extension.size() > kMaxExtensionBytes) {
     return MakeError(StatusCode::kInvalidArgument, "extension of {} bytes exceeds the limit of {}",
                      record.extension.size(), kMaxExtensionBytes);

@@ -80,13 +80,18 @@ struct KeyedRecord {
   STRIPECACHE_FIELDS(key, record)
 };
 
+// kChecksum is 0 because a row does not store the trailing zeros of an extension.
+enum class StripeIdKind : uint8_t { kChecksum, kRandom };
+
 struct RecordExtension {
   Duration creation_time{0};  // Since the Unix epoch.
   Duration recompute_cost{0};
   std::string content_type;
   uint32_t uncompressed_bytes = 0;  // 0 unless the value is compressed.
+  StripeIdKind stripe_id_kind = StripeIdKind::kRandom;
 
-  STRIPECACHE_FIELDS(creation_time, recompute_cost, content_type, kAppended, uncompressed_bytes)
+  STRIPECACHE_FIELDS(creation_time, recompute_cost, content_type, kAppended, uncompressed_bytes,
+                     kAppended, stripe_id_kind)
 };
 
 // Returns the defaults if `extension` is empty or malformed.
@@ -100,6 +105,7 @@ uint64_t GetValueSize(const Record& record);
 Status ValidateKey(std::string_view key);
 Status ValidateValueSize(uint64_t size_bytes);
 Status ValidateStripe(const Stripe& stripe);
+Status ValidateRecordKind(RecordKind kind);
 Status ValidateRecord(const Record& record);
 
 }  // namespace stripecache

@@ -49,8 +49,8 @@ struct NodeStatistics {
   uint64_t sent_bytes = 0;                // Chunk bytes in replies, since the start.
   uint64_t eviction_count = 0;            // Objects that this node chose to evict.
   Duration eviction_age{0};  // Moving average of their time since the last read or write.
-  // Gets whose permutation starts at this node, indexed by the RecordKind of its reply: hits at
-  // kValue, misses by reason elsewhere. The sum over the nodes counts each get once.
+  // The outcomes of gets, indexed by RecordKind: hits at kValue, misses by reason elsewhere. The
+  // sum over the nodes counts each get once.
   ReadCounts read_counts{};
   std::vector<GroupStatistics> groups;       // Those in which the node votes.
   std::vector<uint64_t> group_stored_bytes;  // Parallel to `groups`.

@@ -141,20 +141,42 @@ TEST_F(LossListingTest, ClockOfOneNodeDoesNotChangeTheCreationTime) {
   }
 }
 
-using NodeClockKnownIssueTest = LossListingTest;
-
-TEST_F(NodeClockKnownIssueTest, ValuePrecedesAResetOfNodesWhoseClocksWereSetBack) {
-  StartCluster(7);
-  WriteKey("table/0", RecordKind::kValue);
-  const Duration creation_time = ListDataset().entries.at(0).details->creation_time;
-  for (SimulatedNode& node : cluster->GetNodes()) {
-    cluster->RestartNode(node);
-    node.process->JumpWallClock(-1h);
+class ResetClockTest : public LossListingTest {
+ protected:
+  // Restarts all nodes without their memory. Returns whether the reset is dated before a value.
+  bool IsResetDatedTooEarly(size_t lagging_node_count, bool is_controller_lagging) {
+    StartCluster(7);
+    WriteKey("table/0", RecordKind::kValue);
+    const Duration creation_time = ListDataset().entries.at(0).details->creation_time;
+    if (is_controller_lagging) GetController().process->JumpWallClock(-1h);
+    for (size_t index = 0; index < 7; ++index) {
+      cluster->RestartNode(GetNode(index));
+      if (index < lagging_node_count) GetNode(index).process->JumpWallClock(-1h);
+    }
+    WaitForCheckpoints();
+    const Duration loss_time = ListDataset().loss_times.direct_time;
+    EXPECT_GT(loss_time, 0s);
+    return loss_time < creation_time;
   }
-  WaitForCheckpoints();
-  const Duration loss_time = ListDataset().loss_times.direct_time;
-  ASSERT_GT(loss_time, 0s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(creation_time, loss_time), "creation_time");
+};
+
+TEST_F(ResetClockTest, ValuePrecedesAResetIfTheClockOfOneNodeIsBehind) {
+  EXPECT_FALSE(IsResetDatedTooEarly(1, /*is_controller_lagging=*/false));
+}
+
+TEST_F(ResetClockTest, ValuePrecedesAResetOfNodesWhoseClocksWereSetBack) {
+  EXPECT_FALSE(IsResetDatedTooEarly(7, /*is_controller_lagging=*/false));
+}
+
+TEST_F(ResetClockTest, ValuePrecedesAResetIfTheClockOfTheControllerIsBehind) {
+  EXPECT_FALSE(IsResetDatedTooEarly(0, /*is_controller_lagging=*/true));
+}
+
+using NodeClockKnownIssueTest = ResetClockTest;
+
+TEST_F(NodeClockKnownIssueTest, ValuePrecedesAResetAfterAllClocksWereSetBack) {
+  const bool is_too_early = IsResetDatedTooEarly(7, /*is_controller_lagging=*/true);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_too_early), "is_too_early");
 }
 
 TEST_F(LossListingTest, DelayedResetIsDatedByTheRestartsThatEndedTheQuorum) {
@@ -212,6 +234,22 @@ TEST_F(LossListingTest, NewMembersDoNotCopyTheMarkerOfAMemberThatMissedAPrefixDe
     WaitForCheckpoints();
   }
   EXPECT_EQ(ListDataset().incomplete_directory, std::nullopt);
+}
+
+// The members of group 1 date the delete later than those of group 0 date a loss that follows it.
+TEST_F(LossListingTest, CopiedDeleteEndsNoLossOfAnotherGroup) {
+  const LossPage deletion{.prefix_deletes = {{"table/", 100s}}};
+  for (const LossMarker& marker : {LossMarker{.prefix = "\5table", .directory_time = 50s},
+                                   LossMarker{.prefix = "\5ta", .subtree_time = 50s}}) {
+    for (const bool is_marker_first : {true, false}) {
+      StartCluster(7, /*group_count=*/2);
+      LossTracker& losses = GetNode(0).GetStore().GetLossTracker();
+      if (is_marker_first) losses.MergeLosses(0, {.markers = {marker}});
+      losses.MergeLosses(1, deletion);
+      if (!is_marker_first) losses.MergeLosses(0, {.markers = {marker}});
+      EXPECT_EQ(losses.GetTable().GetMarkers().FindKeyLossTime(0, "table/part"), 50s);
+    }
+  }
 }
 
 TEST_F(LossListingTest, MergedMarkerCoversADirectoryUntilItsDeleteAlsoAfterReloadsAndRestarts) {

@@ -15,6 +15,14 @@ class MemoryErrorDeathTest : public ScriptedTestFixture {
 
   GroupStore& GetGroupStore() { return *members[0]->GetStore().GetGroups().FindGroup(0); }
 
+  GroupHeader GetHeader() {
+    return {members[0]->GetGroups().GetParameters().cluster_id, members[0]->member.incarnation, 0,
+            GetConfiguration().epoch};
+  }
+  void CallMember(const auto& request) {
+    GetNetwork().AddProcess().CallAndWait(members[0]->member.address, request);
+  }
+
   // Raises the version of the record of kKey on members[0].
   void CorruptRecord() {
     constexpr size_t kCounterHighByteOffset = 8;
@@ -40,16 +48,23 @@ class MemoryErrorDeathTest : public ScriptedTestFixture {
 
 TEST_F(MemoryErrorDeathTest, MemberNeitherServesNorCopiesACorruptRecord) {
   CorruptRecord();
-  const GroupHeader header{members[0]->GetGroups().GetParameters().cluster_id,
-                           members[0]->member.incarnation, 0, GetConfiguration().epoch};
-  const auto call_member = [this](const auto& request) {
-    GetNetwork().AddProcess().CallAndWait(members[0]->member.address, request);
-  };
-  EXPECT_DEATH(call_member(ReadRequest{.header = header, .key = kKey}), kMessage);
-  EXPECT_DEATH(call_member(ListRequest{header}), kMessage);
-  EXPECT_DEATH(call_member(ReadStateRequest{header}), kMessage);
-  EXPECT_DEATH(call_member(CollectRequest{header}), kMessage);
+  EXPECT_DEATH(CallMember(ReadRequest{.header = GetHeader(), .key = kKey}), kMessage);
+  EXPECT_DEATH(CallMember(ListRequest{GetHeader()}), kMessage);
+  EXPECT_DEATH(CallMember(ReadStateRequest{GetHeader()}), kMessage);
+  EXPECT_DEATH(CallMember(CollectRequest{GetHeader()}), kMessage);
   EXPECT_DEATH(members[0]->node->EncodeSnapshot(), kMessage);
+  ExpectRecoveryAfterRestart();
+}
+
+TEST_F(MemoryErrorDeathTest, MemberDetectsAnErrorThatPrecedesTheChecksumOfTheRow) {
+  const std::optional<Entry> entry = GetGroupStore().FindEntry(kKey);
+  EntryHeader header{
+      .version = entry->header.version, .kind = entry->header.kind, .stripe = entry->header.stripe};
+  ++header.version.writer_id;
+  ASSERT_TRUE(GetGroupStore().ReplaceEntry(kKey, entry, header, entry->extension));
+  EXPECT_DEATH(CallMember(ReadRequest{.header = GetHeader(), .key = kKey}), kMessage);
+  EXPECT_DEATH(CallMember(ReadStateRequest{GetHeader()}), kMessage);
+  EXPECT_DEATH(CallMember(CollectRequest{GetHeader()}), kMessage);
   ExpectRecoveryAfterRestart();
 }
 

@@ -1,4 +1,4 @@
-// Reads of a key whose record has reached some members with a bit error, as from release 0.3.0.
+// Reads of a key whose record had a bit error before a member computed the checksum of its row.
 #include <gtest/gtest-spi.h>
 
 #include <list>
@@ -23,26 +23,22 @@ void CorruptExtension(Record& record) {
   record.extension = Serialize(extension);
 }
 
-class CorruptRecordTest : public ClientTest {
+constexpr std::array kCorruptions = {CorruptSize, CorruptExtension, CorruptStripeId, CorruptKind,
+                                     CorruptVersion};
+
+// Returns `record` as a client of release 0.3.1 writes it.
+Record RemoveWriterChecksum(Record record) {
+  record.extension.pop_back();
+  return record;
+}
+
+class WriterChecksumTest : public ClientTest {
  protected:
-  CorruptRecordTest() { network_.RunFor(10ms); }
+  WriterChecksumTest() { network_.RunFor(10ms); }
 
   ObjectStore& GetStore(size_t position) {
     return std::ranges::find(cluster_.GetNodes(), &GetMember(position), &SimulatedNode::process)
         ->GetStore();
-  }
-
-  // Replaces the member's copy with the original record after `corrupt`.
-  void CorruptCopy(size_t position, Corruption corrupt) {
-    ObjectStore& store = GetStore(position);
-    const GroupVersions versions = store.GetVersions(0);
-    GroupPage page = store.ReadPage(0, "", SIZE_MAX);
-    store.DiscardRecords(0);
-    for (auto& [key, record] : page.records) {
-      if (key == kKey) corrupt(record = original_);
-      ASSERT_TRUE(store.MergeRecord(0, key, record).IsOk());
-    }
-    store.RaiseVersions(0, versions);
   }
 
   void DelayOtherMembers(size_t position) {
@@ -57,10 +53,43 @@ class CorruptRecordTest : public ClientTest {
   Record original_ = LocateChunks().record;
 };
 
+TEST_F(WriterChecksumTest, MemberRejectsACorruptRecord) {
+  ObjectStore& store = GetStore(0);
+  store.DiscardRecords(0);
+  for (const Corruption corrupt : kCorruptions) {
+    Record record = original_;
+    corrupt(record);
+    EXPECT_EQ(store.MergeRecord(0, kKey, record).GetCode(), StatusCode::kCorrupt);
+  }
+  EXPECT_EQ(store.MergeRecord(0, "kez", original_).GetCode(), StatusCode::kCorrupt);
+  EXPECT_TRUE(store.MergeRecord(0, kKey, original_).IsOk());
+}
+
+// No member has the writer's checksum, so only a comparison of the copies finds an error.
+class CorruptRecordTest : public WriterChecksumTest {
+ protected:
+  CorruptRecordTest() {
+    original_ = RemoveWriterChecksum(original_);
+    for (size_t position = 0; position < 16; ++position) CorruptCopy(position, [](Record&) {});
+  }
+
+  // Replaces the member's copy with the original record after `corrupt`.
+  void CorruptCopy(size_t position, Corruption corrupt) {
+    ObjectStore& store = GetStore(position);
+    const GroupVersions versions = store.GetVersions(0);
+    GroupPage page = store.ReadPage(0, "", SIZE_MAX);
+    store.DiscardRecords(0);
+    for (auto& [key, record] : page.records) {
+      if (key == kKey) corrupt(record = original_);
+      ASSERT_TRUE(store.MergeRecord(0, key, record).IsOk());
+    }
+    store.RaiseVersions(0, versions);
+  }
+};
+
 TEST_F(CorruptRecordTest, GetIgnoresOneCorruptCopyThatArrivesFirst) {
   DelayOtherMembers(0);
-  for (const Corruption corrupt :
-       {CorruptSize, CorruptExtension, CorruptStripeId, CorruptKind, CorruptVersion}) {
+  for (const Corruption corrupt : kCorruptions) {
     CorruptCopy(0, corrupt);
     std::list<std::string> buffers;
     const AsyncBufferAllocator allocator = [&](const ObjectInfo& info,
@@ -109,7 +138,7 @@ TEST_F(CorruptRecordKnownIssueTest, GetDetectsThatTheOnlyCopyIsCorrupt) {
   WriteOperation set(client_.GetContext(), Write{kKey, Segments{AsBytes(value)}});
   set.Start();
   network_.RunFor(10ms);
-  original_ = GetStore(0).GetRecord(0, kKey);
+  original_ = RemoveWriterChecksum(GetStore(0).GetRecord(0, kKey));
   CorruptCopy(0, CorruptSize);
   network_.SetMessageFilter([address = GetMember(0).GetAddress()](const SentMessage& message) {
     return MessageFault{.is_dropped = message.IsRequest<CommitRequest>(),

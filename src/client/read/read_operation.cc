@@ -79,6 +79,8 @@ void ReadOperation::StartRequests() {
       request.selection = ChooseExtraChunks(scheduler.GetWindow());
     }
   }
+  request.reports_outcome =
+      request.access != ReadAccess::kNone && state_.view.GetFeatureLevel() >= FeatureLevel::kLevel4;
   quorum_->SendFirstRequests(std::move(request));
 }
 
@@ -259,7 +261,11 @@ bool ReadOperation::IsStripeLost() {
 }
 
 void ReadOperation::FinishRead(Result<ReadOutcome> outcome) {
-  if (outcome.IsOk()) state_.health.PublishSilentNodes(environment_, start_time_);
+  if (outcome.IsOk()) {
+    state_.health.PublishSilentNodes(environment_, start_time_);
+    if (!outcome->record.IsValue() || !options_.is_continued || !options_.is_continued())
+      quorum_->ReportOutcome(outcome->record.kind);
+  }
   ReleaseTransfer();
   Finish(std::move(outcome));
 }

@@ -43,6 +43,8 @@ struct ReadOptions {
   // With a limit, which requires select_ranges, the read decodes only as many rows at a time as
   // fit. It fails with kOverloaded if it needs more memory.
   ScratchAllocator scratch_allocator;
+  // Returns whether a hit is only the first read of a get, so that the nodes must not count it.
+  std::function<bool()> is_continued;
 };
 
 // Returns an id for ReadRequest that is younger than those of all earlier calls.

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "protocol/maintenance_messages.h"
+#include "protocol/record_checksum.h"
 #include "protocol/record_copies.h"
 
 namespace stripecache {
@@ -15,6 +16,10 @@ namespace {
 bool IsNewer(const Record& left, const Record& right) {
   return std::tuple(left.version, left.kind == RecordKind::kNoRecord) >
          std::tuple(right.version, right.kind == RecordKind::kNoRecord);
+}
+
+bool IsIntact(std::string_view key, const Record& record) {
+  return ValidateRecord(record).IsOk() && MatchesWriterChecksum(key, record);
 }
 
 }  // namespace
@@ -76,7 +81,9 @@ void RecordQuorum::SendFirstRequests(ReadRequest request) {
 }
 
 ReadRequest RecordQuorum::MakeLaterRequest() const {
-  return {.access = first_request_.access, .reader_id = first_request_.reader_id};
+  return {.access = first_request_.access,
+          .reader_id = first_request_.reader_id,
+          .reports_outcome = first_request_.reports_outcome};
 }
 
 void RecordQuorum::AskPeer(Peer& peer, Peer::State state, ReadRequest request) {
@@ -141,7 +148,7 @@ PayloadReceiver RecordQuorum::HandleResponse(Peer& peer, Response<ReadRequest>& 
     configuration = state_.view.MergeConfiguration(*std::move(reply.newer_configuration));
     AdoptLatestConfiguration();
   }
-  if (!configuration || (reply.record && !ValidateRecord(*reply.record).IsOk())) {
+  if (!configuration || (reply.record && !IsIntact(key_, *reply.record))) {
     response.status = {StatusCode::kCorrupt, "the reply has an invalid record or configuration"};
     owner_.RecordFailure(peer.member.address, response);
   }
@@ -361,6 +368,12 @@ std::optional<ChunkSurvey> RecordQuorum::GetSurvey(const Stripe& stripe) const {
     if (index && peer.failure.IsOk()) survey.chunks.push_back({*index, peer.member});
   }
   return survey;
+}
+
+void RecordQuorum::ReportOutcome(RecordKind kind) const {
+  if (!first_request_.reports_outcome) return;
+  const auto peer = std::ranges::max_element(peers_, {}, &Peer::answered_request_time);
+  SendNotice(environment_, peer->member.address, ReadOutcomeNotice{key_, kind});
 }
 
 void RecordQuorum::RecordReplyTime() const {

@@ -68,6 +68,8 @@ class RecordQuorum {
   std::optional<ChunkSurvey> GetSurvey(const Stripe& stripe) const;
   // Tells the hedge policy how long the replies took.
   void RecordReplyTime() const;
+  // Sends a ReadOutcomeNotice to a peer that has answered, if the first request announced one.
+  void ReportOutcome(RecordKind kind) const;
 
  private:
   // A member or chunk source of any configuration that the read has seen.

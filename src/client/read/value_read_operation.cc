@@ -11,6 +11,7 @@ void ValueReadOperation::StartSteps() {
   options.on_range_final = [this](uint64_t offset, uint64_t size) {
     if (decompressor_) decompressor_->AddStoredBytes(offset, size);
   };
+  options.is_continued = [this] { return is_reading_index_; };
   read_.emplace(context_, key_, std::move(options));
   read_->Start([this](Result<ReadOutcome> outcome) { HandleOutcome(std::move(outcome)); });
 }

@@ -86,7 +86,8 @@ void StripeWriter::StartUpload(size_t target_index, int chunk_index) {
                     .version = upload_.version,
                     .chunk = {upload_.stripe.id, static_cast<uint8_t>(chunk_index)},
                     .chunk_bytes = chunk_bytes_,
-                    .attempt = ++upload_count_},
+                    .attempt = ++upload_count_,
+                    .is_last_resort = upload_.is_last_resort},
       encoder_.GetChunk(chunk_index),
       chunk_index < upload_.stripe.data_chunk_count ? upload_.value_guard : nullptr,
       [this, target_index](ResponseBase& response) {

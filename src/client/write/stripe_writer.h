@@ -35,6 +35,7 @@ class StripeWriter {
     // When the reservation was sent. A member that has sent nothing since then is late.
     TimePoint reserve_time;
     BufferGuard* value_guard = nullptr;  // Null unless `value` is the caller's memory.
+    bool is_last_resort = false;         // See UploadRequest.
   };
 
   // `on_done` runs once, never inside the constructor, and may destroy the writer. Its status is

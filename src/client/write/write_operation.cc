@@ -6,6 +6,7 @@
 
 #include "client/recompute_cost.h"
 #include "placement/configuration.h"
+#include "protocol/record_checksum.h"
 
 namespace stripecache {
 namespace {
@@ -260,18 +261,26 @@ void WriteOperation::RestartAfter(Duration delay) {
 
 void WriteOperation::UploadStripe() {
   Stripe& stripe = record_.stripe;
-  stripe = {StripeId{environment_.GetRandom()}, GetTotalSize(*write_.value),
-            static_cast<uint8_t>(ChooseDataChunkCount()), parameters_.parity_chunk_count};
+  // The previous attempt had too few members even for the lowest k.
+  const bool is_last_resort = stripe.data_chunk_count == 1 && !refusing_members_.empty();
+  stripe = {{},
+            GetTotalSize(*write_.value),
+            static_cast<uint8_t>(ChooseDataChunkCount()),
+            parameters_.parity_chunk_count};
+  stripe.id = ComputeStripeId(
+      write_.key, record_.version, stripe,
+      {.content_type = write_.options.content_type, .uncompressed_bytes = uncompressed_bytes_});
   if (stripe.data_chunk_count < GetPreferredDataChunkCount())
     environment_.CountEvent("set.lowered_k");
   member_wait_deadline_.reset();
   Result<Buffer> buffer = AllocatePooledBuffer(stripe.GetChunkSize() * stripe.parity_chunk_count);
   if (!buffer.IsOk()) return Abort(buffer.GetStatus());
-  writer_.emplace(*this, *entry_,
-                  StripeWriter::Upload{group_, write_.key, record_.version, stripe, *write_.value,
-                                       *std::move(buffer), reserve_time_,
-                                       uncompressed_bytes_ > 0 ? nullptr : buffer_guard_},
-                  [this](const Status& status) { HandleUpload(status); });
+  writer_.emplace(
+      *this, *entry_,
+      StripeWriter::Upload{group_, write_.key, record_.version, stripe, *write_.value,
+                           *std::move(buffer), reserve_time_,
+                           uncompressed_bytes_ > 0 ? nullptr : buffer_guard_, is_last_resort},
+      [this](const Status& status) { HandleUpload(status); });
 }
 
 void WriteOperation::HandleUpload(const Status& status) {
@@ -281,9 +290,9 @@ void WriteOperation::HandleUpload(const Status& status) {
   record_.kind = RecordKind::kValue;
   record_.time_to_live = write_.options.time_to_live;
   const WallTime creation_time = environment_.GetWallTime() - state_.clock_skew.load();
-  record_.extension = Serialize(RecordExtension{creation_time.time_since_epoch(),
-                                                EncodeRecomputeCost(write_.options.recompute_cost),
-                                                write_.options.content_type, uncompressed_bytes_});
+  record_.extension = Serialize(RecordExtension{
+      creation_time.time_since_epoch(), EncodeRecomputeCost(write_.options.recompute_cost),
+      write_.options.content_type, uncompressed_bytes_, StripeIdKind::kChecksum});
   const bool is_delayed = environment_.GetTime() - reserve_time_ >= kMaxUnconfirmedTime;
   const bool is_narrow =
       CanQuorumOmitHolders(writer_->ListStoredChunks(), *state_.view.GetConfiguration(group_));

@@ -35,6 +35,7 @@ DataService::DataService(NodeContext& context, LeaseTable& leases, AccessTracker
       std::bind_front(&DataService::HandleReadChunk, this));
   dispatcher.RegisterHandler<UploadRequest>(std::bind_front(&DataService::HandleUpload, this));
   dispatcher.RegisterHandler<SavedNotice>(std::bind_front(&DataService::HandleSaved, this));
+  RegisterHandler(&DataService::HandleReadOutcome);
   RegisterHandler(&DataService::HandleReserve);
   RegisterHandler(&DataService::HandleCommit);
   RegisterHandler(&DataService::HandleAbandon);
@@ -89,11 +90,18 @@ void DataService::HandleRead(const ReadRequest& request, const Responder<ReadReq
   if (reply.record && request.GetAccess() != ReadAccess::kNone) {
     const KeyPosition position =
         GetKeyPosition(request.key, *groups.GetConfiguration(group), context_.self);
-    if (position.is_first) ++read_counts_[static_cast<size_t>(reply.record->kind)];
+    if (position.is_first && !request.reports_outcome)
+      ++read_counts_[static_cast<size_t>(reply.record->kind)];
     if (position.observes_reads) accesses_.RecordRead(group, request.key);
     if (reply.record->IsValue()) payload = SelectChunk(request, reply);
   }
   responder.SendReply(reply, std::move(payload));
+}
+
+Result<EmptyReply> DataService::HandleReadOutcome(const ReadOutcomeNotice& notice) {
+  RETURN_IF_ERROR(ValidateRecordKind(notice.kind));
+  ++read_counts_[static_cast<size_t>(notice.kind)];
+  return EmptyReply();
 }
 
 Payload DataService::SelectChunk(const ReadRequest& request, ReadReply& reply) {
@@ -231,6 +239,8 @@ Result<std::shared_ptr<PartialChunk>> DataService::PrepareUpload(const UploadReq
   ASSIGN_OR_RETURN(auto chunk, partial_chunks_.FindChunk(request));
   if (chunk != nullptr) return chunk;
   uploads_.ReleaseAdmission(request.version.writer_id);
+  if (!request.is_last_resort)
+    RETURN_IF_ERROR(context_.store.GetBudget().CheckLoweredMemory(request.chunk_bytes));
   ASSIGN_OR_RETURN(auto buffer, context_.memory.AllocateChunk(request.chunk_bytes));
   const size_t block_count = GetBlockCount(request.chunk_bytes);
   buffer->block_checksums.resize(block_count);

@@ -36,6 +36,7 @@ class DataService {
   void RegisterHandler(Result<typename Request::Reply> (DataService::*handler)(const Request&));
 
   void HandleRead(const ReadRequest& request, const Responder<ReadRequest>& responder);
+  Result<EmptyReply> HandleReadOutcome(const ReadOutcomeNotice& notice);
   // Returns the prefix of the chunk to send, if any, and describes it in `reply`.
   Payload SelectChunk(const ReadRequest& request, ReadReply& reply);
   void HandleReadChunk(const ReadChunkRequest& request,

@@ -134,6 +134,38 @@ std::vector<PrefixDelete> LossMarkers::ListPrefixDeletes() const {
   return deletes;
 }
 
+void LossMarkers::TakeMarkers(LossMarkers& copy) {
+  std::vector<std::pair<std::string_view, Duration>> copied_deletes;
+  for (const auto& [prefix, time] : copy.delete_times_)
+    copied_deletes.emplace_back(prefix, LimitDeleteTime(prefix, time));
+  if (!copy.markers_.empty()) {
+    for (auto& [prefix, time] : delete_times_)
+      static_cast<Duration&>(time) = copy.LimitDeleteTime(prefix, time);
+  }
+  for (const auto& [prefix, time] : copied_deletes) InsertDelete(prefix, time);
+  for (const auto& [prefix, marker] : copy.markers_) InsertMarker(prefix, marker);
+  copy.RemovePrefix("");
+}
+
+Duration LossMarkers::LimitDeleteTime(std::string_view prefix, Duration time) const {
+  const Duration known_time = FindDeleteTime(prefix);
+  if (time <= known_time) return time;
+  const auto exclude_marker = [&](const Marker& marker) {
+    for (const Duration loss_time : {marker.subtree_time, marker.GetLatestTime()}) {
+      if (loss_time > known_time) time = std::min(time, loss_time - Duration(1));
+    }
+  };
+  FindEnclosingMarker(markers_, prefix, [&](std::string_view /*prefix*/, const Marker& marker) {
+    if (marker.subtree_time > 0s) exclude_marker(marker);
+    return false;
+  });
+  for (auto position = markers_.lower_bound(prefix);
+       position != markers_.end() && position->first.starts_with(prefix); ++position) {
+    exclude_marker(position->second);
+  }
+  return time;
+}
+
 void LossMarkers::InsertDelete(std::string_view prefix, Duration time) {
   if (time <= FindDeleteTime(prefix)) return;
   const auto [entry, is_new] = delete_times_.try_emplace(std::string(prefix), time);

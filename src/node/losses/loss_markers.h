@@ -39,6 +39,9 @@ class LossMarkers {
   // other directories or arrive later. Only the latest deletes are kept.
   void AddPrefixDelete(const PrefixDelete& prefix_delete);
   std::vector<PrefixDelete> ListPrefixDeletes() const;
+  // Moves the markers of `copy` here, and adds its deletes. Their times are from different clocks,
+  // so a delete of one side ends no loss that the other side reports.
+  void TakeMarkers(LossMarkers& copy);
   bool IsDirectoryMarked(std::string_view key) const;
   // Removes about a quarter of the next 1,024 markers, by merging the older ones.
   void MergeOldMarkers();
@@ -87,6 +90,8 @@ class LossMarkers {
   void InsertDelete(std::string_view prefix, Duration time);
   // Returns the time of the latest delete that includes the encoded `prefix`, or 0.
   Duration FindDeleteTime(std::string_view prefix) const;
+  // Returns the latest time up to `time` at which a delete of the encoded `prefix` ends no loss.
+  Duration LimitDeleteTime(std::string_view prefix, Duration time) const;
 
   MarkerMap markers_;
   CrashSafeMap<std::string, Duration> delete_times_;  // By encoded directory.

@@ -31,18 +31,29 @@ void LossTracker::RecordPrefixDelete(std::string_view prefix) {
 }
 
 void LossTracker::MergeLosses(GroupIndex group, const LossPage& page) {
-  for (const PrefixDelete& prefix_delete : page.prefix_deletes)
-    table_.GetMarkers().AddPrefixDelete(prefix_delete);
+  LossMarkers copied_markers;
+  MergePage(group, page, copied_markers);
+  MergeMarkers(copied_markers);
+}
+
+void LossTracker::MergePage(GroupIndex group, const LossPage& page, LossMarkers& copied_markers) {
+  constexpr uint64_t kMaxCopiedBytes = 256 * kKiB;
   const GroupStore* store = groups_.FindGroup(group);
   for (const LostKey& key : page.keys) {
     if (store == nullptr || !store->FindEntry(key.key)) table_.AddKey(group, key);
     ShrinkTable();
   }
-  for (const LossMarker& marker : page.markers) {
-    table_.GetMarkers().AddMarker(group, marker);
-    ShrinkTable();
-  }
+  for (const PrefixDelete& prefix_delete : page.prefix_deletes)
+    copied_markers.AddPrefixDelete(prefix_delete);
+  for (const LossMarker& marker : page.markers) copied_markers.AddMarker(group, marker);
+  if (copied_markers.GetSizeBytes() > kMaxCopiedBytes) MergeMarkers(copied_markers);
   if (page.reset_time > 0s) table_.AddReset(group, page.reset_time);
+}
+
+void LossTracker::MergeMarkers(LossMarkers& copied_markers) {
+  const uint64_t copied_count = copied_markers.GetSizeBytes() / GetLossEntryBytes("");
+  table_.GetMarkers().TakeMarkers(copied_markers);
+  for (uint64_t count = 0; count < copied_count; ++count) ShrinkTable();
 }
 
 void LossTracker::ShrinkTable() {

@@ -34,6 +34,10 @@ class LossTracker {
   }
   // Adds another member's losses, except the keys that have a record here.
   void MergeLosses(GroupIndex group, const LossPage& page);
+  // The same for the pages of several members, of which some may have missed a prefix delete. The
+  // markers wait in `copied_markers` for the deletes of the other members, until MergeMarkers.
+  void MergePage(GroupIndex group, const LossPage& page, LossMarkers& copied_markers);
+  void MergeMarkers(LossMarkers& copied_markers);
   // Does a bounded amount of work. Call it regularly, because the limit follows the stored bytes.
   void ShrinkTable();
 

@@ -45,6 +45,7 @@ class ConfigurationService {
 
   const InheritedGroups& GetInheritedGroups() const { return inherited_; }
   // Call at most one of these, directly after construction.
+  ResetLosses& GetResetLosses() { return reset_losses_; }
   InheritedGroups& GetInheritedGroups() { return inherited_; }
   void InheritGroups(ClusterId cluster_id) { inherited_ = {cluster_id, context_.store}; }
   [[nodiscard]] bool RestoreSnapshot(ByteReader& reader);

@@ -18,20 +18,31 @@ ResetLosses::ResetLosses(NodeContext& context) : context_(context) {
       [this](MergeLossesRequest request, const Responder<MergeLossesRequest>& responder) {
         if (!context_.groups.AdmitOrReject(request.header, responder)) return;
         context_.losses.MergeLosses(request.header.group,
-                                    {std::move(request.keys), std::move(request.markers)});
+                                    {.keys = std::move(request.keys),
+                                     .markers = std::move(request.markers),
+                                     .prefix_deletes = std::move(request.prefix_deletes)});
         responder.SendReply({});
       });
+}
+
+void ResetLosses::RecordControllerTime(Duration wall_time) {
+  clock_lag_ =
+      std::max<Duration>(wall_time - context_.environment.GetWallTime().time_since_epoch(), 0s);
+}
+
+Duration ResetLosses::GetWallTime() const {
+  return context_.environment.GetWallTime().time_since_epoch() + clock_lag_;
 }
 
 void ResetLosses::RecordNode(const Member& member) {
   Process& process = latest_processes_[member.address];
   if (process.incarnation != member.incarnation) {
-    process = {member.incarnation, context_.environment.GetWallTime().time_since_epoch()};
+    process = {member.incarnation, GetWallTime()};
   }
 }
 
 Duration ResetLosses::GetFailureTime(const MemberSet& members) const {
-  const Duration now = context_.environment.GetWallTime().time_since_epoch();
+  const Duration now = GetWallTime();
   std::vector<Duration> exit_times;
   for (const Slot& slot : members.slots) {
     const auto found = latest_processes_.find(slot.member.address);
@@ -72,7 +83,8 @@ void ResetLosses::SendPage(const Receiver& receiver, const LossCursor& cursor) {
   const MergeLossesRequest request{
       {groups.GetParameters().cluster_id, incarnation, group, configuration->epoch},
       std::move(page.keys),
-      std::move(page.markers)};
+      std::move(page.markers),
+      context_.store.GetLosses().GetMarkers().ListPrefixDeletes()};
   const auto handle_response = [this, receiver, cursor, next_cursor = page.next_cursor](
                                    const Response<MergeLossesRequest>& response) {
     if (!response.status.IsOk()) {

@@ -121,7 +121,7 @@ void StateTransfer::HandleLossPage(Source& source, const Response<ReadLossesRequ
   source.call.reset();
   if (!response.status.IsOk()) return StartUnusedSource();
   RecordProgress(source);
-  context_.losses.MergeLosses(group_, response.reply);
+  context_.losses.MergePage(group_, response.reply, copied_markers_);
   source.loss_cursor = response.reply.next_cursor;
   source.loss_cursor ? RequestNextPage(source) : CompleteSource(source);
 }
@@ -142,6 +142,7 @@ void StateTransfer::CompleteSource(Source& source) {
   // The floor rises last, because it makes the store reject the records at or below it. A crash
   // must not leave a transfer that IsComplete without it.
   if (CountCompleteSources() + 1 == required_count_) {
+    context_.losses.MergeMarkers(copied_markers_);
     context_.store.RaiseVersions(group_, versions_);
     CancelRequests();
     if (has_witnesses_ && !survey_) StartSurvey();

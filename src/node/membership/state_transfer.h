@@ -72,6 +72,7 @@ class StateTransfer {
   std::vector<Source> sources_;
   RouteTable routes_{context_};
   GroupVersions versions_;
+  LossMarkers copied_markers_;
   bool has_witnesses_ = false;  // Whether a source has reported any.
   std::optional<WitnessSurvey> survey_;
   Handle hedge_timer_;

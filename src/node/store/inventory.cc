@@ -3,6 +3,7 @@
 
 #include "node/store/inventory_writer.h"
 #include "node/store/object_store.h"
+#include "protocol/record_checksum.h"
 
 namespace stripecache {
 namespace {
@@ -11,9 +12,12 @@ bool HasSize(const ChunkAllocation& chunk, uint64_t size_bytes) {
   return chunk.GetSize() == size_bytes && chunk.block_checksums.size() == GetBlockCount(size_bytes);
 }
 
-bool IsValidEntry(const Entry& entry) {
+bool IsValidEntry(std::string_view key, const Entry& entry) {
   const EntryHeader& header = entry.header;
   return header.kind <= RecordKind::kNoRecord &&
+         (header.kind == RecordKind::kNoRecord ||
+          MatchesWriterChecksum(
+              key, {header.version, header.kind, header.stripe, {}, entry.extension})) &&
          (!header.HasStripe() || ValidateStripe(header.stripe).IsOk()) &&
          (!header.chunk_index || HasSize(entry.chunk, header.stripe.GetChunkSize()));
 }
@@ -94,7 +98,7 @@ bool GroupStore::AdoptRow(MutableByteSpan row) {
     return static_cast<uint8_t>(discard_count_ - count) <=
            static_cast<uint8_t>(discard_count_ - removed_discard_count_);
   };
-  if (!ValidateKey(key).IsOk() || !entry || !IsValidEntry(*entry) ||
+  if (!ValidateKey(key).IsOk() || !entry || !IsValidEntry(key, *entry) ||
       (entry->header.kind != RecordKind::kNoRecord &&
        !is_past_count(entry->header.discard_count)) ||
       !rows_.AdoptRow(row)) {

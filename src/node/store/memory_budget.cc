@@ -119,6 +119,12 @@ Status MemoryBudget::CheckRoomForUpload(uint64_t chunk_bytes, uint64_t admitted_
   return {};
 }
 
+Status MemoryBudget::CheckLoweredMemory(uint64_t chunk_bytes) const {
+  const bool awaits_moves = overcommit_.IsAllowed() || overcommit_.IsActive();
+  if (!awaits_moves || IsCacheFull() || chunk_bytes < GetFreeBytes()) return {};
+  return {StatusCode::kConflict, "the node is full until its slots fit its lowered --memory"};
+}
+
 void MemoryBudget::RecordRejection(uint64_t size_bytes) {
   RecordDemand(GetDeficitCause());
   has_rejection_ = true;

@@ -44,6 +44,9 @@ class MemoryBudget {
   Status ValidateChunkSize(uint64_t size_bytes) const;
   // Fails with kOverloaded if unfinished calls and `admitted_bytes` use all that uploads can get.
   Status CheckRoomForUpload(uint64_t chunk_bytes, uint64_t admitted_bytes) const;
+  // Fails with kConflict if a set's chunk would evict only because the node's --memory was lowered
+  // and its surplus slots have yet to move. The writer then uses a spare, or a lower k.
+  Status CheckLoweredMemory(uint64_t chunk_bytes) const;
   // Makes GetDeficit include the free memory for the next uploads, until that is available.
   void RecordDemand(EvictionCause cause);
   void RecordRejection(uint64_t size_bytes);

@@ -1,6 +1,5 @@
 #include "node/store/memory_budget.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "node/node_options.h"
@@ -186,21 +185,19 @@ TEST_P(LoweredMemoryTest, HeapGrowthStartsNoOvercommitWithUnchangedMemory) {
   EXPECT_GT(successor.GetDeficit(), 0);
 }
 
-INSTANTIATE_TEST_SUITE_P(SmallNode, LoweredMemoryTest, testing::Values(HeapGrowth{64 * kMiB, 0}));
-
-using LoweredMemoryKnownIssueTest = LoweredMemoryTest;
-
-TEST_P(LoweredMemoryKnownIssueTest, UploadsEvictNothingBeforeSlotsHaveMoved) {
+TEST_P(LoweredMemoryTest, RejectsUploadsUntilSlotsHaveMovedUnlessTheCacheIsFull) {
+  EXPECT_TRUE(ReloadNode(budget).CheckLoweredMemory(8 * kMiB).IsOk());
   LowerMemory();
   MemoryBudget successor = ReloadNode(budget);
-  ASSERT_TRUE(successor.IsOvercommitted());
-  while (const auto buffer = pool->AllocateBuffer(kMinLargeChunkBytes)) pool->RetainBuffer(*buffer);
-  successor.RecordDemand(EvictionCause::kWrites);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(successor.GetDeficit(), 0), "GetDeficit");
+  EXPECT_EQ(successor.CheckLoweredMemory(kKiB).GetCode(), StatusCode::kConflict);
+  MemoryBudget in_full_cache = ReloadNode(budget);
+  in_full_cache.RecordEviction();
+  EXPECT_TRUE(in_full_cache.CheckLoweredMemory(kKiB).IsOk());
+  successor.GetOvercommit().End();
+  EXPECT_TRUE(successor.CheckLoweredMemory(kKiB).IsOk());
 }
 
-INSTANTIATE_TEST_SUITE_P(SmallNode, LoweredMemoryKnownIssueTest,
-                         testing::Values(HeapGrowth{64 * kMiB, 0}));
+INSTANTIATE_TEST_SUITE_P(SmallNode, LoweredMemoryTest, testing::Values(HeapGrowth{64 * kMiB, 0}));
 
 TEST_P(MemoryBudgetTest, SuccessorKeepsTheFillLimit) {
   heap_bytes -= kMiB;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "node/node_options.h"
+#include "protocol/record_checksum.h"
 
 namespace stripecache {
 namespace {
@@ -74,7 +75,8 @@ void ObjectStore::DropGroup(GroupIndex group, bool keeps_names) {
 }
 
 Record ObjectStore::GetRecord(GroupIndex group, std::string_view key) {
-  if (std::optional<Entry> entry = FindEntry(group, key)) return ConvertToRecord(*std::move(entry));
+  if (std::optional<Entry> entry = FindEntry(group, key))
+    return ConvertToRecord(key, *std::move(entry));
   return {.version = GetVersions(group).floor, .kind = RecordKind::kNoRecord};
 }
 
@@ -84,6 +86,10 @@ Status ObjectStore::MergeRecord(GroupIndex group, std::string_view key, const Re
   if (record.kind == RecordKind::kNoRecord || (record.IsValue() && record.version.is_evicted)) {
     return MakeError(StatusCode::kInvalidArgument, "a record of kind {} cannot have version {}",
                      GetRecordKindName(record.kind), FormatVersion(record.version));
+  }
+  if (!MatchesWriterChecksum(key, record)) {
+    environment_.CountEvent("store.corrupt_record_rejected");
+    return {StatusCode::kCorrupt, "the record does not match its writer's checksum"};
   }
   GroupStore& state = groups_.GetOrCreateGroup(group);
   std::optional<Entry> previous = state.FindEntry(key);
@@ -131,7 +137,7 @@ Status ObjectStore::MergeRecord(GroupIndex group, std::string_view key, const Re
 void ObjectStore::DropTombstone(GroupIndex group, std::string_view key, const Version& version) {
   std::optional<Entry> entry = FindEntry(group, key);
   if (!entry || version > GetVersions(group).floor) return;
-  if (const Record record = ConvertToRecord(*entry);
+  if (const Record record = ConvertToRecord(key, *entry);
       !record.IsValue() && record.version == version) {
     if (record.kind != RecordKind::kDeleted) losses_.RecordLoss(group, key, record.kind);
     groups_.FindGroup(group)->EraseEntry(key, *std::move(entry));
@@ -189,9 +195,11 @@ void ObjectStore::UpdateHistory(GroupIndex group, std::string_view key, Entry& e
   groups_.FindGroup(group)->UpdateHistory(key, entry, history, GetTimeSeconds());
 }
 
-Record ObjectStore::ConvertToRecord(Entry entry) const {
+Record ObjectStore::ConvertToRecord(std::string_view key, Entry entry) const {
   const EntryHeader& header = entry.header;
   Record record{header.version, header.kind, header.stripe, {}, std::move(entry.extension)};
+  CHECK(MatchesWriterChecksum(key, record),
+        "a record does not match its writer's checksum; the machine's memory may be faulty");
   if (header.expiry) {
     record.time_to_live = *header.expiry - environment_.GetTime().time_since_epoch();
     if (*record.time_to_live <= 0s) return MakeEvictionRecord(header.version, RecordKind::kExpired);

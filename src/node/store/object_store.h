@@ -96,7 +96,7 @@ class ObjectStore {
   // Stores `record` unless the stored version is at least as high. Ignores the fence. Fails with
   // kFenced if the key has no record and the version is at most the floor, so a state transfer
   // merges the records before it raises the floor. Fails with kInvalidArgument for an invalid key
-  // or record, and with kOverloaded if memory is exhausted.
+  // or record, with kCorrupt for one with a bit error, and with kOverloaded if memory is exhausted.
   Status MergeRecord(GroupIndex group, std::string_view key, const Record& record);
   // Removes the key's record if it is a tombstone of exactly `version`, at most the floor. Unless
   // it is that of a delete, the key moves to the LossTable until it has a record again.
@@ -133,7 +133,8 @@ class ObjectStore {
   void UpdateHistory(GroupIndex group, std::string_view key, Entry& entry, AccessHistory history);
 
  private:
-  Record ConvertToRecord(Entry entry) const;
+  // Aborts the process after a bit error, as RowTable does.
+  Record ConvertToRecord(std::string_view key, Entry entry) const;
   uint32_t GetTimeSeconds() const;
   void HandleTick();
 
