@@ -11,6 +11,7 @@
 #include "client/lease/create_operation.h"
 #include "client/read/entry_list_operation.h"
 #include "client/runtime/call_runner.h"
+#include "client/token_description.h"
 #include "client/write/remove_version_operation.h"
 #include "client/write/write_call.h"
 #include "completion_queue.h"
@@ -232,6 +233,21 @@ CallStarter PrepareStat(PythonCall& call, const Client& client, const std::strin
   };
 }
 
+CallStarter PrepareDescribeToken(PythonCall& call, const Client& client) {
+  using Reply = Result<DescribeTokensReply>;
+  const auto convert = [](Reply outcome) -> py::object {
+    TokenGrant grant = GetValueOrRaise(std::move(outcome)).own_grant;
+    if (grant.is_admin) grant.write_prefixes = {""};
+    const auto convert_prefixes = [](const std::vector<std::string>& prefixes) {
+      return std::vector<py::bytes>(prefixes.begin(), prefixes.end());
+    };
+    return py::make_tuple(convert_prefixes(grant.read_prefixes),
+                          convert_prefixes(grant.write_prefixes));
+  };
+  return
+      [&, convert] { return DescribeTokensAsync(client, {}, call.MakeCallback<Reply>(convert)); };
+}
+
 CallStarter PrepareDelete(PythonCall& call, const Client& client, const std::string& key) {
   return [&] { return client.DeleteAsync(key, call.MakeCallback<Status>(ConvertStatus)); };
 }
@@ -426,6 +442,7 @@ PYBIND11_MODULE(_native, module) {
   DefineCall(client, "get_range", PrepareGetRange);
   DefineCall(client, "get_ranges", PrepareGetRanges);
   DefineCall(client, "stat", PrepareStat);
+  DefineCall(client, "describe_token", PrepareDescribeToken);
   DefineCall(client, "delete", PrepareDelete);
   DefineCall(client, "delete_version", PrepareRemoveVersion<RecordKind::kDeleted>);
   DefineCall(client, "expire_version", PrepareRemoveVersion<RecordKind::kExpired>);

@@ -19,7 +19,12 @@ void SetAdminAction(Command& command, std::function<Status(AdminClient&)> action
   command.SetAction([options, action = std::move(action)] {
     RETURN_IF_ERROR(RequireAddress(*options));
     ASSIGN_OR_RETURN(AdminClient client, AdminClient::Create(*options));
-    return action(client);
+    Status status = action(client);
+    // That is the reply of a daemon to an unknown request.
+    if (status.GetMessage().find("does not serve message type") == std::string::npos) return status;
+    return Status(StatusCode::kRefused,
+                  "the controller's release has no named tokens or namespaces; upgrade every "
+                  "daemon, and run `stripecache upgrade finalize`");
   });
 }
 

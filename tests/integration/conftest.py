@@ -9,6 +9,7 @@ import subprocess
 import sys
 
 import pytest
+from secured_cluster import PAYROLL, TeamCluster
 
 from gateway_harness import Gateway
 from harness import (
@@ -73,6 +74,16 @@ def start_daemon(tmp_path, exit_stack):
 @pytest.fixture
 def manual_cluster(start_daemon, reserve_address, tmp_path):
     return ManualCluster(start_daemon, reserve_address, tmp_path)
+
+
+@pytest.fixture
+def teams(tmp_path, start_daemon, reserve_address):
+    """A TeamCluster with the tokens `finance` and `sales`, and the key finance/payroll."""
+    cluster = TeamCluster(tmp_path, start_daemon, reserve_address)
+    cluster.create_token("finance", "--write", "finance/")
+    cluster.create_token("sales", "--write", "sales/", "--read", "shared/")
+    assert cluster.run_command("finance", "set", "finance/payroll", input=PAYROLL).returncode == 0
+    return cluster
 
 
 @pytest.fixture

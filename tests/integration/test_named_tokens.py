@@ -7,92 +7,10 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 import redis
+from secured_cluster import PAYROLL, TeamCluster
 from supervised_cluster import wait_for_log
-from test_authentication import SecuredCluster
-
-import stripecache
 
 from harness import is_listening, wait_until
-
-VALUE = bytes(range(256)) * 8192
-
-
-class TeamCluster(SecuredCluster):
-    def run_admin(self, *arguments):
-        result = self.run_command("admin", *arguments)
-        assert result.returncode == 0, result.stderr
-        return result.stdout.decode()
-
-    def create_token(self, name, *options):
-        token = self.run_admin("token", "create", name, *options)
-        (self.directory / name).write_text(token)
-        return token.strip()
-
-    def create_client(self, name, client_type=stripecache.Client, **options):
-        seeds = ",".join([self.address, *self.node_addresses])
-        return client_type(seeds, token_file=self.directory / name, **options)
-
-    def list_names(self):
-        return [token["name"] for token in json.loads(self.run_admin("token", "list", "--json"))]
-
-    def read_logs(self):
-        return "".join(daemon.read_log() for daemon in self.daemons.values())
-
-    def kill_daemon(self, address):
-        self.daemons[address].kill()
-        self.daemons[address].wait()
-
-    def restart_daemon(self, address):
-        self.daemons[address] = self.start_daemon(*self.daemons[address].args[1:])
-        return self.daemons[address]
-
-
-@pytest.fixture
-def teams(tmp_path, start_daemon, reserve_address):
-    cluster = TeamCluster(tmp_path, start_daemon, reserve_address)
-    cluster.create_token("finance", "--write", "finance/")
-    cluster.create_token("sales", "--write", "sales/", "--read", "shared/")
-    cluster.create_client("finance", timeout=120).set("finance/payroll", VALUE)
-    return cluster
-
-
-def is_rejected(client):
-    try:
-        client.stat("sales/key")
-    except stripecache.AuthenticationError:
-        return True
-    return False
-
-
-def test_team_accesses_only_its_prefixes(teams):
-    assert teams.run_command("write", "set", "shared/rates", input=b"1").returncode == 0
-    sales = teams.create_client("sales", timeout=120)
-    sales.set("sales/report", VALUE)
-    assert sales.get("sales/report") == VALUE
-    assert sales.get("shared/rates") == b"1"
-    assert list(sales.list_keys("sales/")) == ["sales/report"]
-    for call in [
-        lambda: sales.get("finance/payroll"),
-        lambda: sales.get_range("finance/payroll", 0, 1),
-        lambda: sales.stat("finance/payroll"),
-        lambda: sales.set("finance/payroll", b""),
-        lambda: sales.set("shared/rates", b""),
-        lambda: sales.delete("finance/payroll"),
-        lambda: sales.get_or_compute("finance/new", bytes),
-        lambda: list(sales.list_keys("finance/")),
-        lambda: sales.delete_prefix("f"),
-        lambda: sales.delete_prefix("s"),
-        lambda: sales.delete_prefix("shared/"),
-    ]:
-        with pytest.raises(stripecache.AuthenticationError, match=r"'sales' may not .* 'sales/'"):
-            call()
-    for command in ["token", "list"], ["token", "revoke", "finance"], ["namespace", "create", "a"]:
-        assert "requires an admin token" in teams.run_command("sales", *command).stderr
-    assert sales.delete_prefix("sales/") == 1
-    assert teams.run_command("finance", "get", "finance/payroll").stdout == VALUE
-    assert teams.run_command("read", "get", "finance/payroll").stdout == VALUE
-    assert "token 'sales' requests the deletion of the prefix 'sales/'" in teams.read_logs()
-    assert "refused: token 'sales' may not" in teams.read_logs()
 
 
 def test_token_commands(teams):
@@ -139,20 +57,7 @@ def test_namespace_commands(teams):
     assert json.loads(teams.run_admin("namespace", "list", "--json")) == [
         {"prefix": "sales/", "quota_bytes": 3 * 10**9, "reserve_bytes": 10**9}
     ]
-    assert teams.run_command("finance", "get", "finance/payroll").stdout == VALUE
-
-
-def test_revocation_ends_open_connections_and_a_rotation_fails_no_call(teams):
-    old_token = (teams.directory / "sales").read_text()
-    teams.write_tokens(
-        "sales", old_token.encode(), teams.create_token("next", "--write=sales/").encode()
-    )
-    client = teams.create_client("sales", timeout=120)
-    client.set("sales/key", VALUE)
-    teams.run_admin("token", "revoke", "sales")
-    assert client.get("sales/key") == VALUE
-    teams.run_admin("token", "revoke", "next")
-    assert is_rejected(client)
+    assert teams.run_command("finance", "get", "finance/payroll").stdout == PAYROLL
 
 
 def test_concurrent_creations_work_at_once(teams):
@@ -166,6 +71,10 @@ def test_concurrent_creations_work_at_once(teams):
 
 @pytest.mark.parametrize("signal_number", [signal.SIGHUP, signal.SIGKILL])
 def test_nodes_keep_the_tokens_without_a_controller_and_correct_its_store(teams, signal_number):
+    def run_get(name, key):
+        seeds = ",".join(teams.node_addresses)
+        return teams.run_command(name, "get", key, f"--address={seeds}", "--timeout=120s")
+
     state_path = teams.directory / "state"
     wait_until(lambda: b"sales/" in state_path.read_bytes(), "the store has the tokens")
     old_state = state_path.read_bytes()
@@ -182,15 +91,15 @@ def test_nodes_keep_the_tokens_without_a_controller_and_correct_its_store(teams,
             teams.kill_daemon(address)
             node = teams.restart_daemon(address)
         wait_for_log(node.log_path, "has moved")
-    assert teams.create_client("audit", timeout=120).get("finance/payroll") == VALUE
-    assert is_rejected(teams.create_client("audit", timeout=120))
-    assert is_rejected(teams.create_client("sales", timeout=120))
+    assert run_get("audit", "finance/payroll").stdout == PAYROLL
+    assert "may not read" in run_get("audit", "sales/key").stderr
+    assert "revoked" in run_get("sales", "sales/key").stderr
     for state in old_state, b"":
         state_path.write_bytes(state)
         teams.restart_daemon(teams.address)
         wait_until(lambda: teams.run_command("admin", "status").returncode == 0, "it leads")
         assert teams.list_names() == ["audit", "finance"]
-        assert is_rejected(teams.create_client("sales", timeout=120))
+        assert "revoked" in run_get("sales", "sales/key").stderr
         teams.kill_daemon(teams.address)
 
 
@@ -238,3 +147,23 @@ def test_gateway_enforces_named_tokens(teams, start_daemon, reserve_address):
     wait_until(lambda: is_locked_out(sales), "the open connection has lost its token")
     with pytest.raises(redis.RedisError, match="WRONGPASS|not one of"):
         redis.Redis.from_url(f"redis://:{token}@{address}").ping()
+
+
+def test_standby_controller_loads_the_tokens_from_etcd(
+    tmp_path, start_daemon, reserve_address, start_etcd
+):
+    etcd, standby_address = start_etcd(), reserve_address()
+    teams = TeamCluster(tmp_path, start_daemon, reserve_address, f"--etcd={etcd.url}")
+    teams.create_token("finance", "--write=finance/")
+    teams.create_token("sales", "--write=sales/")
+    teams.run_admin("token", "revoke", "sales")
+    arguments = f"--listen={standby_address}", f"--etcd={etcd.url}", *teams.token_options
+    start_daemon("controller", *arguments)
+
+    def is_accepted(name):
+        arguments = f"--address={standby_address}", f"--token-file={tmp_path / name}"
+        return teams.run_command(None, "get", f"{name}/key", *arguments).returncode == 1
+
+    wait_until(
+        lambda: is_accepted("finance") and not is_accepted("sales"), "it has loaded the state"
+    )

@@ -15,7 +15,7 @@ from datetime import UTC, datetime, timedelta
 import numpy as np
 import pandas as pd
 import pytest
-from test_authentication import SecuredCluster
+from secured_cluster import SecuredCluster
 
 import stripecache
 

@@ -1,6 +1,7 @@
 """A rolling upgrade from the previous release, under load. `make test-upgrade` runs it."""
 
 import contextlib
+import functools
 import json
 import os
 import re
@@ -15,6 +16,7 @@ from pathlib import Path
 import pytest
 import wire_client as wire
 from frame_proxy import run_frame_proxy
+from secured_cluster import TeamCluster
 from supervised_cluster import (
     SupervisedCluster,
     assert_crashes_keep_every_chunk,
@@ -446,6 +448,36 @@ def test_released_node_keeps_its_records_if_its_successor_never_starts(released_
     cluster.wait_for_logs("has moved")
     cluster.wait_until_healthy()
     assert_values_hit(cluster, cluster.values)
+
+
+def test_released_client_keeps_its_token_file_beside_named_tokens(
+    tmp_path, start_daemon, reserve_address
+):
+    def run_released_client(token_name, *arguments):
+        options = f"--address={cluster.address}", f"--token-file={tmp_path / token_name}"
+        return subprocess.run([RELEASED_EXECUTABLE, *arguments, *options], capture_output=True)
+
+    program_path = tmp_path / "program"
+    program_path.symlink_to(RELEASED_EXECUTABLE)
+    cluster = TeamCluster(
+        tmp_path, functools.partial(start_daemon, executable=program_path), reserve_address
+    )
+    assert stripecache.Client(**cluster.get_client_options("write")).memoize()(lambda: 1)() == 1
+    assert "upgrade" in cluster.run_command("admin", "token", "list").stderr
+    program_path.unlink()
+    program_path.symlink_to(EXECUTABLE)
+    cluster.kill_daemon(cluster.address)
+    cluster.restart_daemon(cluster.address)
+    for address in cluster.node_addresses:
+        cluster.daemons[address].send_signal(signal.SIGHUP)
+        wait_for_log(cluster.daemons[address].log_path, "has moved")
+    assert "upgrade finalize" in cluster.run_command("admin", "token", "create", "team").stderr
+    cluster.run_admin("upgrade", "finalize")
+    cluster.create_token("team", "--read=key")
+    assert cluster.run_command("team", "get", "key").stdout == b"old"
+    assert run_released_client("read", "get", "key").stdout == b"old"
+    assert run_released_client("write", "delete", "--prefix=k").returncode == 0
+    assert b"needs a client of release 0.4.0" in run_released_client("team", "get", "key").stderr
 
 
 def lower_stored_feature_level(path, level):

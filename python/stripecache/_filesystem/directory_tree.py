@@ -18,7 +18,7 @@ from fsspec.spec import AbstractFileSystem
 
 from stripecache._calls.write_history import get_write_history
 from stripecache._client import Client
-from stripecache._errors import DataLostError, VersionChangedError
+from stripecache._errors import AuthenticationError, DataLostError, VersionChangedError
 from stripecache._filesystem.adapters.callers import (
     find_calling_frame,
     is_called_by_inherited_exists,
@@ -85,6 +85,7 @@ class DirectoryTree(AbstractFileSystem):
         super().__init__()
         self.client = client
         self._misses = MissClassifier(client)
+        self._token_directories: set[str] = set()
         self._history = get_write_history(client._address)
 
     def _read_or_raise(self, key: str, read: Callable[[], T | None]) -> T:
@@ -98,10 +99,28 @@ class DirectoryTree(AbstractFileSystem):
     def _get_file(self, key: str) -> Details:
         return describe_object(key, self._read_or_raise(key, lambda: self.client.stat(key)))
 
+    def _probe_file(self, key: str, probe: Callable[[], T | None]) -> T | None:
+        """To a token that may read only the keys in a directory, that path is never a file."""
+        if not key or key in self._token_directories:
+            return None
+        try:
+            return probe()
+        except AuthenticationError:
+            self._has_children(key)  # Raises unless the token may list the directory.
+        self._token_directories.add(key)
+        return None
+
+    def _has_value(self, key: str) -> bool:
+        return self._probe_file(key, lambda: self.client.stat(key)) is not None
+
     def _find_file(self, key: str) -> Details | None:
         """Also describes a lost file."""
-        result = self._misses.read_file(key, lambda: self.client.stat(key)) if key else None
-        return describe_object(key, result) if isinstance(result, ObjectInfo) else result
+
+        def describe_file() -> Details | None:
+            result = self._misses.read_file(key, lambda: self.client.stat(key))
+            return describe_object(key, result) if isinstance(result, ObjectInfo) else result
+
+        return self._probe_file(key, describe_file)
 
     def _read_version(self, file: Details, start: int, end: int) -> bytes:
         key, length = file["name"], max(0, min(end, file["size"]) - start)
@@ -189,7 +208,7 @@ class DirectoryTree(AbstractFileSystem):
     # The inherited predicates would report an unavailable cluster as a missing file.
     def exists(self, path: str, **options: Any) -> bool:
         key = self._strip_protocol(path)
-        if (key and self.client.stat(key)) or self._has_children(key):
+        if self._has_value(key) or self._has_children(key):
             return True
         if is_called_by_local_cache():
             # It would raise FileNotFoundError, for which Zarr returns fill values.
@@ -212,7 +231,7 @@ class DirectoryTree(AbstractFileSystem):
 
     def isdir(self, path: str) -> bool:
         key = self._strip_protocol(path)
-        return not (key and self.client.stat(key)) and self._has_children(key)
+        return not self._has_value(key) and self._has_children(key)
 
     def modified(self, path: str) -> datetime:
         key = self._strip_protocol(path)

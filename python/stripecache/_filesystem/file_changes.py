@@ -77,7 +77,8 @@ class FileChanges(DirectoryTree):
         mark_as_lost(self.client, keys)
 
     def _delete_value(self, key: str) -> None:
-        self.client.delete(key)
+        if key not in self._token_directories:
+            self.client.delete(key)
 
     def _mark_version_as_lost(self, key: str, version: str) -> None:
         """Keeps a later value, even one whose set is still in progress. So does _delete_version."""

@@ -9,6 +9,7 @@ from typing import Any
 
 from stripecache._calls.arguments import convert_ttl
 from stripecache._calls.client_base import ClientBase
+from stripecache._concurrency.blocking import StepRunner, run_coroutine
 from stripecache._memoize.call_hasher import CallHasher, MemoizedFunction, list_wrapped_functions
 from stripecache._memoize.declared_hasher import DeclaredHasher
 from stripecache._memoize.files.declared_inputs import convert_input_paths
@@ -30,6 +31,7 @@ from stripecache._memoize.inference.global_generators import enable_generator_re
 from stripecache._memoize.inference.observations import HashScope
 from stripecache._memoize.key_explanation import explain_key
 from stripecache._memoize.options import MemoizeOptions
+from stripecache._memoize.token_scope import UNLIMITED_SCOPE, TokenScope, fetch_token_scope
 
 Arguments = tuple[tuple[object, ...], dict[str, object]]  # Positional and keyword arguments.
 
@@ -55,12 +57,14 @@ class CallKeys(MemoizedFunction):
     """The keys of the calls of one function."""
 
     def __init__(self, client: ClientBase, function: object, options: MemoizeOptions) -> None:
-        prefix, ignore, inputs = options.prefix, options.ignore, options.inputs
+        ignore, inputs = options.ignore, options.inputs
         if not isinstance(function, FunctionType):
             raise TypeError(f"memoize requires a def or a lambda, not {type(function).__name__}")
         names = frozenset([ignore] if isinstance(ignore, str) else ignore)
         if not all(isinstance(name, str) for name in names):
             raise TypeError(f"ignore must contain names as str, but is {ignore!r}")
+        if not isinstance(options.prefix, str | None):
+            raise TypeError(f"prefix must be a str, not {type(options.prefix).__name__}")
         self.client = client
         self.is_async = isinstance(client, AbstractAsyncContextManager)
         self.function = function
@@ -74,8 +78,9 @@ class CallKeys(MemoizedFunction):
             "key_policy": options.key_policy,
         }
         self.summaries = SummaryCache()
-        self.prefix = (
-            prefix + f"{normalize_module_name(function.__module__)}.{function.__qualname__}/"
+        self.prefix = options.prefix
+        self.key_directory = (
+            f"{normalize_module_name(function.__module__)}.{function.__qualname__}/"
         )
         self.cached_signature: tuple[object, inspect.Signature] = (None, inspect.Signature())
         declared = inspect.signature(function).parameters
@@ -208,13 +213,17 @@ class CallKeys(MemoizedFunction):
             f"or `version` identifies it, pass ignore=[{error.name!r}] to memoize{advice}"
         )
 
-    def format_key(self, hasher: ContentHasher) -> str:
-        return self.prefix + hasher.get_digest().hex()
+    def format_key(self, hasher: ContentHasher, scope: TokenScope) -> str:
+        prefix = scope.choose_prefix() if self.prefix is None else self.prefix
+        return prefix + self.key_directory + hasher.get_digest().hex()
 
     def get_key(self, /, *arguments: object, **keyword_arguments: object) -> str:
         """Returns the key that a call with these arguments would use now."""
         with pause_recording():
-            return self.format_key(self.hash_call((arguments, keyword_arguments)))
+            scope = UNLIMITED_SCOPE
+            if self.prefix is None:
+                scope = run_coroutine(fetch_token_scope(self.client, StepRunner()))
+            return self.format_key(self.hash_call((arguments, keyword_arguments)), scope)
 
     def explain_key(self, /, *arguments: object, **keyword_arguments: object) -> dict[str, str]:
         """Returns a digest of each part of that key, or a package's version, by the part's name."""

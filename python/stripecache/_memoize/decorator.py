@@ -60,7 +60,7 @@ class MemoizingClient(ClientBase):
         ttl: Seconds | None = None,
         *,
         version: object = None,
-        prefix: str = "memoize/",
+        prefix: str | None = None,
         ignore: Collection[str] = (),
         inputs: Inputs = (),
         key_policy: KeyPolicy = "inferred",
@@ -74,7 +74,7 @@ class MemoizingClient(ClientBase):
         ttl: Any = None,
         *,
         version: object = None,
-        prefix: str = "memoize/",
+        prefix: str | None = None,
         ignore: Collection[str] = (),
         inputs: Inputs = (),
         key_policy: KeyPolicy = "inferred",
@@ -83,6 +83,9 @@ class MemoizingClient(ClientBase):
         allow_pickle: bool = False,
     ) -> Any:
         """Returns a decorator that passes each call of a function through get_or_compute.
+
+        `prefix` defaults to "memoize/", after the prefix of a token that is limited to one. A token
+        that only reads uses stored results, and stores none.
 
         The key is `prefix`, the function's name, and a digest of `version`, `ttl`, the arguments,
         the running code and all that it references, except the names in `ignore`. A result is used

@@ -1,5 +1,6 @@
 """Runs the calls of a memoized function, and stores each result under a key from CallKeys."""
 
+import contextlib
 import copy
 import inspect
 import logging
@@ -15,13 +16,13 @@ from stripecache._calls.arguments import (
 )
 from stripecache._calls.client_base import ClientBase
 from stripecache._calls.computation import read_or_compute
-from stripecache._calls.object_calls import encode_typed_value, is_small_scalar
+from stripecache._calls.object_calls import decode_typed_value, encode_typed_value, is_small_scalar
 from stripecache._codecs.query_results import (
     UnstorableResultError,
     await_computed_result,
     fetch_computed_result,
 )
-from stripecache._errors import WaitTimeoutError
+from stripecache._errors import AuthenticationError, DecodeError, UnavailableError, WaitTimeoutError
 from stripecache._memoize.call_hasher import CallHasher, SessionUseError
 from stripecache._memoize.call_keys import Arguments, CallKeys
 from stripecache._memoize.files.recording import pause_recording
@@ -31,6 +32,7 @@ from stripecache._memoize.inference.worker_checks import observers_by_id
 from stripecache._memoize.options import MemoizeOptions
 from stripecache._memoize.result_conditions import ResultConditions
 from stripecache._memoize.result_store import ResultStore
+from stripecache._memoize.token_scope import UNLIMITED_SCOPE, TokenScope, fetch_token_scope
 
 logger = logging.getLogger("stripecache")
 
@@ -70,9 +72,9 @@ class MemoizedCalls(CallKeys):
         self.last_hash_seconds = math.inf
         self.uses_duckdb_session = False
 
-    def make_store(self, hasher: CallHasher) -> ResultStore:
+    def make_store(self, hasher: CallHasher, scope: TokenScope) -> ResultStore:
         store_class = ResultStore if self.is_declared else ResultConditions
-        return store_class(self.client, self.format_key(hasher), self.options, hasher)
+        return store_class(self.client, self.format_key(hasher, scope), self.options, hasher)
 
     async def hash_inputs(self, arguments: Arguments) -> CallHasher:
         """Only the thread that would run the function may use DuckDB's default session."""
@@ -164,17 +166,37 @@ class MemoizedCalls(CallKeys):
             return await (self.refresh_result if is_refresh else self.read_or_compute)(arguments)
 
     async def read_or_compute(self, arguments: Arguments) -> object:
+        try:
+            scope = await fetch_token_scope(self.client, self.client)
+        except UnavailableError as error:
+            logger.warning(
+                "a result of %s will not be saved: %s", self.function.__qualname__, error
+            )
+            scope = None
         hasher = await self.hash_inputs(arguments)
-        store = self.make_store(hasher)
+        store = self.make_store(hasher, scope or UNLIMITED_SCOPE)
         key = store.key
         compute = self.make_computation(arguments, store)
         try:
+            if not scope:
+                return await self.client._run_computation(compute)
+            if not scope.can_write(key):
+                return await self.read_or_compute_without_lease(store, compute)
             if not self.is_async and threading.active_count() > 1 and holds_referenced_lock(hasher):
                 return await self.read_or_compute_under_lock(key, compute, store)
             return await read_or_compute(self.client, key, compute, self.options, store)
         except UnstorableResultError as error:
             logger.warning("the computed value of %r was not saved: %s", key, error)
             return error.result
+
+    async def read_or_compute_without_lease(
+        self, store: ResultStore, compute: Callable[[], object]
+    ) -> object:
+        with contextlib.suppress(DecodeError, UnavailableError):
+            value = await self.client._call("get_typed", encode_key(store.key))
+            if value := value and await store.resolve_value(value):
+                return await decode_typed_value(self.client, value, self.options.allow_pickle)
+        return await self.client._run_computation(compute)
 
     async def read_or_compute_under_lock(
         self, key: str, compute: Callable[[], object], store: ResultStore
@@ -197,9 +219,12 @@ class MemoizedCalls(CallKeys):
         return compute()
 
     async def refresh_result(self, arguments: Arguments) -> object:
+        scope = await fetch_token_scope(self.client, self.client)
         hasher = await self.hash_inputs(arguments)
-        store = self.make_store(hasher)
+        store = self.make_store(hasher, scope)
         key, start_time = store.key, time.monotonic()
+        if not scope.can_write(key):
+            raise AuthenticationError(f"refresh needs a token that may write the key {key!r}")
         store.replaces_all_results = True
         try:
             result = await self.client._run_computation(self.make_computation(arguments, store))

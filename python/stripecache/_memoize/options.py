@@ -16,7 +16,7 @@ KeyPolicy = Literal["inferred", "declared"]
 @dataclasses.dataclass
 class MemoizeOptions:
     version: object
-    prefix: str
+    prefix: str | None
     ignore: Collection[str]
     inputs: Inputs
     key_policy: KeyPolicy
