@@ -42,7 +42,7 @@ void AddDaemonOptions(Command& command, DaemonOptions* options) {
       .SetValueName("FILE");
   command
       .AddOption("--metrics-listen", &options->metrics_address,
-                 "Serve /metrics and /ready over HTTP")
+                 "Serve /metrics, /live, /serving and /ready over HTTP")
       .SetValueName("HOST:PORT");
   command.AddOption("--log-level", &options->log_level, "Lowest level that is logged")
       .SetChoices({"debug", "info", "warning", "error"});

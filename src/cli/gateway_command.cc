@@ -30,7 +30,10 @@ struct GatewayCommandOptions {
 // The gateway is ready while the cluster answers a read.
 MetricsSnapshot CollectGatewayMetrics(const GatewayContext& gateway, const Client& probe_client) {
   const StatusCode probe_code = probe_client.Stat("gateway-readiness-probe").GetCode();
-  MetricsSnapshot snapshot(probe_code == StatusCode::kMiss || probe_code == StatusCode::kOk);
+  const bool is_serving = probe_code == StatusCode::kMiss || probe_code == StatusCode::kOk;
+  MetricsSnapshot snapshot(
+      is_serving,
+      is_serving ? Status() : Status(StatusCode::kNotReady, "the cluster answers no read"));
   const GatewayCounters& counters = gateway.counters;
   snapshot.AddGauge("gateway_connections", "Open connections", counters.open_connection_count);
   snapshot.AddGauge("gateway_buffered_bytes", "Bytes that count toward --memory",

@@ -268,12 +268,12 @@ class NodeProcess {
   Status ServeRequests(bool has_fixed_port) {
     Node& node = node_->GetNode();
     RequestCallback handle_request = std::bind_front(&Node::HandleRequest, &node);
-    NodeMetrics metrics(node);
+    std::optional<NodeMetrics> metrics;
     if (!arguments_.daemon.metrics_address.empty()) {
-      handle_request = std::bind_front(&NodeMetrics::HandleTimedRequest, &metrics);
+      handle_request = std::bind_front(&NodeMetrics::HandleTimedRequest, &metrics.emplace(node));
     }
     const auto collect_metrics = [&] {
-      MetricsSnapshot snapshot = metrics.CollectSnapshot();
+      MetricsSnapshot snapshot = metrics->CollectSnapshot();
       snapshot.AddGauge("memory_keeper_missing",
                         "1 while no memory keeper can start, so that a restart loses the memory",
                         node_->RestoreKeeper().IsOk() ? 0 : 1);

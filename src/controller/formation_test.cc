@@ -14,12 +14,12 @@ TEST_F(FormationTest, WaitsForTheStatedNodeCount) {
   EXPECT_FALSE(GetStatus().is_formed);
   EXPECT_EQ(GetStatus().nodes.size(), 19);
   EXPECT_EQ(CallController(GetMapRequest{}).GetCode(), StatusCode::kNotReady);
-  EXPECT_FALSE(nodes[0].node->GetMembership().IsReady());
+  EXPECT_FALSE(nodes[0].node->GetMembership().HasGroupStates());
 
   AddNode();
   ASSERT_TRUE(WaitUntil([&] { return GetStatus().IsServing(); }, 2s));
   for (const TestNode& node : nodes) {
-    EXPECT_TRUE(node.node->GetMembership().IsReady());
+    EXPECT_TRUE(node.node->GetMembership().HasGroupStates());
     EXPECT_EQ(node.GetTable().GetHeldGroups().size(), 8);
     EXPECT_EQ(FetchMap(node.GetMember().address).groups, FetchMap().groups);
   }

@@ -114,7 +114,7 @@ TEST_F(RebalancingTest, RollingRestartDrainsEachNodeOfSixteen) {
     ASSERT_TRUE(DrainBeforeExit(node).IsOk());
     EXPECT_TRUE(node.GetTable().GetHeldGroups().empty());
     RestartNode(node);
-    ASSERT_TRUE(WaitUntil([&] { return node.node->GetMembership().IsReady(); }));
+    ASSERT_TRUE(WaitUntil([&] { return node.node->GetMembership().HasGroupStates(); }));
   }
   ASSERT_TRUE(WaitUntilStable());
   EXPECT_EQ(FindMembers().size(), 16);

@@ -68,7 +68,7 @@ TEST_F(ReconfigurationTest, NewMemberDoesNotVoteBeforeItHasTheState) {
             StatusCode::kNotReady);
   EXPECT_EQ(table.AdmitRequest(MakeHeader(joining, old_epoch)).GetCode(), StatusCode::kStaleEpoch);
   EXPECT_TRUE(table.AdmitRead(MakeHeader(joining, old_epoch)).IsOk());
-  EXPECT_FALSE(joining.node->GetMembership().IsReady());
+  EXPECT_FALSE(joining.node->GetMembership().HasGroupStates());
 
   network.SetMessageFilter(nullptr);
   ASSERT_TRUE(WaitUntilStable());

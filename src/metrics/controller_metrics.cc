@@ -8,7 +8,11 @@ namespace stripecache {
 
 MetricsSnapshot CollectControllerMetrics(const Controller& controller) {
   const ClusterStatus status = controller.GetStatus();
-  MetricsSnapshot snapshot(!controller.IsLeader() || status.IsServing());
+  // Nodes must find a controller precisely while groups are unavailable.
+  MetricsSnapshot snapshot(/*is_serving=*/true,
+                           !controller.IsLeader() || status.IsServing()
+                               ? Status()
+                               : Status(StatusCode::kNotReady, "not every group has a quorum"));
   snapshot.AddGauge("controller_leader", "1 on the leading controller",
                     controller.IsLeader() ? 1 : 0);
   if (!controller.IsLeader()) return snapshot;

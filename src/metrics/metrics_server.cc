@@ -32,8 +32,9 @@ void SendResponse(evhttp_request* request, int status_code, std::string_view bod
 void HandleHttpRequest(evhttp_request* request, void* collector) {
   const char* path_text = evhttp_uri_get_path(evhttp_request_get_evhttp_uri(request));
   const std::string_view path = path_text != nullptr ? path_text : "";
-  if (path != "/metrics" && path != "/ready") {
-    return SendResponse(request, HTTP_NOTFOUND, "the paths are /metrics and /ready\n");
+  if (path != "/metrics" && path != "/live" && path != "/serving" && path != "/ready") {
+    return SendResponse(request, HTTP_NOTFOUND,
+                        "the paths are /metrics, /live, /serving and /ready\n");
   }
   const Result<MetricsSnapshot> snapshot = (*static_cast<MetricsServer::Collector*>(collector))();
   // Otherwise the idle timeout of the reply would count from before the collection.
@@ -41,8 +42,14 @@ void HandleHttpRequest(evhttp_request* request, void* collector) {
   if (!snapshot.IsOk())
     return SendResponse(request, HTTP_SERVUNAVAIL, snapshot.GetStatus().GetMessage());
   if (path == "/metrics") return SendResponse(request, HTTP_OK, snapshot->FormatText());
-  return snapshot->IsReady() ? SendResponse(request, HTTP_OK, "ready\n")
-                             : SendResponse(request, HTTP_SERVUNAVAIL, "not ready\n");
+  if (path == "/live") return SendResponse(request, HTTP_OK, "live\n");
+  if (path == "/serving") {
+    return snapshot->IsServing() ? SendResponse(request, HTTP_OK, "serving\n")
+                                 : SendResponse(request, HTTP_SERVUNAVAIL, "not serving\n");
+  }
+  const Status& readiness = snapshot->GetReadiness();
+  if (readiness.IsOk()) return SendResponse(request, HTTP_OK, "ready\n");
+  SendResponse(request, HTTP_SERVUNAVAIL, fmt::format("not ready: {}\n", readiness.GetMessage()));
 }
 
 }  // namespace

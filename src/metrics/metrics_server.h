@@ -1,4 +1,4 @@
-// The HTTP server of /metrics and /ready.
+// The HTTP server of /metrics and of the probes /live, /serving and /ready.
 #pragma once
 
 #include <functional>

@@ -6,8 +6,9 @@ namespace stripecache {
 
 using prometheus::MetricType;
 
-MetricsSnapshot::MetricsSnapshot(bool is_ready) : is_ready_(is_ready) {
-  AddGauge("ready", "1 if /ready succeeds", is_ready ? 1 : 0);
+MetricsSnapshot::MetricsSnapshot(bool is_serving, Status readiness)
+    : is_serving_(is_serving), readiness_(std::move(readiness)) {
+  AddGauge("ready", "1 if /ready succeeds", readiness_.IsOk() ? 1 : 0);
 }
 
 void MetricsSnapshot::AddGauge(std::string_view name, std::string_view help, double value,

@@ -9,6 +9,8 @@
 #include <string_view>
 #include <vector>
 
+#include "common/status.h"
+
 namespace stripecache {
 
 // Names get the prefix "stripecache_". Samples with one name must be added consecutively.
@@ -16,7 +18,8 @@ class MetricsSnapshot {
  public:
   using Labels = std::vector<prometheus::ClientMetric::Label>;
 
-  explicit MetricsSnapshot(bool is_ready);
+  // `is_serving` is the result of /serving, and `readiness` that of /ready.
+  MetricsSnapshot(bool is_serving, Status readiness);
 
   void AddGauge(std::string_view name, std::string_view help, double value, Labels labels = {});
   void AddCounter(std::string_view name, std::string_view help, double value, Labels labels = {});
@@ -25,7 +28,8 @@ class MetricsSnapshot {
   // Adds the counters of an Environment or a Client as events_total{event=NAME}.
   void AddEventCounters(const std::map<std::string, uint64_t>& counters);
 
-  bool IsReady() const { return is_ready_; }
+  bool IsServing() const { return is_serving_; }
+  const Status& GetReadiness() const { return readiness_; }
   // Returns the Prometheus text format.
   std::string FormatText() const;
 
@@ -33,7 +37,8 @@ class MetricsSnapshot {
   prometheus::ClientMetric& AddSample(std::string_view name, std::string_view help,
                                       prometheus::MetricType type, Labels labels);
 
-  bool is_ready_;
+  bool is_serving_;
+  Status readiness_;
   std::vector<prometheus::MetricFamily> families_;
 };
 

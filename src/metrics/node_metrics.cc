@@ -92,7 +92,8 @@ void AddRedundancyMetrics(const RedundancySummary& redundancy, MetricsSnapshot& 
 
 }  // namespace
 
-NodeMetrics::NodeMetrics(Node& node) : node_(node) {
+NodeMetrics::NodeMetrics(Node& node)
+    : node_(node), readiness_check_(node.GetContext(), node.GetMembership()) {
   const prometheus::Histogram::BucketBoundaries bounds_seconds = {1e-5, 1e-4, 1e-3, 3e-3, 0.01,
                                                                   0.03, 0.1,  0.3,  1,    10};
   while (latency_histograms_.size() < kTimedRequests.size()) {
@@ -111,7 +112,9 @@ PayloadReceiver NodeMetrics::HandleTimedRequest(const IncomingMessage& message,
 }
 
 MetricsSnapshot NodeMetrics::CollectSnapshot() const {
-  MetricsSnapshot snapshot(node_.GetMembership().IsReady());
+  MetricsSnapshot snapshot(
+      node_.GetContext().groups.HasMap() && !node_.GetMembership().IsStopping(),
+      readiness_check_.GetStatus());
   AddStorageMetrics(node_.GetStatistics(), snapshot);
   AddRedundancyMetrics(node_.GetMaintenance().GetRedundancy(), snapshot);
   const DurableState& state = node_.GetMembership().GetConfigurations().GetDurableState();

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "metrics/metrics_snapshot.h"
+#include "node/membership/readiness_check.h"
 #include "node/node.h"
 
 namespace stripecache {
@@ -14,6 +15,7 @@ namespace stripecache {
 // Only the thread that runs the node may use it.
 class NodeMetrics {
  public:
+  // Starts a ReadinessCheck, which contacts every node.
   explicit NodeMetrics(Node& node);
 
   // Calls Node::HandleRequest. For a client's request, records the time until the reply is queued.
@@ -24,6 +26,7 @@ class NodeMetrics {
 
  private:
   Node& node_;
+  ReadinessCheck readiness_check_;
   std::vector<std::shared_ptr<prometheus::Histogram>> latency_histograms_;
 };
 

@@ -716,7 +716,7 @@ TEST_F(ResumptionTest, NodesVoteAfterALongOutageOnceAControllerAnswers) {
   GetNetwork().RunFor(10min);
   RestartNodes();
   EXPECT_FALSE(HasHit(*client));
-  EXPECT_FALSE(GetNode(0).node->GetMembership().IsReady());
+  EXPECT_FALSE(GetNode(0).node->GetMembership().HasGroupStates());
   // `status` and the check before an exit count these votes.
   EXPECT_TRUE(GetNode(0).node->GetStatistics().groups.empty());
   const GetExitStateRequest request{.lists_votes = true};
@@ -725,7 +725,7 @@ TEST_F(ResumptionTest, NodesVoteAfterALongOutageOnceAControllerAnswers) {
   EXPECT_TRUE(response.reply.votes && response.reply.votes->empty());
   GetController().process->Resume();
   EXPECT_EQ(CountUnreadableObjects(), 0);
-  EXPECT_TRUE(WaitUntil([&] { return GetNode(0).node->GetMembership().IsReady(); }, 5s));
+  EXPECT_TRUE(WaitUntil([&] { return GetNode(0).node->GetMembership().HasGroupStates(); }, 5s));
 }
 
 }  // namespace

@@ -90,7 +90,7 @@ TEST_F(StopSafetyTest, RestartsAtNewAddressesKeepTheChunks) {
   }
 }
 
-TEST_F(StopSafetyTest, RestartsThatWaitForReadinessKeepTheRecords) {
+TEST_F(StopSafetyTest, RestartsThatWaitForGroupStatesKeepTheRecords) {
   for (const bool keeps_chunks : {true, false}) {
     StartCluster(7);
     for (size_t index = 0; index < (keeps_chunks ? 7 : 3); ++index) {
@@ -98,7 +98,7 @@ TEST_F(StopSafetyTest, RestartsThatWaitForReadinessKeepTheRecords) {
       cluster->RestartNode(node,
                            keeps_chunks ? node.StopWithMemory(/*is_reload=*/false) : Predecessor());
       ASSERT_TRUE(
-          GetNetwork().RunUntil([&] { return node.node->GetMembership().IsReady(); }, 1min));
+          GetNetwork().RunUntil([&] { return node.node->GetMembership().HasGroupStates(); }, 1min));
       EXPECT_EQ(node.node->GetStatistics().record_count, kObjectCount);
     }
     EXPECT_EQ(CountUnreadableObjects(), 0);

@@ -1,7 +1,6 @@
 #include "node/membership/exit_check.h"
 
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
 
@@ -17,15 +16,6 @@ std::vector<GroupEpoch> ListHeldEpochs(const GroupTable& groups) {
   for (const GroupIndex group : groups.GetHeldGroups())
     epochs.push_back({group, groups.GetEpoch(group)});
   return epochs;
-}
-
-bool HasVote(const ExitState& peer, const GroupConfiguration& configuration,
-             bool requires_same_epoch) {
-  if (!peer.votes) return true;  // A node of feature level 1 does not tell.
-  const auto vote =
-      std::ranges::lower_bound(*peer.votes, configuration.group, {}, &GroupEpoch::group);
-  return vote != peer.votes->end() && vote->group == configuration.group &&
-         (vote->epoch == configuration.epoch || !requires_same_epoch);
 }
 
 }  // namespace
@@ -54,22 +44,12 @@ void ExitCheck::FinishCalls() {
 
 void ExitCheck::PollPeers(bool lists_votes, std::function<void(std::vector<ExitState>)> on_done) {
   polled_epochs_ = ListHeldEpochs(context_.groups);
-  absl::flat_hash_set<IncarnationId> polled = {context_.self.incarnation};
+  std::vector<Member> holders;
   for (const GroupIndex group : context_.groups.GetHeldGroups()) {
-    for (const auto& [incarnation, address] :
-         GetChunkHolders(*context_.groups.GetConfiguration(group))) {
-      if (!polled.insert(incarnation).second) continue;
-      AddCall(address, GetExitStateRequest{lists_votes},
-              [this, expected = incarnation](const auto& response) {
-                if (response.status.IsOk() && response.reply.incarnation == expected) {
-                  peers_.push_back(response.reply);
-                } else if (response.status.GetCode() == StatusCode::kInvalidArgument) {
-                  peers_.push_back({expected});  // A node of feature level 1.
-                }
-              });
-    }
+    std::ranges::remove_copy(GetChunkHolders(*context_.groups.GetConfiguration(group)),
+                             std::back_inserter(holders), context_.self);
   }
-  WaitForResponses([this, on_done = std::move(on_done)] { on_done(std::move(peers_)); });
+  poll_.emplace(context_, holders, GetExitStateRequest{lists_votes}, std::move(on_done));
 }
 
 void ExitCheck::SurveyGroups(const std::vector<ExitState>& peers,

@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "node/membership/peer_poll.h"
 #include "node/node_context.h"
 #include "protocol/exit_messages.h"
 #include "protocol/maintenance_messages.h"
@@ -44,7 +45,7 @@ class ExitCheck {
 
   NodeContext& context_;
   const bool is_final_;
-  std::vector<ExitState> peers_;
+  std::optional<PeerPoll> poll_;
   std::vector<GroupEpoch> polled_epochs_;
   size_t absent_count_ = 0;        // The most other holders that are absent from one group.
   bool has_peer_objects_ = false;  // In a group of this node, which may have missed their sets.

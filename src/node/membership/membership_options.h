@@ -30,6 +30,9 @@ struct MembershipOptions {
   // A stopping node waits this long for a controller's answer, and for progress of repair, before
   // it exits without a drain. It exceeds the time that a standby controller needs to take over.
   Duration drain_stall_timeout = 15s;
+  // After this long without progress of repair, ReadinessCheck accepts degraded objects that can
+  // lose another chunk. A crashed node keeps its memory for as long by default.
+  Duration readiness_stall_timeout = 1min;
   // Must be at most FailureDetectionOptions::max_unconfirmed_outage of the controller.
   Duration max_unconfirmed_outage = kMaxUnconfirmedOutage;
   // After a request from a newer epoch, how long the node waits for the controller's message before

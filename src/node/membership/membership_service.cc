@@ -33,7 +33,7 @@ MembershipService::MembershipService(NodeContext& context, LeaseTable& leases,
   if (!context.options.controllers.empty()) ScheduleHeartbeat(0s);
 }
 
-bool MembershipService::IsReady() const {
+bool MembershipService::HasGroupStates() const {
   const GroupTable& table = context_.groups;
   if (!table.GetSuspendedGroups().empty()) return false;
   const InheritedGroups& inherited = configurations_.GetInheritedGroups();

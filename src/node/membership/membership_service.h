@@ -26,7 +26,7 @@ class MembershipService {
 
   // Whether the node has the map, has the state of all its groups, and is not about to exit. Its
   // groups include those that still name a predecessor, and the first one that it is joining.
-  bool IsReady() const;
+  bool HasGroupStates() const;
   // Whether the last heartbeat has succeeded.
   bool HasController() const { return has_controller_; }
   bool IsStopping() const { return drain_.HasStarted(); }

@@ -1,0 +1,111 @@
+// A rollout that replaces one node at a time with an empty one, and waits only for its readiness.
+
+#include "node/membership/readiness_check.h"
+#include "simulation/full_cache_fixture.h"
+
+namespace stripecache {
+namespace {
+
+class RolloutTest : public FullCacheFixture {
+ protected:
+  // Sends SIGTERM, and SIGKILL after `grace_period`.
+  void StopNode(SimulatedNode& node, Duration grace_period) {
+    bool has_exited = false;
+    if (grace_period > 0s) {
+      node.node->GetMembership().StartDrain([&](const Status&) { has_exited = true; });
+      GetNetwork().RunUntil([&] { return has_exited; }, grace_period);
+    }
+    node.Crash();
+  }
+
+  Status WaitForReadiness(SimulatedNode& node, Duration timeout) {
+    const ReadinessCheck check(node.node->GetContext(), node.node->GetMembership());
+    GetNetwork().RunUntil([&] { return check.GetStatus().IsOk(); }, timeout);
+    return check.GetStatus();
+  }
+
+  Status ReplaceNode(size_t index, Duration grace_period, bool has_new_address) {
+    SimulatedNode& node = GetNode(index);
+    StopNode(node, grace_period);
+    GetNetwork().RunFor(3s);
+    if (has_new_address) node.process = &GetNetwork().AddProcess();
+    cluster->RestartNode(node);
+    return WaitForReadiness(node, 30min);
+  }
+
+  uint64_t CountStalls() { return GetNetwork().GetCounter("membership.readiness_despite_stall"); }
+};
+
+// The fill in percent, the grace period in seconds, and whether the nodes get new addresses.
+class RolloutVariantTest : public RolloutTest,
+                           public testing::WithParamInterface<std::tuple<int, int, bool>> {};
+
+TEST_P(RolloutVariantTest, LosesNoObject) {
+  const auto [fill_percent, grace_seconds, has_new_address] = GetParam();
+  StartCluster(fill_percent / 100.0, 20, 20);
+  for (size_t index = 0; index < 20; ++index) {
+    const auto start = cluster->GetElapsedTime();
+    ASSERT_EQ(ReplaceNode(index, grace_seconds * 1s, has_new_address).GetMessage(), "") << index;
+    fmt::print("{} {}s below3 {} below2 {} below1 {} stalls {} evict {}\n", index,
+               (cluster->GetElapsedTime() - start) / 1s, ListKeysBelow(3).size(),
+               ListKeysBelow(2).size(), ListKeysBelow(1).size(), CountStalls(), CountEvictions());
+    ASSERT_THAT(ListKeysBelow(1), testing::IsEmpty()) << index;
+  }
+  ExpectRecovery();
+}
+
+INSTANTIATE_TEST_SUITE_P(All, RolloutVariantTest,
+                         testing::Combine(testing::Values(60, 110), testing::Values(0, 30),
+                                          testing::Bool()));
+
+TEST_F(RolloutTest, ContinuesDespiteAPermanentFaultInAFullCache) {
+  StartCluster(1.1, 20, 20);
+  GetNode(19).Crash();
+  GetNetwork().RunFor(1min);
+  for (size_t index = 0; index < 4; ++index) {
+    ASSERT_EQ(ReplaceNode(index, 30s, /*has_new_address=*/true).GetMessage(), "") << index;
+    ASSERT_THAT(ListKeysBelow(1), testing::IsEmpty()) << index;
+  }
+  EXPECT_GT(CountStalls(), 0);
+}
+
+TEST_F(RolloutTest, ContinuesDespiteLostObjects) {
+  StartCluster(0.3);
+  for (size_t index = 18; index < 24; ++index) GetNode(index).Crash();
+  GetNetwork().RunFor(1min);
+  const std::set<std::string> lost_keys = ListKeysBelow(0);
+  ASSERT_FALSE(lost_keys.empty());
+  for (size_t index = 0; index < 4; ++index)
+    ASSERT_EQ(ReplaceNode(index, 0s, /*has_new_address=*/false).GetMessage(), "") << index;
+  EXPECT_EQ(ListKeysBelow(1), lost_keys);
+}
+
+TEST_F(RolloutTest, WaitsWhileAnotherFailureWouldLoseObjects) {
+  StartCluster(0.3, 13, 13);
+  for (size_t index = 10; index < 13; ++index) GetNode(index).process->Pause();
+  EXPECT_THAT(WaitForReadiness(GetNode(0), 10min).GetMessage(),
+              testing::HasSubstr("36 of them would not survive the loss of another node"));
+  GetNode(10).process->Resume();
+  EXPECT_EQ(WaitForReadiness(GetNode(0), 15min).GetMessage(), "");
+}
+
+TEST_F(RolloutTest, AddedNodeWaitsForTheChunksOfAStoppingOne) {
+  StartCluster(0.6, 20, 20);
+  GetNode(0).node->GetMembership().StartDrain([](const Status&) {});
+  EXPECT_EQ(WaitForReadiness(cluster->AddNode(), 30min).GetMessage(), "");
+  GetNode(0).Crash();
+  EXPECT_THAT(ListKeysBelow(3), testing::IsEmpty());
+}
+
+TEST_F(RolloutTest, LaterFaultLeavesTheOtherNodesReady) {
+  StartCluster(0.3);
+  const ReadinessCheck check(GetNode(0).node->GetContext(), GetNode(0).node->GetMembership());
+  ASSERT_TRUE(GetNetwork().RunUntil([&] { return check.GetStatus().IsOk(); }, 1s));
+  PauseRacks(1, 1);
+  EXPECT_FALSE(GetNetwork().RunUntil([&] { return !check.GetStatus().IsOk(); }, 1min));
+  GetNode(0).node->GetMembership().StartDrain([](const Status&) {});
+  EXPECT_EQ(check.GetStatus().GetMessage(), "the node is stopping");
+}
+
+}  // namespace
+}  // namespace stripecache
