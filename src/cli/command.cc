@@ -6,8 +6,8 @@
 #include <charconv>
 #include <cmath>
 #include <set>
-#include <span>
 
+#include "cli/argument_escaping.h"
 #include "cli/config_file.h"
 #include "cli/daemon_log.h"
 #include "common/release.h"
@@ -61,7 +61,7 @@ CLI::Option* AddParsedOption(CLI::App& app, const std::string& name, T* value,
         *value = *std::move(parsed);
         return true;
       },
-      description);
+      description)->transform(UnescapeValue);
 }
 
 Status ApplyConfigFile(CLI::App& app, const std::string& path) {
@@ -81,13 +81,16 @@ Status ApplyConfigFile(CLI::App& app, const std::string& path) {
   return {};
 }
 
-// CLI11 would take the next argument as the value of `--name=`, as from an unset shell variable.
-void RejectEmptyValues(std::span<const char* const> arguments) {
-  for (const std::string_view argument : arguments) {
-    if (argument == "--") return;
-    if (argument.starts_with("--") && argument.find('=') == argument.size() - 1)
-      throw CLI::ArgumentMismatch(QuoteText(argument) + " has no value");
-  }
+std::string DescribeParseError(CLI::App& app, const CLI::ParseError& error) {
+  // CLI11 skips unknown arguments to find a subcommand, and reports that one's errors first.
+  const std::vector<std::string> skipped = app.remaining();
+  if (!skipped.empty() && !app.get_subcommands({}).empty())
+    return "the first argument must be a subcommand, not " + QuoteText(UnescapeValue(skipped[0]));
+  if (dynamic_cast<const CLI::ExtrasError*>(&error) == nullptr) return error.what();
+  std::string message = "these arguments were not expected:";
+  for (const std::string& argument : app.remaining(/*recurse=*/true))
+    message += " " + QuoteText(UnescapeValue(argument));
+  return message;
 }
 
 }  // namespace
@@ -103,7 +106,9 @@ Option Option::SetRange(double minimum, double maximum) {
 }
 
 Option Option::SetChoices(const std::vector<std::string>& choices) {
-  return Option(option_->transform(CLI::IsMember(choices, CLI::ignore_case)));
+  // The transform that is added last runs first.
+  return Option(
+      option_->transform(CLI::IsMember(choices, CLI::ignore_case))->transform(UnescapeValue));
 }
 
 Option Option::SetValueName(const std::string& name) { return Option(option_->type_name(name)); }
@@ -134,9 +139,9 @@ template <typename T>
 Option Command::AddOption(const std::string& name, T* value, const std::string& description) {
   CLI::Option* option = nullptr;
   if constexpr (std::is_same_v<T, std::string>) {
-    option = app_->add_option(name, *value, description)->default_str(*value);
+    option = app_->add_option(name, *value, description)->default_str(*value)->transform(UnescapeValue);
   } else if constexpr (std::is_same_v<T, std::vector<std::string>>) {
-    option = app_->add_option(name, *value, description);
+    option = app_->add_option(name, *value, description)->transform(UnescapeValue);
   } else if constexpr (std::is_assignable_v<T&, Duration>) {
     option = AddParsedOption(*app_, name, value, description, ParseDuration)->type_name("DURATION");
     if (const std::optional<Duration> initial = *value)
@@ -193,6 +198,7 @@ void Command::AddConfigFileOption() {
   app_->add_option_function<std::string>("--config", apply_file,
                                          "File of `name = value` lines that set the other options")
       ->type_name("FILE")
+      ->transform(UnescapeValue)
       ->configurable(false);
 }
 
@@ -220,20 +226,13 @@ int RunProgram(int argument_count, const char* const* arguments,
   Command program(&app, &action);
   add_commands(program);
   try {
-    RejectEmptyValues({arguments + 1, arguments + argument_count});
-    app.parse(argument_count, arguments);
+    std::vector<std::string> escaped = EscapeValues(app, {arguments + 1, arguments + argument_count});
+    std::ranges::reverse(escaped);  // CLI11 takes them from the back.
+    app.parse(escaped);
   } catch (const CLI::Success& request) {
     return app.exit(request);
   } catch (const CLI::ParseError& error) {
-    // CLI11 skips unknown arguments to find a subcommand, and reports that one's errors first.
-    const std::vector<std::string> skipped = app.remaining();
-    const bool is_subcommand_unknown = !skipped.empty() && !app.get_subcommands({}).empty();
-    std::fputs(fmt::format("stripecache: {} (see --help)\n",
-                           is_subcommand_unknown ? "the first argument must be a subcommand, not " +
-                                                       QuoteText(skipped[0])
-                                                 : error.what())
-                   .c_str(),
-               stderr);
+    std::fputs(fmt::format("stripecache: {} (see --help)\n", DescribeParseError(app, error)).c_str(), stderr);
     return kUsageExitCode;
   }
   if (!action) {
