@@ -318,6 +318,12 @@ std::vector<std::string> ListDaemonWarnings(const ClusterObservation& observatio
   return warnings;
 }
 
+std::string FormatDeclareDeadCommand(const std::vector<std::string>& node_ids) {
+  std::string command = "stripecache declare-dead";
+  for (const std::string& node_id : node_ids) command += " " + QuoteShellWord(node_id);
+  return command;
+}
+
 std::vector<std::string> ListWarnings(const ClusterObservation& observation,
                                       const ClusterReport& report) {
   std::vector<std::string> warnings = ListDaemonWarnings(observation);
@@ -327,17 +333,17 @@ std::vector<std::string> ListWarnings(const ClusterObservation& observation,
   }
   if (const auto& status = observation.leader_status;
       status && !status->node_ids_to_declare_dead.empty()) {
-    warnings.push_back(fmt::format(
-        "groups wait for the lost state files of some nodes; if no running node is cut off, run "
-        "`stripecache declare-dead {}`",
-        fmt::join(status->node_ids_to_declare_dead, " ")));
+    warnings.push_back(
+        fmt::format("groups wait for nodes that have restarted without their state files or at new "
+                    "addresses; if no running node is cut off, run `{}`",
+                    FormatDeclareDeadCommand(status->node_ids_to_declare_dead)));
   }
   if (const auto& status = observation.leader_status;
       status && !status->node_ids_blocking_confirmation.empty()) {
     warnings.push_back(
         fmt::format("restarted nodes do not vote while others, which may have their groups, do not "
-                    "answer; if no running node is cut off, run `stripecache declare-dead {}`",
-                    fmt::join(status->node_ids_blocking_confirmation, " ")));
+                    "answer; if no running node is cut off, run `{}`",
+                    FormatDeclareDeadCommand(status->node_ids_blocking_confirmation)));
   }
   if (report.redundancy.unsurveyed_group_count > 0) {
     warnings.push_back(fmt::format(

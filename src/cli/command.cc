@@ -53,15 +53,17 @@ template <typename T, typename Parsed>
 CLI::Option* AddParsedOption(CLI::App& app, const std::string& name, T* value,
                              const std::string& description,
                              Result<Parsed> (*parse)(std::string_view)) {
-  return app.add_option(
-      name,
-      [=](const CLI::results_t& texts) {
-        Result<Parsed> parsed = parse(texts.back());
-        if (!parsed.IsOk()) throw CLI::ValidationError(name, parsed.GetStatus().GetMessage());
-        *value = *std::move(parsed);
-        return true;
-      },
-      description)->transform(UnescapeValue);
+  return app
+      .add_option(
+          name,
+          [=](const CLI::results_t& texts) {
+            Result<Parsed> parsed = parse(texts.back());
+            if (!parsed.IsOk()) throw CLI::ValidationError(name, parsed.GetStatus().GetMessage());
+            *value = *std::move(parsed);
+            return true;
+          },
+          description)
+      ->transform(UnescapeValue);
 }
 
 Status ApplyConfigFile(CLI::App& app, const std::string& path) {
@@ -139,7 +141,8 @@ template <typename T>
 Option Command::AddOption(const std::string& name, T* value, const std::string& description) {
   CLI::Option* option = nullptr;
   if constexpr (std::is_same_v<T, std::string>) {
-    option = app_->add_option(name, *value, description)->default_str(*value)->transform(UnescapeValue);
+    option =
+        app_->add_option(name, *value, description)->default_str(*value)->transform(UnescapeValue);
   } else if constexpr (std::is_same_v<T, std::vector<std::string>>) {
     option = app_->add_option(name, *value, description)->transform(UnescapeValue);
   } else if constexpr (std::is_assignable_v<T&, Duration>) {
@@ -226,13 +229,16 @@ int RunProgram(int argument_count, const char* const* arguments,
   Command program(&app, &action);
   add_commands(program);
   try {
-    std::vector<std::string> escaped = EscapeValues(app, {arguments + 1, arguments + argument_count});
+    std::vector<std::string> escaped =
+        EscapeValues(app, {arguments + 1, arguments + argument_count});
     std::ranges::reverse(escaped);  // CLI11 takes them from the back.
     app.parse(escaped);
   } catch (const CLI::Success& request) {
     return app.exit(request);
   } catch (const CLI::ParseError& error) {
-    std::fputs(fmt::format("stripecache: {} (see --help)\n", DescribeParseError(app, error)).c_str(), stderr);
+    std::fputs(
+        fmt::format("stripecache: {} (see --help)\n", DescribeParseError(app, error)).c_str(),
+        stderr);
     return kUsageExitCode;
   }
   if (!action) {

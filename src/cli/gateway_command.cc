@@ -9,6 +9,7 @@
 
 #include "admin/token_file_reporter.h"
 #include "cli/daemon.h"
+#include "cli/memory_option.h"
 #include "cli/subcommands.h"
 #include "gateway/gateway_server.h"
 #include "net/connection/socket.h"
@@ -58,6 +59,7 @@ Status RunGateway(const GatewayCommandOptions& options) {
                      options.gateway.memory_bytes, GatewayOptions::kMinMemoryBytes / kMiB);
   }
   InitializeDaemonProcess(options.daemon);
+  RETURN_IF_ERROR(ValidateMemoryOption(options.gateway.memory_bytes, ReadHostMemoryLimit()));
   std::signal(SIGHUP, SIG_IGN);  // It reloads a node, whose program has the same name.
   // By default the threshold rises to 32 MiB, and each thread's arena keeps freed buffers below it.
   mallopt(M_MMAP_THRESHOLD, kMiB);
@@ -111,6 +113,7 @@ void AddGatewayCommand(Command& program) {
   command.AddFlag("--require-token", &options->requires_token,
                   "Without token files: serve only clients with a named token");
   command.AddClientOptions(&options->client);
+  LowerDefaultMemory(options->gateway.memory_bytes);
   command.AddSizeOption("--memory", &options->gateway.memory_bytes,
                         "Limit on the values in transit; further commands wait");
   command

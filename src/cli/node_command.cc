@@ -5,6 +5,7 @@
 #include <csignal>
 
 #include "cli/daemon.h"
+#include "cli/memory_option.h"
 #include "cli/subcommands.h"
 #include "common/text.h"
 #include "common/units.h"
@@ -147,6 +148,19 @@ Status ValidateNodeOptions(const NodeOptions& options) {
                    FormatSize(options.memory_bytes), FormatSize(kMinMemoryBytes));
 }
 
+// Debian's /etc/hosts maps a machine's own name to 127.0.1.1.
+Status ValidateAdvertisedAddress(const NodeOptions& options) {
+  if (!IsLoopbackAddress(options.advertised_address) || options.controllers.empty() ||
+      std::ranges::any_of(options.controllers, IsLoopbackAddress)) {
+    return {};
+  }
+  return MakeError(StatusCode::kInvalidArgument,
+                   "other machines cannot connect to the loopback address {}, but the controller "
+                   "is at {}: set --advertise to this machine's IP address",
+                   FormatAddress(options.advertised_address),
+                   FormatAddress(options.controllers.front()));
+}
+
 // Its destruction frees the node's memory, which otherwise outlives the process.
 class NodeProcess {
  public:
@@ -161,6 +175,11 @@ class NodeProcess {
                          : ResolveOptions(arguments_.daemon));
     RETURN_IF_ERROR(StartDaemon(resolved));
     NodeOptions options = BuildNodeOptions(resolved);
+    // After its trial, a reload must not fail on a limit that has just changed.
+    if (!reload_ || reload_->is_trial) {
+      RETURN_IF_ERROR(ValidateMemoryOption(options.memory_bytes, ReadHostMemoryLimit()));
+      RETURN_IF_ERROR(ValidateAdvertisedAddress(options));
+    }
     const std::string address = FormatAddress(options.advertised_address);
     const ReloadedOptions reloaded_options{
         options.node_id, arguments_.daemon.listen_address, address,
@@ -333,6 +352,7 @@ void AddNodeCommand(Command& program) {
   command.AddOption("--id", &node.node_id,
                     "Unique and stable across restarts; default the address");
   command.AddOption("--rack", &node.rack, "The failure domain; default the IP address");
+  LowerDefaultMemory(node.memory_bytes);
   command.AddSizeOption("--memory", &node.memory_bytes, "Limit on the memory of the whole process");
   command
       .AddOption("--state-file", &arguments->state_file,

@@ -2,6 +2,7 @@
 
 #include <sys/resource.h>
 
+#include "cli/node_supervisor.h"
 #include "cli/subcommands.h"
 #include "cli/tool_launcher.h"
 
@@ -35,6 +36,8 @@ int main(int argument_count, char** arguments) {
   stripecache::RaiseFileDescriptorLimit();
   const std::string_view name = argument_count > 1 ? arguments[1] : "";
   if (stripecache::IsToolCommand(name)) return stripecache::ExecuteTool(arguments);
+  if (name == "node" && stripecache::NeedsNodeSupervisor())
+    return stripecache::SuperviseNode(arguments);
   return stripecache::RunProgram(argument_count, arguments, [=](stripecache::Command& program) {
     stripecache::AddCommands(program, name);
   });

@@ -93,4 +93,15 @@ std::string QuoteTexts(std::span<const std::string> texts) {
   return list;
 }
 
+std::string QuoteShellWord(std::string_view text) {
+  constexpr std::string_view kPlainCharacters =
+      "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789-_.:@/";
+  if (!text.empty() && text.find_first_not_of(kPlainCharacters) == std::string_view::npos)
+    return std::string(text);
+  std::string word = "'";
+  for (const char character : text)
+    word += character == '\'' ? R"('\'')" : std::string(1, character);
+  return word + "'";
+}
+
 }  // namespace stripecache

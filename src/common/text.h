@@ -25,4 +25,7 @@ std::string QuoteText(std::string_view text);
 // The same for each of `texts`, separated by commas.
 std::string QuoteTexts(std::span<const std::string> texts);
 
+// Returns `text` as one word of a POSIX shell's command, in single quotes if it needs them.
+std::string QuoteShellWord(std::string_view text);
+
 }  // namespace stripecache

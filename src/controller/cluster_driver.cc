@@ -51,6 +51,7 @@ ClusterStatus ClusterDriver::GetStatus() {
   ClusterStatus status{.is_formed = true};
   absl::flat_hash_map<IncarnationId, NodeStatus> node_statuses;
   absl::flat_hash_map<std::string_view, uint8_t> rack_slot_counts;
+  std::set<std::string> node_ids_to_declare_dead = recovery_.GetNodeIdsToDeclareDead();
   for (const GroupDriver& driver : drivers_) {
     const GroupConfiguration& configuration = driver.GetConfiguration();
     const size_t planned_count = scheduler_.GetPlan()[configuration.group].size();
@@ -59,10 +60,15 @@ ClusterStatus ClusterDriver::GetStatus() {
     const auto can_vote = [&](IncarnationId member) {
       return IsReachable(member) && driver.HasState(member);
     };
-    status.unavailable_group_count +=
-        !is_group_confirmed_[configuration.group] || !HasQuorum(configuration, can_vote);
-    for (const Member& voter : GetVoters(configuration))
+    const bool has_quorum = HasQuorum(configuration, can_vote);
+    status.unavailable_group_count += !is_group_confirmed_[configuration.group] || !has_quorum;
+    for (const Member& voter : GetVoters(configuration)) {
       ++node_statuses[voter.incarnation].slot_count;
+      // Its id has moved to another address, so the list of nodes does not show the failure.
+      const RegisteredNode& node = registry_.GetNode(voter.incarnation);
+      if (!has_quorum && node.is_superseded && !node.is_proven_dead && !node.IsReachable())
+        node_ids_to_declare_dead.insert(node.info.node_id);
+    }
     for (const Member& source : configuration.chunk_sources) {
       ++node_statuses[source.incarnation].chunk_source_count;
     }
@@ -84,8 +90,7 @@ ClusterStatus ClusterDriver::GetStatus() {
     status.nodes.push_back(node_statuses[node.member.incarnation]);
     status.nodes.back().node = std::move(node);
   }
-  absl::c_copy(recovery_.GetNodeIdsToDeclareDead(),
-               std::back_inserter(status.node_ids_to_declare_dead));
+  absl::c_copy(node_ids_to_declare_dead, std::back_inserter(status.node_ids_to_declare_dead));
   for (const RegisteredNode& node : registry_.GetNodes()) {
     if (node.problem) status.diagnoses.push_back({node.info.node_id, *node.problem});
   }

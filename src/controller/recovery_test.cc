@@ -251,6 +251,21 @@ TEST_F(RecoveryTest, RestartWithoutAnyStateFileWaitsForTheDeclarationThatTheStat
   for (const TestNode& node : nodes) EXPECT_EQ(GetNodeStatus(node).node.state, NodeState::kUp);
 }
 
+TEST_F(RecoveryTest, RestartAtNewAddressesWaitsForTheDeclarationThatTheStatusNames) {
+  FormCluster(7);
+  for (TestNode& node : nodes) {
+    node.process->Crash();
+    node.process = &network.AddProcess();
+    RestartNode(node);
+  }
+  network.RunFor(30s);
+  EXPECT_EQ(GetResetCount(), 0);
+  EXPECT_EQ(GetStatus().node_ids_to_declare_dead.size(), 7);
+  ASSERT_TRUE(CallController(DeclareDeadRequest{GetStatus().node_ids_to_declare_dead}).IsOk());
+  ASSERT_TRUE(WaitUntilStable());
+  EXPECT_THAT(GetStatus().node_ids_to_declare_dead, testing::IsEmpty());
+}
+
 TEST_F(RecoveryTest, StatusDoesNotNameASilentNodeThatMayHaveItsStateFile) {
   FormCluster(16, 1);
   SaveRecords();

@@ -17,7 +17,11 @@ struct PingRequest {
   static constexpr Role kRole = Role::kNode;
   using Reply = EmptyReply;
 
-  STRIPECACHE_FIELDS()
+  // Any other incarnation fails with kNotMember. An address that is private to each machine, such
+  // as a loopback address, leads the sender to itself.
+  std::optional<IncarnationId> receiver;
+
+  STRIPECACHE_FIELDS(kAppended, receiver)
 };
 
 // A lower delay never counts as slow.

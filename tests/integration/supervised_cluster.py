@@ -34,6 +34,10 @@ def expect_known_issue(request, reason):
     request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
 
 
+def list_children(pid):
+    return list(map(int, Path(f"/proc/{pid}/task/{pid}/children").read_text().split()))
+
+
 def list_keeper_names(address):
     words = Path("/proc/net/unix").read_text(errors="replace").split()
     return {word for word in words if word.startswith(f"@stripecache-memory-{address}-")}

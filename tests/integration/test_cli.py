@@ -138,7 +138,14 @@ def test_output_keeps_permissions_and_follows_links(shared_cluster, tmp_path):
         (["delete", "--prefix=", "--timeout=5s"], "'--prefix=' has no value"),
         (["delete", "kept", "--prefix", "k"], "excludes"),
         (["delete", "kept", "extra"], "extra"),
+        (["delete", "kept", "++"], "not expected: '++'"),
+        (["delete", "kept", "--", "--version"], "not expected: '--version'"),
+        (["get", "-hot"], "'-hot' is not an option"),
         (["drain", "no-such-node"], "no-such-node"),
+        (["drain", "[a,b]"], "'[a,b]'"),
+        (["reload", "[]"], "'[]'"),
+        (["reload", "++"], "'++'"),
+        (["reload", ""], "''"),
         (["declare-dead", "no-such-node"], "no-such-node"),
         (["frobnicate"], "frobnicate"),
         (["help", "get"], "must be a subcommand, not 'help'"),
@@ -156,6 +163,19 @@ def test_invalid_input_names_the_cause_and_keeps_the_old_value(
     )
     assert expected_message in result.stderr
     assert shared_cluster.get_value("kept") == b"old"
+
+
+@pytest.mark.parametrize(
+    "key", ["++", "[]", "[a,b]", "{}", "%%", "--", "-5", "--json", "--json=", "-h", "list", "=x"]
+)
+def test_key_that_resembles_syntax_is_taken_literally(shared_cluster, key):
+    arguments = ["--", key] if key.startswith("-") else [key]
+    shared_cluster.set_value("another", b"")
+    for prefix_arguments in ["--prefix", key], [f"--prefix={key}"]:
+        shared_cluster.run_command("set", *arguments, input=b"value")
+        assert shared_cluster.run_command("get", *arguments).stdout == b"value"
+        assert shared_cluster.run_command("list", *arguments).stdout.decode() == f"{key}\n"
+        assert shared_cluster.run_command("delete", *prefix_arguments).stdout == b"deleted 1 key\n"
 
 
 def test_full_output_device_is_not_reported_as_an_unavailable_cluster(shared_cluster):

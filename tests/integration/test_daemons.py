@@ -42,12 +42,42 @@ def test_daemons_become_ready_when_the_cluster_forms(manual_cluster):
     )
     addresses = manual_cluster.metrics_addresses
     assert [fetch_http(address, "/ready")[0] for address in addresses[:2]] == [503, 503]
+    assert [fetch_http(address, "/serving")[0] for address in addresses[:2]] == [200, 503]
+    assert [fetch_http(address, "/live")[0] for address in addresses[:2]] == [200, 200]
     assert fetch_http(addresses[0], "/other")[0] == 404
     manual_cluster.complete_formation()
     wait_until(
         lambda: all(fetch_http(address, "/ready")[0] == 200 for address in addresses),
         "every daemon is ready",
     )
+
+
+def test_restarted_node_serves_but_is_not_ready_without_redundancy(manual_cluster):
+    manual_cluster.complete_formation()
+    manual_cluster.run_command("set", "key", input=b"value")
+    manual_cluster.nodes[1].send_signal(signal.SIGSTOP)
+    manual_cluster.nodes[0].send_signal(signal.SIGHUP)
+    wait_until(lambda: "reloaded" in manual_cluster.nodes[0].read_log(), "the node has reloaded")
+    address = manual_cluster.metrics_addresses[1]
+    wait_until(lambda: is_listening(address), "the node serves metrics")
+    wait_until(lambda: "wait for repair" in fetch_http(address, "/ready")[1], "the node surveys")
+    codes = [fetch_http(address, path)[0] for path in ("/live", "/serving", "/ready")]
+    assert codes == [200, 200, 503]
+    manual_cluster.nodes[1].send_signal(signal.SIGCONT)
+    wait_until(lambda: fetch_http(address, "/ready")[0] == 200, "the node is ready")
+
+
+@pytest.mark.parametrize(
+    ("arguments", "expected_message"),
+    [
+        (["node", "--memory=1000TB"], "set --memory to at most"),
+        (["gateway", "--memory=1000TB", "--address=127.0.0.1:1"], "set --memory to at most"),
+        (["node", "--controllers=192.0.2.1:7400"], "cannot connect to the loopback address"),
+    ],
+)
+def test_daemon_refuses_options_that_its_host_cannot_honor(tmp_path, arguments, expected_message):
+    result = run_stripecache(*arguments, "--listen=127.0.0.1:0", cwd=tmp_path, expected_exit_code=2)
+    assert expected_message in result.stderr
 
 
 def test_metrics_are_served_on_ipv6(start_daemon, reserve_address):

@@ -16,15 +16,12 @@ from supervised_cluster import (
     assert_crashes_keep_every_chunk,
     assert_values_hit,
     expect_known_issue,
+    list_children,
     store_values,
     wait_for_log,
 )
 
 from harness import EXECUTABLE, Daemon, fetch_http, is_listening, wait_until
-
-
-def list_children(pid):
-    return list(map(int, Path(f"/proc/{pid}/task/{pid}/children").read_text().split()))
 
 
 def find_keeper(pid):
@@ -447,27 +444,6 @@ def test_signal_ends_the_wait_for_a_keeper_that_stops_while_memory_moves(
     cluster.nodes[0] = cluster.start_daemon(*node.args[3:])
     wait_for_log(cluster.nodes[0].log_path, "has moved")
     assert_values_hit(cluster, cluster.values)
-
-
-@pytest.mark.release_only
-def test_first_process_of_a_pid_namespace_keeps_its_memory(request, reserve_address, start_daemon):
-    options = ["--map-root-user", "--pid", "--fork"]
-    if subprocess.run(["unshare", *options, "true"]).returncode != 0:
-        pytest.skip("needs private namespaces")
-    address = reserve_address()
-    command = [*options, EXECUTABLE, "node", f"--listen={address}", f"--controllers={address}"]
-
-    def start_node():
-        parent = start_daemon(*command, executable="unshare")
-        wait_until(lambda: "heartbeat to controller" in parent.read_log(), "the node serves")
-        return parent
-
-    parent = start_node()
-    os.kill(list_children(parent.pid)[0], signal.SIGKILL)
-    parent.wait(timeout=120)
-    log = start_node().read_log()
-    expect_known_issue(request, "the kernel ends the keeper with the PID namespace")
-    assert "inherited" in log
 
 
 @pytest.mark.release_only

@@ -66,6 +66,17 @@ class PartialFailureTest : public PopulatedClusterFixture {
   }
 };
 
+TEST_F(PartialFailureTest, PingThatReachesAnotherNodeFails) {
+  StartCluster(7);
+  SimulatedProcess& sender = GetNetwork().AddProcess();
+  const auto ping_first_address = [&](size_t receiver_index) {
+    const PingRequest request{GetNode(receiver_index).member.incarnation};
+    return sender.CallAndWait(GetNode(0).member.address, request).status.GetCode();
+  };
+  EXPECT_EQ(ping_first_address(0), StatusCode::kOk);
+  EXPECT_EQ(ping_first_address(1), StatusCode::kNotMember);
+}
+
 TEST_F(PartialFailureTest, NodeThatOnlyTheControllerReachesIsReplacedAndBlocksNoDrain) {
   StartCluster(20);
   DropRequestsToFirstNodes(1);

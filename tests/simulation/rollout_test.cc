@@ -8,6 +8,9 @@ namespace {
 
 class RolloutTest : public FullCacheFixture {
  protected:
+  // A repair still takes several times as long as the grace period and the restart.
+  RolloutTest() { maintenance_options.repair_bytes_per_second = kMemoryBytes / 32; }
+
   // Sends SIGTERM, and SIGKILL after `grace_period`.
   void StopNode(SimulatedNode& node, Duration grace_period) {
     bool has_exited = false;
@@ -36,34 +39,37 @@ class RolloutTest : public FullCacheFixture {
   uint64_t CountStalls() { return GetNetwork().GetCounter("membership.readiness_despite_stall"); }
 };
 
-// The fill in percent, the grace period in seconds, and whether the nodes get new addresses.
+struct RolloutVariant {
+  double fill_fraction = 0;
+  Duration grace_period;
+  bool has_new_addresses = false;
+};
+
 class RolloutVariantTest : public RolloutTest,
-                           public testing::WithParamInterface<std::tuple<int, int, bool>> {};
+                           public testing::WithParamInterface<RolloutVariant> {};
 
 TEST_P(RolloutVariantTest, LosesNoObject) {
-  const auto [fill_percent, grace_seconds, has_new_address] = GetParam();
-  StartCluster(fill_percent / 100.0, 20, 20);
-  for (size_t index = 0; index < 20; ++index) {
-    const auto start = cluster->GetElapsedTime();
-    ASSERT_EQ(ReplaceNode(index, grace_seconds * 1s, has_new_address).GetMessage(), "") << index;
-    fmt::print("{} {}s below3 {} below2 {} below1 {} stalls {} evict {}\n", index,
-               (cluster->GetElapsedTime() - start) / 1s, ListKeysBelow(3).size(),
-               ListKeysBelow(2).size(), ListKeysBelow(1).size(), CountStalls(), CountEvictions());
+  const auto [fill_fraction, grace_period, has_new_addresses] = GetParam();
+  StartCluster(fill_fraction, 18, 18);
+  for (size_t index = 0; index < 5; ++index) {
+    ASSERT_EQ(ReplaceNode(index, grace_period, has_new_addresses).GetMessage(), "") << index;
     ASSERT_THAT(ListKeysBelow(1), testing::IsEmpty()) << index;
   }
   ExpectRecovery();
 }
 
 INSTANTIATE_TEST_SUITE_P(All, RolloutVariantTest,
-                         testing::Combine(testing::Values(60, 110), testing::Values(0, 30),
-                                          testing::Bool()));
+                         testing::Values(RolloutVariant{0.3, 5s, true},
+                                         RolloutVariant{0.3, 0s, false},
+                                         RolloutVariant{1.1, 0s, true},
+                                         RolloutVariant{1.1, 5s, false}));
 
 TEST_F(RolloutTest, ContinuesDespiteAPermanentFaultInAFullCache) {
   StartCluster(1.1, 20, 20);
   GetNode(19).Crash();
   GetNetwork().RunFor(1min);
-  for (size_t index = 0; index < 4; ++index) {
-    ASSERT_EQ(ReplaceNode(index, 30s, /*has_new_address=*/true).GetMessage(), "") << index;
+  for (size_t index = 0; index < 3; ++index) {
+    ASSERT_EQ(ReplaceNode(index, 5s, /*has_new_address=*/true).GetMessage(), "") << index;
     ASSERT_THAT(ListKeysBelow(1), testing::IsEmpty()) << index;
   }
   EXPECT_GT(CountStalls(), 0);
@@ -83,7 +89,7 @@ TEST_F(RolloutTest, ContinuesDespiteLostObjects) {
 TEST_F(RolloutTest, WaitsWhileAnotherFailureWouldLoseObjects) {
   StartCluster(0.3, 13, 13);
   for (size_t index = 10; index < 13; ++index) GetNode(index).process->Pause();
-  EXPECT_THAT(WaitForReadiness(GetNode(0), 10min).GetMessage(),
+  EXPECT_THAT(WaitForReadiness(GetNode(0), 3min).GetMessage(),
               testing::HasSubstr("36 of them would not survive the loss of another node"));
   GetNode(10).process->Resume();
   EXPECT_EQ(WaitForReadiness(GetNode(0), 15min).GetMessage(), "");

@@ -5,7 +5,8 @@
 
 #include <algorithm>
 #include <fstream>
-#include <string>
+
+#include "common/cgroup.h"
 
 namespace stripecache {
 namespace {
@@ -26,17 +27,8 @@ size_t GetUsableCoreCount(const std::filesystem::path& root) {
   cpu_set_t allowed_cores{};
   sched_getaffinity(getpid(), sizeof allowed_cores, &allowed_cores);
   size_t core_count = std::max(1, CPU_COUNT(&allowed_cores));
-  std::ifstream memberships(root / "proc/self/cgroup");
-  for (std::string id, controllers, name; std::getline(memberships, id, ':') &&
-                                          std::getline(memberships, controllers, ':') &&
-                                          std::getline(memberships, name);) {
-    if (!controllers.empty() && !controllers.starts_with("cpu")) continue;
-    std::filesystem::path directory = root / "sys/fs/cgroup" / controllers;
-    for (const std::filesystem::path& component : std::filesystem::path(name)) {
-      directory /= component.relative_path();
-      core_count = std::min(core_count, ReadCoreQuota(directory));
-    }
-  }
+  for (const std::filesystem::path& directory : ListCgroupDirectories("cpu", root))
+    core_count = std::min(core_count, ReadCoreQuota(directory));
   return core_count;
 }
 

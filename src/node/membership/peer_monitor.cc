@@ -18,8 +18,12 @@ constexpr int kSlowPeerRateFactor = 8;
 }  // namespace
 
 PeerMonitor::PeerMonitor(NodeContext& context) : context_(context) {
-  context.dispatcher.RegisterHandler<PingRequest>(
-      [](PingRequest, const Responder<PingRequest>& responder) { responder.SendReply({}); });
+  context.dispatcher.RegisterHandler<PingRequest>([this](const PingRequest& request,
+                                                         const Responder<PingRequest>& responder) {
+    if (request.receiver && request.receiver != context_.self.incarnation)
+      return responder.SendError({StatusCode::kNotMember, "another incarnation has this address"});
+    responder.SendReply({});
+  });
 }
 
 void PeerMonitor::UpdatePeers() {
@@ -40,7 +44,7 @@ void PeerMonitor::UpdatePeers() {
       peers_.insert(std::move(retained));
     } else {
       Peer& peer = peers_[node->member.incarnation];
-      peer.address = node->member.address;
+      peer.member = node->member;
       SchedulePing(peer, context_.options.membership.ping_interval / kSlowPeerRateFactor);
     }
     reachable_count += node->state != NodeState::kUnreachable;
@@ -71,7 +75,7 @@ void PeerMonitor::SendPing(Peer& peer) {
   if (!peer.unanswered_since) peer.unanswered_since = context_.environment.GetTime();
   SchedulePing(peer, interval);
   peer.call = StartCall(
-      context_.environment, peer.address, PingRequest{},
+      context_.environment, peer.member.address, PingRequest{peer.member.incarnation},
       [this, &peer, interval](const Response<PingRequest>& response) {
         // A node of feature level 1 answers with kInvalidArgument.
         if (!response.status.IsOk() && response.status.GetCode() != StatusCode::kInvalidArgument) {

@@ -24,7 +24,7 @@ class PeerMonitor {
 
  private:
   struct Peer {
-    Address address;
+    Member member;
     std::array<Duration, 3> round_trips{};
     size_t reply_count = 0;
     TimePoint frequent_ping_end_time;

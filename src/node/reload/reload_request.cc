@@ -25,11 +25,6 @@ constexpr const char* kDescriptorVariable = "STRIPECACHE_RELOAD_DESCRIPTOR";
 // Starts the line before kTrialConfirmation.
 constexpr std::string_view kFeatureLevelPrefix = "highest feature level: ";
 
-// As the process was started, so that a replaced file or symbolic link takes effect.
-const char* GetProgramPath() {
-  return reinterpret_cast<const char*>(getauxval(AT_EXECFN));  // NOLINT(performance-no-int-to-ptr)
-}
-
 std::vector<char*> ListPointers(std::vector<std::string>& strings) {
   std::vector<char*> pointers(strings.size() + 1);
   std::ranges::transform(strings, pointers.begin(), [](std::string& text) { return text.data(); });
@@ -88,10 +83,23 @@ Status ReloadInvocation::ExecuteProgram() {
   return status;
 }
 
-void SetNodeSignalsBlocked(bool is_blocked) {
+const char* GetProgramPath() {
+  return reinterpret_cast<const char*>(getauxval(AT_EXECFN));  // NOLINT(performance-no-int-to-ptr)
+}
+
+bool HasReloadRequest() {
+  return getenv(kDescriptorVariable) != nullptr;  // NOLINT(concurrency-mt-unsafe)
+}
+
+sigset_t GetNodeSignals() {
   sigset_t signals;
   sigemptyset(&signals);
   for (const int number : {SIGHUP, SIGINT, SIGTERM, SIGUSR1}) sigaddset(&signals, number);
+  return signals;
+}
+
+void SetNodeSignalsBlocked(bool is_blocked) {
+  const sigset_t signals = GetNodeSignals();
   pthread_sigmask(is_blocked ? SIG_BLOCK : SIG_UNBLOCK, &signals, nullptr);
 }
 

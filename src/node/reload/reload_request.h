@@ -3,6 +3,7 @@
 
 #include <sys/types.h>
 
+#include <csignal>
 #include <optional>
 #include <string>
 #include <vector>
@@ -71,7 +72,15 @@ class ReloadInvocation {
   std::vector<int> inherited_descriptors_;
 };
 
-// Applies to the signals that a node handles. While blocked they stay pending, also across exec.
+// As the process was started, so that a replaced file or symbolic link takes effect.
+const char* GetProgramPath();
+
+// Whether ReceiveReloadRequest has a request to read.
+bool HasReloadRequest();
+
+// Returns the signals that a node handles.
+sigset_t GetNodeSignals();
+// Applies to those signals. While blocked they stay pending, also across exec.
 void SetNodeSignalsBlocked(bool is_blocked);
 
 // Reads the whole file that `descriptor` refers to.
