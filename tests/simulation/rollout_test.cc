@@ -54,6 +54,7 @@ TEST_P(RolloutVariantTest, LosesNoObject) {
   for (size_t index = 0; index < 5; ++index) {
     ASSERT_EQ(ReplaceNode(index, grace_period, has_new_addresses).GetMessage(), "") << index;
     ASSERT_THAT(ListKeysBelow(1), testing::IsEmpty()) << index;
+    EXPECT_GT(GetNode(index).GetGroups().GetHeldGroups().size(), group_count * 3 / 4) << index;
   }
   ExpectRecovery();
 }

@@ -55,16 +55,22 @@ void ReadinessCheck::StartRound() {
                 std::bind_front(&ReadinessCheck::StartSurveys, this));
 }
 
-// In a full cache, repair has no memory until this node has taken over slots from the others.
-void ReadinessCheck::RecordJoinProgress() {
+bool ReadinessCheck::IsJoining() const {
   const std::vector<NodeInfo>& nodes = context_.groups.GetNodes();
   const auto self = std::ranges::find(nodes, context_.self, &NodeInfo::member);
+  return self != nodes.end() && self->state == NodeState::kJoining;
+}
+
+bool ReadinessCheck::IsStalled() const {
+  return context_.environment.GetTime() - progress_time_ >=
+         context_.options.membership.readiness_stall_timeout;
+}
+
+void ReadinessCheck::RecordJoinProgress() {
   const uint64_t chunk_bytes = context_.store.GetTotals().chunk_bytes;
-  if (self != nodes.end() && self->state == NodeState::kJoining &&
-      chunk_bytes > highest_chunk_bytes_) {
-    highest_chunk_bytes_ = chunk_bytes;
-    progress_time_ = context_.environment.GetTime();
-  }
+  if (!IsJoining() || chunk_bytes <= highest_chunk_bytes_) return;
+  highest_chunk_bytes_ = chunk_bytes;
+  progress_time_ = context_.environment.GetTime();
 }
 
 void ReadinessCheck::StartSurveys(const std::vector<ExitState>& peers) {
@@ -123,18 +129,15 @@ void ReadinessCheck::EndQueue(const Address& coordinator) {
 void ReadinessCheck::EvaluateSurvey(GroupIndex group, const RedundancySummary& summary) {
   if (summary.unsurveyed_group_count > 0) return;
   PendingGroup& state = pending_groups_->at(group);
-  const TimePoint now = context_.environment.GetTime();
   const bool is_complete =
       state.has_all_voters && summary.degraded_object_count + summary.lost_object_count == 0;
   // Lost objects are unreadable whatever the rollout does, and can stay for an unlimited time.
   const bool is_safe = state.has_spare_voter && summary.min_redundancy.value_or(1) >= 1;
   if (summary.repair_backlog_bytes < state.lowest_backlog_bytes) {
     state.lowest_backlog_bytes = summary.repair_backlog_bytes;
-    progress_time_ = now;
+    progress_time_ = context_.environment.GetTime();
   }
-  const bool is_stalled =
-      now - progress_time_ >= context_.options.membership.readiness_stall_timeout;
-  if (is_complete || (is_safe && is_stalled)) {
+  if (is_complete || (is_safe && IsStalled())) {
     if (!is_complete) context_.environment.CountEvent("membership.readiness_despite_stall");
     pending_groups_->erase(group);
     return;
@@ -144,17 +147,21 @@ void ReadinessCheck::EvaluateSurvey(GroupIndex group, const RedundancySummary& s
 }
 
 void ReadinessCheck::FinishRound() {
-  if (pending_groups_->empty()) {
+  if (!pending_groups_->empty()) {
+    status_ =
+        MakeError(StatusCode::kNotReady,
+                  "{} groups wait for repair or for members, with {} degraded objects; {} of "
+                  "them would not survive the loss of another node; see `stripecache status`",
+                  pending_groups_->size(), remaining_.degraded_object_count, unsafe_group_count_);
+  } else if (IsJoining() && !IsStalled()) {
+    // It would inherit most slots of the next node, and decode their chunks alone.
+    status_ = {StatusCode::kNotReady, "the node is receiving its share of the chunks"};
+  } else {
     spdlog::info("ready: the cluster can lose another node");
     status_ = {};
     poll_.reset();
     return;
   }
-  status_ =
-      MakeError(StatusCode::kNotReady,
-                "{} groups wait for repair or for members, with {} degraded objects; {} of "
-                "them would not survive the loss of another node; see `stripecache status`",
-                pending_groups_->size(), remaining_.degraded_object_count, unsafe_group_count_);
   round_interval_ = std::min(2 * round_interval_, kMaxRoundInterval);
   ScheduleRound();
 }

@@ -17,6 +17,7 @@ namespace stripecache {
 // nothing of it. So every group of the cluster must pass once, without the nodes that are stopping.
 // A group passes when all its members vote and all its objects have k+m chunks. After
 // readiness_stall_timeout without progress, it also passes if it would survive one more failure.
+// Unless progress has stalled, the node must also have received its share of the slots.
 //
 // A group stays passed, so that a later fault does not make all nodes unready at once.
 // journal/readiness.md compares the alternatives.
@@ -45,6 +46,8 @@ class ReadinessCheck {
 
   void ScheduleRound();
   void StartRound();
+  bool IsJoining() const;
+  bool IsStalled() const;
   void RecordJoinProgress();
   void StartSurveys(const std::vector<ExitState>& peers);
   void StartNextSurvey(const Address& coordinator);
