@@ -15,4 +15,4 @@ None was timed: the parent only waits for signals.
 - It restarts only while a keeper is left. An invalid option or an OOM kill then ends the container with the usual code, which the platform reports.
 - The node has its own process group. A SIGTERM to the group would otherwise arrive twice, and the second one ends a drain.
 - The former test killed the first process itself and expected memory in a new namespace, which no process can provide. Its replacement crashes the node, directly and by a signal to the first process,
-  and reads a value that only this node has.
+  and reads a value that needs this node.

@@ -108,6 +108,8 @@ Status Leader::ObserveReport(const SelfReport& report) {
     // The store may be older than the last upgrade.
     MapPublisher& publisher = cluster_->GetPublisher();
     publisher.RaiseFeatureLevel(std::min(report.feature_level, kMaxFeatureLevel));
+    if (has_cluster && report.feature_level >= kMinFeatureLevel)
+      RestoreFeatureLevel(report.saved_feature_level);
     if (report.max_feature_level < publisher.GetMap().feature_level) {
       return MakeError(
           StatusCode::kRefused,
@@ -324,6 +326,18 @@ void Leader::FormCluster() {
                input.slot_count, quorum_size, map.parameters.parity_chunk_count);
   has_own_report_ = true;
   MergeMap(std::move(map));
+}
+
+void Leader::RestoreFeatureLevel(FeatureLevel saved_level) {
+  MapPublisher& publisher = cluster_->GetPublisher();
+  const FeatureLevel level = std::min(saved_level, kMaxFeatureLevel);
+  if (level <= publisher.GetMap().feature_level || AwaitsFirstReports()) return;
+  // An older release may have joined while the level was low.
+  if (absl::c_none_of(registry_.GetNodes(), [&](const RegisteredNode& node) {
+        return node.has_reported && !node.is_proven_dead && GetMaxFeatureLevel(node) < level;
+      })) {
+    publisher.RaiseFeatureLevel(level);
+  }
 }
 
 bool Leader::MigrateFeatureLevel(bool has_recovered) {

@@ -80,6 +80,9 @@ class Leader {
   bool AwaitsFirstReports() const;
   void MergeMap(ClusterMap map);
   void FormCluster();
+  // Raises the level to that of a state file, which outlasts a restart of all nodes on an old
+  // store.
+  void RestoreFeatureLevel(FeatureLevel saved_level);
   // Returns whether the map has kMinFeatureLevel. Raises a lower level if only the store has it,
   // because every node has restarted. A running cluster keeps its level, and so can roll back.
   bool MigrateFeatureLevel(bool has_recovered);

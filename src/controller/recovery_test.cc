@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 
 #include "controller/controller_test_fixture.h"
 
@@ -78,8 +77,11 @@ TEST_F(RecoveryTest, WholeClusterRestartMigratesAStoreBelowTheMinimumFeatureLeve
     stored_state = EncodeStoredState(state);
     StartController(stored_state);
     for (TestNode& node : nodes) RestartNode(node);
+    // The state files raise the level further, once a node with a map has reported.
+    const auto has_map = [](TestNode& node) { return node.GetTable().HasMap(); };
+    ASSERT_TRUE(network.RunUntil([&] { return std::ranges::any_of(nodes, has_map); }, 1min));
+    EXPECT_EQ(std::ranges::find_if(nodes, has_map)->GetTable().GetFeatureLevel(), kMinFeatureLevel);
     ASSERT_TRUE(WaitUntilStable());
-    EXPECT_EQ(FetchMap().feature_level, kMinFeatureLevel);
     EXPECT_EQ(FetchMap().parameters, state.map->parameters);
   }
 }
@@ -98,9 +100,7 @@ TEST_F(RecoveryTest, RunningClusterBelowTheMinimumFeatureLevelStaysUnchanged) {
   EXPECT_EQ(FetchMap().groups, state.map->groups);
 }
 
-using FeatureLevelKnownIssueTest = RecoveryTest;
-
-TEST_F(FeatureLevelKnownIssueTest, WholeClusterRestartOnAnOldStoreKeepsTheFeatureLevel) {
+TEST_F(RecoveryTest, WholeClusterRestartOnAnOldStoreKeepsTheFeatureLevel) {
   FormCluster(8, 2);
   leader->process.Crash();
   for (TestNode& node : nodes) node.process->Crash();
@@ -110,7 +110,7 @@ TEST_F(FeatureLevelKnownIssueTest, WholeClusterRestartOnAnOldStoreKeepsTheFeatur
   StartController(stored_state);
   for (TestNode& node : nodes) RestartNode(node);
   ASSERT_TRUE(WaitUntilStable());
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(FetchMap().feature_level, kMaxFeatureLevel), "feature_level");
+  EXPECT_EQ(FetchMap().feature_level, kMaxFeatureLevel);
 }
 
 TEST_F(RecoveryTest, TenDeadMembersAreResetOnlyAfterTheirDeclaration) {

@@ -73,12 +73,15 @@ struct SelfReport {
   bool has_relay = false;  // No direct heartbeat has succeeded since it was given a relay.
   bool has_suspended_groups = false;      // After a long outage, it awaits a confirmation.
   std::optional<uint64_t> access_digest;  // Of its AccessTable, once it has a map.
+  // If cluster_id is set: the highest level of that cluster in its state file.
+  FeatureLevel saved_feature_level = FeatureLevel::kLevel1;
 
   STRIPECACHE_FIELDS(node, cluster_id, promised_term, map_version, is_stopping,
                      max_stripe_chunk_count, kAppended, max_feature_level, feature_level,
                      peer_delays, can_await_turn, has_inherited_chunks, kAppended, keeps_slots,
                      memory, is_draining, kAppended, predecessors, kAppended, crash_id, kAppended,
-                     has_relay, kAppended, has_suspended_groups, kAppended, access_digest)
+                     has_relay, kAppended, has_suspended_groups, kAppended, access_digest,
+                     kAppended, saved_feature_level)
 };
 
 struct HeartbeatReply {

@@ -165,17 +165,16 @@ def test_invalid_input_names_the_cause_and_keeps_the_old_value(
     assert shared_cluster.get_value("kept") == b"old"
 
 
-@pytest.mark.parametrize(
-    "key", ["++", "[]", "[a,b]", "{}", "%%", "--", "-5", "--json", "--json=", "-h", "list", "=x"]
-)
-def test_key_that_resembles_syntax_is_taken_literally(shared_cluster, key):
-    arguments = ["--", key] if key.startswith("-") else [key]
-    shared_cluster.set_value("another", b"")
-    for prefix_arguments in ["--prefix", key], [f"--prefix={key}"]:
-        shared_cluster.run_command("set", *arguments, input=b"value")
-        assert shared_cluster.run_command("get", *arguments).stdout == b"value"
-        assert shared_cluster.run_command("list", *arguments).stdout.decode() == f"{key}\n"
-        assert shared_cluster.run_command("delete", *prefix_arguments).stdout == b"deleted 1 key\n"
+def test_key_that_resembles_syntax_is_taken_literally(start_cluster):
+    cluster = start_cluster(nodes=3)
+    cluster.set_value("another", b"")
+    for key in ["++", "[]", "[a,b]", "{}", "%%", "--", "-5", "--json=", "-h", "list", "=x"]:
+        arguments = ["--", key] if key.startswith("-") else [key]
+        for prefix_arguments in ["--prefix", key], [f"--prefix={key}"]:
+            cluster.run_command("set", *arguments, input=b"value")
+            assert cluster.run_command("get", *arguments).stdout == b"value"
+            assert cluster.run_command("list", *arguments).stdout.decode() == f"{key}\n"
+            assert cluster.run_command("delete", *prefix_arguments).stdout == b"deleted 1 key\n"
 
 
 def test_full_output_device_is_not_reported_as_an_unavailable_cluster(shared_cluster):

@@ -1,6 +1,7 @@
 """A node that is the first process of a PID namespace, as in a container."""
 
 import os
+import random
 import signal
 import subprocess
 
@@ -10,23 +11,29 @@ from supervised_cluster import list_children, wait_for_log
 from harness import EXECUTABLE, run_stripecache, wait_until
 
 UNSHARE_OPTIONS = ["--map-root-user", "--pid", "--fork"]
+VALUE = random.Random(1).randbytes(3_000_000)
 
 pytestmark = pytest.mark.release_only
 
 
 class Container:
-    """Holds the only node of a cluster, so a value survives only in its memory."""
+    """Holds one of three nodes. Another has been killed, so the value needs this one's memory."""
 
     def __init__(self, start_daemon, reserve_address):
         self.address = reserve_address()
-        options = ["--initial-nodes=1", "--parity=0", "--groups=4"]
+        options = ["--initial-nodes=3", "--parity=1", "--groups=4"]
         start_daemon("controller", f"--listen={self.address}", *options)
-        options = [f"--listen={reserve_address()}", f"--controllers={self.address}"]
+        commands = [
+            ["node", f"--listen={reserve_address()}", f"--controllers={self.address}"]
+            for _ in range(3)
+        ]
+        peers = [start_daemon(*command) for command in commands[1:]]
         self.runtime = start_daemon(
-            *UNSHARE_OPTIONS, EXECUTABLE, "node", *options, executable="unshare"
+            *UNSHARE_OPTIONS, EXECUTABLE, *commands[0], executable="unshare"
         )
         self.run_command("status", "--wait")
-        self.run_command("set", "key", input=b"value")
+        self.run_command("set", "key", input=VALUE)
+        peers[0].kill()
         (self.first_pid,) = list_children(self.runtime.pid)
 
     def run_command(self, *arguments, **options):
@@ -38,8 +45,7 @@ class Container:
         return list_children(self.first_pid)[0]
 
     def assert_value_hits(self):
-        self.run_command("status", "--wait")
-        assert self.run_command("get", "key").stdout == b"value"
+        assert self.run_command("get", "key", "--timeout=120s").stdout == VALUE
 
 
 @pytest.fixture(autouse=True)

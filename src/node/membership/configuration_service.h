@@ -36,6 +36,7 @@ class ConfigurationService {
   ConfigurationService(NodeContext& context, LeaseTable& leases);
 
   DurableState& GetDurableState() { return durable_; }
+  const DurableState& GetDurableState() const { return durable_; }
   uint64_t GetPromisedTerm() const { return durable_.GetPromisedTerm(); }
   // Returns false if the node has promised a higher term.
   bool PromiseTerm(uint64_t term);

@@ -119,6 +119,12 @@ void DurableState::JoinCluster(ClusterId cluster_id) {
   MarkChanged(/*is_required=*/false);
 }
 
+void DurableState::RecordFeatureLevel(FeatureLevel level) {
+  if (level <= GetFeatureLevel()) return;
+  stored_feature_level_ = level;
+  MarkChanged(/*is_required=*/true);
+}
+
 void DurableState::RecordPromise(uint64_t term) {
   if (std::exchange(promised_term_, term) != term) MarkChanged(/*is_required=*/true);
 }

@@ -37,6 +37,7 @@ class DurableState {
 
   // Forgets the state of any other cluster.
   void JoinCluster(ClusterId cluster_id);
+  void RecordFeatureLevel(FeatureLevel level);
   void RecordPromise(uint64_t term);
   void RecordConfiguration(const GroupConfiguration& configuration);
   void RecordAcceptedReset(AcceptedReset reset);

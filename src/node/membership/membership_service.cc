@@ -92,7 +92,8 @@ SelfReport MembershipService::BuildReport() const {
           .has_suspended_groups = !context_.groups.GetSuspendedGroups().empty(),
           .access_digest = context_.groups.HasMap()
                                ? std::optional(context_.access.GetEntries().GetDigest())
-                               : std::nullopt};
+                               : std::nullopt,
+          .saved_feature_level = configurations_.GetDurableState().GetFeatureLevel()};
 }
 
 const Address& MembershipService::GetControllerAddress() const {
@@ -151,6 +152,7 @@ Status MembershipService::ApplyHeartbeatReply(HeartbeatReply reply, TimePoint re
     RETURN_IF_ERROR(configurations_.ApplyMapUpdate(*std::move(reply.map_update)));
     map_version_ = reply.map_version;
     peers_.UpdatePeers();
+    configurations_.GetDurableState().RecordFeatureLevel(reply.feature_level);
     context_.groups.SetFeatureLevel(reply.feature_level);
   }
   context_.groups.SetCapacityState(reply.capacity);
