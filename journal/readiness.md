@@ -32,4 +32,11 @@ The first five were rejected by reasoning, not measured.
 | full | 0 | 286 to 736 s | up to 577 s in the last nine steps |
 | full | 30 s | 336 to 653 s | up to 471 s in the last nine steps |
 
-**Wrong guess.** I expected a longer grace period to shorten each step. With 30 s, every second step took two to eight times as long as the others. I did not find out why.
+Those runs had the first version, which did not wait for the node's own join.
+
+**Wrong guess: full redundancy is enough.** With a grace period, every second step took two to eight times as long as the others. On real processes the first pod was ready 10 s after its start,
+still almost empty. As the node with the fewest slots it then inherited most of the next pod's, and had to decode them alone at ten bytes read for each one. That step had 37 MB left after 5.5 minutes, at 0.1 MB/s.
+A node now also waits until it has its share of the slots, which it copies. Each step then took 178 s.
+
+**A second fault.** In a full cache, the two runs at new addresses lost nothing but never converged. An incarnation whose id runs elsewhere counts as neither removed nor present, so the chunks that were rebuilt for it
+stayed substitutes, which writes free first, and a group had up to 16 dead chunk sources. A holder whose address the map no longer lists now ends its outage. Calling it removed would have let repair evict instead of waiting for the new node's memory.

@@ -1,4 +1,4 @@
-# The feature level falls after a shutdown and the restore of an old store (open)
+# The feature level falls after a shutdown and the restore of an old store
 
 **Found by:** an independent tester (a model), operator's tools.
 
@@ -18,4 +18,8 @@ once it passed `Leader::ValidateFeatureLevel`. Without that check, it would excl
 Those were `StalledHostTableTest.ShortGetPasses*`, `EmptyRestartTest.WritesEvictAbout*`, `LossListingTest.PrefixDeleteEndsAnUnnamedLossAlthough*` and
 `OutgoingLinkTest.SetsOmit*`. The additional save probably changes the simulator's random delays, on which they should not depend.
 
-**Test:** `FeatureLevelKnownIssueTest`, which is expected to fail.
+**Fix:** A node saves a new level at once, and its heartbeats have the level of its state file once it has a map, because only then does it know that the file is of this cluster.
+The leader adopts that level unless a node has reported a release that lacks it. `ValidateFeatureLevel` was too strict here: one machine that stays away would keep the level low.
+`upgrade finalize` waits until up to seven nodes have the level, so an immediate `shutdown` is covered.
+
+**Test:** `WholeClusterRestartOnAnOldStoreKeepsTheFeatureLevel`.

@@ -13,7 +13,7 @@ as at its own restarts. `test_restart_before_the_upgrade_is_final_keeps_the_memo
 | --- | --- | --- | --- |
 | The successor of a 0.2.0 node dies before its first step. | records | That release puts its snapshot in a descriptor that only the successor has, and its keeper sends only the inventory. No later code runs before the loss. | `test_released_node_keeps_its_records_if_its_successor_never_starts` |
 | A node crashes on 0.3.0 or earlier, or restarts on 0.2.0, or on 0.3.0 after 20 s. | records | See [crash-across-releases.md](crash-across-releases.md). | `test_crash_of_all_nodes_keeps_the_records_if_the_release_changes` |
-| The node is the first process of a PID namespace. | all | The kernel kills the namespace's other processes when it ends, and none can be started outside. A supervisor in the container avoids that. | `test_first_process_of_a_pid_namespace_keeps_its_memory` |
+| The first process of the PID namespace is killed, which ends the container. | all | The kernel kills the namespace's other processes, and none can be started outside. A crash of the node no longer does that: see `../container-first-process.md`. | none |
 | An OOM kill. | all | The kernel kills every process that shares the victim's address space, in order to free that memory. | `test_oom_kill_keeps_the_memory`, which sends the OOM killer's signals itself |
 
 **The last two have no fix with private memory.** It lives only as long as a process has its address space, and the kernel ends all of those. A forked keeper has another
