@@ -103,10 +103,19 @@ TEST_F(RecoveryTest, RunningClusterBelowTheMinimumFeatureLevelStaysUnchanged) {
 TEST_F(RecoveryTest, WholeClusterRestartOnAnOldStoreKeepsTheFeatureLevel) {
   FormCluster(8, 2);
   leader->process.Crash();
-  for (TestNode& node : nodes) node.process->Crash();
+  for (TestNode& node : nodes) node.GetTable().SetFeatureLevel(kMinFeatureLevel);
   StoredState state = *DecodeStoredState(stored_state);
   state.map->feature_level = kMinFeatureLevel;
-  stored_state = EncodeStoredState(state);
+  const std::string old_state = stored_state = EncodeStoredState(state);
+  StartController(stored_state);
+  network.RunFor(30s);
+  ASSERT_EQ(FetchMap().feature_level, kMinFeatureLevel);
+  ASSERT_TRUE(CallController(RaiseFeatureLevelRequest()).IsOk());
+  network.RunFor(1500ms);
+
+  leader->process.Crash();
+  for (TestNode& node : nodes) node.process->Crash();
+  stored_state = old_state;
   StartController(stored_state);
   for (TestNode& node : nodes) RestartNode(node);
   ASSERT_TRUE(WaitUntilStable());

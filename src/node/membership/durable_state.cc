@@ -120,7 +120,8 @@ void DurableState::JoinCluster(ClusterId cluster_id) {
 }
 
 void DurableState::RecordFeatureLevel(FeatureLevel level) {
-  if (level <= GetFeatureLevel()) return;
+  // The level of a first map goes into the save that JoinCluster has scheduled.
+  if (level <= GetFeatureLevel() || context_.groups.GetFeatureLevel() < kMinFeatureLevel) return;
   stored_feature_level_ = level;
   MarkChanged(/*is_required=*/true);
 }
