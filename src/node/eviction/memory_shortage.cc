@@ -13,6 +13,13 @@ bool IsNodeRemoved(const GroupTable& groups, const Member& node) {
   return absl::c_linear_search(groups.GetCapacityState().removed_nodes, node.incarnation);
 }
 
+bool MayNodeReturn(const GroupTable& groups, const Member& node) {
+  return !IsNodeRemoved(groups, node) &&
+         absl::c_any_of(groups.GetNodes(), [&](const NodeInfo& listed) {
+           return listed.member.address == node.address;
+         });
+}
+
 bool IsNodeQuarantined(const GroupTable& groups, const Member& node) {
   return absl::c_linear_search(groups.GetCapacityState().quarantined_nodes, node.incarnation);
 }

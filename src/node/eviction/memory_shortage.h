@@ -11,6 +11,9 @@ NodeState GetNodeState(const GroupTable& groups, const Member& member);
 
 // Whether the controller lists `node` in CapacityState::removed_nodes.
 bool IsNodeRemoved(const GroupTable& groups, const Member& node);
+// False for a removed node, and for one whose id runs at another address. The memory of the latter
+// is still in the cluster, so repair must neither wait for it nor evict for it.
+bool MayNodeReturn(const GroupTable& groups, const Member& node);
 bool IsNodeQuarantined(const GroupTable& groups, const Member& node);
 
 // Whether the node has chunks that a release or a checkpoint will free: those of the groups that it

@@ -16,15 +16,6 @@ constexpr Duration kSlotReturnTimeout = 25s;
 // Refilling a node takes at most 256 s at the default repair rate.
 constexpr Duration kMoveTimeout = 5min;
 
-// The map stops listing an address when the id of its node runs at another, as in a rollout of
-// containers. No timeout or command removes such a holder.
-bool MayReturn(const GroupTable& groups, const Member& holder) {
-  return !IsNodeRemoved(groups, holder) &&
-         absl::c_any_of(groups.GetNodes(), [&](const NodeInfo& node) {
-           return node.member.address == holder.address;
-         });
-}
-
 }  // namespace
 
 SubstituteTable::SubstituteTable(NodeContext& context, const RepairAllowance& allowance)
@@ -287,14 +278,14 @@ SubstituteTable::NodeSet SubstituteTable::ListReachableNodes() const {
 bool SubstituteTable::IsAbsent(const Member& holder) const {
   return (GetNodeState(context_.groups, holder) >= NodeState::kUnreachable ||
           silent_holders_.Contains(holder.incarnation)) &&
-         !IsNodeRemoved(context_.groups, holder);
+         MayNodeReturn(context_.groups, holder);
 }
 
 SubstituteTable::AddressSet SubstituteTable::ListAbsentHolders(GroupIndex group,
                                                                const NodeSet& reachable) const {
   AddressSet absent;
   for (const Member& holder : GetChunkHolders(*context_.groups.GetConfiguration(group))) {
-    if (!reachable.contains(holder.incarnation) && MayReturn(context_.groups, holder)) {
+    if (!reachable.contains(holder.incarnation) && MayNodeReturn(context_.groups, holder)) {
       absent.insert(holder.address);
     }
   }
@@ -345,7 +336,7 @@ void SubstituteTable::RemoveEndedOutages(GroupIndex group) {
   absent.merge(ListSuspendedSources(group));
   AddressSet holders;
   for (const Member& holder : GetChunkHolders(*configuration)) {
-    if (MayReturn(context_.groups, holder)) holders.insert(holder.address);
+    if (MayNodeReturn(context_.groups, holder)) holders.insert(holder.address);
   }
   const UpdateMark::Scope update(update_mark_);
   for (auto [entry, end] = outages_.equal_range(group); entry != end;) {

@@ -64,7 +64,7 @@ RestorePurpose RestoreAllocator::ClassifyTask(GroupIndex group, const RestoreTas
     } else if (is_copy) {
       if (GetNodeState(groups, node) >= NodeState::kDraining) return kBackup;
       if (IsNodeQuarantined(groups, node)) return task.redundancy > 1 ? kSubstitute : kBackup;
-    } else if (IsAbsent(node)) {
+    } else if (IsAbsent(node) && MayNodeReturn(groups, node)) {
       return task.redundancy > 0 ? kSubstitute : kFirstSpare;
     }
   }
@@ -203,7 +203,8 @@ uint64_t RestoreAllocator::GetFreeBytes(GroupIndex group) const {
   const bool is_settled =
       groups.GetCapacityState().are_slots_permanent &&
       std::ranges::all_of(groups.GetConfiguration(group)->chunk_sources, [&](const Member& source) {
-        return GetNodeState(groups, source) < NodeState::kDraining || IsNodeRemoved(groups, source);
+        return GetNodeState(groups, source) < NodeState::kDraining ||
+               !MayNodeReturn(groups, source);
       });
   const MemoryBudget& budget = context_.store.GetBudget();
   return is_settled && !AwaitsRefill(group) ? budget.GetFreeBytes() : budget.GetSpareBytes();
@@ -254,7 +255,7 @@ bool RestoreAllocator::HasAbsentHolder(GroupIndex group) const {
   const GroupTable& groups = context_.groups;
   return std::ranges::any_of(
       GetChunkHolders(*groups.GetConfiguration(group)),
-      [&](const Member& holder) { return IsAbsent(holder) && !IsNodeRemoved(groups, holder); });
+      [&](const Member& holder) { return IsAbsent(holder) && MayNodeReturn(groups, holder); });
 }
 
 Duration RestoreAllocator::GetShortestOutage(GroupIndex group) const {
