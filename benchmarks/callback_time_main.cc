@@ -5,7 +5,7 @@
 #include <ctime>
 
 #include "cli/command.h"
-#include "client/read/list_operation.h"
+#include "client/listing/list_operation.h"
 #include "client/write/bulk_delete_operation.h"
 #include "protocol/control_messages.h"
 #include "simulation/simulated_cluster.h"

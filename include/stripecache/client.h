@@ -15,6 +15,7 @@
 
 #include "stripecache/call.h"
 #include "stripecache/compression.h"
+#include "stripecache/listing.h"
 #include "stripecache/status.h"
 #include "stripecache/value_range.h"
 
@@ -168,6 +169,8 @@ class Client {
   // Returns the keys that start with `prefix`, sorted. Not a snapshot: a key that is written
   // during the call may be present or absent.
   Result<std::vector<std::string>> ListKeys(std::string_view prefix) const;
+  // Like ListKeys, with a start key, a limit, a delimiter, and the metadata of each object.
+  Result<ListPage> List(const ListQuery& query) const;
   // Lists the keys of the next `group_count` placement groups. The first `cursor` is 0.
   Result<KeyPage> ScanKeys(std::string_view prefix, uint32_t cursor, uint32_t group_count) const;
   // Deletes each key that ListKeys(prefix) returns, and returns their count.
@@ -196,6 +199,7 @@ class Client {
   Call DeleteAsync(std::string_view key, Callback<Status> on_done) const;
   Call ListKeysAsync(std::string_view prefix,
                      Callback<Result<std::vector<std::string>>> on_done) const;
+  Call ListAsync(const ListQuery& query, Callback<Result<ListPage>> on_done) const;
   Call ScanKeysAsync(std::string_view prefix, uint32_t cursor, uint32_t group_count,
                      Callback<Result<KeyPage>> on_done) const;
   Call DeletePrefixAsync(std::string_view prefix, Callback<Result<uint64_t>> on_done) const;

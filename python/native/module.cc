@@ -9,7 +9,6 @@
 #include "buffers.h"
 #include "call_stack.h"
 #include "client/lease/create_operation.h"
-#include "client/read/entry_list_operation.h"
 #include "client/runtime/call_runner.h"
 #include "client/token_description.h"
 #include "client/write/remove_version_operation.h"
@@ -18,6 +17,7 @@
 #include "errors.h"
 #include "file_functions.h"
 #include "hashing.h"
+#include "listing.h"
 #include "stripecache/client.h"
 #include "stripecache/lease.h"
 #include "value_parts.h"
@@ -261,39 +261,6 @@ CallStarter PrepareRemoveVersion(PythonCall& call, const Client& client, const s
   };
 }
 
-CallStarter PrepareListKeys(PythonCall& call, const Client& client, const std::string& prefix) {
-  using Keys = Result<std::vector<std::string>>;
-  const auto convert = [](Keys outcome) {
-    const auto keys = GetValueOrRaise(std::move(outcome));
-    return py::cast(std::vector<py::bytes>(keys.begin(), keys.end()));
-  };
-  return [&, convert] { return client.ListKeysAsync(prefix, call.MakeCallback<Keys>(convert)); };
-}
-
-py::object ConvertListing(Result<Listing> outcome) {
-  const Listing listing = GetValueOrRaise(std::move(outcome));
-  py::list entries;
-  for (const auto& [key, kind, version, details] : listing.entries) {
-    entries.append(py::make_tuple(py::bytes(key), GetRecordKindName(kind), FormatVersion(version),
-                                  details ? std::optional(details->size_bytes) : std::nullopt,
-                                  details ? ToSeconds(details->creation_time) : 0));
-  }
-  const std::optional<py::bytes> incomplete_directory(listing.incomplete_directory);
-  py::list deletes;
-  for (const ListedKey& deleted : listing.deletes)
-    deletes.append(py::make_tuple(py::bytes(deleted.key), FormatVersion(deleted.version)));
-  return py::make_tuple(entries, ToSeconds(listing.loss_times.direct_time),
-                        ToSeconds(listing.loss_times.nested_time), incomplete_directory, deletes);
-}
-
-template <ListScope kScope, bool kStopsAtFirstEntry>
-CallStarter PrepareListEntries(PythonCall& call, const Client& client, const std::string& prefix) {
-  return [&] {
-    return ListEntriesAsync(client, {prefix, kScope, kStopsAtFirstEntry},
-                            call.MakeCallback<Result<Listing>>(ConvertListing));
-  };
-}
-
 CallStarter PrepareDeletePrefix(PythonCall& call, const Client& client, const std::string& prefix) {
   const auto convert = [](const Result<uint64_t>& count) {
     return py::cast(GetValueOrRaise(count));
@@ -447,9 +414,11 @@ PYBIND11_MODULE(_native, module) {
   DefineCall(client, "delete_version", PrepareRemoveVersion<RecordKind::kDeleted>);
   DefineCall(client, "expire_version", PrepareRemoveVersion<RecordKind::kExpired>);
   DefineCall(client, "list_keys", PrepareListKeys);
-  DefineCall(client, "list_entries", PrepareListEntries<ListScope::kEntries, false>);
-  DefineCall(client, "list_first_entries", PrepareListEntries<ListScope::kEntries, true>);
-  DefineCall(client, "list_one_entry", PrepareListEntries<ListScope::kOneEntry, false>);
+  DefineCall(client, "list_page", PrepareListPage);
+  DefineCall(client, "list_entries", PrepareListEntries<EntrySelection::kAll>);
+  DefineCall(client, "list_first_entries", PrepareListEntries<EntrySelection::kAny>);
+  DefineCall(client, "list_child_entries", PrepareListEntries<EntrySelection::kOnePerChild>);
+  DefineCall(client, "list_one_entry", PrepareListEntries<EntrySelection::kExactKey>);
   DefineCall(client, "delete_prefix", PrepareDeletePrefix);
 }
 

@@ -13,6 +13,7 @@ from stripecache._errors import (
     VersionChangedError,
     WaitTimeoutError,
 )
+from stripecache._list_page import ListedObject, ListPage
 from stripecache._object_info import ObjectInfo
 
 __version__ = "0.4.0"
@@ -24,6 +25,8 @@ __all__ = [
     "DataLostError",
     "DecodeError",
     "Error",
+    "ListPage",
+    "ListedObject",
     "ObjectInfo",
     "OutcomeUnknownError",
     "RefusedError",

@@ -27,6 +27,7 @@ from stripecache._calls.arguments import (
 from stripecache._calls.batches import raise_if_any_failed, read_values
 from stripecache._calls.column_reads import read_columns
 from stripecache._calls.computation import ComputeOptions, read_or_compute
+from stripecache._calls.key_lists import fetch_names, fetch_page
 from stripecache._calls.object_calls import (
     decode_typed_value,
     decode_typed_values,
@@ -36,6 +37,7 @@ from stripecache._calls.write_history import get_write_history
 from stripecache._codecs.query_results import can_read_from_duckdb, start_fetch
 from stripecache._concurrency.computation_threads import run_on_thread
 from stripecache._concurrency.event_loop import await_native_call, get_loop_resources
+from stripecache._list_page import ListPage
 from stripecache._memoize.decorator import MemoizingClient
 from stripecache._object_info import ObjectInfo
 
@@ -169,17 +171,63 @@ class AsyncClient(MemoizingClient):
         await self._call("delete", encode_key(key))
 
     @overload
-    async def list_keys(self, prefix: str = "") -> list[str]: ...
+    async def list_keys(
+        self,
+        prefix: str = "",
+        *,
+        start_after: Key = "",
+        limit: int | None = None,
+        delimiter: Key = "",
+    ) -> list[str]: ...
 
     @overload
-    async def list_keys(self, prefix: bytes) -> list[bytes]: ...
+    async def list_keys(
+        self, prefix: bytes, *, start_after: Key = "", limit: int | None = None, delimiter: Key = ""
+    ) -> list[bytes]: ...
 
-    async def list_keys(self, prefix: Key = "") -> list[str] | list[bytes]:
-        """Returns the keys that start with `prefix`, sorted bytewise, in the type of `prefix`."""
-        keys = await self._call("list_keys", encode_key(prefix))
-        if isinstance(prefix, bytes):
-            return keys
-        return [decode_key(key) for key in keys]
+    async def list_keys(
+        self,
+        prefix: Key = "",
+        *,
+        start_after: Key = "",
+        limit: int | None = None,
+        delimiter: Key = "",
+    ) -> list[str] | list[bytes]:
+        """Returns the keys that start with `prefix`, sorted bytewise, in the type of `prefix`.
+
+        Args:
+            start_after: Only greater keys and common prefixes are listed.
+            limit: On the length of the result.
+            delimiter: A key that contains it after `prefix` is listed only up to and including
+                the first such occurrence. Each of those common prefixes appears once.
+        """
+        return await fetch_names(self, prefix, start_after, limit, delimiter)
+
+    @overload
+    async def list_page(
+        self,
+        prefix: str = "",
+        *,
+        start_after: Key = "",
+        limit: int | None = None,
+        delimiter: Key = "",
+    ) -> ListPage[str]: ...
+
+    @overload
+    async def list_page(
+        self, prefix: bytes, *, start_after: Key = "", limit: int | None = None, delimiter: Key = ""
+    ) -> ListPage[bytes]: ...
+
+    async def list_page(
+        self,
+        prefix: Key = "",
+        *,
+        start_after: Key = "",
+        limit: int | None = None,
+        delimiter: Key = "",
+    ) -> ListPage[str] | ListPage[bytes]:
+        """Like list_keys, with the metadata of each object and the start of the next page."""
+        return await fetch_page(self, prefix, start_after, limit, delimiter)
 
     async def delete_prefix(self, prefix: Key) -> int:
         """Deletes each key that list_keys(prefix) returns, and returns their count."""

@@ -7,7 +7,9 @@ from typing import Any, Concatenate, ParamSpec, Self, TypeVar, overload
 
 from stripecache._async_client import AsyncClient
 from stripecache._calls.arguments import Key
+from stripecache._calls.key_lists import fetch_names, fetch_page
 from stripecache._concurrency.blocking import run_coroutine
+from stripecache._list_page import ListPage
 from stripecache._memoize.decorator import MemoizingClient
 
 T = TypeVar("T")
@@ -58,14 +60,63 @@ class Client(MemoizingClient):
     get_or_compute = make_blocking(AsyncClient.get_or_compute)
 
     @overload
-    def list_keys(self, prefix: str = "") -> list[str]: ...
+    def list_keys(
+        self,
+        prefix: str = "",
+        *,
+        start_after: Key = "",
+        limit: int | None = None,
+        delimiter: Key = "",
+    ) -> list[str]: ...
 
     @overload
-    def list_keys(self, prefix: bytes) -> list[bytes]: ...
+    def list_keys(
+        self, prefix: bytes, *, start_after: Key = "", limit: int | None = None, delimiter: Key = ""
+    ) -> list[bytes]: ...
 
-    def list_keys(self, prefix: Key = "") -> list[str] | list[bytes]:
-        """Returns the keys that start with `prefix`, sorted bytewise, in the type of `prefix`."""
-        return run_coroutine(AsyncClient.list_keys(self, prefix))  # type: ignore[call-overload]
+    def list_keys(
+        self,
+        prefix: Key = "",
+        *,
+        start_after: Key = "",
+        limit: int | None = None,
+        delimiter: Key = "",
+    ) -> list[str] | list[bytes]:
+        """Returns the keys that start with `prefix`, sorted bytewise, in the type of `prefix`.
+
+        Args:
+            start_after: Only greater keys and common prefixes are listed.
+            limit: On the length of the result.
+            delimiter: A key that contains it after `prefix` is listed only up to and including
+                the first such occurrence. Each of those common prefixes appears once.
+        """
+        return run_coroutine(fetch_names(self, prefix, start_after, limit, delimiter))
+
+    @overload
+    def list_page(
+        self,
+        prefix: str = "",
+        *,
+        start_after: Key = "",
+        limit: int | None = None,
+        delimiter: Key = "",
+    ) -> ListPage[str]: ...
+
+    @overload
+    def list_page(
+        self, prefix: bytes, *, start_after: Key = "", limit: int | None = None, delimiter: Key = ""
+    ) -> ListPage[bytes]: ...
+
+    def list_page(
+        self,
+        prefix: Key = "",
+        *,
+        start_after: Key = "",
+        limit: int | None = None,
+        delimiter: Key = "",
+    ) -> ListPage[str] | ListPage[bytes]:
+        """Like list_keys, with the metadata of each object and the start of the next page."""
+        return run_coroutine(fetch_page(self, prefix, start_after, limit, delimiter))
 
     async def _run_computation(
         self,

@@ -8,8 +8,9 @@ _Info: TypeAlias = tuple[int, str, float, float | None, str, float | None, int]
 _FileStatus: TypeAlias = tuple[int, int, int, int, int, int]
 _FileAccess: TypeAlias = tuple[int, str, str, str, _FileStatus, list[str], int]
 _Values: TypeAlias = list[bytes | _TypedValue | Exception | None]
-_Entry: TypeAlias = tuple[bytes, str, str, int | None, float]
-_Listing: TypeAlias = tuple[list[_Entry], float, float, bytes | None, list[tuple[bytes, str]]]
+_Entry: TypeAlias = tuple[bytes, str, str, int, float]
+_Listing: TypeAlias = tuple[list[_Entry], float, float, bytes | None, list[tuple[bytes, str]], bool]
+_Page: TypeAlias = tuple[list[tuple[bytes, int, str, float]], list[bytes], bytes | None]
 
 def compute_fingerprint(buffers: tuple[object, ...], /) -> bytes:
     """Returns the UMAC-128 of the concatenation, under a random key of this process."""
@@ -190,6 +191,23 @@ class Client:
     def list_keys(self, prefix: bytes, /) -> list[bytes]: ...
     def start_list_keys(
         self, queue: CompletionQueue, on_done: _Callback[list[bytes]], prefix: bytes, /
+    ) -> Call: ...
+    def list_page(
+        self, prefix: bytes, start_after: bytes, limit: int | None, delimiter: bytes, /
+    ) -> _Page: ...
+    def start_list_page(
+        self,
+        queue: CompletionQueue,
+        on_done: _Callback[_Page],
+        prefix: bytes,
+        start_after: bytes,
+        limit: int | None,
+        delimiter: bytes,
+        /,
+    ) -> Call: ...
+    def list_child_entries(self, prefix: bytes, /) -> _Listing: ...
+    def start_list_child_entries(
+        self, queue: CompletionQueue, on_done: _Callback[_Listing], prefix: bytes, /
     ) -> Call: ...
     def list_entries(self, prefix: bytes, /) -> _Listing: ...
     def start_list_entries(

@@ -1,7 +1,5 @@
-// The subcommands that read and write objects: set, get, delete, list and inspect.
+// The subcommands that read and write objects: set, get, delete and inspect.
 
-#include <absl/strings/escaping.h>
-#include <fmt/chrono.h>
 #include <fmt/format.h>
 
 #include <nlohmann/json.hpp>
@@ -77,25 +75,6 @@ Status DeleteObjectsWithPrefix(const Client& client, const std::string& prefix) 
   if (prefix.empty()) return MakeError(StatusCode::kInvalidArgument, "--prefix must not be empty");
   ASSIGN_OR_RETURN(const uint64_t key_count, client.DeletePrefix(prefix));
   return WriteConfirmation(fmt::format("deleted {} key{}\n", key_count, key_count == 1 ? "" : "s"));
-}
-
-Status ListObjects(const Client& client, const ObjectArguments& arguments) {
-  ASSIGN_OR_RETURN(const std::vector<std::string> keys, client.ListKeys(arguments.prefix));
-  if (!arguments.is_json) {
-    std::string text;
-    for (const std::string& key : keys) text += EscapeText(key) + "\n";
-    return WriteStandardOutput(text);
-  }
-  Json json = Json::array();
-  for (const std::string& key : keys) {
-    json.push_back(IsValidUtf8(key) ? Json(key) : Json{{"base64", absl::Base64Escape(key)}});
-  }
-  return WriteStandardOutput(json.dump(2) + "\n");
-}
-
-std::string FormatWallTime(WallTime time) {
-  return fmt::format("{:%Y-%m-%dT%H:%M:%SZ}",
-                     fmt::gmtime(std::chrono::system_clock::to_time_t(time)));
 }
 
 std::string FormatInspectionAsJson(const Inspection& inspection) {
@@ -194,14 +173,6 @@ void AddDeleteCommand(Command& program) {
     if (prefix.IsPresent()) return DeleteObjectsWithPrefix(client, parsed.prefix);
     return MakeError(StatusCode::kInvalidArgument, "KEY or --prefix is required");
   });
-}
-
-void AddListCommand(Command& program) {
-  Command command = program.AddSubcommand("list", "Print keys in sorted order");
-  auto arguments = std::make_shared<ObjectArguments>();
-  command.AddOption("PREFIX", &arguments->prefix, "Print only the keys that start with this");
-  command.AddFlag("--json", &arguments->is_json, "Print a JSON array");
-  SetObjectAction(command, arguments, ListObjects);
 }
 
 void AddInspectCommand(Command& program) {

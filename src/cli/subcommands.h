@@ -6,6 +6,7 @@
 namespace stripecache {
 
 void AddObjectCommands(Command& program);
+void AddListCommand(Command& program);
 void AddStatusCommand(Command& program);
 void AddMembershipCommands(Command& program);
 void AddAccessCommands(Command& program);

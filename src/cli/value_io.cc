@@ -1,6 +1,7 @@
 #include "cli/value_io.h"
 
 #include <fcntl.h>
+#include <fmt/chrono.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
 #include <unistd.h>
@@ -146,6 +147,11 @@ Status WriteOutputValue(const std::string& path, MutableByteSpan bytes) {
     status = WriteOutputFile(FollowLinks(path), AsText(bytes));
   }
   return status.IsOk() ? status : Status(StatusCode::kInvalidArgument, status.GetMessage());
+}
+
+std::string FormatWallTime(WallTime time) {
+  return fmt::format("{:%Y-%m-%dT%H:%M:%SZ}",
+                     fmt::gmtime(std::chrono::system_clock::to_time_t(time)));
 }
 
 Status WriteStandardOutput(std::string_view text) {

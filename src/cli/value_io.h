@@ -7,6 +7,7 @@
 
 #include "common/bytes.h"
 #include "common/status.h"
+#include "common/time.h"
 
 namespace stripecache {
 
@@ -26,6 +27,9 @@ Result<InputValue> ReadInputValue(const std::string& path);
 // Replaces a regular file only once all of `bytes` are written. Follows symbolic links. The
 // contents of `bytes`, which must be anonymous private memory, are unspecified afterwards.
 Status WriteOutputValue(const std::string& path, MutableByteSpan bytes);
+
+// In ISO 8601, in UTC and whole seconds.
+std::string FormatWallTime(WallTime time);
 
 Status WriteStandardOutput(std::string_view text);
 // The same after a command has taken effect. Fails with kOutcomeUnknown, since other exit codes

@@ -88,6 +88,10 @@ Result<std::vector<std::string>> Client::ListKeys(std::string_view prefix) const
   return RunBlocking<Result<std::vector<std::string>>>(*this, &Client::ListKeysAsync, prefix);
 }
 
+Result<ListPage> Client::List(const ListQuery& query) const {
+  return RunBlocking<Result<ListPage>>(*this, &Client::ListAsync, query);
+}
+
 Result<uint64_t> Client::DeletePrefix(std::string_view prefix) const {
   return RunBlocking<Result<uint64_t>>(*this, &Client::DeletePrefixAsync, prefix);
 }

@@ -1,9 +1,9 @@
 // The asynchronous methods of Client, on which the blocking ones are built.
 #include <algorithm>
 
+#include "client/listing/list_operation.h"
 #include "client/read/get_operation.h"
 #include "client/read/inspect_operation.h"
-#include "client/read/list_operation.h"
 #include "client/read/range_read_call.h"
 #include "client/runtime/call_runner.h"
 #include "client/write/delete_prefix_operation.h"
@@ -166,6 +166,13 @@ Call Client::ListKeysAsync(std::string_view prefix,
                            Callback<Result<std::vector<std::string>>> on_done) const {
   return runner_->StartOperation<ListOperation>(ValidatePrefix(prefix), std::move(on_done),
                                                 std::string(prefix));
+}
+
+Call Client::ListAsync(const ListQuery& query, Callback<Result<ListPage>> on_done) const {
+  const ListOptions options{query.prefix, ListScope::kValues, query.start_after, query.limit,
+                            query.delimiter};
+  return runner_->StartOperation<ListPageOperation>(ValidateListOptions(options),
+                                                    std::move(on_done), options);
 }
 
 Call Client::DeletePrefixAsync(std::string_view prefix, Callback<Result<uint64_t>> on_done) const {

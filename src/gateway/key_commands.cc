@@ -4,6 +4,7 @@
 #include "gateway/command_writer.h"
 #include "gateway/commands.h"
 #include "gateway/glob.h"
+#include "placement/cluster_map.h"
 #include "protocol/record.h"
 
 namespace stripecache {
@@ -11,6 +12,8 @@ namespace {
 
 // A SCAN cursor is a group index, and COUNT selects the number of groups for each call.
 constexpr int64_t kMinScanGroupCount = 64;
+// The first call of a SCAN returns all keys with its literal prefix if there are at most this many.
+constexpr uint64_t kMaxSingleScanKeyCount = 1000;
 constexpr size_t kMaxPatternBytes = 2 * kMaxKeyBytes;
 
 // Returns nullopt for a miss.
@@ -117,6 +120,21 @@ Status RunTimeToLive(RedisSession& session, RedisArguments arguments) {
   return {};
 }
 
+// A few groups have their members on most nodes, so each page costs almost as much as a listing.
+Result<KeyPage> ScanPrefix(const Client& client, const std::string& prefix, uint32_t cursor,
+                           uint32_t group_count) {
+  if (cursor == 0 && group_count < kMaxGroupCount) {
+    ASSIGN_OR_RETURN(ListPage listed,
+                     client.List({.prefix = prefix, .limit = kMaxSingleScanKeyCount}));
+    if (!listed.next_start_after) {
+      KeyPage page;
+      for (ListedObject& object : listed.objects) page.keys.push_back(std::move(object.key));
+      return page;
+    }
+  }
+  return client.ScanKeys(prefix, cursor, group_count);
+}
+
 // Returns the longest prefix of all keys that start with `prefix` and that `peer` may read, or
 // nothing if there can be no such key.
 std::optional<std::string> NarrowPrefix(const Peer& peer, const std::string& prefix) {
@@ -146,7 +164,7 @@ Result<KeyPage> ListMatchingKeys(const RedisSession& session, std::string_view p
   const auto prefix =
       NarrowPrefix(*peer, std::string(glob.GetLiteralPrefix().substr(0, kMaxKeyBytes)));
   if (!prefix) return KeyPage();
-  ASSIGN_OR_RETURN(KeyPage page, session.gateway.client.ScanKeys(*prefix, cursor, group_count));
+  ASSIGN_OR_RETURN(KeyPage page, ScanPrefix(session.gateway.client, *prefix, cursor, group_count));
   std::erase_if(page.keys, [&](const std::string& key) {
     return !glob.MatchesKey(key) || !peer->AllowsAccess({KeyAccess::Mode::kRead, key});
   });

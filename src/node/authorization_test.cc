@@ -7,6 +7,7 @@
 #include "protocol/absence_messages.h"
 #include "protocol/health_messages.h"
 #include "protocol/lease_messages.h"
+#include "protocol/listing_messages.h"
 #include "protocol/maintenance_messages.h"
 
 namespace stripecache {
@@ -80,6 +81,13 @@ TEST_F(AuthorizationTest, EveryRequestTypeStaysWithinTheTokensPrefixes) {
   });
   ExpectKeyRule(Role::kWrite,
                 [](const char* key) { return ListRequest{.prefix = key, .removes_losses = true}; });
+  ExpectKeyRule(Role::kRead, [](const char* key) { return ListGroupsRequest{.prefix = key}; });
+  ExpectKeyRule(Role::kWrite, [](const char* key) {
+    return ListGroupsRequest{.prefix = key, .invalidates_leases = true};
+  });
+  ExpectKeyRule(Role::kWrite, [](const char* key) {
+    return ListGroupsRequest{.prefix = key, .removes_losses = true};
+  });
 
   for (const auto& [type, role] : nodes[0]->GetContext().dispatcher.ListRoutes()) {
     if (role < Role::kAdmin) {
@@ -102,6 +110,14 @@ TEST_F(AuthorizationTest, ListingStaysWithinItsPrefixWhereverItStarts) {
   for (const char* start_after : {"", "f", "t"}) {
     const ListRequest request{MakeHeader(0), "sales/", start_after, false, ListScope::kEntries};
     for (const ListedKey& listed : CallAsTeam(request).reply.keys) EXPECT_EQ(listed.key, kOwnKey);
+    const ListGroupsRequest groups_request{.cluster_id = request.header.cluster_id,
+                                           .receiver = request.header.receiver,
+                                           .groups = {0},
+                                           .epoch_digest = HashEpoch(0, request.header.epoch),
+                                           .prefix = "sales/",
+                                           .start_after = start_after,
+                                           .max_key_count = 10};
+    EXPECT_EQ(CallAsTeam(groups_request).reply.listing.keys.size(), *start_after == 't' ? 0 : 1);
   }
 }
 

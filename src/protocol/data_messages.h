@@ -378,7 +378,12 @@ enum class ListScope : uint8_t {
   // last value was evicted, expired or lost.
   kEntries,
   kOneEntry,  // The same, for only the key that equals the prefix.
+  kValues,    // Adds only ListReply::details. From FeatureLevel::kLevel4.
 };
+
+inline bool HasLosses(ListScope scope) {
+  return scope == ListScope::kEntries || scope == ListScope::kOneEntry;
+}
 
 struct ListReply {
   Version floor;
@@ -390,9 +395,11 @@ struct ListReply {
   // The directory of the prefix, or else a subdirectory with the prefix, if it has certainly lost a
   // key that the member can no longer name. The former only if that key was directly in it.
   std::optional<std::string> incomplete_directory;
+  // The member has had each listed record for at least this long. 0 from release 0.3.1.
+  Duration min_record_age{0};
 
   STRIPECACHE_FIELDS(floor, keys, has_more, kAppended, details, loss_times, reset_time,
-                     incomplete_directory)
+                     incomplete_directory, kAppended, min_record_age)
 };
 
 inline constexpr size_t kMaxListedKeyCount = 512;

@@ -1,5 +1,5 @@
 #include "client/lease/lease_operations.h"
-#include "client/read/entry_list_operation.h"
+#include "client/listing/entry_list_operation.h"
 #include "fuzz/fuzz_targets.h"
 #include "protocol/maintenance_messages.h"
 #include "simulation/scenario.h"

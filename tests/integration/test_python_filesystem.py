@@ -244,5 +244,5 @@ def test_operations_on_a_tree_do_not_list_each_directory(filesystem, monkeypatch
     filesystem.get("events", str(tmp_path), recursive=True)
     filesystem.rm("events/*", recursive=True)
     assert fetch_listing.call_count + fetch_confirmed_listing.call_count == 5
-    # Without concurrent changes, one repetition confirms a listing.
-    assert fetch_repeated_listing.call_count == 2 * fetch_confirmed_listing.call_count
+    # Without concurrent changes, a listing needs no repetition, unless it is very slow.
+    assert fetch_repeated_listing.call_count <= 2 * fetch_confirmed_listing.call_count

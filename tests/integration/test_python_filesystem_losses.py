@@ -272,10 +272,10 @@ def test_slow_listings_include_a_partition_that_is_replaced_twice(shared_cluster
     filesystem.client.set_many({keys[0]: b"x", "slow/day=1/0.csv": b"x"})
     fetch_listing = listing_module.fetch_listing
 
-    def fetch_slow_listing(client, prefix, *arguments):
+    def fetch_slow_listing(client, prefix, method="list_entries"):
         """The new file's group answers before the replacement, and the old file's long after it."""
-        if arguments or len(keys) == 1:
-            return fetch_listing(client, prefix, *arguments)
+        if method != "list_entries" or len(keys) == 1:
+            return fetch_listing(client, prefix, method)
         old_key = keys.pop(0)
         client.set(keys[0], b"x")
         client.delete(old_key)
@@ -283,7 +283,7 @@ def test_slow_listings_include_a_partition_that_is_replaced_twice(shared_cluster
         listing = fetch_listing(client, prefix)
         # Other members can drop the tombstone later than those that were inspected.
         files = [file for file in listing.files if file["name"] != keys[0]]
-        return dataclasses.replace(listing, files=files, deletes=frozenset())
+        return dataclasses.replace(listing, files=files, deletes=frozenset(), is_snapshot=False)
 
     monkeypatch.setattr(listing_module, "fetch_listing", fetch_slow_listing)
     with contextlib.suppress(DataLostError):

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest-spi.h>
 
-#include "client/read/entry_list_operation.h"
+#include "client/listing/entry_list_operation.h"
 #include "client/write/delete_prefix_operation.h"
 #include "simulation/populated_cluster_fixture.h"
 
@@ -124,7 +124,7 @@ TEST_F(LossListingTest, ValueOfAWriterWhoseClockIsAheadPrecedesALaterReset) {
   const Duration start_time = client->process.GetWallTime().time_since_epoch();
   client->process.JumpWallClock(1h);
   WriteKey("table/0", RecordKind::kValue);
-  const Duration creation_time = ListDataset().entries.at(0).details->creation_time;
+  const Duration creation_time = ListDataset().entries.at(0).details.creation_time;
   EXPECT_GE(creation_time, start_time);
   for (SimulatedNode& node : cluster->GetNodes()) cluster->RestartNode(node);
   WaitForCheckpoints();
@@ -137,7 +137,7 @@ TEST_F(LossListingTest, ClockOfOneNodeDoesNotChangeTheCreationTime) {
   GetNode(0).process->JumpWallClock(-1h);
   for (int index = 0; index < 20; ++index) {
     WriteKey("table/0", RecordKind::kValue);
-    EXPECT_GE(ListDataset().entries.at(0).details->creation_time, start_time);
+    EXPECT_GE(ListDataset().entries.at(0).details.creation_time, start_time);
   }
 }
 
@@ -147,7 +147,7 @@ class ResetClockTest : public LossListingTest {
   bool IsResetDatedTooEarly(size_t lagging_node_count, bool is_controller_lagging) {
     StartCluster(7);
     WriteKey("table/0", RecordKind::kValue);
-    const Duration creation_time = ListDataset().entries.at(0).details->creation_time;
+    const Duration creation_time = ListDataset().entries.at(0).details.creation_time;
     if (is_controller_lagging) GetController().process->JumpWallClock(-1h);
     for (size_t index = 0; index < 7; ++index) {
       cluster->RestartNode(GetNode(index));
@@ -312,7 +312,8 @@ TEST_F(LossListingTest, PrefixDeleteThatFailsAfterItsDeletesHasAnUnknownOutcome)
   WriteKey("table/0", RecordKind::kValue);
   GetNetwork().SetMessageFilter([has_committed = false](const SentMessage& message) mutable {
     has_committed = has_committed || message.IsRequest<CommitRequest>();
-    return MessageFault{.is_dropped = has_committed && message.IsRequest<ListRequest>()};
+    return MessageFault{.is_dropped = has_committed && (message.IsRequest<ListRequest>() ||
+                                                        message.IsRequest<ListGroupsRequest>())};
   });
   EXPECT_EQ(DeleteDataset().GetCode(), StatusCode::kOutcomeUnknown);
   GetNetwork().SetMessageFilter(nullptr);

@@ -3,7 +3,7 @@
 
 #include <gtest/gtest-spi.h>
 
-#include "client/read/entry_list_operation.h"
+#include "client/listing/entry_list_operation.h"
 #include "simulation/populated_cluster_fixture.h"
 
 namespace stripecache {

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <set>
 
+#include "protocol/listing_messages.h"
 #include "protocol/maintenance_messages.h"
 #include "protocol/membership_messages.h"
 
@@ -51,10 +52,22 @@ void PromiseChecker::ObserveMessage(const SentMessage& message) {
     const auto reply = Deserialize<ReadStateReply>(message.body);
     for (const KeyedRecord& entry : reply->records)
       ObserveRecord(message.source, entry.key, entry.record);
+  } else if (message.IsReplyTo<ListRequest>() && !message.is_error) {
+    ObserveListing(*Deserialize<ListReply>(message.body));
+  } else if (message.IsReplyTo<ListGroupsRequest>() && !message.is_error) {
+    ObserveListing(Deserialize<ListGroupsReply>(message.body)->listing);
   } else if (message.is_error &&
              (message.IsReplyTo<UploadRequest>() || message.IsReplyTo<CommitRequest>()) &&
              Deserialize<ErrorReply>(message.body)->code == StatusCode::kFenced) {
     last_fence_times_[message.destination] = cluster_.GetElapsedTime();
+  }
+}
+
+void PromiseChecker::ObserveListing(const ListReply& reply) {
+  for (const ListedKey& listed : reply.keys) {
+    Version version = listed.version;
+    if (std::exchange(version.is_evicted, false))
+      listed_removal_times_.try_emplace(version, cluster_.GetElapsedTime());
   }
 }
 
@@ -184,6 +197,35 @@ Status PromiseChecker::CheckCreations(const std::vector<ObservedCall>& calls) co
   return {};
 }
 
+auto PromiseChecker::ListWrites() const -> std::map<std::string, std::vector<VersionedWrite>> {
+  std::map<std::string, std::vector<VersionedWrite>> writes;
+  for (const auto& [key, calls] : calls_by_key_) {
+    for (const ObservedCall& observed : calls) {
+      if (observed.call.type == CallType::kGet || !observed.version) continue;
+      RecordedCall call = observed.call;
+      call.earliest_loss_time =
+          GetEarliestLossTime(key, call, *observed.version, ToleratedMiss::kDiscardedGroup);
+      if (const auto listed = listed_removal_times_.find(*observed.version);
+          listed != listed_removal_times_.end())
+        call.earliest_loss_time = std::min(call.earliest_loss_time, listed->second);
+      writes[key].push_back({call, *observed.version});
+    }
+  }
+  return writes;
+}
+
+Duration PromiseChecker::GetEarliestLossTime(const std::string& key, const RecordedCall& set,
+                                             const Version& version,
+                                             ToleratedMiss tolerated) const {
+  const auto entry = removal_times_.find(version);
+  const RemovalTimes removal = entry != removal_times_.end() ? entry->second : RemovalTimes();
+  return std::min(
+      {set.earliest_loss_time,
+       tolerated >= ToleratedMiss::kDiscardedObject ? removal.any : removal.with_cause,
+       groups_.GetResetTime(cluster_.GetGroup(key), version.generation, set.start_time,
+                            /*requires_cause=*/tolerated < ToleratedMiss::kDiscardedGroup)});
+}
+
 Status PromiseChecker::CheckKey(const std::string& key, ToleratedMiss tolerated) const {
   const std::vector<ObservedCall>& observed_calls = calls_by_key_.at(key);
   std::map<Version, uint64_t> value_ids;
@@ -198,13 +240,7 @@ Status PromiseChecker::CheckKey(const std::string& key, ToleratedMiss tolerated)
       call.code = StatusCode::kOk;
       if (call.value_id == 0) call.value_id = value_ids[*version];
     } else if (call.type == CallType::kSet && version) {
-      const auto entry = removal_times_.find(*version);
-      const RemovalTimes removal = entry != removal_times_.end() ? entry->second : RemovalTimes();
-      call.earliest_loss_time = std::min(
-          {call.earliest_loss_time,
-           tolerated >= ToleratedMiss::kDiscardedObject ? removal.any : removal.with_cause,
-           groups_.GetResetTime(cluster_.GetGroup(key), version->generation, call.start_time,
-                                /*requires_cause=*/tolerated < ToleratedMiss::kDiscardedGroup)});
+      call.earliest_loss_time = GetEarliestLossTime(key, call, *version, tolerated);
     }
     calls.push_back(call);
   }

@@ -16,6 +16,11 @@ namespace stripecache {
 // its group's records. A get may also miss while more than m chunks are destroyed or unreachable.
 class PromiseChecker {
  public:
+  struct VersionedWrite {
+    RecordedCall call;
+    Version version;
+  };
+
   explicit PromiseChecker(SimulatedCluster& cluster);
 
   // Call it for every new process.
@@ -38,6 +43,9 @@ class PromiseChecker {
   // `call` has a value_id only if the read transferred the value. `start` is from its start_time.
   void RecordRead(const std::string& key, const RecordedCall& call, const Record& record,
                   const Address& client, const ChunkLedger::Snapshot& start);
+
+  // Returns the writes that have sent a commit, by key. Each loss counts, with or without a cause.
+  std::map<std::string, std::vector<VersionedWrite>> ListWrites() const;
 
   // Keeps the first report. `kind` is one word, by which a run of many seeds counts its failures.
   void ReportViolation(std::string_view kind, std::string_view description);
@@ -65,6 +73,9 @@ class PromiseChecker {
   void ObserveRecord(const Address& sender, const std::string& key, const Record& record);
   // Fails if a creation that took effect directly follows a value that did.
   Status CheckCreations(const std::vector<ObservedCall>& calls) const;
+  Duration GetEarliestLossTime(const std::string& key, const RecordedCall& set,
+                               const Version& version, ToleratedMiss tolerated) const;
+  void ObserveListing(const ListReply& reply);
   Status CheckKey(const std::string& key, ToleratedMiss tolerated) const;
 
   SimulatedCluster& cluster_;
@@ -77,6 +88,8 @@ class PromiseChecker {
   std::map<Address, Duration> last_fence_times_;  // By client.
   std::map<Version, Stripe> committed_stripes_;
   std::map<Version, RemovalTimes> removal_times_;  // By the value's version.
+  // The same for listings, which can see a tombstone before its node sends it to the others.
+  std::map<Version, Duration> listed_removal_times_;
 };
 
 }  // namespace stripecache

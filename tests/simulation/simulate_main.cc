@@ -20,6 +20,7 @@ struct Options {
   uint64_t max_failure_count = 20;
   std::string log_level = "off";
   bool prints_counters = false;
+  bool has_listings = false;
 };
 
 thread_local uint64_t current_seed = 0;
@@ -49,7 +50,7 @@ Status RunSeeds(const Options& options) {
          index < options.seed_count && failure_count < options.max_failure_count;
          index = next_index++) {
       current_seed = options.first_seed + index;
-      const SimulationResult result = RunSimulation(current_seed);
+      const SimulationResult result = RunSimulation(current_seed, options.has_listings);
       const std::lock_guard lock(mutex);
       for (const auto& [name, count] : result.counters) counters[name] += count;
       ++counters["simulation.seed"];
@@ -91,6 +92,7 @@ int main(int argument_count, char** arguments) {
     run.AddOption("--log-level", &options.log_level, "debug: faults and calls; trace: messages")
         .SetChoices({"off", "debug", "trace"});
     run.AddFlag("--counters", &options.prints_counters, "Print the event counters");
+    run.AddFlag("--listings", &options.has_listings, "Add a client that lists keys");
     run.SetAction([&] { return stripecache::RunSeeds(options); });
   });
 }

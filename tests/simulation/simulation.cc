@@ -3,6 +3,7 @@
 #include "simulation/convergence.h"
 #include "simulation/random_client.h"
 #include "simulation/random_faults.h"
+#include "simulation/random_lister.h"
 
 namespace stripecache {
 namespace {
@@ -25,14 +26,15 @@ Duration GetConvergenceTimeout(const Scenario& scenario) {
 
 class Simulation {
  public:
-  explicit Simulation(uint64_t seed)
-      : scenario_(DrawScenario(seed)),
+  Simulation(const Scenario& scenario, bool has_listings)
+      : scenario_(scenario),
         cluster_(scenario_.cluster),
         network_(cluster_.GetNetwork()),
         checker_(cluster_),
         faults_(scenario_, cluster_, checker_) {
     cluster_.LogEvent("{}", FormatScenario(scenario_));
     for (int index = 0; index < scenario_.client_count; ++index) AddClient(index > 1);
+    if (has_listings) lister_.emplace(scenario_, cluster_, checker_);
   }
   ~Simulation() { network_.CrashAllProcesses(); }
 
@@ -44,13 +46,16 @@ class Simulation {
       const bool has_writes = scenario_.fill_percent == 0 || network_.DrawBoolean(0.6);
       cluster_.LogEvent("a round {} writes starts", has_writes ? "with" : "without");
       for (RandomClient& client : clients_) client.StartCalls(has_writes, filler_count_);
+      if (lister_) lister_->StartCalls();
       faults_.RunRound();
+      if (lister_) lister_->StopCalls();
       for (RandomClient& client : clients_) client.StopCalls();
       WaitForClients();
       VerifyServiceWithoutOperator();
       VerifyRecovery();
     }
     for (RandomClient& client : clients_) client.AbandonWrite();
+    if (lister_) lister_->CheckListings();
     cluster_.LogStores();
     return {checker_.FinishCheck(), network_.GetCounters(), network_.GetEventCount()};
   }
@@ -71,7 +76,10 @@ class Simulation {
   }
 
   void WaitForClients() {
-    const auto are_idle = [&] { return std::ranges::all_of(clients_, &RandomClient::IsIdle); };
+    const auto are_idle = [&] {
+      return std::ranges::all_of(clients_, &RandomClient::IsIdle) &&
+             (!lister_ || lister_->IsIdle());
+    };
     if (!network_.RunUntil(are_idle, kRecoveryTimeout)) {
       checker_.ReportViolation("blocked_call",
                                "a call does not return although the faults have ended");
@@ -199,12 +207,19 @@ class Simulation {
   PromiseChecker checker_;
   RandomFaults faults_;
   std::deque<RandomClient> clients_;
+  std::optional<RandomLister> lister_;
   int filler_count_ = 0;
   int deleted_filler_count_ = 0;
 };
 
 }  // namespace
 
-SimulationResult RunSimulation(uint64_t seed) { return Simulation(seed).RunRounds(); }
+SimulationResult RunSimulation(uint64_t seed, bool has_listings) {
+  Scenario scenario = DrawScenario(seed);
+  // A listing of one group sends no ListGroupsRequest.
+  uint32_t& group_count = scenario.cluster.parameters.group_count;
+  if (has_listings && group_count == 1) group_count = 4;
+  return Simulation(scenario, has_listings).RunRounds();
+}
 
 }  // namespace stripecache

@@ -12,6 +12,7 @@ struct SimulationResult {
 };
 
 // Logs the faults and calls at spdlog's debug level, and every message at its trace level.
-SimulationResult RunSimulation(uint64_t seed);
+// `has_listings` adds a RandomLister, and so changes the execution.
+SimulationResult RunSimulation(uint64_t seed, bool has_listings = false);
 
 }  // namespace stripecache

@@ -1,6 +1,6 @@
 // The removal of one version of a key, with which the file system moves a file.
 
-#include "client/read/entry_list_operation.h"
+#include "client/listing/entry_list_operation.h"
 #include "client/write/remove_version_operation.h"
 #include "simulation/scripted_test_fixture.h"
 

@@ -12,6 +12,7 @@ from collections.abc import Callable, Iterator
 from contextvars import ContextVar
 from dataclasses import replace
 from datetime import datetime
+from types import FrameType
 from typing import Any, TypeVar
 
 from fsspec.spec import AbstractFileSystem
@@ -21,6 +22,7 @@ from stripecache._client import Client
 from stripecache._errors import AuthenticationError, DataLostError, VersionChangedError
 from stripecache._filesystem.adapters.callers import (
     find_calling_frame,
+    find_discovery_frame,
     is_called_by_inherited_exists,
     is_called_by_local_cache,
 )
@@ -87,6 +89,8 @@ class DirectoryTree(AbstractFileSystem):
         self._misses = MissClassifier(client)
         self._token_directories: set[str] = set()
         self._history = get_write_history(client._address)
+        # A call of PyArrow that checks a directory several times, and then lists it.
+        self._discovery: tuple[FrameType, Listing] | None = None
 
     def _read_or_raise(self, key: str, read: Callable[[], T | None]) -> T:
         result = self._misses.read_file(key, read) if key else None
@@ -151,23 +155,47 @@ class DirectoryTree(AbstractFileSystem):
                 break
         return replace(listing, unfinished_keys=keys)
 
+    def _find_discovered_listing(self, prefix: str) -> Listing | None:
+        frame, listing = self._discovery or (None, None)
+        is_match = listing and listing.prefix == prefix and frame is find_discovery_frame()
+        return listing if is_match else None
+
     def _get_listing(self, prefix: str) -> Listing:
-        if not (listing := self._find_reusable_listing(prefix)):
+        if listing := self._find_discovered_listing(prefix):
+            self._discovery = None
+        elif not (listing := self._find_reusable_listing(prefix)):
             listing = self._fetch_listing(prefix)
             reusable_listings.get([]).append((self.client, listing))
         return listing
+
+    def _list_children(self, prefix: str) -> Listing:
+        """May have only one file of each subdirectory, unless the others affect `ls`."""
+        if reusable_listings.get(None) is None:
+            listing = fetch_confirmed_listing(self.client, prefix, "list_child_entries")
+            names = (file["name"][len(prefix) :] for file in listing.files)
+            nested_names = [name for name in names if "/" in name]
+            has_loss = listing.direct_loss_time or listing.nested_loss_time
+            if not nested_names or (
+                not has_loss and all("" not in name.split("/") for name in nested_names)
+            ):
+                return listing
+        return self._get_listing(prefix)
 
     def _has_children(self, directory: str) -> bool:
         if not directory:
             return True
         prefix = f"{directory}/"
-        listing = self._find_reusable_listing(prefix) or fetch_listing(
-            self.client, prefix, "list_first_entries"
-        )
-        has_records = listing.files or listing.deletes
-        if has_records and not listing.list_paths(1, includes_directories=True):
-            # The first keys were not valid paths, or the files are being replaced.
+        if frame := find_discovery_frame():
             listing = self._get_listing(prefix)
+            self._discovery = (frame, listing) if listing.files else None
+        elif reusable_listing := self._find_reusable_listing(prefix):
+            listing = reusable_listing
+        else:
+            listing = fetch_listing(self.client, prefix, "list_first_entries")
+            is_uncertain = not listing.is_snapshot and (listing.files or listing.deletes)
+            if is_uncertain and not listing.list_paths(1, includes_directories=True):
+                # The first keys were not valid paths, or the files are being replaced.
+                listing = self._get_listing(prefix)
         return bool(
             listing.incomplete_directory or listing.list_paths(1, includes_directories=True)
         )
@@ -245,7 +273,7 @@ class DirectoryTree(AbstractFileSystem):
         """Uses `listing`, of this directory or one above it, instead of asking the cluster."""
         directory = self._strip_protocol(path)
         prefix = get_directory_prefix(directory)
-        listing = (listing and listing.select_prefix(prefix)) or self._get_listing(prefix)
+        listing = (listing and listing.select_prefix(prefix)) or self._list_children(prefix)
         paths = listing.list_paths(1, includes_directories=True)
         if not paths and (file := self._find_file(directory)):
             paths = [file]

@@ -13,7 +13,7 @@ from stripecache._object_info import ObjectInfo
 
 # What fsspec's `info` returns. That of a lost file has a "miss_reason".
 Details = dict[str, Any]
-ListMethod = Literal["list_entries", "list_first_entries", "list_one_entry"]
+ListMethod = Literal["list_entries", "list_first_entries", "list_child_entries", "list_one_entry"]
 MAX_CONFIRMATION_COUNT = 3
 # In the name of a lost file that represents the pending files of a copy or delete, and has no key.
 PLACEHOLDER_LABEL = "stripecache-unfinished"
@@ -73,6 +73,8 @@ class Listing:
     """One that has certainly lost such a file. Ends with "*" if its name is only partly known."""
     deletes: frozenset[tuple[str, str]] = frozenset()
     """The key and version of each recent delete."""
+    is_snapshot: bool = False
+    """Whether it is whole, and no write overlapped it."""
     unfinished_keys: frozenset[str] = frozenset()
     """The files of the unfinished operations that have a manifest."""
 
@@ -121,23 +123,18 @@ class Listing:
 def fetch_listing(client: Client, prefix: str, method: ListMethod = "list_entries") -> Listing:
     if len(encode_key(prefix)) > MAX_KEY_SIZE:
         return Listing(prefix, [])
-    list_entries = getattr(client._get_native(), method)
-    entries, direct_time, nested_time, encoded_directory, deletes = list_entries(encode_key(prefix))
-    files = []
-    for encoded_key, kind, version, size, timestamp in entries:
-        key = decode_key(encoded_key)
-        if kind != "value":
-            files.append(describe_lost_file(key, kind))
-        elif size is not None:
-            files.append(describe_file(key, size, version, timestamp))
-        elif info := client.stat(key):  # Nodes before release 0.3.0 list no sizes.
-            files.append(describe_object(key, info))
-        else:
-            files.append(describe_lost_file(key, "lost"))
+    result = getattr(client._get_native(), method)(encode_key(prefix))
+    entries, direct_time, nested_time, encoded_directory, deletes, is_snapshot = result
+    files = [
+        describe_file(decode_key(key), size, version, timestamp)
+        if kind == "value"
+        else describe_lost_file(decode_key(key), kind)
+        for key, kind, version, size, timestamp in entries
+    ]
     files.sort(key=lambda file: file["name"])
     directory = None if encoded_directory is None else decode_key(encoded_directory)
     decoded_deletes = frozenset((decode_key(key), version) for key, version in deletes)
-    return Listing(prefix, files, direct_time, nested_time, directory, decoded_deletes)
+    return Listing(prefix, files, direct_time, nested_time, directory, decoded_deletes, is_snapshot)
 
 
 def list_removed_files(earlier: Listing, later: Listing) -> list[Details]:
@@ -152,16 +149,20 @@ def list_removed_files(earlier: Listing, later: Listing) -> list[Details]:
     return list(files.values())
 
 
-def fetch_confirmed_listing(client: Client, prefix: str) -> Listing:
+def fetch_confirmed_listing(
+    client: Client, prefix: str, method: ListMethod = "list_entries"
+) -> Listing:
     """Includes each file that existed at one instant. A read of a file that is gone then raises.
 
     One listing asks the groups at different times, so it can miss both a file and its replacement.
     """
-    later = fetch_listing(client, prefix)
-    if not later.files and not later.deletes:
+    later = fetch_listing(client, prefix, method)
+    if later.is_snapshot or not (later.files or later.deletes):
         return later
     for _ in range(MAX_CONFIRMATION_COUNT):
-        earlier, later = later, fetch_listing(client, prefix)
+        earlier, later = later, fetch_listing(client, prefix, method)
+        if later.is_snapshot:
+            return later
         if not (removed_files := list_removed_files(earlier, later)):
             break
     files = {file["name"]: file for file in [*removed_files, *later.files]}

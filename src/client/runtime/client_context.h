@@ -25,6 +25,7 @@
 namespace stripecache {
 
 class ClientRuntime;
+class VoterIndex;
 
 // Belongs to one Environment, and must not outlive it.
 struct ClientState {
@@ -49,6 +50,7 @@ struct ClientState {
   const ClientTuning tuning;
   const std::shared_ptr<HostTable> host_table;  // Null if the process schedules alone.
   ClusterView view;
+  std::shared_ptr<const VoterIndex> voter_index;  // Of the latest listing.
   NodeHealth health;
   SilenceReporter silence_reporter;
   HedgePolicy hedge_policy;

@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "client/read/entry_list_operation.h"
+#include "client/listing/entry_list_operation.h"
 #include "client/runtime/composite_operation.h"
 #include "client/write/bulk_delete_operation.h"
 
@@ -19,10 +19,8 @@ class DeletePrefixOperation final : public CompositeOperation<Result<uint64_t>> 
  public:
   DeletePrefixOperation(ClientContext context, const std::string& prefix)
       : CompositeOperation(context),
-        list_(context, {.prefix = prefix,
-                        .scope = ListScope::kEntries,
-                        .invalidates_leases = true,
-                        .removes_losses = false}),
+        list_(context,
+              {.prefix = prefix, .scope = ListScope::kEntries, .invalidates_leases = true}),
         loss_removal_(context, {.prefix = prefix, .removes_losses = true}) {}
 
   void Abort(const Status& cause) override { Finish(cause); }

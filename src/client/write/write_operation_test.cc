@@ -3,7 +3,7 @@
 #include <list>
 
 #include "client/client_test_fixture.h"
-#include "client/read/entry_list_operation.h"
+#include "client/listing/entry_list_operation.h"
 #include "client/write/bulk_delete_operation.h"
 #include "client/write/delete_prefix_operation.h"
 
@@ -159,9 +159,9 @@ TEST_F(WriteOperationTest, PrefixDeleteIsUnauthenticatedOnlyWithoutAnEffect) {
       node.process->SetRequestCallback(
           [&node, is_revoking, remaining_count = accepted_count](
               const IncomingMessage& message, std::shared_ptr<ReplyChannel> channel) mutable {
-            const bool is_counted = message.type == ListRequest::kType ||
-                                    message.type == ReserveRequest::kType ||
-                                    message.type == CommitRequest::kType;
+            const bool is_counted =
+                message.type == ListRequest::kType || message.type == ListGroupsRequest::kType ||
+                message.type == ReserveRequest::kType || message.type == CommitRequest::kType;
             if (!*is_revoking || !is_counted || remaining_count-- > 0)
               return node.node->HandleRequest(message, std::move(channel));
             SendErrorReply(*channel, {StatusCode::kUnauthenticated, "the token was revoked"});

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "node/data/key_listing.h"
 #include "node/data/lease_table.h"
 #include "node/data/upload_tracker.h"
 #include "node/eviction/access_tracker.h"
@@ -41,7 +40,6 @@ DataService::DataService(NodeContext& context, LeaseTable& leases, AccessTracker
   RegisterHandler(&DataService::HandleAbandon);
   RegisterHandler(&DataService::HandleCorruptChunk);
   RegisterHandler(&DataService::HandleVerifyChunk);
-  RegisterHandler(&DataService::HandleList);
   RegisterHandler(&DataService::HandleReadLosses);
 }
 
@@ -375,21 +373,6 @@ Result<EmptyReply> DataService::HandleVerifyChunk(const VerifyChunkRequest& requ
   }
   return MakeError(StatusCode::kNotFound, "the node has no intact chunk {} of the stripe",
                    request.chunk.index);
-}
-
-Result<ListReply> DataService::HandleList(const ListRequest& request) {
-  const GroupIndex group = request.header.group;
-  PendingCommits pending_commits;
-  if (request.invalidates_leases) {
-    pending_commits = leases_.InvalidatePrefix(group, request.prefix);
-  }
-  if (request.removes_losses.value_or(false)) {
-    context_.losses.RecordPrefixDelete(request.prefix);
-  }
-  ListReply reply = BuildListReply(context_.store, request, pending_commits);
-  // The client deletes only the keys that its quorum lists, whose members may have markers instead.
-  if (request.removes_losses.value_or(false)) context_.losses.RemoveLostKeys(group, request.prefix);
-  return reply;
 }
 
 Result<LossPage> DataService::HandleReadLosses(const ReadLossesRequest& request) {

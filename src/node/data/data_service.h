@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "node/data/absence_service.h"
+#include "node/data/listing_service.h"
 #include "node/data/partial_chunk_table.h"
 #include "node/data/reader_table.h"
 #include "node/data/version_validator.h"
@@ -57,7 +58,6 @@ class DataService {
   Result<EmptyReply> HandleAbandon(const AbandonNotice& notice);
   Result<EmptyReply> HandleVerifyChunk(const VerifyChunkRequest& request);
   Result<EmptyReply> HandleCorruptChunk(const CorruptChunkNotice& notice);
-  Result<ListReply> HandleList(const ListRequest& request);
   Result<LossPage> HandleReadLosses(const ReadLossesRequest& request);
 
   NodeContext& context_;
@@ -66,6 +66,7 @@ class DataService {
   UploadTracker& uploads_;
   RepairAllowance& allowance_;
   AbsenceService absence_service_{context_};
+  ListingService listing_service_{context_, leases_};
   ReaderTable readers_{context_};
   VersionValidator versions_{context_};
   ReplicaCache replica_cache_{context_};

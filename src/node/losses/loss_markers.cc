@@ -17,8 +17,6 @@ constexpr size_t kMaxPageScanCount = 32768;
 // An eighth of the smallest LossTable.
 constexpr uint64_t kMaxDeleteBytes = 64 * kKiB;
 
-uint64_t GetGroupBit(GroupIndex group) { return uint64_t{1} << group % 64; }
-
 uint64_t HashKey(std::string_view key) { return XXH3_64bits(key.data(), key.size()); }
 
 // Includes the final slash. Empty for a key without one.
@@ -230,36 +228,40 @@ void LossMarkers::MergeOldMarkers() {
 }
 
 Duration LossMarkers::FindKeyLossTime(GroupIndex group, std::string_view key) const {
-  return FindEnclosingTimes(group, EncodeDirectory(key)).direct_time;
+  return FindEnclosingLosses(GetGroupBit(group), EncodeDirectory(key)).times.direct_time;
 }
 
-LossTimes LossMarkers::FindPrefixLossTimes(GroupIndex group, std::string_view prefix) const {
-  LossTimes times = FindEnclosingTimes(group, EncodeDirectory(prefix));
+PrefixLosses LossMarkers::FindPrefixLosses(uint64_t group_mask, std::string_view prefix) const {
+  PrefixLosses losses = FindEnclosingLosses(group_mask, EncodeDirectory(prefix));
+  const auto add_nested_loss = [&](Duration time, uint64_t marker_mask) {
+    if (time == 0s || (marker_mask & group_mask) == 0) return;
+    losses.times.RaiseTimes({.nested_time = time});
+    losses.group_mask |= marker_mask & group_mask;
+  };
   size_t visited_count = 0;
   VisitSubdirectoryRanges(prefix, [&](const std::string& start) {
-    times.RaiseTimes({.nested_time = FindEnclosingTimes(group, start).nested_time});
+    const PrefixLosses enclosing = FindEnclosingLosses(group_mask, start);
+    add_nested_loss(enclosing.times.nested_time, enclosing.group_mask);
     for (auto position = markers_.lower_bound(start);
          position != markers_.end() && position->first.starts_with(start); ++position) {
       if (++visited_count > kMaxQueryCount) {
-        times.nested_time = latest_time_;
+        add_nested_loss(latest_time_, group_mask);
         return false;
       }
-      if ((position->second.group_mask & GetGroupBit(group)) != 0) {
-        times.RaiseTimes({.nested_time = position->second.GetLatestTime()});
-      }
+      add_nested_loss(position->second.GetLatestTime(), position->second.group_mask);
     }
     return true;
   });
-  return times;
+  return losses;
 }
 
-std::optional<std::string> LossMarkers::FindIncompleteDirectory(GroupIndex group,
-                                                                std::string_view prefix) const {
-  std::optional<std::string> directory;
+std::optional<IncompleteDirectory> LossMarkers::FindIncompleteDirectory(
+    uint64_t group_mask, std::string_view prefix) const {
+  std::optional<IncompleteDirectory> found;
   const auto own = markers_.find(EncodeDirectory(prefix));
-  if (own != markers_.end() && (own->second.group_mask & GetGroupBit(group)) != 0) {
-    if (own->second.directory_time > 0s) return std::string(GetDirectory(prefix));
-    if (GetDirectory(prefix) == prefix) return std::string(prefix) + '*';
+  if (const uint64_t mask = own != markers_.end() ? own->second.group_mask & group_mask : 0) {
+    if (own->second.directory_time > 0s) return {{std::string(GetDirectory(prefix)), mask}};
+    if (GetDirectory(prefix) == prefix) return {{std::string(prefix) + '*', mask}};
   }
   size_t visited_count = 0;
   VisitSubdirectoryRanges(prefix, [&](const std::string& start) {
@@ -267,14 +269,14 @@ std::optional<std::string> LossMarkers::FindIncompleteDirectory(GroupIndex group
          position != markers_.end() && position->first.starts_with(start); ++position) {
       // The groups of the visited markers report those.
       if (++visited_count > kMaxQueryCount) return false;
-      if ((position->second.group_mask & GetGroupBit(group)) != 0) {
-        directory = DecodeDirectory(position->first);
+      if (const uint64_t mask = position->second.group_mask & group_mask) {
+        found = {DecodeDirectory(position->first), mask};
         return false;
       }
     }
     return true;
   });
-  if (directory || GetDirectory(prefix) == prefix) return directory;
+  if (found || GetDirectory(prefix) == prefix) return found;
 
   // The prefix selects some subdirectories of a directory in which markers were merged. A marker
   // above that directory is no evidence, because it also covers new directories.
@@ -284,14 +286,15 @@ std::optional<std::string> LossMarkers::FindIncompleteDirectory(GroupIndex group
     const auto merged = FindEnclosingMarker(
         markers_, start, [&](std::string_view marker_prefix, const Marker& marker) {
           return marker_prefix.size() >= own_prefix.size() && marker.subtree_time > delete_time &&
-                 (marker.group_mask & GetGroupBit(group)) != 0;
+                 (marker.group_mask & group_mask) != 0;
         });
-    if (merged != markers_.end()) directory = DecodeDirectory(merged->first);
-    return !directory;
+    if (merged != markers_.end())
+      found = {DecodeDirectory(merged->first), merged->second.group_mask & group_mask};
+    return !found;
   };
   if (find_merged_marker(own_prefix)) VisitSubdirectoryRanges(prefix, find_merged_marker);
-  if (directory && !directory->ends_with('*')) directory->push_back('*');
-  return directory;
+  if (found && !found->directory.ends_with('*')) found->directory.push_back('*');
+  return found;
 }
 
 std::optional<std::string> LossMarkers::ReadPage(GroupIndex group, std::string_view first_prefix,
@@ -410,17 +413,19 @@ void LossMarkers::MergeMarkers(std::span<const PrefixedMarker> markers, size_t m
   }
 }
 
-LossTimes LossMarkers::FindEnclosingTimes(GroupIndex group, std::string_view key) const {
-  LossTimes times;
+PrefixLosses LossMarkers::FindEnclosingLosses(uint64_t group_mask, std::string_view key) const {
+  PrefixLosses losses;
   const Duration delete_time = FindDeleteTime(key);
   FindEnclosingMarker(markers_, key, [&](std::string_view prefix, const Marker& marker) {
-    if ((marker.group_mask & GetGroupBit(group)) != 0 && marker.GetLatestTime() > delete_time) {
-      times.RaiseTimes(
-          {prefix == key ? marker.GetLatestTime() : marker.subtree_time, marker.subtree_time});
+    const Duration direct_time = prefix == key ? marker.GetLatestTime() : marker.subtree_time;
+    if ((marker.group_mask & group_mask) != 0 && marker.GetLatestTime() > delete_time &&
+        direct_time > 0s) {
+      losses.times.RaiseTimes({direct_time, marker.subtree_time});
+      losses.group_mask |= marker.group_mask & group_mask;
     }
     return false;
   });
-  return times;
+  return losses;
 }
 
 }  // namespace stripecache

@@ -11,6 +11,7 @@
 #include <utility>
 #include <vector>
 
+#include "protocol/listing_messages.h"
 #include "protocol/loss_messages.h"
 #include "storage/crash_safe_map.h"
 
@@ -20,6 +21,11 @@ class InventoryWriter;
 
 // Approximates the heap memory of a key or marker.
 inline uint64_t GetLossEntryBytes(std::string_view key) { return 128 + key.size(); }
+
+struct PrefixLosses {
+  LossTimes times;
+  uint64_t group_mask = 0;  // The groups that have a part in `times`.
+};
 
 // The groups share the markers, because each has only a small part of any directory. Merging makes
 // a marker cover more keys, so a query may report a loss that did not occur, but never omits one.
@@ -48,12 +54,13 @@ class LossMarkers {
 
   // Returns the latest time at which `group` may have lost `key`, or 0.
   Duration FindKeyLossTime(GroupIndex group, std::string_view key) const;
-  // The same for the keys that start with `prefix`.
-  LossTimes FindPrefixLossTimes(GroupIndex group, std::string_view prefix) const;
+  // The same for the groups of `group_mask` and the keys that start with `prefix`.
+  PrefixLosses FindPrefixLosses(uint64_t group_mask, std::string_view prefix) const;
   // See ListReply::incomplete_directory. A name that is only partly known ends with "*".
   // If `prefix` ends within a name, a merged marker in its directory that covers it also counts.
-  std::optional<std::string> FindIncompleteDirectory(GroupIndex group,
-                                                     std::string_view prefix) const;
+  // The result is that for one or more groups of `group_mask`, which it names.
+  std::optional<IncompleteDirectory> FindIncompleteDirectory(uint64_t group_mask,
+                                                             std::string_view prefix) const;
 
   // Appends the next markers of `group`. Returns the `first_prefix` of the next page, if any.
   std::optional<std::string> ReadPage(GroupIndex group, std::string_view first_prefix,
@@ -66,7 +73,7 @@ class LossMarkers {
   struct Marker {
     Duration directory_time{0};
     Duration subtree_time{0};
-    uint64_t group_mask = 0;  // Bit i stands for the groups that equal i modulo 64.
+    uint64_t group_mask = 0;  // See GetGroupBit.
     // Sums of key hashes: of the lost keys, and of those that got a record since the last loss.
     uint64_t lost_digest = 0;
     uint64_t rewritten_digest = 0;
@@ -86,7 +93,7 @@ class LossMarkers {
   static void MergeMarkers(std::span<const PrefixedMarker> markers, size_t max_count,
                            std::map<std::string_view, Marker>& result);
   // Considers only the markers whose prefix is a prefix of `key`.
-  LossTimes FindEnclosingTimes(GroupIndex group, std::string_view key) const;
+  PrefixLosses FindEnclosingLosses(uint64_t group_mask, std::string_view key) const;
   void InsertDelete(std::string_view prefix, Duration time);
   // Returns the time of the latest delete that includes the encoded `prefix`, or 0.
   Duration FindDeleteTime(std::string_view prefix) const;

@@ -27,7 +27,11 @@ class LossTableTest : public testing::Test {
     return has_key;
   }
   LossTimes FindLossTimes(std::string_view prefix) const {
-    return table.GetMarkers().FindPrefixLossTimes(0, prefix);
+    return table.GetMarkers().FindPrefixLosses(GetGroupBit(0), prefix).times;
+  }
+  std::optional<std::string> FindIncompleteDirectory(std::string_view prefix) const {
+    const auto found = table.GetMarkers().FindIncompleteDirectory(GetGroupBit(0), prefix);
+    return found ? std::optional(found->directory) : std::nullopt;
   }
 
   LossTable table;
@@ -65,7 +69,8 @@ TEST_F(LossTableTest, ReportsEveryLossWithinItsMemoryLimitAndAfterACopy) {
       const LossMarkers& markers = checked->GetMarkers();
       ASSERT_GE(markers.FindKeyLossTime(group, lost.key), lost.loss_time) << lost.key;
       const size_t prefix_size = random() % lost.key.size();
-      const LossTimes times = markers.FindPrefixLossTimes(group, lost.key.substr(0, prefix_size));
+      const LossTimes times =
+          markers.FindPrefixLosses(GetGroupBit(group), lost.key.substr(0, prefix_size)).times;
       const bool is_nested = lost.key.find('/', prefix_size) != std::string::npos;
       ASSERT_GE(is_nested ? times.nested_time : times.direct_time, lost.loss_time) << lost.key;
     }
@@ -129,12 +134,12 @@ TEST_F(LossTableTest, OnlyAnExactRewriteRemovesAMarker) {
   for (const char* key : {"whole/a", "whole/b", "appended/a", "again/a"})
     markers.AddKey(0, key, 1s);
   for (const char* key : {"whole/b", "appended/b", "again/b"}) table.RemoveKey(0, key);
-  EXPECT_EQ(markers.FindIncompleteDirectory(0, "whole/"), "whole/");
+  EXPECT_EQ(FindIncompleteDirectory("whole/"), "whole/");
   markers.AddKey(0, "again/b", 2s);
   for (const char* key : {"whole/a", "again/a"}) table.RemoveKey(0, key);
-  EXPECT_EQ(markers.FindIncompleteDirectory(0, "whole/"), std::nullopt);
-  EXPECT_EQ(markers.FindIncompleteDirectory(0, "appended/"), "appended/");
-  EXPECT_EQ(markers.FindIncompleteDirectory(0, "ag"), "again/");
+  EXPECT_EQ(FindIncompleteDirectory("whole/"), std::nullopt);
+  EXPECT_EQ(FindIncompleteDirectory("appended/"), "appended/");
+  EXPECT_EQ(FindIncompleteDirectory("ag"), "again/");
 }
 
 TEST_F(LossTableTest, RewriteContinuesAcrossAMergeOfOtherMarkers) {
@@ -143,9 +148,9 @@ TEST_F(LossTableTest, RewriteContinuesAcrossAMergeOfOtherMarkers) {
   for (int index = 0; index < 100; ++index) markers.AddKey(0, fmt::format("jobs/{}/a", index), 2s);
   table.RemoveKey(0, "table/a");
   markers.MergeOldMarkers();
-  EXPECT_EQ(markers.FindIncompleteDirectory(0, "table/"), "table/");
+  EXPECT_EQ(FindIncompleteDirectory("table/"), "table/");
   table.RemoveKey(0, "table/b");
-  EXPECT_EQ(markers.FindIncompleteDirectory(0, "table/"), std::nullopt);
+  EXPECT_EQ(FindIncompleteDirectory("table/"), std::nullopt);
 }
 
 TEST_F(LossTableTest, PrefixDeleteRemovesOnlyTheMarkersThatItCovers) {
@@ -159,10 +164,10 @@ TEST_F(LossTableTest, PrefixDeleteRemovesOnlyTheMarkersThatItCovers) {
   markers.RemovePrefix("a/b");
   markers.RemovePrefix(long_name + "/");
   for (const std::string& directory : kept) {
-    EXPECT_EQ(markers.FindIncompleteDirectory(0, directory), directory);
+    EXPECT_EQ(FindIncompleteDirectory(directory), directory);
   }
   for (const std::string& directory : removed) {
-    EXPECT_EQ(markers.FindIncompleteDirectory(0, directory), std::nullopt);
+    EXPECT_EQ(FindIncompleteDirectory(directory), std::nullopt);
   }
   markers.RemovePrefix("");
   EXPECT_TRUE(table.empty());
@@ -184,19 +189,16 @@ TEST_F(LossTableTest, MergedMarkerInADirectoryAppliesToALongerPrefixOfItsSubdire
   LossMarkers& markers = table.GetMarkers();
   markers.AddMarker(0, {.prefix = "\5sales\7day=1", .subtree_time = 1s});
   markers.AddMarker(0, {.prefix = "\4logs", .subtree_time = 1s});
-  EXPECT_EQ(markers.FindIncompleteDirectory(0, "sales/day=12"), "sales/day=1*");
-  EXPECT_EQ(markers.FindIncompleteDirectory(0, "logs/day=12"), "logs/*");
+  EXPECT_EQ(FindIncompleteDirectory("sales/day=12"), "sales/day=1*");
+  EXPECT_EQ(FindIncompleteDirectory("logs/day=12"), "logs/*");
   for (const char* prefix : {"sales/day=2", "sales/day=1234", "sales/day=123/part-", "logs/a/b"})
-    EXPECT_EQ(markers.FindIncompleteDirectory(0, prefix), std::nullopt) << prefix;
+    EXPECT_EQ(FindIncompleteDirectory(prefix), std::nullopt) << prefix;
 }
 
 TEST_F(LossTableTest, MergedPartitionsLeaveTheirDatasetIncompleteButNoNewDirectory) {
   for (int day = 10'000; day < 20'000; ++day) LoseKey(0, fmt::format("sales/day={}/part", day));
-  EXPECT_TRUE(table.GetMarkers()
-                  .FindIncompleteDirectory(0, "sales/")
-                  .value_or("")
-                  .starts_with("sales/day=1"));
-  EXPECT_EQ(table.GetMarkers().FindIncompleteDirectory(0, "sales/day=1000x/"), std::nullopt);
+  EXPECT_TRUE(FindIncompleteDirectory("sales/").value_or("").starts_with("sales/day=1"));
+  EXPECT_EQ(FindIncompleteDirectory("sales/day=1000x/"), std::nullopt);
 }
 
 }  // namespace

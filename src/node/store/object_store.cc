@@ -126,6 +126,7 @@ Status ObjectStore::MergeRecord(GroupIndex group, std::string_view key, const Re
   }
   const bool is_new = !previous;
   const bool is_stored = state.ReplaceEntry(key, std::move(previous), header, record.extension);
+  if (is_stored) recent_writes_.RecordWrite(key, environment_.GetTime());
   if (is_stored && is_new) losses_.RecordNewKey(group, key);
   if (!is_stored) GetBudget().RecordRejection(key.size());
   memory_.ReclaimMemory();

@@ -16,6 +16,7 @@
 #include "node/store/chunk_store.h"
 #include "node/store/group_store_map.h"
 #include "node/store/memory_manager.h"
+#include "node/store/recent_writes.h"
 #include "protocol/record.h"
 #include "protocol/storage_messages.h"
 
@@ -64,6 +65,7 @@ class ObjectStore {
   MemoryBudget& GetBudget() { return memory_.GetBudget(); }
   const MemoryBudget& GetBudget() const { return memory_.GetBudget(); }
   LossTracker& GetLossTracker() { return losses_; }
+  const RecentWrites& GetRecentWrites() const { return recent_writes_; }
   const LossTable& GetLosses() const { return losses_.GetTable(); }
 
   GroupVersions GetVersions(GroupIndex group) const;
@@ -141,6 +143,7 @@ class ObjectStore {
   Environment& environment_;
   const NodeOptions& options_;
   const std::shared_ptr<MemoryPool> pool_;
+  RecentWrites recent_writes_{environment_.GetTime()};
   StoreTotals totals_;
   GroupStoreMap groups_{*pool_, totals_};
   MemoryManager memory_{environment_, options_, pool_, groups_, totals_};

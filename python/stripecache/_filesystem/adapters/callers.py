@@ -15,6 +15,7 @@ from fsspec.spec import AbstractFileSystem
 CallSite = tuple[int, int, int]
 
 FORWARDING_PACKAGES = ("stripecache", "fsspec")
+DISCOVERY_FUNCTIONS = {"ParquetDataset.__init__", "dataset", "FSSpecHandler.get_file_info_selector"}
 # These instructions run other code only by releasing a reference.
 RELEASING_OPCODES = {
     opcode
@@ -88,6 +89,12 @@ def find_calling_frame(start: FrameType | None = None) -> FrameType | None:
     """Returns the innermost frame outside of this package, fsspec and other file systems."""
     frames = (x for x in iterate_frames(start) if get_package_name(x) not in FORWARDING_PACKAGES)
     return next((x for x in frames if not is_filesystem_method(x)), None)
+
+
+def find_discovery_frame() -> FrameType | None:
+    """Returns the outermost frame in which PyArrow finds the files of one directory."""
+    frames = [x for x in iterate_frames() if x.f_code.co_qualname in DISCOVERY_FUNCTIONS]
+    return next((x for x in frames[::-1] if get_package_name(x) == "pyarrow"), None)
 
 
 def is_called_by_local_cache() -> bool:

@@ -24,10 +24,12 @@ OPERATIONS_BY_METHOD = {
     "get_range": Operation.READ,
     "get_ranges": Operation.READ,
     "get_typed": Operation.READ,
+    "list_child_entries": Operation.LIST,
     "list_entries": Operation.LIST,
     "list_first_entries": Operation.TEST_EXISTENCE,
     "list_keys": Operation.LIST,
     "list_one_entry": Operation.STAT,
+    "list_page": Operation.LIST,
     "set": Operation.REPLACE,
     "stat": Operation.STAT,
 }

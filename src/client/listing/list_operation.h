@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "client/read/entry_list_operation.h"
+#include "client/listing/entry_list_operation.h"
 #include "client/runtime/composite_operation.h"
 
 namespace stripecache {
@@ -25,6 +25,22 @@ class ListOperation final : public CompositeOperation<Result<std::vector<std::st
  private:
   void StartSteps() override;
 
+  EntryListOperation list_;
+};
+
+// Implements Client::List.
+class ListPageOperation final : public CompositeOperation<Result<ListPage>> {
+ public:
+  ListPageOperation(ClientContext context, const ListOptions& options)
+      : CompositeOperation(context), options_(options), list_(context, options) {}
+
+  void Abort(const Status& cause) override { list_.Abort(cause); }
+  bool IsClusterReplaced() const override { return list_.IsClusterReplaced(); }
+
+ private:
+  void StartSteps() override;
+
+  const ListOptions options_;
   EntryListOperation list_;
 };
 
