@@ -29,6 +29,15 @@ table, merges it, and sends the difference. Sequence numbers for each term, as t
 Changes are pushed, because waiting for heartbeats would make each `token create` take one to two seconds. A change is confirmed by the nodes and not by the store, which is the
 part that may be replaced.
 
+| measurement | result |
+| --- | --- |
+| 1,000 simulated nodes, 3,000 creations | 3,003,114 entries sent, so 1.001 for each node and change. The only fetches were of the 1,000 empty tables at the first token |
+| Then a failover; then a start on an empty store | No entry and no table; one table fetched, with all 3,000 tokens |
+| 32 real nodes on one loaded machine, 3,000 `token create` from 4 processes | 16 s in all; 21 ms at the median, and at most 74 ms |
+| Their table, with 100 namespaces | 537 kB on disk, and 2.9 MB of a node's resident memory |
+| A get of 1 kB with a named token and without one, 3 alternating runs | 363, 337 and 404 us against 391, 328 and 459 us |
+| From the end of `token revoke` to the error of a get on open connections | 0.26 s, during which it got no data |
+
 Nodes compare tables among themselves only while their heartbeats fail. Always doing so looked simpler. But during a series of changes two nodes are rarely at digests that the other
 has had, and each comparison would have fetched a whole table.
 
@@ -70,3 +79,16 @@ The gateway checks prefixes itself. A client for each token would let the nodes 
 revocation cannot keep one alive.
 
 A request with a revoked token fails as `unavailable`, and the connection closes. With `unauthenticated`, a client that already had the next token in its file would fail calls during a rotation.
+
+## The Python package
+
+`memoize` asks the nodes for the token's prefixes, once a minute for each client with a token file. Trying the lease and catching the error would log a refusal for each miss of a token that only reads,
+and could not find the team's prefix.
+
+With the prefix `sales/`, `glob("sales/*.parquet")` failed, because the file system first tests whether `sales` is a file. Letting `sales/` include that key would have shown a key outside the prefix. The
+file system now takes a path that it may list but not read for a directory.
+
+## Not solved
+
+Loss markers are merged without regard to prefixes. A reply names no key outside its prefix, and a prefix delete removes only markers within its own. But a merged marker can report one team's losses in another's directory,
+and the digest that ends a marker is not cryptographic, so a writer who searches for a colliding key could end a marker that it shares.

@@ -24,7 +24,7 @@ class AccessReplicationTest : public ControllerTestFixture {
 
   // Returns the first listing that the leader is ready to give.
   std::vector<std::string> ListNames() {
-    Response<ListAccessRequest> response;
+    ResponseWithPayload<ListAccessRequest> response;
     EXPECT_TRUE(WaitUntil([&] {
       response = client.CallAndWait(leader->process.GetAddress(), ListAccessRequest());
       return response.status.IsOk();

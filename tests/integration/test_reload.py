@@ -401,12 +401,10 @@ def test_signal_ends_the_wait_for_a_stopped_keeper(supervised_cluster):
 
 
 @pytest.mark.release_only
-def test_signal_ends_the_wait_for_a_keeper_with_the_name_of_release_0_2(
-    reserve_address, start_daemon
-):
+def test_signal_ends_the_wait_for_a_keeper_that_never_accepts(reserve_address, start_daemon):
     address = reserve_address()
     with socket.socket(socket.AF_UNIX) as listener:
-        listener.bind(f"\0stripecache-memory-{address}")
+        listener.bind(f"\0stripecache-memory-{address}-0")
         listener.listen()
         node = start_daemon("node", f"--listen={address}", f"--controllers={address}")
         wait_for_log(node.log_path, "has a memory limit")
