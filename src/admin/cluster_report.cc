@@ -119,17 +119,17 @@ void CollectStatistics(EventLoop& loop, ClusterObservation& observation) {
 }
 
 // Returns the nodes that have answered at the address of another incarnation that a group names.
-std::vector<Member> ListHeirs(const ClusterObservation& observation) {
-  std::vector<Member> heirs;
+std::vector<Member> ListSuccessors(const ClusterObservation& observation) {
+  std::vector<Member> successors;
   for (const GroupConfiguration& group : observation.map.groups) {
     for (const auto& [incarnation, address] : GetChunkHolders(group)) {
       const auto entry = observation.incarnations.find(address);
       if (entry == observation.incarnations.end() || entry->second == incarnation) continue;
-      const Member heir{entry->second, address};
-      if (std::ranges::count(heirs, heir) == 0) heirs.push_back(heir);
+      const Member successor{entry->second, address};
+      if (std::ranges::count(successors, successor) == 0) successors.push_back(successor);
     }
   }
-  return heirs;
+  return successors;
 }
 
 void CollectRedundancy(EventLoop& loop, ClusterObservation& observation) {
@@ -138,9 +138,9 @@ void CollectRedundancy(EventLoop& loop, ClusterObservation& observation) {
                  [](const NodeStatistics& statistics) { return statistics.incarnation; });
   size_t unanswered_group_count = observation.map.groups.size();
   CallBatch batch(loop, kRedundancyTimeout);
-  const std::vector<Member> heirs = ListHeirs(observation);
+  const std::vector<Member> successors = ListSuccessors(observation);
   for (auto& [address, request] : PlanRedundancyRequests(observation.map, reachable)) {
-    request.heirs = heirs;
+    request.successors = successors;
     batch.AddCall(address, request, [&, group_count = request.groups.size()](auto response) {
       if (!response.status.IsOk()) return;
       observation.redundancy.Add(response.reply);

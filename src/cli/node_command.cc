@@ -15,8 +15,8 @@
 #include "node/membership/membership_service.h"
 #include "node/membership/node_state_file.h"
 #include "node/reload/cluster_check.h"
+#include "node/reload/dry_run_address.h"
 #include "node/reload/node_reloader.h"
-#include "node/reload/trial_address.h"
 #include "protocol/exit_messages.h"
 #include "storage/process_memory.h"
 
@@ -109,8 +109,8 @@ class ShutdownHandler {
   Handle exit_timer_;
 };
 
-// The results of all name lookups of a start. A reload takes them from its trial, so that no lookup
-// is part of its pause.
+// The results of all name lookups of a start. A reload takes them from its dry run, so that no
+// lookup is part of its pause.
 struct ResolvedOptions {
   struct Controller : ResolvedName {
     STRIPECACHE_FIELDS(text, addresses)
@@ -170,13 +170,13 @@ class NodeProcess {
   Status Run() {
     RETURN_IF_ERROR(ValidateNodeOptions(arguments_.node));
     ASSIGN_OR_RETURN(const ResolvedOptions resolved,
-                     reload_ && !reload_->trial_result.empty()
-                         ? Deserialize<ResolvedOptions>(reload_->trial_result)
+                     reload_ && !reload_->dry_run_result.empty()
+                         ? Deserialize<ResolvedOptions>(reload_->dry_run_result)
                          : ResolveOptions(arguments_.daemon));
     RETURN_IF_ERROR(StartDaemon(resolved));
     NodeOptions options = BuildNodeOptions(resolved);
-    // After its trial, a reload must not fail on a limit that has just changed.
-    if (!reload_ || reload_->is_trial) {
+    // After its dry run, a reload must not fail on a limit that has just changed.
+    if (!reload_ || reload_->is_dry_run) {
       RETURN_IF_ERROR(ValidateMemoryOption(options.memory_bytes, ReadHostMemoryLimit()));
       RETURN_IF_ERROR(ValidateAdvertisedAddress(options));
     }
@@ -195,7 +195,7 @@ class NodeProcess {
     options.access_store = access_store.get();
     options.access_table = daemon_->GetAccessTable();
     if (reload_) RETURN_IF_ERROR(ValidateReloadedOptions(reload_->options, reloaded_options));
-    if (reload_ && reload_->is_trial) return RunTrial(std::move(options), resolved);
+    if (reload_ && reload_->is_dry_run) return RunDryRun(std::move(options), resolved);
 
     keeps_memory_ = true;
     node_.emplace(daemon_->GetLoop(), daemon_->GetListenAddress(), reloaded_options,
@@ -213,8 +213,8 @@ class NodeProcess {
     options.listen_address = resolved.listen_address;
     options.advertised_address = resolved.advertised_address;
     options.metrics_address = resolved.metrics_address;
-    // The output of a trial is the error message of its reload.
-    if (reload_ && reload_->is_trial) options.log_level = "error";
+    // The output of a dry run is the error message of its reload.
+    if (reload_ && reload_->is_dry_run) options.log_level = "error";
     EventLoopOptions loop_options;
     if (reload_) loop_options.listener_descriptor = reload_->listener_descriptor;
     loop_options.max_buffered_bytes = std::min(
@@ -252,7 +252,7 @@ class NodeProcess {
   }
 
   // Takes the remaining steps of a start. The loop never runs, so the node sends and saves nothing.
-  Status RunTrial(NodeOptions options, const ResolvedOptions& resolved) {
+  Status RunDryRun(NodeOptions options, const ResolvedOptions& resolved) {
     if (options.memory_bytes < reload_->min_memory_bytes) {
       return MakeError(
           StatusCode::kRefused,
@@ -273,14 +273,14 @@ class NodeProcess {
     // The running node has the present metrics port.
     if (arguments_.daemon.metrics_address != reload_->options.metrics_address) {
       ASSIGN_OR_RETURN(
-          const std::string trial_address,
-          ChooseTrialAddress(reload_->options.metrics_address, resolved.metrics_address));
+          const std::string dry_run_address,
+          ChooseDryRunAddress(reload_->options.metrics_address, resolved.metrics_address));
       const auto collect = [] { return Status(StatusCode::kNotReady, "the node is reloading"); };
-      RETURN_IF_ERROR(
-          StartMetricsServer({.metrics_address = trial_address}, daemon_->GetCredentials(), collect)
-              .GetStatus());
+      RETURN_IF_ERROR(StartMetricsServer({.metrics_address = dry_run_address},
+                                         daemon_->GetCredentials(), collect)
+                          .GetStatus());
     }
-    return ConfirmReloadTrial(*reload_, Serialize(resolved));
+    return ConfirmReloadDryRun(*reload_, Serialize(resolved));
   }
 
   // Without `has_fixed_port`, a restart could not find the memory.

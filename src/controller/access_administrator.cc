@@ -61,7 +61,7 @@ Status AccessAdministrator::CheckReadiness(std::optional<FeatureLevel> feature_l
 AccessAdministrator::NodeCounts AccessAdministrator::CountNodes(uint64_t revision) const {
   NodeCounts counts;
   for (const RegisteredNode& node : registry_.GetNodes()) {
-    if (node.IsDead() || node.is_proven_dead || node.is_superseded) continue;
+    if (node.IsDead() || node.is_proven_dead || node.IsSuperseded()) continue;
     ++counts.live_count;
     if (replicator_.FindPeerRevision(node.info.member.address) >= revision) {
       ++counts.confirmed_count;

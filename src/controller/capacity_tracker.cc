@@ -21,11 +21,11 @@ constexpr Duration kAssignmentTimeout = 15s;
 
 // A refused connection makes a node kDead at once, but so does every restart.
 bool CapacityTracker::IsRemoved(const RegisteredNode& node) const {
-  if (node.is_superseded) return false;
+  if (node.IsSuperseded()) return false;
   // Until the node reports, a drain from an earlier term may have been cancelled.
-  const bool is_drained = node.is_draining && node.drain_source == DrainSource::kThisTerm;
-  return is_drained || node.is_declared_dead ||
-         (node.IsDead() && node.silence >= timeouts_.dead_timeout);
+  const bool is_drained = node.drain.is_requested && node.drain.source == DrainSource::kThisTerm;
+  return is_drained || node.IsDeclaredDead() ||
+         (node.IsDead() && node.failure.time_since_heartbeat >= timeouts_.dead_timeout);
 }
 
 bool CapacityTracker::DetectLoweredMemory() {
@@ -33,10 +33,10 @@ bool CapacityTracker::DetectLoweredMemory() {
   bool is_lowered = false;
   for (const RegisteredNode& node : registry_.GetNodes()) {
     // An old store may have the size from before a reduction that is long complete.
-    if (node.is_superseded || !node.has_reported) continue;
+    if (node.IsSuperseded() || !node.HasReported()) continue;
     const auto previous = previous_sizes.find(node.info.node_id);
     is_lowered |= previous != previous_sizes.end() && node.info.memory_bytes < previous->second;
-    is_lowered |= node.IsReachable() && node.memory.is_overcommitted;
+    is_lowered |= node.IsReachable() && node.last_report.memory.is_overcommitted;
     memory_sizes_[node.info.node_id] = node.info.memory_bytes;
   }
   return is_lowered;
@@ -79,8 +79,8 @@ void CapacityTracker::UpdateState(const std::vector<GroupDriver>& drivers, const
     const bool awaits_source =
         absl::c_any_of(configuration.chunk_sources, [&](const Member& source) {
           const RegisteredNode& node = registry_.GetNode(source.incarnation);
-          return node.IsReachable() &&
-                 (node.IsSuspended() || node.is_unstable || node.reachable_time < kReportTimeout);
+          return node.IsReachable() && (node.IsSuspended() || node.health.is_unstable ||
+                                        node.health.reachable_time < kReportTimeout);
         });
     for (const Member& voter : GetVoters(configuration)) {
       NodeLoad& load = loads_[voter.incarnation];
@@ -105,10 +105,10 @@ void CapacityTracker::UpdateState(const std::vector<GroupDriver>& drivers, const
   double total_bytes = 0;
   for (const RegisteredNode& node : registry_.GetNodes()) {
     if (node.IsSuspended()) quarantined_nodes_.push_back(node.GetIncarnation());
-    if (!IsRemoved(node) && !node.is_proven_dead && !node.is_superseded) {
+    if (!IsRemoved(node) && !node.is_proven_dead && !node.IsSuperseded()) {
       total_bytes += static_cast<double>(node.info.memory_bytes);
-      may_capacity_return_ |= !node.IsReachable() || !node.has_reported || node.is_stopping ||
-                              node.IsSuspended() || node.is_unstable;
+      may_capacity_return_ |= !node.IsReachable() || !node.HasReported() || node.IsStopping() ||
+                              node.IsSuspended() || node.health.is_unstable;
     }
   }
   for (const RegisteredNode& node : registry_.GetNodes()) {

@@ -49,7 +49,7 @@ std::vector<GroupIndex> ListJoiningGroups(const std::vector<GroupDriver>& driver
 // Returns whether `node` is full of chunks that it holds only as a chunk source. It cannot evict
 // those, so it would reject every upload for a new slot.
 bool IsFullChunkSource(const std::vector<GroupDriver>& drivers, const RegisteredNode& node) {
-  return node.memory.is_full &&
+  return node.last_report.memory.is_full &&
          absl::c_none_of(drivers,
                          [&](const GroupDriver& driver) {
                            return FindSlot(driver.GetConfiguration(), node.GetIncarnation()) !=
@@ -80,10 +80,11 @@ Status ChangeScheduler::ValidateDrain(const std::vector<std::string>& node_ids) 
   size_t stripe_chunk_count = 0;
   for (const RegisteredNode& node : registry_.GetNodes()) {
     if (registry_.NeedsReplacement(node.GetIncarnation())) continue;
-    stripe_chunk_count = std::max<size_t>(stripe_chunk_count, node.max_stripe_chunk_count);
+    stripe_chunk_count =
+        std::max<size_t>(stripe_chunk_count, node.last_report.max_stripe_chunk_count);
     // A silent node may be gone, or be an earlier incarnation from an old store.
-    if (!node_ids.empty() && !(node.has_reported && node.IsReachable())) continue;
-    remaining_count += !node.IsLeaving() && !node.IsHeldBack() &&
+    if (!node_ids.empty() && !(node.HasReported() && node.IsReachable())) continue;
+    remaining_count += !node.IsLeaving() && !node.IsAssignmentDeferred() &&
                        !absl::c_linear_search(node_ids, node.info.node_id);
   }
   if (remaining_count < GetMinSlotCount(parameters_)) {
@@ -108,25 +109,25 @@ PlannerInput ChangeScheduler::BuildPlannerInput() const {
         PlannerNode{node.info.member, node.info.rack, node.info.memory_bytes});
     // The former slots of a node that has its share would only cause new plans.
     if (capacity_.IsBelowShare(node.GetIncarnation())) {
-      absl::c_copy_if(node.memory.former_slots, std::back_inserter(planned.former_slots),
-                      [&](const FormerSlot& slot) {
+      absl::c_copy_if(node.last_report.memory.former_slots,
+                      std::back_inserter(planned.former_slots), [&](const FormerSlot& slot) {
                         return slot.group < drivers_.size() &&
                                absl::c_linear_search(
                                    drivers_[slot.group].GetConfiguration().chunk_sources,
                                    node.info.member);
                       });
     }
-    planned.is_stalled = node.memory.is_stalled;
+    planned.is_stalled = node.last_report.memory.is_stalled;
     bool counts_toward_slots = true;
     if (registry_.NeedsReplacement(node.GetIncarnation())) {
       planned.disposition = NodeDisposition::kFailed;
       // A small cluster keeps N for a while, in case the node is only restarting.
-      counts_toward_slots = !node.is_superseded && !node.is_quarantined &&
-                            node.suspicion < options_.failure_detection.replacement_timeout;
-    } else if ((node.is_draining || node.has_drain_turn) && can_drain) {
+      counts_toward_slots = !node.IsSuperseded() && !node.health.is_quarantined &&
+                            node.failure.suspicion < options_.failure_detection.replacement_timeout;
+    } else if ((node.drain.is_requested || node.HasDrainTurn()) && can_drain) {
       planned.disposition = NodeDisposition::kDraining;
       counts_toward_slots = false;
-    } else if (node.is_draining) {
+    } else if (node.drain.is_requested) {
       // The operator may have been told that the node is empty, and can stop it at any time.
       planned.memory_bytes = 0;
       counts_toward_slots = false;
@@ -136,8 +137,8 @@ PlannerInput ChangeScheduler::BuildPlannerInput() const {
     // A cluster that cannot drain needs its stopping and unstable nodes, or else the redundancy
     // that their exits wait for never returns. One that no group names may have exited a moment
     // ago, unless it is waiting to hand over inherited chunks.
-    if (can_drain ? node.is_stopping || node.IsHeldBack()
-                  : node.is_stopping && !node.may_have_inherited_chunks &&
+    if (can_drain ? node.IsStopping() || node.IsAssignmentDeferred()
+                  : node.IsStopping() && !node.MayHaveInheritedChunks() &&
                         !IsChunkHolder(drivers_, node.info.member)) {
       planned.memory_bytes = 0;
       counts_toward_slots &= !can_drain;
@@ -160,8 +161,8 @@ SlotPlan ChangeScheduler::PlanInheritedSlots(std::vector<std::vector<Member>>& g
       const std::optional<Member> owner = registry_.FindChunkOwner(member);
       if (!owner || owner == member || absl::c_linear_search(groups[group], *owner)) continue;
       const RegisteredNode& node = registry_.GetNode(owner->incarnation);
-      if (node.has_reported && node.IsReachable() && !node.IsLeaving() && !node.IsHeldBack() &&
-          !registry_.NeedsReplacement(owner->incarnation)) {
+      if (node.HasReported() && node.IsReachable() && !node.IsLeaving() &&
+          !node.IsAssignmentDeferred() && !registry_.NeedsReplacement(owner->incarnation)) {
         plan[group].push_back({ChangeReason::kFailure, std::exchange(member, *owner), owner});
       }
     }
@@ -173,11 +174,11 @@ void ChangeScheduler::AddReportedSizes(PlannerInput& input) {
   for (PlannerNode& planned : input.nodes) {
     const RegisteredNode& node = registry_.GetNode(planned.member.incarnation);
     // An earlier release reports no capacity.
-    const uint64_t capacity_bytes = node.memory.capacity_bytes;
+    const uint64_t capacity_bytes = node.last_report.memory.capacity_bytes;
     planned.capacity_bytes =
         std::min(capacity_bytes > 0 ? capacity_bytes : UINT64_MAX, node.info.memory_bytes);
     if (!node.IsReachable()) continue;
-    for (const auto& [group, size_bytes] : node.memory.slot_sizes) {
+    for (const auto& [group, size_bytes] : node.last_report.memory.slot_sizes) {
       if (group < slot_bytes_.size()) slot_bytes_[group] = size_bytes;
     }
   }
@@ -203,10 +204,10 @@ void ChangeScheduler::UpdatePlan() {
   // Free memory changes too often to be a reason for a new plan.
   for (PlannerNode& node : input.nodes) {
     const RegisteredNode& registered = registry_.GetNode(node.member.incarnation);
-    node.is_overcommitted = registered.memory.is_overcommitted;
-    node.is_full = registered.memory.is_full;
-    node.slot_sizes = registered.memory.slot_sizes;
-    node.unassigned_bytes = registered.memory.unassigned_bytes;
+    node.is_overcommitted = registered.last_report.memory.is_overcommitted;
+    node.is_full = registered.last_report.memory.is_full;
+    node.slot_sizes = registered.last_report.memory.slot_sizes;
+    node.unassigned_bytes = registered.last_report.memory.unassigned_bytes;
     node.is_full_chunk_source = node.IsEligible() && IsFullChunkSource(drivers_, registered);
   }
   std::vector<std::vector<Member>> groups;
@@ -234,7 +235,7 @@ size_t ChangeScheduler::GetPendingSlotCount(IncarnationId incarnation) const {
 bool ChangeScheduler::MayPlanBeOutdated() const {
   const auto may_report = std::not_fn(std::bind_front(&NodeRegistry::HasFailed, &registry_));
   const auto awaits_report = [&](const RegisteredNode& node) {
-    return !node.has_reported && may_report(node.GetIncarnation());
+    return !node.HasReported() && may_report(node.GetIncarnation());
   };
   const auto awaits_promises = [&](const GroupDriver& driver) {
     const MemberSet& members = driver.GetConfiguration().current;
@@ -321,7 +322,7 @@ bool ChangeScheduler::IsRemovalOverdue(GroupIndex group) const {
   return environment_.GetTime() - last_proposal_time_ >= kStallTimeout &&
          absl::c_any_of(plan_[group], [&](const SlotChange& change) {
            return change.removed &&
-                  registry_.GetNode(change.removed->incarnation).memory.is_stalled;
+                  registry_.GetNode(change.removed->incarnation).last_report.memory.is_stalled;
          });
 }
 
@@ -334,13 +335,14 @@ std::optional<Proposal> ChangeScheduler::BuildProposal(GroupIndex group, NodeCou
   // A node that has not reported in this term may have died long ago. It gets no slot, and while it
   // is a member, only failed members are replaced.
   const auto has_reported = [&](const Member& member) {
-    return registry_.GetNode(member.incarnation).has_reported;
+    return registry_.GetNode(member.incarnation).HasReported();
   };
   const bool have_all_reported = absl::c_all_of(proposal.members, has_reported);
   const auto admit_change = [&](const SlotChange& change) {
     if (driver.IsBound()) return false;
     if (change.added &&
-        !(IsReachable(*change.added) && registry_.GetNode(change.added->incarnation).has_map))
+        !(IsReachable(*change.added) &&
+          registry_.GetNode(change.added->incarnation).report_state == ReportState::kWithMap))
       return false;
     if (change.reason == ChangeReason::kFailure) return true;
     if (!have_all_reported) return false;
@@ -427,7 +429,7 @@ std::optional<MemberSet> ChangeScheduler::ChooseMembersForReset(GroupIndex group
   for (const SlotChange& change : plan_[group]) ApplySlotChange(change, members);
   MemberSet chosen;
   for (const Member& member : members) {
-    if (IsReachable(member) && registry_.GetNode(member.incarnation).has_reported) {
+    if (IsReachable(member) && registry_.GetNode(member.incarnation).HasReported()) {
       chosen.slots.push_back({member});
     }
   }

@@ -66,7 +66,7 @@ ClusterStatus ClusterDriver::GetStatus() {
       ++node_statuses[voter.incarnation].slot_count;
       // Its id has moved to another address, so the list of nodes does not show the failure.
       const RegisteredNode& node = registry_.GetNode(voter.incarnation);
-      if (!has_quorum && node.is_superseded && !node.is_proven_dead && !node.IsReachable())
+      if (!has_quorum && node.IsSuperseded() && !node.is_proven_dead && !node.IsReachable())
         node_ids_to_declare_dead.insert(node.info.node_id);
     }
     for (const Member& source : configuration.chunk_sources) {
@@ -80,9 +80,9 @@ ClusterStatus ClusterDriver::GetStatus() {
     }
   }
   for (const RegisteredNode& node : registry_.GetNodes()) {
-    if (const RegisteredNode* heir = registry_.FindHeir(node.info.member)) {
+    if (const RegisteredNode* successor = registry_.FindSuccessor(node.info.member)) {
       const NodeStatus inherited = node_statuses[node.GetIncarnation()];
-      node_statuses[heir->GetIncarnation()].chunk_source_count +=
+      node_statuses[successor->GetIncarnation()].chunk_source_count +=
           inherited.slot_count + inherited.chunk_source_count;
     }
   }
@@ -92,10 +92,10 @@ ClusterStatus ClusterDriver::GetStatus() {
   }
   absl::c_copy(node_ids_to_declare_dead, std::back_inserter(status.node_ids_to_declare_dead));
   for (const RegisteredNode& node : registry_.GetNodes()) {
-    if (node.problem) status.diagnoses.push_back({node.info.node_id, *node.problem});
+    if (node.health.problem) status.diagnoses.push_back({node.info.node_id, *node.health.problem});
   }
   if (absl::c_any_of(registry_.GetNodes(), [&](const RegisteredNode& node) {
-        return node.is_draining &&
+        return node.drain.is_requested &&
                (node.IsReachable() || node_statuses[node.GetIncarnation()].chunk_source_count > 0);
       })) {
     status.drain_refusal = scheduler_.ValidateDrain().GetMessage();
@@ -125,15 +125,15 @@ bool ClusterDriver::MayHaveUnknownReset(const RegisteredNode& node, ElectionStat
   // A firewall between this leader and a rival can refuse the connections to running nodes.
   const bool is_dead =
       election == ElectionState::kPossibleRival ? node.is_proven_dead : node.IsDead();
-  if (is_dead || (node.is_superseded && !node.is_displaced) || node.is_draining ||
-      (node.may_exit && !IsInGroup(node.GetIncarnation()))) {
+  if (is_dead || node.id_ownership == IdOwnership::kSuperseded || node.drain.is_requested ||
+      (node.drain.may_exit && !IsInGroup(node.GetIncarnation()))) {
     return false;
   }
   // A report rules out the earlier terms, and the election the later ones.
   constexpr Duration kMaxReportAge = 2500ms;  // A confirmation takes a node 3 s.
   const bool is_report_recent =
       node.IsReachable() && node.report_time > environment_.GetTime() - kMaxReportAge;
-  return !node.has_reported || (election != ElectionState::kSoleLeader && !is_report_recent);
+  return !node.HasReported() || (election != ElectionState::kSoleLeader && !is_report_recent);
 }
 
 bool ClusterDriver::MayLackReset(ElectionState election) const {

@@ -66,13 +66,13 @@ std::optional<IncarnationId> GroupRecovery::FindWitness(const SealRound& round,
 }
 
 bool GroupRecovery::IsDeclaredDead(IncarnationId member) const {
-  return dead_before_poll_.contains(member) && registry_.GetNode(member).is_declared_dead;
+  return dead_before_poll_.contains(member) && registry_.GetNode(member).IsDeclaredDead();
 }
 
 void GroupRecovery::UpdateDeclarationAges() {
   std::map<IncarnationId, Duration> ages;
   for (const RegisteredNode& node : registry_.GetNodes()) {
-    if (!node.is_declared_dead) continue;
+    if (!node.IsDeclaredDead()) continue;
     const auto previous = declaration_ages_.find(node.GetIncarnation());
     ages[node.GetIncarnation()] =
         previous == declaration_ages_.end() ? 0s : previous->second + options_.tick_interval;

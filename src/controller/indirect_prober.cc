@@ -15,8 +15,10 @@ void IndirectProber::StartProbe(const Address& address, std::span<const Register
                                 const Callback& callback) {
   std::vector<const RegisteredNode*> relays;
   for (const RegisteredNode& node : nodes) {
-    if (node.has_reported && node.silence < options_.failure_detection.probe_delay &&
-        !node.IsDead() && !node.relay && !node.needs_probe && node.info.member.address != address) {
+    if (node.HasReported() &&
+        node.failure.time_since_heartbeat < options_.failure_detection.probe_delay &&
+        !node.IsDead() && !node.relay && !node.failure.needs_probe &&
+        node.info.member.address != address) {
       relays.push_back(&node);
     }
   }
@@ -24,7 +26,7 @@ void IndirectProber::StartProbe(const Address& address, std::span<const Register
   const auto end = relays.begin() + std::min(std::ssize(relays), kRelayCount);
   const uint64_t salt = environment_.GetRandom();
   std::ranges::partial_sort(relays, end, {}, [salt](const RegisteredNode* node) {
-    return std::tuple(node->problem.has_value(), node->silence,
+    return std::tuple(node->health.problem.has_value(), node->failure.time_since_heartbeat,
                       static_cast<uint64_t>(node->GetIncarnation()) ^ salt);
   });
   Probe& probe = probes_[address] = {};
@@ -40,8 +42,8 @@ std::optional<Address> IndirectProber::ChooseHeartbeatRelay(
     std::span<const RegisteredNode> nodes) const {
   std::vector<Address> relays;
   for (const RegisteredNode& node : nodes) {
-    if (node.has_reported && node.IsReachable() && !node.relay &&
-        node.time_without_direct_heartbeat < options_.failure_detection.probe_delay) {
+    if (node.HasReported() && node.IsReachable() && !node.relay &&
+        node.health.time_without_direct_heartbeat < options_.failure_detection.probe_delay) {
       relays.push_back(node.info.member.address);
     }
   }

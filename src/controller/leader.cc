@@ -19,8 +19,9 @@ Leader::Leader(Environment& environment, const ControllerOptions& options, Store
   environment.CountEvent("controller.term_started");
   spdlog::info("leading in term {:x}", term_.GetNumber());
   for (const StoredNode& node : state.nodes) registry_.AddStoredNode(node);
-  registry_.RestoreDeclarations(state.declared_dead);
-  for (const IncarnationId node : state.exiting_nodes) registry_.RecordExitPermission(node);
+  registry_.GetDeclarationTracker().RestoreDeclarations(state.declared_dead);
+  for (const IncarnationId node : state.exiting_nodes)
+    registry_.GetDrainTracker().RecordExitPermission(node);
   if (state.map) {
     MergeMap(*std::move(state.map));
   } else if (!options.formation) {
@@ -36,15 +37,16 @@ StoredState Leader::ExportState() const {
   state.access = options_.access_table->TakeSnapshot();
   for (const RegisteredNode& node : registry_.GetNodes()) {
     // A stored drain counts as an operator's, so the next term must read this one from the map too.
-    if (node.is_draining && node.drain_source == DrainSource::kMap && !node.is_proven_dead)
+    if (node.drain.is_requested && node.drain.source == DrainSource::kMap && !node.is_proven_dead)
       continue;
-    state.nodes.push_back(node);
-    if (node.is_declared_dead || node.has_stored_declaration)
+    state.nodes.push_back({node.info, node.drain.is_requested, node.is_proven_dead});
+    if (node.declaration != Declaration::kNone)
       state.declared_dead.push_back(node.GetIncarnation());
-    if (node.may_exit) state.exiting_nodes.push_back(node.GetIncarnation());
-    // The next term knows an heir at another address only from its report, which repeats the proof.
-    const RegisteredNode* heir = registry_.FindHeir(node.info.member);
-    if (heir != nullptr && heir->info.member.address != node.info.member.address) {
+    if (node.drain.may_exit) state.exiting_nodes.push_back(node.GetIncarnation());
+    // The next term knows a successor at another address only from its report, which repeats the
+    // proof.
+    const RegisteredNode* successor = registry_.FindSuccessor(node.info.member);
+    if (successor != nullptr && successor->info.member.address != node.info.member.address) {
       state.nodes.back().is_proven_dead = false;
     }
   }
@@ -167,7 +169,7 @@ Result<HeartbeatReply> Leader::HandleHeartbeat(const SelfReport& report, Electio
   // The registry's flag is the one that keeps new slots away from the node.
   const IncarnationId incarnation = report.node.member.incarnation;
   const RegisteredNode& node = registry_.GetNode(incarnation);
-  const bool is_stopping = node.is_stopping;
+  const bool is_stopping = node.IsStopping();
   if (!cluster_) {
     return HeartbeatReply{.map_version = {term_.GetNumber()}, .is_drained = is_stopping};
   }
@@ -178,7 +180,7 @@ Result<HeartbeatReply> Leader::HandleHeartbeat(const SelfReport& report, Electio
   RETURN_IF_ERROR(RequireMinFeatureLevel(publisher.GetMap().feature_level));
   HeartbeatReply reply{publisher.GetVersion(), publisher.BuildUpdate(report.map_version)};
   reply.feature_level = publisher.GetMap().feature_level;
-  reply.is_draining = node.is_draining;
+  reply.is_draining = node.drain.is_requested;
   reply.wall_time = environment_.GetWallTime().time_since_epoch();
   reply.may_lack_reset = report.has_suspended_groups && cluster_->MayLackReset(election);
   // The dead nodes that MayLackReset has counted must not leave the registry.
@@ -193,7 +195,7 @@ Result<HeartbeatReply> Leader::HandleHeartbeat(const SelfReport& report, Electio
   reply.capacity = cluster_->GetScheduler().GetCapacityState(report.node);
   if (is_stopping && age_ >= options_.recovery_delay) {
     reply.is_drained = !cluster_->IsInGroup(incarnation);
-    if (reply.is_drained) registry_.RecordExitPermission(incarnation);
+    if (reply.is_drained) registry_.GetDrainTracker().RecordExitPermission(incarnation);
     const Status status = cluster_->GetScheduler().ValidateDrain();
     if (!reply.is_drained && !status.IsOk()) reply.drain_refusal = status.GetMessage();
   }
@@ -207,14 +209,14 @@ void Leader::ReleaseChunkSources(const ReleaseSourcesNotice& notice) {
 bool Leader::AwaitsFirstReports() const {
   const FailureDetectionOptions& timeouts = options_.failure_detection;
   return age_ < timeouts.probe_delay + timeouts.unreachable_timeout &&
-         !std::ranges::all_of(registry_.GetNodes(), &RegisteredNode::has_reported);
+         !std::ranges::all_of(registry_.GetNodes(), &RegisteredNode::HasReported);
 }
 
 bool Leader::NeedsFreshHeartbeats(const DrainRequest& request) const {
   if (AwaitsFirstReports()) return true;
   // The widest stored stripe matters only if fewer nodes remain than a stripe can have chunks.
   const auto remaining_count = absl::c_count_if(registry_.GetNodes(), [&](const auto& node) {
-    return node.has_reported && node.IsReachable() && !node.IsLeaving() &&
+    return node.HasReported() && node.IsReachable() && !node.IsLeaving() &&
            !absl::c_linear_search(request.node_ids, node.info.node_id);
   });
   return !request.is_cancellation && remaining_count < kMaxChunkCount &&
@@ -235,7 +237,7 @@ Status Leader::DrainNodes(const DrainRequest& request) {
   if (!request.is_cancellation) {
     RETURN_IF_ERROR(cluster_->GetScheduler().ValidateDrain(request.node_ids));
   }
-  registry_.SetDraining(request.node_ids, !request.is_cancellation);
+  registry_.GetDrainTracker().SetDraining(request.node_ids, !request.is_cancellation);
   MapPublisher& publisher = cluster_->GetPublisher();
   drain_version_ = publisher.GetVersion();
   // Raises the version even if the drain is cancelled before the next tick.
@@ -245,8 +247,9 @@ Status Leader::DrainNodes(const DrainRequest& request) {
 
 bool Leader::HaveNodesLearned(const DrainRequest& request, const MapVersion& version) const {
   return absl::c_all_of(registry_.GetNodes(), [&](const RegisteredNode& node) {
-    return node.is_superseded || !absl::c_linear_search(request.node_ids, node.info.node_id) ||
-           (node.map_version >= version && node.reports_drain != request.is_cancellation);
+    return node.IsSuperseded() || !absl::c_linear_search(request.node_ids, node.info.node_id) ||
+           (node.last_report.map_version >= version &&
+            node.last_report.is_draining != request.is_cancellation);
   });
 }
 
@@ -254,14 +257,14 @@ bool Leader::HaveNodesLearned(const RaiseFeatureLevelRequest& /*request*/,
                               const MapVersion& version) const {
   return absl::c_all_of(registry_.GetNodes(),
                         [&](const RegisteredNode& node) {
-                          return !node.IsReachable() || node.map_version >= version;
+                          return !node.IsReachable() || node.last_report.map_version >= version;
                         }) &&
          std::ranges::any_of(registry_.GetNodes(), &RegisteredNode::IsReachable);
 }
 
 Status Leader::DeclareNodesDead(const DeclareDeadRequest& request) {
   RETURN_IF_ERROR(registry_.ValidateNodeIds(request.node_ids));
-  return registry_.DeclareDead(request.node_ids);
+  return registry_.GetDeclarationTracker().DeclareDead(request.node_ids);
 }
 
 bool Leader::NeedsFreshHeartbeats(const RaiseFeatureLevelRequest& request) const {
@@ -334,7 +337,7 @@ void Leader::RestoreFeatureLevel(FeatureLevel saved_level) {
   if (level <= publisher.GetMap().feature_level || AwaitsFirstReports()) return;
   // An older release may have joined while the level was low.
   if (absl::c_none_of(registry_.GetNodes(), [&](const RegisteredNode& node) {
-        return node.has_reported && !node.is_proven_dead && GetMaxFeatureLevel(node) < level;
+        return node.HasReported() && !node.is_proven_dead && GetMaxFeatureLevel(node) < level;
       })) {
     publisher.RaiseFeatureLevel(level);
   }

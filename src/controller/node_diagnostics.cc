@@ -26,7 +26,7 @@ Duration GetMaxPauseDelay(const FailureDetectionOptions& timeouts) {
 std::vector<Duration> ListOutgoingDelays(
     const RegisteredNode& node, const absl::flat_hash_set<IncarnationId>& responsive_nodes) {
   std::vector<Duration> delays;
-  for (const auto& [peer, delay] : node.peer_delays) {
+  for (const auto& [peer, delay] : node.last_report.peer_delays) {
     if (node.IsReachable() && responsive_nodes.contains(peer)) delays.push_back(delay);
   }
   return delays;
@@ -39,15 +39,17 @@ void NodeDiagnostics::DiagnoseNodes(std::span<RegisteredNode> nodes, Duration su
   UpdateQuarantine(nodes);
   UpdateHistories(nodes);
   for (RegisteredNode& node : nodes) {
-    node.time_without_heartbeat =
-        node.IsReachable() ? node.time_without_heartbeat + options_.tick_interval : 0s;
-    node.time_without_direct_heartbeat =
-        node.IsReachable() ? node.time_without_direct_heartbeat + options_.tick_interval : 0s;
-    node.reachable_time = node.IsReachable() ? node.reachable_time + options_.tick_interval : 0s;
-    node.silence_reports.AdvanceTime(options_.tick_interval);
-    node.slowness_reports.AdvanceTime(options_.tick_interval);
+    node.health.time_without_heartbeat =
+        node.IsReachable() ? node.health.time_without_heartbeat + options_.tick_interval : 0s;
+    node.health.time_without_direct_heartbeat =
+        node.IsReachable() ? node.health.time_without_direct_heartbeat + options_.tick_interval
+                           : 0s;
+    node.health.reachable_time =
+        node.IsReachable() ? node.health.reachable_time + options_.tick_interval : 0s;
+    node.health.timeout_reports.AdvanceTime(options_.tick_interval);
+    node.health.slowness_reports.AdvanceTime(options_.tick_interval);
     const std::optional<NodeProblem> problem = ChooseProblem(node);
-    if (std::exchange(node.problem, problem) != problem && problem) {
+    if (std::exchange(node.health.problem, problem) != problem && problem) {
       spdlog::warn("node {} {}", QuoteText(node.info.node_id), DescribeNodeProblem(*problem));
     }
   }
@@ -59,8 +61,9 @@ void NodeDiagnostics::UpdateResponsiveness(std::span<RegisteredNode> nodes,
   absl::flat_hash_map<IncarnationId, std::vector<Duration>> observations;
   for (const RegisteredNode& observer : nodes) {
     // To a slow observer, every peer can look slow.
-    if (!observer.IsReachable() || observer.responsiveness.IsSlow()) continue;
-    for (const auto& [peer, delay] : observer.peer_delays) observations[peer].push_back(delay);
+    if (!observer.IsReachable() || observer.health.responsiveness.IsSlow()) continue;
+    for (const auto& [peer, delay] : observer.last_report.peer_delays)
+      observations[peer].push_back(delay);
   }
   std::vector<Duration> delays;
   std::vector<Duration> reachable_delays;
@@ -74,11 +77,11 @@ void NodeDiagnostics::UpdateResponsiveness(std::span<RegisteredNode> nodes,
   const Duration typical_delay = ComputeMajorityDelay(std::move(reachable_delays));
   for (size_t index = 0; index < nodes.size(); ++index) {
     RegisteredNode& node = nodes[index];
-    const bool is_transfer_overdue = std::exchange(node.is_transfer_overdue, false);
-    node.join_backoff -= std::min(node.join_backoff, options_.tick_interval);
+    const bool is_transfer_overdue = std::exchange(node.health.is_transfer_overdue, false);
+    node.health.join_backoff -= std::min(node.health.join_backoff, options_.tick_interval);
     if (node.HasFailed(timeouts)) {
       // A node that returns from an outage is not slow because of it.
-      if (!node.is_quarantined) node.responsiveness = {};
+      if (!node.health.is_quarantined) node.health.responsiveness = {};
       continue;
     }
     // A node with blocked outgoing links still serves clients, and a quarantine would cost its
@@ -90,15 +93,15 @@ void NodeDiagnostics::UpdateResponsiveness(std::span<RegisteredNode> nodes,
     if ((is_transfer_overdue && !blocked_delays.empty()) ||
         (!node.CanJoinGroups() && is_mostly_blocked)) {
       if (node.CanJoinGroups()) environment_.CountEvent("controller.join_suspended");
-      node.join_backoff = timeouts.quarantine_timeout;
+      node.health.join_backoff = timeouts.quarantine_timeout;
     }
     const bool reaches_no_peer = working_count == 0 && blocked_delays.size() >= kMinPeerCount;
     Duration delay = delays[index];
     if (reaches_no_peer || (!node.CanJoinGroups() && is_mostly_blocked))
       delay = std::max(delay, std::ranges::min(blocked_delays));
     const bool blocks_changes =
-        is_transfer_overdue || (node.is_quarantined && !node.CanJoinGroups());
-    node.responsiveness.RecordDelay(
+        is_transfer_overdue || (node.health.is_quarantined && !node.CanJoinGroups());
+    node.health.responsiveness.RecordDelay(
         delay, blocks_changes ? delay : delays[index], typical_delay,
         node.IsReachable() ? options_.tick_interval : suspicion_increment, timeouts);
   }
@@ -108,19 +111,21 @@ void NodeDiagnostics::UpdateQuarantine(std::span<RegisteredNode> nodes) const {
   size_t live_count = 0;
   size_t quarantined_count = 0;
   for (RegisteredNode& node : nodes) {
-    node.is_quarantined &= node.responsiveness.NeedsQuarantine() && !node.IsDead();
+    node.health.is_quarantined &= node.health.responsiveness.NeedsQuarantine() && !node.IsDead();
     if (node.HasFailed(options_.failure_detection)) continue;
     ++live_count;
-    quarantined_count += node.is_quarantined;
+    quarantined_count += node.health.is_quarantined;
   }
   for (RegisteredNode& node : nodes) {
-    if (node.is_quarantined || !node.responsiveness.NeedsQuarantine() || node.IsDead()) continue;
+    if (node.health.is_quarantined || !node.health.responsiveness.NeedsQuarantine() ||
+        node.IsDead())
+      continue;
     const size_t divisor =
         IsUnreachableByPeers(node) ? kUnreachableQuarantineDivisor : kSlowQuarantineDivisor;
     if (quarantined_count * divisor >= live_count) continue;
     environment_.CountEvent("controller.node_quarantined");
     spdlog::warn("node {} is quarantined, and loses its slots", QuoteText(node.info.node_id));
-    node.is_quarantined = true;
+    node.health.is_quarantined = true;
     ++quarantined_count;
   }
 }
@@ -129,43 +134,44 @@ void NodeDiagnostics::UpdateHistories(std::span<RegisteredNode> nodes) {
   using Activity = FailureHistory::Activity;
   size_t current_count = 0;
   for (RegisteredNode& node : nodes) {
-    if (node.is_superseded) continue;
+    if (node.IsSuperseded()) continue;
     ++current_count;
-    Activity activity = node.is_stopping ? Activity::kStopping : Activity::kRunning;
+    Activity activity = node.IsStopping() ? Activity::kStopping : Activity::kRunning;
     if (node.HasFailed(options_.failure_detection)) activity = Activity::kFailed;
     FailureHistory& history = histories_[node.info.node_id];
     // An incarnation from a store or a map may have ended long before this term.
-    if (node.has_reported) {
-      history.RecordActivity(node.GetIncarnation(), node.crash_id, activity, options_.tick_interval,
-                             options_.failure_detection);
+    if (node.HasReported()) {
+      history.RecordActivity(node.GetIncarnation(), node.last_report.crash_id, activity,
+                             options_.tick_interval, options_.failure_detection);
     }
-    node.is_unstable = history.IsUnstable();
+    node.health.is_unstable = history.IsUnstable();
   }
   if (histories_.size() == current_count) return;
   absl::erase_if(histories_, [&](const auto& entry) {
     return std::ranges::none_of(nodes, [&](const RegisteredNode& node) {
-      return !node.is_superseded && node.info.node_id == entry.first;
+      return !node.IsSuperseded() && node.info.node_id == entry.first;
     });
   });
 }
 
 bool NodeDiagnostics::IsUnreachableByPeers(const RegisteredNode& node) const {
   return node.IsReachable() &&
-         node.responsiveness.GetDelay() > GetMaxPauseDelay(options_.failure_detection);
+         node.health.responsiveness.GetDelay() > GetMaxPauseDelay(options_.failure_detection);
 }
 
 std::optional<NodeProblem> NodeDiagnostics::ChooseProblem(const RegisteredNode& node) const {
-  if (node.is_superseded) return std::nullopt;
-  if (node.is_unstable) return NodeProblem::kUnstable;
-  if (node.HasFailed(options_.failure_detection) && !node.is_quarantined) return std::nullopt;
-  if (node.responsiveness.IsSlow()) {
+  if (node.IsSuperseded()) return std::nullopt;
+  if (node.health.is_unstable) return NodeProblem::kUnstable;
+  if (node.HasFailed(options_.failure_detection) && !node.health.is_quarantined)
+    return std::nullopt;
+  if (node.health.responsiveness.IsSlow()) {
     return IsUnreachableByPeers(node) ? NodeProblem::kUnreachableByPeers : NodeProblem::kSlow;
   }
-  if (node.time_without_direct_heartbeat >= options_.failure_detection.slow_timeout)
+  if (node.health.time_without_direct_heartbeat >= options_.failure_detection.slow_timeout)
     return NodeProblem::kNoHeartbeats;
   if (node.relay && node.IsReachable()) return NodeProblem::kUnreachableByController;
-  if (node.silence_reports.HasTwoClients()) return NodeProblem::kUnreachableByClients;
-  if (node.slowness_reports.HasTwoClients()) return NodeProblem::kSlowForClients;
+  if (node.health.timeout_reports.HasTwoClients()) return NodeProblem::kUnreachableByClients;
+  if (node.health.slowness_reports.HasTwoClients()) return NodeProblem::kSlowForClients;
   return std::nullopt;
 }
 

@@ -16,7 +16,7 @@ class NodeDiagnostics {
   NodeDiagnostics(Environment& environment, const ControllerOptions& options)
       : environment_(environment), options_(options) {}
 
-  // Updates the fields of `nodes` from `responsiveness` on. Call once per tick_interval, of which
+  // Updates RegisteredNode::health. Call once per tick_interval, of which
   // `suspicion_increment` is the part that counts against a node that the controller cannot hear.
   void DiagnoseNodes(std::span<RegisteredNode> nodes, Duration suspicion_increment);
 

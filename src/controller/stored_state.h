@@ -28,7 +28,7 @@ struct StoredState {
   // whether it is draining. Absent in a store of release 0.2.0 or earlier.
   std::optional<MapVersion> drain_version;
   std::vector<IncarnationId> declared_dead;  // By an operator.
-  std::vector<IncarnationId> exiting_nodes;  // See RegisteredNode::may_exit.
+  std::vector<IncarnationId> exiting_nodes;  // See DrainState::may_exit.
   AccessSnapshot access;
 
   STRIPECACHE_FIELDS(term, nodes, map, kAppended, drain_version, kAppended, declared_dead,

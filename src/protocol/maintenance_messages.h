@@ -300,9 +300,9 @@ struct GetRedundancyRequest {
   // members' records in it.
   bool requires_same_epoch = false;
   // Running nodes whose inherited chunks count in place of an unreachable holder at their address.
-  std::vector<Member> heirs;
+  std::vector<Member> successors;
 
-  STRIPECACHE_FIELDS(groups, kAppended, requires_same_epoch, kAppended, heirs)
+  STRIPECACHE_FIELDS(groups, kAppended, requires_same_epoch, kAppended, successors)
   static KeyAccess GetKeyAccess() { return {}; }
 };
 

@@ -18,7 +18,7 @@ struct StartReloadRequest {
 
   // A node with another execution_id ignores the request, so a late one causes no second reload.
   uint64_t execution_id = 0;
-  // The trial fails if it lowers --memory below what the node's contents need, or removes the
+  // The dry run fails if it lowers --memory below what the node's contents need, or removes the
   // token file of a client role.
   bool must_keep_objects = false;
 
@@ -30,7 +30,7 @@ struct NodeProcessState {
   IncarnationId incarnation{};
   // Random, and drawn again by each start and each completed reload.
   uint64_t execution_id = 0;
-  // A reload is waiting for its turn or running its trial.
+  // A reload is waiting for its turn or running its dry run.
   bool is_reloading = false;
   // Why the latest reload of this execution failed. Empty if it has had none, or is reloading.
   std::string reload_error;

@@ -42,7 +42,7 @@ Status InstallBuiltProgram(const std::string& path) {
   return ReplaceFile(path, program, 0777);
 }
 
-// A daemon leads its session, and a reload's trial does not.
+// A daemon leads its session, and a reload's dry run does not.
 Status InstallAbortingProgram(const std::string& path, Duration abort_delay) {
   const std::string abort_command =
       abort_delay == 0s ? "kill -ABRT $$"

@@ -39,7 +39,7 @@ Status CheckControllerFaults(const LocalCheckOptions& options);
 // fail only after `drain_timeout`, or if all nodes stop.
 Status CheckMassRestart(const LocalCheckOptions& options, int percent, Duration drain_timeout);
 
-// The installed program is replaced by one that passes a reload's trial, and aborts `abort_delay`
+// The installed program is replaced by one that passes a reload's dry run, and aborts `abort_delay`
 // after each start. `stripecache reload` must fail without a failed call. With `signals_all_nodes`,
 // every node gets SIGHUP instead. The old program returns before the crash retention ends.
 Status CheckFailedReload(const LocalCheckOptions& options, Duration abort_delay,

@@ -212,18 +212,20 @@ def test_sockets_of_another_user_do_not_disable_the_keeper(
 
 
 @pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGINT])
-def test_signal_between_the_trial_and_exec_stops_the_node(tmp_path, reserve_address, signal_number):
+def test_signal_between_the_dry_run_and_exec_stops_the_node(
+    tmp_path, reserve_address, signal_number
+):
     for _ in range(5):
         with ConfiguredNode(tmp_path, reserve_address()) as node:
             keeper = find_keeper(node.pid)
             node.send_signal(signal.SIGHUP)
             # The interval is too short for wait_until.
-            trials = set()
+            dry_run_pids = set()
             while "reload" not in node.read_log() and node.poll() is None:
                 children = set(list_children(node.pid)) - {keeper}
-                if trials - children:
+                if dry_run_pids - children:
                     break
-                trials = children
+                dry_run_pids = children
             node.send_signal(signal_number)
             assert node.wait(timeout=120) == 0
 
@@ -253,7 +255,7 @@ def test_node_is_never_dumpable_where_a_dump_would_kill_its_keeper(reserve_addre
     assert os.stat(f"/proc/{node.pid}/status").st_gid == 0
 
 
-def test_reload_takes_its_addresses_from_the_trial(tmp_path, start_daemon):
+def test_reload_takes_its_addresses_from_the_dry_run(tmp_path, start_daemon):
     namespace_options = ["--map-root-user", "--mount", "--net"]
     if subprocess.run(["unshare", *namespace_options, "true"]).returncode != 0:
         pytest.skip("needs private namespaces")
@@ -269,7 +271,7 @@ def test_reload_takes_its_addresses_from_the_trial(tmp_path, start_daemon):
     node = start_daemon(*namespace_options, "sh", "-c", script, executable="unshare")
     wait_for_log(node.log_path, "has a memory limit")
     program_path.unlink()
-    # After the trial, every lookup fails.
+    # After the dry run, every lookup fails.
     program_path.write_text(
         f'#!/bin/bash\n[ $$ = {node.pid} ] && : >{hosts_path}\nexec {EXECUTABLE} "$@"\n'
     )
@@ -523,7 +525,7 @@ def test_successors_that_fail_at_startup_lose_nothing(supervised_cluster, tmp_pa
     store_values(cluster, 1 if long_key_count else 10)
     for index in range(long_key_count):
         cluster.set_value(f"{index:01000}", b"value")
-    script_path = tmp_path / "abort-after-trial"
+    script_path = tmp_path / "abort-after-dry-run"
     script_path.write_text(
         f"#!/bin/sh\n[ $PPID = {os.getpid()} ] && ulimit -c 0 && kill -ABRT $$\n"
         f'exec {EXECUTABLE} "$@"\n'

@@ -112,7 +112,7 @@ def test_only_named_nodes_reload_and_only_with_an_admin_token(cluster):
     assert cluster.count_reloads() == [0, 0, 1, 0, 0, 1, 0]
 
 
-def test_failed_trial_stops_the_reload_and_names_the_cause(cluster):
+def test_failed_dry_run_stops_the_reload_and_names_the_cause(cluster):
     cluster.install_script("echo a library is missing; exit 1")
     error = cluster.run_command("reload", expected_exit_code=3).stderr
     assert "'node-0'" in error and "a library is missing" in error
@@ -120,7 +120,7 @@ def test_failed_trial_stops_the_reload_and_names_the_cause(cluster):
     cluster.assert_value_hits()
 
 
-def test_program_that_fails_after_its_trial_stops_the_reload(cluster):
+def test_program_that_fails_after_its_dry_run_stops_the_reload(cluster):
     pids = "|".join(str(node.pid) for node in cluster.nodes)
     cluster.install_script(f'case $$ in {pids}) exit 1;; esac\nexec "{EXECUTABLE}" "$@"')
     assert "'node-0'" in cluster.run_command("reload", expected_exit_code=3).stderr
@@ -145,7 +145,7 @@ def test_crash_during_the_observation_stops_the_reload(cluster):
 
 def test_crash_between_stages_stops_the_reload_before_the_next(cluster):
     options = [*cluster.list_client_options(), "--observation-time=0s"]
-    # The first node's trial pauses another node, so the command then waits for redundancy.
+    # The first node's dry run pauses another node, so the command then waits for redundancy.
     cluster.install_script(f'kill -STOP {cluster.nodes[-1].pid}\nexec "{EXECUTABLE}" "$@"')
     with subprocess.Popen([EXECUTABLE, "reload", *options], stderr=subprocess.PIPE) as process:
         try:

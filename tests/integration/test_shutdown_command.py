@@ -64,15 +64,15 @@ def cluster(tmp_path, start_daemon, reserve_address):
 def test_reload_does_not_discard_an_acknowledged_shutdown(cluster, tmp_path):
     node = cluster.nodes[0]
     cluster.program_path.unlink()
-    # The trial succeeds between the node's acknowledgement and its exit.
+    # The dry run succeeds between the node's acknowledgement and its exit.
     cluster.program_path.write_text(
-        f'#!/bin/sh\n[ $$ = {node.pid} ] && exec "{EXECUTABLE}" "$@"\ntouch "{tmp_path}/trial"\n'
+        f'#!/bin/sh\n[ $$ = {node.pid} ] && exec "{EXECUTABLE}" "$@"\ntouch "{tmp_path}/dry-run"\n'
         f'until grep -q "shutting down" "{node.log_path}"; do sleep 0.005; done\n'
         "echo the reload can proceed\n"
     )
     cluster.program_path.chmod(0o755)
     node.send_signal(signal.SIGHUP)
-    wait_until((tmp_path / "trial").exists, "the trial runs")
+    wait_until((tmp_path / "dry-run").exists, "the dry run runs")
     cluster.assert_shutdown_stops_all_nodes()
     assert node.read_log().count("is listening") == 1
 

@@ -176,17 +176,17 @@ def test_all_released_nodes_reload_at_once_and_back_with_their_memory(released_c
         cluster.wait_until_healthy()
 
 
-# Both succeed in a trial, whose parent is the node. After it, the rack fails in the first step of a
-# startup, and the metrics port, which the script occupies, in the last.
+# Both succeed in a dry run, whose parent is the node. After it, the rack fails in the first step
+# of a startup, and the metrics port, which the script occupies, in the last.
 FAILING_SUCCESSOR = """#!{interpreter}
 import os, socket, sys
-is_trial = os.getppid() != {supervisor_pid}
+is_dry_run = os.getppid() != {supervisor_pid}
 if {fails_first}:
-    options = [] if is_trial else ["--rack=a b"]
+    options = [] if is_dry_run else ["--rack=a b"]
 else:
     port = next(int(word.split(":")[1]) for word in sys.argv if word.startswith("--listen="))
     options = [f"--metrics-listen=127.0.0.2:{{port}}"]
-    if not is_trial:
+    if not is_dry_run:
         listener = socket.create_server(("127.0.0.2", port))
         listener.set_inheritable(True)
 os.execv("{executable}", ["{executable}", *sys.argv[1:], *options])
@@ -194,7 +194,7 @@ os.execv("{executable}", ["{executable}", *sys.argv[1:], *options])
 
 
 def reload_to_failing_successors(cluster, tmp_path, fails_first):
-    script_path = tmp_path / "fail-after-trial"
+    script_path = tmp_path / "fail-after-dry-run"
     script_path.write_text(
         FAILING_SUCCESSOR.format(
             interpreter=sys.executable,
@@ -436,7 +436,7 @@ def test_rollback_after_a_crash_keeps_the_latest_writes(upgraded_cluster):
 
 def test_released_node_keeps_its_records_if_its_successor_never_starts(released_cluster, tmp_path):
     cluster = released_cluster
-    script_path = tmp_path / "exit-after-trial"
+    script_path = tmp_path / "exit-after-dry-run"
     script_path.write_text(
         f'#!/bin/sh\n[ $PPID = {os.getpid()} ] && exit 1\nexec {EXECUTABLE} "$@"\n'
     )

@@ -183,7 +183,7 @@ MUTATIONS = [
     Mutation(
         "missing-file-as-declaration",
         "src/controller/group_recovery.cc",
-        "&& registry_.GetNode(member).is_declared_dead",
+        "&& registry_.GetNode(member).IsDeclaredDead()",
         "&& true",
     ),
     Mutation(
@@ -439,9 +439,21 @@ MUTATIONS = [
         "min_redundancy.value_or(1) < 0",
     ),
     Mutation(
-        "heir-only-at-same-address",
+        "ready-with-degraded-objects",
+        "src/node/membership/readiness_check.cc",
+        "if (is_complete || (is_safe && IsStalled()))",
+        "if (true)",
+    ),
+    Mutation(
+        "ready-after-any-stall",
+        "src/node/membership/readiness_check.cc",
+        "(is_safe && IsStalled())",
+        "IsStalled()",
+    ),
+    Mutation(
+        "successor-only-at-same-address",
         "src/controller/node_registry.cc",
-        "absl::c_linear_search(node.predecessors, holder.incarnation)",
+        "absl::c_linear_search(node.last_report.predecessors, holder.incarnation)",
         "false",
     ),
     Mutation(

@@ -64,7 +64,7 @@ TEST_F(InheritanceTest, CrashLoopOfMoreThanMNodesCausesNoMiss) {
   EXPECT_EQ(CountUnreadableObjects(), 0);
 }
 
-TEST_F(InheritanceTest, HeirThatIsRejectedForItsIdKeepsItsChunks) {
+TEST_F(InheritanceTest, SuccessorThatIsRejectedForItsIdKeepsItsChunks) {
   StartCluster(20);
   const auto restart_nodes = [this](std::vector<std::string>& node_ids) {
     for (size_t index = 0; index < node_ids.size(); ++index) {

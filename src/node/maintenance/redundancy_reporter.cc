@@ -41,7 +41,7 @@ RedundancyReporter::RedundancyReporter(NodeContext& context, SummaryLookup get_l
         }
         const auto query = queries_.insert(
             queries_.end(), {responder, std::move(request.groups), request.requires_same_epoch,
-                             std::move(request.heirs)});
+                             std::move(request.successors)});
         query->timer = context_.environment.StartTimer(context_.options.maintenance.status_timeout,
                                                        [this, query] { FinishQuery(query); });
         AdvanceQuery(query);
@@ -88,9 +88,9 @@ void RedundancyReporter::StartSurvey(QueryIterator query, const GroupReachabilit
         member == context_.self ||
         std::find(unreachable.begin(), unreachable.end(), member.incarnation) == unreachable.end();
     const bool is_member = nodes.size() < configuration.current.slots.size();
-    const auto heir = std::ranges::find(query->heirs, member.address, &Member::address);
-    if (!is_reachable && heir != query->heirs.end()) {
-      nodes.push_back({*heir, /*is_reachable=*/true, HolderState::kGone});
+    const auto successor = std::ranges::find(query->successors, member.address, &Member::address);
+    if (!is_reachable && successor != query->successors.end()) {
+      nodes.push_back({*successor, /*is_reachable=*/true, HolderState::kGone});
       continue;
     }
     nodes.push_back({member, is_reachable, is_member ? HolderState::kVoter : HolderState::kGone});

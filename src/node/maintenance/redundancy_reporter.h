@@ -23,7 +23,7 @@ class RedundancyReporter {
     Responder<GetRedundancyRequest> responder;
     std::vector<GroupReachability> remaining_groups;
     bool requires_same_epoch = false;
-    std::vector<Member> heirs;
+    std::vector<Member> successors;
     std::map<GroupIndex, GroupSurvey> surveys;
     RedundancySummary total;
     Handle timer;

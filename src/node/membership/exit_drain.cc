@@ -15,7 +15,7 @@ namespace stripecache {
 namespace {
 
 // A survey covers only the groups that name the node.
-constexpr const char* kInheritanceObstacle = "no group names the node's inherited chunks yet";
+constexpr const char* kInheritanceBlockingReason = "no group names the node's inherited chunks yet";
 constexpr int kCopyTimeMargin = 3;
 // The last part of the timeout, in which nodes that are still draining exit one at a time.
 constexpr int kExitTimeDivisor = 5;
@@ -59,7 +59,8 @@ void ExitDrain::StartDrain(std::function<void(Status)> on_finished, Duration tim
 
 void ExitDrain::EndDrain() {
   if (!IsRunning() || std::exchange(has_timed_out_, true)) return;
-  if (!inherited_.IsEmpty()) return FinishDrain({StatusCode::kUnavailable, kInheritanceObstacle});
+  if (!inherited_.IsEmpty())
+    return FinishDrain({StatusCode::kUnavailable, kInheritanceBlockingReason});
   CancelChecks();
   CancelDrainMonitoring();
   has_claim_ = true;
@@ -151,7 +152,7 @@ void ExitDrain::StartCheck() {
 }
 
 void ExitDrain::HandlePeerStates(const std::vector<ExitState>& peers) {
-  if (!inherited_.IsEmpty()) return ScheduleCheck(kInheritanceObstacle);
+  if (!inherited_.IsEmpty()) return ScheduleCheck(kInheritanceBlockingReason);
   const bool is_contended = std::ranges::any_of(peers, &ExitState::has_claim);
   if (has_claim_ && !is_contended) {
     return check_->SurveyGroups(peers, std::bind_front(&ExitDrain::HandleSurvey, this));
@@ -187,9 +188,9 @@ void ExitDrain::HandleSurvey(const Result<RedundancySummary>& summary) {
   ScheduleCheck("repair has not finished");
 }
 
-void ExitDrain::ScheduleCheck(const std::string& obstacle) {
-  if (std::exchange(logged_obstacle_, obstacle) != obstacle) {
-    spdlog::info("postponing the exit: {}", obstacle);
+void ExitDrain::ScheduleCheck(const std::string& blocking_reason) {
+  if (std::exchange(logged_blocking_reason_, blocking_reason) != blocking_reason) {
+    spdlog::info("postponing the exit: {}", blocking_reason);
   }
   // All other stopping nodes wait for the one with the claim. Their jitter lets one of them see its
   // exit early.

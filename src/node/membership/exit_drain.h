@@ -48,7 +48,7 @@ class ExitDrain {
   void StartCheck();
   void HandlePeerStates(const std::vector<ExitState>& peers);
   void HandleSurvey(const Result<RedundancySummary>& summary);
-  void ScheduleCheck(const std::string& obstacle);
+  void ScheduleCheck(const std::string& blocking_reason);
   void RestartControllerTimer();
   void CancelChecks();
   void CancelDrainMonitoring();
@@ -67,7 +67,7 @@ class ExitDrain {
   std::optional<ExitCheck> estimate_poll_;
   Handle estimate_timer_;
   std::optional<ExitCheck> check_;  // Present while the node waits for its turn.
-  std::string logged_obstacle_;
+  std::string logged_blocking_reason_;
   // Since the node has had the only claim.
   uint64_t lowest_backlog_bytes_ = UINT64_MAX;
   TimePoint progress_time_;

@@ -13,7 +13,7 @@ namespace stripecache {
 Result<bool> DetectOtherCluster(const Credentials& credentials,
                                 std::span<const Address> controllers, ClusterId cluster_id);
 
-// For a trial: fails if the running node reports a level below kMinFeatureLevel.
+// For a dry run: fails if the running node reports a level below kMinFeatureLevel.
 Status ValidateRunningFeatureLevel(const Credentials& credentials, const Address& node_address);
 
 }  // namespace stripecache

@@ -17,7 +17,7 @@
 namespace stripecache {
 namespace {
 
-constexpr Duration kTrialTimeout = 30s;
+constexpr Duration kDryRunTimeout = 30s;
 constexpr Duration kPollInterval = 10ms;
 
 }  // namespace
@@ -50,7 +50,7 @@ NodeReloader::NodeReloader(EventLoop& loop, RestartableNode& node,
     previous_keeper_pid_ = request->keeper_pid;
     AdvanceReload();
   } else if (node.GetSnapshotCause() == SnapshotCause::kReload) {
-    FailReload({StatusCode::kRefused, "the program passed its trial, but exited during startup"});
+    FailReload({StatusCode::kRefused, "the program passed its dry run, but exited during startup"});
   } else if (node.GetSnapshotCause() == SnapshotCause::kCrash) {
     // The incarnation may be the same, so this could otherwise pass for a completed reload.
     error_message_ = "its process has crashed and restarted; its log has the cause";
@@ -58,9 +58,9 @@ NodeReloader::NodeReloader(EventLoop& loop, RestartableNode& node,
 }
 
 NodeReloader::~NodeReloader() {
-  if (trial_pid_ == 0) return;
-  kill(trial_pid_, SIGKILL);
-  TEMP_FAILURE_RETRY(waitpid(trial_pid_, nullptr, 0));
+  if (dry_run_pid_ == 0) return;
+  kill(dry_run_pid_, SIGKILL);
+  TEMP_FAILURE_RETRY(waitpid(dry_run_pid_, nullptr, 0));
 }
 
 NodeProcessState NodeReloader::GetProcessState() {
@@ -95,47 +95,47 @@ void NodeReloader::AdvanceReload() {
   if (previous_keeper_pid_ != 0 && waitpid(previous_keeper_pid_, nullptr, WNOHANG) != 0) {
     previous_keeper_pid_ = 0;
   }
-  if (trial_pid_ != 0) {
-    PollTrial();
+  if (dry_run_pid_ != 0) {
+    PollDryRun();
   } else if (!is_running_ && node_.GetNode().HasAllMemory() &&
              std::exchange(is_requested_, false)) {
     is_running_ = true;
-    if (const Status status = StartTrial(); !status.IsOk()) FailReload(status);
+    if (const Status status = StartDryRun(); !status.IsOk()) FailReload(status);
   }
-  if (is_requested_ || trial_pid_ != 0 || previous_keeper_pid_ != 0) {
+  if (is_requested_ || dry_run_pid_ != 0 || previous_keeper_pid_ != 0) {
     timer_ = loop_.StartTimer(kPollInterval, [this] { AdvanceReload(); });
   }
 }
 
-Status NodeReloader::StartTrial() {
+Status NodeReloader::StartDryRun() {
   const FileDescriptor unbound_socket(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
   if (!unbound_socket.IsValid()) return MakeSystemError("socket");
-  for (FileDescriptor* file : {&trial_output_, &trial_result_}) {
-    *file = FileDescriptor(memfd_create("reload-trial", MFD_CLOEXEC));
+  for (FileDescriptor* file : {&dry_run_output_, &dry_run_result_}) {
+    *file = FileDescriptor(memfd_create("reload-dry-run", MFD_CLOEXEC));
     if (!file->IsValid()) return MakeSystemError("memfd_create");
   }
   const ReloadRequest request{
-      .is_trial = true,
+      .is_dry_run = true,
       .options = node_.GetOptions(),
       .advertised_port = node_.GetNode().GetContext().self.address.port,
       .listener_descriptor = unbound_socket.Get(),
-      .trial_result_descriptor = trial_result_.Get(),
+      .dry_run_result_descriptor = dry_run_result_.Get(),
       .min_memory_bytes = ComputeMinMemoryBytes(),
       .required_token_options = must_keep_objects_ ? token_options_ : std::vector<std::string>()};
   ASSIGN_OR_RETURN(ReloadInvocation invocation, ReloadInvocation::Create(request));
-  ASSIGN_OR_RETURN(trial_pid_, invocation.SpawnProgram(trial_output_.Get()));
-  trial_deadline_ = loop_.GetTime() + kTrialTimeout;
+  ASSIGN_OR_RETURN(dry_run_pid_, invocation.SpawnProgram(dry_run_output_.Get()));
+  dry_run_deadline_ = loop_.GetTime() + kDryRunTimeout;
   return {};
 }
 
-void NodeReloader::PollTrial() {
+void NodeReloader::PollDryRun() {
   int wait_status = 0;
-  if (waitpid(trial_pid_, &wait_status, WNOHANG) == 0) {
-    if (loop_.GetTime() >= trial_deadline_) kill(trial_pid_, SIGKILL);
+  if (waitpid(dry_run_pid_, &wait_status, WNOHANG) == 0) {
+    if (loop_.GetTime() >= dry_run_deadline_) kill(dry_run_pid_, SIGKILL);
     return;
   }
-  trial_pid_ = 0;
-  const Result<std::string> result = ReadTrialResult(wait_status);
+  dry_run_pid_ = 0;
+  const Result<std::string> result = ReadDryRunResult(wait_status);
   if (!result.IsOk()) return FailReload(result.GetStatus());
   // From here on, a signal stays pending for the next program. One that has already arrived is in
   // the loop's queue, which exec would discard, so a whole iteration of the loop runs first.
@@ -148,12 +148,12 @@ void NodeReloader::PollTrial() {
   });
 }
 
-Result<std::string> NodeReloader::ReadTrialResult(int wait_status) const {
-  ASSIGN_OR_RETURN(const std::string output, ReadDescriptor(trial_output_.Get()));
-  if (wait_status == 0 && output.ends_with(kTrialConfirmation)) {
-    ASSIGN_OR_RETURN(std::string result, ReadDescriptor(trial_result_.Get()));
+Result<std::string> NodeReloader::ReadDryRunResult(int wait_status) const {
+  ASSIGN_OR_RETURN(const std::string output, ReadDescriptor(dry_run_output_.Get()));
+  if (wait_status == 0 && output.ends_with(kDryRunConfirmation)) {
+    ASSIGN_OR_RETURN(std::string result, ReadDescriptor(dry_run_result_.Get()));
     const FeatureLevel cluster_level = node_.GetNode().GetContext().groups.GetFeatureLevel();
-    const FeatureLevel program_level = ParseTrialFeatureLevel(output);
+    const FeatureLevel program_level = ParseDryRunFeatureLevel(output);
     if (program_level < kMinFeatureLevel) {
       return MakeError(StatusCode::kRefused,
                        "the installed program is older than release {}; return to that one first",
@@ -173,7 +173,7 @@ Result<std::string> NodeReloader::ReadTrialResult(int wait_status) const {
                    EscapeText(absl::StrJoin(absl::StrSplit(output, '\n', is_message), "; ")));
 }
 
-Status NodeReloader::ExecuteProgram(const std::string& trial_result) {
+Status NodeReloader::ExecuteProgram(const std::string& dry_run_result) {
   Node& node = node_.GetNode();
   if (node.GetMembership().IsStopping() || is_exiting_())
     return {StatusCode::kRefused, "the node is stopping"};
@@ -181,7 +181,7 @@ Status NodeReloader::ExecuteProgram(const std::string& trial_result) {
                         .advertised_port = node.GetContext().self.address.port,
                         .listener_descriptor = loop_.GetListenerDescriptor(),
                         .pause_start_time = loop_.GetTime().time_since_epoch(),
-                        .trial_result = trial_result};
+                        .dry_run_result = dry_run_result};
   const absl::Cleanup undo = [&] { node_.WithdrawSnapshot(); };
   RETURN_IF_ERROR(node_.PublishSnapshot(SnapshotCause::kReload));
   request.keeper_pid = node_.GetKeeper().GetPid();

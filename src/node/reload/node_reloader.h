@@ -16,7 +16,7 @@
 
 namespace stripecache {
 
-// Runs the program as a trial in a child process, and then calls exec, so the process id stays.
+// Runs the program as a dry run in a child process, and then calls exec, so the process id stays.
 class NodeReloader {
  public:
   // The references must outlive the object. Every thread but that of `loop` must block the node's
@@ -33,11 +33,11 @@ class NodeReloader {
   void RequestReload(bool must_keep_objects);
   uint64_t ComputeMinMemoryBytes() const;
   void AdvanceReload();
-  Status StartTrial();
-  void PollTrial();
-  Result<std::string> ReadTrialResult(int wait_status) const;
+  Status StartDryRun();
+  void PollDryRun();
+  Result<std::string> ReadDryRunResult(int wait_status) const;
   // Returns only after a failure.
-  Status ExecuteProgram(const std::string& trial_result);
+  Status ExecuteProgram(const std::string& dry_run_result);
   void FailReload(const Status& status);
 
   EventLoop& loop_;
@@ -48,13 +48,13 @@ class NodeReloader {
   std::optional<ClusterLinkProbe> link_probe_;    // Present after a reload.
   bool is_requested_ = false;
   bool must_keep_objects_ = false;  // Of the latest request.
-  bool is_running_ = false;         // From the start of the trial until a failure.
+  bool is_running_ = false;         // From the start of the dry run until a failure.
   std::string error_message_;
   pid_t previous_keeper_pid_ = 0;  // Until it has exited.
-  pid_t trial_pid_ = 0;
-  TimePoint trial_deadline_;
-  FileDescriptor trial_output_;
-  FileDescriptor trial_result_;
+  pid_t dry_run_pid_ = 0;
+  TimePoint dry_run_deadline_;
+  FileDescriptor dry_run_output_;
+  FileDescriptor dry_run_result_;
   Handle timer_;
 };
 

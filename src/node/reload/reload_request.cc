@@ -22,7 +22,7 @@ namespace {
 
 constexpr StateEnvelope kEnvelope{"stripecache reload\n", kHandoverFormat, "reload"};
 constexpr const char* kDescriptorVariable = "STRIPECACHE_RELOAD_DESCRIPTOR";
-// Starts the line before kTrialConfirmation.
+// Starts the line before kDryRunConfirmation.
 constexpr std::string_view kFeatureLevelPrefix = "highest feature level: ";
 
 std::vector<char*> ListPointers(std::vector<std::string>& strings) {
@@ -48,8 +48,8 @@ Result<ReloadInvocation> ReloadInvocation::Create(const ReloadRequest& request) 
   }
   invocation.environment_.push_back(fmt::format("{}={}", kDescriptorVariable, request_file));
   invocation.inherited_descriptors_ = {request_file, request.listener_descriptor};
-  if (request.is_trial)
-    invocation.inherited_descriptors_.push_back(request.trial_result_descriptor);
+  if (request.is_dry_run)
+    invocation.inherited_descriptors_.push_back(request.dry_run_result_descriptor);
   return invocation;
 }
 
@@ -138,15 +138,15 @@ Status ValidateReloadedOptions(const ReloadedOptions& previous, const ReloadedOp
   return {};
 }
 
-Status ConfirmReloadTrial(const ReloadRequest& request, std::string_view result) {
-  RETURN_IF_ERROR(WriteAllBytes(request.trial_result_descriptor, result, "the trial's result"));
+Status ConfirmReloadDryRun(const ReloadRequest& request, std::string_view result) {
+  RETURN_IF_ERROR(WriteAllBytes(request.dry_run_result_descriptor, result, "the dry run's result"));
   return WriteAllBytes(STDOUT_FILENO,
                        fmt::format("{}{}\n{}", kFeatureLevelPrefix,
-                                   static_cast<int>(kMaxFeatureLevel), kTrialConfirmation),
+                                   static_cast<int>(kMaxFeatureLevel), kDryRunConfirmation),
                        "standard output");
 }
 
-FeatureLevel ParseTrialFeatureLevel(std::string_view output) {
+FeatureLevel ParseDryRunFeatureLevel(std::string_view output) {
   const size_t position = output.rfind(kFeatureLevelPrefix);
   if (position == std::string_view::npos) return FeatureLevel::kLevel1;
   uint16_t level = 0;

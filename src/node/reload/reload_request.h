@@ -27,33 +27,33 @@ struct ReloadedOptions {
 
 struct ReloadRequest {
   // The program must only check that it could start, while the node continues to serve.
-  bool is_trial = false;
+  bool is_dry_run = false;
   ReloadedOptions options;
   uint16_t advertised_port = 0;
-  // A trial gets an unbound socket, so that it never holds the port after a crash of the node.
+  // A dry run gets an unbound socket, so that it never holds the port after a crash of the node.
   int listener_descriptor = -1;
   pid_t keeper_pid = 0;
   Duration pause_start_time{0};  // Since the epoch of TimePoint.
   std::string reserved;          // Empty.
-  // The file for the trial's result, and that result, which only the next program interprets.
-  int trial_result_descriptor = -1;
-  std::string trial_result;
-  // The trial must fail if --memory is lower.
+  // The file for the dry run's result, and that result, which only the next program interprets.
+  int dry_run_result_descriptor = -1;
+  std::string dry_run_result;
+  // The dry run must fail if --memory is lower.
   uint64_t min_memory_bytes = 0;
   // It must also fail if one of these options, such as --read-token-file, names no file.
   std::vector<std::string> required_token_options;
 
-  STRIPECACHE_FIELDS(is_trial, options, advertised_port, listener_descriptor, keeper_pid,
-                     pause_start_time, reserved, trial_result_descriptor, trial_result,
+  STRIPECACHE_FIELDS(is_dry_run, options, advertised_port, listener_descriptor, keeper_pid,
+                     pause_start_time, reserved, dry_run_result_descriptor, dry_run_result,
                      min_memory_bytes, required_token_options)
 };
 
-// The end of the output of a successful trial.
-inline constexpr std::string_view kTrialConfirmation = "the reload can proceed\n";
+// The end of the output of a successful dry run.
+inline constexpr std::string_view kDryRunConfirmation = "the reload can proceed\n";
 
-// Returns the highest level that the program of a successful trial implements, or kLevel1 if it
+// Returns the highest level that the program of a successful dry run implements, or kLevel1 if it
 // names none.
-FeatureLevel ParseTrialFeatureLevel(std::string_view output);
+FeatureLevel ParseDryRunFeatureLevel(std::string_view output);
 
 // This process's program, command line and environment, with a request.
 class ReloadInvocation {
@@ -92,7 +92,7 @@ Result<std::optional<ReloadRequest>> ReceiveReloadRequest();
 // Fails with kInvalidArgument if an option has changed that identifies the node.
 Status ValidateReloadedOptions(const ReloadedOptions& previous, const ReloadedOptions& current);
 
-// Tells the running node that the trial has succeeded. `result` must not be empty.
-Status ConfirmReloadTrial(const ReloadRequest& request, std::string_view result);
+// Tells the running node that the dry run has succeeded. `result` must not be empty.
+Status ConfirmReloadDryRun(const ReloadRequest& request, std::string_view result);
 
 }  // namespace stripecache

@@ -1,4 +1,4 @@
-#include "node/reload/trial_address.h"
+#include "node/reload/dry_run_address.h"
 
 #include <absl/strings/str_split.h>
 #include <unistd.h>
@@ -35,8 +35,8 @@ Result<size_t> CountListeners(uint16_t port) {
 
 }  // namespace
 
-Result<std::string> ChooseTrialAddress(std::string_view running_address,
-                                       std::string_view next_address) {
+Result<std::string> ChooseDryRunAddress(std::string_view running_address,
+                                        std::string_view next_address) {
   const uint16_t port = ParsePort(next_address, 10);
   if (port == 0 || port != ParsePort(running_address, 10)) return std::string(next_address);
   ASSIGN_OR_RETURN(const size_t listener_count, CountListeners(port));
