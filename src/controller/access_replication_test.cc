@@ -86,6 +86,7 @@ TEST_F(AccessReplicationTest, ChangeThatMostNodesLackIsNotConfirmed) {
   const CreateTokenRequest request{{"team"}, GenerateToken().keys};
   EXPECT_EQ(CallController(request).GetCode(), StatusCode::kOutcomeUnknown);
   network.SetMessageFilter(nullptr);
+  network.RunFor(options.call_timeout);  // The dropped calls end.
   EXPECT_TRUE(CallController(request).IsOk());
   EXPECT_EQ(CountAcceptingNodes(ComputeTokenId(request.keys.stored_key)), nodes.size());
 }
