@@ -21,7 +21,8 @@ BUILD_PACKAGES = g++ cmake ninja-build pkg-config libabsl-dev libcli11-dev libcp
 	libblosc-dev liblz4-dev libzstd-dev liburing-dev
 TEST_PACKAGES = dpkg-dev file git iproute2 libsasl2-2 python3-build python3-hiredis \
 	python3-numpy python3-pandas python3-pip python3-pytest python3-pytest-xdist python3-redis \
-	python3-setuptools python3-venv python3-wheel openssl redis-tools ruby ruby-redis spin
+	python3-setuptools python3-venv python3-wheel openssl redis-tools ruby ruby-redis spin \
+	strace
 LINT_PACKAGES = clang-format clang-tidy git shellcheck
 
 SERVER_DIRECTORY = $(CURDIR)/build-tools/servers
