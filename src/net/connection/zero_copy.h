@@ -18,7 +18,8 @@ inline constexpr size_t kMinZeroCopyBytes = 64 * kKiB;
 // Like a non-blocking writev: returns the count of bytes that the socket took, or -1 with errno.
 // The kernel reads the pages until the peer has consumed the bytes, which on loopback is later than
 // the TCP acknowledgement. Returns nothing, and sends nothing, if no pipe is available, a
-// sandbox denies the calls, or the memory cannot be passed by reference. Thread-safe, and raises no SIGPIPE.
+// sandbox denies the calls, or the memory cannot be passed by reference. Thread-safe, and raises no
+// SIGPIPE.
 std::optional<ssize_t> SendByReference(int socket, std::span<const iovec> vectors, bool has_more);
 
 // Even an empty pipe counts toward its user's limit, so SendByReference keeps its pipes for reuse

@@ -6,9 +6,9 @@
 
 namespace stripecache {
 
-ChunkLocationQuery::ChunkLocationQuery(NodeContext& context, GroupIndex group, const MemberList& holders,
-                         std::vector<std::string> keys,
-                         std::function<void(ChunkLocations)> on_done)
+ChunkLocationQuery::ChunkLocationQuery(NodeContext& context, GroupIndex group,
+                                       const MemberList& holders, std::vector<std::string> keys,
+                                       std::function<void(ChunkLocations)> on_done)
     : result_{.silent_holders = holders},
       calls_(context, group, context.options.maintenance.call_timeout) {
   std::ranges::sort(keys);

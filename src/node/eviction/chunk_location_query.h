@@ -25,7 +25,7 @@ class ChunkLocationQuery {
   // `on_done` runs after the constructor, and may destroy this object. Requires: the node holds
   // `group`, and neither `holders` nor `keys` is empty.
   ChunkLocationQuery(NodeContext& context, GroupIndex group, const MemberList& holders,
-              std::vector<std::string> keys, std::function<void(ChunkLocations)> on_done);
+                     std::vector<std::string> keys, std::function<void(ChunkLocations)> on_done);
 
  private:
   ChunkLocations result_;
