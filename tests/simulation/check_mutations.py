@@ -374,9 +374,9 @@ MUTATIONS = [
     ),
     Mutation(
         "prefix-delete-keeps-lost-keys",
-        "src/node/data/data_service.cc",
-        "context_.losses.RemoveLostKeys(group, request.prefix);",
-        "return reply;",
+        "src/node/data/listing_service.cc",
+        "if (request.removes_losses) context_.losses.RemoveLostKeys(group, request.prefix);",
+        "",
     ),
     Mutation(
         "prefix-delete-removes-losses-first",
