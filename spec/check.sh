@@ -3,17 +3,20 @@
 #   spec/check.sh                  the small configurations pass, and each removed rule fails
 #   spec/check.sh --full           also the large configurations
 #   spec/check.sh MODEL MACRO...   one configuration, which is expected to pass
+# JOBS is the number of small configurations that run concurrently.
 set -euo pipefail
 
 spec_directory=$(realpath "$(dirname "$0")")
 work_directory=$(mktemp -d)
 trap 'rm -rf "$work_directory"' EXIT
-cd "$work_directory"
+job_count=${JOBS:-$(nproc)}
+check_pids=()
 
-# Usage: expect_result pass|fail MODEL MACRO...
-expect_result() {
+# Usage: check_result pass|fail MODEL MACRO...
+check_result() (
   local expected=$1 model=$2 result=pass
   shift 2
+  cd "$(mktemp -d -p "$work_directory")"
   spin "${@/#/-D}" -a "$spec_directory/$model.pml"
   gcc -O1 -w -DSAFETY -DNOREDUCE -DMEMLIM=11000 -o pan pan.c
   ./pan -E -n -m200000 -w25 > report
@@ -25,10 +28,24 @@ expect_result() {
   echo "$result (expected $expected): $model $*," \
     "$(grep -o -E '[0-9.e+]+ states, stored' report)"
   [[ $result == "$expected" ]]
+)
+
+# Runs check_result in the background, once fewer than job_count checks are running.
+expect_result() {
+  while (($(jobs -rp | wc -l) >= job_count)); do sleep 0.1; done
+  check_result "$@" &
+  check_pids+=($!)
+}
+
+wait_for_checks() {
+  local pid failure_count=0
+  for pid in "${check_pids[@]}"; do wait "$pid" || ((++failure_count)); done
+  echo "$failure_count of ${#check_pids[@]} configurations have an unexpected result"
+  ((failure_count == 0))
 }
 
 if (($# > 0)) && [[ $1 != --full ]]; then
-  expect_result pass "$@"
+  check_result pass "$@"
   exit
 fi
 
@@ -81,17 +98,19 @@ expect_result pass creation SET
 for rule in IGNORE_UPLOADED_CHUNK UPLOAD_KEEPS_GRANT UPLOAD_BELOW_CREATION COMMIT_BELOW_CREATION; do
   expect_result fail creation SET "$rule"
 done
+wait_for_checks
 
+# These run serially, because one needs up to 11 GB.
 if (($# > 0)); then
-  expect_result pass checkpoint DELETE GET CHECKPOINT_COUNT=2
-  expect_result pass checkpoint SET SECOND_SET MERGE
-  expect_result pass checkpoint SET EVICT MERGE CHECKPOINT_COUNT=1
-  expect_result pass checkpoint DELETE MERGE CHECKPOINT_COUNT=1
-  expect_result pass reconfiguration ASSUME_AGREEMENT THREE_MEMBERS
-  expect_result pass reconfiguration ASSUME_AGREEMENT THREE_MEMBERS RESUME_TRANSFERS
-  expect_result fail reconfiguration ASSUME_AGREEMENT THREE_MEMBERS RESUME_TRANSFERS \
+  check_result pass checkpoint DELETE GET CHECKPOINT_COUNT=2
+  check_result pass checkpoint SET SECOND_SET MERGE
+  check_result pass checkpoint SET EVICT MERGE CHECKPOINT_COUNT=1
+  check_result pass checkpoint DELETE MERGE CHECKPOINT_COUNT=1
+  check_result pass reconfiguration ASSUME_AGREEMENT THREE_MEMBERS
+  check_result pass reconfiguration ASSUME_AGREEMENT THREE_MEMBERS RESUME_TRANSFERS
+  check_result fail reconfiguration ASSUME_AGREEMENT THREE_MEMBERS RESUME_TRANSFERS \
     RESUME_OUTDATED_TRANSFER
-  expect_result pass reconfiguration
-  expect_result pass reset THIRD_CONTROLLER
-  expect_result fail reset THIRD_CONTROLLER VOLATILE_PROMISE
+  check_result pass reconfiguration
+  check_result pass reset THIRD_CONTROLLER
+  check_result fail reset THIRD_CONTROLLER VOLATILE_PROMISE
 fi
