@@ -13,7 +13,8 @@
   within that difference after a reset.
 - **Rejected:** The latest time that a process has ever read. Restarted nodes have none, and after one wrong step forward the controller would date every reset in the future.
 - **What stays:** The controller's clock and a node's are both behind. Only [clocks order](false-data-lost-error.md) a reset and the writes of other groups.
-  A process that has only read knows no difference, so with a clock that is ahead, its open Zarr array can take the chunks that a reset has destroyed with
-  their metadata for fill values. No fix for that was attempted.
+- **Fix for readers:** A process that has only read knows no difference. With a clock that was ahead, its open Zarr array took the chunks that a reset had destroyed with
+  their metadata for fill values. It now remembers the creation time of the metadata instead of the time of its read, at the cost of one `stat` for each access to metadata
+  (`test_open_array_raises_after_a_restart_of_all_nodes`).
 - **Test:** `test_append_after_a_restart_raises_if_the_clock_of_the_writer_is_ahead` and `LossListingTest.ValueOfAWriterWhoseClockIsAheadPrecedesALaterReset`.
   `ResetClockTest` covers the nodes. `NodeClockKnownIssueTest` is expected to fail.

@@ -169,12 +169,12 @@ class StripecacheFileSystem(TreeOperations):
         state = (
             self._is_owned_by_dask,
             self._planned_versions.copy(),
-            self._misses.metadata_access_times.copy(),
+            self._misses.metadata_creation_times.copy(),
         )
         return make_instance, (type(self), (), self._get_resolved_options()), state
 
     def __setstate__(self, state: tuple[bool, dict[str, str], dict[str, float]]) -> None:
-        self._is_owned_by_dask, self._planned_versions, self._misses.metadata_access_times = state
+        self._is_owned_by_dask, self._planned_versions, self._misses.metadata_creation_times = state
 
     def info(self, path: str, **options: Any) -> Details:
         self._record_discovery()

@@ -13,7 +13,7 @@ import numpy as np
 import pandas as pd
 import pytest
 
-from stripecache import DataLostError, OutcomeUnknownError, RefusedError
+from stripecache import DataLostError, OutcomeUnknownError, RefusedError, _native
 from stripecache._filesystem import listing as listing_module
 
 from harness import wait_until
@@ -317,9 +317,12 @@ def test_open_array_raises_after_a_restart_of_all_nodes(start_cluster, monkeypat
     options = {"shape": (2,), "chunks": (1,), "dtype": "i8", "storage_options": {"timeout": 120}}
     array = zarr.create_array("stripecache://array", **options)
     array[:] = 7
+    with monkeypatch.context() as patches:
+        patches.setattr(_native.Client, "get_corrected_time", lambda _: time.time() + 3600)
+        skewed_array = zarr.open_array("stripecache://array", storage_options={"timeout": 121})
     for action, index in itertools.product(["kill", "restart"], range(7)):
         cluster.inject_fault(action, index)
-    for reader in array, pickle.loads(pickle.dumps(array)):
+    for reader in array, skewed_array, pickle.loads(pickle.dumps(array)):
         with pytest.raises(DataLostError):
             reader[:]
     array = zarr.create_array("stripecache://array", **options)

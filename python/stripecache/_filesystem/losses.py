@@ -71,7 +71,7 @@ class MissClassifier:
         # Lower bounds, by the directory of a Zarr array or group.
         self._oldest_write_times: dict[str, float] = {}
         # By the same directories. An open array needs no metadata, which may be lost as well.
-        self.metadata_access_times: dict[str, float] = {}
+        self.metadata_creation_times: dict[str, float] = {}
         self._metadata_miss_counts: Counter[str] = Counter()
 
     def record_miss(self, key: str) -> None:
@@ -85,10 +85,12 @@ class MissClassifier:
     def record_access(self, key: str) -> None:
         directory, _, name = key.rpartition("/")
         if name in ZARR_METADATA_NAMES:
-            self.metadata_access_times[directory] = self._client._get_native().get_corrected_time()
+            # Unlike this process's clock, the creation time is comparable with the time of a loss.
+            info = self._client.stat(key)
+            self.metadata_creation_times[directory] = info.creation_time.timestamp() if info else 0
 
     def is_in_opened_zarr(self, key: str) -> bool:
-        return not self.metadata_access_times.keys().isdisjoint(list_ancestors(key))
+        return not self.metadata_creation_times.keys().isdisjoint(list_ancestors(key))
 
     def read_file(self, key: str, read: Callable[[], T | None]) -> T | Details | None:
         """Returns the result of `read`. After a miss, describes the lost file or returns None."""
@@ -122,7 +124,7 @@ class MissClassifier:
                 if metadata.files:
                     is_older = metadata.get_oldest_write_time() <= loss_time
                     return is_older or self._may_predate_loss(directory, loss_time)
-            if is_chunk and self.metadata_access_times.get(directory, float("inf")) <= loss_time:
+            if is_chunk and self.metadata_creation_times.get(directory, float("inf")) <= loss_time:
                 return True
         directory, _, name = key.rpartition("/")
         if not directory or name not in ZARR_METADATA_NAMES:
