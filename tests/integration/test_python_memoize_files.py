@@ -223,6 +223,83 @@ def test_sqlite_database_is_a_file(memoize):
         assert_stored(function, amount, "sales.db")
 
 
+def test_write_ahead_log_of_sqlite_counts(memoize):
+    sqlite3 = pytest.importorskip("sqlite3")
+    statements = (
+        "connection = sqlite3.connect(path); "
+        "[[total]] = connection.execute('select sum(amount) from sales'); connection.close()"
+    )
+    function = memoize(define_function("sqlite3", "total", statements))
+    with contextlib.closing(sqlite3.connect("sales.db")) as connection:
+        connection.executescript("pragma journal_mode = wal; create table sales as select 1 amount")
+    assert_stored(function, 1, "sales.db")
+    # While the writer is open, its commits leave the database file unchanged.
+    with contextlib.closing(sqlite3.connect("sales.db", isolation_level=None)) as connection:
+        for total in 2, 3:
+            connection.execute("insert into sales values (1)")
+            assert_stored(function, total, "sales.db")
+
+
+def test_temporary_default_does_not_hide_a_later_file(memoize):
+    @memoize
+    def read_or_use_default(path):
+        if os.path.exists(path):
+            return read_amount(path)
+        write_amount(path, 1)
+        result = read_amount(path)
+        os.remove(path)
+        return result
+
+    assert_stored(read_or_use_default, 1, "data")
+    write_amount("data", 2)
+    assert_stored(read_or_use_default, 2, "data")
+
+
+@pytest.mark.parametrize(
+    "modules, expression",
+    [
+        ("os", "sum(x.stat(follow_symlinks=False).st_size for x in os.scandir(path))"),
+        ("fsspec", "fsspec.filesystem('file').ls(path, detail=True)[0]['size']"),
+    ],
+)
+def test_status_of_a_directory_entry_is_a_condition(memoize, modules, expression):
+    function = memoize(define_function(modules, expression))
+    os.mkdir("sales")
+    for text in "a", "ab":
+        Path("sales/data").write_text(text)
+        assert_stored(function, len(text), "sales")
+
+
+def test_module_whose_name_starts_like_logging_is_observed(memoize):
+    namespace = {"__name__": "logging_utilities"}
+    exec("def call_function(function, path): return function(path)", namespace)
+    function = memoize(namespace["call_function"])
+    for amount in 1, 2:
+        write_amount("data", amount)
+        assert_stored(function, amount, read_amount, "data")
+
+
+def test_child_computes_after_a_fork_during_the_import_of_numpy_random(cache, tmp_path):
+    pytest.importorskip("numpy", "2")
+    source = f"""import os, signal, stripecache, sys, threading
+function = stripecache.Client(timeout=60).memoize(prefix={tmp_path.name!r})(lambda: 7)
+import numpy
+has_started, has_forked = threading.Event(), threading.Event()
+def delay_import(event, arguments):
+    if event == 'import' and arguments[0] == 'numpy.random.mtrand':
+        has_started.set()
+        has_forked.wait()
+sys.addaudithook(delay_import)
+threading.Thread(target=lambda: numpy.random).start()
+has_started.wait()
+if not os.fork():
+    signal.alarm(100)
+    os._exit(function())
+has_forked.set()
+sys.exit(os.waitstatus_to_exitcode(os.wait()[1]))"""
+    assert subprocess.run([sys.executable, "-c", source], check=False).returncode == 7
+
+
 @pytest.mark.parametrize("size", [1, 3_000_000])
 def test_rewrite_that_keeps_the_size_and_the_time_is_noticed(memoize, size):
     function = memoize(lambda path: (Path(path).read_bytes()[size // 2], uuid.uuid4().hex))

@@ -90,6 +90,16 @@ def test_memoize_uses_the_prefix_of_a_teams_token(teams):
     assert calls == [7]
 
 
+def test_directory_of_a_teams_token_is_a_declared_input(teams, monkeypatch):
+    monkeypatch.delenv("STRIPECACHE_ADDRESS", raising=False)
+    client, calls = stripecache.Client(**teams.get_client_options("sales")), []
+    function = memoize_square(client, calls, inputs="stripecache://shared/")
+    for value in b"1", b"2":
+        assert teams.run_command("write", "set", "shared/rates", input=value).returncode == 0
+        assert [function(2), function(2)] == [4, 4]
+    assert calls == [2, 2]
+
+
 def test_memoize_with_a_token_computes_while_the_cluster_is_unavailable(teams, reserve_address):
     client = stripecache.Client(
         reserve_address(), timeout=0.1, token_file=teams.directory / "sales"

@@ -139,6 +139,10 @@ class ConditionBuilder:
         paths = self.temporary_paths
         return bool(paths) and (path in paths or not paths.isdisjoint(list_ancestors(path)))
 
+    def is_sqlite_log_index(self, path: str) -> bool:
+        """Each reader modifies this file, which is derived from the write-ahead log."""
+        return path.endswith("-shm") and path.removesuffix("-shm") + "-wal" in self.histories
+
     def get_lasting_path(self, access: FileAccess) -> str:
         """A call can read an input through a temporary link."""
         path = access.get_absolute_path()
@@ -184,6 +188,10 @@ class ConditionBuilder:
         is_rewritten = any(
             x.operation is Operation.REPLACE and x.time_ns > access.time_ns for x in history.writes
         )
+        if access.real_path.endswith("-wal"):  # As root, SQLite calls fchown on its log.
+            access = access._replace(
+                status=access.status._replace(change_time_ns=status.change_time_ns)
+            )
         if is_rewritten or not status.is_same_file(access.status):
             needs_content = access.operation is Operation.READ or (
                 access.operation is Operation.STAT and access.is_by_user
@@ -210,6 +218,13 @@ class ConditionBuilder:
                     self.describe_state(access._replace(operation=Operation.STAT), status)
                 )
             self.add_condition(access, states)
+
+    def add_temporary_file(self, history: PathHistory) -> None:
+        """The call would have used a file that it looked for first, such as SQLite's log."""
+        for access in history.reads:
+            is_lookup = access.operation is Operation.READ or access.is_by_user
+            if is_lookup and access.time_ns < history.writes[0].time_ns:
+                self.add_condition(access, [[Operation.TEST_EXISTENCE, Kind.MISSING]])
 
     def add_status_conditions(self, history: PathHistory, used_directories: set[str]) -> None:
         writes = list(filter(history.is_own_write, history.writes))
@@ -272,7 +287,11 @@ class ConditionBuilder:
         }
         directory_reads = []
         for path, history in self.histories.items():
-            if self.is_temporary(path) or history.belongs_to_other_call():
+            if history.belongs_to_other_call() or self.is_sqlite_log_index(path):
+                continue
+            if self.is_temporary(path):
+                if not self.is_temporary(os.path.dirname(path)):
+                    self.add_temporary_file(history)
                 continue
             self.add_status_conditions(history, used_directories)
             for access in history.accesses:

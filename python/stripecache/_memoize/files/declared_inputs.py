@@ -1,11 +1,13 @@
 """Expands memoize's `inputs` to the accesses of a call that reads all of them."""
 
+import contextlib
 import os
 import re
 from collections.abc import Iterable, Iterator
 from typing import Any
 from urllib.parse import unquote
 
+from stripecache._errors import AuthenticationError
 from stripecache._memoize.files.accesses import FileAccess, Kind, Operation, describe_local_access
 from stripecache._memoize.files.cache_files import (
     DEFAULT_ADDRESS,
@@ -66,7 +68,9 @@ def describe_declared_accesses(
                 yield describe_cache_access(client, Operation.LIST, WILDCARD_PATTERN.split(key)[0])
                 continue
             if key:
-                yield describe_cache_access(client, Operation.READ, key)
+                # A token for the prefix `sales/` may not read the key `sales`.
+                with contextlib.suppress(AuthenticationError):
+                    yield describe_cache_access(client, Operation.READ, key)
             yield describe_cache_access(client, Operation.LIST, key and f"{key}/")
             continue
         path = os.path.expanduser(path)

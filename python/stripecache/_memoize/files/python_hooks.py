@@ -19,7 +19,7 @@ from stripecache._memoize.hashing.packages import identify_namespace
 # These read code and the metadata of packages, which the key has, write logs or start workers.
 UNRECORDED_MODULE_PATTERN = re.compile(
     r"_frozen_importlib|importlib\._bootstrap|importlib[._]metadata.*"
-    r"|logging.*|mimetypes|stripecache\._memoize\.hashing.*|sysconfig"
+    r"|logging(\..*)?|mimetypes|stripecache\._memoize\.hashing.*|sysconfig"
     r"|multiprocessing\.spawn|.*loky\.backend\.spawn"
 )
 # These only make, test and remove paths that they own.
@@ -33,6 +33,7 @@ CALLING_FUNCTIONS = frozenset(
     | {"stripecache._memoize.inference.worker_checks.run_checked_task"}
     | {"asyncio.events._run", "asyncio.runners.run"}
 )
+WRAPPER_MODULE = "stripecache._memoize.inference.observations"
 # These access a path on behalf of their caller.
 PATH_MODULE_PATTERN = re.compile(
     r"(genericpath|glob|linecache|os|pathlib|posixpath|tokenize)(\.\w+)?"
@@ -51,7 +52,7 @@ def list_calling_frames() -> list[tuple[str, FrameType]]:
         module = str(frame.f_globals.get("__name__"))
         if f"{module}.{frame.f_code.co_name}" in CALLING_FUNCTIONS:
             break
-        if frame.f_globals is not globals():
+        if frame.f_globals is not globals() and module != WRAPPER_MODULE:
             frames.append((module, frame))
         frame = frame.f_back
     return frames
@@ -118,6 +119,12 @@ def record_database(name: Any) -> None:
         name = urllib.parse.unquote(urllib.parse.urlsplit(name).path)
     if name != ":memory:":
         record_path(Operation.READ, name)
+
+
+def read_entry_status(method: Callable[..., Any], entry: os.DirEntry[Any], **keywords: Any) -> Any:
+    """Wraps DirEntry.stat, which calls neither os.stat nor an audit hook."""
+    record_path(Operation.STAT, entry.path)
+    return method(entry, **keywords)
 
 
 AUDIT_HANDLERS: dict[str, Callable[..., None]] = {

@@ -8,6 +8,7 @@ import _random
 import abc
 import contextlib
 import functools
+import importlib._bootstrap
 import inspect
 import os
 import random
@@ -177,8 +178,15 @@ class NumpyGenerator(GlobalGenerator):
     name = "numpy.random"
     advice = "call numpy.random.seed in the function"
     replaced_bit_generator: object = None  # Another thread may still be drawing from it.
+    is_import_interrupted = False
+
+    def note_interrupted_import(self) -> None:
+        """In a child of fork, another thread's lock of the submodule is never released."""
+        self.is_import_interrupted = "numpy.random" in vars(importlib._bootstrap)["_module_locks"]
 
     def get_instance(self) -> Any:
+        if self.is_import_interrupted:
+            return getattr(sys.modules.get("numpy.random.mtrand"), "_rand", None)
         # NumPy 2 imports the submodule on first use, which could be during a call.
         module = getattr(sys.modules.get("numpy"), "random", None)
         return module and module.mtrand._rand
@@ -383,6 +391,7 @@ def separate_scheduling_draws() -> None:
 
 
 NUMPY_GENERATOR = NumpyGenerator()
+os.register_at_fork(after_in_child=NUMPY_GENERATOR.note_interrupted_import)
 DASK_GENERATORS = (DaskGenerator(), DaskSubmoduleGenerator())
 for dask_generator in DASK_GENERATORS:
     os.register_at_fork(

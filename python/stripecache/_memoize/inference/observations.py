@@ -329,4 +329,5 @@ def install_hooks() -> None:
     sys.addaudithook(handle_audit_event)
     wrap_method(type(os.environ), "__getitem__", read_environment_variable)
     wrap_method(type(os.environ), "__iter__", list_environment_variables)
+    wrap_method(os.DirEntry, "stat", python_hooks.read_entry_status)
     python_hooks.install_file_hooks()
