@@ -40,3 +40,12 @@ A node now also waits until it has its share of the slots, which it copies. Each
 
 **A second fault.** In a full cache, the two runs at new addresses lost nothing but never converged. An incarnation whose id runs elsewhere counts as neither removed nor present, so the chunks that were rebuilt for it
 stayed substitutes, which writes free first, and a group had up to 16 dead chunk sources. A holder whose address the map no longer lists now ends its outage. Calling it removed would have let repair evict instead of waiting for the new node's memory.
+
+**Real processes,** 20 nodes of 128 MB, each replaced at a new address, one run each on a heavily loaded machine:
+
+| cache | repair rate | grace period | time for each node | result |
+| --- | --- | --- | --- | --- |
+| 60% full | 1/256 of the memory per second | 30 s | 178 to 187 s | 3,000 of 3,000 objects hit after 8 nodes |
+| full | 1/32 | 2 s | 145 to 216 s | no object lost or evicted |
+
+A step in a full cache takes about five times as long as copying one node. The new node inherits a third of its slots from the dead one and decodes those first, while the others have no memory until it copies from them.

@@ -13,3 +13,6 @@ The other nodes then fill and evict. The script then saved all 1,075 sets (one r
 **Cost.** If fewer than m+1 members have room or can evict, a set now fails after those 4 s instead of at its timeout.
 
 **Tests.** `OutgoingLinkTest.SetsOmitAFullNodeThatCannotEvict`. `SetsWaitForBrieflyStalledEvictions` guards the delay.
+
+**Later: the node stayed stalled after the heal.** A batch of tombstones was repeated only after a failed call or a new epoch. If its messages vanished without an error, it blocked the evictions of its group for ever,
+and sets kept lowering k. The test had passed only while the node happened to have room afterwards. My first guess, a stale flag, changed nothing. An unanswered batch is now repeated every 20 s.

@@ -10,6 +10,8 @@ namespace {
 constexpr Duration kRetryInterval = 100ms;
 // Also the retry interval of a stalled batch.
 constexpr Duration kStallTimeout = 1s;
+// A call has no timeout of its own, and a batch without a quorum blocks the evictions of its group.
+constexpr Duration kUnansweredRetryInterval = 20s;
 
 }  // namespace
 
@@ -183,6 +185,7 @@ void ObjectRemover::RetryBatches() {
       EraseBatch(batch);
     } else if ((batch->has_failed_call &&
                 (!batch->is_stalled || now - batch->send_time >= kStallTimeout)) ||
+               now - batch->send_time >= kUnansweredRetryInterval ||
                groups_.GetEpoch(batch->group) != batch->configuration.epoch) {
       if (batch->is_stalled) budget.AddCost(kBatchCost);
       environment_.CountEvent("eviction.retry");
