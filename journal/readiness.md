@@ -46,6 +46,6 @@ stayed substitutes, which writes free first, and a group had up to 16 dead chunk
 | cache | repair rate | grace period | time for each node | result |
 | --- | --- | --- | --- | --- |
 | 60% full | 1/256 of the memory per second | 30 s | 178 to 187 s | 3,000 of 3,000 objects hit after 8 nodes |
-| full | 1/32 | 2 s | 145 to 216 s | no object lost or evicted |
+| full | 1/32 | 2 s | 145 to 216 s | 4,020 of 4,020 objects hit after 8 nodes |
 
 A step in a full cache takes about five times as long as copying one node. The new node inherits a third of its slots from the dead one and decodes those first, while the others have no memory until it copies from them.
