@@ -32,6 +32,7 @@ Figures date from the commit that added them; [docs/](../docs) describes the pre
 
 - [Chunk allocator](allocator.md)
 - [Eviction](eviction.md)
+- [Quotas and reserves](quotas.md)
 - [Memory for the heap of a full node](heap-reserve.md)
 - [Bounded callbacks](bounded-callbacks.md)
 - [Spreading hot objects](hot-objects.md)

@@ -40,12 +40,21 @@ std::string FormatNamespaces(const std::vector<ListedNamespace>& namespaces, boo
   const auto format_limit = [](uint64_t bytes) { return bytes == 0 ? "none" : FormatSize(bytes); };
   Json array = Json::array();
   std::string text;
-  for (const auto& [prefix, limits] : namespaces) {
+  for (const auto& [prefix, limits, usage, effective_reserve_bytes] : namespaces) {
     array.push_back({{"prefix", EscapeText(prefix)},
                      {"quota_bytes", limits.quota_bytes},
-                     {"reserve_bytes", limits.reserve_bytes}});
-    text += fmt::format("{}  quota {}  reserve {}\n", EscapeText(prefix),
+                     {"reserve_bytes", limits.reserve_bytes},
+                     {"effective_reserve_bytes", effective_reserve_bytes},
+                     {"used_bytes", usage ? Json(usage->used_bytes) : Json()},
+                     {"object_count", usage ? Json(usage->object_count) : Json()},
+                     {"memory_bytes", usage ? Json(usage->memory_bytes) : Json()}});
+    text += fmt::format("{}  quota {}  reserve {}", EscapeText(prefix),
                         format_limit(limits.quota_bytes), format_limit(limits.reserve_bytes));
+    if (effective_reserve_bytes < limits.reserve_bytes)
+      text += fmt::format(" (capacity allows {})", FormatSize(effective_reserve_bytes));
+    text += usage ? fmt::format("  used {}  objects {}  memory {}\n", FormatSize(usage->used_bytes),
+                                usage->object_count, FormatSize(usage->memory_bytes))
+                  : "  usage not summed yet\n";
   }
   return is_json ? array.dump(2) + '\n' : text;
 }

@@ -6,6 +6,7 @@
 
 #include "access/access_replicator.h"
 #include "controller/node_registry.h"
+#include "controller/usage_aggregator.h"
 
 namespace stripecache {
 
@@ -29,7 +30,9 @@ class AccessAdministrator {
     if (const Status status = CheckReadiness(feature_level); !status.IsOk())
       return responder.SendError(status);
     if constexpr (std::is_same_v<Request, ListAccessRequest>) {
-      responder.SendReply(table_.ListContents(request));
+      ListAccessReply reply = table_.ListContents(request);
+      usage_.AddUsage(reply.namespaces);
+      responder.SendReply(reply);
     } else {
       const auto send_reply = [responder](const Status& status) {
         status.IsOk() ? responder.SendReply({}) : responder.SendError(status);
@@ -38,6 +41,8 @@ class AccessAdministrator {
       status.IsOk() ? AwaitNodes(send_reply) : send_reply(status);
     }
   }
+
+  UsageAggregator& GetUsage() { return usage_; }
 
  private:
   struct Confirmation {
@@ -61,6 +66,7 @@ class AccessAdministrator {
   const ControllerOptions& options_;
   const NodeRegistry& registry_;
   AccessTable& table_;
+  UsageAggregator usage_{table_};
   AccessReplicator replicator_;
   std::optional<TimePoint> first_report_time_;
   bool is_recovered_ = false;

@@ -182,6 +182,11 @@ Result<HeartbeatReply> Leader::HandleHeartbeat(const SelfReport& report, Electio
   reply.feature_level = publisher.GetMap().feature_level;
   reply.is_draining = node.drain.is_requested;
   reply.wall_time = environment_.GetWallTime().time_since_epoch();
+  if (report.usage) {
+    access_.GetUsage().AddSample(incarnation, *report.usage,
+                                 publisher.GetMap().parameters.group_count, reply.wall_time);
+    reply.usage = access_.GetUsage().GetClusterUsage();
+  }
   reply.may_lack_reset = report.has_suspended_groups && cluster_->MayLackReset(election);
   // The dead nodes that MayLackReset has counted must not leave the registry.
   if (reply.may_lack_reset) registry_.PostponeRemovals();

@@ -1,5 +1,6 @@
 #include "metrics/node_metrics.h"
 
+#include "metrics/namespace_metrics.h"
 #include "node/maintenance/maintenance_service.h"
 #include "node/membership/group_table.h"
 #include "node/membership/membership_service.h"
@@ -116,6 +117,7 @@ MetricsSnapshot NodeMetrics::CollectSnapshot() const {
       node_.GetContext().groups.HasMap() && !node_.GetMembership().IsStopping(),
       readiness_check_.GetStatus());
   AddStorageMetrics(node_.GetStatistics(), snapshot);
+  AddNamespaceMetrics(node_.GetNamespaces(), snapshot);
   AddRedundancyMetrics(node_.GetMaintenance().GetRedundancy(), snapshot);
   const DurableState& state = node_.GetMembership().GetConfigurations().GetDurableState();
   snapshot.AddGauge("state_file_unwritable", "1 while the node cannot write its state file",

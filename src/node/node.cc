@@ -44,18 +44,20 @@ struct Node::Components {
   uint64_t request_count = 0;
 
   LeaseTable leases{context};
-  MembershipService membership{context, leases, [this] { return maintenance.IsRepairStalled(); }};
+  NamespaceTracker namespaces{context};
+  MembershipService membership{context, leases, namespaces.estimator,
+                               [this] { return maintenance.IsRepairStalled(); }};
   AccessService access_service;
   AccessTracker accesses{context.environment, self, groups, store};
   ObjectRemover remover{context.environment, dispatcher, self, groups, store};
   ExpiryScanner expiry{context.environment, groups, store, remover};
-  RepairAllowance allowance{context, accesses, remover};
+  RepairAllowance allowance{context, accesses, remover, namespaces};
+  QuotaEnforcer quotas{context, namespaces, accesses, remover};
   SubstituteTable substitutes{context, allowance};
-  EvictionService eviction{context.environment, dispatcher, groups, store, accesses, remover,
-                           substitutes,         allowance};
+  EvictionService eviction{context, accesses, remover, substitutes, allowance, namespaces, quotas};
   WriteBackService write_backs{context};
   UploadTracker uploads{context.environment, store.GetBudget()};
-  DataService data{context, leases, accesses, uploads, allowance};
+  DataService data{context, leases, accesses, uploads, allowance, quotas, namespaces.counter};
   MaintenanceService maintenance{
       context,     uploads,
       substitutes, allowance,
@@ -112,6 +114,8 @@ NodeContext& Node::GetContext() { return components_->context; }
 MembershipService& Node::GetMembership() { return components_->membership; }
 
 MaintenanceService& Node::GetMaintenance() { return components_->maintenance; }
+
+const NamespaceTracker& Node::GetNamespaces() const { return components_->namespaces; }
 
 const UploadTracker& Node::GetUploads() const { return components_->uploads; }
 

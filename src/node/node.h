@@ -16,6 +16,7 @@ class InventoryWriter;
 class MaintenanceService;
 class MembershipService;
 class UploadTracker;
+struct NamespaceTracker;
 
 // A new incarnation, unless it continues from a snapshot.
 // Only the thread that runs `environment` may use it.
@@ -32,6 +33,7 @@ class Node {
   NodeContext& GetContext();
   MaintenanceService& GetMaintenance();
   MembershipService& GetMembership();
+  const NamespaceTracker& GetNamespaces() const;
   const UploadTracker& GetUploads() const;
   NodeStatistics GetStatistics() const;
 

@@ -8,6 +8,7 @@
 #include "common/text.h"
 #include "net/auth/token_keys.h"
 #include "protocol/data_messages.h"
+#include "protocol/usage_messages.h"
 
 namespace stripecache {
 
@@ -108,8 +109,11 @@ struct ListedToken {
 struct ListedNamespace {
   std::string prefix;
   Namespace limits;
+  // Of two or three seconds ago. Absent for as long after a change of the prefixes or the leader.
+  std::optional<NamespaceTotals> usage;
+  uint64_t effective_reserve_bytes = limits.reserve_bytes;  // See ClusterUsage::reserve_factor.
 
-  STRIPECACHE_SIZED_FIELDS(prefix, limits)
+  STRIPECACHE_SIZED_FIELDS(prefix, limits, usage, effective_reserve_bytes)
 };
 
 struct ListAccessReply {

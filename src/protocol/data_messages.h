@@ -228,8 +228,10 @@ struct ReserveRequest {
   // The write has uploaded its chunks. The member lists the key to prefix deletes, unless the write
   // has a lease of which the member is no valid witness.
   bool precedes_commit = false;
+  uint64_t stored_bytes = 0;  // Of the value, so that one beyond its quota is not sent. Or 0.
 
-  STRIPECACHE_FIELDS(header, key, version, lease_id, chunk_bytes, kAppended, precedes_commit)
+  STRIPECACHE_FIELDS(header, key, version, lease_id, chunk_bytes, kAppended, precedes_commit,
+                     kAppended, stored_bytes)
   KeyAccess GetKeyAccess() const { return {KeyAccess::Mode::kWrite, key}; }
 };
 

@@ -12,11 +12,12 @@ enum class EvictionCause : uint8_t {
   kRemovedCapacity,  // A node was removed, or has lowered its --memory.
   kProcessMemory,    // The heap or the records have outgrown the memory that writes leave free.
   kRepair,           // A decoded chunk has taken memory that writes would soon have taken.
+  kQuota,            // A namespace has exceeded its quota. The node need not be short of memory.
 };
 
 // Both are indexed by EvictionCause.
-inline constexpr std::array kEvictionCauseNames = {"writes", "first_spare", "removed_capacity",
-                                                   "process_memory", "repair"};
+inline constexpr std::array kEvictionCauseNames = {
+    "writes", "first_spare", "removed_capacity", "process_memory", "repair", "quota"};
 using EvictionCounts = std::array<uint64_t, kEvictionCauseNames.size()>;
 
 }  // namespace stripecache

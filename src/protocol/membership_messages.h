@@ -11,6 +11,7 @@
 #include "protocol/capacity_messages.h"
 #include "protocol/data_messages.h"
 #include "protocol/health_messages.h"
+#include "protocol/usage_messages.h"
 
 namespace stripecache {
 
@@ -75,13 +76,14 @@ struct SelfReport {
   std::optional<uint64_t> access_digest;  // Of its AccessTable, once it has a map.
   // If cluster_id is set: the highest level of that cluster in its state file.
   FeatureLevel saved_feature_level = FeatureLevel::kLevel1;
+  std::optional<UsageSample> usage;  // Only in a heartbeat, and if the cluster has namespaces.
 
   STRIPECACHE_FIELDS(node, cluster_id, promised_term, map_version, is_stopping,
                      max_stripe_chunk_count, kAppended, max_feature_level, feature_level,
                      peer_delays, can_await_turn, has_inherited_chunks, kAppended, keeps_slots,
                      memory, is_draining, kAppended, predecessors, kAppended, crash_id, kAppended,
                      has_relay, kAppended, has_suspended_groups, kAppended, access_digest,
-                     kAppended, saved_feature_level)
+                     kAppended, saved_feature_level, kAppended, usage)
 };
 
 struct HeartbeatReply {
@@ -96,10 +98,11 @@ struct HeartbeatReply {
   // For a node with has_suspended_groups: the map is no evidence that its groups still exist.
   bool may_lack_reset = false;
   Duration wall_time{0};  // The controller's, since the Unix epoch.
+  std::optional<ClusterUsage> usage;
 
   STRIPECACHE_FIELDS(map_version, map_update, is_drained, drain_refusal, kAppended, feature_level,
                      kAppended, capacity, is_draining, kAppended, may_lack_reset, kAppended,
-                     wall_time)
+                     wall_time, kAppended, usage)
 };
 
 // Node to controller. Fails with kNotReady if the controller is not the leader, with kNotMember if

@@ -62,7 +62,7 @@ struct NodeStatistics {
                      eviction_count, eviction_age, read_counts, groups, kAppended,
                      group_stored_bytes, kAppended, capacity_bytes, eviction_counts[0],
                      eviction_counts[1], eviction_counts[2], eviction_counts[3], kAppended,
-                     eviction_counts[4])
+                     eviction_counts[4], kAppended, eviction_counts[5])
 };
 
 struct GetStatisticsRequest {

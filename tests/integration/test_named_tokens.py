@@ -54,9 +54,9 @@ def test_namespace_commands(teams):
         result = teams.run_command("admin", "namespace", *arguments)
         assert result.returncode == 2
         assert expected_message in result.stderr
-    assert json.loads(teams.run_admin("namespace", "list", "--json")) == [
-        {"prefix": "sales/", "quota_bytes": 3 * 10**9, "reserve_bytes": 10**9}
-    ]
+    [entry] = json.loads(teams.run_admin("namespace", "list", "--json"))
+    expected = {"prefix": "sales/", "quota_bytes": 3 * 10**9, "reserve_bytes": 10**9}
+    assert {name: entry[name] for name in expected} == expected
     assert teams.run_command("finance", "get", "finance/payroll").stdout == PAYROLL
 
 

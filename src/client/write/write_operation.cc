@@ -160,7 +160,11 @@ void WriteOperation::ReserveVersion(bool is_second_round) {
       size_bytes,
       stripecache::ChooseDataChunkCount(
           size_bytes, parameters_, state_.view.GetConfiguration(group_)->current.slots.size()));
-  SendReservation({{}, write_.key, record_.version, write_.lease_id, chunk_bytes},
+  SendReservation({.key = write_.key,
+                   .version = record_.version,
+                   .lease_id = write_.lease_id,
+                   .chunk_bytes = chunk_bytes,
+                   .stored_bytes = size_bytes},
                   [this, is_second_round](const auto& replies) {
                     HandleReservation(replies, is_second_round);
                   });

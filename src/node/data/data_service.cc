@@ -8,6 +8,7 @@
 #include "node/data/upload_tracker.h"
 #include "node/eviction/access_tracker.h"
 #include "node/eviction/key_position.h"
+#include "node/eviction/quota_enforcer.h"
 #include "node/eviction/repair_allowance.h"
 #include "node/membership/group_table.h"
 #include "node/store/object_store.h"
@@ -22,12 +23,15 @@ constexpr Duration kVerificationTimePerByte = 1ns;
 }  // namespace
 
 DataService::DataService(NodeContext& context, LeaseTable& leases, AccessTracker& accesses,
-                         UploadTracker& uploads, RepairAllowance& allowance)
+                         UploadTracker& uploads, RepairAllowance& allowance, QuotaEnforcer& quotas,
+                         UsageCounter& usage)
     : context_(context),
       leases_(leases),
       accesses_(accesses),
       uploads_(uploads),
-      allowance_(allowance) {
+      allowance_(allowance),
+      quotas_(quotas),
+      usage_(usage) {
   Dispatcher& dispatcher = context_.dispatcher;
   dispatcher.RegisterHandler<ReadRequest>(std::bind_front(&DataService::HandleRead, this));
   dispatcher.RegisterHandler<ReadChunkRequest>(
@@ -88,8 +92,7 @@ void DataService::HandleRead(const ReadRequest& request, const Responder<ReadReq
   if (reply.record && request.GetAccess() != ReadAccess::kNone) {
     const KeyPosition position =
         GetKeyPosition(request.key, *groups.GetConfiguration(group), context_.self);
-    if (position.is_first && !request.reports_outcome)
-      ++read_counts_[static_cast<size_t>(reply.record->kind)];
+    if (position.is_first && !request.reports_outcome) CountRead(request.key, reply.record->kind);
     if (position.observes_reads) accesses_.RecordRead(group, request.key);
     if (reply.record->IsValue()) payload = SelectChunk(request, reply);
   }
@@ -98,8 +101,14 @@ void DataService::HandleRead(const ReadRequest& request, const Responder<ReadReq
 
 Result<EmptyReply> DataService::HandleReadOutcome(const ReadOutcomeNotice& notice) {
   RETURN_IF_ERROR(ValidateRecordKind(notice.kind));
-  ++read_counts_[static_cast<size_t>(notice.kind)];
+  CountRead(notice.key, notice.kind);
   return EmptyReply();
+}
+
+void DataService::CountRead(std::string_view key, RecordKind kind) {
+  ++read_counts_[static_cast<size_t>(kind)];
+  usage_.CountEvent(key, kind == RecordKind::kValue ? &UsageCounter::EventCounts::hit_count
+                                                    : &UsageCounter::EventCounts::miss_count);
 }
 
 Payload DataService::SelectChunk(const ReadRequest& request, ReadReply& reply) {
@@ -270,6 +279,7 @@ Status DataService::CheckFence(GroupIndex group, const Version& version) {
 Result<ReserveReply> DataService::HandleReserve(const ReserveRequest& request) {
   const GroupIndex group = request.header.group;
   RETURN_IF_ERROR(context_.groups.ValidateKey(group, request.key));
+  RETURN_IF_ERROR(quotas_.ValidateValueSize(request.key, request.stored_bytes));
   RETURN_IF_ERROR(context_.store.AdmitWrite(group, request.key));
   RETURN_IF_ERROR(uploads_.AdmitSet(request.version.writer_id, request.chunk_bytes));
   const Version previous_clock = context_.store.GetVersions(group).clock;
@@ -319,6 +329,7 @@ Result<CommitReply> DataService::HandleCommit(const CommitRequest& request) {
     readers_.PinSupersededChunks(group, request.key, request.record.version);
     accesses_.RecordCommit(group, request.key, request.record);
     allowance_.RecordCommit(group, previous, request.record);
+    quotas_.RecordCommit(group, request.key, previous, request.record);
   }
   return CommitReply{std::ranges::any_of(
       context_.chunks.GetChunks(group, request.key),

@@ -21,13 +21,16 @@ namespace stripecache {
 
 class AccessTracker;
 class LeaseTable;
+class QuotaEnforcer;
 class RepairAllowance;
 class UploadTracker;
+class UsageCounter;
 
 class DataService {
  public:
   DataService(NodeContext& context, LeaseTable& leases, AccessTracker& accesses,
-              UploadTracker& uploads, RepairAllowance& allowance);
+              UploadTracker& uploads, RepairAllowance& allowance, QuotaEnforcer& quotas,
+              UsageCounter& usage);
 
   const ReadCounts& GetReadCounts() const { return read_counts_; }
 
@@ -38,6 +41,7 @@ class DataService {
 
   void HandleRead(const ReadRequest& request, const Responder<ReadRequest>& responder);
   Result<EmptyReply> HandleReadOutcome(const ReadOutcomeNotice& notice);
+  void CountRead(std::string_view key, RecordKind kind);
   // Returns the prefix of the chunk to send, if any, and describes it in `reply`.
   Payload SelectChunk(const ReadRequest& request, ReadReply& reply);
   void HandleReadChunk(const ReadChunkRequest& request,
@@ -65,6 +69,8 @@ class DataService {
   AccessTracker& accesses_;
   UploadTracker& uploads_;
   RepairAllowance& allowance_;
+  QuotaEnforcer& quotas_;
+  UsageCounter& usage_;
   AbsenceService absence_service_{context_};
   ListingService listing_service_{context_, leases_};
   ReaderTable readers_{context_};

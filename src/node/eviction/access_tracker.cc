@@ -63,9 +63,10 @@ bool AccessTracker::ObservesReads(GroupIndex group, std::string_view key) const 
          !refresher_.IsHistoryOutdated(group, key);
 }
 
-double AccessTracker::ComputeRetentionValue(const Entry& entry) const {
+double AccessTracker::ComputeRetentionValue(const Entry& entry, Ranking ranking) const {
   if (store_.IsExpired(entry.header)) return 0;
-  return policy_.GetSavingRate(GetUsage(entry.header), GetRecomputeSeconds(entry.extension)) /
+  return policy_.GetSavingRate(GetUsage(entry.header), GetRecomputeSeconds(entry.extension),
+                               ranking) /
          GetCodedBytes(entry.header.stripe);
 }
 
@@ -75,15 +76,15 @@ bool AccessTracker::IsInUse(const EntryHeader& header) const {
   return header.history.is_read && header.history.read_count > 1 && age < kInUseTimeout;
 }
 
-double AccessTracker::ComputeRepairValue(const Entry& entry) const {
+double AccessTracker::ComputeRepairValue(const Entry& entry, Ranking ranking) const {
   // Outweighs the range of sizes, but not that of recompute costs or the protection of new values.
   constexpr double kInUseFactor = 1000;
-  return ComputeRetentionValue(entry) * (IsInUse(entry.header) ? kInUseFactor : 1);
+  return ComputeRetentionValue(entry, ranking) * (IsInUse(entry.header) ? kInUseFactor : 1);
 }
 
-double AccessTracker::ComputeEvictionRank(const Entry& entry) const {
-  return environment_.GetTime() < repair_end_time_ ? ComputeRepairValue(entry)
-                                                   : ComputeRetentionValue(entry);
+double AccessTracker::ComputeEvictionRank(const Entry& entry, Ranking ranking) const {
+  return environment_.GetTime() < repair_end_time_ ? ComputeRepairValue(entry, ranking)
+                                                   : ComputeRetentionValue(entry, ranking);
 }
 
 ObjectUsage AccessTracker::GetUsage(const EntryHeader& header) const {

@@ -36,12 +36,12 @@ class AccessTracker {
   bool IsInUse(const EntryHeader& header) const;
   bool IsProtected(const EntryHeader& header) const { return policy_.IsProtected(header.history); }
   // Returns the recompute time that the value saves per byte and per unit of time in memory.
-  double ComputeRetentionValue(const Entry& entry) const;
+  double ComputeRetentionValue(const Entry& entry, Ranking ranking = Ranking::kDefault) const;
   // The same, but far higher for a value in use. The policy ranks a few of those below values that
   // were never read, which costs little until repair evicts a rack's worth within seconds.
-  double ComputeRepairValue(const Entry& entry) const;
+  double ComputeRepairValue(const Entry& entry, Ranking ranking = Ranking::kDefault) const;
   // Returns the second within kInUseTimeout after RecordRepair, and otherwise the first.
-  double ComputeEvictionRank(const Entry& entry) const;
+  double ComputeEvictionRank(const Entry& entry, Ranking ranking = Ranking::kDefault) const;
   // Call when repair takes memory in a full cache to which writes add.
   void RecordRepair() { repair_end_time_ = environment_.GetTime() + kInUseTimeout; }
 

@@ -61,8 +61,10 @@ double ColdMemoryMonitor::SampleColdShare() {
           if (!accesses_.ObservesReads(group, record.key)) return;
           const double size_bytes = GetCodedBytes(record.header.stripe);
           sampled_bytes += size_bytes;
-          if (!accesses_.IsInUse(record.header) && !accesses_.IsProtected(record.header))
+          if (!accesses_.IsInUse(record.header) && !accesses_.IsProtected(record.header) &&
+              !arbiter_.IsReserved(record.key)) {
             cold_bytes += size_bytes;
+          }
         });
     if (sampled_bytes > 0) cold_share += class_share * cold_bytes / sampled_bytes;
   }

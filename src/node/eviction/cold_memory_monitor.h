@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "node/eviction/access_tracker.h"
+#include "node/eviction/namespace_arbiter.h"
 #include "node/node_context.h"
 
 namespace stripecache {
@@ -13,8 +14,9 @@ namespace stripecache {
 // An object is cold if it is neither in use nor protected as a new value.
 class ColdMemoryMonitor {
  public:
-  ColdMemoryMonitor(NodeContext& context, const AccessTracker& accesses)
-      : context_(context), accesses_(accesses) {}
+  ColdMemoryMonitor(NodeContext& context, const AccessTracker& accesses,
+                    const NamespaceArbiter& arbiter)
+      : context_(context), accesses_(accesses), arbiter_(arbiter) {}
 
   // Call before any node's eviction removes `value`.
   void RecordVictim(GroupIndex group, std::string_view key, const Entry& value);
@@ -34,6 +36,7 @@ class ColdMemoryMonitor {
 
   NodeContext& context_;
   const AccessTracker& accesses_;
+  const NamespaceArbiter& arbiter_;
   std::deque<Victim> victims_;  // Whose gets this node has seen. The latest is last.
   std::array<SampleCursor, kSizeClassCount> cursors_;
   double cold_share_ = 0;

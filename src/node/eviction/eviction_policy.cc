@@ -146,17 +146,18 @@ bool EvictionPolicy::IsProtected(AccessHistory history) const {
   return !history.is_read && GetAge(history) < kProtectedTickCount;
 }
 
-double EvictionPolicy::GetSavingRate(ObjectUsage usage,
-                                     std::optional<double> recompute_cost) const {
-  const double cost = EstimateCost(recompute_cost);
+double EvictionPolicy::GetSavingRate(ObjectUsage usage, std::optional<double> recompute_cost,
+                                     Ranking ranking) const {
+  const bool uses_cost = ranking != Ranking::kWithoutCost;
+  const double cost = uses_cost ? EstimateCost(recompute_cost) : 1;
   const uint32_t age = GetAge(usage.history);
-  if (IsProtected(usage.history)) {
+  if (ranking != Ranking::kWithoutProtection && IsProtected(usage.history)) {
     return cost * kProtectedHitRate / (age + 1);
   }
   // Demotion outweighs any factor within a few turnovers. As in Greedy-Dual, a reused object that
   // costs n times as much as those that displace it therefore ages n times more slowly.
   double cost_ratio = 1;
-  if (usage.history.read_count > 1 && written_bytes_ > 0) {
+  if (uses_cost && usage.history.read_count > 1 && written_bytes_ > 0) {
     cost_ratio = std::max(1.0, cost / std::exp(weighted_log_cost_ / written_bytes_));
   }
   const AgeBins& bins = classes_[GetClassIndex(usage)];

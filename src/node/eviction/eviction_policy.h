@@ -19,6 +19,12 @@ struct ObjectUsage {
   bool is_small = false;
 };
 
+enum class Ranking : uint8_t {
+  kDefault,
+  kWithoutCost,        // Compares namespaces, whose writers could otherwise outbid each other.
+  kWithoutProtection,  // For a quota, which may be smaller than what the node protects.
+};
+
 // Classifies objects by read count, and learns for each class the rate of hits at each age, in the
 // manner of LHD (Beckmann et al., NSDI 2018). The same mechanism keeps a new object until its
 // typical first read, and discards scans. journal/eviction.md compares the alternatives.
@@ -47,7 +53,8 @@ class EvictionPolicy {
   bool IsProtected(AccessHistory history) const;
   // Returns the recompute cost per turnover that the object's hits save, if it is kept for the best
   // length of time.
-  double GetSavingRate(ObjectUsage usage, std::optional<double> recompute_cost) const;
+  double GetSavingRate(ObjectUsage usage, std::optional<double> recompute_cost,
+                       Ranking ranking = Ranking::kDefault) const;
 
   // Carries the model across a reload. The read counts of evicted keys start empty.
   STRIPECACHE_SIZED_FIELDS(clock_, update_time_, object_count_, weighted_log_cost_, written_bytes_,

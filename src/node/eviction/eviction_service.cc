@@ -19,22 +19,24 @@ constexpr Duration kMaxPostponement = 5s;
 
 }  // namespace
 
-EvictionService::EvictionService(Environment& environment, Dispatcher& dispatcher,
-                                 const GroupTable& groups, ObjectStore& store,
-                                 AccessTracker& accesses, ObjectRemover& remover,
-                                 SubstituteTable& substitutes, RepairAllowance& allowance)
-    : environment_(environment),
-      groups_(groups),
-      store_(store),
+EvictionService::EvictionService(NodeContext& context, AccessTracker& accesses,
+                                 ObjectRemover& remover, SubstituteTable& substitutes,
+                                 RepairAllowance& allowance, NamespaceTracker& namespaces,
+                                 QuotaEnforcer& quotas)
+    : environment_(context.environment),
+      groups_(context.groups),
+      store_(context.store),
       accesses_(accesses),
       remover_(remover),
       substitutes_(substitutes),
-      allowance_(allowance) {
+      allowance_(allowance),
+      quotas_(quotas),
+      arbiter_(context, namespaces, accesses, remover) {
   store_.GetBudget().StartOvercommit();
   ScheduleOvercommitPoll();
   store_.GetMemory().SetDeficitListener([this] { ScheduleEviction(0s); });
   store_.SetRemovalListener(std::bind_front(&EvictionService::HandleRemoval, this));
-  dispatcher.RegisterHandler<EvictionCandidatesNotice>(
+  context.dispatcher.RegisterHandler<EvictionCandidatesNotice>(
       [this](const EvictionCandidatesNotice& notice, const auto& responder) {
         HandleCandidates(notice);
         responder.SendReply({});
@@ -48,11 +50,18 @@ EvictionService::~EvictionService() {
 
 void EvictionService::HandleRemoval(GroupIndex group, std::string_view key, const Entry& value,
                                     RecordKind kind) {
-  if (kind == RecordKind::kExpired) return allowance_.RecordExpiry(group, value.header.stripe);
-  allowance_.RecordVictim(group, key, value);
+  // Like an expiry, an eviction for a quota cancels a write, and happens in a cache with room.
+  if (kind == RecordKind::kExpired || quotas_.IsNearQuota(key)) {
+    allowance_.RecordExpiry(group, value.header.stripe);
+  } else {
+    allowance_.RecordVictim(group, key, value);
+  }
+  if (kind == RecordKind::kExpired) return;
+  quotas_.RecordEviction(key);
   // After a shrink, one node may evict for its new slots although the cache has free memory.
   MemoryBudget& budget = store_.GetBudget();
-  if (!groups_.GetCapacityState().has_shrunk || budget.GetSpareBytes() == 0)
+  if ((!groups_.GetCapacityState().has_shrunk && !quotas_.HasQuota(key)) ||
+      budget.GetSpareBytes() == 0)
     budget.RecordEviction();
 }
 
@@ -108,16 +117,34 @@ Duration EvictionService::EvictObjects() {
   if (deficit_bytes == 0 || remover_.GetBatchCount() >= ObjectRemover::kMaxBatchCount)
     return kRetryInterval;
   accesses_.UpdatePolicy();
-  auto [victims, unobserved, needs_more_samples] =
-      selector_.SelectVictims(1 + deficit_bytes / kMaxSlotCount);
+  const uint64_t size_bytes = 1 + deficit_bytes / kMaxSlotCount;
+  const EvictionCause cause = store_.GetBudget().GetDeficitCause();
+  VictimSelection selection = selector_.SelectVictims(size_bytes, cause);
+  if (selection.victims.empty() && !selection.needs_more_samples)
+    selection = arbiter_.SelectBeyondReserves(size_bytes, cause);
+  auto& [victims, unobserved, needs_more_samples] = selection;
   if (needs_more_samples) return 0s;
+  if (victims.empty() && MustEvictWithinReserves()) {
+    // For this cause, no substitute outranks the objects.
+    if (substitutes_.FreeSubstitutes(deficit_bytes, EvictionCause::kProcessMemory))
+      return kStepInterval;
+    victims = arbiter_.SelectWithinReserves(size_bytes, cause);
+  }
   if (victims.empty()) {
     store_.GetBudget().SetEvictionStalled(remover_.HasBatchOlderThan(kMaxQuorumWait));
     return kRetryInterval;
   }
   SendRemoteCandidates(std::move(unobserved), victims.back().retention_value);
-  RemoveVictims(std::move(victims), store_.GetBudget().GetDeficitCause());
+  RemoveVictims(std::move(victims), cause);
   return kStepInterval;
+}
+
+bool EvictionService::MustEvictWithinReserves() const {
+  const MemoryBudget& budget = store_.GetBudget();
+  // Uploads become objects that can be evicted, and a pending batch may free enough.
+  return arbiter_.HasNamespaces() && ReserveGuard::MayScaleReserves(budget.GetDeficitCause()) &&
+         remover_.GetBatchCount() == 0 &&
+         store_.GetMemory().GetDeficit() > budget.GetTransientBytes();
 }
 
 void EvictionService::SendRemoteCandidates(std::vector<EvictionCandidate> candidates,
@@ -142,19 +169,24 @@ void EvictionService::HandleCandidates(const EvictionCandidatesNotice& notice) {
     return;
   }
   std::vector<EvictionCandidate> victims = selector_.SelectRemoteCandidates(
-      notice.keys, std::bit_cast<double>(notice.max_retention_value_bits));
+      notice.keys, std::bit_cast<double>(notice.max_retention_value_bits), notice.cause);
   if (victims.empty()) return;
   environment_.AddToCounter("eviction.nominated", victims.size());
   RemoveVictims(std::move(victims), notice.cause);
 }
 
 void EvictionService::RemoveVictims(std::vector<EvictionCandidate> victims, EvictionCause cause) {
-  std::map<GroupIndex, std::vector<std::string>> keys_by_group;
-  for (EvictionCandidate& victim : victims) {
-    keys_by_group[victim.group].push_back(std::move(victim.key));
-  }
-  for (auto& [group, keys] : keys_by_group) {
-    if (remover_.ConfirmQuorum(group)) remover_.RemoveObjects(group, std::move(keys), cause);
+  std::map<GroupIndex, std::vector<EvictionCandidate>> victims_by_group;
+  for (EvictionCandidate& victim : victims)
+    victims_by_group[victim.group].push_back(std::move(victim));
+  for (auto& [group, group_victims] : victims_by_group) {
+    if (!remover_.ConfirmQuorum(group)) continue;
+    std::vector<std::string> keys;
+    for (EvictionCandidate& victim : group_victims) {
+      arbiter_.RecordEviction(victim);
+      keys.push_back(std::move(victim.key));
+    }
+    remover_.RemoveObjects(group, std::move(keys), cause);
   }
 }
 

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "node/eviction/object_remover.h"
+#include "node/eviction/quota_enforcer.h"
 #include "node/eviction/substitute_table.h"
 #include "node/eviction/victim_selector.h"
 
@@ -15,9 +16,9 @@ namespace stripecache {
 class EvictionService {
  public:
   // Registers the handler of EvictionCandidatesNotice.
-  EvictionService(Environment& environment, Dispatcher& dispatcher, const GroupTable& groups,
-                  ObjectStore& store, AccessTracker& accesses, ObjectRemover& remover,
-                  SubstituteTable& substitutes, RepairAllowance& allowance);
+  EvictionService(NodeContext& context, AccessTracker& accesses, ObjectRemover& remover,
+                  SubstituteTable& substitutes, RepairAllowance& allowance,
+                  NamespaceTracker& namespaces, QuotaEnforcer& quotas);
   EvictionService(const EvictionService&) = delete;
   EvictionService& operator=(const EvictionService&) = delete;
   ~EvictionService();
@@ -32,6 +33,8 @@ class EvictionService {
   bool ShouldPostponeEviction();
   // Returns the delay before the next step.
   Duration EvictObjects();
+  // Whether nothing but objects within reserves can end the deficit.
+  bool MustEvictWithinReserves() const;
   // Without this, the fullest node would evict only objects whose gets it sees, and others never.
   void SendRemoteCandidates(std::vector<EvictionCandidate> candidates, double max_retention_value);
   void HandleCandidates(const EvictionCandidatesNotice& notice);
@@ -44,7 +47,9 @@ class EvictionService {
   ObjectRemover& remover_;
   SubstituteTable& substitutes_;
   RepairAllowance& allowance_;
-  VictimSelector selector_{groups_, store_, accesses_, remover_};
+  QuotaEnforcer& quotas_;
+  NamespaceArbiter arbiter_;
+  VictimSelector selector_{groups_, store_, accesses_, remover_, arbiter_};
   TimePoint eviction_time_ = TimePoint::max();
   std::optional<TimePoint> postponement_end_time_;  // Of the present deficit.
   Handle eviction_timer_;

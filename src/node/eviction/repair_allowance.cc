@@ -17,8 +17,12 @@ double GetValueBytes(const Record& record) {
 }  // namespace
 
 RepairAllowance::RepairAllowance(NodeContext& context, AccessTracker& accesses,
-                                 ObjectRemover& remover)
-    : context_(context), accesses_(accesses), remover_(remover), cold_memory_(context, accesses) {
+                                 ObjectRemover& remover, NamespaceTracker& namespaces)
+    : context_(context),
+      accesses_(accesses),
+      remover_(remover),
+      arbiter_(context, namespaces, accesses, remover),
+      cold_memory_(context, accesses, arbiter_) {
   context.groups.AddListener([this](GroupIndex group) {
     if (context_.groups.GetConfiguration(group) == nullptr) decoded_bytes_.erase(group);
   });
@@ -68,13 +72,16 @@ uint64_t RepairAllowance::GetExpectedBytes(GroupIndex group) {
 bool RepairAllowance::EvictIfNextVictim(GroupIndex group, const std::string& key) {
   const Entry value = *context_.store.FindEntry(group, key);
   const auto size_bytes = static_cast<uint64_t>(GetCodedBytes(value.header.stripe));
-  if (!cold_memory_.IsNextVictim(group, key, value) || size_bytes > GetRemainingBytes(group) ||
+  EvictionCandidate victim{group, key};
+  if (!arbiter_.AdmitCandidate(victim, value.header, EvictionCause::kRepair) ||
+      !cold_memory_.IsNextVictim(group, key, value) || size_bytes > GetRemainingBytes(group) ||
       remover_.GetBatchCount() >= ObjectRemover::kMaxBatchCount / 2 ||
       !remover_.ConfirmQuorum(group)) {
     return false;
   }
   RecordDecoding(group, size_bytes);
   context_.environment.CountEvent("repair.evicted_instead");
+  arbiter_.RecordEviction(victim);
   remover_.RemoveObjects(group, {key}, EvictionCause::kRepair);
   return true;
 }

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "node/eviction/cold_memory_monitor.h"
+#include "node/eviction/namespace_arbiter.h"
 #include "node/eviction/object_remover.h"
 #include "node/eviction/sliding_sum.h"
 #include "node/node_context.h"
@@ -18,7 +19,8 @@ class RepairAllowance {
  public:
   static constexpr Duration kHorizon = 10min;
 
-  RepairAllowance(NodeContext& context, AccessTracker& accesses, ObjectRemover& remover);
+  RepairAllowance(NodeContext& context, AccessTracker& accesses, ObjectRemover& remover,
+                  NamespaceTracker& namespaces);
 
   // Call when a writer's set or delete has replaced `previous`.
   void RecordCommit(GroupIndex group, const Record& previous, const Record& record);
@@ -40,8 +42,9 @@ class RepairAllowance {
   uint64_t GetRemainingBytes(GroupIndex group);
   // What GetRemainingBytes returns within seconds if the latest writes continue.
   uint64_t GetExpectedBytes(GroupIndex group);
-  // Evicts a degraded value, and returns true, if it is as cold as the latest victims and the
-  // allowance covers its coded size. Requires: the node votes in `group`, and has the value.
+  // Evicts a degraded value, and returns true, if it is outside a reserve, as cold as the latest
+  // victims, and the allowance covers its coded size. Requires: the node votes in `group`, and has
+  // the value.
   bool EvictIfNextVictim(GroupIndex group, const std::string& key);
 
  private:
@@ -56,6 +59,7 @@ class RepairAllowance {
   NodeContext& context_;
   AccessTracker& accesses_;
   ObjectRemover& remover_;
+  NamespaceArbiter arbiter_;
   ColdMemoryMonitor cold_memory_;
   const TimePoint start_time_ = context_.environment.GetTime();
   SlidingSum growth_{kHorizon, 1s};

@@ -18,6 +18,8 @@ constexpr size_t kRetainedCandidateCount = 16;
 constexpr size_t kMaxVictimCount = 32;
 constexpr size_t kMaxUnobservedCount = 96;
 constexpr size_t kRemoteCandidatesPerVictim = 48;
+// Further samples make up for those within a reserve, as long as this part is outside them.
+constexpr double kMinUnreservedFraction = 1.0 / 8;
 constexpr int kMaxResampleCount = 16;
 constexpr Duration kSampleCost = 300ns;
 
@@ -38,9 +40,9 @@ void RankCandidates(std::vector<EvictionCandidate>& candidates, size_t max_count
 
 }  // namespace
 
-VictimSelection VictimSelector::SelectVictims(uint64_t size_bytes) {
+VictimSelection VictimSelector::SelectVictims(uint64_t size_bytes, EvictionCause cause) {
   // Earlier candidates may have been read or removed since.
-  EvaluateCandidates(candidates_);
+  EvaluateCandidates(candidates_, cause);
   VictimSelection selection;
   const auto& size_classes = store_.GetTotals().size_classes;
   double total_bytes = 0;
@@ -51,11 +53,13 @@ VictimSelection VictimSelector::SelectVictims(uint64_t size_bytes) {
   // The largest come first, so that small keys do not displace them from `unobserved`.
   for (size_t index = kSizeClassCount; index-- > 0;) {
     const auto class_bytes = static_cast<double>(size_classes[index].holder_bytes);
-    max_victim_counts[index] = class_bytes == 0 ? 1
-                                                : SampleSizeClass(index, class_bytes / total_bytes,
-                                                                  size_bytes, selection.unobserved);
+    max_victim_counts[index] = class_bytes == 0
+                                   ? 1
+                                   : SampleSizeClass(index, class_bytes / total_bytes, size_bytes,
+                                                     cause, selection.unobserved);
   }
 
+  arbiter_.RankNamespacesFirst(candidates_);
   RankCandidates(candidates_, kMaxVictimCount + kRetainedCandidateCount);
   if (candidates_.empty()) return {};
   // Samples are runs of adjacent keys, which may all belong to one valuable data set.
@@ -76,6 +80,8 @@ VictimSelection VictimSelector::SelectVictims(uint64_t size_bytes) {
       candidates_.push_back(std::move(candidate));
     }
   }
+  arbiter_.ReplaceExpensiveVictims(selection.victims, cause);
+  arbiter_.LimitVictims(selection.victims, cause);
   recent_values_[selection_count_++ % recent_values_.size()] =
       selection.victims.back().retention_value;
   selection.unobserved.resize(
@@ -84,21 +90,25 @@ VictimSelection VictimSelector::SelectVictims(uint64_t size_bytes) {
 }
 
 std::vector<EvictionCandidate> VictimSelector::SelectRemoteCandidates(
-    const std::vector<std::string>& keys, double max_retention_value) const {
+    const std::vector<std::string>& keys, double max_retention_value, EvictionCause cause) const {
   std::vector<EvictionCandidate> remote_candidates;
   remote_candidates.reserve(keys.size());
   for (const std::string& key : keys) {
     remote_candidates.push_back({GetGroupIndex(key, groups_.GetParameters().group_count), key});
   }
-  EvaluateCandidates(remote_candidates);
+  EvaluateCandidates(remote_candidates, cause);
+  arbiter_.RankNamespacesFirst(remote_candidates);
   std::erase_if(remote_candidates, [&](const EvictionCandidate& remote_candidate) {
     return remote_candidate.retention_value >= max_retention_value;
   });
   RankCandidates(remote_candidates, std::max<size_t>(keys.size() / kRemoteCandidatesPerVictim, 1));
+  arbiter_.ReplaceExpensiveVictims(remote_candidates, cause);
+  arbiter_.LimitVictims(remote_candidates, cause);
   return remote_candidates;
 }
 
 double VictimSelector::SampleSizeClass(size_t size_class, double memory_share, uint64_t size_bytes,
+                                       EvictionCause cause,
                                        std::vector<EvictionCandidate>& unobserved) {
   const SizeClassTotals& totals = store_.GetTotals().size_classes[size_class];
   const auto victim_count = static_cast<double>(std::clamp<uint64_t>(
@@ -107,13 +117,15 @@ double VictimSelector::SampleSizeClass(size_t size_class, double memory_share, u
   const double samples_per_victim =
       std::clamp(2.0 * static_cast<double>(totals.holder_bytes) /
                      static_cast<double>(size_bytes * kMaxSlotCount),
-                 kMinSamplesPerVictim * memory_share, kSamplesPerVictim * memory_share);
+                 kMinSamplesPerVictim * memory_share, kSamplesPerVictim * memory_share) /
+      std::max(1 - reserved_fractions_[size_class], kMinUnreservedFraction);
   const size_t max_unobserved_count =
       unobserved.size() +
       static_cast<size_t>(
           std::ceil(memory_share * std::min<double>(victim_count * kRemoteCandidatesPerVictim,
                                                     kMaxUnobservedCount)));
   WorkBudget budget(std::max(memory_share, 1.0 / 32));
+  size_t reserved_count = 0;
   const size_t sample_count = store_.GetGroups().SampleValues(
       size_class, static_cast<size_t>(std::ceil(samples_per_victim * victim_count)),
       cursors_[size_class], budget, [&](GroupIndex group, const RecordView& record) {
@@ -121,15 +133,21 @@ double VictimSelector::SampleSizeClass(size_t size_class, double memory_share, u
         budget.AddCost(kSampleCost);
         EvictionCandidate candidate{group, std::string(record.key), 0,
                                     record.header.stripe.GetChunkSize()};
+        if (!arbiter_.AdmitCandidate(candidate, record.header, cause)) {
+          ++reserved_count;
+          return;
+        }
         const bool observes_reads = accesses_.ObservesReads(group, record.key);
         if (!observes_reads && unobserved.size() < max_unobserved_count) {
           unobserved.push_back(candidate);
         }
         if (observes_reads || candidates_.size() < kRetainedCandidateCount) {
-          candidate.retention_value = ComputeRank(DecodeEntry(record.row), observes_reads);
+          ComputeValues(candidate, DecodeEntry(record.row), observes_reads);
           candidates_.push_back(std::move(candidate));
         }
       });
+  reserved_fractions_[size_class] =
+      static_cast<double>(reserved_count) / static_cast<double>(std::max<size_t>(sample_count, 1));
   if (!budget.IsExhausted()) return victim_count;
   return std::clamp(static_cast<double>(sample_count) / samples_per_victim, 1.0, victim_count);
 }
@@ -141,20 +159,26 @@ double VictimSelector::GetUsualValueLimit() const {
   return 2 * values[upper_quartile];
 }
 
-double VictimSelector::ComputeRank(const Entry& entry, bool observes_reads) const {
+void VictimSelector::ComputeValues(EvictionCandidate& candidate, const Entry& entry,
+                                   bool observes_reads) const {
   // The last resort: an object whose popularity this node does not know, or that is being sent.
   constexpr double kLastResortFactor = 1e100;
-  const double value = accesses_.ComputeEvictionRank(entry);
-  return observes_reads && !store_.GetChunkStore().IsPinned(entry) ? value
-                                                                   : value * kLastResortFactor;
+  const double factor =
+      observes_reads && !store_.GetChunkStore().IsPinned(entry) ? 1 : kLastResortFactor;
+  candidate.retention_value = factor * accesses_.ComputeEvictionRank(entry);
+  if (arbiter_.HasNamespaces())
+    candidate.hit_density = factor * accesses_.ComputeEvictionRank(entry, Ranking::kWithoutCost);
 }
 
-void VictimSelector::EvaluateCandidates(std::vector<EvictionCandidate>& candidates) const {
+void VictimSelector::EvaluateCandidates(std::vector<EvictionCandidate>& candidates,
+                                        EvictionCause cause) const {
   for (EvictionCandidate& candidate : std::exchange(candidates, {})) {
     const std::optional<Entry> entry = store_.FindEntry(candidate.group, candidate.key);
-    if (!entry || !entry->header.chunk_index || !CanEvict(candidate.group)) continue;
-    candidate.retention_value =
-        ComputeRank(*entry, accesses_.ObservesReads(candidate.group, candidate.key));
+    if (!entry || !entry->header.chunk_index || !CanEvict(candidate.group) ||
+        !arbiter_.AdmitCandidate(candidate, entry->header, cause)) {
+      continue;
+    }
+    ComputeValues(candidate, *entry, accesses_.ObservesReads(candidate.group, candidate.key));
     candidate.chunk_bytes = entry->header.stripe.GetChunkSize();
     candidates.push_back(std::move(candidate));
   }

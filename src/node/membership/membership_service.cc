@@ -5,6 +5,7 @@
 
 #include "node/maintenance/memory_report.h"
 #include "node/membership/group_table.h"
+#include "node/namespaces/usage_estimator.h"
 #include "node/node_options.h"
 #include "protocol/relay_messages.h"
 
@@ -16,8 +17,9 @@ constexpr Duration kWarningInterval = 60s;
 }  // namespace
 
 MembershipService::MembershipService(NodeContext& context, LeaseTable& leases,
-                                     std::function<bool()> is_repair_stalled)
+                                     UsageEstimator& usage, std::function<bool()> is_repair_stalled)
     : context_(context),
+      usage_(usage),
       is_repair_stalled_(std::move(is_repair_stalled)),
       configurations_(context, leases),
       controllers_(context.options.controllers),
@@ -105,7 +107,8 @@ void MembershipService::ScheduleHeartbeat(Duration delay) {
 }
 
 void MembershipService::SendHeartbeat() {
-  const HeartbeatRequest request{BuildReport()};
+  HeartbeatRequest request{BuildReport()};
+  request.report.usage = usage_.GetSample();
   const auto start_call = [&](const std::optional<Address>& relay) {
     return StartRoutedCall(
         context_.environment, GetControllerAddress(), relay, request,
@@ -156,6 +159,7 @@ Status MembershipService::ApplyHeartbeatReply(HeartbeatReply reply, TimePoint re
     context_.groups.SetFeatureLevel(reply.feature_level);
   }
   context_.groups.SetCapacityState(reply.capacity);
+  usage_.HandleHeartbeatReply(reply.usage, reply.wall_time);
   // A controller without a map knows of no drain.
   if (reply.map_version.revision > 0) is_draining_ = reply.is_draining;
   if (reply.map_version.revision > 0) resumption_check_.HandleMap(reply, request_time);

@@ -15,13 +15,15 @@
 
 namespace stripecache {
 
+class UsageEstimator;
+
 inline constexpr Duration kDefaultDrainTimeout = 5min;
 
 // Sends no heartbeats if NodeOptions::controllers is empty.
 class MembershipService {
  public:
   // `is_repair_stalled` gives MemoryReport::is_stalled. The constructor does not call it.
-  MembershipService(NodeContext& context, LeaseTable& leases,
+  MembershipService(NodeContext& context, LeaseTable& leases, UsageEstimator& usage,
                     std::function<bool()> is_repair_stalled);
 
   // Whether the node has the map, has the state of all its groups, and is not about to exit. Its
@@ -69,6 +71,7 @@ class MembershipService {
   void FinishHeartbeat(const Status& status);
 
   NodeContext& context_;
+  UsageEstimator& usage_;
   const std::function<bool()> is_repair_stalled_;
   ConfigurationService configurations_;
   MapVersion map_version_;

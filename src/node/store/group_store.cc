@@ -293,6 +293,17 @@ void GroupStore::VisitRecords(size_t range_index,
   });
 }
 
+void GroupStore::VisitRecords(size_t range_index, std::string_view start_after,
+                              absl::FunctionRef<bool(const RecordView&)> visit) const {
+  const bool is_last = range_index + 1 == ranges_.size();
+  rows_.VisitRows(std::max<std::string_view>(start_after, ranges_[range_index].start_after),
+                  [&](std::string_view key, std::string_view row) {
+                    if (!is_last && key > ranges_[range_index + 1].start_after) return false;
+                    const RecordView record{key, DecodeEntryHeader(row), row};
+                    return !HasRecord(record.header) || visit(record);
+                  });
+}
+
 std::optional<std::vector<std::string>> GroupStore::ListMisplacedKeys(SlotNumber slot) {
   constexpr size_t kMaxKeyCount = 128;
   if (std::exchange(slot_, slot) != slot) {

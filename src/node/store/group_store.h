@@ -132,6 +132,9 @@ class GroupStore {
   // Returns the result of `visit`.
   bool VisitEntry(std::string_view key, absl::FunctionRef<bool(const EntryView&)> visit) const;
   void VisitRecords(size_t range_index, absl::FunctionRef<void(const RecordView&)> visit) const;
+  // The same for the keys of the range above `start_after`, while `visit` returns true.
+  void VisitRecords(size_t range_index, std::string_view start_after,
+                    absl::FunctionRef<bool(const RecordView&)> visit) const;
 
   // See ObjectStore::ListMisplacedKeys.
   std::optional<std::vector<std::string>> ListMisplacedKeys(SlotNumber slot);

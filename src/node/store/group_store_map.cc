@@ -66,9 +66,6 @@ bool GroupStoreMap::ScanRanges(ScanCursor& cursor, WorkBudget& budget, RangeFilt
 
 size_t GroupStoreMap::SampleValues(size_t size_class, size_t min_count, SampleCursor& cursor,
                                    WorkBudget& budget, RecordVisitor visit) const {
-  // Adjacent keys share a prefix, and often their popularity. This prime exceeds any range count,
-  // so its multiples reach every range.
-  constexpr uint64_t kRangeStride = 2'654'435'761;
   size_t visited_count = 0;
   const SampleCursor start = cursor;
   auto position = groups_.lower_bound(cursor.group);
@@ -87,7 +84,7 @@ size_t GroupStoreMap::SampleValues(size_t size_class, size_t min_count, SampleCu
     for (; cursor.visited_range_count < end_count; ++cursor.visited_range_count) {
       if (visited_count >= min_count || budget.IsExhausted()) return visited_count;
       budget.AddCost(kRangeSkipCost);
-      const size_t index = (cursor.visited_range_count + group) * kRangeStride % ranges.size();
+      const size_t index = ScatterIndex(cursor.visited_range_count + group, ranges.size());
       if (ranges[index].stripe_counts[size_class] == 0) continue;
       budget.AddCost(kRowVisitCost, ranges[index].row_count);
       store.VisitRecords(index, [&](const RecordView& record) {

@@ -74,6 +74,8 @@ class MemoryBudget {
   uint64_t GetSpareBytes() const;
   // Whether objects have been evicted, and the node has stayed about as full as it was then.
   bool IsCacheFull() const { return full_object_bytes_ > 0; }
+  // Of uploads, pending chunks, hot replicas and the pins of freed chunks.
+  uint64_t GetTransientBytes() const;
   // Whether the next uploads would not fit, even after a compaction.
   bool LacksFreeMemory() const;
 
@@ -92,8 +94,6 @@ class MemoryBudget {
   uint64_t GetHeadroom() const;
   // What eviction, or the end of a rebalancing, can free.
   uint64_t GetObjectBytes() const;
-  // Of uploads, pending chunks, hot replicas and the pins of freed chunks.
-  uint64_t GetTransientBytes() const;
   // Transient bytes displace at most this many bytes of objects.
   uint64_t GetTransientLimit() const { return limit_bytes_ / 8; }
 

@@ -125,10 +125,16 @@ Status ObjectStore::MergeRecord(GroupIndex group, std::string_view key, const Re
     header.access_time_seconds = GetTimeSeconds();
   }
   const bool is_new = !previous;
+  const EntryHeader previous_header = previous ? previous->header : EntryHeader();
   const bool is_stored = state.ReplaceEntry(key, std::move(previous), header, record.extension);
   if (is_stored) recent_writes_.RecordWrite(key, environment_.GetTime());
   if (is_stored && is_new) losses_.RecordNewKey(group, key);
-  if (!is_stored) GetBudget().RecordRejection(key.size());
+  if (is_stored) {
+    ReportValue(group, key, previous_header, /*is_added=*/false);
+    ReportValue(group, key, header, /*is_added=*/true);
+  } else {
+    GetBudget().RecordRejection(key.size());
+  }
   memory_.ReclaimMemory();
   if (is_stored) return {};
   environment_.CountEvent("store.record_rejected");
@@ -141,6 +147,7 @@ void ObjectStore::DropTombstone(GroupIndex group, std::string_view key, const Ve
   if (const Record record = ConvertToRecord(key, *entry);
       !record.IsValue() && record.version == version) {
     if (record.kind != RecordKind::kDeleted) losses_.RecordLoss(group, key, record.kind);
+    ReportValue(group, key, entry->header, /*is_added=*/false);
     groups_.FindGroup(group)->EraseEntry(key, *std::move(entry));
   }
 }
@@ -210,6 +217,12 @@ Record ObjectStore::ConvertToRecord(std::string_view key, Entry entry) const {
 
 uint32_t ObjectStore::GetTimeSeconds() const {
   return static_cast<uint32_t>(environment_.GetTime().time_since_epoch() / 1s);
+}
+
+void ObjectStore::ReportValue(GroupIndex group, std::string_view key, const EntryHeader& header,
+                              bool is_added) const {
+  if (on_value_change_ && header.kind == RecordKind::kValue)
+    on_value_change_(group, key, header.stripe, is_added);
 }
 
 void ObjectStore::HandleTick() {

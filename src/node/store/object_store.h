@@ -126,6 +126,11 @@ class ObjectStore {
   using RemovalListener =
       std::function<void(GroupIndex, std::string_view key, const Entry& value, RecordKind)>;
   void SetRemovalListener(RemovalListener listener) { on_removal_ = std::move(listener); }
+  // `listener` runs when MergeRecord or DropTombstone adds or removes a value, but not for
+  // the records that a group discards. It must not change the store.
+  using ValueListener =
+      std::function<void(GroupIndex, std::string_view key, const Stripe&, bool is_added)>;
+  void SetValueListener(ValueListener listener) { on_value_change_ = std::move(listener); }
   const StoreTotals& GetTotals() const { return totals_; }
   GroupStoreMap& GetGroups() { return groups_; }
   const GroupStoreMap& GetGroups() const { return groups_; }
@@ -138,6 +143,8 @@ class ObjectStore {
   // Aborts the process after a bit error, as RowTable does.
   Record ConvertToRecord(std::string_view key, Entry entry) const;
   uint32_t GetTimeSeconds() const;
+  void ReportValue(GroupIndex group, std::string_view key, const EntryHeader& header,
+                   bool is_added) const;
   void HandleTick();
 
   Environment& environment_;
@@ -150,6 +157,7 @@ class ObjectStore {
   ChunkStore chunks_{environment_, options_, groups_, memory_};
   LossTracker losses_{environment_, groups_, totals_};
   RemovalListener on_removal_;
+  ValueListener on_value_change_;
   Handle tick_timer_;
 };
 

@@ -24,6 +24,13 @@ struct RangeSummary {
   std::array<uint8_t, kSizeClassCount> stripe_counts{};  // By size class.
 };
 
+// Maps any `count` consecutive numbers below 2^32 to all indexes below `count`, and adjacent
+// numbers to distant indexes. Adjacent keys share a prefix, and often their popularity.
+inline size_t ScatterIndex(uint64_t number, size_t count) {
+  constexpr uint64_t kPrimeAboveAnyCount = 2'654'435'761;
+  return number * kPrimeAboveAnyCount % count;
+}
+
 // The ranges cover all keys, unless there is no row. Their indexes change with RecordChange.
 class RangeIndex {
  public:
