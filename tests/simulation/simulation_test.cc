@@ -3,6 +3,9 @@
 #include <gtest/gtest.h>
 #include <spdlog/spdlog.h>
 
+#include <atomic>
+#include <thread>
+
 namespace stripecache {
 namespace {
 
@@ -12,6 +15,32 @@ constexpr uint64_t kSeedDivisor = 10;
 #else
 constexpr uint64_t kSeedDivisor = 1;
 #endif
+
+constexpr size_t kThreadCount = 8;
+
+// Expects the seeds from 1 to `seed_count` to pass, and returns the sums of their counters.
+CounterMap CheckSeeds(uint64_t seed_count, bool has_listings) {
+  std::vector<SimulationResult> results(seed_count);
+  std::atomic<uint64_t> next_index = 0;
+  std::vector<std::jthread> threads(kThreadCount);
+  for (std::jthread& thread : threads) {
+    thread = std::jthread([&] {
+      for (uint64_t index = next_index++; index < seed_count; index = next_index++) {
+        results[index] = RunSimulation(index + 1, has_listings);
+      }
+    });
+  }
+  threads.clear();
+
+  CounterMap counters;
+  for (uint64_t index = 0; index < seed_count; ++index) {
+    EXPECT_EQ(results[index].status.GetMessage(), "")
+        << "simulate run --log-level debug --seed " << index + 1
+        << (has_listings ? " --listings" : "");
+    for (const auto& [name, count] : results[index].counters) counters[name] += count;
+  }
+  return counters;
+}
 
 class SimulationTest : public testing::Test {
  protected:
@@ -28,12 +57,7 @@ TEST_F(SimulationTest, SeedDeterminesExecution) {
 }
 
 TEST_F(SimulationTest, SeedsKeepPromisesAndReachRareBranches) {
-  CounterMap counters;
-  for (uint64_t seed = 1; seed <= 200 / kSeedDivisor; ++seed) {
-    const SimulationResult result = RunSimulation(seed);
-    ASSERT_EQ(result.status.GetMessage(), "") << "simulate run --log-level debug --seed " << seed;
-    for (const auto& [name, count] : result.counters) counters[name] += count;
-  }
+  CounterMap counters = CheckSeeds(200 / kSeedDivisor, /*has_listings=*/false);
   if (kSeedDivisor > 1) return;
   for (const char* name :
        {"checkpoint.dropped_chunk", "controller.change_inherited", "controller.group_reset",
@@ -43,6 +67,11 @@ TEST_F(SimulationTest, SeedsKeepPromisesAndReachRareBranches) {
         "set.second_reserve_round", "set.spare"}) {
     EXPECT_GT(counters[name], 0) << name;
   }
+}
+
+TEST_F(SimulationTest, SeedsWithListingsKeepPromises) {
+  CounterMap counters = CheckSeeds(40 / kSeedDivisor, /*has_listings=*/true);
+  EXPECT_GT(counters["simulation.listing"], 0);
 }
 
 }  // namespace
