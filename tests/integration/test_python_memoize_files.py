@@ -259,6 +259,7 @@ def test_temporary_default_does_not_hide_a_later_file(memoize):
     "modules, expression",
     [
         ("os", "sum(x.stat(follow_symlinks=False).st_size for x in os.scandir(path))"),
+        ("os", "sum(x.stat().st_size for x in os.scandir(os.open(path, os.O_RDONLY)))"),
         ("fsspec", "fsspec.filesystem('file').ls(path, detail=True)[0]['size']"),
     ],
 )
@@ -268,6 +269,42 @@ def test_status_of_a_directory_entry_is_a_condition(memoize, modules, expression
     for text in "a", "ab":
         Path("sales/data").write_text(text)
         assert_stored(function, len(text), "sales")
+
+
+@pytest.mark.parametrize("is_nested", [False, True])
+def test_modification_time_of_a_directory_is_a_condition(memoize, is_nested):
+    inner = memoize(define_function("os", "os.path.getmtime(path)"))
+    function = memoize(lambda path: (inner(path)[0], uuid.uuid4())) if is_nested else inner
+    os.mkdir("run")
+    for seconds in 1, 2:
+        os.utime("run", (seconds, seconds))
+        inner("run")
+        assert_stored(function, seconds, "run")
+
+
+@pytest.mark.parametrize("marker", ["", "/done", "/data"])
+@pytest.mark.parametrize("protocol", ["file", "stripecache"])
+def test_file_that_is_written_unless_a_path_exists_counts(memoize, tmp_path, protocol, marker):
+    statements = (
+        f"files = fsspec.filesystem({protocol!r})\n"
+        f" if not files.exists(path + {marker!r}): files.makedirs(path, exist_ok=True); "
+        "files.pipe(path + '/data', b'1'); files.pipe(path + '/done', b'')"
+    )
+    function = memoize(define_function("fsspec", "files.cat(path + '/data')", statements))
+    path = str(tmp_path / "download")
+    assert_stored(function, 1, path)
+    sys.modules["fsspec"].filesystem(protocol).pipe(path + "/data", b"22")
+    assert_stored(function, 22, path)
+
+
+def test_log_of_an_open_duckdb_database_counts(memoize):
+    duckdb = pytest.importorskip("duckdb")
+    query = "duckdb.connect(path).sql('from t').fetchone()[0]"
+    function = memoize(define_function("duckdb", query))
+    with duckdb.connect("sales.db") as connection:
+        for amount in 1, 2:
+            connection.sql(f"create or replace table t as select {amount}")
+            assert_stored(function, amount, "sales.db")
 
 
 def test_module_whose_name_starts_like_logging_is_observed(memoize):

@@ -1,5 +1,6 @@
 #include "node/losses/loss_table.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <random>
@@ -199,6 +200,15 @@ TEST_F(LossTableTest, MergedPartitionsLeaveTheirDatasetIncompleteButNoNewDirecto
   for (int day = 10'000; day < 20'000; ++day) LoseKey(0, fmt::format("sales/day={}/part", day));
   EXPECT_TRUE(FindIncompleteDirectory("sales/").value_or("").starts_with("sales/day=1"));
   EXPECT_EQ(FindIncompleteDirectory("sales/day=1000x/"), std::nullopt);
+}
+
+using SharedMarkerKnownIssueTest = LossTableTest;
+
+TEST_F(SharedMarkerKnownIssueTest, LossesOfOtherTeamsAreNotReportedInATeamsDirectory) {
+  for (int team = 10'000; team < 20'000; ++team) {
+    if (team != 10'500) LoseKey(0, fmt::format("team-{}/part", team));
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(FindLossTimes("team-10500/").direct_time, 0s), "direct_time");
 }
 
 }  // namespace

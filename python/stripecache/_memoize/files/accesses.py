@@ -21,7 +21,7 @@ class Kind(enum.IntEnum):
 
 
 class Operation(enum.IntEnum):
-    """FileOperation in file_access.h, followed by one that only Python records."""
+    """FileOperation in file_access.h, followed by those that only Python records."""
 
     READ = 0
     STAT = 1
@@ -36,6 +36,7 @@ class Operation(enum.IntEnum):
     OPEN = 10
     LINK = 11
     MATCH_PATTERN = 12
+    STAT_DIRECTORY = 13
 
 
 WRITES = frozenset({Operation.REPLACE, Operation.MAKE_DIRECTORY, Operation.REMOVE})

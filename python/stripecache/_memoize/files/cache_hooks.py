@@ -7,6 +7,7 @@ from stripecache._calls.arguments import decode_key
 from stripecache._calls.client_base import ClientBase
 from stripecache._memoize.files.accesses import Operation
 from stripecache._memoize.files.cache_files import describe_cache_access
+from stripecache._memoize.files.python_hooks import is_lookup_by_user, list_calling_frames
 from stripecache._memoize.files.recording import (
     active_recorders,
     find_enclosing_recorder,
@@ -66,8 +67,10 @@ class RecordingClient:
     def _record_access(self, operation: Operation, key: str) -> None:
         owner = find_enclosing_recorder()
         recorders = [owner] if owner else active_recorders.copy()
-        identity = self._client._address, operation, key, owner
+        is_by_user = is_lookup_by_user(list_calling_frames())
+        identity = self._client._address, operation, key, owner, is_by_user
         if not all(identity in recorder.cache_accesses for recorder in recorders):
-            record_accesses([describe_cache_access(self._client, operation, key)])
+            access = describe_cache_access(self._client, operation, key)
+            record_accesses([access._replace(is_by_user=is_by_user)])
             for recorder in recorders:
                 recorder.cache_accesses.add(identity)

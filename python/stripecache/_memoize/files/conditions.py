@@ -13,6 +13,7 @@ from stripecache._memoize.files.accesses import (
     Kind,
     Operation,
     Origin,
+    describe_local_access,
 )
 from stripecache._memoize.files.cache_files import URL_PREFIX, is_cache_path, split_cache_path
 from stripecache._memoize.files.states import (
@@ -96,6 +97,12 @@ class PathHistory:
         creations = (x for x in self.writes if x.operation is not Operation.REMOVE)
         return any(x.status.kind == Kind.MISSING and x.time_ns < time_ns for x in creations)
 
+    def is_created_on_demand(self) -> bool:
+        """Returns whether the user's code found the path missing before it was created."""
+        return self.is_new() and any(
+            x.is_by_user and x.time_ns < self.writes[0].time_ns for x in self.reads
+        )
+
     def is_own_write(self, write: FileAccess) -> bool:
         """Libraries test an output path on the thread of their caller, and open it on their own."""
         origins = {x.origin for x in self.accesses}
@@ -125,6 +132,11 @@ class ConditionBuilder:
             for path, history in self.histories.items()
             if history.is_new() and self.read_status(history.writes[0]).kind == Kind.MISSING
         }
+        # Once such a path exists, the code may skip its writes, and read what the files have then.
+        self.can_skip_writes = any(map(self.is_new_cache_directory, accesses)) or any(
+            history.is_created_on_demand() and not self.is_temporary(path)
+            for path, history in self.histories.items()
+        )
         read_count = sum(x.operation is Operation.READ for x in self.list_first_reads())
         self.sample_size = max(MIN_SAMPLE_SIZE, TOTAL_SAMPLE_SIZE // max(read_count, 1))
         self.conditions: dict[object, FileCondition] = {}
@@ -138,6 +150,15 @@ class ConditionBuilder:
     def is_temporary(self, path: str) -> bool:
         paths = self.temporary_paths
         return bool(paths) and (path in paths or not paths.isdisjoint(list_ancestors(path)))
+
+    def is_new_cache_directory(self, access: FileAccess) -> bool:
+        """Returns whether the user's code found no key with a prefix, and one was written later."""
+        return (
+            access.is_by_user
+            and (access.operation, access.status.kind) == (Operation.TEST_EXISTENCE, Kind.MISSING)
+            and is_cache_path(access.path)
+            and any(path.startswith(access.path) for path in self.written_paths)
+        )
 
     def is_sqlite_log_index(self, path: str) -> bool:
         """Each reader modifies this file, which is derived from the write-ahead log."""
@@ -161,7 +182,8 @@ class ConditionBuilder:
             )
         self.depends_on_directory = True
 
-    def add_condition(self, access: FileAccess, states: list[State]) -> None:
+    def add_condition(self, access: FileAccess, states: list[State], role: str = "") -> None:
+        """Replaces the condition with the same path, operation and `role`."""
         path = self.get_lasting_path(access)
         if is_cache_path(path):
             path = self.reader.addresses.generalize_path(path)
@@ -170,7 +192,7 @@ class ConditionBuilder:
                 path = access.path
             else:
                 self.check_directory(access)
-        self.conditions[path, states[0][0]] = path, states
+        self.conditions[path, states[0][0], role] = path, states
 
     def describe_state(self, access: FileAccess, status: FileStatus) -> State:
         if access.operation is Operation.TEST_EXISTENCE:
@@ -203,13 +225,30 @@ class ConditionBuilder:
             access = access._replace(operation=Operation.TEST_EXISTENCE)
         self.add_condition(access, [self.describe_state(access, status)])
 
+    def add_duckdb_log(self, resolution: FileAccess) -> None:
+        """A connection to a database that the process has open does not access its log."""
+        with open(resolution.real_path, "rb") as file:
+            if file.read(12)[8:] != b"DUCK":
+                return
+        for access in describe_local_access(Operation.STAT, resolution.real_path + ".wal"):
+            if access.status.change_time_ns > resolution.time_ns:
+                raise FileChangedError(access)
+            self.add_condition(access, [self.describe_state(access, access.status)])
+
     def add_output(self, history: PathHistory, write: FileAccess) -> None:
-        """If the call looked at the path first, it must be as the call found it or left it."""
+        """If the call looked at the path first, it must be as the call found it or left it.
+
+        With `can_skip_writes`, a file that it read afterwards must be missing or as it was left.
+        """
         for access in history.reads:
             is_read = access.operation is Operation.READ
-            if access.time_ns > write.time_ns or not (is_read or access.is_by_user):
+            if access.time_ns > write.time_ns:
+                if not (is_read and self.can_skip_writes):
+                    continue
+                access = access._replace(operation=Operation.STAT, status=FileStatus(Kind.MISSING))
+            elif not (is_read or access.is_by_user):
                 continue
-            if is_read and access.status.kind != Kind.MISSING:
+            elif is_read and access.status.kind != Kind.MISSING:
                 raise FileChangedError(access)
             status = self.read_status(access)
             states = [self.describe_state(access, access.status)]
@@ -217,14 +256,14 @@ class ConditionBuilder:
                 states.append(
                     self.describe_state(access._replace(operation=Operation.STAT), status)
                 )
-            self.add_condition(access, states)
+            self.add_condition(access, states, "reread" if access.time_ns > write.time_ns else "")
 
     def add_temporary_file(self, history: PathHistory) -> None:
         """The call would have used a file that it looked for first, such as SQLite's log."""
         for access in history.reads:
             is_lookup = access.operation is Operation.READ or access.is_by_user
             if is_lookup and access.time_ns < history.writes[0].time_ns:
-                self.add_condition(access, [[Operation.TEST_EXISTENCE, Kind.MISSING]])
+                self.add_condition(access, [self.describe_state(access, access.status)])
 
     def add_status_conditions(self, history: PathHistory, used_directories: set[str]) -> None:
         writes = list(filter(history.is_own_write, history.writes))
@@ -243,6 +282,8 @@ class ConditionBuilder:
             if access.real_path.rstrip("/") in used_directories and not access.is_by_user:
                 continue
             if access.status.kind == Kind.DIRECTORY and access.real_path in used_directories:
+                continue
+            if self.is_new_cache_directory(access):
                 continue
             first_operation = operations_by_path.setdefault(path, access.operation)
             if first_operation is access.operation or access.status.kind == Kind.MISSING:
@@ -285,6 +326,7 @@ class ConditionBuilder:
             if history.writes or any(x.status.kind == Kind.FILE for x in history.reads)
             for directory in list_ancestors(path)
         }
+        output_paths = self.written_paths | set(map(os.path.dirname, self.written_paths))
         directory_reads = []
         for path, history in self.histories.items():
             if history.belongs_to_other_call() or self.is_sqlite_log_index(path):
@@ -301,6 +343,10 @@ class ConditionBuilder:
                     directory_reads.append(access)
                 elif access.operation is Operation.RESOLVE:
                     self.add_link(access)
+                    if access.status.kind == Kind.FILE and f"{path}.wal" not in self.histories:
+                        self.add_duckdb_log(access)
+                elif access.operation is Operation.STAT_DIRECTORY and path not in output_paths:
+                    self.add_condition(access, [[access.operation, access.status.version]])
         # The call can have joined the name of the working directory to a relative path.
         if any(os.path.isabs(path) for path, _ in self.conditions.values()):
             for access in directory_reads:

@@ -1,6 +1,7 @@
 """Records the paths that the interpreter opens, lists, tests and changes."""
 
 import _imp
+import contextlib
 import functools
 import os
 import posix
@@ -12,8 +13,15 @@ from types import FrameType
 from typing import Any
 
 from stripecache import _native
-from stripecache._memoize.files.accesses import AT_FDCWD, WRITES, Operation, describe_local_access
-from stripecache._memoize.files.recording import is_paused, record_accesses
+from stripecache._memoize.files.accesses import (
+    AT_FDCWD,
+    WRITES,
+    Kind,
+    Operation,
+    describe_local_access,
+)
+from stripecache._memoize.files.recording import is_paused, pause_recording, record_accesses
+from stripecache._memoize.files.states import describe_directory_time
 from stripecache._memoize.hashing.packages import identify_namespace
 
 # These read code and the metadata of packages, which the key has, write logs or start workers.
@@ -42,6 +50,7 @@ EXISTENCE_TESTS = frozenset(
     {"exists", "is_dir", "is_file", "is_symlink", "isdir", "isfile", "islink", "lexists"}
     | {"_joinrealpath", "realpath", "resolve"}
 )
+FILE_SYSTEM_LOOKUPS = frozenset({"exists", "info", "isdir", "isfile", "lexists", "size", "stat"})
 
 
 def list_calling_frames() -> list[tuple[str, FrameType]]:
@@ -61,6 +70,16 @@ def list_calling_frames() -> list[tuple[str, FrameType]]:
 @functools.lru_cache(maxsize=4096)
 def is_unrecorded_module(module: str) -> bool:
     return UNRECORDED_MODULE_PATTERN.fullmatch(module) is not None
+
+
+def is_lookup_by_user(frames: list[tuple[str, FrameType]]) -> bool:
+    """Returns whether the user's code is asking an fsspec file system about a path."""
+    method = ""
+    for module, frame in frames:
+        if module.partition(".")[0] not in ("fsspec", "genericpath", "stripecache"):
+            return method in FILE_SYSTEM_LOOKUPS and identify_namespace(frame.f_globals) is None
+        method = frame.f_code.co_name
+    return False
 
 
 def record_path(operation: Operation, path: Any, descriptor: Any = None, flags: int = 0) -> None:
@@ -85,6 +104,11 @@ def record_path(operation: Operation, path: Any, descriptor: Any = None, flags: 
     caller = next((x for module, x in frames if not PATH_MODULE_PATTERN.fullmatch(module)), None)
     if caller is None or identify_namespace(caller.f_globals) is None:
         accesses = [x._replace(is_by_user=True) for x in accesses]
+        if operation is Operation.STAT and accesses and accesses[0].status.kind == Kind.DIRECTORY:
+            with pause_recording(), contextlib.suppress(OSError):
+                accesses.append(describe_directory_time(accesses[0]))
+    elif is_lookup_by_user(frames):
+        accesses = [x._replace(is_by_user=True) for x in accesses]
     elif any(module in ("inspect", "linecache") for module, _ in frames):
         return  # A library reads source code, as for a warning.
     record_accesses(accesses)
@@ -95,6 +119,14 @@ def record_listing(path: Any) -> None:
         record_path(Operation.LIST, os.curdir, path)
     else:
         record_path(Operation.LIST, path or os.curdir)
+
+
+def record_scan(path: Any) -> None:
+    """The entries of a descriptor do not name their directory, so each counts as examined."""
+    record_listing(path)
+    if isinstance(path, int):
+        for name in _native.list_directory(os.fsencode(f"/proc/self/fd/{path}")):
+            record_path(Operation.STAT, name, path)
 
 
 def record_open(path: Any, mode: object, flags: int) -> None:
@@ -123,7 +155,8 @@ def record_database(name: Any) -> None:
 
 def read_entry_status(method: Callable[..., Any], entry: os.DirEntry[Any], **keywords: Any) -> Any:
     """Wraps DirEntry.stat, which calls neither os.stat nor an audit hook."""
-    record_path(Operation.STAT, entry.path)
+    if entry.path != entry.name:  # See record_scan.
+        record_path(Operation.STAT, entry.path)
     return method(entry, **keywords)
 
 
@@ -136,7 +169,7 @@ AUDIT_HANDLERS: dict[str, Callable[..., None]] = {
     "os.remove": functools.partial(record_path, Operation.REMOVE),
     "os.rename": record_rename,
     "os.rmdir": functools.partial(record_path, Operation.REMOVE),
-    "os.scandir": record_listing,
+    "os.scandir": record_scan,
     "os.symlink": lambda _, path, descriptor: record_path(Operation.LINK, path, descriptor),
     "sqlite3.connect": record_database,
 }

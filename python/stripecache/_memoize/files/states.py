@@ -8,6 +8,7 @@ A state is a JSON list that starts with the operation whose outcome it describes
     [READ, size, version, identity, sample size, digest]     for a local file
     [LIST or MATCH_PATTERN, digest of the entries]
     [RESOLVE, real path]
+    [STAT_DIRECTORY, modification time]
 """
 
 import functools
@@ -80,6 +81,12 @@ def describe_pattern_match(pattern: str) -> FileAccess:
     return FileAccess(Operation.MATCH_PATTERN, *paths, *details)
 
 
+def describe_directory_time(access: FileAccess) -> FileAccess:
+    """The status of a directory otherwise has no modification time."""
+    status = FileStatus(Kind.DIRECTORY, version=os.stat(access.real_path).st_mtime_ns)
+    return access._replace(operation=Operation.STAT_DIRECTORY, status=status)
+
+
 class PathReader:
     """Reads the present state of local paths and of files in the cache, each once."""
 
@@ -113,6 +120,8 @@ class PathReader:
         operation = state[0]
         if operation == Operation.RESOLVE:
             return bool(os.path.realpath(path) == state[1])
+        if operation == Operation.STAT_DIRECTORY:
+            return bool(os.stat(path).st_mtime_ns == state[1])
         if operation in LISTINGS:
             return bool(hash_entries(self.list_entries(path, operation)) == state[1])
         status = self.read_status(path, operation)
@@ -142,6 +151,9 @@ class PathReader:
                     accesses.append(describe_cache_access(client, operation, key))
                 elif operation is Operation.MATCH_PATTERN:
                     accesses.append(describe_pattern_match(path))
+                elif operation is Operation.STAT_DIRECTORY:
+                    lookups = describe_local_access(Operation.STAT, path)
+                    accesses += map(describe_directory_time, lookups)
                 else:
                     accesses += describe_local_access(operation, path)
         return accesses
