@@ -37,8 +37,13 @@ tombstones, also on nodes of 0.3.1. A table of recent creations until the next c
 | --- | --- |
 | `spec/creation.pml` | Two creators with an overwrite: 2.2 million states. A creator and a set: 0.5 million. Each of seven removed rules fails. |
 | A creator that dies just before its commit, in the simulator | Its successor succeeds within 25 s. |
+| The real processes of the first report | No double success in 20 trials of about 32 keys. |
+| Median `pipe_file(mode="create")` of 1 kB, three alternating runs on an overloaded machine | 8.2, 14.1 and 10.3 ms in 0.3.1; 5.3, 6.7 and 7.8 ms now. |
 
 The model has one epoch. Membership changes and restarts are checked by the simulator, whose invariant is that no creation directly follows a value.
+
+The general scenarios were a weak check of it: 250 seeds saved only 86 creations, because their keys are rarely absent, and four minutes of seeds missed the removal of the first rule.
+`ContendedCreationTest` has one key, frequent deletes and late commits. Its 6 seeds save about 600 creations, and one of them detected that removal.
 
 ## Costs
 

@@ -1,5 +1,6 @@
 // Creations of one key that race with each other, and with sets.
 #include "client/lease/create_operation.h"
+#include "simulation/random_client.h"
 #include "simulation/scripted_test_fixture.h"
 
 namespace stripecache {
@@ -225,6 +226,55 @@ TEST_F(CreationTest, FencedSetDoesNotSucceedAfterACreation) {
   ResumeClient(*client);
   EXPECT_EQ(FinishWrite(write), StatusCode::kOutcomeUnknown);
 }
+
+// The keys of the simulator's scenarios are rarely absent. The fixture checks the history.
+class ContendedCreationTest : public ScriptedTestFixture,
+                              public testing::WithParamInterface<int> {};
+
+TEST_P(ContendedCreationTest, NoCreationReplacesAValue) {
+  const Scenario scenario{.round_duration = 1h,
+                          .has_unlimited_faults = true,
+                          .key_count = 1,
+                          .max_value_bytes = 100,
+                          .max_call_interval = 300ms,
+                          .set_probability = 0.8,
+                          .delete_probability = 0.3,
+                          .lease_probability = 0.7,
+                          .abandon_probability = 0.02};
+  options.seed = GetParam();
+  StartCluster(/*slot_count=*/3 + GetParam() % 3);
+  SimulatedNetwork& network = GetNetwork();
+  // A writer's commit is often late, by less or by more than the lease and the fence.
+  for (const Duration delay : {Duration(200ms), Duration(11s), Duration(20s)}) {
+    AddRule({.extra_delay = delay}, [delay](const SentMessage& message) {
+      if (!message.IsRequest<CommitRequest>()) return false;
+      const Version version = Deserialize<CommitRequest>(message.body)->record.version;
+      return version.counter % 97 < (delay < 1s ? 20 : delay < 15s ? 22 : 23);
+    });
+  }
+  int filler_count = 0;
+  std::list<RandomClient> callers;
+  for (int index = 0; index < 4; ++index) {
+    callers.emplace_back(scenario, *cluster, *checker, AddClient(), /*is_read_only=*/false)
+        .StartCalls(/*has_writes=*/true, filler_count);
+  }
+  for (int round = 0; round < 20; ++round) {
+    if (round % 10 == 5) CallController(DrainRequest{{members[round / 10]->id}});
+    SimulatedProcess& paused = network.DrawElement(cluster->GetClients()).process;
+    const Address isolated = network.DrawElement(cluster->GetNodes()).member.address;
+    if (round % 4 == 3) network.IsolateAddress(isolated);
+    paused.Pause();
+    network.RunFor(network.DrawDuration(0s, 2 * kLeaseDuration));
+    paused.Resume();
+    network.HealAddress(isolated);
+    network.RunFor(1s);
+  }
+  for (RandomClient& caller : callers) caller.StopCalls();
+  WaitUntil([&] { return std::ranges::all_of(callers, &RandomClient::IsIdle); });
+  EXPECT_GT(network.GetCounter("create.saved"), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, ContendedCreationTest, testing::Range(1, 7));
 
 }  // namespace
 }  // namespace stripecache
