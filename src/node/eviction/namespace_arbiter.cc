@@ -27,20 +27,23 @@ void NamespaceArbiter::RankNamespacesFirst(std::vector<EvictionCandidate>& candi
   std::ranges::sort(candidates, {}, [](const EvictionCandidate& candidate) {
     return std::tie(candidate.namespace_index, candidate.retention_value, candidate.key);
   });
-  candidates.erase(std::ranges::unique(candidates, {}, &EvictionCandidate::key).begin(),
-                   candidates.end());
+  candidates.erase(
+      std::unique(candidates.begin(), candidates.end(),
+                  [](const auto& left, const auto& right) { return left.key == right.key; }),
+      candidates.end());
+  std::map<size_t, size_t> counts;
   std::vector<std::pair<size_t, double>> densities;
   densities.reserve(candidates.size());
-  for (const EvictionCandidate& candidate : candidates)
+  for (const EvictionCandidate& candidate : candidates) {
     densities.emplace_back(candidate.namespace_index, candidate.hit_density);
+    ++counts[candidate.namespace_index];
+  }
   std::ranges::sort(densities);
   for (size_t index = 0; index < candidates.size(); ++index) {
     EvictionCandidate& candidate = candidates[index];
     candidate.value_in_namespace =
         std::exchange(candidate.retention_value, densities[index].second);
-    candidate.compared_count = std::ranges::equal_range(densities, candidate.namespace_index, {},
-                                                        &std::pair<size_t, double>::first)
-                                   .size();
+    candidate.compared_count = counts[candidate.namespace_index];
   }
 }
 

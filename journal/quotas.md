@@ -1,0 +1,71 @@
+# Quotas and reserves
+
+## Problem
+
+After a backfill that stated a high `recompute_cost`, another team kept 0 of 60 objects in use. A quota needs the usage of a prefix in the whole cluster, which
+no node has. Writes can replace a small quota several times between two heartbeats, and any excess is visible to many nodes at once.
+
+## What is counted
+
+Stored bytes before coding, because that is the unit in which teams know their data. Coded bytes would change with k, and a reserve of the size of a dataset would not hold it.
+An object counts at least 2 KiB, since its 16 records take about 1.6 kB.
+
+Nodes count records, not chunks. A member has every record of its groups, so its count does not move with repair, substitutes or a lower k.
+
+## Knowing the usage
+
+Only the last option was built.
+
+| option | against |
+| --- | --- |
+| Each node enforces its share of the quota | A share of a small quota is less than one object. Every object is on 16 nodes, so the node with the largest error decides. |
+| The sum of the heartbeats alone | It is 1 to 2 s old, which was several quotas in the runs below. Nothing works without a controller. |
+| The sum of each node's latest report, plus the node's changes since its own | The reports have different ages, so after a burst of evictions a node counts the same excess again. |
+| A sum for one instant, plus the node's changes since that instant, scaled to all groups | Has a random error on more than 16 nodes. |
+
+The node knows that error: with a fraction f of the groups, its variance is (1 - f) / f^2 times the sum of the squared sizes of the changes.
+
+## Who evicts
+
+If each node that saw an excess evicted it, a namespace would lose 16 objects or more for each one too many. So the first member of a key evicts for that key's set, and once a second each
+node evicts its share of what remains, rounded to whole objects at random.
+
+`benchmarks/quotas.py --nodes 32 --memory 192MB --scale-divisor 4`, with a quota of about 300 objects. Usage is relative to the quota. The machine had other jobs, so the rates differ.
+
+| a set evicts if | backfill | highest usage | lowest in the second half |
+| --- | --- | --- | --- |
+| the estimate less two deviations exceeds the quota; the plain estimate once a sum has reached 90% | 3.2 GB/s | 1.14 | 0.96 |
+| the same, but the plain estimate also for 1 s after any eviction in the namespace | 1.6, 2.3, 3.0 GB/s | 1.02, 0.99, 1.01 | 0.94, 0.94, 0.93 |
+| the same, and a first victim is rounded up only if f = 1, instead of with a probability of at least f (built) | 0.22, 0.22 GB/s | 1.04, 1.03 | 0.99, 0.99 |
+
+The second row also took the simulator's peak without a controller from 1.12 and 1.15 to 1.04 and 1.02, on 24 and 64 nodes. With 16 nodes it was 0.99 to 1.004 at 2.3 GB/s.
+The runs of the third row were too slow to show what that change gains by itself.
+
+## Choosing the namespace
+
+Candidates are compared by expected hits for their size, without the cost. Within a namespace those values are then permuted into the order by cost, so one ranking serves both steps, and a
+cluster without namespaces runs the same selection as before. Dividing each cost by its namespace's mean was rejected: a writer could lower its own mean with cheap values.
+
+**Wrong guess:** that the permutation suffices. Another node's candidates arrive in notices of a few keys, so an expensive object was often the only one of its namespace. A victim with
+fewer than 16 competitors is now compared with a sample of its namespace. Part of a namespace's expensive objects that outlived cheaper writes, in the simulator:
+
+| nodes | 16 | 24 | 64 |
+| --- | --- | --- | --- |
+| without namespaces | 100% | 100% | 99% |
+| permutation only | 95% | 73% | 48% |
+| with the further sample | 98% | 100% | 99% |
+
+## Reserves
+
+A node evicts only what lies above the reserve by three deviations, and at most its share of a third of that surplus in each second.
+
+**Wrong guess:** that the sum is exact. While a rack is silent, the groups have different numbers of reporters, and so different weights. A namespace of exactly its reserve lost 1 of 458 objects
+on 24 nodes. The deviation now allows for a quarter of the nodes being absent, so a namespace may keep about 0.4 x sqrt(n) objects beyond its reserve.
+
+Reserves are scaled by what they use, not by what they state, so unused ones cost nothing. They may take 7/8 of the capacity, because uploads may take the other eighth. Without the controller's factor,
+the fallback of each node would still end every stall, but the other namespaces would keep nothing.
+
+## Side effects
+
+An eviction used to mean that the cache is full, which lets repair evict. One for a quota must not, and its tombstone is the same. A node therefore ignores the evictions of a namespace with a quota
+while it has spare memory, and subtracts those near the quota from the growth that [repair's allowance](repair-allowance.md) measures.
