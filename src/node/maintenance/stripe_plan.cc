@@ -65,6 +65,11 @@ StripePlan PlanStripe(const Stripe& stripe, std::span<const Holding> holdings) {
     const auto source_indexes = plan.reachable_indexes & ~plan.indexes_on_voters;
     placed_indexes |= source_indexes;
     place_indexes();
+    // The copies wait, because the decoding may fail here, or this member may leave the group.
+    const auto has_memory = [&](const StripePlan::Restore& restore) {
+      return holdings[restore.position].has_room || holdings[restore.position].may_evict;
+    };
+    if (std::ranges::any_of(plan.restores, has_memory)) return plan;
     placed_indexes &= ~source_indexes;
   }
   place_indexes();

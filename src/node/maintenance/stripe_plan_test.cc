@@ -32,8 +32,11 @@ TEST(StripePlanTest, RandomLayoutsConvergeWithoutLosingAnIndex) {
         member_count);
     for (int round = 0; !plan.restores.empty() || !plan.duplicate_positions.empty(); ++round) {
       ASSERT_LT(round, 2 * kMaxChunkCount);
-      // One round frees the duplicates, and the next fills the members that held them.
-      if (round >= 2) {
+      // One round frees the duplicates, and the next fills the members that held them. A narrow
+      // group copies from its sources only after that.
+      const bool defers_copies =
+          member_count < stripe.GetChunkCount() && std::ssize(holdings) > member_count;
+      if (round >= (defers_copies ? 3 : 2)) {
         ASSERT_EQ(plan.indexes_on_voters.count(), expected_count);
       }
       for (const auto& [position, index] : plan.restores) {
@@ -56,6 +59,17 @@ TEST(StripePlanTest, ChunkOfFullMemberGoesToSpareWithRoomAndStaysThere) {
   EXPECT_EQ(plan.restores[0].position, 3);
   holdings[3].index = 1;
   EXPECT_TRUE(PlanStripe(stripe, holdings).restores.empty());
+}
+
+TEST(StripePlanTest, NarrowGroupDecodesBeforeItCopiesFromSources) {
+  const Stripe stripe{.data_chunk_count = 1, .parity_chunk_count = 3};
+  std::vector<Holding> holdings = {
+      {.index = 0}, {}, {}, {HolderState::kGone, 2}, {HolderState::kGone, 3}};
+  const StripePlan plan = PlanStripe(stripe, holdings);
+  ASSERT_EQ(plan.restores.size(), 1);
+  EXPECT_EQ(plan.restores[0].index, 1);
+  holdings[plan.restores[0].position].index = 1;
+  EXPECT_EQ(PlanStripe(stripe, holdings).restores.size(), 1);
 }
 
 TEST(StripePlanTest, CopyOnMemberOfAnotherEpochDoesNotMakeDuplicate) {
