@@ -12,6 +12,7 @@ About 90 functions in the style of analysts ran against their unmemoized selves,
 | "Unless the directory exists, extract into it", then read | The files counted as outputs, though the next call would skip the writes | Once the user's code creates a path that it found missing, reread outputs must be missing or as they were left |
 
 Counting a library's lookup of a missing output too was rejected. Writers make the same lookup, so `f(1)`, `f(2)`, `f(1)` with one output path would miss.
+In the cache, the frames show whether a `read_*` function made the lookup, so there it counts. A compiled library's lookup of a local file has no frames, and remains a known issue.
 
 Forks, subprocesses and memoized calls in five threads, during a call that imported seven compiled libraries, crashed nothing. A child hung in about half of the runs: `memoize`
 imported `numpy.random` while the parent's other thread held that module's lock. The child now skips an import that the fork interrupted.

@@ -297,6 +297,38 @@ def test_file_that_is_written_unless_a_path_exists_counts(memoize, tmp_path, pro
     assert_stored(function, 22, path)
 
 
+@pytest.mark.parametrize(
+    "reader, path, partitions",
+    [
+        ("pandas.read_parquet", "sales", None),
+        ("pandas.read_parquet", "stripecache://{}", None),
+        ("pandas.read_parquet", "stripecache://{}", ["day"]),
+        pytest.param(
+            "pyarrow.parquet.read_table",
+            "sales",
+            None,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="its writer makes the same system call"
+            ),
+        ),
+    ],
+)
+def test_file_that_is_written_after_a_failed_read_counts(memoize, reader, path, partitions):
+    pytest.importorskip("fsspec")
+    statements = (
+        f"try: total = pyarrow.table({reader}(path))['amount'][0].as_py()\n"
+        " except FileNotFoundError: total = 1; pandas.DataFrame({'amount': [1], 'day': [1]})"
+        f".to_parquet(path, partition_cols={partitions})"
+    )
+    function = memoize(define_function("pandas, pyarrow.parquet", "total", statements))
+    path = path.format(uuid.uuid4().hex)
+    assert_stored(function, 1, path)
+    options = {"existing_data_behavior": "delete_matching"} if partitions else {}
+    frame = sys.modules["pandas"].DataFrame({"amount": [2], "day": [1]})
+    frame.to_parquet(path, partition_cols=partitions, **options)
+    assert_stored(function, 2, path)
+
+
 def test_log_of_an_open_duckdb_database_counts(memoize):
     duckdb = pytest.importorskip("duckdb")
     query = "duckdb.connect(path).sql('from t').fetchone()[0]"
