@@ -50,6 +50,14 @@ struct GroupVoteState {
   STRIPECACHE_FIELDS(epoch, can_vote)
 };
 
+// How many bytes at the start and at the end of a key equal those of the previous key.
+struct KeyOverlap {
+  uint16_t start_size = 0;
+  uint8_t end_size = 0;
+
+  STRIPECACHE_FIELDS(start_size, end_size)
+};
+
 struct ListGroupsReply {
   // Empty, unless `epoch_digest` does not match or the node cannot vote in one of the groups. It
   // then has an element for each group, and the rest of the reply is empty.
@@ -57,11 +65,19 @@ struct ListGroupsReply {
   uint64_t marked_group_mask = 0;  // The groups that have a part in listing.loss_times.
   std::vector<IncompleteDirectory> incomplete_directories;
   std::vector<GroupReset> resets;
-  // Covers all the groups. Its keys omit the request's prefix, and its floor is the highest one.
-  // The two fields above replace its reset_time and incomplete_directory.
+  // One for each of listing.keys, which omit those bytes. The request's prefix precedes the first.
+  std::vector<KeyOverlap> key_overlaps;
+  // Covers all the groups. Its floor is the highest one, and `incomplete_directories` and `resets`
+  // replace two of its fields.
   ListReply listing;
 
-  STRIPECACHE_FIELDS(vote_states, marked_group_mask, incomplete_directories, resets, listing)
+  STRIPECACHE_FIELDS(vote_states, marked_group_mask, incomplete_directories, resets, key_overlaps,
+                     listing)
+
+  // Moves the overlaps from the keys to `key_overlaps`.
+  void CompactKeys(std::string_view prefix);
+  // The inverse. Fails with kCorrupt.
+  Status ExpandKeys(std::string_view prefix);
 };
 
 // Like one ListRequest for each of `groups`. From FeatureLevel::kLevel4.

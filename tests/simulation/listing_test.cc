@@ -230,6 +230,55 @@ TEST_F(ListingTest, FormerMembersDoNotAnswerForTheirGroups) {
   EXPECT_GT(GetNetwork().GetCounter("list.epoch_mismatch"), 0);
 }
 
+TEST_F(ListingTest, ReplacesANodeWhoseKeysCannotBeExpanded) {
+  StartCluster(16);
+  WriteRandomKeys(20);
+  GetNode(0).process->SetRequestCallback(
+      [this](const IncomingMessage& message, std::shared_ptr<ReplyChannel> channel) {
+        if (message.type != ListGroupsRequest::kType)
+          return GetNode(0).node->HandleRequest(message, std::move(channel));
+        Responder<ListGroupsRequest>(std::move(channel), 0)
+            .SendReply({.key_overlaps = {{.end_size = 200}},
+                        .listing = {.keys = {{"r"}}, .has_more = true}});
+        return PayloadReceiver();
+      });
+  for (size_t index = 11; index < 16; ++index) GetNode(index).process->Pause();
+  ExpectRandomQueries(10);
+}
+
+TEST_F(ListingTest, RejectsRequestsBeyondTheLimits) {
+  StartCluster(7);
+  const Member member = GetNode(0).member;
+  for (ListGroupsRequest request : std::vector<ListGroupsRequest>{
+           {.max_key_count = 1},
+           {.groups = {4}, .max_key_count = 1},
+           {.groups = std::vector<uint16_t>(kMaxListedGroupCount + 1), .max_key_count = 1},
+           {.groups = {0}},
+           {.groups = {0}, .max_key_count = kMaxGroupsKeyCount + 1},
+           {.groups = {0}, .delimiter = std::string(kMaxKeyBytes + 1, '/'), .max_key_count = 1}}) {
+    request.cluster_id = GetNode(0).GetGroups().GetParameters().cluster_id;
+    request.receiver = member.incarnation;
+    EXPECT_EQ(client->process.CallAndWait(member.address, request).status.GetCode(),
+              StatusCode::kInvalidArgument);
+  }
+}
+
+TEST_F(ListingTest, MoreConcurrentListingsThanANodeQueuesAllSucceed) {
+  StartCluster(7);
+  GetNode(0).process->Pause();
+  GetNode(1).process->Pause();
+  GetNode(2).process->Pause();
+  std::deque<EntryListOperation> operations;
+  for (int count = 0; count < 300; ++count)
+    operations.emplace_back(client->GetContext(), ListOptions()).Start();
+  GetNetwork().RunFor(1ms);
+  for (size_t index = 0; index < 3; ++index) GetNode(index).process->Resume();
+  for (EntryListOperation& operation : operations) {
+    ASSERT_TRUE(GetNetwork().RunUntil([&] { return operation.IsDone(); }));
+    EXPECT_EQ(operation.TakeOutcome()->entries.size(), kObjectCount);
+  }
+}
+
 TEST_F(ListingTest, FailsIfOneGroupHasNoQuorum) {
   StartCluster(40, /*group_count=*/8);
   const std::vector<SimulatedNode*> members = GetMembers("key-0");

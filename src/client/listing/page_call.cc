@@ -139,6 +139,7 @@ void PageCall::HandleResponse(Batch& batch, Response<ListGroupsRequest>& respons
   }
   EndExpectation(batch);
   batch.reply = std::move(response.reply);
+  if (response.status.IsOk()) response.status = batch.reply.ExpandKeys(request_.prefix);
   if (!response.status.IsOk()) {
     owner_.RecordFailure(index_->nodes[batch.node_index].member.address, response);
     const bool is_rejected = GetDefaultVote(response) == Vote::kReject;
@@ -153,8 +154,7 @@ void PageCall::HandleResponse(Batch& batch, Response<ListGroupsRequest>& respons
 }
 
 void PageCall::CountVotes(Batch& batch) {
-  ListReply& reply = batch.reply.listing;
-  for (ListedKey& listed : reply.keys) listed.key.insert(0, request_.prefix);
+  const ListReply& reply = batch.reply.listing;
   merger_.AddReply(reply, environment_.GetTime() - options_.listing_start_time);
   for (size_t index = 0; index < reply.keys.size(); ++index) {
     const GroupIndex group = GetGroupIndex(reply.keys[index].key, index_->groups.size());

@@ -32,14 +32,16 @@ KeyListing::KeyListing(ObjectStore& store, ListGroupsRequest request)
 
 void KeyListing::AddGroup(GroupIndex group, const PendingCommits& pending_commits,
                           WorkBudget& budget) {
-  reply_.listing.floor = std::max(reply_.listing.floor, store_.GetVersions(group).floor);
-  const auto visit_records = [&](std::string_view start_after, KeyVisitor visit) {
-    store_.VisitEntries(group, start_after, [&](const EntryView& entry) {
-      return visit(entry.key, [&] { return ReadItem(group, entry.key); });
-    });
-  };
-  ScanKeys(visit_records, budget);
-  if (HasLosses(request_.scope)) {
+  if (const GroupStore* records = store_.GetGroups().FindGroup(group)) {
+    reply_.listing.floor = std::max(reply_.listing.floor, records->GetVersions().floor);
+    const auto visit_records = [&](std::string_view start_after, KeyVisitor visit) {
+      records->VisitEntries(start_after, [&](const EntryView& entry) {
+        return visit(entry.key, [&] { return ReadItem(group, entry.key); });
+      });
+    };
+    ScanKeys(visit_records, budget);
+  }
+  if (HasLosses(request_.scope) && !store_.GetLosses().empty()) {
     const auto visit_lost_keys = [&](std::string_view start_after, KeyVisitor visit) {
       store_.GetLosses().VisitKeys(group, std::max<std::string_view>(start_after, request_.prefix),
                                    [&](const LostKey& lost) {

@@ -26,7 +26,7 @@ class KeyListing {
   // For a prefix delete, a key of `pending_commits` or with uncommitted chunks appears with that
   // version, and as lost unless it has a value. Adds its cost to `budget`.
   void AddGroup(GroupIndex group, const PendingCommits& pending_commits, WorkBudget& budget);
-  // The keys of the result include the prefix.
+  // The keys of the result are not compacted.
   ListGroupsReply TakeReply(TimePoint now);
 
  private:

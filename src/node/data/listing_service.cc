@@ -9,8 +9,9 @@
 namespace stripecache {
 namespace {
 
-// A get waits for at most one slice, of about 100 us.
-constexpr double kSliceShare = 0.125;
+// A get waits for at most one slice, of about 0.2 ms. On 200 nodes, one suffices for a small
+// listing.
+constexpr double kSliceShare = 0.25;
 // Bounds the memory. A further request first finishes the oldest one, because a rejection would
 // make its client ask other nodes.
 constexpr size_t kMaxJobCount = 256;
@@ -94,7 +95,7 @@ void ListingService::ContinueJob(WorkBudget& budget) {
       ListGroup(job.listing, request.groups[job.listed_group_count++], budget);
     }
     reply = job.listing.TakeReply(context_.environment.GetTime());
-    for (ListedKey& listed : reply.listing.keys) listed.key.erase(0, request.prefix.size());
+    reply.CompactKeys(request.prefix);
   }
   job.responder.SendReply(reply);
   jobs_.pop_front();
