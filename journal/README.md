@@ -66,6 +66,7 @@ Figures date from the commit that added them; [docs/](../docs) describes the pre
 - [Formats of Python objects](python-object-formats.md)
 - [A wheel that installs anywhere](python-wheel.md)
 - [Keys of memoized calls](memoize-keys.md)
+- [Listings whose cost follows the result](listing.md)
 - [Datasets that lose parts](dataset-losses.md)
 - [Gateway: threads and large replies](gateway.md)
 - [Speed of the command line](command-line-speed.md)

@@ -191,6 +191,27 @@ TEST_F(ListingTest, MembersThatMissedWritesChangeNoResult) {
   EXPECT_THAT(ListEntries({.prefix = "table/0/", .stops_at_any_entry = true}).entries, IsEmpty());
 }
 
+TEST_F(ListingTest, OutdatedValuesOfDifferentMembersSupportNoCommonPrefix) {
+  StartCluster(16, /*group_count=*/2);
+  for (const char* key : {"table/0/a", "table/0/b"}) WriteKey(key);
+  GetNetwork().RunFor(1s);
+  // The first six nodes miss one delete, and the next six the other. Only they answer the listing.
+  size_t first_index = 0;
+  GetNetwork().SetMessageFilter([&](const SentMessage& message) {
+    bool is_dropped = false;
+    for (size_t index = first_index; index < first_index + 6; ++index)
+      is_dropped |= GetNode(index).member.address == message.destination &&
+                    message.IsRequest<CommitRequest>();
+    return MessageFault{.is_dropped = is_dropped || message.IsRequest<InstallRecordsRequest>()};
+  });
+  WriteKey("table/0/a", /*has_value=*/false);
+  GetNetwork().RunFor(10ms);
+  first_index = 6;
+  WriteKey("table/0/b", /*has_value=*/false);
+  for (size_t index = 12; index < 16; ++index) GetNode(index).process->Pause();
+  EXPECT_THAT(ListNames({.prefix = "table/", .delimiter = "/"}), IsEmpty());
+}
+
 TEST_F(ListingTest, FloorOfAGroupHidesOnlyItsOwnValues) {
   StartCluster(16, /*group_count=*/2);
   std::array<std::string, 2> group_keys;

@@ -1,0 +1,64 @@
+# Listings whose cost follows the result
+
+## Problem
+
+A listing made one quorum call for each group: 16,384 requests for any prefix, and 65,536 with 4,096 groups. On 200 nodes that was 0.9 s of node CPU and 4.6 MB, and
+`read_parquet` of a directory made about four. [docs/listing.md](../docs/listing.md) describes the result.
+
+## Measurements
+
+`benchmarks/listing.py`, 200 nodes, 1,024 groups and 100,000 other keys, two rounds each, on 32 shared cores at a load average of 20 to 50. The versions ran one after the other, not alternately.
+
+| query | be5ca7b: node CPU, ms | traffic, kB | one request for each node: node CPU, ms | traffic, kB |
+| --- | --- | --- | --- | --- |
+| no match | 950 | 4,480 | 32 | 73 |
+| 100 keys | 1,160 | 4,640 | 30 | 114 |
+| 100 files, with sizes and losses | 912 | 4,580 | 33 | 130 |
+| the same with Spark's 67-byte names | 856 | 4,640 | 37 | 182 |
+| all 100,000 keys | 2,290 | 67,500 | 1,930 | 38,300 |
+| the first 100 of those | | | 44 | 204 |
+| their 20 directories | | | 171 | 317 |
+
+Omitting the bytes that a key shares with the start and the end of the previous one then took the two rows of files to 124 and 140 kB. That run had 20,000 other keys and a load average
+of 300, so its CPU times (35 and 41 ms) compare with nothing. At that load, 1,000 nodes did not form a cluster, and get latency says nothing about listings. Neither has been measured.
+
+## Options
+
+The numbers without a measurement are estimates.
+
+| question | option | numbers | chosen |
+| --- | --- | --- | --- |
+| whom to ask | every node, for all of its groups | 1,600 copies of 100 keys, which alone use the 150 kB that a thirtieth allows | no |
+| | exactly Q members of each group, on a greedy cover | 1,000 copies; about 160 of 200 nodes | yes |
+| | S members, which meet every write quorum | They may all be former members of a superseded epoch | no |
+| | Q + 1 members | Two paused nodes still share some of 1,024 groups, so a second round remains | no |
+| epochs | one for each group in the request | 230 bytes for each node, even as varints | no |
+| | a digest, and the epochs only after a mismatch | 8 bytes, and one more round trip after a change | yes |
+| floors | one for each group in the reply | 1.3 kB for each node, which is more than the rest of a listing | no |
+| | the highest one, and a quorum call if it matters | 21 bytes; 6 such calls in 94,660 simulated listings under faults | yes |
+| search on a node | one for each group | About 30% of a node's profile; the kernel has 39% | yes |
+| | one ordered index for each node | Saves at most that 30%, but costs memory for each row, and must follow relocations and crashes | not built |
+| | an index for each directory | A few nodes for each listing, but each write would update a second group, which clients of 0.3.1 do not | not built |
+| confirming a listing for the file system | list twice | 2 listings | only after an overlap |
+| | compare creation times with the start | A writer's clock would decide an answer | no |
+| | the time of a group's last change | At 3,000 sets a second, some of 100 groups always has one | no |
+| | the time of each recent record, on its node | At most 800 hashes for each node | yes |
+
+## What remains
+
+- The cost is still linear in the nodes, and a request costs one of them about 0.2 ms with cold caches. CPU is 23 to 39 times lower, so the target of 30 is met only for some rows.
+- A cover of 1,000 nodes exceeds the 512 connections of `ulimit -n 1024`. Asking the open connections first should leave about 300 new ones for each listing. Only relays or a directory index would remove those.
+- A delimiter costs a search for each common prefix in each group, so it saves little for directories with fewer files than there are groups. This is where an index for each node would gain most.
+
+## Wrong guesses
+
+- A common prefix seemed to need any one value from each node. But the client can verify a value only if every member reports the same key, so it must be the lowest.
+- `has_more` used to count as evidence for a loss marker. With small pages it would have let one outdated marker fail a dataset. A member that has the lost key's name now counts on that key's page.
+- The simulator's first three failures were in the check: a coordinator stores the tombstone of a lost stripe one round before it sends it, and a listing already sees it.
+- No test at first needed the rule that keys after a node's first value are unknown. It takes two sets of members that have missed different deletes.
+
+## One straggler detector and one fan-out
+
+Record reads, block transfers and uploads now share `StragglerDetector`, and they, `QuorumCall` and `LeaseRound` share `GroupFanOut` where they address a group. Each caller still computes its own deadline, because
+the evidence differs: a majority of replies, a reply to a later request, or the median part. So the change removes duplicates but hardly any lines. A lease round now ignores replies after its operation has ended.
+Without that, 300 simulator seeds give identical counters. With it, hedges go from 1,385 to 1,387, and spares from 6,032 to 6,031.
