@@ -69,3 +69,14 @@ the fallback of each node would still end every stall, but the other namespaces 
 
 An eviction used to mean that the cache is full, which lets repair evict. One for a quota must not, and its tombstone is the same. A node therefore ignores the evictions of a namespace with a quota
 while it has spare memory, and subtracts those near the quota from the growth that [repair's allowance](repair-allowance.md) measures.
+
+## Cost
+
+`zipf-with-scans` of `benchmarks/memory.py` after four and a half capacities of sets, on 7 nodes of 96 MB with `--scale-divisor 16`. The three clusters ran at the same time, twice, at a load average above 200.
+The CPU times are therefore far above those of an idle machine, and too noisy to show a difference below 20%.
+
+| | misses of 15,540 gets (LRU: 5,541) | CPU time of the nodes' loops for a set, in ms |
+| --- | --- | --- |
+| release 0.3.1 | 3,842, 3,844 | 4.7, 4.9 |
+| with this change, without namespaces | 3,788, 3,758 | 5.2, 4.2 |
+| with 10 namespaces, of which one has all keys | 3,795, 3,843 | 5.0, 5.0 |
