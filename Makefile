@@ -48,8 +48,8 @@ TEST_ENVIRONMENT = env --default-signal=INT \
 list_files = git ls-files -z --cached --others --exclude-standard
 
 .PHONY: build build-all build-released clean conda-tools configure deb demo lint lint-cpp \
-	lint-format lint-scripts lint-tools old-conda-tools test test-conda test-tools test-upgrade \
-	test-built-wheels test-wheels wheels
+	lint-format lint-scripts lint-tools old-conda-tools test test-conda test-integration \
+	test-tools test-unit test-upgrade test-built-wheels test-wheels wheels
 
 build: configure
 	cmake --build $(BUILD_DIRECTORY) --parallel $(JOBS) --target product
@@ -66,9 +66,13 @@ configure:
 demo: build
 	@$(PYTHON) scripts/demo.py $(BUILD_DIRECTORY)/bin/stripecache
 
-test: test-tools build-all
+test: test-unit test-integration
+
+test-unit: test-tools build-all
 	$(TEST_ENVIRONMENT) ctest --test-dir $(BUILD_DIRECTORY) --parallel $(JOBS) --timeout 900 \
 		--output-on-failure --no-tests=error --progress
+
+test-integration: test-tools build-all
 	$(TEST_ENVIRONMENT) $(PYTHON) -m pytest $(PYTEST_OPTIONS)
 
 .PRECIOUS: build-tools/released-%/is-built
