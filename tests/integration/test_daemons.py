@@ -224,7 +224,8 @@ def test_configuration_may_have_upper_case_underscores_and_no_break_spaces(
     path = tmp_path / "node.conf"
     path.write_text("ID = Cache-A\nRack =\u00a0R1\nLOG_LEVEL = INFO\n", encoding="utf-8")
     manual_cluster.start_node("--config", path)
-    assert "node Cache-A in rack R1" in manual_cluster.nodes[0].read_log()
+    (node,) = manual_cluster.nodes
+    wait_until(lambda: "node Cache-A in rack R1" in node.read_log(), "the node logs its id")
     path.write_text("id = a\nID = b\n")
     assert "set twice" in run_stripecache("node", "--config", path, expected_exit_code=2).stderr
 
