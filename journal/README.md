@@ -82,6 +82,7 @@ Figures date from the commit that added them; [docs/](../docs) describes the pre
 - [The simulator counted records that a justified reset had discarded](simulator-reset-acceptance.md)
 - [The simulator judged a move by the sizes at other times](simulator-sizes-at-a-move.md)
 - [A rebalance exceeded the simulator's limit](simulator-slow-rebalance.md)
+- [The duration of CI](ci-time.md)
 
 ## Measurements
 

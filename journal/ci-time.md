@@ -1,0 +1,40 @@
+# The duration of CI
+
+## Problem
+
+`.ci/run` took 57 minutes. Its release stage ran `make test`, `make test-conda` and two upgrade builds one after another.
+Five pytest workers each took whole modules, and the longest module needed 1,026 s under load. Most integration tests wait
+for timeouts, so most cores were idle. The goal is 30 minutes on 32 idle cores, and 10 for `make test`, with the same checks.
+
+## Changes
+
+| change | before | after |
+| --- | --- | --- |
+| All builds and the linters start at once, and each test stage starts when its build ends. | one release stage | not timed on an idle machine |
+| pytest distributes single tests. | 1,026 s for the longest module | bounded by the longest test |
+| Only the upgrade from 0.3.1 is tested, because [older releases are unsupported](dropping-old-releases.md). | two released builds | one |
+| `spec/check.sh` runs its 52 small configurations concurrently. The large ones need up to 11 GB and stay serial. | 473 s | 70 s with `JOBS=8`, for 200 CPU-seconds |
+| The 200 simulator seeds run on eight threads. | 304 s on one thread | not timed on an idle machine |
+
+The times are from a shared 32-core machine whose load was about 60 or more, so they are upper bounds and not exact ratios.
+Another 40 seeds now have listings, and cost 43 CPU-seconds. `make test` has two targets, `test-unit` and `test-integration`:
+one failed unit test used to hide every integration failure until the next run.
+
+## Rejected
+
+A release build costs 60 CPU-minutes, so compilation was the first suspect.
+
+| option | compile time saved |
+| --- | --- |
+| precompiled standard, Abseil and spdlog headers | 15 to 24% on two files |
+| `-O1` | 15 to 21% |
+
+Neither saves enough to be worth a build that differs from the released one.
+
+## Wrong guesses
+
+- `nice` was expected to rank CI against other work on the machine. With Linux's autogroup scheduling it only ranks the
+  processes of one session, such as the stages of one run. At a load of 200 the whole run got about 9 cores.
+- Tests that wait up to 120 s for a log line were expected to tolerate any load. Two failed because the controller logged
+  only the first error of a store outage: a timeout of a slow etcd hid the certificate or quota error that followed.
+  The controller now logs each change of the error.
