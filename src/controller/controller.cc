@@ -355,7 +355,10 @@ void Controller::SaveState() {
 void Controller::FinishStoreCycle(const Status& status) {
   if (!status.IsOk()) {
     environment_.CountEvent("controller.store_error");
-    if (store_status_.IsOk()) spdlog::error("the state store failed: {}", status.GetMessage());
+    // The first error, such as a timeout, need not be the one that persists.
+    if (status.GetMessage() != store_status_.GetMessage()) {
+      spdlog::error("the state store failed: {}", status.GetMessage());
+    }
   } else if (!store_status_.IsOk()) {
     spdlog::info("the state store works again");
   }

@@ -7,6 +7,7 @@ import http.client
 import json
 import lzma
 import shutil
+import signal
 import struct
 import subprocess
 
@@ -110,6 +111,15 @@ def test_failed_authentication_is_logged(
 
 def test_error_reply_of_etcd_is_logged(start_etcd, start_controller):
     controller = start_controller(start_etcd("--quota-backend-bytes=1"), [])
+    wait_for_log(controller, "database space exceeded")
+
+
+def test_later_error_of_the_same_outage_is_logged(start_etcd, start_controller):
+    etcd = start_etcd("--quota-backend-bytes=1")
+    etcd.process.send_signal(signal.SIGSTOP)
+    controller = start_controller(etcd, [])
+    wait_for_log(controller, "the server is stalled")
+    etcd.process.send_signal(signal.SIGCONT)
     wait_for_log(controller, "database space exceeded")
 
 
