@@ -70,15 +70,18 @@ def test_killed_uploads_and_stalled_readers_stay_under_limit(memory, start_measu
     assert figures["after"]["object_count"] >= 0.7 * figures["before"]["object_count"]
 
 
-def test_physical_pages_stay_under_limit_with_readers_that_exit(memory, start_measured_cluster):
+# Only nodes of at least 128 MiB use huge pages.
+@pytest.mark.parametrize("memory_limit", ["64MB", "135MB"])
+def test_physical_pages_stay_under_limit_with_readers_that_exit(
+    memory, start_measured_cluster, memory_limit
+):
     # Without CAP_SYS_ADMIN, every page has frame number 0.
     if (
         not os.access("/proc/kpageflags", os.R_OK)
         or memory.read_physical_bytes(os.getpid()) < memory.MIB
     ):
         pytest.skip("page frames are visible only to root")
-    # Nodes below 128 MiB use no huge pages.
-    figures = memory.measure_single_gets(start_measured_cluster("135MB", 1))
+    figures = memory.measure_single_gets(start_measured_cluster(memory_limit, 1))
     assert 0.5 < figures["highest_physical_share_of_limit"] <= 1
 
 

@@ -343,15 +343,21 @@ def count_records(cluster):
 def test_lost_files_outlast_an_upgrade_and_a_rollback(released_cluster):
     cluster = released_cluster
     keys = [f"dataset-{index}/{'x' * 500}" for index in range(20)]
+    keys += [f"dataset-long/{index:x>1011}" for index in range(10)]
     client = stripecache.Client(cluster.address, timeout=120)
     for key in keys:
         client.set(key, b"value", 0.1)
     wait_until(lambda: count_records(cluster) == 3 * len(cluster.values), "the tombstones are gone")
-    for executable in EXECUTABLE, RELEASED_EXECUTABLE, EXECUTABLE:
+    expected_reasons = dict.fromkeys(keys, "expired")
+    for key, executable in zip(keys, [EXECUTABLE, RELEASED_EXECUTABLE, EXECUTABLE], strict=False):
+        client.set(key, b"rewritten")
+        expected_reasons[key] = None
         reload_each_node(cluster, executable)
         files = fetch_listing(client, "dataset-").files
         reasons = {file["name"]: file.get("miss_reason") for file in files}
-        assert reasons == dict.fromkeys(keys, "expired")
+        assert reasons == expected_reasons
+    assert count_records(cluster) == 3 * (len(cluster.values) + 3)
+    assert_values_hit(cluster, store_values(cluster, 8))
 
 
 @pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGKILL])
