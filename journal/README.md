@@ -77,6 +77,7 @@ Figures date from the commit that added them; [docs/](../docs) describes the pre
 - [Which misses the checks accept](miss-justification.md)
 - [Checks that were weaker than their promise](weakened-checks.md)
 - [Defects that the checks found](defects-found-by-checks.md)
+- [Independent check of repair, creation and listing before 0.4.0](independent-check-0.4.0-repair-and-listing.md)
 - [A mutation was no longer detected](undetected-mutation.md)
 - [The simulator did not recognize a repeated proposal](simulator-repeated-proposal.md)
 - [The simulator counted records that a justified reset had discarded](simulator-reset-acceptance.md)
