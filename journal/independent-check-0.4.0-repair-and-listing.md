@@ -30,12 +30,12 @@ These are from one run at 2bb4eec, which has quotas.
 | listings | 4,851 pages, with 130,706 required and 14,341 forbidden entries | none |
 | full cache | 4,066 gets of keys in use, and 1,412 of a scan; 71 GB verified | none lost or wrong; 8 gets missed one key that was evicted before the first fault |
 
-In four runs, the full cache regained its redundancy in 16 to 31 s after the first failure, and in 31 to 64 s after the second.
+In five runs, the full cache regained its redundancy in 16 to 31 s after the first failure, and in 29 to 64 s after the second.
 
 **Writes evict a few keys in use, also without a fault.** Four runs evicted 2, 1, 0 and 1 of about 200 such keys, although four fifths of the objects had never been read.
 The first run did not date them, so repair may have caused those two. The other two preceded the first fault. The three keys that were inspected had 12 to 35 MB, and had no get after their first three reads.
 I first blamed the workload, which chose its keys only after the fill, but reading them during the fill did not prevent it. P1 permits that miss.
-The check now exempts the keys that are evicted before the first fault, up to 2%, and accepts no later eviction of a key in use.
+The check now exempts the keys that are evicted before the first fault, up to 2%, and accepts no later eviction of a key in use. In a fifth run, none was evicted, and all 3,160 gets hit.
 
 Three other reports were errors of the checkers, all beyond m faults: a `lost` miss was taken for the effect of a concurrent prefix delete, a created file missed
 as `lost` until its holders resumed, and the gateway reset a connection after a failed commit, as documented.
