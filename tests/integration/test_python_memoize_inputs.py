@@ -682,13 +682,15 @@ def run_job(shared_cluster, tmp_path):
     def run_process(modules, statements, expression, value, is_memoized=True):
         source = f"""
 import os, sys, uuid, stripecache, {modules}
+result_output = os.fdopen(os.dup(1), "w")
+os.dup2(2, 1)  # DuckDB prints a progress bar during a query that takes over 2 s.
 cache = stripecache.Client({shared_cluster.address!r}, timeout=60)
 TEST_DIRECTORY = {str(tmp_path)!r}
 {statements.replace("VALUE", str(value))}
 {RESET_FILE_TIMES}
 def compute_result(): return uuid.uuid4().hex, str(({expression}))
 decorate = cache.memoize(prefix={tmp_path.name!r}) if {is_memoized} else lambda x: x
-print(*decorate(compute_result)())
+print(*decorate(compute_result)(), file=result_output, flush=True)
 """
         output = subprocess.check_output([sys.executable, "-c", source], cwd=tmp_path, text=True)
         return output.split(maxsplit=1)[::-1]
