@@ -199,11 +199,13 @@ def test_parts_on_paused_nodes_raise_until_the_nodes_resume(start_cluster, monke
         wait_until(lambda: not cluster.get_status()["degraded_object_count"], "all nodes are back")
         cluster.wait_for_exact_stripe(f"pause/{part}")
         indexes = cluster.get_holder_indexes(f"pause/{part}")[:4]
+        nodes = cluster.read_description()["nodes"]
+        # Between two `cluster fault` commands, repair could rebuild a chunk of the stripe.
         for index in indexes:
-            cluster.inject_fault("pause", index)
+            os.kill(nodes[index]["pid"], signal.SIGSTOP)
         assert name in read_datasets("pause")
         for index in indexes:
-            cluster.inject_fault("resume", index)
+            os.kill(nodes[index]["pid"], signal.SIGCONT)
     wait_until(lambda: not read_datasets("pause"), "the datasets are readable")
 
 
