@@ -9,7 +9,10 @@ Figures date from the commit that added them; [docs/](../docs) describes the pre
 - [Counterexamples that shaped the protocol](protocol-counterexamples.md)
 - [Limits on the versions that clients send](request-validation.md)
 - [Leases for get_or_compute](leases.md)
+- [Exclusive creation](exclusive-creation.md)
 - [Loss confirmation](loss-confirmation.md)
+- [Which cluster a client uses](cluster-identity.md)
+- [Listings whose cost follows the result](listing.md)
 
 ## Membership
 
@@ -32,7 +35,6 @@ Figures date from the commit that added them; [docs/](../docs) describes the pre
 
 - [Chunk allocator](allocator.md)
 - [Eviction](eviction.md)
-- [Quotas and reserves](quotas.md)
 - [Memory for the heap of a full node](heap-reserve.md)
 - [Bounded callbacks](bounded-callbacks.md)
 - [Spreading hot objects](hot-objects.md)
@@ -42,8 +44,6 @@ Figures date from the commit that added them; [docs/](../docs) describes the pre
 - [Keeping memory across a reload or a crash](reload.md)
 - [Keeping memory through failed successors](failed-successors.md)
 - [Staged reloads](staged-reload.md)
-- [Named tokens and the table of namespaces](named-tokens.md)
-- [Dropping the releases before 0.3.1](dropping-old-releases.md)
 - [The metrics endpoint](metrics-endpoint.md)
 - [The local cluster and the command line](local-cluster.md)
 
@@ -66,7 +66,6 @@ Figures date from the commit that added them; [docs/](../docs) describes the pre
 - [Formats of Python objects](python-object-formats.md)
 - [A wheel that installs anywhere](python-wheel.md)
 - [Keys of memoized calls](memoize-keys.md)
-- [Listings whose cost follows the result](listing.md)
 - [Datasets that lose parts](dataset-losses.md)
 - [Gateway: threads and large replies](gateway.md)
 - [Speed of the command line](command-line-speed.md)
@@ -77,7 +76,6 @@ Figures date from the commit that added them; [docs/](../docs) describes the pre
 - [Which misses the checks accept](miss-justification.md)
 - [Checks that were weaker than their promise](weakened-checks.md)
 - [Defects that the checks found](defects-found-by-checks.md)
-- [Independent check of repair, creation and listing before 0.4.0](independent-check-0.4.0-repair-and-listing.md)
 - [A mutation was no longer detected](undetected-mutation.md)
 - [The simulator did not recognize a repeated proposal](simulator-repeated-proposal.md)
 - [The simulator counted records that a justified reset had discarded](simulator-reset-acceptance.md)
