@@ -24,12 +24,14 @@ Figures date from the commit that added them; [docs/](../docs) describes the pre
 - [The rack limit and capacity](rack-limit.md)
 - [Map distribution](map-distribution.md)
 - [SIGTERM of many nodes](mass-stop.md)
+- [Splitting `NodeRegistry`](node-registry-split.md)
 
 ## Repair
 
 - [Who finds and rebuilds missing chunks](repair.md)
 - [Keeping repair out of the get tail](repair-pacing.md)
 - [Which memory repair may take](repair-memory.md)
+- [Repair in a full cache](repair-allowance.md)
 
 ## Node memory
 
@@ -38,6 +40,7 @@ Figures date from the commit that added them; [docs/](../docs) describes the pre
 - [Memory for the heap of a full node](heap-reserve.md)
 - [Bounded callbacks](bounded-callbacks.md)
 - [Spreading hot objects](hot-objects.md)
+- [Quotas and reserves](quotas.md)
 
 ## Reloads and operation
 
@@ -46,6 +49,10 @@ Figures date from the commit that added them; [docs/](../docs) describes the pre
 - [Staged reloads](staged-reload.md)
 - [The metrics endpoint](metrics-endpoint.md)
 - [The local cluster and the command line](local-cluster.md)
+- [What `/ready` means](readiness.md)
+- [A node as a container's first process](container-first-process.md)
+- [Dropping the releases before 0.3.1](dropping-old-releases.md)
+- [Named tokens and the table of namespaces](named-tokens.md)
 
 ## Gets and sets
 
@@ -60,6 +67,7 @@ Figures date from the commit that added them; [docs/](../docs) describes the pre
 - [Transport](transport.md)
 - [Client threading](client-threading.md)
 - [Isolating calls from each other](call-isolation.md)
+- [One owner thread for each connection](connection-ownership.md)
 
 ## Interfaces
 
@@ -69,6 +77,8 @@ Figures date from the commit that added them; [docs/](../docs) describes the pre
 - [Datasets that lose parts](dataset-losses.md)
 - [Gateway: threads and large replies](gateway.md)
 - [Speed of the command line](command-line-speed.md)
+- [The files of a memoized call](memoize-file-inputs.md)
+- [Which dataset and gateway limits remain](dataset-limits.md)
 
 ## Checks
 
@@ -82,6 +92,7 @@ Figures date from the commit that added them; [docs/](../docs) describes the pre
 - [The simulator judged a move by the sizes at other times](simulator-sizes-at-a-move.md)
 - [A rebalance exceeded the simulator's limit](simulator-slow-rebalance.md)
 - [The duration of CI](ci-time.md)
+- [Independent check of repair, creation and listing before 0.4.0](independent-check-0.4.0-repair-and-listing.md)
 
 ## Measurements
 

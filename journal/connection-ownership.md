@@ -64,14 +64,14 @@ The patch was on top of other changes, so a further comparison used its parent c
 ## Wrong guesses
 
 - **That wakeups explain the loss.** The first version slept between handoffs, and reached 3.3 to 7.5 GB/s on 100 Gbit/s, on a machine with much steal time. Spinning restored the lone get on loopback, but not the links.
-- **That extra loops spoil the schedule on a link.** Without them, both link rows were worse.
+- **That extra loops spoil the schedule on a link.** Without them, and with earlier offloading, neither link row was better.
 - **That more offloading helps 10 Gbit/s.** Six times as many handoffs gave a higher p99.
 
 ## What to try next
 
 No profile was taken. The loss does not depend on how many payload bytes the loop moves, so the probable cause is that one thread now makes all small system
 calls in turn. On veth, a request's `sendmsg` and the acknowledgements of a `recvmsg` run the peer's network stack, and the window of 1 MiB covers only 0.8 ms of the link. The patch
-delivered 1% fewer bytes in the measured time, which is enough to move the p99 at that load.
+delivered 1% fewer bytes in the measured time, which may be enough to move the p99 at that load.
 
 1. Profile the loop's thread in the 10 Gbit/s row, and test a larger window.
 2. Extra loops are independent of offloading, and bring the gain on loopback. They also fit the present loop.
