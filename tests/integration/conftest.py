@@ -40,6 +40,17 @@ def pytest_runtest_setup(item):
         pytest.skip("requires a build without sanitizers")
 
 
+@pytest.fixture(autouse=True)
+def clear_fsspec_wrappers():
+    """fsspec reuses a wrapper such as simplecache, whose client has an earlier test's cluster."""
+    fsspec = sys.modules.get("fsspec")
+    classes = [fsspec.AbstractFileSystem] if fsspec else []
+    while classes:
+        filesystem_class = classes.pop()
+        filesystem_class.clear_instance_cache()
+        classes += filesystem_class.__subclasses__()
+
+
 @pytest.fixture(scope="module")
 def shared_cluster(tmp_path_factory):
     """A 16-node cluster for the tests of one module that inject no fault."""

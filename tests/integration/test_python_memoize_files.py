@@ -313,8 +313,13 @@ def test_file_that_is_written_unless_a_path_exists_counts(memoize, tmp_path, pro
         ),
     ],
 )
-def test_file_that_is_written_after_a_failed_read_counts(memoize, reader, path, partitions):
+def test_file_that_is_written_after_a_failed_read_counts(
+    memoize, monkeypatch, reader, path, partitions
+):
     pytest.importorskip("fsspec")
+    # PyArrow's threads count as the call's only in a process without others. Earlier tests leave
+    # idle ones, such as Zarr's.
+    monkeypatch.setattr("threading.active_count", lambda: 1)
     statements = (
         f"try: total = pyarrow.table({reader}(path))['amount'][0].as_py()\n"
         " except FileNotFoundError: total = 1; pandas.DataFrame({'amount': [1], 'day': [1]})"
