@@ -62,3 +62,16 @@ The numbers without a measurement are estimates.
 Record reads, block transfers and uploads now share `StragglerDetector`, and they, `QuorumCall` and `LeaseRound` share `GroupFanOut` where they address a group. Each caller still computes its own deadline, because
 the evidence differs: a majority of replies, a reply to a later request, or the median part. So the change removes duplicates but hardly any lines. A lease round now ignores replies after its operation has ended.
 Without that, 300 simulator seeds give identical counters. With it, hedges go from 1,385 to 1,387, and spares from 6,032 to 6,031.
+
+## On an idle machine
+
+Three alternating runs, with 20,000 other keys and 1,024 groups. Each cell has the node CPU time of one listing of 100 files, in ms.
+
+| nodes | 0.3.1 | `bf85a65` |
+| --- | --- | --- |
+| 200 | 709, 792, 769 | 25.0, 24.3, 24.9 |
+| 1,000 | 1,010, 1,070, 1,070 | 73.0, 76.6, 75.1 |
+| 1,000 at `ulimit -n 1024` | not run | 116, 98.5, 112, with 220 to 224 new connections |
+
+On 200 nodes, 627, 735 and 719 listings a second raised the get p99 from 1.76, 1.65 and 1.99 ms to 17.7, 13.6 and 13.1. The cost follows the number of nodes
+and not the result, so one request to each node is still too much. An index for each directory is the remaining option.
