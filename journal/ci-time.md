@@ -20,6 +20,13 @@ The times are from a shared 32-core machine whose load was about 60 or more, so 
 Another 40 seeds now have listings, and cost 43 CPU-seconds. `make test` has two targets, `test-unit` and `test-integration`:
 one failed unit test used to hide every integration failure until the next run.
 
+## A run on an idle machine
+
+From empty build directories, the release build ended after 253 s, `make test` took another 552 s and `make test-conda` 487 s, beside all other stages.
+The sanitizer builds ended only after 1,051 and 1,492 s, because each daemon of the running tests gets its own share of the cores. The run was stopped after
+30 minutes, so **it missed the goal**. The thread sanitizer had by then spent 9,600 s in unit tests, and the longest were the simulator's scripted executions, up to over 350 s each.
+They have one thread, so that build now omits them. A run from empty directories has not been timed since.
+
 ## Rejected
 
 A release build costs 60 CPU-minutes, so compilation was the first suspect.

@@ -16,3 +16,8 @@ set_target_properties(stripecache_simulation PROPERTIES SOURCES "${sources}")
 
 add_executable(simulate simulate_main.cc)
 target_link_libraries(simulate PRIVATE stripecache_cli stripecache_simulation)
+
+# A scripted execution has one thread, so it can have no data race. The random seeds have several.
+if(STRIPECACHE_SANITIZERS STREQUAL "thread")
+  set_target_properties(simulation_test PROPERTIES SOURCES simulation_test.cc)
+endif()
