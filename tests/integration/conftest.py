@@ -32,7 +32,8 @@ os.environ["PYTHONPATH"] = str(BUILD_DIRECTORY / "python")
 sys.path.insert(0, os.environ["PYTHONPATH"])
 
 # An interpreter without the sanitizer runtime cannot import a sanitized extension module.
-collect_ignore_glob = ["test_python*", "test_upgrade.py"] if IS_SANITIZED else []
+PACKAGE_TEST_PATTERNS = ["test_python*", "test_listing.py", "test_quotas.py", "test_upgrade.py"]
+collect_ignore_glob = PACKAGE_TEST_PATTERNS if IS_SANITIZED else []
 
 
 def pytest_runtest_setup(item):
