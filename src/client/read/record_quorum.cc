@@ -5,6 +5,7 @@
 #include <tuple>
 #include <utility>
 
+#include "protocol/background_notice.h"
 #include "protocol/maintenance_messages.h"
 #include "protocol/record_checksum.h"
 #include "protocol/record_copies.h"
@@ -373,7 +374,7 @@ std::optional<ChunkSurvey> RecordQuorum::GetSurvey(const Stripe& stripe) const {
 void RecordQuorum::ReportOutcome(RecordKind kind) const {
   if (!first_request_.reports_outcome) return;
   const auto peer = std::ranges::max_element(peers_, {}, &Peer::answered_request_time);
-  SendNotice(environment_, peer->member.address, ReadOutcomeNotice{key_, kind});
+  SendBackgroundNotice(environment_, peer->member.address, ReadOutcomeNotice{key_, kind});
 }
 
 void RecordQuorum::RecordReplyTime() const {

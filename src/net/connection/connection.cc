@@ -59,7 +59,8 @@ void Connection::SendCancel(uint64_t call_id) {
 
 void Connection::SendAcknowledgement() {
   is_acknowledgement_due_ = false;
-  send_queue_.EnqueueFrame(EncodeFrame(FrameKind::kAcknowledge, received_bytes_));
+  send_queue_.EnqueueFrame(EncodeFrame(FrameKind::kAcknowledge, received_bytes_),
+                           /*is_urgent=*/false);
   ScheduleFlush();
 }
 

@@ -51,6 +51,7 @@ Status SendQueue::EnqueueMessage(uint64_t call_id, const OutgoingMessage& messag
   }
   if (queued_frames_.empty()) queued_frames_.reserve(message.body.size() + 4 * sizeof(FrameHeader));
   AppendChecksummedMessageFrame(queued_frames_, call_id, message.type, message.body, payload_size);
+  has_urgent_bytes_ |= call_id != kNoticeId || !message.is_background;
   if (!pipe_retention_ && payload_size >= kMinZeroCopyBytes) pipe_retention_ = RetainPipes();
   if (payload_size > 0) {
     payloads_.insert(payloads_.end() - (payloads_.empty() ? 0 : 1),
@@ -90,6 +91,7 @@ Status SendQueue::WriteToStream(ByteStream& stream, uint64_t max_bytes, Transfer
     if (!has_space) break;
   }
   if (payloads_.empty()) pipe_retention_ = nullptr;
+  if (payloads_.empty() && GetQueuedFrameBytes() == 0) has_urgent_bytes_ = false;
   return {};
 }
 
@@ -185,8 +187,9 @@ Result<bool> SendQueue::SendBatch(ByteStream& stream, uint64_t max_bytes, Transf
   // TCP holds back a short segment for 200 ms if the promised bytes never come. The next payload
   // can be cancelled between two calls of WriteToStream, so it counts only within this one.
   const size_t requested_size = GetIoVectorBytes(vectors);
-  const bool has_more = is_batch_only || (remaining_data_bytes_ > 0 && payloads_.size() > 1 &&
-                                          requested_size < max_bytes);
+  const bool has_more =
+      is_batch_only || !has_urgent_bytes_ ||
+      (remaining_data_bytes_ > 0 && payloads_.size() > 1 && requested_size < max_bytes);
   Result<size_t> size = 0;
   writing_bytes_ = requested_size;
   {

@@ -19,9 +19,16 @@ class SendQueue {
  public:
   // Fails with kInvalidArgument if the body is too large, or with kOverloaded if the queue is full.
   Status EnqueueMessage(uint64_t call_id, const OutgoingMessage& message);
-  void EnqueueFrame(std::string_view frame) { queued_frames_.append(frame); }
+  // A frame that is not urgent waits like a background notice; see protocol/background_notice.h.
+  void EnqueueFrame(std::string_view frame, bool is_urgent = true) {
+    queued_frames_.append(frame);
+    has_urgent_bytes_ |= is_urgent;
+  }
   // Handshake frames precede all others, and are sent even while the queue is suspended.
-  void EnqueueHandshakeFrame(std::string_view frame) { batch_.append(frame); }
+  void EnqueueHandshakeFrame(std::string_view frame) {
+    batch_.append(frame);
+    has_urgent_bytes_ = true;
+  }
   void SetSuspended(bool is_suspended) { is_suspended_ = is_suspended; }
 
   // Ends the payload of `call_id` after its current frame. With `must_release`, the rest of that
@@ -89,6 +96,7 @@ class SendQueue {
   // Of the system call in progress. The peer can acknowledge them before that call returns.
   uint64_t writing_bytes_ = 0;
   bool is_suspended_ = false;
+  bool has_urgent_bytes_ = false;  // Since the queue was last empty.
 };
 
 }  // namespace stripecache
