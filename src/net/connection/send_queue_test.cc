@@ -49,7 +49,7 @@ class RecordingStream final : public ByteStream {
 TEST(SendQueueTest, OnlyBackgroundNoticesWaitForTheNextMessage) {
   SendQueue queue;
   RecordingStream stream;
-  const auto write_messages = [&](std::vector<std::pair<uint64_t, bool>> messages) {
+  const auto write_messages = [&](const std::vector<std::pair<uint64_t, bool>>& messages) {
     for (const auto& [call_id, is_background] : messages)
       ASSERT_TRUE(queue.EnqueueMessage(call_id, {.is_background = is_background}).IsOk());
     ASSERT_TRUE(queue.WriteToStream(stream, kKiB, nullptr).IsOk());
