@@ -9,7 +9,7 @@ import time
 from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import AbstractContextManager, nullcontext
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from multiprocessing.connection import Connection
 from typing import Any
 
@@ -41,6 +41,20 @@ class Parameters:
     warm_up_seconds: float
     duration_seconds: float
     seed: int
+    # Version 0.3.1 omits these.
+    ipc_namespaces: list[str] = field(default_factory=list)
+    mount_namespaces: list[str] = field(default_factory=list)
+
+    def enter_host(self, host_index: int) -> None:
+        """Moves this process, which must have no other thread, to a client host."""
+        working_directory = os.getcwd()
+        for paths in filter(
+            None, [self.host_namespaces, self.ipc_namespaces, self.mount_namespaces]
+        ):
+            with open(paths[host_index]) as namespace:
+                if LIBC.setns(namespace.fileno(), 0) != 0:
+                    raise OSError(ctypes.get_errno(), f"cannot enter {paths[host_index]}")
+        os.chdir(working_directory)
 
 
 @dataclass
@@ -100,7 +114,7 @@ class ClientHost:
 
     parameters: Parameters
     pattern: ValuePattern
-    namespace_path: str
+    host_index: int
     calls: list[Call]
     next_index: Any  # A multiprocessing.Value.
 
@@ -108,9 +122,7 @@ class ClientHost:
         LIBC.prctl(PR_SET_PDEATHSIG, signal.SIGKILL)
         LIBC.prctl(PR_SET_TIMERSLACK, 1)
         os.setsid()  # The kernel shares CPU time between sessions, and each server has its own.
-        with open(self.namespace_path) as namespace:
-            if LIBC.setns(namespace.fileno(), 0) != 0:
-                raise OSError(ctypes.get_errno(), f"cannot enter {self.namespace_path}")
+        self.parameters.enter_host(self.host_index)
         client = (
             MemcachedClient(addresses.split(","), thread_count, self.parameters.max_size_bytes)
             if (addresses := os.environ.get("PEER_ADDRESS"))
@@ -167,8 +179,8 @@ def run_processes(
     processes = []
     # A destroyed multiprocessing.Value would give its memory to the next one.
     hosts = [
-        ClientHost(parameters, pattern, path, calls, context.Value("q"))
-        for path, calls in zip(parameters.host_namespaces, calls_by_host, strict=True)
+        ClientHost(parameters, pattern, host_index, calls, context.Value("q"))
+        for host_index, calls in enumerate(calls_by_host)
     ]
     for host in hosts * processes_per_host:
         pipe, child_pipe = context.Pipe()

@@ -17,6 +17,9 @@ BUILD_DIRECTORY = Path(
 )
 EXECUTABLE = BUILD_DIRECTORY / "bin" / "stripecache"
 
+# The scripts measure transfers, which a hit in the host cache would avoid.
+os.environ.setdefault("STRIPECACHE_HOST_CACHE_SIZE", "0")
+
 # The output of `stripecache bench --json`.
 Report = dict[str, Any]
 

@@ -71,6 +71,56 @@ def test_command_runs_on_a_client_host_behind_the_slow_link(option, tmp_path):
 
 
 @requires_namespaces
+def test_client_hosts_share_no_namespace_and_no_shared_memory(tmp_path):
+    script = tmp_path / "inspect_hosts.py"
+    script.write_text(
+        "import json, os, subprocess\n"
+        "parameters = json.loads(os.environ['BENCH_PARAMETERS'])\n"
+        "open(f'/dev/shm/{os.path.basename(os.getcwd())}', 'w').close()\n"
+        "command = 'ls /dev/shm | wc -l; cd /proc/self/ns; readlink net ipc mnt'\n"
+        "names = 'host_namespaces', 'ipc_namespaces', 'mount_namespaces'\n"
+        "for net, ipc, mount in zip(*map(parameters.get, names)):\n"
+        "    options = [f'--net={net}', f'--ipc={ipc}', f'--mount={mount}']\n"
+        "    subprocess.check_call(['nsenter', *options, 'sh', '-c', command])\n"
+    )
+    command = f"echo $STRIPECACHE_HOST_CACHE_SIZE; {sys.executable} {script.name}"
+    output = subprocess.check_output(
+        [EXECUTABLE, "bench", *NETWORK, "--sharing=none", "--run", command], cwd=tmp_path, text=True
+    )
+    host_cache_size, *lines = output.split()
+    assert host_cache_size == "0"
+    assert [lines[0], lines[4]] == ["1", "0"]
+    own_namespaces = [os.readlink(f"/proc/self/ns/{name}") for name in ("net", "ipc", "mnt")]
+    assert len({*lines[1:4], *lines[5:], *own_namespaces}) == 9
+    assert not (Path("/dev/shm") / tmp_path.name).exists()
+
+
+@requires_namespaces
+def test_trace_sends_each_call_over_the_link_of_its_host(tmp_path):
+    size = 500_000
+    (tmp_path / "preload.csv").write_text(f"time_us,op,key,size\n0,set,a,{size}\n")
+    rows = [f"0,get,a,{size},5,{process_index}" for process_index in range(3)]
+    rows.append(f"0,set,b,{size},9,0")
+    (tmp_path / "trace.csv").write_text(
+        "\n".join(["time_us,op,key,size,host_index,process_index", *rows])
+    )
+    arguments = ["--trace", tmp_path, "--nodes=8", "--memory=200MB", "--timeout=60s", "--threads=6"]
+    report = run_bench(*arguments, "--profile=network", "--sharing=none")
+    assert_every_call_succeeded(report)
+    assert report["parameters"]["client_processes"] == 6
+    assert report["parameters"]["sharing"] == "none"
+    reader, writer = report["hosts"]
+    assert [reader["host_index"], writer["host_index"]] == [5, 9]
+    assert reader["link_received_bytes"] > 3 * size > size > reader["link_sent_bytes"]
+    assert writer["link_sent_bytes"] > size > writer["link_received_bytes"]
+
+    report = run_bench(*arguments)
+    assert_every_call_succeeded(report)
+    assert report["parameters"]["sharing"] == "cache"
+    assert [host["pss_bytes"] > 0 for host in report["hosts"]] == [True, True]
+
+
+@requires_namespaces
 @pytest.mark.release_only
 @pytest.mark.parametrize(
     "backend", ["stripecache", pytest.param("memcached", marks=requires_memcached)]

@@ -79,15 +79,17 @@ class BenchmarkRun {
  public:
   // `network` is null unless the run emulates one.
   BenchmarkRun(const BenchOptions& options, const Workload& workload, Backend& backend,
-               EmulatedNetwork* network, int core_count)
+               EmulatedNetwork* network, const std::vector<ClientHost>& hosts, int core_count)
       : options_(options),
         workload_(workload),
         backend_(backend),
         network_(network),
-        load_(options, workload, backend, core_count) {}
-
-  std::vector<NetworkHost> GetClientHosts() const {
-    return network_ != nullptr ? network_->GetClientHosts() : std::vector<NetworkHost>(1);
+        hosts_(hosts),
+        load_(options, workload, backend, core_count) {
+    if (hosts[0].GetNamespacePaths().empty()) return;
+    for (uint32_t i = 0; i < hosts.size(); ++i) {
+      measurement_.hosts.push_back({workload.host_labels.empty() ? i : workload.host_labels[i]});
+    }
   }
 
   Status PrepareServers() {
@@ -103,7 +105,7 @@ class BenchmarkRun {
 
   // The samples of the result are valid as long as this instance.
   Result<Measurement> MeasureWorkload() {
-    RETURN_IF_ERROR(load_.StartClients(GetClientHosts()));
+    RETURN_IF_ERROR(load_.StartClients(hosts_));
     RETURN_IF_ERROR(WaitForPreparation());
     if (network_ != nullptr) {
       ASSIGN_OR_RETURN(measurement_.network.emplace().initial_counters, network_->ReadCounters());
@@ -171,6 +173,13 @@ class BenchmarkRun {
     return {};
   }
 
+  void RecordSharedMemory() {
+    for (size_t i = 0; i < measurement_.hosts.size(); ++i) {
+      uint64_t& peak_bytes = measurement_.hosts[i].peak_shared_memory_bytes;
+      peak_bytes = std::max(peak_bytes, hosts_[i].ReadSharedMemoryBytes());
+    }
+  }
+
   static Status WaitForWarmUp(TimePoint end_time) {
     return WaitUntil([&] { return Clock::now() >= end_time; }, [] { return "warming up"; });
   }
@@ -182,6 +191,7 @@ class BenchmarkRun {
     TimePoint sample_time = Clock::now();
     return WaitUntil(
         [&]() -> Result<bool> {
+          RecordSharedMemory();
           if (Clock::now() >= sample_time) {
             RETURN_IF_ERROR(RecordConnectionCount());
             sample_time = Clock::now() + kProgressInterval;
@@ -229,13 +239,19 @@ class BenchmarkRun {
       measurement_.max_node_peak_resident_bytes =
           std::max(measurement_.max_node_peak_resident_bytes, ReadPeakResidentBytes(pid));
     }
-    for (const pid_t pid : load_.GetPids()) measurement_.client_pss_bytes += ReadPssBytes(pid);
+    const std::vector<pid_t> client_pids = load_.GetPids();
+    for (size_t i = 0; i < client_pids.size(); ++i) {
+      const uint64_t pss_bytes = ReadPssBytes(client_pids[i]);
+      measurement_.client_pss_bytes += pss_bytes;
+      if (!measurement_.hosts.empty()) measurement_.hosts[i % hosts_.size()].pss_bytes += pss_bytes;
+    }
   }
 
   const BenchOptions& options_;
   const Workload& workload_;
   Backend& backend_;
   EmulatedNetwork* const network_;
+  const std::vector<ClientHost>& hosts_;
   LoadGenerator load_;
   Measurement measurement_;
   std::map<pid_t, Duration> cpu_times_;
@@ -259,6 +275,17 @@ Result<std::unique_ptr<EmulatedNetwork>> JoinNewNetwork(const BenchOptions& opti
   return network;
 }
 
+// Without `network`, the hosts share the loopback interface, and a single one is the caller's own.
+Result<std::vector<ClientHost>> CreateClientHosts(int host_count, const EmulatedNetwork* network) {
+  if (network == nullptr && host_count == 1) return std::vector<ClientHost>(1);
+  std::vector<ClientHost> hosts;
+  for (NetworkHost& network_host :
+       network != nullptr ? network->GetClientHosts() : std::vector<NetworkHost>(host_count)) {
+    ASSIGN_OR_RETURN(hosts.emplace_back(), ClientHost::Create(std::move(network_host)));
+  }
+  return hosts;
+}
+
 Result<std::filesystem::path> CreateTemporaryDirectory() {
   const char* parent = std::getenv("TMPDIR");
   std::string path =
@@ -269,10 +296,15 @@ Result<std::filesystem::path> CreateTemporaryDirectory() {
 
 // Lets the command of --run generate the load that `options` describe.
 std::string FormatLoadParameters(const BenchOptions& options,
-                                 const std::vector<NetworkHost>& client_hosts) {
-  std::vector<std::string> paths(client_hosts.size());
-  std::ranges::transform(client_hosts, paths.begin(), &NetworkHost::namespace_path);
-  const nlohmann::json parameters = {{"host_namespaces", paths},
+                                 const std::vector<ClientHost>& client_hosts) {
+  std::map<std::string, std::vector<std::string>> paths;
+  for (const ClientHost& host : client_hosts) {
+    std::map<std::string, std::string> host_paths = host.GetNamespacePaths();
+    for (const char* name : {"net", "ipc", "mnt"}) paths[name].push_back(host_paths[name]);
+  }
+  const nlohmann::json parameters = {{"host_namespaces", paths["net"]},
+                                     {"ipc_namespaces", paths["ipc"]},
+                                     {"mount_namespaces", paths["mnt"]},
                                      {"node_count", options.node_count},
                                      {"process_count", options.min_process_count},
                                      {"thread_count", options.thread_count},
@@ -291,7 +323,13 @@ std::string FormatLoadParameters(const BenchOptions& options,
 Result<nlohmann::ordered_json> RunBenchmark(BenchOptions options) {
   const bool is_trace = !options.trace_directory.empty();
   const bool is_peer = options.backend != "stripecache";
-  if (is_trace) options.warm_up = 0s;
+  Workload workload;
+  if (is_trace) {
+    options.warm_up = 0s;
+    ASSIGN_OR_RETURN(workload, ReadTrace(options.trace_directory));
+    RETURN_IF_ERROR(ApplyTraceHosts(workload, options));
+  }
+  ApplySharing(!workload.host_labels.empty() || !options.shell_command.empty(), options);
   if (!options.StartsServers()) RETURN_IF_ERROR(ReadClusterSize(options));
   const MachineSize machine = ReadMachineSize();
   ASSIGN_OR_RETURN(std::vector<std::string> notes, ApplyProfile(machine, options));
@@ -299,9 +337,11 @@ Result<nlohmann::ordered_json> RunBenchmark(BenchOptions options) {
     notes.push_back(fmt::format("{} runs without the injected network delay of {}", options.backend,
                                 FormatDuration(*options.network_delay)));
   }
-  ASSIGN_OR_RETURN(const Workload workload,
-                   is_trace ? ReadTrace(options.trace_directory, options.node_count)
-                            : GenerateWorkload(options));
+  if (is_trace) {
+    ASSIGN_OR_RETURN(workload.faults, ReadTraceFaults(options.trace_directory, options.node_count));
+  } else {
+    ASSIGN_OR_RETURN(workload, GenerateWorkload(options));
+  }
   for (const std::string& note : notes) PrintProgress("{}", note);
 
   const SignalDeferral signal_deferral;
@@ -316,6 +356,8 @@ Result<nlohmann::ordered_json> RunBenchmark(BenchOptions options) {
   if (options.EmulatesNetwork()) {
     ASSIGN_OR_RETURN(network, JoinNewNetwork(options, locations));
   }
+  ASSIGN_OR_RETURN(const std::vector<ClientHost> hosts,
+                   CreateClientHosts(options.client_host_count, network.get()));
   if (is_peer ? options.address.empty() : options.StartsServers()) {
     PrintProgress("starting {} {} nodes in {}", options.node_count, options.backend,
                   directory.native());
@@ -329,15 +371,14 @@ Result<nlohmann::ordered_json> RunBenchmark(BenchOptions options) {
     backend.reset();
     std::move(remove_directory).Invoke();
   });
-  BenchmarkRun run(options, workload, *backend, network.get(), machine.core_count);
+  BenchmarkRun run(options, workload, *backend, network.get(), hosts, machine.core_count);
   RETURN_IF_ERROR(run.PrepareServers());
   if (!options.shell_command.empty()) {
     std::map<std::string, std::string> environment = backend->GetClientEnvironment();
     environment["BENCH_DIRECTORY"] = directory;
-    environment["BENCH_PARAMETERS"] = FormatLoadParameters(options, run.GetClientHosts());
+    environment["BENCH_PARAMETERS"] = FormatLoadParameters(options, hosts);
     ShellCommand command;
-    RETURN_IF_ERROR(RunOnHost(run.GetClientHosts()[0],
-                              [&] { return command.Start(options.shell_command, environment); }));
+    RETURN_IF_ERROR(command.Start(options.shell_command, hosts[0], environment));
     RETURN_IF_ERROR(WaitUntil([&] { return command.PollExit(); }, nullptr));
     return nlohmann::ordered_json();
   }

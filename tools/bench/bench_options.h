@@ -12,6 +12,8 @@
 namespace stripecache {
 
 inline constexpr int kMaxClientHostCount = 256;
+inline constexpr int kMaxTraceProcessCount = 4096;
+inline constexpr const char* kHostCacheSizeVariable = "STRIPECACHE_HOST_CACHE_SIZE";
 
 // In the first three sections, 0 or an empty optional selects the profile's value.
 struct BenchOptions {
@@ -65,6 +67,8 @@ struct BenchOptions {
   bool use_sparse_check = false;
   Duration timeout = 10s;
   std::string tuning;
+  // What the gets of a host share: "none", "transfers" or "cache". Empty selects a default.
+  std::string sharing;
 
   // Valkey and memcached.
   int copy_count = 1;
@@ -86,6 +90,12 @@ struct BenchOptions {
   double hot_burst_factor = 1;
   bool reconnect = false;
 
+  // Returns `tuning`, after the overrides that implement `sharing`.
+  std::string GetClientTuning() const {
+    if (sharing == "cache") return tuning;
+    return (sharing == "transfers" ? "retain_values=0" : "share_transfers=0") +
+           (tuning.empty() ? "" : "," + tuning);
+  }
   bool HasLinks() const { return profile == "network"; }
   bool StartsServers() const { return cluster_directory.empty() && address.empty(); }
   bool EmulatesNetwork() const { return HasLinks() && address.empty(); }

@@ -19,6 +19,7 @@ using Clock = std::chrono::steady_clock;
 constexpr uint64_t kMaxPrintedFailureCount = 10;
 constexpr int kCommittedBufferCountPerProcess = 4;
 constexpr int kCommittedBufferCountPerLink = 16;
+constexpr int kMaxCommittedBufferCountPerTraceHost = 64;
 constexpr uint64_t kMaxCommittedBufferBytes = 64 * kMiB;
 
 // Owns the clients of a process, and sums their counters. Thread-safe.
@@ -70,7 +71,7 @@ class ClientThread {
         buffers_(buffers),
         thread_index_(thread_index) {}
 
-  Status RunWorkload(int host_index) {
+  Status RunWorkload(int process_index) {
     ASSIGN_OR_RETURN(client_, clients_.AcquireClient());
     {
       // A shared client opens a set of connections only for each concurrent caller.
@@ -82,7 +83,7 @@ class ClientThread {
 
     state_.start_permits.lock();
     start_time_ = state_.start_time;
-    if (!options_.saturate) return RunOpenLoop(host_index);
+    if (!options_.saturate) return RunOpenLoop(process_index);
     RunClosedLoop();
     return {};
   }
@@ -118,13 +119,16 @@ class ClientThread {
     } while (Clock::now() + options_.idle_time < start_time_ + options_.duration);
   }
 
-  Status RunOpenLoop(int host_index) {
-    std::atomic<uint64_t>& next_index = state_.next_operation_indexes.at(host_index);
+  Status RunOpenLoop(int process_index) {
+    const int host_count = options_.client_host_count;
+    const int queue_index =
+        context_.workload.processes_per_host > 0 ? process_index : process_index % host_count;
+    std::atomic<uint64_t>& next_index = state_.next_operation_indexes.at(queue_index);
     const std::vector<ScheduledOperation>& operations = context_.workload.operations;
     bool must_reconnect = options_.reconnect;
     for (uint64_t index = 0; (index = next_index++) < operations.size();) {
       const ScheduledOperation& operation = operations[index];
-      if (operation.host_index != host_index) continue;
+      if (operation.process_index * host_count + operation.host_index != queue_index) continue;
       if (operation.time >= *options_.event_time && std::exchange(must_reconnect, false)) {
         RETURN_IF_ERROR(ReplaceClient());
       }
@@ -273,14 +277,16 @@ void RunClientThreads(const LoadContext& context, int process_index, int process
   prctl(PR_SET_TIMERSLACK, 1);
   ClientRegistry clients(context);
   const int link_count = options.HasLinks() ? options.client_host_count : 0;
-  const int buffer_count = std::max(kCommittedBufferCountPerProcess,
-                                    kCommittedBufferCountPerLink * link_count / process_count);
+  int buffer_count = std::max(kCommittedBufferCountPerProcess,
+                              kCommittedBufferCountPerLink * link_count / process_count);
+  if (const int count = context.workload.processes_per_host; count > 0) {
+    buffer_count = std::clamp(kMaxCommittedBufferCountPerTraceHost / count, 1, buffer_count);
+  }
   BufferPool buffers(std::min(options.thread_count / process_count, buffer_count),
                      std::min(FindMaxSize(context.workload), kMaxCommittedBufferBytes));
   std::vector<std::jthread> threads = StartThreads(
       process_index, process_count, options.thread_count, report_result, [&](int index) {
-        return ClientThread(context, clients, buffers, index)
-            .RunWorkload(process_index % options.client_host_count);
+        return ClientThread(context, clients, buffers, index).RunWorkload(process_index);
       });
   context.state.start_permits.lock();
   std::this_thread::sleep_until(context.state.start_time.load());

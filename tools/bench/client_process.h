@@ -29,8 +29,9 @@ void RunPreloadThreads(const LoadContext& context, int process_index, int proces
                        const ResultCallback& report_result);
 
 // Each thread connects, waits for a start permit, and then repeatedly claims the next operation of
-// its host and sleeps until its time, so no dispatcher thread adds a wake-up. The calling thread
-// takes one more start permit.
+// its host or process and sleeps until its time, so no dispatcher thread adds a wake-up. The
+// calling thread takes one more start permit. The host's index is `process_index` modulo the host
+// count.
 void RunClientThreads(const LoadContext& context, int process_index, int process_count,
                       const ResultCallback& report_result);
 

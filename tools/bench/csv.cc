@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <optional>
+#include <utility>
 
 #include "common/file.h"
 #include "common/text.h"
@@ -17,7 +18,7 @@ using Fields = std::vector<std::string>;
 struct CsvHeader {
   char delimiter = ',';
   size_t field_count = 0;
-  std::vector<size_t> column_indexes;
+  std::vector<size_t> column_indexes;  // `field_count` for an absent column.
 };
 
 // `position` moves from the opening quote to the byte after the closing quote.
@@ -56,7 +57,8 @@ Result<Fields> SplitFields(std::string_view line, char delimiter) {
   return fields;
 }
 
-std::optional<CsvHeader> ParseHeader(const std::string& line, const Fields& column_names) {
+std::optional<CsvHeader> ParseHeader(const std::string& line, const Fields& column_names,
+                                     const Fields& optional_column_names) {
   for (const char delimiter : {',', ';', '\t', '|'}) {
     Result<Fields> fields = SplitFields(absl::AsciiStrToLower(line), delimiter);
     if (!fields.IsOk()) continue;
@@ -66,7 +68,12 @@ std::optional<CsvHeader> ParseHeader(const std::string& line, const Fields& colu
       if (std::ranges::count(*fields, name) != 1) break;
       header.column_indexes.push_back(std::ranges::find(*fields, name) - fields->begin());
     }
-    if (header.column_indexes.size() == column_names.size()) return header;
+    if (header.column_indexes.size() != column_names.size()) continue;
+    for (const std::string& name : optional_column_names) {
+      if (std::ranges::count(*fields, name) > 1) return std::nullopt;
+      header.column_indexes.push_back(std::ranges::find(*fields, name) - fields->begin());
+    }
+    return header;
   }
   return std::nullopt;
 }
@@ -78,11 +85,11 @@ Status ParseRow(const CsvHeader& header, std::string_view line, const CsvRowHand
     return MakeError(StatusCode::kInvalidArgument, "the row has {} fields, but the header has {}",
                      fields.size(), header.field_count);
   }
-  fields.resize(header.field_count);
+  fields.resize(header.field_count + 1);
   Fields selected_fields;
   selected_fields.reserve(header.column_indexes.size());
   for (const size_t index : header.column_indexes) {
-    selected_fields.push_back(std::move(fields[index]));
+    selected_fields.push_back(std::exchange(fields[index], {}));
   }
   return handle_row(selected_fields);
 }
@@ -90,13 +97,13 @@ Status ParseRow(const CsvHeader& header, std::string_view line, const CsvRowHand
 }  // namespace
 
 Status ReadCsvFile(const std::filesystem::path& path, const Fields& column_names,
-                   const CsvRowHandler& handle_row) {
+                   const CsvRowHandler& handle_row, const Fields& optional_column_names) {
   ASSIGN_OR_RETURN(const std::vector<TextLine> lines, ReadTextLines(path));
   std::optional<CsvHeader> header;
   std::string_view header_text;
   for (const TextLine& line : lines) {
     if (!header) {
-      header = ParseHeader(line.text, column_names);
+      header = ParseHeader(line.text, column_names, optional_column_names);
       header_text = line.text;
       continue;
     }

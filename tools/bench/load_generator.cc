@@ -97,21 +97,23 @@ Status LoadGenerator::StartPreload() {
       ChooseProcessCount(context_.options, kPreloadThreadCount, kMinPreloadProcessCount);
   for (int i = 0; i < count; ++i) {
     RETURN_IF_ERROR(StartProcess([&](const ResultCallback& report_result) {
+      setenv(kHostCacheSizeVariable, "0", /*replace=*/1);
       RunPreloadThreads(context_, i, count, report_result);
     }));
   }
   return {};
 }
 
-Status LoadGenerator::StartClients(const std::vector<NetworkHost>& hosts) {
+Status LoadGenerator::StartClients(const std::vector<ClientHost>& hosts) {
   const BenchOptions& options = context_.options;
   // On a link, the number of processes that share it is a parameter of the experiment.
-  const int count = options.HasLinks() ? std::min(options.min_process_count, options.thread_count)
-                                       : ChooseProcessCount(options, options.thread_count,
-                                                            options.min_process_count);
+  const bool is_count_fixed = options.HasLinks() || !context_.workload.host_labels.empty();
+  const int count =
+      is_count_fixed ? std::min(options.min_process_count, options.thread_count)
+                     : ChooseProcessCount(options, options.thread_count, options.min_process_count);
   for (int i = 0; i < count; ++i) {
     RETURN_IF_ERROR(StartProcess([&](const ResultCallback& report_result) {
-      if (const Status status = EnterHost(hosts[i % hosts.size()]); !status.IsOk())
+      if (const Status status = hosts[i % hosts.size()].EnterNamespaces(); !status.IsOk())
         report_result(status);
       RunClientThreads(context_, i, count, report_result);
     }));

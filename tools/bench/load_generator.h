@@ -8,6 +8,7 @@
 
 #include <vector>
 
+#include "bench/client_host.h"
 #include "bench/client_process.h"
 #include "common/file_descriptor.h"
 
@@ -23,7 +24,7 @@ class LoadGenerator {
   // that the measured clients learn nothing from it.
   Status StartPreload();
   // The processes connect. `hosts` has one element for each client host.
-  Status StartClients(const std::vector<NetworkHost>& hosts);
+  Status StartClients(const std::vector<ClientHost>& hosts);
   void KillProcesses();
   bool IsPrepared() const;
   // The warm-up begins now, and the measurement at `start_time`. Requires IsPrepared().

@@ -38,8 +38,8 @@ struct LoadState {
 
   std::atomic<int> prepared_thread_count = 0;
   std::atomic<uint64_t> preloaded_count = 0;
-  // Indexed by client host. A closed loop uses only the first.
-  std::array<std::atomic<uint64_t>, kMaxClientHostCount> next_operation_indexes{};
+  // Indexed by client host, or by process if the trace names them. A closed loop uses the first.
+  std::array<std::atomic<uint64_t>, kMaxTraceProcessCount> next_operation_indexes{};
   std::atomic<uint64_t> transferred_bytes = 0;
   std::atomic<uint64_t> failure_count = 0;
 

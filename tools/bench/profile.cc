@@ -41,6 +41,8 @@ constexpr double kMaxRatePerCore = 160;
 constexpr uint64_t kDefaultLinkBitsPerSecond = 10'000'000'000;
 constexpr int kDefaultClientHostCount = 4;
 constexpr int kMinClientHostCount = 2;
+constexpr int kOpenLoopThreadsPerHost = 64;
+constexpr int kMinThreadsPerTraceProcess = 4;
 constexpr double kDefaultLinkLoad = 0.8;
 // Like kMaxRatePerCore, for the sum of the clients' link rates.
 constexpr uint64_t kMaxLinkBitsPerSecondPerCore = 2'500'000'000;
@@ -143,7 +145,8 @@ void SizeLoad(const Profile& profile, const MachineSize& machine, BenchOptions& 
 
 int ChooseThreadCount(const MachineSize& machine, const BenchOptions& options) {
   if (options.independent_client_count > 0) return options.independent_client_count;
-  if (options.HasLinks()) return (options.saturate ? 8 : 64) * options.client_host_count;
+  if (options.HasLinks())
+    return (options.saturate ? 8 : kOpenLoopThreadsPerHost) * options.client_host_count;
   if (options.saturate) return machine.core_count * (*options.network_delay > 0s ? 4 : 1);
   // An open loop needs a thread for each call in progress. Without hedging, that includes all
   // calls to a paused server.
@@ -216,6 +219,36 @@ Status ValidateOptions(const BenchOptions& options) {
 }
 
 }  // namespace
+
+Status ApplyTraceHosts(const Workload& trace, BenchOptions& options) {
+  options.client_host_count = std::max(static_cast<int>(trace.host_labels.size()), 1);
+  if (trace.host_labels.empty()) return {};
+  if (trace.processes_per_host > 0 && options.min_process_count > 0) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "a trace with process_index excludes --processes");
+  }
+  SetDefault(options.min_process_count,
+             options.client_host_count * std::max(trace.processes_per_host, 1));
+  SetDefault(options.thread_count, options.independent_client_count);
+  SetDefault(options.thread_count,
+             std::max(kOpenLoopThreadsPerHost * options.client_host_count,
+                      kMinThreadsPerTraceProcess * options.min_process_count));
+  if (options.thread_count >= options.min_process_count) return {};
+  return MakeError(StatusCode::kInvalidArgument, "{} threads are too few for {} processes",
+                   options.thread_count, options.min_process_count);
+}
+
+void ApplySharing(bool prefers_cache, BenchOptions& options) {
+  const char* size = std::getenv(kHostCacheSizeVariable);
+  const bool is_size_zero = size != nullptr && std::string_view(size) == "0";
+  const bool is_cache_default = size != nullptr ? !is_size_zero : prefers_cache;
+  SetDefault<std::string>(options.sharing, is_cache_default ? "cache" : "none");
+  if (options.sharing == "none") {
+    setenv(kHostCacheSizeVariable, "0", /*replace=*/1);
+  } else if (is_size_zero) {
+    unsetenv(kHostCacheSizeVariable);
+  }
+}
 
 Result<std::vector<std::string>> ApplyProfile(const MachineSize& machine, BenchOptions& options) {
   const auto* profile = std::ranges::find(kProfiles, options.profile, &Profile::name);

@@ -6,6 +6,7 @@
 
 #include "bench/bench_options.h"
 #include "bench/resource_usage.h"
+#include "bench/workload.h"
 #include "common/status.h"
 
 namespace stripecache {
@@ -14,5 +15,12 @@ namespace stripecache {
 // changes a value that the user chose. Returns a sentence for each value that is lower than the
 // profile's because of `machine` or the size of the cluster.
 Result<std::vector<std::string>> ApplyProfile(const MachineSize& machine, BenchOptions& options);
+
+// Sets the host, process and thread counts that `trace` needs. Precedes ApplyProfile.
+Status ApplyTraceHosts(const Workload& trace, BenchOptions& options);
+
+// Completes options.sharing, and sets this process's environment to match. The default follows
+// the environment's host cache size, or without one `prefers_cache`.
+void ApplySharing(bool prefers_cache, BenchOptions& options);
 
 }  // namespace stripecache

@@ -113,6 +113,9 @@ class ReportBuilder {
     if (!measurement_.node_loads.empty()) {
       report["balance"] = {{"sent_max_over_mean", GetMaxOverMean(&NodeLoad::sent_bytes)},
                            {"used_max_over_mean", GetMaxOverMean(&NodeLoad::used_bytes)}};
+      for (const NodeLoad& load : measurement_.node_loads) {
+        report["balance"]["node_sent_bytes"].push_back(load.sent_bytes);
+      }
     }
     if (measurement_.node_pss_bytes > 0 && options_.trace_directory.empty() &&
         !options_.skip_preload) {
@@ -120,12 +123,27 @@ class ReportBuilder {
           DivideOrZero(measurement_.node_pss_bytes, measurement_.preloaded_bytes);
     }
     if (options_.HasLinks()) report["link"] = BuildLinkReport(options_, measurement_);
+    for (size_t i = 0; i < measurement_.hosts.size(); ++i)
+      report["hosts"].push_back(DescribeHost(i));
     if (options_.reconnect) report["reconnect"] = DescribeCalls(reconnections_);
     return report;
   }
 
  private:
   double GetElapsedSeconds() const { return ToSeconds(end_time_ - measurement_.start_time); }
+
+  Json DescribeHost(size_t host_index) const {
+    const HostMeasurement& host = measurement_.hosts[host_index];
+    Json description = {{"host_index", host.label},
+                        {"peak_shared_memory_bytes", host.peak_shared_memory_bytes},
+                        {"pss_bytes", host.pss_bytes}};
+    if (!measurement_.network) return description;
+    const LinkCounters& first = measurement_.network->initial_counters.client_links[host_index];
+    const LinkCounters& last = measurement_.network->final_counters.client_links[host_index];
+    description["link_received_bytes"] = last.to_host.sent_bytes - first.to_host.sent_bytes;
+    description["link_sent_bytes"] = last.from_host.sent_bytes - first.from_host.sent_bytes;
+    return description;
+  }
 
   Json DescribeParameters() const {
     Json parameters = {{"nodes", options_.node_count},
@@ -134,6 +152,7 @@ class ReportBuilder {
                        {"sparse_check", options_.use_sparse_check},
                        {"client_processes", measurement_.client_process_count},
                        {"duration_seconds", ToSeconds(measurement_.scheduled_duration)}};
+    if (options_.backend == "stripecache") parameters["sharing"] = options_.sharing;
     if (options_.trace_directory.empty()) {
       parameters.update({{"profile", options_.profile},
                          {"logical_bytes", options_.logical_bytes},
@@ -325,7 +344,7 @@ std::string FormatBenchReport(const Json& report) {
   };
   append_line("backend", report["backend"]);
   append_line("run", FormatFields(report["parameters"],
-                                  {"profile", "nodes", "threads", "duration_seconds"}));
+                                  {"profile", "nodes", "threads", "duration_seconds", "sharing"}));
   for (const Json& note : report["notes"]) append_line("note", note);
 
   text += fmt::format("\n{:<14}{:>10}{:>11}{:>11}{:>11}{:>11}{:>11}{:>14}\n", "latency (ms)",
@@ -362,6 +381,10 @@ std::string FormatBenchReport(const Json& report) {
                                     FormatSize(report["memory"]["node_pss_bytes"]),
                                     FormatSize(report["memory"]["client_pss_bytes"])));
   append_line("", FormatFields(report["memory"], {"node_pss_over_logical_bytes"}));
+  for (const Json& host : report.value("hosts", Json::array())) {
+    append_line("host", FormatFields(host, {"host_index", "link_received_bytes", "link_sent_bytes",
+                                            "peak_shared_memory_bytes", "pss_bytes"}));
+  }
   append_line("balance", FormatFields(report.value("balance", Json()),
                                       {"sent_max_over_mean", "used_max_over_mean"}));
   return text;

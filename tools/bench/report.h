@@ -17,6 +17,12 @@ struct NetworkMeasurement {
   int max_connections_per_server = 0;
 };
 
+struct HostMeasurement {
+  uint32_t label = 0;  // The trace's host_index.
+  uint64_t peak_shared_memory_bytes = 0;
+  uint64_t pss_bytes = 0;
+};
+
 struct Measurement {
   std::string backend_description;
   std::vector<std::string> notes;
@@ -38,6 +44,7 @@ struct Measurement {
   uint64_t node_pss_bytes = 0;
   uint64_t max_node_peak_resident_bytes = 0;
   uint64_t client_pss_bytes = 0;
+  std::vector<HostMeasurement> hosts;  // Empty unless the hosts have their own namespaces.
   // Of the nodes that are up at the end. `sent_bytes` covers only the measurement.
   std::vector<NodeLoad> node_loads;
 

@@ -1,5 +1,7 @@
 #include "bench/shell_command.h"
 
+#include "bench/progress.h"
+
 namespace stripecache {
 
 ShellCommand::~ShellCommand() {
@@ -10,7 +12,7 @@ ShellCommand::~ShellCommand() {
   waitpid(pid_, nullptr, 0);
 }
 
-Status ShellCommand::Start(const std::string& command,
+Status ShellCommand::Start(const std::string& command, const ClientHost& host,
                            const std::map<std::string, std::string>& environment) {
   pid_ = fork();
   if (pid_ < 0) return MakeSystemError("cannot start the command of --run");
@@ -19,6 +21,10 @@ Status ShellCommand::Start(const std::string& command,
     return {};
   }
   setsid();
+  if (const Status status = host.EnterNamespaces(); !status.IsOk()) {
+    PrintProgress("{}", status.GetMessage());
+    _exit(EXIT_FAILURE);
+  }
   sigset_t signals;
   sigemptyset(&signals);
   sigprocmask(SIG_SETMASK, &signals, nullptr);

@@ -8,6 +8,7 @@
 #include <string>
 
 #include "bench/cleanup_process.h"
+#include "bench/client_host.h"
 #include "common/status.h"
 
 namespace stripecache {
@@ -19,7 +20,8 @@ class ShellCommand {
 
   // Adds the non-empty values of `environment` to the command's environment, and removes the empty
   // ones. The caller must have no other thread.
-  Status Start(const std::string& command, const std::map<std::string, std::string>& environment);
+  Status Start(const std::string& command, const ClientHost& host,
+               const std::map<std::string, std::string>& environment);
   // Returns whether the command has ended, without waiting. Fails unless its exit code was 0.
   Result<bool> PollExit() const;
 

@@ -59,13 +59,11 @@ class StripecacheBackend : public Backend {
   StripecacheBackend(const BenchOptions& options, std::unique_ptr<LocalCluster> cluster)
       : options_(options),
         cluster_(std::move(cluster)),
-        client_options_{
-            .address = cluster_ ? cluster_->GetDescription().address : options.address,
-            .token_file = options.token_file,
-            .timeout = options.timeout,
-            // Every get must transfer its own bytes, as those of the peers do.
-            .tuning = "share_transfers=0" + (options.tuning.empty() ? "" : "," + options.tuning),
-            .shares_connections = false} {}
+        client_options_{.address = cluster_ ? cluster_->GetDescription().address : options.address,
+                        .token_file = options.token_file,
+                        .timeout = options.timeout,
+                        .tuning = options.GetClientTuning(),
+                        .shares_connections = false} {}
 
   ~StripecacheBackend() override {
     Status status;
@@ -129,7 +127,8 @@ class StripecacheBackend : public Backend {
 
   std::map<std::string, std::string> GetClientEnvironment() const override {
     return {{"STRIPECACHE_ADDRESS", client_options_.address},
-            {"STRIPECACHE_TOKEN_FILE", client_options_.token_file}};
+            {"STRIPECACHE_TOKEN_FILE", client_options_.token_file},
+            {"STRIPECACHE_TUNING", client_options_.tuning}};
   }
 
  private:

@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <limits>
 #include <map>
 
 #include "bench/csv.h"
@@ -71,12 +72,45 @@ class OperationReader {
   Result<std::vector<ScheduledOperation>> ReadOperations(const std::filesystem::path& path,
                                                          bool is_timed) {
     std::vector<ScheduledOperation> operations;
-    RETURN_IF_ERROR(
-        ReadCsvFile(path, {"time_us", "op", "key", "size"}, [&](const Fields& fields) -> Status {
-          ASSIGN_OR_RETURN(operations.emplace_back(), ParseOperation(fields, is_timed));
-          return {};
-        }));
+    RETURN_IF_ERROR(ReadCsvFile(path, {"time_us", "op", "key", "size"},
+                                [&](const Fields& fields) -> Status {
+                                  ASSIGN_OR_RETURN(ScheduledOperation operation,
+                                                   ParseOperation(fields, is_timed));
+                                  if (is_timed)
+                                    RETURN_IF_ERROR(ParseIssuer(fields[4], fields[5], operation));
+                                  operations.push_back(operation);
+                                  return {};
+                                },
+                                {"host_index", "process_index"}));
     return operations;
+  }
+
+  // Replaces the trace's indexes, which may have gaps, with consecutive ones in the same order.
+  Status NumberHostsAndProcesses(Workload& workload) {
+    if (!has_hosts_.value_or(false) && !has_processes_.value_or(false)) return {};
+    for (auto& [host_label, processes] : process_indexes_) {
+      workload.host_labels.push_back(host_label);
+      int process_count = 0;
+      for (auto& [process_label, index] : processes) index = process_count++;
+      if (*has_processes_) {
+        workload.processes_per_host = std::max(workload.processes_per_host, process_count);
+      }
+    }
+    const std::vector<uint32_t>& labels = workload.host_labels;
+    if (labels.size() > kMaxClientHostCount ||
+        labels.size() * workload.processes_per_host > kMaxTraceProcessCount) {
+      return MakeError(kInvalid,
+                       "trace.csv has {} hosts of up to {} processes; expected at most {} hosts "
+                       "and {} processes in total",
+                       labels.size(), std::max(workload.processes_per_host, 1), kMaxClientHostCount,
+                       kMaxTraceProcessCount);
+    }
+    for (ScheduledOperation& operation : workload.operations) {
+      operation.process_index = process_indexes_[operation.host_index][operation.process_index];
+      operation.host_index =
+          static_cast<int>(std::ranges::lower_bound(labels, operation.host_index) - labels.begin());
+    }
+    return {};
   }
 
  private:
@@ -99,8 +133,33 @@ class OperationReader {
     return operation;
   }
 
+  // The first row decides whether the column is in use.
+  static Result<int> ParseOptionalIndex(std::string_view column_name, const std::string& text,
+                                        std::optional<bool>& is_used) {
+    if (is_used == text.empty()) {
+      return MakeError(kInvalid, "{} is {}; expected a value in every row or in none", column_name,
+                       QuoteText(text));
+    }
+    ASSIGN_OR_RETURN(const uint32_t index, ParseInteger(column_name, text.empty() ? "0" : text,
+                                                        std::numeric_limits<int>::max()));
+    is_used = !text.empty();
+    return static_cast<int>(index);
+  }
+
+  Status ParseIssuer(const std::string& host_text, const std::string& process_text,
+                     ScheduledOperation& operation) {
+    ASSIGN_OR_RETURN(operation.host_index, ParseOptionalIndex("host_index", host_text, has_hosts_));
+    ASSIGN_OR_RETURN(operation.process_index,
+                     ParseOptionalIndex("process_index", process_text, has_processes_));
+    process_indexes_[operation.host_index].try_emplace(operation.process_index);
+    return {};
+  }
+
   std::vector<std::string>& keys_;
   absl::flat_hash_map<std::string, uint32_t> key_indexes_;
+  std::optional<bool> has_hosts_;
+  std::optional<bool> has_processes_;
+  std::map<int, std::map<int, int>> process_indexes_;  // By host_index and process_index.
 };
 
 // Increments `node_count` for an added node.
@@ -145,8 +204,13 @@ std::vector<ScheduledFault> MergeFaults(const std::vector<ScheduledFault>& sorte
   return merged;
 }
 
-Result<std::vector<ScheduledFault>> ReadFaults(const std::filesystem::path& path, int node_count) {
+}  // namespace
+
+Result<std::vector<ScheduledFault>> ReadTraceFaults(const std::filesystem::path& directory,
+                                                    int node_count) {
   std::vector<ScheduledFault> faults;
+  const std::filesystem::path path = directory / "faults.csv";
+  if (std::error_code ignored; !std::filesystem::exists(path, ignored)) return faults;
   RETURN_IF_ERROR(
       ReadCsvFile(path, {"time_us", "action", "node_index", "duration_us"},
                   [&](const Fields& fields) { return AppendFault(fields, node_count, faults); }));
@@ -154,9 +218,7 @@ Result<std::vector<ScheduledFault>> ReadFaults(const std::filesystem::path& path
   return MergeFaults(faults);
 }
 
-}  // namespace
-
-Result<Workload> ReadTrace(const std::filesystem::path& directory, int node_count) {
+Result<Workload> ReadTrace(const std::filesystem::path& directory) {
   Workload workload;
   OperationReader reader(workload.keys);
   std::error_code ignored;
@@ -170,9 +232,7 @@ Result<Workload> ReadTrace(const std::filesystem::path& directory, int node_coun
   }
   std::ranges::stable_sort(workload.operations, {}, &ScheduledOperation::time);
   if (!workload.operations.empty()) workload.duration = workload.operations.back().time;
-  if (const auto path = directory / "faults.csv"; std::filesystem::exists(path, ignored)) {
-    ASSIGN_OR_RETURN(workload.faults, ReadFaults(path, node_count));
-  }
+  RETURN_IF_ERROR(reader.NumberHostsAndProcesses(workload));
   return workload;
 }
 

@@ -1,4 +1,4 @@
-// Reads a workload from the CSV files of a trace directory.
+// Reads a workload from the CSV files of a trace. docs/bench.md describes them.
 #pragma once
 
 #include <filesystem>
@@ -7,8 +7,11 @@
 
 namespace stripecache {
 
-// Reads trace.csv, and preload.csv and faults.csv if they exist. `node_count` is the size of the
-// cluster before any fault. Fails with kInvalidArgument, naming the file and the line.
-Result<Workload> ReadTrace(const std::filesystem::path& directory, int node_count);
+// Returns the workload without its faults. Errors name the file and the line.
+Result<Workload> ReadTrace(const std::filesystem::path& directory);
+
+// Returns no fault if `directory` has no faults.csv. `node_count` excludes added nodes.
+Result<std::vector<ScheduledFault>> ReadTraceFaults(const std::filesystem::path& directory,
+                                                    int node_count);
 
 }  // namespace stripecache

@@ -23,7 +23,9 @@ class TraceTest : public testing::Test {
   Result<Workload> ParseTrace(const std::string& trace, const std::string& faults = "") {
     std::ofstream(directory_ / "trace.csv") << trace;
     std::ofstream(directory_ / "faults.csv") << faults;
-    return ReadTrace(directory_, /*node_count=*/4);
+    ASSIGN_OR_RETURN(Workload workload, ReadTrace(directory_));
+    ASSIGN_OR_RETURN(workload.faults, ReadTraceFaults(directory_, /*node_count=*/4));
+    return workload;
   }
 
   const std::filesystem::path directory_ = fmt::format("{}/trace-{}", testing::TempDir(), getpid());
@@ -47,6 +49,45 @@ TEST_F(TraceTest, ReadsTheFormatsThatEditorsAndSpreadsheetsSave) {
     }
     EXPECT_EQ(description, "5 set a 1000;7 delete b 0;") << text;
   }
+}
+
+TEST_F(TraceTest, NumbersHostsAndProcessesConsecutively) {
+  for (const char* text : {
+           "time_us,op,key,size,host_index,process_index\n1,get,a,1,7,90\n2,get,a,1,3,5\n"
+           "3,get,a,1,7,4",
+           "\xEF\xBB\xBFProcess Index;Host_Index;time_us;op;key;size\r\n90;7.0;1;get;a;1\r\n"
+           "5;3;2;get;a;1\r\n\r\n4;7;3;get;a;1\r\n",
+       }) {
+    const Result<Workload> workload = ParseTrace(text);
+    ASSERT_TRUE(workload.IsOk()) << workload.GetStatus().GetMessage();
+    EXPECT_THAT(workload->host_labels, ElementsAre(3, 7));
+    EXPECT_EQ(workload->processes_per_host, 2);
+    std::string description;
+    for (const ScheduledOperation& operation : workload->operations) {
+      description += fmt::format("{}/{} ", operation.host_index, operation.process_index);
+    }
+    EXPECT_EQ(description, "1/1 0/0 1/0 ") << text;
+  }
+}
+
+TEST_F(TraceTest, AcceptsEitherIndexColumnAlone) {
+  const Result<Workload> hosts = ParseTrace("time_us,op,key,size,host_index\n1,get,a,1,2");
+  EXPECT_THAT(hosts->host_labels, ElementsAre(2));
+  EXPECT_EQ(hosts->processes_per_host, 0);
+  const Result<Workload> processes = ParseTrace("time_us,op,key,size,process_index\n1,get,a,1,2");
+  EXPECT_THAT(processes->host_labels, ElementsAre(0));
+  EXPECT_EQ(processes->processes_per_host, 1);
+  EXPECT_THAT(ParseTrace(kHeader + "1,get,a,1")->host_labels, ElementsAre());
+}
+
+TEST_F(TraceTest, RejectsInvalidHostIndexes) {
+  std::string text = "time_us,op,key,size,host_index\n1,get,a,1,0\n";
+  for (const std::string index : {"", "-1", "1.5", "worker-1"}) {
+    EXPECT_THAT(ParseTrace(fmt::format("{}2,get,a,1,{}", text, index)).GetStatus().GetMessage(),
+                HasSubstr(fmt::format("trace.csv line 3: host_index is '{}'", index)));
+  }
+  for (int i = 1; i <= kMaxClientHostCount; ++i) text += fmt::format("2,get,a,1,{}\n", i);
+  EXPECT_THAT(ParseTrace(text).GetStatus().GetMessage(), HasSubstr("has 257 hosts"));
 }
 
 TEST_F(TraceTest, PreservesTheBytesOfAQuotedKey) {

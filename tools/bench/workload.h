@@ -24,6 +24,7 @@ struct ScheduledOperation {
   uint32_t key_index = 0;
   uint32_t size_bytes = 0;  // For a get, the size of the set that follows a miss.
   int host_index = 0;       // The client host that issues it in an open loop.
+  int process_index = 0;    // Within that host. Used if Workload::processes_per_host is positive.
 };
 
 enum class FaultAction : uint8_t {
@@ -62,6 +63,9 @@ struct Workload {
   std::vector<ScheduledFault> faults;  // Sorted by time.
   Duration duration{0};
   double rate = 0;  // As in BenchOptions, where a link load may replace it.
+  // The trace's host_index of each host, ascending. Empty if the trace names no host or process.
+  std::vector<uint32_t> host_labels;
+  int processes_per_host = 0;  // 0 lets any process of a host issue the host's operations.
 };
 
 // Returns the largest size of any operation, and at least 1.

@@ -16,9 +16,7 @@ namespace {
 constexpr int kMaxNodeCount = 4096;
 constexpr int kMaxThreadCount = 20'000;
 
-Status RunBenchCommand(BenchOptions options, bool print_json) {
-  // A trace has real object sizes, so its temporary cluster is that of the full-size profile.
-  if (!options.trace_directory.empty()) options.profile = "full-size";
+Status RunBenchCommand(const BenchOptions& options, bool print_json) {
   ASSIGN_OR_RETURN(const nlohmann::ordered_json report, RunBenchmark(options));
   if (report.is_null()) return {};
   RETURN_IF_ERROR(WriteAllBytes(STDOUT_FILENO,
@@ -31,7 +29,8 @@ Status RunBenchCommand(BenchOptions options, bool print_json) {
 }
 
 // Returns a function that completes `options` after parsing.
-std::function<Status()> AddNetworkOptions(Command& command, Option address, BenchOptions& options) {
+std::function<Status()> AddNetworkOptions(Command& command, Option address, Option trace,
+                                          BenchOptions& options) {
   struct RateOption {
     std::string name;
     uint64_t* bits_per_second;
@@ -54,7 +53,8 @@ std::function<Status()> AddNetworkOptions(Command& command, Option address, Benc
       command
           .AddOption("--client-hosts", &options.client_host_count,
                      "Network: number of client hosts")
-          .SetRange(1, kMaxClientHostCount),
+          .SetRange(1, kMaxClientHostCount)
+          .ExcludeOption(trace),
       add_rate_option("--slow-node-rate", &slow_link.bits_per_second,
                       "Network: rate of node 0's link"),
       command.AddOption("--slow-node-delay", &slow_link.round_trip,
@@ -71,7 +71,8 @@ std::function<Status()> AddNetworkOptions(Command& command, Option address, Benc
       command
           .AddOption("--link-load", &options.link_load,
                      "Network: fraction of each client's link that its gets fill (default: 0.8)")
-          .SetRange(0.001, 100));
+          .SetRange(0.001, 100)
+          .ExcludeOption(trace));
   return [rates, network_options, &options]() -> Status {
     if (!options.HasLinks() && std::ranges::any_of(network_options, &Option::IsPresent)) {
       return MakeError(StatusCode::kInvalidArgument,
@@ -138,8 +139,6 @@ std::vector<Option> AddProfileOptions(Command& command, BenchOptions& options) {
       command.AddFlag("--saturate", &options.saturate, "Issue calls as fast as they return")
           .ExcludeOption(rate);
   return {
-      command.AddOption("--profile", &options.profile, "Cluster and workload to start from")
-          .SetChoices({"scaled", "full-size", "network", "large"}),
       rate,
       saturate,
       command.AddOption("--idle-time", &options.idle_time, "Pause of each thread before each call")
@@ -206,6 +205,11 @@ void AddLoadOptions(Command& command, BenchOptions& options) {
   command.AddFlag("--sparse-check", &options.use_sparse_check,
                   "Compare only the trailer and 64 bytes of each 4 KiB of a value");
   command.AddOption("--timeout", &options.timeout, "Limit on a call's time without progress");
+  command
+      .AddOption("--sharing", &options.sharing,
+                 "What the gets of a host share (default: cache for --run or a trace with hosts, "
+                 "else none)")
+      .SetChoices({"none", "transfers", "cache"});
   command.AddOption("--tuning", &options.tuning, "Client overrides, as comma-separated NAME=VALUE");
 }
 
@@ -218,6 +222,9 @@ void DefineBenchCommand(Command command) {
       command
           .AddOption("--trace", &options->trace_directory, "Replay the CSV files in this directory")
           .SetValueName("DIR");
+  const Option profile =
+      command.AddOption("--profile", &options->profile, "Cluster and workload to start from")
+          .SetChoices({"scaled", "full-size", "network", "large"});
   for (Option option : AddProfileOptions(command, *options)) option.ExcludeOption(trace);
   const Option address =
       command
@@ -226,7 +233,7 @@ void DefineBenchCommand(Command command) {
           .SetValueName("HOST:PORT,...")
           .ExcludeOption(trace);
   AddServerOptions(command, address, *options);
-  const auto complete_network_options = AddNetworkOptions(command, address, *options);
+  const auto complete_network_options = AddNetworkOptions(command, address, trace, *options);
   AddLoadOptions(command, *options);
   command.AddFlag("--json", print_json.get(), "Print the full report as JSON");
   command
@@ -235,6 +242,14 @@ void DefineBenchCommand(Command command) {
       .SetValueName("COMMAND");
   command.SetAction([=]() -> Status {
     RETURN_IF_ERROR(complete_network_options());
+    if (trace.IsPresent() && !options->HasLinks()) {
+      if (profile.IsPresent()) {
+        return MakeError(StatusCode::kInvalidArgument,
+                         "--trace excludes every --profile except network");
+      }
+      // A trace has real object sizes.
+      options->profile = "full-size";
+    }
     return RunBenchCommand(*options, *print_json);
   });
 }

@@ -60,6 +60,9 @@ Result<std::shared_ptr<CallRunner>> CallRunner::Create(ClientOptions options) {
   if (Status failure = seeds.GetFailure(); failure.GetCode() == StatusCode::kInvalidArgument) {
     return failure;
   }
+  if (const char* text = std::getenv("STRIPECACHE_TUNING");
+      text != nullptr && options.tuning.empty())
+    options.tuning = text;
   ASSIGN_OR_RETURN(const ClientTuning tuning, ParseClientTuning(options.tuning));
   ASSIGN_OR_RETURN(Credentials credentials, Credentials::LoadForClient(options.token_file));
   std::shared_ptr<CallRunner> runner(

@@ -173,6 +173,7 @@ Result<NetworkCounters> EmulatedNetwork::ReadCounters() const {
     if (!port.is_client) continue;
     ASSIGN_OR_RETURN(auto host_queues, ReadQueues(port.host));
     counters.from_clients.Add(host_queues["eth0"]);
+    counters.client_links.push_back({switch_queues[port.device_name], host_queues["eth0"]});
   }
   ASSIGN_OR_RETURN(const uint64_t retransmission_count, CountRetransmissions());
   counters.retransmitted_segment_count = retransmission_count - initial_retransmission_count_;

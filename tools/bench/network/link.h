@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "common/status.h"
 #include "common/time.h"
@@ -33,12 +34,18 @@ struct QueueCounters {
   }
 };
 
-// Sums over hosts.
+struct LinkCounters {
+  QueueCounters to_host;
+  QueueCounters from_host;
+};
+
+// Sums over hosts, except for `client_links`.
 struct NetworkCounters {
   QueueCounters to_clients;
   QueueCounters from_clients;
   QueueCounters to_servers;
   uint64_t retransmitted_segment_count = 0;
+  std::vector<LinkCounters> client_links;
 };
 
 // Parses a rate from 1kbit to 1000Gbit, such as "10Gbit" or "2.5 Gbit/s", into bits per second.
