@@ -1,5 +1,7 @@
 #include "errors.h"
 
+#include "client/datasets/file_listing.h"
+
 namespace stripecache {
 namespace py = pybind11;
 namespace {
@@ -19,6 +21,8 @@ py::object GetExceptionType(StatusCode code) {
       return errors.attr("AuthenticationError");
     case StatusCode::kConflict:
       return errors.attr("VersionChangedError");
+    case kDataLostCode:
+      return errors.attr("DataLostError");
     default:
       return errors.attr("Error");
   }

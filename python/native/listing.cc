@@ -57,11 +57,9 @@ CallStarter PrepareListPage(PythonCall& call, const Client& client, const std::s
 
 CallStarter PrepareEntryListing(PythonCall& call, const Client& client, const std::string& prefix,
                                 EntrySelection selection) {
-  const ListOptions options{
-      .prefix = prefix,
-      .scope = selection == EntrySelection::kExactKey ? ListScope::kOneEntry : ListScope::kEntries,
-      .delimiter = selection == EntrySelection::kOnePerChild ? "/" : "",
-      .stops_at_any_entry = selection == EntrySelection::kAny};
+  const ListOptions options{.prefix = prefix,
+                            .scope = ListScope::kEntries,
+                            .stops_at_any_entry = selection == EntrySelection::kAny};
   return [&call, &client, options] {
     return ListEntriesAsync(client, options, call.MakeCallback<Result<Listing>>(ConvertListing));
   };

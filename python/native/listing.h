@@ -15,8 +15,8 @@ CallStarter PrepareListPage(PythonCall& call, const Client& client, const std::s
                             const std::string& start_after, const std::optional<uint64_t>& limit,
                             const std::string& delimiter);
 
-// The listings of the file system, which include lost files.
-enum class EntrySelection : uint8_t { kAll, kAny, kOnePerChild, kExactKey };
+// The listings of memoize, which include lost files.
+enum class EntrySelection : uint8_t { kAll, kAny };
 
 CallStarter PrepareEntryListing(PythonCall& call, const Client& client, const std::string& prefix,
                                 EntrySelection selection);

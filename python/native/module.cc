@@ -14,6 +14,7 @@
 #include "client/write/remove_version_operation.h"
 #include "client/write/write_call.h"
 #include "completion_queue.h"
+#include "datasets.h"
 #include "errors.h"
 #include "file_functions.h"
 #include "hashing.h"
@@ -95,8 +96,10 @@ class ValueReader {
 
 Client CreateClient(const std::string& address, int64_t timeout_ns, const std::string& token_file) {
   return GetValueOrRaise(RunWithoutGil([&] {
-    return Client::Create(
-        {.address = address, .token_file = token_file, .timeout = Duration(timeout_ns)});
+    return Client::Create({.address = address,
+                           .token_file = token_file,
+                           .timeout = Duration(timeout_ns),
+                           .is_interrupted = RunSignalHandlers});
   }));
 }
 
@@ -395,9 +398,7 @@ PYBIND11_MODULE(_native, module) {
 
   py::class_<Client> client(module, "Client");
   client.def(py::init(&CreateClient)).def("get_counters", &Client::GetCounters);
-  client.def("get_corrected_time", [](const Client& self) {
-    return ToSeconds(self.GetCallRunner().GetCorrectedWallTime().time_since_epoch());
-  });
+  DefineDatasetClasses(module, client);
   DefineCall(client, "set", PrepareSet);
   DefineCall(client, "create", PrepareCreate);
   DefineCall(client, "set_many", PrepareSetMany);
@@ -417,8 +418,6 @@ PYBIND11_MODULE(_native, module) {
   DefineCall(client, "list_page", PrepareListPage);
   DefineCall(client, "list_entries", PrepareListEntries<EntrySelection::kAll>);
   DefineCall(client, "list_first_entries", PrepareListEntries<EntrySelection::kAny>);
-  DefineCall(client, "list_child_entries", PrepareListEntries<EntrySelection::kOnePerChild>);
-  DefineCall(client, "list_one_entry", PrepareListEntries<EntrySelection::kExactKey>);
   DefineCall(client, "delete_prefix", PrepareDeletePrefix);
 }
 

@@ -11,8 +11,8 @@ from fsspec.core import get_compression
 from fsspec.spec import AbstractBufferedFile, make_instance
 from fsspec.utils import tokenize
 
+from stripecache import _native
 from stripecache._calls.arguments import Seconds, make_set_options
-from stripecache._calls.write_history import FileWrite
 from stripecache._client import Client
 from stripecache._errors import Error
 from stripecache._filesystem.adapters.callers import (
@@ -42,11 +42,11 @@ from stripecache._filesystem.file_reader import ValueReader
 from stripecache._filesystem.file_writer import CompressingWriter, ValueWriter
 from stripecache._filesystem.listing import (
     Details,
-    fetch_confirmed_listing,
+    Listing,
     fetch_listing,
     get_directory_prefix,
+    get_store,
 )
-from stripecache._filesystem.manifests import MANIFEST_INFIX
 from stripecache._filesystem.paths import (
     check_file_key,
     mark_library_path,
@@ -146,11 +146,11 @@ class StripecacheFileSystem(TreeOperations):
         if self._find_file(spelling):
             return True
         prefix = get_literal_prefix(f"{spelling}/")
-        listing = fetch_listing(self.client, prefix, "list_first_entries")
-        if any(MANIFEST_INFIX in file["name"] for file in listing.files):
+        listing = Listing(get_store(self.client).fetch_first_files(prefix))
+        if any(_native.is_manifest_key(file["name"]) for file in listing.files):
             listing = fetch_listing(self.client, prefix)
-        has_files = any(MANIFEST_INFIX not in file["name"] for file in listing.files)
-        return has_files or bool(listing.incomplete_directory)
+        has_files = any(not _native.is_manifest_key(file["name"]) for file in listing.files)
+        return has_files or listing.native.is_incomplete_directory
 
     def _get_resolved_options(self) -> dict[str, Any]:
         return {
@@ -169,12 +169,13 @@ class StripecacheFileSystem(TreeOperations):
         state = (
             self._is_owned_by_dask,
             self._planned_versions.copy(),
-            self._misses.metadata_creation_times.copy(),
+            self._misses.get_state(),
         )
         return make_instance, (type(self), (), self._get_resolved_options()), state
 
-    def __setstate__(self, state: tuple[bool, dict[str, str], dict[str, float]]) -> None:
-        self._is_owned_by_dask, self._planned_versions, self._misses.metadata_creation_times = state
+    def __setstate__(self, state: tuple[bool, dict[str, str], list[tuple[str, int]]]) -> None:
+        self._is_owned_by_dask, self._planned_versions, classifier_state = state
+        self._misses = _native.MissClassifier(classifier_state)
 
     def info(self, path: str, **options: Any) -> Details:
         self._record_discovery()
@@ -300,7 +301,8 @@ class StripecacheFileSystem(TreeOperations):
             guard.check_open(key, file["version"], file["size"], is_scan=is_scan)
             directory, _, name = key.rpartition("/")
             if name == "_metadata":
-                listing = fetch_confirmed_listing(self.client, get_directory_prefix(directory))
+                prefix = get_directory_prefix(directory)
+                listing = Listing(get_store(self.client).fetch_confirmed_listing(prefix, ""))
                 guard.record_summary(file, listing.files)
             return ValueReader(self, file, guard)
         return ValueReader(self, file, self._footer_guard)
@@ -325,7 +327,7 @@ class StripecacheFileSystem(TreeOperations):
         store = self._create_value if is_exclusive else self._set_value
         return self._wrap_store(key, store, set_options)
 
-    def _start_write(self, key: str) -> FileWrite:
+    def _start_write(self, key: str) -> int:
         self._planned_versions.pop(key, None)
         return super()._start_write(key)
 

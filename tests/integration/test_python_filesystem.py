@@ -230,19 +230,20 @@ def test_small_read_allocates_little(filesystem, exit_stack):
 def test_operations_on_a_tree_do_not_list_each_directory(filesystem, monkeypatch, tmp_path):
     keys = sorted(f"events/day={day}/hour={hour}/part" for day in range(5) for hour in range(4))
     filesystem.pipe(dict.fromkeys(keys, b"x"))
-    module = pytest.importorskip("stripecache._filesystem.directory_tree")
-    fetch_listing = Mock(wraps=module.fetch_listing)
-    fetch_confirmed_listing = Mock(wraps=module.fetch_confirmed_listing)
-    monkeypatch.setattr(module, "fetch_listing", fetch_listing)
-    monkeypatch.setattr(module, "fetch_confirmed_listing", fetch_confirmed_listing)
-    listing_module = pytest.importorskip("stripecache._filesystem.listing")
-    fetch_repeated_listing = Mock(wraps=listing_module.fetch_listing)
-    monkeypatch.setattr(listing_module, "fetch_listing", fetch_repeated_listing)
+    store_type = pytest.importorskip("stripecache._native").DatasetStore
+    listings = Mock()
+    for name in "listing", "first_files", "confirmed_listing", "dataset_listing":
+        method = getattr(store_type, f"fetch_{name}")
+        monkeypatch.setattr(
+            store_type, f"fetch_{name}", lambda *x, method=method: listings() and method(*x)
+        )
+    get_counters = filesystem.client._get_native().get_counters
+    initial_count = get_counters().get("list.listing", 0)
     assert filesystem.glob("events/**/part") == keys
     assert sum(len(files) for _, _, files in filesystem.walk("events")) == len(keys)
     assert filesystem.du("events") == len(keys)
     filesystem.get("events", str(tmp_path), recursive=True)
     filesystem.rm("events/*", recursive=True)
-    assert fetch_listing.call_count + fetch_confirmed_listing.call_count == 5
+    assert listings.call_count == 5
     # Without concurrent changes, a listing needs no repetition, unless it is very slow.
-    assert fetch_repeated_listing.call_count <= 2 * fetch_confirmed_listing.call_count
+    assert get_counters()["list.listing"] - initial_count <= 2 * listings.call_count

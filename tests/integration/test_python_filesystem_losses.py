@@ -1,7 +1,7 @@
 """Libraries return a whole dataset or raise, after eviction, expiry, pauses and resets."""
 
 import contextlib
-import dataclasses
+import functools
 import itertools
 import os
 import pickle
@@ -13,8 +13,7 @@ import numpy as np
 import pandas as pd
 import pytest
 
-from stripecache import DataLostError, OutcomeUnknownError, RefusedError, _native
-from stripecache._filesystem import listing as listing_module
+from stripecache import DataLostError, OutcomeUnknownError, RefusedError
 
 from harness import wait_until
 
@@ -267,31 +266,6 @@ def test_intact_dataset_is_readable_after_a_reset_of_other_groups(start_cluster,
     assert filesystem.find(key.removesuffix("/part")) == [key]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a checkpoint drops the tombstone")
-def test_slow_listings_include_a_partition_that_is_replaced_twice(shared_cluster, monkeypatch):
-    filesystem = connect_to_cluster(shared_cluster, monkeypatch)
-    keys = [f"slow/day=0/{index}.csv" for index in range(3)]
-    filesystem.client.set_many({keys[0]: b"x", "slow/day=1/0.csv": b"x"})
-    fetch_listing = listing_module.fetch_listing
-
-    def fetch_slow_listing(client, prefix, method="list_entries"):
-        """The new file's group answers before the replacement, and the old file's long after it."""
-        if method != "list_entries" or len(keys) == 1:
-            return fetch_listing(client, prefix, method)
-        old_key = keys.pop(0)
-        client.set(keys[0], b"x")
-        client.delete(old_key)
-        wait_for_checkpoints(shared_cluster, [old_key])
-        listing = fetch_listing(client, prefix)
-        # Other members can drop the tombstone later than those that were inspected.
-        files = [file for file in listing.files if file["name"] != keys[0]]
-        return dataclasses.replace(listing, files=files, deletes=frozenset(), is_snapshot=False)
-
-    monkeypatch.setattr(listing_module, "fetch_listing", fetch_slow_listing)
-    with contextlib.suppress(DataLostError):
-        assert {key.split("/")[1] for key in filesystem.find("slow")} == {"day=0", "day=1"}
-
-
 def test_datasets_raise_after_a_reset_of_some_groups(start_cluster, monkeypatch):
     cluster = start_cluster(nodes=24, memory="64MB")
     filesystem = connect_to_cluster(cluster, monkeypatch)
@@ -320,7 +294,7 @@ def test_open_array_raises_after_a_restart_of_all_nodes(start_cluster, monkeypat
     array = zarr.create_array("stripecache://array", **options)
     array[:] = 7
     with monkeypatch.context() as patches:
-        patches.setattr(_native.Client, "get_corrected_time", lambda _: time.time() + 3600)
+        patches.setattr(time, "time", functools.partial(float, time.time() + 3600))
         skewed_array = zarr.open_array("stripecache://array", storage_options={"timeout": 121})
     for action, index in itertools.product(["kill", "restart"], range(7)):
         cluster.inject_fault(action, index)
@@ -427,7 +401,7 @@ def test_append_after_a_restart_raises_if_the_clock_of_the_writer_is_ahead(
 ):
     cluster = start_cluster(nodes=7)
     filesystem = connect_to_cluster(cluster, monkeypatch)
-    clock = types.SimpleNamespace(time=lambda: time.time() + 3600)
+    clock = types.SimpleNamespace(time=lambda: time.time() + 3600, monotonic_ns=time.monotonic_ns)
     monkeypatch.setattr("stripecache._filesystem.file_changes.time", clock)
     filesystem.pipe("skewed/0.csv", b"old")
     restart_all_nodes(cluster)

@@ -380,6 +380,36 @@ def test_pending_partition_raises_without_the_value_of_its_manifest(filesystem):
         filesystem.glob("root/target/*8/*.csv")
 
 
+def walk_with_ls(filesystem, directory):
+    for entry in filesystem.ls(directory):
+        is_file = entry["type"] == "file"
+        yield from [entry["name"]] if is_file else walk_with_ls(filesystem, entry["name"])
+
+
+@pytest.mark.parametrize("call_index", range(1, 16))
+def test_ls_and_walk_have_the_partitions_that_a_failed_copy_has_not_reached(
+    filesystem, monkeypatch, call_index
+):
+    monkeypatch.setattr("stripecache._filesystem.pending_files.MAX_MARKED_COUNT", 2)
+    partitions = [f"year={year}/day={day}" for year in range(2) for day in range(2)]
+    filesystem.pipe({f"root/source/{x}/{index}.csv": b"" for x in partitions for index in range(4)})
+    with monkeypatch.context() as patches, pytest.raises(RefusedError):
+        fail_at_call(patches, filesystem, "_set_value", call_index)
+        filesystem.cp("root/source/", "root/target", recursive=True)
+    for directory in "root/target", "root/target/year=0", "root/target/year=1":
+        expected = {x for x in (f"root/target/{y}" for y in partitions) if x.startswith(directory)}
+        walked_keys = [
+            f"{x}/{name}" for x, _, names in filesystem.walk(directory) for name in names
+        ]
+        for keys in walked_keys, list(walk_with_ls(filesystem, directory)):
+            assert {key.rpartition("/")[0] for key in keys} == expected
+            for partition in expected:
+                with contextlib.suppress(DataLostError):
+                    assert len(filesystem.cat([x for x in keys if x.startswith(partition)])) == 4
+    filesystem.cp("root/source/", "root/target", recursive=True)
+    assert len(filesystem.cat(list(walk_with_ls(filesystem, "root/target")))) == 16
+
+
 @pytest.mark.usefixtures("failed_copy")
 def test_manifest_is_no_stored_spelling(filesystem):
     assert "root/target/day=1/rows.csv" in filesystem.glob("root/target//*/*.csv")

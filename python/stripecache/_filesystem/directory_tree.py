@@ -10,13 +10,13 @@ import os
 import re
 from collections.abc import Callable, Iterator
 from contextvars import ContextVar
-from dataclasses import replace
 from datetime import datetime
 from types import FrameType
 from typing import Any, TypeVar
 
 from fsspec.spec import AbstractFileSystem
 
+from stripecache import _native
 from stripecache._calls.write_history import get_write_history
 from stripecache._client import Client
 from stripecache._errors import AuthenticationError, DataLostError, VersionChangedError
@@ -27,30 +27,18 @@ from stripecache._filesystem.adapters.callers import (
     is_called_by_local_cache,
 )
 from stripecache._filesystem.listing import (
-    MAX_CONFIRMATION_COUNT,
     Details,
     Listing,
+    add_placeholders,
     describe_directory,
+    describe_listed_file,
     describe_lost_file,
     describe_object,
-    fetch_confirmed_listing,
-    fetch_listing,
     get_directory_prefix,
-)
-from stripecache._filesystem.losses import (
-    MissClassifier,
-    make_lost_error,
-    raise_if_incomplete,
+    get_store,
     raise_if_lost,
 )
-from stripecache._filesystem.manifests import (
-    add_absent_targets,
-    add_placeholders,
-    find_manifests,
-    list_expired_keys,
-)
 from stripecache._filesystem.paths import LiteralPath
-from stripecache._object_info import ObjectInfo
 
 T = TypeVar("T")
 
@@ -86,18 +74,19 @@ class DirectoryTree(AbstractFileSystem):
     def __init__(self, client: Client) -> None:
         super().__init__()
         self.client = client
-        self._misses = MissClassifier(client)
+        self._misses = _native.MissClassifier()
         self._token_directories: set[str] = set()
         self._history = get_write_history(client._address)
         # A call of PyArrow that checks a directory several times, and then lists it.
         self._discovery: tuple[FrameType, Listing] | None = None
 
     def _read_or_raise(self, key: str, read: Callable[[], T | None]) -> T:
-        result = self._misses.read_file(key, read) if key else None
-        if isinstance(result, dict):
-            raise_if_lost(result)
-        elif result is not None:
-            return result
+        if key:
+            result, lost_file = self._misses.read_file(get_store(self.client), key, read)
+            if result is not None:
+                return result
+            if lost_file:
+                raise_if_lost(describe_listed_file(lost_file))
         raise make_not_found_error(key)
 
     def _get_file(self, key: str) -> Details:
@@ -121,8 +110,11 @@ class DirectoryTree(AbstractFileSystem):
         """Also describes a lost file."""
 
         def describe_file() -> Details | None:
-            result = self._misses.read_file(key, lambda: self.client.stat(key))
-            return describe_object(key, result) if isinstance(result, ObjectInfo) else result
+            store = get_store(self.client)
+            info, lost_file = self._misses.read_file(store, key, lambda: self.client.stat(key))
+            if lost_file:
+                return describe_listed_file(lost_file)
+            return None if info is None else describe_object(key, info)
 
         return self._probe_file(key, describe_file)
 
@@ -136,24 +128,22 @@ class DirectoryTree(AbstractFileSystem):
                 raise_if_lost(describe_lost_file(key, "lost") if has_version else current_file)
             raise
         if data is None:
-            raise make_lost_error(describe_lost_file(key, "lost"))
+            _native.raise_lost_file_error(key, "lost")
         return data
 
     def _find_reusable_listing(self, prefix: str) -> Listing | None:
         listings = (x for client, x in reusable_listings.get([]) if client is self.client)
         return next(filter(None, (x.select_prefix(prefix) for x in listings)), None)
 
-    def _fetch_listing(self, prefix: str) -> Listing:
-        for _ in range(MAX_CONFIRMATION_COUNT):
-            listing = fetch_confirmed_listing(self.client, prefix)
-            keys = frozenset().union(*(x for _, x in find_manifests(self.client, listing)))
-            expired_keys = list_expired_keys(listing) - keys
-            # An operation that has deleted its manifest since the listing has also moved its marks.
-            if not expired_keys or expired_keys == (
-                list_expired_keys(fetch_listing(self.client, prefix)) - keys
-            ):
-                break
-        return replace(listing, unfinished_keys=keys)
+    def _add_absent_targets(self, listing: Listing, max_depth: int | None) -> Listing:
+        if listing.files and not listing.unfinished_keys:
+            return listing
+        return Listing(get_store(self.client).add_absent_targets(listing.native, max_depth != 1))
+
+    def _add_unfinished_files(self, listing: Listing, max_depth: int | None) -> Listing:
+        """Adds a placeholder to each directory of an unfinished copy or delete."""
+        listing = self._add_absent_targets(listing, max_depth)
+        return Listing(listing.native.add_placeholders()) if listing.unfinished_keys else listing
 
     def _find_discovered_listing(self, prefix: str) -> Listing | None:
         frame, listing = self._discovery or (None, None)
@@ -164,20 +154,21 @@ class DirectoryTree(AbstractFileSystem):
         if listing := self._find_discovered_listing(prefix):
             self._discovery = None
         elif not (listing := self._find_reusable_listing(prefix)):
-            listing = self._fetch_listing(prefix)
+            listing = Listing(get_store(self.client).fetch_dataset_listing(prefix))
             reusable_listings.get([]).append((self.client, listing))
         return listing
 
     def _list_children(self, prefix: str) -> Listing:
         """May have only one file of each subdirectory, unless the others affect `ls`."""
         if reusable_listings.get(None) is None:
-            listing = fetch_confirmed_listing(self.client, prefix, "list_child_entries")
+            store = get_store(self.client)
+            listing = Listing(store.fetch_confirmed_listing(prefix, "/"))
             names = (file["name"][len(prefix) :] for file in listing.files)
             nested_names = [name for name in names if "/" in name]
-            has_loss = listing.direct_loss_time or listing.nested_loss_time
-            if not nested_names or (
-                not has_loss and all("" not in name.split("/") for name in nested_names)
-            ):
+            needs_nested_files = nested_names and (
+                listing.native.has_loss_time() or any("" in x.split("/") for x in nested_names)
+            )
+            if not needs_nested_files and not store.may_have_unfinished_children(listing.native):
                 return listing
         return self._get_listing(prefix)
 
@@ -191,13 +182,13 @@ class DirectoryTree(AbstractFileSystem):
         elif reusable_listing := self._find_reusable_listing(prefix):
             listing = reusable_listing
         else:
-            listing = fetch_listing(self.client, prefix, "list_first_entries")
-            is_uncertain = not listing.is_snapshot and (listing.files or listing.deletes)
-            if is_uncertain and not listing.list_paths(1, includes_directories=True):
+            listing = Listing(get_store(self.client).fetch_first_files(prefix))
+            if listing.native.is_uncertain and not listing.list_paths(1, includes_directories=True):
                 # The first keys were not valid paths, or the files are being replaced.
                 listing = self._get_listing(prefix)
         return bool(
-            listing.incomplete_directory or listing.list_paths(1, includes_directories=True)
+            listing.native.is_incomplete_directory
+            or listing.list_paths(1, includes_directories=True)
         )
 
     def _is_pattern(self, path: Any) -> bool:
@@ -277,11 +268,14 @@ class DirectoryTree(AbstractFileSystem):
         paths = listing.list_paths(1, includes_directories=True)
         if not paths and (file := self._find_file(directory)):
             paths = [file]
-        elif directory and (paths or listing.incomplete_directory):
-            raise_if_incomplete(listing, 1 if paths else None)
-        elif directory:
-            self._history.remove_directory(directory)
-            raise make_not_found_error(path)
+        else:
+            if directory and (paths or listing.native.is_incomplete_directory):
+                listing.native.raise_if_incomplete(not paths)
+            if (completed_listing := self._add_unfinished_files(listing, 1)) is not listing:
+                paths = completed_listing.list_paths(1, includes_directories=True)
+            if directory and not paths:
+                self._history.remove_directory(directory)
+                raise make_not_found_error(path)
         return paths if detail else list(dict.fromkeys(x["name"] for x in paths))
 
     def listdir(self, path: str, detail: bool = True, **options: Any) -> list[Any]:
@@ -298,9 +292,10 @@ class DirectoryTree(AbstractFileSystem):
     ) -> Iterator[Any]:
         if "listing" not in options:
             prefix = get_directory_prefix(self._strip_protocol(path))
-            options["listing"] = self._get_listing(prefix)
+            listing = self._get_listing(prefix)
             if prefix:
-                raise_if_incomplete(options["listing"], maxdepth)
+                listing.native.raise_if_incomplete(maxdepth != 1)
+            options["listing"] = self._add_unfinished_files(listing, maxdepth)
         yield from super().walk(path, maxdepth, *arguments, **options)
 
     def find(
@@ -322,10 +317,10 @@ class DirectoryTree(AbstractFileSystem):
         listing = self._get_listing(get_directory_prefix(key) + (prefix or ""))
         is_whole_cache = not key and prefix is None
         if not allows_incomplete and not is_whole_cache:
-            raise_if_incomplete(listing, maxdepth)
+            listing.native.raise_if_incomplete(maxdepth != 1)
         file = self._find_file(key)
         if not allows_incomplete and (listing.files or not file):
-            listing = add_absent_targets(self.client, listing)
+            listing = self._add_absent_targets(listing, None)
         paths = listing.list_paths(maxdepth, includes_directories=withdirs)
         if file and not (paths and "miss_reason" in file):
             paths.insert(0, file)

@@ -8,19 +8,17 @@ from typing import Any
 
 from stripecache import _native
 from stripecache._calls.arguments import Seconds, encode_key, make_set_options
-from stripecache._calls.write_history import FileWrite
 from stripecache._client import Client
-from stripecache._errors import DataLostError
+from stripecache._concurrency.greenlets import call_cooperatively
+from stripecache._errors import DataLostError, RefusedError
 from stripecache._filesystem.adapters.deferred_deletes import find_partition_replacement
 from stripecache._filesystem.directory_tree import (
     DirectoryTree,
     get_literal_prefix,
 )
-from stripecache._filesystem.listing import (
-    list_ancestors,
-)
-from stripecache._filesystem.lost_names import create_value, mark_as_lost, restore_lost_names
+from stripecache._filesystem.listing import get_store
 
+LOST_FILE_OPTIONS = _native.make_lost_file_options()
 WRITE_OPTIONS = {"ttl", "recompute_cost"}
 StoreMethod = Callable[[str, _native.SetOptions, object], None]
 
@@ -74,7 +72,10 @@ class FileChanges(DirectoryTree):
         return make_set_options(compression="auto", **options)
 
     def _mark_as_lost(self, keys: list[str]) -> None:
-        mark_as_lost(self.client, keys)
+        """Replaces the values, so that the files are listed and raise until a write or delete."""
+        items = [(encode_key(key), b"", LOST_FILE_OPTIONS) for key in keys]
+        if error := next(filter(None, self.client._get_native().set_many(items)), None):
+            raise error
 
     def _delete_value(self, key: str) -> None:
         if key not in self._token_directories:
@@ -97,27 +98,32 @@ class FileChanges(DirectoryTree):
         return lambda value: store(key, options, value)
 
     def _set_value(self, key: str, options: _native.SetOptions, value: object) -> None:
-        write = self._start_write(key)
+        start_time_ns = self._start_write(key)
         self.client._get_native().set(encode_key(key), value, options)
-        self._finish_write(write)
+        self._finish_write(key, start_time_ns)
 
     def _create_value(self, key: str, options: _native.SetOptions, value: object) -> None:
-        write = self._start_write(key)
-        if not create_value(self.client, key, options, value):
+        start_time_ns = self._start_write(key)
+        if not self._create_if_absent(key, options, value):
             raise FileExistsError(errno.EEXIST, "the key has a value", key)
-        self._finish_write(write)
+        self._finish_write(key, start_time_ns)
 
-    def _start_write(self, key: str) -> FileWrite:
-        return FileWrite(key, time.time())
+    def _create_if_absent(self, key: str, options: _native.SetOptions, value: object) -> bool:
+        native = self.client._get_native()
+        return bool(call_cooperatively(native, "create", encode_key(key), value, options))
 
-    def _finish_write(self, write: FileWrite) -> None:
-        # The set has measured how far this clock is ahead of the nodes', which date the losses.
-        offset = self.client._get_native().get_corrected_time() - time.time()
-        write = FileWrite(write.key, write.start_time + offset)
-        # Zarr looks for metadata once to create it, and more often to open or else create it.
-        if self._misses.pop_miss_count(write.key) == 1:
-            self._history.remove_directory(write.key.rpartition("/")[0])
-        # A check before the set would miss a reset for which the set has waited.
-        restore_lost_names(self.client, self._history, write.key)
-        self._history.record_write(write, list_ancestors(write.key))
-        self._misses.record_access(write.key)
+    def _start_write(self, key: str) -> int:
+        """Returns the start time."""
+        return time.monotonic_ns()
+
+    def _finish_write(self, key: str, start_time_ns: int) -> None:
+        """Creates the lost files here, because another greenlet may hold one of their leases."""
+        store, refusal = get_store(self.client), None
+        while lost_keys := self._history.finish_write(store, self._misses, key, start_time_ns):
+            if refusal:
+                raise refusal
+            for lost_key in lost_keys:
+                try:
+                    self._create_if_absent(lost_key, LOST_FILE_OPTIONS, b"")
+                except RefusedError as error:
+                    refusal = error

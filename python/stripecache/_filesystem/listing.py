@@ -1,22 +1,16 @@
-"""The files that start with a prefix, including those that have lost their values."""
+"""Presents the client's listings, which include lost files, in the form that fsspec defines."""
 
-import bisect
-import itertools
-import posixpath
-import time
-from dataclasses import dataclass, replace
-from typing import Any, Literal, Self
+from __future__ import annotations
 
-from stripecache._calls.arguments import MAX_KEY_SIZE, decode_key, encode_key
+import functools
+from typing import Any
+
+from stripecache import _native
 from stripecache._client import Client
 from stripecache._object_info import ObjectInfo
 
 # What fsspec's `info` returns. That of a lost file has a "miss_reason".
 Details = dict[str, Any]
-ListMethod = Literal["list_entries", "list_first_entries", "list_child_entries", "list_one_entry"]
-MAX_CONFIRMATION_COUNT = 3
-# In the name of a lost file that represents the pending files of a copy or delete, and has no key.
-PLACEHOLDER_LABEL = "stripecache-unfinished"
 
 
 def describe_directory(key: str) -> Details:
@@ -37,71 +31,50 @@ def describe_lost_file(key: str, miss_reason: str) -> Details:
     return {"name": key, "size": 1, "type": "file", "miss_reason": miss_reason}
 
 
+def describe_listed_file(file: _native._ListedFile) -> Details:
+    key, miss_reason, size, version, timestamp, is_absent = file
+    if not miss_reason:
+        return describe_file(key, size, version, timestamp)
+    return describe_lost_file(key, miss_reason) | ({"is_absent": True} if is_absent else {})
+
+
+def raise_if_lost(file: Details) -> None:
+    if "miss_reason" in file:
+        _native.raise_lost_file_error(file["name"], file["miss_reason"])
+
+
 def get_directory_prefix(directory: str) -> str:
     return f"{directory}/" if directory else ""
 
 
-def get_marker_key(key: str, label: str = "incomplete") -> str:
-    """Returns the key that is a lost file while `key` replaces the other files of its directory.
-
-    It matches the usual patterns for `key`, such as part-*.parquet.
-    """
-    directory, name = posixpath.split(key)
-    stem, dot, extension = name.partition(".")
-    return posixpath.join(directory, f"{stem}.{label}{dot}{extension}")
-
-
-def is_placeholder(key: str) -> bool:
-    return PLACEHOLDER_LABEL in posixpath.basename(key).split(".")[1:2]
+def add_placeholders(paths: dict[str, Details]) -> dict[str, Details]:
+    """Like FileListing.add_placeholders, for the paths that a pattern has selected."""
+    keys = _native.list_placeholder_keys([key for key, x in paths.items() if "is_unfinished" in x])
+    if not keys:
+        return paths
+    placeholders = {key: describe_lost_file(key, "lost") for key in keys}
+    return {key: x for key, x in sorted((paths | placeholders).items()) if "is_absent" not in x}
 
 
-def list_ancestors(key: str) -> list[str]:
-    """Returns the directories above `key`, innermost first, without the root."""
-    return [key[:index] for index in range(len(key) - 1, 0, -1) if key[index] == "/"]
-
-
-@dataclass(frozen=True)
 class Listing:
-    prefix: str
-    files: list[Details]
-    """Sorted by name."""
-    direct_loss_time: float = 0
-    """When a file with no slash after `prefix` may last have been lost with its name, or 0."""
-    nested_loss_time: float = 0
-    """The same for the other files."""
-    incomplete_directory: str | None = None
-    """One that has certainly lost such a file. Ends with "*" if its name is only partly known."""
-    deletes: frozenset[tuple[str, str]] = frozenset()
-    """The key and version of each recent delete."""
-    is_snapshot: bool = False
-    """Whether it is whole, and no write overlapped it."""
-    unfinished_keys: frozenset[str] = frozenset()
-    """The files of the unfinished operations that have a manifest."""
+    def __init__(self, native: _native.FileListing) -> None:
+        self.native, self.prefix = native, native.prefix
 
-    def may_lack_files(self, *, includes_nested: bool = True) -> bool:
-        """A loss that is not certain to be in this directory counts if a file predates it."""
-        if self.incomplete_directory is not None and (
-            includes_nested
-            or self.incomplete_directory == self.prefix[: self.prefix.rfind("/") + 1]
-        ):
-            return True
-        loss_time = max(self.direct_loss_time, self.nested_loss_time if includes_nested else 0)
-        return loss_time > 0 and self.get_oldest_write_time() <= loss_time
+    @functools.cached_property
+    def files(self) -> list[Details]:
+        """Sorted by key."""
+        return list(map(describe_listed_file, self.native.list_files()))
 
-    def get_oldest_write_time(self) -> float:
-        return min((file.get("mtime", 0) for file in self.files), default=float("inf"))
+    @functools.cached_property
+    def unfinished_keys(self) -> frozenset[str]:
+        return frozenset(self.native.list_unfinished_keys())
 
-    def select_prefix(self, prefix: str) -> Self | None:
+    def select_prefix(self, prefix: str) -> Listing | None:
         """Returns the listing of `prefix`, if this one determines it."""
         if prefix == self.prefix:
             return self
-        if not prefix.startswith(self.prefix):
-            return None
-        first = bisect.bisect_left(self.files, prefix, key=lambda file: file["name"])
-        following = (self.files[index] for index in range(first, len(self.files)))
-        files = list(itertools.takewhile(lambda file: file["name"].startswith(prefix), following))
-        selection = replace(self, prefix=prefix, files=files)
-        return None if selection.may_lack_files() else selection
+        selection = self.native.select_prefix(prefix)
+        return None if selection is None else Listing(selection)
 
     def list_paths(self, max_depth: int | None, *, includes_directories: bool) -> list[Details]:
         """Returns the paths up to `max_depth`. A directory precedes a file of the same name."""
@@ -120,56 +93,9 @@ class Listing:
         return sorted([*map(describe_directory, directories), *files], key=lambda x: x["name"])
 
 
-def fetch_listing(client: Client, prefix: str, method: ListMethod = "list_entries") -> Listing:
-    if len(encode_key(prefix)) > MAX_KEY_SIZE:
-        return Listing(prefix, [])
-    result = getattr(client._get_native(), method)(encode_key(prefix))
-    entries, direct_time, nested_time, encoded_directory, deletes, is_snapshot = result
-    files = [
-        describe_file(decode_key(key), size, version, timestamp)
-        if kind == "value"
-        else describe_lost_file(decode_key(key), kind)
-        for key, kind, version, size, timestamp in entries
-    ]
-    files.sort(key=lambda file: file["name"])
-    directory = None if encoded_directory is None else decode_key(encoded_directory)
-    decoded_deletes = frozenset((decode_key(key), version) for key, version in deletes)
-    return Listing(prefix, files, direct_time, nested_time, directory, decoded_deletes, is_snapshot)
+def get_store(client: Client) -> _native.DatasetStore:
+    return client._get_native().get_dataset_store()
 
 
-def list_removed_files(earlier: Listing, later: Listing) -> list[Details]:
-    """Returns the files that `later` lacks, and that may have existed between the two listings."""
-    files = {
-        key: describe_file(key, 1, version, time.time())
-        for key, version in later.deletes - earlier.deletes
-    }
-    files.update((file["name"], file) for file in earlier.files)
-    for file in later.files:
-        files.pop(file["name"], None)
-    return list(files.values())
-
-
-def fetch_confirmed_listing(
-    client: Client, prefix: str, method: ListMethod = "list_entries"
-) -> Listing:
-    """Includes each file that existed at one instant. A read of a file that is gone then raises.
-
-    One listing asks the groups at different times, so it can miss both a file and its replacement.
-    """
-    later = fetch_listing(client, prefix, method)
-    if later.is_snapshot or not (later.files or later.deletes):
-        return later
-    for _ in range(MAX_CONFIRMATION_COUNT):
-        earlier, later = later, fetch_listing(client, prefix, method)
-        if later.is_snapshot:
-            return later
-        if not (removed_files := list_removed_files(earlier, later)):
-            break
-    files = {file["name"]: file for file in [*removed_files, *later.files]}
-    earlier_versions = {file["name"]: file.get("version") for file in earlier.files}
-    for file in later.files:
-        # The marker of a new file may have been set after the listing asked the marker's group.
-        if "version" in file and file["version"] != earlier_versions.get(file["name"]):
-            marker = fetch_listing(client, get_marker_key(file["name"]), "list_one_entry")
-            files.update((x["name"], x) for x in marker.files)
-    return replace(later, files=[files[key] for key in sorted(files)])
+def fetch_listing(client: Client, prefix: str) -> Listing:
+    return Listing(get_store(client).fetch_listing(prefix))

@@ -12,22 +12,13 @@ from collections.abc import Callable, Iterable
 from stripecache._calls.arguments import encode_key
 from stripecache._client import Client
 from stripecache._errors import RefusedError
-from stripecache._filesystem.listing import list_ancestors
-from stripecache._filesystem.losses import ZARR_OPTIONAL_NAMES
-from stripecache._filesystem.manifests import (
-    delete_superseded_manifests,
-    encode_targets,
-    make_manifest,
-)
+from stripecache._filesystem.listing import get_store
+from stripecache._native import is_zarr_document, list_ancestors, make_manifest
 
 MAX_MARKED_COUNT = 128
 # A checkpoint moves no younger tombstone to the loss table.
 MIN_TOMBSTONE_SECONDS = 2.5
 RENEWAL_SECONDS = MIN_TOMBSTONE_SECONDS / 2
-
-
-def is_zarr_metadata(key: str) -> bool:
-    return posixpath.basename(key) in ZARR_OPTIONAL_NAMES
 
 
 def get_write_order(key: str) -> str:
@@ -37,12 +28,12 @@ def get_write_order(key: str) -> str:
     lists no chunks, so metadata follows all other files in and below its directory.
     """
     directory, name = posixpath.split(key)
-    return posixpath.join(directory, chr(sys.maxunicode) + name) if is_zarr_metadata(key) else key
+    return posixpath.join(directory, chr(sys.maxunicode) + name) if is_zarr_document(key) else key
 
 
 def sort_deletes(keys: Iterable[str]) -> list[str]:
     """Returns Zarr metadata first, and then the other keys in reverse order."""
-    return sorted(keys, key=lambda key: (is_zarr_metadata(key), key), reverse=True)
+    return sorted(keys, key=lambda key: (is_zarr_document(key), key), reverse=True)
 
 
 class PendingFiles:
@@ -62,8 +53,10 @@ class PendingFiles:
         self._next_index = self._marked_end = 0
         self._renewal_time = float("-inf")
         self._metadata_indexes: dict[str, list[int]] = {}  # By directory.
+        self._directory_ends: dict[str, int] = {}  # The index after each one's last file.
         for index, key in enumerate(keys):
-            if is_zarr_metadata(key):
+            self._directory_ends.update(dict.fromkeys(list_ancestors(key), index + 1))
+            if is_zarr_document(key):
                 self._metadata_indexes.setdefault(posixpath.dirname(key), []).append(index)
 
     def _list_enclosing_metadata(self, keys: list[str], first_index: int) -> list[str]:
@@ -72,10 +65,19 @@ class PendingFiles:
         indexes = (index for x in directories for index in self._metadata_indexes.get(x, ()))
         return [self._keys[index] for index in sorted(indexes) if index >= first_index]
 
+    def _list_next_directories(self, first_index: int) -> list[str]:
+        """Returns the first target after each directory of the last marked one.
+
+        `ls` sees only the first file of each subdirectory, and must find a marked one if the copy
+        has yet to reach another subdirectory.
+        """
+        if self._is_delete or first_index >= len(self._keys):
+            return []
+        indexes = {self._directory_ends[x] for x in list_ancestors(self._keys[first_index - 1])}
+        return [self._keys[index] for index in sorted(indexes) if index < len(self._keys)]
+
     def _store_manifest(self) -> None:
-        self._manifest_key, value = make_manifest(self._keys)
-        if not self._is_delete:
-            value += encode_targets(self._keys)
+        self._manifest_key, value = make_manifest(self._keys, not self._is_delete)
         try:
             self._client.set(self._manifest_key, value)
         except RefusedError:
@@ -90,10 +92,15 @@ class PendingFiles:
         if not is_renewal and self._marked_end - index > MAX_MARKED_COUNT // 2:
             return
         end = index + MAX_MARKED_COUNT
+        while end > max(self._marked_end, index + MAX_MARKED_COUNT // 2 + 1) and (
+            end - index + len(self._list_next_directories(end)) > MAX_MARKED_COUNT
+        ):
+            end -= 1
         if index == 0 and end < len(self._keys):
             self._store_manifest()
         if keys := self._keys[index if is_renewal else self._marked_end : end]:
-            self._mark_keys(keys + self._list_enclosing_metadata(keys, end))
+            later_keys = self._list_enclosing_metadata(keys, end) + self._list_next_directories(end)
+            self._mark_keys(keys + list(dict.fromkeys(later_keys)))
         self._marked_end = end
         if self._manifest_key is not None and end >= len(self._keys):
             self._client._get_native().delete(encode_key(self._manifest_key))
@@ -105,4 +112,4 @@ class PendingFiles:
 
     def finish_copy(self) -> None:
         if len(self._keys) > MAX_MARKED_COUNT:
-            delete_superseded_manifests(self._client, self._keys)
+            get_store(self._client).delete_superseded_manifests(self._keys)

@@ -23,10 +23,9 @@ from stripecache._filesystem.file_changes import FileChanges
 from stripecache._filesystem.listing import (
     describe_object,
     get_directory_prefix,
+    get_store,
+    raise_if_lost,
 )
-from stripecache._filesystem.losses import raise_if_lost
-from stripecache._filesystem.lost_names import MIN_TTL_SECONDS
-from stripecache._filesystem.manifests import delete_unused_manifest, find_manifests
 from stripecache._filesystem.paths import (
     check_file_key,
     check_replaced_directory,
@@ -42,6 +41,7 @@ from stripecache._filesystem.pending_files import (
     sort_deletes,
 )
 
+MIN_TTL_SECONDS = 1e-9
 GENERIC_PUT_OPTIONS = {"mode", "block_size"}
 
 
@@ -106,7 +106,7 @@ class TreeOperations(FileChanges):
                 # These include the keys that are not valid paths.
                 keys.update(file["name"] for file in listing.files)
                 prefixes.append(listing.prefix)
-                if listing.incomplete_directory:
+                if listing.native.is_incomplete_directory:
                     incomplete_prefixes.append(listing.prefix)
         if paths and not keys and not incomplete_prefixes:
             raise make_not_found_error(paths[0])
@@ -115,7 +115,7 @@ class TreeOperations(FileChanges):
             manifest_key
             for _, listing in reusable_listings.get()
             if not listing.unfinished_keys.isdisjoint(keys)
-            for manifest_key, _ in find_manifests(self.client, listing)
+            for manifest_key in get_store(self.client).find_manifest_keys(listing.native)
         }
         return DeletePlan(
             sort_deletes(filter(None, keys)),
@@ -148,7 +148,7 @@ class TreeOperations(FileChanges):
             if not key.startswith(plan.incomplete_prefixes):
                 self._delete_value(key)
         for manifest_key in plan.manifest_keys:
-            delete_unused_manifest(self.client, manifest_key)
+            get_store(self.client).delete_unused_manifest(manifest_key)
         if marked_files and time.monotonic() - start_time > MIN_TOMBSTONE_SECONDS:
             # The nodes may have dropped the names of the marked files.
             with contextlib.suppress(FileNotFoundError):

@@ -28,9 +28,8 @@ from stripecache._filesystem.listing import (
     Listing,
     fetch_listing,
     get_directory_prefix,
-    get_marker_key,
 )
-from stripecache._filesystem.lost_names import get_hive_prefix
+from stripecache._native import get_hive_prefix, get_replacement_marker_key
 
 MAX_LISTING_AGE_SECONDS = 1.0
 # A frame's f_locals accepts additional names, and keeps them until the call returns.
@@ -101,7 +100,7 @@ class DatasetReplacement:
     ) -> None:
         filesystem, directory = self._filesystem, posixpath.dirname(key)
         listing = self._list_partition(directory)
-        if directory and listing.may_lack_files():
+        if directory and listing.native.may_lack_files():
             filesystem.client.delete_prefix(listing.prefix)
             self._store_or_mark_as_lost(key, store_value)
             return
@@ -116,7 +115,7 @@ class DatasetReplacement:
             store_value()
             return
         # While the partition has files of both versions, this lost file makes its readers raise.
-        marker_key = get_marker_key(key)
+        marker_key = get_replacement_marker_key(key)
         if marker_key not in old_keys:
             # If deletes are refused, this fails while the old partition is still readable.
             filesystem._delete_value(marker_key)

@@ -11,11 +11,10 @@ from collections import OrderedDict
 from dataclasses import dataclass
 from datetime import UTC, datetime
 from types import FrameType
-from typing import Any
+from typing import Any, TypeVar
 
 from fsspec.implementations.dirfs import DirFileSystem
 
-from stripecache._calls.write_history import insert_entry
 from stripecache._errors import Error, RefusedError, VersionChangedError
 from stripecache._filesystem.adapters.callers import (
     CallSite,
@@ -30,6 +29,9 @@ from stripecache._filesystem.listing import Details
 from stripecache._filesystem.paths import LiteralPath
 from stripecache._filesystem.tree_operations import TreeOperations
 
+T = TypeVar("T")
+
+MAX_ENTRY_COUNT = 65_536
 NATIVE_THREAD_ID = 0
 # The modules and names of functions that block a thread without calling DuckDB.
 WAITING_FUNCTIONS = {
@@ -45,6 +47,13 @@ UUID_PATTERN = re.compile("[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}")
 # The last version of each key that any DuckDB database has seen, and its reported second.
 reported_seconds: dict[str, tuple[str, int]] = {}
 reported_seconds_lock = threading.RLock()
+
+
+def insert_entry(entries: OrderedDict[str, T], key: str, value: T) -> None:
+    entries.pop(key, None)
+    entries[key] = value
+    if len(entries) > MAX_ENTRY_COUNT:
+        entries.popitem(last=False)
 
 
 def get_distinct_second(file: Details) -> int:

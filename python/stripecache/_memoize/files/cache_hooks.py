@@ -3,6 +3,7 @@
 from collections.abc import Iterator
 from typing import Any
 
+from stripecache import _native
 from stripecache._calls.arguments import decode_key
 from stripecache._calls.client_base import ClientBase
 from stripecache._memoize.files.accesses import Kind, Operation
@@ -26,11 +27,9 @@ OPERATIONS_BY_METHOD = {
     "get_range": Operation.READ,
     "get_ranges": Operation.READ,
     "get_typed": Operation.READ,
-    "list_child_entries": Operation.LIST,
     "list_entries": Operation.LIST,
     "list_first_entries": Operation.TEST_EXISTENCE,
     "list_keys": Operation.LIST,
-    "list_one_entry": Operation.STAT,
     "list_page": Operation.LIST,
     "set": Operation.REPLACE,
     "stat": Operation.STAT,
@@ -53,6 +52,11 @@ class RecordingClient:
 
     def __init__(self, client: ClientBase) -> None:
         self._client, self._native_client = client, ClientBase._get_native(client)
+
+    def get_dataset_store(self) -> _native.DatasetStore:
+        return self._native_client.get_dataset_store(
+            lambda operation, key: self._record_access(Operation[operation], key)
+        )
 
     def __getattr__(self, method: str) -> Any:
         def call_method(*arguments: object) -> Any:

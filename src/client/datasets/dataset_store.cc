@@ -1,0 +1,33 @@
+#include "client/datasets/dataset_store.h"
+
+#include "client/lease/create_operation.h"
+#include "client/listing/entry_list_operation.h"
+#include "client/write/write_call.h"
+
+namespace stripecache {
+
+SetOptions MakeLostFileOptions() {
+  return {.time_to_live = Duration(1), .compression = Compression::kNone};
+}
+
+Result<Listing> ClientStore::ListEntries(const ListOptions& options) {
+  return client_.GetCallRunner().RunCall<Result<Listing>>(
+      [&](const auto& on_done, CallWaiter& /*waiter*/) {
+        return ListEntriesAsync(client_, options, on_done);
+      });
+}
+
+Status ClientStore::CreateLostFile(std::string_view key) {
+  CallRunner& runner = client_.GetCallRunner();
+  const auto start = [&](const auto& on_done, CallWaiter& /*waiter*/) {
+    return StartWriteOperation<CreateOperation>(
+        runner, {std::string(key), Segments(), MakeLostFileOptions()}, on_done);
+  };
+  return runner.RunCall<Result<bool>>(start).GetStatus();
+}
+
+Duration ClientStore::GetWallTime() {
+  return client_.GetCallRunner().GetCorrectedWallTime().time_since_epoch();
+}
+
+}  // namespace stripecache

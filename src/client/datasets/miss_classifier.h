@@ -1,0 +1,57 @@
+// Tells a file that the cache has lost from one that was deleted or never written.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <mutex>
+#include <optional>
+#include <string_view>
+#include <vector>
+
+#include "client/datasets/file_listing.h"
+#include "client/datasets/recent_map.h"
+
+namespace stripecache {
+
+// The outcome of a read. With neither field, the file was deleted or never written.
+struct FileRead {
+  bool is_hit = false;
+  std::optional<ListedFile> lost_file;
+};
+
+// Remembers the Zarr metadata that its user has accessed, because an open array reads only chunks.
+// Thread-safe, and holds no lock during a call of `store` or `read`.
+class MissClassifier {
+ public:
+  using CreationTimes = std::vector<RecentMap<Duration>::Entry>;
+
+  // `read` is a get or stat of `key`, and runs again if a listing contradicts its kMiss.
+  Result<FileRead> ReadFile(DatasetStore& store, std::string_view key,
+                            absl::FunctionRef<Status()> read);
+
+  // Call after a write of `key`. ReadFile calls it after a hit.
+  Status RecordAccess(DatasetStore& store, std::string_view key);
+  void RecordMiss(std::string_view key);
+  // Returns how often `key` was absent since the last call, up to 2. 0 unless it is Zarr metadata.
+  int TakeMissCount(std::string_view key);
+  bool IsInOpenedZarr(std::string_view key) const;
+
+  // By the directory of the metadata. They let a copy in another process continue to read.
+  CreationTimes ListCreationTimes() const;
+  void SetCreationTime(std::string_view directory, Duration time);
+
+ private:
+  Result<bool> IsInOlderZarr(DatasetStore& store, std::string_view key, Duration loss_time);
+  Result<bool> MayPredateLoss(DatasetStore& store, std::string_view directory, Duration loss_time);
+  std::optional<Duration> FindTime(const RecentMap<Duration>& times,
+                                   std::string_view directory) const;
+
+  mutable std::mutex mutex_;  // Guards the fields below.
+  // Lower bounds, by the directory of a Zarr array or group.
+  RecentMap<Duration> oldest_write_times_;
+  // By the same directories. An open array needs no metadata, which may be lost as well.
+  RecentMap<Duration> creation_times_;
+  RecentMap<int> miss_counts_;
+};
+
+}  // namespace stripecache
