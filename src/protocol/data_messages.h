@@ -123,9 +123,11 @@ struct ReadRequest {
   uint32_t reader_id = 0;
   // The reader sends a ReadOutcomeNotice. Otherwise the first member counts its own reply.
   bool reports_outcome = false;
+  // The reader's host has this stripe, so its holders neither attach nor reserve their chunks.
+  std::optional<StripeId> cached_stripe_id;
 
   STRIPECACHE_FIELDS(header, key, selection, kAppended, access, prefix_bytes, sender, kAppended,
-                     reader_id, kAppended, reports_outcome)
+                     reader_id, kAppended, reports_outcome, kAppended, cached_stripe_id)
 
   ReadAccess GetAccess() const { return selection ? ReadAccess::kWholeValue : access; }
 

@@ -18,7 +18,7 @@ class RangeReadTest : public LinkReadTest {
           {offset, std::as_writable_bytes(std::span(buffers.emplace_back(size, 'x')))});
       unreported_bytes += GetExpectedBytes(offset, size).size();
     }
-    const auto on_range_final = [&](uint64_t offset, uint64_t size) {
+    const auto on_range_final = [&](uint64_t offset, uint64_t size, uint64_t /*block_checksum*/) {
       unreported_bytes -= size;
       EXPECT_TRUE(std::ranges::any_of(ranges, [&](const ValueRange& range) {
         return range.offset <= offset && offset - range.offset < range.destination.size() &&

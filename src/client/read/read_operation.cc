@@ -43,8 +43,7 @@ uint32_t CreateReaderId(const ClientContext& context) {
 }
 
 uint64_t ReadOperation::GetTransferredBytes() const {
-  return (transfer_ ? transfer_->GetProgress() : 0) +
-         (sharing_ ? sharing_->GetLeaderProgress() : 0);
+  return transfer_ ? transfer_->GetProgress() : 0;
 }
 
 void ReadOperation::StartRequests() {
@@ -56,7 +55,9 @@ void ReadOperation::StartRequests() {
       *this, group_, key_,
       RecordQuorum::Callbacks{[this](const auto& answer) { return HandleAnswer(answer); },
                               [this] { AdvanceState(); }});
-  ReadRequest request;
+  const CacheHint hint =
+      options_.get_cache_hint ? options_.get_cache_hint(parameters_.cluster_id) : CacheHint();
+  ReadRequest request{.cached_stripe_id = hint.stripe_id};
   if (options_.select_ranges) request.access = ReadAccess::kRanges;
   if (options_.allocate_buffer) {
     request.access = ReadAccess::kWholeValue;
@@ -68,12 +69,13 @@ void ReadOperation::StartRequests() {
       const uint64_t row_bytes = kBlockBytes * std::max<int>(parameters_.parity_chunk_count, 1);
       max_prefix_bytes = std::min(max_prefix_bytes, *row_count * row_bytes);
     }
-    if (state_.tuning.share_transfers) {
-      sharing_.emplace(GetContext(), key_, [this] { AdvanceState(); });
-      if (sharing_->HasConcurrentGet())
-        max_prefix_bytes = std::min(max_prefix_bytes, kMinSharedValueBytes);
-    }
+    // Earlier levels ignore cached_stripe_id.
+    if (hint.omits_prefix ||
+        (hint.stripe_id && state_.view.GetFeatureLevel() < FeatureLevel::kLevel4))
+      max_prefix_bytes = 0;
     request.prefix_bytes = prefix_bytes_ = scheduler.GrantPrefix(prefix_grant_, max_prefix_bytes);
+    // The prefix arrives only after an overwrite.
+    if (hint.stripe_id) prefix_grant_.SetSize(0);
     // A node of the first release answers a selection with its whole chunk.
     if (request.prefix_bytes > 0) {
       request.selection = ChooseExtraChunks(scheduler.GetWindow());
@@ -112,10 +114,10 @@ void ReadOperation::FollowRecord(const Record& record) {
 void ReadOperation::StartTransfer() {
   const Record& record = *followed_record_;
   loss_detector_.reset();
-  if (sharing_) sharing_->LeaveStripe();
   transfer_.reset();
   destination_status_ = {};
   if (!record.IsValue() || (!options_.allocate_buffer && !options_.select_ranges)) return;
+  if (options_.skips_transfer && options_.skips_transfer(record)) return;
   if (options_.allocate_buffer) state_.scheduler.RecordValueSize(record.stripe.size_bytes);
   CreateTransfer();
   AssignDestinations();
@@ -123,9 +125,6 @@ void ReadOperation::StartTransfer() {
 
 void ReadOperation::CreateTransfer() {
   const Record& record = *followed_record_;
-  const auto notify_followers = [this] {
-    if (sharing_) sharing_->NotifyFollowers();
-  };
   transfer_.emplace(*this,
                     StripeTransfer::Options{.group = group_,
                                             .key = key_,
@@ -135,7 +134,6 @@ void ReadOperation::CreateTransfer() {
                                             .is_whole_value = options_.allocate_buffer != nullptr,
                                             .scratch_allocator = options_.scratch_allocator,
                                             .on_range_final = options_.on_range_final,
-                                            .on_block_delivered = notify_followers,
                                             .on_expected_chunks_late =
                                                 [this] {
                                                   quorum_->SuspectUnansweredMembers();
@@ -158,20 +156,8 @@ void ReadOperation::AssignDestinations() {
   if (options_.allocate_buffer && ranges.GetCode() == StatusCode::kNotReady) return;
   destination_status_ = ranges.GetStatus();
   if (!ranges.IsOk()) return transfer_.reset();
-  if (sharing_ && followed_record_->stripe.size_bytes > kMinSharedValueBytes) {
-    // A follower discards its prefix.
-    if (sharing_->HasLeader(followed_record_->stripe)) CreateTransfer();
-    sharing_->JoinStripe(*transfer_, ranges->front().destination);
-  }
   transfer_->SetRanges(*std::move(ranges),
                        /*populates_pages=*/prefix_bytes_ <= kMaxScratchPrefixBytes);
-}
-
-std::optional<Status> ReadOperation::CompleteValue() {
-  if (!transfer_) return destination_status_;
-  const std::optional<Status>& result = transfer_->GetResult();
-  if (result && result->IsOk() && sharing_ && !sharing_->FinishValue()) return std::nullopt;
-  return result;
 }
 
 Result<std::vector<ValueRange>> ReadOperation::GetDestinations(const Record& record) const {
@@ -200,14 +186,6 @@ bool ReadOperation::ContinueTransfer() {
   }
   transfer_->SetExpectedChunks(quorum_->GetUnansweredPositions(), start_time_);
   transfer_->ContinueTransfer();
-  if (const auto& result = transfer_->GetResult();
-      result && !result->IsOk() && sharing_ && sharing_->HasCopiedBlocks()) {
-    // The leader's caller may have written to its buffer, so this get starts again by itself.
-    environment_.CountEvent("get.rejected_copy");
-    sharing_.reset();
-    StartTransfer();
-    return ContinueTransfer();
-  }
   return transfer_->HasEnoughSources();
 }
 
@@ -231,7 +209,7 @@ void ReadOperation::AdvanceState() {
       options_.locate_chunks && environment_.GetTime() - start_time_ < kLocateTimeout;
   quorum_->ContinueRead(lacks_chunks || is_locating);
   if (!lacks_chunks) loss_detector_.reset();
-  const std::optional<Status> status = CompleteValue();
+  const std::optional<Status> status = transfer_ ? transfer_->GetResult() : destination_status_;
   if (!quorum_->IsCertified() || (is_locating && quorum_->IsWaitingForPeers())) return;
 
   if (lacks_chunks && IsStripeLost()) {
@@ -272,7 +250,6 @@ void ReadOperation::FinishRead(Result<ReadOutcome> outcome) {
 
 void ReadOperation::ReleaseTransfer() {
   prefix_grant_.SetSize(0);
-  sharing_.reset();
   transfer_.reset();
   state_.scheduler.IssueGrants();
 }

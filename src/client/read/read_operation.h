@@ -8,7 +8,6 @@
 
 #include "client/read/loss_detector.h"
 #include "client/read/record_quorum.h"
-#include "client/read/shared_transfer.h"
 #include "client/read/stripe_transfer.h"
 #include "client/runtime/operation.h"
 
@@ -19,6 +18,12 @@ struct ReadOutcome {
   Record record;
   // With ReadOptions::locate_chunks: the chunks of the record's stripe on the nodes that answered.
   std::vector<HeldChunk> chunks;
+};
+
+// What the reader's host has of a key, before the record is known.
+struct CacheHint {
+  std::optional<StripeId> stripe_id;  // Its holders attach no bytes.
+  bool omits_prefix = false;          // No holder attaches bytes.
 };
 
 // Offsets and sizes are those of the stored bytes. Set at most one of allocate_buffer and
@@ -45,6 +50,11 @@ struct ReadOptions {
   ScratchAllocator scratch_allocator;
   // Returns whether a hit is only the first read of a get, so that the nodes must not count it.
   std::function<bool()> is_continued;
+  // Runs once, just before the first requests.
+  std::function<CacheHint(ClusterId)> get_cache_hint;
+  // Runs whenever the read moves to a value, before allocate_buffer or select_ranges. If it returns
+  // true, neither runs, and the read only certifies the record. It still counts as an access.
+  std::function<bool(const Record&)> skips_transfer;
 };
 
 // Returns an id for ReadRequest that is younger than those of all earlier calls.
@@ -68,10 +78,10 @@ class ReadOperation final : public Operation<Result<ReadOutcome>> {
   void Abort(const Status& cause) override { FinishRead(cause); }
   // Calls allocate_buffer again if it last returned kNotReady.
   void RetryAllocation();
+  uint64_t GetTransferredBytes() const override;
 
  private:
   void StartRequests() override;
-  uint64_t GetTransferredBytes() const override;
 
   PayloadReceiver HandleAnswer(const RecordQuorum::Answer& answer);
   // Takes every step that the replies so far allow.
@@ -83,8 +93,7 @@ class ReadOperation final : public Operation<Result<ReadOutcome>> {
   Result<std::vector<ValueRange>> GetDestinations(const Record& record) const;
   // Returns false if the transfer needs more chunks than the known holders can supply.
   bool ContinueTransfer();
-  // Returns nothing while the value is incomplete, or other gets are copying it.
-  std::optional<Status> CompleteValue();
+
   bool IsStripeLost();
   void FinishRead(Result<ReadOutcome> outcome);
   void ReleaseTransfer();
@@ -101,7 +110,6 @@ class ReadOperation final : public Operation<Result<ReadOutcome>> {
   std::optional<Record> followed_record_;
   Status destination_status_;
   std::optional<StripeTransfer> transfer_;
-  std::optional<SharedTransfer> sharing_;
   std::optional<LossDetector> loss_detector_;
 };
 

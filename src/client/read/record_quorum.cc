@@ -84,7 +84,8 @@ void RecordQuorum::SendFirstRequests(ReadRequest request) {
 ReadRequest RecordQuorum::MakeLaterRequest() const {
   return {.access = first_request_.access,
           .reader_id = first_request_.reader_id,
-          .reports_outcome = first_request_.reports_outcome};
+          .reports_outcome = first_request_.reports_outcome,
+          .cached_stripe_id = first_request_.cached_stripe_id};
 }
 
 void RecordQuorum::AskPeer(Peer& peer, Peer::State state, ReadRequest request) {

@@ -16,7 +16,6 @@ constexpr uint32_t kMaxPopulatedRowCount = 32;
 
 StripeAssembler::StripeAssembler(ClientContext context, const Stripe& stripe, const BlockPlan& plan,
                                  ScratchAllocator scratch_allocator, RangeCallback on_range_final,
-                                 std::function<void()> on_block_delivered,
                                  std::function<void(Status)> on_event)
     : context_(context),
       stripe_(stripe),
@@ -24,7 +23,6 @@ StripeAssembler::StripeAssembler(ClientContext context, const Stripe& stripe, co
       plan_(plan),
       scratch_allocator_(std::move(scratch_allocator)),
       on_range_final_(std::move(on_range_final)),
-      on_block_delivered_(std::move(on_block_delivered)),
       on_event_(std::move(on_event)),
       data_block_checksums_(stripe.data_chunk_count * GetBlockCount(chunk_size_)),
       scratch_by_row_(GetBlockCount(chunk_size_)) {}
@@ -173,15 +171,14 @@ void StripeAssembler::AcceptBlock(int chunk_index, uint32_t row, uint64_t checks
 
 void StripeAssembler::DeliverBlock(int chunk_index, uint32_t row, ByteSpan bytes) {
   if (row >= writable_row_count_) return;
-  delivered_blocks_.push_back({chunk_index, row});
-  on_block_delivered_();
+  const uint64_t checksum = data_block_checksums_[chunk_index * scratch_by_row_.size() + row];
   VisitDestinations(chunk_index, row, [&](uint64_t offset, MutableByteSpan destination) {
     const std::byte* source = bytes.subspan(offset - GetValueOffset(chunk_index, row)).data();
     if (source != destination.data()) {
       const BufferAccess access(context_.buffer_guard);
       if (access.IsAllowed()) std::memcpy(destination.data(), source, destination.size());
     }
-    if (on_range_final_) on_range_final_(offset, destination.size());
+    if (on_range_final_) on_range_final_(offset, destination.size(), checksum);
   });
 }
 

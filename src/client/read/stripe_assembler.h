@@ -14,8 +14,10 @@
 
 namespace stripecache {
 
-// Receives the offset in the value and the size of bytes that have reached their destination.
-using RangeCallback = std::function<void(uint64_t offset, uint64_t size_bytes)>;
+// Receives the offset in the value and the size of bytes that have reached their destination, and
+// the checksum of their whole block.
+using RangeCallback =
+    std::function<void(uint64_t offset, uint64_t size_bytes, uint64_t block_checksum)>;
 
 // A data block that lies within one range is received or decoded in place. Any other block is in
 // scratch memory until its row is complete.
@@ -26,17 +28,11 @@ class StripeAssembler {
     std::shared_ptr<void> scratch_owner;
   };
 
-  struct BlockPosition {
-    int chunk_index = 0;
-    uint32_t row = 0;
-  };
-
-  // `on_block_delivered` runs for each new element of GetDeliveredBlocks, also if no range covers
-  // it. `on_event` runs after rows have been decoded or have become writable, and may destroy the
+  //  `on_event` runs after rows have been decoded or have become writable, and may destroy the
   // assembler. `plan` must outlive it.
   StripeAssembler(ClientContext context, const Stripe& stripe, const BlockPlan& plan,
                   ScratchAllocator scratch_allocator, RangeCallback on_range_final,
-                  std::function<void()> on_block_delivered, std::function<void(Status)> on_event);
+                  std::function<void(Status)> on_event);
 
   // Call once. `ranges` are within the value, and may overlap. With `populates_pages`, worker
   // threads first take the page faults of new memory, which would stall every get on the same
@@ -53,8 +49,6 @@ class StripeAssembler {
   Result<RunBuffer> AllocateRun(const BlockRun& run);
   // Records that the block has arrived in that memory, and has `checksum`.
   void AcceptBlock(int chunk_index, uint32_t row, uint64_t checksum);
-  // Returns the data blocks that have reached their destinations, in that order.
-  const std::vector<BlockPosition>& GetDeliveredBlocks() const { return delivered_blocks_; }
   // Frees the scratch memory of a complete row.
   void ReleaseRow(uint32_t row);
 
@@ -106,7 +100,6 @@ class StripeAssembler {
   const BlockPlan& plan_;
   const ScratchAllocator scratch_allocator_;
   const RangeCallback on_range_final_;
-  const std::function<void()> on_block_delivered_;
   const std::function<void(Status)> on_event_;
   bool has_ranges_ = false;
   uint32_t writable_row_count_ = 0;
@@ -114,7 +107,6 @@ class StripeAssembler {
   std::vector<uint64_t> max_range_ends_;        // Element i covers ranges_[0] to ranges_[i].
   std::vector<uint64_t> data_block_checksums_;  // By chunk, and then by row.
   std::vector<std::vector<ScratchBlock>> scratch_by_row_;
-  std::vector<BlockPosition> delivered_blocks_;
   std::vector<DecodedRow> queued_rows_;
   std::vector<DecodedRow> running_rows_;
   Handle tasks_;

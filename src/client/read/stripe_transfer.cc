@@ -30,7 +30,7 @@ StripeTransfer::StripeTransfer(OperationBase& owner, Options options)
       sources_(context_),
       plan_(options_.stripe),
       assembler_(context_, options_.stripe, plan_, options_.scratch_allocator,
-                 options_.on_range_final, options_.on_block_delivered,
+                 options_.on_range_final,
                  std::bind_front(&StripeTransfer::HandleAssemblerEvent, this)) {
   if (options_.is_whole_value) plan_.RequireWholeStripe();
 }
@@ -48,7 +48,7 @@ void StripeTransfer::SetRanges(std::vector<ValueRange> ranges, bool populates_pa
         ? plan_.RequireWholeStripe()
         : plan_.RequireRange(offset, destination.size());
   }
-  assembler_.SetRanges(std::move(ranges), populates_pages && !is_copying_);
+  assembler_.SetRanges(std::move(ranges), populates_pages);
   DecodeRows(0, GetBlockCount(chunk_size_));
 }
 
@@ -56,19 +56,6 @@ void StripeTransfer::SetExpectedChunks(ChunkMask chunks, TimePoint request_time)
   const ChunkMask all_chunks = (1U << options_.stripe.GetChunkCount()) - 1;
   expected_chunks_ = chunks & all_chunks;
   expectation_time_ = request_time;
-}
-
-MutableByteSpan StripeTransfer::AllocateCopiedBlock(int chunk_index, uint32_t row) {
-  if (!plan_.IsUnrequested({chunk_index, row, row + 1})) return {};
-  const Result<StripeAssembler::RunBuffer> buffer =
-      assembler_.AllocateRun({chunk_index, row, row + 1});
-  RecordError(buffer.GetStatus());
-  return buffer.IsOk() ? buffer->bytes.front() : MutableByteSpan();
-}
-
-void StripeTransfer::AcceptCopiedBlock(int chunk_index, uint32_t row, uint64_t checksum) {
-  assembler_.AcceptBlock(chunk_index, row, checksum);
-  plan_.MarkPresent(row, 1U << chunk_index);
 }
 
 ChunkId StripeTransfer::GetChunkId(int chunk_index) const {
@@ -84,7 +71,7 @@ ChunkAvailability StripeTransfer::GetAvailability() const {
 
 bool StripeTransfer::HasEnoughSources() const {
   // GetAvailability looks up the health of every holder, which the usual case does not need.
-  return result_ || is_copying_ ||
+  return result_ ||
          std::popcount(sources_.GetRequestableChunks() | expected_chunks_) >=
              plan_.GetDecodeBlockCount() ||
          plan_.CanComplete(GetAvailability());
@@ -139,7 +126,7 @@ void StripeTransfer::ContinueTransfer() {
   for (Request& request : requests_) {
     if (IsOvertaken(request)) request.grant.SetSize(0);
   }
-  if (!result_ && !is_copying_ && HasRanges() && plan_.GetUnrequestedBlockCount() > 0) {
+  if (!result_ && HasRanges() && plan_.GetUnrequestedBlockCount() > 0) {
     if (!options_.is_whole_value && options_.reader_id != 0) RegisterWithHolders();
     scheduler_.EnqueueTransfer(*this);
   } else {
@@ -276,7 +263,7 @@ PayloadReceiver StripeTransfer::AcceptPrefix(int chunk_index, const Member& hold
   const bool is_valid = block_checksums.size() == GetBlockCount(chunk_size_) && payload_size > 0 &&
                         (payload_size == chunk_size_ ||
                          (payload_size < chunk_size_ && payload_size % kBlockBytes == 0));
-  if (result_ || is_copying_ || !is_valid) return {};
+  if (result_ || !is_valid) return {};
   const BlockRun run{chunk_index, 0, static_cast<uint32_t>(GetBlockCount(payload_size))};
   const size_t source_index = sources_.AddHolder(chunk_index, holder, std::nullopt);
   if (!plan_.IsUnrequested(run) || sources_[source_index].has_failed) return {};

@@ -30,7 +30,6 @@ class StripeTransfer final : public ScheduledTransfer {
     bool is_whole_value = true;
     ScratchAllocator scratch_allocator;
     RangeCallback on_range_final;
-    std::function<void()> on_block_delivered;
     std::function<void()> on_expected_chunks_late;
     // Runs when the transfer has ended or lacks sources, but never inside one of its methods. It
     // may destroy the transfer.
@@ -61,15 +60,6 @@ class StripeTransfer final : public ScheduledTransfer {
                                uint64_t payload_size);
   // Takes the steps that the preceding calls allow.
   void ContinueTransfer();
-
-  // While `is_copying`, the transfer requests nothing, and its owner supplies the data blocks.
-  // Requires that it has made no request yet.
-  void SetCopying(bool is_copying) { is_copying_ = is_copying; }
-  // Returns the memory for a data block, or an empty span if the block is present.
-  MutableByteSpan AllocateCopiedBlock(int chunk_index, uint32_t row);
-  // `checksum` is that of the bytes in this memory. The object's checksum verifies it at the end.
-  void AcceptCopiedBlock(int chunk_index, uint32_t row, uint64_t checksum);
-  const auto& GetDeliveredBlocks() const { return assembler_.GetDeliveredBlocks(); }
 
   // Returns the result once the transfer has ended.
   const std::optional<Status>& GetResult() const { return result_; }
@@ -154,7 +144,6 @@ class StripeTransfer final : public ScheduledTransfer {
   // ones are complete and decoded.
   std::optional<uint32_t> window_end_row_;
   bool has_decoded_ = false;
-  bool is_copying_ = false;
   ChunkMask unregistered_chunks_ = 0;
   TimePoint next_registration_time_;
 

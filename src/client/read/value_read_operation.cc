@@ -8,7 +8,7 @@ void ValueReadOperation::StartSteps() {
     options.allocate_buffer = [this](const Record& record) { return AllocateStoredBuffer(record); };
   if (options.select_ranges)
     options.select_ranges = [this](const Record& record) { return SelectStoredRanges(record); };
-  options.on_range_final = [this](uint64_t offset, uint64_t size) {
+  options.on_range_final = [this](uint64_t offset, uint64_t size, uint64_t /*block_checksum*/) {
     if (decompressor_) decompressor_->AddStoredBytes(offset, size);
   };
   options.is_continued = [this] { return is_reading_index_; };

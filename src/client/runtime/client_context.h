@@ -3,11 +3,11 @@
 
 #include <algorithm>
 #include <atomic>
+#include <functional>
 #include <utility>
 #include <vector>
 
 #include "client/read/block_index_cache.h"
-#include "client/read/shared_transfer.h"
 #include "client/runtime/buffer_pool.h"
 #include "client/runtime/cluster_view.h"
 #include "client/runtime/map_refresher.h"
@@ -25,6 +25,7 @@
 namespace stripecache {
 
 class ClientRuntime;
+class HostCache;
 class VoterIndex;
 
 // Belongs to one Environment, and must not outlive it.
@@ -49,13 +50,14 @@ struct ClientState {
   const Duration timeout;
   const ClientTuning tuning;
   const std::shared_ptr<HostTable> host_table;  // Null if the process schedules alone.
+  // Null, or returns null, if gets use no host cache. Only the loop calls it.
+  std::function<HostCache*()> get_host_cache;
   ClusterView view;
   std::shared_ptr<const VoterIndex> voter_index;  // Of the latest listing.
   NodeHealth health;
   SilenceReporter silence_reporter;
   HedgePolicy hedge_policy;
   LinkScheduler scheduler;
-  SharedTransferTable shared_transfers;
   UploadScheduler uploads;
   BlockIndexCache block_indexes;
   uint64_t last_reader_id = 0;  // Before its truncation to 32 bits.

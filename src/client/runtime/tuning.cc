@@ -35,6 +35,8 @@ Result<ClientTuning> ParseClientTuning(std::string_view text) {
       ASSIGN_OR_RETURN(tuning.share_link, ParseCount(name, value, 0, 1));
     } else if (name == "share_transfers") {
       ASSIGN_OR_RETURN(tuning.share_transfers, ParseCount(name, value, 0, 1));
+    } else if (name == "retain_values") {
+      ASSIGN_OR_RETURN(tuning.retain_values, ParseCount(name, value, 0, 1));
     } else if (name == "extra_members") {
       ASSIGN_OR_RETURN(tuning.extra_member_count, ParseCount(name, value, 0, 16));
     } else if (name == "k") {

@@ -17,8 +17,10 @@ struct ClientTuning {
   std::optional<uint64_t> fixed_window_bytes;
   // Whether the processes of a host share one schedule. See journal/host-schedule.md.
   bool share_link = true;
-  // Whether concurrent gets of one version share a transfer.
+  // Whether gets use the host cache.
   bool share_transfers = true;
+  // Whether they also use values whose transfer has ended. See journal/host-cache.md.
+  bool retain_values = true;
   // k of new stripes. Unset: chosen by size, see journal/stripe-width.md.
   std::optional<int> data_chunk_count;
   // Whether an operation avoids the nodes that were late in earlier operations. Without it, every

@@ -94,7 +94,8 @@ void DataService::HandleRead(const ReadRequest& request, const Responder<ReadReq
         GetKeyPosition(request.key, *groups.GetConfiguration(group), context_.self);
     if (position.is_first && !request.reports_outcome) CountRead(request.key, reply.record->kind);
     if (position.observes_reads) accesses_.RecordRead(group, request.key);
-    if (reply.record->IsValue()) payload = SelectChunk(request, reply);
+    if (reply.record->IsValue() && reply.record->stripe.id != request.cached_stripe_id)
+      payload = SelectChunk(request, reply);
   }
   responder.SendReply(reply, std::move(payload));
 }
