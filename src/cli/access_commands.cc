@@ -6,6 +6,8 @@
 #include "admin/admin_client.h"
 #include "cli/subcommands.h"
 #include "cli/value_io.h"
+#include "net/auth/credentials.h"
+#include "net/auth/s3_keys.h"
 
 namespace stripecache {
 namespace {
@@ -46,6 +48,16 @@ Status RevokeToken(AdminClient& client, const std::string& name) {
     return MakeError(StatusCode::kInvalidArgument, "there is no token {}", QuoteText(name));
   RETURN_IF_ERROR(client.CallLeader(request).GetStatus());
   return WriteConfirmation(fmt::format("Revoked the token {}.\n", QuoteText(name)));
+}
+
+// The output is valid input for a shell's eval.
+Status PrintS3Keys(const std::string& token_file) {
+  if (token_file.empty()) return {StatusCode::kInvalidArgument, "--token-file is required"};
+  ASSIGN_OR_RETURN(const Credentials credentials, Credentials::LoadForClient(token_file));
+  const Digest stored_key = ComputeStoredKey(credentials.GetPresentedTokens().front());
+  return WriteStandardOutput(
+      fmt::format("export AWS_ACCESS_KEY_ID={}\nexport AWS_SECRET_ACCESS_KEY={}\n",
+                  FormatS3AccessKey(ComputeTokenId(stored_key)), ComputeS3SecretKey(stored_key)));
 }
 
 Status DeleteNamespace(AdminClient& client, const std::string& prefix) {
@@ -94,6 +106,13 @@ void AddTokenCommands(Command token) {
   const auto name = std::make_shared<std::string>();
   revoke.AddOption("NAME", name.get(), "The token's name").SetRequired();
   SetAdminAction(revoke, [name](AdminClient& client) { return RevokeToken(client, *name); });
+
+  Command s3_keys = token.AddSubcommand("s3-keys", "Print the S3 keys of a file's first token");
+  const auto token_file = std::make_shared<std::string>();
+  s3_keys.AddOption("--token-file", token_file.get(), "File that contains the token")
+      .SetValueName("FILE")
+      .SetEnvironmentVariable("STRIPECACHE_TOKEN_FILE");
+  s3_keys.SetAction([token_file] { return PrintS3Keys(*token_file); });
 }
 
 void AddLimitsCommand(Command command, NamespaceChange change) {

@@ -8,15 +8,17 @@ namespace {
 
 class DescribeTokensOperation final : public Operation<Result<DescribeTokensReply>> {
  public:
-  DescribeTokensOperation(ClientContext context, std::vector<TokenId> ids)
-      : Operation(context), ids_(std::move(ids)) {}
+  DescribeTokensOperation(ClientContext context, std::vector<TokenId> ids,
+                          std::optional<uint32_t> s3_day = std::nullopt)
+      : Operation(context), ids_(std::move(ids)), s3_day_(s3_day) {}
 
  private:
   void StartRequests() override {
     const GroupIndex group = environment_.GetRandom() % parameters_.group_count;
-    call_.emplace(*this, group, DescribeTokensRequest{{}, ids_}, [this](const auto& replies) {
-      replies.IsOk() ? Finish(MergeReplies(*replies)) : Abort(replies.GetStatus());
-    });
+    call_.emplace(*this, group, DescribeTokensRequest{{}, ids_, s3_day_},
+                  [this](const auto& replies) {
+                    replies.IsOk() ? Finish(MergeReplies(*replies)) : Abort(replies.GetStatus());
+                  });
   }
 
   DescribeTokensReply MergeReplies(const std::vector<DescribeTokensReply>& replies) const {
@@ -24,14 +26,16 @@ class DescribeTokensOperation final : public Operation<Result<DescribeTokensRepl
     for (const DescribeTokensReply& reply : replies) {
       for (size_t index = 0; index < std::min(ids_.size(), reply.states.size()); ++index) {
         TokenState& state = merged.states[index];
-        if (reply.states[index].is_revoked || (!state.is_revoked && !state.grant))
-          state = reply.states[index];
+        const TokenState& other = reply.states[index];
+        if (other.is_revoked || (!state.is_revoked && (!state.grant || other.s3_date_key)))
+          state = other;
       }
     }
     return merged;
   }
 
   const std::vector<TokenId> ids_;
+  const std::optional<uint32_t> s3_day_;
   std::optional<QuorumCall<DescribeTokensRequest>> call_;
 };
 
@@ -43,9 +47,12 @@ Call DescribeTokensAsync(const Client& client, std::vector<TokenId> ids,
                                                                         std::move(ids));
 }
 
-Result<DescribeTokensReply> DescribeTokens(const Client& client, const std::vector<TokenId>& ids) {
-  return client.GetCallRunner().RunCall<Result<DescribeTokensReply>>(
-      [&](const auto& on_done, CallWaiter&) { return DescribeTokensAsync(client, ids, on_done); });
+Result<DescribeTokensReply> DescribeTokens(const Client& client, const std::vector<TokenId>& ids,
+                                           std::optional<uint32_t> s3_day) {
+  CallRunner& runner = client.GetCallRunner();
+  return runner.RunCall<Result<DescribeTokensReply>>([&](const auto& on_done, CallWaiter&) {
+    return runner.StartOperation<DescribeTokensOperation>({}, on_done, ids, s3_day);
+  });
 }
 
 }  // namespace stripecache

@@ -12,6 +12,8 @@ namespace stripecache {
 // nodes of release 0.3.1.
 Call DescribeTokensAsync(const Client& client, std::vector<TokenId> ids,
                          Callback<Result<DescribeTokensReply>> on_done);
-Result<DescribeTokensReply> DescribeTokens(const Client& client, const std::vector<TokenId>& ids);
+// `s3_day` is that of DescribeTokensRequest.
+Result<DescribeTokensReply> DescribeTokens(const Client& client, const std::vector<TokenId>& ids,
+                                           std::optional<uint32_t> s3_day = std::nullopt);
 
 }  // namespace stripecache

@@ -5,8 +5,7 @@
 
 namespace stripecache {
 
-// Returns when the connection ends, without closing `socket`. Sets `token` when the peer presents a
-// valid one.
+// The GatewayProtocol::serve_connection of the Redis protocol.
 void ServeConnection(GatewayContext& gateway, int socket, uint64_t connection_id,
                      ConnectionToken& token);
 

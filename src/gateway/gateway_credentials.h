@@ -6,8 +6,14 @@
 
 #include "gateway/named_token_cache.h"
 #include "net/auth/credentials.h"
+#include "net/auth/s3_keys.h"
 
 namespace stripecache {
+
+struct S3Signer {
+  Peer peer;
+  Digest date_key{};  // See ComputeS3DateKey.
+};
 
 // Thread-safe.
 class GatewayCredentials {
@@ -25,13 +31,25 @@ class GatewayCredentials {
 
   // Returns nothing for a wrong token, and fails if the cluster cannot check a named one.
   Result<std::optional<Peer>> AuthenticatePeer(std::string_view token) {
-    if (const std::optional<TokenSecret> secret = ParseNamedToken(token)) {
-      ASSIGN_OR_RETURN(const auto named, named_tokens_.FindToken(*secret));
-      if (!named) return std::optional<Peer>();
-      return std::optional(Peer{.role = named->grant.GetRole(), .named_token = named});
-    }
+    if (ParseNamedToken(token)) return FindNamedPeer(ComputeTokenId(ComputeStoredKey(token)));
     const std::lock_guard lock(mutex_);
     return is_required_ ? files_.FindFileToken(token) : GetAnonymousPeer();
+  }
+
+  // Returns nothing for an unknown token, and fails if the cluster cannot tell. The caller has to
+  // verify a signature before it trusts the result.
+  Result<std::optional<S3Signer>> FindS3Signer(const TokenId& id, std::chrono::sys_days day) {
+    std::unique_lock lock(mutex_);
+    for (const auto& [hash, token] : files_.GetAcceptedTokens()) {
+      if (ComputeTokenId(hash) == id)
+        return std::optional(
+            S3Signer{{token.role, hash}, ComputeS3DateKey(ComputeS3SecretKey(hash), day)});
+    }
+    lock.unlock();
+    ASSIGN_OR_RETURN(const std::optional<Digest> date_key, named_tokens_.FetchS3DateKey(id, day));
+    if (!date_key) return std::optional<S3Signer>();
+    ASSIGN_OR_RETURN(const std::optional<Peer> peer, FindNamedPeer(id));
+    return peer ? std::optional(S3Signer{*peer, *date_key}) : std::nullopt;
   }
 
   bool IsRevoked(const Peer& peer) const {
@@ -45,6 +63,12 @@ class GatewayCredentials {
   }
 
  private:
+  Result<std::optional<Peer>> FindNamedPeer(const TokenId& id) {
+    ASSIGN_OR_RETURN(const auto named, named_tokens_.FindToken(id));
+    if (!named) return std::optional<Peer>();
+    return std::optional(Peer{.role = named->grant.GetRole(), .named_token = named});
+  }
+
   const bool is_required_;
   mutable std::mutex mutex_;  // Guards files_.
   Credentials files_;

@@ -7,7 +7,6 @@
 #include <list>
 #include <thread>
 
-#include "gateway/command_loop.h"
 #include "net/connection/socket.h"
 
 namespace stripecache {
@@ -22,7 +21,8 @@ constexpr Duration kStopCheckInterval = 5ms;
 
 class ConnectionThreads {
  public:
-  explicit ConnectionThreads(GatewayContext& gateway) : gateway_(gateway) {}
+  ConnectionThreads(GatewayContext& gateway, const GatewayProtocol& protocol)
+      : gateway_(gateway), protocol_(protocol) {}
   // First completes each write whose reply has begun. See SocketStream::ProbePeer.
   ~ConnectionThreads() {
     gateway_.is_stopping = true;
@@ -45,7 +45,7 @@ class ConnectionThreads {
     try {
       connection.thread = std::jthread([this, &connection, id] {
         ++gateway_.counters.open_connection_count;
-        ServeConnection(gateway_, connection.socket.Get(), id, connection.token);
+        protocol_.serve_connection(gateway_, connection.socket.Get(), id, connection.token);
         connection.is_finished = true;
         --gateway_.counters.open_connection_count;
       });
@@ -109,21 +109,22 @@ class ConnectionThreads {
   }
 
   void RejectConnection(const FileDescriptor& socket) {
-    constexpr std::string_view kReply = "-ERR max number of clients reached\r\n";
+    const std::string& reply = protocol_.rejection_reply;
     ++gateway_.counters.rejected_connection_count;
-    send(socket.Get(), kReply.data(), kReply.size(), MSG_NOSIGNAL);
+    send(socket.Get(), reply.data(), reply.size(), MSG_NOSIGNAL);
   }
 
   GatewayContext& gateway_;
+  const GatewayProtocol& protocol_;
   std::list<Connection> connections_;  // Oldest first.
   std::list<Connection> closed_connections_;
 };
 
 }  // namespace
 
-void RunGatewayServer(GatewayContext& gateway, int listener,
+void RunGatewayServer(GatewayContext& gateway, const GatewayProtocol& protocol, int listener,
                       const std::function<bool()>& should_stop) {
-  ConnectionThreads threads(gateway);
+  ConnectionThreads threads(gateway, protocol);
   TimePoint reload_time = Clock::now();
   bool was_reload_successful = true;
   while (!should_stop()) {

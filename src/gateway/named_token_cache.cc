@@ -15,8 +15,7 @@ constexpr Duration kMaxUnconfirmedTime = 10s;
 
 }  // namespace
 
-Result<std::shared_ptr<const NamedToken>> NamedTokenCache::FindToken(const TokenSecret& secret) {
-  const TokenId id = ComputeTokenId(secret.ComputeStoredKey());
+Result<std::shared_ptr<const NamedToken>> NamedTokenCache::FindToken(const TokenId& id) {
   std::unique_lock lock(mutex_);
   if (!entries_.contains(id)) {
     lock.unlock();
@@ -33,6 +32,13 @@ Result<std::shared_ptr<const NamedToken>> NamedTokenCache::FindToken(const Token
           std::jthread([this](const std::stop_token& stop_token) { RunRefreshes(stop_token); });
   }
   return std::shared_ptr<const NamedToken>(entries_.at(id).token);
+}
+
+Result<std::optional<Digest>> NamedTokenCache::FetchS3DateKey(const TokenId& id,
+                                                              std::chrono::sys_days day) const {
+  ASSIGN_OR_RETURN(const DescribeTokensReply reply,
+                   DescribeTokens(client_, {id}, day.time_since_epoch().count()));
+  return reply.states[0].s3_date_key;
 }
 
 void NamedTokenCache::RunRefreshes(const std::stop_token& stop_token) {

@@ -19,7 +19,9 @@ class NamedTokenCache {
   explicit NamedTokenCache(Client client) : client_(std::move(client)) {}
 
   // Returns null for an unknown or revoked token. Blocks unless the token is cached.
-  Result<std::shared_ptr<const NamedToken>> FindToken(const TokenSecret& secret);
+  Result<std::shared_ptr<const NamedToken>> FindToken(const TokenId& id);
+  // Returns nothing unless the token is valid and that of `client` covers its prefixes. Blocks.
+  Result<std::optional<Digest>> FetchS3DateKey(const TokenId& id, std::chrono::sys_days day) const;
 
  private:
   struct Entry {

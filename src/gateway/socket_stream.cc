@@ -1,6 +1,5 @@
 #include "gateway/socket_stream.h"
 
-#include <linux/sockios.h>
 #include <linux/tcp.h>
 #include <netinet/in.h>
 #include <poll.h>
@@ -12,6 +11,7 @@
 #include <cerrno>
 #include <cstring>
 
+#include "gateway/socket_state.h"
 #include "net/connection/socket.h"
 #include "net/connection/zero_copy.h"
 
@@ -46,18 +46,6 @@ constexpr Duration kReadAheadTimeout = 500ms;
 bool IsTransientError() { return errno == EAGAIN || errno == EINTR; }
 
 Status MakeTimeoutError() { return {StatusCode::kUnavailable, "the connection timed out"}; }
-
-bool PollSocket(int socket, int events, Duration timeout = 0s) {
-  pollfd descriptor{socket, static_cast<int16_t>(events), 0};
-  const timespec time{timeout / 1s, timeout % 1s / 1ns};
-  return ppoll(&descriptor, 1, &time, nullptr) > 0;
-}
-
-size_t GetUnacknowledgedBytes(int socket) {
-  int size_bytes = INT32_MAX;
-  ioctl(socket, SIOCOUTQ, &size_bytes);
-  return size_bytes;
-}
 
 tcp_info GetTcpInfo(int socket) {
   tcp_info info{};
@@ -101,10 +89,7 @@ size_t SocketStream::GetPendingInputBytes() const {
   return input_.size() + read_ahead_.GetSize() + socket_bytes;
 }
 
-Status SocketStream::CheckInputIsOpen() const {
-  if (!PollSocket(socket_, POLLRDHUP)) return {};
-  return {StatusCode::kUnavailable, "the client has closed the connection or its sending side"};
-}
+Status SocketStream::CheckInputIsOpen() const { return stripecache::CheckInputIsOpen(socket_); }
 
 void SocketStream::ReadAheadForFin(bool is_peer_local) {
   // While writes follow each other closely, these calls leave a proxy no backlog. Waiting at each

@@ -4,7 +4,7 @@
 
 #include <future>
 
-#include "client/read/range_read_call.h"
+#include "gateway/budgeted_reads.h"
 #include "gateway/commands.h"
 
 namespace stripecache {
@@ -17,51 +17,9 @@ constexpr Duration kSlowReplyTime = 1s;
 constexpr uint64_t kMinPieceBytes = 64 * kKiB;
 constexpr uint64_t kMaxPieceBytes = 2 * kMiB;
 constexpr size_t kMaxConcurrentGetCount = 256;
-// The client reads whole blocks at both ends of a range, of the chunks and of the compressed value.
-constexpr uint64_t kPartialBlockBytes = 512 * kKiB;
-constexpr uint64_t kMinWorkingIncrementBytes = 4 * kMiB;
-
-// The bytes of one version from `offset` on.
-struct ValueReply {
-  Buffer buffer;
-  std::string version;
-  uint64_t offset = 0;
-};
 
 bool IsHitOrMiss(const Result<ValueReply>& value) {
   return value.IsOk() || value.GetCode() == StatusCode::kMiss;
-}
-
-// Reads `size_bytes` at value.offset into a new value.buffer. A read that needs more working
-// memory, usually for decoding, starts again: reserving that in advance would make commands wait,
-// and slow replies free their buffers, on a healthy cluster.
-Result<ObjectInfo> ReadRange(RedisSession& session, std::string_view key, uint64_t size_bytes,
-                             ValueReply& value) {
-  GatewayContext& gateway = session.gateway;
-  CallRunner& runner = gateway.client.GetCallRunner();
-  const Duration timeout = gateway.options.stall_timeout;
-  const uint64_t max_working_bytes = gateway.budget.GetMaxWorkingBytes(size_bytes);
-  uint64_t working_bytes = size_bytes + kPartialBlockBytes;
-  for (;;) {
-    value.buffer = {};
-    ASSIGN_OR_RETURN(value.buffer,
-                     session.memory.AllocateBuffer(size_bytes, working_bytes, timeout));
-    ASSIGN_OR_RETURN(const auto working_memory,
-                     session.memory.ReserveWorkingMemory(working_bytes, timeout));
-    const ValueRange range{value.offset, value.buffer.bytes};
-    auto info = runner.RunCall<Result<ObjectInfo>>([&](const auto& on_done, CallWaiter&) {
-      return StartRangeRead(runner, key, {&range, 1}, value.version,
-                            ScratchAllocator(working_bytes), on_done);
-    });
-    if (info.GetCode() != StatusCode::kOverloaded) return info;
-    if (working_bytes >= max_working_bytes) {
-      return MakeError(StatusCode::kOverloaded,
-                       "a range of {} bytes exceeds the gateway's --memory: {}", size_bytes,
-                       info.GetStatus().GetMessage());
-    }
-    working_bytes = std::min(working_bytes + std::max(kMinWorkingIncrementBytes, working_bytes / 4),
-                             max_working_bytes);
-  }
 }
 
 // Until the result is destroyed, calls `release` once the reply is slow, if `has_buffers` and a
@@ -94,8 +52,9 @@ void WriteBulkValue(RedisSession& session, std::string_view key, ValueReply valu
   for (;;) {
     value.offset += stream.MoveBytes(std::exchange(value.buffer, {}));
     if (value.offset == end || stream.HasOutputFailed()) return session.reply.FinishBulkString();
-    session.is_closing =
-        !ReadRange(session, key, std::min(end - value.offset, get_piece_size()), value).IsOk();
+    session.is_closing = !ReadRange(session.gateway, session.memory, key,
+                                    std::min(end - value.offset, get_piece_size()), value)
+                              .IsOk();
     if (session.is_closing) return;
   }
 }
@@ -107,47 +66,6 @@ Status WriteValue(RedisSession& session, std::string_view key, Result<ValueReply
   ++(value.IsOk() ? counters.hit_count : counters.miss_count);
   value.IsOk() ? WriteBulkValue(session, key, *std::move(value)) : session.reply.WriteNull();
   return {};
-}
-
-// The memory of one get.
-struct GetMemory {
-  Buffer buffer;
-  std::shared_ptr<void> working_memory;
-  uint64_t working_bytes = 0;
-};
-
-// Returns the client's memory for the compressed bytes of a get, and for the parity that replaces
-// failed or late holders. The parity leaves a quarter of `budget` to queued requests and to the
-// pieces of slow replies, so it does not make a value too large.
-uint64_t ComputeGetWorkingBytes(const BufferBudget& budget, const ObjectInfo& info,
-                                bool includes_parity) {
-  if (info.size_bytes <= kSmallRequestBytes) return 0;
-  const uint64_t stored_bytes = info.stored_size_bytes;
-  const uint64_t compressed_bytes =
-      stored_bytes < info.size_bytes ? ComputeBufferCapacity(stored_bytes) : 0;
-  if (!includes_parity) return compressed_bytes;
-  const uint64_t parity_bytes = stored_bytes / info.data_chunk_count *
-                                std::min(info.parity_chunk_count, info.data_chunk_count);
-  const uint64_t max_working_bytes =
-      budget.GetMaxWorkingBytes(info.size_bytes + budget.GetLimitBytes() / 4);
-  return std::max(compressed_bytes, std::min(compressed_bytes + parity_bytes, max_working_bytes));
-}
-
-Result<MutableByteSpan> ProvideBuffer(BudgetAccount& account, GetMemory& memory,
-                                      const ObjectInfo& info, Duration timeout,
-                                      bool includes_parity = true) {
-  const uint64_t size_bytes = info.size_bytes;
-  const uint64_t working_bytes = ComputeGetWorkingBytes(account.GetBudget(), info, includes_parity);
-  if (memory.buffer.bytes.size() < size_bytes) {
-    memory = {};
-    ASSIGN_OR_RETURN(memory.buffer, account.AllocateBuffer(size_bytes, working_bytes, timeout));
-  }
-  if (memory.working_bytes < working_bytes) {
-    memory = {std::move(memory.buffer)};
-    ASSIGN_OR_RETURN(memory.working_memory, account.ReserveWorkingMemory(working_bytes, timeout));
-    memory.working_bytes = working_bytes;
-  }
-  return memory.buffer.bytes;
 }
 
 Result<ValueReply> MakeReply(Buffer buffer, const Result<ObjectInfo>& info) {
@@ -201,7 +119,8 @@ Result<ValueReply> FetchRange(RedisSession& session, std::string_view key, int64
   const TimePoint deadline = Clock::now() + session.gateway.options.stall_timeout;
   while (Clock::now() < deadline) {
     ValueReply value{.offset = offset};
-    ASSIGN_OR_RETURN(const ObjectInfo info, ReadRange(session, key, size_bytes, value));
+    ASSIGN_OR_RETURN(const ObjectInfo info,
+                     ReadRange(session.gateway, session.memory, key, size_bytes, value));
     std::tie(offset, size_bytes) = resolve_range(info.size_bytes);
     if (size_bytes == 0 || (offset == value.offset && size_bytes <= value.buffer.bytes.size())) {
       value.buffer.bytes = value.buffer.bytes.first(size_bytes);

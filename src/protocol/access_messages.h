@@ -138,8 +138,11 @@ struct ListAccessRequest {
 struct TokenState {
   std::optional<TokenGrant> grant;  // Absent if the token is unknown or revoked.
   bool is_revoked = false;
+  // The result of ComputeS3DateKey for the request's `s3_day`. Absent unless the connection may
+  // access every key that the token may.
+  std::optional<Digest> s3_date_key;
 
-  STRIPECACHE_FIELDS(grant, is_revoked)
+  STRIPECACHE_FIELDS(grant, is_revoked, s3_date_key)
 };
 
 struct DescribeTokensReply {
@@ -151,7 +154,7 @@ struct DescribeTokensReply {
 
 inline constexpr size_t kMaxDescribedTokenCount = 1024;
 
-// Client to node. Only the holder of a token can compute its id.
+// Client to node. Only the holder of a token can compute its id, which is also its S3 access key.
 struct DescribeTokensRequest {
   static constexpr uint16_t kType = 165;
   static constexpr Role kRole = Role::kRead;
@@ -159,8 +162,10 @@ struct DescribeTokensRequest {
 
   GroupHeader header;        // The group only selects a quorum of nodes.
   std::vector<TokenId> ids;  // At most kMaxDescribedTokenCount.
+  // Since the Unix epoch. A day after tomorrow yields no key.
+  std::optional<uint32_t> s3_day;
 
-  STRIPECACHE_FIELDS(header, ids)
+  STRIPECACHE_FIELDS(header, ids, s3_day)
   static KeyAccess GetKeyAccess() { return {}; }
 };
 

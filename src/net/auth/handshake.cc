@@ -1,9 +1,10 @@
 #include "net/auth/handshake.h"
 
-#include <nettle/hmac.h>
 #include <nettle/memops.h>
 #include <nettle/memxor.h>
 #include <unistd.h>
+
+#include "net/auth/hmac.h"
 
 namespace stripecache {
 namespace {
@@ -15,13 +16,7 @@ constexpr std::string_view kClientProofLabel = "stripecache client";
 
 Digest ComputeDigest(std::string_view token, std::string_view label,
                      const std::string& transcript) {
-  const std::string text = std::string(label) + transcript;
-  hmac_sha256_ctx context{};
-  hmac_sha256_set_key(&context, token.size(), reinterpret_cast<const uint8_t*>(token.data()));
-  hmac_sha256_update(&context, text.size(), reinterpret_cast<const uint8_t*>(text.data()));
-  Digest digest{};
-  hmac_sha256_digest(&context, digest.size(), digest.data());
-  return digest;
+  return ComputeHmac(token, std::string(label) + transcript);
 }
 
 bool AreDigestsEqual(const Digest& left, const Digest& right) {

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "net/auth/s3_keys.h"
 #include "node/membership/durable_state.h"
 #include "node/membership/node_state_store.h"
 #include "protocol/state_envelope.h"
@@ -14,6 +15,18 @@ static_assert(kEnvelope.signature.starts_with(kNodeStateSignature));
 constexpr Duration kSyncInterval = 1s;
 // Each write has the whole table, so a series of changes shares them.
 constexpr Duration kMinSaveInterval = 500ms;
+
+// Whether `peer` may access every key that `grant` may.
+bool CoversGrant(const Peer& peer, const TokenGrant& grant) {
+  const auto covers_prefixes = [&](KeyAccess::Mode mode, const std::vector<std::string>& prefixes) {
+    return std::ranges::all_of(prefixes, [&](const std::string& prefix) {
+      return peer.AllowsAccess({mode, prefix});
+    });
+  };
+  if (grant.is_admin) return covers_prefixes(KeyAccess::Mode::kWrite, {""});
+  return covers_prefixes(KeyAccess::Mode::kRead, grant.read_prefixes) &&
+         covers_prefixes(KeyAccess::Mode::kWrite, grant.write_prefixes);
+}
 
 }  // namespace
 
@@ -54,7 +67,18 @@ void AccessService::HandleDescribeTokens(const DescribeTokensRequest& request,
     (peer.role == Role::kRead ? reply.own_grant.read_prefixes : reply.own_grant.write_prefixes)
         .emplace_back();
   }
-  for (const TokenId& id : request.ids) reply.states.push_back(context_.access.GetTokenState(id));
+  // A peer must not collect keys that outlast its own token.
+  const std::chrono::sys_days s3_day{std::chrono::days(request.s3_day.value_or(0))};
+  const bool provides_s3_keys =
+      request.s3_day &&
+      s3_day <= std::chrono::floor<std::chrono::days>(context_.environment.GetWallTime() + 24h);
+  for (const TokenId& id : request.ids) {
+    TokenState& state = reply.states.emplace_back(context_.access.GetTokenState(id));
+    if (provides_s3_keys && state.grant && CoversGrant(peer, *state.grant)) {
+      const Digest& stored_key = context_.access.FindToken(id)->keys.stored_key;
+      state.s3_date_key = ComputeS3DateKey(ComputeS3SecretKey(stored_key), s3_day);
+    }
+  }
   responder.SendReply(reply);
 }
 
