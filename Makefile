@@ -18,11 +18,11 @@ BUILD_PACKAGES = g++ cmake ninja-build pkg-config libabsl-dev libcli11-dev libcp
 	libfmt-dev libhiredis-dev libisal-dev libspdlog-dev libssl-dev libxxhash-dev nettle-dev \
 	nlohmann-json3-dev libevent-dev prometheus-cpp-dev pybind11-dev python3-dev zlib1g-dev \
 	libbrotli-dev libbenchmark-dev libgmock-dev libgtest-dev libjemalloc-dev librapidcheck-dev \
-	libblosc-dev liblz4-dev libzstd-dev liburing-dev
+	libblosc-dev liblz4-dev libzstd-dev liburing-dev libboost-dev libpugixml-dev
 TEST_PACKAGES = dpkg-dev file git iproute2 libsasl2-2 python3-build python3-hiredis \
 	python3-numpy python3-pandas python3-pip python3-pytest python3-pytest-xdist python3-redis \
 	python3-setuptools python3-venv python3-wheel openssl redis-tools ruby ruby-redis spin \
-	strace
+	strace python3-boto3
 LINT_PACKAGES = clang-format clang-tidy git shellcheck
 
 SERVER_DIRECTORY = $(CURDIR)/build-tools/servers

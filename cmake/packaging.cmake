@@ -17,7 +17,7 @@ set_target_properties(
 set(package_directory ${CMAKE_INSTALL_LIBDIR}/cmake/stripecache)
 write_basic_package_version_file(stripecache-config-version.cmake COMPATIBILITY SameMajorVersion)
 install(TARGETS stripecache)
-install(TARGETS http_client stripecache-tools DESTINATION lib/stripecache)
+install(TARGETS http_client stripecache-s3-gateway stripecache-tools DESTINATION lib/stripecache)
 install(TARGETS stripecache_shared EXPORT stripecache-config
         INCLUDES DESTINATION ${CMAKE_INSTALL_INCLUDEDIR})
 install(EXPORT stripecache-config NAMESPACE stripecache:: DESTINATION ${package_directory})

@@ -11,4 +11,4 @@ stripecache_add_component(
 
 add_executable(stripecache stripecache_main.cc)
 target_link_libraries(stripecache PRIVATE stripecache_cli)
-add_dependencies(stripecache http_client stripecache-tools)
+add_dependencies(stripecache http_client stripecache-s3-gateway stripecache-tools)

@@ -26,6 +26,7 @@ void AddCommands(Command& program, std::string_view selected_name) {
     add_commands(program);
     if (program.HasSubcommand(selected_name)) return;
   }
+  AddS3GatewayCommand(program);
   AddToolCommands(program);
 }
 

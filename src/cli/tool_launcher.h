@@ -1,5 +1,5 @@
-// Delegates `bench` and `cluster` to a second program, so that the daemons do not contain their
-// code.
+// Delegates `bench`, `cluster` and `s3-gateway` to other programs, so that the nodes do not contain
+// their code.
 #pragma once
 
 #include <string_view>
@@ -13,13 +13,14 @@ struct ToolCommands {
   Command bench;
 };
 
-// Declares only the names and descriptions.
+// These declare only the names and descriptions.
 ToolCommands AddToolCommands(Command& program);
+Command AddS3GatewayCommand(Command& program);
 
 bool IsToolCommand(std::string_view name);
 
-// Replaces this process with ../lib/stripecache/stripecache-tools, relative to the running program.
-// After a failure, prints the cause and returns the exit code.
+// Replaces this process with the program for `arguments[1]` in ../lib/stripecache, relative to the
+// running one. After a failure, prints the cause and returns the exit code.
 int ExecuteTool(char** arguments);
 
 }  // namespace stripecache

@@ -23,6 +23,7 @@ from harness import (
     run_stripecache,
     wait_until,
 )
+from s3_harness import create_s3_client
 
 # Tests must never reach a cluster that the developer's shell is configured for.
 os.environ.pop("STRIPECACHE_ADDRESS", None)
@@ -128,10 +129,10 @@ def reserve_address(exit_stack):
 
 @pytest.fixture
 def start_gateway(shared_cluster, start_daemon, reserve_address):
-    def start(*arguments):
+    def start(*arguments, command="gateway"):
         address = reserve_address()
         process = start_daemon(
-            "gateway", "--listen", address, "--address", shared_cluster.address, *arguments
+            command, "--listen", address, "--address", shared_cluster.address, *arguments
         )
         wait_until(lambda: "is listening" in process.read_log(), "the gateway listens")
         return Gateway(address, process)
@@ -142,6 +143,17 @@ def start_gateway(shared_cluster, start_daemon, reserve_address):
 @pytest.fixture
 def gateway(start_gateway):
     return start_gateway()
+
+
+@pytest.fixture
+def s3_gateway(start_gateway):
+    return start_gateway(command="s3-gateway")
+
+
+@pytest.fixture
+def s3(s3_gateway):
+    """A boto3 client."""
+    return create_s3_client(s3_gateway.address)
 
 
 @pytest.fixture

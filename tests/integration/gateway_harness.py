@@ -12,6 +12,7 @@ MIB = 2**20
 
 class Gateway:
     def __init__(self, address, process):
+        self.address = address
         self.process = process
         self.host, self.port = address.split(":")
 

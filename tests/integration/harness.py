@@ -85,6 +85,7 @@ class Cluster:
         run_stripecache("cluster", "up", "--directory", directory, *arguments)
         self.address = self.read_description()["address"]
         self.gateway_address = self.read_description()["gateway_address"]
+        self.s3_address = self.read_description().get("s3_address")
 
     def __enter__(self):
         return self

@@ -57,6 +57,6 @@ def test_debian_package_has_the_program_its_dependencies_and_the_units(tmp_path)
     assert "no PEM certificate" in subprocess.run(command, capture_output=True, text=True).stderr
     assert "tcp_bbr" in (root / "usr/lib/modules-load.d/stripecache.conf").read_text().split()
     assert "bbr" in (root / "usr/lib/sysctl.d/30-stripecache.conf").read_text().split()
-    for role in ("controller", "gateway", "node"):
+    for role in ("controller", "gateway", "node", "s3-gateway"):
         assert (root / f"usr/lib/systemd/system/stripecache-{role}.service").is_file()
         assert (root / f"usr/share/stripecache/{role}.conf").is_file()

@@ -36,6 +36,8 @@ Status StartCluster(const ClusterArguments& arguments) {
                                  *description.options.parity_chunk_count);
   if (description.gateway)
     text += fmt::format("# Redis gateway: {}\n", description.gateway->address);
+  if (description.s3_gateway)
+    text += fmt::format("# S3 gateway: http://{}\n", description.s3_gateway->address);
   return WriteStandardOutput(text +
                              fmt::format("export STRIPECACHE_ADDRESS={}\n", description.address));
 }
@@ -54,6 +56,7 @@ void AddUpCommand(Command& parent, const std::shared_ptr<ClusterArguments>& argu
                     "Divisor of the size thresholds that choose k");
   command.AddOption("--network-delay", &options.network_delay, "Added to each round trip");
   command.AddFlag("--gateway", &options.has_gateway, "Also start a Redis-protocol gateway");
+  command.AddFlag("--s3", &options.has_s3_gateway, "Also start an S3 gateway");
   command.AddOption("--controllers", &options.controller_count,
                     "More than one requires --controller-argument=--etcd=URL");
   command.AddOption("--node-argument", &options.node_arguments, "Passed to each node");

@@ -51,6 +51,7 @@ ClusterDescription DecodeDescription(const Json& json) {
                   .scale_divisor = options.at("scale_divisor"),
                   .network_delay = Duration(options.at("network_delay_ns").get<int64_t>()),
                   .has_gateway = !json.at("gateway").is_null(),
+                  .has_s3_gateway = !json.value("s3_gateway", Json()).is_null(),
                   .controller_count = static_cast<int>(json.at("controllers").size()),
                   .node_arguments = options.at("node_arguments"),
                   .controller_arguments = options.at("controller_arguments"),
@@ -66,6 +67,8 @@ ClusterDescription DecodeDescription(const Json& json) {
         {DecodeDaemon(node), node.at("index"), node.at("rack"), node.at("memory_bytes")});
   }
   if (description.options.has_gateway) description.gateway = DecodeDaemon(json.at("gateway"));
+  if (description.options.has_s3_gateway)
+    description.s3_gateway = DecodeDaemon(json.at("s3_gateway"));
   return description;
 }
 
@@ -75,6 +78,7 @@ std::vector<LocalDaemon> ListDaemons(const ClusterDescription& description) {
   std::vector<LocalDaemon> daemons = description.controllers;
   daemons.insert(daemons.end(), description.nodes.begin(), description.nodes.end());
   if (description.gateway) daemons.push_back(*description.gateway);
+  if (description.s3_gateway) daemons.push_back(*description.s3_gateway);
   return daemons;
 }
 
@@ -108,11 +112,14 @@ Result<ClusterDescription> ReadClusterDescription(const std::filesystem::path& p
 Status WriteClusterDescription(const std::filesystem::path& path,
                                const ClusterDescription& description) {
   const auto& gateway = description.gateway;
+  const auto& s3_gateway = description.s3_gateway;
   Json json = {{"address", description.address},
                {"gateway_address", gateway ? Json(gateway->address) : Json()},
+               {"s3_address", s3_gateway ? Json(s3_gateway->address) : Json()},
                {"created_directory_count", description.created_directory_count},
                {"options", EncodeOptions(description.options)},
                {"gateway", gateway ? EncodeDaemon(*gateway) : Json()},
+               {"s3_gateway", s3_gateway ? EncodeDaemon(*s3_gateway) : Json()},
                {"controllers", Json::array()},
                {"nodes", Json::array()}};
   for (const LocalDaemon& controller : description.controllers) {

@@ -27,6 +27,7 @@ struct LocalClusterOptions {
   uint32_t scale_divisor = 1;
   Duration network_delay{0};  // Added to each round trip.
   bool has_gateway = false;
+  bool has_s3_gateway = false;
   // More than one controller requires --etcd in `controller_arguments`.
   int controller_count = 1;
   // Appended to the command line of each daemon of that role.
@@ -42,7 +43,7 @@ struct LocalClusterOptions {
 };
 
 struct LocalDaemon {
-  std::string id;  // The node id, "controller-INDEX" or "gateway". The log is logs/ID.log.
+  std::string id;  // The node id, "controller-INDEX" or a gateway's command. It names the log.
   std::string address;
   ProcessId process;
 };
@@ -59,6 +60,7 @@ struct ClusterDescription {
   std::vector<LocalDaemon> controllers;
   std::vector<LocalNode> nodes;  // Indexed by node index. Includes dead nodes.
   std::optional<LocalDaemon> gateway;
+  std::optional<LocalDaemon> s3_gateway;
   // The innermost levels of the directory's path that the cluster created, and so removes.
   int created_directory_count = 0;
 };

@@ -104,7 +104,7 @@ Status ClusterDirectory::StartController(const ClusterDescription& description, 
 
 Status ClusterDirectory::StartGateway(const ClusterDescription& description,
                                       LocalDaemon& gateway) const {
-  return StartDaemon({description.options.executable_path, "gateway", "--listen", gateway.address,
+  return StartDaemon({description.options.executable_path, gateway.id, "--listen", gateway.address,
                       "--address", description.address},
                      {}, gateway);
 }

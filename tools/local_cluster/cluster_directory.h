@@ -35,6 +35,7 @@ class ClusterDirectory {
   // one.
   Status StartController(const ClusterDescription& description, bool is_first_start,
                          LocalDaemon& controller) const;
+  // The id of `gateway` is its command.
   Status StartGateway(const ClusterDescription& description, LocalDaemon& gateway) const;
 
   // Fails with the last line of the log if the process has exited.

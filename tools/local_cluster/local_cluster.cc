@@ -187,7 +187,7 @@ Status StartNodes(const ClusterDirectory& directory, int node_count, uint64_t me
 
 Status StartDaemons(const ClusterDirectory& directory, ClusterDescription& description) {
   const LocalClusterOptions& options = description.options;
-  ASSIGN_OR_RETURN(auto ports, ReservePorts(options.controller_count + options.node_count + 1));
+  ASSIGN_OR_RETURN(auto ports, ReservePorts(options.controller_count + options.node_count + 2));
   for (int index = 0; index < options.controller_count; ++index) {
     description.controllers.push_back(
         {fmt::format("controller-{}", index), TakeAddress(options.controller_host, ports)});
@@ -207,6 +207,10 @@ Status StartDaemons(const ClusterDirectory& directory, ClusterDescription& descr
   if (options.has_gateway) {
     description.gateway = {"gateway", TakeAddress(options.controller_host, ports)};
     RETURN_IF_ERROR(directory.StartGateway(description, *description.gateway));
+  }
+  if (options.has_s3_gateway) {
+    description.s3_gateway = {"s3-gateway", TakeAddress(options.controller_host, ports)};
+    RETURN_IF_ERROR(directory.StartGateway(description, *description.s3_gateway));
   }
   RETURN_IF_ERROR(WriteClusterDescription(directory.GetDescriptionPath(), description));
 

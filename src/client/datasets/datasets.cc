@@ -137,16 +137,23 @@ Status Datasets::WriteFile(std::string_view key, absl::FunctionRef<Status()> wri
 }
 
 Status Datasets::DeleteFile(std::string_view key) {
-  if (const std::string_view prefix = GetParentPrefix(key);
-      GetFileName(key) == kAllFilesName && !prefix.empty()) {
+  const std::string keys[] = {std::string(key)};
+  return DeleteFiles(keys, [&] { return store_->Delete(key); });
+}
+
+Status Datasets::DeleteFiles(std::span<const std::string> keys,
+                             absl::FunctionRef<Status()> delete_keys) {
+  for (const std::string& key : keys) history_.RemoveKey(key);
+  RETURN_IF_ERROR(delete_keys());
+  for (const std::string& key : keys) {
+    const std::string_view prefix = GetParentPrefix(key);
+    if (GetFileName(key) != kAllFilesName || prefix.empty()) continue;
     ASSIGN_OR_RETURN(const FileListing listing, FetchDatasetListing(*store_, prefix));
-    if (listing.MayLackFiles() || !listing.unfinished_keys.empty()) {
-      history_.RemoveDirectory(GetParentDirectory(key));
-      return store_->DeletePrefix(prefix);
-    }
+    if (!listing.MayLackFiles() && listing.unfinished_keys.empty()) continue;
+    history_.RemoveDirectory(GetParentDirectory(key));
+    RETURN_IF_ERROR(store_->DeletePrefix(prefix));
   }
-  history_.RemoveKey(key);
-  return store_->Delete(key);
+  return {};
 }
 
 }  // namespace stripecache

@@ -40,6 +40,8 @@ class Datasets {
 
   // Also ends the error of a lost file. See kAllFilesName.
   Status DeleteFile(std::string_view key);
+  // The same, but `delete_keys` deletes each of `keys`.
+  Status DeleteFiles(std::span<const std::string> keys, absl::FunctionRef<Status()> delete_keys);
 
  private:
   const std::unique_ptr<DatasetStore> store_;
