@@ -6,3 +6,6 @@ target_link_libraries(callback_time PRIVATE stripecache_cli stripecache_simulati
 
 add_executable(interference interference_main.cc)
 target_link_libraries(interference PRIVATE stripecache_bench)
+
+add_executable(connection_storm connection_storm_main.cc)
+target_link_libraries(connection_storm PRIVATE stripecache_protocol)

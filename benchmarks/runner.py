@@ -19,6 +19,8 @@ EXECUTABLE = BUILD_DIRECTORY / "bin" / "stripecache"
 
 # The scripts measure transfers, which a hit in the host cache would avoid.
 os.environ.setdefault("STRIPECACHE_HOST_CACHE_SIZE", "0")
+# Valkey and memcached run without TLS. `bench --tls` and the variable itself override this.
+os.environ.setdefault("STRIPECACHE_TLS", "off")
 
 # The output of `stripecache bench --json`.
 Report = dict[str, Any]

@@ -17,6 +17,7 @@
 #include "stripecache/compression.h"
 #include "stripecache/listing.h"
 #include "stripecache/status.h"
+#include "stripecache/tls_options.h"
 #include "stripecache/value_range.h"
 
 namespace stripecache {
@@ -39,9 +40,10 @@ struct ClientOptions {
   // Comma-separated name=value overrides for benchmarks, such as "share_transfers=0". The names are
   // listed in docs/client.md.
   std::string tuning;
-  // Whether to share connections with the process's other Clients that have the same token, tuning
-  // and connection limit. Load generators clear it to act as many processes.
+  // Whether to share connections with the process's other Clients that have the same token, tuning,
+  // TLS options and connection limit. Load generators clear it to act as many processes.
   bool shares_connections = true;
+  TlsOptions tls;
 };
 
 struct SetOptions {

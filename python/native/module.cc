@@ -94,12 +94,16 @@ class ValueReader {
   AllocatedBuffer buffer_;
 };
 
-Client CreateClient(const std::string& address, int64_t timeout_ns, const std::string& token_file) {
+Client CreateClient(const std::string& address, int64_t timeout_ns, const std::string& token_file,
+                    const std::string& tls_mode, const std::string& tls_ca_file,
+                    const std::string& tls_server_name) {
+  const TlsOptions tls{GetValueOrRaise(ParseTlsMode(tls_mode)), tls_ca_file, tls_server_name};
   return GetValueOrRaise(RunWithoutGil([&] {
     return Client::Create({.address = address,
                            .token_file = token_file,
                            .timeout = Duration(timeout_ns),
-                           .is_interrupted = RunSignalHandlers});
+                           .is_interrupted = RunSignalHandlers,
+                           .tls = tls});
   }));
 }
 

@@ -33,6 +33,10 @@ class Client(MemoizingClient):
         address: Comma-separated host:port seeds. Default: $STRIPECACHE_ADDRESS.
         timeout: Limit on time without progress, not on the duration of a call.
         token_file: File that contains the token. Default: $STRIPECACHE_TOKEN_FILE, or no token.
+        tls: "preferred", "required" or "off". Default: $STRIPECACHE_TLS, or "preferred".
+        tls_ca_file: Verifies the servers' certificates. Default: $STRIPECACHE_TLS_CA_FILE.
+        tls_server_name: The name in those certificates. Default: $STRIPECACHE_TLS_SERVER_NAME, or
+            each server's IP address.
     """
 
     def __enter__(self) -> Self:

@@ -13,6 +13,7 @@ from fsspec.utils import tokenize
 
 from stripecache import _native
 from stripecache._calls.arguments import Seconds, make_set_options
+from stripecache._calls.tls_options import resolve_tls_options
 from stripecache._client import Client
 from stripecache._errors import Error
 from stripecache._filesystem.adapters.callers import (
@@ -104,6 +105,9 @@ class StripecacheFileSystem(TreeOperations):
         timeout: Seconds = 10.0,
         *,
         token_file: str | os.PathLike[str] | None = None,
+        tls: str | None = None,
+        tls_ca_file: str | os.PathLike[str] | None = None,
+        tls_server_name: str | None = None,
         ttl: Seconds | None = None,
         recompute_cost: Seconds | None = None,
         **options: Any,
@@ -114,7 +118,10 @@ class StripecacheFileSystem(TreeOperations):
             address = os.environ.get("STRIPECACHE_ADDRESS")
         if token_file is None:
             token_file = os.environ.get("STRIPECACHE_TOKEN_FILE", "")
-        client = get_shared_client(address, timeout, token_file=os.fspath(token_file))
+        tls_options = resolve_tls_options(tls, tls_ca_file, tls_server_name)
+        client = get_shared_client(
+            address, timeout, token_file=os.fspath(token_file), **tls_options
+        )
         super().__init__(client, ttl, recompute_cost)
         self._footer_guard = FooterGuard()
         self._index_guard = ShardIndexGuard()
@@ -157,6 +164,7 @@ class StripecacheFileSystem(TreeOperations):
             "address": self.client._address,
             "timeout": self.client._timeout,
             "token_file": self.client._token_file or None,
+            **self.client._tls_options,
             "ttl": self.ttl,
             "recompute_cost": self.recompute_cost,
         }

@@ -137,7 +137,8 @@ Result<AdminClient> AdminClient::Create(const ClientOptions& options) {
     return MakeError(StatusCode::kUnavailable, "the DNS server did not reply within {}",
                      FormatDuration(options.timeout));
   }
-  ASSIGN_OR_RETURN(Credentials credentials, Credentials::LoadForClient(options.token_file));
+  ASSIGN_OR_RETURN(Credentials credentials,
+                   Credentials::LoadForClient(options.token_file, options.tls));
   ASSIGN_OR_RETURN(auto loop, EventLoop::Create({.credentials = std::move(credentials)}));
   return AdminClient(std::move(loop), std::move(seeds), options.timeout);
 }

@@ -20,7 +20,7 @@ inline bool IsTransientError(StatusCode code) {
 // Not thread-safe.
 class AdminClient {
  public:
-  // Uses the address, token_file and timeout of `options`.
+  // Uses the address, token_file, tls and timeout of `options`.
   static Result<AdminClient> Create(const ClientOptions& options);
 
   // Asks all seeds at once, and returns the first map that arrives. Fails with kRefused if they

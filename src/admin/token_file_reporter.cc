@@ -29,7 +29,8 @@ Status SendReport(const std::string& seed_list, const Credentials& credentials,
 Result<std::jthread> StartTokenFileReporter(const ClientOptions& options,
                                             Credentials accepted_credentials,
                                             std::string gateway_name) {
-  ASSIGN_OR_RETURN(Credentials presented, Credentials::LoadForClient(options.token_file));
+  ASSIGN_OR_RETURN(Credentials presented,
+                   Credentials::LoadForClient(options.token_file, options.tls));
   const SignalBlocker signal_blocker;
   auto report_errors = [seed_list = options.address, presented = std::move(presented),
                         accepted = std::move(accepted_credentials),

@@ -189,6 +189,22 @@ void Command::AddClientOptions(ClientOptions* options) {
       .SetValueName("FILE")
       .SetEnvironmentVariable("STRIPECACHE_TOKEN_FILE");
   AddOption("--timeout", &options->timeout, "Limit on time without progress");
+  AddTlsOptions(&options->tls);
+}
+
+void Command::AddTlsOptions(TlsOptions* options) {
+  AddParsedOption(*app_, "--tls", &options->mode,
+                  "preferred (off loopback, if the peer has it), required or off", ParseTlsMode)
+      ->type_name("MODE")
+      ->default_str(std::string(GetTlsModeName(options->mode)))
+      ->envname("STRIPECACHE_TLS");
+  AddOption("--tls-ca-file", &options->ca_file, "Verify the servers' certificates with this file")
+      .SetValueName("FILE")
+      .SetEnvironmentVariable("STRIPECACHE_TLS_CA_FILE");
+  AddOption("--tls-server-name", &options->server_name,
+            "The name in those certificates; default each server's IP address")
+      .SetValueName("NAME")
+      .SetEnvironmentVariable("STRIPECACHE_TLS_SERVER_NAME");
 }
 
 void Command::AddConfigFileOption() {

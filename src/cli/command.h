@@ -75,8 +75,10 @@ class Command {
                        const std::string& description);
   Option AddFlag(const std::string& name, bool* value, const std::string& description);
 
-  // Adds --address, --token-file and --timeout, with their environment variables.
+  // Adds --address, --token-file, --timeout and the TLS options, with their environment variables.
   void AddClientOptions(ClientOptions* options);
+  // Adds --tls, --tls-ca-file and --tls-server-name, with their environment variables.
+  void AddTlsOptions(TlsOptions* options);
 
   // Adds --config, a file of `name = value` lines that set this command's other options. The
   // command line takes precedence. Call it before adding those options.

@@ -15,6 +15,8 @@ namespace {
 
 // A loop that does not answer within this time is reported as not ready.
 constexpr Duration kCollectionTimeout = 5s;
+// Lets even a small node run 300 handshakes at once.
+constexpr uint64_t kMinTlsBufferBytes = 16 * kMiB;
 constexpr size_t kMaxClientReleaseCount = 64;
 // Further gateways are not recorded, and longer names and errors are truncated.
 constexpr size_t kMaxGatewayReportCount = 16;
@@ -39,6 +41,14 @@ void AddDaemonOptions(Command& command, DaemonOptions* options) {
       .SetValueName("FILE");
   command
       .AddOption("--admin-token-file", &files.admin_token_file, "Tokens that may also remove nodes")
+      .SetValueName("FILE");
+  command
+      .AddOption("--tls-certificate-file", &files.certificate.certificate_file,
+                 "PEM certificate chain; default a self-signed certificate")
+      .SetValueName("FILE");
+  command
+      .AddOption("--tls-key-file", &files.certificate.key_file,
+                 "PEM private key of that certificate")
       .SetValueName("FILE");
   command
       .AddOption("--metrics-listen", &options->metrics_address,
@@ -69,7 +79,7 @@ Result<std::unique_ptr<MetricsServer>> StartMetricsServer(const DaemonOptions& o
     snapshot.AddCounter("dropped_log_lines_total", "Log lines that standard error did not accept",
                         GetDroppedLogLineCount());
     snapshot.AddGauge("token_file_invalid",
-                      "1 while a token file is invalid, so that its previous tokens apply",
+                      "1 while a token or TLS file is invalid, so that its previous contents apply",
                       credentials.CheckFiles().IsOk() ? 0 : 1);
     return snapshot;
   };
@@ -80,6 +90,7 @@ Result<std::unique_ptr<MetricsServer>> StartMetricsServer(const DaemonOptions& o
 
 void AddClusterDaemonOptions(Command& command, ClusterDaemonOptions* options) {
   AddDaemonOptions(command, options);
+  command.AddTlsOptions(&options->tls);
   command
       .AddOption("--node-secret-file", &options->credential_files.node_secret_file,
                  "The secret that nodes and controllers share")
@@ -103,13 +114,19 @@ Result<std::unique_ptr<ClusterDaemon>> ClusterDaemon::Start(const ClusterDaemonO
   InitializeDaemonProcess(options);
   auto daemon = std::make_unique<ClusterDaemon>();
   daemon->options_ = options;
-  ASSIGN_OR_RETURN(daemon->credentials_, Credentials::LoadForServer(options.credential_files));
+  ASSIGN_OR_RETURN(daemon->credentials_,
+                   Credentials::LoadForServer(options.credential_files, options.tls));
   if (daemon->credentials_.IsAuthenticationRequired() &&
       options.credential_files.node_secret_file.empty()) {
     return MakeError(StatusCode::kInvalidArgument, "a token file requires --node-secret-file");
   }
   ASSIGN_OR_RETURN(const Address listen_address, ResolveOption("--listen", options.listen_address));
   RETURN_IF_ERROR(daemon->credentials_.ValidateListenAddress(listen_address));
+  // A missing library must fail the start, or the dry run of a reload, and not each connection.
+  if (TlsContexts& tls = daemon->credentials_.GetTls(); tls.IsUsedFor(listen_address)) {
+    RETURN_IF_ERROR(tls.GetServerContext().GetStatus());
+    loop_options.max_buffered_bytes = std::max(loop_options.max_buffered_bytes, kMinTlsBufferBytes);
+  }
   Address& advertised_address = daemon->advertised_address_ = listen_address;
   if (!options.advertised_address.empty()) {
     ASSIGN_OR_RETURN(advertised_address, ResolveOption("--advertise", options.advertised_address));

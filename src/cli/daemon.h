@@ -26,7 +26,9 @@ struct DaemonOptions {
   std::string log_level = "info";
 };
 
-// Adds --config, --listen, the three client token files, --metrics-listen and --log-level.
+// Adds --config, --listen, the three client token files, the certificate files, --metrics-listen
+// and
+// --log-level.
 void AddDaemonOptions(Command& command, DaemonOptions* options);
 
 // Resolves `text`, the value of the option `name`.
@@ -44,6 +46,7 @@ Result<std::unique_ptr<MetricsServer>> StartMetricsServer(const DaemonOptions& o
 struct ClusterDaemonOptions : DaemonOptions {
   std::string advertised_address;
   std::string controller_addresses;
+  TlsOptions tls;
   Duration network_delay{0};
   std::string isolation_file;
 };

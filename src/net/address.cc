@@ -83,14 +83,16 @@ Result<std::vector<Address>> ResolveHost(const HostAndPort& name) {
 
 }  // namespace
 
-std::string FormatAddress(const Address& address) {
+std::string FormatHost(const Address& address) {
   std::array<char, INET6_ADDRSTRLEN> text{};
-  if (IsIpv4(address)) {
-    inet_ntop(AF_INET, &address.ip[kIpv4Offset], text.data(), text.size());
-    return fmt::format("{}:{}", text.data(), address.port);
-  }
-  inet_ntop(AF_INET6, address.ip.data(), text.data(), text.size());
-  return fmt::format("[{}]:{}", text.data(), address.port);
+  if (IsIpv4(address))
+    return inet_ntop(AF_INET, &address.ip[kIpv4Offset], text.data(), text.size());
+  return inet_ntop(AF_INET6, address.ip.data(), text.data(), text.size());
+}
+
+std::string FormatAddress(const Address& address) {
+  return IsIpv4(address) ? fmt::format("{}:{}", FormatHost(address), address.port)
+                         : fmt::format("[{}]:{}", FormatHost(address), address.port);
 }
 
 bool IsLoopbackAddress(const Address& address) {

@@ -26,6 +26,8 @@ struct Address {
   }
 };
 
+// Returns "10.0.0.1" or "::1".
+std::string FormatHost(const Address& address);
 // Returns "10.0.0.1:7400" or "[::1]:7400".
 std::string FormatAddress(const Address& address);
 

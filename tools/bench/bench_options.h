@@ -8,6 +8,7 @@
 
 #include "bench/network/link.h"
 #include "common/time.h"
+#include "stripecache/tls_options.h"
 
 namespace stripecache {
 
@@ -29,6 +30,7 @@ struct BenchOptions {
   // Servers on other machines: seeds for stripecache, and every server for a peer.
   std::string address;
   std::string token_file;
+  TlsOptions tls;  // Temporary servers get its mode.
 
   // Workload.
   std::string profile = "scaled";

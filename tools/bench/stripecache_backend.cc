@@ -63,7 +63,8 @@ class StripecacheBackend : public Backend {
                         .token_file = options.token_file,
                         .timeout = options.timeout,
                         .tuning = options.GetClientTuning(),
-                        .shares_connections = false} {}
+                        .shares_connections = false,
+                        .tls = options.tls} {}
 
   ~StripecacheBackend() override {
     Status status;
@@ -128,6 +129,7 @@ class StripecacheBackend : public Backend {
   std::map<std::string, std::string> GetClientEnvironment() const override {
     return {{"STRIPECACHE_ADDRESS", client_options_.address},
             {"STRIPECACHE_TOKEN_FILE", client_options_.token_file},
+            {"STRIPECACHE_TLS", std::string(GetTlsModeName(client_options_.tls.mode))},
             {"STRIPECACHE_TUNING", client_options_.tuning}};
   }
 
@@ -202,7 +204,10 @@ Result<std::unique_ptr<Backend>> CreateStripecacheBackend(const BenchOptions& op
                                       .controller_host = locations.controller_host,
                                       .node_hosts = locations.node_hosts};
   BenchOptions backend_options = options;
-  if (options.EmulatesNetwork()) {
+  const std::string tls_argument = fmt::format("--tls={}", GetTlsModeName(options.tls.mode));
+  cluster_options.node_arguments.push_back(tls_argument);
+  cluster_options.controller_arguments.push_back(tls_argument);
+  if (options.EmulatesNetwork() || options.tls.mode == TlsMode::kRequired) {
     backend_options.token_file = locations.directory / "secret";
     RETURN_IF_ERROR(WriteSecret(backend_options.token_file));
     const std::string argument = "--node-secret-file=" + backend_options.token_file;
@@ -225,7 +230,8 @@ Status ReadClusterSize(BenchOptions& options) {
   } else if (options.backend == "stripecache") {
     ASSIGN_OR_RETURN(AdminClient client, AdminClient::Create({.address = options.address,
                                                               .token_file = options.token_file,
-                                                              .timeout = options.timeout}));
+                                                              .timeout = options.timeout,
+                                                              .tls = options.tls}));
     ASSIGN_OR_RETURN(const ClusterObservation observation, ObserveCluster(client));
     options.node_count = static_cast<int>(BuildClusterReport(observation).nodes.size());
   } else {

@@ -101,6 +101,7 @@ void AddServerOptions(Command& command, Option address, BenchOptions& options) {
       .AddOption("--token-file", &options.token_file, "File that contains the token for --address")
       .SetValueName("FILE")
       .RequireOption(address);
+  command.AddTlsOptions(&options.tls);
   for (Option option : {
            command.AddOption("--nodes", &options.node_count, "Number of nodes")
                .SetRange(1, kMaxNodeCount),

@@ -8,6 +8,7 @@ from typing import Any, Self
 
 from stripecache import _native
 from stripecache._calls.arguments import Seconds, convert_duration
+from stripecache._calls.tls_options import resolve_tls_options
 from stripecache._concurrency.blocking import StepRunner
 
 
@@ -20,6 +21,9 @@ class ClientBase(StepRunner, abc.ABC):
         timeout: Seconds = 10.0,
         *,
         token_file: str | os.PathLike[str] | None = None,
+        tls: str | None = None,
+        tls_ca_file: str | os.PathLike[str] | None = None,
+        tls_server_name: str | None = None,
     ) -> None:
         if address is None:
             address = os.environ.get("STRIPECACHE_ADDRESS")
@@ -32,8 +36,14 @@ class ClientBase(StepRunner, abc.ABC):
         self._address = address
         self._timeout = timeout
         self._token_file = os.path.abspath(token_file) if token_file else ""
+        self._tls_options = resolve_tls_options(tls, tls_ca_file, tls_server_name)
         self._native_client: _native.Client | None = _native.Client(
-            address, convert_duration("timeout", timeout), os.fsencode(self._token_file)
+            address,
+            convert_duration("timeout", timeout),
+            os.fsencode(self._token_file),
+            self._tls_options["tls"] or "preferred",
+            os.fsencode(self._tls_options["tls_ca_file"] or ""),
+            self._tls_options["tls_server_name"] or "",
         )
 
     def __repr__(self) -> str:
@@ -41,7 +51,9 @@ class ClientBase(StepRunner, abc.ABC):
 
     def __reduce__(self) -> tuple[Callable[..., Self], tuple[str, Seconds]]:
         # The pickle holds the path of the token file, never the token.
-        constructor = functools.partial(type(self), token_file=self._token_file)
+        constructor = functools.partial(
+            type(self), token_file=self._token_file, **self._tls_options
+        )
         return constructor, (self._address, self._timeout)
 
     def _get_native(self) -> _native.Client:

@@ -13,8 +13,8 @@ namespace {
 
 // The runtimes and states that the Clients of this process use.
 struct RuntimeRegistry {
-  // The token file, its tokens, the tuning and the connection limit.
-  using Key = std::tuple<std::string, std::vector<std::string>, std::string, size_t>;
+  // The token file, its tokens, the tuning, the connection limit and the TLS options.
+  using Key = std::tuple<std::string, std::vector<std::string>, std::string, size_t, TlsOptions>;
   struct Entry {
     std::weak_ptr<ClientRuntime> runtime;
     // By the text of the seeds, whose addresses can change, and whether they are all loopback.
@@ -64,7 +64,8 @@ Result<std::shared_ptr<CallRunner>> CallRunner::Create(ClientOptions options) {
       text != nullptr && options.tuning.empty())
     options.tuning = text;
   ASSIGN_OR_RETURN(const ClientTuning tuning, ParseClientTuning(options.tuning));
-  ASSIGN_OR_RETURN(Credentials credentials, Credentials::LoadForClient(options.token_file));
+  ASSIGN_OR_RETURN(Credentials credentials,
+                   Credentials::LoadForClient(options.token_file, options.tls));
   std::shared_ptr<CallRunner> runner(
       new CallRunner(std::move(options), tuning, std::move(credentials)));
   ASSIGN_OR_RETURN(auto process, runner->CreateProcessState(seeds));
@@ -101,7 +102,7 @@ Result<std::unique_ptr<CallRunner::ProcessState>> CallRunner::CreateProcessState
   RuntimeRegistry::Entry& entry =
       options_.shares_connections
           ? registry.entries[{options_.token_file, credentials.GetPresentedTokens(),
-                              options_.tuning, options_.max_connection_count}]
+                              options_.tuning, options_.max_connection_count, options_.tls}]
           : private_entry;
   std::shared_ptr<ClientRuntime> runtime = entry.runtime.lock();
   if (runtime == nullptr) {

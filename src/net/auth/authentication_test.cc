@@ -143,7 +143,7 @@ class NamedTokenTest : public AuthenticationTest {
   Status RunHandshake(const std::string& file_contents) {
     const Credentials holder = *Credentials::LoadForClient(TemporaryFile(file_contents).GetPath());
     Handshake client_end;
-    server_end = {};
+    server_end = Handshake();
     ASSIGN_OR_RETURN(const auto welcome,
                      DeliverFrame(server_end, client_end.StartClient(holder), acceptor));
     ASSIGN_OR_RETURN(proof, DeliverFrame(client_end, welcome, holder));
@@ -185,7 +185,7 @@ TEST_F(NamedTokenTest, ProofOfAnotherConnectionIsRejected) {
 TEST_F(AuthenticationTest, HandshakeAcceptsNewerClientAndRejectsOlderOne) {
   const auto deliver_version = [](uint16_t version) {
     Handshake receiver;
-    const HelloBody hello{{.version = version, .feature_bits = UINT64_MAX}};
+    const HelloBody hello{{.version = version, .feature_bits = ~kTlsFallbackBit}};
     return DeliverFrame(receiver, EncodeFrame(FrameKind::kHello, 0, Serialize(hello)), {});
   };
   EXPECT_TRUE(deliver_version(kProtocolVersion + 1).IsOk());

@@ -57,15 +57,19 @@ Result<std::vector<std::string>> ReadTokenFile(const std::string& path) {
 
 }  // namespace
 
-Result<Credentials> Credentials::LoadForClient(const std::string& token_file) {
+Result<Credentials> Credentials::LoadForClient(const std::string& token_file,
+                                               const TlsOptions& tls) {
   Credentials credentials;
+  ASSIGN_OR_RETURN(credentials.tls_, TlsContexts::Create(tls, {}));
   credentials.presented_file_ = token_file;
   RETURN_IF_ERROR(credentials.ReloadFiles());
   return credentials;
 }
 
-Result<Credentials> Credentials::LoadForServer(const CredentialFiles& files) {
+Result<Credentials> Credentials::LoadForServer(const CredentialFiles& files,
+                                               const TlsOptions& tls) {
   Credentials credentials;
+  ASSIGN_OR_RETURN(credentials.tls_, TlsContexts::Create(tls, files.certificate));
   credentials.presented_file_ = files.node_secret_file;
   credentials.accepted_files_ = files;
   RETURN_IF_ERROR(credentials.ReloadFiles());
@@ -89,7 +93,8 @@ Status Credentials::ReloadFiles() {
       if (entry.second.role == role) accepted_tokens_.insert(entry);
     }
   }
-  return first_error;
+  const Status tls_status = tls_->ReloadFiles();
+  return first_error.IsOk() ? tls_status : first_error;
 }
 
 Status Credentials::AcceptTokenFile(const std::string& path, Role role) {

@@ -1,4 +1,4 @@
-// The tokens that a process presents and accepts.
+// The tokens that a process presents and accepts, and its TLS configuration.
 //
 // A token file has one token on each line. A byte order mark, surrounding whitespace or quotes,
 // blank lines and comments are ignored. Several tokens are valid at once during a rotation.
@@ -14,6 +14,7 @@
 #include "common/status.h"
 #include "net/auth/token_keys.h"
 #include "net/environment.h"
+#include "net/tls/tls_contexts.h"
 
 namespace stripecache {
 
@@ -28,6 +29,7 @@ struct CredentialFiles {
   std::string write_token_file;
   std::string admin_token_file;
   std::string node_secret_file;
+  CertificateFiles certificate;
 };
 
 struct AcceptedToken {
@@ -44,13 +46,15 @@ class Credentials {
  public:
   // Presents the tokens of `token_file`, or none if the path is empty. Both loaders fail with
   // kInvalidArgument if a file is unreadable, empty or beyond the limits above.
-  static Result<Credentials> LoadForClient(const std::string& token_file);
+  static Result<Credentials> LoadForClient(const std::string& token_file,
+                                           const TlsOptions& tls = {});
   // Accepts the tokens of all `files`, and presents the node secret.
-  static Result<Credentials> LoadForServer(const CredentialFiles& files);
+  static Result<Credentials> LoadForServer(const CredentialFiles& files,
+                                           const TlsOptions& tls = {});
 
   // Reads the files again, and returns the first failure. A file that fails keeps its previous
-  // tokens, and does not affect the others. An EventLoop calls this every second, so rotation needs
-  // no signal or restart.
+  // contents, and does not affect the others. An EventLoop calls this every second, so rotation
+  // needs no signal or restart.
   Status ReloadFiles();
   // Returns what ReloadFiles would return now.
   Status CheckFiles() const { return Credentials(*this).ReloadFiles(); }
@@ -74,6 +78,9 @@ class Credentials {
     return named_token_lookup_ ? named_token_lookup_(id) : nullptr;
   }
 
+  // All copies share it.
+  TlsContexts& GetTls() const { return *tls_; }
+
   const std::vector<std::string>& GetPresentedTokens() const { return presented_tokens_; }
   // By hash, so that the duration of a lookup says nothing about a token.
   const std::map<Digest, AcceptedToken>& GetAcceptedTokens() const { return accepted_tokens_; }
@@ -86,6 +93,7 @@ class Credentials {
   std::vector<std::string> presented_tokens_;
   std::map<Digest, AcceptedToken> accepted_tokens_;
   NamedTokenLookup named_token_lookup_;
+  std::shared_ptr<TlsContexts> tls_ = std::make_shared<TlsContexts>();
   bool is_authentication_required_ = false;
 };
 

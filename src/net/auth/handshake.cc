@@ -85,6 +85,7 @@ Nonce GenerateNonce() {
 std::string Handshake::StartClient(const Credentials& credentials) {
   presented_tokens_ = credentials.GetPresentedTokens();
   HelloBody hello{.client = {.nonce = GenerateNonce()}, .release = GetOwnRelease()};
+  if (transport_ == Transport::kPlainAfterTls) hello.client.feature_bits = kTlsFallbackBit;
   transcript_ = Serialize(hello.client);
   for (const std::string& token : presented_tokens_) {
     if (const std::optional<TokenSecret> secret = ParseNamedToken(token)) {
@@ -97,7 +98,9 @@ std::string Handshake::StartClient(const Credentials& credentials) {
   return EncodeFrame(FrameKind::kHello, 0, Serialize(hello));
 }
 
-Result<std::string> Handshake::HandleFrame(const Frame& frame, const Credentials& credentials) {
+Result<std::string> Handshake::HandleFrame(const Frame& frame, const Credentials& credentials,
+                                           std::string_view channel_binding) {
+  channel_binding_ = channel_binding;
   if (frame.header.kind != expected_kind_) {
     return MakeError(StatusCode::kCorrupt, "malformed handshake: frame has kind {}, expected {}",
                      static_cast<int>(frame.header.kind), static_cast<int>(expected_kind_));
@@ -118,11 +121,12 @@ Result<std::string> Handshake::HandleHello(std::string_view body, const Credenti
                       fmt::format("the client has release {}", FormatRelease(hello.release)))
                       .GetMessage());
   }
+  RETURN_IF_ERROR(ValidateTransport(hello, credentials.GetTls().GetOptions().mode));
   peer_release_ = hello.release;
   WelcomeBody welcome{{.nonce = GenerateNonce()}};
   if (credentials.IsAuthenticationRequired() || !hello.token_ids.empty() ||
       !hello.named_token_ids.empty()) {
-    transcript_ = Serialize(hello.client) + Serialize(welcome.server);
+    transcript_ = Serialize(hello.client) + Serialize(welcome.server) + channel_binding_;
     RETURN_IF_ERROR(SelectToken(hello, credentials, welcome));
     // A token id can be replayed, so only the proof over this end's nonce authenticates the client.
     expected_kind_ = FrameKind::kProof;
@@ -130,6 +134,16 @@ Result<std::string> Handshake::HandleHello(std::string_view body, const Credenti
     expected_kind_ = FrameKind::kMessage;
   }
   return EncodeFrame(FrameKind::kWelcome, 0, Serialize(welcome));
+}
+
+Status Handshake::ValidateTransport(const HelloBody& hello, TlsMode mode) {
+  const bool is_fallback = (hello.client.feature_bits & kTlsFallbackBit) != 0;
+  is_tls_required_ = transport_ != Transport::kTls &&
+                     (mode == TlsMode::kRequired || (mode == TlsMode::kPreferred && is_fallback));
+  if (!is_tls_required_) return {};
+  return MakeError(StatusCode::kUnauthenticated, "the server requires TLS, {}",
+                   hello.release < Release{0, 4, 0} ? "which needs a client of release 0.4.0"
+                                                    : "so set the client's TLS mode to 'required'");
 }
 
 Status Handshake::SelectToken(const HelloBody& hello, const Credentials& credentials,
@@ -173,14 +187,16 @@ std::optional<Digest> Handshake::ComputeClientProof(const std::string& token,
 Result<std::string> Handshake::HandleWelcome(std::string_view body) {
   ASSIGN_OR_RETURN(const WelcomeBody welcome, ParseBody<WelcomeBody>(body));
   RETURN_IF_ERROR(ValidatePeer(welcome.server, kProtocolVersion));
-  transcript_ += Serialize(welcome.server);
+  transcript_ += Serialize(welcome.server) + channel_binding_;
   std::string response;
   for (const std::string& token : presented_tokens_) {
     if (const std::optional<Digest> proof = ComputeClientProof(token, welcome))
       response = EncodeFrame(FrameKind::kProof, 0, Serialize(*proof));
   }
   if (!presented_tokens_.empty() && response.empty()) {
-    return Status(StatusCode::kUnauthenticated, "the server did not prove that it knows the token");
+    return MakeError(StatusCode::kUnauthenticated,
+                     "the server did not prove that it knows the token{}",
+                     transport_ == Transport::kTls ? ", or a proxy terminates TLS" : "");
   }
   expected_kind_ = FrameKind::kMessage;
   return response;

@@ -14,6 +14,14 @@ namespace stripecache {
 inline constexpr uint32_t kProtocolMagic = 0x43505453;  // "STPC"
 inline constexpr uint16_t kProtocolVersion = 1;
 
+// From a client: it has tried TLS, and received a kError frame. As in RFC 7507, a server that has
+// TLS refuses such a client. Both proofs cover the bit, so nobody between them can cause plain
+// text.
+inline constexpr uint64_t kTlsFallbackBit = 1;
+
+// Only a client's end can have kPlainAfterTls.
+enum class Transport : uint8_t { kPlain, kTls, kPlainAfterTls };
+
 using Nonce = std::array<uint8_t, 16>;
 
 // Returns bytes from the kernel's cryptographic generator.
@@ -24,7 +32,7 @@ struct PeerDescription {
   uint32_t magic = kProtocolMagic;
   // The client's highest version, or the version that the server selected.
   uint16_t version = kProtocolVersion;
-  uint64_t feature_bits = 0;  // A feature applies if both ends set it. None is defined yet.
+  uint64_t feature_bits = 0;  // Unknown bits are ignored.
   uint64_t reserved = 0;
   Nonce nonce{};
 
@@ -53,12 +61,20 @@ struct WelcomeBody {
 // One end of a handshake. It is the server's end unless StartClient is called.
 class Handshake {
  public:
+  explicit Handshake(Transport transport = Transport::kPlain) : transport_(transport) {}
+
   // Returns the kHello frame.
   std::string StartClient(const Credentials& credentials);
 
   // Returns the frame to send in response, which may be empty. Fails with kUnauthenticated
-  // or kCorrupt. Requires !IsComplete().
-  Result<std::string> HandleFrame(const Frame& frame, const Credentials& credentials);
+  // or kCorrupt. Requires !IsComplete(). Both proofs cover the `channel_binding` of a TLS
+  // connection, so they authenticate that connection whatever its certificate is.
+  Result<std::string> HandleFrame(const Frame& frame, const Credentials& credentials,
+                                  std::string_view channel_binding = {});
+
+  Transport GetTransport() const { return transport_; }
+  // On a server: whether the handshake has failed for lack of TLS.
+  bool IsTlsRequired() const { return is_tls_required_; }
 
   bool IsComplete() const { return expected_kind_ == FrameKind::kMessage; }
   // On a server, after completion: what the client proved.
@@ -67,6 +83,7 @@ class Handshake {
 
  private:
   Result<std::string> HandleHello(std::string_view body, const Credentials& credentials);
+  Status ValidateTransport(const HelloBody& hello, TlsMode mode);
   Status SelectToken(const HelloBody& hello, const Credentials& credentials, WelcomeBody& welcome);
   // Returns nothing unless `welcome` proves that the server accepts `token`.
   std::optional<Digest> ComputeClientProof(const std::string& token,
@@ -74,9 +91,13 @@ class Handshake {
   Result<std::string> HandleWelcome(std::string_view body);
   Result<std::string> HandleProof(std::string_view body);
 
+  Transport transport_;
+  bool is_tls_required_ = false;
   FrameKind expected_kind_ = FrameKind::kHello;
-  // The serialized descriptions of the client and the server, which both proofs cover.
+  // The serialized descriptions of the client and the server, and the channel binding. Both proofs
+  // cover it.
   std::string transcript_;
+  std::string channel_binding_;
   // A copy, because the credentials may be reloaded between kHello and kWelcome.
   std::vector<std::string> presented_tokens_;
   Peer peer_;

@@ -6,6 +6,7 @@
 #include <cstddef>
 #include <memory>
 #include <span>
+#include <string>
 
 #include "common/status.h"
 
@@ -32,6 +33,17 @@ class ByteStream {
   // Raises no SIGPIPE. A failure also ends the input.
   virtual Result<size_t> WriteBytes(std::span<iovec> buffers, WriteOptions options) = 0;
   virtual bool CanWriteByReference() const = 0;
+
+  // The rest matters only for TLS; see tls/tls_stream.h.
+
+  // Marks the end of the output, if that needs no waiting. The caller shuts down the socket.
+  virtual void EndOutput() {}
+  // Returns the bytes of an incomplete record that have left the socket.
+  virtual size_t GetUndecodedBytes() const { return 0; }
+  // Returns the memory of buffers that an idle stream does not have.
+  virtual size_t GetAllocatedBytes() const { return 0; }
+  // Returns a secret that only the two ends of this stream share. Requires a read of some bytes.
+  virtual Result<std::string> ExportChannelBinding() { return std::string(); }
 };
 
 // `socket` must outlive the stream.

@@ -17,18 +17,11 @@ constexpr uint64_t kMinParallelWriteBytes = 128 * kKiB;
 
 Connection::Connection(ConnectionContext& context, FileDescriptor socket,
                        std::optional<Address> server_address)
-    : context_(context),
-      server_address_(server_address),
-      handshake_(std::make_unique<Handshake>()) {
+    : context_(context), server_address_(server_address) {
   socket_.emplace(std::move(socket), context.epoll,
                   IsOutgoing() ? context.connection_limit.get() : nullptr);
-  // The caller of a cancelled request may overwrite its payload, which must not reach the network.
-  stream_ = CreateTcpStream(socket_->Get(), !IsOutgoing() || IsLoopbackAddress(*server_address));
-  if (IsOutgoing()) {
-    send_queue_.EnqueueHandshakeFrame(handshake_->StartClient(context.credentials));
-    // With a token, nothing is sent to a server that has not proved that it knows the token.
-    send_queue_.SetSuspended(!context.credentials.GetPresentedTokens().empty());
-  }
+  const bool uses_tls = IsOutgoing() && context.credentials.GetTls().IsUsedFor(*server_address);
+  StartStream(uses_tls ? Transport::kTls : Transport::kPlain);
 }
 
 Status Connection::SendMessage(uint64_t call_id, const OutgoingMessage& message) {
@@ -131,7 +124,7 @@ void Connection::UpdateStatistics() {
   context_.sent_bytes += sent_bytes - std::exchange(reported_sent_bytes_, sent_bytes);
   context_.buffered_bytes -= buffered_bytes_;
   buffered_bytes_ = sizeof *this + send_queue_.GetAllocatedBytes() + unparsed_input_.capacity() +
-                    deferred_requests_.capacity() +
+                    deferred_requests_.capacity() + stream_->GetAllocatedBytes() +
                     incoming_payloads_.capacity() * sizeof(IncomingPayload);
   context_.buffered_bytes += buffered_bytes_;
 }
@@ -212,7 +205,8 @@ void Connection::Close(bool should_run_callbacks) {
   if (socket_->Acquire()) {
     if (HasFailed() && !IsOutgoing()) {
       const ErrorFrameBody error{failure_.GetCode(), failure_.GetMessage()};
-      send_queue_.EnqueueFrame(EncodeFrame(FrameKind::kError, 0, Serialize(error)));
+      const uint8_t flags = handshake_ && handshake_->IsTlsRequired() ? kTlsRequiredFlag : 0;
+      send_queue_.EnqueueFrame(EncodeFrame(FrameKind::kError, 0, Serialize(error), flags));
       std::ignore = send_queue_.WriteToStream(*stream_, kMaxBytesPerFlush, nullptr);
     } else if (!HasFailed() && is_acknowledgement_due_) {
       send_queue_.EnqueueFrame(EncodeFrame(FrameKind::kAcknowledge, received_bytes_));
@@ -224,6 +218,7 @@ void Connection::Close(bool should_run_callbacks) {
       ResetConnection(socket_->Get());
     }
   }
+  stream_.reset();
   socket_.reset();
   Fail({StatusCode::kUnavailable, "closed"});
   context_.buffered_bytes -= std::exchange(buffered_bytes_, 0);

@@ -35,6 +35,7 @@ struct ConnectionContext {
   // The connections on which the loop must call Flush, and then Close if they have failed.
   std::deque<std::shared_ptr<Connection>> flush_queue;
   bool is_iteration_ended = false;  // See EventLoop::EndIteration.
+  bool has_accepted_tls = false;
   uint64_t sent_bytes = 0;
   uint64_t buffered_bytes = 0;
 };
@@ -116,6 +117,12 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void SendAcknowledgement();
   void SendCancel(uint64_t call_id);
 
+  // The choice between TLS and plain text, in connection_tls.cc.
+  void StartStream(Transport transport);
+  // Call before each read until IsEstablished. Returns false if there is nothing to read.
+  bool NegotiateTransport();
+  void Reconnect(Transport transport);
+
   // The receive path, in connection_receive.cc. Each Read method returns true if the socket may
   // have more bytes.
   void ReceiveInput(uint32_t events);
@@ -177,6 +184,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool is_flush_scheduled_ = false;
   bool is_input_paused_ = false;
   bool is_acknowledgement_due_ = false;
+  bool is_transport_negotiated_ = false;  // Whether the peer's first byte has arrived.
+  uint8_t reconnection_count_ = 0;
 };
 
 }  // namespace stripecache

@@ -71,6 +71,7 @@ void Connection::ReceiveInput(uint32_t events) {
   if (is_input_paused_ && (events & (EPOLLHUP | EPOLLERR)) != 0) {
     Fail({StatusCode::kUnavailable, "reset by the peer"});
   }
+  if (!IsEstablished() && !NegotiateTransport()) return;
   is_reading_ = true;
   while (!HasFailed() && !is_input_paused_ && !context_.is_iteration_ended &&
          received_bytes_ - reported_received_bytes_ < kMaxBytesPerReceive) {
@@ -153,8 +154,9 @@ bool Connection::ReadDataFrame() {
     } else {
       read.data_size = read.GetSize(stream_->DiscardBytes(frame.body_size));
     }
-    threshold_bytes = static_cast<int>(
-        std::clamp<size_t>(frame.body_size - read.data_size, 1, max_threshold_bytes));
+    const size_t arrived_bytes = read.data_size + stream_->GetUndecodedBytes();
+    const size_t missing_bytes = frame.body_size - std::min<size_t>(frame.body_size, arrived_bytes);
+    threshold_bytes = static_cast<int>(std::clamp<size_t>(missing_bytes, 1, max_threshold_bytes));
     if (threshold_bytes != previous_threshold_bytes)
       SetReceiveThreshold(socket_->Get(), threshold_bytes);
   }
@@ -233,10 +235,13 @@ Status Connection::HandleFrame(const Frame& frame) {
 }
 
 Status Connection::HandleHandshakeFrame(const Frame& frame) {
+  ASSIGN_OR_RETURN(const std::string channel_binding, stream_->ExportChannelBinding());
   ASSIGN_OR_RETURN(const std::string response,
-                   handshake_->HandleFrame(frame, context_.credentials));
+                   handshake_->HandleFrame(frame, context_.credentials, channel_binding));
   send_queue_.EnqueueHandshakeFrame(response);
   if (handshake_->IsComplete()) {
+    if (handshake_->GetTransport() == Transport::kTls)
+      context_.environment->CountEvent("net.tls_handshake");
     peer_ = handshake_->GetPeer();
     peer_release_ = handshake_->GetPeerRelease();
     handshake_.reset();

@@ -10,6 +10,8 @@ namespace stripecache {
 namespace {
 
 constexpr int kMaxAcceptsPerEvent = 32;
+// The handshakes that follow take about 0.3 ms each, during which established connections wait.
+constexpr int kMaxTlsAcceptsPerEvent = 2;
 constexpr int kMaxAbandonedPerEvent = 256;
 constexpr Duration kCredentialReloadInterval = 1s;
 constexpr Duration kReceiveTimeRetention = 10min;
@@ -50,7 +52,8 @@ Result<std::shared_ptr<Connection>> ConnectionTable::OpenConnection(const Route&
 Status ConnectionTable::AcceptConnections(int listener, Duration min_abandoned_time) {
   RefreshCredentials();
   int abandoned_count = 0;
-  for (int count = 0; count < kMaxAcceptsPerEvent && abandoned_count < kMaxAbandonedPerEvent;) {
+  const int max_count = context_.has_accepted_tls ? kMaxTlsAcceptsPerEvent : kMaxAcceptsPerEvent;
+  for (int count = 0; count < max_count && abandoned_count < kMaxAbandonedPerEvent;) {
     Result<FileDescriptor> socket = AcceptConnection(listener);
     if (!socket.IsOk()) {
       // Peers without a token must not hold the descriptors that clients need.
@@ -166,7 +169,7 @@ void ConnectionTable::RefreshCredentials() {
   // The client library does not write to its host's log.
   if (!status.IsOk() && status.GetMessage() != credential_error_ &&
       context_.credentials.IsAuthenticationRequired()) {
-    spdlog::warn("keeping the previous tokens: {}", status.GetMessage());
+    spdlog::warn("keeping the previous tokens and certificates: {}", status.GetMessage());
   }
   credential_error_ = status.GetMessage();
 }

@@ -33,10 +33,11 @@ void AppendFrameHeader(std::string& output, const FrameHeader& header) {
   output.append(reinterpret_cast<const char*>(&header), sizeof header);
 }
 
-std::string EncodeFrame(FrameKind kind, uint64_t id, std::string_view body) {
+std::string EncodeFrame(FrameKind kind, uint64_t id, std::string_view body, uint8_t flags) {
   std::string output;
-  AppendFrameHeader(output,
-                    {.kind = kind, .body_size = static_cast<uint32_t>(body.size()), .id = id});
+  AppendFrameHeader(
+      output,
+      {.kind = kind, .flags = flags, .body_size = static_cast<uint32_t>(body.size()), .id = id});
   output.append(body);
   return output;
 }

@@ -27,6 +27,8 @@ inline constexpr uint8_t kZeroCopyFlag = 1;
 // In a kCancel frame: `id` is the checksum of the next kMessage frame. Releases up to 0.3.0 reject
 // a new FrameKind, but ignore the cancellation of an unknown call.
 inline constexpr uint8_t kChecksumFlag = 2;
+// In a kError frame: the server would accept a connection with TLS.
+inline constexpr uint8_t kTlsRequiredFlag = 4;
 // The call id of a request that gets no reply.
 inline constexpr uint64_t kNoticeId = 0;
 
@@ -59,7 +61,7 @@ struct ErrorFrameBody {
 };
 
 void AppendFrameHeader(std::string& output, const FrameHeader& header);
-std::string EncodeFrame(FrameKind kind, uint64_t id, std::string_view body = {});
+std::string EncodeFrame(FrameKind kind, uint64_t id, std::string_view body = {}, uint8_t flags = 0);
 void AppendMessageFrame(std::string& output, uint64_t call_id, uint16_t message_type,
                         std::string_view body, uint64_t payload_size);
 // Like AppendMessageFrame, but first appends the frame with kChecksumFlag.
