@@ -56,3 +56,18 @@ Of a hit with 1,000 files, `stat` and `faccessat` take at least 3.1 ms. The rest
 - SQLite calls `getcwd` and `stat` through a table in its data, not through the import table. Absolute relocations are redirected too.
 - Starting a spawned worker reads the working directory, which stopped hits from other directories.
 - Libraries test an output path before they write it, so a missing output would have been a condition. Only the tests of the user's code count there.
+
+## Files that a later call would read
+
+A call that caught the error of `pyarrow.parquet.read_table`, and then wrote the file, kept hitting after the file was replaced. That reader and PyArrow's writer make the same `stat`,
+and only the lookups of the user's code counted. The same stale hit followed any branch that wrote without reading again: `if exists(directory): read, else: write`, a marker file, a renamed directory, or an empty listing.
+
+| Option | Result |
+| --- | --- |
+| Recognize readers by their frames, as was done for `stripecache://` | Misses each reader that is not named `read_*`, and those without a Python frame |
+| Require that the path is still missing | Exact, but the second call always computes |
+| **If any lookup or listing preceded a creation, each output must be missing or as the call left it** | Chosen |
+
+The earlier fear was that a result would miss whenever another call overwrites its output. It misses once: the next computation finds the path, and so has no such condition.
+
+A directory that could not be listed had the entries of an empty one, so a missing directory, a file and another user's unreadable directory all hit. A failed listing now has its `errno` as an entry.

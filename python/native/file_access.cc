@@ -89,6 +89,7 @@ std::vector<std::string> ListDirectory(const std::string& path) {
   for (fs::directory_iterator entry(path, error), end; entry != end; entry.increment(error)) {
     names.push_back(entry->path().filename().string() + (entry->is_directory(error) ? "/" : ""));
   }
+  if (error) names.push_back("/" + std::to_string(error.value()));
   return names;
 }
 

@@ -53,7 +53,8 @@ FileStatus ReadFileStatus(const std::string& path);
 // system that stores whole seconds.
 FileStatus ReadSettledFileStatus(const std::string& path);
 
-// The name of a directory ends with a slash. Returns nothing if `path` cannot be listed.
+// The name of a directory ends with a slash. If `path` cannot be listed, the last
+// entry is a slash and the errno, so that the result differs from that of an empty directory.
 std::vector<std::string> ListDirectory(const std::string& path);
 
 // Returns the accesses that `operation` is about to make, and none below /proc, /sys or /dev.

@@ -303,14 +303,14 @@ def test_file_that_is_written_unless_a_path_exists_counts(memoize, tmp_path, pro
         ("pandas.read_parquet", "sales", None),
         ("pandas.read_parquet", "stripecache://{}", None),
         ("pandas.read_parquet", "stripecache://{}", ["day"]),
-        pytest.param(
-            "pyarrow.parquet.read_table",
-            "sales",
-            None,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="its writer makes the same system call"
-            ),
-        ),
+        ("pandas.read_parquet", "sales", ["day"]),
+        ("pyarrow.parquet.read_table", "sales", None),
+        ("pyarrow.parquet.read_table", "sales", ["day"]),
+        ("(lambda x: pyarrow.dataset.dataset(x).to_table())", "sales", ["day"]),
+        ("(lambda x: polars.scan_parquet(x).collect().to_arrow())", "sales", None),
+        ("(lambda x: polars.scan_parquet(x).collect().to_arrow())", "sales", ["day"]),
+        (f"(lambda x: {DUCKDB}.read_parquet(x).to_arrow_table())", "sales", None),
+        (f"(lambda x: {DUCKDB}.read_parquet(x + '/*/*').to_arrow_table())", "sales", ["day"]),
     ],
 )
 def test_file_that_is_written_after_a_failed_read_counts(
@@ -322,16 +322,80 @@ def test_file_that_is_written_after_a_failed_read_counts(
     monkeypatch.setattr("threading.active_count", lambda: 1)
     statements = (
         f"try: total = pyarrow.table({reader}(path))['amount'][0].as_py()\n"
-        " except FileNotFoundError: total = 1; pandas.DataFrame({'amount': [1], 'day': [1]})"
+        " except (FileNotFoundError, duckdb.IOException): total = 1; "
+        "pandas.DataFrame({'amount': [1], 'day': [1]})"
         f".to_parquet(path, partition_cols={partitions})"
     )
-    function = memoize(define_function("pandas, pyarrow.parquet", "total", statements))
+    modules = "duckdb, pandas, polars, pyarrow.dataset, pyarrow.parquet"
+    function = memoize(define_function(modules, "total", statements))
     path = path.format(uuid.uuid4().hex)
     assert_stored(function, 1, path)
     options = {"existing_data_behavior": "delete_matching"} if partitions else {}
     frame = sys.modules["pandas"].DataFrame({"amount": [2], "day": [1]})
     frame.to_parquet(path, partition_cols=partitions, **options)
     assert_stored(function, 2, path)
+
+
+WRITE_DATA = "open(path + '/data', 'w').write('1')"
+
+
+@pytest.mark.parametrize(
+    "condition, statements",
+    [
+        ("os.path.exists(path)", f"os.mkdir(path); {WRITE_DATA}"),
+        (
+            "os.path.exists(path + '.done')",
+            f"os.mkdir(path); {WRITE_DATA}; open(path + '.done', 'w')",
+        ),
+        (
+            "os.path.exists(path)",
+            "os.mkdir('new'); open('new/data', 'w').write('1'); os.rename('new', path)",
+        ),
+        ("os.makedirs(path, exist_ok=True) or os.listdir(path)", WRITE_DATA),
+    ],
+    ids=["directory", "marker", "rename", "listing"],
+)
+def test_file_that_only_a_later_call_would_read_counts(memoize, condition, statements):
+    statements = (
+        f"if {condition}: total = open(path + '/data').read()\n else: total = 1; {statements}"
+    )
+    function = memoize(define_function("os", "total", statements))
+    assert_stored(function, 1, "download")
+    Path("download/data").write_text("22")
+    assert_stored(function, 22, "download")
+
+
+def test_overwritten_output_of_a_library_costs_one_computation(memoize):
+    statements = "pyarrow.parquet.write_table(pyarrow.table({'a': [path]}), 'output')"
+    function = memoize(define_function("pyarrow.parquet", "path", statements))
+    results = [function(amount) for amount in (1, 2, 1, 2, 1, 2)]
+    assert results[2:4] == results[4:6] and results[1] == results[3]
+
+
+@contextlib.contextmanager
+def drop_root_privileges():
+    user_id = os.geteuid()
+    os.seteuid(user_id or 65534)
+    try:
+        yield
+    finally:
+        os.seteuid(user_id)
+
+
+@pytest.mark.parametrize("error", [PermissionError, FileNotFoundError, NotADirectoryError])
+def test_empty_directory_differs_from_one_that_cannot_be_listed(memoize, error):
+    function = memoize(define_function("os", "len(os.listdir(path))"))
+    with tempfile.TemporaryDirectory() as parent:
+        os.chmod(parent, 0o755)
+        os.mkdir(path := f"{parent}/empty")
+        assert_stored(function, 0, path)
+        os.chmod(path, 0)
+        if error is not PermissionError:
+            os.rmdir(path)
+        if error is NotADirectoryError:
+            Path(path).touch()
+        with drop_root_privileges(), pytest.raises(error, match="empty"):
+            function(path)
 
 
 def test_log_of_an_open_duckdb_database_counts(memoize):

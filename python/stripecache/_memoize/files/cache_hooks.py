@@ -6,7 +6,7 @@ from typing import Any
 from stripecache import _native
 from stripecache._calls.arguments import decode_key
 from stripecache._calls.client_base import ClientBase
-from stripecache._memoize.files.accesses import Kind, Operation
+from stripecache._memoize.files.accesses import Operation
 from stripecache._memoize.files.cache_files import describe_cache_access
 from stripecache._memoize.files.python_hooks import is_lookup_by_user, list_calling_frames
 from stripecache._memoize.files.recording import (
@@ -15,7 +15,6 @@ from stripecache._memoize.files.recording import (
     record_accesses,
 )
 
-READER_PACKAGES = frozenset({"dask", "pandas", "polars", "pyarrow"})
 # The first argument of each is a key or a prefix.
 OPERATIONS_BY_METHOD = {
     "create": Operation.REPLACE,
@@ -72,16 +71,10 @@ class RecordingClient:
     def _record_access(self, operation: Operation, key: str) -> None:
         owner = find_enclosing_recorder()
         recorders = [owner] if owner else active_recorders.copy()
-        frames = list_calling_frames()
-        is_by_user = is_lookup_by_user(frames)
+        is_by_user = is_lookup_by_user(list_calling_frames())
         identity = self._client._address, operation, key, owner, is_by_user
         if not all(identity in recorder.cache_accesses for recorder in recorders):
             access = describe_cache_access(self._client, operation, key)
-            # The user's code can catch the error of a reader, and then write the file.
-            is_by_user |= access.status.kind == Kind.MISSING and any(
-                module.partition(".")[0] in READER_PACKAGES and x.f_code.co_name.startswith("read_")
-                for module, x in frames
-            )
             record_accesses([access._replace(is_by_user=is_by_user)])
             for recorder in recorders:
                 recorder.cache_accesses.add(identity)

@@ -98,10 +98,11 @@ class PathHistory:
         return any(x.status.kind == Kind.MISSING and x.time_ns < time_ns for x in creations)
 
     def is_created_on_demand(self) -> bool:
-        """Returns whether the user's code found the path missing before it was created."""
-        return self.is_new() and any(
-            x.is_by_user and x.time_ns < self.writes[0].time_ns for x in self.reads
-        )
+        """Returns whether the path was found missing before it was created.
+
+        A library's lookup counts, because its writer and a reader that fails make the same call.
+        """
+        return self.is_new() and self.accesses[0].operation not in WRITES
 
     def is_own_write(self, write: FileAccess) -> bool:
         """Libraries test an output path on the thread of their caller, and open it on their own."""
@@ -132,9 +133,14 @@ class ConditionBuilder:
             for path, history in self.histories.items()
             if history.is_new() and self.read_status(history.writes[0]).kind == Kind.MISSING
         }
+        self.first_listing_times = {
+            x.real_path: x.time_ns for x in reversed(accesses) if x.operation is Operation.LIST
+        }
         # Once such a path exists, the code may skip its writes, and read what the files have then.
         self.can_skip_writes = any(map(self.is_new_cache_directory, accesses)) or any(
-            history.is_created_on_demand() and not self.is_temporary(path)
+            history.is_new()
+            and not self.is_temporary(path)
+            and (history.is_created_on_demand() or self.is_listed_before_creation(path))
             for path, history in self.histories.items()
         )
         read_count = sum(x.operation is Operation.READ for x in self.list_first_reads())
@@ -151,11 +157,19 @@ class ConditionBuilder:
         paths = self.temporary_paths
         return bool(paths) and (path in paths or not paths.isdisjoint(list_ancestors(path)))
 
+    def is_listed_before_creation(self, path: str) -> bool:
+        listings = self.first_listing_times
+        directories = list_ancestors(path) if not is_cache_path(path) else listings
+        return any(
+            path.startswith(x) and listings[x] < self.histories[path].writes[0].time_ns
+            for x in directories
+            if x in listings
+        )
+
     def is_new_cache_directory(self, access: FileAccess) -> bool:
-        """Returns whether the user's code found no key with a prefix, and one was written later."""
+        """Returns whether the call found no key with a prefix, and one was written later."""
         return (
-            access.is_by_user
-            and (access.operation, access.status.kind) == (Operation.TEST_EXISTENCE, Kind.MISSING)
+            (access.operation, access.status.kind) == (Operation.TEST_EXISTENCE, Kind.MISSING)
             and is_cache_path(access.path)
             and any(path.startswith(access.path) for path in self.written_paths)
         )
@@ -236,19 +250,12 @@ class ConditionBuilder:
             self.add_condition(access, [self.describe_state(access, access.status)])
 
     def add_output(self, history: PathHistory, write: FileAccess) -> None:
-        """If the call looked at the path first, it must be as the call found it or left it.
-
-        With `can_skip_writes`, a file that it read afterwards must be missing or as it was left.
-        """
+        """If the call looked at the path first, it must be as the call found it or left it."""
         for access in history.reads:
             is_read = access.operation is Operation.READ
-            if access.time_ns > write.time_ns:
-                if not (is_read and self.can_skip_writes):
-                    continue
-                access = access._replace(operation=Operation.STAT, status=FileStatus(Kind.MISSING))
-            elif not (is_read or access.is_by_user):
+            if access.time_ns > write.time_ns or not (is_read or access.is_by_user):
                 continue
-            elif is_read and access.status.kind != Kind.MISSING:
+            if is_read and access.status.kind != Kind.MISSING:
                 raise FileChangedError(access)
             status = self.read_status(access)
             states = [self.describe_state(access, access.status)]
@@ -256,13 +263,36 @@ class ConditionBuilder:
                 states.append(
                     self.describe_state(access._replace(operation=Operation.STAT), status)
                 )
-            self.add_condition(access, states, "reread" if access.time_ns > write.time_ns else "")
+            self.add_condition(access, states)
+        if self.can_skip_writes:
+            self.add_skippable_output(write)
+
+    def add_skippable_output(self, write: FileAccess) -> None:
+        """Another call may read it instead, so it must be missing or as this call left it."""
+        access = write._replace(operation=Operation.STAT)
+        status = self.read_status(access)
+        states = [self.describe_state(access, FileStatus(Kind.MISSING))]
+        if status.kind == Kind.DIRECTORY:
+            entries = self.reader.list_entries(access.real_path, Operation.LIST)
+            states.append([Operation.LIST, hash_entries(entries)])
+            # The files of a renamed directory were written under other paths.
+            for name in (x.rstrip("/") for x in entries if write.operation is Operation.REPLACE):
+                path, real_path = (os.path.join(x, name) for x in (write.path, write.real_path))
+                if not os.path.islink(write.real_path):
+                    self.add_skippable_output(write._replace(path=path, real_path=real_path))
+        elif status.kind != Kind.MISSING:
+            states.append(self.describe_state(access, status))
+        self.add_condition(access, states, "output")
+
+    def add_new_cache_directory(self, access: FileAccess) -> None:
+        """It must be missing or as the call left it."""
+        accepted = {frozenset[str](), self.reader.list_entries(access.path, Operation.LIST)}
+        self.add_condition(access, [[Operation.LIST, hash_entries(x)] for x in accepted], "output")
 
     def add_temporary_file(self, history: PathHistory) -> None:
         """The call would have used a file that it looked for first, such as SQLite's log."""
         for access in history.reads:
-            is_lookup = access.operation is Operation.READ or access.is_by_user
-            if is_lookup and access.time_ns < history.writes[0].time_ns:
+            if access.time_ns < history.writes[0].time_ns:
                 self.add_condition(access, [self.describe_state(access, access.status)])
 
     def add_status_conditions(self, history: PathHistory, used_directories: set[str]) -> None:
@@ -271,6 +301,8 @@ class ConditionBuilder:
             x.operation is Operation.MAKE_DIRECTORY and x.status.kind == Kind.MISSING
             for x in writes
         ):
+            if self.can_skip_writes:
+                self.add_skippable_output(writes[0])
             return
         # A write that failed has left the file as it was.
         if writes and not self.read_status(writes[0]).is_same_file(writes[0].status):
@@ -279,11 +311,12 @@ class ConditionBuilder:
         operations_by_path: dict[str, Operation] = {}
         for access in sorted(history.reads, key=lambda x: (x.operation, not x.is_by_user)):
             path = access.get_absolute_path()
+            if self.is_new_cache_directory(access):
+                self.add_new_cache_directory(access)
+                continue
             if access.real_path.rstrip("/") in used_directories and not access.is_by_user:
                 continue
             if access.status.kind == Kind.DIRECTORY and access.real_path in used_directories:
-                continue
-            if self.is_new_cache_directory(access):
                 continue
             first_operation = operations_by_path.setdefault(path, access.operation)
             if first_operation is access.operation or access.status.kind == Kind.MISSING:
@@ -297,7 +330,9 @@ class ConditionBuilder:
         history = self.histories[access.real_path]
         is_local_directory = access.operation is Operation.LIST and not is_cache_path(path)
         if is_local_directory and access.status.kind != Kind.DIRECTORY:
-            self.add_input(access._replace(operation=Operation.TEST_EXISTENCE), history)
+            # add_skippable_output has the condition of a path that the call then created.
+            if not (history.is_created_on_demand() and history.is_own_write(history.writes[0])):
+                self.add_input(access._replace(operation=Operation.TEST_EXISTENCE), history)
             return
         if is_local_directory and self.read_status(access).kind != Kind.DIRECTORY:
             raise FileChangedError(access)
@@ -317,7 +352,13 @@ class ConditionBuilder:
                     raise FileChangedError(access)
                 new_entries.add(entry)
         accepted = {access.entries - new_entries, *([] if has_removal else [entries])}
-        self.add_condition(access, [[access.operation, hash_entries(x)] for x in accepted])
+        states: list[State] = [[access.operation, hash_entries(x)] for x in accepted]
+        if frozenset() in accepted and any(
+            x.operation is Operation.MAKE_DIRECTORY and x.time_ns < access.time_ns
+            for x in filter(history.is_own_write, history.writes)
+        ):
+            states.append([Operation.TEST_EXISTENCE, Kind.MISSING])
+        self.add_condition(access, states)
 
     def build_conditions(self) -> list[FileCondition]:
         used_directories = {

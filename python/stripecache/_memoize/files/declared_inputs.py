@@ -51,7 +51,7 @@ def describe_tree(path: str, visited_directories: set[str]) -> Iterator[FileAcce
             visited_directories.add(access.real_path)
             for listing in describe_local_access(Operation.LIST, path):
                 yield listing
-                for entry in listing.entries:
+                for entry in (x for x in listing.entries if not x.startswith("/")):  # No errno.
                     yield from describe_tree(os.path.join(path, entry), visited_directories)
 
 
