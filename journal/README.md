@@ -75,6 +75,7 @@ Figures date from the commit that added them; [docs/](../docs) describes the pre
 - [A wheel that installs anywhere](python-wheel.md)
 - [Keys of memoized calls](memoize-keys.md)
 - [Datasets that lose parts](dataset-losses.md)
+- [One copy of the rules for lost files](dataset-rules.md)
 - [Gateway: threads and large replies](gateway.md)
 - [Speed of the command line](command-line-speed.md)
 - [The files of a memoized call](memoize-file-inputs.md)

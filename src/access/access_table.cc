@@ -168,6 +168,17 @@ Status AccessTable::WriteEntry(std::string key, std::string value, WallTime now)
   return {};
 }
 
+std::vector<std::string> AccessTable::ListPrefixes() const {
+  std::vector<std::string> prefixes;
+  prefixes.reserve(namespaces_.size() + tokens_.size());
+  for (const auto& [prefix, limits] : namespaces_) prefixes.push_back(prefix);
+  for (const auto& [key, token] : tokens_) {
+    for (const auto* granted : {&token->grant.read_prefixes, &token->grant.write_prefixes})
+      prefixes.insert(prefixes.end(), granted->begin(), granted->end());
+  }
+  return prefixes;
+}
+
 void AccessTable::DecodeEntry(const std::string& key) {
   const AccessEntry* entry = entries_.FindEntry(key);
   const std::string_view value = entry != nullptr ? entry->value : std::string_view();

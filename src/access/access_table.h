@@ -34,6 +34,8 @@ class AccessTable {
   const NamespaceMap& GetNamespaces() const { return namespaces_; }
   // Returns the namespace with the longest prefix of `key`, or null. Valid until the next change.
   const NamespaceMap::value_type* FindNamespace(std::string_view key) const;
+  // Returns those of the namespaces and of the tokens' grants, in no order and with duplicates.
+  std::vector<std::string> ListPrefixes() const;
   // Returns null for an unknown or revoked token.
   std::shared_ptr<const NamedToken> FindToken(const TokenId& id) const;
   TokenState GetTokenState(const TokenId& id) const;

@@ -19,7 +19,7 @@ struct LostKey {
 };
 
 // Stands for lost keys that start with `prefix`. A time of 0 means that there are none.
-// The prefix is in the form of EncodeDirectory in node/losses/loss_markers.cc.
+// The prefix is in the form of EncodeDirectory in node/losses/marker_prefix.h.
 struct LossMarker {
   std::string prefix;
   // The latest loss of a key with no slash after the prefix, which is then a directory.

@@ -275,6 +275,19 @@ TEST_F(LossListingTest, MergedMarkerCoversADirectoryUntilItsDeleteAlsoAfterReloa
             1s);
 }
 
+TEST_F(LossListingTest, MarkersOfSiblingsDoNotCoverANamespace) {
+  StartCluster(7, /*group_count=*/1);
+  CallController(ChangeNamespaceRequest{ChangeNamespaceRequest::Change::kCreate, "team-10500/"});
+  GetNetwork().RunFor(10s);
+  LossTracker& losses = GetNode(0).GetStore().GetLossTracker();
+  for (int team = 10'000; team < 20'000; ++team) {
+    if (team != 10'500) losses.RecordLoss(0, fmt::format("team-{}/0", team), RecordKind::kEvicted);
+  }
+  const LossMarkers& markers = losses.GetTable().GetMarkers();
+  EXPECT_GT(markers.FindKeyLossTime(0, "team-10600/other/0"), 0s);
+  EXPECT_EQ(markers.FindKeyLossTime(0, "team-10500/0"), 0s);
+}
+
 TEST_F(LossListingTest, PrefixDeleteRemovesLostKeysThatOnlyMembersOutsideItsQuorumHave) {
   StartCluster(7, /*group_count=*/1);
   for (size_t index = 0; index < 7; ++index) {

@@ -19,41 +19,6 @@ constexpr uint64_t kMaxDeleteBytes = 64 * kKiB;
 
 uint64_t HashKey(std::string_view key) { return XXH3_64bits(key.data(), key.size()); }
 
-// Includes the final slash. Empty for a key without one.
-std::string_view GetDirectory(std::string_view key) { return key.substr(0, key.rfind('/') + 1); }
-
-constexpr size_t kMaxEncodedSize = 255;
-
-// Returns the prefix of the marker for the directory of `key`: the size of each component in one
-// byte, followed by the component. Merged markers of generated names, such as UUIDs, therefore
-// cover no sibling whose name has another size.
-std::string EncodeDirectory(std::string_view key) {
-  std::string prefix;
-  for (size_t size = key.find('/'); size != std::string_view::npos; size = key.find('/')) {
-    prefix.push_back(static_cast<char>(std::min(size, kMaxEncodedSize)));
-    prefix.append(key.substr(0, size));
-    if (size >= kMaxEncodedSize) prefix.push_back('/');
-    key.remove_prefix(size + 1);
-  }
-  return prefix;
-}
-
-// Reverses EncodeDirectory. Appends "*" to a component of which `prefix` has only the start.
-std::string DecodeDirectory(std::string_view prefix) {
-  std::string directory;
-  while (!prefix.empty()) {
-    const size_t encoded_size = static_cast<uint8_t>(prefix[0]);
-    prefix.remove_prefix(1);
-    const bool has_slash = encoded_size == kMaxEncodedSize;
-    const size_t size = has_slash ? prefix.find('/') : encoded_size;
-    directory.append(prefix.substr(0, size));
-    if (size > prefix.size()) return directory + '*';
-    directory.push_back('/');
-    prefix.remove_prefix(size + (has_slash ? 1 : 0));
-  }
-  return directory;
-}
-
 size_t GetCommonPrefixSize(std::string_view left, std::string_view right) {
   return std::ranges::mismatch(left, right).in1 - left.begin();
 }
@@ -98,7 +63,7 @@ void LossMarkers::RecordRewrite(std::string_view key) {
       FindEnclosingMarker(markers_, directory, [&](std::string_view prefix, const Marker& marker) {
         return prefix == directory || marker.subtree_time > 0s;
       });
-  if (position == markers_.end()) return;
+  if (position == markers_.end() || boundaries_.IsMarkerWider(position->first, key)) return;
   Marker& marker = position->second;
   marker.rewritten_digest += HashKey(key);
   if (marker.rewritten_digest == marker.lost_digest) EraseMarker(position);
@@ -210,21 +175,36 @@ void LossMarkers::MergeOldMarkers() {
   std::stable_sort(window.begin(), window.end(), [](const auto& left, const auto& right) {
     return left.second.GetLatestTime() < right.second.GetLatestTime();
   });
-  window.erase(window.begin() + std::ssize(window) / 2 + 1, window.end());
-  std::ranges::sort(window, {}, &PrefixedMarker::first);
+  const std::vector older_half(window.begin(), window.begin() + std::ssize(window) / 2 + 1);
+  const size_t max_older_count = (older_half.size() + 1) / 2;
+  // The older half can consist of the only markers of many teams.
+  if (!ReplaceMarkers(older_half, max_older_count, /*crosses_boundaries=*/false) &&
+      !ReplaceMarkers(window, window.size() - window.size() / 4, /*crosses_boundaries=*/false)) {
+    unmergeable_count_ += window.size();
+    if (unmergeable_count_ < markers_.size()) return;
+    ReplaceMarkers(older_half, max_older_count, /*crosses_boundaries=*/true);
+  }
+  unmergeable_count_ = 0;
+}
+
+bool LossMarkers::ReplaceMarkers(std::vector<PrefixedMarker> markers, size_t max_count,
+                                 bool crosses_boundaries) {
+  std::ranges::sort(markers, {}, &PrefixedMarker::first);
   std::map<std::string_view, Marker> merged;
-  MergeMarkers(window, (window.size() + 1) / 2, merged);
+  MergeMarkers(markers, max_count, crosses_boundaries, merged);
+  if (8 * (markers.size() - merged.size()) < markers.size() - max_count) return false;
   // In this order, some marker covers each loss at every instant, and so after a crash.
   for (const auto& [prefix, marker] : merged) {
-    if (std::ranges::binary_search(window, prefix, {}, &PrefixedMarker::first)) {
+    if (std::ranges::binary_search(markers, prefix, {}, &PrefixedMarker::first)) {
       static_cast<Marker&>(markers_.find(prefix)->second) = marker;
     } else {
       InsertMarker(prefix, marker);
     }
   }
-  for (const auto& [prefix, marker] : window) {
+  for (const auto& [prefix, marker] : markers) {
     if (!merged.contains(prefix)) EraseMarker(markers_.find(prefix));
   }
+  return true;
 }
 
 Duration LossMarkers::FindKeyLossTime(GroupIndex group, std::string_view key) const {
@@ -379,6 +359,7 @@ void LossMarkers::InsertMarker(std::string_view prefix, const Marker& marker) {
 // Divides `max_count` among the branches of the prefix tree with max-min fairness, so that a job
 // with many directories coarsens only its own markers.
 void LossMarkers::MergeMarkers(std::span<const PrefixedMarker> markers, size_t max_count,
+                               bool crosses_boundaries,
                                std::map<std::string_view, Marker>& result) {
   if (markers.size() <= max_count) {
     result.insert(markers.begin(), markers.end());
@@ -393,7 +374,10 @@ void LossMarkers::MergeMarkers(std::span<const PrefixedMarker> markers, size_t m
       first = end;
     }
   }
-  if (branches.size() > max_count) {
+  const std::string_view common_prefix =
+      std::string_view(markers.front().first).substr(0, common_size);
+  if (branches.size() > max_count &&
+      (crosses_boundaries || !boundaries_.DividesMarker(common_prefix))) {
     Marker merged;
     for (const auto& [prefix, marker] : markers) {
       merged.subtree_time = std::max(merged.subtree_time, marker.GetLatestTime());
@@ -401,15 +385,16 @@ void LossMarkers::MergeMarkers(std::span<const PrefixedMarker> markers, size_t m
       merged.lost_digest += marker.lost_digest;
       if (prefix.size() == common_size) merged.directory_time = marker.directory_time;
     }
-    result.emplace(std::string_view(markers.front().first).substr(0, common_size), merged);
+    result.emplace(common_prefix, merged);
     return;
   }
   std::stable_sort(branches.begin(), branches.end(),
                    [](auto left, auto right) { return left.size() < right.size(); });
   for (size_t index = 0; index < branches.size(); ++index) {
-    const size_t count = std::min(branches[index].size(), max_count / (branches.size() - index));
-    MergeMarkers(branches[index], count, result);
-    max_count -= count;
+    const size_t count =
+        std::clamp<size_t>(max_count / (branches.size() - index), 1, branches[index].size());
+    MergeMarkers(branches[index], count, crosses_boundaries, result);
+    max_count -= std::min(count, max_count);
   }
 }
 

@@ -11,6 +11,8 @@
 #include <utility>
 #include <vector>
 
+#include "node/losses/key_boundaries.h"
+#include "node/losses/marker_prefix.h"
 #include "protocol/listing_messages.h"
 #include "protocol/loss_messages.h"
 #include "storage/crash_safe_map.h"
@@ -18,9 +20,6 @@
 namespace stripecache {
 
 class InventoryWriter;
-
-// Approximates the heap memory of a key or marker.
-inline uint64_t GetLossEntryBytes(std::string_view key) { return 128 + key.size(); }
 
 struct PrefixLosses {
   LossTimes times;
@@ -32,12 +31,14 @@ struct PrefixLosses {
 class LossMarkers {
  public:
   uint64_t GetSizeBytes() const { return size_bytes_ + delete_bytes_; }
+  KeyBoundaries& GetBoundaries() { return boundaries_; }
 
   // Marks the directory of `key`.
   void AddKey(GroupIndex group, std::string_view key, Duration loss_time);
   void AddMarker(GroupIndex group, const LossMarker& marker);
   // Call it when `key` gets a record and had neither one nor a name in the LossTable. Removes a
-  // marker once such keys are exactly those that it stands for.
+  // marker once such keys are exactly those that it stands for. A writer could forge that, so a key
+  // counts only if each token for it also has all keys that the marker covers.
   void RecordRewrite(std::string_view key);
   // Removes the markers that cover only keys with `prefix`.
   void RemovePrefix(std::string_view prefix);
@@ -49,7 +50,8 @@ class LossMarkers {
   // so a delete of one side ends no loss that the other side reports.
   void TakeMarkers(LossMarkers& copy);
   bool IsDirectoryMarked(std::string_view key) const;
-  // Removes about a quarter of the next 1,024 markers, by merging the older ones.
+  // Removes about a quarter of the next 1,024 markers, by merging the older ones. A merged marker
+  // crosses a boundary only after a pass over all markers has found no other way.
   void MergeOldMarkers();
 
   // Returns the latest time at which `group` may have lost `key`, or 0.
@@ -89,9 +91,14 @@ class LossMarkers {
                                absl::FunctionRef<bool(const std::string&)> visit) const;
   MarkerMap::Iterator EraseMarker(MarkerMap::Iterator position);
   void InsertMarker(std::string_view prefix, const Marker& marker);
-  // Adds to `result` at most `max_count` markers that cover the sorted `markers`.
-  static void MergeMarkers(std::span<const PrefixedMarker> markers, size_t max_count,
-                           std::map<std::string_view, Marker>& result);
+  // Replaces `markers` with about `max_count` that cover them. Changes nothing, and returns false,
+  // if that would remove less than an eighth of the intended number.
+  bool ReplaceMarkers(std::vector<PrefixedMarker> markers, size_t max_count,
+                      bool crosses_boundaries);
+  // Adds to `result` markers that cover the sorted `markers`: at most `max_count`, and more where
+  // boundaries divide them unless `crosses_boundaries`.
+  void MergeMarkers(std::span<const PrefixedMarker> markers, size_t max_count,
+                    bool crosses_boundaries, std::map<std::string_view, Marker>& result);
   // Considers only the markers whose prefix is a prefix of `key`.
   PrefixLosses FindEnclosingLosses(uint64_t group_mask, std::string_view key) const;
   void InsertDelete(std::string_view prefix, Duration time);
@@ -103,7 +110,9 @@ class LossMarkers {
   MarkerMap markers_;
   CrashSafeMap<std::string, Duration> delete_times_;  // By encoded directory.
   uint64_t delete_bytes_ = 0;
+  KeyBoundaries boundaries_;
   std::string next_merged_prefix_;
+  size_t unmergeable_count_ = 0;  // The markers that MergeOldMarkers has visited since a merge.
   Duration latest_time_{0};
   uint64_t size_bytes_ = 0;
 };

@@ -9,6 +9,8 @@ namespace stripecache {
 namespace {
 
 constexpr int kSampleCount = 16;
+// Suffices for about 14,000 prefixes of namespaces and tokens.
+constexpr uint64_t kMaxBoundaryBytes = 8 * kMiB;
 // A key whose directory has a marker says little more than that marker, so it goes earlier.
 constexpr double kMarkedAgeFactor = 16;
 
@@ -22,6 +24,7 @@ uint64_t LossTable::GetLimitBytes(uint64_t chunk_bytes) {
 void LossTable::ShrinkTowardLimit(uint64_t limit_bytes, Duration now) {
   // The longest key takes the memory of 11 short ones.
   constexpr int kMaxStepCount = 32;
+  limit_bytes = RaiseLimit(limit_bytes);
   for (int step = 0; step < kMaxStepCount && GetSizeBytes() > limit_bytes; ++step) {
     if (markers_.GetSizeBytes() > limit_bytes / 2) return markers_.MergeOldMarkers();
     ReplaceOldKeyWithMarker(now);
@@ -36,7 +39,7 @@ void LossTable::AddKey(GroupIndex group, LostKey key) {
 }
 
 void LossTable::AddKeyWithinLimit(GroupIndex group, LostKey key, uint64_t limit_bytes) {
-  if (GetSizeBytes() + GetLossEntryBytes(key.key) <= limit_bytes) {
+  if (GetSizeBytes() + GetLossEntryBytes(key.key) <= RaiseLimit(limit_bytes)) {
     AddKey(group, std::move(key));
   } else if (!keys_.contains({group, key.key})) {
     markers_.AddKey(group, key.key, key.loss_time);
@@ -137,6 +140,14 @@ bool LossTable::AdoptInventory(ByteReader& reader) {
     AddReset(*group, time);
   }
   return markers_.AdoptInventory(reader);
+}
+
+uint64_t LossTable::RaiseLimit(uint64_t limit_bytes) {
+  // A small table need not load the boundaries.
+  if (GetSizeBytes() <= limit_bytes / 2) return limit_bytes;
+  // Half of the table then holds two markers for each team.
+  return std::max(limit_bytes,
+                  std::min(4 * markers_.GetBoundaries().GetMarkerBytes(), kMaxBoundaryBytes));
 }
 
 void LossTable::ReplaceOldKeyWithMarker(Duration now) {

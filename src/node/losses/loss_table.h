@@ -21,7 +21,8 @@ class LossTable {
   static uint64_t GetLimitBytes(uint64_t chunk_bytes);
   uint64_t GetSizeBytes() const { return key_bytes_ + markers_.GetSizeBytes(); }
   bool empty() const { return GetSizeBytes() == 0 && reset_times_.empty(); }
-  // Does a bounded amount of work, which exceeds what one AddKey makes necessary.
+  // Does a bounded amount of work, which exceeds what one AddKey makes necessary. Many
+  // KeyBoundaries raise the limit.
   void ShrinkTowardLimit(uint64_t limit_bytes, Duration now);
 
   void AddKey(GroupIndex group, LostKey key);
@@ -61,6 +62,7 @@ class LossTable {
   using GroupKey = std::pair<GroupIndex, std::string>;
   using KeyMap = CrashSafeMap<GroupKey, Loss>;
 
+  uint64_t RaiseLimit(uint64_t limit_bytes);
   void ReplaceOldKeyWithMarker(Duration now);
   KeyMap::Iterator EraseKey(KeyMap::Iterator position);
 

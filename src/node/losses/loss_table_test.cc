@@ -1,7 +1,7 @@
 #include "node/losses/loss_table.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
+#include <xxhash.h>
 
 #include <random>
 
@@ -202,13 +202,80 @@ TEST_F(LossTableTest, MergedPartitionsLeaveTheirDatasetIncompleteButNoNewDirecto
   EXPECT_EQ(FindIncompleteDirectory("sales/day=1000x/"), std::nullopt);
 }
 
-using SharedMarkerKnownIssueTest = LossTableTest;
-
-TEST_F(SharedMarkerKnownIssueTest, LossesOfOtherTeamsAreNotReportedInATeamsDirectory) {
-  for (int team = 10'000; team < 20'000; ++team) {
-    if (team != 10'500) LoseKey(0, fmt::format("team-{}/part", team));
+class TeamMarkerTest : public LossTableTest {
+ protected:
+  void SetPrefixes(std::vector<std::string> prefixes) {
+    table.GetMarkers().GetBoundaries().SetSource(
+        [prefixes = std::move(prefixes)] { return prefixes; });
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(FindLossTimes("team-10500/").direct_time, 0s), "direct_time");
+  void SetTeamPrefixes(int count, std::string_view suffix) {
+    std::vector<std::string> prefixes;
+    prefixes.reserve(count);
+    for (int team = 0; team < count; ++team)
+      prefixes.push_back(fmt::format("team-{}{}", 10'000 + team, suffix));
+    SetPrefixes(std::move(prefixes));
+  }
+  // Adopts the inventory of release 0.3.1 with one merged marker, which a write of `key` completes.
+  // That is the state in which a writer that knows the digest has chosen its last key.
+  void AdoptMarker(const std::string& prefix, std::string_view key) {
+    const uint64_t digest = XXH3_64bits(key.data(), key.size());
+    const std::string inventory = Serialize(std::optional(prefix)) + Serialize(Duration(0s)) +
+                                  Serialize(Duration(1s)) + Serialize(GetGroupBit(0)) +
+                                  Serialize(digest) + Serialize(uint64_t{0}) + Serialize(false);
+    ByteReader reader(inventory);
+    ASSERT_TRUE(table.GetMarkers().AdoptInventory(reader));
+  }
+};
+
+TEST_F(TeamMarkerTest, LossesOfOtherTeamsAreNotReportedInATeamsDirectory) {
+  for (const char* suffix : {"/", ""}) {
+    table.GetMarkers().RemovePrefix("");
+    SetTeamPrefixes(10'000, suffix);
+    for (int index = 0; index < 50'000; ++index) {
+      const int team = 10'000 + index * 7 % 10'000;
+      if (team % 500 != 0) LoseKey(0, fmt::format("team-{}/job-{}{}/part", team, index, suffix));
+    }
+    EXPECT_LE(table.GetSizeBytes(), 6 * kMiB);
+    for (int team = 10'000; team < 20'000; team += 250)
+      EXPECT_EQ(FindLossTimes(fmt::format("team-{}/", team)).nested_time > 0s, team % 500 != 0)
+          << team;
+  }
+}
+
+TEST_F(TeamMarkerTest, LossesBesideANestedPrefixAreNotReportedInIt) {
+  SetPrefixes({"jobs/", "jobs/10500/"});
+  for (int job = 10'000; job < 20'000; ++job) {
+    if (job != 10'500) LoseKey(0, fmt::format("jobs/{}/part", job));
+  }
+  EXPECT_LE(table.GetSizeBytes(), kLimitBytes + kKiB);
+  EXPECT_EQ(FindLossTimes("jobs/10500/").direct_time, 0s);
+  EXPECT_GT(FindLossTimes("jobs/10501/").direct_time, 0s);
+}
+
+TEST_F(TeamMarkerTest, TooManyTeamsShareMarkersWithinTheMemoryLimit) {
+  SetTeamPrefixes(70'000, "/");
+  for (int team = 10'000; team < 80'000; ++team) LoseKey(0, fmt::format("team-{}/part", team));
+  EXPECT_LE(table.GetSizeBytes(), 8 * kMiB + 16 * kKiB);
+  for (int team = 10'000; team < 80'000; team += 97) {
+    const std::string key = fmt::format("team-{}/part", team);
+    EXPECT_TRUE(HasKey(table, 0, key) || table.GetMarkers().FindKeyLossTime(0, key) > 0s) << key;
+  }
+}
+
+TEST_F(TeamMarkerTest, WriterEndsOnlyAMarkerWithinItsOwnPrefix) {
+  SetPrefixes({"team-a/", "team-b/"});
+  AdoptMarker("\6team-", "team-a/forged");
+  table.RemoveKey(0, "team-a/forged");
+  table.GetMarkers().AddPrefixDelete({"team-a/", 2s});
+  table.GetMarkers().RemovePrefix("team-a/");
+  EXPECT_EQ(FindLossTimes("team-a/").direct_time, 0s);
+  EXPECT_EQ(FindLossTimes("team-b/").direct_time, 1s);
+
+  table.GetMarkers().RemovePrefix("");
+  AdoptMarker("\6team-b", "team-b/table/part");
+  ASSERT_EQ(FindLossTimes("team-b/table/").direct_time, 1s);
+  table.RemoveKey(0, "team-b/table/part");
+  EXPECT_EQ(FindLossTimes("team-b/table/").direct_time, 0s);
 }
 
 }  // namespace

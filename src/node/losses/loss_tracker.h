@@ -16,6 +16,10 @@ class LossTracker {
 
   const LossTable& GetTable() const { return table_; }
   [[nodiscard]] bool AdoptInventory(ByteReader& reader) { return table_.AdoptInventory(reader); }
+  // See KeyBoundaries::SetSource.
+  void SetBoundarySource(KeyBoundaries::Source source) {
+    table_.GetMarkers().GetBoundaries().SetSource(std::move(source));
+  }
 
   // Call before a tombstone of `kind` is dropped, so that a crash leaves the tombstone or the name.
   void RecordLoss(GroupIndex group, std::string_view key, RecordKind kind);

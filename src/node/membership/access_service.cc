@@ -35,6 +35,11 @@ AccessService::AccessService(NodeContext& context, const AccessSnapshot& snapsho
     : context_(context), has_controller_(std::move(has_controller)) {
   AccessTable& table = context.access;
   table.AddListener([this] { HandleChange(); });
+  const auto update_boundaries = [this] {
+    context_.losses.SetBoundarySource([this] { return context_.access.ListPrefixes(); });
+  };
+  update_boundaries();
+  table.AddListener(update_boundaries);
   if (NodeStateStore* store = context.options.access_store) {
     const auto stored = kEnvelope.DecodeState<AccessSnapshot>(store->LoadState());
     if (stored.IsOk()) {
