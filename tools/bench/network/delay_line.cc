@@ -9,6 +9,7 @@
 #include <sys/resource.h>
 #include <sys/wait.h>
 
+#include <algorithm>
 #include <atomic>
 #include <csignal>
 #include <deque>
@@ -24,6 +25,10 @@ using Clock = std::chrono::steady_clock;
 constexpr size_t kMaxPacketBytes = 68 * kKiB;
 // At this limit, further packets wait in the device's queue, which drops them when it is full.
 constexpr size_t kMaxDelayedPacketCount = 32'768;
+
+// One thread forwards about 5 Gbit/s, since it copies twice and runs the receiver's TCP.
+constexpr uint64_t kBitsPerSecondPerQueue = 2'500'000'000;
+constexpr uint64_t kMaxQueueCount = 8;
 
 struct DelayedPacket {
   TimePoint delivery_time;
@@ -70,16 +75,20 @@ std::atomic_ref<bool> GetFlag(const MappedBuffer& memory) {
 
 }  // namespace
 
-Result<FileDescriptor> CreateTunDevice(const std::string& name, const LinkOptions& link) {
-  FileDescriptor device(open("/dev/net/tun", O_RDWR | O_NONBLOCK | O_CLOEXEC));
+Result<TunDevice> CreateTunDevice(const std::string& name, const LinkOptions& link) {
   ifreq request{};
   name.copy(request.ifr_name, IFNAMSIZ - 1);
-  request.ifr_flags = IFF_TUN | IFF_NO_PI | IFF_VNET_HDR;
+  request.ifr_flags = IFF_TUN | IFF_NO_PI | IFF_VNET_HDR | IFF_MULTI_QUEUE;
   // A lossy link has no segmentation offload, so that each frame is lost independently.
   const unsigned offloads = link.loss_fraction > 0 ? TUN_F_CSUM : TUN_F_CSUM | TUN_F_TSO4;
-  if (!device.IsValid() || ioctl(device.Get(), TUNSETIFF, &request) != 0 ||
-      ioctl(device.Get(), TUNSETOFFLOAD, offloads) != 0) {
-    return MakeSystemError("cannot create a device with /dev/net/tun");
+  TunDevice device(
+      std::clamp<uint64_t>(link.bits_per_second / kBitsPerSecondPerQueue, 1, kMaxQueueCount));
+  for (FileDescriptor& queue : device) {
+    queue = FileDescriptor(open("/dev/net/tun", O_RDWR | O_NONBLOCK | O_CLOEXEC));
+    if (!queue.IsValid() || ioctl(queue.Get(), TUNSETIFF, &request) != 0 ||
+        ioctl(queue.Get(), TUNSETOFFLOAD, offloads) != 0) {
+      return MakeSystemError("cannot create a device with /dev/net/tun");
+    }
   }
   return device;
 }
@@ -90,8 +99,8 @@ DelayLine::~DelayLine() {
   waitpid(pid_, nullptr, 0);
 }
 
-Status DelayLine::StartProcess(const FileDescriptor& first_device,
-                               const FileDescriptor& second_device, const LinkOptions& link) {
+Status DelayLine::StartProcess(const TunDevice& first_device, const TunDevice& second_device,
+                               const LinkOptions& link) {
   const pid_t parent_pid = getpid();
   pid_ = fork();
   if (pid_ != 0) return pid_ > 0 ? Status() : MakeSystemError("cannot start a delay line");
@@ -102,9 +111,14 @@ Status DelayLine::StartProcess(const FileDescriptor& first_device,
   setpriority(PRIO_PROCESS, 0, -20);
   prctl(PR_SET_TIMERSLACK, 1);
   const std::atomic_ref<bool> is_enabled = GetFlag(is_enabled_memory_);
-  const std::jthread reverse_thread(
-      [&] { ForwardPackets(second_device.Get(), first_device.Get(), link, is_enabled); });
-  ForwardPackets(first_device.Get(), second_device.Get(), link, is_enabled);
+  std::vector<std::jthread> threads;
+  for (size_t index = 0; index < first_device.size(); ++index) {
+    const int first_queue = first_device[index].Get();
+    const int second_queue = second_device[index].Get();
+    threads.emplace_back(ForwardPackets, first_queue, second_queue, link, is_enabled);
+    threads.emplace_back(ForwardPackets, second_queue, first_queue, link, is_enabled);
+  }
+  while (true) pause();
 }
 
 void DelayLine::EnableDelayAndLoss() { GetFlag(is_enabled_memory_) = true; }

@@ -5,6 +5,7 @@
 #include <sys/types.h>
 
 #include <string>
+#include <vector>
 
 #include "bench/mapped_buffer.h"
 #include "bench/network/link.h"
@@ -12,8 +13,12 @@
 
 namespace stripecache {
 
+// The queues of a device. The kernel assigns each connection to one, which keeps its packets in
+// order.
+using TunDevice = std::vector<FileDescriptor>;
+
 // Creates the device `name` in the calling thread's namespace, as one end of `link`.
-Result<FileDescriptor> CreateTunDevice(const std::string& name, const LinkOptions& link);
+Result<TunDevice> CreateTunDevice(const std::string& name, const LinkOptions& link);
 
 class DelayLine {
  public:
@@ -23,7 +28,7 @@ class DelayLine {
 
   // Forwards packets in both directions, at first without delay or loss. The caller must have no
   // other thread.
-  Status StartProcess(const FileDescriptor& first_device, const FileDescriptor& second_device,
+  Status StartProcess(const TunDevice& first_device, const TunDevice& second_device,
                       const LinkOptions& link);
   void EnableDelayAndLoss();
 

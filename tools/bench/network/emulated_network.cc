@@ -104,7 +104,7 @@ Status EmulatedNetwork::AddPort(const LinkOptions& link, bool is_client) {
 }
 
 Status EmulatedNetwork::CreateDelayLine(const Port& port) {
-  std::vector<FileDescriptor> devices;
+  std::vector<TunDevice> devices;
   const auto create_device = [&](const std::string& name) -> Status {
     ASSIGN_OR_RETURN(devices.emplace_back(), CreateTunDevice(name, port.link));
     return {};
