@@ -12,7 +12,7 @@
 namespace stripecache {
 namespace {
 
-using std::string_view_literals::operator""sv;
+constexpr std::string_view kUnreservedCharacters = "-._~";
 
 std::tm ConvertToUtc(WallTime time) {
   return fmt::gmtime(std::chrono::system_clock::to_time_t(time));
@@ -39,7 +39,8 @@ std::string_view GetField(const Fields& fields, std::string_view name) {
 std::string EncodeUrlText(std::string_view text, std::string_view kept_characters) {
   std::string result;
   for (const char character : text) {
-    if (absl::ascii_isalnum(character) || std::ranges::count("-._~"sv, character) > 0 ||
+    if (absl::ascii_isalnum(character) ||
+        std::ranges::count(kUnreservedCharacters, character) > 0 ||
         std::ranges::count(kept_characters, character) > 0) {
       result += character;
     } else {

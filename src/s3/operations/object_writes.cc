@@ -153,7 +153,7 @@ Status RunDeleteObjects(S3Call& call) {
     if (!is_quiet) xml.OpenElement("Deleted").AddElement("Key", name).CloseElement();
   }
   std::ranges::sort(keys);
-  keys.erase(std::ranges::unique(keys).begin(), keys.end());
+  keys.erase(std::unique(keys.begin(), keys.end()), keys.end());
   RETURN_IF_ERROR(call.DeleteFiles(keys));
   return call.SendXml(xml);
 }
