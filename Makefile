@@ -34,6 +34,10 @@ CONDA_PACKAGES = python=3.11 ruff=0.16 mypy=2.3 pytest numpy=2 pandas=3 pyarrow 
 # The oldest supported libraries, except for Debian's pandas 1.5.
 OLD_CONDA_DIRECTORY ?= $(CURDIR)/build-tools/conda-old
 OLD_CONDA_PACKAGES = python=3.11 pytest numpy=1.26 pandas=2.2 pyarrow=16 polars=1.17 scipy
+# The clients of the S3 gateway, and the server with which a test compares it.
+S3_CONDA_DIRECTORY ?= $(CURDIR)/build-tools/conda-s3
+S3_CONDA_PACKAGES = python=3.11 pytest pytest-xdist boto3 numpy pyarrow polars python-duckdb \
+	duckdb-extension-httpfs minio-server r-arrow rclone
 
 # Release 0.3.1, from which `make test-upgrade` starts.
 RELEASED_COMMITS = be5ca7b
@@ -48,8 +52,9 @@ TEST_ENVIRONMENT = env --default-signal=INT \
 list_files = git ls-files -z --cached --others --exclude-standard
 
 .PHONY: build build-all build-released clean conda-tools configure deb demo lint lint-cpp \
-	lint-format lint-scripts lint-tools old-conda-tools test test-conda test-integration \
-	test-tools test-unit test-upgrade test-built-wheels test-wheels wheels
+	lint-format lint-scripts lint-tools old-conda-tools s3-conda-tools test test-conda \
+	test-integration test-s3-clients test-tools test-unit test-upgrade test-built-wheels \
+	test-wheels wheels
 
 build: configure
 	cmake --build $(BUILD_DIRECTORY) --parallel $(JOBS) --target product
@@ -116,6 +121,9 @@ conda-tools:
 old-conda-tools:
 	@scripts/install-conda-packages.sh "$(OLD_CONDA_DIRECTORY)" $(OLD_CONDA_PACKAGES)
 
+s3-conda-tools:
+	@scripts/install-conda-packages.sh "$(S3_CONDA_DIRECTORY)" $(S3_CONDA_PACKAGES)
+
 lint-tools: conda-tools
 	@scripts/install-packages.sh $(LINT_PACKAGES)
 
@@ -127,12 +135,16 @@ lint-scripts: lint-tools
 
 # Runs the Python and gateway tests with pyarrow, Polars and the current pandas and redis-py.
 # Stored objects also pass between those versions, older ones and Debian's.
-test-conda: conda-tools old-conda-tools test-tools build
+test-conda: conda-tools old-conda-tools test-tools build test-s3-clients
 	$(TEST_ENVIRONMENT) "$(OLD_CONDA_DIRECTORY)/bin/python" -m pytest \
 		tests/integration/test_python_*objects.py
 	$(TEST_ENVIRONMENT) STRIPECACHE_TEST_INTERPRETERS="$(PYTHON) $(OLD_CONDA_DIRECTORY)/bin/python" \
 		"$(CONDA_DIRECTORY)/bin/python" -m pytest -k 'test_python or test_gateway' \
 		$(PYTEST_OPTIONS)
+
+test-s3-clients: s3-conda-tools test-tools build
+	$(TEST_ENVIRONMENT) PATH="$$PATH:$(S3_CONDA_DIRECTORY)/bin" "$(S3_CONDA_DIRECTORY)/bin/python" \
+		-m pytest $(PYTEST_OPTIONS) tests/integration/test_s3*.py
 
 wheels:
 	CMAKE_BUILD_PARALLEL_LEVEL=$(JOBS) scripts/build-wheels.sh build-tools/wheels \

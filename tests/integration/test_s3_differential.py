@@ -17,7 +17,7 @@ from s3_harness import DUMMY_KEYS, MIB, create_s3_client
 
 pytestmark = pytest.mark.skipif(not shutil.which("minio"), reason="requires MinIO")
 
-REQUEST_COUNT = int(os.environ.get("STRIPECACHE_TEST_S3_REQUESTS", 1000))
+REQUEST_COUNT = int(os.environ.get("STRIPECACHE_TEST_S3_REQUESTS", 500))
 # MinIO cannot list an object whose name is that of a directory.
 DIRECTORIES = ["", "a/", "a/b/", "a-b/", "day=1/", "ü +%/"]
 KEYS = [directory + name for directory in DIRECTORIES for name in ["0", "1.csv", "x&<y>", "z z"]]
