@@ -58,11 +58,14 @@ Status RunGatewayDaemon(const GatewayDaemonOptions& options, const GatewayProtoc
   mallopt(M_MMAP_THRESHOLD, kMiB);
   // With an arena for each thread, all of them would keep their own free memory.
   mallopt(M_ARENA_MAX, 2);
-  ASSIGN_OR_RETURN(Credentials credentials,
-                   Credentials::LoadForServer(options.daemon.credential_files));
+  ASSIGN_OR_RETURN(
+      Credentials credentials,
+      Credentials::LoadForServer(options.daemon.credential_files, {options.client.tls.mode}));
   if (options.requires_token) credentials.RequireAuthentication();
   ASSIGN_OR_RETURN(const Address address, ResolveAddress(options.daemon.listen_address));
   RETURN_IF_ERROR(credentials.ValidateListenAddress(address));
+  if (credentials.GetTls().IsUsedFor(address))
+    RETURN_IF_ERROR(credentials.GetTls().GetServerContext().GetStatus());
   if (!options.client.token_file.empty() && !credentials.IsAuthenticationRequired()) {
     return {StatusCode::kInvalidArgument,
             "--token-file requires --read-token-file, --write-token-file or --require-token; "
@@ -102,6 +105,8 @@ void AddGatewayOptions(Command& command, GatewayDaemonOptions* options) {
   AddDaemonOptions(command, &options->daemon);
   command.AddFlag("--require-token", &options->requires_token,
                   "Without token files: serve only clients with a named token");
+  command.AddFlag("--allow-plain-text", &options->gateway.allows_plain_text,
+                  "Serve clients without TLS, also off loopback");
   command.AddClientOptions(&options->client);
   LowerDefaultMemory(options->gateway.memory_bytes);
   command.AddSizeOption("--memory", &options->gateway.memory_bytes,

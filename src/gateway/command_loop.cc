@@ -76,6 +76,7 @@ void ServeConnection(GatewayContext& gateway, int socket, uint64_t connection_id
   const GatewayOptions& options = gateway.options;
   BudgetAccount memory(gateway.budget);
   SocketStream stream(socket, options.stall_timeout, gateway.read_ahead_account);
+  stream.AcceptTls(gateway.credentials.GetTls(), gateway.AllowsPlainText(socket));
   stream.SetDeadline(std::chrono::steady_clock::now() + options.authentication_timeout);
   RedisSession session{gateway, memory, ReplyWriter(stream), connection_id, token};
   RequestQueue requests(gateway, token, memory, stream);

@@ -15,8 +15,9 @@ namespace stripecache {
 namespace {
 
 // Serves a peer that sends `input` and then stays silent. Returns the replies.
-std::string ServeSilentPeer(const GatewayOptions& options, Credentials credentials,
+std::string ServeSilentPeer(GatewayOptions options, Credentials credentials,
                             std::string_view input) {
+  options.allows_plain_text = true;
   // The client connects on first use, and no command here uses it.
   const Client client = *Client::Create({"127.0.0.1:1"});
   GatewayContext gateway{options, client, {std::move(credentials), client}};

@@ -22,6 +22,9 @@ struct GatewayOptions {
   Duration stall_timeout = 30s;
   // Limit on the time without a valid token, after the connection or a revocation.
   Duration authentication_timeout = 10s;
+  // Off by default, because a Redis client then sends its token in plain text. It is for trusted
+  // networks, and for the time until all clients use TLS. See journal/tls.md.
+  bool allows_plain_text = false;
 };
 
 struct GatewayCounters {
@@ -37,6 +40,9 @@ struct GatewayCounters {
 
 // Thread-safe.
 struct GatewayContext {
+  // Whether the peer of `socket` may omit TLS.
+  bool AllowsPlainText(int socket) const;
+
   const GatewayOptions options;
   const Client client;
   GatewayCredentials credentials;

@@ -57,6 +57,8 @@ class GatewayCredentials {
     return files_.IsRevoked(peer);
   }
 
+  TlsContexts& GetTls() const { return files_.GetTls(); }
+
   Status ReloadFiles() {
     const std::lock_guard lock(mutex_);
     return files_.ReloadFiles();

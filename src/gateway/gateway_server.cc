@@ -135,7 +135,7 @@ void RunGatewayServer(GatewayContext& gateway, const GatewayProtocol& protocol, 
       reload_time = Clock::now();
       const Status status = gateway.credentials.ReloadFiles();
       if (std::exchange(was_reload_successful, status.IsOk()) && !status.IsOk()) {
-        spdlog::warn("the previous tokens stay valid: {}", status.GetMessage());
+        spdlog::warn("the previous tokens and certificates stay valid: {}", status.GetMessage());
       }
       threads.CloseRevokedConnections();
     }

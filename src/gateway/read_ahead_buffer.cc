@@ -1,7 +1,5 @@
 #include "gateway/read_ahead_buffer.h"
 
-#include <sys/socket.h>
-
 #include <algorithm>
 
 namespace stripecache {
@@ -13,8 +11,7 @@ constexpr uint64_t kMaxSizeToFreeRatio = 3;
 
 }  // namespace
 
-bool ReadAheadBuffer::ReceiveBytes(int socket) {
-  if (char byte = 0; recv(socket, &byte, 1, MSG_PEEK) <= 0) return false;
+bool ReadAheadBuffer::ReceiveBytes(ByteStream& stream) {
   if (free_bytes_ == 0) {
     if (account_.GetHeldBytes() + kBlockBytes + size_bytes_ / kMaxSizeToFreeRatio >
         account_.GetBudget().GetReadAheadLimitBytes())
@@ -26,8 +23,9 @@ bool ReadAheadBuffer::ReceiveBytes(int socket) {
     free_bytes_ = kBlockBytes;
   }
   MutableByteSpan& bytes = blocks_.back().bytes;
-  const size_t size =
-      std::max<ssize_t>(recv(socket, bytes.data() + bytes.size(), free_bytes_, 0), 0);
+  iovec vector{bytes.data() + bytes.size(), free_bytes_};
+  const Result<size_t> result = stream.ReadBytes({&vector, 1});
+  const size_t size = result.IsOk() ? *result : 0;
   bytes = {bytes.data(), bytes.size() + size};
   free_bytes_ -= size;
   size_bytes_ += size;

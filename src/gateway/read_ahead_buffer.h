@@ -5,6 +5,7 @@
 #include <string>
 
 #include "gateway/buffer_budget.h"
+#include "net/connection/byte_stream.h"
 
 namespace stripecache {
 
@@ -18,8 +19,8 @@ class ReadAheadBuffer {
   // Requires a size above zero.
   std::byte GetLastByte() const { return blocks_.back().bytes.back(); }
   std::string CopyBytes() const;
-  // Receives once, without waiting. Returns false if `socket` has no bytes, or no memory is free.
-  bool ReceiveBytes(int socket);
+  // Receives once, without waiting. Returns false if `stream` has no bytes, or no memory is free.
+  bool ReceiveBytes(ByteStream& stream);
   // Returns the size of the prefix of `destination` that was filled.
   size_t TakeBytes(MutableByteSpan destination);
 

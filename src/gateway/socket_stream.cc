@@ -8,12 +8,11 @@
 #include <sys/socket.h>
 
 #include <algorithm>
-#include <cerrno>
 #include <cstring>
 
 #include "gateway/socket_state.h"
 #include "net/connection/socket.h"
-#include "net/connection/zero_copy.h"
+#include "net/tls/tls_stream.h"
 
 namespace stripecache {
 namespace {
@@ -43,8 +42,6 @@ constexpr Duration kMinReadAheadPause = 100ms;
 // Well below the nodes' fence delay, since a reserved version waits meanwhile.
 constexpr Duration kReadAheadTimeout = 500ms;
 
-bool IsTransientError() { return errno == EAGAIN || errno == EINTR; }
-
 Status MakeTimeoutError() { return {StatusCode::kUnavailable, "the connection timed out"}; }
 
 tcp_info GetTcpInfo(int socket) {
@@ -55,6 +52,21 @@ tcp_info GetTcpInfo(int socket) {
 }
 
 }  // namespace
+
+Status SocketStream::SelectTransport() {
+  uint8_t first_byte = 0;
+  if (tls_contexts_ == nullptr || recv(socket_, &first_byte, 1, MSG_PEEK) != 1) return {};
+  TlsContexts& contexts = *std::exchange(tls_contexts_, nullptr);
+  uses_tls_ = first_byte == kTlsHandshakeRecordType;
+  if (uses_tls_) stream_ = CreateTlsServerStream(socket_, contexts);
+  if (uses_tls_ || allows_plain_text_) return {};
+  return {StatusCode::kCorrupt,
+          "the gateway requires TLS: use rediss://, or start it with --allow-plain-text"};
+}
+
+size_t SocketStream::GetProbeBytes(size_t size_bytes) const {
+  return size_bytes * (uses_tls_ ? 1 + kTlsRecordOverheadBytes : 1);
+}
 
 Status SocketStream::WaitForRequest() {
   if (input_.empty() && read_ahead_.GetSize() == 0 && !PollSocket(socket_, POLLIN))
@@ -84,9 +96,8 @@ Status SocketStream::ReadBytes(MutableByteSpan destination) {
 }
 
 size_t SocketStream::GetPendingInputBytes() const {
-  int socket_bytes = 0;
-  ioctl(socket_, FIONREAD, &socket_bytes);
-  return input_.size() + read_ahead_.GetSize() + socket_bytes;
+  return input_.size() + read_ahead_.GetSize() + stream_->GetUndecodedBytes() +
+         GetUnreadBytes(socket_);
 }
 
 Status SocketStream::CheckInputIsOpen() const { return stripecache::CheckInputIsOpen(socket_); }
@@ -105,11 +116,12 @@ void SocketStream::ContinueFinSearch() {
   const TimePoint deadline = fin_search_.start_time + kReadAheadTimeout;
   for (;;) {
     while (ReceiveAhead()) continue;
-    const bool has_input = !input_.empty() || read_ahead_.GetSize() > 0;
+    const bool is_inside_record = stream_->GetUndecodedBytes() > 0;
+    const bool has_input = is_inside_record || !input_.empty() || read_ahead_.GetSize() > 0;
     const bool has_stalled =
         max_input_age_ >= kStalledInputAge && pipeline_bytes_ > kMaxUnblockedPipelineBytes;
     if (!fin_search_.may_wait || Clock::now() >= deadline || !(has_input || has_stalled)) break;
-    const bool is_inside_request = has_input && EndsInsideRequest();
+    const bool is_inside_request = is_inside_record || (has_input && EndsInsideRequest());
     fin_search_.has_paused_inside_request |= is_inside_request;
     const Duration wait =
         has_input ? GetReadAheadWait(is_inside_request)
@@ -124,7 +136,11 @@ void SocketStream::ContinueFinSearch() {
 
 bool SocketStream::ReceiveAhead() {
   const size_t previous_size = read_ahead_.GetSize();
-  if (!read_ahead_.ReceiveBytes(socket_)) return false;
+  const size_t previous_undecoded_size = stream_->GetUndecodedBytes();
+  if (GetUnreadBytes(socket_) == 0) return false;
+  if (!read_ahead_.ReceiveBytes(*stream_) &&
+      stream_->GetUndecodedBytes() == previous_undecoded_size)
+    return false;
   pipeline_bytes_ += read_ahead_.GetSize() - previous_size;
   input_time_ = Clock::now();
   return true;
@@ -159,7 +175,7 @@ void SocketStream::WaitForSendWindow(size_t size_bytes) {
     const tcp_info info = GetTcpInfo(socket_);
     return PollSocket(socket_, POLLRDHUP) ||
            (info.tcpi_notsent_bytes == 0 &&
-            GetUnacknowledgedBytes(socket_) + size_bytes <= info.tcpi_snd_wnd);
+            GetUnacknowledgedBytes(socket_) + GetProbeBytes(size_bytes) <= info.tcpi_snd_wnd);
   };
   WaitForOutput(has_room, POLLRDHUP, kSendCallbackDelay, [] { return false; });
 }
@@ -177,7 +193,7 @@ Status SocketStream::ProbePeer(std::string_view reply_bytes, const std::atomic<b
   early_reply_bytes_ += reply_bytes;
   for (const char& byte : reply_bytes)
     SendBytes({&byte, 1}, /*is_by_reference=*/false, [] { return false; });
-  const auto is_answered = [this, size = reply_bytes.size()] {
+  const auto is_answered = [this, size = GetProbeBytes(reply_bytes.size())] {
     if (GetUnacknowledgedBytes(socket_) < size || PollSocket(socket_, POLLRDHUP)) return true;
     // A peer that is blocked in a send delays its acknowledgement until it can send more.
     ReceiveAhead();
@@ -215,7 +231,7 @@ size_t SocketStream::MoveBytes(Buffer buffer) {
     const size_t page_offset = reinterpret_cast<uintptr_t>(&bytes[sent_size]) % kHugePageBytes;
     const MutableByteSpan piece = bytes.subspan(
         sent_size, std::min<size_t>(bytes.size() - sent_size, kHugePageBytes - page_offset));
-    const bool is_whole_page = piece.size() == kHugePageBytes;
+    const bool is_whole_page = piece.size() == kHugePageBytes && stream_->CanWriteByReference();
     if (is_whole_page) referenced_page_ = piece;
     const size_t size =
         SendBytes(AsText(piece), is_whole_page, [this] { return GetMovingBytes() == 0; });
@@ -244,6 +260,7 @@ void SocketStream::ReplaceReferencedPage() {
 void SocketStream::FinishOutput() {
   if (!early_reply_bytes_.empty()) return ResetConnection(socket_);
   SendBytes({}, /*is_by_reference=*/false, [] { return false; });
+  stream_->EndOutput();
   shutdown(socket_, SHUT_WR);
   deadline_ = std::min(deadline_, Clock::now() + kLingerTimeout);
   while (ReceiveBytes(input_block_, std::nullopt).IsOk()) continue;
@@ -272,14 +289,13 @@ Result<size_t> SocketStream::ReceiveBytes(MutableByteSpan destination,
       max_input_age_ = 0s;
     }
     max_input_age_ = std::max(max_input_age_, input_age);
-    const ssize_t size = recv(socket_, destination.data(), destination.size(), 0);
+    RETURN_IF_ERROR(SelectTransport());
+    if (tls_contexts_ != nullptr && !PollSocket(socket_, POLLRDHUP)) continue;
+    iovec vector{destination.data(), destination.size()};
+    ASSIGN_OR_RETURN(const size_t size, stream_->ReadBytes({&vector, 1}));
     input_time_ = Clock::now();
-    if (size > 0) {
-      pipeline_bytes_ += size;
-      return static_cast<size_t>(size);
-    }
-    if (size == 0) return Status(StatusCode::kUnavailable, "the peer closed the connection");
-    if (!IsTransientError()) return MakeSystemError("recv");
+    pipeline_bytes_ += size;
+    if (size > 0) return size;
   }
 }
 
@@ -298,15 +314,11 @@ size_t SocketStream::SendBytes(std::string_view bytes, bool is_by_reference,
 size_t SocketStream::TrySendBytes(std::string_view bytes, bool is_by_reference) {
   std::array<iovec, 2> vectors{
       {{output_.data(), output_.size()}, {const_cast<char*>(bytes.data()), bytes.size()}}};
-  std::optional<ssize_t> size;
-  if (is_by_reference && output_.empty())
-    size = SendByReference(socket_, {&vectors[1], 1}, /*has_more=*/false);
-  if (!size) {
-    const msghdr message{.msg_iov = vectors.data(), .msg_iovlen = vectors.size()};
-    size = sendmsg(socket_, &message, MSG_NOSIGNAL);
-  }
-  if (*size < 0) {
-    if (!IsTransientError()) output_status_ = MakeSystemError("send");
+  const Result<size_t> size =
+      stream_->WriteBytes(std::span(vectors).subspan(output_.empty() ? 1 : 0),
+                          {.is_by_reference = is_by_reference && output_.empty()});
+  if (!size.IsOk()) {
+    output_status_ = size.GetStatus();
     return 0;
   }
   const size_t flushed_size = std::min<size_t>(*size, output_.size());

@@ -11,6 +11,8 @@
 
 #include "gateway/read_ahead_buffer.h"
 #include "gateway/request_parser.h"
+#include "net/connection/byte_stream.h"
+#include "net/tls/tls_contexts.h"
 
 namespace stripecache {
 
@@ -23,6 +25,12 @@ class SocketStream final : public ByteSource {
   SocketStream(int socket, Duration stall_timeout, BudgetAccount& read_ahead_account)
       : socket_(socket), stall_timeout_(stall_timeout), read_ahead_(read_ahead_account) {}
 
+  // Makes the first byte of the input select TLS or plain text. Unless `allows_plain_text`, the
+  // latter fails the first read with kCorrupt. `contexts` must outlive the stream.
+  void AcceptTls(TlsContexts& contexts, bool allows_plain_text) {
+    tls_contexts_ = &contexts;
+    allows_plain_text_ = allows_plain_text;
+  }
   // All I/O fails after `deadline`.
   void SetDeadline(TimePoint deadline) { deadline_ = deadline; }
   // `callback` runs repeatedly while the peer accepts no output, with the duration of that. It may
@@ -83,6 +91,9 @@ class SocketStream final : public ByteSource {
     bool has_paused_inside_request = false;
   };
 
+  Status SelectTransport();
+  // Returns what `size_bytes` take on the wire if each is sent alone.
+  size_t GetProbeBytes(size_t size_bytes) const;
   void ContinueFinSearch();
   bool ReceiveAhead();
   // Both require unparsed input. Of a long one, the first examines only the last byte.
@@ -103,6 +114,10 @@ class SocketStream final : public ByteSource {
   bool WaitForEvents(int events, std::optional<Duration> timeout) const;
 
   const int socket_;
+  std::unique_ptr<ByteStream> stream_ = CreateTcpStream(socket_, /*can_write_by_reference=*/true);
+  TlsContexts* tls_contexts_ = nullptr;  // Null once the transport is selected.
+  bool allows_plain_text_ = true;
+  bool uses_tls_ = false;
   const Duration stall_timeout_;
   TimePoint deadline_ = TimePoint::max();
   std::function<bool(Duration)> on_blocked_output_;

@@ -21,8 +21,6 @@ void DefineS3GatewayCommand(Command& program) {
       .AddOption("--domain", &options->server.domain,
                  "Also serve each bucket as the host BUCKET.NAME")
       .SetValueName("NAME");
-  command.AddFlag("--allow-plain-text", &options->server.allows_plain_text,
-                  "Serve HTTP without TLS to clients off loopback");
   command.SetAction([options] {
     options->server.domain = ConvertToLowerCase(options->server.domain);
     S3Server server(options->server);

@@ -13,13 +13,6 @@ namespace {
 constexpr Duration kIdleTimeout = 10min;
 constexpr size_t kMaxDatasetsCount = 256;
 
-bool IsPeerOnLoopback(int socket) {
-  sockaddr_storage address{};
-  socklen_t size = sizeof(address);
-  return getpeername(socket, reinterpret_cast<sockaddr*>(&address), &size) == 0 &&
-         IsLoopbackAddress(FromSocketAddress(address));
-}
-
 XmlWriter DescribeError(const Status& status) {
   const std::string& message = status.GetMessage();
   XmlWriter xml("Error");
@@ -40,7 +33,7 @@ class S3Server::Connection {
         gateway_(gateway),
         token_(token),
         socket_(socket, gateway.options.stall_timeout),
-        is_transport_allowed_(server.options_.allows_plain_text || IsPeerOnLoopback(socket)) {}
+        is_transport_allowed_(gateway.AllowsPlainText(socket)) {}
 
   void ServeRequests() {
     if (!socket_.WaitForInput(kIdleTimeout) || !SelectTransport().IsOk()) return;
@@ -51,7 +44,9 @@ class S3Server::Connection {
  private:
   Status SelectTransport() {
     if (!socket_.StartsWithTls()) return {};
-    return {StatusCode::kInvalidArgument, "TLS"};
+    ASSIGN_OR_RETURN(const SslContext context, gateway_.credentials.GetTls().GetServerContext());
+    is_transport_allowed_ = true;
+    return socket_.StartTls(*context);
   }
 
   bool WaitForRequest() {

@@ -16,7 +16,6 @@ class Datasets;
 struct S3ServerOptions {
   // A request to the host BUCKET.`domain` has no bucket in its path.
   std::string domain = "localhost";
-  bool allows_plain_text = false;  // Also from peers off loopback.
 };
 
 // Thread-safe.

@@ -1,6 +1,7 @@
 """Fixtures that start real processes. STRIPECACHE_BUILD_DIRECTORY selects the build to test."""
 
 import contextlib
+import functools
 import itertools
 import os
 import re
@@ -10,6 +11,7 @@ import sys
 
 import pytest
 from secured_cluster import PAYROLL, TeamCluster
+from tls_support import RemoteCluster, enter_private_network
 
 from gateway_harness import Gateway
 from harness import (
@@ -28,6 +30,8 @@ from s3_harness import create_s3_client
 # Tests must never reach a cluster that the developer's shell is configured for.
 os.environ.pop("STRIPECACHE_ADDRESS", None)
 os.environ.pop("STRIPECACHE_TOKEN_FILE", None)
+for suffix in "", "_CA_FILE", "_SERVER_NAME":
+    os.environ.pop(f"STRIPECACHE_TLS{suffix}", None)
 
 os.environ["PYTHONPATH"] = str(BUILD_DIRECTORY / "python")
 sys.path.insert(0, os.environ["PYTHONPATH"])
@@ -97,6 +101,14 @@ def teams(tmp_path, start_daemon, reserve_address):
     cluster.create_token("sales", "--write", "sales/", "--read", "shared/")
     assert cluster.run_command("finance", "set", "finance/payroll", input=PAYROLL).returncode == 0
     return cluster
+
+
+@pytest.fixture
+def start_remote_cluster(tmp_path, monkeypatch, start_daemon):
+    """A function that starts a RemoteCluster. The test runs in a private network."""
+    monkeypatch.chdir(tmp_path)
+    with enter_private_network() as remote_namespace:
+        yield functools.partial(RemoteCluster, start_daemon, remote_namespace)
 
 
 @pytest.fixture

@@ -9,9 +9,9 @@ import lzma
 import shutil
 import signal
 import struct
-import subprocess
 
 import pytest
+from tls_support import create_certificate
 
 from harness import Cluster, run_stripecache, wait_until
 
@@ -19,17 +19,6 @@ from harness import Cluster, run_stripecache, wait_until
 @pytest.fixture
 def certificates(tmp_path, monkeypatch):
     """Creates NAME.crt and NAME.key for several names in a new working directory."""
-
-    def create_certificate(name, authority=None, address="127.0.0.1", is_authority=False):
-        command = (
-            "openssl req -x509 -noenc -newkey ec -pkeyopt ec_paramgen_curve:P-256"
-            f" -subj /CN={name} -out {name}.crt -keyout {name}.key"
-        )
-        if authority:
-            command += f" -CA {authority}.crt -CAkey {authority}.key"
-        if authority and not is_authority:
-            command += f" -addext subjectAltName=IP:{address} -addext basicConstraints=CA:FALSE"
-        subprocess.run(command.split(), check=True)
 
     monkeypatch.chdir(tmp_path)
     create_certificate("ca")

@@ -24,6 +24,7 @@ from supervised_cluster import (
     store_values,
     wait_for_log,
 )
+from tls_support import capture_packets
 
 import stripecache
 from stripecache._filesystem.listing import fetch_listing
@@ -154,6 +155,32 @@ def test_rolling_upgrade_fails_no_call(
         iteration_count, _ = load.communicate()
         assert load.returncode == 0
         assert int(iteration_count) > 0
+
+
+def test_released_client_works_off_loopback_until_tls_is_required(
+    start_remote_cluster, start_load, monkeypatch
+):
+    cluster = start_remote_cluster(executable=RELEASED_EXECUTABLE)
+    monkeypatch.setenv("STRIPECACHE_TOKEN_FILE", cluster.token_file)
+    released_load = start_load(RELEASED_DIRECTORY, cluster.address, "released")
+    current_load = start_load(BUILD_DIRECTORY, cluster.address, "current")
+    error = cluster.run_command("list", "--tls=required", expected_exit_code=3).stderr
+    assert "the server has release 0.3.1" in error
+
+    cluster.install_program(EXECUTABLE)
+    cluster.apply_settings("")
+    released_load.communicate()
+    assert released_load.returncode == 0
+    with capture_packets() as packets:
+        cluster.run_command("get", "frame")
+    assert packets and b"frame" not in packets
+
+    cluster.apply_settings("tls = required")
+    current_load.communicate()
+    assert current_load.returncode == 0
+    command = [RELEASED_EXECUTABLE, "get", "frame", f"--address={cluster.address}"]
+    error = subprocess.run(command, capture_output=True, text=True).stderr
+    assert "requires TLS, which needs a client of release 0.4.0" in error
 
 
 @pytest.fixture

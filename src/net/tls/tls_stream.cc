@@ -10,6 +10,7 @@
 #include <optional>
 
 #include "net/connection/socket.h"
+#include "net/tls/ciphertext_buffer.h"
 #include "net/tls/openssl.h"
 
 namespace stripecache {
@@ -18,18 +19,10 @@ namespace {
 constexpr size_t kRecordBytes = SSL3_RT_MAX_PLAIN_LENGTH;
 // The plain text of one system call. journal/tls.md compares sizes.
 constexpr size_t kBatchBytes = 256 * kKiB;
+static_assert(kBatchBytes + 2 * kRecordBytes <= CiphertextBuffer::kSizeBytes);
 constexpr size_t kMaxExtraPeekCount = 8;
 // What OpenSSL allocates for a connection until its handshake is complete.
 constexpr size_t kHandshakeBytes = 48 * kKiB;
-
-// Holds the ciphertext of one call. Only the pages that a thread has used are resident.
-std::span<char> GetThreadBuffer() {
-  struct alignas(4 * kKiB) AlignedBuffer {
-    std::array<char, kBatchBytes + 2 * kRecordBytes> bytes;
-  };
-  thread_local const auto buffer = std::make_unique_for_overwrite<AlignedBuffer>();
-  return buffer->bytes;
-}
 
 size_t SumSizes(std::span<const iovec> buffers) {
   size_t size = 0;
@@ -148,6 +141,8 @@ class TlsStream final : public ByteStream {
     if (failure_.IsOk()) failure_ = ssl_ == nullptr ? CreateSsl() : LoadOpenSsl();
     RETURN_IF_ERROR(failure_);
     openssl.ERR_clear_error();  // SSL_get_error would report an error of the host program.
+    const CiphertextBuffer buffer;
+    buffer_ = buffer.GetBytes();
     Result<size_t> size = operation();
     allocated_bytes_ = (is_established_ ? 0 : kHandshakeBytes) + unsent_output_.size() +
                        (undecoded_bytes_ > 0 || has_retained_byte_ ? kRecordBytes : 0);
@@ -191,6 +186,7 @@ class TlsStream final : public ByteStream {
   SSL* ssl_ = nullptr;
   Status failure_;
   bool is_established_ = false;
+  std::span<char> buffer_;  // Valid during RunLocked. It contains input_ or output_.
 
   Status input_failure_;       // The output can continue after the end of the input.
   std::span<char> input_;      // Peeked, and not yet read by OpenSSL.
@@ -198,8 +194,8 @@ class TlsStream final : public ByteStream {
   // The socket keeps the last byte of a record until all of its plain text has been returned.
   bool has_retained_byte_ = false;
 
-  std::string early_plain_text_;   // Written before the end of the handshake.
-  std::span<char> output_buffer_;  // Empty outside of EncryptBuffers.
+  std::string early_plain_text_;     // Written before the end of the handshake.
+  bool is_output_buffered_ = false;  // Whether OpenSSL writes to output_ or to unsent_output_.
   std::span<char> output_;
   std::string unsent_output_;
   // The last encrypted byte counts as written only once unsent_output_ is empty. The caller offers
@@ -241,13 +237,13 @@ bool TlsStream::HandleBioRead(std::span<char> destination, size_t* size) {
 }
 
 void TlsStream::HandleBioWrite(std::span<const char> bytes) {
-  if (output_buffer_.empty()) {
+  if (!is_output_buffered_) {
     unsent_output_.append(bytes.begin(), bytes.end());
     return;
   }
-  CHECK(output_.size() + bytes.size() <= output_buffer_.size());
-  std::memcpy(&output_buffer_[output_.size()], bytes.data(), bytes.size());
-  output_ = output_buffer_.first(output_.size() + bytes.size());
+  CHECK(output_.size() + bytes.size() <= buffer_.size());
+  std::memcpy(&buffer_[output_.size()], bytes.data(), bytes.size());
+  output_ = buffer_.first(output_.size() + bytes.size());
 }
 
 Status TlsStream::CreateSsl() {
@@ -328,8 +324,8 @@ Result<size_t> TlsStream::ReadLocked(std::span<iovec> buffers) {
   if (input_failure_.IsOk()) return size;
   // Unread input would turn the close into a reset.
   std::ignore = tcp_->DiscardBytes(consumed_bytes_ + std::exchange(input_, {}).size());
+  shutdown(socket_, SHUT_RD);  // Causes the event for a read that reports the failure.
   if (size == 0) return input_failure_;
-  shutdown(socket_, SHUT_RD);  // Causes the event for the read that reports the failure.
   return size;
 }
 
@@ -353,8 +349,8 @@ Status TlsStream::FillBuffers(std::span<iovec> buffers, size_t& size) {
 Result<bool> TlsStream::PeekInput(size_t plain_bytes) {
   // The last of those bytes can be anywhere in its record.
   const size_t record_count = std::min(plain_bytes, kBatchBytes) / kRecordBytes + 1;
-  const std::span<char> buffer = GetThreadBuffer().first(
-      record_count * (kRecordBytes + kTlsRecordOverheadBytes) + consumed_bytes_);
+  const std::span<char> buffer =
+      buffer_.first(record_count * (kRecordBytes + kTlsRecordOverheadBytes) + consumed_bytes_);
   const ssize_t size = recv(socket_, buffer.data(), buffer.size(), MSG_PEEK);
   if (size < 0 && errno != EAGAIN) return MakeSocketError("receive");
   if (size == 0) return Status(StatusCode::kUnavailable, "closed by the peer");
@@ -432,7 +428,7 @@ Status TlsStream::EncryptBuffers(BufferCursor& cursor, size_t size) {
       openssl.SSL_key_update(ssl_, SSL_KEY_UPDATE_NOT_REQUESTED) == 1) {
     key_bytes_ = 0;
   }
-  output_buffer_ = GetThreadBuffer();
+  is_output_buffered_ = true;
   Status status;
   while (size > 0 && status.IsOk()) {
     // Only the last record is short, so a record that spans buffers is copied.
@@ -445,7 +441,7 @@ Status TlsStream::EncryptBuffers(BufferCursor& cursor, size_t size) {
     status = EncryptBytes(bytes);
     size -= bytes.size();
   }
-  output_buffer_ = {};
+  is_output_buffered_ = false;
   return status;
 }
 
