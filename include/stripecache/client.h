@@ -16,6 +16,7 @@
 #include "stripecache/call.h"
 #include "stripecache/compression.h"
 #include "stripecache/listing.h"
+#include "stripecache/phase_trace.h"
 #include "stripecache/status.h"
 #include "stripecache/tls_options.h"
 #include "stripecache/value_range.h"
@@ -72,6 +73,8 @@ struct ObjectInfo {
   std::optional<std::chrono::nanoseconds> recompute_cost;
   // After compression and before coding.
   uint64_t stored_size_bytes = 0;
+  // Of the get or stat that returned this.
+  PhaseTrace trace;
 };
 
 // A value that Client::Get returned. `bytes` is writable, 64-byte aligned, and valid as long as a

@@ -14,6 +14,7 @@
 #include "common/bytes.h"
 #include "common/status.h"
 #include "local_cluster/network_namespace.h"
+#include "stripecache/phase_trace.h"
 
 namespace stripecache {
 
@@ -32,6 +33,11 @@ class BackendClient {
   virtual Status OpenConnections() = 0;
   // Returns the size of the value.
   virtual Result<uint64_t> GetValue(std::string_view key, MutableByteSpan buffer) = 0;
+  // Also says where the time went, if the cache's client does.
+  virtual Result<uint64_t> GetTracedValue(std::string_view key, MutableByteSpan buffer,
+                                          PhaseTrace&) {
+    return GetValue(key, buffer);
+  }
   virtual Status SetValue(std::string_view key, std::span<const ByteSpan> parts) = 0;
   virtual Status DeleteValue(std::string_view key) = 0;
   // Includes "net.received_bytes".

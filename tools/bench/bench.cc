@@ -12,6 +12,7 @@
 #include "bench/profile.h"
 #include "bench/progress.h"
 #include "bench/report.h"
+#include "bench/sample_file.h"
 #include "bench/shell_command.h"
 #include "bench/staleness_check.h"
 #include "bench/trace.h"
@@ -383,6 +384,8 @@ Result<nlohmann::ordered_json> RunBenchmark(BenchOptions options) {
     return nlohmann::ordered_json();
   }
   ASSIGN_OR_RETURN(Measurement measurement, run.MeasureWorkload());
+  if (!options.sample_file.empty())
+    RETURN_IF_ERROR(WriteSampleFile(options.sample_file, measurement.samples));
   measurement.notes = notes;
   return BuildBenchReport(options, measurement);
 }

@@ -48,6 +48,7 @@ struct BenchOptions {
   int hot_object_count = 0;
   uint64_t seed = 1;
   std::string key_prefix = "bench/";
+  std::string sample_file;
   std::string value_directory;  // Empty generates incompressible values.
   Duration idle_time{0};        // Before each call of a closed loop.
   std::string shell_command;    // Runs after the preload, instead of the measurement.

@@ -193,7 +193,7 @@ class ClientThread {
 
   Status ReadKey(const std::string& key, Sample& sample) {
     const BufferPool::Buffer buffer = buffers_.AcquireBuffer();
-    const Result<uint64_t> size = client_->GetValue(key, buffer->GetBytes());
+    const Result<uint64_t> size = client_->GetTracedValue(key, buffer->GetBytes(), sample.trace);
     sample.return_time = Clock::now();
     Status status = size.GetStatus();
     if (size.IsOk()) {

@@ -5,6 +5,7 @@
 
 #include "bench/workload.h"
 #include "common/time.h"
+#include "stripecache/phase_trace.h"
 
 namespace stripecache {
 
@@ -34,6 +35,7 @@ struct Sample {
   OperationType type = OperationType::kGet;
   SampleOutcome outcome = SampleOutcome::kOk;
   SamplePhase phase = SamplePhase::kMeasurement;
+  PhaseTrace trace;  // Of a hit of stripecache.
 };
 
 }  // namespace stripecache

@@ -35,7 +35,14 @@ class StripecacheClient : public BackendClient {
   }
 
   Result<uint64_t> GetValue(std::string_view key, MutableByteSpan buffer) override {
+    PhaseTrace trace;
+    return GetTracedValue(key, buffer, trace);
+  }
+
+  Result<uint64_t> GetTracedValue(std::string_view key, MutableByteSpan buffer,
+                                  PhaseTrace& trace) override {
     ASSIGN_OR_RETURN(const ObjectInfo info, client_.GetInto(key, buffer));
+    trace = info.trace;
     return info.size_bytes;
   }
 

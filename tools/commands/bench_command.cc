@@ -159,6 +159,8 @@ std::vector<Option> AddProfileOptions(Command& command, BenchOptions& options) {
       command.AddSizeOption("--max-size", &options.max_size_bytes, "Largest object"),
       command.AddFlag("--skip-preload", &options.skip_preload,
                       "Use the objects that an earlier run stored in --directory"),
+      command.AddOption("--sample-file", &options.sample_file,
+                        "Write the times of each call to this CSV file"),
       command.AddOption("--seed", &options.seed, "Seed of the operations and faults"),
       command
           .AddOption("--hot-objects", &options.hot_object_count,

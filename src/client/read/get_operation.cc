@@ -76,7 +76,9 @@ void GetOperation::HandleOutcome(const Result<ReadOutcome>& outcome) {
   if (!record.IsValue()) {
     return Finish(Status(StatusCode::kMiss, std::string(GetRecordKindName(record.kind))));
   }
-  Finish(Value{DescribeObject(record), pooled_buffer_.bytes, pooled_buffer_.owner});
+  Value value{DescribeObject(record), pooled_buffer_.bytes, pooled_buffer_.owner};
+  value.info.trace = outcome->trace;
+  Finish(std::move(value));
 }
 
 Result<MutableByteSpan> GetOperation::RequestBuffer(const Record& record) {

@@ -49,6 +49,7 @@ uint64_t ReadOperation::GetTransferredBytes() const {
 void ReadOperation::StartRequests() {
   LinkScheduler& scheduler = state_.scheduler;
   start_time_ = environment_.GetTime();
+  tracer_ = PhaseTracer(start_time_);
   arrival_position_ = scheduler.GetDeliveredBytes();
   group_ = GetGroupIndex(key_, parameters_.group_count);
   quorum_.emplace(
@@ -129,6 +130,7 @@ void ReadOperation::CreateTransfer() {
                     StripeTransfer::Options{.group = group_,
                                             .key = key_,
                                             .stripe = record.stripe,
+                                            .tracer = tracer_,
                                             .arrival_position = arrival_position_,
                                             .reader_id = options_.reader_id,
                                             .is_whole_value = options_.allocate_buffer != nullptr,
@@ -240,6 +242,7 @@ bool ReadOperation::IsStripeLost() {
 
 void ReadOperation::FinishRead(Result<ReadOutcome> outcome) {
   if (outcome.IsOk()) {
+    outcome->trace = tracer_.FinishTrace(environment_.GetTime());
     state_.health.PublishSilentNodes(environment_, start_time_);
     if (!outcome->record.IsValue() || !options_.is_continued || !options_.is_continued())
       quorum_->ReportOutcome(outcome->record.kind);

@@ -18,6 +18,7 @@ struct ReadOutcome {
   Record record;
   // With ReadOptions::locate_chunks: the chunks of the record's stripe on the nodes that answered.
   std::vector<HeldChunk> chunks;
+  PhaseTrace trace;
 };
 
 // What the reader's host has of a key, before the record is known.
@@ -102,6 +103,7 @@ class ReadOperation final : public Operation<Result<ReadOutcome>> {
   ReadOptions options_;
   GroupIndex group_ = 0;
   TimePoint start_time_;
+  PhaseTracer tracer_{TimePoint()};
   uint64_t arrival_position_ = 0;
   uint64_t prefix_bytes_ = 0;
   // For the prefixes whose replies have not started.

@@ -132,7 +132,25 @@ void StripeTransfer::ContinueTransfer() {
   } else {
     scheduler_.RemoveTransfer(*this);
   }
+  TracePhase();
   scheduler_.IssueGrants();
+}
+
+void StripeTransfer::TracePhase() {
+  const auto is_delivering = [](const Request& request) {
+    return request.sink && !request.is_late;
+  };
+  ReadPhase phase = ReadPhase::kLink;
+  if (result_) {
+    phase = ReadPhase::kQuorum;
+  } else if (std::ranges::any_of(requests_, is_delivering)) {
+    phase = ReadPhase::kPayload;
+  } else if (expected_chunks_ != 0 || !std::ranges::all_of(requests_, &Request::is_late)) {
+    phase = ReadPhase::kReply;
+  } else if (plan_.GetUnrequestedBlockCount() == 0 || assembler_.GetWritableRowCount() == 0) {
+    phase = ReadPhase::kDecode;
+  }
+  options_.tracer.EnterPhase(phase, environment_.GetTime());
 }
 
 void StripeTransfer::RegisterWithHolders() {
@@ -242,6 +260,7 @@ bool StripeTransfer::SendNextRequest(uint64_t max_bytes) {
                               handle_reply);
   }
   if (!stragglers_.IsCheckScheduled()) stragglers_.ScheduleCheck(GetSilenceMargin());
+  TracePhase();
   return true;
 }
 
@@ -360,6 +379,7 @@ void StripeTransfer::HandleProgress(RequestIterator request, std::optional<Statu
 
 void StripeTransfer::FailRequest(RequestIterator request, Status status) {
   environment_.CountEvent("get.failed_transfer");
+  if (!request->is_late) options_.tracer.CountReplacedRequest();
   ChunkSource& source = sources_[request->source_index];
   source.has_failed = true;
   if (!source.replica) failing_chunks_ |= 1U << source.chunk_index;

@@ -10,6 +10,7 @@
 
 #include "client/read/block_plan.h"
 #include "client/read/chunk_sources.h"
+#include "client/read/phase_tracer.h"
 #include "client/read/stripe_assembler.h"
 #include "client/runtime/operation.h"
 #include "client/runtime/straggler_detector.h"
@@ -25,6 +26,7 @@ class StripeTransfer final : public ScheduledTransfer {
     GroupIndex group = 0;
     const std::string& key;  // Must outlive the transfer.
     Stripe stripe;
+    PhaseTracer& tracer;            // Must outlive the transfer.
     uint64_t arrival_position = 0;  // See ScheduledTransfer.
     uint32_t reader_id = 0;         // See ReadRequest.
     bool is_whole_value = true;
@@ -113,6 +115,7 @@ class StripeTransfer final : public ScheduledTransfer {
   // Tells the holders of the unrequested blocks of a range read to keep their chunks.
   void RegisterWithHolders();
   void ContinueAndNotify();
+  void TracePhase();
 
   // Defined in stripe_transfer_lateness.cc.
   bool IsOvertaken(const Request& request);

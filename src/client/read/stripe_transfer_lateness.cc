@@ -92,6 +92,7 @@ void StripeTransfer::DetectLateRequests() {
       is_late(expected_chunks_, expectation_time_ + margin, expectation_time_)) {
     if ((expected_chunks_ & plan_.GetDataChunks()) != 0) {
       environment_.CountEvent("get.hedge");
+      options_.tracer.CountReplacedRequest();
       scheduler_.RecordRequestOutcome(/*is_late=*/true);
     }
     options_.on_expected_chunks_late();
@@ -119,6 +120,7 @@ void StripeTransfer::DetectLateRequests() {
 void StripeTransfer::MarkLate(Request& request) {
   environment_.CountEvent("get.hedge");
   environment_.CountEvent("get.stalled_transfer");
+  options_.tracer.CountReplacedRequest();
   request.is_late = true;
   request.grant.SetSize(0);
   plan_.SetRequested(request.run, false);
