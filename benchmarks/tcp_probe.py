@@ -24,11 +24,16 @@ class ZeroSender(socketserver.BaseRequestHandler):
                 self.request.sendall(block)
 
 
+class Server(socketserver.ThreadingTCPServer):
+    # With the default of 5, some of many simultaneous connections are never accepted.
+    request_queue_size = socket.SOMAXCONN
+
+
 def count_received_bytes(address: str, end_time: float) -> int:
     host, port = address.rsplit(":", 1)
     buffer = bytearray(BLOCK_BYTES)
     byte_count = 0
-    with socket.create_connection((host, int(port))) as connection:
+    with socket.create_connection((host, int(port)), timeout=10) as connection:
         while time.monotonic() < end_time:
             byte_count += connection.recv_into(buffer)
     return byte_count
@@ -37,7 +42,7 @@ def count_received_bytes(address: str, end_time: float) -> int:
 def main() -> None:
     command, argument, *addresses = sys.argv[1:]
     if command == "serve":
-        socketserver.ThreadingTCPServer(("", int(argument)), ZeroSender).serve_forever()
+        Server(("", int(argument)), ZeroSender).serve_forever()
     start_time = time.monotonic()
     end_times = [start_time + float(argument)] * len(addresses)
     with ThreadPoolExecutor(len(addresses)) as executor:
