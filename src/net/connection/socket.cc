@@ -71,6 +71,15 @@ void AvoidPacedCongestionControl(int socket) {
   }
 }
 
+// Linux needs several round trips to tune the buffer of a new connection, and in a large cluster
+// most gets use one. It enlarges the buffer for SO_RCVLOWAT, and unlike after SO_RCVBUF goes on
+// tuning it. The size is a limit, not an allocation. See journal/where-the-time-goes.md.
+void EnlargeReceiveBuffer(int socket) {
+  constexpr int kInitialWindowBytes = 2 << 20;
+  SetReceiveThreshold(socket, kInitialWindowBytes);
+  SetReceiveThreshold(socket, 1);
+}
+
 Result<FileDescriptor> CreateSocket(int family) {
   FileDescriptor descriptor(socket(family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   if (!descriptor.IsValid()) return MakeSystemError("cannot create a socket");
@@ -129,6 +138,7 @@ Result<FileDescriptor> StartConnection(const Address& address) {
   const sockaddr_storage storage = ToSocketAddress(address);
   ASSIGN_OR_RETURN(FileDescriptor socket, CreateSocket(storage.ss_family));
   SetDeliveryTimeout(socket.Get(), kOutgoingDeliveryTimeout);
+  EnlargeReceiveBuffer(socket.Get());
   // Lets a restarting daemon bind a port that this socket happens to use as its source port.
   SetOption(socket.Get(), SOL_SOCKET, SO_REUSEADDR, 1);
   if (connect(socket.Get(), reinterpret_cast<const sockaddr*>(&storage), sizeof storage) != 0 &&
