@@ -51,3 +51,8 @@ A merged marker could cover other teams' directories, and ended by a sum of key 
 - Ignoring a merged marker inside a nested prefix, at the query, would hide a loss if the marker is older than that prefix. So the merge avoids boundaries, and the query is unchanged.
 - 3,000 users with one marker each need 420 kB, and the smallest table has 256 KiB for markers. The limit now grows with the prefixes, up to 8 MiB.
 - The older half of a window can consist of markers that are each a team's only one. The merge then takes the whole window, and crosses boundaries only after a pass over all markers without progress.
+
+## Wrong guess
+
+A rewrite through S3 was expected to end a marker as any other does. PyArrow's S3 writer first stores the key `DIRECTORY/`, which entered the sum of hashes, so the dataset stayed
+incomplete. The loss of such a key would also have marked an intact dataset. Markers now ignore keys that end with a slash.

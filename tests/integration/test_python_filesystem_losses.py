@@ -16,10 +16,12 @@ import pytest
 from stripecache import DataLostError, OutcomeUnknownError, RefusedError
 
 from harness import wait_until
+from s3_harness import DUMMY_KEYS, send_request
 
 fsspec = pytest.importorskip("fsspec")
 dask_dataframe = pytest.importorskip("dask.dataframe")
 duckdb = pytest.importorskip("duckdb")
+arrow_filesystems = pytest.importorskip("pyarrow.fs")
 parquet = pytest.importorskip("pyarrow.parquet")
 xarray = pytest.importorskip("xarray")
 zarr = pytest.importorskip("zarr")
@@ -236,6 +238,46 @@ def test_losses_raise_after_the_nodes_have_dropped_their_names(start_cluster, mo
     filesystem.rm("damaged", recursive=True)
     write_datasets("damaged")
     assert not read_datasets("damaged")
+
+
+def test_file_system_and_s3_gateway_agree_on_losses(start_cluster, monkeypatch):
+    cluster = start_cluster("--s3", nodes=7)
+    filesystem = connect_to_cluster(cluster, monkeypatch)
+    address = cluster.read_description()["s3_address"]
+    s3 = arrow_filesystems.S3FileSystem(
+        access_key=DUMMY_KEYS[0],
+        secret_key=DUMMY_KEYS[1],
+        endpoint_override=f"http://{address}",
+        allow_bucket_creation=True,
+    )
+    interfaces = {"fsspec": filesystem, "s3": s3}
+    frame = FRAME.iloc[::1000]
+    # Each dataset is written through one interface, and deleted or rewritten through the other.
+    directories = {f"bucket/{x}-{y}": x for x in interfaces for y in ("delete", "rewrite")}
+
+    def write_dataset(directory, name):
+        options = {"partition_cols": ["day"], "basename_template": "part-{i}.parquet"}
+        frame.to_parquet(directory, filesystem=interfaces[name], **options)
+
+    def assert_reads_fail():
+        for directory, reader in itertools.product(directories, interfaces.values()):
+            with pytest.raises((DataLostError, OSError), match="no longer (has|known)|status 410"):
+                parquet.read_table(directory, filesystem=reader)
+
+    for directory, name in directories.items():
+        write_dataset(directory, name)
+    keys = {f"{directory}/day=1/part-0.parquet" for directory in directories}
+    filesystem._mark_as_lost(list(keys))
+    assert_reads_fail()
+    lose_files_and_names(cluster, filesystem, keys)
+    assert_reads_fail()
+    filesystem.rm("bucket/s3-delete", recursive=True)
+    assert send_request(address, "DELETE", "/bucket/fsspec-delete/.stripecache-all-files")[0] == 204
+    for directory, name in directories.items():
+        assert filesystem.exists(directory) == directory.endswith("rewrite")
+        write_dataset(directory, "s3" if name == "fsspec" else "fsspec")
+        for reader in interfaces.values():
+            assert len(parquet.read_table(directory, filesystem=reader)) == len(frame)
 
 
 def reset_group(cluster, key):

@@ -136,11 +136,6 @@ Status Datasets::WriteFile(std::string_view key, absl::FunctionRef<Status()> wri
   }
 }
 
-Status Datasets::DeleteFile(std::string_view key) {
-  const std::string keys[] = {std::string(key)};
-  return DeleteFiles(keys, [&] { return store_->Delete(key); });
-}
-
 Status Datasets::DeleteFiles(std::span<const std::string> keys,
                              absl::FunctionRef<Status()> delete_keys) {
   for (const std::string& key : keys) history_.RemoveKey(key);

@@ -38,9 +38,7 @@ class Datasets {
   // files of the same dataset have been lost with their names, also makes them lost files again.
   Status WriteFile(std::string_view key, absl::FunctionRef<Status()> write);
 
-  // Also ends the error of a lost file. See kAllFilesName.
-  Status DeleteFile(std::string_view key);
-  // The same, but `delete_keys` deletes each of `keys`.
+  // `delete_keys` deletes each of `keys`, which ends the error of a lost file. See kAllFilesName.
   Status DeleteFiles(std::span<const std::string> keys, absl::FunctionRef<Status()> delete_keys);
 
  private:

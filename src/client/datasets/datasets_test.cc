@@ -115,6 +115,9 @@ class DatasetsTest : public testing::Test {
   StatusCode ReadFile(std::string_view key) {
     return datasets.ReadFile(key, [&] { return store.Stat(key).GetStatus(); }).GetCode();
   }
+  Status DeleteFile(const std::string& key) {
+    return datasets.DeleteFiles({&key, 1}, [&] { return store.Delete(key); });
+  }
   // Returns the sorted keys and common prefixes of all pages.
   Result<Names> ListNames(ListQuery query) {
     Names names;
@@ -149,7 +152,7 @@ TEST_F(DatasetsTest, LostFileIsListedAndFailsUntilItIsWrittenOrDeleted) {
   EXPECT_EQ(ReadFile("b/t/0"), kDataLostCode);
   WriteFiles({"b/t/0"});
   EXPECT_EQ(ReadFile("b/t/0"), StatusCode::kOk);
-  ASSERT_TRUE(datasets.DeleteFile("b/t/1").IsOk());
+  ASSERT_TRUE(DeleteFile("b/t/1").IsOk());
   EXPECT_EQ(ReadFile("b/t/1"), StatusCode::kMiss);
 }
 
@@ -172,8 +175,8 @@ TEST_F(DatasetsTest, IncompleteDirectoryFailsUntilAllItsFilesAreDeleted) {
     EXPECT_THAT(status.GetMessage(), HasSubstr("b/t/.stripecache-all-files"));
   }
   EXPECT_THAT(*ListNames({.prefix = "b/", .delimiter = "/"}), ElementsAre("b/t/", "b/u/"));
-  ASSERT_TRUE(datasets.DeleteFile("b/u/.stripecache-all-files").IsOk());
-  ASSERT_TRUE(datasets.DeleteFile("b/t/.stripecache-all-files").IsOk());
+  ASSERT_TRUE(DeleteFile("b/u/.stripecache-all-files").IsOk());
+  ASSERT_TRUE(DeleteFile("b/t/.stripecache-all-files").IsOk());
   EXPECT_THAT(*ListNames({"b/"}), ElementsAre("b/u/0"));
 }
 
@@ -267,7 +270,7 @@ TEST_F(DatasetsTest, ConcurrentCallersSeeTheirOwnFiles) {
         EXPECT_EQ(ReadFile(key), StatusCode::kMiss);
         WriteFiles({key});
         EXPECT_THAT(*ListNames({fmt::format("b/{}/", index)}), ElementsAre(key));
-        EXPECT_TRUE(datasets.DeleteFile(key).IsOk());
+        EXPECT_TRUE(DeleteFile(key).IsOk());
       }
     });
   }

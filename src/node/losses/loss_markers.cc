@@ -19,6 +19,9 @@ constexpr uint64_t kMaxDeleteBytes = 64 * kKiB;
 
 uint64_t HashKey(std::string_view key) { return XXH3_64bits(key.data(), key.size()); }
 
+// S3 clients write an empty value to the key of a directory, which no reader takes for a file.
+bool IsFileKey(std::string_view key) { return !key.ends_with('/'); }
+
 size_t GetCommonPrefixSize(std::string_view left, std::string_view right) {
   return std::ranges::mismatch(left, right).in1 - left.begin();
 }
@@ -41,6 +44,7 @@ auto FindEnclosingMarker(Map& markers, std::string_view key, Predicate is_match)
 }  // namespace
 
 void LossMarkers::AddKey(GroupIndex group, std::string_view key, Duration loss_time) {
+  if (!IsFileKey(key)) return;
   const std::string directory = EncodeDirectory(key);
   // The loss follows every known delete, whatever the clocks say.
   InsertMarker(directory,
@@ -57,7 +61,7 @@ void LossMarkers::AddMarker(GroupIndex group, const LossMarker& marker) {
 }
 
 void LossMarkers::RecordRewrite(std::string_view key) {
-  if (markers_.empty()) return;
+  if (markers_.empty() || !IsFileKey(key)) return;
   const std::string directory = EncodeDirectory(key);
   const auto position =
       FindEnclosingMarker(markers_, directory, [&](std::string_view prefix, const Marker& marker) {

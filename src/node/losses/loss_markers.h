@@ -33,7 +33,7 @@ class LossMarkers {
   uint64_t GetSizeBytes() const { return size_bytes_ + delete_bytes_; }
   KeyBoundaries& GetBoundaries() { return boundaries_; }
 
-  // Marks the directory of `key`.
+  // Marks the directory of `key`, unless `key` ends with a slash.
   void AddKey(GroupIndex group, std::string_view key, Duration loss_time);
   void AddMarker(GroupIndex group, const LossMarker& marker);
   // Call it when `key` gets a record and had neither one nor a name in the LossTable. Removes a

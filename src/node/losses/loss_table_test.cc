@@ -202,6 +202,17 @@ TEST_F(LossTableTest, MergedPartitionsLeaveTheirDatasetIncompleteButNoNewDirecto
   EXPECT_EQ(FindIncompleteDirectory("sales/day=1000x/"), std::nullopt);
 }
 
+TEST_F(LossTableTest, KeyOfADirectoryIsNeitherALossNorARewrite) {
+  LossMarkers& markers = table.GetMarkers();
+  markers.AddKey(0, "table/", 1s);
+  EXPECT_EQ(FindIncompleteDirectory("table/"), std::nullopt);
+  markers.AddKey(0, "table/part", 2s);
+  table.RemoveKey(0, "table/");
+  EXPECT_EQ(FindIncompleteDirectory("table/"), "table/");
+  table.RemoveKey(0, "table/part");
+  EXPECT_EQ(FindIncompleteDirectory("table/"), std::nullopt);
+}
+
 class TeamMarkerTest : public LossTableTest {
  protected:
   void SetPrefixes(std::vector<std::string> prefixes) {
